@@ -1,0 +1,22 @@
+# Libraries are header-only or static, so that a compute node needs only libc and libstdc++.
+find_package(Threads REQUIRED)
+find_package(Python3 REQUIRED COMPONENTS Interpreter)
+
+# Defines the imported target `target` from the static archives lib<name>.a, in link order.
+function(libra_import_static_libraries target)
+  add_library(${target} INTERFACE IMPORTED GLOBAL)
+  foreach(name IN LISTS ARGN)
+    find_library(LIBRA_ARCHIVE_${name} lib${name}.a REQUIRED)
+    target_link_libraries(${target} INTERFACE ${LIBRA_ARCHIVE_${name}})
+  endforeach()
+endfunction()
+
+libra_import_static_libraries(external::sodium sodium)
+libra_import_static_libraries(external::xxhash xxhash)
+libra_import_static_libraries(external::png png z)
+
+if(LIBRA_BUILD_TESTS)
+  find_package(GTest REQUIRED)
+  find_package(benchmark REQUIRED)
+  libra_import_static_libraries(external::rapidcheck rapidcheck)
+endif()

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+
+#include "base/placement.h"
+#include "datatype/typed_buffer.h"
+#include "p2p/request.h"
+
+namespace libra {
+
+class AgentConnection;
+
+enum class SendMode {
+  kStandard,     // may complete from the send buffer; also serves ready mode
+  kSynchronous,  // completes only after a receive has matched it
+  kBuffered,     // like kStandard, but uses the send buffer at once and ignores --strict-send
+  kLibrary,      // eager or rendezvous; never uses the send buffer and ignores --strict-send
+};
+
+// A message that a matched probe removed from the unexpected queue.
+struct MatchedMessage {
+  Completion completion;
+  std::uint32_t index = 0;
+};
+
+// A message that arrived and that no receive has matched. envelope.peer is its source.
+struct UnreceivedMessage {
+  Envelope envelope;
+  std::int64_t byte_count = 0;
+};
+
+// This rank's part of the check that no message of the program crosses a save. None does if the balances of all
+// ranks sum to zero and no rank has a crossing message.
+struct SaveBoundary {
+  // Messages sent minus messages completely received, since MPI_Init.
+  std::int64_t message_balance = 0;
+  // A message that this rank received although its source sent it after the same save.
+  std::optional<Envelope> crossing_message;
+};
+
+// The point-to-point layer of one rank. It knows world ranks and contexts, and nothing of communicators.
+// After a failure of the job, every method that communicates throws that failure and no buffer is accessed again.
+class Engine {
+ public:
+  explicit Engine(AgentConnection& connection);
+  ~Engine();
+
+  int get_rank() const;
+  const Placement& get_placement() const;
+  AgentConnection& get_agent_connection() const;
+  void throw_if_failed() const;
+
+  // The request holds a reference to the buffer's datatype. Neither method runs tasks.
+  Ref<Request> start_send(const TypedBuffer& buffer, const Envelope& envelope, SendMode mode);
+  Ref<Request> start_receive(const TypedBuffer& buffer, const Envelope& envelope);
+  Ref<Request> start_matched_receive(const TypedBuffer& buffer, const MatchedMessage& message);
+  // Advances the task once and, unless that completes it, in every later poll.
+  void start_task(Ref<Task> task);
+
+  // Polls once, then looks for an unexpected message.
+  std::optional<Completion> test_probe(const Envelope& envelope);
+  Completion wait_probe(const Envelope& envelope);
+  // Removes the oldest unexpected message that matches, which a probe has just found.
+  MatchedMessage take_message(const Envelope& envelope);
+
+  // One round of progress on behalf of a Test call on `requests`. Null entries are skipped here and in the waits.
+  void poll(std::span<Request* const> requests = {});
+  void wait(Request& request);
+  void wait_all(std::span<Request* const> requests);
+  // Returns once at least one request is complete; at least one must be non-null.
+  void wait_any(std::span<Request* const> requests);
+
+  // Names the MPI function in progress for deadlock reports and `libra status`. `name` must be a string literal.
+  void set_current_call(const char* name) { current_call_ = name; }
+
+  // Starts the next save interval: later sends carry a higher save count.
+  SaveBoundary pass_save_boundary();
+  // Envelopes of all contexts that this rank sent minus those that arrived here.
+  std::int64_t get_envelope_balance() const;
+  std::vector<UnreceivedMessage> list_unreceived_messages() const;
+  // Returns once every queued packet has left this rank and every matched receive has its data.
+  void flush();
+
+ private:
+  class Implementation;
+
+  std::unique_ptr<Implementation> implementation_;
+  const char* current_call_ = "";
+};
+
+}  // namespace libra

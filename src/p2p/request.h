@@ -1,0 +1,63 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/error.h"
+#include "base/ref.h"
+#include "p2p/envelope.h"
+
+namespace libra {
+
+// The result of a request or a probe. `source` is a world rank.
+struct Completion {
+  int source = kAnySource;
+  int tag = kAnyTag;
+  std::int64_t byte_count = 0;
+  bool is_cancelled = false;
+  // An error of this request alone, such as truncation. A failure of the job is thrown by the engine instead.
+  std::optional<Error> error;
+};
+
+// One incomplete send or receive that a request needs: an edge of the wait-for graph.
+struct PendingOperation {
+  bool is_send = false;
+  Envelope envelope;
+  std::int64_t byte_count = 0;
+};
+
+// An operation in progress. The engine keeps it alive until it completes, so its owner may drop it at any time.
+class Request : public RefCounted {
+ public:
+  bool is_complete() const { return is_complete_; }
+  const Completion& get_completion() const { return completion_; }
+
+  // Asks for cancellation. The request still has to complete, and its completion has the outcome.
+  virtual void cancel() {}
+  // Appends the sends and receives that must all complete before this request can. If it appends none, the request
+  // counts as able to complete without other ranks.
+  virtual void collect_pending_operations(std::vector<PendingOperation>& /*operations*/) const {}
+  // Called while the program waits for or tests this request and nothing else progresses. A standard send uses it
+  // to complete from the send buffer; a request that contains such sends forwards the call.
+  virtual void handle_stall(TimePoint /*now*/) {}
+
+ protected:
+  Completion& get_mutable_completion() { return completion_; }
+  void mark_complete() { is_complete_ = true; }
+
+ private:
+  bool is_complete_ = false;
+  Completion completion_;
+};
+
+// A request that consists of other requests or waits for the agent, such as a collective schedule.
+class Task : public Request {
+ public:
+  // Continues without blocking, and calls mark_complete at the end. The engine calls it in every poll until then.
+  // It may start sends, receives and tasks, but must not poll or wait. Returns whether it progressed.
+  virtual bool advance() = 0;
+};
+
+}  // namespace libra

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <optional>
+#include <thread>
+
+#include "transport/control_socket.h"
+#include "transport/node_segment.h"
+
+namespace libra {
+
+// A rank's connection to its agent: the node segment, the control socket and the heartbeat thread.
+// A process that no agent started gets a private segment and is a one-rank job.
+class AgentConnection {
+ public:
+  // Reads the inherited descriptors from the environment. The object must live until the process exits.
+  AgentConnection();
+
+  const NodeSegment& get_segment() const { return segment_; }
+  int get_rank() const { return rank_; }
+  RankStatus& get_status() const { return segment_.get_rank_status(rank_ - segment_.get_first_rank()); }
+  bool has_agent() const { return socket_.has_value(); }
+
+  // Does nothing without an agent.
+  void send_message(ControlService service, ByteView body, int attachment = -1) const;
+  // Returns the next message of `service`. Makes a system call only after a notification, so it suits polling loops.
+  std::optional<ControlMessage> receive_message(ControlService service);
+
+ private:
+  NodeSegment segment_;
+  int rank_ = 0;
+  std::optional<ControlSocket> socket_;
+  std::uint32_t seen_notification_count_ = 0;
+  std::deque<ControlMessage> received_messages_;
+};
+
+}  // namespace libra

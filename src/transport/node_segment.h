@@ -1,0 +1,90 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/codec.h"
+#include "base/file_descriptor.h"
+#include "base/memory_mapping.h"
+#include "base/placement.h"
+
+namespace libra {
+
+struct Mailbox;
+
+// What the ranks of one node need to know about one attempt of the job.
+struct NodeConfiguration {
+  Placement placement;
+  int node_index = 0;
+  // Ranks and agents of this job that share this machine's cores, those of other virtual nodes included.
+  int host_process_count = 1;
+  bool is_strict_send = false;
+  bool has_checkpoint_directory = false;
+
+  LIBRA_FIELDS(placement, node_index, host_process_count, is_strict_send, has_checkpoint_directory)
+};
+
+enum class RankPhase : std::uint32_t { kBeforeInit, kRunning, kFinalized };
+
+// Written by a rank and read by its agent, except where noted.
+struct alignas(kCacheLineSize) RankStatus {
+  std::atomic<RankPhase> phase;
+  // A thread of the rank increments it every kHeartbeatInterval from MPI_Init until the process exits.
+  std::atomic<std::uint64_t> heartbeat_count;
+  // The agent increments it after each control message to the rank.
+  std::atomic<std::uint32_t> notification_count;
+};
+
+inline constexpr int kHeartbeatIntervalMs = 200;
+
+// The shared memory of one node for one attempt. It is a sparse memory file: pages are allocated on first use.
+// Endpoints 0 to local rank count - 1 are the ranks; the next one is the agent. All methods are thread-safe.
+class NodeSegment {
+ public:
+  static NodeSegment create(const NodeConfiguration& configuration);
+  static NodeSegment attach(FileDescriptor memory, FileDescriptor agent_doorbell);
+
+  const NodeConfiguration& get_configuration() const { return configuration_; }
+  int get_first_rank() const { return first_rank_; }
+  int get_local_rank_count() const { return local_rank_count_; }
+  int get_agent_endpoint() const { return local_rank_count_; }
+  int get_memory_descriptor() const { return memory_.get(); }
+  // An eventfd that becomes readable when a rank wakes the agent's data thread.
+  int get_agent_doorbell_descriptor() const { return agent_doorbell_.get(); }
+
+  RankStatus& get_rank_status(int local_index) const;
+  // Makes the rank read its control socket, also if it sleeps in a blocking call.
+  void notify_rank(int local_index) const;
+
+  // Makes every current and later communication call on this node raise `error`, and wakes the ranks. The first
+  // error stays; later calls only add to the failed ranks.
+  void publish_failure(const Error& error, const std::vector<int>& failed_ranks) const;
+  bool has_failure() const { return failure_flag_->load(std::memory_order_acquire); }
+  Error get_failure() const;
+  std::vector<int> get_failed_ranks() const;
+
+  Mailbox& get_mailbox(int endpoint) const;
+  // Wakes the endpoint if it sleeps.
+  void wake_endpoint(int endpoint) const;
+  std::atomic<std::uint64_t>& get_transfer_slot(int local_index, std::uint32_t slot_index) const;
+  // The position of a rank's send buffer in the memory file.
+  std::size_t get_send_buffer_offset(int local_index) const;
+
+ private:
+  struct Header;
+
+  NodeSegment(FileDescriptor memory, FileDescriptor agent_doorbell, NodeConfiguration configuration);
+
+  FileDescriptor memory_;
+  FileDescriptor agent_doorbell_;
+  NodeConfiguration configuration_;
+  int first_rank_;
+  int local_rank_count_;
+  MemoryMapping mapping_;
+  const std::atomic<bool>* failure_flag_;
+};
+
+}  // namespace libra

@@ -1,0 +1,1 @@
+libra_add_test(base_test libra_base)
