@@ -1,0 +1,1 @@
+libra_add_module(communicator libra_p2p)

@@ -1,0 +1,72 @@
+#include "communicator/communicator.h"
+
+#include <mutex>
+
+#include "communicator/context.h"
+#include "p2p/engine.h"
+
+namespace libra {
+namespace {
+
+// The live communicators. One process may run several engines, each on its own thread.
+struct Registry {
+  std::mutex mutex;
+  std::map<std::pair<const Engine*, ContextId>, Communicator*> communicators;
+};
+
+// The registry is never destroyed, so that it outlives communicators with static storage duration.
+Registry& get_registry() {
+  static auto* const registry = new Registry;
+  return *registry;
+}
+
+}  // namespace
+
+Communicator::Communicator(Engine& engine, ContextId context, Ref<const Group> group, Ref<const Group> remote_group)
+    : engine_(engine),
+      context_(context),
+      group_(std::move(group)),
+      peer_group_(group_),
+      rank_(group_->find_rank(engine.get_rank())) {
+  LIBRA_ASSERT(rank_ != kUndefined);
+  if (remote_group) {
+    peer_group_ = std::move(remote_group);
+    local_communicator_ = make_ref<Communicator>(engine, context + kLocalContextOffset, group_);
+  }
+  const std::lock_guard lock(get_registry().mutex);
+  get_registry().communicators[{&engine_, context_}] = this;
+}
+
+Communicator::~Communicator() {
+  const std::lock_guard lock(get_registry().mutex);
+  get_registry().communicators.erase({&engine_, context_});
+}
+
+Ref<Communicator> Communicator::create_world(Engine& engine) {
+  auto world =
+      make_ref<Communicator>(engine, kWorldContext, make_ref<Group>(0, 1, engine.get_placement().get_rank_count()));
+  world->set_name("MPI_COMM_WORLD");
+  return world;
+}
+
+Ref<Communicator> Communicator::create_self(Engine& engine) {
+  auto self = make_ref<Communicator>(engine, kSelfContext, make_ref<Group>(engine.get_rank(), 1, 1));
+  self->set_name("MPI_COMM_SELF");
+  return self;
+}
+
+Communicator* find_communicator(const Engine& engine, ContextId context) {
+  Registry& registry = get_registry();
+  const std::lock_guard lock(registry.mutex);
+  const auto entry = registry.communicators.find({&engine, context & ~ContextId{1}});
+  return entry == registry.communicators.end() ? nullptr : entry->second;
+}
+
+std::string describe_context(const Engine& engine, ContextId context) {
+  const ContextId first_context = context - context % kContextsPerAllocation;
+  const Communicator* communicator = find_communicator(engine, first_context);
+  if (communicator != nullptr && !communicator->get_name().empty()) return communicator->get_name();
+  return format_text("communicator #{}", first_context / kContextsPerAllocation);
+}
+
+}  // namespace libra

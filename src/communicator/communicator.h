@@ -1,0 +1,87 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+
+#include "base/ref.h"
+#include "communicator/group.h"
+#include "communicator/topology.h"
+#include "p2p/envelope.h"
+
+namespace libra {
+
+class Engine;
+
+using Hints = std::map<std::string, std::string>;
+
+// A group, or two disjoint groups, with a private matching space. The peers, which the rank arguments of
+// point-to-point calls name, are the remote group of an intercommunicator and the only group of an intracommunicator.
+// Collective construction is in src/construction.
+class Communicator : public RefCounted {
+ public:
+  // `group` contains the engine's rank. A non-null `remote_group` makes an intercommunicator.
+  Communicator(Engine& engine, ContextId context, Ref<const Group> group, Ref<const Group> remote_group = {});
+  ~Communicator() override;
+
+  static Ref<Communicator> create_world(Engine& engine);
+  static Ref<Communicator> create_self(Engine& engine);
+
+  Engine& get_engine() const { return engine_; }
+  ContextId get_context() const { return context_; }
+  ContextId get_library_context() const { return context_ + 1; }
+
+  int get_rank() const { return rank_; }
+  int get_size() const { return group_->get_size(); }
+  const Group& get_group() const { return *group_; }
+
+  int get_peer_count() const { return peer_group_->get_size(); }
+  const Group& get_peer_group() const { return *peer_group_; }
+  // `rank` is in [0, peer count).
+  int get_peer_world_rank(int rank) const { return peer_group_->get_world_rank(rank); }
+  // Returns kUndefined if `world_rank` is not a peer.
+  int find_peer_rank(int world_rank) const { return peer_group_->find_rank(world_rank); }
+
+  bool is_intercommunicator() const { return static_cast<bool>(local_communicator_); }
+  // Returns an intracommunicator of get_group() for the library's use: a private one for an intercommunicator, and
+  // this communicator otherwise.
+  Communicator& get_local_communicator() { return local_communicator_ ? *local_communicator_ : *this; }
+
+  const std::string& get_name() const { return name_; }
+  void set_name(std::string name) { name_ = std::move(name); }
+  const Hints& get_hints() const { return hints_; }
+  void set_hints(Hints hints) { hints_ = std::move(hints); }
+  // Returns null without a topology.
+  const Topology* get_topology() const { return topology_.get(); }
+  void set_topology(Ref<const Topology> topology) { topology_ = std::move(topology); }
+
+  // Numbers the collective calls on this communicator from 0; the n-th call has the same number on every member.
+  std::uint64_t take_collective_sequence() { return collective_count_++; }
+  std::uint64_t get_collective_count() const { return collective_count_; }
+
+  // State of the layers above, null until they set it. It must not hold a reference to this communicator.
+  Ref<RefCounted>& get_collective_cache() { return collective_cache_; }
+  Ref<RefCounted>& get_bindings_state() { return bindings_state_; }
+
+ private:
+  Engine& engine_;
+  ContextId context_;
+  Ref<const Group> group_;
+  Ref<const Group> peer_group_;
+  int rank_;
+  std::uint64_t collective_count_ = 0;
+  Ref<Communicator> local_communicator_;
+  Ref<const Topology> topology_;
+  std::string name_;
+  Hints hints_;
+  Ref<RefCounted> collective_cache_;
+  Ref<RefCounted> bindings_state_;
+};
+
+// Returns the live communicator that has `context` as its program or library context, or null.
+Communicator* find_communicator(const Engine& engine, ContextId context);
+
+// Names the communicator of `context` in diagnostics, also if it has no name, was freed or does not exist here yet.
+std::string describe_context(const Engine& engine, ContextId context);
+
+}  // namespace libra

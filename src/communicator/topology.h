@@ -1,0 +1,35 @@
+#pragma once
+
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "base/ref.h"
+
+namespace libra {
+
+enum class TopologyKind { kCartesian, kGraph, kDistributedGraph };
+
+// The immutable process topology of a communicator, as seen by this rank. Neighbours are ranks of that communicator,
+// in the order of the blocks of a neighbourhood collective, and may repeat.
+//
+// A Cartesian topology lists the lower and then the upper neighbour of each dimension, with kProcNull beyond a
+// nonperiodic boundary; the block sent to destination i is the block that this neighbour receives from source i ^ 1.
+// In a graph, repeated edges between two ranks match in list order.
+class Topology : public RefCounted {
+ public:
+  TopologyKind get_kind() const { return kind_; }
+  std::span<const int> get_sources() const { return sources_; }
+  std::span<const int> get_destinations() const { return destinations_; }
+
+ protected:
+  Topology(TopologyKind kind, std::vector<int> sources, std::vector<int> destinations)
+      : kind_(kind), sources_(std::move(sources)), destinations_(std::move(destinations)) {}
+
+ private:
+  TopologyKind kind_;
+  std::vector<int> sources_;
+  std::vector<int> destinations_;
+};
+
+}  // namespace libra
