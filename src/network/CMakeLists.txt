@@ -1,0 +1,1 @@
+libra_add_module(network libra_base external::sodium external::xxhash)

@@ -1,0 +1,40 @@
+// Non-blocking, close-on-exec TCP sockets.
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "base/bytes.h"
+#include "base/file_descriptor.h"
+#include "network/address.h"
+
+namespace libra {
+
+// Port 0 selects a free port. Throws an Error that names `address`.
+FileDescriptor open_listening_socket(const Address& address);
+
+Address get_socket_address(const FileDescriptor& socket);
+
+// Returns the local address of the route to `remote`, with port 0. Sends nothing. Throws if there is no route.
+Address find_local_address(const Address& remote);
+
+// Returns whether `address` belongs to an interface of this host.
+bool is_local_address(const Address& address);
+
+// These return an empty descriptor and set errno on failure. start_connect does not wait for the connection.
+FileDescriptor start_connect(const Address& address);
+FileDescriptor accept_connection(const FileDescriptor& listening_socket);
+
+// These return the transferred byte count, 0 if the call would block, or nothing if the connection has ended, in
+// which case errno holds the cause.
+inline constexpr std::size_t kMaxWriteViewCount = 32;
+std::optional<std::size_t> write_socket(const FileDescriptor& socket, std::span<const ByteView> views);
+std::optional<std::size_t> read_socket(const FileDescriptor& socket, MutableByteView buffer);
+
+// Returns whether TCP has doubled its retransmission timeout at least twice since the last acknowledgement.
+bool is_backing_off(const FileDescriptor& socket);
+
+// Closes `socket` with a reset, which discards its unsent data.
+void abort_connection(FileDescriptor& socket);
+
+}  // namespace libra
