@@ -1,0 +1,60 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "datatype/operation.h"
+
+namespace libra {
+
+// The plain, v and w forms of an operation are consecutive, in the order of BlockForm.
+enum class CollectiveKind : std::uint8_t {
+  kBarrier,
+  kBroadcast,
+  kReduce,
+  kAllreduce,
+  kScan,
+  kExscan,
+  kReduceScatterBlock,
+  kReduceScatter,
+  kGather,
+  kGatherv,
+  kScatter,
+  kScatterv,
+  kAllgather,
+  kAllgatherv,
+  kAlltoall,
+  kAlltoallv,
+  kAlltoallw,
+  kNeighborAllgather,
+  kNeighborAllgatherv,
+  kNeighborAlltoall,
+  kNeighborAlltoallv,
+  kNeighborAlltoallw,
+  kExactSum,
+  kAgreementCheck,
+};
+
+inline constexpr std::size_t kCollectiveKindCount = static_cast<std::size_t>(CollectiveKind::kAgreementCheck) + 1;
+
+// The name of the blocking MPI function.
+std::string_view get_kind_name(CollectiveKind kind);
+
+// The arguments that all members of a call must agree on. A field that does not apply keeps its default.
+struct CallSignature {
+  static constexpr int kNone = -1;
+
+  CollectiveKind kind = CollectiveKind::kBarrier;
+  int root = kNone;
+  std::int64_t byte_count = kNone;
+  std::uint64_t counts_hash = 0;  // of the counts that every member passes
+  OperationId operation = OperationId::kUser;
+  TypeId element_type = TypeId::kNone;  // set only with a predefined operation
+
+  std::uint64_t compute_hash() const;
+  // For example "MPI_Reduce(root=0, byte_count=8, op=MPI_SUM, datatype=MPI_DOUBLE)".
+  std::string describe() const;
+};
+
+}  // namespace libra
