@@ -1,0 +1,42 @@
+// The checkpoint calls of one rank. All but register_region and get_directory are collective over the world
+// communicator, and have the same outcome on every rank.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "communicator/communicator.h"
+#include "p2p/engine.h"
+
+namespace libra {
+
+class Checkpointer {
+ public:
+  // Does nothing if the job has no checkpoint directory. Otherwise it asks the agent, and no other rank, for the
+  // checkpoint of this attempt, and applies the mapping placement recorded in it.
+  Checkpointer(Engine& engine, Communicator& world);
+  ~Checkpointer();
+
+  // Adds a region to later saves and restores, or replaces the region that has this name.
+  void register_region(const std::string& name, void* buffer, std::int64_t byte_count);
+  // The absolute path of this rank's own files. The first call creates it with the files of the checkpoint.
+  std::string get_directory();
+
+  // Returns once the save is confirmed.
+  void save(std::int64_t step);
+  // Returns once the regions and files are copied. The request completes with the confirmation or with an error.
+  Ref<Request> start_save(std::int64_t step);
+  // Returns the step of the latest confirmed checkpoint, or nothing if there is none.
+  std::optional<std::int64_t> restore();
+
+  // Waits until no save is pending. MPI_Finalize calls it first; save, start_save and restore call it themselves.
+  void wait_for_pending_save();
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace libra
