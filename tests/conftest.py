@@ -1,0 +1,34 @@
+"""Fixtures of the tests that drive real processes."""
+
+import os
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from support.job import JobRunner
+from support.join_mode import create_key_file, reserve_port
+
+
+def pytest_runtest_setup(item: pytest.Item) -> None:
+    if item.get_closest_marker("large") and os.environ.get("LIBRA_LARGE_TESTS") != "1":
+        pytest.skip("set LIBRA_LARGE_TESTS=1 to run large tests")
+
+
+@pytest.fixture
+def runner(tmp_path_factory: pytest.TempPathFactory) -> Iterator[JobRunner]:
+    job_runner = JobRunner(tmp_path_factory.mktemp("output"))
+    yield job_runner
+    job_runner.kill_jobs()
+
+
+@pytest.fixture
+def key_file(tmp_path: Path) -> Path:
+    return create_key_file(tmp_path)
+
+
+@pytest.fixture
+def rendezvous() -> Iterator[str]:
+    """A loopback HOST:PORT that is reserved for this test."""
+    with reserve_port() as reservation:
+        yield f"127.0.0.1:{reservation.getsockname()[1]}"

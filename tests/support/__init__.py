@@ -1,0 +1,1 @@
+"""Utilities for tests that drive real processes."""

@@ -1,0 +1,46 @@
+"""Finds the processes of a job through a marker that they inherit in their environment."""
+
+import contextlib
+import os
+from dataclasses import dataclass
+from pathlib import Path
+
+MARKER_VARIABLE = "LIBRA_TEST_JOB_MARKER"
+
+
+@dataclass(frozen=True)
+class ProcessInfo:
+    pid: int
+    parent_pid: int
+    name: str
+    state: str
+    environment: dict[str, str]
+
+
+def read_process_info(pid: int) -> ProcessInfo | None:
+    """Returns None if the process has exited or belongs to another user."""
+    try:
+        entries = Path(f"/proc/{pid}/environ").read_text(errors="replace").split("\0")
+        head, _, tail = Path(f"/proc/{pid}/stat").read_text(errors="replace").rpartition(")")
+    except OSError:
+        return None
+    state, parent_pid = tail.split()[:2]
+    environment = dict(entry.partition("=")[::2] for entry in entries)
+    return ProcessInfo(pid, int(parent_pid), head.partition("(")[2], state, environment)
+
+
+def has_marker(pid: int, marker: str) -> bool:
+    try:
+        return f"{MARKER_VARIABLE}={marker}".encode() in Path(f"/proc/{pid}/environ").read_bytes()
+    except OSError:
+        return False
+
+
+def list_marked_processes(marker: str) -> list[ProcessInfo]:
+    pids = [int(name) for name in os.listdir("/proc") if name.isdigit() and has_marker(int(name), marker)]
+    return [process for process in map(read_process_info, pids) if process is not None]
+
+
+def send_signal_if_alive(pid: int, signal_number: int) -> None:
+    with contextlib.suppress(ProcessLookupError):
+        os.kill(pid, signal_number)
