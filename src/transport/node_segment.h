@@ -39,6 +39,10 @@ struct alignas(kCacheLineSize) RankStatus {
 };
 
 inline constexpr int kHeartbeatIntervalMs = 200;
+// The limit on a rank's rendezvous sends in progress.
+inline constexpr std::uint32_t kTransferSlotCount = 1 << 20;
+// The address range of a rank's send buffer. It exceeds the limit on its contents to absorb fragmentation.
+inline constexpr std::size_t kSendBufferRangeSize = 256 * kMiB;
 
 // The shared memory of one node for one attempt. It is a sparse memory file: pages are allocated on first use.
 // Endpoints 0 to local rank count - 1 are the ranks; the next one is the agent. All methods are thread-safe.
@@ -51,6 +55,8 @@ class NodeSegment {
   int get_first_rank() const { return first_rank_; }
   int get_local_rank_count() const { return local_rank_count_; }
   int get_agent_endpoint() const { return local_rank_count_; }
+  // Whether more of the job's processes may want to run on this machine than it has usable cores.
+  bool is_oversubscribed() const;
   int get_memory_descriptor() const { return memory_.get(); }
   // An eventfd that becomes readable when a rank wakes the agent's data thread.
   int get_agent_doorbell_descriptor() const { return agent_doorbell_.get(); }
@@ -67,6 +73,8 @@ class NodeSegment {
   std::vector<int> get_failed_ranks() const;
 
   Mailbox& get_mailbox(int endpoint) const;
+  // A futex that is nonzero while the endpoint sleeps.
+  std::atomic<std::uint32_t>& get_doorbell(int endpoint) const { return doorbells_[endpoint].is_sleeping; }
   // Wakes the endpoint if it sleeps.
   void wake_endpoint(int endpoint) const;
   std::atomic<std::uint64_t>& get_transfer_slot(int local_index, std::uint32_t slot_index) const;
@@ -75,6 +83,10 @@ class NodeSegment {
 
  private:
   struct Header;
+  struct Layout;
+  struct alignas(kCacheLineSize) Doorbell {
+    std::atomic<std::uint32_t> is_sleeping;
+  };
 
   NodeSegment(FileDescriptor memory, FileDescriptor agent_doorbell, NodeConfiguration configuration);
 
@@ -84,7 +96,13 @@ class NodeSegment {
   int first_rank_;
   int local_rank_count_;
   MemoryMapping mapping_;
+  Header* header_;
   const std::atomic<bool>* failure_flag_;
+  std::atomic<std::uint64_t>* failed_rank_bits_;
+  Doorbell* doorbells_;
+  RankStatus* rank_statuses_;
+  std::atomic<std::uint64_t>* transfer_slots_;
+  Mailbox* mailboxes_;
 };
 
 }  // namespace libra

@@ -1,0 +1,87 @@
+#include "transport/agent_connection.h"
+
+#include <fcntl.h>
+#include <poll.h>
+
+#include <csignal>
+#include <cstdlib>
+
+namespace libra {
+namespace {
+
+int read_integer_variable(const char* name) {
+  const char* value = std::getenv(name);
+  if (value == nullptr) throw_error(ErrorClass::kOther, "the environment variable {} from mpiexec is missing", name);
+  return std::atoi(value);
+}
+
+// Programs that the rank starts inherit neither the descriptor nor the variable.
+FileDescriptor take_inherited_descriptor(const char* variable) {
+  const int descriptor = read_integer_variable(variable);
+  if (::fcntl(descriptor, F_SETFD, FD_CLOEXEC) < 0) {
+    throw_error(ErrorClass::kOther, "{}={} is not an open descriptor: a program between mpiexec and this one closed it",
+                variable, descriptor);
+  }
+  ::unsetenv(variable);
+  return FileDescriptor(descriptor);
+}
+
+NodeSegment open_segment() {
+  if (std::getenv(kSegmentDescriptorVariable) == nullptr) return NodeSegment::create({Placement::create_even(1, 1)});
+  FileDescriptor memory = take_inherited_descriptor(kSegmentDescriptorVariable);
+  return NodeSegment::attach(std::move(memory), take_inherited_descriptor(kDoorbellDescriptorVariable));
+}
+
+// Also ends the rank when its agent is gone, which covers ranks that a wrapper script started.
+[[noreturn]] void run_heartbeat(RankStatus* status, int control_descriptor) {
+  for (pollfd control{control_descriptor, 0, 0};; status->heartbeat_count.fetch_add(1, std::memory_order_relaxed)) {
+    if (::poll(&control, 1, kHeartbeatIntervalMs) <= 0) continue;
+    if ((control.revents & POLLHUP) != 0) ::kill(::getpid(), SIGKILL);
+    control.fd = -1;  // The program closed the descriptor.
+  }
+}
+
+// The thread blocks all signals, so the program's handlers run on the program's threads.
+void start_heartbeat_thread(RankStatus& status, int control_descriptor) {
+  sigset_t all_signals;
+  sigset_t previous_signals;
+  ::sigfillset(&all_signals);
+  ::pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
+  std::thread(run_heartbeat, &status, control_descriptor).detach();
+  ::pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
+}
+
+}  // namespace
+
+AgentConnection::AgentConnection() : segment_(open_segment()) {
+  if (std::getenv(kControlDescriptorVariable) == nullptr) return;
+  socket_.emplace(take_inherited_descriptor(kControlDescriptorVariable));
+  rank_ = read_integer_variable("LIBRA_RANK");
+  if (rank_ < segment_.get_first_rank() || rank_ >= segment_.get_first_rank() + segment_.get_local_rank_count()) {
+    throw_error(ErrorClass::kOther, "LIBRA_RANK={} is not a rank of this node", rank_);
+  }
+  RankPhase expected_phase = RankPhase::kBeforeInit;
+  if (!get_status().phase.compare_exchange_strong(expected_phase, RankPhase::kRunning)) {
+    throw_error(ErrorClass::kOther, "another process has already called MPI_Init as rank {}", rank_);
+  }
+  start_heartbeat_thread(get_status(), socket_->get_descriptor());
+}
+
+void AgentConnection::send_message(ControlService service, ByteView body, int attachment) const {
+  if (socket_) socket_->send_message(service, body, attachment);
+}
+
+std::optional<ControlMessage> AgentConnection::receive_message(ControlService service) {
+  const std::uint32_t notification_count = get_status().notification_count.load();
+  if (std::exchange(seen_notification_count_, notification_count) != notification_count) {
+    while (auto message = socket_->receive_message()) received_messages_.push_back(std::move(*message));
+  }
+  const auto position = std::find_if(received_messages_.begin(), received_messages_.end(),
+                                     [&](const ControlMessage& message) { return message.service == service; });
+  if (position == received_messages_.end()) return std::nullopt;
+  ControlMessage message = std::move(*position);
+  received_messages_.erase(position);
+  return message;
+}
+
+}  // namespace libra

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <sched.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/clock.h"
+
+namespace libra {
+
+// Paces a polling loop that finds nothing to do: it spins, then yields the core, then tells the caller to sleep.
+// It never spins when processes outnumber cores. journal/waiting.md has the measurements behind the durations.
+class Backoff {
+ public:
+  explicit Backoff(bool is_oversubscribed)
+      : spin_count_(is_oversubscribed ? 0 : kSpinCount),
+        yield_duration_(is_oversubscribed ? kOversubscribedYieldDuration : kYieldDuration) {}
+
+  void reset() { idle_count_ = 0; }
+
+  // Spins briefly and returns true, until the spinning phase is over.
+  bool try_spin() {
+    if (idle_count_ >= spin_count_) return false;
+    ++idle_count_;
+#if defined(__x86_64__)
+    __builtin_ia32_pause();
+#elif defined(__aarch64__)
+    asm volatile("isb");
+#endif
+    return true;
+  }
+
+  // Yields the core and returns true, until the yielding phase is over.
+  bool try_yield(TimePoint now) {
+    if (idle_count_ == spin_count_) {
+      ++idle_count_;
+      idle_start_ = now;
+      sleep_timeout_ = kFirstSleepTimeout;
+    }
+    if (now - idle_start_ >= yield_duration_) return false;
+    ::sched_yield();
+    return true;
+  }
+
+  // The timeouts double, so that a lost wake-up costs little and an idle process wakes rarely.
+  Duration take_sleep_timeout() {
+    return std::exchange(sleep_timeout_, std::min(2 * sleep_timeout_, kMaxSleepTimeout));
+  }
+
+ private:
+  static constexpr int kSpinCount = 500;
+  static constexpr Duration kYieldDuration = std::chrono::milliseconds(2);
+  static constexpr Duration kOversubscribedYieldDuration = std::chrono::microseconds(200);
+  static constexpr Duration kFirstSleepTimeout = std::chrono::milliseconds(4);
+  static constexpr Duration kMaxSleepTimeout = std::chrono::milliseconds(500);
+
+  int spin_count_;
+  Duration yield_duration_;
+  int idle_count_ = 0;
+  TimePoint idle_start_;
+  Duration sleep_timeout_ = kFirstSleepTimeout;
+};
+
+}  // namespace libra

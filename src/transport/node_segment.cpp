@@ -1,0 +1,157 @@
+#include "transport/node_segment.h"
+
+#include <linux/futex.h>
+#include <sys/eventfd.h>
+#include <sys/syscall.h>
+
+#include <cstring>
+#include <mutex>
+
+#include "base/usable_cores.h"
+#include "transport/mailbox.h"
+
+namespace libra {
+namespace {
+
+// Changes with the layout of the segment, the mailboxes or the packets.
+constexpr std::uint64_t kLayoutVersion = 0x4c69'6272'6100'0001;
+constexpr std::size_t kPageAlignment = 64 * kKiB;
+// The first slots of all ranks are adjacent, so a receiver of many ranks' messages maps few pages.
+constexpr std::uint32_t kSlotsPerCacheLine = kCacheLineSize / sizeof(std::uint64_t);
+
+// The start of the memory file. The encoded configuration follows it.
+struct Preamble {
+  std::uint64_t layout_version;
+  std::uint64_t configuration_size;
+};
+
+}  // namespace
+
+struct NodeSegment::Header {
+  int usable_core_count;
+  std::atomic<bool> has_failure;
+  ErrorClass failure_class;
+  char failure_text[512];
+};
+
+// Offsets in the memory file. Everything before the send buffers is mapped by every process.
+struct NodeSegment::Layout {
+  explicit Layout(const NodeConfiguration& configuration) {
+    const std::size_t rank_count = configuration.placement.get_local_rank_count(configuration.node_index);
+    header = round_up(sizeof(Preamble) + encode(configuration).size(), kCacheLineSize);
+    failed_rank_bits = round_up(header + sizeof(Header), kCacheLineSize);
+    doorbells = round_up(failed_rank_bits + configuration.placement.get_rank_count() / 8 + 8, kCacheLineSize);
+    rank_statuses = doorbells + (rank_count + 1) * sizeof(Doorbell);
+    transfer_slots = rank_statuses + rank_count * sizeof(RankStatus);
+    mailboxes = round_up(transfer_slots + rank_count * kTransferSlotCount * sizeof(std::uint64_t), kPageAlignment);
+    send_buffers = round_up(mailboxes + (rank_count + 1) * sizeof(Mailbox), kPageAlignment);
+    end = send_buffers + rank_count * kSendBufferRangeSize;
+  }
+
+  std::size_t header, failed_rank_bits, doorbells, rank_statuses, transfer_slots, mailboxes, send_buffers, end;
+};
+
+NodeSegment NodeSegment::create(const NodeConfiguration& configuration) {
+  const int rank_count = configuration.placement.get_local_rank_count(configuration.node_index);
+  if (rank_count > kMaxLocalRankCount) {
+    throw_error(ErrorClass::kArgument, "{} ranks on one node exceed the limit of {}", rank_count, kMaxLocalRankCount);
+  }
+  FileDescriptor doorbell(check_system_call(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd"));
+  NodeSegment segment(create_memory_file("libra-node", Layout(configuration).end), std::move(doorbell), configuration);
+  const Bytes encoded = encode(configuration);
+  std::byte* start = segment.mapping_.get_bytes().data();
+  new (start) Preamble{kLayoutVersion, encoded.size()};
+  std::memcpy(start + sizeof(Preamble), encoded.data(), encoded.size());
+  segment.header_->usable_core_count = count_usable_cores();
+  return segment;
+}
+
+NodeSegment NodeSegment::attach(FileDescriptor memory, FileDescriptor agent_doorbell) {
+  Preamble preamble{};
+  check_system_call(::pread(memory.get(), &preamble, sizeof preamble, 0), "read the node's shared memory");
+  if (preamble.layout_version != kLayoutVersion) {
+    throw_error(ErrorClass::kOther, "libmpi_abi.so.1 and mpiexec come from different versions of Libra");
+  }
+  Bytes encoded(preamble.configuration_size);
+  check_system_call(::pread(memory.get(), encoded.data(), encoded.size(), sizeof preamble), "read the configuration");
+  return {std::move(memory), std::move(agent_doorbell), decode<NodeConfiguration>(encoded)};
+}
+
+NodeSegment::NodeSegment(FileDescriptor memory, FileDescriptor agent_doorbell, NodeConfiguration configuration)
+    : memory_(std::move(memory)),
+      agent_doorbell_(std::move(agent_doorbell)),
+      configuration_(std::move(configuration)),
+      first_rank_(configuration_.placement.get_first_rank(configuration_.node_index)),
+      local_rank_count_(configuration_.placement.get_local_rank_count(configuration_.node_index)) {
+  const Layout layout(configuration_);
+  mapping_ = MemoryMapping(memory_.get(), 0, layout.send_buffers);
+  std::byte* start = mapping_.get_bytes().data();
+  header_ = reinterpret_cast<Header*>(start + layout.header);
+  failure_flag_ = &header_->has_failure;
+  failed_rank_bits_ = reinterpret_cast<std::atomic<std::uint64_t>*>(start + layout.failed_rank_bits);
+  doorbells_ = reinterpret_cast<Doorbell*>(start + layout.doorbells);
+  rank_statuses_ = reinterpret_cast<RankStatus*>(start + layout.rank_statuses);
+  transfer_slots_ = reinterpret_cast<std::atomic<std::uint64_t>*>(start + layout.transfer_slots);
+  mailboxes_ = reinterpret_cast<Mailbox*>(start + layout.mailboxes);
+}
+
+bool NodeSegment::is_oversubscribed() const {
+  // The agent of a one-node job has no data thread.
+  const int idle_process_count = configuration_.placement.get_node_count() == 1 ? 1 : 0;
+  return configuration_.host_process_count - idle_process_count > header_->usable_core_count;
+}
+
+RankStatus& NodeSegment::get_rank_status(int local_index) const { return rank_statuses_[local_index]; }
+
+void NodeSegment::notify_rank(int local_index) const {
+  rank_statuses_[local_index].notification_count.fetch_add(1);
+  wake_endpoint(local_index);
+}
+
+void NodeSegment::publish_failure(const Error& error, const std::vector<int>& failed_ranks) const {
+  static std::mutex mutex;  // Only threads of the agent publish.
+  const std::lock_guard lock(mutex);
+  for (const int rank : failed_ranks) {
+    LIBRA_ASSERT(rank >= 0 && rank < configuration_.placement.get_rank_count());
+    failed_rank_bits_[rank / 64].fetch_or(std::uint64_t{1} << rank % 64);
+  }
+  if (has_failure()) return;
+  header_->failure_class = error.get_class();
+  std::string_view(error.what()).copy(header_->failure_text, sizeof header_->failure_text - 1);
+  header_->has_failure.store(true);
+  for (int endpoint = 0; endpoint < local_rank_count_; ++endpoint) wake_endpoint(endpoint);
+}
+
+Error NodeSegment::get_failure() const { return {header_->failure_class, header_->failure_text}; }
+
+std::vector<int> NodeSegment::get_failed_ranks() const {
+  std::vector<int> ranks;
+  for (int rank = 0; rank < configuration_.placement.get_rank_count(); ++rank) {
+    if ((failed_rank_bits_[rank / 64].load() >> rank % 64 & 1) != 0) ranks.push_back(rank);
+  }
+  return ranks;
+}
+
+Mailbox& NodeSegment::get_mailbox(int endpoint) const { return mailboxes_[endpoint]; }
+
+void NodeSegment::wake_endpoint(int endpoint) const {
+  auto& doorbell = get_doorbell(endpoint);
+  if (doorbell.load() == 0 || doorbell.exchange(0) == 0) return;
+  if (endpoint == get_agent_endpoint()) {
+    ::eventfd_write(agent_doorbell_.get(), 1);
+  } else {
+    ::syscall(SYS_futex, &doorbell, FUTEX_WAKE, 1);
+  }
+}
+
+std::atomic<std::uint64_t>& NodeSegment::get_transfer_slot(int local_index, std::uint32_t slot_index) const {
+  LIBRA_ASSERT(slot_index < kTransferSlotCount);
+  const std::size_t line_index = std::size_t{slot_index} / kSlotsPerCacheLine * local_rank_count_ + local_index;
+  return transfer_slots_[line_index * kSlotsPerCacheLine + slot_index % kSlotsPerCacheLine];
+}
+
+std::size_t NodeSegment::get_send_buffer_offset(int local_index) const {
+  return mapping_.get_bytes().size() + local_index * kSendBufferRangeSize;
+}
+
+}  // namespace libra

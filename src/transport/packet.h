@@ -1,0 +1,57 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/bytes.h"
+
+namespace libra {
+
+// Packets from one rank to another arrive in order. docs/architecture.md describes the protocols.
+enum class PacketKind : std::uint8_t {
+  kEager,         // message: the envelope and the first payload fragment
+  kEagerData,     // the next fragment of the source's last kEager message
+  kRendezvous,    // message: the envelope alone; the payload is the index of the sender's transfer slot
+  kClearance,     // transfer: the receiver accepts a byte range
+  kServed,        // transfer: a kClearance that the sender's node has answered from the send buffer
+  kData,          // transfer: a fragment of a cleared range
+  kCancel,        // message: withdraws a kRendezvous; the payload is the slot index
+  kCancelled,     // transfer: the withdrawal succeeded
+  kCredit,        // only returns credit
+  kCreditGrant,   // amount: raises the destination's allowance
+  kCreditRecall,  // asks the destination to give up unused allowance
+  kCreditYield,   // amount: the answer to kCreditRecall
+  kLaneSwitch,    // amount: the index of the lane that carries the endpoint's later packets; internal to Port
+};
+
+struct MessageFields {
+  std::uint64_t context;
+  std::int32_t tag;
+  std::uint32_t signature;
+  std::int64_t byte_count;
+};
+
+struct TransferFields {
+  std::uint32_t slot_index;
+  std::uint32_t receive_index;
+  std::int64_t begin_offset;
+  std::int64_t end_offset;
+};
+
+struct PacketHeader {
+  PacketKind kind;
+  bool is_last_range;        // of a transfer
+  std::uint16_t save_count;  // the sender's, modulo 2^16, when it started the message
+  std::int32_t source;       // world ranks
+  std::int32_t destination;
+  std::uint32_t returned_credit;
+  union {
+    MessageFields message;
+    TransferFields transfer;
+    std::uint32_t amount;
+  };
+};
+static_assert(sizeof(PacketHeader) == 40);
+
+inline constexpr std::size_t kMaxPayloadSize = 64 * kKiB;
+
+}  // namespace libra

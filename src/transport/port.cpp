@@ -1,0 +1,141 @@
+#include "transport/port.h"
+
+#include <linux/futex.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+
+#include <bit>
+#include <optional>
+
+namespace libra {
+namespace {
+
+constexpr std::uint32_t kPacketCountBeforeLane = 8;
+constexpr std::size_t kMaxMappedMailboxCount = 256;
+
+bool is_within_capacity(RingPosition end, RingPosition consumed) {
+  return end.slot_count - consumed.slot_count <= kRingSlotCount &&
+         end.byte_count - consumed.byte_count <= kRingDataSize;
+}
+
+// Takes the lowest free block, which keeps the working set small.
+int allocate_block(Mailbox& mailbox) {
+  std::uint64_t used_blocks = 0;
+  while (used_blocks != ~std::uint64_t{0}) {
+    const int index = std::countr_one(used_blocks);
+    if (mailbox.used_blocks.compare_exchange_weak(used_blocks, used_blocks | std::uint64_t{1} << index,
+                                                  std::memory_order_acquire, std::memory_order_relaxed)) {
+      return index;
+    }
+  }
+  return kNoBlock;
+}
+
+std::optional<RingPosition> reserve_in_shared_ring(Ring& ring, std::size_t payload_size) {
+  for (;;) {
+    // Reading `consumed` first keeps it at or behind `start`.
+    const RingPosition consumed = ring.consumed.load(std::memory_order_acquire);
+    RingPosition start = ring.reserved.load(std::memory_order_relaxed);
+    const RingPosition end = advance_position(start, payload_size);
+    if (!is_within_capacity(end, consumed)) return std::nullopt;
+    if (ring.reserved.compare_exchange_weak(start, end, std::memory_order_relaxed)) return end;
+  }
+}
+
+}  // namespace
+
+Port::Port(const NodeSegment& segment, int endpoint)
+    : segment_(segment),
+      endpoint_(endpoint),
+      mailbox_(segment.get_mailbox(endpoint)),
+      doorbell_(segment.get_doorbell(endpoint)),
+      readers_{{&mailbox_.shared_ring, {}}},
+      writers_(segment.get_local_rank_count() + 1) {}
+
+Port::Reservation Port::reserve(int endpoint, std::size_t payload_size) {
+  Writer* writer = writers_[endpoint].get();
+  if (writer == nullptr || writer->lane == nullptr) writer = &prepare_writer(endpoint);
+  if (payload_size <= kMaxRingPayloadSize) return reserve_slot(*writer, payload_size, kNoBlock);
+  const int block_index = allocate_block(*writer->mailbox);
+  if (block_index == kNoBlock) return {};
+  const Reservation reservation = reserve_slot(*writer, payload_size, block_index);
+  if (reservation.slot == nullptr) release_block(*writer->mailbox, block_index);
+  return reservation;
+}
+
+Port::Reservation Port::reserve_slot(Writer& writer, std::size_t payload_size, int block_index) {
+  Ring& ring = writer.lane != nullptr ? *writer.lane : writer.mailbox->shared_ring;
+  RingPosition end;
+  if (writer.lane != nullptr) {
+    end = advance_position(writer.reserved, payload_size);
+    if (!is_within_capacity(end, writer.consumed)) {
+      writer.consumed = ring.consumed.load(std::memory_order_acquire);
+      if (!is_within_capacity(end, writer.consumed)) return {};
+    }
+    writer.reserved = end;
+  } else if (const auto shared_end = reserve_in_shared_ring(ring, payload_size)) {
+    end = *shared_end;
+    ++writer.shared_packet_count;
+  } else {
+    return {};
+  }
+  RingSlot& slot = ring.slots[(end.slot_count - 1) % kRingSlotCount];
+  slot.payload_size = static_cast<std::uint32_t>(payload_size);
+  if (block_index != kNoBlock) slot.block_index = block_index;
+  return {&slot, writer.mailbox->locate_payload(ring, slot, end), end.slot_count};
+}
+
+Port::Writer& Port::prepare_writer(int endpoint) {
+  auto& writer = writers_[endpoint];
+  if (!writer) writer = std::make_unique<Writer>(Writer{&segment_.get_mailbox(endpoint)});
+  if (!writer->is_mapped) limit_mapped_mailboxes(endpoint);
+  if (writer->shared_packet_count >= kPacketCountBeforeLane &&
+      writer->mailbox->claimed_lane_count.load(std::memory_order_relaxed) < kLaneCount) {
+    switch_to_lane(endpoint, *writer);
+  }
+  return *writer;
+}
+
+// The receiver polls the lane only after it has read this announcement, and so after all earlier packets.
+void Port::switch_to_lane(int endpoint, Writer& writer) {
+  const Reservation reservation = reserve_slot(writer, 0, kNoBlock);
+  if (reservation.slot == nullptr) return;
+  const std::uint32_t lane_index = writer.mailbox->claimed_lane_count.fetch_add(1, std::memory_order_relaxed);
+  if (lane_index < kLaneCount) writer.lane = &writer.mailbox->lanes[lane_index];
+  publish(endpoint, reservation, {.kind = PacketKind::kLaneSwitch, .amount = lane_index});
+}
+
+// Every mailbox that a rank writes to adds pages to its resident set. With thousands of ranks on a node that would
+// exceed the bound for an incast, so the least recently added mailbox is unmapped until its next use.
+void Port::limit_mapped_mailboxes(int endpoint) {
+  writers_[endpoint]->is_mapped = true;
+  mapped_endpoints_.push_back(endpoint);
+  if (mapped_endpoints_.size() <= kMaxMappedMailboxCount) return;
+  Writer& oldest = *writers_[mapped_endpoints_.front()];
+  mapped_endpoints_.pop_front();
+  oldest.is_mapped = false;
+  if (oldest.lane == nullptr) ::madvise(oldest.mailbox, sizeof(Mailbox), MADV_DONTNEED);
+}
+
+void Port::request_space_notification(int endpoint) {
+  Mailbox& destination = segment_.get_mailbox(endpoint);
+  destination.space_waiters[endpoint_ / 64].fetch_or(std::uint64_t{1} << endpoint_ % 64);
+  destination.has_space_waiters.store(true);
+}
+
+void Port::wake_space_waiters() {
+  mailbox_.has_space_waiters.store(false);
+  for (int word_index = 0; word_index <= segment_.get_agent_endpoint() / 64; ++word_index) {
+    for (std::uint64_t bits = mailbox_.space_waiters[word_index].exchange(0); bits != 0; bits &= bits - 1) {
+      segment_.wake_endpoint(word_index * 64 + std::countr_zero(bits));
+    }
+  }
+}
+
+void Port::sleep(Duration timeout) {
+  const auto timeout_ns = std::chrono::nanoseconds(timeout).count();
+  const timespec relative_timeout{timeout_ns / 1'000'000'000, timeout_ns % 1'000'000'000};
+  ::syscall(SYS_futex, &doorbell_, FUTEX_WAIT, 1, &relative_timeout);
+}
+
+}  // namespace libra

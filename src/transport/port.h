@@ -1,0 +1,139 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include "base/clock.h"
+#include "transport/mailbox.h"
+#include "transport/node_segment.h"
+
+namespace libra {
+
+// A packet in this endpoint's mailbox. It is valid until the handler returns.
+struct Packet {
+  const PacketHeader& header;
+  ByteView payload;
+  // The block that holds the payload, or kNoBlock. A handler that keeps the block replaces the index with kNoBlock
+  // and calls Port::release_block later.
+  int block_index;
+};
+
+inline constexpr int kNoBlock = -1;
+
+// One endpoint's access to the mailboxes of its node. Nothing here blocks, except sleep.
+class Port {
+ public:
+  Port(const NodeSegment& segment, int endpoint);
+
+  // Writes a packet whose payload `fill(MutableByteView)` produces. Returns false if the destination has no space.
+  template <typename Fill>
+  bool try_send(int endpoint, const PacketHeader& header, std::size_t payload_size, const Fill& fill) {
+    const Reservation reservation = reserve(endpoint, payload_size);
+    if (reservation.slot == nullptr) return false;
+    if (payload_size > 0) fill(MutableByteView(reservation.payload, payload_size));
+    publish(endpoint, reservation, header);
+    return true;
+  }
+
+  // Calls `handler(Packet&)` for queued packets, in order for each sender. Returns whether there were any.
+  // The handler may send, but not poll.
+  template <typename Handler>
+  bool poll(Handler&& handler) {
+    bool has_progress = false;
+    for (std::size_t index = 0; index < reader_count_; ++index) {
+      if (!readers_[index].has_packet()) continue;
+      consume_packets(readers_[index], handler);
+      has_progress = true;
+    }
+    if (mailbox_.has_space_waiters.load(std::memory_order_relaxed) && has_progress) wake_space_waiters();
+    return has_progress;
+  }
+
+  void release_block(int block_index) { release_block(mailbox_, block_index); }
+  std::uint64_t get_sent_packet_count() const { return sent_packet_count_; }
+
+  // To sleep: call request_space_notification for each full destination, then announce_sleep, then poll and retry the
+  // sends once more, then sleep (a rank) or wait for the doorbell descriptor (the agent), then cancel_sleep.
+  // Senders publish without a fence, so a wake-up can be lost in a window of nanoseconds: the first sleep must be
+  // short.
+  void request_space_notification(int endpoint);
+  void announce_sleep() { doorbell_.store(1, std::memory_order_seq_cst); }
+  void sleep(Duration timeout);
+  void cancel_sleep() { doorbell_.store(0, std::memory_order_relaxed); }
+
+ private:
+  static constexpr int kMaxBatchSize = kRingSlotCount / 4;
+
+  struct Reader {
+    Ring* ring;
+    RingPosition position;
+
+    RingSlot& get_slot() const { return ring->slots[position.slot_count % kRingSlotCount]; }
+    bool has_packet() const { return get_slot().sequence.load(std::memory_order_acquire) == position.slot_count + 1; }
+  };
+
+  struct Writer {
+    Mailbox* mailbox;
+    Ring* lane;             // null while on the shared ring
+    RingPosition reserved;  // in the lane
+    RingPosition consumed;  // the last value read from the lane
+    std::uint32_t shared_packet_count;
+    bool is_mapped;
+  };
+
+  struct Reservation {
+    RingSlot* slot;
+    std::byte* payload;
+    std::uint32_t sequence;
+  };
+
+  template <typename Handler>
+  void consume_packets(Reader& reader, Handler& handler) {
+    for (int count = 0; count < kMaxBatchSize && reader.has_packet(); ++count) {
+      RingSlot& slot = reader.get_slot();
+      reader.position = advance_position(reader.position, slot.payload_size);
+      if (slot.header.kind == PacketKind::kLaneSwitch) {
+        // The index is out of range if other senders claimed the last lanes first.
+        if (slot.header.amount < kLaneCount) readers_[reader_count_++] = {&mailbox_.lanes[slot.header.amount], {}};
+        continue;
+      }
+      Packet packet{slot.header,
+                    {mailbox_.locate_payload(*reader.ring, slot, reader.position), slot.payload_size},
+                    slot.payload_size > kMaxRingPayloadSize ? static_cast<int>(slot.block_index) : kNoBlock};
+      handler(packet);
+      if (packet.block_index != kNoBlock) release_block(packet.block_index);
+    }
+    reader.ring->consumed.store(reader.position, std::memory_order_release);
+  }
+
+  void publish(int endpoint, const Reservation& reservation, const PacketHeader& header) {
+    reservation.slot->header = header;
+    reservation.slot->sequence.store(reservation.sequence, std::memory_order_release);
+    ++sent_packet_count_;
+    if (segment_.get_doorbell(endpoint).load(std::memory_order_relaxed) != 0) segment_.wake_endpoint(endpoint);
+  }
+
+  static void release_block(Mailbox& mailbox, int block_index) {
+    mailbox.used_blocks.fetch_and(~(std::uint64_t{1} << block_index), std::memory_order_release);
+  }
+
+  Reservation reserve(int endpoint, std::size_t payload_size);
+  static Reservation reserve_slot(Writer& writer, std::size_t payload_size, int block_index);
+  Writer& prepare_writer(int endpoint);
+  void switch_to_lane(int endpoint, Writer& writer);
+  void limit_mapped_mailboxes(int endpoint);
+  void wake_space_waiters();
+
+  const NodeSegment& segment_;
+  const int endpoint_;
+  Mailbox& mailbox_;
+  std::atomic<std::uint32_t>& doorbell_;
+  std::size_t reader_count_ = 1;
+  Reader readers_[1 + kLaneCount];
+  std::vector<std::unique_ptr<Writer>> writers_;
+  std::deque<int> mapped_endpoints_;
+  std::uint64_t sent_packet_count_ = 0;
+};
+
+}  // namespace libra
