@@ -1,5 +1,7 @@
 #include "communicator/communicator.h"
 
+#include <algorithm>
+#include <map>
 #include <mutex>
 
 #include "communicator/context.h"
@@ -53,6 +55,24 @@ Ref<Communicator> Communicator::create_self(Engine& engine) {
   auto self = make_ref<Communicator>(engine, kSelfContext, make_ref<Group>(engine.get_rank(), 1, 1));
   self->set_name("MPI_COMM_SELF");
   return self;
+}
+
+Communicator& Communicator::get_union_communicator() {
+  if (!is_intercommunicator()) return *this;
+  if (!union_communicator_) {
+    const bool is_first = group_->get_world_rank(0) < peer_group_->get_world_rank(0);
+    const Ref<const Group> members =
+        is_first ? unite_groups(*group_, *peer_group_) : unite_groups(*peer_group_, *group_);
+    union_communicator_ = make_ref<Communicator>(engine_, context_ + kUnionContextOffset, members);
+  }
+  return *union_communicator_;
+}
+
+Comparison compare_communicators(const Communicator& first, const Communicator& second) {
+  if (&first == &second) return Comparison::kIdentical;
+  if (first.is_intercommunicator() != second.is_intercommunicator()) return Comparison::kUnequal;
+  return std::max({Comparison::kCongruent, compare_groups(first.get_group(), second.get_group()),
+                   compare_groups(first.get_peer_group(), second.get_peer_group())});
 }
 
 Communicator* find_communicator(const Engine& engine, ContextId context) {

@@ -1,19 +1,18 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <string>
 
 #include "base/ref.h"
 #include "communicator/group.h"
+#include "communicator/group_operations.h"
+#include "communicator/hints.h"
 #include "communicator/topology.h"
 #include "p2p/envelope.h"
 
 namespace libra {
 
 class Engine;
-
-using Hints = std::map<std::string, std::string>;
 
 // A group, or two disjoint groups, with a private matching space. The peers, which the rank arguments of
 // point-to-point calls name, are the remote group of an intercommunicator and the only group of an intracommunicator.
@@ -46,6 +45,8 @@ class Communicator : public RefCounted {
   // Returns an intracommunicator of get_group() for the library's use: a private one for an intercommunicator, and
   // this communicator otherwise.
   Communicator& get_local_communicator() { return local_communicator_ ? *local_communicator_ : *this; }
+  // The same for the members of both groups. The group whose rank 0 has the lower world rank comes first.
+  Communicator& get_union_communicator();
 
   const std::string& get_name() const { return name_; }
   void set_name(std::string name) { name_ = std::move(name); }
@@ -71,12 +72,16 @@ class Communicator : public RefCounted {
   int rank_;
   std::uint64_t collective_count_ = 0;
   Ref<Communicator> local_communicator_;
+  Ref<Communicator> union_communicator_;
   Ref<const Topology> topology_;
   std::string name_;
   Hints hints_;
   Ref<RefCounted> collective_cache_;
   Ref<RefCounted> bindings_state_;
 };
+
+// Returns kIdentical for one object and kCongruent for two with identical groups.
+Comparison compare_communicators(const Communicator& first, const Communicator& second);
 
 // Returns the live communicator that has `context` as its program or library context, or null.
 Communicator* find_communicator(const Engine& engine, ContextId context);

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+namespace libra {
+
+// The info keys and values of a communicator.
+using Hints = std::map<std::string, std::string>;
+
+inline constexpr const char* kGridExtentsKey = "libra_grid_extents";
+
+// Returns `hints` updated with those of `requested_hints` that the library knows. Throws if the grid extents are
+// malformed; a standard assertion whose value is not a boolean is ignored, as the standard permits.
+Hints merge_hints(Hints hints, const Hints& requested_hints);
+
+// Returns the cell counts of the program's grid, which are positive, or an empty list without that hint.
+std::vector<std::int64_t> parse_grid_extents(const Hints& hints);
+
+}  // namespace libra
