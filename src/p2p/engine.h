@@ -7,29 +7,11 @@
 #include "base/placement.h"
 #include "datatype/typed_buffer.h"
 #include "p2p/request.h"
+#include "p2p/send_mode.h"
 
 namespace libra {
 
 class AgentConnection;
-
-enum class SendMode {
-  kStandard,     // may complete from the send buffer; also serves ready mode
-  kSynchronous,  // completes only after a receive has matched it
-  kBuffered,     // like kStandard, but uses the send buffer at once and ignores --strict-send
-  kLibrary,      // eager or rendezvous; never uses the send buffer and ignores --strict-send
-};
-
-// A message that a matched probe removed from the unexpected queue.
-struct MatchedMessage {
-  Completion completion;
-  std::uint32_t index = 0;
-};
-
-// A message that arrived and that no receive has matched. envelope.peer is its source.
-struct UnreceivedMessage {
-  Envelope envelope;
-  std::int64_t byte_count = 0;
-};
 
 // This rank's part of the check that no message of the program crosses a save. None does if the balances of all
 // ranks sum to zero and no rank has a crossing message.
@@ -77,7 +59,7 @@ class Engine {
 
   // Starts the next save interval: later sends carry a higher save count.
   SaveBoundary pass_save_boundary();
-  // Envelopes of all contexts that this rank sent minus those that arrived here.
+  // The program's messages that this rank sent minus those whose envelopes arrived here.
   std::int64_t get_envelope_balance() const;
   std::vector<UnreceivedMessage> list_unreceived_messages() const;
   // Returns once every queued packet has left this rank and every matched receive has its data.

@@ -21,6 +21,18 @@ struct Completion {
   std::optional<Error> error;
 };
 
+// A message that a matched probe removed from the unexpected queue.
+struct MatchedMessage {
+  Completion completion;
+  std::uint32_t index = 0;
+};
+
+// A message that arrived and that no receive has matched. envelope.peer is its source.
+struct UnreceivedMessage {
+  Envelope envelope;
+  std::int64_t byte_count = 0;
+};
+
 // One incomplete send or receive that a request needs: an edge of the wait-for graph.
 struct PendingOperation {
   bool is_send = false;

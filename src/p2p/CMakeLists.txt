@@ -1,0 +1,1 @@
+libra_add_module(p2p libra_datatype libra_transport)

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+
+#include "p2p/peer_table.h"
+#include "transport/port.h"
+
+namespace libra {
+
+// Writes this rank's packets in order. Work for an endpoint without space waits in that endpoint's backlog, whose
+// length is bounded by the program's open requests and the messages that credit allows.
+class Outbox {
+ public:
+  Outbox(Port& port, int rank) : port_(port), rank_(rank) {}
+
+  bool has_backlog() const { return !backlogs_.empty(); }
+  bool has_backlog(const Peer& peer) const { return has_backlog() && backlogs_.contains(peer.endpoint); }
+
+  // Writes one packet now or returns false. It addresses the packet and adds the credit that is owed to the peer.
+  // Only a job, or a caller that has checked has_backlog, may call it.
+  template <typename Fill>
+  bool try_write(Peer& peer, PacketHeader header, std::size_t payload_size, const Fill& fill) {
+    header.source = rank_;
+    header.destination = peer.rank;
+    header.returned_credit = peer.unreturned_credit;
+    if (!port_.try_send(peer.endpoint, header, payload_size, fill)) return false;
+    peer.unreturned_credit = 0;
+    peer.sent_packet_count += header.kind != PacketKind::kData ? 1 : 0;
+    return true;
+  }
+  bool try_write(Peer& peer, const PacketHeader& header) {
+    return try_write(peer, header, 0, [](MutableByteView) {});
+  }
+
+  // Runs `job()` after the earlier jobs for the peer's endpoint, again and again until it returns true.
+  // A job must not submit jobs.
+  template <typename Job>
+  void submit(const Peer& peer, Job job) {
+    if (has_backlog(peer) || !job()) backlogs_[peer.endpoint].emplace_back(std::move(job));
+  }
+
+  void send_control(Peer& peer, const PacketHeader& header) {
+    submit(peer, [this, &peer, header] { return try_write(peer, header); });
+  }
+
+  // Runs waiting jobs. Returns whether any packet was written or any job ended.
+  bool run_backlog();
+  void request_space_notifications();
+
+ private:
+  Port& port_;
+  const int rank_;
+  std::map<int, std::deque<std::function<bool()>>> backlogs_;
+};
+
+}  // namespace libra

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/index_pool.h"
+#include "p2p/queue_index.h"
+#include "transport/node_segment.h"
+
+namespace libra {
+
+// What a rank keeps about one rank that it has exchanged packets with. Credit is in bytes; see credits.h.
+struct Peer {
+  int rank;
+  int endpoint;  // the peer's own if it is on this node, otherwise the agent's
+  bool is_local;
+
+  // Messages to the peer.
+  std::int32_t send_allowance;
+  std::int32_t send_credit;
+  std::uint32_t staged_message_count;
+
+  // Messages from the peer.
+  std::int32_t receive_allowance;
+  std::int32_t unconsumed_cost;
+  std::int32_t unreturned_credit;
+  bool has_recent_arrival;
+
+  // The eager message whose fragments are arriving: an index of an active receive or of an unexpected message.
+  bool is_incoming_matched;
+  std::uint32_t incoming_index;
+
+  // Packets other than kData, modulo 2^32. Equal counts at both ends mean that none is in flight.
+  std::uint32_t sent_packet_count;
+  std::uint32_t received_packet_count;
+};
+
+// Creates peers on first use. A rank that is never contacted costs 4 bytes.
+class PeerTable {
+ public:
+  PeerTable(const NodeSegment& segment, std::int32_t initial_allowance)
+      : segment_(segment),
+        initial_allowance_(initial_allowance),
+        indices_(segment.get_configuration().placement.get_rank_count(), kNoEntry) {}
+
+  Peer& get_peer(int rank) { return indices_[rank] != kNoEntry ? peers_[indices_[rank]] : create_peer(rank); }
+  std::int32_t get_initial_allowance() const { return initial_allowance_; }
+
+  template <typename Visitor>
+  void visit_peers(const Visitor& visitor) const {
+    for (std::uint32_t index = 0; index < peers_.get_end_index(); ++index) visitor(peers_[index]);
+  }
+
+ private:
+  [[gnu::noinline]] Peer& create_peer(int rank) {
+    const int local_index = rank - segment_.get_first_rank();
+    const bool is_local = local_index >= 0 && local_index < segment_.get_local_rank_count();
+    indices_[rank] = peers_.allocate();
+    return peers_[indices_[rank]] = {.rank = rank,
+                                     .endpoint = is_local ? local_index : segment_.get_agent_endpoint(),
+                                     .is_local = is_local,
+                                     .send_allowance = initial_allowance_,
+                                     .send_credit = initial_allowance_,
+                                     .receive_allowance = initial_allowance_};
+  }
+
+  const NodeSegment& segment_;
+  std::int32_t initial_allowance_;
+  std::vector<std::uint32_t> indices_;
+  IndexPool<Peer> peers_;
+};
+
+}  // namespace libra

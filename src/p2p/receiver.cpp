@@ -1,0 +1,308 @@
+#include "p2p/receiver.h"
+
+#include "transport/transfer_slot.h"
+
+namespace libra {
+namespace {
+
+constexpr std::int64_t kClearanceWindow = 4 * kMiB;
+constexpr std::int64_t kClearanceSize = 1 * kMiB;
+
+MatchKey create_key(const Envelope& envelope) { return {envelope.context, envelope.peer, envelope.tag}; }
+
+std::uint32_t read_slot_index(const Packet& packet) {
+  std::uint32_t slot_index = 0;
+  std::memcpy(&slot_index, packet.payload.data(), sizeof slot_index);
+  return slot_index;
+}
+
+}  // namespace
+
+class Receiver::Receive final : public Request, public Recycled<Receive> {
+ public:
+  Receive(Receiver& receiver, const TypedBuffer& buffer, const Envelope& envelope)
+      : receiver(receiver), buffer(buffer), datatype(buffer.type), envelope(envelope) {}
+
+  using Request::mark_complete;
+
+  // Decides how many bytes of the message enter the buffer.
+  void accept(const MatchKey& key, const Message& message) {
+    Completion& completion = get_mutable_completion();
+    const std::int64_t capacity = buffer.get_byte_count();
+    completion.source = key.source;
+    completion.tag = key.tag;
+    completion.byte_count = std::min(message.byte_count, capacity);
+    message_byte_count = message.byte_count;
+    if (message.signature != envelope.signature || (envelope.signature != 0 && message.byte_count != capacity)) {
+      completion.byte_count = 0;
+      completion.error.emplace(ErrorClass::kNotSame,
+                               format_text("rank {} made a different collective call", key.source));
+    } else if (message.byte_count > capacity) {
+      completion.error.emplace(
+          ErrorClass::kTruncate,
+          format_text("message truncated: rank {} sent {} bytes with tag {}, but the receive buffer holds {} bytes",
+                      key.source, message.byte_count, key.tag, capacity));
+    }
+  }
+
+  std::int64_t get_accepted_byte_count() const { return get_completion().byte_count; }
+
+  // Takes the next fragment of the message, and drops what lies beyond the accepted bytes.
+  void deliver(ByteView fragment) {
+    const auto size = static_cast<std::int64_t>(fragment.size());
+    const std::int64_t accepted_size = std::min(size, get_accepted_byte_count() - delivered_byte_count);
+    if (accepted_size > 0) buffer.unpack(delivered_byte_count, fragment.first(accepted_size));
+    delivered_byte_count += size;
+  }
+
+  void cancel() override {
+    if (posted_index == kNoEntry) return;
+    get_mutable_completion().is_cancelled = true;
+    mark_complete();
+    receiver.posted_.remove(std::exchange(posted_index, kNoEntry));
+  }
+
+  void collect_pending_operations(std::vector<PendingOperation>& operations) const override {
+    if (posted_index != kNoEntry) operations.push_back({false, envelope, buffer.get_byte_count()});
+  }
+
+  Receiver& receiver;
+  const TypedBuffer buffer;
+  const Ref<const Datatype> datatype;
+  const Envelope envelope;
+  Peer* source = nullptr;
+  std::uint32_t posted_index = kNoEntry;
+  std::uint32_t active_index = kNoEntry;
+  std::uint32_t slot_index = 0;
+  std::int64_t message_byte_count = 0;
+  std::int64_t delivered_byte_count = 0;
+  std::int64_t cleared_byte_count = 0;
+};
+
+Receiver::Receiver(const NodeSegment& segment, Port& port, PeerTable& peers, Outbox& outbox, Credits& credits)
+    : segment_(segment), peers_(peers), outbox_(outbox), credits_(credits), payloads_(port) {}
+
+Receiver::~Receiver() {
+  for (const std::uint32_t index : unexpected_.list_in_arrival_order()) {
+    const Message& message = unexpected_.get_message(index);
+    if (message.is_eager) payloads_.drain(message.last_fragment, [](ByteView) {});
+  }
+}
+
+Ref<Request> Receiver::start_receive(const TypedBuffer& buffer, const Envelope& envelope) {
+  auto receive = make_ref<Receive>(*this, buffer, envelope);
+  const MatchKey key = create_key(envelope);
+  const std::uint32_t index = unexpected_.find_oldest(key);
+  if (index == kNoEntry) {
+    receive->posted_index = posted_.append(key, receive);
+  } else {
+    unexpected_.unlink(index);
+    receive_unexpected(*receive, index);
+  }
+  return receive;
+}
+
+std::optional<Completion> Receiver::probe(const Envelope& envelope) {
+  const std::uint32_t index = unexpected_.find_oldest(create_key(envelope));
+  return index == kNoEntry ? std::nullopt : std::optional(describe_message(index));
+}
+
+MatchedMessage Receiver::take_message(const Envelope& envelope) {
+  const std::uint32_t index = unexpected_.find_oldest(create_key(envelope));
+  LIBRA_ASSERT(index != kNoEntry);
+  unexpected_.unlink(index);
+  return {describe_message(index), index};
+}
+
+Ref<Request> Receiver::start_matched_receive(const TypedBuffer& buffer, const MatchedMessage& message) {
+  const MatchKey& key = unexpected_.get_key(message.index);
+  auto receive = make_ref<Receive>(*this, buffer, Envelope{key.context, key.source, key.tag});
+  receive_unexpected(*receive, message.index);
+  return receive;
+}
+
+Completion Receiver::describe_message(std::uint32_t index) const {
+  const MatchKey& key = unexpected_.get_key(index);
+  return {key.source, key.tag, unexpected_.get_message(index).byte_count};
+}
+
+void Receiver::handle_packet(Peer& peer, Packet& packet) {
+  switch (packet.header.kind) {
+    case PacketKind::kEagerData:
+      return handle_eager_data(peer, packet);
+    case PacketKind::kData:
+      return handle_data(packet);
+    case PacketKind::kCancel:
+      return handle_cancel(peer, packet);
+    default:
+      return handle_envelope(peer, packet);
+  }
+}
+
+void Receiver::handle_envelope(Peer& peer, Packet& packet) {
+  const MessageFields& fields = packet.header.message;
+  const MatchKey key{fields.context, peer.rank, fields.tag};
+  Message message{fields.byte_count, fields.signature, packet.header.save_count,
+                  packet.header.kind == PacketKind::kEager};
+  if (!message.is_eager) message.slot_index = read_slot_index(packet);
+  arrived_user_message_count_ += is_library_context(key.context) ? 0 : 1;
+  credits_.record_arrival(peer, message.is_eager, message.byte_count);
+
+  const std::uint32_t posted_index = posted_.find_oldest(key);
+  if (posted_index == kNoEntry) {
+    if (message.is_eager) payloads_.append(message.last_fragment, packet);
+    peer.incoming_index = unexpected_.append(key, message);
+    peer.is_incoming_matched = false;
+    return;
+  }
+  const Ref<Receive> receive = posted_.remove(posted_index);
+  receive->posted_index = kNoEntry;
+  accept_envelope(*receive, peer, key, message);
+  if (!message.is_eager) return start_transfer(*receive, message.slot_index);
+  receive->deliver(packet.payload);
+  continue_eager(*receive);
+}
+
+void Receiver::handle_eager_data(Peer& peer, Packet& packet) {
+  if (!peer.is_incoming_matched) {
+    return payloads_.append(unexpected_.get_message(peer.incoming_index).last_fragment, packet);
+  }
+  const Ref<Receive> receive = active_receives_[peer.incoming_index];
+  receive->deliver(packet.payload);
+  continue_eager(*receive);
+}
+
+void Receiver::handle_data(const Packet& packet) {
+  const Ref<Receive> receive = active_receives_[packet.header.transfer.receive_index];
+  receive->deliver(packet.payload);
+  if (!receive->source->is_local) cleared_byte_count_ -= static_cast<std::int64_t>(packet.payload.size());
+  if (receive->delivered_byte_count == receive->get_accepted_byte_count()) return complete(*receive);
+  send_clearances(*receive);
+}
+
+void Receiver::handle_cancel(Peer& peer, const Packet& packet) {
+  const MatchKey key{packet.header.message.context, peer.rank, packet.header.message.tag};
+  const std::uint32_t slot_index = read_slot_index(packet);
+  const std::uint32_t index = unexpected_.find_if(
+      key, [&](const Message& message) { return !message.is_eager && message.slot_index == slot_index; });
+  if (index == kNoEntry) return;
+  unexpected_.unlink(index);
+  unexpected_.free(index);
+  arrived_user_message_count_ -= is_library_context(key.context) ? 0 : 1;
+  credits_.record_consumption(peer, false, 0);
+  outbox_.send_control(peer, {.kind = PacketKind::kCancelled, .transfer = {slot_index}});
+}
+
+void Receiver::receive_unexpected(Receive& receive, std::uint32_t index) {
+  const MatchKey key = unexpected_.get_key(index);
+  const Message message = unexpected_.get_message(index);
+  unexpected_.free(index);
+  accept_envelope(receive, peers_.get_peer(key.source), key, message);
+  if (!message.is_eager) return start_transfer(receive, message.slot_index);
+  payloads_.drain(message.last_fragment, [&](ByteView fragment) { receive.deliver(fragment); });
+  continue_eager(receive);
+}
+
+void Receiver::accept_envelope(Receive& receive, Peer& peer, const MatchKey& key, const Message& message) {
+  receive.source = &peer;
+  receive.accept(key, message);
+  if (static_cast<std::int16_t>(message.save_count - save_count_) > 0 && !is_library_context(key.context)) {
+    crossing_message_ = Envelope{key.context, key.source, key.tag};
+  }
+}
+
+// Only the source's latest eager message can lack fragments, because a sender writes them before its next envelope.
+void Receiver::continue_eager(Receive& receive) {
+  Peer& peer = *receive.source;
+  if (receive.delivered_byte_count == receive.message_byte_count) {
+    credits_.record_consumption(peer, true, receive.message_byte_count);
+    complete(receive);
+  } else if (receive.active_index == kNoEntry) {
+    activate(receive);
+    peer.incoming_index = receive.active_index;
+    peer.is_incoming_matched = true;
+  }
+}
+
+void Receiver::start_transfer(Receive& receive, std::uint32_t slot_index) {
+  Peer& peer = *receive.source;
+  credits_.record_consumption(peer, false, 0);
+  receive.slot_index = slot_index;
+  activate(receive);
+  const bool is_served = peer.is_local && TransferSlot(segment_, peer.rank, slot_index).claim_unless_staged();
+  if (is_served) read_staged_payload(receive);
+  if (!is_served && receive.get_accepted_byte_count() > 0) return send_clearances(receive);
+  const PacketHeader header{.kind = is_served ? PacketKind::kServed : PacketKind::kClearance,
+                            .is_last_range = true,
+                            .transfer = {slot_index}};
+  if (is_served) {
+    outbox_.send_control(peer, header);
+    return complete(receive);
+  }
+  // No data will follow, and the sender needs this packet even if the program makes no further call.
+  outbox_.submit(peer, [this, receive = Ref(&receive), header] {
+    if (!outbox_.try_write(*receive->source, header)) return false;
+    complete(*receive);
+    return true;
+  });
+}
+
+void Receiver::read_staged_payload(Receive& receive) {
+  const TransferSlot slot(segment_, receive.source->rank, receive.slot_index);
+  const std::int64_t byte_count = receive.get_accepted_byte_count();
+  if (std::byte* data = receive.buffer.get_contiguous_data()) {
+    return slot.read_staged_bytes(0, {data, static_cast<std::size_t>(byte_count)});
+  }
+  for (Bytes fragment; receive.delivered_byte_count < byte_count; receive.deliver(fragment)) {
+    fragment.resize(std::min<std::size_t>(kMaxPayloadSize, byte_count - receive.delivered_byte_count));
+    slot.read_staged_bytes(receive.delivered_byte_count, fragment);
+  }
+}
+
+// A sender on this node writes only into free mailbox space, so it gets one clearance for everything.
+void Receiver::send_clearances(Receive& receive) {
+  const std::int64_t byte_count = receive.get_accepted_byte_count();
+  while (receive.cleared_byte_count < byte_count) {
+    std::int64_t size = byte_count - receive.cleared_byte_count;
+    if (!receive.source->is_local) {
+      const bool has_window = cleared_byte_count_ + std::min(size, kClearanceSize) <= kClearanceWindow;
+      if (!has_window && receive.delivered_byte_count < receive.cleared_byte_count) return;
+      size = std::min<std::int64_t>(size, has_window ? kClearanceSize : kMaxPayloadSize);
+      cleared_byte_count_ += size;
+    }
+    const TransferFields range{receive.slot_index, receive.active_index, receive.cleared_byte_count,
+                               receive.cleared_byte_count + size};
+    receive.cleared_byte_count = range.end_offset;
+    outbox_.send_control(
+        *receive.source,
+        {.kind = PacketKind::kClearance, .is_last_range = range.end_offset == byte_count, .transfer = range});
+  }
+}
+
+void Receiver::activate(Receive& receive) {
+  receive.active_index = active_receives_.allocate();
+  active_receives_[receive.active_index] = &receive;
+}
+
+// The caller holds a reference to `receive`.
+void Receiver::complete(Receive& receive) {
+  received_user_message_count_ += is_library_context(receive.envelope.context) ? 0 : 1;
+  receive.mark_complete();
+  if (receive.active_index != kNoEntry) active_receives_.free(receive.active_index);
+}
+
+std::vector<UnreceivedMessage> Receiver::list_unreceived_messages() const {
+  std::vector<UnreceivedMessage> messages;
+  for (const std::uint32_t index : unexpected_.list_in_arrival_order()) {
+    const MatchKey& key = unexpected_.get_key(index);
+    messages.push_back({{key.context, key.source, key.tag}, unexpected_.get_message(index).byte_count});
+  }
+  return messages;
+}
+
+std::optional<Envelope> Receiver::increment_save_count() {
+  ++save_count_;
+  return std::exchange(crossing_message_, std::nullopt);
+}
+
+}  // namespace libra

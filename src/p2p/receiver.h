@@ -1,0 +1,84 @@
+// The receiving half of the message protocols: matching, reassembly of eager messages, and clearances.
+//
+// Envelopes from one source are matched in arrival order, whatever their protocol. The data of a rendezvous from
+// another node may wait in this node's agent, so clearances are limited to kClearanceWindow bytes in all, plus one
+// fragment per transfer: a sender that is computing then cannot stall the other transfers.
+#pragma once
+
+#include <optional>
+
+#include "base/recycled.h"
+#include "datatype/typed_buffer.h"
+#include "p2p/credits.h"
+#include "p2p/payload_store.h"
+#include "p2p/posted_queue.h"
+#include "p2p/request.h"
+#include "p2p/unexpected_queue.h"
+
+namespace libra {
+
+class Receiver {
+ public:
+  Receiver(const NodeSegment& segment, Port& port, PeerTable& peers, Outbox& outbox, Credits& credits);
+  ~Receiver();
+
+  Ref<Request> start_receive(const TypedBuffer& buffer, const Envelope& envelope);
+  std::optional<Completion> probe(const Envelope& envelope);
+  MatchedMessage take_message(const Envelope& envelope);
+  Ref<Request> start_matched_receive(const TypedBuffer& buffer, const MatchedMessage& message);
+  // Handles kEager, kEagerData, kRendezvous, kData and kCancel.
+  void handle_packet(Peer& peer, Packet& packet);
+
+  // Whether a matched receive still lacks data.
+  bool has_active_receives() const { return active_receives_.get_size() > 0; }
+  std::vector<UnreceivedMessage> list_unreceived_messages() const;
+  // Counts of the program's messages; a cancelled one is in neither.
+  std::int64_t get_arrived_user_message_count() const { return arrived_user_message_count_; }
+  std::int64_t get_received_user_message_count() const { return received_user_message_count_; }
+  // Returns a message that was matched since the last call although it was sent after the save that begins now.
+  std::optional<Envelope> increment_save_count();
+
+ private:
+  class Receive;
+
+  struct Message {
+    std::int64_t byte_count;
+    std::uint32_t signature;
+    std::uint16_t save_count;
+    bool is_eager;
+    union {
+      PayloadStore::Fragment* last_fragment;
+      std::uint32_t slot_index;
+    };
+  };
+
+  void handle_envelope(Peer& peer, Packet& packet);
+  void handle_eager_data(Peer& peer, Packet& packet);
+  void handle_data(const Packet& packet);
+  void handle_cancel(Peer& peer, const Packet& packet);
+  void receive_unexpected(Receive& receive, std::uint32_t index);
+  void accept_envelope(Receive& receive, Peer& peer, const MatchKey& key, const Message& message);
+  void continue_eager(Receive& receive);
+  void start_transfer(Receive& receive, std::uint32_t slot_index);
+  void read_staged_payload(Receive& receive);
+  void send_clearances(Receive& receive);
+  void activate(Receive& receive);
+  void complete(Receive& receive);
+  Completion describe_message(std::uint32_t index) const;
+
+  const NodeSegment& segment_;
+  PeerTable& peers_;
+  Outbox& outbox_;
+  Credits& credits_;
+  PayloadStore payloads_;
+  PostedQueue<Ref<Receive>> posted_;
+  UnexpectedQueue<Message> unexpected_;
+  IndexPool<Ref<Receive>> active_receives_;
+  std::int64_t cleared_byte_count_ = 0;
+  std::uint16_t save_count_ = 0;
+  std::optional<Envelope> crossing_message_;
+  std::int64_t arrived_user_message_count_ = 0;
+  std::int64_t received_user_message_count_ = 0;
+};
+
+}  // namespace libra

@@ -1,0 +1,46 @@
+#include "p2p/send_buffer.h"
+
+#include <algorithm>
+
+namespace libra {
+namespace {
+
+std::size_t compute_range_size(std::int64_t byte_count) {
+  return round_up<std::size_t>(std::max<std::int64_t>(byte_count, 1), kCacheLineSize);
+}
+
+}  // namespace
+
+std::optional<std::size_t> SendBuffer::allocate(std::int64_t byte_count) {
+  if (used_byte_count_ + byte_count > kSendBufferLimit) return std::nullopt;
+  if (get_bytes().empty()) {
+    mapping_ = MemoryMapping(segment_.get_memory_descriptor(), segment_.get_send_buffer_offset(local_index_),
+                             kSendBufferRangeSize);
+  }
+  const std::size_t size = compute_range_size(byte_count);
+  const auto range = std::find_if(free_ranges_.begin(), free_ranges_.end(),
+                                  [&](const auto& candidate) { return candidate.second - candidate.first >= size; });
+  if (range == free_ranges_.end()) return std::nullopt;
+  const auto [begin, end] = *range;
+  free_ranges_.erase(range);
+  if (begin + size < end) free_ranges_.emplace(begin + size, end);
+  used_byte_count_ += byte_count;
+  return begin;
+}
+
+void SendBuffer::free(std::size_t offset, std::int64_t byte_count) {
+  used_byte_count_ -= byte_count;
+  std::size_t end = offset + compute_range_size(byte_count);
+  auto next = free_ranges_.lower_bound(offset);
+  if (next != free_ranges_.end() && next->first == end) {
+    end = next->second;
+    next = free_ranges_.erase(next);
+  }
+  if (next != free_ranges_.begin() && std::prev(next)->second == offset) {
+    std::prev(next)->second = end;
+  } else {
+    free_ranges_.emplace(offset, end);
+  }
+}
+
+}  // namespace libra

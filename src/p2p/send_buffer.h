@@ -1,0 +1,31 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "transport/node_segment.h"
+
+namespace libra {
+
+inline constexpr std::int64_t kSendBufferLimit = 64 * kMiB;
+
+// Shared memory for the payloads of standard sends that complete before their receives. Pages are allocated on first
+// use, and first-fit allocation reuses them.
+class SendBuffer {
+ public:
+  SendBuffer(const NodeSegment& segment, int local_index) : segment_(segment), local_index_(local_index) {}
+
+  // Returns an offset, or nothing if the contents would exceed kSendBufferLimit.
+  std::optional<std::size_t> allocate(std::int64_t byte_count);
+  void free(std::size_t offset, std::int64_t byte_count);
+  MutableByteView get_bytes() const { return mapping_.get_bytes(); }
+
+ private:
+  const NodeSegment& segment_;
+  const int local_index_;
+  MemoryMapping mapping_;
+  std::int64_t used_byte_count_ = 0;
+  std::map<std::size_t, std::size_t> free_ranges_{{0, kSendBufferRangeSize}};  // begin to end; never adjacent
+};
+
+}  // namespace libra

@@ -1,0 +1,213 @@
+#include "p2p/sender.h"
+
+#include "transport/transfer_slot.h"
+
+namespace libra {
+namespace {
+
+constexpr std::int64_t kStagingChunkSize = 256 * kKiB;
+
+class CompletedRequest final : public Request {
+ public:
+  CompletedRequest() { mark_complete(); }
+};
+
+std::size_t get_fragment_size(std::int64_t remaining_byte_count) {
+  return std::min<std::size_t>(remaining_byte_count, kMaxPayloadSize);
+}
+
+// A copy runs at about 8 bytes per nanosecond.
+Duration estimate_copy_time(std::int64_t byte_count) { return std::chrono::nanoseconds(20'000 + byte_count / 8); }
+
+}  // namespace
+
+class Sender::Send final : public Request, public Recycled<Send> {
+ public:
+  enum class State { kQueued, kEager, kAnnounced, kStreaming };
+
+  Send(Sender& sender, Peer& peer, const TypedBuffer& buffer, const PacketHeader& header, SendMode mode)
+      : sender(sender), peer(peer), buffer(buffer), datatype(buffer.type), header(header), mode(mode) {}
+
+  std::int64_t get_byte_count() const { return header.message.byte_count; }
+
+  void complete() {
+    --sender.open_send_count_;
+    mark_complete();
+  }
+  void mark_cancelled() { get_mutable_completion().is_cancelled = true; }
+  void cancel() override { sender.cancel(*this); }
+
+  void collect_pending_operations(std::vector<PendingOperation>& operations) const override {
+    if (is_complete() || state != State::kAnnounced) return;
+    const MessageFields& message = header.message;
+    operations.push_back({true, {message.context, peer.rank, message.tag, message.signature}, message.byte_count});
+  }
+
+  void handle_stall(TimePoint now) override {
+    if (stall_start == TimePoint()) stall_start = now;
+    if (now - stall_start >= estimate_copy_time(get_byte_count())) sender.try_stage(*this);
+  }
+
+  Sender& sender;
+  Peer& peer;
+  const TypedBuffer buffer;
+  const Ref<const Datatype> datatype;
+  PacketHeader header;
+  const SendMode mode;
+  State state = State::kQueued;
+  bool is_cancel_requested = false;
+  std::uint32_t slot_index = 0;
+  std::int64_t written_byte_count = 0;
+  TimePoint stall_start;
+};
+
+Sender::Sender(const NodeSegment& segment, int rank, Outbox& outbox)
+    : segment_(segment),
+      rank_(rank),
+      outbox_(outbox),
+      send_buffer_(segment, rank - segment.get_first_rank()),
+      completed_request_(make_ref<CompletedRequest>()) {}
+
+Sender::~Sender() = default;
+
+Ref<Request> Sender::start_send(Peer& peer, const TypedBuffer& buffer, const Envelope& envelope, SendMode mode) {
+  if (open_send_count_ + transfers_.get_size() >= kTransferSlotCount) {
+    throw_error(ErrorClass::kNoMemory, "{} sends are waiting for their receives, which is the limit for one rank",
+                transfers_.get_size());
+  }
+  const std::int64_t byte_count = buffer.get_byte_count();
+  const PacketHeader header{.kind = PacketKind::kEager,
+                            .save_count = save_count_,
+                            .message = {envelope.context, envelope.tag, envelope.signature, byte_count}};
+  user_message_count_ += is_library_context(envelope.context) ? 0 : 1;
+  if (byte_count <= static_cast<std::int64_t>(kMaxPayloadSize) && mode != SendMode::kSynchronous &&
+      Credits::can_send_eager(peer, byte_count, envelope.context) && !outbox_.has_backlog(peer) &&
+      try_write_eager(peer, header, buffer)) {
+    return completed_request_;
+  }
+  auto send = make_ref<Send>(*this, peer, buffer, header, mode);
+  ++open_send_count_;
+  outbox_.submit(peer, [this, send] { return write_message(*send); });
+  return send;
+}
+
+// Writes the envelope and the first fragment.
+bool Sender::try_write_eager(Peer& peer, const PacketHeader& header, const TypedBuffer& buffer) {
+  const auto fill = [&](MutableByteView payload) { buffer.pack(0, payload); };
+  if (!outbox_.try_write(peer, header, get_fragment_size(header.message.byte_count), fill)) return false;
+  Credits::charge_eager_send(peer, header.message.byte_count);
+  return true;
+}
+
+// The protocol is chosen when the envelope is written, with the credit of that moment.
+bool Sender::write_message(Send& send) {
+  if (send.is_complete()) return true;  // cancelled while queued
+  if (send.state == Send::State::kQueued) {
+    if (send.mode == SendMode::kSynchronous ||
+        !Credits::can_send_eager(send.peer, send.get_byte_count(), send.header.message.context)) {
+      return write_rendezvous(send);
+    }
+    if (!try_write_eager(send.peer, send.header, send.buffer)) return false;
+    send.state = Send::State::kEager;
+    send.written_byte_count = static_cast<std::int64_t>(get_fragment_size(send.get_byte_count()));
+  }
+  if (!write_fragments(send, {PacketKind::kEagerData}, send.get_byte_count())) return false;
+  send.complete();
+  return true;
+}
+
+bool Sender::write_rendezvous(Send& send) {
+  const std::uint32_t slot_index = transfers_.allocate();
+  TransferSlot(segment_, rank_, slot_index).open();
+  if (!write_slot_packet(send, PacketKind::kRendezvous, slot_index)) {
+    transfers_.free(slot_index);
+    return false;
+  }
+  transfers_[slot_index].send = &send;
+  send.slot_index = slot_index;
+  send.state = Send::State::kAnnounced;
+  if (!send.peer.is_local || send.mode == SendMode::kBuffered) try_stage(send);
+  return true;
+}
+
+bool Sender::write_slot_packet(Send& send, PacketKind kind, std::uint32_t slot_index) {
+  PacketHeader header = send.header;
+  header.kind = kind;
+  return outbox_.try_write(send.peer, header, sizeof slot_index, [&](MutableByteView payload) {
+    std::memcpy(payload.data(), &slot_index, sizeof slot_index);
+  });
+}
+
+bool Sender::write_fragments(Send& send, const PacketHeader& header, std::int64_t end_offset) {
+  while (send.written_byte_count < end_offset) {
+    const std::size_t size = get_fragment_size(end_offset - send.written_byte_count);
+    const auto fill = [&](MutableByteView payload) { send.buffer.pack(send.written_byte_count, payload); };
+    if (!outbox_.try_write(send.peer, header, size, fill)) return false;
+    send.written_byte_count += static_cast<std::int64_t>(size);
+  }
+  return true;
+}
+
+void Sender::stream_range(Peer& peer, const PacketHeader& clearance) {
+  Ref<Send> send = transfers_[clearance.transfer.slot_index].send;
+  send->state = Send::State::kStreaming;
+  if (clearance.is_last_range) transfers_.free(send->slot_index);
+  outbox_.submit(peer, [this, send, range = clearance.transfer, is_last_range = clearance.is_last_range] {
+    if (!write_fragments(*send, {.kind = PacketKind::kData, .transfer = range}, range.end_offset)) return false;
+    if (is_last_range) send->complete();
+    return true;
+  });
+}
+
+// The copy stops as soon as a clearance claims the slot.
+void Sender::try_stage(Send& send) {
+  const bool is_stageable = send.mode == SendMode::kStandard || send.mode == SendMode::kBuffered;
+  if (!is_stageable || send.is_complete() || send.state != Send::State::kAnnounced || send.is_cancel_requested) return;
+  TransferSlot slot(segment_, rank_, send.slot_index);
+  const std::int64_t byte_count = send.get_byte_count();
+  if (!slot.is_open() || !Credits::can_stage(send.peer)) return;
+  const std::optional<std::size_t> offset = send_buffer_.allocate(byte_count);
+  if (!offset) return;
+  for (std::int64_t position = 0; position < byte_count && slot.is_open(); position += kStagingChunkSize) {
+    const std::int64_t size = std::min(kStagingChunkSize, byte_count - position);
+    send.buffer.pack(position, send_buffer_.get_bytes().subspan(*offset + position, size));
+  }
+  if (!slot.try_mark_staged(*offset)) return send_buffer_.free(*offset, byte_count);
+  Credits::charge_staged_send(send.peer);
+  send.complete();
+  transfers_[send.slot_index] = {nullptr, *offset, byte_count};
+}
+
+// If a receive has matched the envelope, kCancel has no effect and the clearance completes the send.
+void Sender::cancel(Send& send) {
+  if (send.is_complete() || std::exchange(send.is_cancel_requested, true)) return;
+  if (send.state == Send::State::kQueued) {
+    complete_cancellation(send);
+  } else if (send.state == Send::State::kAnnounced) {
+    outbox_.submit(send.peer, [this, send = Ref(&send)] {
+      return write_slot_packet(*send, PacketKind::kCancel, send->slot_index);
+    });
+  }
+}
+
+void Sender::complete_cancellation(Send& send) {
+  user_message_count_ -= is_library_context(send.header.message.context) ? 0 : 1;
+  send.mark_cancelled();
+  send.complete();
+}
+
+void Sender::handle_packet(Peer& peer, const PacketHeader& header) {
+  if (header.kind == PacketKind::kClearance) return stream_range(peer, header);
+  const Transfer& transfer = transfers_[header.transfer.slot_index];
+  if (header.kind == PacketKind::kCancelled) {
+    complete_cancellation(*transfer.send);
+  } else if (header.is_last_range) {
+    send_buffer_.free(transfer.staged_offset, transfer.staged_byte_count);
+    Credits::refund_staged_send(peer);
+  } else {
+    return;
+  }
+  transfers_.free(header.transfer.slot_index);
+}
+
+}  // namespace libra

@@ -1,0 +1,63 @@
+// The sending half of the message protocols.
+//
+// Eager: with credit, the envelope and the payload are written at once and the send is complete.
+// Rendezvous: only the envelope is written. The receiver matches it and clears byte ranges, which the sender streams.
+// Staging: a standard rendezvous send that has no clearance yet is copied to the send buffer and completes; clearances
+// are then served without this rank. That happens at once for another node, and on this node after the program has
+// waited about as long as the copy takes.
+#pragma once
+
+#include "base/recycled.h"
+#include "datatype/typed_buffer.h"
+#include "p2p/credits.h"
+#include "p2p/request.h"
+#include "p2p/send_buffer.h"
+#include "p2p/send_mode.h"
+
+namespace libra {
+
+class Sender {
+ public:
+  Sender(const NodeSegment& segment, int rank, Outbox& outbox);
+  ~Sender();
+
+  Ref<Request> start_send(Peer& peer, const TypedBuffer& buffer, const Envelope& envelope, SendMode mode);
+  // Handles kClearance, kServed and kCancelled.
+  void handle_packet(Peer& peer, const PacketHeader& header);
+
+  void increment_save_count() { ++save_count_; }
+  // The program's messages that were started and not cancelled.
+  std::int64_t get_user_message_count() const { return user_message_count_; }
+
+ private:
+  class Send;
+
+  // A rendezvous send whose envelope is written. Its index is that of its TransferSlot.
+  struct Transfer {
+    Ref<Send> send;  // null once staged
+    std::size_t staged_offset;
+    std::int64_t staged_byte_count;
+  };
+
+  bool write_slot_packet(Send& send, PacketKind kind, std::uint32_t slot_index);
+  bool try_write_eager(Peer& peer, const PacketHeader& header, const TypedBuffer& buffer);
+  bool write_message(Send& send);
+  bool write_rendezvous(Send& send);
+  bool write_fragments(Send& send, const PacketHeader& header, std::int64_t end_offset);
+  void stream_range(Peer& peer, const PacketHeader& clearance);
+  void try_stage(Send& send);
+  void cancel(Send& send);
+  void complete_cancellation(Send& send);
+
+  const NodeSegment& segment_;
+  const int rank_;
+  Outbox& outbox_;
+  SendBuffer send_buffer_;
+  IndexPool<Transfer> transfers_;
+  Ref<Request> completed_request_;
+  std::uint16_t save_count_ = 0;
+  std::int64_t user_message_count_ = 0;
+  std::uint32_t open_send_count_ = 0;
+};
+
+}  // namespace libra
