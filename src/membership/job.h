@@ -1,0 +1,102 @@
+// The values that an agent and its membership state machine exchange.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/codec.h"
+#include "base/placement.h"
+
+namespace libra {
+
+struct JobOptions {
+  Placement placement;  // has the node count K
+  int spare_count = 0;
+  int slot = 0;         // this agent's --node-index, below K + spare_count
+  std::string address;  // where other agents reach this one; opaque to membership
+  std::string host_name;
+  // Any of them may be down or be this agent. Start-up is fastest if the first one belongs to slot 0.
+  std::vector<std::string> rendezvous_addresses;
+  // Digest of the parameters that must be equal on all agents. It must not cover those that a rejoining host may
+  // change, such as --resume.
+  std::uint64_t parameter_digest = 0;
+  int max_restarts = 0;
+  Duration failure_timeout = std::chrono::seconds(10);  // zero disables verdicts on silent nodes
+  Duration grace_period = std::chrono::seconds(30);
+  Duration join_timeout = std::chrono::seconds(120);
+  Duration restart_timeout = std::chrono::seconds(120);
+  std::string resume_command;     // printed when a job gives up restarting; may be empty
+  std::uint64_t random_seed = 0;  // from the system's entropy: it must differ between any two processes
+};
+
+// One agent process.
+struct Member {
+  int slot = 0;
+  std::uint64_t incarnation = 0;  // random; a host that reruns the join command has a new one
+  std::string address;
+  std::string host_name;
+
+  bool operator==(const Member& other) const = default;
+  LIBRA_FIELDS(slot, incarnation, address, host_name)
+};
+
+// One attempt of a job.
+struct Roster {
+  std::uint64_t job_id = 0;  // random; a job that is started with --resume has a new one
+  std::uint64_t epoch = 0;   // 1 for the first attempt of a job
+  std::uint64_t attempt_id = 0;
+  int restart_count = 0;
+  std::vector<Member> nodes;  // by node index
+  std::string restart_text;   // why the previous attempt ended, as in JobOutcome::text; empty for the first attempt
+
+  bool operator==(const Roster& other) const = default;
+  LIBRA_FIELDS(job_id, epoch, attempt_id, restart_count, nodes, restart_text)
+};
+
+// Of two concurrent causes the one that is listed first decides.
+enum class StopKind : std::uint8_t {
+  kInterrupt,  // a signal, an exiting launcher or a refusal by storage: ends the job even after a failure
+  kAbort,      // MPI_Abort or a fatal error handler: ends the job, unless a failure came first
+  kFailure,    // a crash, an exit without MPI_Finalize, a missing heartbeat or a lost node: restarts the job
+};
+
+// Why an attempt stops early.
+struct StopCause {
+  StopKind kind = StopKind::kFailure;
+  int exit_status = 1;  // of the job, if this cause ends it
+  std::string text;     // such as "rank 17 failed: killed by signal 9 on node 2 (HOST)"; may be empty for kAbort
+  std::vector<int> failed_ranks;
+
+  LIBRA_FIELDS(kind, exit_status, text, failed_ranks)
+};
+
+// An error that ended `ranks` through the fatal error handler.
+struct FatalError {
+  ErrorClass error_class = ErrorClass::kOther;
+  std::string text;
+  std::vector<int> ranks;
+
+  LIBRA_FIELDS(error_class, text, ranks)
+};
+
+// How the ranks of one node ended.
+struct AttemptResult {
+  int exit_status = 0;                   // the first non-zero status of a rank
+  std::vector<FatalError> fatal_errors;  // membership merges entries with equal texts
+  bool has_new_checkpoint = false;       // a save was confirmed during this attempt
+
+  LIBRA_FIELDS(exit_status, fatal_errors, has_new_checkpoint)
+};
+
+struct JobOutcome {
+  int exit_status = 0;
+  std::string text;  // lines for stderr, without a prefix or a final newline; empty if there is nothing to report
+
+  bool operator==(const JobOutcome& other) const = default;
+  LIBRA_FIELDS(exit_status, text)
+};
+
+}  // namespace libra

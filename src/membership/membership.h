@@ -1,0 +1,74 @@
+// The life of a job across nodes: join, attempts, failure detection, restarts and the outcome. Each agent runs one
+// Membership on one thread. It does no I/O: events come in through its methods and commands leave through the host.
+#pragma once
+
+#include <memory>
+
+#include "membership/job.h"
+
+namespace libra {
+
+// A command may call Membership's methods; such an event is queued and runs after the current one.
+class MembershipHost {
+ public:
+  virtual ~MembershipHost() = default;
+
+  virtual TimePoint get_time() = 0;
+  // Requests one call of handle_timer() at `deadline`. It replaces the previous request.
+  virtual void set_timer(TimePoint deadline) = 0;
+  // Best effort: the message may be lost, delayed, duplicated or reordered. Its size is about 100 bytes per agent at
+  // most. `address` may be a rendezvous address of this agent itself.
+  virtual void send_message(const std::string& address, ByteView message) = 0;
+  // Durably replaces the vote record, then calls handle_record_persisted(); one request is open at a time. Without a
+  // disk, call it at once. If the write fails, remove the old record and call it too.
+  virtual void persist_record(Bytes record) = 0;
+  // The node indices that the current attempt has data or storage links to. Polled about twice a second.
+  virtual std::vector<int> list_linked_nodes() = 0;
+
+  // Prepare storage, start the ranks of `node_index`, and call handle_attempt_ended() exactly once. The ranks of the
+  // previous attempt have ended on every node of `roster`. A spare gets no call until it takes over a node index.
+  virtual void start_attempt(const Roster& roster, int node_index) = 0;
+  // Only between start_attempt() and handle_attempt_ended(), and also for causes that this agent reported. Cancel the
+  // preparation or, for kFailure, raise the error in the ranks and end them after the grace period; for the other
+  // kinds end them. It is called again if a cause of an earlier-listed kind follows.
+  virtual void stop_attempt(const StopCause& cause) = 0;
+  // A notice from broadcast_notice(), once on every agent, the sender included.
+  virtual void deliver_notice(ByteView notice) = 0;
+  // The last command. End any remaining ranks, flush the messages already sent, and exit. `is_reporter` is true on
+  // one agent of those that share the outcome, so that a launcher with several agents can print the text once.
+  virtual void end_job(const JobOutcome& outcome, bool is_reporter) = 0;
+};
+
+class Membership {
+ public:
+  Membership(JobOptions options, MembershipHost& host);
+  ~Membership();
+
+  // `record` is the vote record that an earlier process left on this host's disk, or empty.
+  void start(ByteView record = {});
+
+  void handle_timer();
+  // Ignores a malformed message.
+  void handle_message(ByteView message);
+  // A connection for send_message() was refused. `is_local` says that `address` is on this host (loopback or one of
+  // its own addresses); only then does the refusal prove that the agent has exited, since firewalls refuse too.
+  void handle_connection_refused(const std::string& address, bool is_local);
+  void handle_record_persisted();
+
+  // Stops the attempt on all nodes. Report every local event: a kFailure or kAbort that follows another cause is
+  // ignored. kInterrupt is valid at any time, also on a spare and before the first attempt.
+  void report_cause(StopCause cause);
+  // A deadlock error was raised. The attempt goes on, but a later failure does not restart it.
+  void report_deadlock();
+  // All ranks of this node have ended, or the preparation was cancelled. Keep running until end_job().
+  void handle_attempt_ended(AttemptResult result);
+  // Reliably floods a small notice to all agents within the current attempt, in no particular order. An agent that
+  // falls more than 64 notices behind misses the oldest.
+  void broadcast_notice(Bytes notice);
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace libra
