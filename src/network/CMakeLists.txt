@@ -1,1 +1,1 @@
-libra_add_module(network libra_base external::sodium external::xxhash)
+libra_add_module(network libra_base external::sodium)

@@ -11,6 +11,7 @@
 
 #include "network/channel.h"
 #include "network/event_loop.h"
+#include "network/link_counters.h"
 #include "network/listener.h"
 
 namespace libra {
@@ -20,15 +21,6 @@ struct LinkSetConfig {
   Channel channel;
   int node_index = 0;
   std::vector<Address> node_addresses;  // The listener of each node, by node index.
-};
-
-struct LinkCounters {
-  std::uint64_t sent_message_count = 0;
-  std::uint64_t received_message_count = 0;
-  std::uint64_t acknowledgement_frame_count = 0;  // Sent frames without a message.
-  std::uint64_t write_call_count = 0;
-  std::uint64_t connection_count = 0;
-  std::uint64_t corrupted_frame_count = 0;
 };
 
 class LinkSet {

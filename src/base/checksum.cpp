@@ -1,0 +1,19 @@
+#include "base/checksum.h"
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include "base/checksum_avx2.h"
+
+namespace libra {
+
+std::uint64_t compute_checksum(ByteView bytes, std::uint64_t seed) {
+#ifdef __x86_64__
+  if (bytes.size() > XXH3_MIDSIZE_MAX && __builtin_cpu_supports("avx2")) {
+    return compute_checksum_with_avx2(bytes.data(), bytes.size(), seed);
+  }
+#endif
+  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
+}
+
+}  // namespace libra

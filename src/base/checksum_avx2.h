@@ -1,0 +1,11 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+namespace libra {
+
+// Compiled with -mavx2, so it avoids library templates: the linker could select their AVX2 copies for other callers.
+std::uint64_t compute_checksum_with_avx2(const void* data, std::size_t size, std::uint64_t seed);
+
+}  // namespace libra

@@ -1,0 +1,117 @@
+#include "network/link.h"
+
+namespace libra {
+namespace {
+
+// Bounds the time that one link keeps the loop from the others.
+constexpr int kMaxReadCountPerEvent = 8;
+
+std::size_t count_bytes(std::span<const ByteView> views) {
+  std::size_t byte_count = 0;
+  for (const ByteView view : views) byte_count += view.size();
+  return byte_count;
+}
+
+}  // namespace
+
+Link::Link(LinkContext& context, int node_index)
+    : context_(context),
+      node_index_(node_index),
+      protocol_(context.pool, context.counters,
+                [this](ByteView message) { context_.message_handler(node_index_, message); }),
+      timer_(context.loop, [this] { handle_timer(); }) {}
+
+MutableByteView Link::append_message(std::size_t byte_count) {
+  const MutableByteView message = protocol_.append_message(byte_count);
+  update_queued_byte_count();
+  return message;
+}
+
+void Link::adopt_connection(Connection connection) {
+  const TimePoint now = Clock::now();
+  connector_.reset();
+  if (protocol_.adopt_connection(connection.identity, connection.keys, now)) {
+    close_connection();
+    socket_ = std::move(connection.socket);
+    watch_.emplace(context_.loop, socket_.get(), EPOLLIN, [this](std::uint32_t events) { handle_events(events); });
+  }
+  advance(now);
+}
+
+void Link::handle_events(std::uint32_t events) {
+  const TimePoint now = Clock::now();
+  if ((events & EPOLLOUT) != 0) is_write_blocked_ = false;
+  if ((events & ~EPOLLOUT) != 0 && !read_input(now)) {
+    protocol_.drop_connection();
+    close_connection();
+  }
+  advance_from_loop(now);
+}
+
+void Link::handle_timer() {
+  is_backing_off_ = socket_ && is_backing_off(socket_);
+  advance_from_loop(Clock::now());
+}
+
+bool Link::read_input(TimePoint now) {
+  for (int index = 0; index < kMaxReadCountPerEvent; ++index) {
+    const MutableByteView buffer = protocol_.get_input_buffer();
+    const auto byte_count = read_socket(socket_, buffer);
+    if (!byte_count || !protocol_.handle_input(*byte_count, now)) return false;
+    if (*byte_count < buffer.size()) break;
+  }
+  return true;
+}
+
+// A failed write leaves the connection to the read path, which sees the same error: a message handler may be
+// running, with a view into this connection's buffer.
+void Link::write_output(TimePoint now) {
+  std::array<ByteView, kMaxWriteViewCount> storage;
+  while (!is_write_blocked_) {
+    const std::span<ByteView> views = protocol_.prepare_output(storage, now);
+    if (views.empty()) break;
+    const std::size_t byte_count = write_socket(socket_, views).value_or(0);
+    ++context_.counters.write_call_count;
+    protocol_.consume_output(byte_count);
+    is_write_blocked_ = byte_count < count_bytes(views);
+  }
+  watch_->set_events(is_write_blocked_ ? EPOLLIN | EPOLLOUT : EPOLLIN);
+}
+
+void Link::close_connection() {
+  watch_.reset();
+  abort_connection(socket_);
+  is_write_blocked_ = is_backing_off_ = false;
+}
+
+void Link::update_connector(TimePoint now) {
+  if (!protocol_.needs_connection(now, is_backing_off_)) return connector_.reset();
+  if (connector_) return;
+  const LinkSetConfig& config = context_.config;
+  const ConnectionIdentity identity{config.channel, config.node_index, node_index_, protocol_.get_next_generation()};
+  connector_ = std::make_unique<Connector>(
+      context_.loop, config.listener->get_key(), config.node_addresses[node_index_], identity,
+      identity.generation == 1 ? Duration::zero() : Connector::kReconnectDelay,
+      Connector::Handlers{[this](Connection connection) { adopt_connection(std::move(connection)); }});
+}
+
+void Link::update_queued_byte_count() {
+  context_.queued_byte_count -= std::exchange(queued_byte_count_, protocol_.get_queued_byte_count());
+  context_.queued_byte_count += queued_byte_count_;
+}
+
+void Link::advance(TimePoint now) {
+  if (socket_) write_output(now);
+  update_queued_byte_count();
+  update_connector(now);
+  if (const auto deadline = protocol_.get_acknowledgement_deadline()) timer_.start_no_later_than(*deadline);
+  if (const auto deadline = protocol_.get_stall_check_time(now)) timer_.start_no_later_than(*deadline);
+}
+
+void Link::advance_from_loop(TimePoint now) {
+  const std::size_t old_byte_count = queued_byte_count_;
+  advance(now);
+  if (queued_byte_count_ < old_byte_count && context_.drain_handler) context_.drain_handler(node_index_);
+}
+
+}  // namespace libra

@@ -1,0 +1,58 @@
+// Runs the LinkProtocol for one peer node over sockets and an event loop.
+#pragma once
+
+#include "network/connector.h"
+#include "network/link_protocol.h"
+#include "network/link_set.h"
+
+namespace libra {
+
+// The state that the links of a LinkSet share.
+struct LinkContext {
+  EventLoop& loop;
+  LinkSetConfig config;
+  LinkSet::MessageHandler message_handler;
+  LinkSet::DrainHandler drain_handler;
+  BufferPool pool;
+  LinkCounters counters;
+  std::size_t queued_byte_count = 0;
+};
+
+class Link {
+ public:
+  Link(LinkContext& context, int node_index);
+
+  MutableByteView append_message(std::size_t byte_count);
+  void flush() { advance(Clock::now()); }
+  void adopt_connection(Connection connection);
+
+  // Whether the link is in its set's list of links to flush.
+  bool is_dirty = false;
+
+  std::size_t get_queued_byte_count() const { return queued_byte_count_; }
+  bool is_acknowledged() const { return protocol_.is_acknowledged(); }
+
+ private:
+  void handle_events(std::uint32_t events);
+  void handle_timer();
+  bool read_input(TimePoint now);
+  void write_output(TimePoint now);
+  void close_connection();
+  void update_connector(TimePoint now);
+  void update_queued_byte_count();
+  void advance(TimePoint now);
+  void advance_from_loop(TimePoint now);
+
+  LinkContext& context_;
+  int node_index_;
+  LinkProtocol protocol_;
+  std::size_t queued_byte_count_ = 0;
+  FileDescriptor socket_;
+  std::optional<Watch> watch_;
+  bool is_write_blocked_ = false;
+  bool is_backing_off_ = false;  // Sampled by the timer.
+  std::unique_ptr<Connector> connector_;
+  Timer timer_;
+};
+
+}  // namespace libra

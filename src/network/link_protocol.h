@@ -1,0 +1,98 @@
+// One end of a reliable link, without I/O. The owner supplies connections, bytes and the time.
+//
+// Invariant: the receiver accepts only the next sequence number, and the sender keeps every frame that is not
+// acknowledged, so messages arrive exactly once and in order whatever connections are used. Each end opens a
+// connection with an acknowledgement and sends messages only after the peer's, from the position that it names.
+//
+// Cost: one copy and one checksum per message when sending, one checksum when receiving, and 32 to 39 extra bytes.
+// An acknowledgement has its own frame only after 200 ms or 1 MiB of input without output.
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "base/clock.h"
+#include "network/channel.h"
+#include "network/frame_reader.h"
+#include "network/link_counters.h"
+#include "network/send_queue.h"
+#include "network/stall_detector.h"
+
+namespace libra {
+
+class LinkProtocol {
+ public:
+  // The handler may append messages and produce output.
+  using MessageHandler = std::function<void(ByteView message)>;
+
+  LinkProtocol(BufferPool& pool, LinkCounters& counters, MessageHandler handler)
+      : pool_(pool), counters_(counters), handler_(std::move(handler)), queue_(pool) {}
+
+  // Queues a message and returns its bytes for the caller to fill.
+  MutableByteView append_message(std::size_t byte_count);
+
+  // Replaces the current connection, unless that has a higher generation or, at the same generation, an initiator
+  // with a lower index. Both ends thus keep the same one of two simultaneous connections. Returns whether it did.
+  bool adopt_connection(const ConnectionIdentity& identity, const SessionKeys& keys, TimePoint now);
+  void drop_connection() { session_.reset(); }
+  bool is_connected() const { return session_.has_value(); }
+  std::uint64_t get_next_generation() const { return generation_ + 1; }
+
+  // Returns whether the owner should be making a new connection. `is_backing_off` tells whether TCP is.
+  bool needs_connection(TimePoint now, bool is_backing_off) const;
+
+  // The next four functions require a connection.
+  MutableByteView get_input_buffer() { return session_->reader.get_input_buffer(); }
+  // Returns false if the input is invalid; the owner then drops the connection.
+  bool handle_input(std::size_t byte_count, TimePoint now);
+  // Fills `views` with the bytes to write next and returns the filled part.
+  std::span<ByteView> prepare_output(std::span<ByteView> views, TimePoint now);
+  void consume_output(std::size_t byte_count);
+
+  // When to call prepare_output, if its last output was consumed, and needs_connection again.
+  std::optional<TimePoint> get_acknowledgement_deadline() const;
+  std::optional<TimePoint> get_stall_check_time(TimePoint now) const;
+
+  std::size_t get_queued_byte_count() const;
+  bool is_acknowledged() const { return acknowledged_.offset == queue_.get_end_offset(); }
+
+ private:
+  // A frame boundary in the send queue.
+  struct Position {
+    std::uint64_t offset = 0;
+    std::uint64_t message_count = 0;
+  };
+
+  struct Session {
+    FrameReader reader;
+    FrameKey send_key;
+    std::pair<std::uint64_t, std::int64_t> priority;
+    std::optional<TimePoint> acknowledgement_deadline;
+    std::size_t unreported_byte_count = 0;  // Input since the last sealed frame.
+    bool is_resumed = false;                // Whether the peer's first frame has arrived.
+    Position sealed;
+    std::uint64_t written_offset = 0;
+    std::array<std::byte, sizeof(FrameHeader)> acknowledgement_frame{};
+    std::size_t unwritten_acknowledgement_size = 0;
+  };
+
+  bool handle_frame(const Frame& frame, TimePoint now);
+  bool handle_acknowledgement(std::uint64_t message_count, TimePoint now);
+  void schedule_acknowledgement(TimePoint now);
+  void seal_messages();
+  void seal_acknowledgement();
+  std::size_t seal_next_frame(MutableByteView bytes, std::uint64_t sequence_number);
+
+  BufferPool& pool_;
+  LinkCounters& counters_;
+  MessageHandler handler_;
+  SendQueue queue_;
+  Position acknowledged_;
+  std::uint64_t max_written_offset_ = 0;  // Over all connections.
+  std::uint64_t received_message_count_ = 0;
+  std::uint64_t generation_ = 0;
+  StallDetector stall_detector_;
+  std::optional<Session> session_;
+};
+
+}  // namespace libra

@@ -1,0 +1,109 @@
+#include "network/link_set.h"
+
+#include <algorithm>
+
+#include "network/link.h"
+
+namespace libra {
+
+class LinkSet::Implementation {
+ public:
+  Implementation(EventLoop& loop, LinkSetConfig config, MessageHandler handler)
+      : context_{loop, std::move(config), std::move(handler)},
+        links_(context_.config.node_addresses.size()),
+        subscription_(*context_.config.listener, context_.config.channel, loop,
+                      [this](Connection connection) { accept_connection(std::move(connection)); }) {}
+
+  MutableByteView append_message(int node_index, std::size_t byte_count) {
+    Link& link = get_or_create_link(node_index);
+    if (!std::exchange(link.is_dirty, true)) dirty_links_.push_back(&link);
+    return link.append_message(byte_count);
+  }
+
+  void flush() {
+    for (Link* link : dirty_links_) {
+      link->is_dirty = false;
+      link->flush();
+    }
+    dirty_links_.clear();
+  }
+
+  std::size_t get_queued_byte_count(int node_index) const {
+    const auto& link = links_.at(node_index);
+    return link ? link->get_queued_byte_count() : 0;
+  }
+
+  bool is_acknowledged() const {
+    return std::all_of(linked_nodes_.begin(), linked_nodes_.end(),
+                       [&](int node_index) { return links_[node_index]->is_acknowledged(); });
+  }
+
+  std::vector<int> list_linked_nodes() const {
+    const std::lock_guard lock(linked_nodes_mutex_);
+    return linked_nodes_;
+  }
+
+  LinkContext& get_context() { return context_; }
+
+ private:
+  bool is_peer(int node_index) const {
+    return node_index >= 0 && node_index < std::ssize(links_) && node_index != context_.config.node_index;
+  }
+
+  Link& get_or_create_link(int node_index) {
+    LIBRA_ASSERT(is_peer(node_index));
+    if (!links_[node_index]) {
+      links_[node_index] = std::make_unique<Link>(context_, node_index);
+      const std::lock_guard lock(linked_nodes_mutex_);
+      linked_nodes_.insert(std::lower_bound(linked_nodes_.begin(), linked_nodes_.end(), node_index), node_index);
+    }
+    return *links_[node_index];
+  }
+
+  void accept_connection(Connection connection) {
+    const int source_node = connection.identity.source_node;
+    if (connection.identity.destination_node != context_.config.node_index || !is_peer(source_node)) return;
+    get_or_create_link(source_node).adopt_connection(std::move(connection));
+  }
+
+  LinkContext context_;
+  std::vector<std::unique_ptr<Link>> links_;  // By node index; null until first use.
+  std::vector<Link*> dirty_links_;
+  mutable std::mutex linked_nodes_mutex_;  // Held for writes, and for reads by other threads.
+  std::vector<int> linked_nodes_;
+  Listener::Subscription subscription_;
+};
+
+LinkSet::LinkSet(EventLoop& loop, LinkSetConfig config, MessageHandler handler)
+    : implementation_(std::make_unique<Implementation>(loop, std::move(config), std::move(handler))) {}
+
+LinkSet::~LinkSet() = default;
+
+void LinkSet::send(int node_index, ByteView header, ByteView payload) {
+  const MutableByteView message = append_message(node_index, header.size() + payload.size());
+  std::copy(payload.begin(), payload.end(), std::copy(header.begin(), header.end(), message.begin()));
+}
+
+MutableByteView LinkSet::append_message(int node_index, std::size_t byte_count) {
+  return implementation_->append_message(node_index, byte_count);
+}
+
+void LinkSet::flush() { implementation_->flush(); }
+
+std::size_t LinkSet::get_queued_byte_count(int node_index) const {
+  return implementation_->get_queued_byte_count(node_index);
+}
+
+std::size_t LinkSet::get_queued_byte_count() const { return implementation_->get_context().queued_byte_count; }
+
+void LinkSet::set_drain_handler(DrainHandler handler) {
+  implementation_->get_context().drain_handler = std::move(handler);
+}
+
+bool LinkSet::is_acknowledged() const { return implementation_->is_acknowledged(); }
+
+std::vector<int> LinkSet::list_linked_nodes() const { return implementation_->list_linked_nodes(); }
+
+const LinkCounters& LinkSet::get_counters() const { return implementation_->get_context().counters; }
+
+}  // namespace libra

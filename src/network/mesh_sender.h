@@ -1,0 +1,59 @@
+// The outgoing connection of a Mesh to one address. It carries frames one way and has no acknowledgements.
+#pragma once
+
+#include <deque>
+
+#include "network/connector.h"
+#include "network/mesh.h"
+
+namespace libra {
+
+// The state that the senders of a Mesh share.
+struct MeshContext {
+  EventLoop& loop;
+  JobKey key;
+  ConnectionIdentity identity;
+  Mesh::Handlers handlers;
+};
+
+class MeshSender {
+ public:
+  MeshSender(const MeshContext& context, const Address& destination) : context_(context), destination_(destination) {}
+
+  void send(ByteView message);
+  bool is_flushed() const { return queue_.empty() || (!socket_ && has_failed_); }
+  // Returns whether the sender has been unused for long enough to be destroyed.
+  bool is_expired(TimePoint now) const;
+
+ private:
+  struct QueuedFrame {
+    Bytes bytes;
+    TimePoint send_time;
+  };
+
+  void start_connector(Duration delay);
+  void adopt_connection(Connection connection);
+  void handle_connect_error(ConnectError error);
+  void handle_events(std::uint32_t events);
+  void close_connection();
+  void write_frames();
+  void discard_old_frames();
+  void pop_frame();
+
+  const MeshContext& context_;
+  Address destination_;
+  std::deque<QueuedFrame> queue_;
+  std::size_t queued_byte_count_ = 0;
+  TimePoint last_send_time_;
+  bool has_failed_ = false;  // Whether the last connection attempt did.
+  std::unique_ptr<Connector> connector_;
+
+  // The current connection.
+  FileDescriptor socket_;
+  std::optional<Watch> watch_;
+  FrameKey key_;
+  std::uint64_t written_frame_count_ = 0;
+  std::size_t written_byte_count_ = 0;  // Of the first queued frame.
+};
+
+}  // namespace libra

@@ -1,0 +1,112 @@
+#include "network/socket.h"
+
+#include <netinet/tcp.h>
+
+#include <cerrno>
+
+#include "network/socket_address.h"
+
+namespace libra {
+namespace {
+
+constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
+
+FileDescriptor create_socket(const SocketAddress& address, int type) {
+  return FileDescriptor(::socket(address.storage.generic.sa_family, type | kSocketFlags, 0));
+}
+
+template <typename Value>
+void set_option(const FileDescriptor& socket, int level, int name, const Value& value) {
+  ::setsockopt(socket.get(), level, name, &value, sizeof value);
+}
+
+std::optional<std::size_t> convert_transfer_result(ssize_t result) {
+  if (result >= 0) return result;
+  if (errno == EAGAIN || errno == EINTR) return 0;
+  return std::nullopt;
+}
+
+}  // namespace
+
+FileDescriptor open_listening_socket(const Address& address) {
+  const SocketAddress local = convert_to_socket_address(address);
+  FileDescriptor socket = create_socket(local, SOCK_STREAM);
+  if (!socket && errno == EAFNOSUPPORT && address == create_wildcard_address(address.port)) {
+    return open_listening_socket(create_ipv4_address({INADDR_ANY}, address.port));
+  }
+  const std::string operation = format_text("listen on {}", format_address(address));
+  check_system_call(socket.get(), operation);
+  set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
+  set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);  // Accepted sockets inherit it.
+  if (!is_ipv4(address)) set_option(socket, IPPROTO_IPV6, IPV6_V6ONLY, 0);
+  check_system_call(::bind(socket.get(), &local.storage.generic, local.size), operation);
+  check_system_call(::listen(socket.get(), SOMAXCONN), operation);
+  return socket;
+}
+
+Address get_socket_address(const FileDescriptor& socket) {
+  SocketAddress local;
+  check_system_call(::getsockname(socket.get(), &local.storage.generic, &local.size), "getsockname");
+  return convert_to_address(local);
+}
+
+Address find_local_address(const Address& remote) {
+  const SocketAddress target = convert_to_socket_address(remote);
+  const std::string operation = format_text("find the route to {}", format_address(remote));
+  const FileDescriptor socket = create_socket(target, SOCK_DGRAM);
+  check_system_call(socket.get(), operation);
+  check_system_call(::connect(socket.get(), &target.storage.generic, target.size), operation);
+  return {.host = get_socket_address(socket).host};
+}
+
+bool is_local_address(const Address& address) {
+  const SocketAddress local = convert_to_socket_address({.host = address.host});
+  const FileDescriptor socket = create_socket(local, SOCK_DGRAM);
+  return socket && ::bind(socket.get(), &local.storage.generic, local.size) == 0;
+}
+
+FileDescriptor start_connect(const Address& address) {
+  const SocketAddress target = convert_to_socket_address(address);
+  FileDescriptor socket = create_socket(target, SOCK_STREAM);
+  if (!socket) return socket;
+  set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  // Otherwise this socket's ephemeral port could keep an agent from listening on the same number.
+  set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
+  if (::connect(socket.get(), &target.storage.generic, target.size) < 0 && errno != EINPROGRESS) socket.reset();
+  return socket;
+}
+
+FileDescriptor accept_connection(const FileDescriptor& listening_socket) {
+  return FileDescriptor(::accept4(listening_socket.get(), nullptr, nullptr, kSocketFlags));
+}
+
+std::optional<std::size_t> write_socket(const FileDescriptor& socket, std::span<const ByteView> views) {
+  LIBRA_ASSERT(views.size() <= kMaxWriteViewCount);
+  iovec vectors[kMaxWriteViewCount];
+  for (std::size_t index = 0; index < views.size(); ++index) {
+    vectors[index] = {const_cast<std::byte*>(views[index].data()), views[index].size()};
+  }
+  const msghdr message{.msg_iov = vectors, .msg_iovlen = views.size()};
+  return convert_transfer_result(::sendmsg(socket.get(), &message, MSG_NOSIGNAL));
+}
+
+std::optional<std::size_t> read_socket(const FileDescriptor& socket, MutableByteView buffer) {
+  const ssize_t result = ::recv(socket.get(), buffer.data(), buffer.size(), 0);
+  if (result != 0) return convert_transfer_result(result);
+  errno = ECONNRESET;
+  return std::nullopt;
+}
+
+bool is_backing_off(const FileDescriptor& socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  ::getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info.tcpi_backoff >= 2 || info.tcpi_retransmits >= 2;
+}
+
+void abort_connection(FileDescriptor& socket) {
+  if (socket) set_option(socket, SOL_SOCKET, SO_LINGER, linger{.l_onoff = 1, .l_linger = 0});
+  socket.reset();
+}
+
+}  // namespace libra
