@@ -90,6 +90,10 @@ constexpr PairType kPairTypes[] = {
 
 }  // namespace
 
+std::span<const BasicType> list_basic_types() { return kBasicTypes; }
+
+std::span<const PairType> list_pair_types() { return kPairTypes; }
+
 const BasicType* find_basic_type(TypeId id) {
   for (const BasicType& type : kBasicTypes) {
     if (type.id == id) return &type;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string_view>
 
 #include "datatype/type_id.h"
@@ -26,6 +27,10 @@ struct BasicType {
   TypeClass type_class;
   int size;
   int external_size;
+
+  int get_component_count() const {
+    return type_class == TypeClass::kComplex || type_class == TypeClass::kExtendedComplex ? 2 : 1;
+  }
 };
 
 // A predefined type of MPI_MINLOC and MPI_MAXLOC: a C struct of a value and an index.
@@ -35,6 +40,9 @@ struct PairType {
   TypeId value_id;
   TypeId index_id;
 };
+
+std::span<const BasicType> list_basic_types();
+std::span<const PairType> list_pair_types();
 
 // Each returns null if there is no such type.
 const BasicType* find_basic_type(TypeId id);

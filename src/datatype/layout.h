@@ -35,6 +35,8 @@ struct LayoutNode : RefCounted {
   std::vector<Layout> children;
   // For kBlockList and kSequence: the packed bytes before iteration i, for i from 0 to count.
   std::vector<std::int64_t> packed_offsets;
+
+  bool is_uniform() const { return kind == Kind::kStrided || kind == Kind::kIndexed; }
 };
 
 // The functions below normalise their result: adjacent blocks merge, equal parts at a constant distance become a

@@ -3,30 +3,13 @@
 #include <cstdint>
 #include <functional>
 #include <string_view>
+#include <vector>
 
 #include "base/ref.h"
 #include "datatype/datatype.h"
+#include "datatype/reduction_kernel.h"
 
 namespace libra {
-
-// Identifies a predefined operation, with the same value in every process: its handle in the MPI standard ABI.
-enum class OperationId : std::uint8_t {
-  kUser = 0,
-  kSum = 0x21,
-  kMin = 0x22,
-  kMax = 0x23,
-  kProduct = 0x24,
-  kBitwiseAnd = 0x28,
-  kBitwiseOr = 0x29,
-  kBitwiseXor = 0x2a,
-  kLogicalAnd = 0x30,
-  kLogicalOr = 0x31,
-  kLogicalXor = 0x32,
-  kMinLocation = 0x38,
-  kMaxLocation = 0x39,
-  kReplace = 0x3c,
-  kNoOperation = 0x3d,
-};
 
 // A reduction operation. Predefined ones hold a permanent reference.
 class Operation : public RefCounted {
@@ -34,13 +17,13 @@ class Operation : public RefCounted {
   // Calls the program's function. `type_handle` is Datatype::get_handle().
   using UserFunction = std::function<void(void* input, void* inout, std::int64_t count, void* type_handle)>;
 
-  explicit Operation(OperationId id) : id_(id) {}
+  Operation(OperationId id, std::string_view name) : id_(id), name_(name), kernels_(kTypeIdCount) {}
   // `function` gets at most `max_count` elements per call: INT_MAX if the program's function takes an int.
   Operation(UserFunction function, std::int64_t max_count, bool is_commutative)
       : function_(std::move(function)), max_count_(max_count), is_commutative_(is_commutative) {}
 
   OperationId get_id() const { return id_; }
-  std::string_view get_name() const;
+  std::string_view get_name() const { return name_; }
   bool is_predefined() const { return id_ != OperationId::kUser; }
   bool is_commutative() const { return is_commutative_; }
 
@@ -56,9 +39,12 @@ class Operation : public RefCounted {
   void apply(const void* input, void* inout, std::int64_t count, const Datatype& type) const;
 
  private:
+  ReductionKernel get_kernel(const Datatype& type) const;
   void apply_user_function(const void* input, void* inout, std::int64_t count, const Datatype& type) const;
 
   OperationId id_ = OperationId::kUser;
+  std::string_view name_ = "user-defined";
+  mutable std::vector<ReductionKernel> kernels_;  // By TypeId, filled on first use.
   UserFunction function_;
   std::int64_t max_count_ = 0;
   bool is_commutative_ = true;

@@ -1,0 +1,123 @@
+#include "datatype/external32.h"
+
+#include <algorithm>
+#include <array>
+#include <bit>
+
+#include "datatype/basic_type.h"
+#include "datatype/checked_size.h"
+#include "datatype/number_types.h"
+
+namespace libra {
+namespace {
+
+static_assert(std::endian::native == std::endian::little);
+
+constexpr std::int64_t kChunkSize = 4 * kKiB;
+
+// Consecutive numbers of one basic type in the packed stream. A complex element is two numbers.
+struct NumberChunk {
+  const BasicType& type;
+  std::int64_t byte_offset;
+  MutableByteView native;
+
+  int get_native_size() const { return type.size / type.get_component_count(); }
+  int get_external_size() const { return type.external_size / type.get_component_count(); }
+};
+
+// Calls `visit` for each chunk of a stream, in order, with scratch memory for its native bytes.
+template <typename Visitor>
+class ChunkIterator {
+ public:
+  explicit ChunkIterator(Visitor visit) : visit_(visit) {}
+
+  void visit_instances(const Datatype& type, std::int64_t count) {
+    const std::vector<SignatureRun>& signature = type.get_map().signature;
+    if (type.get_size() == 0) return;
+    if (signature.empty()) return visit_basic_elements(*find_basic_type(type.get_id()), count * type.get_size());
+    if (signature.size() == 1) return visit_instances(*signature[0].type, count * signature[0].count);
+    for (std::int64_t index = 0; index < count; ++index) {
+      for (const SignatureRun& run : signature) visit_instances(*run.type, run.count);
+    }
+  }
+
+ private:
+  void visit_basic_elements(const BasicType& type, std::int64_t byte_count) {
+    for (const std::int64_t end = byte_offset_ + byte_count; byte_offset_ < end;) {
+      const std::int64_t size = std::min(kChunkSize, end - byte_offset_);
+      visit_(NumberChunk{type, byte_offset_, MutableByteView(storage_.data(), size)});
+      byte_offset_ += size;
+    }
+  }
+
+  Visitor visit_;
+  std::int64_t byte_offset_ = 0;
+  std::array<std::byte, kChunkSize> storage_;
+};
+
+bool is_extended(const BasicType& type) {
+  return type.type_class == TypeClass::kExtendedReal || type.type_class == TypeClass::kExtendedComplex;
+}
+
+template <typename From, typename To>
+void convert_in_place(std::byte* number) {
+  store_number(number, static_cast<To>(load_number<From>(number)));
+}
+
+// The byte that extends the low `size` bytes of an integer without changing its value.
+std::byte get_extension_byte(const BasicType& type, const std::byte* number, int size) {
+  return type.type_class == TypeClass::kSigned && number[size - 1] >= std::byte{0x80} ? std::byte{0xff} : std::byte{0};
+}
+
+void check_value_fits(const NumberChunk& chunk, const std::byte* number) {
+  const std::byte extension = get_extension_byte(chunk.type, number, chunk.get_external_size());
+  const std::byte* const end = number + chunk.get_native_size();
+  if (std::all_of(number + chunk.get_external_size(), end, [&](std::byte byte) { return byte == extension; })) return;
+  throw_error(ErrorClass::kValueTooLarge, "the {} at packed offset {} does not fit its {} bytes in external32",
+              chunk.type.name, chunk.byte_offset + (number - chunk.native.data()), chunk.type.external_size);
+}
+
+std::byte* encode_chunk(const NumberChunk& chunk, std::byte* external) {
+  for (std::size_t offset = 0; offset < chunk.native.size(); offset += chunk.get_native_size()) {
+    std::byte* const number = &chunk.native[offset];
+    if (is_extended(chunk.type)) convert_in_place<long double, Binary128>(number);
+    check_value_fits(chunk, number);
+    external = std::reverse_copy(number, number + chunk.get_external_size(), external);
+  }
+  return external;
+}
+
+const std::byte* decode_chunk(const std::byte* external, const NumberChunk& chunk) {
+  const int size = chunk.get_external_size();
+  for (std::size_t offset = 0; offset < chunk.native.size(); offset += chunk.get_native_size(), external += size) {
+    std::byte* const number = &chunk.native[offset];
+    std::reverse_copy(external, external + size, number);
+    std::fill(number + size, number + chunk.get_native_size(), get_extension_byte(chunk.type, number, size));
+    if (is_extended(chunk.type)) convert_in_place<Binary128, long double>(number);
+  }
+  return external;
+}
+
+}  // namespace
+
+std::int64_t get_external32_size(const Datatype& type, std::int64_t count) {
+  return multiply_sizes(count, type.get_map().external_size);
+}
+
+void pack_external32(const TypedBuffer& buffer, std::byte* external) {
+  ChunkIterator iterator([&](const NumberChunk& chunk) {
+    buffer.pack(chunk.byte_offset, chunk.native);
+    external = encode_chunk(chunk, external);
+  });
+  iterator.visit_instances(*buffer.type, buffer.count);
+}
+
+void unpack_external32(const std::byte* external, const TypedBuffer& buffer) {
+  ChunkIterator iterator([&](const NumberChunk& chunk) {
+    external = decode_chunk(external, chunk);
+    buffer.unpack(chunk.byte_offset, chunk.native);
+  });
+  iterator.visit_instances(*buffer.type, buffer.count);
+}
+
+}  // namespace libra
