@@ -1,0 +1,3 @@
+add_executable(datatype_benchmark pack_benchmark.cpp reduction_benchmark.cpp)
+target_link_libraries(datatype_benchmark PRIVATE libra_datatype benchmark::benchmark_main)
+set_target_properties(datatype_benchmark PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/benchmarks/bin)
