@@ -14,6 +14,7 @@ class Engine::Implementation {
   explicit Implementation(AgentConnection& connection)
       : connection(connection),
         segment(connection.get_segment()),
+        status(connection.get_status()),
         is_oversubscribed(segment.is_oversubscribed()),
         port(segment, connection.get_rank() - segment.get_first_rank()),
         peers(segment, compute_initial_allowance(segment.get_configuration().placement.get_rank_count())),
@@ -22,10 +23,15 @@ class Engine::Implementation {
         sender(segment, connection.get_rank(), outbox),
         receiver(segment, port, peers, outbox, credits) {}
 
-  void throw_if_failed() const {
-    if (segment.has_failure()) [[unlikely]] {
-      throw segment.get_failure();
+  void throw_if_failed() {
+    if (status.has_error.load(std::memory_order_acquire)) [[unlikely]] {
+      raise_failure();
     }
+  }
+
+  void begin_operation() {
+    throw_if_failed();
+    status.activity_count.store(status.activity_count.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
   }
 
   bool poll_packets() {
@@ -40,19 +46,26 @@ class Engine::Implementation {
     return (!tasks.empty() && advance_tasks()) || has_packet_progress;
   }
 
-  // Polls until `is_done()`. `requests` are those that the program waits for.
   template <typename Predicate>
-  void wait_until(const Predicate& is_done, std::span<Request* const> requests) {
-    throw_if_failed();
+  void wait_until(const Predicate& is_done, const Wait& wait) {
+    begin_operation();
     for (Backoff backoff(is_oversubscribed); !is_done();) {
       if (make_progress()) {
         backoff.reset();
       } else if (!backoff.try_spin()) {
         const TimePoint now = Clock::now();
-        report_stall(requests, now);
-        if (!is_done() && !backoff.try_yield(now)) sleep(backoff);
+        report_stall(wait.requests, now);
+        if (is_done()) return;
+        notify_observer(wait);
+        if (!backoff.try_yield(now)) sleep(backoff);
       }
     }
+  }
+
+  void handle_idle_test(const Wait& wait) {
+    report_stall(wait.requests, Clock::now());
+    if (connection.has_agent()) notify_observer(wait);
+    if (is_oversubscribed) ::sched_yield();
   }
 
   static void report_stall(std::span<Request* const> requests, TimePoint now) {
@@ -63,6 +76,7 @@ class Engine::Implementation {
 
   AgentConnection& connection;
   const NodeSegment& segment;
+  RankStatus& status;
   const bool is_oversubscribed;
   Port port;
   PeerTable peers;
@@ -71,8 +85,19 @@ class Engine::Implementation {
   Sender sender;
   Receiver receiver;
   std::vector<Ref<Task>> tasks;
+  WaitObserver* observer = nullptr;
+  bool has_raised_failure = false;
 
  private:
+  [[noreturn, gnu::noinline]] void raise_failure() {
+    has_raised_failure = true;
+    throw segment.get_rank_error(connection.get_rank() - segment.get_first_rank());
+  }
+
+  void notify_observer(const Wait& wait) {
+    if (observer != nullptr && (connection.has_messages() || !connection.has_agent())) observer->handle_idle_wait(wait);
+  }
+
   void dispatch_packet(Packet& packet) {
     const PacketHeader& header = packet.header;
     Peer& peer = peers.get_peer(header.source);
@@ -110,7 +135,7 @@ class Engine::Implementation {
     port.announce_sleep();
     if (make_progress()) {
       backoff.reset();
-    } else {
+    } else if (!connection.has_notification()) {
       port.sleep(backoff.take_sleep_timeout());
     }
     port.cancel_sleep();
@@ -131,7 +156,7 @@ void Engine::throw_if_failed() const { implementation_->throw_if_failed(); }
 
 Ref<Request> Engine::start_send(const TypedBuffer& buffer, const Envelope& envelope, SendMode mode) {
   Implementation& state = *implementation_;
-  state.throw_if_failed();
+  state.begin_operation();
   if (mode == SendMode::kStandard && state.segment.get_configuration().is_strict_send) mode = SendMode::kSynchronous;
   Peer& peer = state.peers.get_peer(envelope.peer);
   // A burst of sends makes no other call that would collect returned credit.
@@ -140,12 +165,12 @@ Ref<Request> Engine::start_send(const TypedBuffer& buffer, const Envelope& envel
 }
 
 Ref<Request> Engine::start_receive(const TypedBuffer& buffer, const Envelope& envelope) {
-  throw_if_failed();
+  implementation_->begin_operation();
   return implementation_->receiver.start_receive(buffer, envelope);
 }
 
 Ref<Request> Engine::start_matched_receive(const TypedBuffer& buffer, const MatchedMessage& message) {
-  throw_if_failed();
+  implementation_->begin_operation();
   return implementation_->receiver.start_matched_receive(buffer, message);
 }
 
@@ -158,13 +183,13 @@ void Engine::start_task(Ref<Task> task) {
 std::optional<Completion> Engine::test_probe(const Envelope& envelope) {
   const bool has_progress = implementation_->make_progress();
   std::optional<Completion> completion = implementation_->receiver.probe(envelope);
-  if (!completion && !has_progress && implementation_->is_oversubscribed) ::sched_yield();
+  if (!completion && !has_progress) implementation_->handle_idle_test({current_call_, WaitKind::kTest, {}, &envelope});
   return completion;
 }
 
 Completion Engine::wait_probe(const Envelope& envelope) {
   Receiver& receiver = implementation_->receiver;
-  implementation_->wait_until([&] { return receiver.probe(envelope).has_value(); }, {});
+  implementation_->wait_until([&] { return receiver.probe(envelope).has_value(); }, {current_call_, WaitKind::kAll, {}, &envelope});
   return *receiver.probe(envelope);
 }
 
@@ -176,13 +201,12 @@ void Engine::poll(std::span<Request* const> requests) {
   if (implementation_->make_progress()) return;
   const auto is_pending = [](const Request* request) { return request != nullptr && !request->is_complete(); };
   if (std::none_of(requests.begin(), requests.end(), is_pending)) return;
-  Implementation::report_stall(requests, Clock::now());
-  if (implementation_->is_oversubscribed) ::sched_yield();
+  implementation_->handle_idle_test({current_call_, WaitKind::kTest, requests});
 }
 
 void Engine::wait(Request& request) {
   Request* const pointer = &request;
-  implementation_->wait_until([&] { return request.is_complete(); }, {&pointer, 1});
+  implementation_->wait_until([&] { return request.is_complete(); }, {current_call_, WaitKind::kAll, {&pointer, 1}});
 }
 
 void Engine::wait_all(std::span<Request* const> requests) {
@@ -193,12 +217,38 @@ void Engine::wait_all(std::span<Request* const> requests) {
     }
     return first_pending == requests.end();
   };
-  implementation_->wait_until(is_done, requests);
+  implementation_->wait_until(is_done, {current_call_, WaitKind::kAll, requests});
 }
 
 void Engine::wait_any(std::span<Request* const> requests) {
   const auto is_complete = [](const Request* request) { return request != nullptr && request->is_complete(); };
-  implementation_->wait_until([&] { return std::any_of(requests.begin(), requests.end(), is_complete); }, requests);
+  implementation_->wait_until([&] { return std::any_of(requests.begin(), requests.end(), is_complete); }, {current_call_, WaitKind::kAny, requests});
+}
+
+bool Engine::has_raised_failure() const { return implementation_->has_raised_failure; }
+
+void Engine::set_wait_observer(WaitObserver& observer) { implementation_->observer = &observer; }
+
+std::vector<std::vector<PendingOperation>> Engine::list_task_operations() const {
+  std::vector<std::vector<PendingOperation>> lists;
+  for (const Ref<Task>& task : implementation_->tasks) task->collect_pending_operations(lists.emplace_back());
+  return lists;
+}
+
+std::vector<int> Engine::list_staged_destinations() const {
+  std::vector<int> ranks;
+  implementation_->peers.visit_peers([&](const Peer& peer) {
+    if (peer.staged_message_count > 0) ranks.push_back(peer.rank);
+  });
+  return ranks;
+}
+
+std::vector<PeerTraffic> Engine::list_peer_traffic() const {
+  std::vector<PeerTraffic> traffic;
+  implementation_->peers.visit_peers([&](const Peer& peer) {
+    traffic.push_back({peer.rank, peer.sent_packet_count, peer.received_packet_count, implementation_->outbox.has_backlog(peer)});
+  });
+  return traffic;
 }
 
 SaveBoundary Engine::pass_save_boundary() {
@@ -218,7 +268,7 @@ std::vector<UnreceivedMessage> Engine::list_unreceived_messages() const {
 
 void Engine::flush() {
   Implementation& state = *implementation_;
-  state.wait_until([&] { return !state.outbox.has_backlog() && !state.receiver.has_active_receives(); }, {});
+  state.wait_until([&] { return !state.outbox.has_backlog() && !state.receiver.has_active_receives(); }, {current_call_, WaitKind::kAll, {}});
 }
 
 }  // namespace libra

@@ -8,6 +8,7 @@
 #include "datatype/typed_buffer.h"
 #include "p2p/request.h"
 #include "p2p/send_mode.h"
+#include "p2p/wait_observer.h"
 
 namespace libra {
 
@@ -33,6 +34,10 @@ class Engine {
   const Placement& get_placement() const;
   AgentConnection& get_agent_connection() const;
   void throw_if_failed() const;
+  // Whether a call has already thrown a failure or a deadlock.
+  bool has_raised_failure() const;
+  // Whether the program may call the library from several threads at once.
+  bool is_multithreaded() const { return is_multithreaded_; }
 
   // The request holds a reference to the buffer's datatype. Neither method runs tasks.
   Ref<Request> start_send(const TypedBuffer& buffer, const Envelope& envelope, SendMode mode);
@@ -56,6 +61,12 @@ class Engine {
 
   // Names the MPI function in progress for deadlock reports and `libra status`. `name` must be a string literal.
   void set_current_call(const char* name) { current_call_ = name; }
+  void set_wait_observer(WaitObserver& observer);
+  // For the observer: the pending operations of each task, the destinations of the messages in the send buffer, and the
+  // packet counts.
+  std::vector<std::vector<PendingOperation>> list_task_operations() const;
+  std::vector<int> list_staged_destinations() const;
+  std::vector<PeerTraffic> list_peer_traffic() const;
 
   // Starts the next save interval: later sends carry a higher save count.
   SaveBoundary pass_save_boundary();
@@ -70,6 +81,7 @@ class Engine {
 
   std::unique_ptr<Implementation> implementation_;
   const char* current_call_ = "";
+  bool is_multithreaded_ = false;
 };
 
 }  // namespace libra

@@ -63,7 +63,9 @@ class Receiver::Receive final : public Request, public Recycled<Receive> {
   }
 
   void collect_pending_operations(std::vector<PendingOperation>& operations) const override {
-    if (posted_index != kNoEntry) operations.push_back({false, envelope, buffer.get_byte_count()});
+    if (is_complete()) return;
+    operations.push_back({false, envelope, buffer.get_byte_count(), source != nullptr});
+    if (source != nullptr) operations.back().envelope.peer = source->rank;
   }
 
   Receiver& receiver;

@@ -33,11 +33,16 @@ struct UnreceivedMessage {
   std::int64_t byte_count = 0;
 };
 
+// Why an unmatched send has not completed from the send buffer.
+enum class Buffering { kNotAllowed, kOverLimit, kWaitingForSpace };
+
 // One incomplete send or receive that a request needs: an edge of the wait-for graph.
 struct PendingOperation {
   bool is_send = false;
   Envelope envelope;
   std::int64_t byte_count = 0;
+  bool is_matched = false;  // or, for a send, waiting only for mailbox space
+  Buffering buffering = Buffering::kNotAllowed;
 };
 
 // An operation in progress. The engine keeps it alive until it completes, so its owner may drop it at any time.
@@ -68,7 +73,9 @@ class Request : public RefCounted {
 class Task : public Request {
  public:
   // Continues without blocking, and calls mark_complete at the end. The engine calls it in every poll until then.
-  // It may start sends, receives and tasks, but must not poll or wait. Returns whether it progressed.
+  // It may start tasks, and sends and receives in library contexts, but must not poll or wait. It must start none
+  // while collect_pending_operations names an operation: deadlock detection relies on that. Returns whether it
+  // progressed.
   virtual bool advance() = 0;
 };
 

@@ -38,9 +38,18 @@ class Sender::Send final : public Request, public Recycled<Send> {
   void cancel() override { sender.cancel(*this); }
 
   void collect_pending_operations(std::vector<PendingOperation>& operations) const override {
-    if (is_complete() || state != State::kAnnounced) return;
+    if (is_complete()) return;
     const MessageFields& message = header.message;
-    operations.push_back({true, {message.context, peer.rank, message.tag, message.signature}, message.byte_count});
+    const Envelope envelope{message.context, peer.rank, message.tag, message.signature};
+    operations.push_back({true, envelope, message.byte_count, state != State::kAnnounced, classify_buffering()});
+  }
+
+  bool is_stageable() const { return mode == SendMode::kStandard || mode == SendMode::kBuffered; }
+
+  Buffering classify_buffering() const {
+    if (!is_stageable()) return Buffering::kNotAllowed;
+    const bool is_over_limit = get_byte_count() > kSendBufferLimit || !Credits::can_stage(peer);
+    return is_over_limit ? Buffering::kOverLimit : Buffering::kWaitingForSpace;
   }
 
   void handle_stall(TimePoint now) override {
@@ -161,8 +170,7 @@ void Sender::stream_range(Peer& peer, const PacketHeader& clearance) {
 
 // The copy stops as soon as a clearance claims the slot.
 void Sender::try_stage(Send& send) {
-  const bool is_stageable = send.mode == SendMode::kStandard || send.mode == SendMode::kBuffered;
-  if (!is_stageable || send.is_complete() || send.state != Send::State::kAnnounced || send.is_cancel_requested) return;
+  if (!send.is_stageable() || send.is_complete() || send.state != Send::State::kAnnounced || send.is_cancel_requested) return;
   TransferSlot slot(segment_, rank_, send.slot_index);
   const std::int64_t byte_count = send.get_byte_count();
   if (!slot.is_open() || !Credits::can_stage(send.peer)) return;

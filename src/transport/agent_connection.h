@@ -24,6 +24,10 @@ class AgentConnection {
 
   // Does nothing without an agent.
   void send_message(ControlService service, ByteView body, int attachment = -1) const;
+  // Whether the agent has sent a message since the last receive_message.
+  bool has_notification() const { return get_status().notification_count.load() != seen_notification_count_; }
+  // Whether receive_message may return a message.
+  bool has_messages() const { return has_notification() || !received_messages_.empty(); }
   // Returns the next message of `service`. Makes a system call only after a notification, so it suits polling loops.
   std::optional<ControlMessage> receive_message(ControlService service);
 

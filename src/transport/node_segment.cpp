@@ -31,7 +31,7 @@ struct NodeSegment::Header {
   int usable_core_count;
   std::atomic<bool> has_failure;
   ErrorClass failure_class;
-  char failure_text[512];
+  char failure_text[kMaxErrorTextLength + 1];
 };
 
 // Offsets in the memory file. Everything before the send buffers is mapped by every process.
@@ -117,12 +117,28 @@ void NodeSegment::publish_failure(const Error& error, const std::vector<int>& fa
   }
   if (has_failure()) return;
   header_->failure_class = error.get_class();
-  std::string_view(error.what()).copy(header_->failure_text, sizeof header_->failure_text - 1);
+  std::string_view(error.what()).copy(header_->failure_text, kMaxErrorTextLength);
   header_->has_failure.store(true);
-  for (int endpoint = 0; endpoint < local_rank_count_; ++endpoint) wake_endpoint(endpoint);
+  for (int local_index = 0; local_index < local_rank_count_; ++local_index) raise_error(local_index);
 }
 
-Error NodeSegment::get_failure() const { return {header_->failure_class, header_->failure_text}; }
+void NodeSegment::record_deadlock(int local_index, const std::string& text) const {
+  RankStatus& status = rank_statuses_[local_index];
+  if (status.has_error.load() || status.is_deadlocked.load()) return;
+  text.copy(status.deadlock_text, kMaxErrorTextLength);
+  status.is_deadlocked.store(true);
+}
+
+void NodeSegment::raise_error(int local_index) const {
+  rank_statuses_[local_index].has_error.store(true);
+  wake_endpoint(local_index);
+}
+
+Error NodeSegment::get_rank_error(int local_index) const {
+  const RankStatus& status = rank_statuses_[local_index];
+  if (status.is_deadlocked.load()) return {ErrorClass::kDeadlock, status.deadlock_text};
+  return {header_->failure_class, header_->failure_text};
+}
 
 std::vector<int> NodeSegment::get_failed_ranks() const {
   std::vector<int> ranks;

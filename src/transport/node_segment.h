@@ -27,6 +27,8 @@ struct NodeConfiguration {
   LIBRA_FIELDS(placement, node_index, host_process_count, is_strict_send, has_checkpoint_directory)
 };
 
+inline constexpr std::size_t kMaxErrorTextLength = 511;
+
 enum class RankPhase : std::uint32_t { kBeforeInit, kRunning, kFinalized };
 
 // Written by a rank and read by its agent, except where noted.
@@ -36,6 +38,12 @@ struct alignas(kCacheLineSize) RankStatus {
   std::atomic<std::uint64_t> heartbeat_count;
   // The agent increments it after each control message to the rank.
   std::atomic<std::uint32_t> notification_count;
+  // Set by the agent, like deadlock_text: every communication call raises NodeSegment::get_rank_error.
+  std::atomic<bool> has_error;
+  std::atomic<bool> is_deadlocked;
+  // Increases with each send, receive and blocking wait that the rank starts.
+  std::atomic<std::uint64_t> activity_count;
+  char deadlock_text[kMaxErrorTextLength + 1];
 };
 
 inline constexpr int kHeartbeatIntervalMs = 200;
@@ -69,7 +77,11 @@ class NodeSegment {
   // error stays; later calls only add to the failed ranks.
   void publish_failure(const Error& error, const std::vector<int>& failed_ranks) const;
   bool has_failure() const { return failure_flag_->load(std::memory_order_acquire); }
-  Error get_failure() const;
+  // Makes a deadlock the error of one rank, in preference to a later failure. The first text stays.
+  void record_deadlock(int local_index, const std::string& text) const;
+  // Makes the rank raise its error, also if it sleeps in a blocking call.
+  void raise_error(int local_index) const;
+  Error get_rank_error(int local_index) const;
   std::vector<int> get_failed_ranks() const;
 
   Mailbox& get_mailbox(int endpoint) const;

@@ -1,0 +1,131 @@
+#include "agent/data_router.h"
+
+#include <sys/eventfd.h>
+
+#include <thread>
+
+#include "transport/backoff.h"
+#include "transport/delivery_queue.h"
+#include "transport/transfer_slot.h"
+
+namespace libra {
+namespace {
+
+// Above this many unwritten bytes the ranks' packets stay in the agent's mailbox.
+constexpr std::size_t kMaxQueuedByteCount = 8 * kMiB;
+
+LinkSetConfig select_data_plane(LinkSetConfig links) {
+  links.channel.plane = Plane::kData;
+  return links;
+}
+
+}  // namespace
+
+class DataRouter::Implementation {
+ public:
+  Implementation(const NodeSegment& segment, LinkSetConfig links)
+      : segment_(segment),
+        placement_(segment.get_configuration().placement),
+        port_(segment, segment.get_agent_endpoint()),
+        deliveries_(port_),
+        links_(loop_, select_data_plane(std::move(links)),
+               [this](int node_index, ByteView message) { handle_message(node_index, message); }),
+        doorbell_watch_(loop_, segment.get_agent_doorbell_descriptor(), EPOLLIN,
+                        [this](std::uint32_t) { clear_doorbell(); }),
+        thread_([this] { run(); }) {}
+
+  ~Implementation() {
+    loop_.post([this] { is_stopped_ = true; });
+    thread_.join();
+  }
+
+  std::vector<int> list_linked_nodes() const { return links_.list_linked_nodes(); }
+
+ private:
+  void run() {
+    ::pthread_setname_np(::pthread_self(), "libra-data");
+    for (Backoff backoff(segment_.is_oversubscribed()); !is_stopped_;) {
+      const bool has_local_progress = poll_mailboxes();
+      if (poll_links(Duration::zero()) || has_local_progress) {
+        backoff.reset();
+      } else if (!backoff.try_spin() && !backoff.try_yield(Clock::now()) && sleep(backoff.take_sleep_timeout())) {
+        backoff.reset();
+      }
+    }
+  }
+
+  bool poll_mailboxes() {
+    const bool has_packets = links_.get_queued_byte_count() < kMaxQueuedByteCount && port_.poll([this](Packet& packet) {
+      links_.send(placement_.get_node_index(packet.header.destination), view_bytes(packet.header), packet.payload);
+    });
+    if (has_packets) links_.flush();
+    return deliveries_.run_backlog() || has_packets;
+  }
+
+  bool poll_links(Duration timeout) {
+    if (!loop_.run_once(timeout)) return false;
+    links_.flush();
+    return true;
+  }
+
+  // Returns false after a timeout.
+  bool sleep(Duration timeout) {
+    deliveries_.request_space_notifications();
+    port_.announce_sleep();
+    const bool has_progress = poll_mailboxes() || poll_links(timeout);
+    port_.cancel_sleep();
+    return has_progress;
+  }
+
+  void clear_doorbell() const {
+    eventfd_t count = 0;
+    ::eventfd_read(segment_.get_agent_doorbell_descriptor(), &count);
+  }
+
+  // The link has authenticated the sender and verified the checksum, so a malformed packet is a defect.
+  void handle_message(int node_index, ByteView message) {
+    PacketHeader header;
+    LIBRA_ASSERT(message.size() >= sizeof header && message.size() <= sizeof header + kMaxPayloadSize);
+    std::memcpy(&header, message.data(), sizeof header);
+    const int endpoint = header.destination - segment_.get_first_rank();
+    LIBRA_ASSERT(endpoint >= 0 && endpoint < segment_.get_local_rank_count());
+    if (header.kind == PacketKind::kClearance && try_serve_clearance(node_index, header)) {
+      header.kind = PacketKind::kServed;
+    }
+    deliveries_.deliver(endpoint, header, message.subspan(sizeof header));
+  }
+
+  bool try_serve_clearance(int node_index, const PacketHeader& clearance) {
+    const TransferFields& range = clearance.transfer;
+    TransferSlot slot(segment_, clearance.destination, range.slot_index);
+    if (!slot.claim_unless_staged()) return false;
+    const PacketHeader header{
+        .kind = PacketKind::kData, .source = clearance.destination, .destination = clearance.source, .transfer = range};
+    for (std::int64_t offset = range.begin_offset; offset < range.end_offset; offset += kMaxPayloadSize) {
+      const std::size_t size = std::min<std::size_t>(kMaxPayloadSize, range.end_offset - offset);
+      const MutableByteView message = links_.append_message(node_index, sizeof header + size);
+      std::memcpy(message.data(), &header, sizeof header);
+      slot.read_staged_bytes(offset, message.subspan(sizeof header));
+    }
+    return true;
+  }
+
+  const NodeSegment& segment_;
+  const Placement& placement_;
+  Port port_;
+  DeliveryQueue deliveries_;
+  EventLoop loop_;
+  LinkSet links_;
+  Watch doorbell_watch_;
+  bool is_stopped_ = false;
+  std::thread thread_;
+};
+
+DataRouter::DataRouter(const NodeSegment& segment, LinkSetConfig links)
+    : implementation_(std::make_unique<Implementation>(segment, std::move(links))) {}
+
+DataRouter::~DataRouter() = default;
+
+std::vector<int> DataRouter::list_linked_nodes() const { return implementation_->list_linked_nodes(); }
+
+}  // namespace libra

@@ -1,0 +1,75 @@
+// What a waiting rank tells its agent: its part of the AND/OR wait-for graph. Ranks are world ranks.
+#pragma once
+
+#include <compare>
+#include <string>
+#include <vector>
+
+#include "base/codec.h"
+
+namespace libra {
+
+// The ranks first + i * stride for i in [0, count).
+struct RankRange {
+  int first = 0;
+  int stride = 1;
+  int count = 1;
+
+  auto operator<=>(const RankRange& other) const = default;
+  LIBRA_FIELDS(first, stride, count)
+};
+
+// One incomplete send, receive or probe.
+struct WaitEdge {
+  bool is_send = false;
+  bool is_library = false;  // part of a collective call
+  bool is_matched = false;  // needs only a peer that still communicates, and no further call of its program
+  bool exceeds_buffering = false;  // a standard send that the send buffer or the receiver's credit cannot take
+  int peer = 0;                    // negative for MPI_ANY_SOURCE
+  int tag = 0;                     // negative for MPI_ANY_TAG
+  std::int64_t byte_count = 0;
+  std::string communicator_name;
+  // Other ranks of which any one can complete it: the candidates of a wildcard, or those that can free the send buffer.
+  std::vector<RankRange> alternatives;
+
+  LIBRA_FIELDS(is_send, is_library, is_matched, exceeds_buffering, peer, tag, byte_count, communicator_name,
+               alternatives)
+};
+
+// Edges that must all complete. An empty clause can complete without other ranks.
+using WaitClause = std::vector<WaitEdge>;
+
+// A rank's packets to and from the candidates of a query, modulo 2^32.
+struct PacketCounts {
+  std::uint32_t sent_count = 0;
+  std::uint32_t received_count = 0;
+  bool has_backlog = false;
+
+  bool operator==(const PacketCounts& other) const = default;
+  LIBRA_FIELDS(sent_count, received_count, has_backlog)
+};
+
+struct WaitReport {
+  int rank = 0;
+  // Equal in two reports only if the rank has started no operation and no blocking call between them.
+  std::uint64_t activity_count = 0;
+  std::int64_t duration_ms = 0;  // since that count changed; the agent sets it
+  std::string call;              // empty if the rank did not answer
+  bool is_conclusive = true;     // false in a Test loop, or if other threads may communicate
+  std::vector<WaitClause> call_clauses;  // the call returns once any one completes
+  std::vector<WaitClause> task_clauses;  // each lets a collective operation of the rank continue
+  PacketCounts packet_counts;
+
+  LIBRA_FIELDS(rank, activity_count, duration_ms, call, is_conclusive, call_clauses, task_clauses, packet_counts)
+};
+
+inline constexpr std::size_t kMaxWaitReportSize = 400 * kKiB;
+
+// The body of ControlService::kDeadlock from the agent. The rank answers with a WaitReport once it waits.
+struct WaitQuery {
+  std::vector<int> candidates;  // ascending
+
+  LIBRA_FIELDS(candidates)
+};
+
+}  // namespace libra

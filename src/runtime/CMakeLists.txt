@@ -1,0 +1,1 @@
+libra_add_module(runtime libra_checkpoint libra_collective libra_deadlock)

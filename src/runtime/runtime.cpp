@@ -1,0 +1,90 @@
+#include "runtime/runtime.h"
+
+#include <cstdio>
+#include <exception>
+
+#include "collective/collectives.h"
+
+namespace libra {
+namespace {
+
+constexpr std::size_t kMaxListedMessageCount = 20;
+
+// No rank starts a send any more, so the sum only falls.
+void wait_for_all_envelopes(Communicator& world) {
+  for (std::int64_t balance = 1; balance != 0;) {
+    balance = world.get_engine().get_envelope_balance();
+    const TypedBuffer buffer{&balance, 1, &get_predefined_type(TypeId::kInt64)};
+    run_collective(create_allreduce(world, &balance, buffer, get_predefined_operation(OperationId::kSum)));
+  }
+}
+
+void report_unreceived_messages(const Engine& engine) {
+  std::vector<UnreceivedMessage> messages = engine.list_unreceived_messages();
+  std::erase_if(messages,
+                [](const UnreceivedMessage& message) { return is_library_context(message.envelope.context); });
+  std::string text;
+  for (const auto& [envelope, byte_count] :
+       std::span(messages).first(std::min(messages.size(), kMaxListedMessageCount))) {
+    text += format_text("libra: warning: unreceived message at MPI_Finalize: source {}, destination {}, tag {}, ",
+                        envelope.peer, engine.get_rank(), envelope.tag);
+    text += format_text("{} bytes on {}\n", byte_count, describe_context(engine, envelope.context));
+  }
+  if (messages.size() > kMaxListedMessageCount) {
+    text += format_text("libra: warning: {} more unreceived messages with destination {}\n",
+                        messages.size() - kMaxListedMessageCount, engine.get_rank());
+  }
+  std::fputs(text.c_str(), stderr);
+}
+
+// The barrier keeps every sender in the library until the receivers have their data.
+void drain_messages(Communicator& world) {
+  Engine& engine = world.get_engine();
+  wait_for_all_envelopes(world);
+  engine.flush();
+  report_unreceived_messages(engine);
+  run_collective(create_barrier(world));
+  engine.flush();
+}
+
+}  // namespace
+
+Runtime::Runtime()
+    : engine_(connection_),
+      wait_reporter_(engine_),
+      world_(Communicator::create_world(engine_)),
+      self_(Communicator::create_self(engine_)),
+      checkpointer_(engine_, *world_) {}
+
+void initialize_runtime() { runtime_instance = new Runtime; }
+
+void finalize_runtime() {
+  Runtime& runtime = get_runtime();
+  Engine& engine = runtime.get_engine();
+  std::exception_ptr first_error;
+  // A mismatch among collective calls is raised on every rank, so all ranks can still take the later steps.
+  const auto run_step = [&](const auto& step) {
+    try {
+      if (!engine.has_raised_failure()) step();
+    } catch (const Error&) {
+      if (!first_error) first_error = std::current_exception();
+    }
+  };
+  run_step([&] { runtime.get_checkpointer().wait_for_pending_save(); });
+  run_step([&] { check_collectives_agree(runtime.get_world()); });
+  run_step([&] { drain_messages(runtime.get_world()); });
+  engine.get_agent_connection().get_status().phase.store(RankPhase::kFinalized);
+  if (first_error) std::rethrow_exception(first_error);
+}
+
+void terminate_rank(const TerminationNotice& notice) {
+  std::fflush(nullptr);
+  if (runtime_instance != nullptr && get_runtime().get_engine().get_agent_connection().has_agent()) {
+    get_runtime().get_engine().get_agent_connection().send_message(ControlService::kTermination, encode(notice));
+  } else if (!notice.text.empty()) {
+    std::fprintf(stderr, "libra: %s\n", notice.text.c_str());
+  }
+  std::_Exit(notice.exit_status);
+}
+
+}  // namespace libra

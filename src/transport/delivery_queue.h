@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstring>
+#include <deque>
+#include <map>
+
+#include "transport/port.h"
+
+namespace libra {
+
+// Writes packets from other nodes to the ranks' mailboxes in order, and keeps those that do not fit yet, so that a
+// computing rank never stalls a link. The receivers' credits and clearance windows bound what it holds.
+class DeliveryQueue {
+ public:
+  explicit DeliveryQueue(Port& port) : port_(port) {}
+
+  void deliver(int endpoint, const PacketHeader& header, ByteView payload) {
+    if (backlogs_.contains(endpoint) || !try_write(endpoint, header, payload)) {
+      backlogs_[endpoint].push_back({header, Bytes(payload.begin(), payload.end())});
+    }
+  }
+
+  // Returns whether any waiting packet was written.
+  bool run_backlog() {
+    bool has_progress = false;
+    for (auto entry = backlogs_.begin(); entry != backlogs_.end();) {
+      auto& [endpoint, packets] = *entry;
+      for (; !packets.empty() && try_write(endpoint, packets.front().header, packets.front().payload);
+           packets.pop_front()) {
+        has_progress = true;
+      }
+      entry = packets.empty() ? backlogs_.erase(entry) : std::next(entry);
+    }
+    return has_progress;
+  }
+
+  void request_space_notifications() {
+    for (const auto& entry : backlogs_) port_.request_space_notification(entry.first);
+  }
+
+ private:
+  struct StoredPacket {
+    PacketHeader header;
+    Bytes payload;
+  };
+
+  bool try_write(int endpoint, const PacketHeader& header, ByteView payload) {
+    return port_.try_send(endpoint, header, payload.size(),
+                          [&](MutableByteView output) { std::memcpy(output.data(), payload.data(), output.size()); });
+  }
+
+  Port& port_;
+  std::map<int, std::deque<StoredPacket>> backlogs_;
+};
+
+}  // namespace libra
