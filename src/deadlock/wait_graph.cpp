@@ -1,7 +1,6 @@
 #include "deadlock/wait_graph.h"
 
 #include <algorithm>
-#include <optional>
 #include <tuple>
 #include <utility>
 
@@ -37,17 +36,6 @@ class ThresholdGraph {
   };
   std::vector<Node> nodes_;
 };
-
-// Returns the first rank that satisfies `predicate`.
-template <typename Predicate>
-std::optional<int> find_rank(const std::vector<RankRange>& ranges, const Predicate& predicate) {
-  for (const RankRange& range : ranges) {
-    for (int index = 0; index < range.count; ++index) {
-      if (predicate(range.first + index * range.stride)) return range.first + index * range.stride;
-    }
-  }
-  return std::nullopt;
-}
 
 // Node r is the program of rank r. Node rank_count + r is its library, which can also act through a collective
 // operation that continues in the background.
@@ -127,17 +115,18 @@ class WaitGraph {
     const auto [entry, is_new] = group_nodes_.try_emplace({edge.alternatives, edge.is_library, threshold});
     if (!is_new) return entry->second;
     const int node = entry->second = graph_.add_node(threshold);
-    find_rank(edge.alternatives, [&](int member) {
-      graph_.add_input(node, get_source_node(member, edge.is_library));
-      return false;
-    });
+    visit_ranks(edge.alternatives, [&](int member) { graph_.add_input(node, get_source_node(member, edge.is_library)); });
     return node;
   }
 
   int select_next_rank(int rank, const WaitEdge& edge) const {
     if (edge.peer >= 0) return edge.peer;
-    return find_rank(edge.alternatives, [&](int member) { return member != rank && !graph_.is_released(member); })
-        .value_or(rank);
+    for (const RankRange& range : edge.alternatives) {
+      for (int index = 0, member = range.first; index < range.count; ++index, member += range.stride) {
+        if (member != rank && !graph_.is_released(member)) return member;
+      }
+    }
+    return rank;
   }
 
   const int rank_count_;

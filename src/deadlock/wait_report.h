@@ -19,6 +19,13 @@ struct RankRange {
   LIBRA_FIELDS(first, stride, count)
 };
 
+template <typename Ranges, typename Visitor>
+void visit_ranks(const Ranges& ranges, const Visitor& visitor) {
+  for (const RankRange& range : ranges) {
+    for (int index = 0; index < range.count; ++index) visitor(range.first + index * range.stride);
+  }
+}
+
 // One incomplete send, receive or probe.
 struct WaitEdge {
   bool is_send = false;

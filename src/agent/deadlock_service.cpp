@@ -1,0 +1,53 @@
+#include "agent/deadlock_service.h"
+
+#include "deadlock/status_text.h"
+
+namespace libra {
+
+DeadlockService::DeadlockService(EventLoop& loop, const NodeSegment& segment, const LinkSetConfig& links,
+                                 Handlers handlers)
+    : segment_(segment),
+      handlers_(std::move(handlers)),
+      detector_(*this, segment.get_configuration().placement, links.node_index),
+      links_(loop, links.select_plane(Plane::kControl), [this](int, ByteView message) { detector_.handle_message(message); }),
+      status_server_(loop, links.channel.job_id, [this](const auto& reply) { collect_status(reply); }),
+      tick_timer_(loop, [this] { handle_tick(); }) {
+  tick_timer_.start_after(kDeadlockTickInterval);
+}
+
+void DeadlockService::handle_tick() {
+  tick_timer_.start_after(kDeadlockTickInterval);
+  detector_.handle_tick();
+}
+
+void DeadlockService::handle_rank_message(int local_index, ByteView body) {
+  auto report = decode<WaitReport>(body);
+  report.rank = segment_.get_first_rank() + local_index;
+  detector_.handle_report(std::move(report));
+}
+
+void DeadlockService::send_message(int node_index, const Bytes& message) {
+  links_.send(node_index, message);
+  links_.flush();
+}
+
+std::uint64_t DeadlockService::read_activity_count(int rank) {
+  return segment_.get_rank_status(rank - segment_.get_first_rank()).activity_count.load(std::memory_order_relaxed);
+}
+
+void DeadlockService::query_rank(int rank, const WaitQuery& query) {
+  handlers_.on_query(rank - segment_.get_first_rank(), encode(query));
+}
+
+void DeadlockService::record_deadlock(int rank, const std::string& text) {
+  segment_.record_deadlock(rank - segment_.get_first_rank(), text);
+  handlers_.on_deadlock();
+}
+
+void DeadlockService::collect_status(const StatusServer::ReplyHandler& reply) {
+  detector_.collect_status([this, reply](std::vector<WaitReport> reports) {
+    reply(format_job_status(std::move(reports), segment_.get_configuration().placement));
+  });
+}
+
+}  // namespace libra

@@ -1,0 +1,49 @@
+// Runs the deadlock detector of one attempt on the agent's control thread, and answers `libra status`.
+#pragma once
+
+#include <functional>
+
+#include "agent/status_server.h"
+#include "deadlock/deadlock_detector.h"
+#include "network/link_set.h"
+#include "transport/node_segment.h"
+
+namespace libra {
+
+class DeadlockService final : private DeadlockHost {
+ public:
+  struct Handlers {
+    // Send a ControlService::kDeadlock message to the rank without blocking, then notify it.
+    std::function<void(int local_index, ByteView body)> on_query;
+    std::function<void()> on_deadlock;
+    // Lines for stderr, without a prefix or a final newline.
+    std::function<void(const std::string& text)> on_diagnostic;
+  };
+
+  // The plane of `links` is set here. Other nodes need the service until the attempt has ended on all of them.
+  DeadlockService(EventLoop& loop, const NodeSegment& segment, const LinkSetConfig& links, Handlers handlers);
+
+  void handle_rank_message(int local_index, ByteView body);
+  std::vector<int> list_linked_nodes() const { return links_.list_linked_nodes(); }
+
+ private:
+  TimePoint get_time() override { return Clock::now(); }
+  void send_message(int node_index, const Bytes& message) override;
+  std::uint64_t read_activity_count(int rank) override;
+  void query_rank(int rank, const WaitQuery& query) override;
+  void record_deadlock(int rank, const std::string& text) override;
+  void raise_deadlock(int rank) override { segment_.raise_error(rank - segment_.get_first_rank()); }
+  void print_diagnostic(const std::string& text) override { handlers_.on_diagnostic(text); }
+
+  void handle_tick();
+  void collect_status(const StatusServer::ReplyHandler& reply);
+
+  const NodeSegment& segment_;
+  Handlers handlers_;
+  DeadlockDetector detector_;
+  LinkSet links_;
+  StatusServer status_server_;
+  Timer tick_timer_;
+};
+
+}  // namespace libra

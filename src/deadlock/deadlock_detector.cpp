@@ -1,0 +1,105 @@
+#include "deadlock/deadlock_detector.h"
+
+#include <algorithm>
+
+#include "deadlock/wait_text.h"
+
+namespace libra {
+namespace {
+
+constexpr Duration kRoundInterval = std::chrono::seconds(1);
+// Longer than any pause or cut that is not a failure.
+constexpr std::int64_t kSuspicionDurationMs = 15'000;
+// Keeps a message of verdicts within the size limit. Further cycles follow in the next round.
+constexpr std::size_t kMaxVerdictCount = 1500;
+
+bool is_quiescent(const std::vector<WaitReport>& earlier, const std::vector<WaitReport>& later) {
+  std::uint32_t packet_balance = 0;
+  const auto is_unchanged = [&](const WaitReport& first, const WaitReport& second) {
+    packet_balance += first.packet_counts.sent_count - first.packet_counts.received_count;
+    return first.rank == second.rank && first.activity_count == second.activity_count &&
+           first.packet_counts == second.packet_counts && !first.packet_counts.has_backlog;
+  };
+  return std::equal(earlier.begin(), earlier.end(), later.begin(), later.end(), is_unchanged) && packet_balance == 0;
+}
+
+}  // namespace
+
+DeadlockDetector::DeadlockDetector(DeadlockHost& host, const Placement& placement, int node_index)
+    : host_(host),
+      rank_count_(placement.get_rank_count()),
+      monitor_(host, placement.get_first_rank(node_index), placement.get_local_rank_count(node_index)),
+      tree_(host, monitor_, node_index, placement.get_node_count()),
+      next_round_time_(node_index == 0 ? TimePoint::min() : TimePoint::max()) {}
+
+void DeadlockDetector::handle_tick() {
+  monitor_.handle_tick();
+  if (monitor_.has_long_wait()) tree_.raise_alert();
+  if (!tree_.has_alert() || host_.get_time() < next_round_time_) return;
+  next_round_time_ = TimePoint::max();
+  survey_waits({}, [this](Reports reports) { select_candidates(std::move(reports)); });
+}
+
+void DeadlockDetector::collect_status(ReportHandler handler) {
+  tree_.start_survey({SurveyCommand::Kind::kCollectAllRanks}, std::move(handler));
+}
+
+void DeadlockDetector::survey_waits(const std::vector<int>& candidates, const ReportHandler& handler) {
+  tree_.start_survey({SurveyCommand::Kind::kCollectLongWaits, {candidates}}, [handler](Reports reports) {
+    std::ranges::sort(reports, {}, &WaitReport::rank);
+    handler(std::move(reports));
+  });
+}
+
+void DeadlockDetector::select_candidates(Reports reports) {
+  std::vector<int> candidates;
+  for (const auto& entry : find_blocked_waits(reports, rank_count_, stopped_ranks_, WaitCriterion::kCertain)) {
+    candidates.push_back(entry.first);
+  }
+  if (candidates.empty()) {
+    warn_of_suspected_cycles(std::move(reports));
+    return end_round();
+  }
+  survey_waits(candidates, [this, candidates](Reports first) {
+    survey_waits(candidates, [this, candidates, earlier = std::move(first)](const Reports& later) {
+      confirm_deadlock(candidates, earlier, later);
+    });
+  });
+}
+
+void DeadlockDetector::confirm_deadlock(const std::vector<int>& candidates, const Reports& earlier,
+                                        const Reports& later) {
+  if (later.size() != candidates.size() || !is_quiescent(earlier, later)) return end_round();
+  announce_deadlock(find_blocked_waits(later, rank_count_, stopped_ranks_, WaitCriterion::kCertain));
+}
+
+// A rank that waits for a stopped rank gets the error of that rank.
+void DeadlockDetector::announce_deadlock(const BlockedWaits& waits) {
+  SurveyCommand command{SurveyCommand::Kind::kRecordVerdicts};
+  for (auto& [cycle, ranks] : group_by_cycle(waits)) {
+    if (command.verdicts.size() == kMaxVerdictCount) break;
+    const bool is_new = !stopped_ranks_.contains(cycle[0]);
+    const std::string text = is_new ? format_deadlock_error(cycle, waits) : stopped_rank_errors_.at(cycle[0]);
+    if (is_new) host_.print_diagnostic(text + format_cycle_details(cycle, waits));
+    stopped_ranks_.insert(ranks.begin(), ranks.end());
+    for (const int rank : ranks) stopped_rank_errors_[rank] = text;
+    command.verdicts.push_back({text, std::move(ranks)});
+  }
+  tree_.start_survey(command, [this](const Reports&) {
+    tree_.start_survey({SurveyCommand::Kind::kRaiseVerdicts}, [this](const Reports&) { end_round(); });
+  });
+}
+
+void DeadlockDetector::warn_of_suspected_cycles(Reports reports) {
+  std::erase_if(reports, [](const WaitReport& report) { return report.duration_ms < kSuspicionDurationMs; });
+  const BlockedWaits waits = find_blocked_waits(reports, rank_count_, {}, WaitCriterion::kSuspected);
+  for (const WaitCycle& entry : group_by_cycle(waits)) {
+    if (!suspected_cycles_.insert(entry.cycle).second) continue;
+    host_.print_diagnostic("warning: suspected " + format_deadlock_error(entry.cycle, waits) +
+                           format_cycle_details(entry.cycle, waits));
+  }
+}
+
+void DeadlockDetector::end_round() { next_round_time_ = host_.get_time() + kRoundInterval; }
+
+}  // namespace libra

@@ -1,0 +1,48 @@
+// One node's part of deadlock detection, for one attempt. It does no I/O of its own.
+//
+// After an alert, node 0 surveys the long waits. If some ranks cannot be released, it surveys those candidates twice
+// more. If each is still in the same wait with the same packet counts, and the packets sent among them equal those
+// received, then between the two surveys all were blocked with nothing in flight, and they stay blocked.
+// The loss of node 0 needs no handling here: it fails the attempt.
+#pragma once
+
+#include "base/placement.h"
+#include "deadlock/survey_tree.h"
+#include "deadlock/wait_graph.h"
+
+namespace libra {
+
+inline constexpr Duration kDeadlockTickInterval = std::chrono::milliseconds(500);
+
+class DeadlockDetector {
+ public:
+  DeadlockDetector(DeadlockHost& host, const Placement& placement, int node_index);
+
+  // Call it every kDeadlockTickInterval.
+  void handle_tick();
+  void handle_message(ByteView message) { tree_.handle_message(message); }
+  void handle_report(WaitReport report) { monitor_.handle_report(std::move(report)); }
+  // Gathers a report of every rank of the job. Any node can ask.
+  void collect_status(ReportHandler handler);
+
+ private:
+  using Reports = std::vector<WaitReport>;
+
+  void survey_waits(const std::vector<int>& candidates, const ReportHandler& handler);
+  void select_candidates(Reports reports);
+  void confirm_deadlock(const std::vector<int>& candidates, const Reports& earlier, const Reports& later);
+  void announce_deadlock(const BlockedWaits& waits);
+  void warn_of_suspected_cycles(Reports reports);
+  void end_round();
+
+  DeadlockHost& host_;
+  const int rank_count_;
+  RankMonitor monitor_;
+  SurveyTree tree_;
+  TimePoint next_round_time_;  // the maximum during a round and on other nodes than node 0
+  std::set<int> stopped_ranks_;
+  std::map<int, std::string> stopped_rank_errors_;
+  std::set<std::vector<int>> suspected_cycles_;
+};
+
+}  // namespace libra

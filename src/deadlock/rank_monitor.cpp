@@ -1,0 +1,119 @@
+#include "deadlock/rank_monitor.h"
+
+#include <algorithm>
+
+namespace libra {
+namespace {
+
+constexpr Duration kMinIdleDuration = std::chrono::seconds(1);
+constexpr Duration kAnswerTimeout = std::chrono::milliseconds(1500);
+constexpr Duration kStatusAnswerTimeout = std::chrono::milliseconds(300);
+
+}  // namespace
+
+RankMonitor::RankMonitor(DeadlockHost& host, int first_rank, int rank_count) : host_(host), first_rank_(first_rank) {
+  for (int index = 0; index < rank_count; ++index) ranks_.push_back({first_rank + index, 0, host.get_time()});
+}
+
+void RankMonitor::sample_activity(Rank& rank, std::uint64_t activity_count) {
+  if (activity_count <= rank.activity_count) return;
+  rank.activity_count = activity_count;
+  rank.activity_time = host_.get_time();
+  rank.has_answered = false;
+}
+
+// A rank that has never communicated may not be an MPI program.
+bool RankMonitor::is_idle(const Rank& rank) const {
+  return rank.activity_count > 0 && !rank.is_deadlocked && host_.get_time() - rank.activity_time >= kMinIdleDuration;
+}
+
+std::int64_t RankMonitor::get_idle_ms(const Rank& rank) const {
+  return std::chrono::duration_cast<std::chrono::milliseconds>(host_.get_time() - rank.activity_time).count();
+}
+
+void RankMonitor::query(Rank& rank, const WaitQuery& query) {
+  if (rank.has_open_query) return;
+  rank.has_open_query = true;
+  host_.query_rank(rank.rank, query);
+}
+
+void RankMonitor::handle_tick() {
+  for (Rank& rank : ranks_) {
+    sample_activity(rank, host_.read_activity_count(rank.rank));
+    if (is_idle(rank) && !rank.has_answered) query(rank, {});
+  }
+  finish_collections();
+}
+
+void RankMonitor::handle_report(WaitReport report) {
+  Rank& rank = ranks_.at(report.rank - first_rank_);
+  sample_activity(rank, report.activity_count);
+  rank.has_open_query = false;
+  rank.has_answered = report.activity_count == rank.activity_count;
+  report.duration_ms = get_idle_ms(rank);
+  for (Collection& collection : collections_) {
+    if (collection.missing_ranks.erase(report.rank) > 0) collection.reports.push_back(report);
+  }
+  finish_collections();
+}
+
+bool RankMonitor::has_long_wait() const {
+  return std::any_of(ranks_.begin(), ranks_.end(),
+                     [&](const Rank& rank) { return rank.has_answered && !rank.has_open_query && is_idle(rank); });
+}
+
+// A rank with an open query counts as running, because its next answer could predate this call.
+void RankMonitor::collect_long_waits(const WaitQuery& wait_query, ReportHandler handler) {
+  Collection collection{.deadline = host_.get_time() + kAnswerTimeout, .handler = std::move(handler)};
+  const std::vector<int>& candidates = wait_query.candidates;
+  for (Rank& rank : ranks_) {
+    sample_activity(rank, host_.read_activity_count(rank.rank));
+    if (!is_idle(rank) || rank.has_open_query) continue;
+    if (!candidates.empty() && !std::binary_search(candidates.begin(), candidates.end(), rank.rank)) continue;
+    collection.missing_ranks.insert(rank.rank);
+    query(rank, wait_query);
+  }
+  collections_.push_back(std::move(collection));
+  finish_collections();
+}
+
+void RankMonitor::collect_all_ranks(ReportHandler handler) {
+  Collection collection{{}, {}, host_.get_time() + kStatusAnswerTimeout, true, std::move(handler)};
+  for (Rank& rank : ranks_) {
+    collection.missing_ranks.insert(rank.rank);
+    query(rank, {});
+  }
+  collections_.push_back(std::move(collection));
+}
+
+// A handler may start another collection.
+void RankMonitor::finish_collections() {
+  const auto is_finished = [&](const Collection& collection) {
+    return collection.missing_ranks.empty() || host_.get_time() >= collection.deadline;
+  };
+  for (;;) {
+    const auto position = std::find_if(collections_.begin(), collections_.end(), is_finished);
+    if (position == collections_.end()) return;
+    Collection collection = std::move(*position);
+    collections_.erase(position);
+    for (const int rank : collection.missing_ranks) {
+      if (!collection.includes_silent_ranks) break;
+      collection.reports.push_back({.rank = rank, .duration_ms = get_idle_ms(ranks_[rank - first_rank_])});
+    }
+    collection.handler(std::move(collection.reports));
+  }
+}
+
+void RankMonitor::record_deadlock(int rank, const std::string& text) {
+  if (rank < first_rank_ || rank >= first_rank_ + std::ssize(ranks_)) return;
+  ranks_[rank - first_rank_].is_deadlocked = true;
+  host_.record_deadlock(rank, text);
+}
+
+void RankMonitor::raise_deadlocks() {
+  for (const Rank& rank : ranks_) {
+    if (rank.is_deadlocked) host_.raise_deadlock(rank.rank);
+  }
+}
+
+}  // namespace libra

@@ -1,0 +1,63 @@
+// Watches the ranks of one node. A rank does no work for this while it runs: the monitor samples its activity count,
+// and queries it only after that count has stood still.
+#pragma once
+
+#include <functional>
+#include <list>
+#include <set>
+
+#include "deadlock/deadlock_host.h"
+
+namespace libra {
+
+using ReportHandler = std::function<void(std::vector<WaitReport> reports)>;
+
+class RankMonitor {
+ public:
+  RankMonitor(DeadlockHost& host, int first_rank, int rank_count);
+
+  void handle_tick();
+  void handle_report(WaitReport report);
+  // Whether a rank has been in one wait for a while.
+  bool has_long_wait() const;
+
+  // Collects fresh reports of the ranks in long waits; only of the query's candidates, if it has any.
+  void collect_long_waits(const WaitQuery& query, ReportHandler handler);
+  // Collects one report for every rank. That of a rank that does not answer in time has no call.
+  void collect_all_ranks(ReportHandler handler);
+
+  // Ignores ranks of other nodes.
+  void record_deadlock(int rank, const std::string& text);
+  void raise_deadlocks();
+
+ private:
+  struct Rank {
+    int rank;
+    std::uint64_t activity_count = 0;
+    TimePoint activity_time;
+    bool has_open_query = false;  // at most one, so queries do not accumulate while the rank computes
+    bool has_answered = false;    // since activity_time
+    bool is_deadlocked = false;
+  };
+
+  struct Collection {
+    std::set<int> missing_ranks;
+    std::vector<WaitReport> reports;
+    TimePoint deadline;
+    bool includes_silent_ranks;
+    ReportHandler handler;
+  };
+
+  void sample_activity(Rank& rank, std::uint64_t activity_count);
+  bool is_idle(const Rank& rank) const;
+  std::int64_t get_idle_ms(const Rank& rank) const;
+  void query(Rank& rank, const WaitQuery& query);
+  void finish_collections();
+
+  DeadlockHost& host_;
+  const int first_rank_;
+  std::vector<Rank> ranks_;
+  std::list<Collection> collections_;
+};
+
+}  // namespace libra

@@ -1,0 +1,62 @@
+#include "deadlock/status_text.h"
+
+#include <algorithm>
+
+#include "base/rank_list.h"
+#include "deadlock/wait_text.h"
+
+namespace libra {
+namespace {
+
+// A shorter wait is part of normal progress.
+constexpr std::int64_t kMinStallMs = 1000;
+
+std::vector<const WaitEdge*> list_edges(const WaitReport& report) {
+  std::vector<const WaitEdge*> edges;
+  for (const WaitClause& clause : report.call_clauses) {
+    for (const WaitEdge& edge : clause) edges.push_back(&edge);
+  }
+  return edges;
+}
+
+bool is_stalled(const WaitReport& report) { return report.duration_ms >= kMinStallMs && !list_edges(report).empty(); }
+
+// `reports` is indexed by rank.
+std::string format_summary(const std::vector<WaitReport>& reports) {
+  std::set<RankRange> awaited_ranges;
+  for (const WaitReport& report : reports) {
+    if (!is_stalled(report)) continue;
+    for (const WaitEdge* edge : list_edges(report)) {
+      if (edge->peer >= 0) awaited_ranges.insert({edge->peer});
+      awaited_ranges.insert(edge->alternatives.begin(), edge->alternatives.end());
+    }
+  }
+  if (awaited_ranges.empty()) return "no rank has waited for 1 s or longer";
+  std::set<int> awaited_ranks;
+  visit_ranks(awaited_ranges, [&](int rank) {
+    if (!is_stalled(reports.at(rank))) awaited_ranks.insert(rank);
+  });
+  if (awaited_ranks.empty()) return "the waiting ranks wait for each other";
+  return "waiting for " + format_rank_list({awaited_ranks.begin(), awaited_ranks.end()});
+}
+
+std::string format_rank_line(const WaitReport& report, int node_index) {
+  std::string line = format_text("{:>6} {:>5} {:>9.1f}  {}", report.rank, node_index, report.duration_ms / 1e3,
+                                 report.call.empty() ? "outside MPI" : report.call);
+  const std::vector<const WaitEdge*> edges = list_edges(report);
+  if (!edges.empty()) line += ": " + describe_edge(*edges[0]);
+  if (edges.size() > 1) line += format_text(" (and {} more)", edges.size() - 1);
+  return line + "\n";
+}
+
+}  // namespace
+
+std::string format_job_status(std::vector<WaitReport> reports, const Placement& placement) {
+  std::ranges::sort(reports, {}, &WaitReport::rank);
+  std::string text = format_text("{} ranks on {} nodes: {}\n  rank  node   seconds  call\n", placement.get_rank_count(),
+                                 placement.get_node_count(), format_summary(reports));
+  for (const WaitReport& report : reports) text += format_rank_line(report, placement.get_node_index(report.rank));
+  return text;
+}
+
+}  // namespace libra
