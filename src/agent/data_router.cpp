@@ -14,21 +14,16 @@ namespace {
 // Above this many unwritten bytes the ranks' packets stay in the agent's mailbox.
 constexpr std::size_t kMaxQueuedByteCount = 8 * kMiB;
 
-LinkSetConfig select_data_plane(LinkSetConfig links) {
-  links.channel.plane = Plane::kData;
-  return links;
-}
-
 }  // namespace
 
 class DataRouter::Implementation {
  public:
-  Implementation(const NodeSegment& segment, LinkSetConfig links)
+  Implementation(const NodeSegment& segment, const LinkSetConfig& links)
       : segment_(segment),
         placement_(segment.get_configuration().placement),
         port_(segment, segment.get_agent_endpoint()),
         deliveries_(port_),
-        links_(loop_, select_data_plane(std::move(links)),
+        links_(loop_, links.select_plane(Plane::kData),
                [this](int node_index, ByteView message) { handle_message(node_index, message); }),
         doorbell_watch_(loop_, segment.get_agent_doorbell_descriptor(), EPOLLIN,
                         [this](std::uint32_t) { clear_doorbell(); }),
@@ -121,8 +116,8 @@ class DataRouter::Implementation {
   std::thread thread_;
 };
 
-DataRouter::DataRouter(const NodeSegment& segment, LinkSetConfig links)
-    : implementation_(std::make_unique<Implementation>(segment, std::move(links))) {}
+DataRouter::DataRouter(const NodeSegment& segment, const LinkSetConfig& links)
+    : implementation_(std::make_unique<Implementation>(segment, links)) {}
 
 DataRouter::~DataRouter() = default;
 

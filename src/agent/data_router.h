@@ -13,7 +13,7 @@ namespace libra {
 class DataRouter {
  public:
   // Starts the thread. The plane of `links` is set here. `segment` and the listener outlive the router.
-  DataRouter(const NodeSegment& segment, LinkSetConfig links);
+  DataRouter(const NodeSegment& segment, const LinkSetConfig& links);
   // Discards undelivered packets. Other nodes may need the last packets of ranks that have exited, so destroy the
   // router only once the attempt has ended on every node.
   ~DataRouter();

@@ -9,7 +9,8 @@ DeadlockService::DeadlockService(EventLoop& loop, const NodeSegment& segment, co
     : segment_(segment),
       handlers_(std::move(handlers)),
       detector_(*this, segment.get_configuration().placement, links.node_index),
-      links_(loop, links.select_plane(Plane::kControl), [this](int, ByteView message) { detector_.handle_message(message); }),
+      links_(loop, links.select_plane(Plane::kControl),
+             [this](int, ByteView message) { detector_.handle_message(message); }),
       status_server_(loop, links.channel.job_id, [this](const auto& reply) { collect_status(reply); }),
       tick_timer_(loop, [this] { handle_tick(); }) {
   tick_timer_.start_after(kDeadlockTickInterval);

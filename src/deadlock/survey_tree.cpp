@@ -52,7 +52,8 @@ void SurveyTree::run_survey(SurveyId id, const SurveyCommand& command, ReportHan
   for (int index = 0; index < child_count; ++index) {
     host_.send_message((first_child + index + root) % node_count_, message);
   }
-  run_local_command(command, [this, id](std::vector<WaitReport> reports) { add_reports(id, std::move(reports), true); });
+  run_local_command(command,
+                    [this, id](std::vector<WaitReport> reports) { add_reports(id, std::move(reports), true); });
 }
 
 void SurveyTree::run_local_command(const SurveyCommand& command, ReportHandler handler) {

@@ -115,7 +115,8 @@ class WaitGraph {
     const auto [entry, is_new] = group_nodes_.try_emplace({edge.alternatives, edge.is_library, threshold});
     if (!is_new) return entry->second;
     const int node = entry->second = graph_.add_node(threshold);
-    visit_ranks(edge.alternatives, [&](int member) { graph_.add_input(node, get_source_node(member, edge.is_library)); });
+    visit_ranks(edge.alternatives,
+                [&](int member) { graph_.add_input(node, get_source_node(member, edge.is_library)); });
     return node;
   }
 
@@ -158,7 +159,7 @@ std::vector<WaitCycle> group_by_cycle(const BlockedWaits& waits) {
     const std::size_t cycle_index = cycle_indices.at(rank);
     if (cycle_index == cycles.size()) {
       std::vector<int> cycle(std::find(path.begin(), path.end(), rank), path.end());
-      if (cycle.empty()) cycle = {rank};
+      if (cycle.empty()) cycle.push_back(rank);
       std::rotate(cycle.begin(), std::min_element(cycle.begin(), cycle.end()), cycle.end());
       cycles.push_back({std::move(cycle)});
     }

@@ -29,8 +29,8 @@ void visit_ranks(const Ranges& ranges, const Visitor& visitor) {
 // One incomplete send, receive or probe.
 struct WaitEdge {
   bool is_send = false;
-  bool is_library = false;  // part of a collective call
-  bool is_matched = false;  // needs only a peer that still communicates, and no further call of its program
+  bool is_library = false;         // part of a collective call
+  bool is_matched = false;         // needs only a peer that still communicates, and no further call of its program
   bool exceeds_buffering = false;  // a standard send that the send buffer or the receiver's credit cannot take
   int peer = 0;                    // negative for MPI_ANY_SOURCE
   int tag = 0;                     // negative for MPI_ANY_TAG
@@ -60,9 +60,9 @@ struct WaitReport {
   int rank = 0;
   // Equal in two reports only if the rank has started no operation and no blocking call between them.
   std::uint64_t activity_count = 0;
-  std::int64_t duration_ms = 0;  // since that count changed; the agent sets it
-  std::string call;              // empty if the rank did not answer
-  bool is_conclusive = true;     // false in a Test loop, or if other threads may communicate
+  std::int64_t duration_ms = 0;          // since that count changed; the agent sets it
+  std::string call;                      // empty if the rank did not answer
+  bool is_conclusive = true;             // false in a Test loop, or if other threads may communicate
   std::vector<WaitClause> call_clauses;  // the call returns once any one completes
   std::vector<WaitClause> task_clauses;  // each lets a collective operation of the rank continue
   PacketCounts packet_counts;

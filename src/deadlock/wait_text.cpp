@@ -37,8 +37,8 @@ std::string describe_edge(const WaitEdge& edge) {
   const std::string tag = edge.is_library ? "collective"
                           : edge.tag < 0  ? "MPI_ANY_TAG"
                                           : format_text("tag {}", edge.tag);
-  return format_text("{} {}, {}, {} bytes, on {}", edge.is_send ? "send to" : "receive from", peer, tag, edge.byte_count,
-                     edge.communicator_name);
+  return format_text("{} {}, {}, {} bytes, on {}", edge.is_send ? "send to" : "receive from", peer, tag,
+                     edge.byte_count, edge.communicator_name);
 }
 
 }  // namespace libra

@@ -21,6 +21,10 @@ struct LinkSetConfig {
   Channel channel;
   int node_index = 0;
   std::vector<Address> node_addresses;  // The listener of each node, by node index.
+
+  LinkSetConfig select_plane(Plane plane) const {
+    return {listener, {plane, channel.job_id, channel.epoch}, node_index, node_addresses};
+  }
 };
 
 class LinkSet {

@@ -189,7 +189,8 @@ std::optional<Completion> Engine::test_probe(const Envelope& envelope) {
 
 Completion Engine::wait_probe(const Envelope& envelope) {
   Receiver& receiver = implementation_->receiver;
-  implementation_->wait_until([&] { return receiver.probe(envelope).has_value(); }, {current_call_, WaitKind::kAll, {}, &envelope});
+  implementation_->wait_until([&] { return receiver.probe(envelope).has_value(); },
+                              {current_call_, WaitKind::kAll, {}, &envelope});
   return *receiver.probe(envelope);
 }
 
@@ -222,7 +223,8 @@ void Engine::wait_all(std::span<Request* const> requests) {
 
 void Engine::wait_any(std::span<Request* const> requests) {
   const auto is_complete = [](const Request* request) { return request != nullptr && request->is_complete(); };
-  implementation_->wait_until([&] { return std::any_of(requests.begin(), requests.end(), is_complete); }, {current_call_, WaitKind::kAny, requests});
+  implementation_->wait_until([&] { return std::any_of(requests.begin(), requests.end(), is_complete); },
+                              {current_call_, WaitKind::kAny, requests});
 }
 
 bool Engine::has_raised_failure() const { return implementation_->has_raised_failure; }
@@ -246,7 +248,8 @@ std::vector<int> Engine::list_staged_destinations() const {
 std::vector<PeerTraffic> Engine::list_peer_traffic() const {
   std::vector<PeerTraffic> traffic;
   implementation_->peers.visit_peers([&](const Peer& peer) {
-    traffic.push_back({peer.rank, peer.sent_packet_count, peer.received_packet_count, implementation_->outbox.has_backlog(peer)});
+    traffic.push_back(
+        {peer.rank, peer.sent_packet_count, peer.received_packet_count, implementation_->outbox.has_backlog(peer)});
   });
   return traffic;
 }
@@ -268,7 +271,8 @@ std::vector<UnreceivedMessage> Engine::list_unreceived_messages() const {
 
 void Engine::flush() {
   Implementation& state = *implementation_;
-  state.wait_until([&] { return !state.outbox.has_backlog() && !state.receiver.has_active_receives(); }, {current_call_, WaitKind::kAll, {}});
+  state.wait_until([&] { return !state.outbox.has_backlog() && !state.receiver.has_active_receives(); },
+                   {current_call_, WaitKind::kAll, {}});
 }
 
 }  // namespace libra

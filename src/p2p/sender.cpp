@@ -170,7 +170,8 @@ void Sender::stream_range(Peer& peer, const PacketHeader& clearance) {
 
 // The copy stops as soon as a clearance claims the slot.
 void Sender::try_stage(Send& send) {
-  if (!send.is_stageable() || send.is_complete() || send.state != Send::State::kAnnounced || send.is_cancel_requested) return;
+  if (!send.is_stageable() || send.is_complete() || send.state != Send::State::kAnnounced || send.is_cancel_requested)
+    return;
   TransferSlot slot(segment_, rank_, send.slot_index);
   const std::int64_t byte_count = send.get_byte_count();
   if (!slot.is_open() || !Credits::can_stage(send.peer)) return;

@@ -16,6 +16,8 @@ class AgentConnection {
  public:
   // Reads the inherited descriptors from the environment. The object must live until the process exits.
   AgentConnection();
+  // A rank without an agent on an existing segment, so that one process can run several ranks.
+  AgentConnection(NodeSegment segment, int rank) : segment_(std::move(segment)), rank_(rank) {}
 
   const NodeSegment& get_segment() const { return segment_; }
   int get_rank() const { return rank_; }

@@ -14,11 +14,12 @@ constexpr int kJobIdLength = 16;
 std::string get_name_prefix() { return format_text("libra-status/{}/", ::geteuid()); }
 
 FileDescriptor create_socket() {
-  return FileDescriptor(check_system_call(::socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | SOCK_NONBLOCK, 0), "socket"));
+  return FileDescriptor(
+      check_system_call(::socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | SOCK_NONBLOCK, 0), "socket"));
 }
 
 // `operation` is bind or connect.
-int apply_name(decltype(::bind) operation, int socket, const std::string& name) {
+int apply_name(decltype(::connect) operation, int socket, const std::string& name) {
   sockaddr_un address{.sun_family = AF_UNIX};
   const std::size_t length = name.copy(address.sun_path + 1, sizeof address.sun_path - 1);
   return operation(socket, reinterpret_cast<const sockaddr*>(&address), offsetof(sockaddr_un, sun_path) + 1 + length);
@@ -37,7 +38,8 @@ std::optional<ControlSocket> require_same_user(FileDescriptor socket) {
 FileDescriptor open_status_listener(std::uint64_t job_id) {
   FileDescriptor socket = create_socket();
   std::random_device random;
-  const std::string name = format_text("{}{:0{}x}/{:x}{:x}", get_name_prefix(), job_id, kJobIdLength, random(), random());
+  const std::string name =
+      format_text("{}{:0{}x}/{:x}{:x}", get_name_prefix(), job_id, kJobIdLength, random(), random());
   check_system_call(apply_name(::bind, socket.get(), name), "bind the status socket");
   check_system_call(::listen(socket.get(), SOMAXCONN), "listen on the status socket");
   return socket;

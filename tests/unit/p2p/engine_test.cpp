@@ -1,0 +1,74 @@
+#include <gtest/gtest.h>
+
+#include "p2p/send_buffer.h"
+#include "unit/p2p/local_node.h"
+
+namespace libra {
+namespace {
+
+TEST(FlowControl, StopsCompletingSendsAndResumesInOrder) {
+  LocalNode node(2);
+  std::vector<Bytes> payloads;
+  std::vector<Ref<Request>> sends;
+  for (int index = 0; index < 2000; ++index) {
+    payloads.push_back(create_payload(8000, index));
+    sends.push_back(node.get_engine(1).start_send(view_buffer(payloads.back()), {0, 0, 0}, SendMode::kStandard));
+    node.deliver_packets();
+  }
+  const auto completed_count = std::ranges::count_if(sends, [](const auto& send) { return send->is_complete(); });
+  EXPECT_GT(completed_count, 100);
+  EXPECT_LE(completed_count * 8000, 8 * kMiB);
+  for (const Bytes& expected : payloads) {
+    Bytes received(8000);
+    node.wait(*node.get_engine(0).start_receive(view_buffer(received), {0, kAnySource, kAnyTag}));
+    ASSERT_TRUE(received == expected);
+  }
+}
+
+TEST(FlowControl, DeliversALaterMessageWhileCreditIsExhausted) {
+  LocalNode node(2);
+  Bytes payload(60'000);
+  for (int index = 0; index < 500; ++index) {
+    node.get_engine(1).start_send(view_buffer(payload), {0, 0, 1}, SendMode::kStandard);
+  }
+  Bytes last = create_payload(100, 1);
+  node.get_engine(1).start_send(view_buffer(last), {0, 0, 2}, SendMode::kStandard);
+  Bytes received(100);
+  node.wait(*node.get_engine(0).start_receive(view_buffer(received), {0, 1, 2}));
+  EXPECT_TRUE(received == last);
+}
+
+TEST(SendBuffer, TakesMessagesUpToItsLimit) {
+  for (const std::int64_t byte_count : {kSendBufferLimit, kSendBufferLimit + 1}) {
+    LocalNode node(2);
+    Bytes payload(byte_count);
+    const auto send = node.get_engine(1).start_send(view_buffer(payload), {0, 0, 0}, SendMode::kBuffered);
+    EXPECT_EQ(send->is_complete(), byte_count == kSendBufferLimit);
+  }
+}
+
+TEST(SynchronousSend, CompletesOnlyAfterTheMatch) {
+  LocalNode node(2);
+  Bytes payload(4);
+  const auto send = node.get_engine(1).start_send(view_buffer(payload), {0, 0, 0}, SendMode::kSynchronous);
+  node.deliver_packets();
+  EXPECT_FALSE(send->is_complete());
+  node.wait(*node.get_engine(0).start_receive(view_buffer(payload), {0, 1, 0}));
+  node.deliver_packets();
+  EXPECT_TRUE(send->is_complete());
+}
+
+TEST(Failure, LeavesTheBufferOfAPendingReceiveUntouched) {
+  LocalNode node(2);
+  Bytes received(8);
+  Bytes payload = create_payload(8, 1);
+  const auto receive = node.get_engine(0).start_receive(view_buffer(received), {0, 1, 0});
+  node.get_engine(1).start_send(view_buffer(payload), {0, 0, 0}, SendMode::kStandard);
+  node.get_segment().publish_failure({ErrorClass::kProcessAborted, "rank 1 failed"}, {1});
+  EXPECT_THROW(node.get_engine(0).wait(*receive), Error);
+  EXPECT_THROW(node.get_engine(0).poll(), Error);
+  EXPECT_TRUE(received == Bytes(8));
+}
+
+}  // namespace
+}  // namespace libra
