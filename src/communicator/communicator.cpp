@@ -44,6 +44,15 @@ Communicator::~Communicator() {
   get_registry().communicators.erase({&engine_, context_});
 }
 
+void Communicator::set_context(ContextId context) {
+  if (local_communicator_) local_communicator_->set_context(context + kLocalContextOffset);
+  if (union_communicator_) union_communicator_->set_context(context + kUnionContextOffset);
+  const std::lock_guard lock(get_registry().mutex);
+  get_registry().communicators.erase({&engine_, context_});
+  context_ = context;
+  get_registry().communicators[{&engine_, context_}] = this;
+}
+
 Ref<Communicator> Communicator::create_world(Engine& engine) {
   auto world =
       make_ref<Communicator>(engine, kWorldContext, make_ref<Group>(0, 1, engine.get_placement().get_rank_count()));
@@ -60,10 +69,8 @@ Ref<Communicator> Communicator::create_self(Engine& engine) {
 Communicator& Communicator::get_union_communicator() {
   if (!is_intercommunicator()) return *this;
   if (!union_communicator_) {
-    const bool is_first = group_->get_world_rank(0) < peer_group_->get_world_rank(0);
-    const Ref<const Group> members =
-        is_first ? unite_groups(*group_, *peer_group_) : unite_groups(*peer_group_, *group_);
-    union_communicator_ = make_ref<Communicator>(engine_, context_ + kUnionContextOffset, members);
+    union_communicator_ =
+        make_ref<Communicator>(engine_, context_ + kUnionContextOffset, join_disjoint_groups(*group_, *peer_group_));
   }
   return *union_communicator_;
 }

@@ -29,6 +29,8 @@ class Communicator : public RefCounted {
   Engine& get_engine() const { return engine_; }
   ContextId get_context() const { return context_; }
   ContextId get_library_context() const { return context_ + 1; }
+  // Only a duplicate under construction may change its context.
+  void set_context(ContextId context);
 
   int get_rank() const { return rank_; }
   int get_size() const { return group_->get_size(); }

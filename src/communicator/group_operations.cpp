@@ -68,11 +68,27 @@ Ref<const Group> subtract_groups(const Group& first, const Group& second) {
   return make_ref<Group>(filter_members(first, second, false));
 }
 
+void check_groups_disjoint(const Group& local_group, const Group& remote_group, ErrorClass error_class) {
+  const std::vector<int> common_ranks = filter_members(local_group, remote_group, true);
+  if (common_ranks.empty()) return;
+  throw_error(error_class, "world rank {} is in both the local and the remote group", common_ranks.front());
+}
+
+Ref<const Group> join_disjoint_groups(const Group& first, const Group& second) {
+  return first.get_world_rank(0) < second.get_world_rank(0) ? unite_groups(first, second) : unite_groups(second, first);
+}
+
 Ref<const Group> include_ranks(const Group& group, std::span<const int> ranks) {
   mark_ranks(group, ranks);
   std::vector<int> world_ranks(ranks.begin(), ranks.end());
   for (int& rank : world_ranks) rank = group.get_world_rank(rank);
   return make_ref<Group>(world_ranks);
+}
+
+Ref<const Group> include_first_ranks(const Group& group, int count) {
+  if (count == group.get_size()) return &group;
+  const std::vector<int> world_ranks = group.list_world_ranks();
+  return make_ref<Group>(std::span(world_ranks).first(count));
 }
 
 Ref<const Group> exclude_ranks(const Group& group, std::span<const int> ranks) {

@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "base/error.h"
 #include "communicator/group.h"
 
 namespace libra {
@@ -23,7 +24,14 @@ Ref<const Group> unite_groups(const Group& first, const Group& second);
 Ref<const Group> intersect_groups(const Group& first, const Group& second);
 Ref<const Group> subtract_groups(const Group& first, const Group& second);
 
+// Throws `error_class` unless the two groups of an intercommunicator are disjoint.
+void check_groups_disjoint(const Group& local_group, const Group& remote_group, ErrorClass error_class);
+// Unites two nonempty groups, starting with the one whose rank 0 has the lower world rank, so both agree on the order.
+Ref<const Group> join_disjoint_groups(const Group& first, const Group& second);
+
 Ref<const Group> include_ranks(const Group& group, std::span<const int> ranks);
+// `count` is in [0, size].
+Ref<const Group> include_first_ranks(const Group& group, int count);
 Ref<const Group> exclude_ranks(const Group& group, std::span<const int> ranks);
 // Lists the ranks of `group` that `triplets` denote, for include_ranks or exclude_ranks.
 std::vector<int> expand_triplets(const Group& group, std::span<const RankTriplet> triplets);

@@ -11,6 +11,7 @@ namespace libra {
 using Hints = std::map<std::string, std::string>;
 
 inline constexpr const char* kGridExtentsKey = "libra_grid_extents";
+inline constexpr const char* kResourceTypeKey = "mpi_hw_resource_type";
 
 // Returns `hints` updated with those of `requested_hints` that the library knows. Throws if the grid extents are
 // malformed; a standard assertion whose value is not a boolean is ignored, as the standard permits.

@@ -1,0 +1,57 @@
+#include "construction/agreement.h"
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include <array>
+
+#include "communicator/context.h"
+#include "p2p/engine.h"
+
+namespace libra {
+
+std::uint64_t hash_bytes(ByteView bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
+
+Ref<Request> start_construction_step(Ref<Collective> collective) {
+  collective->mark_as_construction();
+  return start_collective(std::move(collective));
+}
+
+void run_construction_step(Ref<Collective> collective) {
+  Engine& engine = collective->get_communicator().get_engine();
+  finish_request(engine, *start_construction_step(std::move(collective)));
+}
+
+void finish_request(Engine& engine, Request& request) {
+  engine.wait(request);
+  if (request.get_completion().error) throw Error(*request.get_completion().error);
+}
+
+ContextId allocate_context(const Engine& engine) {
+  return allocate_context(engine.get_rank(), engine.get_placement().get_rank_count());
+}
+
+ContextId agree_on_context(Communicator& parent) {
+  ContextId context = allocate_context(parent.get_engine());
+  run_construction_step(create_broadcast(parent.get_union_communicator(), wrap_elements(&context, 1), 0));
+  return context;
+}
+
+ContextId agree_on_context(Communicator& parent, std::uint64_t checksum_term, std::string_view mismatch_description) {
+  Communicator& members = parent.get_union_communicator();
+  std::array<std::uint64_t, 2> sums{members.get_rank() == 0 ? allocate_context(parent.get_engine()) : 0, checksum_term};
+  const TypedBuffer buffer{sums.data(), std::ssize(sums), &get_predefined_type(TypeId::kUint64)};
+  run_construction_step(create_allreduce(members, sums.data(), buffer, get_predefined_operation(OperationId::kSum)));
+  const auto [context, checksum] = sums;
+  if (checksum != 0) {
+    throw_error(ErrorClass::kNotSame, "collective mismatch on {}: {}",
+                describe_context(parent.get_engine(), parent.get_context()), mismatch_description);
+  }
+  return context;
+}
+
+std::uint64_t compute_equality_term(ByteView arguments, int rank, int rank_count) {
+  return hash_bytes(arguments) * static_cast<std::uint64_t>(rank == 0 ? 1 - rank_count : 1);
+}
+
+}  // namespace libra

@@ -1,0 +1,63 @@
+#include "construction/duplication.h"
+
+#include "construction/agreement.h"
+#include "p2p/engine.h"
+
+namespace libra {
+namespace {
+
+// Creates a duplicate with a context of this rank's own, which no other rank knows yet.
+Ref<Communicator> create_local_duplicate(Communicator& parent) {
+  Engine& engine = parent.get_engine();
+  const Group* remote_group = parent.is_intercommunicator() ? &parent.get_peer_group() : nullptr;
+  auto duplicate = make_ref<Communicator>(engine, allocate_context(engine), &parent.get_group(), remote_group);
+  duplicate->set_topology(parent.get_topology());
+  return duplicate;
+}
+
+// Replaces the context of every member's duplicate with that of the first member's.
+class DuplicationTask : public Task {
+ public:
+  DuplicationTask(Communicator& parent, Communicator& duplicate)
+      : parent_(&parent),
+        duplicate_(&duplicate),
+        context_(duplicate.get_context()),
+        broadcast_(start_construction_step(
+            create_broadcast(parent.get_union_communicator(), wrap_elements(&context_, 1), 0))) {}
+
+  bool advance() override {
+    if (!broadcast_->is_complete()) return false;
+    get_mutable_completion().error = broadcast_->get_completion().error;
+    if (!get_completion().error) duplicate_->set_context(context_);
+    if (!duplicate_->get_collective_cache()) duplicate_->get_collective_cache() = parent_->get_collective_cache();
+    mark_complete();
+    return true;
+  }
+
+  void collect_pending_operations(std::vector<PendingOperation>& operations) const override {
+    broadcast_->collect_pending_operations(operations);
+  }
+
+ private:
+  Ref<Communicator> parent_;
+  Ref<Communicator> duplicate_;
+  ContextId context_;
+  Ref<Request> broadcast_;
+};
+
+}  // namespace
+
+Duplication start_duplication(Communicator& parent) {
+  const Ref<Communicator> duplicate = create_local_duplicate(parent);
+  const auto task = make_ref<DuplicationTask>(parent, *duplicate);
+  parent.get_engine().start_task(task);
+  return {duplicate, task};
+}
+
+Ref<Communicator> duplicate_communicator(Communicator& parent) {
+  const Duplication duplication = start_duplication(parent);
+  finish_request(parent.get_engine(), *duplication.request);
+  return duplication.communicator;
+}
+
+}  // namespace libra

@@ -1,0 +1,20 @@
+// Point-to-point messages of unknown size between the ranks of a construction.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "base/bytes.h"
+#include "communicator/communicator.h"
+
+namespace libra {
+
+// The keys are the world ranks of the destinations or sources.
+using MessagesByRank = std::map<int, Bytes>;
+
+// Sends `messages` and returns one message for each element of `sources`, which is a world rank or kAnySource. It uses
+// a context that belongs to `communicator` and that no other kind of traffic uses.
+MessagesByRank exchange_messages(const Communicator& communicator, int tag, MessagesByRank messages,
+                                 const std::vector<int>& sources);
+
+}  // namespace libra
