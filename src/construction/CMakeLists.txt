@@ -1,1 +1,0 @@
-libra_add_module(construction libra_collective libra_communicator)

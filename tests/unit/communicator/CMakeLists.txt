@@ -1,0 +1,1 @@
+libra_add_test(communicator_test libra_communicator external::rapidcheck)
