@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "collective/call_signature.h"
 #include "collective/memory_pool.h"
 #include "datatype/typed_buffer.h"
 
@@ -29,7 +30,10 @@ class BlockBuffer {
   // Adds the next block of a v or w form.
   void append_block(const TypedBuffer& block) { blocks_.emplace_back(block); }
 
-  BlockForm get_form() const { return form_; }
+  // The kind of the call that has this form, given that of the plain call.
+  CollectiveKind select_kind(CollectiveKind plain_kind) const {
+    return static_cast<CollectiveKind>(static_cast<int>(plain_kind) + static_cast<int>(form_));
+  }
   bool is_uniform() const { return form_ == BlockForm::kUniform; }
 
   TypedBuffer get_block(int index) const {

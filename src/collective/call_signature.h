@@ -51,6 +51,7 @@ struct CallSignature {
   std::uint64_t counts_hash = 0;  // of the counts that every member passes
   OperationId operation = OperationId::kUser;
   TypeId element_type = TypeId::kNone;  // set only with a predefined operation
+  bool is_construction = false;         // The library makes the call to construct a communicator.
 
   std::uint64_t compute_hash() const;
   // For example "MPI_Reduce(root=0, byte_count=8, op=MPI_SUM, datatype=MPI_DOUBLE)".

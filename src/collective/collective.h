@@ -26,6 +26,9 @@ class Collective : public RefCounted, public PoolAllocated {
   // collectives in different orders. Each start must follow the completion of the previous one.
   void make_persistent();
 
+  // Distinguishes the call from any call of the program with the same arguments.
+  void mark_as_construction() { signature_.is_construction = true; }
+
   // Returns the algorithm, suspended at its beginning.
   virtual Routine create_routine(Call& call) const = 0;
 
@@ -42,5 +45,9 @@ Ref<Request> start_collective(Ref<Collective> collective);
 
 // Starts the operation, waits for it and throws the error of its completion.
 void run_collective(Ref<Collective> collective);
+
+// Like run_collective, but without a sequence number: it also matches if the members have made different numbers of
+// calls.
+void run_unsequenced_collective(Ref<Collective> collective);
 
 }  // namespace libra

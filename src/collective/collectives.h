@@ -50,6 +50,8 @@ Ref<Collective> create_allgather(Communicator& communicator, const std::optional
                                  BlockBuffer output);
 Ref<Collective> create_alltoall(Communicator& communicator, std::optional<BlockBuffer> input, BlockBuffer output);
 
+// Throws kTopology if the communicator has none.
+const Topology& require_topology(const Communicator& communicator);
 // `input` has one block per destination of the communicator's topology, and `output` one per source.
 Ref<Collective> create_neighbor_allgather(Communicator& communicator, const TypedBuffer& input, BlockBuffer output);
 Ref<Collective> create_neighbor_alltoall(Communicator& communicator, BlockBuffer input, BlockBuffer output);

@@ -1,8 +1,9 @@
-// Recycles the small allocations of collective calls, so that a steady sequence of calls does not use the heap.
-// Free lists hold power-of-two size classes up to 16 KiB, with a bounded length; larger requests go to the heap.
+// Recycles the allocations of collective calls, so that a steady sequence of calls neither uses the heap nor faults in
+// fresh pages. Free lists hold power-of-two size classes up to 2 MiB, and under 9 MiB in all.
 #pragma once
 
 #include <cstddef>
+#include <utility>
 #include <vector>
 
 namespace libra {
@@ -31,5 +32,23 @@ struct PoolAllocator {
 
 template <typename T>
 using PooledVector = std::vector<T, PoolAllocator<T>>;
+
+// Uninitialised memory from the pool.
+class PooledBlock {
+ public:
+  explicit PooledBlock(std::size_t byte_count)
+      : data_(static_cast<std::byte*>(allocate_pooled(byte_count))), byte_count_(byte_count) {}
+  PooledBlock(PooledBlock&& other) noexcept
+      : data_(std::exchange(other.data_, nullptr)), byte_count_(other.byte_count_) {}
+  ~PooledBlock() {
+    if (data_ != nullptr) free_pooled(data_, byte_count_);
+  }
+
+  std::byte* get_data() const { return data_; }
+
+ private:
+  std::byte* data_;
+  std::size_t byte_count_;
+};
 
 }  // namespace libra

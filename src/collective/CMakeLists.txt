@@ -1,0 +1,1 @@
+libra_add_module(collective libra_communicator libra_datatype)

@@ -1,0 +1,155 @@
+#include "collective/call.h"
+
+#include <limits>
+#include <new>
+
+#include "collective/call_digest.h"
+#include "collective/collectives.h"
+#include "p2p/engine.h"
+
+namespace libra {
+namespace {
+
+// Calls have the signatures from 1 to kFailedSignature - 1.
+constexpr std::uint32_t kFailedSignature = std::numeric_limits<std::uint32_t>::max();
+constexpr std::size_t kInitialTransferCapacity = 16;
+constexpr std::size_t kInitialScratchCapacity = 8;
+
+int active_call_count = 0;
+
+}  // namespace
+
+int count_active_collectives() { return active_call_count; }
+
+Call::Call(Ref<Collective> collective, int tag, std::uint64_t id)
+    : collective_(std::move(collective)),
+      id_(id),
+      envelope_{.context = get_communicator().get_library_context(),
+                .tag = tag,
+                .signature = static_cast<std::uint32_t>(id % (kFailedSignature - 1)) + 1},
+      routine_(collective_->create_routine(*this)),
+      suspended_routine_(routine_->get_handle()) {
+  transfers_.reserve(kInitialTransferCapacity);
+  scratch_.reserve(kInitialScratchCapacity);
+  ++active_call_count;
+}
+
+void Call::post(bool is_send, int world_rank, const TypedBuffer& buffer) {
+  if (has_failed()) return post_substitute(is_send, world_rank);
+  Engine& engine = get_communicator().get_engine();
+  envelope_.peer = world_rank;
+  transfers_.push_back(
+      {is_send ? engine.start_send(buffer, envelope_, SendMode::kLibrary) : engine.start_receive(buffer, envelope_),
+       world_rank, is_send});
+}
+
+void Call::post_substitute(bool is_send, int world_rank) const {
+  Engine& engine = get_communicator().get_engine();
+  const Envelope envelope{envelope_.context, world_rank, envelope_.tag, kFailedSignature};
+  if (is_send) {
+    engine.start_send(wrap_bytes(nullptr, 0), envelope, SendMode::kLibrary);
+  } else {
+    engine.start_receive(wrap_bytes(nullptr, 0), envelope);
+  }
+}
+
+std::byte* Call::get_packed_space(const TypedBuffer& buffer) {
+  std::byte* data = buffer.get_contiguous_data();
+  return data != nullptr ? data : allocate(buffer.get_byte_count());
+}
+
+std::byte* Call::pack(const TypedBuffer& buffer) {
+  std::byte* data = get_packed_space(buffer);
+  if (data != buffer.get_contiguous_data()) buffer.pack(0, MutableByteView(data, buffer.get_byte_count()));
+  return data;
+}
+
+void Call::unpack(const std::byte* data, const TypedBuffer& buffer) const {
+  if (!has_failed() && data != buffer.get_contiguous_data()) buffer.unpack(0, ByteView(data, buffer.get_byte_count()));
+}
+
+void Call::copy_block(int source_rank, const TypedBuffer& source, const TypedBuffer& destination) {
+  check_byte_count(source_rank, source.get_byte_count(), destination.get_byte_count());
+  if (!has_failed()) copy_typed_buffer(source, destination);
+}
+
+void Call::check_byte_count(int source_rank, std::int64_t sent_byte_count, std::int64_t expected_byte_count) {
+  if (sent_byte_count == expected_byte_count) return;
+  fail_with_mismatch(format_text("expects {} bytes from rank {}, which sends {} bytes", expected_byte_count,
+                                 get_communicator().get_group().get_world_rank(source_rank), sent_byte_count));
+}
+
+bool Call::retire_transfers() {
+  // An older transfer may never complete because of a mismatch that a newer one has found.
+  for (const Transfer& transfer : transfers_) {
+    if (transfer.request->is_complete()) check_completion(transfer);
+  }
+  auto end = transfers_.begin();
+  for (; end != transfers_.end() && end->request->is_complete(); ++end) {
+    if (end->request->get_completion().is_cancelled) post_substitute(end->is_send, end->world_rank);
+    ++retired_count_;
+  }
+  transfers_.erase(transfers_.begin(), end);
+  return retired_count_ >= awaited_count_;
+}
+
+void Call::check_completion(const Transfer& transfer) {
+  const std::optional<Error>& error = transfer.request->get_completion().error;
+  if (!error || has_failed()) return;
+  if (error->get_class() != ErrorClass::kNotSame) return fail(*error);
+  fail_with_mismatch(
+      format_text("differs from the call of rank {}, or of a rank that it depends on, in kind, root, "
+                  "byte count, op or datatype",
+                  transfer.world_rank));
+}
+
+void Call::fail_with_mismatch(const std::string& detail) {
+  const Communicator& communicator = get_communicator();
+  fail(Error(ErrorClass::kNotSame,
+             format_text("collective mismatch: {} of rank {} on {} {}", collective_->get_signature().describe(),
+                         communicator.get_engine().get_rank(),
+                         describe_context(communicator.get_engine(), communicator.get_context()), detail)));
+}
+
+void Call::fail(const Error& error) {
+  if (has_failed()) return;
+  get_mutable_completion().error = error;
+  record_failed_call(get_kind());
+  for (const Transfer& transfer : transfers_) {
+    if (!transfer.request->is_complete()) transfer.request->cancel();
+  }
+}
+
+void Call::check_routine() {
+  try {
+    routine_->rethrow_exception();
+  } catch (const Error& error) {
+    fail(error);
+  } catch (const std::bad_alloc&) {
+    fail(Error(ErrorClass::kNoMemory, format_text("{} is out of memory", collective_->get_signature().describe())));
+  }
+}
+
+bool Call::advance() {
+  const std::int64_t previous_retired_count = retired_count_;
+  if (!retire_transfers()) return retired_count_ != previous_retired_count;
+  if (routine_) {
+    suspended_routine_.resume();
+    if (!routine_->get_handle().done()) return true;
+    check_routine();
+    routine_.reset();
+    if (!wait_for_all().await_ready()) return true;
+  }
+  scratch_.clear();
+  --active_call_count;
+  mark_complete();
+  return true;
+}
+
+void Call::collect_pending_operations(std::vector<PendingOperation>& operations) const {
+  for (const Transfer& transfer : transfers_) {
+    if (!transfer.request->is_complete()) transfer.request->collect_pending_operations(operations);
+  }
+}
+
+}  // namespace libra

@@ -1,0 +1,50 @@
+// Neighbourhood collectives: one message per edge of the topology, all in flight at once.
+#include "collective/definition.h"
+
+namespace libra {
+namespace {
+
+template <typename GetInput>
+Routine exchange_with_neighbors(Call& call, GetInput get_input, const BlockBuffer& output) {
+  const Topology& topology = *call.get_communicator().get_topology();
+  const std::span<const int> sources = topology.get_sources();
+  const std::span<const int> destinations = topology.get_destinations();
+  // In a periodic dimension of size 1 or 2 both neighbours are one rank, whose first message is for the upper block.
+  const int index_mask = topology.get_kind() == TopologyKind::kCartesian ? 1 : 0;
+  for (int index = 0; index < std::ssize(sources); ++index) {
+    const int block = index ^ index_mask;
+    if (sources[block] != kProcNull) call.receive(sources[block], output.get_block(block));
+  }
+  for (int index = 0; index < std::ssize(destinations); ++index) {
+    if (destinations[index] != kProcNull) call.send(destinations[index], get_input(index));
+  }
+  co_return;
+}
+
+}  // namespace
+
+const Topology& require_topology(const Communicator& communicator) {
+  if (communicator.get_topology() == nullptr) throw_error(ErrorClass::kTopology, "comm has no topology");
+  return *communicator.get_topology();
+}
+
+Ref<Collective> create_neighbor_allgather(Communicator& communicator, const TypedBuffer& input, BlockBuffer output) {
+  require_topology(communicator);
+  const CallSignature signature{.kind = output.select_kind(CollectiveKind::kNeighborAllgather)};
+  return define_collective(communicator, signature,
+                           [input = RetainedBuffer(input), output = std::move(output)](Call& call) {
+                             return exchange_with_neighbors(
+                                 call, [&](int /*index*/) { return TypedBuffer(input); }, output);
+                           });
+}
+
+Ref<Collective> create_neighbor_alltoall(Communicator& communicator, BlockBuffer input, BlockBuffer output) {
+  require_topology(communicator);
+  const CallSignature signature{.kind = output.select_kind(CollectiveKind::kNeighborAlltoall)};
+  return define_collective(communicator, signature, [input = std::move(input), output = std::move(output)](Call& call) {
+    return exchange_with_neighbors(
+        call, [&](int index) { return input.get_block(index); }, output);
+  });
+}
+
+}  // namespace libra

@@ -1,0 +1,49 @@
+#include "collective/plan.h"
+
+#include <unistd.h>
+
+#include "p2p/engine.h"
+#include "transport/agent_connection.h"
+
+namespace libra {
+namespace {
+
+// Counts the host's cores and not those of this process: all ranks of a node must get the same answer.
+bool is_host_oversubscribed(const Engine& engine) {
+  static const long kCoreCount = ::sysconf(_SC_NPROCESSORS_CONF);
+  return engine.get_agent_connection().get_segment().get_configuration().host_process_count > kCoreCount;
+}
+
+Ref<Plan> create_plan(const Communicator& communicator) {
+  const Engine& engine = communicator.get_engine();
+  const Placement& placement = engine.get_placement();
+  std::vector<int> node_indices = communicator.get_group().list_world_ranks();
+  for (int& entry : node_indices) entry = placement.get_node_index(entry);
+  return make_ref<Plan>(node_indices, communicator.get_rank(), is_host_oversubscribed(engine));
+}
+
+}  // namespace
+
+Plan::Plan(std::span<const int> node_indices, int rank, bool is_oversubscribed)
+    : order_(node_indices),
+      hierarchy_(order_, rank, is_oversubscribed),
+      is_oversubscribed_(is_oversubscribed),
+      merge_programs_(hierarchy_.get_level_count()) {}
+
+SlicePlan& Plan::get_slice_plan() {
+  if (!slice_plan_) slice_plan_ = create_slice_plan(order_, hierarchy_.get_position());
+  return *slice_plan_;
+}
+
+int Plan::get_max_partial_result_count() {
+  if (!max_partial_result_count_) max_partial_result_count_ = count_max_partial_results(order_);
+  return *max_partial_result_count_;
+}
+
+Plan& get_cached_plan(Communicator& communicator) {
+  Ref<RefCounted>& cache = communicator.get_collective_cache();
+  if (!cache) cache = create_plan(communicator);
+  return static_cast<Plan&>(*cache);
+}
+
+}  // namespace libra

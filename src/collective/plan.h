@@ -1,0 +1,42 @@
+#pragma once
+
+#include <optional>
+
+#include "collective/hierarchy.h"
+#include "collective/reduction_tree.h"
+#include "collective/slice_plan.h"
+#include "communicator/communicator.h"
+
+namespace libra {
+
+// What one rank precomputes for the collectives of a communicator's local group. It needs no communication.
+class Plan : public RefCounted {
+ public:
+  Plan(std::span<const int> node_indices, int rank, bool is_oversubscribed);
+
+  const RankOrder& get_order() const { return order_; }
+  const Hierarchy& get_hierarchy() const { return hierarchy_; }
+  bool is_single_node() const { return order_.get_node_count() == 1; }
+  // It may differ between nodes, so only a communicator on a single node may select an algorithm by it.
+  bool is_oversubscribed() const { return is_oversubscribed_; }
+
+  // These are computed on first use: most ranks never reach the upper levels.
+  const MergeProgram& get_merge_program(std::size_t level_index, bool is_order_independent) {
+    return merge_programs_[level_index].get_program(order_, hierarchy_.get_level(level_index), is_order_independent);
+  }
+  SlicePlan& get_slice_plan();
+  int get_max_partial_result_count();
+
+ private:
+  RankOrder order_;
+  Hierarchy hierarchy_;
+  bool is_oversubscribed_;
+  std::vector<MergeProgramCache> merge_programs_;
+  std::optional<SlicePlan> slice_plan_;
+  std::optional<int> max_partial_result_count_;
+};
+
+// Creates the plan in the communicator's first call, in O(ranks) time.
+Plan& get_cached_plan(Communicator& communicator);
+
+}  // namespace libra

@@ -1,0 +1,88 @@
+// Long vectors are reduced by slices, whose owners send each rank its part. Short ones, and those of a remote group,
+// are reduced to rank 0 and scattered through the tree.
+#include "collective/definition.h"
+#include "collective/reduce.h"
+#include "collective/sliced_reduction.h"
+#include "collective/tree_transfer.h"
+#include "collective/word_hash.h"
+
+namespace libra {
+namespace {
+
+struct ReduceScatterArguments {
+  Reduction reduction;  // of the whole vector
+  const void* input = nullptr;
+  TypedBuffer output;
+  PooledVector<std::int64_t> offsets;  // Rank i gets the bytes [offsets[i], offsets[i + 1]).
+};
+
+// `result` is significant on rank 0.
+Routine scatter_result(Call& call, const ReduceScatterArguments& arguments, const std::byte* result) {
+  const RankOrder& order = call.get_order();
+  const Role role = call.get_hierarchy().get_tree_role(0);
+  PackedBlocks blocks(role.subtree, [&](int position) {
+    const int rank = order.get_rank(position);
+    return arguments.offsets[rank + 1] - arguments.offsets[rank];
+  });
+  blocks.allocate_data(call);
+  for (int rank = 0; call.get_rank() == 0 && rank < call.get_size(); ++rank) {
+    call.unpack(result + arguments.offsets[rank], blocks.get_block(order.get_position(rank)));
+  }
+  co_await scatter_through_tree(call, role, blocks);
+  call.unpack(blocks.get_address(call.get_hierarchy().get_position()), arguments.output);
+}
+
+Routine run_reduce_scatter(Call& call, const ReduceScatterArguments& arguments) {
+  Reducer reducer(call, arguments.reduction);
+  const bool is_intercommunicator = call.get_communicator().is_intercommunicator();
+  const std::byte* input = call.pack(arguments.reduction.describe_vector(arguments.input));
+  if (!is_intercommunicator && should_reduce_by_slices(call, reducer)) {
+    std::byte* part = call.get_packed_space(arguments.output);
+    const ResultParts parts{0, arguments.offsets};
+    co_await reduce_scatter_by_slices(call, reducer, input, parts, part);
+    call.unpack(part, arguments.output);
+    co_return;
+  }
+  std::byte* result = call.get_rank() == 0 ? call.allocate(reducer.get_byte_count()) : nullptr;
+  if (is_intercommunicator) {
+    co_await exchange_reductions(call, reducer, input, result);
+  } else {
+    co_await reduce_locally(call, reducer, input, result, 0);
+  }
+  co_await scatter_result(call, arguments, result);
+}
+
+template <typename GetCount>
+Ref<Collective> create_reduce_scatter_of_kind(CollectiveKind kind, Communicator& communicator, const void* input,
+                                              const TypedBuffer& output, const Operation& operation,
+                                              GetCount get_count) {
+  ReduceScatterArguments arguments{create_reduction(operation, {nullptr, 0, output.type}), input, output, {0}};
+  std::uint64_t counts_hash = 0;
+  for (int rank = 0; rank < communicator.get_size(); ++rank) {
+    arguments.reduction.count += get_count(rank);
+    arguments.offsets.push_back(arguments.reduction.get_byte_count());
+    counts_hash = hash_words(counts_hash, get_count(rank));
+  }
+  CallSignature signature = arguments.reduction.create_signature(kind);
+  // The groups of an intercommunicator agree only on the total.
+  if (!communicator.is_intercommunicator()) signature.counts_hash = counts_hash;
+  return define_collective(communicator, signature, [arguments = std::move(arguments)](Call& call) {
+    return run_reduce_scatter(call, arguments);
+  });
+}
+
+}  // namespace
+
+Ref<Collective> create_reduce_scatter_block(Communicator& communicator, const void* input, const TypedBuffer& output,
+                                            const Operation& operation) {
+  return create_reduce_scatter_of_kind(CollectiveKind::kReduceScatterBlock, communicator, input, output, operation,
+                                       [&](int /*rank*/) { return output.count; });
+}
+
+Ref<Collective> create_reduce_scatter(Communicator& communicator, const void* input, const TypedBuffer& output,
+                                      std::span<const std::int64_t> counts, const Operation& operation) {
+  return create_reduce_scatter_of_kind(CollectiveKind::kReduceScatter, communicator, input, output, operation,
+                                       [&](int rank) { return counts[rank]; });
+}
+
+}  // namespace libra

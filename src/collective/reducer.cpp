@@ -1,0 +1,65 @@
+#include "collective/reducer.h"
+
+#include <algorithm>
+#include <cstdlib>
+
+namespace libra {
+namespace {
+
+constexpr std::int64_t kUnpackedBatchBytes = 64 * kKiB;
+constexpr std::int64_t kAlignment = alignof(std::max_align_t);
+
+}  // namespace
+
+CallSignature Reduction::create_signature(CollectiveKind kind) const {
+  return {.kind = kind,
+          .byte_count = get_byte_count(),
+          .counts_hash = static_cast<std::uint64_t>(count),
+          .operation = operation->get_id(),
+          .element_type = operation->is_predefined() ? type->get_element_id() : TypeId::kNone};
+}
+
+Reduction create_reduction(const Operation& operation, const TypedBuffer& vector) {
+  operation.check_type(*vector.type);
+  return {&operation, vector.type, vector.count};
+}
+
+void Reducer::combine(const std::byte* left, std::byte* right, std::int64_t byte_count) {
+  if (byte_count == 0 || call_.has_failed()) return;
+  const Datatype& type = *reduction_.type;
+  const std::int64_t count = byte_count / type.get_size();
+  // A single element of a padded type is contiguous too, but its packed form may be misaligned.
+  if (!type.is_contiguous(2)) return combine_unpacked(left, right, count);
+  const std::int64_t offset = type.get_layout().offset;
+  reduction_.operation->apply(offset_address(left, -offset), offset_address(right, -offset), count, type);
+}
+
+void Reducer::combine_unpacked(const std::byte* left, std::byte* right, std::int64_t count) {
+  const Datatype& type = *reduction_.type;
+  const std::int64_t stride = std::max(std::abs(type.get_extent()), type.get_size());
+  const std::int64_t batch_count = std::clamp<std::int64_t>(kUnpackedBatchBytes / stride, 1, reduction_.count);
+  if (unpacked_left_ == nullptr) {
+    unpacked_left_ = allocate_unpacked(batch_count);
+    unpacked_right_ = allocate_unpacked(batch_count);
+  }
+  for (std::int64_t first = 0; first < count; first += batch_count) {
+    const TypedBuffer left_batch{unpacked_left_, std::min(batch_count, count - first), &type};
+    const TypedBuffer right_batch{unpacked_right_, left_batch.count, &type};
+    const MutableByteView right_bytes(right + first * type.get_size(), right_batch.get_byte_count());
+    left_batch.unpack(0, ByteView(left + first * type.get_size(), right_bytes.size()));
+    right_batch.unpack(0, right_bytes);
+    reduction_.operation->apply(unpacked_left_, unpacked_right_, left_batch.count, type);
+    right_batch.pack(0, right_bytes);
+  }
+}
+
+// Includes the padding up to the extent, because a user's function may assign whole structures.
+std::byte* Reducer::allocate_unpacked(std::int64_t count) {
+  const Datatype& type = *reduction_.type;
+  const ByteRange data = type.get_data_range(count);
+  const std::int64_t begin = std::min(data.offset, type.get_lower_bound()) & -kAlignment;
+  const std::int64_t end = std::max(data.offset + data.size, type.get_lower_bound() + count * type.get_extent());
+  return offset_address(unpacked_storage_.emplace_back(end - begin).get_data(), -begin);
+}
+
+}  // namespace libra

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "collective/call.h"
+#include "datatype/operation.h"
+
+namespace libra {
+
+// The operation and the shape of a reduction's vectors. It keeps the operation and the datatype alive.
+struct Reduction {
+  Ref<const Operation> operation;
+  Ref<const Datatype> type;
+  std::int64_t count = 0;
+
+  std::int64_t get_byte_count() const { return count * type->get_size(); }
+  // It includes the count, because members that divide a vector into elements differently would divide the work
+  // differently.
+  CallSignature create_signature(CollectiveKind kind) const;
+  TypedBuffer describe_vector(const void* base) const { return {const_cast<void*>(base), count, type.get()}; }
+};
+
+// Throws if `operation` is not defined for the datatype of `vector`.
+Reduction create_reduction(const Operation& operation, const TypedBuffer& vector);
+
+// Applies a reduction's operation to packed vectors, which is the form in which the algorithms keep them.
+class Reducer {
+ public:
+  Reducer(Call& call, const Reduction& reduction) : call_(call), reduction_(reduction) {}
+
+  std::int64_t get_count() const { return reduction_.count; }
+  std::int64_t get_element_size() const { return reduction_.type->get_size(); }
+  std::int64_t get_byte_count() const { return reduction_.get_byte_count(); }
+  bool is_order_independent() const { return reduction_.operation->is_order_independent(*reduction_.type); }
+
+  // The elements of one round of an algorithm that works on about `byte_count` bytes at a time; at least 1.
+  std::int64_t count_round_elements(std::int64_t byte_count) const {
+    return std::max<std::int64_t>(1, byte_count / std::max<std::int64_t>(1, get_element_size()));
+  }
+
+  // right = left op right, for the first `byte_count` bytes. It does nothing in a failed call, whose data is undefined.
+  void combine(const std::byte* left, std::byte* right, std::int64_t byte_count);
+
+ private:
+  void combine_unpacked(const std::byte* left, std::byte* right, std::int64_t count);
+  std::byte* allocate_unpacked(std::int64_t count);
+
+  Call& call_;
+  const Reduction& reduction_;
+  PooledVector<PooledBlock> unpacked_storage_;
+  // Base addresses of the operands of a datatype with gaps.
+  std::byte* unpacked_left_ = nullptr;
+  std::byte* unpacked_right_ = nullptr;
+};
+
+}  // namespace libra

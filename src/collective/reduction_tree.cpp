@@ -1,0 +1,94 @@
+#include "collective/reduction_tree.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace libra {
+namespace {
+
+struct Subtree {
+  Interval ranks;
+  int slot = 0;
+};
+
+bool are_siblings(Interval left, Interval right, int rank_count) {
+  const int half = left.get_size();
+  return left.end == right.begin && std::has_single_bit(static_cast<unsigned>(half)) && left.begin % (2 * half) == 0 &&
+         right.end == std::min(right.begin + half, rank_count);
+}
+
+// Replaces siblings by their parent until none remain. Returns the subtrees in rank order and appends the merges.
+std::vector<Subtree> merge_siblings(std::vector<Subtree> subtrees, int rank_count,
+                                    std::vector<MergeProgram::Step>& steps) {
+  std::sort(subtrees.begin(), subtrees.end(),
+            [](const Subtree& left, const Subtree& right) { return left.ranks.begin < right.ranks.begin; });
+  std::vector<Subtree> merged;
+  for (Subtree subtree : subtrees) {
+    while (!merged.empty() && are_siblings(merged.back().ranks, subtree.ranks, rank_count)) {
+      subtree.ranks.begin = merged.back().ranks.begin;
+      steps.push_back({merged.back().slot, subtree.slot, subtree.ranks.begin == 0});
+      merged.pop_back();
+    }
+    merged.push_back(subtree);
+  }
+  return merged;
+}
+
+std::vector<Subtree> list_whole_subtrees(const RankOrder& order, Interval positions) {
+  std::vector<Subtree> leaves;
+  for (int position = positions.begin; position < positions.end; ++position) {
+    const int rank = order.get_rank(position);
+    leaves.push_back({{rank, rank + 1}});
+  }
+  std::vector<MergeProgram::Step> steps;
+  return merge_siblings(std::move(leaves), order.get_size(), steps);
+}
+
+}  // namespace
+
+MergeProgram create_merge_program(const RankOrder& order, const Level& level) {
+  MergeProgram program;
+  std::vector<Subtree> inputs;
+  for (int subgroup = 0; subgroup < level.get_subgroup_count(); ++subgroup) {
+    for (const Subtree& subtree : list_whole_subtrees(order, level.get_subgroup(subgroup))) {
+      inputs.push_back({subtree.ranks, static_cast<int>(inputs.size())});
+    }
+    program.slot_bounds.push_back(static_cast<int>(inputs.size()));
+  }
+  for (const Subtree& subtree : merge_siblings(std::move(inputs), order.get_size(), program.steps)) {
+    program.result_slots.push_back(subtree.slot);
+  }
+  return program;
+}
+
+MergeProgram create_unordered_merge_program(const Level& level) {
+  MergeProgram program{.result_slots = {0}};
+  for (int subgroup = 0; subgroup < level.get_subgroup_count(); ++subgroup) {
+    program.slot_bounds.push_back(subgroup + 1);
+    if (subgroup > 0) program.steps.push_back({.left_slot = subgroup, .right_slot = 0});
+  }
+  return program;
+}
+
+const MergeProgram& MergeProgramCache::get_program(const RankOrder& order, const Level& level,
+                                                   bool is_order_independent) {
+  std::optional<MergeProgram>& program = is_order_independent ? unordered_program_ : ordered_program_;
+  if (!program)
+    program = is_order_independent ? create_unordered_merge_program(level) : create_merge_program(order, level);
+  return *program;
+}
+
+int count_max_partial_results(const RankOrder& order) {
+  const int node_count = order.get_node_count();
+  std::size_t max_count = 1;
+  for (int group_size = 1; group_size < node_count; group_size *= Hierarchy::kRadix) {
+    for (int node = 0; node < node_count; node += group_size) {
+      const Interval positions{order.get_first_position(node),
+                               order.get_first_position(std::min(node + group_size, node_count))};
+      max_count = std::max(max_count, list_whole_subtrees(order, positions).size());
+    }
+  }
+  return static_cast<int>(max_count);
+}
+
+}  // namespace libra
