@@ -13,16 +13,6 @@ constexpr std::int64_t kSuspicionDurationMs = 15'000;
 // Keeps a message of verdicts within the size limit. Further cycles follow in the next round.
 constexpr std::size_t kMaxVerdictCount = 1500;
 
-bool is_quiescent(const std::vector<WaitReport>& earlier, const std::vector<WaitReport>& later) {
-  std::uint32_t packet_balance = 0;
-  const auto is_unchanged = [&](const WaitReport& first, const WaitReport& second) {
-    packet_balance += first.packet_counts.sent_count - first.packet_counts.received_count;
-    return first.rank == second.rank && first.activity_count == second.activity_count &&
-           first.packet_counts == second.packet_counts && !first.packet_counts.has_backlog;
-  };
-  return std::equal(earlier.begin(), earlier.end(), later.begin(), later.end(), is_unchanged) && packet_balance == 0;
-}
-
 }  // namespace
 
 DeadlockDetector::DeadlockDetector(DeadlockHost& host, const Placement& placement, int node_index)
@@ -45,7 +35,8 @@ void DeadlockDetector::collect_status(ReportHandler handler) {
 }
 
 void DeadlockDetector::survey_waits(const std::vector<int>& candidates, const ReportHandler& handler) {
-  tree_.start_survey({SurveyCommand::Kind::kCollectLongWaits, {candidates}}, [handler](Reports reports) {
+  const WaitQuery query{candidates, {stopped_ranks_.begin(), stopped_ranks_.end()}};
+  tree_.start_survey({SurveyCommand::Kind::kCollectLongWaits, query}, [handler](Reports reports) {
     std::ranges::sort(reports, {}, &WaitReport::rank);
     handler(std::move(reports));
   });
@@ -67,6 +58,21 @@ void DeadlockDetector::select_candidates(Reports reports) {
   });
 }
 
+bool DeadlockDetector::is_quiescent(const Reports& earlier, const Reports& later) {
+  std::uint32_t packet_balance = 0;
+  const auto is_unchanged = [&](const WaitReport& first, const WaitReport& second) {
+    const PacketCounts& counts = first.packet_counts;
+    packet_balance += counts.sent_to_candidates - counts.received_from_candidates;
+    const auto missing_count =
+        static_cast<std::int32_t>(sent_by_stopped_ranks_[first.rank] - counts.received_from_stopped_ranks);
+    return first.rank == second.rank && first.activity_count == second.activity_count && missing_count <= 0 &&
+           counts.sent_to_candidates == second.packet_counts.sent_to_candidates &&
+           counts.received_from_candidates == second.packet_counts.received_from_candidates &&
+           !counts.has_backlog_for_candidates;
+  };
+  return std::ranges::equal(earlier, later, is_unchanged) && packet_balance == 0;
+}
+
 void DeadlockDetector::confirm_deadlock(const std::vector<int>& candidates, const Reports& earlier,
                                         const Reports& later) {
   if (later.size() != candidates.size() || !is_quiescent(earlier, later)) return end_round();
@@ -81,13 +87,18 @@ void DeadlockDetector::announce_deadlock(const BlockedWaits& waits) {
     const bool is_new = !stopped_ranks_.contains(cycle[0]);
     const std::string text = is_new ? format_deadlock_error(cycle, waits) : stopped_rank_errors_.at(cycle[0]);
     if (is_new) host_.print_diagnostic(text + format_cycle_details(cycle, waits));
-    stopped_ranks_.insert(ranks.begin(), ranks.end());
-    for (const int rank : ranks) stopped_rank_errors_[rank] = text;
+    for (const int rank : ranks) mark_stopped(*waits.at(rank).report, text);
     command.verdicts.push_back({text, std::move(ranks)});
   }
   tree_.start_survey(command, [this](const Reports&) {
     tree_.start_survey({SurveyCommand::Kind::kRaiseVerdicts}, [this](const Reports&) { end_round(); });
   });
+}
+
+void DeadlockDetector::mark_stopped(const WaitReport& report, const std::string& text) {
+  stopped_ranks_.insert(report.rank);
+  stopped_rank_errors_[report.rank] = text;
+  for (const auto& [peer, count] : report.packet_counts.sent_to_other_ranks) sent_by_stopped_ranks_[peer] += count;
 }
 
 void DeadlockDetector::warn_of_suspected_cycles(Reports reports) {

@@ -30,8 +30,10 @@ class DeadlockDetector {
 
   void survey_waits(const std::vector<int>& candidates, const ReportHandler& handler);
   void select_candidates(Reports reports);
+  bool is_quiescent(const Reports& earlier, const Reports& later);
   void confirm_deadlock(const std::vector<int>& candidates, const Reports& earlier, const Reports& later);
   void announce_deadlock(const BlockedWaits& waits);
+  void mark_stopped(const WaitReport& report, const std::string& text);
   void warn_of_suspected_cycles(Reports reports);
   void end_round();
 
@@ -42,6 +44,7 @@ class DeadlockDetector {
   TimePoint next_round_time_;  // the maximum during a round and on other nodes than node 0
   std::set<int> stopped_ranks_;
   std::map<int, std::string> stopped_rank_errors_;
+  std::map<int, std::uint32_t> sent_by_stopped_ranks_;  // packets, by destination
   std::set<std::vector<int>> suspected_cycles_;
 };
 

@@ -1,6 +1,7 @@
 // What a waiting rank tells its agent: its part of the AND/OR wait-for graph. Ranks are world ranks.
 #pragma once
 
+#include <algorithm>
 #include <compare>
 #include <string>
 #include <vector>
@@ -46,14 +47,37 @@ struct WaitEdge {
 // Edges that must all complete. An empty clause can complete without other ranks.
 using WaitClause = std::vector<WaitEdge>;
 
-// A rank's packets to and from the candidates of a query, modulo 2^32.
-struct PacketCounts {
-  std::uint32_t sent_count = 0;
-  std::uint32_t received_count = 0;
-  bool has_backlog = false;
+// The body of ControlService::kDeadlock from the agent. The rank answers with a WaitReport once it waits.
+struct WaitQuery {
+  std::vector<int> candidates;     // ascending; without any, the report has no packet counts
+  std::vector<int> stopped_ranks;  // ascending
 
-  bool operator==(const PacketCounts& other) const = default;
-  LIBRA_FIELDS(sent_count, received_count, has_backlog)
+  LIBRA_FIELDS(candidates, stopped_ranks)
+};
+
+// A rank's packets, modulo 2^32, by the role of the other end in a query.
+struct PacketCounts {
+  std::uint32_t sent_to_candidates = 0;
+  std::uint32_t received_from_candidates = 0;
+  bool has_backlog_for_candidates = false;
+  std::uint32_t received_from_stopped_ranks = 0;
+  std::vector<std::pair<int, std::uint32_t>> sent_to_other_ranks;
+
+  void add_peer(const WaitQuery& query, int peer, std::uint32_t sent_count, std::uint32_t received_count,
+                bool has_backlog) {
+    if (std::ranges::binary_search(query.candidates, peer)) {
+      sent_to_candidates += sent_count;
+      received_from_candidates += received_count;
+      has_backlog_for_candidates |= has_backlog;
+    } else if (std::ranges::binary_search(query.stopped_ranks, peer)) {
+      received_from_stopped_ranks += received_count;
+    } else if (!query.candidates.empty()) {
+      sent_to_other_ranks.emplace_back(peer, sent_count);
+    }
+  }
+
+  LIBRA_FIELDS(sent_to_candidates, received_from_candidates, has_backlog_for_candidates, received_from_stopped_ranks,
+               sent_to_other_ranks)
 };
 
 struct WaitReport {
@@ -71,12 +95,5 @@ struct WaitReport {
 };
 
 inline constexpr std::size_t kMaxWaitReportSize = 400 * kKiB;
-
-// The body of ControlService::kDeadlock from the agent. The rank answers with a WaitReport once it waits.
-struct WaitQuery {
-  std::vector<int> candidates;  // ascending
-
-  LIBRA_FIELDS(candidates)
-};
 
 }  // namespace libra

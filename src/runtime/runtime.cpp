@@ -15,7 +15,7 @@ void wait_for_all_envelopes(Communicator& world) {
   for (std::int64_t balance = 1; balance != 0;) {
     balance = world.get_engine().get_envelope_balance();
     const TypedBuffer buffer{&balance, 1, &get_predefined_type(TypeId::kInt64)};
-    run_collective(create_allreduce(world, &balance, buffer, get_predefined_operation(OperationId::kSum)));
+    run_unsequenced_collective(create_allreduce(world, &balance, buffer, get_predefined_operation(OperationId::kSum)));
   }
 }
 
@@ -43,7 +43,7 @@ void drain_messages(Communicator& world) {
   wait_for_all_envelopes(world);
   engine.flush();
   report_unreceived_messages(engine);
-  run_collective(create_barrier(world));
+  run_unsequenced_collective(create_barrier(world));
   engine.flush();
 }
 

@@ -80,13 +80,10 @@ bool has_other_program_threads(const Engine& engine) {
   return error || thread_count > (engine.get_agent_connection().has_agent() ? 2 : 1);
 }
 
-PacketCounts count_packets(const Engine& engine, const std::vector<int>& ranks) {
+PacketCounts count_packets(const Engine& engine, const WaitQuery& query) {
   PacketCounts counts;
   for (const PeerTraffic& peer : engine.list_peer_traffic()) {
-    if (!std::binary_search(ranks.begin(), ranks.end(), peer.rank)) continue;
-    counts.sent_count += peer.sent_packet_count;
-    counts.received_count += peer.received_packet_count;
-    counts.has_backlog |= peer.has_backlog;
+    counts.add_peer(query, peer.rank, peer.sent_packet_count, peer.received_packet_count, peer.has_backlog);
   }
   return counts;
 }
@@ -98,7 +95,7 @@ WaitReport create_report(const Engine& engine, const Wait& wait, const WaitQuery
           .is_conclusive = wait.kind != WaitKind::kTest && !has_other_program_threads(engine),
           .call_clauses = create_clauses(engine, list_call_operations(wait)),
           .task_clauses = create_clauses(engine, engine.list_task_operations()),
-          .packet_counts = count_packets(engine, query.candidates)};
+          .packet_counts = count_packets(engine, query)};
 }
 
 // The engine has just found its mailbox empty, so a single rank has nothing in flight.

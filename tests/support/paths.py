@@ -15,3 +15,8 @@ def get_tool_path(name: str) -> Path:
 def get_program_path(name: str) -> Path:
     """Returns the path of the program built from tests/programs/NAME.c or NAME.cpp."""
     return BUILD_DIRECTORY / "tests" / "bin" / name
+
+
+def is_sanitized_build() -> bool:
+    cache = BUILD_DIRECTORY / "CMakeCache.txt"
+    return cache.exists() and "LIBRA_SANITIZERS:STRING=\n" not in cache.read_text()

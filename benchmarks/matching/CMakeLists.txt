@@ -1,0 +1,4 @@
+add_executable(matching_benchmark matching_benchmark.cpp)
+target_include_directories(matching_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(matching_benchmark PRIVATE libra_p2p benchmark::benchmark_main)
+set_target_properties(matching_benchmark PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/benchmarks/bin)

@@ -1,0 +1,1 @@
+libra_add_test(deadlock_simulation libra_deadlock)

@@ -1,0 +1,31 @@
+#!/bin/sh
+# Usage: install_packages.sh GROUP...
+# Installs the missing Debian or Ubuntu packages of each group: build, test or lint.
+set -eu
+
+list_packages() {
+  case $1 in
+    build) echo g++ cmake ninja-build python3 libcli11-dev libfmt-dev libxxhash-dev libsodium-dev nlohmann-json3-dev \
+      libpng-dev zlib1g-dev robin-map-dev ;;
+    test) echo gfortran libgtest-dev libgmock-dev librapidcheck-dev libbenchmark-dev python3-pytest \
+      python3-pytest-xdist iproute2 nftables ;;
+    lint) echo clang-format clang-tidy mypy ;;
+    *) echo "install_packages.sh: group '$1' is not build, test or lint" >&2; exit 2 ;;
+  esac
+}
+
+packages=$(for group in "$@"; do list_packages "$group"; done)
+if ! command -v dpkg-query >/dev/null; then
+  echo "This system has no dpkg; the build needs the equivalents of:" $packages >&2
+  exit 0
+fi
+
+missing_packages=$(for package in $packages; do
+  dpkg-query --show --showformat='${Status}' "$package" 2>/dev/null | grep -q 'ok installed' || echo "$package"
+done)
+[ -n "$missing_packages" ] || exit 0
+
+echo "Installing" $missing_packages
+[ "$(id -u)" = 0 ] && privilege= || privilege=sudo
+$privilege apt-get update -qq
+$privilege env DEBIAN_FRONTEND=noninteractive apt-get install -y -qq --no-install-recommends $missing_packages
