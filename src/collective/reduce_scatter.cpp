@@ -5,6 +5,7 @@
 #include "collective/sliced_reduction.h"
 #include "collective/tree_transfer.h"
 #include "collective/word_hash.h"
+#include "datatype/checked_size.h"
 
 namespace libra {
 namespace {
@@ -59,8 +60,8 @@ Ref<Collective> create_reduce_scatter_of_kind(CollectiveKind kind, Communicator&
   ReduceScatterArguments arguments{create_reduction(operation, {nullptr, 0, output.type}), input, output, {0}};
   std::uint64_t counts_hash = 0;
   for (int rank = 0; rank < communicator.get_size(); ++rank) {
-    arguments.reduction.count += get_count(rank);
-    arguments.offsets.push_back(arguments.reduction.get_byte_count());
+    arguments.reduction.count = add_sizes(arguments.reduction.count, get_count(rank));
+    arguments.offsets.push_back(multiply_sizes(arguments.reduction.count, output.type->get_size()));
     counts_hash = hash_words(counts_hash, get_count(rank));
   }
   CallSignature signature = arguments.reduction.create_signature(kind);

@@ -1,0 +1,1 @@
+libra_add_test(collective_test libra_collective)
