@@ -23,10 +23,12 @@ enum class ErrorClass : int {
   kTopology = 11,
   kDimensions = 12,
   kArgument = 13,
+  kUnknown = 14,
   kTruncate = 15,
   kOther = 16,
   kInternal = 17,
   kInStatus = 19,
+  kBase = 24,
   kInfoKey = 31,
   kInfoNoKey = 32,
   kInfoValue = 33,
@@ -36,10 +38,12 @@ enum class ErrorClass : int {
   kNoMemory = 39,
   kNotSame = 40,
   kNoSpace = 41,
+  kSize = 52,
   kUnsupportedOperation = 55,
   kProcessAborted = 58,
   kValueTooLarge = 59,
   kErrorHandler = 61,
+  kAbi = 62,
   kDeadlock = 16384,  // MPIX_ERR_DEADLOCK
 };
 

@@ -4,6 +4,7 @@
 
 #include "p2p/receiver.h"
 #include "p2p/sender.h"
+#include "p2p/thread_lock.h"
 #include "transport/agent_connection.h"
 #include "transport/backoff.h"
 
@@ -49,9 +50,11 @@ class Engine::Implementation {
   template <typename Predicate>
   void wait_until(const Predicate& is_done, const Wait& wait) {
     begin_operation();
+    wake_other_threads();
     for (Backoff backoff(is_oversubscribed); !is_done();) {
       if (make_progress()) {
         backoff.reset();
+        wake_other_threads();
       } else if (!backoff.try_spin()) {
         const TimePoint now = Clock::now();
         report_stall(wait.requests, now);
@@ -59,6 +62,7 @@ class Engine::Implementation {
         notify_observer(wait);
         if (!backoff.try_yield(now)) sleep(backoff);
       }
+      if (thread_lock != nullptr) thread_lock->admit_contenders();
     }
   }
 
@@ -86,6 +90,7 @@ class Engine::Implementation {
   Receiver receiver;
   std::vector<Ref<Task>> tasks;
   WaitObserver* observer = nullptr;
+  ThreadLock* thread_lock = nullptr;
   bool has_raised_failure = false;
 
  private:
@@ -130,13 +135,26 @@ class Engine::Implementation {
     return std::erase_if(tasks, [](const Ref<Task>& task) { return task->is_complete(); }) > 0 || has_progress;
   }
 
+  void wake_other_threads() const {
+    if (thread_lock != nullptr) thread_lock->wake_sleepers();
+  }
+
+  void sleep_on_doorbell(Duration timeout) {
+    if (thread_lock == nullptr) return port.sleep(timeout);
+    thread_lock->sleep_on_doorbell([&] { port.sleep(timeout); });
+  }
+
   void sleep(Backoff& backoff) {
     outbox.request_space_notifications();
+    if (thread_lock != nullptr && thread_lock->has_doorbell_sleeper()) {
+      return thread_lock->sleep_until_woken(backoff.take_sleep_timeout());
+    }
     port.announce_sleep();
     if (make_progress()) {
       backoff.reset();
+      wake_other_threads();
     } else if (!connection.has_notification()) {
-      port.sleep(backoff.take_sleep_timeout());
+      sleep_on_doorbell(backoff.take_sleep_timeout());
     }
     port.cancel_sleep();
   }
@@ -151,6 +169,15 @@ int Engine::get_rank() const { return implementation_->connection.get_rank(); }
 const Placement& Engine::get_placement() const { return implementation_->segment.get_configuration().placement; }
 
 AgentConnection& Engine::get_agent_connection() const { return implementation_->connection; }
+
+bool Engine::is_multithreaded() const { return implementation_->thread_lock != nullptr; }
+
+void Engine::enable_threads(ThreadLock& lock) {
+  const NodeSegment& segment = implementation_->segment;
+  lock.set_doorbell_waker(
+      [&segment, endpoint = get_rank() - segment.get_first_rank()] { segment.wake_endpoint(endpoint); });
+  implementation_->thread_lock = &lock;
+}
 
 void Engine::throw_if_failed() const { implementation_->throw_if_failed(); }
 

@@ -13,6 +13,7 @@
 namespace libra {
 
 class AgentConnection;
+class ThreadLock;
 
 // This rank's part of the check that no message of the program crosses a save. None does if the balances of all
 // ranks sum to zero and no rank has a crossing message.
@@ -37,7 +38,9 @@ class Engine {
   // Whether a call has already thrown a failure or a deadlock.
   bool has_raised_failure() const;
   // Whether the program may call the library from several threads at once.
-  bool is_multithreaded() const { return is_multithreaded_; }
+  bool is_multithreaded() const;
+  // From now on every caller holds `lock`, and waits release it.
+  void enable_threads(ThreadLock& lock);
 
   // The request holds a reference to the buffer's datatype. Neither method runs tasks.
   Ref<Request> start_send(const TypedBuffer& buffer, const Envelope& envelope, SendMode mode);
@@ -81,7 +84,6 @@ class Engine {
 
   std::unique_ptr<Implementation> implementation_;
   const char* current_call_ = "";
-  bool is_multithreaded_ = false;
 };
 
 }  // namespace libra

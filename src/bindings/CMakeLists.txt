@@ -1,0 +1,29 @@
+set(generator_directory ${PROJECT_SOURCE_DIR}/tools/bindgen)
+file(GLOB generator_files CONFIGURE_DEPENDS ${generator_directory}/*.py ${generator_directory}/templates/*)
+file(GLOB api_files CONFIGURE_DEPENDS api/*.api)
+list(TRANSFORM api_files REPLACE ".*/(.*)\\.api$" "${PROJECT_BINARY_DIR}/generated/\\1.cpp" OUTPUT_VARIABLE entry_points)
+set(headers ${PROJECT_BINARY_DIR}/include/mpi.h ${PROJECT_BINARY_DIR}/include/mpix.h)
+set(function_list ${PROJECT_BINARY_DIR}/generated/functions.md)
+
+add_custom_command(
+  OUTPUT ${entry_points} ${headers} ${function_list}
+  COMMAND Python3::Interpreter -B -m bindgen ${CMAKE_CURRENT_SOURCE_DIR}/api ${PROJECT_BINARY_DIR}
+  WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}/tools
+  DEPENDS ${generator_files} ${api_files} api/constants.txt
+  COMMENT "Generating the MPI bindings")
+add_custom_target(generated_bindings DEPENDS ${headers})
+add_custom_target(update_function_list COMMAND ${CMAKE_COMMAND} -E copy ${function_list} ${PROJECT_SOURCE_DIR}/docs/)
+add_dependencies(update_function_list generated_bindings)
+
+file(GLOB sources CONFIGURE_DEPENDS *.cpp glue/*.cpp)
+add_library(mpi_abi SHARED ${sources} ${entry_points})
+add_dependencies(mpi_abi generated_bindings)
+target_include_directories(mpi_abi PUBLIC ${PROJECT_BINARY_DIR}/include)
+target_compile_definitions(mpi_abi PRIVATE LIBRA_VERSION="${PROJECT_VERSION}")
+target_link_libraries(mpi_abi PRIVATE libra_runtime)
+target_link_options(mpi_abi PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map LINKER:-z,defs
+                                    LINKER:-z,nodelete)
+set_target_properties(mpi_abi PROPERTIES SOVERSION 1 LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
+if(NOT EXISTS ${PROJECT_SOURCE_DIR}/src/checkpoint/CMakeLists.txt)
+  set_target_properties(mpi_abi PROPERTIES EXCLUDE_FROM_ALL ON)
+endif()

@@ -1,0 +1,62 @@
+// Attribute keys and the attributes of one object. Handle is MPI_Comm or MPI_Datatype.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/ref.h"
+
+namespace libra::bindings {
+
+// Its id is valid while the program or an attribute refers to it, and is never reused.
+template <typename Handle>
+class AttributeKey final : public RefCounted {
+ public:
+  using CopyFunction = int(Handle, int, void*, void*, void*, int*);
+  using DeleteFunction = int(Handle, int, void*, void*);
+
+  // Each returns the program's new value of the id.
+  static int create_id(CopyFunction* copy_function, DeleteFunction* delete_function, void* extra_state);
+  static int free_id(int id);
+  static AttributeKey& get_by_id(int id);
+
+  ~AttributeKey() override;
+
+  // Returns the value for a duplicate of `original`, or nothing if it gets no attribute.
+  std::optional<void*> copy_value(Handle original, void* value) const;
+  void delete_value(Handle object, void* value) const;
+
+ private:
+  AttributeKey() = default;
+
+  int id_ = 0;
+  CopyFunction* copy_function_ = nullptr;
+  DeleteFunction* delete_function_ = nullptr;
+  void* extra_state_ = nullptr;
+  bool is_freed_ = false;
+};
+
+// Callbacks may change the list. If a delete callback fails, its attribute stays.
+template <typename Handle>
+class AttributeList {
+ public:
+  std::optional<void*> find_value(int key_id) const;
+  void set_value(Handle object, int key_id, void* value);
+  void delete_value(Handle object, int key_id);
+  // Deletes the newest attribute first, as MPI_Finalize requires.
+  void delete_all(Handle object);
+  // If a copy callback fails, the earlier copies are deleted again.
+  void copy_from(Handle object, const AttributeList& original_list, Handle original);
+
+ private:
+  struct Attribute {
+    Ref<AttributeKey<Handle>> key;
+    void* value;
+  };
+
+  void delete_attribute(Handle object, Attribute attribute);
+
+  std::vector<Attribute> attributes_;
+};
+
+}  // namespace libra::bindings

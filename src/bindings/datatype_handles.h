@@ -1,0 +1,37 @@
+// The handles of datatypes and reduction operations.
+#pragma once
+
+#include <mpi.h>
+
+#include "bindings/attribute_list.h"
+#include "bindings/handle_table.h"
+#include "bindings/permanent.h"
+#include "datatype/operation.h"
+
+namespace libra::bindings {
+
+// A derived type has one handle at a time. MPI_Type_get_contents returns it again, and the program frees it again.
+struct DatatypeState final : RefCounted {
+  std::int64_t program_reference_count = 0;
+  AttributeList<MPI_Datatype> attributes;
+};
+
+inline Permanent<HandleTable<MPI_Datatype, Ref<Datatype>, HandleKind::kDatatype>> datatype_table;
+inline Permanent<HandleTable<MPI_Op, Ref<const Operation>, HandleKind::kOperation>> operation_table;
+
+DatatypeState& get_state(const Datatype& type);
+
+inline Datatype& read_datatype(MPI_Datatype handle, const char* parameter) {
+  if (Datatype* type = find_predefined_type(get_handle_value(handle))) return *type;
+  return *datatype_table->get(handle, ErrorClass::kType, parameter);
+}
+
+// A null type gives MPI_DATATYPE_NULL. A duplicate copies the attributes of `original`.
+void write_datatype(MPI_Datatype* output, const Ref<const Datatype>& type, const Datatype* original = nullptr);
+void free_datatype(MPI_Datatype& handle);
+
+const Operation& read_operation(MPI_Op handle, const char* parameter);
+void write_operation(MPI_Op* output, Ref<const Operation> operation);
+void free_operation(MPI_Op& handle);
+
+}  // namespace libra::bindings

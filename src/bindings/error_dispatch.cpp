@@ -1,0 +1,116 @@
+#include "bindings/error_dispatch.h"
+
+#include "bindings/communicator_handles.h"
+#include "bindings/error_codes.h"
+#include "bindings/library_state.h"
+
+namespace libra::bindings {
+namespace {
+
+constexpr const char* kUnsupportedText = "this function is not supported by Libra";
+
+CallError convert_current_exception() {
+  try {
+    throw;
+  } catch (const CallError& error) {
+    return error;
+  } catch (const Error& error) {
+    return {error, {}};
+  } catch (const std::bad_alloc&) {
+    return {{ErrorClass::kNoMemory, "out of memory"}, {}};
+  } catch (const std::length_error&) {
+    return {{ErrorClass::kNoMemory, "out of memory"}, {}};
+  } catch (const std::exception& error) {
+    return {{ErrorClass::kInternal, error.what()}, {}};
+  } catch (...) {
+    return {{ErrorClass::kUnknown, "a callback threw an exception"}, {}};
+  }
+}
+
+// A failure or a deadlock has the same text in every call, so that the job prints it once.
+std::string format_error_text(const char* call_name, const Error& error) {
+  const bool is_job_error =
+      error.get_class() == ErrorClass::kProcessAborted || error.get_class() == ErrorClass::kDeadlock;
+  return is_job_error ? error.what() : format_text("{}: {}", call_name, error.what());
+}
+
+Communicator* find_default_communicator() {
+  if (!is_library_running()) return nullptr;
+  Runtime& runtime = get_runtime();
+  return get_state(runtime.get_self()).error_handler ? &runtime.get_self() : &runtime.get_world();
+}
+
+// Without a handler, as outside MPI_Init and MPI_Finalize, the error is fatal.
+void invoke_handler(const Ref<ErrorHandler>& handler, MPI_Comm handle, int code, const Error& error) {
+  if (handler && handler->get_function() != nullptr) {
+    handler->get_function()(&handle, &code);
+  } else if (!handler || handler->get_handle() != MPI_ERRORS_RETURN) {
+    terminate_rank({.error_class = error.get_class(), .text = error.what()});
+  }
+}
+
+int dispatch_error(const char* call_name, const CallError& error, Communicator* communicator,
+                   Ref<ErrorHandler> handler) {
+  const std::string text = format_error_text(call_name, error);
+  const int code = error.code != MPI_SUCCESS ? error.code : create_error_code(error.get_class(), text);
+  if (code == MPI_ERR_IN_STATUS) set_in_status_text(text);
+  if (error.communicator) communicator = error.communicator.get();
+  if (communicator == nullptr) communicator = find_default_communicator();
+  if (!handler && communicator != nullptr) handler = get_error_handler(*communicator);
+  const MPI_Comm handle = communicator != nullptr ? get_state(*communicator).handle : MPI_COMM_NULL;
+  invoke_handler(handler, handle, code, {error.get_class(), text});
+  return code;
+}
+
+template <typename Handle>
+int raise_unsupported_on(const char* call_name, Handle handle) {
+  const CallGuard call_guard;
+  try {
+    throw Error(ErrorClass::kUnsupportedOperation, kUnsupportedText);
+  } catch (...) {
+    return raise_current_exception(call_name, handle);
+  }
+}
+
+}  // namespace
+
+void check_callback_result(int code, const char* callback_name) {
+  if (code == MPI_SUCCESS) return;
+  const Error error(ErrorClass::kOther, format_text("the {} callback returned {}", callback_name, code));
+  throw CallError(error, {}, is_error_code(code) ? code : MPI_SUCCESS);
+}
+
+int raise_current_exception(const char* call_name, MPI_Comm communicator) noexcept {
+  try {
+    throw;
+  } catch (const HandledError& error) {
+    return error.code;
+  } catch (...) {
+    Communicator* object = is_library_running() ? find_communicator_object(communicator) : nullptr;
+    return dispatch_error(call_name, convert_current_exception(), object, {});
+  }
+}
+
+int raise_current_exception(const char* call_name, MPI_Errhandler handler) noexcept {
+  return dispatch_error(call_name, convert_current_exception(), nullptr, find_error_handler(handler));
+}
+
+int raise_unsupported(const char* call_name, MPI_Comm communicator) noexcept {
+  return raise_unsupported_on(call_name, communicator);
+}
+
+int raise_unsupported(const char* call_name, MPI_Errhandler handler) noexcept {
+  return raise_unsupported_on(call_name, handler);
+}
+
+int create_unsupported_code(const char* call_name) noexcept { return raise_unsupported(call_name, MPI_ERRORS_RETURN); }
+
+void call_error_handler(Communicator& communicator, int code) {
+  const std::string text = is_error_code(code) ? get_error_string(code) : "";
+  // The class decides whether the job restarts, so a forwarded failure must keep it.
+  const auto error_class = is_error_code(code) ? static_cast<ErrorClass>(get_error_class(code)) : ErrorClass::kOther;
+  const Error error(error_class, text.empty() ? format_text("MPI_Comm_call_errhandler: errorcode = {}", code) : text);
+  invoke_handler(get_error_handler(communicator), get_state(communicator).handle, code, error);
+}
+
+}  // namespace libra::bindings

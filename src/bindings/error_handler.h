@@ -1,0 +1,42 @@
+#pragma once
+
+#include <mpi.h>
+
+#include "base/ref.h"
+#include "bindings/handle_table.h"
+#include "bindings/permanent.h"
+
+namespace libra::bindings {
+
+// A predefined or user-defined error handler. Its handle is valid while the program or a communicator refers to it.
+class ErrorHandler final : public RefCounted {
+ public:
+  explicit ErrorHandler(MPI_Errhandler predefined_handle) : handle_(predefined_handle) {}
+  explicit ErrorHandler(MPI_Comm_errhandler_function* function);
+  ~ErrorHandler() override;
+
+  MPI_Errhandler get_handle() const { return handle_; }
+  // Null for a predefined handler.
+  MPI_Comm_errhandler_function* get_function() const { return function_; }
+
+  void add_program_reference();
+  // Throws if the program has already freed all its references.
+  void remove_program_reference();
+
+ private:
+  MPI_Errhandler handle_;
+  MPI_Comm_errhandler_function* function_ = nullptr;
+  std::int64_t program_reference_count_ = 0;
+};
+
+inline Permanent<HandleTable<MPI_Errhandler, ErrorHandler*, HandleKind::kErrorHandler>> error_handler_table;
+
+// Returns null for an invalid handle.
+Ref<ErrorHandler> find_error_handler(MPI_Errhandler handle);
+Ref<ErrorHandler> read_error_handler(MPI_Errhandler handle, const char* parameter);
+void write_error_handler(MPI_Errhandler* output, const Ref<ErrorHandler>& handler);
+
+Ref<ErrorHandler> create_error_handler(MPI_Comm_errhandler_function* function);
+void free_error_handler(MPI_Errhandler& handle);
+
+}  // namespace libra::bindings

@@ -1,0 +1,95 @@
+#include "bindings/glue/abi.h"
+
+#include <bit>
+#include <cstring>
+
+#include "bindings/entry_point.h"
+
+namespace libra::bindings {
+namespace {
+
+constexpr __int128_t kFortranTrue = 1;
+constexpr __int128_t kFortranFalse = 0;
+static_assert(std::endian::native == std::endian::little, "a shorter logical is a prefix of these values");
+
+void check_boolean_arguments(int logical_size, const void* true_value, const void* false_value) {
+  if (!std::has_single_bit(static_cast<unsigned>(logical_size)) ||
+      logical_size > static_cast<int>(sizeof kFortranTrue)) {
+    throw_invalid_value(ErrorClass::kArgument, "logical_size", logical_size, "is not 1, 2, 4, 8 or 16");
+  }
+  check_pointer(true_value, "logical_true");
+  check_pointer(false_value, "logical_false");
+}
+
+template <typename Handle, typename Entry, HandleKind kKind>
+void look_up_handle(const HandleTable<Handle, Entry, kKind>& table, int value, Handle* handle) {
+  *handle = table.convert_from_int(value);
+}
+template <typename Table>
+void look_up_handle(const Table& /*table_of_another_kind*/, int /*value*/, void* /*handle*/) {}
+
+}  // namespace
+
+Hints get_abi_info() {
+  return {{"mpi_aint_size", std::to_string(sizeof(MPI_Aint))},
+          {"mpi_count_size", std::to_string(sizeof(MPI_Count))},
+          {"mpi_offset_size", std::to_string(sizeof(MPI_Offset))}};
+}
+
+Hints get_fortran_info() {
+  Hints info{
+      {"mpi_logical_size", "4"}, {"mpi_integer_size", "4"}, {"mpi_real_size", "4"}, {"mpi_double_precision_size", "8"}};
+  for (const char* type : {"logical1", "logical2", "logical4", "logical8", "logical16", "integer1", "integer2",
+                           "integer4", "integer8", "integer16", "real2", "real4", "real8", "real16", "complex4",
+                           "complex8", "complex16", "complex32", "double_complex"}) {
+    info[format_text("mpi_{}_supported", type)] = "true";
+  }
+  return info;
+}
+
+void set_fortran_info(const Hints& info) {
+  for (const auto& [key, value] : get_fortran_info()) {
+    if (key.ends_with("_size") && info.contains(key) && info.at(key) != value) {
+      throw_error(ErrorClass::kAbi, "{} = {} differs from the fixed value {}", key, info.at(key), value);
+    }
+  }
+}
+
+bool get_fortran_booleans(int logical_size, void* true_value, void* false_value) {
+  check_boolean_arguments(logical_size, true_value, false_value);
+  std::memcpy(true_value, &kFortranTrue, logical_size);
+  std::memcpy(false_value, &kFortranFalse, logical_size);
+  return true;
+}
+
+void set_fortran_booleans(int logical_size, const void* true_value, const void* false_value) {
+  check_boolean_arguments(logical_size, true_value, false_value);
+  if (std::memcmp(true_value, &kFortranTrue, logical_size) != 0 ||
+      std::memcmp(false_value, &kFortranFalse, logical_size) != 0) {
+    throw_error(ErrorClass::kAbi, "logical_true and logical_false differ from the fixed values 1 and 0");
+  }
+}
+
+template <typename Handle>
+Handle convert_from_int(int value) {
+  const CallGuard call_guard;
+  auto handle = reinterpret_cast<Handle>(static_cast<std::uintptr_t>(value));
+  const auto look_up_in = [&](auto&... tables) { (look_up_handle(*tables, value, &handle), ...); };
+  look_up_in(communicator_table, datatype_table, error_handler_table, group_table, info_table, message_table,
+             operation_table, request_table);
+  return handle;
+}
+
+template MPI_Comm convert_from_int(int);
+template MPI_Datatype convert_from_int(int);
+template MPI_Errhandler convert_from_int(int);
+template MPI_File convert_from_int(int);
+template MPI_Group convert_from_int(int);
+template MPI_Info convert_from_int(int);
+template MPI_Message convert_from_int(int);
+template MPI_Op convert_from_int(int);
+template MPI_Request convert_from_int(int);
+template MPI_Session convert_from_int(int);
+template MPI_Win convert_from_int(int);
+
+}  // namespace libra::bindings

@@ -1,0 +1,74 @@
+#include "bindings/glue/attribute.h"
+
+#include <climits>
+
+#include "bindings/arguments.h"
+#include "bindings/error_codes.h"
+
+namespace libra::bindings {
+namespace {
+
+// Every communicator has these attributes. Returns null for any other key.
+const int* find_predefined_attribute(int key_id) {
+  static constexpr int kMaxTag = INT_MAX;
+  static constexpr int kIoRank = MPI_ANY_SOURCE;
+  static constexpr int kHostRank = MPI_PROC_NULL;
+  static constexpr int kZero = 0;
+  static const int kUniverseSize = get_runtime().get_world().get_size();
+  switch (key_id) {
+    case MPI_TAG_UB:
+      return &kMaxTag;
+    case MPI_IO:
+      return &kIoRank;
+    case MPI_HOST:
+      return &kHostRank;
+    case MPI_WTIME_IS_GLOBAL:
+    case MPI_APPNUM:
+      return &kZero;
+    case MPI_LASTUSEDCODE:
+      return &get_last_used_code();
+    case MPI_UNIVERSE_SIZE:
+      return &kUniverseSize;
+    default:
+      return nullptr;
+  }
+}
+
+bool write_attribute(void* output, std::optional<void*> value) {
+  check_pointer(output, "attribute_val");
+  if (value) write_pointer(output, *value);
+  return value.has_value();
+}
+
+AttributeList<MPI_Datatype>& get_attributes(MPI_Datatype handle) {
+  return get_state(read_datatype(handle, "datatype")).attributes;
+}
+
+}  // namespace
+
+void set_communicator_attribute(Communicator& communicator, int key_id, void* value) {
+  CommunicatorState& state = get_state(communicator);
+  state.attributes.set_value(state.handle, key_id, value);
+}
+
+bool get_communicator_attribute(Communicator& communicator, int key_id, void* output) {
+  if (const int* value = find_predefined_attribute(key_id)) return write_attribute(output, const_cast<int*>(value));
+  return write_attribute(output, get_state(communicator).attributes.find_value(key_id));
+}
+
+void delete_communicator_attribute(Communicator& communicator, int key_id) {
+  CommunicatorState& state = get_state(communicator);
+  state.attributes.delete_value(state.handle, key_id);
+}
+
+void set_datatype_attribute(MPI_Datatype handle, int key_id, void* value) {
+  get_attributes(handle).set_value(handle, key_id, value);
+}
+
+bool get_datatype_attribute(MPI_Datatype handle, int key_id, void* output) {
+  return write_attribute(output, get_attributes(handle).find_value(key_id));
+}
+
+void delete_datatype_attribute(MPI_Datatype handle, int key_id) { get_attributes(handle).delete_value(handle, key_id); }
+
+}  // namespace libra::bindings

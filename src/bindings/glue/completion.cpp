@@ -1,0 +1,96 @@
+#include "bindings/glue/completion.h"
+
+#include "bindings/glue/status.h"
+#include "bindings/request_batch.h"
+
+namespace libra::bindings {
+namespace {
+
+void finish_any(RequestBatch&& batch, int& ready_index, int& flag, MPI_Status* status) {
+  std::size_t index = 0;
+  while (index < batch.get_size() && !batch.is_ready(index)) ++index;
+  const bool is_found = index < batch.get_size();
+  ready_index = is_found ? static_cast<int>(index) : MPI_UNDEFINED;
+  flag = is_found || !batch.has_active_request() ? 1 : 0;
+  if (is_found) batch.finish(index, status);
+  if (!batch.has_active_request()) write_empty_status(status);
+  batch.throw_first_error();
+}
+
+void finish_all(RequestBatch&& batch, int& flag, MPI_Status* statuses) {
+  flag = 0;
+  for (std::size_t index = 0; index < batch.get_size(); ++index) {
+    if (batch.is_active(index) && !batch.is_ready(index)) return;
+  }
+  flag = 1;
+  for (std::size_t index = 0; index < batch.get_size(); ++index) batch.finish(index, statuses);
+  batch.throw_error_in_status(statuses);
+}
+
+void finish_some(RequestBatch&& batch, int& count, std::span<int> indices, MPI_Status* statuses) {
+  for (std::size_t index = 0; index < batch.get_size(); ++index) {
+    if (!batch.is_ready(index)) continue;
+    indices[batch.get_finished_count()] = static_cast<int>(index);
+    batch.finish(index, statuses);
+  }
+  count = batch.has_active_request() ? batch.get_finished_count() : MPI_UNDEFINED;
+  batch.throw_error_in_status(statuses);
+}
+
+}  // namespace
+
+void wait_request(MPI_Request& handle, MPI_Status* status) {
+  RequestBatch batch({&handle, 1}, Progress::kWaitAll);
+  batch.finish(0, status);
+  batch.throw_first_error();
+}
+
+void test_request(MPI_Request& handle, int& flag, MPI_Status* status) {
+  int index = 0;
+  test_any({&handle, 1}, index, flag, status);
+}
+
+void inspect_request(MPI_Request handle, int& flag, MPI_Status* status) {
+  int index = 0;
+  inspect_any({&handle, 1}, index, flag, status);
+}
+
+void wait_any(std::span<MPI_Request> handles, int& index, MPI_Status* status) {
+  int flag = 0;
+  finish_any({handles, Progress::kWaitAny}, index, flag, status);
+}
+
+void test_any(std::span<MPI_Request> handles, int& index, int& flag, MPI_Status* status) {
+  finish_any({handles, Progress::kPoll}, index, flag, status);
+}
+
+void inspect_any(std::span<const MPI_Request> handles, int& index, int& flag, MPI_Status* status) {
+  finish_any(RequestBatch(handles), index, flag, status);
+}
+
+void wait_all(std::span<MPI_Request> handles, MPI_Status* statuses) {
+  int flag = 0;
+  finish_all({handles, Progress::kWaitAll}, flag, statuses);
+}
+
+void test_all(std::span<MPI_Request> handles, int& flag, MPI_Status* statuses) {
+  finish_all({handles, Progress::kPoll}, flag, statuses);
+}
+
+void inspect_all(std::span<const MPI_Request> handles, int& flag, MPI_Status* statuses) {
+  finish_all(RequestBatch(handles), flag, statuses);
+}
+
+void wait_some(std::span<MPI_Request> handles, int& count, std::span<int> indices, MPI_Status* statuses) {
+  finish_some({handles, Progress::kWaitAny}, count, indices, statuses);
+}
+
+void test_some(std::span<MPI_Request> handles, int& count, std::span<int> indices, MPI_Status* statuses) {
+  finish_some({handles, Progress::kPoll}, count, indices, statuses);
+}
+
+void inspect_some(std::span<const MPI_Request> handles, int& count, std::span<int> indices, MPI_Status* statuses) {
+  finish_some(RequestBatch(handles), count, indices, statuses);
+}
+
+}  // namespace libra::bindings

@@ -1,0 +1,76 @@
+// The handles of objects that the program creates.
+//
+// A handle is a serial number (32 bits), a kind (5 bits) and a slot index (27 bits), and the slot stores the whole
+// value. One comparison therefore rejects a freed handle, one of another kind and an arbitrary value, and no handle is
+// ever dereferenced. The low 32 bits are the integer form. Kinds are nonzero, so no value is that of a predefined
+// handle.
+#pragma once
+
+#include <cstdint>
+#include <utility>
+
+#include "base/error.h"
+#include "base/index_pool.h"
+
+namespace libra::bindings {
+
+enum class HandleKind { kCommunicator = 1, kDatatype, kErrorHandler, kGroup, kInfo, kMessage, kOperation, kRequest };
+
+template <typename Handle>
+std::uintptr_t get_handle_value(Handle handle) {
+  return reinterpret_cast<std::uintptr_t>(handle);
+}
+
+[[noreturn, gnu::cold]] void throw_invalid_handle(ErrorClass error_class, const char* parameter, const void* handle);
+
+// Entries have stable addresses.
+template <typename Handle, typename Entry, HandleKind kKind>
+class HandleTable {
+ public:
+  Handle insert(Entry entry) {
+    const std::uint32_t index = slots_.allocate();
+    if (index >= kIndexMask) throw_error(ErrorClass::kNoMemory, "{} handles of one kind are in use", index);
+    Slot& slot = slots_[index];
+    slot.handle_value = std::uint64_t{++serial_number_} << 32 | static_cast<std::uint32_t>(kKind) << kIndexBits | index;
+    slot.entry = std::move(entry);
+    return reinterpret_cast<Handle>(slot.handle_value);
+  }
+
+  Entry* find(Handle handle) const {
+    const std::uint32_t index = get_handle_value(handle) & kIndexMask;
+    if (index >= slots_.get_end_index()) return nullptr;
+    Slot& slot = slots_[index];
+    return slot.handle_value == get_handle_value(handle) ? &slot.entry : nullptr;
+  }
+
+  Entry& get(Handle handle, ErrorClass error_class, const char* parameter) const {
+    Entry* entry = find(handle);
+    if (entry == nullptr) throw_invalid_handle(error_class, parameter, handle);
+    return *entry;
+  }
+
+  // `handle` is in the table.
+  void erase(Handle handle) { slots_.free(get_handle_value(handle) & kIndexMask); }
+
+  // Returns the live handle that has this integer form. Any other value, predefined or invalid, is only widened.
+  Handle convert_from_int(int value) const {
+    const auto low_bits = static_cast<std::uint32_t>(value);
+    const std::uint32_t index = low_bits & kIndexMask;
+    const bool is_live = index < slots_.get_end_index() && (slots_[index].handle_value & UINT32_MAX) == low_bits;
+    return reinterpret_cast<Handle>(is_live ? slots_[index].handle_value : std::uint64_t{low_bits});
+  }
+
+ private:
+  static constexpr int kIndexBits = 27;
+  static constexpr std::uint32_t kIndexMask = (1U << kIndexBits) - 1;
+
+  struct Slot {
+    std::uint64_t handle_value = UINT64_MAX;  // This index is never allocated, so nothing matches a free slot.
+    Entry entry{};
+  };
+
+  IndexPool<Slot> slots_;
+  std::uint32_t serial_number_ = 0;
+};
+
+}  // namespace libra::bindings
