@@ -1,0 +1,8 @@
+libra_add_module(agent libra_deadlock libra_process libra_transport Threads::Threads)
+target_compile_definitions(libra_agent PRIVATE LIBRA_RELATIVE_LIBRARY_DIR="../lib")
+file(GLOB optional_modules CONFIGURE_DEPENDS ../membership/CMakeLists.txt ../storage/CMakeLists.txt)
+foreach(module IN ITEMS membership storage)
+  if(optional_modules MATCHES "/${module}/CMakeLists")
+    target_link_libraries(libra_agent PUBLIC libra_${module})
+  endif()
+endforeach()

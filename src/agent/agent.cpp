@@ -1,0 +1,169 @@
+#include "agent/agent.h"
+
+#include <set>
+
+#include "agent/attempt.h"
+#include "agent/child_ranks.h"
+#include "agent/membership_options.h"
+#include "agent/vote_file.h"
+#include "network/mesh.h"
+
+namespace libra {
+namespace {
+
+constexpr Duration kFlushTimeout = std::chrono::seconds(1);
+constexpr Duration kFlushPollInterval = std::chrono::milliseconds(1);
+
+class Agent : public MembershipHost {
+ public:
+  Agent(const JobDescription& job, AgentOptions options, DuplexDescriptors launcher)
+      : job_(job),
+        launcher_(loop_, std::move(launcher), std::bind_front(&Agent::handle_launcher_message, this),
+                  [this] { is_launcher_closed_ = true; }),
+        heartbeat_timer_(loop_, kLauncherHeartbeatInterval, [this](Duration) { send_heartbeat(); }),
+        processes_(loop_, job, options.rank_descriptor_limit, std::bind_front(&Agent::send_to_launcher, this)),
+        listener_(loop_, options.key, std::move(options.listening_socket)),
+        mesh_(loop_, listener_, options.advertised_address,
+              {[this](const Address&, ByteView message) { handle_mesh_message(message); },
+               std::bind_front(&Agent::handle_connect_error, this)}),
+        usable_rendezvous_addresses_(options.rendezvous_addresses.begin(), options.rendezvous_addresses.end()),
+        membership_(create_membership_options(job, options), *this),
+        membership_timer_(loop_, [this] { membership_.handle_timer(); }) {
+    if (job.checkpoint_directory.empty()) return;
+    vote_file_.emplace(loop_, job.get_node_directory(options.slot));
+    checkpoint_service_.emplace(loop_, job.checkpoint_directory, job.start_mode, create_checkpoint_handlers());
+  }
+
+  void run() {
+    send_heartbeat();
+    membership_.start(vote_file_ ? vote_file_->read_record() : Bytes());
+    while (!outcome_ && !is_launcher_closed_) loop_.run_once();
+    attempt_.reset();
+    if (!outcome_) return;
+    if (checkpoint_service_ && outcome_->exit_status == 0) checkpoint_service_->handle_job_success();
+    send_to_launcher(*outcome_);
+    const TimePoint deadline = Clock::now() + kFlushTimeout;
+    while (!launcher_.is_flushed() || (!mesh_.is_flushed() && Clock::now() < deadline)) {
+      loop_.run_once(kFlushPollInterval);
+    }
+  }
+
+  TimePoint get_time() override { return Clock::now(); }
+  void set_timer(TimePoint deadline) override { membership_timer_.start_at(deadline); }
+  void send_message(const std::string& address, ByteView message) override {
+    mesh_.send(resolve_address(address), message);
+  }
+
+  void persist_record(Bytes record) override {
+    if (!vote_file_) return membership_.handle_record_persisted();
+    vote_file_->write_record(std::move(record), [this] { membership_.handle_record_persisted(); });
+  }
+
+  std::vector<int> list_linked_nodes() override {
+    return attempt_ ? attempt_->list_linked_nodes() : std::vector<int>();
+  }
+
+  void start_attempt(const Roster& roster, int node_index) override {
+    if (roster.restart_count > 0) {
+      const std::string text =
+          format_text("{}\nrestarting the job (restart {})", roster.restart_text, roster.restart_count);
+      send_to_launcher(Diagnostic{text, roster.epoch});
+    }
+    // The previous attempt may be on the call stack, so the event loop replaces it.
+    post_attempt_command([this, roster, node_index] { create_attempt(roster, node_index); });
+  }
+
+  void stop_attempt(const StopCause& cause) override {
+    post_attempt_command([this, cause] { attempt_ ? attempt_->stop(cause) : void(); });
+  }
+
+  void deliver_notice(ByteView notice) override {
+    post_attempt_command(
+        [this, bytes = Bytes(notice.begin(), notice.end())] { attempt_ ? attempt_->handle_notice(bytes) : void(); });
+  }
+
+  void end_job(const JobOutcome& outcome, bool /*is_reporter*/) override { outcome_ = outcome; }
+
+ private:
+  void post_attempt_command(std::function<void()> command) {
+    loop_.post([this, command = std::move(command)] { outcome_ ? void() : command(); });
+  }
+
+  void create_attempt(const Roster& roster, int node_index) {
+    CheckpointService* storage = checkpoint_service_ ? &*checkpoint_service_ : nullptr;
+    const auto print_diagnostic = [this](const std::string& text) { send_to_launcher(Diagnostic{text}); };
+    try {
+      attempt_.emplace(AgentContext{loop_, job_, listener_, membership_, processes_, storage, print_diagnostic}, roster,
+                       node_index);
+    } catch (const Error& error) {
+      membership_.report_cause(
+          {StopKind::kInterrupt, 1, format_text("{} on node {} ({})", error.what(), node_index, get_host_name())});
+      membership_.handle_attempt_ended({.exit_status = 1});
+    }
+  }
+
+  CheckpointService::Handlers create_checkpoint_handlers() {
+    return {[this](const AttemptPreparation& preparation) { attempt_->handle_storage_prepared(preparation); },
+            [this](int index, const ControlMessage& message) { attempt_->get_ranks().send_message(index, message); },
+            [this](const CheckpointSummary&) { attempt_->handle_checkpoint_confirmed(); }};
+  }
+
+  void handle_mesh_message(ByteView message) {
+    usable_rendezvous_addresses_.clear();
+    membership_.handle_message(message);
+  }
+
+  void handle_connect_error(const Address& destination, ConnectError error) {
+    const std::string address = format_address(destination);
+    if (error == ConnectError::kRefused) membership_.handle_connection_refused(address, is_local_address(destination));
+    if (error != ConnectError::kKeyMismatch || usable_rendezvous_addresses_.erase(destination) == 0) return;
+    if (usable_rendezvous_addresses_.empty()) {
+      outcome_ = {1, format_text("the job at --rendezvous={} has another key than --key-file", address)};
+    }
+  }
+
+  void send_to_launcher(const AgentMessage& message) { launcher_.send_message(encode(message)); }
+
+  void send_heartbeat() {
+    if (launcher_.is_flushed()) send_to_launcher(AgentHeartbeat());
+  }
+
+  void handle_launcher_message(ByteView message) {
+    std::visit([this](const auto& request) { handle_request(request); }, decode<LauncherMessage>(message));
+  }
+
+  void handle_request(const InputReply& reply) { processes_.handle_input_reply(reply); }
+
+  void handle_request(const InterruptRequest& request) {
+    membership_.report_cause({StopKind::kInterrupt, request.exit_status, request.text});
+  }
+
+  void handle_request(const SignalRequest& request) {
+    if (attempt_) attempt_->get_ranks().send_signal(request.signal_number, request.is_job_wide);
+  }
+
+  const JobDescription& job_;
+  EventLoop loop_;
+  MessageStream launcher_;
+  bool is_launcher_closed_ = false;
+  ObserverTimer heartbeat_timer_;
+  ChildRanks processes_;
+  Listener listener_;
+  Mesh mesh_;
+  // Those that have not rejected the job key. Empty once any agent has been heard.
+  std::set<Address> usable_rendezvous_addresses_;
+  Membership membership_;
+  Timer membership_timer_;
+  std::optional<VoteFile> vote_file_;
+  std::optional<CheckpointService> checkpoint_service_;
+  std::optional<Attempt> attempt_;
+  std::optional<JobOutcome> outcome_;
+};
+
+}  // namespace
+
+void run_agent(const JobDescription& job, AgentOptions options, DuplexDescriptors launcher) {
+  Agent(job, std::move(options), std::move(launcher)).run();
+}
+
+}  // namespace libra

@@ -1,0 +1,102 @@
+#include "agent/attempt.h"
+
+#include <algorithm>
+
+namespace libra {
+namespace {
+
+LinkSetConfig create_link_config(Listener& listener, const Roster& roster, int node_index) {
+  LinkSetConfig links{&listener, {.job_id = roster.job_id, .epoch = roster.epoch}, node_index};
+  for (const Member& member : roster.nodes) links.node_addresses.push_back(resolve_address(member.address));
+  return links;
+}
+
+NodeConfiguration create_node_configuration(const JobDescription& job, const LinkSetConfig& links) {
+  int host_process_count = 0;
+  for (int node_index = 0; node_index < job.placement.get_node_count(); ++node_index) {
+    if (links.node_addresses[node_index].host != links.node_addresses[links.node_index].host) continue;
+    host_process_count += job.placement.get_local_rank_count(node_index) + 1;
+  }
+  return {.placement = job.placement,
+          .node_index = links.node_index,
+          .host_process_count = host_process_count,
+          .is_strict_send = job.is_strict_send,
+          .has_checkpoint_directory = !job.checkpoint_directory.empty()};
+}
+
+}  // namespace
+
+Attempt::Attempt(const AgentContext& agent, Roster roster, int node_index)
+    : agent_(agent),
+      roster_(std::move(roster)),
+      links_(create_link_config(agent.listener, roster_, node_index)),
+      segment_(NodeSegment::create(create_node_configuration(agent.job, links_))),
+      early_exit_detector_(
+          agent.loop, segment_, [this](const StopCause& cause) { agent_.membership.broadcast_notice(encode(cause)); },
+          [this](const StopCause& cause) { agent_.membership.report_cause(cause); }),
+      ranks_(agent.loop, agent.job, roster_, segment_, agent.processes, create_rank_handlers()),
+      deadlock_service_(agent.loop, segment_, links_, create_deadlock_handlers()) {
+  if (roster_.nodes.size() > 1) router_.emplace(segment_, links_);
+  if (agent_.checkpoint_service == nullptr) {
+    ranks_.start_ranks();
+  } else {
+    agent_.checkpoint_service->prepare_attempt(links_, agent_.job.placement);
+  }
+}
+
+Attempt::~Attempt() { end_storage_attempt(); }
+
+RankSupervisor::Handlers Attempt::create_rank_handlers() {
+  return {.on_cause = [this](StopCause cause) { agent_.membership.report_cause(std::move(cause)); },
+          .on_early_exit = [this](const StopCause& cause) { early_exit_detector_.handle_local_exit(cause); },
+          .on_message = std::bind_front(&Attempt::handle_rank_message, this),
+          .on_ended =
+              [this](AttemptResult result) {
+                result.has_new_checkpoint = has_new_checkpoint_;
+                agent_.membership.handle_attempt_ended(std::move(result));
+              }};
+}
+
+DeadlockService::Handlers Attempt::create_deadlock_handlers() {
+  return {.on_query =
+              [this](int local_index, ByteView body) {
+                ranks_.send_message(local_index, {ControlService::kDeadlock, Bytes(body.begin(), body.end())});
+              },
+          .on_deadlock = [this] { agent_.membership.report_deadlock(); },
+          .on_diagnostic = agent_.print_diagnostic};
+}
+
+// After an interrupt the program may still save a checkpoint within the grace period.
+void Attempt::stop(const StopCause& cause) {
+  if (cause.kind == StopKind::kFailure) end_storage_attempt();
+  ranks_.stop_ranks(cause);
+}
+
+void Attempt::handle_notice(ByteView notice) { early_exit_detector_.handle_remote_exit(decode<StopCause>(notice)); }
+
+std::vector<int> Attempt::list_linked_nodes() const {
+  if (!router_) return {};
+  std::vector<int> nodes;
+  std::ranges::set_union(router_->list_linked_nodes(), deadlock_service_.list_linked_nodes(),
+                         std::back_inserter(nodes));
+  return nodes;
+}
+
+void Attempt::handle_storage_prepared(const AttemptPreparation& preparation) {
+  if (preparation.error.empty()) return ranks_.start_ranks();
+  agent_.membership.report_cause({StopKind::kInterrupt, 1, preparation.error});
+}
+
+void Attempt::handle_rank_message(int local_index, ControlMessage message) {
+  if (message.service == ControlService::kDeadlock)
+    return deadlock_service_.handle_rank_message(local_index, message.body);
+  if (message.service == ControlService::kCheckpoint && agent_.checkpoint_service != nullptr) {
+    agent_.checkpoint_service->handle_rank_message(local_index, std::move(message));
+  }
+}
+
+void Attempt::end_storage_attempt() const {
+  if (agent_.checkpoint_service != nullptr) agent_.checkpoint_service->end_attempt();
+}
+
+}  // namespace libra

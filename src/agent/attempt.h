@@ -1,0 +1,58 @@
+// One attempt of the job on one node: its shared memory, its ranks and the services that they use. It lives until the
+// attempt has ended on every node, because other nodes may need its last packets and checkpoint replicas.
+#pragma once
+
+#include <optional>
+
+#include "agent/checkpoint_service.h"
+#include "agent/data_router.h"
+#include "agent/deadlock_service.h"
+#include "agent/early_exit_detector.h"
+#include "agent/rank_supervisor.h"
+#include "membership/membership.h"
+
+namespace libra {
+
+// The parts of the agent that outlive an attempt.
+struct AgentContext {
+  EventLoop& loop;
+  const JobDescription& job;
+  Listener& listener;
+  Membership& membership;
+  RankProcesses& processes;
+  CheckpointService* checkpoint_service;  // null without --checkpoint-dir
+  std::function<void(const std::string&)> print_diagnostic;
+};
+
+class Attempt {
+ public:
+  // Prepares storage, then starts the ranks. Throws Error if the node lacks a resource.
+  Attempt(const AgentContext& agent, Roster roster, int node_index);
+  ~Attempt();
+
+  void stop(const StopCause& cause);
+  void handle_notice(ByteView notice);
+  std::vector<int> list_linked_nodes() const;
+  RankSupervisor& get_ranks() { return ranks_; }
+
+  void handle_storage_prepared(const AttemptPreparation& preparation);
+  void handle_checkpoint_confirmed() { has_new_checkpoint_ = true; }
+
+ private:
+  RankSupervisor::Handlers create_rank_handlers();
+  DeadlockService::Handlers create_deadlock_handlers();
+  void handle_rank_message(int local_index, ControlMessage message);
+  void end_storage_attempt() const;
+
+  AgentContext agent_;
+  Roster roster_;
+  LinkSetConfig links_;  // each service sets its own plane
+  NodeSegment segment_;
+  std::optional<DataRouter> router_;
+  EarlyExitDetector early_exit_detector_;
+  RankSupervisor ranks_;
+  DeadlockService deadlock_service_;
+  bool has_new_checkpoint_ = false;
+};
+
+}  // namespace libra

@@ -1,0 +1,125 @@
+#include "agent/child_ranks.h"
+
+#include <filesystem>
+
+#include "process/descriptors.h"
+#include "process/process_tree.h"
+#include "transport/control_socket.h"
+
+namespace libra {
+namespace {
+
+Environment create_rank_environment() {
+  Environment environment = copy_environment();
+  const std::string library_directory =
+      (std::filesystem::path(get_own_executable_path()).parent_path() / LIBRA_RELATIVE_LIBRARY_DIR).lexically_normal();
+  environment["LIBRA_LIBRARY_DIR"] = library_directory;
+  const std::string audit_library = library_directory + "/libra_loader_audit.so";
+  std::string& audit_list = environment["LD_AUDIT"];
+  if (audit_list.find(audit_library) == std::string::npos)
+    audit_list += (audit_list.empty() ? "" : ":") + audit_library;
+  return environment;
+}
+
+int find_program_index(const std::vector<Program>& programs, int rank) {
+  int index = 0;
+  while (rank >= programs[index].rank_count) rank -= programs[index++].rank_count;
+  return index;
+}
+
+}  // namespace
+
+std::string locate_program(const Program& program) {
+  const std::string& name = program.arguments.front();
+  if (program.working_directory.empty()) return find_executable(name);
+  std::error_code error;
+  if (!std::filesystem::is_directory(program.working_directory, error)) {
+    throw_error(ErrorClass::kArgument, "--wdir={} is not a directory", program.working_directory);
+  }
+  const std::filesystem::path nested_path = std::filesystem::path(program.working_directory) / name;
+  const bool is_nested = std::filesystem::is_regular_file(nested_path, error);
+  return std::filesystem::absolute(find_executable(is_nested ? nested_path.string() : name));
+}
+
+ChildRanks::ChildRanks(EventLoop& loop, const JobDescription& job, rlim_t descriptor_limit,
+                       RankInput::RequestSender send_input_request)
+    : loop_(loop),
+      job_(job),
+      descriptor_limit_(descriptor_limit),
+      send_input_request_(std::move(send_input_request)),
+      environment_(create_rank_environment()),
+      child_signal_reader_(loop, {SIGCHLD}, [this](int) { reap_children(); }) {
+  become_subreaper();
+}
+
+void ChildRanks::start_rank(const RankStart& start, ExitHandler on_exit) {
+  SpawnOptions options = create_spawn_options(start);
+  const FileDescriptor input = open_input(start);
+  OutputPipes pipes = create_output_pipes();
+  options.standard_descriptors = {input.get(), pipes.write_ends.output.get(), pipes.write_ends.get_error_descriptor()};
+  const pid_t pid = spawn_process(options);
+  output_.add_child(std::move(pipes.read_ends));
+  children_[pid] = {start.local_index, std::move(on_exit)};
+  pids_[start.local_index] = pid;
+}
+
+SpawnOptions ChildRanks::create_spawn_options(const RankStart& start) const {
+  const int rank = start.segment.get_first_rank() + start.local_index;
+  const int program_index = find_program_index(job_.programs, rank);
+  const Program& program = job_.programs[program_index];
+  SpawnOptions options{
+      .executable_path = locate_program(program),
+      .arguments = program.arguments,
+      .inherited_descriptors = {start.segment.get_memory_descriptor(), start.segment.get_agent_doorbell_descriptor(),
+                                start.control_descriptor},
+      .descriptor_limit = descriptor_limit_,
+      .working_directory = program.working_directory};
+  Environment environment = environment_;
+  for (const auto& [name, value] : program.environment) environment[name] = value;
+  for (const auto& [name, value] : {std::pair{"LIBRA_RANK", rank},
+                                    {"LIBRA_NODE_INDEX", start.segment.get_configuration().node_index},
+                                    {"LIBRA_RESTART_COUNT", start.roster.restart_count},
+                                    {"LIBRA_APPNUM", program_index},
+                                    {kSegmentDescriptorVariable, options.inherited_descriptors[0]},
+                                    {kDoorbellDescriptorVariable, options.inherited_descriptors[1]},
+                                    {kControlDescriptorVariable, options.inherited_descriptors[2]}}) {
+    environment[name] = std::to_string(value);
+  }
+  options.environment = list_environment_entries(environment);
+  return options;
+}
+
+FileDescriptor ChildRanks::open_input(const RankStart& start) {
+  if (start.segment.get_first_rank() + start.local_index != 0) return open_null_device();
+  Pipe pipe = create_pipe();
+  input_.emplace(loop_, start.roster.epoch, std::move(pipe.write_end), send_input_request_);
+  return std::move(pipe.read_end);
+}
+
+void ChildRanks::send_signal(int local_index, int signal_number) {
+  const pid_t pid = pids_.at(local_index);
+  // The group includes the program that a wrapper script runs. It is empty if the rank has moved to another one.
+  if (::killpg(pid, signal_number) < 0) ::kill(pid, signal_number);
+}
+
+bool ChildRanks::is_stopped(int local_index) const { return is_process_stopped(pids_.at(local_index)); }
+
+void ChildRanks::kill_remaining_processes() {
+  children_.clear();
+  pids_.clear();
+  input_.reset();
+  kill_descendants();
+}
+
+void ChildRanks::handle_input_reply(const InputReply& reply) {
+  if (input_) input_->handle_reply(reply);
+}
+
+void ChildRanks::reap_children() {
+  while (const auto event = poll_child_event()) {
+    const auto entry = children_.extract(event->pid);
+    if (entry) entry.mapped().on_exit(entry.mapped().local_index, event->wait_status);
+  }
+}
+
+}  // namespace libra

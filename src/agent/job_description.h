@@ -1,0 +1,50 @@
+// What every agent of a job needs to know. The launcher derives it from the command line.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/codec.h"
+#include "base/placement.h"
+#include "process/environment.h"
+#include "storage/start_mode.h"
+
+namespace libra {
+
+// One section of "mpiexec A : B".
+struct Program {
+  int rank_count = 0;
+  std::vector<std::string> arguments;
+  std::string working_directory;  // empty for that of the launcher
+  Environment environment;        // additions
+
+  LIBRA_FIELDS(rank_count, arguments, working_directory, environment)
+};
+
+struct JobDescription {
+  Placement placement;
+  int spare_count = 0;
+  std::vector<Program> programs;     // in rank order
+  std::string checkpoint_directory;  // may be empty
+  StartMode start_mode = StartMode::kFresh;
+  int max_restarts = 0;
+  double failure_timeout_s = 10;
+  double grace_period_s = 30;
+  double join_timeout_s = 120;
+  double restart_timeout_s = 120;
+  bool is_strict_send = false;
+  std::string resume_command;
+
+  int get_slot_count() const { return placement.get_node_count() + spare_count; }
+  std::string get_node_directory(int slot) const { return format_text("{}/node-{}", checkpoint_directory, slot); }
+
+  LIBRA_FIELDS(placement, spare_count, programs, checkpoint_directory, start_mode, max_restarts, failure_timeout_s,
+               grace_period_s, join_timeout_s, restart_timeout_s, is_strict_send, resume_command)
+};
+
+inline Duration convert_to_duration(double seconds) {
+  return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
+}
+
+}  // namespace libra

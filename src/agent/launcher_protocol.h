@@ -1,0 +1,63 @@
+// The control messages between an agent and its launcher. When the launcher closes the stream, the agent kills its
+// ranks and exits.
+#pragma once
+
+#include <string>
+#include <variant>
+
+#include "membership/job.h"
+
+namespace libra {
+
+inline constexpr Duration kLauncherHeartbeatInterval = std::chrono::seconds(1);
+
+struct AgentHeartbeat {
+  LIBRA_FIELDS()
+};
+
+// Lines for stderr.
+struct Diagnostic {
+  std::string text;
+  // Set if every agent of this epoch sends the text, which the launcher then prints once.
+  std::optional<std::uint64_t> epoch;
+
+  LIBRA_FIELDS(text, epoch)
+};
+
+// Asks for the next part of the launcher's stdin. One request is open at a time.
+struct InputRequest {
+  std::uint64_t epoch = 0;
+  std::uint64_t offset = 0;
+
+  LIBRA_FIELDS(epoch, offset)
+};
+
+// The JobOutcome is the last message. The agent exits once its output is written.
+using AgentMessage = std::variant<AgentHeartbeat, Diagnostic, InputRequest, JobOutcome>;
+
+struct InputReply {
+  std::uint64_t epoch = 0;
+  std::string bytes;  // empty at the end of the input
+
+  LIBRA_FIELDS(epoch, bytes)
+};
+
+// Ends the job. If `exit_status` stands for a signal, the ranks receive that signal.
+struct InterruptRequest {
+  int exit_status = 1;
+  std::string text;
+
+  LIBRA_FIELDS(exit_status, text)
+};
+
+struct SignalRequest {
+  int signal_number = 0;
+  // All nodes receive the request, so that ranks which it stops have not failed.
+  bool is_job_wide = false;
+
+  LIBRA_FIELDS(signal_number, is_job_wide)
+};
+
+using LauncherMessage = std::variant<InputReply, InterruptRequest, SignalRequest>;
+
+}  // namespace libra

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "membership/job.h"
+#include "transport/node_segment.h"
+
+namespace libra {
+
+struct RankStart {
+  const Roster& roster;
+  const NodeSegment& segment;
+  int local_index;
+  int control_descriptor;
+};
+
+// The processes behind the ranks of this node, by local index. One object serves all attempts of a job.
+class RankProcesses {
+ public:
+  // `wait_status` is unknown if another launcher reaps the process.
+  using ExitHandler = std::function<void(int local_index, std::optional<int> wait_status)>;
+
+  virtual ~RankProcesses() = default;
+
+  // `on_exit` runs once, from the event loop. Throws Error if the rank cannot start.
+  virtual void start_rank(const RankStart& start, ExitHandler on_exit) = 0;
+  // These two are valid until the rank's exit handler runs.
+  virtual void send_signal(int local_index, int signal_number) = 0;
+  virtual bool is_stopped(int local_index) const = 0;
+  // Kills what remains of the ranks and their descendants. No exit handler runs afterwards.
+  virtual void kill_remaining_processes() = 0;
+};
+
+}  // namespace libra

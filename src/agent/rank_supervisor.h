@@ -1,0 +1,72 @@
+// Starts the ranks of one node for one attempt, turns their exits and pauses into stop causes, and ends them.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <set>
+
+#include "agent/heartbeat_monitor.h"
+#include "agent/job_description.h"
+#include "agent/rank_channel.h"
+#include "agent/rank_processes.h"
+
+namespace libra {
+
+class RankSupervisor {
+ public:
+  // A handler may call any method, but must not destroy the supervisor.
+  struct Handlers {
+    std::function<void(StopCause)> on_cause;
+    // A rank returned 0 before MPI_Init. That is a failure only if another rank of the job calls MPI_Init.
+    std::function<void(StopCause)> on_early_exit;
+    // Receives every service except kTermination.
+    std::function<void(int local_index, ControlMessage)> on_message;
+    // Runs once, when no rank runs and none will start.
+    std::function<void(AttemptResult)> on_ended;
+  };
+
+  RankSupervisor(EventLoop& loop, const JobDescription& job, const Roster& roster, const NodeSegment& segment,
+                 RankProcesses& processes, Handlers handlers);
+  ~RankSupervisor();
+
+  void start_ranks();
+  // Valid before start_ranks() too.
+  void stop_ranks(const StopCause& cause);
+  // With `is_job_wide`, ranks that the signal stops do not count as paused.
+  void send_signal(int signal_number, bool is_job_wide = false);
+  // Also wakes the rank. Does nothing if it has exited.
+  void send_message(int local_index, const ControlMessage& message);
+
+ private:
+  void start_next_rank();
+  void handle_message(int local_index, ControlMessage message);
+  void handle_termination(int local_index, const TerminationNotice& notice);
+  void handle_exit(int local_index, std::optional<int> wait_status);
+  void handle_silence(const std::vector<int>& local_indices, Duration silence);
+  void report_failure(const StopCause& cause);
+  StopCause create_failure(const std::vector<int>& local_indices, int exit_status, const std::string& reason) const;
+  void kill_ranks();
+  void check_for_end();
+  void end_attempt();
+
+  EventLoop& loop_;
+  const JobDescription& job_;
+  const Roster& roster_;
+  const NodeSegment& segment_;
+  RankProcesses& processes_;
+  Handlers handlers_;
+  HeartbeatMonitor heartbeat_monitor_;
+  std::vector<std::unique_ptr<RankChannel>> channels_;  // of the ranks that have started
+  std::set<int> running_ranks_;
+  std::set<int> silent_ranks_;
+  std::set<int> terminated_ranks_;  // those that sent a TerminationNotice
+  AttemptResult result_;
+  bool is_stopping_ = false;
+  bool is_killing_ = false;
+  bool has_ended_ = false;
+  Timer start_timer_;
+  Timer kill_timer_;
+  Timer end_timer_;
+};
+
+}  // namespace libra

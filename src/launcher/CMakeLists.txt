@@ -1,0 +1,11 @@
+libra_add_module(launcher libra_agent)
+target_compile_definitions(libra_launcher PRIVATE LIBRA_VERSION="${PROJECT_VERSION}")
+
+if(NOT EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/../membership/CMakeLists.txt OR NOT EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/../agent/checkpoint_service.cpp)
+  return()
+endif()
+add_executable(mpiexec main.cpp)
+target_link_libraries(mpiexec PRIVATE libra_launcher)
+add_dependencies(mpiexec libra_loader_audit)
+set_target_properties(mpiexec PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
+add_custom_command(TARGET mpiexec POST_BUILD COMMAND ${CMAKE_COMMAND} -E create_symlink mpiexec ${PROJECT_BINARY_DIR}/bin/mpirun)

@@ -1,0 +1,120 @@
+#include "launcher/agent_group.h"
+
+#include <algorithm>
+#include <csignal>
+#include <map>
+
+#include "process/process_tree.h"
+
+namespace libra {
+namespace {
+
+constexpr Duration kObservationInterval = std::chrono::milliseconds(250);
+constexpr Duration kMinSilenceTimeout = 3 * kLauncherHeartbeatInterval;
+
+}  // namespace
+
+AgentGroup::AgentGroup(EventLoop& loop, const JobDescription& job, Handlers handlers)
+    : loop_(loop),
+      job_(job),
+      handlers_(std::move(handlers)),
+      silence_timer_(loop, kObservationInterval, [this](Duration time) { observe_agents(time); }) {}
+
+void AgentGroup::add_agent(AgentHandle handle) {
+  const int index = get_agent_count();
+  AgentState& agent = agents_.emplace_back();
+  std::tie(agent.slot, agent.host_name, agent.pid) = std::tie(handle.slot, handle.host_name, handle.pid);
+  agent.stream.emplace(
+      loop_, std::move(handle.control),
+      [this, index](ByteView bytes) { handle_message(index, decode<AgentMessage>(bytes)); },
+      [this, &agent] {
+        agent.is_closed = true;
+        check_for_end();
+      });
+}
+
+void AgentGroup::send_message(int agent_index, const LauncherMessage& message) {
+  if (!agents_[agent_index].is_closed) agents_[agent_index].stream->send_message(encode(message));
+}
+
+void AgentGroup::broadcast_message(const LauncherMessage& message) {
+  for (int index = 0; index < get_agent_count(); ++index) send_message(index, message);
+}
+
+bool AgentGroup::handle_child_exit(pid_t pid, int wait_status) {
+  const auto agent = std::ranges::find(agents_, pid, &AgentState::pid);
+  if (agent == agents_.end()) return false;
+  agent->pid = 0;
+  if (wait_status != 0) record_loss(*agent, convert_to_exit_status(wait_status), describe_exit(wait_status));
+  check_for_end();
+  return true;
+}
+
+void AgentGroup::kill_agents(const JobOutcome& outcome) {
+  fallback_outcome_ = outcome;
+  std::ranges::for_each(agents_, kill_agent);
+  check_for_end();
+}
+
+bool AgentGroup::is_running_agent(pid_t pid) const {
+  return std::ranges::find(agents_, pid, &AgentState::pid) != agents_.end();
+}
+
+bool AgentGroup::has_heard_all_agents() const { return std::ranges::all_of(agents_, &AgentState::has_sent_message); }
+
+void AgentGroup::handle_message(int agent_index, const AgentMessage& message) {
+  AgentState& agent = agents_[agent_index];
+  agent.has_sent_message = true;
+  agent.silence = {};
+  if (const auto* report = std::get_if<Diagnostic>(&message)) handlers_.on_diagnostic(*report);
+  if (const auto* request = std::get_if<InputRequest>(&message)) handlers_.on_input_request(agent_index, *request);
+  if (const auto* outcome = std::get_if<JobOutcome>(&message)) {
+    agent.outcome = *outcome;
+    has_outcome_ = true;
+  }
+}
+
+void AgentGroup::observe_agents(Duration observed_time) {
+  const Duration timeout = std::max(convert_to_duration(job_.failure_timeout_s), kMinSilenceTimeout);
+  for (AgentState& agent : agents_) {
+    agent.silence += observed_time;
+    // An agent with an outcome is silent while it writes its remaining output.
+    if (has_outcome_ && !agent.outcome && agent.silence > timeout && job_.failure_timeout_s > 0) kill_agent(agent);
+  }
+  check_for_end();
+}
+
+void AgentGroup::record_loss(const AgentState& agent, int exit_status, const std::string& reason) {
+  if (fallback_outcome_) return;
+  fallback_outcome_ = {exit_status, format_text("node {} ({}) failed: agent {}", agent.slot, agent.host_name, reason)};
+}
+
+void AgentGroup::kill_agent(AgentState& agent) {
+  if (agent.pid != 0) ::kill(std::exchange(agent.pid, 0), SIGKILL);
+  agent.is_closed = true;
+}
+
+void AgentGroup::check_for_end() {
+  const auto has_exited = [](const AgentState& agent) { return agent.is_closed && agent.pid == 0; };
+  if (has_ended_ || !std::ranges::all_of(agents_, has_exited)) return;
+  has_ended_ = true;
+  record_loss(agents_.front(), 1, "exited without a result");
+  handlers_.on_ended(select_outcome().value_or(*fallback_outcome_));
+}
+
+// A node that the job went on without has an outcome of its own. Success is the outcome of a whole last attempt;
+// otherwise the largest set of agents that agree speaks for the job.
+std::optional<JobOutcome> AgentGroup::select_outcome() const {
+  std::optional<JobOutcome> selected;
+  std::map<Bytes, int> agent_counts;
+  int highest_count = 0;
+  for (const AgentState& agent : agents_) {
+    if (!agent.outcome) continue;
+    if (agent.outcome->exit_status == 0) return agent.outcome;
+    const int count = ++agent_counts[encode(*agent.outcome)];
+    if (count > highest_count) std::tie(highest_count, selected) = std::tie(count, agent.outcome);
+  }
+  return selected;
+}
+
+}  // namespace libra

@@ -1,0 +1,69 @@
+// The launcher's view of its agents: their control streams, their exits and their outcomes.
+//
+// The group ends when every agent has exited. Once any agent has reported an outcome, one that has been silent for the
+// failure timeout is killed, so that a paused or lost node does not keep the launcher waiting.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <optional>
+
+#include "agent/launcher_protocol.h"
+#include "launcher/agent_process.h"
+#include "process/observer_timer.h"
+
+namespace libra {
+
+class AgentGroup {
+ public:
+  struct Handlers {
+    std::function<void(const Diagnostic&)> on_diagnostic;
+    std::function<void(int agent_index, const InputRequest&)> on_input_request;
+    // Runs once.
+    std::function<void(const JobOutcome&)> on_ended;
+  };
+
+  AgentGroup(EventLoop& loop, const JobDescription& job, Handlers handlers);
+
+  void add_agent(AgentHandle handle);
+  void send_message(int agent_index, const LauncherMessage& message);
+  void broadcast_message(const LauncherMessage& message);
+  // Returns whether `pid` is an agent.
+  bool handle_child_exit(pid_t pid, int wait_status);
+  // Kills the agents and ends the group. An outcome that an agent has reported takes precedence over `outcome`.
+  void kill_agents(const JobOutcome& outcome);
+
+  bool is_running_agent(pid_t pid) const;
+  bool has_heard_all_agents() const;
+  int get_agent_count() const { return static_cast<int>(agents_.size()); }
+
+ private:
+  struct AgentState {
+    int slot;
+    std::string host_name;
+    pid_t pid;  // 0 once reaped
+    std::optional<MessageStream> stream;
+    bool has_sent_message = false;
+    bool is_closed = false;
+    Duration silence{};
+    std::optional<JobOutcome> outcome;
+  };
+
+  void handle_message(int agent_index, const AgentMessage& message);
+  void observe_agents(Duration observed_time);
+  void record_loss(const AgentState& agent, int exit_status, const std::string& reason);
+  static void kill_agent(AgentState& agent);
+  void check_for_end();
+  std::optional<JobOutcome> select_outcome() const;
+
+  EventLoop& loop_;
+  const JobDescription& job_;
+  Handlers handlers_;
+  std::deque<AgentState> agents_;
+  bool has_outcome_ = false;
+  std::optional<JobOutcome> fallback_outcome_;
+  bool has_ended_ = false;
+  ObserverTimer silence_timer_;
+};
+
+}  // namespace libra

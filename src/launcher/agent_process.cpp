@@ -1,0 +1,63 @@
+#include "launcher/agent_process.h"
+
+#include <sys/prctl.h>
+
+#include <csignal>
+#include <cstdio>
+
+#include "process/descriptors.h"
+
+namespace libra {
+namespace {
+
+constexpr int kDescriptorsPerRank = 4;
+constexpr int kBaseDescriptorCount = 200;
+
+// The agent ends through its launcher. A signal that is sent to the agent itself is a failure of the node, except those
+// that batch systems send to every process of a job.
+void set_up_agent_signals() {
+  sigset_t no_signals;
+  ::sigemptyset(&no_signals);
+  for (const int signal_number : {SIGUSR1, SIGUSR2}) ::signal(signal_number, SIG_IGN);
+  ::sigprocmask(SIG_SETMASK, &no_signals, nullptr);
+  // A stopped agent must notice the exit of its launcher too.
+  ::prctl(PR_SET_PDEATHSIG, SIGCONT);
+}
+
+void set_up_agent_descriptors(const JobDescription& job, const AgentOptions& options, const DuplexDescriptors& control,
+                              const OutputDescriptors& output) {
+  ::dup2(open_null_device().get(), STDIN_FILENO);
+  ::dup2(output.output.get(), STDOUT_FILENO);
+  ::dup2(output.get_error_descriptor(), STDERR_FILENO);
+  close_private_descriptors({options.listening_socket.get(), control.read_end.get(), control.write_end.get()});
+  reserve_descriptor_table(kBaseDescriptorCount + kDescriptorsPerRank * job.placement.get_local_rank_count(0));
+}
+
+// The objects on the launcher's stack must not be destroyed in this process.
+[[noreturn]] void run_agent_process(const JobDescription& job, AgentOptions options, DuplexDescriptors control,
+                                    const OutputDescriptors& output) {
+  try {
+    ::setpgid(0, 0);
+    ::prctl(PR_SET_NAME, "libra-agent");
+    set_up_agent_signals();
+    set_up_agent_descriptors(job, options, control, output);
+    run_agent(job, std::move(options), std::move(control));
+    std::_Exit(0);
+  } catch (const std::exception& error) {
+    std::fprintf(stderr, "mpiexec: agent on %s: %s\n", get_host_name().c_str(), error.what());
+    std::_Exit(1);
+  }
+}
+
+}  // namespace
+
+AgentHandle fork_agent(const JobDescription& job, AgentOptions options, bool has_merged_output) {
+  auto [launcher_end, agent_end] = create_duplex_pair();
+  OutputPipes pipes = create_output_pipes(has_merged_output);
+  const int slot = options.slot;
+  const pid_t pid = check_system_call(::fork(), "create an agent process");
+  if (pid == 0) run_agent_process(job, std::move(options), std::move(agent_end), pipes.write_ends);
+  return {slot, get_host_name(), pid, std::move(launcher_end), std::move(pipes.read_ends)};
+}
+
+}  // namespace libra

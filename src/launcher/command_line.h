@@ -1,0 +1,32 @@
+// The syntax of mpiexec's command line. job_plan.h gives the options their meaning.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "agent/job_description.h"
+
+namespace libra {
+
+struct CommandLine {
+  // Its placement and max_restarts are not set. A program without -n has a rank_count of 0.
+  JobDescription job;
+  std::optional<int> ranks_per_node;
+  std::optional<int> virtual_node_count;
+  std::optional<int> max_restarts;
+  std::optional<std::string> hosts;
+  std::optional<std::string> host_file;
+  std::string ssh_command = "ssh";
+  std::optional<int> node_count;
+  std::optional<int> node_index;
+  std::optional<std::string> rendezvous;
+  std::optional<std::string> key_file;
+  // The text that --help or --version asks for. No other field is valid if it is set.
+  std::optional<std::string> information;
+};
+
+// `arguments` starts with the name of the command. Throws an Error that names the offending option.
+CommandLine parse_command_line(const std::vector<std::string>& arguments);
+
+}  // namespace libra

@@ -1,0 +1,144 @@
+#include "launcher/job_plan.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "launcher/parse_number.h"
+#include "transport/mailbox.h"
+
+namespace libra {
+namespace {
+
+constexpr int kDefaultMaxRestarts = 3;
+
+using NamedFlags = std::initializer_list<std::pair<const char*, bool>>;
+
+void check_mode_options(const CommandLine& command) {
+  const NamedFlags join_options{{"--nodes", command.node_count.has_value()},
+                                {"--node-index", command.node_index.has_value()},
+                                {"--rendezvous", command.rendezvous.has_value()},
+                                {"--key-file", command.key_file.has_value()}};
+  const auto* join_option = std::ranges::find_if(join_options, [](const auto& option) { return option.second; });
+  const bool is_join = join_option != join_options.end();
+  const char* selected_name = is_join ? join_option->first : nullptr;
+  for (const auto& [name, is_given] : NamedFlags{{"--virtual-nodes", command.virtual_node_count.has_value()},
+                                                 {"--hosts", command.hosts.has_value()},
+                                                 {"--hostfile", command.host_file.has_value()}}) {
+    if (is_given && selected_name != nullptr)
+      throw_error(ErrorClass::kArgument, "{} contradicts {}", name, selected_name);
+    if (is_given) selected_name = name;
+  }
+  for (const auto& [name, is_given] : join_options) {
+    if (is_join && !is_given) throw_error(ErrorClass::kArgument, "{} needs {}", selected_name, name);
+  }
+}
+
+void check_recovery_options(const CommandLine& command) {
+  const JobDescription& job = command.job;
+  if (job.start_mode != StartMode::kFresh && job.checkpoint_directory.empty()) {
+    throw_error(ErrorClass::kArgument, "{} needs --checkpoint-dir",
+                job.start_mode == StartMode::kResume ? "--resume" : "--discard-checkpoints");
+  }
+  if (command.node_index && *command.node_index >= *command.node_count + job.spare_count) {
+    throw_error(ErrorClass::kArgument, "--node-index={} is not below --nodes={} plus --spare-nodes={}",
+                *command.node_index, *command.node_count, job.spare_count);
+  }
+}
+
+// A single program without -n gets `default_count` ranks; one of several gets one.
+int assign_rank_counts(std::vector<Program>& programs, std::int64_t default_count) {
+  std::int64_t total_count = 0;
+  for (Program& program : programs) {
+    const std::int64_t count = program.rank_count > 0 ? program.rank_count : programs.size() == 1 ? default_count : 1;
+    total_count += count;
+    if (total_count > kMaxRankCount) throw_error(ErrorClass::kArgument, "-n={} exceeds {}", total_count, kMaxRankCount);
+    program.rank_count = static_cast<int>(count);
+  }
+  return static_cast<int>(total_count);
+}
+
+void check_capacity(int rank_count, int node_count, std::optional<int> ranks_per_node) {
+  if (ranks_per_node && rank_count > std::int64_t{*ranks_per_node} * node_count) {
+    throw_error(ErrorClass::kArgument, "-n={} exceeds --ranks-per-node={} on {} node{}", rank_count, *ranks_per_node,
+                node_count, node_count == 1 ? "" : "s");
+  }
+}
+
+Placement place_on_nodes(const CommandLine& command, std::vector<Program>& programs) {
+  const int node_count = command.node_count.value_or(command.virtual_node_count.value_or(1));
+  const int rank_count = assign_rank_counts(programs, std::int64_t{node_count} * command.ranks_per_node.value_or(1));
+  if (rank_count < node_count) {
+    throw_error(ErrorClass::kArgument, "-n={} is less than {}={}", rank_count,
+                command.node_count ? "--nodes" : "--virtual-nodes", node_count);
+  }
+  check_capacity(rank_count, node_count, command.ranks_per_node);
+  return Placement::create_even(rank_count, node_count);
+}
+
+// Fills the slots of each host in turn. If the ranks outnumber the slots, every host is oversubscribed alike.
+Placement fill_slots(int rank_count, std::span<const Host> hosts, std::int64_t slot_count) {
+  const int round_count = static_cast<int>(rank_count / slot_count);
+  int remaining_count = static_cast<int>(rank_count % slot_count);
+  std::vector<int> rank_counts;
+  for (const Host& host : hosts) {
+    const int extra_count = std::min(remaining_count, host.slot_count);
+    remaining_count -= extra_count;
+    if (round_count + extra_count > 0) rank_counts.push_back(round_count * host.slot_count + extra_count);
+  }
+  return Placement(rank_counts);
+}
+
+Placement place_on_hosts(const CommandLine& command, std::span<const Host> hosts, std::vector<Program>& programs) {
+  if (command.job.spare_count >= std::ssize(hosts)) {
+    throw_error(ErrorClass::kArgument, "--spare-nodes={} leaves none of the {} hosts for ranks",
+                command.job.spare_count, hosts.size());
+  }
+  hosts = hosts.first(hosts.size() - command.job.spare_count);
+  std::int64_t slot_count = 0;
+  for (const Host& host : hosts) slot_count += command.ranks_per_node.value_or(host.slot_count);
+  const int rank_count = assign_rank_counts(programs, slot_count);
+  if (!command.ranks_per_node) return fill_slots(rank_count, hosts, slot_count);
+  check_capacity(rank_count, static_cast<int>(hosts.size()), command.ranks_per_node);
+  return Placement::create_even(rank_count, (rank_count - 1) / *command.ranks_per_node + 1);
+}
+
+std::pair<LaunchMode, std::vector<Host>> select_hosts(const CommandLine& command,
+                                                      const std::vector<Host>& slurm_hosts) {
+  if (command.node_count) return {LaunchMode::kJoin, {}};
+  if (command.hosts) return {LaunchMode::kSsh, parse_host_list(*command.hosts)};
+  if (command.host_file) return {LaunchMode::kSsh, read_host_file(*command.host_file)};
+  if (command.virtual_node_count || slurm_hosts.empty()) return {LaunchMode::kLocal, {}};
+  return {LaunchMode::kSlurm, slurm_hosts};
+}
+
+}  // namespace
+
+std::vector<Host> list_slurm_hosts() {
+  const auto node_list = find_variable("SLURM_JOB_NODELIST");
+  if (!node_list || !find_variable("SLURM_JOB_ID")) return {};
+  return parse_slurm_hosts(*node_list, find_variable("SLURM_TASKS_PER_NODE").value_or(""));
+}
+
+JobPlan plan_job(const CommandLine& command, const std::vector<Host>& slurm_hosts) {
+  check_mode_options(command);
+  check_recovery_options(command);
+  const auto [mode, hosts] = select_hosts(command, slurm_hosts);
+  JobPlan plan{mode, command.job};
+  JobDescription& job = plan.job;
+  job.max_restarts = command.max_restarts.value_or(job.checkpoint_directory.empty() ? 0 : kDefaultMaxRestarts);
+  job.placement = hosts.empty() ? place_on_nodes(command, job.programs) : place_on_hosts(command, hosts, job.programs);
+  if (job.placement.get_local_rank_count(0) > kMaxLocalRankCount) {
+    throw_error(ErrorClass::kArgument, "-n={} exceeds the limit of {} ranks per node", job.placement.get_rank_count(),
+                kMaxLocalRankCount);
+  }
+  if (hosts.empty()) return plan;
+  for (const Host& host : std::span(hosts).first(job.get_slot_count())) plan.host_names.push_back(host.name);
+  if (std::ranges::all_of(plan.host_names, is_own_host_name)) plan.mode = LaunchMode::kLocal;
+  return plan;
+}
+
+bool is_own_host_name(const std::string& name) {
+  return name == "localhost" || name == "127.0.0.1" || name == get_host_name();
+}
+
+}  // namespace libra

@@ -1,0 +1,141 @@
+#include "launcher/launcher.h"
+
+#include <cstring>
+
+#include "process/process_tree.h"
+
+namespace libra {
+namespace {
+
+// How long an interrupted launcher waits for agents beyond the grace period, and then for a blocked stdout.
+constexpr Duration kExitTimeout = std::chrono::seconds(2);
+// Lets SIGSTOP reach the ranks of other hosts before the launcher stops.
+constexpr Duration kSuspendDelay = std::chrono::milliseconds(100);
+
+}  // namespace
+
+std::vector<int> block_launcher_signals() {
+  std::vector<int> signal_numbers{SIGINT, SIGTERM, SIGQUIT, SIGUSR1, SIGUSR2, SIGTSTP, SIGCONT, SIGCHLD};
+  if (!is_signal_ignored(SIGHUP)) signal_numbers.push_back(SIGHUP);  // nohup
+  ::signal(SIGCHLD, SIG_DFL);
+  for (const int signal_number : {SIGPIPE, SIGTTIN}) ::signal(signal_number, SIG_IGN);
+  block_signals(signal_numbers);
+  return signal_numbers;
+}
+
+Launcher::Launcher(EventLoop& loop, const JobDescription& job, std::vector<AgentHandle> agents)
+    : loop_(loop),
+      job_(job),
+      signal_reader_(loop, block_launcher_signals(), [this](int signal_number) { handle_signal(signal_number); }),
+      output_([this](int error_number) { loop_.post([this, error_number] { handle_output_error(error_number); }); }),
+      input_(loop, job.max_restarts > 0 ? InputReader::kMaxReplaySize : 0),
+      agents_(
+          loop, job,
+          {std::bind_front(&Launcher::handle_diagnostic, this), std::bind_front(&Launcher::handle_input_request, this),
+           std::bind_front(&Launcher::handle_job_end, this)}),
+      exit_timer_(loop, [this] { handle_exit_timeout(); }),
+      suspend_timer_(loop, [] { ::kill(::getpid(), SIGSTOP); }) {
+  for (AgentHandle& agent : agents) {
+    output_.add_child(std::move(agent.output));
+    agents_.add_agent(std::move(agent));
+  }
+}
+
+void Launcher::add_helper(pid_t pid, OutputDescriptors output, std::function<void(int)> on_exit) {
+  output_.add_child(std::move(output));
+  helpers_[pid] = std::move(on_exit);
+}
+
+int Launcher::run() {
+  loop_.run();
+  return *exit_status_;
+}
+
+void Launcher::handle_signal(int signal_number) {
+  switch (signal_number) {
+    case SIGCHLD:
+      return reap_children();
+    case SIGUSR1:
+    case SIGUSR2:
+      return forward_signal(signal_number);
+    case SIGTSTP:
+      suspend_timer_.start_after(kSuspendDelay);
+      return forward_signal(SIGSTOP);
+    case SIGCONT:
+      suspend_timer_.cancel();
+      return forward_signal(SIGCONT);
+    default:
+      interrupt_job(get_signal_exit_status(signal_number), format_text("interrupted by signal {}", signal_number));
+  }
+}
+
+void Launcher::forward_signal(int signal_number) {
+  agents_.broadcast_message(SignalRequest{signal_number, agents_.get_agent_count() == job_.get_slot_count()});
+}
+
+void Launcher::interrupt_job(int exit_status, const std::string& text) {
+  Duration timeout = kExitTimeout;
+  if (interrupt_ || exit_status_) {
+    forward_signal(SIGKILL);
+  } else {
+    interrupt_ = {exit_status, text};
+    timeout += convert_to_duration(job_.grace_period_s);
+    agents_.broadcast_message(InterruptRequest{exit_status, text});
+  }
+  exit_timer_.start_no_later_than(Clock::now() + timeout);
+  if (interrupt_ && !agents_.has_heard_all_agents()) abort_job(*interrupt_);
+}
+
+void Launcher::reap_children() {
+  bool has_lost_agent = false;
+  while (const auto event = poll_child_event()) {
+    if (const auto helper = helpers_.extract(event->pid)) helper.mapped()(event->wait_status);
+    has_lost_agent |= agents_.handle_child_exit(event->pid, event->wait_status) && event->wait_status != 0;
+  }
+  if (has_lost_agent)
+    kill_descendants([this](pid_t pid) { return agents_.is_running_agent(pid) || helpers_.contains(pid); });
+}
+
+void Launcher::handle_diagnostic(const Diagnostic& report) {
+  if (report.epoch && *report.epoch <= diagnostic_epoch_) return;
+  diagnostic_epoch_ = report.epoch.value_or(diagnostic_epoch_);
+  output_.print_message(report.text);
+}
+
+void Launcher::handle_input_request(int agent_index, const InputRequest& request) {
+  if (request.epoch < input_epoch_) return;
+  input_epoch_ = request.epoch;
+  const bool is_available = input_.request_input(request.offset, [this, agent_index](std::string bytes) {
+    agents_.send_message(agent_index, InputReply{input_epoch_, std::move(bytes)});
+  });
+  if (is_available) return;
+  interrupt_job(1, format_text("cannot restart: rank 0 has read more than {} MiB from stdin; redirect it from a file",
+                               InputReader::kMaxReplaySize / kMiB));
+}
+
+// As in any pipeline, a reader that exits ends the writer. A full disk or a lost terminal is not worth the job.
+void Launcher::handle_output_error(int error_number) {
+  if (error_number != EPIPE) {
+    output_.print_message(format_text("cannot write to stdout: {}; output is discarded", std::strerror(error_number)));
+  } else if (!interrupt_ && !exit_status_) {
+    interrupt_job(get_signal_exit_status(SIGPIPE), "");
+  }
+}
+
+void Launcher::handle_job_end(const JobOutcome& outcome) {
+  exit_status_ = outcome.exit_status;
+  kill_descendants();
+  output_.flush([this, text = outcome.text] {
+    output_.print_message(text);
+    output_.flush([this] { loop_.stop(); });
+  });
+  if (interrupt_) exit_timer_.start_after(kExitTimeout);
+}
+
+void Launcher::handle_exit_timeout() {
+  // A forwarder thread that is blocked in a write cannot be joined.
+  if (exit_status_) std::_Exit(*exit_status_);
+  abort_job(*interrupt_);
+}
+
+}  // namespace libra

@@ -1,0 +1,54 @@
+// The process that the user sees. It forwards signals and stdin to the agents, merges their output, prints the outcome
+// of the job, and kills whatever a killed agent leaves behind. It takes no part in the job's decisions.
+#pragma once
+
+#include <map>
+
+#include "launcher/agent_group.h"
+#include "launcher/input_reader.h"
+#include "process/signal_reader.h"
+
+namespace libra {
+
+// Blocks the signals that a Launcher handles, so that none is lost before it exists, and returns them.
+std::vector<int> block_launcher_signals();
+
+class Launcher {
+ public:
+  // The process must have no other thread.
+  Launcher(EventLoop& loop, const JobDescription& job, std::vector<AgentHandle> agents);
+
+  // Forwards the output of a child that is not an agent, such as ssh, and reports its exit.
+  void add_helper(pid_t pid, OutputDescriptors output, std::function<void(int wait_status)> on_exit);
+  // Kills the agents and ends with `outcome`.
+  void abort_job(const JobOutcome& outcome) { agents_.kill_agents(outcome); }
+  // Returns the exit status of the job once its output is written.
+  int run();
+
+ private:
+  void handle_signal(int signal_number);
+  void forward_signal(int signal_number);
+  void interrupt_job(int exit_status, const std::string& text);
+  void reap_children();
+  void handle_diagnostic(const Diagnostic& report);
+  void handle_input_request(int agent_index, const InputRequest& request);
+  void handle_output_error(int error_number);
+  void handle_job_end(const JobOutcome& outcome);
+  void handle_exit_timeout();
+
+  EventLoop& loop_;
+  const JobDescription& job_;
+  SignalReader signal_reader_;
+  StandardOutput output_;
+  InputReader input_;
+  AgentGroup agents_;
+  std::map<pid_t, std::function<void(int)>> helpers_;
+  std::uint64_t diagnostic_epoch_ = 0;
+  std::uint64_t input_epoch_ = 0;
+  std::optional<JobOutcome> interrupt_;
+  std::optional<int> exit_status_;
+  Timer exit_timer_;
+  Timer suspend_timer_;
+};
+
+}  // namespace libra

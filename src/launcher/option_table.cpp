@@ -1,0 +1,132 @@
+#include "launcher/option_table.h"
+
+#include <CLI/Config.hpp>
+#include <CLI/Formatter.hpp>
+#include <filesystem>
+
+#include "launcher/parse_number.h"
+
+namespace libra {
+namespace {
+
+constexpr double kMaxTimeoutS = 1e7;
+// Several heartbeats must fit into the timeout.
+constexpr double kMinFailureTimeoutS = 0.5;
+
+using TextHandler = std::function<void(const std::string&)>;
+
+std::string get_first_name(const std::string& names) { return names.substr(0, names.find(',')); }
+
+// An empty description hides the option from --help.
+CLI::Option* add_text(CLI::App& parser, const std::string& names, const std::string& value_name,
+                      const std::string& description, const TextHandler& handler) {
+  const auto handle_values = [handler, name = get_first_name(names)](const CLI::results_t& values) {
+    for (const std::string& value : values) {
+      if (value.empty()) throw_error(ErrorClass::kArgument, "{} has an empty value", name);
+      handler(value);
+    }
+    return true;
+  };
+  CLI::Option* option = parser.add_option(names, handle_values, description)->type_name(value_name);
+  return description.empty() ? option->group("") : option;
+}
+
+template <typename Value>
+void add_string(CLI::App& parser, const std::string& names, const std::string& value_name,
+                const std::string& description, Value& value) {
+  add_text(parser, names, value_name, description, [&value](const std::string& text) { value = text; });
+}
+
+template <typename Value>
+void add_count(CLI::App& parser, const std::string& names, const std::string& description, int minimum, Value& value) {
+  add_text(parser, names, "N", description, [&value, minimum, name = get_first_name(names)](const std::string& text) {
+    value = parse_count(name, text, minimum);
+  });
+}
+
+// Zero is always valid.
+void add_seconds(CLI::App& parser, const std::string& name, const std::string& description, double minimum_s,
+                 double& value) {
+  add_text(parser, name, "SECONDS", format_text("{} [{}]", description, value), [=, &value](const std::string& text) {
+    value = parse_number<double>(text).value_or(-1);
+    if (value == 0 || (value >= minimum_s && value <= kMaxTimeoutS)) return;
+    throw_error(ErrorClass::kArgument, "{}={} is not {}a number of seconds from {} to {:.0f}", name, text,
+                minimum_s > 0 ? "0 or " : "", minimum_s, kMaxTimeoutS);
+  });
+}
+
+// "NAME" alone exports the launcher's value, as it would be anyway.
+void add_variable(CLI::App& parser, const std::string& names, const std::string& description,
+                  Environment& environment) {
+  add_text(parser, names, "NAME[=VALUE]", description, [&environment, names](const std::string& text) {
+    const std::size_t separator = text.find('=');
+    if (separator == 0) throw_error(ErrorClass::kArgument, "{}={} has no variable name", get_first_name(names), text);
+    if (separator != std::string::npos) environment[text.substr(0, separator)] = text.substr(separator + 1);
+  })->multi_option_policy(CLI::MultiOptionPolicy::TakeAll);
+}
+
+void define_placement_options(CLI::App& parser, CommandLine& command, Program& program) {
+  add_count(parser, "-n,-c,--np", "Number of ranks", 1, program.rank_count);
+  add_count(parser, "--ranks-per-node,-N,--ppn,--npernode", "Ranks on each node", 1, command.ranks_per_node);
+  add_count(parser, "--virtual-nodes", "Run N nodes on this machine", 1, command.virtual_node_count);
+  add_string(parser, "--hosts,-H,--host", "A,B:SLOTS", "Start the nodes through ssh", command.hosts);
+  add_string(parser, "--hostfile,-f,--machinefile", "FILE", "Read the hosts from a file", command.host_file);
+  add_string(parser, "--ssh-command,--launcher-exec", "COMMAND", "The remote shell and its options [ssh]",
+             command.ssh_command);
+  add_count(parser, "--nodes", "Join mode: number of nodes", 1, command.node_count);
+  add_count(parser, "--node-index", "Join mode: index of this host", 0, command.node_index);
+  add_string(parser, "--rendezvous", "HOST:PORT[,...]", "Join mode: where the hosts meet", command.rendezvous);
+  add_string(parser, "--key-file", "FILE", "Join mode: the secret that the hosts share", command.key_file);
+  add_count(parser, "--spare-nodes", "Further nodes that replace lost ones", 0, command.job.spare_count);
+}
+
+void add_start_mode(CLI::App& parser, const std::string& name, const std::string& description, StartMode mode,
+                    JobDescription& job) {
+  const auto set_mode = [&job, mode] {
+    if (job.start_mode != StartMode::kFresh && job.start_mode != mode) {
+      throw_error(ErrorClass::kArgument, "--resume contradicts --discard-checkpoints");
+    }
+    job.start_mode = mode;
+  };
+  parser.add_flag_callback(name, set_mode, description);
+}
+
+void define_recovery_options(CLI::App& parser, CommandLine& command) {
+  JobDescription& job = command.job;
+  add_text(parser, "--checkpoint-dir", "DIRECTORY", "Node I stores checkpoints under DIRECTORY/node-I",
+           [&job](const std::string& path) { job.checkpoint_directory = std::filesystem::absolute(path); });
+  add_start_mode(parser, "--resume", "Continue from the last checkpoint", StartMode::kResume, job);
+  add_start_mode(parser, "--discard-checkpoints", "Start afresh although a checkpoint exists", StartMode::kDiscard,
+                 job);
+  add_count(parser, "--max-restarts", "Restarts in a row without a new checkpoint [3 with --checkpoint-dir, else 0]", 0,
+            command.max_restarts);
+  add_seconds(parser, "--failure-timeout", "Silence after which a rank or node has failed; 0 for debuggers",
+              kMinFailureTimeoutS, job.failure_timeout_s);
+  add_seconds(parser, "--grace-period", "Time for survivors to exit", 0, job.grace_period_s);
+  add_seconds(parser, "--join-timeout", "Time for all nodes to join", 0, job.join_timeout_s);
+  add_seconds(parser, "--restart-timeout", "Time for lost nodes to be replaced", 0, job.restart_timeout_s);
+}
+
+// These ask for what Libra does anyway.
+void define_ignored_options(CLI::App& parser) {
+  parser.add_flag("--oversubscribe,--allow-run-as-root,--use-hwthread-cpus,--genvall,--envall")->group("");
+  for (const char* names : {"--genvlist", "--envlist"}) add_text(parser, names, "NAMES", "", [](const std::string&) {});
+}
+
+}  // namespace
+
+void define_options(CLI::App& parser, CommandLine& command, Environment& job_environment, Program& program) {
+  define_placement_options(parser, command, program);
+  define_recovery_options(parser, command);
+  parser.add_flag_callback(
+      "--strict-send", [&command] { command.job.is_strict_send = true; }, "Make every standard send synchronous");
+  add_text(parser, "--wdir,--wd", "DIRECTORY", "Working directory of this program",
+           [&program](const std::string& path) { program.working_directory = std::filesystem::absolute(path); });
+  add_variable(parser, "-x", "Set a variable for all programs", job_environment);
+  add_variable(parser, "--genv", "The same, also as -genv NAME VALUE", job_environment);
+  add_variable(parser, "--env", "Set a variable for this program", program.environment);
+  define_ignored_options(parser);
+  parser.set_version_flag("-V,--version", "mpiexec (Libra) " LIBRA_VERSION);
+}
+
+}  // namespace libra

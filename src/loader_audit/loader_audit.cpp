@@ -1,0 +1,65 @@
+// An rtld-audit(7) library that makes ranks load the libmpi_abi that belongs to mpiexec. On another implementation
+// each of them would silently run as a one-rank job. LD_LIBRARY_PATH is not enough, since a DT_RPATH entry takes
+// precedence over it, and LD_PRELOAD would load the whole library into shells and programs that never call MPI.
+#include <link.h>
+#include <linux/limits.h>
+
+namespace {
+
+bool has_prefix(const char* text, const char* prefix) {
+  while (*prefix != '\0') {
+    if (*text++ != *prefix++) return false;
+  }
+  return true;
+}
+
+const char* find_file_name(const char* path) {
+  const char* file_name = path;
+  for (; *path != '\0'; ++path) {
+    if (*path == '/') file_name = path + 1;
+  }
+  return file_name;
+}
+
+// The loader prints this name when it fails to find it.
+constexpr const char* kForeignLibraryMessage =
+    "the program is linked to another MPI library (libmpi.so or libmpich.so); rebuild it with Libra's mpicc";
+
+// The value of LIBRA_LIBRARY_DIR with a trailing slash, then the name of the library being loaded.
+char library_path[PATH_MAX];
+char* library_file_name = nullptr;
+
+char* copy_text(char* destination, const char* text) {
+  while (*text != '\0' && destination < library_path + sizeof library_path - 1) *destination++ = *text++;
+  *destination = '\0';
+  return destination;
+}
+
+// The loader passes these arguments to constructors.
+[[gnu::constructor]] void read_library_directory(int /*argument_count*/, char** /*arguments*/, char** environment) {
+  constexpr char kPrefix[] = "LIBRA_LIBRARY_DIR=";
+  for (; *environment != nullptr; ++environment) {
+    if (!has_prefix(*environment, kPrefix)) continue;
+    library_file_name = copy_text(copy_text(library_path, *environment + sizeof kPrefix - 1), "/");
+  }
+}
+
+}  // namespace
+
+extern "C" {
+
+[[gnu::visibility("default")]] unsigned int la_version(unsigned int /*version*/) { return 1; }
+
+// Returns the name to search for.
+[[gnu::visibility("default")]] char* la_objsearch(const char* name, uintptr_t* /*cookie*/, unsigned int flag) {
+  if (flag != LA_SER_ORIG) return const_cast<char*>(name);
+  const char* file_name = find_file_name(name);
+  if (library_file_name != nullptr && has_prefix(file_name, "libmpi_abi.so")) {
+    copy_text(library_file_name, file_name);
+    return library_path;
+  }
+  const bool is_foreign = has_prefix(file_name, "libmpi.so.") || has_prefix(file_name, "libmpich.so.");
+  return const_cast<char*>(is_foreign ? kForeignLibraryMessage : name);
+}
+
+}  // extern "C"

@@ -1,0 +1,94 @@
+#include "process/descriptors.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+#include <filesystem>
+
+#include "base/error.h"
+
+namespace libra {
+
+Pipe create_pipe() {
+  std::array<int, 2> ends{};
+  check_system_call(::pipe2(ends.data(), O_CLOEXEC), "create a pipe");
+  return {FileDescriptor(ends[0]), FileDescriptor(ends[1])};
+}
+
+std::pair<FileDescriptor, FileDescriptor> create_stream_pair() {
+  std::array<int, 2> ends{};
+  check_system_call(::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()), "create a socket pair");
+  return {FileDescriptor(ends[0]), FileDescriptor(ends[1])};
+}
+
+FileDescriptor open_null_device() {
+  return FileDescriptor(check_system_call(::open("/dev/null", O_RDWR | O_CLOEXEC), "open /dev/null"));
+}
+
+void make_nonblocking(int descriptor) {
+  check_system_call(::fcntl(descriptor, F_SETFL, ::fcntl(descriptor, F_GETFL) | O_NONBLOCK), "set O_NONBLOCK");
+}
+
+bool is_same_file(int first_descriptor, int second_descriptor) {
+  struct stat first {};
+  struct stat second {};
+  return ::fstat(first_descriptor, &first) == 0 && ::fstat(second_descriptor, &second) == 0 &&
+         first.st_dev == second.st_dev && first.st_ino == second.st_ino;
+}
+
+FileDescriptor duplicate_above_shell_range(int descriptor) {
+  constexpr int kFirstNumber = 10;
+  return FileDescriptor(
+      check_system_call(::fcntl(descriptor, F_DUPFD_CLOEXEC, kFirstNumber), "duplicate a descriptor"));
+}
+
+void close_private_descriptors(const std::vector<int>& kept_descriptors) {
+  std::vector<int> descriptors;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    descriptors.push_back(std::stoi(entry.path().filename()));
+  }
+  for (const int descriptor : descriptors) {
+    const bool is_kept = std::ranges::find(kept_descriptors, descriptor) != kept_descriptors.end();
+    if (!is_kept && ::fcntl(descriptor, F_GETFD) == FD_CLOEXEC) ::close(descriptor);
+  }
+}
+
+void ensure_standard_descriptors() {
+  for (int descriptor = 0; descriptor <= STDERR_FILENO; ++descriptor) {
+    if (::fcntl(descriptor, F_GETFD) < 0) open_null_device().release();
+  }
+}
+
+bool write_blocking(int descriptor, std::string_view bytes) {
+  while (!bytes.empty()) {
+    const ssize_t byte_count = ::write(descriptor, bytes.data(), bytes.size());
+    if (byte_count >= 0) {
+      bytes.remove_prefix(byte_count);
+    } else if (errno == EAGAIN) {
+      pollfd request{descriptor, POLLOUT, 0};
+      ::poll(&request, 1, -1);
+    } else if (errno != EINTR) {
+      return false;
+    }
+  }
+  return true;
+}
+
+rlimit raise_descriptor_limit() {
+  rlimit previous{};
+  check_system_call(::getrlimit(RLIMIT_NOFILE, &previous), "get the descriptor limit");
+  const rlimit raised{previous.rlim_max, previous.rlim_max};
+  check_system_call(::setrlimit(RLIMIT_NOFILE, &raised), "raise the descriptor limit");
+  return previous;
+}
+
+void reserve_descriptor_table(int descriptor_count) {
+  const FileDescriptor duplicate(::fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, descriptor_count));
+}
+
+}  // namespace libra

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <sys/resource.h>
+
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "base/file_descriptor.h"
+
+namespace libra {
+
+struct Pipe {
+  FileDescriptor read_end;
+  FileDescriptor write_end;
+};
+
+Pipe create_pipe();
+std::pair<FileDescriptor, FileDescriptor> create_stream_pair();
+FileDescriptor open_null_device();
+void make_nonblocking(int descriptor);
+bool is_same_file(int first_descriptor, int second_descriptor);
+
+// Returns a duplicate whose number is above those that a shell script can redirect (0 to 9).
+FileDescriptor duplicate_above_shell_range(int descriptor);
+
+// In a forked child, closes the descriptors that an exec would close, except `kept_descriptors`.
+void close_private_descriptors(const std::vector<int>& kept_descriptors);
+
+// Opens /dev/null on each of descriptors 0, 1 and 2 that is closed, so that no other file receives those numbers.
+void ensure_standard_descriptors();
+
+// Blocks until all bytes are written, also on a non-blocking descriptor. Returns false and sets errno on an error.
+bool write_blocking(int descriptor, std::string_view bytes);
+
+// Raises the soft limit on open descriptors to the hard limit and returns the previous limits.
+rlimit raise_descriptor_limit();
+
+// Grows the kernel's descriptor table. Call it before the first thread starts: in a process with several threads,
+// each doubling of the table waits for an RCU grace period of several milliseconds.
+void reserve_descriptor_table(int descriptor_count);
+
+}  // namespace libra

@@ -1,0 +1,125 @@
+#include "process/output_forwarder.h"
+
+#include <sys/ioctl.h>
+
+#include <cerrno>
+#include <climits>
+#include <optional>
+
+#include "base/bytes.h"
+#include "process/descriptors.h"
+
+namespace libra {
+namespace {
+
+constexpr std::size_t kReadSize = 64 * kKiB;
+constexpr std::size_t kMaxLineSize = 4 * kMiB;
+constexpr std::size_t kMaxPartialByteCount = 32 * kMiB;
+constexpr Duration kPartialLineDelay = std::chrono::milliseconds(100);
+// A large block that ends inside a line is a full stdio or pipe buffer and not a prompt: the remainder will follow.
+constexpr Duration kSplitBlockDelay = std::chrono::seconds(2);
+
+bool has_queued_bytes(const FileDescriptor& pipe) {
+  int byte_count = 0;
+  return ::ioctl(pipe.get(), FIONREAD, &byte_count) == 0 && byte_count > 0;
+}
+
+}  // namespace
+
+struct OutputForwarder::Source {
+  FileDescriptor pipe;
+  std::string partial_line;
+  std::optional<Watch> watch;
+  std::optional<Timer> partial_line_timer;
+};
+
+OutputForwarder::OutputForwarder(int destination, ErrorHandler on_error)
+    : destination_(destination),
+      on_error_(std::move(on_error)),
+      read_buffer_(kReadSize),
+      thread_([this] { loop_.run(); }) {}
+
+OutputForwarder::~OutputForwarder() {
+  flush([this] { loop_.stop(); });
+  thread_.join();
+}
+
+void OutputForwarder::add_source(FileDescriptor pipe) {
+  make_nonblocking(pipe.get());
+  auto source = std::make_shared<Source>();
+  source->pipe = std::move(pipe);
+  loop_.post([this, owner = std::move(source)] {
+    Source& added = *(sources_[owner.get()] = owner);
+    added.watch.emplace(loop_, added.pipe.get(), EPOLLIN, [this, &added](std::uint32_t) { read_source(added); });
+    added.partial_line_timer.emplace(loop_, [this, &added] {
+      // If this thread was blocked, the end of the line can be in the pipe. Reading it restarts the timer.
+      if (!has_queued_bytes(added.pipe)) write_partial_line(added);
+    });
+  });
+}
+
+void OutputForwarder::write_line(std::string line) {
+  loop_.post([this, line = std::move(line)] {
+    read_all_sources();
+    write_bytes((is_at_line_start_ ? "" : "\n") + line + '\n');
+  });
+}
+
+void OutputForwarder::flush(std::function<void()> on_flushed) {
+  loop_.post([this, on_flushed = std::move(on_flushed)] {
+    // A program can enlarge its pipe to 1 MiB. The bound ends the flush if a source is still writing.
+    for (std::size_t byte_count = 0; byte_count < kMiB; byte_count += kReadSize) read_all_sources();
+    for (const auto& entry : sources_) write_partial_line(*entry.second);
+    on_flushed();
+  });
+}
+
+void OutputForwarder::read_source(Source& source) {
+  const ssize_t byte_count = ::read(source.pipe.get(), read_buffer_.data(), read_buffer_.size());
+  if (byte_count > 0) {
+    append_bytes(source, {read_buffer_.data(), static_cast<std::size_t>(byte_count)});
+  } else if (byte_count == 0 || errno != EAGAIN) {
+    write_partial_line(source);
+    sources_.erase(&source);
+  }
+}
+
+void OutputForwarder::read_all_sources() {
+  for (auto entry = sources_.begin(); entry != sources_.end();) read_source(*(entry++)->second);
+}
+
+void OutputForwarder::append_bytes(Source& source, std::string_view bytes) {
+  const Duration delay = bytes.size() >= PIPE_BUF ? kSplitBlockDelay : kPartialLineDelay;
+  if (const std::size_t last_newline = bytes.rfind('\n'); last_newline != std::string_view::npos) {
+    write_partial_line(source);
+    write_bytes(bytes.substr(0, last_newline + 1));
+    bytes.remove_prefix(last_newline + 1);
+  }
+  if (bytes.empty()) return;
+  source.partial_line += bytes;
+  partial_byte_count_ += bytes.size();
+  if (source.partial_line.size() > kMaxLineSize || partial_byte_count_ > kMaxPartialByteCount) {
+    write_partial_line(source);
+  } else if (delay == kSplitBlockDelay) {
+    source.partial_line_timer->start_after(delay);
+  } else {
+    // A progress bar keeps writing without a newline, so further bytes must not postpone the deadline.
+    source.partial_line_timer->start_no_later_than(Clock::now() + delay);
+  }
+}
+
+void OutputForwarder::write_partial_line(Source& source) {
+  source.partial_line_timer->cancel();
+  partial_byte_count_ -= source.partial_line.size();
+  write_bytes(source.partial_line);
+  std::string().swap(source.partial_line);
+}
+
+void OutputForwarder::write_bytes(std::string_view bytes) {
+  if (bytes.empty() || has_failed_) return;
+  is_at_line_start_ = bytes.back() == '\n';
+  has_failed_ = !write_blocking(destination_, bytes);
+  if (has_failed_ && on_error_) on_error_(errno);
+}
+
+}  // namespace libra

@@ -1,0 +1,55 @@
+// Copies several pipes to one descriptor on its own thread, by whole lines.
+//
+// Bytes are never changed, dropped or reordered within a source. An incomplete line is written when its source has
+// been silent for a short time, has ended, or exceeds the memory limit. Writes block, so a slow reader throttles the
+// sources through their pipes and never the caller. After a write error the remaining output is discarded.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "base/file_descriptor.h"
+#include "network/event_loop.h"
+
+namespace libra {
+
+class OutputForwarder {
+ public:
+  // Runs once, on the forwarder's thread, with the errno of the failed write.
+  using ErrorHandler = std::function<void(int error_number)>;
+
+  explicit OutputForwarder(int destination, ErrorHandler on_error = {});
+  ~OutputForwarder();
+
+  // These are thread-safe and never block.
+  void add_source(FileDescriptor pipe);
+  // Writes `line` on a line of its own, after the output that the sources hold now.
+  void write_line(std::string line);
+  // Writes all that the sources hold now, then runs `on_flushed` on the forwarder's thread.
+  void flush(std::function<void()> on_flushed);
+
+ private:
+  struct Source;
+
+  void read_source(Source& source);
+  void read_all_sources();
+  void append_bytes(Source& source, std::string_view bytes);
+  void write_partial_line(Source& source);
+  void write_bytes(std::string_view bytes);
+
+  int destination_;
+  ErrorHandler on_error_;
+  EventLoop loop_;
+  std::map<Source*, std::shared_ptr<Source>> sources_;
+  std::vector<char> read_buffer_;
+  std::size_t partial_byte_count_ = 0;
+  bool is_at_line_start_ = true;
+  bool has_failed_ = false;
+  std::thread thread_;
+};
+
+}  // namespace libra

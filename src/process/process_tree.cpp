@@ -1,0 +1,105 @@
+#include "process/process_tree.h"
+
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <filesystem>
+#include <fstream>
+#include <iterator>
+#include <sstream>
+#include <thread>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/error.h"
+
+namespace libra {
+namespace {
+
+constexpr auto kKillTimeout = std::chrono::seconds(2);
+constexpr auto kReapInterval = std::chrono::microseconds(500);
+
+struct ProcessStatus {
+  char state = 0;
+  pid_t parent_pid = 0;
+};
+
+// The format is "pid (name) state parent ...", and the name can contain any character.
+ProcessStatus read_process_status(pid_t pid) {
+  std::string text;
+  std::getline(std::ifstream(format_text("/proc/{}/stat", pid)), text, '\0');
+  ProcessStatus status;
+  std::istringstream(text.substr(text.rfind(')') + 1)) >> status.state >> status.parent_pid;
+  return status;
+}
+
+// The children of the main thread, or nothing if the kernel does not list them.
+std::optional<std::vector<pid_t>> read_children_file(pid_t pid) {
+  std::ifstream file(format_text("/proc/{0}/task/{0}/children", pid));
+  if (!file) return std::nullopt;
+  return std::vector<pid_t>(std::istream_iterator<pid_t>(file), {});
+}
+
+// Costs one file read per process of the machine, unless there is no child.
+std::vector<pid_t> list_children() {
+  std::vector<pid_t> children;
+  if (siginfo_t information{}; ::waitid(P_ALL, 0, &information, WEXITED | WNOHANG | WNOWAIT) < 0) return children;
+  const pid_t own_pid = ::getpid();
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc", error)) {
+    const pid_t pid = std::atoi(entry.path().filename().c_str());
+    if (pid > 0 && read_process_status(pid).parent_pid == own_pid) children.push_back(pid);
+  }
+  return children;
+}
+
+bool reap_until(pid_t pid, TimePoint deadline) {
+  while (::waitpid(pid, nullptr, WNOHANG) == 0) {
+    if (Clock::now() >= deadline) return false;
+    std::this_thread::sleep_for(kReapInterval);
+  }
+  return true;
+}
+
+}  // namespace
+
+void become_subreaper() { check_system_call(::prctl(PR_SET_CHILD_SUBREAPER, 1), "become a child subreaper"); }
+
+std::optional<ChildEvent> poll_child_event() {
+  int wait_status = 0;
+  const pid_t pid = ::waitpid(-1, &wait_status, WNOHANG);
+  if (pid <= 0) return std::nullopt;
+  return ChildEvent{pid, wait_status};
+}
+
+bool is_process_stopped(pid_t pid) {
+  const char state = read_process_status(pid).state;
+  if (state != 'S') return state == 'T';
+  const auto children = read_children_file(pid);
+  return children && !children->empty() && std::ranges::all_of(*children, is_process_stopped);
+}
+
+void kill_descendants(const std::function<bool(pid_t)>& should_keep) {
+  const TimePoint deadline = Clock::now() + kKillTimeout;
+  for (bool should_continue = true; should_continue;) {
+    std::vector<pid_t> children = list_children();
+    if (should_keep) std::erase_if(children, should_keep);
+    for (const pid_t pid : children) ::kill(pid, SIGKILL);
+    should_continue = !children.empty();
+    for (const pid_t pid : children) should_continue &= reap_until(pid, deadline);
+  }
+}
+
+std::string describe_exit(int wait_status) {
+  return WIFSIGNALED(wait_status) ? format_text("killed by signal {}", WTERMSIG(wait_status))
+                                  : format_text("exited with status {}", WEXITSTATUS(wait_status));
+}
+
+int convert_to_exit_status(int wait_status) {
+  return WIFSIGNALED(wait_status) ? get_signal_exit_status(WTERMSIG(wait_status)) : WEXITSTATUS(wait_status);
+}
+
+}  // namespace libra

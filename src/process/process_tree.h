@@ -1,0 +1,38 @@
+// A supervisor is a child subreaper: its descendants become its children when their parents exit, whatever session
+// they have moved to. Killing its children until none remains therefore ends the whole tree, and a child's pid cannot
+// be reused before the supervisor reaps it.
+#pragma once
+
+#include <sys/types.h>
+
+#include <functional>
+#include <optional>
+#include <string>
+
+namespace libra {
+
+struct ChildEvent {
+  pid_t pid;
+  int wait_status;
+};
+
+void become_subreaper();
+
+// Never blocks. Returns the next child that has exited, and reaps it.
+std::optional<ChildEvent> poll_child_event();
+
+// Returns whether a signal has stopped the process or, as under a wrapper script, all of its children. A process that
+// a debugger holds does not count.
+bool is_process_stopped(pid_t pid);
+
+// Kills and reaps the children for which `should_keep` is false, and their descendants. Gives up after a timeout
+// on processes that cannot exit, such as those of a frozen cgroup.
+void kill_descendants(const std::function<bool(pid_t)>& should_keep = {});
+
+// Returns "killed by signal 9" or "exited with status 1".
+std::string describe_exit(int wait_status);
+// Returns the exit status that a shell reports: 128 + the signal number for a killed process.
+int convert_to_exit_status(int wait_status);
+constexpr int get_signal_exit_status(int signal_number) { return 128 + signal_number; }
+
+}  // namespace libra

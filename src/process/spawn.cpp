@@ -1,0 +1,122 @@
+#include "process/spawn.h"
+
+#include <fcntl.h>
+#include <sched.h>
+#include <sys/prctl.h>
+#include <sys/stat.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstdlib>
+#include <filesystem>
+#include <sstream>
+
+#include "base/bytes.h"
+#include "base/error.h"
+
+namespace libra {
+namespace {
+
+constexpr int kExecutionFailureStatus = 127;
+constexpr std::size_t kChildStackSize = 64 * kKiB;
+
+// The child shares the parent's memory until it executes the program, so it must not allocate.
+struct ChildContext {
+  const SpawnOptions& options;
+  std::vector<char*> arguments;
+  std::vector<char*> environment;
+  pid_t parent_pid;
+  int error_number = 0;
+};
+
+std::vector<char*> create_pointer_array(const std::vector<std::string>& strings) {
+  std::vector<char*> pointers;
+  pointers.reserve(strings.size() + 1);
+  for (const std::string& text : strings) pointers.push_back(const_cast<char*>(text.c_str()));
+  pointers.push_back(nullptr);
+  return pointers;
+}
+
+bool arrange_descriptors(const SpawnOptions& options) {
+  for (int target = 0; target < 3; ++target) {
+    if (::dup2(options.standard_descriptors[target], target) < 0) return false;
+  }
+  for (const int descriptor : options.inherited_descriptors) {
+    if (::fcntl(descriptor, F_SETFD, 0) < 0) return false;
+  }
+  if (!options.descriptor_limit) return true;
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = *options.descriptor_limit;
+  return ::setrlimit(RLIMIT_NOFILE, &limit) == 0;
+}
+
+void reset_signals() {
+  for (int signal_number = 1; signal_number <= SIGSYS; ++signal_number) ::signal(signal_number, SIG_DFL);
+  sigset_t mask;
+  ::sigemptyset(&mask);
+  ::sigprocmask(SIG_SETMASK, &mask, nullptr);
+}
+
+// It ends with a return, because AddressSanitizer instruments calls of _exit to unpoison the thread's own stack.
+int run_child(void* context_address) {
+  auto& context = *static_cast<ChildContext*>(context_address);
+  const SpawnOptions& options = context.options;
+  if (!options.is_foreground) ::setpgid(0, 0);
+  ::prctl(PR_SET_PDEATHSIG, options.parent_death_signal);
+  const bool has_directory = options.working_directory.empty() || ::chdir(options.working_directory.c_str()) == 0;
+  if (has_directory && ::getppid() == context.parent_pid && arrange_descriptors(options)) {
+    reset_signals();
+    // Unlike execve, it runs a script that has no "#!" line.
+    ::execvpe(options.executable_path.c_str(), context.arguments.data(), context.environment.data());
+  }
+  context.error_number = errno;
+  return kExecutionFailureStatus;
+}
+
+bool is_executable_file(const std::string& path) {
+  struct stat status {};
+  return ::stat(path.c_str(), &status) == 0 && S_ISREG(status.st_mode) && ::access(path.c_str(), X_OK) == 0;
+}
+
+std::optional<std::string> search_path(const std::string& program) {
+  const char* path_variable = std::getenv("PATH");
+  std::istringstream directories(std::string(path_variable != nullptr ? path_variable : "/usr/bin:/bin") + ":.");
+  for (std::string directory; std::getline(directories, directory, ':');) {
+    const std::string path = format_text("{}/{}", directory.empty() ? "." : directory, program);
+    if (is_executable_file(path)) return path;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+pid_t spawn_process(const SpawnOptions& options) {
+  ChildContext context{options, create_pointer_array(options.arguments), create_pointer_array(options.environment),
+                       ::getpid()};
+  // For a script without a "#!" line, execvpe copies the argument array to the stack.
+  Bytes stack(kChildStackSize + round_up(context.arguments.size() * sizeof(char*), kKiB));
+  const pid_t pid = ::clone(run_child, stack.data() + stack.size(), CLONE_VM | CLONE_VFORK | SIGCHLD, &context);
+  if (pid < 0) throw_system_error(format_text("cannot create a process for program={}", options.executable_path));
+  if (context.error_number == 0) return pid;
+  ::waitpid(pid, nullptr, 0);
+  errno = context.error_number;
+  throw_system_error(format_text("cannot execute program={}", options.executable_path));
+}
+
+std::string find_executable(const std::string& program) {
+  if (program.find('/') != std::string::npos) {
+    if (is_executable_file(program)) return program;
+  } else if (const auto path = search_path(program)) {
+    return *path;
+  }
+  if (::access(program.c_str(), F_OK) == 0) {
+    throw_error(ErrorClass::kArgument, "program={} is not an executable file", program);
+  }
+  throw_error(ErrorClass::kArgument, "program={} was not found", program);
+}
+
+std::string get_own_executable_path() { return std::filesystem::read_symlink("/proc/self/exe"); }
+
+}  // namespace libra

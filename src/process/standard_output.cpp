@@ -1,0 +1,38 @@
+#include "process/standard_output.h"
+
+#include <sstream>
+
+#include "process/descriptors.h"
+
+namespace libra {
+
+bool is_output_merged() { return is_same_file(STDOUT_FILENO, STDERR_FILENO); }
+
+OutputPipes create_output_pipes(bool is_merged) {
+  Pipe output = create_pipe();
+  Pipe error = is_merged ? Pipe() : create_pipe();
+  return {{std::move(output.read_end), std::move(error.read_end)},
+          {std::move(output.write_end), std::move(error.write_end)}};
+}
+
+StandardOutput::StandardOutput(const OutputForwarder::ErrorHandler& on_error)
+    : error_forwarder_(STDERR_FILENO, is_output_merged() ? on_error : nullptr) {
+  if (!is_output_merged()) output_forwarder_.emplace(STDOUT_FILENO, on_error);
+}
+
+void StandardOutput::add_child(OutputDescriptors read_ends) {
+  (output_forwarder_ ? *output_forwarder_ : error_forwarder_).add_source(std::move(read_ends.output));
+  if (read_ends.error) error_forwarder_.add_source(std::move(read_ends.error));
+}
+
+void StandardOutput::print_message(const std::string& text) {
+  std::istringstream lines(text);
+  for (std::string line; std::getline(lines, line);) error_forwarder_.write_line("mpiexec: " + line);
+}
+
+void StandardOutput::flush(std::function<void()> on_flushed) {
+  if (!output_forwarder_) return error_forwarder_.flush(std::move(on_flushed));
+  output_forwarder_->flush([this, on_flushed = std::move(on_flushed)] { error_forwarder_.flush(on_flushed); });
+}
+
+}  // namespace libra

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "base/file_descriptor.h"
+#include "process/output_forwarder.h"
+
+namespace libra {
+
+// The read ends or the write ends of a child's output pipes.
+struct OutputDescriptors {
+  FileDescriptor output;
+  FileDescriptor error;  // empty if both streams share `output`
+
+  int get_error_descriptor() const { return error ? error.get() : output.get(); }
+};
+
+struct OutputPipes {
+  OutputDescriptors read_ends;
+  OutputDescriptors write_ends;
+};
+
+// Returns whether stdout and stderr are the same file, such as a terminal. Each child then gets a single pipe, which
+// keeps the order of its writes.
+bool is_output_merged();
+
+OutputPipes create_output_pipes(bool is_merged = is_output_merged());
+
+// Forwards the stdout and stderr of children to those of this process. No method blocks.
+class StandardOutput {
+ public:
+  // `on_error` runs on another thread if stdout cannot be written.
+  explicit StandardOutput(const OutputForwarder::ErrorHandler& on_error = {});
+
+  void add_child(OutputDescriptors read_ends);
+  // Writes each line of `text` to stderr as "mpiexec: LINE".
+  void print_message(const std::string& text);
+  // Runs `on_flushed` on another thread once the output that children have produced so far is written.
+  void flush(std::function<void()> on_flushed);
+
+ private:
+  OutputForwarder error_forwarder_;
+  std::optional<OutputForwarder> output_forwarder_;
+};
+
+}  // namespace libra
