@@ -1,0 +1,62 @@
+// The glue of the collectives that move data.
+#pragma once
+
+#include <optional>
+
+#include "bindings/request_handles.h"
+#include "collective/collectives.h"
+
+namespace libra::bindings {
+
+// The operation of a persistent collective request.
+Ref<PersistentOperation> prepare_collective(Ref<Collective> collective);
+
+inline int count_members(const Communicator& communicator) { return communicator.get_size(); }
+inline int count_peers(const Communicator& communicator) { return communicator.get_peer_count(); }
+int count_sources(const Communicator& communicator);
+int count_destinations(const Communicator& communicator);
+
+// Throws kBuffer if nonempty send and receive buffers have the same address.
+void check_distinct_buffers(const TypedBuffer& input, const TypedBuffer& output);
+
+inline Ref<Collective> describe_broadcast(const TypedBuffer& buffer, int root, Communicator& communicator) {
+  return create_broadcast(communicator, buffer, root);
+}
+
+// `Blocks` is BlockBuffer, or TypedBuffer for the first of equal blocks.
+template <typename Blocks>
+Ref<Collective> describe_gather(const std::optional<TypedBuffer>& input, Blocks output, int root,
+                                Communicator& communicator) {
+  return create_gather(communicator, input, BlockBuffer(std::move(output)), root);
+}
+
+template <typename Blocks>
+Ref<Collective> describe_scatter(Blocks input, const std::optional<TypedBuffer>& output, int root,
+                                 Communicator& communicator) {
+  return create_scatter(communicator, BlockBuffer(std::move(input)), output, root);
+}
+
+template <typename Blocks>
+Ref<Collective> describe_allgather(const std::optional<TypedBuffer>& input, Blocks output, Communicator& communicator) {
+  return create_allgather(communicator, input, BlockBuffer(std::move(output)));
+}
+
+template <typename Blocks>
+Ref<Collective> describe_alltoall(std::optional<Blocks> input, Blocks output, Communicator& communicator) {
+  std::optional<BlockBuffer> input_blocks(std::move(input));
+  BlockBuffer output_blocks(std::move(output));
+  if (input_blocks) check_distinct_buffers(input_blocks->get_block(0), output_blocks.get_block(0));
+  return create_alltoall(communicator, std::move(input_blocks), std::move(output_blocks));
+}
+
+template <typename Blocks>
+Ref<Collective> describe_neighbor_allgather(const TypedBuffer& input, Blocks output, Communicator& communicator) {
+  return create_neighbor_allgather(communicator, input, BlockBuffer(std::move(output)));
+}
+
+template <typename Blocks>
+Ref<Collective> describe_neighbor_alltoall(Blocks input, Blocks output, Communicator& communicator) {
+  return create_neighbor_alltoall(communicator, BlockBuffer(std::move(input)), BlockBuffer(std::move(output)));
+}
+
+}  // namespace libra::bindings

@@ -1,0 +1,52 @@
+"""No member accepts data from a different collective call, and the mismatch is an error by MPI_Finalize."""
+
+import json
+
+import pytest
+
+from support.paths import get_program_path
+
+RANK_COUNT = 11
+LONG_COUNT = 100_000
+
+pytestmark = pytest.mark.parametrize("node_count", [1, 3])
+
+
+def run_mismatch(runner, node_count, difference, count):
+    """Returns the outcomes in rank order, after checking what holds for every mismatch."""
+    program = get_program_path("collective_mismatch")
+    result = runner.run_mpiexec("-n", RANK_COUNT, "--virtual-nodes", node_count, program, difference, count)
+    outcomes = sorted((json.loads(line) for line in result.stdout.splitlines()), key=lambda outcome: outcome["rank"])
+    assert len(outcomes) == RANK_COUNT, result.stderr
+    assert [outcome["foreign_count"] for outcome in outcomes] == [0] * RANK_COUNT
+    assert all(outcome["finalize_mismatch"] for outcome in outcomes), outcomes
+    return outcomes
+
+
+@pytest.mark.parametrize("count", [1, LONG_COUNT])
+@pytest.mark.parametrize("difference", ["count", "op", "datatype"])
+def test_allreduce_fails_on_every_rank(runner, node_count, difference, count):
+    outcomes = run_mismatch(runner, node_count, difference, count)
+    assert all(outcome["call_mismatch"] for outcome in outcomes), outcomes
+    assert f"MPI_Allreduce(byte_count={4 * count}, op=MPI_MAX, datatype=MPI_INT) of rank 0" in outcomes[0]["text"]
+
+
+def test_calls_of_different_kinds_fail_on_every_rank(runner, node_count):
+    assert all(outcome["call_mismatch"] for outcome in run_mismatch(runner, node_count, "kind", 1))
+
+
+@pytest.mark.parametrize("count", [1, LONG_COUNT])
+def test_broadcast_of_another_size_fails_on_every_receiver(runner, node_count, count):
+    outcomes = run_mismatch(runner, node_count, "broadcast_count", count)
+    assert all(outcome["call_mismatch"] for outcome in outcomes[:-1]), outcomes
+
+
+@pytest.mark.parametrize("count", [2, LONG_COUNT])
+@pytest.mark.parametrize(("difference", "receiver"), [("gatherv", 0), ("scatterv", RANK_COUNT - 1)])
+def test_block_of_another_size_fails_on_its_receiver(runner, node_count, difference, receiver, count):
+    assert run_mismatch(runner, node_count, difference, count)[receiver]["call_mismatch"]
+
+
+@pytest.mark.parametrize("difference", ["root", "extra_call", "unexpected_block"])
+def test_mismatch_that_no_receive_meets_fails_finalize(runner, node_count, difference):
+    assert not any(outcome["call_mismatch"] for outcome in run_mismatch(runner, node_count, difference, 1))

@@ -1,0 +1,82 @@
+/* Makes one collective call in which the last rank differs from the others, under MPI_ERRORS_RETURN.
+ * Usage: collective_mismatch DIFFERENCE COUNT. Each rank prints its outcome as a line of JSON. */
+#include <mpi.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+
+enum { kInputValue = 1, kDeviantValue = 1000 };
+
+static int rank, size, count;
+static int *input, *output;
+
+static int is_deviant(void) { return rank == size - 1; }
+
+/* Only the last rank has data, and it has one element more or less than its peers expect. */
+static int run_vector_call(const char* difference) {
+  int* counts = calloc(size, sizeof(int));
+  int* zeros = calloc(size, sizeof(int));
+  int code = MPI_ERR_ARG;
+  counts[size - 1] = count;
+  if (strcmp(difference, "gatherv") == 0) {
+    code = MPI_Gatherv(input, is_deviant() ? count + 1 : 0, MPI_INT, output, counts, zeros, MPI_INT, 0, MPI_COMM_WORLD);
+  } else if (strcmp(difference, "scatterv") == 0) {
+    code =
+        MPI_Scatterv(input, counts, zeros, MPI_INT, output, is_deviant() ? count - 1 : 0, MPI_INT, 0, MPI_COMM_WORLD);
+  } else if (strcmp(difference, "unexpected_block") == 0) {
+    counts[size - 1] = rank == 0;
+    code = MPI_Alltoallv(input, counts, zeros, MPI_INT, output, zeros, zeros, MPI_INT, MPI_COMM_WORLD);
+  }
+  free(counts);
+  free(zeros);
+  return code;
+}
+
+static int run_call(const char* difference) {
+  MPI_Comm world = MPI_COMM_WORLD;
+  if (strcmp(difference, "count") == 0)
+    return MPI_Allreduce(input, output, count + is_deviant(), MPI_INT, MPI_MAX, world);
+  if (strcmp(difference, "op") == 0)
+    return MPI_Allreduce(input, output, count, MPI_INT, is_deviant() ? MPI_SUM : MPI_MAX, world);
+  if (strcmp(difference, "datatype") == 0)
+    return MPI_Allreduce(input, output, count, is_deviant() ? MPI_FLOAT : MPI_INT, MPI_MAX, world);
+  if (strcmp(difference, "kind") == 0)
+    return (is_deviant() ? MPI_Scan : MPI_Allreduce)(input, output, count, MPI_INT, MPI_MAX, world);
+  if (strcmp(difference, "broadcast_count") == 0)
+    return MPI_Bcast(is_deviant() ? input : output, count + is_deviant(), MPI_INT, size - 1, world);
+  if (strcmp(difference, "root") == 0)
+    return MPI_Bcast(is_deviant() ? input : output, count, MPI_INT, is_deviant() ? rank : 0, world);
+  if (strcmp(difference, "extra_call") == 0)
+    return is_deviant() ? MPI_Bcast(input, count, MPI_INT, rank, world) : MPI_SUCCESS;
+  return run_vector_call(difference);
+}
+
+static const char* format_mismatch_flag(int code) {
+  int error_class = 0;
+  MPI_Error_class(code, &error_class);
+  return error_class == MPI_ERR_NOT_SAME ? "true" : "false";
+}
+
+int main(int argument_count, char** arguments) {
+  if (argument_count != 3) return 2;
+  MPI_Init(NULL, NULL);
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  MPI_Comm_size(MPI_COMM_WORLD, &size);
+  count = atoi(arguments[2]);
+  input = calloc(count + 1, sizeof(int));
+  output = calloc(count + 1, sizeof(int));
+  for (int index = 0; index <= count; ++index) input[index] = is_deviant() ? kDeviantValue : kInputValue;
+
+  const int code = run_call(arguments[1]);
+  char text[MPI_MAX_ERROR_STRING];
+  int length = 0;
+  MPI_Error_string(code, text, &length);
+  const int finalize_code = MPI_Finalize();
+  int foreign_count = 0;
+  for (int index = 0; index <= count; ++index)
+    foreign_count += is_deviant() ? output[index] == kInputValue : output[index] >= kDeviantValue;
+  printf("{\"rank\": %d, \"call_mismatch\": %s, \"finalize_mismatch\": %s, \"foreign_count\": %d, \"text\": \"%s\"}\n",
+         rank, format_mismatch_flag(code), format_mismatch_flag(finalize_code), foreign_count, text);
+  return 0;
+}
