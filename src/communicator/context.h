@@ -10,11 +10,13 @@
 namespace libra {
 
 // The contexts of one allocation, as offsets from the first. Offsets 0 and 1 are the communicator's own.
-inline constexpr ContextId kLocalContextOffset = 2;           // the local intracommunicator of an intercommunicator
-inline constexpr ContextId kUnionContextOffset = 4;           // its intracommunicator of both groups
-inline constexpr ContextId kGroupBroadcastContextOffset = 7;  // constructions by a subgroup, with the program's tag
-inline constexpr ContextId kExchangeContextOffset = 9;        // pairwise exchanges of constructions
-inline constexpr ContextId kContextsPerAllocation = 10;
+inline constexpr ContextId kLocalContextOffset = 2;            // the local intracommunicator of an intercommunicator
+inline constexpr ContextId kUnionContextOffset = 4;            // its intracommunicator of both groups
+inline constexpr ContextId kGroupBroadcastContextOffset = 7;   // constructions by a subgroup, with the program's tag
+inline constexpr ContextId kExchangeContextOffset = 9;         // pairwise exchanges of constructions
+inline constexpr ContextId kPartitionDataContextOffset = 6;    // partitioned messages
+inline constexpr ContextId kPartitionSetupContextOffset = 11;  // the matching of their initialization calls
+inline constexpr ContextId kContextsPerAllocation = 12;
 
 inline constexpr ContextId kWorldContext = 0;
 inline constexpr ContextId kSelfContext = kContextsPerAllocation;

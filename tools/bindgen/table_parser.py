@@ -7,9 +7,21 @@ from bindgen.kinds import KINDS
 from bindgen.model import Chapter, ConstantGroup, Function, Parameter, expand_function
 
 ATTRIBUTES = frozenset(
-    "anytime c_only collective communicates large legacy no_handler removed variadic with_is_large world".split()
+    [
+        "anytime",
+        "c_only",
+        "collective",
+        "communicates",
+        "large",
+        "legacy",
+        "no_handler",
+        "removed",
+        "variadic",
+        "with_is_large",
+        "world",
+    ]
 )
-MODIFIERS = frozenset("at_leaf at_participant at_root in_place nullable raw unused".split())
+MODIFIERS = frozenset(["at_leaf", "at_participant", "at_root", "in_place", "nullable", "raw", "unused"])
 
 FUNCTION_PATTERN = re.compile(
     r"(?P<name>\w+)\((?P<parameters>.*?)\)(?: returns\((?P<return_kind>\w+)\))?"
@@ -85,5 +97,5 @@ def read_constants(directory: Path) -> list[ConstantGroup]:
         if heading := re.fullmatch(r"\[(.+)\] (.+)", entry):
             groups.append(ConstantGroup(heading[1], heading[2], {}))
         else:
-            groups[-1].values.update(item.split("=") for item in entry.split())
+            groups[-1].values.update(re.findall(r"(\w+)=(\S+)", entry))
     return groups
