@@ -105,7 +105,7 @@ Ref<PersistentOperation> prepare_channel(bool is_send, TypedBuffer buffer, int p
   Engine& engine = communicator.get_engine();
   start_setup(engine, *channel);
   return create_persistent_operation([&engine, channel] {
-    const auto transfer = make_ref<Transfer>(engine, channel);
+    auto transfer = make_ref<Transfer>(engine, channel);
     engine.start_task(transfer);
     return transfer;
   });

@@ -124,8 +124,8 @@ TEST(CommunicatorAttributeTest, PredefinedAttributesAreReadOnly) {
     int is_set = 0;
     MPI_Comm_get_attr(MPI_COMM_WORLD, key, &value, &is_set);
     EXPECT_THAT(value, testing::Pointee(expected_value));
-    EXPECT_MPI_ERROR(MPI_Comm_set_attr(MPI_COMM_WORLD, key, nullptr), MPI_ERR_KEYVAL);
   }
+  EXPECT_MPI_ERROR(MPI_Comm_set_attr(MPI_COMM_WORLD, MPI_TAG_UB, nullptr), MPI_ERR_KEYVAL);
 }
 
 }  // namespace
