@@ -1,0 +1,1 @@
+libra_add_test(coastal_model_test coastal_numerics)
