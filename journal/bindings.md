@@ -1,7 +1,7 @@
 # Handles, error codes and generated entry points
 
 ## Problem
-The standard ABI has 657 functions, and Fortran needs each three more times. Invalid input must give an error and never
+The standard ABI has over 650 functions, and Fortran needs each three more times. Invalid input must give an error and never
 a crash, an error string must carry the full text of a failure, and an 8-byte message has a budget of about 65 ns.
 
 ## Handles

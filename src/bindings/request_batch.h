@@ -24,13 +24,13 @@ class RequestBatch {
   std::size_t get_size() const { return handles_.size(); }
   bool has_active_request() const { return active_count_ > 0; }
   bool is_active(std::size_t index) const { return requests_[index] != nullptr; }
+  // Valid only before the first call of finish, which may destroy a request that the array names twice.
   bool is_ready(std::size_t index) const {
     return is_active(index) && (has_job_failure_ || requests_[index]->is_complete());
   }
 
   // Reports a request that is ready or inactive in the next element of `statuses`.
   void finish(std::size_t index, MPI_Status* statuses);
-  int get_finished_count() const { return static_cast<int>(finished_count_); }
   // Throws the first error of the finished requests, or else the failure of the job.
   void throw_first_error() const {
     if (!errors_.empty()) throw CallError(errors_.front().second);

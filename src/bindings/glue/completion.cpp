@@ -28,12 +28,12 @@ void finish_all(RequestBatch&& batch, int& flag, MPI_Status* statuses) {
 }
 
 void finish_some(RequestBatch&& batch, int& count, std::span<int> indices, MPI_Status* statuses) {
+  int ready_count = 0;
   for (std::size_t index = 0; index < batch.get_size(); ++index) {
-    if (!batch.is_ready(index)) continue;
-    indices[batch.get_finished_count()] = static_cast<int>(index);
-    batch.finish(index, statuses);
+    if (batch.is_ready(index)) indices[ready_count++] = static_cast<int>(index);
   }
-  count = batch.has_active_request() ? batch.get_finished_count() : MPI_UNDEFINED;
+  count = batch.has_active_request() ? ready_count : MPI_UNDEFINED;
+  for (const int index : indices.first(ready_count)) batch.finish(index, statuses);
   batch.throw_error_in_status(statuses);
 }
 
