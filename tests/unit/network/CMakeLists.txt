@@ -1,0 +1,1 @@
+libra_add_test(network_test libra_network external::rapidcheck)
