@@ -1,0 +1,54 @@
+// What a coordinator has heard from each member during its term.
+#pragma once
+
+#include "membership/context.h"
+
+namespace libra::membership {
+
+class Census {
+ public:
+  Census(const Context& context, int member_count)
+      : context_(context), start_time_(context.get_time()), entries_(member_count, Entry{start_time_}) {}
+
+  // Returns whether `status` is the member's first one or the first with its result.
+  bool record_status(int member_index, Status status) {
+    Entry& entry = entries_[member_index];
+    const bool had_result = entry.status && entry.status->result;
+    const bool is_news = !entry.status || (status.result && !had_result);
+    if (had_result) status.result = std::move(entry.status->result);  // a reordered status must not withdraw it
+    entry = {context_.get_time(), std::move(status)};
+    return is_news;
+  }
+
+  // The firewall or the kernel at the member's address has refused a connection since its last status.
+  void record_refusal(int member_index) { entries_[member_index].has_refused = true; }
+  bool has_refused(int member_index) const { return entries_[member_index].has_refused; }
+
+  // A member that has not answered for this long is not responsive.
+  Duration get_reply_window() const { return 4 * context_.get_tick(); }
+  Duration get_age() const { return context_.get_elapsed(start_time_); }
+  Duration get_silence(int member_index) const { return context_.get_elapsed(entries_[member_index].reply_time); }
+  bool is_responsive(int member_index) const {
+    return entries_[member_index].status && get_silence(member_index) < get_reply_window();
+  }
+
+  // Requires is_responsive(member_index).
+  const Status& get_status(int member_index) const { return *entries_[member_index].status; }
+  const AttemptResult* find_result(int member_index) const {
+    const std::optional<Status>& status = entries_[member_index].status;
+    return status && status->result ? &*status->result : nullptr;
+  }
+
+ private:
+  struct Entry {
+    TimePoint reply_time;
+    std::optional<Status> status;
+    bool has_refused = false;
+  };
+
+  const Context& context_;
+  TimePoint start_time_;
+  std::vector<Entry> entries_;
+};
+
+}  // namespace libra::membership

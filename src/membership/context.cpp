@@ -1,0 +1,59 @@
+#include "membership/context.h"
+
+#include <algorithm>
+
+namespace libra::membership {
+
+using namespace std::chrono_literals;
+
+Context::Context(JobOptions job_options, MembershipHost& membership_host)
+    : options(std::move(job_options)),
+      host(membership_host),
+      random_(options.random_seed),
+      tick_(std::clamp<Duration>(get_silence_limit() / 20, 10ms, 500ms)) {
+  header_.parameter_digest = options.parameter_digest;
+  header_.sender = {options.slot, draw_id(), options.address, options.host_name};
+}
+
+void Context::advance_time() {
+  const TimePoint host_time = host.get_time();
+  time_ += std::min(host_time - host_time_, 2 * tick_);
+  host_time_ = host_time;
+}
+
+Duration Context::get_silence_limit() const {
+  return options.failure_timeout > Duration::zero() ? options.failure_timeout : JobOptions().failure_timeout;
+}
+
+std::uint64_t Context::draw_id() { return std::max<std::uint64_t>(random_(), 1); }
+
+double Context::draw_fraction() { return static_cast<double>((random_() >> 11) + 1) * 0x1p-53; }
+
+void Context::set_epoch(const Roster& roster, int member_index) {
+  header_.job_id = roster.job_id;
+  header_.epoch = roster.epoch;
+  header_.sender_index = member_index;
+}
+
+void Context::send(const Member& recipient, Payload payload) {
+  Message message{header_, std::move(payload)};
+  message.header.recipient = recipient.incarnation;
+  if (recipient.incarnation == get_self().incarnation) {
+    local_messages_.push_back(std::move(message));
+  } else {
+    host.send_message(recipient.address, encode(message));
+  }
+}
+
+void Context::send_to_address(const std::string& address, Payload payload) {
+  if (address != options.address) send({.address = address}, std::move(payload));
+}
+
+std::optional<Message> Context::take_local_message() {
+  if (local_messages_.empty()) return std::nullopt;
+  Message message = std::move(local_messages_.front());
+  local_messages_.pop_front();
+  return message;
+}
+
+}  // namespace libra::membership

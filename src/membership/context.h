@@ -1,0 +1,51 @@
+// What all parts of one agent's state machine share: options, clock, randomness and the outgoing messages.
+#pragma once
+
+#include <deque>
+#include <random>
+
+#include "membership/membership.h"
+#include "membership/messages.h"
+
+namespace libra::membership {
+
+class Context {
+ public:
+  Context(JobOptions job_options, MembershipHost& membership_host);
+
+  // Protocol time excludes this process's own pauses: it advances by at most two ticks between two events. So a
+  // suspended or starved agent does not attribute the gap to its peers.
+  TimePoint get_time() const { return time_; }
+  Duration get_elapsed(TimePoint start) const { return time_ - start; }
+  void advance_time();
+
+  // The failure timeout, or its default if verdicts are disabled.
+  Duration get_silence_limit() const;
+  // The period of heartbeats, polls and retransmissions.
+  Duration get_tick() const { return tick_; }
+
+  std::uint64_t draw_id();  // never 0
+  double draw_fraction();   // in (0, 1]
+
+  const Header& get_header() const { return header_; }
+  const Member& get_self() const { return header_.sender; }
+  void set_epoch(const Roster& roster, int member_index);
+
+  void send(const Member& recipient, Payload payload);
+  void send_to_address(const std::string& address, Payload payload);
+  // Messages from this agent to itself bypass the host.
+  std::optional<Message> take_local_message();
+
+  const JobOptions options;
+  MembershipHost& host;
+
+ private:
+  std::mt19937_64 random_;
+  Duration tick_;
+  Header header_;
+  TimePoint time_;
+  TimePoint host_time_;
+  std::deque<Message> local_messages_;
+};
+
+}  // namespace libra::membership

@@ -1,0 +1,46 @@
+// The temporary role that polls every member and then gives a verdict, plans a restart or ends the job.
+//
+// It exists only while a member suspects a node or an attempt is ending, and costs two messages per member and tick.
+// Safety does not depend on there being only one: views are chosen by consensus. Its decisions are messages to itself.
+#pragma once
+
+#include "membership/gossip.h"
+#include "membership/restart_planner.h"
+
+namespace libra::membership {
+
+class Coordinator {
+ public:
+  Coordinator(Context& context, const View& view, const Gossip& gossip, const ApplicantTable& applicants);
+
+  bool is_active() const { return census_.has_value(); }
+  void begin_term();
+  void end_term();
+
+  // These do nothing outside a term.
+  void handle_tick();
+  void handle_status(int sender_index, Status status);
+  void handle_vote(const Member& sender, const Vote& vote);
+  void handle_refusal(int member_index);
+  void send_polls();
+  void decide_next_step();
+
+ private:
+  bool is_needed() const;
+  void check_for_failure();
+  void decide_after_stop(const StopCause& cause);
+  void restart_or_time_out(const RestartPlanner& planner, const JobOutcome& outcome, int retry_count);
+  std::vector<AttemptResult> list_results() const;
+  void end_job(JobOutcome outcome);
+
+  Context& context_;
+  const View& view_;
+  const Gossip& gossip_;
+  const ApplicantTable& applicants_;
+  std::optional<Census> census_;
+  Proposer proposer_;
+  int link_cut_tick_count_ = 0;
+  std::optional<TimePoint> restart_deadline_;
+};
+
+}  // namespace libra::membership

@@ -1,0 +1,15 @@
+// Decides from a coordinator's census which nodes have failed. O(members * overlay degree), and only if a link
+// between two nodes has been silent for the failure timeout.
+//
+// A member is on the coordinator's side if it answers polls, or if an overlay neighbor that answers still hears it.
+// The nodes outside that side are lost. If there is none, the silent links themselves are cut.
+#pragma once
+
+#include "membership/census.h"
+
+namespace libra::membership {
+
+std::optional<Verdict> diagnose_failure(const Context& context, const View& view, const Census& census,
+                                        const std::set<int>& exited_members);
+
+}  // namespace libra::membership

@@ -1,0 +1,52 @@
+// Chooses which member coordinates. It aims at one coordinator per side of a partition, and guarantees at least one.
+//
+// A member that needs a coordinator asks the lowest member index that has not exited. If no poll follows, it takes
+// over after a random delay. The delay's density grows exponentially, so that of n members only O(1) start before the
+// first one's poll arrives. Of two coordinators that hear each other, the lower index continues.
+#pragma once
+
+#include <cmath>
+
+#include "membership/context.h"
+
+namespace libra::membership {
+
+class Election {
+ public:
+  Election(Context& context, int member_count) : context_(context), member_count_(member_count) {}
+
+  void record_poll(int coordinator_index) {
+    const std::optional<int> current_index = find_coordinator();
+    if (current_index && *current_index < coordinator_index) return;
+    coordinator_index_ = coordinator_index;
+    poll_time_ = context_.get_time();
+  }
+
+  // Returns the other member that has recently polled this one and hears its replies.
+  std::optional<int> find_coordinator() const {
+    return context_.get_elapsed(poll_time_) < 2 * context_.get_tick() ? coordinator_index_ : std::nullopt;
+  }
+
+  // Call once per tick. Returns whether this member should start to coordinate.
+  bool check_takeover(bool needs_coordinator) {
+    if (!needs_coordinator || find_coordinator()) {
+      takeover_time_.reset();
+      return false;
+    }
+    if (!takeover_time_) {
+      const double fraction = 1 + std::log(context_.draw_fraction()) / std::log(member_count_ + 1);
+      const double tick_count = 1 + 3 * std::max(fraction, 0.0);
+      takeover_time_ = context_.get_time() + std::chrono::duration_cast<Duration>(context_.get_tick() * tick_count);
+    }
+    return context_.get_time() >= *takeover_time_;
+  }
+
+ private:
+  Context& context_;
+  int member_count_;
+  std::optional<int> coordinator_index_;
+  TimePoint poll_time_;
+  std::optional<TimePoint> takeover_time_;
+};
+
+}  // namespace libra::membership

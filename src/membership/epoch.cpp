@@ -1,0 +1,150 @@
+#include "membership/epoch.h"
+
+#include "membership/overlay.h"
+#include "membership/report.h"
+
+namespace libra::membership {
+namespace {
+
+constexpr Duration kInvitationInterval = std::chrono::seconds(1);
+
+}  // namespace
+
+Epoch::Epoch(Context& context, View view, int member_index, LocalAttempt& attempt, ApplicantTable& applicants)
+    : context_(context),
+      view_(std::move(view)),
+      index_(member_index),
+      neighbors_(list_overlay_neighbors(index_, view_.get_node_count(), view_.get_member_count())),
+      attempt_(attempt),
+      applicants_(applicants),
+      monitor_(context, view_, neighbors_),
+      gossip_(context, view_, neighbors_),
+      election_(context, view_.get_member_count()),
+      coordinator_(context, view_, gossip_, applicants),
+      invitation_time_(context.get_time()) {}
+
+void Epoch::handle_tick() {
+  monitor_.set_linked_nodes(attempt_.is_running() ? context_.host.list_linked_nodes() : std::vector<int>());
+  monitor_.send_heartbeats(gossip_.compute_digest());
+  coordinator_.handle_tick();
+  const bool lacks_coordinator = needs_coordinator() && !coordinator_.is_active() && !election_.find_coordinator();
+  if (election_.check_takeover(lacks_coordinator)) {
+    coordinator_.begin_term();
+  } else if (lacks_coordinator) {
+    send_status(choose_coordinator());
+  }
+  if (choose_coordinator() == index_) invite_applicants();
+}
+
+void Epoch::handle_member_message(Message message) {
+  const int sender_index = message.header.sender_index;
+  if (const auto* heartbeat = std::get_if<Heartbeat>(&message.payload)) {
+    const std::uint64_t digest = gossip_.compute_digest();
+    monitor_.handle_heartbeat(sender_index, *heartbeat, digest);
+    if (heartbeat->gossip_digest != digest) gossip_.send_state(sender_index);
+  } else if (const auto* update = std::get_if<GossipUpdate>(&message.payload)) {
+    gossip_.merge_notices(update->notices);
+    merge_stop_state(update->stop_state);
+  } else if (const auto* poll = std::get_if<Poll>(&message.payload)) {
+    handle_poll(sender_index, *poll);
+  } else if (auto* status = std::get_if<Status>(&message.payload)) {
+    handle_status(sender_index, std::move(*status));
+  }
+}
+
+void Epoch::handle_join_request(const Member& sender, const JoinRequest& request) {
+  if (const std::optional<int> holder_index = view_.find_member(&Member::slot, sender.slot)) {
+    const Member& holder = view_.get_member(*holder_index);
+    if (holder == sender) return context_.send(sender, view_);
+    context_.send(holder, SlotConflict{sender});
+  }
+  context_.send(sender, create_join_reply());
+  if (applicants_.record_request(sender, request)) coordinator_.decide_next_step();
+}
+
+void Epoch::handle_member_exit(int member_index) {
+  StopState stop_state{.exited_members = {member_index}};
+  if (view_.is_node(member_index)) stop_state.cause = Verdict{VerdictKind::kExited, {member_index}};
+  merge_stop_state(stop_state);
+}
+
+void Epoch::handle_attempt_ended(AttemptResult result) {
+  result_ = std::move(result);
+  send_status(choose_coordinator());
+}
+
+void Epoch::merge_stop_state(const StopState& stop_state) {
+  const bool had_cause = get_stop_state().cause.has_value();
+  if (!gossip_.merge_stop_state(stop_state) || !get_stop_state().cause) return;
+  attempt_.stop(describe_cause(*get_stop_state().cause, view_, context_.options.placement, index_));
+  // A partition can disconnect the overlay within one side, but polls reach all of that side.
+  if (!had_cause) coordinator_.send_polls();
+  coordinator_.decide_next_step();
+}
+
+std::vector<Member> Epoch::list_live_neighbors() const {
+  const std::map<int, double> silences_s = monitor_.list_silences_s();
+  std::vector<Member> members;
+  for (const int neighbor : neighbors_) {
+    if (silences_s.contains(neighbor) || get_stop_state().exited_members.contains(neighbor)) continue;
+    members.push_back(view_.get_member(neighbor));
+  }
+  return members;
+}
+
+std::optional<JobOutcome> Epoch::check_spare_timeout() const {
+  const Duration timeout = context_.get_silence_limit() + context_.options.restart_timeout;
+  if (view_.is_node(index_) || needs_coordinator() || monitor_.get_isolation() < timeout) return std::nullopt;
+  return describe_lost_contact(context_.options, timeout);
+}
+
+void Epoch::handle_poll(int sender_index, const Poll& poll) {
+  if (poll.hears_recipient && sender_index < index_) coordinator_.end_term();
+  if (poll.hears_recipient && !coordinator_.is_active() && sender_index != index_) election_.record_poll(sender_index);
+  merge_stop_state(poll.stop_state);
+  send_status(sender_index);
+}
+
+void Epoch::handle_status(int sender_index, Status status) {
+  merge_stop_state(status.stop_state);
+  const bool can_coordinate = view_.is_node(index_) || get_stop_state().cause;
+  if (status.needs_coordinator && can_coordinate && !coordinator_.is_active() && !election_.find_coordinator()) {
+    coordinator_.begin_term();
+  }
+  coordinator_.handle_status(sender_index, std::move(status));
+}
+
+bool Epoch::needs_coordinator() const {
+  const bool detects_failures = view_.is_node(index_) && context_.options.failure_timeout > Duration::zero();
+  return get_stop_state().cause || result_ || (detects_failures && monitor_.suspects_node());
+}
+
+int Epoch::choose_coordinator() const {
+  if (coordinator_.is_active()) return index_;
+  if (const std::optional<int> coordinator_index = election_.find_coordinator()) return *coordinator_index;
+  int candidate_index = 0;
+  while (candidate_index < index_ && get_stop_state().exited_members.contains(candidate_index)) ++candidate_index;
+  return candidate_index;
+}
+
+void Epoch::send_status(int recipient_index) {
+  context_.send(view_.get_member(recipient_index),
+                Status{needs_coordinator(), get_stop_state(), result_, monitor_.list_silences_s()});
+}
+
+JoinReply Epoch::create_join_reply() const {
+  return {.is_job_running = true, .referrals = {view_.get_member(choose_coordinator()).address}};
+}
+
+// A host that rejoins at the only rendezvous address has no other agent to ask.
+void Epoch::invite_applicants() {
+  if (context_.get_elapsed(invitation_time_) < kInvitationInterval) return;
+  invitation_time_ = context_.get_time();
+  for (const std::string& address : context_.options.rendezvous_addresses) {
+    if (get_stop_state().cause || !view_.find_member(&Member::address, address)) {
+      context_.send_to_address(address, create_join_reply());
+    }
+  }
+}
+
+}  // namespace libra::membership

@@ -1,0 +1,56 @@
+// The role of a member, node or spare, during one epoch.
+#pragma once
+
+#include "membership/coordinator.h"
+#include "membership/election.h"
+#include "membership/link_monitor.h"
+#include "membership/local_attempt.h"
+
+namespace libra::membership {
+
+class Epoch {
+ public:
+  Epoch(Context& context, View view, int member_index, LocalAttempt& attempt, ApplicantTable& applicants);
+
+  void handle_tick();
+  // The sender of `message` is a member of this epoch.
+  void handle_member_message(Message message);
+  void handle_join_request(const Member& sender, const JoinRequest& request);
+  void handle_vote(const Member& sender, const Vote& vote) { coordinator_.handle_vote(sender, vote); }
+  void handle_refusal(int member_index) { coordinator_.handle_refusal(member_index); }
+  void handle_member_exit(int member_index);
+  void handle_attempt_ended(AttemptResult result);
+  void merge_stop_state(const StopState& stop_state);
+  void broadcast_notice(Bytes notice) { gossip_.broadcast_notice(std::move(notice)); }
+
+  const View& get_view() const { return view_; }
+  const StopState& get_stop_state() const { return gossip_.get_stop_state(); }
+  // The overlay neighbors that have neither exited nor fallen silent.
+  std::vector<Member> list_live_neighbors() const;
+  // A spare's silence stops no attempt, so a spare that has lost its job must notice that by itself.
+  std::optional<JobOutcome> check_spare_timeout() const;
+
+ private:
+  void handle_poll(int sender_index, const Poll& poll);
+  void handle_status(int sender_index, Status status);
+  bool needs_coordinator() const;
+  int choose_coordinator() const;
+  void send_status(int recipient_index);
+  JoinReply create_join_reply() const;
+  void invite_applicants();
+
+  Context& context_;
+  const View view_;
+  const int index_;
+  const std::vector<int> neighbors_;
+  LocalAttempt& attempt_;
+  ApplicantTable& applicants_;
+  LinkMonitor monitor_;
+  Gossip gossip_;
+  Election election_;
+  Coordinator coordinator_;
+  std::optional<AttemptResult> result_;
+  TimePoint invitation_time_;
+};
+
+}  // namespace libra::membership

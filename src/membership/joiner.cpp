@@ -1,0 +1,117 @@
+#include "membership/joiner.h"
+
+#include <algorithm>
+
+#include "membership/report.h"
+
+namespace libra::membership {
+namespace {
+
+constexpr Duration kRequestInterval = std::chrono::milliseconds(400);
+// A spare that misses the first view can still replace a node, but has no vote until the next view.
+constexpr Duration kSpareWait = std::chrono::seconds(5);
+constexpr std::size_t kMaxReferralCount = 8;
+
+}  // namespace
+
+Joiner::Joiner(Context& context, ApplicantTable& applicants, const VoterId& voter)
+    : context_(context), applicants_(applicants), request_{voter}, timeout_start_(context.get_time()) {}
+
+void Joiner::start(const std::vector<std::string>& referrals) {
+  has_seen_job_ = context_.get_header().job_id != 0;
+  create_job_if_complete();
+  if (context_.options.placement.get_node_count() + context_.options.spare_count == 1) return;
+  referrals_.assign(referrals.begin(), referrals.end());
+  send_requests();
+}
+
+void Joiner::handle_tick() {
+  missing_nodes_ = format_node_list(list_missing_nodes());
+  if (context_.get_elapsed(request_time_) >= kRequestInterval) send_requests();
+  create_job_if_complete();
+}
+
+void Joiner::handle_request(const Member& sender, const JoinRequest& request) {
+  const bool is_new = applicants_.record_request(sender, request);
+  if (is_new && sender.slot == 0) {
+    add_referral(sender.address);
+    for (const auto& [slot, applicant] : applicants_.get_applicants()) send_reply(applicant.member);
+  } else {
+    send_reply(sender);
+  }
+  const int slot_count = context_.options.placement.get_node_count() + context_.options.spare_count;
+  if (std::ssize(applicants_.get_applicants()) + 1 == slot_count) create_job_if_complete();
+}
+
+void Joiner::handle_reply(const Member& sender, const JoinReply& reply) {
+  if (reply.is_job_running) {
+    has_seen_job_ = true;
+    timeout_start_ = context_.get_time();
+  } else if (sender.slot == 0 || !has_founder_replied_) {
+    has_founder_replied_ = sender.slot == 0;
+    reported_missing_nodes_ = reply.missing_nodes;
+  }
+  for (const std::string& address : reply.referrals) add_referral(address);
+}
+
+void Joiner::add_referral(const std::string& address) {
+  const auto contains_address = [&](const auto& list) { return std::ranges::find(list, address) != list.end(); };
+  if (address == context_.options.address || contains_address(referrals_) ||
+      contains_address(context_.options.rendezvous_addresses)) {
+    return;
+  }
+  if (referrals_.size() >= kMaxReferralCount) referrals_.pop_front();
+  referrals_.push_back(address);
+  context_.send_to_address(address, request_);
+}
+
+std::optional<JobOutcome> Joiner::check_timeout() const {
+  const JobOptions& options = context_.options;
+  if (context_.get_elapsed(timeout_start_) < options.join_timeout) return std::nullopt;
+  if (has_seen_job_) return describe_lost_contact(options, options.join_timeout);
+  const bool has_own_list = !applicants_.get_applicants().empty() || options.slot == 0;
+  const bool prefers_report = options.slot != 0 && (has_founder_replied_ || !has_own_list);
+  return describe_join_timeout(options, prefers_report ? reported_missing_nodes_ : missing_nodes_);
+}
+
+void Joiner::send_requests() {
+  request_time_ = context_.get_time();
+  for (const std::string& address : context_.options.rendezvous_addresses) context_.send_to_address(address, request_);
+  for (const std::string& address : referrals_) context_.send_to_address(address, request_);
+}
+
+void Joiner::send_reply(const Member& recipient) {
+  JoinReply reply{.missing_nodes = missing_nodes_};
+  if (has_seen_job_) {
+    reply.referrals.assign(referrals_.begin(), referrals_.end());
+  } else if (const Applicant* founder = applicants_.find_applicant(0)) {
+    reply.referrals.push_back(founder->member.address);
+  }
+  context_.send(recipient, reply);
+}
+
+void Joiner::create_job_if_complete() {
+  const JobOptions& options = context_.options;
+  if (options.slot != 0 || context_.get_header().job_id != 0 || !list_missing_nodes().empty()) return;
+  View view{.roster = {.job_id = context_.draw_id(), .epoch = 1, .attempt_id = context_.draw_id()}};
+  view.roster.nodes.push_back(context_.get_self());
+  for (const auto& [slot, applicant] : applicants_.get_applicants()) {
+    if (applicant.is_contested) return;
+    (slot < options.placement.get_node_count() ? view.roster.nodes : view.spares).push_back(applicant.member);
+  }
+  if (!spare_wait_start_) spare_wait_start_ = context_.get_time();
+  const bool awaits_spares = std::ssize(view.spares) < options.spare_count &&
+                             context_.get_elapsed(*spare_wait_start_) < kSpareWait &&
+                             context_.get_elapsed(timeout_start_) + 2 * context_.get_tick() < options.join_timeout;
+  if (!awaits_spares) context_.send(context_.get_self(), std::move(view));
+}
+
+std::vector<int> Joiner::list_missing_nodes() const {
+  std::vector<int> missing_nodes;
+  for (int slot = 0; slot < context_.options.placement.get_node_count(); ++slot) {
+    if (slot != context_.options.slot && applicants_.find_applicant(slot) == nullptr) missing_nodes.push_back(slot);
+  }
+  return missing_nodes;
+}
+
+}  // namespace libra::membership

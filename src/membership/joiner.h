@@ -1,0 +1,44 @@
+// The role of an agent that is not a member: a new process, or a former member that was replaced.
+//
+// It sends JoinRequests to the rendezvous addresses and to the addresses that they refer it to. The agent of slot 0
+// creates the first view once every slot has applied. In a running job the coordinator of a restart admits applicants.
+#pragma once
+
+#include "membership/applicant_table.h"
+
+namespace libra::membership {
+
+class Joiner {
+ public:
+  Joiner(Context& context, ApplicantTable& applicants, const VoterId& voter);
+
+  // `referrals` are the addresses of former peers.
+  void start(const std::vector<std::string>& referrals);
+  void handle_tick();
+  void handle_request(const Member& sender, const JoinRequest& request);
+  void handle_reply(const Member& sender, const JoinReply& reply);
+  void add_referral(const std::string& address);
+
+  // Returns the outcome once the join timeout has passed without contact to a running job.
+  std::optional<JobOutcome> check_timeout() const;
+
+ private:
+  void send_requests();
+  void send_reply(const Member& recipient);
+  void create_job_if_complete();
+  std::vector<int> list_missing_nodes() const;
+
+  Context& context_;
+  ApplicantTable& applicants_;
+  JoinRequest request_;
+  std::deque<std::string> referrals_;
+  TimePoint timeout_start_;
+  TimePoint request_time_;
+  std::optional<TimePoint> spare_wait_start_;
+  std::string missing_nodes_;           // according to this agent's own table
+  std::string reported_missing_nodes_;  // according to the agents that it asks
+  bool has_founder_replied_ = false;
+  bool has_seen_job_ = false;
+};
+
+}  // namespace libra::membership

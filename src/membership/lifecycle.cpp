@@ -1,0 +1,232 @@
+#include "membership/lifecycle.h"
+
+#include "membership/overlay.h"
+#include "membership/report.h"
+
+namespace libra::membership {
+namespace {
+
+constexpr int kPeerAddressCount = 4;
+
+std::vector<std::string> sample_addresses(const View& view, int first_index) {
+  const int member_count = view.get_member_count();
+  const int address_count = std::min(kPeerAddressCount, member_count);
+  std::vector<std::string> addresses;
+  addresses.reserve(address_count);
+  for (int part = 0; part < address_count; ++part) {
+    addresses.push_back(view.get_member((first_index + part * member_count / address_count) % member_count).address);
+  }
+  return addresses;
+}
+
+}  // namespace
+
+void Lifecycle::start(ByteView record) {
+  acceptor_.load_record(record);
+  start_joining(acceptor_.get_record().peer_addresses);
+}
+
+void Lifecycle::handle_tick() {
+  applicants_.remove_expired();
+  if (shutdown_) {
+    shutdown_->handle_tick();
+  } else if (epoch_) {
+    epoch_->handle_tick();
+    if (const auto outcome = epoch_->check_spare_timeout()) shut_down(*outcome, true);
+  } else if (joiner_) {
+    joiner_->handle_tick();
+    if (const auto outcome = joiner_->check_timeout()) {
+      if (context_.options.slot == 0) applicants_.reject_all(*outcome);
+      shut_down(*outcome, true);
+    }
+  }
+}
+
+void Lifecycle::handle_message(Message message) {
+  const Header& header = message.header;
+  const Member& self = context_.get_self();
+  const bool has_same_parameters = header.parameter_digest == context_.options.parameter_digest;
+  if (header.recipient != 0 && header.recipient != self.incarnation) {
+    handle_misaddressed_message(message);
+  } else if (shutdown_) {
+    shutdown_->handle_message(message);
+  } else if (const auto* request = std::get_if<JoinRequest>(&message.payload)) {
+    handle_join_request(header, *request);
+  } else if (const auto* rejection = std::get_if<Rejection>(&message.payload)) {
+    if (joiner_) shut_down(rejection->outcome, !has_same_parameters || header.sender.slot == self.slot);
+  } else if (const auto* reuse = std::get_if<AddressReused>(&message.payload)) {
+    const auto index = epoch_ ? epoch_->get_view().find_member(&Member::incarnation, reuse->incarnation) : std::nullopt;
+    if (index) epoch_->handle_member_exit(*index);
+  } else if (!has_same_parameters) {
+    return;
+  } else if (const auto* conflict = std::get_if<SlotConflict>(&message.payload)) {
+    context_.send(conflict->applicant, Rejection{describe_duplicate_slot(self)});
+  } else if (auto* view = std::get_if<View>(&message.payload)) {
+    handle_view(std::move(*view));
+  } else if (const auto* vote_request = std::get_if<VoteRequest>(&message.payload)) {
+    acceptor_.handle_request(header, *vote_request);
+  } else if (const auto* end = std::get_if<JobEnd>(&message.payload)) {
+    handle_job_end(header, end->outcome);
+  } else if (epoch_) {
+    handle_epoch_message(std::move(message));
+  } else if (const auto* reply = std::get_if<JoinReply>(&message.payload)) {
+    if (joiner_) joiner_->handle_reply(header.sender, *reply);
+  }
+}
+
+void Lifecycle::handle_connection_refused(const std::string& address, bool is_local) {
+  if (shutdown_) return shutdown_->remove_neighbor(address);
+  const auto index = epoch_ ? epoch_->get_view().find_member(&Member::address, address) : std::nullopt;
+  if (!index || *index == context_.get_header().sender_index) return;
+  if (is_local) {
+    epoch_->handle_member_exit(*index);
+  } else {
+    epoch_->handle_refusal(*index);
+  }
+}
+
+void Lifecycle::report_cause(StopCause cause) {
+  if (shutdown_) return;
+  const bool is_interrupt = cause.kind == StopKind::kInterrupt;
+  if (!epoch_) {
+    if (is_interrupt) shut_down({cause.exit_status, cause.text}, true);
+  } else if (is_interrupt || !epoch_->get_stop_state().cause) {
+    epoch_->merge_stop_state({std::move(cause)});
+  }
+}
+
+void Lifecycle::report_deadlock() {
+  if (epoch_ && !epoch_->get_stop_state().cause) epoch_->merge_stop_state({.has_deadlock = true});
+}
+
+void Lifecycle::handle_attempt_ended(AttemptResult result) {
+  attempt_.mark_ended();
+  if (epoch_) {
+    epoch_->handle_attempt_ended(std::move(result));
+  } else if (!shutdown_) {
+    start_joining(peer_addresses_);
+  }
+}
+
+void Lifecycle::broadcast_notice(Bytes notice) {
+  if (epoch_) epoch_->broadcast_notice(std::move(notice));
+}
+
+bool Lifecycle::end_job_if_complete() {
+  if (!shutdown_ || !shutdown_->is_complete()) return false;
+  shutdown_->end_job();
+  return true;
+}
+
+void Lifecycle::handle_join_request(const Header& header, const JoinRequest& request) {
+  const JobOptions& options = context_.options;
+  const Member& sender = header.sender;
+  if (sender == context_.get_self()) return;
+  if (header.parameter_digest != options.parameter_digest || sender.slot < 0 ||
+      sender.slot >= options.placement.get_node_count() + options.spare_count) {
+    context_.send(sender, Rejection{describe_parameter_mismatch(sender, context_.get_self())});
+  } else if (sender.slot == options.slot) {
+    context_.send(sender, Rejection{describe_duplicate_slot(context_.get_self())});
+  } else if (epoch_) {
+    epoch_->handle_join_request(sender, request);
+  } else if (joiner_) {
+    joiner_->handle_request(sender, request);
+  }
+}
+
+void Lifecycle::handle_misaddressed_message(const Message& message) {
+  if (std::holds_alternative<AddressReused>(message.payload)) return;
+  const Header& header = message.header;
+  context_.send(header.sender, AddressReused{header.recipient});
+  if (joiner_ && header.parameter_digest == context_.options.parameter_digest) {
+    joiner_->add_referral(header.sender.address);
+  }
+}
+
+void Lifecycle::handle_epoch_message(Message message) {
+  const Header& header = message.header;
+  const View& view = epoch_->get_view();
+  if (const auto* vote = std::get_if<Vote>(&message.payload)) return epoch_->handle_vote(header.sender, *vote);
+  if (header.job_id != view.roster.job_id) return;
+  const bool is_periodic =
+      std::holds_alternative<Heartbeat>(message.payload) || std::holds_alternative<Poll>(message.payload);
+  if (header.epoch < view.roster.epoch) {
+    if (is_periodic) context_.send(header.sender, view);
+  } else if (header.epoch > view.roster.epoch) {
+    // The sender answers a heartbeat of an older epoch with its view.
+    if (is_periodic) context_.send(header.sender, Heartbeat{});
+  } else if (view.is_member(header.sender_index) && view.get_member(header.sender_index) == header.sender) {
+    epoch_->handle_member_message(std::move(message));
+  }
+}
+
+void Lifecycle::handle_view(View view) {
+  const Header& header = context_.get_header();
+  const std::optional<int> index = view.find_member(&Member::incarnation, header.sender.incarnation);
+  const bool is_newer =
+      header.job_id == 0 ? index.has_value() : view.roster.job_id == header.job_id && view.roster.epoch > header.epoch;
+  if (!is_newer || view.get_node_count() != context_.options.placement.get_node_count()) return;
+  const std::optional<Cause> cause = epoch_ ? epoch_->get_stop_state().cause : std::nullopt;
+  peer_addresses_ = sample_addresses(view, index.value_or(header.sender.slot) + 1);
+  if (index && !attempt_.is_running()) {
+    enter_epoch(std::move(view), *index);
+  } else {
+    leave_epoch(view);
+  }
+  // An interrupt that came too late to prevent the restart still ends the job.
+  if (cause && get_stop_kind(*cause) == StopKind::kInterrupt) report_cause(std::get<StopCause>(*cause));
+}
+
+void Lifecycle::handle_job_end(const Header& header, const JobOutcome& outcome) {
+  const Header& own_header = context_.get_header();
+  if (own_header.job_id != 0 && (header.job_id != own_header.job_id || header.epoch < own_header.epoch)) return;
+  const bool is_decider = header.sender == context_.get_self();
+  applicants_.reject_all(outcome);
+  if (!epoch_) {
+    context_.send(header.sender, JobEnd{outcome});
+    return shut_down(outcome, false);
+  }
+  const View& view = epoch_->get_view();
+  for (int index = 0; is_decider && index < view.get_member_count(); ++index) {
+    if (index != own_header.sender_index) context_.send(view.get_member(index), JobEnd{outcome});
+  }
+  shut_down(outcome, is_decider, epoch_->list_live_neighbors());
+  shutdown_->remove_neighbor(header.sender.address);
+}
+
+void Lifecycle::enter_epoch(View view, int member_index) {
+  joiner_.reset();
+  applicants_.clear();
+  context_.set_epoch(view.roster, member_index);
+  for (const int child : list_tree_children(member_index, view.get_member_count())) {
+    context_.send(view.get_member(child), view);
+  }
+  acceptor_.begin_epoch({view.roster.job_id, view.roster.epoch, member_index}, peer_addresses_);
+  epoch_.emplace(context_, std::move(view), member_index, attempt_, applicants_);
+  if (epoch_->get_view().is_node(member_index)) attempt_.start(epoch_->get_view().roster, member_index);
+}
+
+// The job has continued without this agent. It ends its ranks and then applies again as a standby.
+void Lifecycle::leave_epoch(const View& next_view) {
+  if (epoch_ && attempt_.is_running()) {
+    const int index = context_.get_header().sender_index;
+    const Verdict verdict{VerdictKind::kMinority, {index}, {}, convert_to_seconds(context_.get_silence_limit())};
+    attempt_.stop(describe_cause(verdict, epoch_->get_view(), context_.options.placement, index));
+  }
+  epoch_.reset();
+  context_.set_epoch(next_view.roster, -1);
+  if (!attempt_.is_running()) start_joining(peer_addresses_);
+}
+
+void Lifecycle::start_joining(const std::vector<std::string>& referrals) {
+  joiner_.emplace(context_, applicants_, acceptor_.get_record().vote.voter);
+  joiner_->start(referrals);
+}
+
+void Lifecycle::shut_down(const JobOutcome& outcome, bool is_reporter, std::vector<Member> neighbors) {
+  shutdown_.emplace(context_, outcome, is_reporter, std::move(neighbors));
+  joiner_.reset();
+  epoch_.reset();
+}
+
+}  // namespace libra::membership

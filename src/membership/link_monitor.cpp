@@ -1,0 +1,62 @@
+#include "membership/link_monitor.h"
+
+#include <algorithm>
+
+namespace libra::membership {
+
+LinkMonitor::LinkMonitor(Context& context, const View& view, const std::vector<int>& neighbors)
+    : context_(context), view_(view), heard_time_(context.get_time()) {
+  for (const int neighbor : neighbors) links_[neighbor] = {.heard_time = heard_time_, .is_overlay = true};
+}
+
+void LinkMonitor::set_linked_nodes(const std::vector<int>& node_indices) {
+  const std::set<int> linked(node_indices.begin(), node_indices.end());
+  std::erase_if(links_, [&](const auto& entry) { return !entry.second.is_overlay && !linked.contains(entry.first); });
+  for (const int node_index : linked) {
+    if (view_.is_node(node_index) && node_index != context_.get_header().sender_index) {
+      links_.try_emplace(node_index, Link{context_.get_time()});
+    }
+  }
+}
+
+void LinkMonitor::send_heartbeats(std::uint64_t gossip_digest) {
+  for (const auto& [index, link] : links_) {
+    const double silence_s = convert_to_seconds(context_.get_elapsed(link.heard_time));
+    context_.send(view_.get_member(index), Heartbeat{false, silence_s, gossip_digest});
+  }
+}
+
+void LinkMonitor::handle_heartbeat(int sender_index, const Heartbeat& heartbeat, std::uint64_t gossip_digest) {
+  heard_time_ = context_.get_time();
+  if (const auto entry = links_.find(sender_index); entry != links_.end()) {
+    entry->second.heard_time = heard_time_;
+    entry->second.reported_silence_s = heartbeat.silence_s;
+  } else if (!heartbeat.is_reply) {
+    // Only the sender has this link in use, so it gets no periodic heartbeat from here.
+    context_.send(view_.get_member(sender_index), Heartbeat{true, 0, gossip_digest});
+  }
+}
+
+std::map<int, double> LinkMonitor::list_silences_s() const {
+  const double threshold_s = convert_to_seconds(context_.get_silence_limit() / 4);
+  std::map<int, double> silences_s;
+  for (const auto& [index, link] : links_) {
+    if (get_silence_s(link) >= threshold_s) silences_s[index] = get_silence_s(link);
+  }
+  return silences_s;
+}
+
+bool LinkMonitor::suspects_node() const {
+  const double threshold_s = convert_to_seconds(context_.get_silence_limit() / 2);
+  return std::ranges::any_of(links_, [&](const auto& entry) {
+    return view_.is_node(entry.first) && get_silence_s(entry.second) >= threshold_s;
+  });
+}
+
+Duration LinkMonitor::get_isolation() const { return context_.get_elapsed(heard_time_); }
+
+double LinkMonitor::get_silence_s(const Link& link) const {
+  return std::max(convert_to_seconds(context_.get_elapsed(link.heard_time)), link.reported_silence_s);
+}
+
+}  // namespace libra::membership

@@ -1,0 +1,40 @@
+// Heartbeats with the overlay neighbors and the linked nodes. Costs one message per peer and tick.
+//
+// The silence of a link is the longer of its two directions, so both ends notice a one-way cut.
+#pragma once
+
+#include "membership/context.h"
+
+namespace libra::membership {
+
+class LinkMonitor {
+ public:
+  LinkMonitor(Context& context, const View& view, const std::vector<int>& neighbors);
+
+  void set_linked_nodes(const std::vector<int>& node_indices);
+  void send_heartbeats(std::uint64_t gossip_digest);
+  void handle_heartbeat(int sender_index, const Heartbeat& heartbeat, std::uint64_t gossip_digest);
+
+  // The links that have been silent for a quarter of the failure timeout or longer, by member index.
+  std::map<int, double> list_silences_s() const;
+  // Whether a link to a node has been silent for half of the failure timeout.
+  bool suspects_node() const;
+  // The time since any peer was last heard.
+  Duration get_isolation() const;
+
+ private:
+  struct Link {
+    TimePoint heard_time;
+    double reported_silence_s = 0;
+    bool is_overlay = false;
+  };
+
+  double get_silence_s(const Link& link) const;
+
+  Context& context_;
+  const View& view_;
+  std::map<int, Link> links_;
+  TimePoint heard_time_;
+};
+
+}  // namespace libra::membership

@@ -1,0 +1,104 @@
+#include "membership/membership.h"
+
+#include <functional>
+
+#include "membership/lifecycle.h"
+
+namespace libra {
+
+// Serializes the events, and drives the periodic tick.
+class Membership::Implementation {
+ public:
+  using Event = std::function<void(membership::Lifecycle&)>;
+
+  Implementation(JobOptions options, MembershipHost& host) : context_(std::move(options), host), lifecycle_(context_) {}
+
+  void post_event(Event event) {
+    if (has_ended_) return;
+    events_.push_back(std::move(event));
+    if (is_dispatching_) return;
+    is_dispatching_ = true;
+    context_.advance_time();
+    while (!has_ended_ && !events_.empty()) dispatch_next_event();
+    is_dispatching_ = false;
+  }
+
+  // The first tick has a random phase, which spreads the heartbeats and takeovers of the agents.
+  void schedule_tick(bool is_first) {
+    const double fraction = is_first ? context_.draw_fraction() : 1;
+    const auto delay = std::chrono::duration_cast<Duration>(context_.get_tick() * fraction);
+    context_.host.set_timer(context_.host.get_time() + delay);
+  }
+
+ private:
+  void dispatch_next_event() {
+    const Event event = std::move(events_.front());
+    events_.pop_front();
+    event(lifecycle_);
+    while (auto message = context_.take_local_message()) lifecycle_.handle_message(std::move(*message));
+    has_ended_ = lifecycle_.end_job_if_complete();
+  }
+
+  membership::Context context_;
+  membership::Lifecycle lifecycle_;
+  std::deque<Event> events_;
+  bool is_dispatching_ = false;
+  bool has_ended_ = false;
+};
+
+Membership::Membership(JobOptions options, MembershipHost& host)
+    : implementation_(std::make_unique<Implementation>(std::move(options), host)) {}
+
+Membership::~Membership() = default;
+
+void Membership::start(ByteView record) {
+  implementation_->post_event([this, bytes = Bytes(record.begin(), record.end())](auto& lifecycle) {
+    implementation_->schedule_tick(true);
+    lifecycle.start(bytes);
+  });
+}
+
+void Membership::handle_timer() {
+  implementation_->post_event([this](auto& lifecycle) {
+    implementation_->schedule_tick(false);
+    lifecycle.handle_tick();
+  });
+}
+
+void Membership::handle_message(ByteView message) {
+  membership::Message decoded;
+  try {
+    decoded = decode<membership::Message>(message);
+  } catch (const Error&) {
+    return;
+  }
+  implementation_->post_event(
+      [decoded = std::move(decoded)](auto& lifecycle) mutable { lifecycle.handle_message(std::move(decoded)); });
+}
+
+void Membership::handle_connection_refused(const std::string& address, bool is_local) {
+  implementation_->post_event([=](auto& lifecycle) { lifecycle.handle_connection_refused(address, is_local); });
+}
+
+void Membership::handle_record_persisted() {
+  implementation_->post_event([](auto& lifecycle) { lifecycle.handle_record_persisted(); });
+}
+
+void Membership::report_cause(StopCause cause) {
+  implementation_->post_event([cause = std::move(cause)](auto& lifecycle) { lifecycle.report_cause(cause); });
+}
+
+void Membership::report_deadlock() {
+  implementation_->post_event([](auto& lifecycle) { lifecycle.report_deadlock(); });
+}
+
+void Membership::handle_attempt_ended(AttemptResult result) {
+  implementation_->post_event(
+      [result = std::move(result)](auto& lifecycle) { lifecycle.handle_attempt_ended(result); });
+}
+
+void Membership::broadcast_notice(Bytes notice) {
+  implementation_->post_event([notice = std::move(notice)](auto& lifecycle) { lifecycle.broadcast_notice(notice); });
+}
+
+}  // namespace libra

@@ -1,0 +1,168 @@
+// The wire format of the membership protocol.
+#pragma once
+
+#include <compare>
+#include <set>
+#include <variant>
+
+#include "membership/view.h"
+
+namespace libra::membership {
+
+enum class VerdictKind : std::uint8_t {
+  kExited,     // the agents of `nodes` have provably exited
+  kMinority,   // `nodes` are silent or on the smaller side of a partition
+  kEvenSplit,  // `nodes` are one of two equal sides
+  kLinkCut,    // `nodes` are the ends of `cut_links`; other agents reach them
+};
+
+// A finding of the failure detector. Each agent derives its own error text, which depends on its side.
+struct Verdict {
+  VerdictKind kind = VerdictKind::kExited;
+  std::set<int> nodes;
+  std::set<std::pair<int, int>> cut_links;
+  double silence_s = 0;
+
+  LIBRA_FIELDS(kind, nodes, cut_links, silence_s)
+};
+
+using Cause = std::variant<StopCause, Verdict>;
+
+// What is known about the end of an attempt. Merging is monotonic.
+struct StopState {
+  std::optional<Cause> cause;
+  bool has_deadlock = false;
+  std::set<int> exited_members;
+
+  LIBRA_FIELDS(cause, has_deadlock, exited_members)
+};
+
+using NoticeId = std::pair<std::uint64_t, int>;  // Lamport time and member index of the sender
+using Notices = std::map<NoticeId, Bytes>;
+using Ballot = std::pair<std::uint64_t, int>;  // round and member index of the proposer
+
+// A vote in the consensus round that ends `epoch`.
+struct VoterId {
+  std::uint64_t job_id = 0;
+  std::uint64_t epoch = 0;
+  int member_index = 0;
+
+  bool operator==(const VoterId& other) const = default;
+  LIBRA_FIELDS(job_id, epoch, member_index)
+};
+
+// Asks for admission. Repeated until a view includes the sender.
+struct JoinRequest {
+  VoterId voter;  // from the sender's vote record
+
+  LIBRA_FIELDS(voter)
+};
+
+// Answers a JoinRequest, or invites a process that may listen at a rendezvous address.
+struct JoinReply {
+  bool is_job_running = false;
+  std::vector<std::string> referrals;  // further addresses for JoinRequests
+  std::string missing_nodes;           // such as "nodes 2-3"
+
+  LIBRA_FIELDS(is_job_running, referrals, missing_nodes)
+};
+
+// Tells the holder of a slot that `applicant` claims it too. Only a live holder rejects the applicant.
+struct SlotConflict {
+  Member applicant;
+
+  LIBRA_FIELDS(applicant)
+};
+
+// Ends a process that is not a member.
+struct Rejection {
+  JobOutcome outcome;
+
+  LIBRA_FIELDS(outcome)
+};
+
+// The sender received a message for `incarnation`, so that process no longer holds its address.
+struct AddressReused {
+  std::uint64_t incarnation = 0;
+
+  LIBRA_FIELDS(incarnation)
+};
+
+struct Heartbeat {
+  bool is_reply = false;
+  double silence_s = 0;  // since the sender last heard the recipient
+  std::uint64_t gossip_digest = 0;
+
+  LIBRA_FIELDS(is_reply, silence_s, gossip_digest)
+};
+
+struct GossipUpdate {
+  StopState stop_state;
+  Notices notices;
+
+  LIBRA_FIELDS(stop_state, notices)
+};
+
+// From a coordinator to every member, once per tick.
+struct Poll {
+  bool hears_recipient = false;
+  StopState stop_state;
+
+  LIBRA_FIELDS(hears_recipient, stop_state)
+};
+
+// Answers a Poll, or asks a member to become coordinator.
+struct Status {
+  bool needs_coordinator = false;
+  StopState stop_state;
+  std::optional<AttemptResult> result;
+  std::map<int, double> silences_s;  // of the suspected links, by member index
+
+  LIBRA_FIELDS(needs_coordinator, stop_state, result, silences_s)
+};
+
+// Phase 1 of Paxos without a plan, phase 2 with one.
+struct VoteRequest {
+  Ballot ballot;
+  std::optional<RestartPlan> plan;
+
+  LIBRA_FIELDS(ballot, plan)
+};
+
+struct Vote {
+  VoterId voter;
+  Ballot promised_ballot;
+  Ballot accepted_ballot;
+  std::optional<RestartPlan> accepted_plan;
+
+  LIBRA_FIELDS(voter, promised_ballot, accepted_ballot, accepted_plan)
+};
+
+struct JobEnd {
+  JobOutcome outcome;
+
+  LIBRA_FIELDS(outcome)
+};
+
+using Payload = std::variant<JoinRequest, JoinReply, SlotConflict, Rejection, AddressReused, View, Heartbeat,
+                             GossipUpdate, Poll, Status, VoteRequest, Vote, JobEnd>;
+
+struct Header {
+  std::uint64_t parameter_digest = 0;
+  std::uint64_t job_id = 0;  // of the newest view that the sender has seen, or 0
+  std::uint64_t epoch = 0;
+  Member sender;
+  int sender_index = -1;        // in that view, or -1
+  std::uint64_t recipient = 0;  // an incarnation, or 0 for whichever process has the address
+
+  LIBRA_FIELDS(parameter_digest, job_id, epoch, sender, sender_index, recipient)
+};
+
+struct Message {
+  Header header;
+  Payload payload;
+
+  LIBRA_FIELDS(header, payload)
+};
+
+}  // namespace libra::membership

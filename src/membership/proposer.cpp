@@ -1,0 +1,80 @@
+#include "membership/proposer.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace libra::membership {
+
+bool Electorate::is_quorum(const std::set<int>& member_indices) const {
+  const auto twice_count = 2 * std::ssize(member_indices);
+  if (twice_count != member_count) return twice_count > member_count;
+  return has_exited_member &&
+         std::ranges::all_of(member_indices, [&](int index) { return voters.at(index).is_original; });
+}
+
+bool Electorate::can_form_quorum() const {
+  std::set<int> member_indices;
+  for (const auto& [index, voter] : voters) member_indices.insert(index);
+  return is_quorum(member_indices);
+}
+
+bool Proposer::is_idle() const { return !request_ && context_.get_time() >= deadline_; }
+
+void Proposer::start_ballot(Electorate electorate, RestartPlan plan) {
+  electorate_ = std::move(electorate);
+  plan_ = std::move(plan);
+  plan_ballot_ = {};
+  request_ = VoteRequest{{++highest_round_, context_.get_header().sender_index}};
+  supporters_.clear();
+  deadline_ = context_.get_time() + context_.get_silence_limit();
+  send_requests();
+}
+
+void Proposer::handle_tick() {
+  if (!request_) return;
+  if (context_.get_time() >= deadline_) {
+    back_off();
+  } else {
+    send_requests();
+  }
+}
+
+std::optional<RestartPlan> Proposer::handle_vote(const Member& sender, const Vote& vote) {
+  const auto voter = electorate_.voters.find(vote.voter.member_index);
+  if (!request_ || voter == electorate_.voters.end() || voter->second.process != sender) return std::nullopt;
+  if (vote.promised_ballot > request_->ballot) {
+    highest_round_ = std::max(highest_round_, vote.promised_ballot.first);
+    back_off();
+    return std::nullopt;
+  }
+  const bool is_second_phase = request_->plan.has_value();
+  if ((is_second_phase ? vote.accepted_ballot : vote.promised_ballot) != request_->ballot) return std::nullopt;
+  if (!is_second_phase && vote.accepted_plan && vote.accepted_ballot > plan_ballot_) {
+    plan_ = *vote.accepted_plan;
+    plan_ballot_ = vote.accepted_ballot;
+  }
+  supporters_.insert(voter->first);
+  if (!electorate_.is_quorum(supporters_)) return std::nullopt;
+  if (is_second_phase) return std::exchange(request_, std::nullopt)->plan;
+  request_->plan = plan_;
+  supporters_.clear();
+  deadline_ = context_.get_time() + context_.get_silence_limit();
+  send_requests();
+  return std::nullopt;
+}
+
+void Proposer::send_requests() {
+  for (const auto& [index, voter] : electorate_.voters) {
+    if (!supporters_.contains(index)) context_.send(voter.process, *request_);
+  }
+}
+
+// The backoff grows, so that of two competing proposers one completes even on a slow disk.
+void Proposer::back_off() {
+  request_.reset();
+  lost_ballot_count_ = std::min(lost_ballot_count_ + 1, 4);
+  const Duration longest_backoff = context_.get_tick() * (2 << lost_ballot_count_);
+  deadline_ = context_.get_time() + std::chrono::duration_cast<Duration>(longest_backoff * context_.draw_fraction());
+}
+
+}  // namespace libra::membership

@@ -1,0 +1,140 @@
+#include "membership/report.h"
+
+#include <algorithm>
+
+#include "base/rank_list.h"
+
+namespace libra::membership {
+namespace {
+
+// These limits keep a verdict within the 511 bytes of an MPI error string.
+constexpr std::size_t kMaxRankListLength = 180;
+constexpr std::size_t kMaxNodeListLength = 120;
+constexpr std::size_t kMaxHostListLength = 120;
+constexpr std::size_t kMaxFatalErrorCount = 16;
+
+void append_item(std::string& text, const char* separator, const std::string& item) {
+  if (!text.empty() && !item.empty()) text += separator;
+  text += item;
+}
+
+std::string format_host_list(const std::vector<int>& node_indices, const View& view) {
+  std::string hosts;
+  for (const int node_index : node_indices) {
+    const std::string& host_name = view.get_member(node_index).host_name;
+    if (!hosts.empty() && hosts.size() + host_name.size() > kMaxHostListLength) return hosts + ", ...";
+    append_item(hosts, ", ", host_name);
+  }
+  return hosts;
+}
+
+std::vector<int> list_named_nodes(const Verdict& verdict, const View& view, int member_index) {
+  const bool names_other_side = verdict.kind == VerdictKind::kEvenSplit && verdict.nodes.contains(member_index);
+  std::vector<int> node_indices;
+  for (int node_index = 0; node_index < view.get_node_count(); ++node_index) {
+    if (verdict.nodes.contains(node_index) != names_other_side) node_indices.push_back(node_index);
+  }
+  return node_indices;
+}
+
+std::string describe_finding(const Verdict& verdict, int member_index) {
+  if (verdict.kind == VerdictKind::kExited) return "unreachable, agent exited";
+  const std::string finding = format_text("unreachable for {:.1f} s", verdict.silence_s);
+  if (verdict.kind == VerdictKind::kLinkCut) return finding + " from each other";
+  const bool is_cut_off = verdict.kind == VerdictKind::kMinority && verdict.nodes.contains(member_index);
+  return is_cut_off ? finding + ", cut off from the majority" : finding;
+}
+
+std::vector<FatalError> merge_fatal_errors(const std::vector<AttemptResult>& results) {
+  std::vector<FatalError> errors;
+  std::map<std::string, std::size_t> indices_by_text;
+  for (const AttemptResult& result : results) {
+    for (const FatalError& error : result.fatal_errors) {
+      const auto [entry, is_new] = indices_by_text.try_emplace(error.text, errors.size());
+      if (is_new) errors.push_back({error.error_class, error.text});
+      std::vector<int>& ranks = errors[entry->second].ranks;
+      ranks.insert(ranks.end(), error.ranks.begin(), error.ranks.end());
+    }
+  }
+  return errors;
+}
+
+std::string format_fatal_errors(const std::vector<FatalError>& errors) {
+  std::string text;
+  for (std::size_t index = 0; index < std::min(errors.size(), kMaxFatalErrorCount); ++index) {
+    const FatalError& error = errors[index];
+    append_item(text, "\n", format_text("fatal error on {}: {}", format_rank_list(error.ranks), error.text));
+  }
+  if (errors.size() > kMaxFatalErrorCount) {
+    text += format_text("\n... ({} distinct fatal errors)", errors.size());
+  }
+  return text;
+}
+
+}  // namespace
+
+std::string format_node_list(const std::vector<int>& node_indices) {
+  return node_indices.empty() ? "" : format_rank_list(node_indices, kMaxNodeListLength, "node");
+}
+
+StopCause describe_cause(const Cause& cause, const View& view, const Placement& placement, int member_index) {
+  if (const auto* reported_cause = std::get_if<StopCause>(&cause)) return *reported_cause;
+  const auto& verdict = std::get<Verdict>(cause);
+  const std::vector<int> node_indices = list_named_nodes(verdict, view, member_index);
+  StopCause described;
+  for (const int node_index : node_indices) {
+    for (int rank = placement.get_first_rank(node_index); rank < placement.get_first_rank(node_index + 1); ++rank) {
+      described.failed_ranks.push_back(rank);
+    }
+  }
+  described.text = format_text("{} failed: {} ({}) {}", format_rank_list(described.failed_ranks, kMaxRankListLength),
+                               format_node_list(node_indices), format_host_list(node_indices, view),
+                               describe_finding(verdict, member_index));
+  return described;
+}
+
+JobOutcome summarize_attempt(const std::optional<StopCause>& cause, const std::vector<AttemptResult>& results) {
+  const std::string error_text = format_fatal_errors(merge_fatal_errors(results));
+  JobOutcome outcome;
+  if (cause) {
+    outcome.exit_status = cause->exit_status;
+    if (error_text.find(cause->text) == std::string::npos) outcome.text = cause->text;
+  } else {
+    const auto failed = std::ranges::find_if(results, [](const auto& result) { return result.exit_status != 0; });
+    if (failed != results.end()) outcome.exit_status = failed->exit_status;
+  }
+  append_item(outcome.text, "\n", error_text);
+  return outcome;
+}
+
+JobOutcome add_restart_refusal(JobOutcome outcome, const std::string& reason, const JobOptions& options) {
+  append_item(outcome.text, "\n", reason);
+  if (!options.resume_command.empty()) append_item(outcome.text, "\n", "to resume, run: " + options.resume_command);
+  return outcome;
+}
+
+JobOutcome describe_join_timeout(const JobOptions& options, const std::string& missing_nodes) {
+  const std::string prefix = format_text("--join-timeout of {:g} s expired", convert_to_seconds(options.join_timeout));
+  if (!missing_nodes.empty()) return {1, format_text("{}: {} did not join", prefix, missing_nodes)};
+  std::string addresses;
+  for (const std::string& address : options.rendezvous_addresses) append_item(addresses, ",", address);
+  return {1, format_text("{}: node 0 did not answer through --rendezvous {}", prefix, addresses)};
+}
+
+JobOutcome describe_lost_contact(const JobOptions& options, Duration timeout) {
+  return {1, format_text("the standby agent with --node-index {} has had no contact with its job for {:g} s",
+                         options.slot, convert_to_seconds(timeout))};
+}
+
+JobOutcome describe_duplicate_slot(const Member& holder) {
+  return {1, format_text("--node-index {} is already in use by the agent at {} ({})", holder.slot, holder.address,
+                         holder.host_name)};
+}
+
+JobOutcome describe_parameter_mismatch(const Member& applicant, const Member& receiver) {
+  return {1, format_text("the job parameters of --node-index {} differ from those of --node-index {} ({}); run the "
+                         "same command on every host",
+                         applicant.slot, receiver.slot, receiver.host_name)};
+}
+
+}  // namespace libra::membership

@@ -1,0 +1,26 @@
+// The texts that membership produces for users.
+#pragma once
+
+#include "membership/messages.h"
+
+namespace libra::membership {
+
+// Returns "node 2" or "nodes 0,4-7", or an empty string for no nodes.
+std::string format_node_list(const std::vector<int>& node_indices);
+
+// The error that member `member_index` raises for `cause`.
+StopCause describe_cause(const Cause& cause, const View& view, const Placement& placement, int member_index);
+
+// The cause, if any, and each distinct fatal error once with all of its ranks.
+JobOutcome summarize_attempt(const std::optional<StopCause>& cause, const std::vector<AttemptResult>& results);
+
+// Appends to `outcome` why the job is not restarted, and the command that resumes it.
+JobOutcome add_restart_refusal(JobOutcome outcome, const std::string& reason, const JobOptions& options);
+
+// `missing_nodes` is empty if no agent has answered.
+JobOutcome describe_join_timeout(const JobOptions& options, const std::string& missing_nodes);
+JobOutcome describe_lost_contact(const JobOptions& options, Duration timeout);
+JobOutcome describe_duplicate_slot(const Member& holder);
+JobOutcome describe_parameter_mismatch(const Member& applicant, const Member& receiver);
+
+}  // namespace libra::membership

@@ -1,0 +1,52 @@
+// The last role of a member: it passes the outcome on before it exits, so that its exit is not taken for a failure.
+//
+// A neighbor's own JobEnd is the acknowledgement. Without faults this takes one round trip.
+#pragma once
+
+#include "membership/context.h"
+
+namespace libra::membership {
+
+class Shutdown {
+ public:
+  Shutdown(Context& context, JobOutcome outcome, bool is_reporter, std::vector<Member> neighbors)
+      : context_(context), end_{std::move(outcome)}, is_reporter_(is_reporter), neighbors_(std::move(neighbors)) {
+    send_outcome();
+  }
+
+  void handle_tick() {
+    if (++tick_count_ == kMaxTickCount) neighbors_.clear();
+    send_outcome();
+  }
+
+  void handle_message(const Message& message) {
+    if (std::holds_alternative<JobEnd>(message.payload)) {
+      remove_neighbor(message.header.sender.address);
+    } else if (message.header.job_id == context_.get_header().job_id &&
+               std::holds_alternative<Heartbeat>(message.payload)) {
+      context_.send(message.header.sender, end_);
+    }
+  }
+
+  void remove_neighbor(const std::string& address) {
+    std::erase_if(neighbors_, [&](const Member& neighbor) { return neighbor.address == address; });
+  }
+
+  bool is_complete() const { return neighbors_.empty(); }
+  void end_job() { context_.host.end_job(end_.outcome, is_reporter_); }
+
+ private:
+  static constexpr int kMaxTickCount = 4;
+
+  void send_outcome() {
+    for (const Member& neighbor : neighbors_) context_.send(neighbor, end_);
+  }
+
+  Context& context_;
+  JobEnd end_;
+  bool is_reporter_;
+  std::vector<Member> neighbors_;
+  int tick_count_ = 0;
+};
+
+}  // namespace libra::membership
