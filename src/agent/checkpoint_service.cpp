@@ -1,0 +1,161 @@
+#include "agent/checkpoint_service.h"
+
+#include <csignal>
+#include <filesystem>
+#include <thread>
+
+#include "agent/checkpoint_attempt.h"
+#include "storage/directory_lock.h"
+
+namespace libra {
+namespace {
+
+// Ranks may change their working directory, and get paths below this one.
+std::string make_absolute_path(const std::string& directory) {
+  const std::filesystem::path path = std::filesystem::absolute(directory);
+  return path.has_filename() ? path : path.parent_path();
+}
+
+}  // namespace
+
+class CheckpointService::Implementation {
+ public:
+  Implementation(EventLoop& control_loop, const std::string& directory, StartMode mode, Handlers handlers)
+      : control_loop_(control_loop),
+        directory_(make_absolute_path(directory)),
+        mode_(mode),
+        handlers_(std::move(handlers)),
+        thread_([this] { run_storage_thread(); }) {}
+
+  ~Implementation() {
+    storage_loop_.post([this] { storage_loop_.stop(); });
+    thread_.join();
+  }
+
+  void prepare_attempt(LinkSetConfig links, const Placement& placement, std::uint64_t confirmed_version) {
+    links.channel.plane = Plane::kStorage;
+    const storage::NodeOptions options{directory_,       mode_,    links.channel.job_id, links.channel.epoch,
+                                       links.node_index, placement};
+    attempt_lifetime_ = std::make_shared<bool>();
+    storage_loop_.post(
+        [this, links = std::move(links), options, confirmed_version, handlers = create_attempt_handlers()] {
+          attempt_.reset();
+          memory_.confirmed_version = std::max(memory_.confirmed_version, confirmed_version);
+          attempt_.emplace(storage_loop_, links, options, memory_, lock_directory(options), handlers);
+        });
+  }
+
+  void end_attempt() {
+    attempt_lifetime_.reset();
+    post_to_attempt([](CheckpointAttempt& attempt) { attempt.stop(); });
+  }
+
+  void post_to_attempt(std::function<void(CheckpointAttempt&)> task) {
+    storage_loop_.post([this, task = std::move(task)] {
+      if (attempt_) task(*attempt_);
+    });
+  }
+
+  const std::optional<CheckpointSummary>& get_last_confirmed() const { return last_confirmed_; }
+
+ private:
+  // With SIGXFSZ blocked, a file size limit fails the write instead of killing the agent.
+  void run_storage_thread() {
+    sigset_t all_signals;
+    ::sigfillset(&all_signals);
+    ::pthread_sigmask(SIG_SETMASK, &all_signals, nullptr);
+    try {
+      storage_loop_.run();
+    } catch (const std::exception&) {
+      control_loop_.post([exception = std::current_exception()] { std::rethrow_exception(exception); });
+    }
+    attempt_.reset();
+  }
+
+  storage::Outcome lock_directory(const storage::NodeOptions& options) {
+    const std::string node_directory = storage::join_path(directory_, storage::format_node_name(options.node_index));
+    return storage::capture_failure(
+        [&] { lock_ = storage::DirectoryLock(node_directory, options.job_id, options.epoch <= 1); });
+  }
+
+  // The handlers run on the storage thread and forward to the control thread, where they are dropped if the attempt
+  // has ended by then.
+  CheckpointAttempt::Handlers create_attempt_handlers() {
+    const auto post = [this, lifetime = std::weak_ptr(attempt_lifetime_)](std::function<void()> task) {
+      control_loop_.post([lifetime, task = std::move(task)] {
+        if (!lifetime.expired()) task();
+      });
+    };
+    return {.on_prepared =
+                [this, post](const AttemptPreparation& preparation) {
+                  post([this, preparation] { report_preparation(preparation); });
+                },
+            .on_reply =
+                [this, post](int local_index, ControlMessage message) {
+                  post([this, local_index, reply = std::make_shared<ControlMessage>(std::move(message))] {
+                    handlers_.on_reply(local_index, *reply);
+                  });
+                },
+            .on_confirmed =
+                [this, post](const CheckpointSummary& summary) {
+                  post([this, summary] { report_confirmation(summary); });
+                }};
+  }
+
+  void report_preparation(const AttemptPreparation& preparation) {
+    if (preparation.checkpoint) last_confirmed_ = preparation.checkpoint;
+    handlers_.on_prepared(preparation);
+  }
+
+  void report_confirmation(const CheckpointSummary& summary) {
+    last_confirmed_ = summary;
+    if (handlers_.on_confirmed) handlers_.on_confirmed(summary);
+  }
+
+  EventLoop& control_loop_;
+  const std::string directory_;
+  const StartMode mode_;
+  EventLoop storage_loop_;
+
+  // Used by the control thread only.
+  Handlers handlers_;
+  std::shared_ptr<bool> attempt_lifetime_;
+  std::optional<CheckpointSummary> last_confirmed_;
+
+  // Used by the storage thread only.
+  storage::JobMemory memory_;
+  std::optional<storage::DirectoryLock> lock_;
+  std::optional<CheckpointAttempt> attempt_;
+
+  std::thread thread_;
+};
+
+CheckpointService::CheckpointService(EventLoop& control_loop, const std::string& directory, StartMode mode,
+                                     Handlers handlers)
+    : implementation_(std::make_unique<Implementation>(control_loop, directory, mode, std::move(handlers))) {}
+
+CheckpointService::~CheckpointService() = default;
+
+void CheckpointService::prepare_attempt(LinkSetConfig links, const Placement& placement,
+                                        std::uint64_t confirmed_version) {
+  implementation_->prepare_attempt(std::move(links), placement, confirmed_version);
+}
+
+void CheckpointService::handle_rank_message(int local_index, ControlMessage message) {
+  implementation_->post_to_attempt(
+      [local_index, request = std::make_shared<ControlMessage>(std::move(message))](CheckpointAttempt& attempt) {
+        attempt.handle_rank_message(local_index, std::move(*request));
+      });
+}
+
+void CheckpointService::end_attempt() { implementation_->end_attempt(); }
+
+void CheckpointService::handle_job_success() {
+  implementation_->post_to_attempt([](CheckpointAttempt& attempt) { attempt.apply_pending_discards(); });
+}
+
+std::optional<CheckpointSummary> CheckpointService::get_last_confirmed() const {
+  return implementation_->get_last_confirmed();
+}
+
+}  // namespace libra

@@ -1,0 +1,1 @@
+libra_add_module(checkpoint libra_collective libra_storage)

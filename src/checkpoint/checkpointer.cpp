@@ -1,0 +1,191 @@
+#include "checkpoint/checkpointer.h"
+
+#include "checkpoint/failure_agreement.h"
+#include "checkpoint/rank_state.h"
+#include "checkpoint/save_request.h"
+#include "collective/call_digest.h"
+#include "collective/collectives.h"
+#include "communicator/context.h"
+#include "communicator/mapping_placement.h"
+#include "storage/posix_disk.h"
+#include "transport/agent_connection.h"
+
+namespace libra {
+namespace {
+
+// The agent's answer to a CheckpointQuery.
+struct LatestCheckpoint {
+  storage::QueryResult result;
+  FileDescriptor descriptor;
+
+  // Can be called once. Returns nothing if there is no checkpoint.
+  std::optional<StoredShard> open_shard() {
+    if (result.failure) throw result.failure->convert_to_error();
+    if (!result.shard) return std::nullopt;
+    return std::make_optional<StoredShard>(std::move(descriptor), *result.shard);
+  }
+};
+
+LatestCheckpoint query_latest_checkpoint(Engine& engine, bool is_restore) {
+  if (!engine.get_agent_connection().get_segment().get_configuration().has_checkpoint_directory) return {};
+  const Ref<AgentCall> call = AgentCall::start(engine, storage::CheckpointQuery{is_restore});
+  engine.wait(*call);
+  return {call->get_reply<storage::QueryResult>(), call->take_attachment()};
+}
+
+// The checkpoint calls have a communicator of their own, so they never match a collective of the program. It uses
+// contexts of the world's allocation that only an intercommunicator would need.
+Ref<Communicator> create_private_communicator(Communicator& world) {
+  auto communicator =
+      make_ref<Communicator>(world.get_engine(), world.get_context() + kLocalContextOffset, &world.get_group());
+  communicator->set_name("MPI_COMM_WORLD (checkpoint)");
+  return communicator;
+}
+
+void check_save_boundary(const Engine& engine, const SaveBoundary& boundary) {
+  if (const std::optional<Envelope>& message = boundary.crossing_message) {
+    throw_error(
+        ErrorClass::kOther,
+        "a message crosses the save: it was received before the save, but rank {} sent it afterwards (tag {} on {})",
+        message->peer, message->tag, describe_context(engine, message->context));
+  }
+  if (const int active_count = count_active_collectives(); active_count > 0) {
+    throw_error(ErrorClass::kOther, "a nonblocking collective is active ({} incomplete)", active_count);
+  }
+}
+
+}  // namespace
+
+class Checkpointer::Implementation {
+ public:
+  Implementation(Engine& engine, Communicator& world)
+      : engine_(engine),
+        communicator_(create_private_communicator(world)),
+        initial_checkpoint_(query_latest_checkpoint(engine, false)),
+        state_(engine.get_rank(), initial_checkpoint_->result.file_directory) {
+    const std::vector<int>& rank_counts = initial_checkpoint_->result.mapping_rank_counts;
+    if (!rank_counts.empty()) set_mapping_placement(Placement(rank_counts));
+  }
+
+  RankState& get_state() { return state_; }
+
+  std::string get_directory() {
+    check_has_directory();
+    restore_initial_files();
+    storage::PosixDisk().create_directory(state_.get_directory());
+    return state_.get_directory();
+  }
+
+  Ref<Request> start_save(std::int64_t step) {
+    check_has_directory();
+    wait_for_pending_save();
+    storage::SaveSubmission submission = prepare_submission(step);
+    const int attachment = submission.vote.failure ? -1 : state_.get_staging_descriptor();
+    Ref<AgentCall> call = AgentCall::start(engine_, std::move(submission), attachment);
+    pending_save_ =
+        make_ref<SaveRequest>(engine_, step, std::move(call), start_collective(create_barrier(*communicator_)));
+    engine_.start_task(pending_save_);
+    return pending_save_;
+  }
+
+  // No buffer changes on any rank unless the regions match on all.
+  std::optional<std::int64_t> restore() {
+    wait_for_pending_save();
+    LatestCheckpoint checkpoint = query_latest_checkpoint(engine_, true);
+    std::optional<StoredShard> shard;
+    run_restore_phase([&] {
+      shard = checkpoint.open_shard();
+      if (shard) state_.check_regions(*shard);
+    });
+    if (!shard) return std::nullopt;
+    run_restore_phase([&] { state_.restore_regions_and_files(*shard); });
+    initial_checkpoint_.reset();
+    return checkpoint.result.shard->step;
+  }
+
+  void wait_for_pending_save() {
+    engine_.throw_if_failed();
+    if (pending_save_) engine_.wait(*pending_save_);
+    pending_save_ = {};
+  }
+
+ private:
+  void check_has_directory() const {
+    if (state_.get_directory().empty()) {
+      throw_error(ErrorClass::kOther, "the job has no checkpoint directory: start it with mpiexec --checkpoint-dir D");
+    }
+  }
+
+  // A program may read its files without a restore, and a save must not drop files that the program has not asked for.
+  // After a failure every later call fails in the same way, until a restore succeeds.
+  void restore_initial_files() {
+    if (!initial_checkpoint_) return;
+    storage::Outcome& failure = initial_checkpoint_->result.failure;
+    failure = storage::capture_failure([&] {
+      std::optional<StoredShard> shard = initial_checkpoint_->open_shard();
+      if (shard && !shard->get_manifest().files.empty()) state_.restore_files(*shard);
+    });
+    if (failure) throw failure->convert_to_error();
+    initial_checkpoint_.reset();
+  }
+
+  // A local error becomes part of the vote, so that the save fails on every rank.
+  storage::SaveSubmission prepare_submission(std::int64_t step) {
+    const SaveBoundary boundary = engine_.pass_save_boundary();
+    storage::SaveSubmission submission;
+    submission.vote.step_ranks[step] = engine_.get_rank();
+    submission.vote.message_balance = boundary.message_balance;
+    submission.vote.call_digest.assign(get_call_digest().begin(), get_call_digest().end());
+    const storage::Outcome outcome = storage::capture_failure([&] {
+      check_save_boundary(engine_, boundary);
+      restore_initial_files();
+      submission.shard_size = state_.capture_shard(step);
+    });
+    submission.vote.failure = storage::add_prefix(outcome, format_text("rank {}", engine_.get_rank()));
+    return submission;
+  }
+
+  template <typename Operation>
+  void run_restore_phase(const Operation& operation) {
+    const std::string prefix = format_text("the restore failed: rank {}", engine_.get_rank());
+    throw_if_any_failed(*communicator_, storage::add_prefix(storage::capture_failure(operation), prefix));
+  }
+
+  Engine& engine_;
+  Ref<Communicator> communicator_;
+  // The checkpoint that this attempt started from, until its files are in the rank's directory.
+  std::optional<LatestCheckpoint> initial_checkpoint_;
+  RankState state_;
+  Ref<SaveRequest> pending_save_;
+};
+
+Checkpointer::Checkpointer(Engine& engine, Communicator& world)
+    : implementation_(std::make_unique<Implementation>(engine, world)) {}
+
+Checkpointer::~Checkpointer() = default;
+
+void Checkpointer::register_region(const std::string& name, void* buffer, std::int64_t byte_count) {
+  if (name.empty() || name.size() > storage::kMaxRegionNameLength) {
+    throw_error(ErrorClass::kArgument, "name has {} bytes, but must have 1 to {}", name.size(),
+                storage::kMaxRegionNameLength);
+  }
+  if (byte_count < 0) throw_error(ErrorClass::kCount, "byte_count={} is negative", byte_count);
+  if (buffer == nullptr && byte_count > 0)
+    throw_error(ErrorClass::kBuffer, "buffer is NULL, but byte_count={}", byte_count);
+  implementation_->get_state().register_region(name,
+                                               {static_cast<std::byte*>(buffer), static_cast<std::size_t>(byte_count)});
+}
+
+std::string Checkpointer::get_directory() { return implementation_->get_directory(); }
+
+void Checkpointer::save(std::int64_t step) {
+  const Ref<Request> request = start_save(step);
+  wait_for_pending_save();
+  if (request->get_completion().error) throw Error(*request->get_completion().error);
+}
+
+Ref<Request> Checkpointer::start_save(std::int64_t step) { return implementation_->start_save(step); }
+std::optional<std::int64_t> Checkpointer::restore() { return implementation_->restore(); }
+void Checkpointer::wait_for_pending_save() { implementation_->wait_for_pending_save(); }
+
+}  // namespace libra

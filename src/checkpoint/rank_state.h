@@ -1,0 +1,39 @@
+#pragma once
+
+#include <map>
+
+#include "checkpoint/staging_buffer.h"
+#include "checkpoint/stored_shard.h"
+
+namespace libra {
+
+// What one rank saves and restores: its registered regions and the files in its directory.
+class RankState {
+ public:
+  // `directory` is empty if the job has no checkpoint directory.
+  RankState(int rank, std::string directory) : rank_(rank), directory_(std::move(directory)) {}
+
+  const std::string& get_directory() const { return directory_; }
+  void register_region(const std::string& name, MutableByteView bytes);
+
+  // Writes a shard to the start of the staging buffer and returns its size.
+  std::uint64_t capture_shard(std::int64_t step);
+  int get_staging_descriptor() const { return staging_.get_descriptor(); }
+
+  // Throws unless `shard` has exactly the registered regions.
+  void check_regions(const StoredShard& shard) const;
+  // Each reads `shard` to its end and verifies it. The files replace the contents of the directory.
+  void restore_files(StoredShard& shard) const;
+  void restore_regions_and_files(StoredShard& shard) const;
+
+ private:
+  void write_files(StoredShard& shard) const;
+
+  int rank_;
+  std::string directory_;
+  std::map<std::string, MutableByteView> regions_;
+  std::uint64_t estimated_shard_size_ = 0;
+  StagingBuffer staging_;
+};
+
+}  // namespace libra

@@ -1,0 +1,40 @@
+#include "checkpoint/save_request.h"
+
+#include <algorithm>
+
+#include "collective/call_digest.h"
+
+namespace libra {
+
+bool SaveRequest::advance() {
+  if (!barrier_->is_complete()) return false;
+  if (const std::optional<Error>& error = barrier_->get_completion().error) {
+    call_->cancel();
+    complete_with_verdict({storage::Failure{error->get_class(), error->what()}});
+  } else if (call_->is_complete()) {
+    complete_with_verdict(call_->get_reply<storage::SaveVerdict>());
+  }
+  return is_complete();
+}
+
+void SaveRequest::collect_pending_operations(std::vector<PendingOperation>& operations) const {
+  if (!barrier_->is_complete()) barrier_->collect_pending_operations(operations);
+}
+
+void SaveRequest::handle_stall(TimePoint now) {
+  if (!barrier_->is_complete()) barrier_->handle_stall(now);
+}
+
+void SaveRequest::complete_with_verdict(const storage::SaveVerdict& verdict) {
+  mark_complete();
+  if (!verdict.failure) return;
+  std::string reason = verdict.failure->text;
+  if (CallDigest sum{}; verdict.call_digest.size() == sum.size()) {
+    std::copy(verdict.call_digest.begin(), verdict.call_digest.end(), sum.begin());
+    reason = describe_disagreement(engine_, sum);
+  }
+  get_mutable_completion().error.emplace(verdict.failure->error_class,
+                                         format_text("the save of step {} failed: {}", step_, reason));
+}
+
+}  // namespace libra

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "checkpoint/agent_call.h"
+
+namespace libra {
+
+// A save that has been submitted. The agents decide it without the ranks, so it advances while the program computes.
+// The barrier carries no decision: it shows the deadlock detector which ranks have not called the save.
+class SaveRequest final : public Task {
+ public:
+  SaveRequest(Engine& engine, std::int64_t step, Ref<AgentCall> call, Ref<Request> barrier)
+      : engine_(engine), step_(step), call_(std::move(call)), barrier_(std::move(barrier)) {}
+
+  bool advance() override;
+  void collect_pending_operations(std::vector<PendingOperation>& operations) const override;
+  void handle_stall(TimePoint now) override;
+
+ private:
+  void complete_with_verdict(const storage::SaveVerdict& verdict);
+
+  Engine& engine_;
+  std::int64_t step_;
+  Ref<AgentCall> call_;
+  Ref<Request> barrier_;
+};
+
+}  // namespace libra

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "base/bytes.h"
+#include "base/file_descriptor.h"
+
+namespace libra {
+
+// The memory file through which a rank passes its shard to the agent. Its pages stay allocated and mapped, so a save
+// costs one memory copy and no page faults.
+class StagingBuffer {
+ public:
+  StagingBuffer() = default;
+  StagingBuffer(const StagingBuffer&) = delete;
+  StagingBuffer& operator=(const StagingBuffer&) = delete;
+  ~StagingBuffer();
+
+  // Returns the first `byte_count` bytes, after growing to that size if necessary. The contents are kept.
+  MutableByteView reserve_bytes(std::size_t byte_count);
+  int get_descriptor() const { return file_.get(); }
+
+ private:
+  void grow_mapping(std::size_t capacity);
+
+  FileDescriptor file_;
+  MutableByteView mapping_;
+};
+
+}  // namespace libra

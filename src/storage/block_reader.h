@@ -1,0 +1,28 @@
+#pragma once
+
+#include "storage/records.h"
+
+namespace libra::storage {
+
+// Reads a shard from start to end, one block at a time, and computes its digest.
+class BlockReader {
+ public:
+  // Reads the first `byte_count` bytes of `file`.
+  BlockReader(std::shared_ptr<const ReadableFile> file, std::uint64_t byte_count, std::uint32_t block_size);
+  // Reads all of `file`, and throws once it is known to differ from `expected`.
+  BlockReader(std::shared_ptr<const ReadableFile> file, const ShardDigest& expected, std::uint32_t block_size);
+
+  bool is_at_end() const { return digest_.byte_count == byte_count_; }
+  // The result is valid until the next call.
+  ByteView read_block();
+  const ShardDigest& get_digest() const { return digest_; }
+
+ private:
+  std::shared_ptr<const ReadableFile> file_;
+  std::uint64_t byte_count_;
+  std::optional<std::uint64_t> expected_checksum_;
+  Bytes buffer_;
+  ShardDigest digest_;
+};
+
+}  // namespace libra::storage

@@ -1,0 +1,108 @@
+#include "storage/inventory.h"
+
+#include <algorithm>
+
+namespace libra::storage {
+namespace {
+
+void merge_void_range(VoidRange& range, const VoidRange& other) {
+  if (std::pair(other.horizon, other.base) > std::pair(range.horizon, range.base)) range = other;
+}
+
+void scan_checkpoint(Disk& disk, const std::string& path, SeriesId id, Version version, SeriesInventory& series) {
+  const std::vector<std::string> names = disk.list_directory(path);
+  if (std::find(names.begin(), names.end(), kCommitFileName) == names.end()) {
+    series.uncommitted_versions.insert(version);
+  } else if (const Outcome failure =
+                 capture_failure([&] { series.add_commit(read_commit_record(disk, path, id, version)); })) {
+    series.damaged_commits.emplace(version, failure->text);
+  }
+}
+
+// A damaged attempt record is ignored: the other nodes have the same one, and its directory's name has the generation.
+void scan_series(Disk& disk, const std::string& path, SeriesId id, SeriesInventory& series) {
+  if (series.example_path.empty()) series.example_path = path;
+  for (const std::string& name : disk.list_directory(path)) {
+    Generation generation = 0;
+    if (const std::optional<Version> version = parse_checkpoint_name(name)) {
+      generation = get_generation(*version);
+      scan_checkpoint(disk, join_path(path, name), id, *version, series);
+    } else if (const std::optional<Generation> attempt = parse_attempt_name(name)) {
+      generation = *attempt;
+      capture_failure([&] { series.add_attempt(read_attempt_record(disk, join_path(path, name), id, generation)); });
+    }
+    series.max_generation = std::max(series.max_generation, generation);
+  }
+}
+
+void merge_series(SeriesInventory& series, SeriesInventory other) {
+  if (series.example_path.empty()) series.example_path = std::move(other.example_path);
+  series.job_ids.merge(other.job_ids);
+  series.max_generation = std::max(series.max_generation, other.max_generation);
+  merge_void_range(series.void_range, other.void_range);
+  series.discarded_series.merge(other.discarded_series);
+  series.pending_discards.merge(other.pending_discards);
+  for (auto& [version, record] : other.commits) series.add_commit(std::move(record));
+  series.damaged_commits.merge(other.damaged_commits);
+  series.uncommitted_versions.merge(other.uncommitted_versions);
+  merge(series.conflict, std::move(other.conflict));
+}
+
+}  // namespace
+
+void SeriesInventory::add_attempt(const AttemptRecord& record) {
+  job_ids.insert(record.job_id);
+  max_generation = std::max(max_generation, record.generation);
+  merge_void_range(void_range, record.void_range);
+  discarded_series.insert(record.discarded_series.begin(), record.discarded_series.end());
+  pending_discards.insert(record.pending_discards.begin(), record.pending_discards.end());
+}
+
+void SeriesInventory::add_commit(CommitRecord record) {
+  job_ids.insert(record.job_id);
+  const auto existing = commits.find(record.version);
+  if (existing == commits.end()) {
+    commits.emplace(record.version, std::move(record));
+  } else if (existing->second != record) {
+    conflict = Failure{ErrorClass::kIo,
+                       format_text("conflicting job ids: jobs {:016x} and {:016x} have each written a {}",
+                                   existing->second.job_id, record.job_id, format_checkpoint_name(record.version))};
+  }
+}
+
+std::vector<Version> SeriesInventory::list_valid_versions() const {
+  std::vector<Version> versions;
+  for (auto commit = commits.rbegin(); commit != commits.rend(); ++commit) {
+    if (!void_range.contains(commit->first)) versions.push_back(commit->first);
+  }
+  return versions;
+}
+
+// A confirmed save has a commit record on every node, so a node that has its shards without one proves it unconfirmed.
+std::optional<std::string> SeriesInventory::find_lost_commit() const {
+  const std::vector<Version> valid_versions = list_valid_versions();
+  for (const auto& [version, text] : damaged_commits) {
+    const bool is_newest = valid_versions.empty() || version > valid_versions.front();
+    if (is_newest && !void_range.contains(version) && !uncommitted_versions.contains(version)) return text;
+  }
+  return std::nullopt;
+}
+
+void Inventory::scan_node_directory(Disk& disk, const std::string& directory) {
+  for (const std::string& name : disk.list_directory(directory)) {
+    if (const std::optional<SeriesId> id = parse_series_name(name))
+      scan_series(disk, join_path(directory, name), *id, series[*id]);
+  }
+}
+
+std::set<SeriesId> Inventory::list_discarded_series() const {
+  std::set<SeriesId> ids;
+  for (const auto& [id, entry] : series) ids.insert(entry.discarded_series.begin(), entry.discarded_series.end());
+  return ids;
+}
+
+void merge(Inventory& inventory, Inventory other) {
+  for (auto& [id, series] : other.series) merge_series(inventory.series[id], std::move(series));
+}
+
+}  // namespace libra::storage

@@ -1,0 +1,48 @@
+// The records that a set of node directories hold. Its size does not grow with the number of directories.
+#pragma once
+
+#include <map>
+
+#include "storage/failure.h"
+#include "storage/records.h"
+
+namespace libra::storage {
+
+struct SeriesInventory {
+  std::string example_path;
+  std::set<std::uint64_t> job_ids;
+  Generation max_generation = 0;
+  VoidRange void_range;
+  std::set<SeriesId> discarded_series;
+  std::set<SeriesId> pending_discards;
+  std::map<Version, CommitRecord> commits;
+  std::map<Version, std::string> damaged_commits;  // the error of one damaged copy
+  std::set<Version> uncommitted_versions;          // some node has the checkpoint's directory without a commit record
+  Outcome conflict;                                // two jobs have committed the same version
+
+  void add_attempt(const AttemptRecord& record);
+  void add_commit(CommitRecord record);
+
+  // The versions with an intact commit record that is not void, highest first.
+  std::vector<Version> list_valid_versions() const;
+  // The error of a commit record above all valid versions that may have been confirmed and has no intact copy.
+  std::optional<std::string> find_lost_commit() const;
+  bool has_checkpoint() const { return !list_valid_versions().empty() || find_lost_commit(); }
+
+  LIBRA_FIELDS(example_path, job_ids, max_generation, void_range, discarded_series, pending_discards, commits,
+               damaged_commits, uncommitted_versions, conflict)
+};
+
+struct Inventory {
+  std::map<SeriesId, SeriesInventory> series;
+
+  // Throws only if a directory cannot be listed.
+  void scan_node_directory(Disk& disk, const std::string& directory);
+  std::set<SeriesId> list_discarded_series() const;
+
+  LIBRA_FIELDS(series)
+};
+
+void merge(Inventory& inventory, Inventory other);
+
+}  // namespace libra::storage

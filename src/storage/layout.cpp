@@ -1,0 +1,52 @@
+#include "storage/layout.h"
+
+#include <charconv>
+
+#include "base/format.h"
+
+namespace libra::storage {
+namespace {
+
+// Returns the number after the '-' at `separator_index`, or zero.
+template <typename Number>
+Number read_number(const std::string& name, std::size_t separator_index, int base = 10) {
+  Number number = 0;
+  if (separator_index != std::string::npos) {
+    std::from_chars(name.data() + separator_index + 1, name.data() + name.size(), number, base);
+  }
+  return number;
+}
+
+template <typename Number>
+std::optional<Number> parse_name(const std::string& name, std::string (*format_name)(Number), int base = 10) {
+  const auto number = read_number<Number>(name, name.rfind('-'), base);
+  return format_name(number) == name ? std::optional(number) : std::nullopt;
+}
+
+}  // namespace
+
+std::string format_node_name(int node_index) { return format_text("node-{}", node_index); }
+std::string format_series_name(SeriesId series) { return format_text("job-{:016x}", series); }
+std::string format_attempt_name(Generation generation) { return format_text("attempt-{}", generation); }
+std::string format_shard_name(int rank) { return format_text("rank-{}", rank); }
+
+std::string format_checkpoint_name(Version version) {
+  return format_text("checkpoint-{}-{}", get_generation(version), static_cast<std::uint32_t>(version));
+}
+
+std::optional<int> parse_node_name(const std::string& name) { return parse_name(name, format_node_name); }
+std::optional<SeriesId> parse_series_name(const std::string& name) { return parse_name(name, format_series_name, 16); }
+std::optional<Generation> parse_attempt_name(const std::string& name) { return parse_name(name, format_attempt_name); }
+std::optional<int> parse_shard_name(const std::string& name) { return parse_name(name, format_shard_name); }
+
+std::optional<Version> parse_checkpoint_name(const std::string& name) {
+  const Version version =
+      compose_version(read_number<Generation>(name, name.find('-')), read_number<std::uint32_t>(name, name.rfind('-')));
+  return version != 0 && format_checkpoint_name(version) == name ? std::optional(version) : std::nullopt;
+}
+
+std::string get_checkpoint_path(const std::string& node_directory, SeriesId series, Version version) {
+  return join_path(join_path(node_directory, format_series_name(series)), format_checkpoint_name(version));
+}
+
+}  // namespace libra::storage

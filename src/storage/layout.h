@@ -1,0 +1,48 @@
+// The names in a checkpoint directory D. docs/checkpoints.md describes them.
+//
+//   D/node-I/owner                              the attempt that uses this node directory
+//   D/node-I/job-ID/attempt-G/record            AttemptRecord; temporary files are beside it
+//   D/node-I/job-ID/checkpoint-G-S/commit       CommitRecord
+//   D/node-I/job-ID/checkpoint-G-S/rank-R       a shard
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+namespace libra::storage {
+
+// A series is the checkpoints of one job and of the jobs that resume it. Its id is the first job's.
+using SeriesId = std::uint64_t;
+// Numbers the attempts of a series in ascending order, across jobs.
+using Generation = std::uint32_t;
+// The generation and the number of the save within it, from 1. Zero means no checkpoint.
+using Version = std::uint64_t;
+
+constexpr Version compose_version(Generation generation, std::uint32_t sequence) {
+  return Version{generation} << 32 | sequence;
+}
+constexpr Generation get_generation(Version version) { return static_cast<Generation>(version >> 32); }
+
+inline constexpr const char* kOwnerFileName = "owner";
+inline constexpr const char* kAttemptFileName = "record";
+inline constexpr const char* kCommitFileName = "commit";
+
+inline std::string join_path(const std::string& directory, const std::string& name) { return directory + '/' + name; }
+
+std::string format_node_name(int node_index);
+std::string format_series_name(SeriesId series);
+std::string format_attempt_name(Generation generation);
+std::string format_checkpoint_name(Version version);
+std::string format_shard_name(int rank);
+
+// Each accepts exactly the names that the matching function above returns.
+std::optional<int> parse_node_name(const std::string& name);
+std::optional<SeriesId> parse_series_name(const std::string& name);
+std::optional<Generation> parse_attempt_name(const std::string& name);
+std::optional<Version> parse_checkpoint_name(const std::string& name);
+std::optional<int> parse_shard_name(const std::string& name);
+
+std::string get_checkpoint_path(const std::string& node_directory, SeriesId series, Version version);
+
+}  // namespace libra::storage

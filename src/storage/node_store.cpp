@@ -1,0 +1,168 @@
+#include "storage/node_store.h"
+
+#include "storage/failure.h"
+
+namespace libra::storage {
+
+NodeStore::NodeStore(const Environment& environment, JobMemory& memory)
+    : disk_(environment.disk),
+      options_(environment.options),
+      memory_(memory),
+      directories_{join_path(options_.directory, format_node_name(options_.node_index))} {}
+
+void NodeStore::claim_directory() {
+  create_subdirectory(options_.directory, format_node_name(options_.node_index));
+  const std::string path = join_path(directories_.front(), kOwnerFileName);
+  disk_.remove_path(path);
+  disk_.create_file(path)->append_bytes(encode_owner());
+}
+
+// Of the nodes that share a file system the one with the lowest index adopts, so that each directory is read once.
+void NodeStore::adopt_unclaimed_directories() {
+  std::set<int> node_indices;
+  for (const std::string& name : disk_.list_directory(options_.directory)) {
+    if (const std::optional<int> node_index = parse_node_name(name)) node_indices.insert(*node_index);
+  }
+  node_indices.erase(options_.node_index);
+  for (const int node_index : node_indices) {
+    const std::string directory = join_path(options_.directory, format_node_name(node_index));
+    if (!is_claimed(directory)) {
+      directories_.push_back(directory);
+    } else if (node_index < options_.node_index) {
+      return directories_.resize(1);
+    }
+  }
+}
+
+void NodeStore::write_attempt_record(AttemptRecord record) {
+  memory_.attempt = std::move(record);
+  create_subdirectory(directories_.front(), format_series_name(get_attempt().series));
+  create_subdirectory(get_series_path(directories_.front()), format_attempt_name(get_attempt().generation));
+  create_temporary_file(kAttemptFileName)->append_bytes(encode_record(get_attempt()));
+  move_temporary_files({kAttemptFileName}, get_attempt_path());
+}
+
+void NodeStore::write_void_range(const VoidRange& range) {
+  AttemptRecord record = get_attempt();
+  record.void_range = range;
+  write_attempt_record(std::move(record));
+}
+
+void NodeStore::repair_attempt_directory() {
+  if (!disk_.list_directory(get_attempt_path()).empty()) return;
+  claim_directory();
+  write_attempt_record(get_attempt());
+}
+
+// The discards stay pending until the record is durable, so a failure here is repeated by the next save.
+void NodeStore::apply_pending_discards() {
+  const AttemptRecord previous = get_attempt();
+  if (previous.pending_discards.empty()) return;
+  AttemptRecord record = previous;
+  record.discarded_series.merge(std::exchange(record.pending_discards, {}));
+  if (const Outcome failure = capture_failure([&] { write_attempt_record(std::move(record)); })) {
+    memory_.attempt = previous;
+    throw failure->convert_to_error();
+  }
+  remove_series(previous.pending_discards);
+}
+
+std::string NodeStore::get_attempt_path() const {
+  return join_path(get_series_path(directories_.front()), format_attempt_name(get_attempt().generation));
+}
+
+std::string NodeStore::get_shard_path(Version version, int rank) const {
+  return join_path(get_version_path(version), format_shard_name(rank));
+}
+
+std::unique_ptr<WritableFile> NodeStore::create_temporary_file(const std::string& name) {
+  return disk_.create_file(get_temporary_path(name));
+}
+
+void NodeStore::publish_files(Version version, const std::vector<std::string>& names) {
+  create_subdirectory(get_series_path(directories_.front()), format_checkpoint_name(version));
+  move_temporary_files(names, get_version_path(version));
+}
+
+void NodeStore::write_commit_record(const CommitRecord& record) {
+  create_temporary_file(kCommitFileName)->append_bytes(encode_record(record));
+  publish_files(record.version, {kCommitFileName});
+}
+
+void NodeStore::remove_commit_record(Version version) {
+  remove_temporary_file(kCommitFileName);
+  disk_.remove_path(join_path(get_version_path(version), kCommitFileName));
+  disk_.sync_path(get_version_path(version));
+}
+
+void NodeStore::remove_temporary_file(const std::string& name) {
+  capture_failure([&] { disk_.remove_path(get_temporary_path(name)); });
+}
+
+void NodeStore::remove_checkpoint(Version version) { remove_directory(get_version_path(version)); }
+
+void NodeStore::remove_series(const std::set<SeriesId>& series_ids) {
+  for (const std::string& directory : directories_) {
+    for (const SeriesId series : series_ids) remove_directory(join_path(directory, format_series_name(series)));
+  }
+}
+
+void NodeStore::remove_obsolete_files(Version horizon, const std::set<Version>& kept_versions) {
+  const auto is_obsolete = [&](const std::string& name) {
+    if (const auto version = parse_checkpoint_name(name))
+      return *version < horizon && !kept_versions.contains(*version);
+    const std::optional<Generation> generation = parse_attempt_name(name);
+    return generation && *generation < get_attempt().generation;
+  };
+  for (const std::string& directory : directories_) {
+    capture_failure([&] {
+      for (const std::string& name : disk_.list_directory(get_series_path(directory))) {
+        if (is_obsolete(name)) remove_directory(join_path(get_series_path(directory), name));
+      }
+    });
+  }
+}
+
+std::string NodeStore::get_series_path(const std::string& directory) const {
+  return join_path(directory, format_series_name(get_attempt().series));
+}
+
+std::string NodeStore::get_version_path(Version version) const {
+  return get_checkpoint_path(directories_.front(), get_attempt().series, version);
+}
+
+std::string NodeStore::get_temporary_path(const std::string& name) const {
+  return join_path(get_attempt_path(), name + ".tmp");
+}
+
+Bytes NodeStore::encode_owner() const { return encode(std::pair(options_.job_id, options_.epoch)); }
+
+bool NodeStore::is_claimed(const std::string& directory) const {
+  const Bytes expected_owner = encode_owner();
+  Bytes owner(expected_owner.size());
+  const Outcome failure =
+      capture_failure([&] { disk_.open_file(join_path(directory, kOwnerFileName))->read_bytes(0, owner); });
+  return !failure && owner == expected_owner;
+}
+
+void NodeStore::create_subdirectory(const std::string& parent, const std::string& name) {
+  disk_.create_directory(join_path(parent, name));
+  disk_.sync_path(parent);
+}
+
+// All contents are durable before the first name, so a published file is never partial.
+void NodeStore::move_temporary_files(const std::vector<std::string>& names, const std::string& destination) {
+  for (const std::string& name : names) disk_.sync_path(get_temporary_path(name));
+  for (const std::string& name : names) disk_.rename_file(get_temporary_path(name), join_path(destination, name));
+  disk_.sync_path(destination);
+}
+
+// The commit record goes first, so that an interrupted removal does not look like a damaged checkpoint.
+void NodeStore::remove_directory(const std::string& path) {
+  capture_failure([&] {
+    disk_.remove_path(join_path(path, kCommitFileName));
+    disk_.remove_path(path);
+  });
+}
+
+}  // namespace libra::storage

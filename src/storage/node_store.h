@@ -1,0 +1,63 @@
+#pragma once
+
+#include "storage/environment.h"
+
+namespace libra::storage {
+
+// The files of one node during one attempt. Its writes are atomic, and durable on return.
+//
+// An agent that was replaced while it was paused can still write to a shared directory. It cannot harm its successor:
+// temporary files belong to one generation, and only versions and generations below the current one are deleted.
+class NodeStore {
+ public:
+  NodeStore(const Environment& environment, JobMemory& memory);
+
+  // Marks this node's directory as in use by this attempt.
+  void claim_directory();
+  // Once every node has claimed its own, takes charge of the visible node directories that none has claimed.
+  void adopt_unclaimed_directories();
+  // This node's directory, then the adopted ones.
+  const std::vector<std::string>& get_directories() const { return directories_; }
+
+  JobMemory& get_memory() const { return memory_; }
+  // The remaining methods need an attempt record.
+  const AttemptRecord& get_attempt() const { return *memory_.attempt; }
+  void write_attempt_record(AttemptRecord record);
+  void write_void_range(const VoidRange& range);
+  // Rewrites the attempt record if the directory has been emptied since.
+  void repair_attempt_directory();
+  // Makes the pending discards permanent and deletes their files.
+  void apply_pending_discards();
+
+  std::string get_attempt_path() const;
+  std::string get_shard_path(Version version, int rank) const;
+  std::unique_ptr<WritableFile> create_temporary_file(const std::string& name);
+  // Moves the named temporary files to the directory of the checkpoint.
+  void publish_files(Version version, const std::vector<std::string>& names);
+  void write_commit_record(const CommitRecord& record);
+  void remove_commit_record(Version version);
+
+  // Deletions ignore errors: the files stay until the next deletion.
+  void remove_temporary_file(const std::string& name);
+  void remove_checkpoint(Version version);
+  void remove_series(const std::set<SeriesId>& series_ids);
+  // Removes the earlier attempts, and the checkpoints below `horizon` that are not in `kept_versions`.
+  void remove_obsolete_files(Version horizon, const std::set<Version>& kept_versions);
+
+ private:
+  std::string get_series_path(const std::string& directory) const;
+  std::string get_version_path(Version version) const;
+  std::string get_temporary_path(const std::string& name) const;
+  Bytes encode_owner() const;
+  bool is_claimed(const std::string& directory) const;
+  void create_subdirectory(const std::string& parent, const std::string& name);
+  void move_temporary_files(const std::vector<std::string>& names, const std::string& destination);
+  void remove_directory(const std::string& path);
+
+  Disk& disk_;
+  const NodeOptions& options_;
+  JobMemory& memory_;
+  std::vector<std::string> directories_;
+};
+
+}  // namespace libra::storage

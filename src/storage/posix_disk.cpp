@@ -1,0 +1,153 @@
+#include "storage/posix_disk.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <filesystem>
+#include <system_error>
+
+#include "base/error.h"
+
+namespace libra::storage {
+namespace {
+
+// Starting writeback early overlaps it with the copy, and leaves little for the final fsync.
+constexpr std::uint64_t kWritebackByteCount = 8 * kMiB;
+
+void check_error_code(const std::error_code& code, const char* verb, const std::string& path) {
+  if (!code) return;
+  errno = code.value();
+  throw_file_error(verb, path);
+}
+
+FileDescriptor open_descriptor(const std::string& path, int flags, const char* verb) {
+  FileDescriptor descriptor(::open(path.c_str(), flags | O_CLOEXEC, kPrivateFileMode));
+  if (!descriptor) throw_file_error(verb, path);
+  return descriptor;
+}
+
+struct stat read_status(const FileDescriptor& descriptor, const std::string& path) {
+  struct stat status {};
+  if (::fstat(descriptor.get(), &status) < 0) throw_file_error("read", path);
+  return status;
+}
+
+class PosixReadableFile final : public ReadableFile {
+ public:
+  PosixReadableFile(FileDescriptor descriptor, std::string path)
+      : descriptor_(std::move(descriptor)), path_(std::move(path)) {}
+
+  const std::string& get_path() const override { return path_; }
+  std::uint64_t get_byte_count() const override { return read_status(descriptor_, path_).st_size; }
+
+  void read_bytes(std::uint64_t offset, MutableByteView destination) const override {
+    while (!destination.empty()) {
+      const ssize_t count =
+          TEMP_FAILURE_RETRY(::pread(descriptor_.get(), destination.data(), destination.size(), offset));
+      if (count < 0) throw_file_error("read", path_);
+      if (count == 0) throw_error(ErrorClass::kIo, "cannot read {}: it ends at byte {}", path_, offset);
+      offset += count;
+      destination = destination.subspan(count);
+    }
+  }
+
+ private:
+  FileDescriptor descriptor_;
+  std::string path_;
+};
+
+class PosixWritableFile final : public WritableFile {
+ public:
+  explicit PosixWritableFile(const std::string& path)
+      : descriptor_(open_descriptor(path, O_WRONLY | O_CREAT | O_TRUNC | O_NOFOLLOW | O_NONBLOCK, "create")),
+        path_(path) {}
+
+  void append_bytes(ByteView bytes) override {
+    while (!bytes.empty()) {
+      const ssize_t count = TEMP_FAILURE_RETRY(::write(descriptor_.get(), bytes.data(), bytes.size()));
+      if (count < 0) throw_file_error("write", path_);
+      byte_count_ += count;
+      bytes = bytes.subspan(count);
+    }
+    if (byte_count_ - writeback_offset_ < kWritebackByteCount) return;
+    ::sync_file_range(descriptor_.get(), writeback_offset_, byte_count_ - writeback_offset_, SYNC_FILE_RANGE_WRITE);
+    writeback_offset_ = byte_count_;
+  }
+
+ private:
+  FileDescriptor descriptor_;
+  std::string path_;
+  std::uint64_t byte_count_ = 0;
+  std::uint64_t writeback_offset_ = 0;
+};
+
+}  // namespace
+
+void throw_file_error(const char* verb, const std::string& path) {
+  const int number = errno;
+  const bool is_full = number == ENOSPC || number == EDQUOT || number == EFBIG;
+  throw_error(is_full ? ErrorClass::kNoSpace : ErrorClass::kIo, "cannot {} {}: {}", verb, path,
+              std::generic_category().message(number));
+}
+
+FileDescriptor open_regular_file(const std::string& path) {
+  FileDescriptor descriptor = open_descriptor(path, O_RDONLY | O_NONBLOCK, "open");
+  if (!S_ISREG(read_status(descriptor, path).st_mode)) throw_error(ErrorClass::kIo, "{} is not a regular file", path);
+  return descriptor;
+}
+
+std::unique_ptr<ReadableFile> adopt_file(FileDescriptor descriptor, std::string path) {
+  return std::make_unique<PosixReadableFile>(std::move(descriptor), std::move(path));
+}
+
+std::vector<std::string> PosixDisk::list_directory(const std::string& path) {
+  std::vector<std::string> names;
+  std::error_code code;
+  for (std::filesystem::directory_iterator entry(path, code), end; !code && entry != end; entry.increment(code)) {
+    names.push_back(entry->path().filename());
+  }
+  if (code.value() != ENOENT && code.value() != ENOTDIR) check_error_code(code, "list", path);
+  std::sort(names.begin(), names.end());
+  return names;
+}
+
+void PosixDisk::create_directory(const std::string& path) {
+  const auto try_create = [&] { return ::mkdir(path.c_str(), kPrivateDirectoryMode) == 0 || errno == EEXIST; };
+  if (try_create()) return;
+  const std::filesystem::path parent = std::filesystem::path(path).parent_path();
+  if (errno != ENOENT || !parent.has_relative_path()) throw_file_error("create", path);
+  create_directory(parent);
+  sync_path(parent / "..");
+  if (!try_create()) throw_file_error("create", path);
+}
+
+std::unique_ptr<ReadableFile> PosixDisk::open_file(const std::string& path) {
+  return adopt_file(open_regular_file(path), path);
+}
+
+std::unique_ptr<WritableFile> PosixDisk::create_file(const std::string& path) {
+  return std::make_unique<PosixWritableFile>(path);
+}
+
+void PosixDisk::sync_path(const std::string& path) {
+  const FileDescriptor descriptor = open_descriptor(path, O_RDONLY, "sync");
+  // EINVAL: the file system has no fsync for this kind of file, as some network file systems for directories.
+  if (TEMP_FAILURE_RETRY(::fsync(descriptor.get())) < 0 && errno != EINVAL) throw_file_error("sync", path);
+}
+
+void PosixDisk::rename_file(const std::string& source, const std::string& destination) {
+  if (::rename(source.c_str(), destination.c_str()) == 0) return;
+  if (errno != EISDIR) throw_file_error("create", destination);
+  remove_path(destination);
+  if (::rename(source.c_str(), destination.c_str()) < 0) throw_file_error("create", destination);
+}
+
+void PosixDisk::remove_path(const std::string& path) {
+  std::error_code code;
+  std::filesystem::remove_all(path, code);
+  if (code.value() != ENOTDIR) check_error_code(code, "remove", path);
+}
+
+}  // namespace libra::storage

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include "base/file_descriptor.h"
+#include "storage/disk.h"
+
+namespace libra::storage {
+
+inline constexpr mode_t kPrivateFileMode = 0600;
+inline constexpr mode_t kPrivateDirectoryMode = 0700;
+
+// Throws "cannot <verb> <path>: <text of errno>", with ErrorClass::kNoSpace if the disk or a quota is full.
+[[noreturn]] void throw_file_error(const char* verb, const std::string& path);
+
+// Throws unless `path` is a regular file, so that a FIFO or a device in its place cannot block the caller.
+FileDescriptor open_regular_file(const std::string& path);
+
+// `path` names the file in errors.
+std::unique_ptr<ReadableFile> adopt_file(FileDescriptor descriptor, std::string path);
+
+// The real file system. Only the user can access what it creates.
+class PosixDisk final : public Disk {
+ public:
+  std::vector<std::string> list_directory(const std::string& path) override;
+  // Also creates missing parents, durably.
+  void create_directory(const std::string& path) override;
+  std::unique_ptr<ReadableFile> open_file(const std::string& path) override;
+  std::unique_ptr<WritableFile> create_file(const std::string& path) override;
+  void sync_path(const std::string& path) override;
+  void rename_file(const std::string& source, const std::string& destination) override;
+  void remove_path(const std::string& path) override;
+};
+
+}  // namespace libra::storage

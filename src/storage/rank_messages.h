@@ -1,0 +1,58 @@
+// The bodies of the checkpoint messages between a rank and its agent. Each request gets one reply with its id.
+#pragma once
+
+#include "storage/records.h"
+#include "storage/save_vote.h"
+
+namespace libra::storage {
+
+// Asks for the latest confirmed checkpoint.
+struct CheckpointQuery {
+  bool is_restore = false;
+
+  LIBRA_FIELDS(is_restore)
+};
+
+// The attachment is a memory file that starts with the shard, unless the vote has a failure. The rank leaves it
+// unchanged until the reply, a SaveVerdict.
+struct SaveSubmission {
+  SaveVote vote;
+  std::uint64_t shard_size = 0;
+
+  LIBRA_FIELDS(vote, shard_size)
+};
+
+// One rank's part of a checkpoint. The attachment of the reply is the shard.
+struct ShardLocation {
+  std::int64_t step = 0;
+  std::string path;
+  ShardDigest digest;
+  std::uint32_t block_size = 0;
+
+  LIBRA_FIELDS(step, path, digest, block_size)
+};
+
+struct QueryResult {
+  std::string file_directory;  // for the rank's own files; it may not exist yet
+  std::vector<int> mapping_rank_counts;
+  Outcome failure;  // why the checkpoint cannot be restored
+  std::optional<ShardLocation> shard;
+
+  LIBRA_FIELDS(file_directory, mapping_rank_counts, failure, shard)
+};
+
+struct RankRequest {
+  std::uint64_t id = 0;
+  std::variant<CheckpointQuery, SaveSubmission> body;
+
+  LIBRA_FIELDS(id, body)
+};
+
+struct RankReply {
+  std::uint64_t id = 0;
+  std::variant<QueryResult, SaveVerdict> body;
+
+  LIBRA_FIELDS(id, body)
+};
+
+}  // namespace libra::storage

@@ -1,0 +1,42 @@
+// The frame that starts every file: a magic string, the format version, the body's size and checksum, and the body.
+#pragma once
+
+#include <array>
+
+#include "base/codec.h"
+#include "storage/disk.h"
+
+namespace libra::storage {
+
+inline constexpr std::uint32_t kFormatVersion = 1;
+inline constexpr std::size_t kFrameHeaderSize = 24;
+inline constexpr std::size_t kMaxRecordSize = 64 * kMiB;
+
+using Magic = std::array<char, 8>;
+
+// Throws "<path> is damaged: <reason>".
+[[noreturn]] void throw_damage(const std::string& path, const std::string& reason);
+
+Bytes frame_body(const Magic& magic, ByteView body);
+// Returns the verified body of the frame at the start of `file`.
+Bytes read_frame_body(const ReadableFile& file, const Magic& magic);
+
+// A Record has LIBRA_FIELDS, a constant kMagic, and check_fields(), which throws Error for a value out of range.
+template <typename Record>
+Bytes encode_record(const Record& record) {
+  return frame_body(Record::kMagic, encode(record));
+}
+
+template <typename Record>
+Record read_record(const ReadableFile& file) {
+  const Bytes body = read_frame_body(file, Record::kMagic);
+  try {
+    auto record = decode<Record>(body);
+    record.check_fields();
+    return record;
+  } catch (const Error& error) {
+    throw_damage(file.get_path(), error.what());
+  }
+}
+
+}  // namespace libra::storage

@@ -1,0 +1,60 @@
+// Decides one save at a time, in two rounds.
+//
+//   1. Store: each node makes its ranks' shards durable on itself and on its partner, and adds the ranks' votes.
+//   2. Commit: if the save is valid, each node makes the commit record durable. The result confirms the save.
+//   3. Revoke, only if round 2 failed on some node: each node removes its commit record and voids the version.
+//
+// Invariants: a commit record exists only while all its shards do, twice; an earlier checkpoint is deleted only after
+// a later one is confirmed. Cost per node: two writes of its ranks' state, and 20 bytes per rank on each tree edge.
+#pragma once
+
+#include "storage/protocol_context.h"
+#include "storage/save_vote.h"
+
+namespace libra::storage {
+
+// One rank's input to a save.
+struct RankShard {
+  SaveVote vote;
+  std::shared_ptr<const ReadableFile> file;  // may be null if the vote has a failure
+  std::uint64_t byte_count = 0;
+};
+
+// The value of round 1.
+struct StoreReport {
+  SaveVote vote;
+  Outcome failure;
+  std::map<int, ShardDigest> digests;  // by rank
+
+  LIBRA_FIELDS(vote, failure, digests)
+};
+
+void merge(StoreReport& report, StoreReport other);
+
+class SaveProtocol {
+ public:
+  // Gets the same verdict on every node. Without a failure, context.checkpoint is the new checkpoint.
+  using VerdictHandler = std::function<void(const SaveVerdict&)>;
+
+  explicit SaveProtocol(ProtocolContext& context) : context_(context), options_(context.environment.options) {}
+
+  // `shards` has this node's ranks in order. Every node calls it, after the recovery or the previous verdict.
+  void start(std::vector<RankShard> shards, VerdictHandler handler);
+
+ private:
+  void commit_shards(const StoreReport& report);
+  CommitRecord create_commit_record(const StoreReport& report) const;
+  void confirm_save();
+  void revoke_commit(const Failure& failure);
+  void abort_save(const SaveVerdict& verdict);
+  Version get_version() const { return compose_version(context_.store.get_attempt().generation, sequence_); }
+  Version get_confirmed_version() const { return context_.checkpoint ? context_.checkpoint->version : 0; }
+
+  ProtocolContext& context_;
+  const NodeOptions& options_;
+  std::uint32_t sequence_ = 0;
+  VerdictHandler handler_;
+  CommitRecord record_;
+};
+
+}  // namespace libra::storage

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "storage/failure.h"
+
+namespace libra::storage {
+
+// What one rank, or after merging a set of ranks, states about the validity of a save.
+struct SaveVote {
+  Outcome failure;
+  // The lowest and the highest step that was passed, each with one rank that passed it.
+  std::map<std::int64_t, int> step_ranks;
+  std::int64_t message_balance = 0;        // messages sent minus messages received
+  std::vector<std::uint64_t> call_digest;  // of the collective calls; sums to zero if the ranks agree
+
+  LIBRA_FIELDS(failure, step_ranks, message_balance, call_digest)
+};
+
+void merge(SaveVote& vote, SaveVote other);
+
+struct SaveVerdict {
+  Outcome failure;
+  // The nonzero sum of the digests if that is the failure, for a rank to describe. Otherwise empty.
+  std::vector<std::uint64_t> call_digest;
+
+  LIBRA_FIELDS(failure, call_digest)
+};
+
+// `vote` covers all ranks.
+SaveVerdict evaluate_vote(const SaveVote& vote);
+
+}  // namespace libra::storage

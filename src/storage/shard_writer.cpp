@@ -1,0 +1,37 @@
+#include "storage/shard_writer.h"
+
+namespace libra::storage {
+
+void ShardWriter::write_block(int source, int rank, ByteView block) {
+  Batch& batch = batches_[source];
+  if (batch.failure) return;
+  batch.failure = capture_failure([&] {
+    if (rank != batch.current_rank) open_shard(batch, rank);
+    batch.current_file->append_bytes(block);
+  });
+}
+
+Outcome ShardWriter::finish_batch(int source, const BatchEnd& end) {
+  Batch batch = std::move(batches_[source]);
+  batches_.erase(source);
+  batch.current_file.reset();
+  if (end.is_complete && !batch.failure) {
+    batch.failure = capture_failure([&] { store_.publish_files(end.version, batch.file_names); });
+    if (!batch.failure) return std::nullopt;
+  }
+  for (const std::string& name : batch.file_names) store_.remove_temporary_file(name);
+  return batch.failure;
+}
+
+// A replica can arrive before this node's ranks save, and the discarded files must make room for it.
+void ShardWriter::open_shard(Batch& batch, int rank) {
+  if (batch.file_names.empty()) {
+    store_.repair_attempt_directory();
+    store_.apply_pending_discards();
+  }
+  batch.current_rank = rank;
+  batch.file_names.push_back(format_shard_name(rank));
+  batch.current_file = store_.create_temporary_file(batch.file_names.back());
+}
+
+}  // namespace libra::storage

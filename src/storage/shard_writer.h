@@ -1,0 +1,33 @@
+#pragma once
+
+#include <map>
+
+#include "storage/node_store.h"
+#include "storage/peer_messages.h"
+
+namespace libra::storage {
+
+// Writes the batches of shards that nodes, this one included, send to this node. A batch costs one fsync per shard
+// and two of directories. After an error the rest of the batch is dropped.
+class ShardWriter {
+ public:
+  explicit ShardWriter(NodeStore& store) : store_(store) {}
+
+  void write_block(int source, int rank, ByteView block);
+  Outcome finish_batch(int source, const BatchEnd& end);
+
+ private:
+  struct Batch {
+    int current_rank = -1;
+    std::unique_ptr<WritableFile> current_file;
+    std::vector<std::string> file_names;
+    Outcome failure;
+  };
+
+  void open_shard(Batch& batch, int rank);
+
+  NodeStore& store_;
+  std::map<int, Batch> batches_;  // by source
+};
+
+}  // namespace libra::storage
