@@ -38,9 +38,11 @@ void Call::post(bool is_send, int world_rank, const TypedBuffer& buffer) {
   if (has_failed()) return post_substitute(is_send, world_rank);
   Engine& engine = get_communicator().get_engine();
   envelope_.peer = world_rank;
-  transfers_.push_back(
-      {is_send ? engine.start_send(buffer, envelope_, SendMode::kLibrary) : engine.start_receive(buffer, envelope_),
-       world_rank, is_send});
+  Transfer transfer{
+      is_send ? engine.start_send(buffer, envelope_, SendMode::kLibrary) : engine.start_receive(buffer, envelope_),
+      world_rank, is_send};
+  if (transfer.request->is_complete()) return check_completion(transfer);
+  transfers_.push_back(std::move(transfer));
 }
 
 void Call::post_substitute(bool is_send, int world_rank) const {

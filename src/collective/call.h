@@ -73,6 +73,7 @@ class Call final : public Task, public PoolAllocated {
     post(false, get_communicator().get_peer_world_rank(rank), buffer);
   }
 
+  // Counts the transfers that were not complete at once.
   std::int64_t get_posted_count() const { return retired_count_ + static_cast<std::int64_t>(transfers_.size()); }
   Wait wait_for_first(std::int64_t transfer_count) { return {*this, transfer_count}; }
   Wait wait_for_all() { return wait_for_first(get_posted_count()); }

@@ -1,25 +1,18 @@
 #include "collective/plan.h"
 
-#include <unistd.h>
-
 #include "p2p/engine.h"
 #include "transport/agent_connection.h"
 
 namespace libra {
 namespace {
 
-// Counts the host's cores and not those of this process: all ranks of a node must get the same answer.
-bool is_host_oversubscribed(const Engine& engine) {
-  static const long kCoreCount = ::sysconf(_SC_NPROCESSORS_CONF);
-  return engine.get_agent_connection().get_segment().get_configuration().host_process_count > kCoreCount;
-}
-
 Ref<Plan> create_plan(const Communicator& communicator) {
   const Engine& engine = communicator.get_engine();
   const Placement& placement = engine.get_placement();
   std::vector<int> node_indices = communicator.get_group().list_world_ranks();
   for (int& entry : node_indices) entry = placement.get_node_index(entry);
-  return make_ref<Plan>(node_indices, communicator.get_rank(), is_host_oversubscribed(engine));
+  return make_ref<Plan>(node_indices, communicator.get_rank(),
+                        engine.get_agent_connection().get_segment().is_oversubscribed());
 }
 
 }  // namespace

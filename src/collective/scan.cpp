@@ -23,12 +23,13 @@ SlotArray compute_slot_prefixes(Call& call, Reducer& reducer, const SlotArray& v
   for (std::size_t index = 0; index < program.result_slots.size(); ++index) {
     copy_bytes(result_prefixes + index * byte_count, prefixes.get_slot(program.result_slots[index]), byte_count);
   }
-  for (auto step = program.steps.rbegin(); step != program.steps.rend(); ++step) {
-    std::byte* left_prefix = prefixes.get_slot(step->left_slot);
-    std::byte* right_prefix = prefixes.get_slot(step->right_slot);
+  for (std::size_t index = program.steps.size(); index-- > 0;) {
+    const MergeProgram::Step& step = program.steps[index];
+    std::byte* left_prefix = prefixes.get_slot(step.left_slot);
+    std::byte* right_prefix = prefixes.get_slot(step.right_slot);
     copy_bytes(right_prefix, left_prefix, byte_count);
-    copy_bytes(values.get_slot(step->left_slot), right_prefix, byte_count);
-    if (!step->starts_at_rank_zero) reducer.combine(left_prefix, right_prefix, byte_count);
+    copy_bytes(values.get_slot(step.left_slot), right_prefix, byte_count);
+    if (!step.starts_at_rank_zero) reducer.combine(left_prefix, right_prefix, byte_count);
   }
   return prefixes;
 }
