@@ -1,6 +1,6 @@
 #!/bin/sh
 # Usage: install_packages.sh GROUP...
-# Installs the missing Debian or Ubuntu packages of each group: build, test or lint.
+# Installs the missing Debian or Ubuntu packages of each group: build, test, launchers or lint.
 set -eu
 
 list_packages() {
@@ -9,8 +9,10 @@ list_packages() {
       libpng-dev zlib1g-dev robin-map-dev procps ;;
     test) echo gfortran libgtest-dev libgmock-dev librapidcheck-dev libbenchmark-dev python3-pytest \
       python3-pytest-xdist iproute2 nftables ;;
+    # Debian starts a system-wide sshd with these, so `make test` leaves them out and skips their tests.
+    launchers) echo openssh-client openssh-server slurmctld slurmd slurm-client munge ;;
     lint) echo clang-format clang-tidy mypy ;;
-    *) echo "install_packages.sh: group '$1' is not build, test or lint" >&2; exit 2 ;;
+    *) echo "install_packages.sh: group '$1' is not build, test, launchers or lint" >&2; exit 2 ;;
   esac
 }
 

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "agent/attached_ranks.h"
 #include "agent/attempt.h"
 #include "agent/child_ranks.h"
 #include "agent/membership_options.h"
@@ -21,9 +22,10 @@ class Agent : public MembershipHost {
         launcher_(loop_, std::move(launcher), std::bind_front(&Agent::handle_launcher_message, this),
                   [this] { is_launcher_closed_ = true; }),
         heartbeat_timer_(loop_, kLauncherHeartbeatInterval, [this](Duration) { send_heartbeat(); }),
-        processes_(loop_, job, options.rank_descriptor_limit, std::bind_front(&Agent::send_to_launcher, this)),
-        listener_(loop_, options.key, std::move(options.listening_socket)),
-        mesh_(loop_, listener_, options.advertised_address,
+        has_shared_stderr_(!options.task_sockets.empty()),
+        processes_(create_rank_processes(options)),
+        listener_(loop_, options.key, std::move(options.endpoint.socket)),
+        mesh_(loop_, listener_, options.endpoint.address,
               {[this](const Address&, ByteView message) { handle_mesh_message(message); },
                std::bind_front(&Agent::handle_connect_error, this)}),
         usable_rendezvous_addresses_(options.rendezvous_addresses.begin(), options.rendezvous_addresses.end()),
@@ -82,9 +84,17 @@ class Agent : public MembershipHost {
         [this, bytes = Bytes(notice.begin(), notice.end())] { attempt_ ? attempt_->handle_notice(bytes) : void(); });
   }
 
-  void end_job(const JobOutcome& outcome, bool /*is_reporter*/) override { outcome_ = outcome; }
+  void end_job(const JobOutcome& outcome, bool is_reporter) override {
+    outcome_ = {outcome.exit_status, is_reporter || !has_shared_stderr_ ? outcome.text : ""};
+  }
 
  private:
+  std::unique_ptr<RankProcesses> create_rank_processes(const AgentOptions& options) {
+    if (!options.task_sockets.empty()) return std::make_unique<AttachedRanks>(loop_, options.task_sockets);
+    return std::make_unique<ChildRanks>(loop_, job_, options.rank_descriptor_limit,
+                                        std::bind_front(&Agent::send_to_launcher, this));
+  }
+
   void post_attempt_command(std::function<void()> command) {
     loop_.post([this, command = std::move(command)] { outcome_ ? void() : command(); });
   }
@@ -93,8 +103,8 @@ class Agent : public MembershipHost {
     CheckpointService* storage = checkpoint_service_ ? &*checkpoint_service_ : nullptr;
     const auto print_diagnostic = [this](const std::string& text) { send_to_launcher(Diagnostic{text}); };
     try {
-      attempt_.emplace(AgentContext{loop_, job_, listener_, membership_, processes_, storage, print_diagnostic}, roster,
-                       node_index);
+      attempt_.emplace(AgentContext{loop_, job_, listener_, membership_, *processes_, storage, print_diagnostic},
+                       roster, node_index);
     } catch (const Error& error) {
       membership_.report_cause(
           {StopKind::kInterrupt, 1, format_text("{} on node {} ({})", error.what(), node_index, get_host_name())});
@@ -132,7 +142,7 @@ class Agent : public MembershipHost {
     std::visit([this](const auto& request) { handle_request(request); }, decode<LauncherMessage>(message));
   }
 
-  void handle_request(const InputReply& reply) { processes_.handle_input_reply(reply); }
+  void handle_request(const InputReply& reply) { processes_->handle_input_reply(reply); }
 
   void handle_request(const InterruptRequest& request) {
     membership_.report_cause({StopKind::kInterrupt, request.exit_status, request.text});
@@ -147,7 +157,8 @@ class Agent : public MembershipHost {
   MessageStream launcher_;
   bool is_launcher_closed_ = false;
   ObserverTimer heartbeat_timer_;
-  ChildRanks processes_;
+  bool has_shared_stderr_;  // with the launchers of the other nodes
+  std::unique_ptr<RankProcesses> processes_;
   Listener listener_;
   Mesh mesh_;
   // Those that have not rejected the job key. Empty once any agent has been heard.

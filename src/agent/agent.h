@@ -11,13 +11,20 @@
 
 namespace libra {
 
+// A listening socket and the address under which peers reach it.
+struct Endpoint {
+  FileDescriptor socket;
+  Address address;
+};
+
 struct AgentOptions {
   int slot = 0;
   JobKey key;
-  FileDescriptor listening_socket;
-  Address advertised_address;
+  Endpoint endpoint;
   std::vector<Address> rendezvous_addresses;
   rlim_t rank_descriptor_limit = 0;
+  // By local index, the sockets of ranks that a foreign launcher has started. Empty if the agent starts the ranks.
+  std::vector<int> task_sockets;
 };
 
 // Returns when the job has ended or the launcher has closed `launcher`. The process must have no other thread.

@@ -25,8 +25,7 @@ class ChildRanks : public RankProcesses {
   void send_signal(int local_index, int signal_number) override;
   bool is_stopped(int local_index) const override;
   void kill_remaining_processes() override;
-
-  void handle_input_reply(const InputReply& reply);
+  void handle_input_reply(const InputReply& reply) override;
 
  private:
   struct Child {

@@ -5,11 +5,18 @@
 #include <string>
 #include <variant>
 
+#include "agent/job_description.h"
 #include "membership/job.h"
 
 namespace libra {
 
 inline constexpr Duration kLauncherHeartbeatInterval = std::chrono::seconds(1);
+
+// The silence after which a launcher and an agent consider each other lost.
+inline Duration get_launcher_silence_timeout(const JobDescription& job) {
+  if (job.failure_timeout_s == 0) return std::chrono::years(1);
+  return std::max(convert_to_duration(job.failure_timeout_s), 4 * kLauncherHeartbeatInterval);
+}
 
 struct AgentHeartbeat {
   LIBRA_FIELDS()

@@ -21,7 +21,7 @@ JobOptions create_membership_options(const JobDescription& job, const AgentOptio
   JobOptions options{.placement = job.placement,
                      .spare_count = job.spare_count,
                      .slot = agent.slot,
-                     .address = format_address(agent.advertised_address),
+                     .address = format_address(agent.endpoint.address),
                      .host_name = get_host_name(),
                      .parameter_digest = compute_parameter_digest(job),
                      .max_restarts = job.max_restarts,

@@ -3,7 +3,7 @@
 #include <functional>
 #include <optional>
 
-#include "membership/job.h"
+#include "agent/launcher_protocol.h"
 #include "transport/node_segment.h"
 
 namespace libra {
@@ -30,6 +30,8 @@ class RankProcesses {
   virtual bool is_stopped(int local_index) const = 0;
   // Kills what remains of the ranks and their descendants. No exit handler runs afterwards.
   virtual void kill_remaining_processes() = 0;
+  // Only ranks whose stdin comes from the launcher request input.
+  virtual void handle_input_reply(const InputReply& /*reply*/) {}
 };
 
 }  // namespace libra

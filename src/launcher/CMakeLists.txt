@@ -1,5 +1,5 @@
 libra_add_module(launcher libra_agent)
-target_compile_definitions(libra_launcher PRIVATE LIBRA_VERSION="${PROJECT_VERSION}")
+target_compile_definitions(libra_launcher PUBLIC LIBRA_VERSION="${PROJECT_VERSION}")
 
 if(NOT EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/../membership/CMakeLists.txt OR NOT EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/../agent/checkpoint_service.cpp)
   return()

@@ -15,10 +15,31 @@
 namespace libra {
 namespace {
 
-void listen_at(AgentOptions& agent, const Address& address) {
-  agent.listening_socket =
-      open_listening_socket(is_loopback(address) ? address : create_wildcard_address(address.port));
-  agent.advertised_address = {address.host, get_socket_address(agent.listening_socket).port};
+std::string find_default_interface() {
+  std::ifstream routes("/proc/net/route");
+  for (std::string line; std::getline(routes, line);) {
+    const std::vector<std::string> fields = split_text(line, " \t");
+    if (fields.size() > 1 && fields[1] == "00000000") return fields[0];
+  }
+  return "";
+}
+
+// Returns an address under which unknown hosts can probably reach this one, or loopback if there is none.
+Address find_external_address() {
+  ifaddrs* list = nullptr;
+  check_system_call(::getifaddrs(&list), "list the network interfaces");
+  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> owner(list, ::freeifaddrs);
+  const std::string default_interface = find_default_interface();
+  Address address = create_loopback_address();
+  for (const ifaddrs* entry = list; entry != nullptr; entry = entry->ifa_next) {
+    if (entry->ifa_addr == nullptr || entry->ifa_addr->sa_family != AF_INET || (entry->ifa_flags & IFF_UP) == 0)
+      continue;
+    std::array<char, NI_MAXHOST> text{};
+    ::getnameinfo(entry->ifa_addr, sizeof(sockaddr_in), text.data(), text.size(), nullptr, 0, NI_NUMERICHOST);
+    if (entry->ifa_name == default_interface) return resolve_host(text.data(), 0);
+    if (is_loopback(address)) address = resolve_host(text.data(), 0);
+  }
+  return address;
 }
 
 // Debian maps the host's own name to 127.0.1.1, while the other hosts resolve it to an external address.
@@ -47,25 +68,20 @@ void try_each(const std::vector<Item>& items, std::size_t max_success_count, Act
 
 bool try_rendezvous_port(AgentOptions& agent, const Address& address) {
   try {
-    if (is_local_address(address)) listen_at(agent, address);
+    if (is_local_address(address)) agent.endpoint = open_endpoint(address);
   } catch (const Error&) {
     return false;  // Another agent on this host has the port.
   }
-  return static_cast<bool>(agent.listening_socket);
-}
-
-std::string find_default_interface() {
-  std::ifstream routes("/proc/net/route");
-  for (std::string line; std::getline(routes, line);) {
-    const std::vector<std::string> fields = split_text(line, " \t");
-    if (fields.size() > 1 && fields[1] == "00000000") return fields[0];
-  }
-  return "";
+  return static_cast<bool>(agent.endpoint.socket);
 }
 
 }  // namespace
 
-void open_agent_endpoint(AgentOptions& agent, const Address& host) { listen_at(agent, {host.host, 0}); }
+Endpoint open_endpoint(const Address& address) {
+  FileDescriptor socket = open_listening_socket(is_loopback(address) ? address : create_wildcard_address(address.port));
+  const std::uint16_t port = get_socket_address(socket).port;
+  return {std::move(socket), {address.host, port}};
+}
 
 void open_join_endpoint(AgentOptions& agent, const std::string& rendezvous) {
   std::vector<Address>& addresses = agent.rendezvous_addresses;
@@ -75,24 +91,18 @@ void open_join_endpoint(AgentOptions& agent, const std::string& rendezvous) {
   for (std::size_t offset = 0; offset < addresses.size(); ++offset) {
     if (try_rendezvous_port(agent, addresses[(agent.slot + offset) % addresses.size()])) return;
   }
-  try_each(addresses, 1, [&](const Address& address) { open_agent_endpoint(agent, find_local_address(address)); });
+  try_each(addresses, 1, [&](const Address& address) { agent.endpoint = open_endpoint(find_local_address(address)); });
 }
 
-Address find_external_address() {
-  ifaddrs* list = nullptr;
-  check_system_call(::getifaddrs(&list), "list the network interfaces");
-  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> owner(list, ::freeifaddrs);
-  const std::string default_interface = find_default_interface();
-  Address address = create_loopback_address();
-  for (const ifaddrs* entry = list; entry != nullptr; entry = entry->ifa_next) {
-    if (entry->ifa_addr == nullptr || entry->ifa_addr->sa_family != AF_INET || (entry->ifa_flags & IFF_UP) == 0)
-      continue;
-    std::array<char, NI_MAXHOST> text{};
-    ::getnameinfo(entry->ifa_addr, sizeof(sockaddr_in), text.data(), text.size(), nullptr, 0, NI_NUMERICHOST);
-    if (entry->ifa_name == default_interface) return resolve_host(text.data(), 0);
-    if (is_loopback(address)) address = resolve_host(text.data(), 0);
+Address find_launch_address() {
+  if (const auto launch_host = find_variable("SLURM_LAUNCH_NODE_IPADDR")) {
+    const Address address = resolve_host(*launch_host, 0);
+    // srun can reach its own node through loopback, which the other nodes cannot use.
+    if (!is_loopback(address) || find_variable("SLURMD_NODENAME") != get_host_name()) return address;
+  } else if (const auto fields = split_text(find_variable("SSH_CONNECTION").value_or(""), " "); !fields.empty()) {
+    return resolve_host(fields.front(), 0);
   }
-  return address;
+  return find_external_address();
 }
 
 }  // namespace libra

@@ -5,14 +5,14 @@
 
 namespace libra {
 
-// Listens on a free port: on loopback if `host` is a loopback address, and otherwise on every interface.
-void open_agent_endpoint(AgentOptions& agent, const Address& host);
+// Listens on loopback if `address` is a loopback address, and otherwise on every interface. Port 0 selects a free one.
+Endpoint open_endpoint(const Address& address);
 
 // Resolves `rendezvous`, a list of HOST:PORT. The agent takes one of those ports if it belongs to this host and is
 // free, and otherwise advertises the local address of its route to the rendezvous host.
 void open_join_endpoint(AgentOptions& agent, const std::string& rendezvous);
 
-// Returns an address under which other hosts can reach this one, without knowing them; loopback if there is none.
-Address find_external_address();
+// Returns the address of the host that started this process through srun or ssh, or else an address of this host.
+Address find_launch_address();
 
 }  // namespace libra

@@ -10,7 +10,6 @@ namespace libra {
 namespace {
 
 constexpr Duration kObservationInterval = std::chrono::milliseconds(250);
-constexpr Duration kMinSilenceTimeout = 3 * kLauncherHeartbeatInterval;
 
 }  // namespace
 
@@ -75,11 +74,19 @@ void AgentGroup::handle_message(int agent_index, const AgentMessage& message) {
 }
 
 void AgentGroup::observe_agents(Duration observed_time) {
-  const Duration timeout = std::max(convert_to_duration(job_.failure_timeout_s), kMinSilenceTimeout);
+  const Duration timeout = get_launcher_silence_timeout(job_);
   for (AgentState& agent : agents_) {
     agent.silence += observed_time;
     // An agent with an outcome is silent while it writes its remaining output.
-    if (has_outcome_ && !agent.outcome && agent.silence > timeout && job_.failure_timeout_s > 0) kill_agent(agent);
+    if (has_outcome_ && !agent.outcome && agent.silence > timeout && !agent.is_closed) kill_agent(agent);
+  }
+  const Duration remote_timeout = timeout + convert_to_duration(job_.restart_timeout_s);
+  const auto is_lost = [&](const AgentState& agent) {
+    return agent.pid == 0 && (agent.is_closed || agent.silence > remote_timeout);
+  };
+  if (!has_ended_ && std::ranges::all_of(agents_, is_lost) && (has_outcome_ || has_heard_all_agents())) {
+    kill_agents(
+        {1, format_text("every remaining node has been unreachable for {:.0f} s", convert_to_seconds(remote_timeout))});
   }
   check_for_end();
 }

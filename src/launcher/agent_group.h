@@ -1,7 +1,8 @@
 // The launcher's view of its agents: their control streams, their exits and their outcomes.
 //
 // The group ends when every agent has exited. Once any agent has reported an outcome, one that has been silent for the
-// failure timeout is killed, so that a paused or lost node does not keep the launcher waiting.
+// failure timeout is killed, so that a paused or lost node does not keep the launcher waiting. A launcher that
+// hears no remote agent gives up after the restart timeout.
 #pragma once
 
 #include <deque>

@@ -13,23 +13,15 @@ namespace {
 constexpr int kDescriptorsPerRank = 4;
 constexpr int kBaseDescriptorCount = 200;
 
-// The agent ends through its launcher. A signal that is sent to the agent itself is a failure of the node, except those
-// that batch systems send to every process of a job.
-void set_up_agent_signals() {
-  sigset_t no_signals;
-  ::sigemptyset(&no_signals);
-  for (const int signal_number : {SIGUSR1, SIGUSR2}) ::signal(signal_number, SIG_IGN);
-  ::sigprocmask(SIG_SETMASK, &no_signals, nullptr);
-  // A stopped agent must notice the exit of its launcher too.
-  ::prctl(PR_SET_PDEATHSIG, SIGCONT);
-}
-
 void set_up_agent_descriptors(const JobDescription& job, const AgentOptions& options, const DuplexDescriptors& control,
                               const OutputDescriptors& output) {
   ::dup2(open_null_device().get(), STDIN_FILENO);
   ::dup2(output.output.get(), STDOUT_FILENO);
   ::dup2(output.get_error_descriptor(), STDERR_FILENO);
-  close_private_descriptors({options.listening_socket.get(), control.read_end.get(), control.write_end.get()});
+  std::vector<int> kept_descriptors = options.task_sockets;
+  kept_descriptors.insert(kept_descriptors.end(),
+                          {options.endpoint.socket.get(), control.read_end.get(), control.write_end.get()});
+  close_private_descriptors(kept_descriptors);
   reserve_descriptor_table(kBaseDescriptorCount + kDescriptorsPerRank * job.placement.get_local_rank_count(0));
 }
 
@@ -39,7 +31,8 @@ void set_up_agent_descriptors(const JobDescription& job, const AgentOptions& opt
   try {
     ::setpgid(0, 0);
     ::prctl(PR_SET_NAME, "libra-agent");
-    set_up_agent_signals();
+    // A stopped agent must notice the exit of its launcher too.
+    ::prctl(PR_SET_PDEATHSIG, SIGCONT);
     set_up_agent_descriptors(job, options, control, output);
     run_agent(job, std::move(options), std::move(control));
     std::_Exit(0);

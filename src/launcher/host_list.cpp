@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <set>
 #include <sstream>
 
 #include "base/bytes.h"
@@ -31,10 +32,13 @@ Host parse_host(const std::string& entry, const std::string& source) {
   return host;
 }
 
-// Other attributes, such as max_slots and ifhn, have no meaning here.
 void apply_attribute(Host& host, const std::string& name, const std::string& value, const std::string& source) {
-  if (name == "slots" || name == "cpu" || name == "count")
+  static const std::set<std::string> kIgnoredNames{"max_slots", "max-slots", "slots-max", "ifhn", "binding"};
+  if (name == "slots" || name == "cpu" || name == "count") {
     host.slot_count = parse_count(source + ": " + name, value, 1);
+  } else if (!kIgnoredNames.contains(name)) {
+    throw_error(ErrorClass::kArgument, "{}: unknown attribute {}", source, name);
+  }
 }
 
 // Removes the comment and the white space around each "=".

@@ -12,29 +12,29 @@ constexpr Duration kExitTimeout = std::chrono::seconds(2);
 // Lets SIGSTOP reach the ranks of other hosts before the launcher stops.
 constexpr Duration kSuspendDelay = std::chrono::milliseconds(100);
 
-}  // namespace
-
-std::vector<int> block_launcher_signals() {
+std::vector<int> list_handled_signals() {
   std::vector<int> signal_numbers{SIGINT, SIGTERM, SIGQUIT, SIGUSR1, SIGUSR2, SIGTSTP, SIGCONT, SIGCHLD};
   if (!is_signal_ignored(SIGHUP)) signal_numbers.push_back(SIGHUP);  // nohup
-  ::signal(SIGCHLD, SIG_DFL);
-  for (const int signal_number : {SIGPIPE, SIGTTIN}) ::signal(signal_number, SIG_IGN);
-  block_signals(signal_numbers);
   return signal_numbers;
 }
+
+}  // namespace
 
 Launcher::Launcher(EventLoop& loop, const JobDescription& job, std::vector<AgentHandle> agents)
     : loop_(loop),
       job_(job),
-      signal_reader_(loop, block_launcher_signals(), [this](int signal_number) { handle_signal(signal_number); }),
+      signal_reader_(loop, list_handled_signals(), [this](int signal_number) { handle_signal(signal_number); }),
       output_([this](int error_number) { loop_.post([this, error_number] { handle_output_error(error_number); }); }),
       input_(loop, job.max_restarts > 0 ? InputReader::kMaxReplaySize : 0),
       agents_(
           loop, job,
           {std::bind_front(&Launcher::handle_diagnostic, this), std::bind_front(&Launcher::handle_input_request, this),
            std::bind_front(&Launcher::handle_job_end, this)}),
+      finish_timer_(loop, [this] { finish_job(); }),
       exit_timer_(loop, [this] { handle_exit_timeout(); }),
       suspend_timer_(loop, [] { ::kill(::getpid(), SIGSTOP); }) {
+  become_subreaper();
+  ::signal(SIGTTIN, SIG_IGN);
   for (AgentHandle& agent : agents) {
     output_.add_child(std::move(agent.output));
     agents_.add_agent(std::move(agent));
@@ -46,9 +46,11 @@ void Launcher::add_helper(pid_t pid, OutputDescriptors output, std::function<voi
   helpers_[pid] = std::move(on_exit);
 }
 
-int Launcher::run() {
+int Launcher::run(std::function<void()> on_job_end) {
+  on_job_end_ = std::move(on_job_end);
+  reap_children();
   loop_.run();
-  return *exit_status_;
+  return outcome_->exit_status;
 }
 
 void Launcher::handle_signal(int signal_number) {
@@ -75,7 +77,7 @@ void Launcher::forward_signal(int signal_number) {
 
 void Launcher::interrupt_job(int exit_status, const std::string& text) {
   Duration timeout = kExitTimeout;
-  if (interrupt_ || exit_status_) {
+  if (interrupt_ || outcome_) {
     forward_signal(SIGKILL);
   } else {
     interrupt_ = {exit_status, text};
@@ -92,6 +94,7 @@ void Launcher::reap_children() {
     if (const auto helper = helpers_.extract(event->pid)) helper.mapped()(event->wait_status);
     has_lost_agent |= agents_.handle_child_exit(event->pid, event->wait_status) && event->wait_status != 0;
   }
+  if (helpers_.empty() && finish_timer_.is_running()) finish_timer_.start_after({});
   if (has_lost_agent)
     kill_descendants([this](pid_t pid) { return agents_.is_running_agent(pid) || helpers_.contains(pid); });
 }
@@ -117,16 +120,23 @@ void Launcher::handle_input_request(int agent_index, const InputRequest& request
 void Launcher::handle_output_error(int error_number) {
   if (error_number != EPIPE) {
     output_.print_message(format_text("cannot write to stdout: {}; output is discarded", std::strerror(error_number)));
-  } else if (!interrupt_ && !exit_status_) {
+  } else if (!interrupt_ && !outcome_) {
     interrupt_job(get_signal_exit_status(SIGPIPE), "");
   }
 }
 
 void Launcher::handle_job_end(const JobOutcome& outcome) {
-  exit_status_ = outcome.exit_status;
+  outcome_ = outcome;
+  exit_timer_.cancel();
+  if (on_job_end_) on_job_end_();
+  // srun needs a moment to complete its job step.
+  finish_timer_.start_after(helpers_.empty() ? Duration::zero() : kExitTimeout);
+}
+
+void Launcher::finish_job() {
   kill_descendants();
-  output_.flush([this, text = outcome.text] {
-    output_.print_message(text);
+  output_.flush([this] {
+    output_.print_message(outcome_->text);
     output_.flush([this] { loop_.stop(); });
   });
   if (interrupt_) exit_timer_.start_after(kExitTimeout);
@@ -134,7 +144,7 @@ void Launcher::handle_job_end(const JobOutcome& outcome) {
 
 void Launcher::handle_exit_timeout() {
   // A forwarder thread that is blocked in a write cannot be joined.
-  if (exit_status_) std::_Exit(*exit_status_);
+  if (outcome_) std::_Exit(outcome_->exit_status);
   abort_job(*interrupt_);
 }
 

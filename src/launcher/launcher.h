@@ -10,9 +10,6 @@
 
 namespace libra {
 
-// Blocks the signals that a Launcher handles, so that none is lost before it exists, and returns them.
-std::vector<int> block_launcher_signals();
-
 class Launcher {
  public:
   // The process must have no other thread.
@@ -22,8 +19,8 @@ class Launcher {
   void add_helper(pid_t pid, OutputDescriptors output, std::function<void(int wait_status)> on_exit);
   // Kills the agents and ends with `outcome`.
   void abort_job(const JobOutcome& outcome) { agents_.kill_agents(outcome); }
-  // Returns the exit status of the job once its output is written.
-  int run();
+  // Returns the exit status of the job once its output is written. `on_job_end` runs before the helpers are killed.
+  int run(std::function<void()> on_job_end = {});
 
  private:
   void handle_signal(int signal_number);
@@ -34,6 +31,7 @@ class Launcher {
   void handle_input_request(int agent_index, const InputRequest& request);
   void handle_output_error(int error_number);
   void handle_job_end(const JobOutcome& outcome);
+  void finish_job();
   void handle_exit_timeout();
 
   EventLoop& loop_;
@@ -46,7 +44,9 @@ class Launcher {
   std::uint64_t diagnostic_epoch_ = 0;
   std::uint64_t input_epoch_ = 0;
   std::optional<JobOutcome> interrupt_;
-  std::optional<int> exit_status_;
+  std::optional<JobOutcome> outcome_;
+  std::function<void()> on_job_end_;
+  Timer finish_timer_;
   Timer exit_timer_;
   Timer suspend_timer_;
 };

@@ -18,9 +18,11 @@ int run_local_job(const JobDescription& job, rlim_t rank_descriptor_limit) {
   std::vector<Address> rendezvous_addresses;
   std::vector<AgentHandle> agents;
   for (int slot = 0; slot < job.get_slot_count(); ++slot) {
-    AgentOptions options{.slot = slot, .key = key, .rank_descriptor_limit = rank_descriptor_limit};
-    open_agent_endpoint(options, create_loopback_address());
-    if (slot == 0) rendezvous_addresses.push_back(options.advertised_address);
+    AgentOptions options{.slot = slot,
+                         .key = key,
+                         .endpoint = open_endpoint(create_loopback_address()),
+                         .rank_descriptor_limit = rank_descriptor_limit};
+    if (slot == 0) rendezvous_addresses.push_back(options.endpoint.address);
     options.rendezvous_addresses = rendezvous_addresses;
     agents.push_back(fork_agent(job, std::move(options)));
   }
@@ -32,6 +34,10 @@ int run_join_node(const JobDescription& job, const CommandLine& command, rlim_t 
                        .key = read_job_key(*command.key_file),
                        .rank_descriptor_limit = rank_descriptor_limit};
   open_join_endpoint(options, *command.rendezvous);
+  return run_single_agent(job, std::move(options));
+}
+
+int run_single_agent(const JobDescription& job, AgentOptions options) {
   std::vector<AgentHandle> agents;
   agents.push_back(fork_agent(job, std::move(options)));
   return supervise_agents(job, std::move(agents));

@@ -1,29 +1,42 @@
 #include <cstdio>
 
 #include "agent/child_ranks.h"
+#include "launcher/attached_launch.h"
 #include "launcher/job_plan.h"
-#include "launcher/launcher.h"
 #include "launcher/local_launch.h"
+#include "launcher/parse_number.h"
+#include "launcher/relay.h"
+#include "launcher/relay_protocol.h"
+#include "launcher/remote_launch.h"
 #include "process/descriptors.h"
-#include "process/process_tree.h"
+#include "transport/foreign_launcher.h"
 
 namespace libra {
 namespace {
 
 constexpr int kUsageStatus = 2;
 
+int run_job(const CommandLine& command, rlim_t rank_descriptor_limit) {
+  const JobPlan plan = plan_job(command, list_slurm_hosts());
+  const bool is_remote = plan.mode == LaunchMode::kSsh || plan.mode == LaunchMode::kSlurm;
+  if (is_remote) return run_remote_job(plan, command.ssh_command);
+  for (const Program& program : plan.job.programs) locate_program(program);
+  if (plan.mode == LaunchMode::kJoin) return run_join_node(plan.job, command, rank_descriptor_limit);
+  return run_local_job(plan.job, rank_descriptor_limit);
+}
+
 int run_mpiexec(const std::vector<std::string>& arguments) {
   ensure_standard_descriptors();
-  const CommandLine command = parse_command_line(arguments);
-  if (command.information) return std::fputs(command.information->c_str(), stdout) < 0 ? 1 : 0;
-  const JobPlan plan = plan_job(command, list_slurm_hosts());
-  for (const Program& program : plan.job.programs) locate_program(program);
   const rlim_t rank_descriptor_limit = raise_descriptor_limit().rlim_cur;
-  become_subreaper();
-  block_launcher_signals();
-  if (plan.mode == LaunchMode::kJoin) return run_join_node(plan.job, command, rank_descriptor_limit);
-  if (plan.mode != LaunchMode::kLocal) throw_error(ErrorClass::kArgument, "other hosts need the join mode");
-  return run_local_job(plan.job, rank_descriptor_limit);
+  for (const int signal_number : {SIGPIPE, SIGUSR1, SIGUSR2}) ::signal(signal_number, SIG_IGN);
+  ::signal(SIGCHLD, SIG_DFL);
+  if (arguments.size() == 2 && arguments[1] == kRelayOption) return run_relay(rank_descriptor_limit);
+  if (arguments.size() == 3 && arguments[1] == kAttachTaskOption) {
+    return run_task_helper(FileDescriptor(parse_count(kAttachTaskOption, arguments[2], 0)));
+  }
+  const CommandLine command = parse_command_line(arguments);
+  if (!command.information) return run_job(command, rank_descriptor_limit);
+  return std::fputs(command.information->c_str(), stdout) < 0 ? 1 : 0;
 }
 
 }  // namespace

@@ -20,12 +20,6 @@ Pipe create_pipe() {
   return {FileDescriptor(ends[0]), FileDescriptor(ends[1])};
 }
 
-std::pair<FileDescriptor, FileDescriptor> create_stream_pair() {
-  std::array<int, 2> ends{};
-  check_system_call(::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()), "create a socket pair");
-  return {FileDescriptor(ends[0]), FileDescriptor(ends[1])};
-}
-
 FileDescriptor open_null_device() {
   return FileDescriptor(check_system_call(::open("/dev/null", O_RDWR | O_CLOEXEC), "open /dev/null"));
 }
@@ -41,10 +35,19 @@ bool is_same_file(int first_descriptor, int second_descriptor) {
          first.st_dev == second.st_dev && first.st_ino == second.st_ino;
 }
 
-FileDescriptor duplicate_above_shell_range(int descriptor) {
-  constexpr int kFirstNumber = 10;
-  return FileDescriptor(
-      check_system_call(::fcntl(descriptor, F_DUPFD_CLOEXEC, kFirstNumber), "duplicate a descriptor"));
+ucred get_peer_credentials(int unix_socket) {
+  ucred credentials{};
+  socklen_t size = sizeof credentials;
+  check_system_call(::getsockopt(unix_socket, SOL_SOCKET, SO_PEERCRED, &credentials, &size), "get SO_PEERCRED");
+  return credentials;
+}
+
+bool wait_until_readable(int descriptor, TimePoint deadline) {
+  constexpr int kPollIntervalMs = 100;
+  for (pollfd request{descriptor, POLLIN, 0}; ::poll(&request, 1, kPollIntervalMs) <= 0;) {
+    if (Clock::now() >= deadline) return false;
+  }
+  return true;
 }
 
 void close_private_descriptors(const std::vector<int>& kept_descriptors) {

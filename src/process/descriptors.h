@@ -1,11 +1,12 @@
 #pragma once
 
 #include <sys/resource.h>
+#include <sys/socket.h>
 
 #include <string_view>
-#include <utility>
 #include <vector>
 
+#include "base/clock.h"
 #include "base/file_descriptor.h"
 
 namespace libra {
@@ -16,13 +17,14 @@ struct Pipe {
 };
 
 Pipe create_pipe();
-std::pair<FileDescriptor, FileDescriptor> create_stream_pair();
 FileDescriptor open_null_device();
 void make_nonblocking(int descriptor);
 bool is_same_file(int first_descriptor, int second_descriptor);
 
-// Returns a duplicate whose number is above those that a shell script can redirect (0 to 9).
-FileDescriptor duplicate_above_shell_range(int descriptor);
+ucred get_peer_credentials(int unix_socket);
+
+// Returns false at `deadline`.
+bool wait_until_readable(int descriptor, TimePoint deadline);
 
 // In a forked child, closes the descriptors that an exec would close, except `kept_descriptors`.
 void close_private_descriptors(const std::vector<int>& kept_descriptors);

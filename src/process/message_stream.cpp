@@ -14,6 +14,11 @@ std::pair<DuplexDescriptors, DuplexDescriptors> create_duplex_pair() {
           DuplexDescriptors{std::move(forward.read_end), std::move(backward.write_end)}};
 }
 
+std::string frame_message(ByteView message) {
+  const Bytes frame = encode(message);
+  return {reinterpret_cast<const char*>(frame.data()), frame.size()};
+}
+
 MessageStream::MessageStream(EventLoop& loop, DuplexDescriptors descriptors, std::function<void(ByteView)> on_message,
                              std::function<void()> on_closed)
     : source_(std::move(descriptors.read_end)),
@@ -21,11 +26,6 @@ MessageStream::MessageStream(EventLoop& loop, DuplexDescriptors descriptors, std
       on_message_(std::move(on_message)),
       on_closed_(std::move(on_closed)) {
   watch_.emplace(loop, source_.get(), EPOLLIN, [this](std::uint32_t) { read_messages(); });
-}
-
-void MessageStream::send_message(const Bytes& message) {
-  const Bytes frame = encode(message);
-  writer_.write_bytes({reinterpret_cast<const char*>(frame.data()), frame.size()});
 }
 
 void MessageStream::read_messages() {

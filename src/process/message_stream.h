@@ -16,6 +16,9 @@ struct DuplexDescriptors {
 
 std::pair<DuplexDescriptors, DuplexDescriptors> create_duplex_pair();
 
+// Returns the bytes that a MessageStream writes for `message`.
+std::string frame_message(ByteView message);
+
 // Exchanges length-prefixed messages without blocking.
 class MessageStream {
  public:
@@ -23,7 +26,7 @@ class MessageStream {
   MessageStream(EventLoop& loop, DuplexDescriptors descriptors, std::function<void(ByteView)> on_message,
                 std::function<void()> on_closed);
 
-  void send_message(const Bytes& message);
+  void send_message(ByteView message) { writer_.write_bytes(frame_message(message)); }
   bool is_flushed() const { return writer_.is_flushed(); }
 
  private:

@@ -8,19 +8,14 @@ namespace libra {
 namespace {
 
 FileDescriptor open_signal_descriptor(const std::vector<int>& signal_numbers) {
-  const sigset_t signals = block_signals(signal_numbers);
-  return FileDescriptor(check_system_call(::signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC), "signalfd"));
-}
-
-}  // namespace
-
-sigset_t block_signals(const std::vector<int>& signal_numbers) {
   sigset_t signals;
   ::sigemptyset(&signals);
   for (const int signal_number : signal_numbers) ::sigaddset(&signals, signal_number);
   ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-  return signals;
+  return FileDescriptor(check_system_call(::signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC), "signalfd"));
 }
+
+}  // namespace
 
 bool is_signal_ignored(int signal_number) {
   struct sigaction action {};

@@ -9,9 +9,6 @@
 
 namespace libra {
 
-// Threads inherit the mask, so call it before any thread starts.
-sigset_t block_signals(const std::vector<int>& signal_numbers);
-
 bool is_signal_ignored(int signal_number);
 
 // Blocks signals and handles them on an event loop. Create it before any thread starts.

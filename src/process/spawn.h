@@ -15,7 +15,7 @@ struct SpawnOptions {
   std::string executable_path;
   std::vector<std::string> arguments;
   std::vector<std::string> environment;
-  // They become descriptors 0, 1 and 2 of the child. Each is above 2.
+  // They become descriptors 0, 1 and 2 of the child. Each is above 2 or has that number already.
   std::array<int, 3> standard_descriptors{};
   // They stay open in the child under the same numbers.
   std::vector<int> inherited_descriptors;

@@ -4,6 +4,7 @@
 #include <exception>
 
 #include "collective/collectives.h"
+#include "transport/foreign_launcher.h"
 
 namespace libra {
 namespace {
@@ -84,6 +85,7 @@ void terminate_rank(const TerminationNotice& notice) {
   } else if (!notice.text.empty()) {
     std::fprintf(stderr, "libra: %s\n", notice.text.c_str());
   }
+  wait_for_foreign_job_end();
   std::_Exit(notice.exit_status);
 }
 

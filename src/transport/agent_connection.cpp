@@ -6,6 +6,8 @@
 #include <csignal>
 #include <cstdlib>
 
+#include "transport/foreign_launcher.h"
+
 namespace libra {
 namespace {
 
@@ -27,6 +29,7 @@ FileDescriptor take_inherited_descriptor(const char* variable) {
 }
 
 NodeSegment open_segment() {
+  attach_to_foreign_launcher();
   if (std::getenv(kSegmentDescriptorVariable) == nullptr) return NodeSegment::create({Placement::create_even(1, 1)});
   FileDescriptor memory = take_inherited_descriptor(kSegmentDescriptorVariable);
   return NodeSegment::attach(std::move(memory), take_inherited_descriptor(kDoorbellDescriptorVariable));
@@ -36,7 +39,7 @@ NodeSegment open_segment() {
 [[noreturn]] void run_heartbeat(RankStatus* status, int control_descriptor) {
   for (pollfd control{control_descriptor, 0, 0};; status->heartbeat_count.fetch_add(1, std::memory_order_relaxed)) {
     if (::poll(&control, 1, kHeartbeatIntervalMs) <= 0) continue;
-    if ((control.revents & POLLHUP) != 0) ::kill(::getpid(), SIGKILL);
+    if ((control.revents & POLLHUP) != 0 && !is_waiting_for_foreign_job_end()) ::kill(::getpid(), SIGKILL);
     control.fd = -1;  // The program closed the descriptor.
   }
 }

@@ -1,6 +1,7 @@
 #include "bindings/glue/attribute.h"
 
 #include <climits>
+#include <cstdlib>
 
 #include "bindings/arguments.h"
 #include "bindings/error_codes.h"
@@ -14,6 +15,8 @@ const int* find_predefined_attribute(int key_id) {
   static constexpr int kIoRank = MPI_ANY_SOURCE;
   static constexpr int kHostRank = MPI_PROC_NULL;
   static constexpr int kZero = 0;
+  static const char* const kProgramIndexText = std::getenv("LIBRA_APPNUM");
+  static const int kProgramIndex = kProgramIndexText != nullptr ? std::atoi(kProgramIndexText) : 0;
   static const int kUniverseSize = get_runtime().get_world().get_size();
   switch (key_id) {
     case MPI_TAG_UB:
@@ -23,8 +26,9 @@ const int* find_predefined_attribute(int key_id) {
     case MPI_HOST:
       return &kHostRank;
     case MPI_WTIME_IS_GLOBAL:
-    case MPI_APPNUM:
       return &kZero;
+    case MPI_APPNUM:
+      return &kProgramIndex;
     case MPI_LASTUSEDCODE:
       return &get_last_used_code();
     case MPI_UNIVERSE_SIZE:

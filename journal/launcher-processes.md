@@ -1,0 +1,34 @@
+# The launcher and its agents
+
+## Problem
+However a job ends, `kill -9` included, no process may stay behind, and a blocked stdout must not delay a heartbeat.
+
+## Options
+1. One process per node that is both launcher and agent. `PR_SET_PDEATHSIG` ends its ranks, but nothing ends what a
+   rank's wrapper script started once that process is killed.
+2. A launcher that forks the agents; both are child subreapers (chosen). Whichever is killed, the other inherits the
+   orphans and kills them. Only killing both at once can leave a process, and then only one that is neither a rank nor
+   has called `MPI_Init`.
+3. A cgroup or PID namespace per job. It needs privileges that users of shared clusters lack.
+
+## Decisions
+- Agents are forked without an exec, so 512 virtual nodes do not parse options or load libraries 512 times. The launcher
+  therefore starts its threads after the last fork.
+- Ranks start by `clone(CLONE_VM | CLONE_VFORK)`, one per iteration of the event loop. `posix_spawn` cannot set the parent
+  death signal, and a loop over all ranks would hold up heartbeats on a loaded core.
+- The agent's parent death signal is SIGCONT, not SIGKILL: it has to run in order to kill its descendants, even if stopped.
+- Output passes two forwarder threads, the agent's and the launcher's. Agents that wrote to a shared stdout directly would
+  interleave lines above `PIPE_BUF`, and would block for good on a full pipe after the launcher's death.
+- An agent that loses its launcher exits silently. The first plan was to flood an interrupt, but in join mode a host that
+  kills all its processes would then end the whole job whenever the launcher happened to die first.
+- A closed stdout (EPIPE) ends the job. The first version discarded the output, so `mpiexec yes | head` never ended.
+  Other write errors, such as a full disk, still only discard output.
+- stdin is pulled by offset. A pushed stream cannot give the same input to a restarted rank 0, least of all on a spare.
+- An exit with status 0 before `MPI_Init` is a failure only if another rank calls `MPI_Init`. Treating it as one at once
+  breaks `mpiexec hostname`; never doing so hangs the other ranks.
+
+## Loading Libra into a binary built for MPICH
+`mpicc_abi` writes a `DT_RPATH`, which beats `LD_LIBRARY_PATH`: every rank would run as a one-rank MPICH job. `LD_PRELOAD`
+would load Libra into every shell. An `LD_AUDIT` library of two functions and no dependencies changes only that look-up.
+Its first version skipped run-path candidates and relied on `LD_LIBRARY_PATH`, which breaks under a wrapper script that
+overwrites that variable; it now returns the absolute path.

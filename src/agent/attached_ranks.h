@@ -1,0 +1,37 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "agent/rank_processes.h"
+#include "network/event_loop.h"
+#include "transport/control_socket.h"
+
+namespace libra {
+
+// Ranks that a foreign launcher has started and that wait in MPI_Init (see transport/foreign_launcher.h). They serve
+// one attempt. A rank has exited when it closes its socket.
+class AttachedRanks : public RankProcesses {
+ public:
+  // Takes ownership of `sockets`, which is ordered by local index.
+  AttachedRanks(EventLoop& loop, const std::vector<int>& sockets);
+
+  void start_rank(const RankStart& start, ExitHandler on_exit) override;
+  void send_signal(int local_index, int signal_number) override;
+  bool is_stopped(int local_index) const override;
+  void kill_remaining_processes() override;
+
+ private:
+  struct Task {
+    explicit Task(FileDescriptor descriptor);
+
+    ControlSocket socket;
+    pid_t pid;
+    std::optional<Watch> exit_watch;  // while the rank runs
+  };
+
+  EventLoop& loop_;
+  std::deque<Task> tasks_;
+};
+
+}  // namespace libra

@@ -1,0 +1,98 @@
+#include "launcher/attached_launch.h"
+
+#include <sodium.h>
+
+#include "launcher/agent_endpoint.h"
+#include "launcher/job_plan.h"
+#include "launcher/local_launch.h"
+#include "launcher/parse_number.h"
+#include "launcher/pmi_client.h"
+#include "launcher/task_gathering.h"
+#include "network/socket.h"
+#include "transport/control_socket.h"
+
+namespace libra {
+namespace {
+
+int read_count_variable(const std::string& name) { return parse_count(name, find_variable(name).value_or(""), 0); }
+
+JobDescription read_job_options() {
+  std::vector<std::string> arguments = split_text("mpiexec " + find_variable("LIBRA_OPTIONS").value_or(""), " \t\n");
+  arguments.emplace_back("program");
+  try {
+    JobDescription job = plan_job(parse_command_line(arguments), {}).job;
+    job.spare_count = job.max_restarts = 0;
+    job.resume_command.clear();
+    return job;
+  } catch (const Error& error) {
+    throw_error(ErrorClass::kArgument, "LIBRA_OPTIONS: {}", error.what());
+  }
+}
+
+void publish_job(PmiClient& pmi, const JobDescription& job, AgentOptions& agent) {
+  agent.key = generate_job_key();
+  const int node_count = job.placement.get_node_count();
+  agent.endpoint =
+      open_endpoint(node_count == 1 ? create_loopback_address() : find_local_address(find_launch_address()));
+  std::array<char, 2 * sizeof(JobKey) + 1> key_text{};
+  pmi.put_value("libra-key",
+                ::sodium_bin2hex(key_text.data(), key_text.size(), agent.key.bytes.data(), sizeof(JobKey)));
+  pmi.put_value("libra-rendezvous", format_address(agent.endpoint.address));
+  agent.rendezvous_addresses = {agent.endpoint.address};
+}
+
+void look_up_job(PmiClient& pmi, AgentOptions& agent) {
+  const std::string key_text = pmi.get_value("libra-key");
+  ::sodium_hex2bin(agent.key.bytes.data(), sizeof(JobKey), key_text.data(), key_text.size(), nullptr, nullptr, nullptr);
+  agent.rendezvous_addresses = {resolve_address(pmi.get_value("libra-rendezvous"))};
+  agent.endpoint = open_endpoint(find_local_address(agent.rendezvous_addresses.front()));
+}
+
+int run_node(PmiClient& pmi, const JobDescription& job, int node_index, int task_socket, TimePoint deadline) {
+  AgentOptions agent{.slot = node_index};
+  const TaskCollector collector;
+  pmi.put_value(format_text("libra-node-{}", node_index), collector.get_name());
+  if (node_index == 0) publish_job(pmi, job, agent);
+  pmi.wait_at_barrier();
+  if (node_index != 0) look_up_job(pmi, agent);
+  pmi.finalize();
+  // These stay open until this process has printed the outcome, which keeps the ranks from exiting.
+  std::vector<FileDescriptor> task_sockets(job.placement.get_local_rank_count(node_index));
+  task_sockets.front().reset(::dup(task_socket));
+  collector.collect_tasks(task_sockets, deadline);
+  for (const FileDescriptor& socket : task_sockets) agent.task_sockets.push_back(socket.get());
+  return run_single_agent(job, std::move(agent));
+}
+
+int attach_task(int task_socket) {
+  JobDescription job = read_job_options();
+  const TimePoint deadline = Clock::now() + convert_to_duration(job.join_timeout_s);
+  PmiClient pmi(FileDescriptor(read_count_variable("PMI_FD")), deadline);
+  job.placement = parse_process_mapping(pmi.get_value("PMI_process_mapping"), read_count_variable("PMI_SIZE"));
+  const int rank = read_count_variable("PMI_RANK");
+  if (rank >= job.placement.get_rank_count())
+    throw_error(ErrorClass::kOther, "PMI_RANK={} is not below PMI_SIZE", rank);
+  const int node_index = job.placement.get_node_index(rank);
+  const int local_index = rank - job.placement.get_first_rank(node_index);
+  if (local_index == 0) return run_node(pmi, job, node_index, task_socket, deadline);
+  pmi.wait_at_barrier();
+  submit_task(pmi.get_value(format_text("libra-node-{}", node_index)), local_index, task_socket);
+  pmi.finalize();
+  return 0;
+}
+
+}  // namespace
+
+int run_task_helper(FileDescriptor task_socket) {
+  if (check_system_call(::fork(), "create the helper process") > 0) return 0;
+  ::setpgid(0, 0);
+  const ControlSocket socket(std::move(task_socket));
+  try {
+    return attach_task(socket.get_descriptor());
+  } catch (const Error& error) {
+    socket.send_message(ControlService::kAttachment, encode(std::string(error.what())));
+    return 1;
+  }
+}
+
+}  // namespace libra

@@ -1,0 +1,94 @@
+// The messages between a launcher and the relay that runs beside each remote agent. They travel on a Mesh of their own,
+// which may lose them, so each is repeated until it is answered. No ssh session is involved once a relay has started.
+#pragma once
+
+#include <variant>
+
+#include "agent/job_description.h"
+#include "network/address.h"
+#include "network/job_key.h"
+
+namespace libra {
+
+// The command line of a relay is "mpiexec --relay". It reads a RelayBootstrap from stdin.
+inline constexpr const char* kRelayOption = "--relay";
+inline constexpr Duration kRelayRetryInterval = std::chrono::milliseconds(500);
+
+struct RemoteHost {
+  int slot = 0;
+  std::string name;
+
+  LIBRA_FIELDS(slot, name)
+};
+
+struct RelayBootstrap {
+  std::string version = LIBRA_VERSION;
+  JobDescription job;
+  JobKey key;
+  Address launcher_address;  // a wildcard host if the relay must derive it from its environment
+  std::string working_directory;
+  Environment environment;
+  bool has_merged_output = false;
+  std::vector<std::string> ssh_command;
+  // This host, then those that it must start. Empty under srun, which starts all of them.
+  std::vector<RemoteHost> hosts;
+
+  LIBRA_FIELDS(version, job, key, launcher_address, working_directory, environment, has_merged_output, ssh_command,
+               hosts)
+};
+
+// From a relay.
+struct RelayHello {
+  Address agent_address;
+
+  LIBRA_FIELDS(agent_address)
+};
+
+// From a relay that cannot start its agent or its subtree. The answer is a RelayShutdown.
+struct RelayError {
+  std::string text;
+
+  LIBRA_FIELDS(text)
+};
+
+// The answer to a hello, once the relay of slot 0 has sent one.
+struct RelayWelcome {
+  Address rendezvous_address;
+
+  LIBRA_FIELDS(rendezvous_address)
+};
+
+// The job has ended. If this message is lost, the relay learns it from refused connections.
+struct RelayShutdown {
+  LIBRA_FIELDS()
+};
+
+// The streams of an agent. Only kControl also flows towards the agent.
+enum class StreamId : std::uint8_t { kControl, kOutput, kError };
+
+struct StreamChunk {
+  StreamId stream = StreamId::kControl;
+  std::uint64_t sequence = 0;
+  std::string bytes;  // empty at the end of the stream
+
+  LIBRA_FIELDS(stream, sequence, bytes)
+};
+
+struct StreamAcknowledgement {
+  StreamId stream = StreamId::kControl;
+  std::uint64_t sequence = 0;
+
+  LIBRA_FIELDS(stream, sequence)
+};
+
+using RelayMessage =
+    std::variant<RelayHello, RelayError, RelayWelcome, RelayShutdown, StreamChunk, StreamAcknowledgement>;
+
+struct RelayPacket {
+  int slot = 0;
+  RelayMessage message;
+
+  LIBRA_FIELDS(slot, message)
+};
+
+}  // namespace libra

@@ -1,0 +1,61 @@
+// Carries a pipe across a lossy transport by stop and wait. One chunk is in flight, and the receiver acknowledges it
+// once its own pipe has taken it, so each end holds one chunk and a slow reader throttles the writer.
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "launcher/relay_protocol.h"
+#include "process/stream_writer.h"
+
+namespace libra {
+
+using RelaySender = std::function<void(const RelayMessage&)>;
+
+class StreamSender {
+ public:
+  StreamSender(EventLoop& loop, StreamId stream, FileDescriptor pipe, RelaySender send);
+
+  void handle_acknowledgement(const StreamAcknowledgement& acknowledgement);
+  // Repeats the chunk in flight if the previous call already found it there.
+  void retransmit_chunk();
+  // While `descriptor` is not -1, the pipe is copied to it instead, after a copy of the chunk in flight.
+  void divert_stream(int descriptor);
+
+  // Whether the receiver has acknowledged the end of the stream.
+  bool is_finished() const { return !pipe_ && !chunk_ && has_sent_end_; }
+  bool has_read_end() const { return !pipe_; }
+
+ private:
+  void read_pipe();
+  void advance_stream();
+  void send_chunk(std::string bytes);
+
+  EventLoop& loop_;
+  StreamId stream_;
+  FileDescriptor pipe_;
+  RelaySender send_;
+  std::uint64_t next_sequence_ = 0;
+  std::optional<StreamChunk> chunk_;
+  bool is_chunk_overdue_ = false;
+  bool has_sent_end_ = false;
+  int diversion_ = -1;
+  std::optional<Watch> watch_;
+};
+
+class StreamReceiver {
+ public:
+  StreamReceiver(EventLoop& loop, StreamId stream, FileDescriptor pipe, RelaySender send);
+
+  void handle_chunk(const StreamChunk& chunk);
+
+ private:
+  void acknowledge_last_chunk() const { send_(StreamAcknowledgement{stream_, next_sequence_ - 1}); }
+
+  StreamId stream_;
+  RelaySender send_;
+  std::uint64_t next_sequence_ = 0;
+  StreamWriter writer_;
+};
+
+}  // namespace libra

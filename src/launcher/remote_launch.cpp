@@ -1,0 +1,150 @@
+#include "launcher/remote_launch.h"
+
+#include <filesystem>
+
+#include "launcher/agent_endpoint.h"
+#include "launcher/launcher.h"
+#include "launcher/relay_hub.h"
+#include "launcher/ssh_tree.h"
+#include "network/socket.h"
+
+namespace libra {
+namespace {
+
+constexpr std::size_t kMaxListedHostCount = 10;
+
+// Returns the wildcard address if only the relays can tell, as for an alias in the ssh configuration.
+Address select_launcher_address(const JobPlan& plan) {
+  if (plan.mode == LaunchMode::kSlurm) return create_wildcard_address();
+  try {
+    for (const std::string& name : plan.host_names) {
+      if (is_own_host_name(name)) continue;
+      const Address address = resolve_host(name.substr(name.find('@') + 1), 1);
+      if (!is_loopback(address)) return find_local_address(address);
+    }
+  } catch (const Error&) {
+    return create_wildcard_address();
+  }
+  return create_loopback_address();
+}
+
+// Variables that describe the login session or the host stay as the remote side sets them.
+Environment list_exported_variables() {
+  Environment environment = copy_environment();
+  std::erase_if(environment, [](const auto& variable) {
+    const std::string& name = variable.first;
+    return name.starts_with("SSH_") || name.starts_with("XDG_") || name == "HOSTNAME" || name == "DISPLAY";
+  });
+  return environment;
+}
+
+class RemoteLaunch {
+ public:
+  RemoteLaunch(const JobPlan& plan, Endpoint endpoint)
+      : plan_(plan),
+        bootstrap_{.job = plan.job,
+                   .key = generate_job_key(),
+                   .launcher_address = endpoint.address,
+                   .working_directory = std::filesystem::current_path(),
+                   .has_merged_output = is_output_merged()},
+        hub_(loop_, bootstrap_.key, std::move(endpoint), [this](const std::string& text) { abort_launch(text); }),
+        launcher_(loop_, plan.job, add_agents()),
+        join_timer_(loop_, [this] { check_for_missing_hosts(); }) {}
+
+  int run(const std::string& ssh_command) {
+    plan_.mode == LaunchMode::kSlurm ? start_job_step() : start_ssh_tree(ssh_command);
+    join_timer_.start_after(convert_to_duration(plan_.job.join_timeout_s));
+    return launcher_.run([this] { hub_.shut_down_relays(); });
+  }
+
+ private:
+  std::vector<AgentHandle> add_agents() {
+    std::vector<AgentHandle> agents;
+    agents.reserve(plan_.host_names.size());
+    for (const std::string& name : plan_.host_names) agents.push_back(hub_.add_agent(name));
+    return agents;
+  }
+
+  // `start` receives the descriptors for stdout and stderr.
+  void start_helper(const std::function<pid_t(int, int)>& start, std::function<void(int wait_status)> on_exit) {
+    OutputPipes pipes = create_output_pipes();
+    const pid_t pid = start(pipes.write_ends.output.get(), pipes.write_ends.get_error_descriptor());
+    launcher_.add_helper(pid, std::move(pipes.read_ends), std::move(on_exit));
+  }
+
+  void start_ssh_tree(const std::string& ssh_command) {
+    bootstrap_.environment = list_exported_variables();
+    bootstrap_.ssh_command = split_text(ssh_command, " \t");
+    if (bootstrap_.ssh_command.empty()) throw_error(ErrorClass::kArgument, "--ssh-command has an empty value");
+    std::vector<RemoteHost> remote_hosts;
+    for (int slot = 0; slot < std::ssize(plan_.host_names); ++slot) {
+      const RemoteHost host{slot, plan_.host_names[slot]};
+      is_own_host_name(host.name) ? start_hosts({host}) : remote_hosts.push_back(host);
+    }
+    for (const std::vector<RemoteHost>& subtree : split_into_subtrees(remote_hosts)) start_hosts(subtree);
+  }
+
+  void start_hosts(const std::vector<RemoteHost>& hosts) {
+    bootstrap_.hosts = hosts;
+    const std::string& name = hosts.front().name;
+    const bool is_local = is_own_host_name(name);
+    start_helper(
+        [&](int output, int error) {
+          return is_local ? start_relays({}, false, bootstrap_, output, error)
+                          : start_subtree(bootstrap_, output, error);
+        },
+        [this, name, command = is_local ? "mpiexec" : bootstrap_.ssh_command.front()](int wait_status) {
+          if (wait_status != 0) abort_launch(describe_start_failure(command, name, wait_status));
+        });
+  }
+
+  // The step gets all cores of its nodes, and outlives the loss of one.
+  void start_job_step() {
+    const std::size_t node_count = plan_.host_names.size();
+    std::string node_list;
+    for (const std::string& name : plan_.host_names) node_list += (node_list.empty() ? "" : ",") + name;
+    const auto command = split_text(
+        format_text("srun --nodes={0} --ntasks={0} --ntasks-per-node=1 --nodelist={1} --no-kill --kill-on-bad-exit=0 "
+                    "--wait=0 --whole --overlap --cpu-bind=none --mpi=none --input=all --export=ALL",
+                    node_count, node_list),
+        " ");
+    start_helper([&](int output, int error) { return start_relays(command, false, bootstrap_, output, error); },
+                 [this](int wait_status) {
+                   const std::vector<int> slots = hub_.list_missing_slots();
+                   if (!slots.empty()) abort_launch(describe_start_failure("srun", format_hosts(slots), wait_status));
+                 });
+  }
+
+  void check_for_missing_hosts() {
+    std::vector<int> slots = hub_.list_missing_slots();
+    std::erase_if(slots, [this](int slot) { return slot >= plan_.job.placement.get_node_count(); });
+    if (slots.empty()) return;
+    abort_launch(
+        format_text("no agent started on {} within --join-timeout={}", format_hosts(slots), plan_.job.join_timeout_s));
+  }
+
+  std::string format_hosts(const std::vector<int>& slots) const {
+    std::string text;
+    for (const int slot : std::span(slots).first(std::min(slots.size(), kMaxListedHostCount))) {
+      text += (text.empty() ? "" : ",") + plan_.host_names[slot];
+    }
+    return slots.size() > kMaxListedHostCount ? format_text("{},... ({} hosts)", text, slots.size()) : text;
+  }
+
+  void abort_launch(const std::string& text) { launcher_.abort_job({1, text}); }
+
+  const JobPlan& plan_;
+  EventLoop loop_;
+  RelayBootstrap bootstrap_;
+  RelayHub hub_;
+  Launcher launcher_;
+  Timer join_timer_;
+};
+
+}  // namespace
+
+int run_remote_job(const JobPlan& plan, const std::string& ssh_command) {
+  return RemoteLaunch(plan, open_endpoint(select_launcher_address(plan))).run(ssh_command);
+}
+
+}  // namespace libra

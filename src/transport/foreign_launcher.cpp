@@ -1,0 +1,115 @@
+#include "transport/foreign_launcher.h"
+
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <poll.h>
+#include <spawn.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
+
+#include <array>
+#include <atomic>
+#include <cstdio>
+#include <cstdlib>
+#include <filesystem>
+
+#include "transport/control_socket.h"
+
+namespace libra {
+namespace {
+
+int attached_descriptor = -1;
+pid_t attached_pid = 0;
+std::atomic<bool> is_waiting = false;
+
+int read_number(const char* variable) {
+  const char* value = std::getenv(variable);
+  return value != nullptr ? std::atoi(value) : 0;
+}
+
+void reject_unsupported_launcher() {
+  const auto reject = [](const char* variable) {
+    throw_error(ErrorClass::kOther,
+                "{}={} comes from a launcher that Libra does not support; use Libra's mpiexec or srun --mpi=pmi2",
+                variable, std::getenv(variable));
+  };
+  for (const char* variable : {"OMPI_COMM_WORLD_SIZE", "MV2_COMM_WORLD_SIZE", "PMI_SIZE", "SLURM_STEP_NUM_TASKS"}) {
+    if (read_number(variable) == 1) return;
+    if (read_number(variable) > 1) reject(variable);
+  }
+  for (const char* variable : {"PMIX_RANK", "PMI_RANK", "PMI_PORT", "PALS_RANKID", "ALPS_APP_PE"}) {
+    if (std::getenv(variable) != nullptr) reject(variable);
+  }
+}
+
+std::string locate_mpiexec() {
+  Dl_info library{};
+  ::dladdr(&attached_descriptor, &library);
+  std::error_code error;
+  return std::filesystem::canonical(library.dli_fname, error).parent_path() / LIBRA_RELATIVE_BINARY_DIR / "mpiexec";
+}
+
+// The helper forks and exits at once, so the program never sees a child that it did not start.
+void start_helper(int descriptor) {
+  std::string path = locate_mpiexec();
+  std::string descriptor_text = std::to_string(descriptor);
+  const std::array<char*, 4> arguments{path.data(), const_cast<char*>(kAttachTaskOption), descriptor_text.data()};
+  ::fcntl(descriptor, F_SETFD, 0);
+  pid_t pid = 0;
+  errno = ::posix_spawn(&pid, path.c_str(), nullptr, nullptr, arguments.data(), environ);
+  if (errno != 0) throw_system_error("cannot execute " + path);
+  TEMP_FAILURE_RETRY(::waitpid(pid, nullptr, 0));
+}
+
+std::optional<ControlMessage> wait_for_message(ControlSocket& socket) {
+  while (!socket.is_closed()) {
+    pollfd request{socket.get_descriptor(), POLLIN, 0};
+    ::poll(&request, 1, -1);
+    if (auto message = socket.receive_message()) return message;
+  }
+  return std::nullopt;
+}
+
+void receive_descriptor(ControlSocket& socket, const char* variable) {
+  std::optional<ControlMessage> message = wait_for_message(socket);
+  if (!message) throw_error(ErrorClass::kOther, "the job ended before this rank could start");
+  if (!message->attachment) throw_error(ErrorClass::kOther, "{}", decode<std::string>(message->body));
+  ::setenv(variable, std::to_string(message->attachment.release()).c_str(), 1);
+}
+
+ControlSocket connect_to_helper() {
+  auto [rank_end, helper_end] = ControlSocket::create_pair();
+  start_helper(helper_end.get_descriptor());
+  ::close(read_number("PMI_FD"));
+  return std::move(rank_end);
+}
+
+// It runs after the program's exit handlers and static destructors, which may call MPI_Finalize.
+[[gnu::destructor]] void handle_process_exit() { wait_for_foreign_job_end(); }
+
+}  // namespace
+
+void attach_to_foreign_launcher() {
+  // An agent has started this process, or the rank that is its ancestor.
+  if (std::getenv("LIBRA_RANK") != nullptr) return;
+  if (std::getenv("PMI_FD") == nullptr || read_number("PMI_SIZE") <= 1) return reject_unsupported_launcher();
+  ControlSocket socket = connect_to_helper();
+  for (const char* variable : {kSegmentDescriptorVariable, kDoorbellDescriptorVariable, kControlDescriptorVariable}) {
+    receive_descriptor(socket, variable);
+  }
+  ::setenv("LIBRA_RANK", std::to_string(read_number("PMI_RANK")).c_str(), 1);
+  attached_descriptor = check_system_call(::fcntl(socket.get_descriptor(), F_DUPFD_CLOEXEC, 0), "duplicate a socket");
+  attached_pid = ::getpid();
+}
+
+void wait_for_foreign_job_end() {
+  if (attached_pid != ::getpid() || is_waiting.exchange(true)) return;
+  std::fflush(nullptr);
+  ::shutdown(attached_descriptor, SHUT_WR);
+  ControlSocket socket{FileDescriptor(attached_descriptor)};
+  wait_for_message(socket);
+}
+
+bool is_waiting_for_foreign_job_end() { return is_waiting; }
+
+}  // namespace libra

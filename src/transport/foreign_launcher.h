@@ -1,0 +1,20 @@
+// Ranks that another launcher starts. Under one that speaks PMI-1, such as `srun --mpi=pmi2`, each rank runs mpiexec
+// as a helper, and the helpers of each node start an agent. Under any other, MPI_Init fails.
+#pragma once
+
+namespace libra {
+
+// The helper's command line is "mpiexec --attach-task DESCRIPTOR". Over that ControlSocket the rank receives three
+// kAttachment messages, with the segment, the doorbell and its control socket, or one whose body is an error text.
+inline constexpr const char* kAttachTaskOption = "--attach-task";
+
+// Sets the environment variables that an agent would have set, if a foreign launcher started this process as one of
+// several ranks. Throws Error if that launcher is not supported.
+void attach_to_foreign_launcher();
+
+// A foreign launcher kills the agent once the ranks of its node have exited, so each rank waits here for the end of the
+// job. Does nothing under mpiexec.
+void wait_for_foreign_job_end();
+bool is_waiting_for_foreign_job_end();
+
+}  // namespace libra

@@ -1,0 +1,135 @@
+"""Standard streams, signals and the exit status."""
+
+import hashlib
+import os
+import random
+import signal
+import subprocess
+
+import pytest
+
+from support.processes import read_process_info
+from support.supervised import SUPERVISED
+from support.waiting import wait_until
+
+INPUT = random.Random(1).randbytes(3_000_000)
+
+
+@pytest.mark.parametrize("node_count", [1, 3])
+def test_lines_are_not_interleaved(runner, node_count):
+    script = 'yes "$(head -c 9000 /dev/zero | tr "\\0" $LIBRA_RANK)" | head -n 300; echo "error $LIBRA_RANK" >&2'
+    result = runner.run_mpiexec("-n", 6, "--virtual-nodes", node_count, "sh", "-c", script)
+    assert sorted(result.stdout.splitlines()) == [str(rank) * 9000 for rank in range(6) for _ in range(300)]
+    assert sorted(result.stderr.splitlines()) == [f"error {rank}" for rank in range(6)]
+
+
+def test_merged_streams_keep_their_order(runner):
+    script = "for i in $(seq 200); do echo out $i; echo err $i >&2; done"
+    result = runner.run_mpiexec("sh", "-c", script, stderr=subprocess.STDOUT)
+    assert result.stdout == "".join(f"out {index}\nerr {index}\n" for index in range(1, 201))
+
+
+def test_prompt_appears_before_the_input(runner):
+    job = runner.start_mpiexec("sh", "-c", 'printf "name: "; read name; printf $name', stdin=subprocess.PIPE)
+    job.wait_for_output("name: ")
+    job.process.communicate(b"juno\n")
+    assert job.wait().stdout == "name: juno"
+
+
+def test_binary_input_and_output_are_unchanged(runner):
+    job = runner.start_mpiexec("-n", 4, "--virtual-nodes", 2, "cat", stdin=subprocess.PIPE)
+    job.process.communicate(INPUT)
+    assert job.wait().exit_status == 0
+    assert job.stdout_path.read_bytes() == INPUT
+
+
+@pytest.mark.parametrize("is_file", [False, True])
+def test_each_attempt_reads_the_whole_input(runner, tmp_path, is_file):
+    (tmp_path / "input").write_bytes(INPUT)
+    arguments = ["--max-restarts", 1, "sh", "-c", "sha256sum; test $LIBRA_RESTART_COUNT = 1"]
+    with (tmp_path / "input").open("rb") as file:
+        job = runner.start_mpiexec(*arguments, stdin=file if is_file else subprocess.PIPE)
+    job.process.communicate(None if is_file else INPUT)
+    result = job.wait()
+    assert (result.exit_status, result.stdout) == (0, f"{hashlib.sha256(INPUT).hexdigest()}  -\n" * 2)
+
+
+def test_open_input_does_not_delay_the_exit(runner):
+    job = runner.start_mpiexec("true", stdin=subprocess.PIPE)
+    assert job.wait().exit_status == 0
+
+
+def test_closed_output_ends_the_job(runner):
+    job = runner.start_mpiexec("-n", 2, "yes", stdout=subprocess.PIPE)
+    assert job.process.stdout.readline() == b"y\n"
+    job.process.stdout.close()
+    assert job.wait().exit_status == 128 + signal.SIGPIPE
+
+
+def test_full_output_device_does_not_end_the_job(runner):
+    with open("/dev/full", "wb") as device:
+        result = runner.run_mpiexec("sh", "-c", "echo a; sleep 0.3; echo finished >&2", stdout=device)
+    assert result.exit_status == 0
+    assert "cannot write to stdout: No space left on device" in result.stderr
+    assert "finished" in result.stderr
+
+
+def test_status_after_finalize_is_the_job_status_and_no_failure(runner):
+    result = runner.run_mpiexec("-n", 4, "--virtual-nodes", 2, "--max-restarts", 1, SUPERVISED, "late_status", 3)
+    assert (result.exit_status, result.stdout.count("done")) == (7, 4)
+
+
+def start_trapping_job(runner, action, *options):
+    script = f"trap '{action}' INT TERM HUP USR1; echo ready; while :; do sleep 0.05; done 2>/dev/null"
+    job = runner.start_mpiexec("-n", 4, "--virtual-nodes", 2, "--max-restarts", 1, *options, "sh", "-c", script)
+    job.wait_for_output("ready", 4)
+    return job
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM])
+def test_signal_reaches_every_rank_and_ends_the_job(runner, signal_number):
+    job = start_trapping_job(runner, "sleep 0.3; echo handled; exit 1")
+    job.process.send_signal(signal_number)
+    result = job.wait()
+    assert (result.exit_status, result.stdout.count("handled")) == (128 + signal_number, 4)
+    assert result.stderr.count(f"interrupted by signal {signal_number}") == 1
+    assert result.stdout.count("ready") == 4
+
+
+def test_user_signal_is_only_forwarded(runner):
+    job = start_trapping_job(runner, "echo handled; exit 0")
+    job.process.send_signal(signal.SIGUSR1)
+    result = job.wait()
+    assert (result.exit_status, result.stdout.count("handled")) == (0, 4)
+
+
+def test_ranks_that_ignore_a_signal_are_killed_after_the_grace_period(runner):
+    job = start_trapping_job(runner, "", "--grace-period", 0.5)
+    job.process.terminate()
+    assert job.wait().exit_status == 128 + signal.SIGTERM
+
+
+def test_second_signal_skips_the_grace_period(runner):
+    job = start_trapping_job(runner, "echo handled", "--grace-period", 1000)
+    job.process.terminate()
+    job.wait_for_output("handled", 4)
+    job.process.terminate()
+    assert job.wait().exit_status == 128 + signal.SIGTERM
+
+
+def test_signal_ends_a_job_whose_output_is_blocked(runner):
+    job = runner.start_mpiexec("-n", 2, "--grace-period", 0.5, "yes", stdout=subprocess.PIPE)
+    job.process.stdout.readline()
+    job.process.terminate()
+    assert job.wait().exit_status == 128 + signal.SIGTERM
+
+
+def test_terminal_stop_suspends_the_ranks(runner, tmp_path):
+    job = runner.start_mpiexec("-n", 2, SUPERVISED, "run", 0, tmp_path / "stop")
+    job.wait_for_output("ready", 2)
+    job.process.send_signal(signal.SIGTSTP)
+    pids = [job.process.pid, job.find_rank(0).pid, job.find_rank(1).pid]
+    wait_until(lambda: all(read_process_info(pid).state == "T" for pid in pids), "the job to stop")
+    (tmp_path / "stop").touch()
+    os.kill(job.process.pid, signal.SIGCONT)
+    assert job.wait().exit_status == 0

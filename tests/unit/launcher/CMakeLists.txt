@@ -1,0 +1,1 @@
+libra_add_test(launcher_test libra_launcher)
