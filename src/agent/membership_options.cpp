@@ -1,8 +1,8 @@
 #include "agent/membership_options.h"
 
-#include <xxhash.h>
-
 #include <random>
+
+#include "base/checksum.h"
 
 namespace libra {
 namespace {
@@ -11,7 +11,7 @@ namespace {
 std::uint64_t compute_parameter_digest(const JobDescription& job) {
   const Bytes bytes = encode(std::tuple(job.placement, job.spare_count, job.checkpoint_directory.empty(),
                                         job.max_restarts, job.failure_timeout_s, job.is_strict_send));
-  return XXH3_64bits(bytes.data(), bytes.size());
+  return compute_checksum(bytes);
 }
 
 }  // namespace
