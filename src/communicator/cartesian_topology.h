@@ -11,6 +11,7 @@ namespace libra {
 class CartesianTopology : public Topology {
  public:
   static constexpr TopologyKind kKind = TopologyKind::kCartesian;
+  static constexpr const char* kName = "Cartesian";
 
   CartesianTopology(CartesianGrid grid, int rank)
       : Topology(kKind, list_neighbours(grid, rank), list_neighbours(grid, rank)), grid_(std::move(grid)) {}

@@ -44,12 +44,13 @@ Communicator::~Communicator() {
   get_registry().communicators.erase({&engine_, context_});
 }
 
-void Communicator::set_context(ContextId context) {
-  if (local_communicator_) local_communicator_->set_context(context + kLocalContextOffset);
-  if (union_communicator_) union_communicator_->set_context(context + kUnionContextOffset);
+void Communicator::finish_construction(ContextId context) {
+  if (local_communicator_) local_communicator_->finish_construction(context + kLocalContextOffset);
+  if (union_communicator_) union_communicator_->finish_construction(context + kUnionContextOffset);
   const std::lock_guard lock(get_registry().mutex);
   get_registry().communicators.erase({&engine_, context_});
   context_ = context;
+  is_under_construction_ = false;
   get_registry().communicators[{&engine_, context_}] = this;
 }
 

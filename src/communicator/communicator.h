@@ -29,8 +29,11 @@ class Communicator : public RefCounted {
   Engine& get_engine() const { return engine_; }
   ContextId get_context() const { return context_; }
   ContextId get_library_context() const { return context_ + 1; }
-  // Only a duplicate under construction may change its context.
-  void set_context(ContextId context);
+
+  // A duplicate exists before its members have agreed on its context, and must not communicate until then.
+  bool is_under_construction() const { return is_under_construction_; }
+  void begin_construction() { is_under_construction_ = true; }
+  void finish_construction(ContextId context);
 
   int get_rank() const { return rank_; }
   int get_size() const { return group_->get_size(); }
@@ -72,6 +75,7 @@ class Communicator : public RefCounted {
   Ref<const Group> group_;
   Ref<const Group> peer_group_;
   int rank_;
+  bool is_under_construction_ = false;
   std::uint64_t collective_count_ = 0;
   Ref<Communicator> local_communicator_;
   Ref<Communicator> union_communicator_;

@@ -4,7 +4,7 @@
 
 namespace libra {
 
-Graph::Graph(std::span<const int> end_offsets, const int* edges, int max_vertex_count) {
+Graph::Graph(std::span<const int> end_offsets, std::span<const int> edges, int max_vertex_count) {
   if (std::ssize(end_offsets) > max_vertex_count) {
     throw_error(ErrorClass::kArgument, "nnodes={} exceeds the communicator's size {}", end_offsets.size(),
                 max_vertex_count);
@@ -16,8 +16,7 @@ Graph::Graph(std::span<const int> end_offsets, const int* edges, int max_vertex_
     }
     edge_count = end_offsets_.emplace_back(end_offset);
   }
-  if (edge_count > 0 && edges == nullptr) throw_error(ErrorClass::kArgument, "edges is a null pointer");
-  for (const int neighbour : std::span(edges, edge_count)) {
+  for (const int neighbour : edges) {
     if (neighbour < 0 || neighbour >= get_vertex_count()) {
       throw_error(ErrorClass::kArgument, "edges[{}]={} is not a rank of a graph with nnodes={}", edges_.size(),
                   neighbour, get_vertex_count());

@@ -8,9 +8,9 @@ namespace libra {
 // The adjacency lists of MPI_Graph_create. A vertex is a rank.
 class Graph {
  public:
-  // Reads end_offsets.back() elements of `edges`. Throws unless the lists are consistent and have at most
+  // `edges` has end_offsets.back() elements. Throws unless the lists are consistent and have at most
   // `max_vertex_count` vertices.
-  Graph(std::span<const int> end_offsets, const int* edges, int max_vertex_count);
+  Graph(std::span<const int> end_offsets, std::span<const int> edges, int max_vertex_count);
 
   int get_vertex_count() const { return static_cast<int>(end_offsets_.size()); }
   std::span<const int> get_end_offsets() const { return end_offsets_; }

@@ -11,6 +11,7 @@ namespace libra {
 class GraphTopology : public Topology {
  public:
   static constexpr TopologyKind kKind = TopologyKind::kGraph;
+  static constexpr const char* kName = "graph";
 
   GraphTopology(Graph graph, int rank)
       : Topology(kKind, graph.list_neighbours(rank), graph.list_neighbours(rank)), graph_(std::move(graph)) {}
@@ -30,6 +31,7 @@ struct Adjacency {
 class DistributedGraphTopology : public Topology {
  public:
   static constexpr TopologyKind kKind = TopologyKind::kDistributedGraph;
+  static constexpr const char* kName = "distributed graph";
 
   DistributedGraphTopology(Adjacency sources, Adjacency destinations, bool is_weighted)
       : Topology(kKind, std::move(sources.ranks), std::move(destinations.ranks)),

@@ -29,6 +29,12 @@ Hints merge_hints(Hints hints, const Hints& requested_hints) {
   return hints;
 }
 
+Hints add_default_hints(Hints hints) {
+  for (const std::string_view key : kAssertionKeys) hints.emplace(key, "false");
+  hints.emplace("mpi_memory_alloc_kinds", "mpi,system");
+  return hints;
+}
+
 std::vector<std::int64_t> parse_grid_extents(const Hints& hints) {
   const auto hint = hints.find(kGridExtentsKey);
   if (hint == hints.end()) return {};

@@ -17,6 +17,9 @@ inline constexpr const char* kResourceTypeKey = "mpi_hw_resource_type";
 // malformed; a standard assertion whose value is not a boolean is ignored, as the standard permits.
 Hints merge_hints(Hints hints, const Hints& requested_hints);
 
+// Returns `hints` with the default value of each known key that has one and is absent.
+Hints add_default_hints(Hints hints);
+
 // Returns the cell counts of the program's grid, which are positive, or an empty list without that hint.
 std::vector<std::int64_t> parse_grid_extents(const Hints& hints);
 

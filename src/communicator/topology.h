@@ -8,7 +8,8 @@
 
 namespace libra {
 
-enum class TopologyKind { kCartesian, kGraph, kDistributedGraph };
+// The values of MPI_CART, MPI_GRAPH and MPI_DIST_GRAPH.
+enum class TopologyKind { kCartesian = 211, kGraph = 212, kDistributedGraph = 213 };
 
 // The immutable process topology of a communicator, as seen by this rank. Neighbours are ranks of that communicator,
 // in the order of the blocks of a neighbourhood collective, and may repeat.

@@ -12,6 +12,7 @@ Ref<Communicator> create_local_duplicate(Communicator& parent) {
   const Group* remote_group = parent.is_intercommunicator() ? &parent.get_peer_group() : nullptr;
   auto duplicate = make_ref<Communicator>(engine, allocate_context(engine), &parent.get_group(), remote_group);
   duplicate->set_topology(parent.get_topology());
+  duplicate->begin_construction();
   return duplicate;
 }
 
@@ -28,7 +29,7 @@ class DuplicationTask : public Task {
   bool advance() override {
     if (!broadcast_->is_complete()) return false;
     get_mutable_completion().error = broadcast_->get_completion().error;
-    if (!get_completion().error) duplicate_->set_context(context_);
+    duplicate_->finish_construction(get_completion().error ? duplicate_->get_context() : context_);
     if (!duplicate_->get_collective_cache()) duplicate_->get_collective_cache() = parent_->get_collective_cache();
     mark_complete();
     return true;

@@ -1,0 +1,73 @@
+#include "bindings/glue/construction.h"
+
+#include "bindings/arguments.h"
+#include "bindings/communicator_handles.h"
+#include "bindings/glue/communicator.h"
+#include "construction/intercommunicator.h"
+#include "runtime/runtime.h"
+
+namespace libra::bindings {
+namespace {
+
+static_assert(static_cast<int>(SplitType::kShared) == MPI_COMM_TYPE_SHARED &&
+              static_cast<int>(SplitType::kResourceGuided) == MPI_COMM_TYPE_RESOURCE_GUIDED);
+
+void check_string_tag(std::string_view string_tag) {
+  if (string_tag.size() <= MPI_MAX_STRINGTAG_LEN) return;
+  throw_error(ErrorClass::kArgument, "stringtag has {} characters, but MPI_MAX_STRINGTAG_LEN is {}", string_tag.size(),
+              MPI_MAX_STRINGTAG_LEN);
+}
+
+void check_leader(const Group& group, int leader, const char* parameter) {
+  if (group.get_size() > 0 && (leader < 0 || leader >= group.get_size())) {
+    throw_invalid_value(ErrorClass::kRank, parameter, leader, "is not a rank of its group");
+  }
+}
+
+}  // namespace
+
+Ref<Communicator> duplicate_with_info(Communicator& parent, const Hints& hints) {
+  return construct_with_hints(hints, [&] { return duplicate_communicator(parent); });
+}
+
+Duplication start_duplication_with_info(Communicator& parent, const Hints& hints) {
+  Duplication duplication;
+  construct_with_hints(hints, [&] { return (duplication = start_duplication(parent)).communicator; });
+  return duplication;
+}
+
+Ref<Communicator> create_tagged_subcommunicator(Communicator& parent, const Group& group, int tag) {
+  return create_subcommunicator(require_intracommunicator(parent), group, tag);
+}
+
+Ref<Communicator> create_communicator_from_group(const Group& group, std::string_view string_tag, const Hints& hints) {
+  check_string_tag(string_tag);
+  return construct_with_hints(hints, [&] { return create_from_group(get_runtime().get_engine(), group, string_tag); });
+}
+
+Ref<Communicator> split_communicator_by_type(Communicator& parent, int split_type, int key, const Hints& hints) {
+  return split_by_type(parent, static_cast<SplitType>(split_type), key, hints);
+}
+
+Ref<Communicator> connect_groups(Communicator& local_communicator, int local_leader, MPI_Comm peer_handle,
+                                 int remote_leader, int tag) {
+  return create_intercommunicator(require_intracommunicator(local_communicator), local_leader, [&] {
+    return RemoteLeader{&read_communicator(peer_handle, "peer_comm"), remote_leader, read_tag(tag, "tag")};
+  });
+}
+
+Ref<Communicator> create_intercommunicator_from_groups(const Group& local_group, int local_leader,
+                                                       const Group& remote_group, int remote_leader,
+                                                       std::string_view string_tag, const Hints& hints) {
+  check_leader(local_group, local_leader, "local_leader");
+  check_leader(remote_group, remote_leader, "remote_leader");
+  check_string_tag(string_tag);
+  return construct_with_hints(
+      hints, [&] { return create_from_groups(get_runtime().get_engine(), local_group, remote_group, string_tag); });
+}
+
+Ref<Communicator> merge_groups(Communicator& intercommunicator, bool is_high) {
+  return merge_intercommunicator(require_intercommunicator(intercommunicator), is_high);
+}
+
+}  // namespace libra::bindings
