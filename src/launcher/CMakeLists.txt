@@ -1,9 +1,6 @@
 libra_add_module(launcher libra_agent)
 target_compile_definitions(libra_launcher PUBLIC LIBRA_VERSION="${PROJECT_VERSION}")
 
-if(NOT EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/../membership/CMakeLists.txt OR NOT EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/../agent/checkpoint_service.cpp)
-  return()
-endif()
 add_executable(mpiexec main.cpp)
 target_link_libraries(mpiexec PRIVATE libra_launcher)
 add_dependencies(mpiexec libra_loader_audit)

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <string_view>
+#include <utility>
+
+#include "runtime/runtime.h"
+
+namespace libra::bindings {
+
+inline void register_checkpoint_region(std::string_view name, void* buffer, std::int64_t byte_count) {
+  get_runtime().get_checkpointer().register_region(std::string(name), buffer, byte_count);
+}
+
+// A truncated path would name another directory, so it is an error.
+inline std::string get_checkpoint_directory(int max_length) {
+  std::string path = get_runtime().get_checkpointer().get_directory();
+  if (std::ssize(path) >= max_length) {
+    throw_error(ErrorClass::kArgument, "max_length={} is too small for the path, which needs {} bytes", max_length,
+                path.size() + 1);
+  }
+  return path;
+}
+
+inline void save_checkpoint(std::int64_t step) { get_runtime().get_checkpointer().save(step); }
+
+inline Ref<Request> start_checkpoint_save(std::int64_t step) {
+  return get_runtime().get_checkpointer().start_save(step);
+}
+
+// Returns the step, which is 0 on a fresh start, and whether a checkpoint was found.
+inline std::pair<std::int64_t, bool> restore_checkpoint() {
+  const std::optional<std::int64_t> step = get_runtime().get_checkpointer().restore();
+  return {step.value_or(0), step.has_value()};
+}
+
+}  // namespace libra::bindings

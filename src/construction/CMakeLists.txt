@@ -1,0 +1,1 @@
+libra_add_module(construction libra_collective)
