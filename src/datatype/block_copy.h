@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
+#include <type_traits>
 
 #include "datatype/typed_buffer.h"
 
@@ -54,19 +55,74 @@ struct BlockGrid {
   std::int64_t row_stride = 0;
 };
 
-// kBlockSize is grid.block_size, or 0 for any size.
+// How many blocks ahead of the copy to prefetch, or 0. A face is rarely in the cache after a model's computation,
+// and the hardware prefetcher stops at each page boundary. See journal/datatype_layouts.md for the thresholds.
+inline std::int64_t get_prefetch_distance(const BlockGrid<StridedOffsets>& grid) {
+  constexpr std::int64_t kLineSize = kCacheLineSize;
+  constexpr std::int64_t kSmallBlockDistance = 64;
+  const std::int64_t total_count = grid.row_count * grid.block_count;
+  if (grid.block_size > kLineSize) return grid.block_size >= 1024 && grid.block_size <= 8192 && total_count > 2 ? 1 : 0;
+  const bool is_sparse = grid.offsets.stride >= 2 * kLineSize || grid.offsets.stride <= -2 * kLineSize;
+  return is_sparse && total_count >= 4 * kSmallBlockDistance ? kSmallBlockDistance : 0;
+}
+
+// kBlockSize is the grid's block size, or 0 for any size.
 template <Direction kDirection, std::int64_t kBlockSize, typename Offsets>
-std::byte* copy_grid_of_size(const BlockGrid<Offsets> grid, std::byte* memory, std::byte* stream) {
-  for (std::int64_t row = 0; row < grid.row_count; ++row) {
-    std::byte* const row_start = offset_address(memory, row * grid.row_stride);
+class GridCopier {
+ public:
+  GridCopier(const BlockGrid<Offsets>& grid, std::byte* stream) : grid_(grid), stream_(stream) {}
+
+  std::byte* copy_rows(std::byte* memory) {
+    if constexpr (std::is_same_v<Offsets, StridedOffsets>) {
+      const std::int64_t distance = get_prefetch_distance(grid_);
+      if (distance > 0) return copy_rows_with_prefetch(memory, distance);
+    }
+    for (std::int64_t row = 0; row < grid_.row_count; ++row, memory = offset_address(memory, grid_.row_stride)) {
 #pragma GCC unroll 4
-    for (std::int64_t index = 0; index < grid.block_count; ++index) {
-      std::byte* const block = offset_address(row_start, grid.offsets[index]);
-      stream = kBlockSize != 0 ? copy_bytes<kDirection>(block, stream, kBlockSize)
-                               : copy_block<kDirection>(block, stream, grid.block_size);
+      for (std::int64_t index = 0; index < grid_.block_count; ++index) copy_block_at(memory, index);
+    }
+    return stream_;
+  }
+
+ private:
+  std::byte* copy_rows_with_prefetch(std::byte* memory, std::int64_t distance) {
+    const std::int64_t index_distance = distance % grid_.block_count;
+    const std::int64_t wrap_index = grid_.block_count - index_distance;
+    const std::byte* later_row = offset_address(memory, distance / grid_.block_count * grid_.row_stride);
+    for (std::int64_t row = 0; row < grid_.row_count; ++row, memory = offset_address(memory, grid_.row_stride)) {
+      copy_and_prefetch(memory, 0, wrap_index, later_row, index_distance);
+      later_row = offset_address(later_row, grid_.row_stride);
+      copy_and_prefetch(memory, wrap_index, grid_.block_count, later_row, -wrap_index);
+    }
+    return stream_;
+  }
+
+  void copy_and_prefetch(std::byte* row, std::int64_t begin, std::int64_t end, const std::byte* later_row,
+                         std::int64_t index_distance) {
+    const std::int64_t block_size = kBlockSize != 0 ? kBlockSize : grid_.block_size;
+#pragma GCC unroll 4
+    for (std::int64_t index = begin; index < end; ++index) {
+      for (std::int64_t offset = 0; offset < block_size; offset += kCacheLineSize) {
+        __builtin_prefetch(offset_address(later_row, grid_.offsets[index + index_distance] + offset));
+      }
+      copy_block_at(row, index);
     }
   }
-  return stream;
+
+  void copy_block_at(std::byte* row, std::int64_t index) {
+    std::byte* const block = offset_address(row, grid_.offsets[index]);
+    stream_ = kBlockSize != 0 ? copy_bytes<kDirection>(block, stream_, kBlockSize)
+                              : copy_block<kDirection>(block, stream_, grid_.block_size);
+  }
+
+  BlockGrid<Offsets> grid_;
+  std::byte* stream_;
+};
+
+// Flattening keeps the copier's members in registers; in memory, every store of bytes could alias them.
+template <Direction kDirection, std::int64_t kBlockSize, typename Offsets>
+[[gnu::flatten]] std::byte* copy_grid_of_size(const BlockGrid<Offsets>& grid, std::byte* memory, std::byte* stream) {
+  return GridCopier<kDirection, kBlockSize, Offsets>(grid, stream).copy_rows(memory);
 }
 
 template <Direction kDirection, typename Offsets>
