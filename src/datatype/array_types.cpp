@@ -38,9 +38,9 @@ Ref<Datatype> create_dimension_type(const IndexSelection& selection, const Datat
 }
 
 Ref<Datatype> create_array_type(std::vector<IndexSelection> selections, ArrayOrder order, const Datatype& type) {
-  if (selections.empty()) throw_error(ErrorClass::kArgument, "ndims=0 is not positive");
+  if (selections.empty()) throw_error(ErrorClass::kDimensions, "ndims = 0 is not positive");
   if (order != ArrayOrder::kC && order != ArrayOrder::kFortran) {
-    throw_error(ErrorClass::kArgument, "order={} is neither MPI_ORDER_C nor MPI_ORDER_FORTRAN",
+    throw_error(ErrorClass::kArgument, "order = {} is neither MPI_ORDER_C nor MPI_ORDER_FORTRAN",
                 static_cast<int>(order));
   }
   if (order == ArrayOrder::kC) std::reverse(selections.begin(), selections.end());
@@ -50,31 +50,31 @@ Ref<Datatype> create_array_type(std::vector<IndexSelection> selections, ArrayOrd
 }
 
 void check_positive(const char* array_name, std::size_t index, std::int64_t value) {
-  if (value <= 0) throw_error(ErrorClass::kArgument, "{}[{}]={} is not positive", array_name, index, value);
+  if (value <= 0) throw_error(ErrorClass::kArgument, "{}[{}] = {} is not positive", array_name, index, value);
 }
 
 void check_up_to(const char* array_name, std::size_t index, std::int64_t value, std::int64_t maximum) {
   if (value >= 0 && value <= maximum) return;
-  throw_error(ErrorClass::kArgument, "{}[{}]={} is outside the range 0 to {}", array_name, index, value, maximum);
+  throw_error(ErrorClass::kArgument, "{}[{}] = {} is outside the range 0 to {}", array_name, index, value, maximum);
 }
 
 std::int64_t get_block_length(const DistributedDimension& dimension, std::size_t index) {
   if (dimension.distribution == Distribution::kNone) return dimension.global_size;
   if (dimension.distribution != Distribution::kBlock && dimension.distribution != Distribution::kCyclic) {
-    throw_error(ErrorClass::kArgument, "array_of_distribs[{}]={} is not an MPI_DISTRIBUTE constant", index,
+    throw_error(ErrorClass::kArgument, "array_of_distribs[{}] = {} is not an MPI_DISTRIBUTE constant", index,
                 static_cast<int>(dimension.distribution));
   }
   const bool is_cyclic = dimension.distribution == Distribution::kCyclic;
   const std::int64_t min_length = is_cyclic ? 1 : (dimension.global_size - 1) / dimension.process_count + 1;
   if (dimension.argument == kDefaultDistributionArgument) return min_length;
   if (dimension.argument >= min_length) return dimension.argument;
-  throw_error(ErrorClass::kArgument, "array_of_dargs[{}]={} is below {}", index, dimension.argument, min_length);
+  throw_error(ErrorClass::kArgument, "array_of_dargs[{}] = {} is below {}", index, dimension.argument, min_length);
 }
 
 void check_process_grid(int rank_count, int rank, std::span<const DistributedDimension> dimensions) {
-  if (rank_count <= 0) throw_error(ErrorClass::kArgument, "size={} is not positive", rank_count);
+  if (rank_count <= 0) throw_error(ErrorClass::kArgument, "size = {} is not positive", rank_count);
   if (rank < 0 || rank >= rank_count) {
-    throw_error(ErrorClass::kRank, "rank={} is outside the range 0 to {}", rank, rank_count - 1);
+    throw_error(ErrorClass::kRank, "rank = {} is outside the range 0 to {}", rank, rank_count - 1);
   }
   std::int64_t product = 1;
   for (std::size_t index = 0; index < dimensions.size(); ++index) {
@@ -83,7 +83,7 @@ void check_process_grid(int rank_count, int rank, std::span<const DistributedDim
     product = multiply_sizes(product, dimensions[index].process_count);
   }
   if (product != rank_count) {
-    throw_error(ErrorClass::kArgument, "size={} differs from the product {} of array_of_psizes", rank_count, product);
+    throw_error(ErrorClass::kArgument, "size = {} differs from the product {} of array_of_psizes", rank_count, product);
   }
 }
 

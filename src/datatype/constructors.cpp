@@ -7,17 +7,17 @@ namespace libra {
 namespace {
 
 void check_count(std::int64_t count) {
-  if (count < 0) throw_error(ErrorClass::kCount, "count={} is negative", count);
+  if (count < 0) throw_error(ErrorClass::kCount, "count = {} is negative", count);
 }
 
 Ref<Datatype> create_block_type(std::int64_t block_length, const Datatype& type) {
-  if (block_length < 0) throw_error(ErrorClass::kArgument, "blocklength={} is negative", block_length);
+  if (block_length < 0) throw_error(ErrorClass::kArgument, "blocklength = {} is negative", block_length);
   return create_contiguous_type(block_length, type);
 }
 
 std::int64_t get_block_length(CountSpan block_lengths, std::size_t index) {
   if (block_lengths[index] >= 0) return block_lengths[index];
-  throw_error(ErrorClass::kArgument, "array_of_blocklengths[{}]={} is negative", index, block_lengths[index]);
+  throw_error(ErrorClass::kArgument, "array_of_blocklengths[{}] = {} is negative", index, block_lengths[index]);
 }
 
 }  // namespace

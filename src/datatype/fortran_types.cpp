@@ -40,7 +40,7 @@ const RealKind& select_real_kind(int precision, int range) {
   for (const RealKind& kind : kRealKinds) {
     if (precision <= kind.precision && range <= kind.range) return kind;
   }
-  throw_error(ErrorClass::kArgument, "no real kind has precision p={} and range r={}", precision, range);
+  throw_error(ErrorClass::kArgument, "no real kind has precision p = {} and range r = {}", precision, range);
 }
 
 Datatype& get_f90_type(TypeId id, Combiner combiner, const std::vector<int>& arguments) {
@@ -65,7 +65,7 @@ std::vector<TypeId> list_sized_types(FortranTypeClass type_class) {
     case FortranTypeClass::kComplex:
       return {kComplex4, kComplex8, kComplex16, kComplex32};
   }
-  throw_error(ErrorClass::kArgument, "typeclass={} is not an MPI_TYPECLASS constant", static_cast<int>(type_class));
+  throw_error(ErrorClass::kArgument, "typeclass = {} is not an MPI_TYPECLASS constant", static_cast<int>(type_class));
 }
 
 }  // namespace
@@ -83,14 +83,14 @@ Datatype& get_f90_integer_type(int range) {
   for (const IntegerKind& kind : kIntegerKinds) {
     if (range <= kind.range) return get_f90_type(kind.id, Combiner::kF90Integer, {range});
   }
-  throw_error(ErrorClass::kArgument, "no integer kind has range r={}", range);
+  throw_error(ErrorClass::kArgument, "no integer kind has range r = {}", range);
 }
 
 Datatype& match_type_size(FortranTypeClass type_class, int size) {
   for (const TypeId id : list_sized_types(type_class)) {
     if (get_predefined_type(id).get_size() == size) return get_predefined_type(id);
   }
-  throw_error(ErrorClass::kArgument, "typeclass={} has no type of size={}", static_cast<int>(type_class), size);
+  throw_error(ErrorClass::kArgument, "typeclass = {} has no type of size = {}", static_cast<int>(type_class), size);
 }
 
 }  // namespace libra

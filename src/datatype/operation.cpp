@@ -68,9 +68,9 @@ ReductionKernel Operation::get_kernel(const Datatype& type) const {
   if (kernel == nullptr) kernel = select_reduction_kernel(id_, element_id);
   if (kernel != nullptr) return kernel;
   if (element_id == TypeId::kNone) {
-    throw_error(ErrorClass::kOperation, "op={} is not defined for a datatype with different basic types", name_);
+    throw_error(ErrorClass::kOperation, "op = {} is not defined for a datatype with different basic types", name_);
   }
-  throw_error(ErrorClass::kOperation, "op={} is not defined for datatype {}", name_,
+  throw_error(ErrorClass::kOperation, "op = {} is not defined for datatype {}", name_,
               get_predefined_type(element_id).get_name());
 }
 
