@@ -1,52 +1,47 @@
 #include "agent/vote_file.h"
 
-#include <fcntl.h>
-#include <sys/stat.h>
+#include <algorithm>
 
-#include <fstream>
-#include <iterator>
-
-#include "process/descriptors.h"
+#include "base/error.h"
+#include "storage/posix_disk.h"
 
 namespace libra {
 namespace {
 
-bool replace_file(const std::filesystem::path& path, const Bytes& content) {
-  const std::string temporary_path = path.string() + ".new";
-  const FileDescriptor file(::open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
-  return file && write_blocking(file.get(), {reinterpret_cast<const char*>(content.data()), content.size()}) &&
-         ::fsync(file.get()) == 0 && ::rename(temporary_path.c_str(), path.c_str()) == 0;
-}
-
-void write_durably(const std::filesystem::path& path, const Bytes& content) {
-  create_private_directories(path.parent_path());
-  if (!replace_file(path, content)) ::unlink(path.c_str());
-  ::fsync(FileDescriptor(::open(path.parent_path().c_str(), O_RDONLY | O_CLOEXEC)).get());
-}
+constexpr std::uint64_t kMaxRecordSize = 16 * kMiB;
 
 }  // namespace
 
-void create_private_directories(const std::filesystem::path& directory) {
-  if (::mkdir(directory.c_str(), 0700) < 0) {
-    if (errno != ENOENT || !directory.has_parent_path()) return;
-    create_private_directories(directory.parent_path());
-    ::mkdir(directory.c_str(), 0700);
-  }
-  ::fsync(FileDescriptor(::open((directory / "..").c_str(), O_RDONLY | O_CLOEXEC)).get());
-}
-
 Bytes VoteFile::read_record() const {
-  std::ifstream file(path_, std::ios::binary);
-  const std::string text(std::istreambuf_iterator<char>(file), {});
-  const ByteView bytes = std::as_bytes(std::span(text));
-  return {bytes.begin(), bytes.end()};
+  try {
+    const auto file = storage::PosixDisk().open_file(path_);
+    Bytes record(std::min(file->get_byte_count(), kMaxRecordSize));
+    file->read_bytes(0, record);
+    return record;
+  } catch (const Error&) {
+    return {};
+  }
 }
 
 void VoteFile::write_record(Bytes record, std::function<void()> on_done) {
   writer_ = std::jthread([this, record = std::move(record), on_done = std::move(on_done)] {
-    write_durably(path_, record);
+    try {
+      replace_file(record);
+    } catch (const Error&) {
+      ::unlink(path_.c_str());
+    }
     loop_.post(on_done);
   });
+}
+
+void VoteFile::replace_file(const Bytes& record) const {
+  storage::PosixDisk disk;
+  const std::string temporary_path = path_ + ".new";
+  disk.create_directory(directory_);
+  disk.create_file(temporary_path)->append_bytes(record);
+  disk.sync_path(temporary_path);
+  disk.rename_file(temporary_path, path_);
+  disk.sync_path(directory_);
 }
 
 }  // namespace libra

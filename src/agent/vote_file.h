@@ -1,7 +1,7 @@
 #pragma once
 
-#include <filesystem>
 #include <functional>
+#include <string>
 #include <thread>
 
 #include "base/bytes.h"
@@ -9,14 +9,11 @@
 
 namespace libra {
 
-// Creates `directory` and its missing parents durably, for this user only. Ignores errors.
-void create_private_directories(const std::filesystem::path& directory);
-
 // The durable copy of membership's vote record. A thread writes it, so that a slow disk never delays heartbeats.
 class VoteFile {
  public:
-  VoteFile(EventLoop& loop, const std::filesystem::path& node_directory)
-      : loop_(loop), path_(node_directory / "vote") {}
+  VoteFile(EventLoop& loop, const std::string& node_directory)
+      : loop_(loop), directory_(node_directory), path_(node_directory + "/vote") {}
 
   // Returns an empty record if the file is missing or unreadable.
   Bytes read_record() const;
@@ -24,8 +21,11 @@ class VoteFile {
   void write_record(Bytes record, std::function<void()> on_done);
 
  private:
+  void replace_file(const Bytes& record) const;
+
   EventLoop& loop_;
-  std::filesystem::path path_;
+  std::string directory_;
+  std::string path_;
   std::jthread writer_;
 };
 

@@ -104,9 +104,10 @@ class RemoteLaunch {
     std::string node_list;
     for (const std::string& name : plan_.host_names) node_list += (node_list.empty() ? "" : ",") + name;
     const auto command = split_text(
-        format_text("srun --nodes={0} --ntasks={0} --ntasks-per-node=1 --nodelist={1} --no-kill --kill-on-bad-exit=0 "
-                    "--wait=0 --whole --overlap --cpu-bind=none --mpi=none --input=all --export=ALL",
-                    node_count, node_list),
+        format_text(
+            "srun --quiet --nodes={0} --ntasks={0} --ntasks-per-node=1 --nodelist={1} --no-kill --kill-on-bad-exit=0 "
+            "--wait=0 --whole --overlap --cpu-bind=none --mpi=none --input=all --export=ALL",
+            node_count, node_list),
         " ");
     start_helper([&](int output, int error) { return start_relays(command, false, bootstrap_, output, error); },
                  [this](int wait_status) {
