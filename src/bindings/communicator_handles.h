@@ -34,6 +34,9 @@ inline Communicator* find_communicator_object(MPI_Comm handle) {
 inline Communicator& read_communicator(MPI_Comm handle, const char* parameter) {
   Communicator* communicator = find_communicator_object(handle);
   if (communicator == nullptr) throw_invalid_handle(ErrorClass::kCommunicator, parameter, handle);
+  if (communicator->is_under_construction()) [[unlikely]] {
+    throw_error(ErrorClass::kCommunicator, "{} is the result of an MPI_Comm_idup that has not completed", parameter);
+  }
   return *communicator;
 }
 
