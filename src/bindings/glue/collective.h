@@ -18,6 +18,9 @@ int count_destinations(const Communicator& communicator);
 
 // Throws kBuffer if nonempty send and receive buffers have the same address.
 void check_distinct_buffers(const TypedBuffer& input, const TypedBuffer& output);
+// The same for `buffer` and this rank's block of `blocks`, which only an intracommunicator has.
+void check_own_block(const std::optional<TypedBuffer>& buffer, const BlockBuffer& blocks,
+                     const Communicator& communicator);
 
 inline Ref<Collective> describe_broadcast(const TypedBuffer& buffer, int root, Communicator& communicator) {
   return create_broadcast(communicator, buffer, root);
@@ -27,18 +30,24 @@ inline Ref<Collective> describe_broadcast(const TypedBuffer& buffer, int root, C
 template <typename Blocks>
 Ref<Collective> describe_gather(const std::optional<TypedBuffer>& input, Blocks output, int root,
                                 Communicator& communicator) {
-  return create_gather(communicator, input, BlockBuffer(std::move(output)), root);
+  BlockBuffer blocks(std::move(output));
+  if (root == communicator.get_rank()) check_own_block(input, blocks, communicator);
+  return create_gather(communicator, input, std::move(blocks), root);
 }
 
 template <typename Blocks>
 Ref<Collective> describe_scatter(Blocks input, const std::optional<TypedBuffer>& output, int root,
                                  Communicator& communicator) {
-  return create_scatter(communicator, BlockBuffer(std::move(input)), output, root);
+  BlockBuffer blocks(std::move(input));
+  if (root == communicator.get_rank()) check_own_block(output, blocks, communicator);
+  return create_scatter(communicator, std::move(blocks), output, root);
 }
 
 template <typename Blocks>
 Ref<Collective> describe_allgather(const std::optional<TypedBuffer>& input, Blocks output, Communicator& communicator) {
-  return create_allgather(communicator, input, BlockBuffer(std::move(output)));
+  BlockBuffer blocks(std::move(output));
+  check_own_block(input, blocks, communicator);
+  return create_allgather(communicator, input, std::move(blocks));
 }
 
 template <typename Blocks>

@@ -26,6 +26,10 @@ TEST_F(CollectiveArgumentTest, RejectsOperationThatIsUndefinedForTheDatatype) {
 
 TEST_F(CollectiveArgumentTest, RejectsAliasedBuffers) {
   int* data = input_.data();
+  const int rank = get_rank();
+  EXPECT_MPI_ERROR(MPI_Gather(data + rank, 1, MPI_INT, data, 1, MPI_INT, rank, MPI_COMM_WORLD), MPI_ERR_BUFFER);
+  EXPECT_MPI_ERROR(MPI_Scatter(data, 1, MPI_INT, data + rank, 1, MPI_INT, rank, MPI_COMM_WORLD), MPI_ERR_BUFFER);
+  EXPECT_MPI_ERROR(MPI_Allgather(data + rank, 1, MPI_INT, data, 1, MPI_INT, MPI_COMM_WORLD), MPI_ERR_BUFFER);
   EXPECT_MPI_ERROR(MPI_Allreduce(data, data, 1, MPI_INT, MPI_SUM, MPI_COMM_WORLD), MPI_ERR_BUFFER, "MPI_IN_PLACE");
   EXPECT_MPI_ERROR(MPI_Alltoall(data, 1, MPI_INT, data, 1, MPI_INT, MPI_COMM_WORLD), MPI_ERR_BUFFER, "MPI_IN_PLACE");
   EXPECT_MPI_ERROR(MPI_Reduce_scatter(data, data, counts_.data(), MPI_INT, MPI_SUM, MPI_COMM_WORLD), MPI_ERR_BUFFER);
