@@ -3,10 +3,6 @@ add_library(coastal_numerics STATIC coast.cpp diagnostics.cpp flow.cpp grid.cpp 
 target_include_directories(coastal_numerics INTERFACE ${PROJECT_SOURCE_DIR}/examples)
 target_compile_options(coastal_numerics PRIVATE -O3)
 
-if(NOT EXISTS ${PROJECT_SOURCE_DIR}/src/checkpoint/CMakeLists.txt)
-  return()
-endif()
-
 add_library(coastal_application OBJECT checkpoints.cpp halo_exchange.cpp image.cpp main.cpp options.cpp simulation.cpp)
 target_link_libraries(coastal_application PUBLIC coastal_numerics mpi_abi external::png)
 

@@ -44,7 +44,7 @@ class Flow {
 
   // Fills `faces` for the local index `y`. For kY these are the lower faces, and `y` may equal the block's size.
   void compute_faces(Axis axis, int y, FaceRow& faces) const;
-  const double* get_inverse_volumes(int y) const { return get_row(inverse_volume_, y); }
+  const double* get_inverse_volumes(int y) const { return get_row(kInverseVolume, y); }
 
   // The overturning profile, from 0 down to -1, at the lower interface of the local layer `z`.
   double get_profile(int z) const;
@@ -52,16 +52,25 @@ class Flow {
   double get_max_profile_difference() const { return 4.0 / block_.grid[kZ]; }
 
  private:
-  const double* get_row(const Array& array, int y) const { return &array[std::int64_t{y} * row_stride_]; }
-  void compute_half_curl(int y, std::int64_t positive_offset, std::int64_t negative_offset, Array& result) const;
+  // The rows that the table holds for each y.
+  enum Property {
+    kStreamfunction,
+    kHalfConductance = kStreamfunction + kModeCount,
+    kOverturning = kHalfConductance + 3,
+    kInverseVolume,
+    kPropertyCount,
+  };
+
+  std::int64_t get_row_offset(int property, int y) const {
+    return (std::int64_t{y} * kPropertyCount + property) * row_stride_;
+  }
+  const double* get_row(int property, int y) const { return &table_[get_row_offset(property, y)]; }
+  void compute_half_curl(const double* positive, const double* negative, Array& result) const;
 
   Block block_;
-  int row_stride_;  // At least one more than the block's size, and a multiple of a cache line.
+  std::int64_t row_stride_;  // At least one more than the block's size, and a multiple of a cache line.
+  Array table_;
   Forcing forcing_{};
-  std::array<Array, kModeCount> streamfunction_;
-  Array overturning_;
-  std::array<Array, 3> half_conductance_;
-  Array inverse_volume_;
 };
 
 }  // namespace coastal

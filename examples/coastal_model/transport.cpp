@@ -18,6 +18,21 @@ double compute_flux(double half_transport, double half_conductance, double lower
   return half_transport * (lower + upper) - limit_conductance(half_transport, half_conductance) * (upper - lower);
 }
 
+// Runs independent iterations in vectors of one cache line, and prefetches one line of `upcoming` with each. Spread
+// over the loop like this, the memory accesses overlap with the arithmetic.
+template <typename Function>
+void run_with_prefetch(int count, const double* upcoming, Function run_iteration) {
+  constexpr int kLineLength = 8;
+  int index = 0;
+  for (; index + kLineLength <= count; index += kLineLength) {
+    __builtin_prefetch(upcoming + index, 1);
+#pragma GCC ivdep
+#pragma GCC unroll 1
+    for (int lane = 0; lane < kLineLength; ++lane) run_iteration(index + lane);
+  }
+  for (; index < count; ++index) run_iteration(index);
+}
+
 // The lower y or z faces of one row, and the cells on their two sides.
 template <Axis kAxis>
 struct RowFaces {
@@ -49,7 +64,6 @@ class FieldSweep {
     for (const Axis axis : kAxes) flow_.compute_faces(axis, axis == kY ? y + 1 : y, faces_[axis]);
     store_fluxes(get_row_faces<kZ>(y, 0), z_fluxes_);
     for (int z = 0; z < size_[kZ]; ++z) {
-      prefetch_row(y + 1, z + 2);
       store_x_fluxes(y, z);
       update_row(y, z, time_step_s);
     }
@@ -66,11 +80,11 @@ class FieldSweep {
     return tracers_.get_row(field_, y, z);
   }
 
-  // Only the row above in y comes from main memory. `z` may run on into the next plane.
-  void prefetch_row(int y, int z) const {
-    const std::int64_t begin = tracers_.get_row_index(field_, y, z) * size_[kX];
-    const std::int64_t end = std::min(begin + size_[kX], std::ssize(tracers_.values));
-    for (std::int64_t index = begin; index < end; index += 8) __builtin_prefetch(&tracers_.values[index], 1, 2);
+  // Only the next plane comes from main memory. Returns a row's length of the values to prefetch during a row's update.
+  const double* get_prefetch_values(int y, int z) const {
+    constexpr int kPrefetchDistance = 256;
+    const std::int64_t index = tracers_.get_row_index(field_, y + 1, z) * size_[kX] + kPrefetchDistance;
+    return &tracers_.values[std::min<std::int64_t>(index, std::ssize(tracers_.values) - size_[kX])];
   }
 
   template <Axis kAxis>
@@ -112,16 +126,14 @@ class FieldSweep {
     const double* x_fluxes = x_fluxes_.data();
     double* y_fluxes = y_fluxes_[z].data();
     double* z_fluxes = z_fluxes_.data();
-    const int column_count = size_[kX];
-#pragma GCC ivdep
-    for (int x = 0; x < column_count; ++x) {
+    run_with_prefetch(size_[kX], get_prefetch_values(y, z), [&](int x) {
       const double y_flux = y_faces.compute_face_flux(x);
       const double z_flux = z_faces.compute_face_flux(x);
       const double inflow = (x_fluxes[x] - x_fluxes[x + 1]) + (y_fluxes[x] - y_flux) + (z_fluxes[x] - z_flux);
       row[x] += time_step_s * inverse_volumes[x] * inflow;
       y_fluxes[x] = y_flux;
       z_fluxes[x] = z_flux;
-    }
+    });
   }
 
   const Flow& flow_;

@@ -14,7 +14,7 @@ struct Address {
   std::array<std::uint8_t, 16> host{};
   std::uint16_t port = 0;
 
-  auto operator<=>(const Address& other) const = default;
+  auto operator<=>(const Address& other) const = default;  // NOLINT(modernize-use-nullptr)
   LIBRA_FIELDS(host, port)
 };
 

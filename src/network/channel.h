@@ -25,7 +25,7 @@ struct Channel {
   std::uint64_t job_id = 0;
   std::uint64_t epoch = 0;
 
-  auto operator<=>(const Channel& other) const = default;
+  auto operator<=>(const Channel& other) const = default;  // NOLINT(modernize-use-nullptr)
   LIBRA_FIELDS(plane, job_id, epoch)
 };
 

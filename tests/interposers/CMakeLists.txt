@@ -1,6 +1,3 @@
-if(NOT TARGET coastal_application)
-  return()
-endif()
 # Links the unchanged objects of the model with the PMPI wrappers in `source`.
 function(libra_add_interposed_model name source)
   add_executable(${name} ${source})
