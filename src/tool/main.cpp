@@ -1,0 +1,41 @@
+#include <CLI/CLI.hpp>
+#include <iostream>
+
+#include "tool/checkpoints_command.h"
+
+namespace {
+
+constexpr int kUsageExitStatus = 2;
+
+int run_tool(int argument_count, char** arguments) {
+  CLI::App parser("Inspects Libra jobs and their checkpoints.", "libra");
+  parser.set_version_flag("-V,--version", "libra (Libra) " LIBRA_VERSION);
+  parser.require_subcommand(1);
+  parser.failure_message([](const CLI::App*, const CLI::Error& error) {
+    return std::string("libra: ") + error.what() + " (see libra --help)\n";
+  });
+  int exit_status = 0;
+
+  std::string directory;
+  CLI::App* checkpoints = parser.add_subcommand("checkpoints", "List and verify the checkpoints in a directory");
+  checkpoints->add_option("D", directory, "The job's --checkpoint-dir")->required()->check(CLI::ExistingDirectory);
+  checkpoints->callback([&] { exit_status = libra::run_checkpoints_command(directory, std::cout); });
+
+  try {
+    parser.parse(argument_count, arguments);
+  } catch (const CLI::ParseError& error) {
+    return parser.exit(error) == 0 ? 0 : kUsageExitStatus;
+  }
+  return exit_status;
+}
+
+}  // namespace
+
+int main(int argument_count, char** arguments) {
+  try {
+    return run_tool(argument_count, arguments);
+  } catch (const std::exception& error) {
+    std::cerr << "libra: " << error.what() << '\n';
+    return 1;
+  }
+}
