@@ -23,6 +23,13 @@ DatatypeState& get_state(const Datatype& type) {
   return static_cast<DatatypeState&>(*state);
 }
 
+Datatype& ReductionScope::get_type(MPI_Datatype handle, const char* parameter) {
+  if (current_type_ == nullptr || current_type_->get_handle() != handle) {
+    throw_invalid_handle(ErrorClass::kType, parameter, handle);
+  }
+  return const_cast<Datatype&>(*current_type_);
+}
+
 void write_datatype(MPI_Datatype* output, const Ref<const Datatype>& type, const Datatype* original) {
   if (type && !type->is_predefined() && get_state(*type).program_reference_count++ == 0) {
     type->set_handle(datatype_table->insert(const_cast<Datatype*>(type.get())));
@@ -42,6 +49,7 @@ void free_datatype(MPI_Datatype& handle) {
   const Ref<Datatype> type = &read_datatype(value, "datatype");
   if (is_permanent(*type)) throw_error(ErrorClass::kType, "datatype is predefined and cannot be freed");
   DatatypeState& state = get_state(*type);
+  if (state.program_reference_count == 0) throw_invalid_handle(ErrorClass::kType, "datatype", value);
   if (state.program_reference_count == 1) state.attributes.delete_all(value);
   if (--state.program_reference_count == 0) datatype_table->erase(value);
   handle = MPI_DATATYPE_NULL;

@@ -21,9 +21,27 @@ inline Permanent<HandleTable<MPI_Op, Ref<const Operation>, HandleKind::kOperatio
 
 DatatypeState& get_state(const Datatype& type);
 
+// Keeps the handle of `type` valid while a user-defined operation runs on it. The program may have freed that handle
+// after it started a nonblocking or persistent reduction.
+class ReductionScope {
+ public:
+  explicit ReductionScope(const Datatype& type) : outer_type_(std::exchange(current_type_, &type)) {}
+  ReductionScope(const ReductionScope&) = delete;
+  ReductionScope& operator=(const ReductionScope&) = delete;
+  ~ReductionScope() { current_type_ = outer_type_; }
+
+  // Throws kType unless `handle` is that of the innermost scope's type.
+  static Datatype& get_type(MPI_Datatype handle, const char* parameter);
+
+ private:
+  static inline thread_local const Datatype* current_type_ = nullptr;
+  const Datatype* outer_type_;
+};
+
 inline Datatype& read_datatype(MPI_Datatype handle, const char* parameter) {
   if (Datatype* type = find_predefined_type(get_handle_value(handle))) return *type;
-  return *datatype_table->get(handle, ErrorClass::kType, parameter);
+  const Ref<Datatype>* entry = datatype_table->find(handle);
+  return entry != nullptr ? **entry : ReductionScope::get_type(handle, parameter);
 }
 
 // A null type gives MPI_DATATYPE_NULL. A duplicate copies the attributes of `original`.

@@ -100,7 +100,7 @@ void Operation::apply_user_function(const void* input, void* inout, std::int64_t
   for (std::int64_t index = 0; index < count;) {
     const std::int64_t call_count = std::min(max_count_, count - index);
     const std::int64_t offset = index * type.get_extent();
-    function_(offset_address(input, offset), offset_address(inout, offset), call_count, type.get_handle());
+    function_(offset_address(input, offset), offset_address(inout, offset), call_count, type);
     index += call_count;
   }
 }

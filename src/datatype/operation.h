@@ -14,8 +14,8 @@ namespace libra {
 // A reduction operation. Predefined ones hold a permanent reference.
 class Operation : public RefCounted {
  public:
-  // Calls the program's function. `type_handle` is Datatype::get_handle().
-  using UserFunction = std::function<void(void* input, void* inout, std::int64_t count, void* type_handle)>;
+  // Calls the program's function.
+  using UserFunction = std::function<void(void* input, void* inout, std::int64_t count, const Datatype& type)>;
 
   Operation(OperationId id, std::string_view name) : id_(id), name_(name), kernels_(kTypeIdCount) {}
   // `function` gets at most `max_count` elements per call: INT_MAX if the program's function takes an int.

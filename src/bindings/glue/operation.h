@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "base/error.h"
+#include "bindings/datatype_handles.h"
 #include "datatype/operation.h"
 #include "datatype/typed_buffer.h"
 
@@ -14,10 +15,11 @@ namespace libra::bindings {
 template <typename Count>
 Ref<const Operation> create_user_operation(void (*function)(void*, void*, Count*, MPI_Datatype*), bool is_commutative) {
   if (function == nullptr) throw_error(ErrorClass::kArgument, "user_fn is a null pointer");
-  const auto apply = [function](void* input, void* inout, std::int64_t count, void* type_handle) {
+  const auto apply = [function](void* input, void* inout, std::int64_t count, const Datatype& type) {
+    const ReductionScope scope(type);
     auto length = static_cast<Count>(count);
-    auto* type = static_cast<MPI_Datatype>(type_handle);
-    function(input, inout, &length, &type);
+    auto* type_handle = static_cast<MPI_Datatype>(type.get_handle());
+    function(input, inout, &length, &type_handle);
   };
   return make_ref<Operation>(apply, std::numeric_limits<Count>::max(), is_commutative);
 }
@@ -25,7 +27,7 @@ Ref<const Operation> create_user_operation(void (*function)(void*, void*, Count*
 inline bool is_operation_commutative(const Operation& operation) { return operation.is_commutative(); }
 
 inline void reduce_locally(const TypedBuffer& input, const TypedBuffer& inout, const Operation& operation) {
-  if (input.base == inout.base && input.base != MPI_BOTTOM && input.get_byte_count() > 0) {
+  if (input.base == inout.base && input.get_byte_count() > 0) {
     throw_error(ErrorClass::kBuffer, "inbuf and inoutbuf are the same address {}", input.base);
   }
   operation.apply(input.base, inout.base, inout.count, *inout.type);

@@ -1,6 +1,7 @@
 #include "bindings/glue/packing.h"
 
 #include "base/error.h"
+#include "datatype/checked_size.h"
 #include "datatype/external32.h"
 
 namespace libra::bindings {
@@ -10,10 +11,10 @@ namespace {
 MutableByteView select_packed_range(const char* parameter, const void* buffer, std::int64_t size, std::int64_t position,
                                     std::int64_t byte_count) {
   if (position < 0 || position > size) {
-    throw_error(ErrorClass::kArgument, "position={} is outside {}, which has {} bytes", position, parameter, size);
+    throw_error(ErrorClass::kArgument, "position = {} is outside {}, which has {} bytes", position, parameter, size);
   }
   if (byte_count > size - position) {
-    throw_error(ErrorClass::kTruncate, "{} has {} bytes after position={}, but the data takes {}", parameter,
+    throw_error(ErrorClass::kTruncate, "{} has {} bytes after position = {}, but the data takes {}", parameter,
                 size - position, position, byte_count);
   }
   if (buffer == nullptr && byte_count > 0) throw_error(ErrorClass::kBuffer, "{} is a null pointer", parameter);
@@ -34,11 +35,7 @@ std::int64_t unpack_native(const void* input, std::int64_t input_size, std::int6
 }
 
 std::int64_t get_native_pack_size(std::int64_t count, const Datatype& type) {
-  std::int64_t byte_count = 0;
-  if (__builtin_mul_overflow(count, type.get_size(), &byte_count)) {
-    throw_error(ErrorClass::kCount, "incount={} times the datatype's size {} overflows", count, type.get_size());
-  }
-  return byte_count;
+  return multiply_sizes(count, type.get_size());
 }
 
 std::int64_t pack_external(std::string_view representation, const TypedBuffer& input, void* output,
@@ -56,8 +53,9 @@ std::int64_t unpack_external(std::string_view representation, const void* input,
 }
 
 std::int64_t get_external_pack_size(std::string_view representation, std::int64_t count, const Datatype& type) {
-  if (representation != "external32")
-    throw_error(ErrorClass::kArgument, "datarep=\"{}\" is not \"external32\"", representation);
+  if (representation != "external32") {
+    throw_error(ErrorClass::kArgument, "datarep = \"{}\" is not \"external32\"", representation);
+  }
   return get_external32_size(type, count);
 }
 

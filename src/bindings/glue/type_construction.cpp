@@ -1,11 +1,19 @@
 #include "bindings/glue/type_construction.h"
 
-#include "base/error.h"
+#include <mpi.h>
+
 #include "datatype/array_types.h"
 #include "datatype/basic_type.h"
+#include "datatype/checked_size.h"
 
 namespace libra::bindings {
 namespace {
+
+static_assert(static_cast<int>(Combiner::kNamed) == MPI_COMBINER_NAMED &&
+              static_cast<int>(Combiner::kValueIndex) == MPI_COMBINER_VALUE_INDEX);
+static_assert(static_cast<int>(ArrayOrder::kC) == MPI_ORDER_C &&
+              static_cast<int>(Distribution::kNone) == MPI_DISTRIBUTE_NONE &&
+              kDefaultDistributionArgument == MPI_DISTRIBUTE_DFLT_DARG && kUnspecified == MPI_UNDEFINED);
 
 // Takes a constructor's arguments in the order of its parameters.
 class ContentsRecorder {
@@ -43,17 +51,10 @@ class ContentsRecorder {
   bool is_large_;
 };
 
-std::int64_t convert_to_bytes(std::int64_t displacement, const Datatype& type) {
-  std::int64_t byte_count = 0;
-  if (__builtin_mul_overflow(displacement, type.get_extent(), &byte_count)) {
-    throw_error(ErrorClass::kArgument, "displacement {} times extent {} overflows", displacement, type.get_extent());
-  }
-  return byte_count;
-}
-
 std::vector<std::int64_t> convert_to_bytes(CountSpan displacements, const Datatype& type) {
   std::vector<std::int64_t> offsets;
-  for (const std::int64_t displacement : displacements) offsets.push_back(convert_to_bytes(displacement, type));
+  for (const std::int64_t displacement : displacements)
+    offsets.push_back(multiply_sizes(displacement, type.get_extent()));
   return offsets;
 }
 
@@ -69,7 +70,7 @@ TypeRef define_vector(std::int64_t count, std::int64_t block_length, std::int64_
                       bool is_large) {
   return ContentsRecorder(Combiner::kVector, is_large)
       .add_counts(std::array{count, block_length, stride})
-      .attach(create_vector_type(count, block_length, convert_to_bytes(stride, type), type), type);
+      .attach(create_vector_type(count, block_length, multiply_sizes(stride, type.get_extent()), type), type);
 }
 
 TypeRef define_hvector(std::int64_t count, std::int64_t block_length, std::int64_t stride_bytes, const Datatype& type,

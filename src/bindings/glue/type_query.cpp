@@ -7,22 +7,21 @@
 namespace libra::bindings {
 namespace {
 
-const TypeContents& get_small_contents(const Datatype& type) {
-  if (!type.get_contents().large_counts.empty()) {
-    throw_error(ErrorClass::kType, "datatype was made by a large-count constructor; use the _c form of this function");
-  }
-  return type.get_contents();
+void check_no_large_counts(const Datatype& type) {
+  if (type.get_contents().large_counts.empty()) return;
+  throw_error(ErrorClass::kType, "datatype was made by a large-count constructor; use the _c form of this function");
 }
 
 void check_capacity(const char* parameter, std::size_t capacity, std::size_t count) {
-  if (capacity < count)
-    throw_error(ErrorClass::kArgument, "{}={} is below the required {}", parameter, capacity, count);
+  if (capacity >= count) return;
+  throw_error(ErrorClass::kArgument, "{} = {} is below the required {}", parameter, capacity, count);
 }
 
 }  // namespace
 
 std::tuple<int, int, int, Combiner> get_type_envelope(const Datatype& type) {
-  const TypeContents& contents = get_small_contents(type);
+  check_no_large_counts(type);
+  const TypeContents& contents = type.get_contents();
   return {contents.integers.size(), contents.addresses.size(), contents.types.size(), contents.combiner};
 }
 
@@ -52,7 +51,7 @@ void get_large_type_contents(const Datatype& type, std::span<int> integers, std:
 
 void get_type_contents(const Datatype& type, std::span<int> integers, std::span<MPI_Aint> addresses,
                        std::span<MPI_Datatype> types) {
-  get_small_contents(type);
+  check_no_large_counts(type);
   get_large_type_contents(type, integers, addresses, {}, types);
 }
 

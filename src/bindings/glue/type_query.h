@@ -19,7 +19,8 @@ inline std::pair<std::int64_t, std::int64_t> get_type_extent(const Datatype& typ
 inline ByteRange get_true_type_extent(const Datatype& type) { return type.get_map().true_range; }
 inline std::string get_type_name(const Datatype& type) { return type.get_name(); }
 inline void set_type_name(Datatype& type, std::string_view name) {
-  type.set_name(std::string(name.substr(0, MPI_MAX_OBJECT_NAME - 1)));
+  name = name.substr(0, MPI_MAX_OBJECT_NAME - 1);
+  type.set_name(std::string(name.substr(0, name.find_last_not_of(' ') + 1)));
 }
 inline MPI_Aint get_address(const void* location) { return reinterpret_cast<MPI_Aint>(location); }
 

@@ -159,7 +159,9 @@ TEST(Operation, SplitsACountAboveTheLimitOfTheUserFunction) {
   std::array<double, 8> values{};
   using Calls = std::vector<std::pair<void*, std::int64_t>>;
   Calls calls;
-  const auto record_call = [&](void*, void* inout, std::int64_t count, void*) { calls.emplace_back(inout, count); };
+  const auto record_call = [&](void*, void* inout, std::int64_t count, const Datatype&) {
+    calls.emplace_back(inout, count);
+  };
   Operation(record_call, 3, true).apply(values.data(), values.data(), 8, get_predefined_type(TypeId::kDouble));
   EXPECT_EQ(calls, (Calls{{&values[0], 3}, {&values[3], 3}, {&values[6], 2}}));
 }
