@@ -8,6 +8,7 @@
 #include <optional>
 #include <span>
 #include <string_view>
+#include <type_traits>
 #include <vector>
 
 #include "base/error.h"
@@ -25,6 +26,13 @@ namespace libra::bindings {
 template <typename T>
 void check_pointer(T* pointer, const char* parameter) {
   if (pointer == nullptr) throw_null_pointer(parameter);
+}
+
+template <typename T>
+void prepare_output(T* output, const char* parameter) {
+  check_pointer(output, parameter);
+  // A program that continues after a failed construction must not find an old communicator there.
+  if constexpr (std::is_same_v<T, MPI_Comm>) *output = MPI_COMM_NULL;
 }
 
 template <typename T>

@@ -12,9 +12,10 @@ namespace libra::bindings {
 std::vector<Ref<const Datatype>> read_datatypes(const MPI_Datatype* handles, const char* parameter,
                                                 std::int64_t length);
 
-// Accepts any address.
+// Accepts any address. An empty buffer may have MPI_DATATYPE_NULL, as programs written for MPICH expect.
 inline TypedBuffer read_nullable_buffer(const void* base, const char* base_name, std::int64_t count,
                                         const char* count_name, MPI_Datatype type_handle, const char* type_name) {
+  if (type_handle == MPI_DATATYPE_NULL && count == 0) type_handle = MPI_BYTE;
   const Datatype& type = read_datatype(type_handle, type_name);
   if (!type.is_committed()) throw_error(ErrorClass::kType, "{} is not committed", type_name);
   if (std::int64_t byte_count = 0;

@@ -1,7 +1,6 @@
 """mpicc and mpicxx, used from a copy of the build tree."""
 
 import os
-import shlex
 import shutil
 
 import pytest
@@ -50,6 +49,10 @@ def run_checked(runner, *command, **options):
     return result.stdout
 
 
+def split_words(runner, line):
+    return run_checked(runner, "sh", "-c", f"printf '%s\\n' {line}").splitlines()
+
+
 @pytest.mark.parametrize(("wrapper", "standard"), [("mpicc", "c89"), ("mpicxx", "c++98")])
 def test_compiles_and_links_in_separate_steps(runner, prefix, tmp_path, wrapper, standard):
     link = tmp_path / "linked_wrapper"
@@ -61,10 +64,12 @@ def test_compiles_and_links_in_separate_steps(runner, prefix, tmp_path, wrapper,
 
 def test_show_prints_the_command(runner, prefix):
     mpicc = prefix / "bin" / "mpicc"
-    words = shlex.split(run_checked(runner, mpicc, "-show", '-DNAME="a $b"', environment={"LIBRA_CC": "ccache gcc"}))
+    words = split_words(
+        runner, run_checked(runner, mpicc, "-show", '-DNAME="a $b"', environment={"LIBRA_CC": "ccache gcc"})
+    )
     assert words[:5] == ["ccache", "gcc", f"-I{prefix}/include", '-DNAME="a $b"', f"-L{prefix}/lib"]
     assert "-lmpi_abi" in words
-    words = shlex.split(run_checked(runner, mpicc, "-cc=clang", "-c", "file.c", "-show"))
+    words = split_words(runner, run_checked(runner, mpicc, "-cc=clang", "-c", "file.c", "-show"))
     assert words == ["clang", f"-I{prefix}/include", "-c", "file.c"]
 
 
@@ -75,7 +80,7 @@ def test_queries_behave_like_the_compilers(runner, prefix):
 
 def test_cmake_finds_the_library(runner, prefix, tmp_path):
     (tmp_path / "CMakeLists.txt").write_text(CMAKE_PROJECT)
-    link_options = shlex.split(run_checked(runner, prefix / "bin" / "mpicc", "-showme:link"))
+    link_options = split_words(runner, run_checked(runner, prefix / "bin" / "mpicc", "-showme:link"))
     environment = {
         "PATH": f"{prefix / 'bin'}:{os.environ['PATH']}",
         "CFLAGS": " ".join(option for option in link_options if option.startswith("-fsanitize")),

@@ -9,25 +9,25 @@
 namespace libra::bindings {
 namespace {
 
-Hints& read_mutable_info(MPI_Info handle) { return info_table->get(handle, ErrorClass::kInfo, "info"); }
+InfoEntries& read_mutable_info(MPI_Info handle) { return info_table->get(handle, ErrorClass::kInfo, "info"); }
 
-std::string check_key(std::string_view key) {
+template <typename Entries>
+auto find_entry(Entries& info, std::string_view key) {
   if (key.empty() || key.size() >= MPI_MAX_INFO_KEY) {
     throw_error(ErrorClass::kInfoKey, "key has {} characters; expected 1 to {}", key.size(), MPI_MAX_INFO_KEY - 1);
   }
-  return std::string(key);
+  return std::ranges::find(info, key, &InfoEntries::value_type::first);
 }
 
 const std::string* find_value(MPI_Info handle, std::string_view key) {
-  const Hints& info = read_existing_info(handle, "info");
-  const auto entry = info.find(check_key(key));
+  const InfoEntries& info = read_existing_info(handle, "info");
+  const auto entry = find_entry(info, key);
   return entry != info.end() ? &entry->second : nullptr;
 }
 
 }  // namespace
 
 Hints create_environment_info() {
-  if (!environment_info->empty()) return *environment_info;
   std::error_code error;
   Hints info{{"host", get_processor_name()},
              {"wdir", std::filesystem::current_path(error)},
@@ -47,16 +47,19 @@ void free_info(MPI_Info& handle) {
 }
 
 void set_info_value(MPI_Info handle, std::string_view key, std::string_view value) {
-  Hints& info = read_mutable_info(handle);
+  InfoEntries& info = read_mutable_info(handle);
   if (value.size() >= MPI_MAX_INFO_VAL) {
     throw_error(ErrorClass::kInfoValue, "value has {} characters; the limit is {}", value.size(), MPI_MAX_INFO_VAL - 1);
   }
-  info[check_key(key)] = value;
+  const auto entry = find_entry(info, key);
+  (entry != info.end() ? *entry : info.emplace_back(key, "")).second = value;
 }
 
 void delete_info_value(MPI_Info handle, std::string_view key) {
-  if (read_mutable_info(handle).erase(check_key(key)) == 0)
-    throw_error(ErrorClass::kInfoNoKey, "key = '{}' is not set", key);
+  InfoEntries& info = read_mutable_info(handle);
+  const auto entry = find_entry(info, key);
+  if (entry == info.end()) throw_error(ErrorClass::kInfoNoKey, "key = '{}' is not set", key);
+  info.erase(entry);
 }
 
 bool get_info_value(MPI_Info handle, std::string_view key, int max_length, char* value) {
@@ -82,11 +85,11 @@ bool get_info_value_length(MPI_Info handle, std::string_view key, int& length) {
 }
 
 std::string get_info_key(MPI_Info handle, int index) {
-  const Hints& info = read_existing_info(handle, "info");
+  const InfoEntries& info = read_existing_info(handle, "info");
   if (index < 0 || index >= std::ssize(info)) {
     throw_error(ErrorClass::kArgument, "n = {} is not an index of the {} keys", index, info.size());
   }
-  return std::next(info.begin(), index)->first;
+  return info[index].first;
 }
 
 }  // namespace libra::bindings

@@ -7,8 +7,9 @@
 namespace libra::bindings {
 
 inline Hints create_info() { return {}; }
+// The keys of MPI_INFO_ENV that are the same before and after MPI_Init.
 Hints create_environment_info();
-inline Hints duplicate_info(MPI_Info handle) { return read_existing_info(handle, "info"); }
+inline InfoEntries duplicate_info(MPI_Info handle) { return read_existing_info(handle, "info"); }
 void free_info(MPI_Info& handle);
 
 void set_info_value(MPI_Info handle, std::string_view key, std::string_view value);
@@ -20,7 +21,6 @@ bool get_info_string(MPI_Info handle, std::string_view key, int& capacity, char*
 bool get_info_value_length(MPI_Info handle, std::string_view key, int& length);
 
 inline std::size_t count_info_keys(MPI_Info handle) { return read_existing_info(handle, "info").size(); }
-// Keys are in lexicographic order.
 std::string get_info_key(MPI_Info handle, int index);
 
 }  // namespace libra::bindings

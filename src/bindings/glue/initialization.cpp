@@ -46,9 +46,9 @@ int initialize_library(int required_thread_level) {
   Runtime& runtime = get_runtime();
   get_state(runtime.get_world()).handle = MPI_COMM_WORLD;
   get_state(runtime.get_self()).handle = MPI_COMM_SELF;
-  *environment_info = create_environment_info();
-  (*environment_info)["maxprocs"] = std::to_string(runtime.get_world().get_size());
-  (*environment_info)["thread_level"] = level_name;
+  std::ranges::copy(create_environment_info(), std::back_inserter(*environment_info));
+  environment_info->emplace_back("maxprocs", std::to_string(runtime.get_world().get_size()));
+  environment_info->emplace_back("thread_level", level_name);
   thread_level = required_thread_level;
   main_thread_id = std::this_thread::get_id();
   is_lock_enabled = thread_level == MPI_THREAD_MULTIPLE;

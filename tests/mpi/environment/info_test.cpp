@@ -40,6 +40,14 @@ TEST_F(InfoTest, DuplicateIsIndependent) {
   EXPECT_MPI_ERROR(MPI_Info_free(&stale_copy), MPI_ERR_INFO);
 }
 
+TEST_F(InfoTest, KeysStayInInsertionOrder) {
+  MPI_Info_set(info, "area", "bay");
+  MPI_Info_set(info, "depth", "50 levels");
+  MPI_Info_get_nthkey(info, 1, text);
+  EXPECT_STREQ(text, "area");
+  EXPECT_EQ(get_value(info, "depth"), "50 levels");
+}
+
 TEST_F(InfoTest, GettersTruncateAndReportTheLength) {
   int length = 4;
   MPI_Info_get_string(info, "depth", &length, text, &is_set);

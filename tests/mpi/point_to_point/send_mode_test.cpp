@@ -113,7 +113,8 @@ TEST(SynchronousSendTest, StaysIncompleteUntilItIsMatched) {
 TEST(NullPeerTest, ReceiveGivesTheStandardStatus) {
   int value = 1;
   MPI_Status status;
-  MPI_Sendrecv(&value, 1, MPI_INT, MPI_PROC_NULL, 0, &value, 1, MPI_INT, MPI_PROC_NULL, 0, MPI_COMM_WORLD, &status);
+  MPI_Sendrecv(nullptr, 0, MPI_DATATYPE_NULL, MPI_PROC_NULL, 0, &value, 1, MPI_INT, MPI_PROC_NULL, 0, MPI_COMM_WORLD,
+               &status);
   EXPECT_EQ(status.MPI_SOURCE, MPI_PROC_NULL);
   EXPECT_EQ(status.MPI_TAG, MPI_ANY_TAG);
   EXPECT_EQ(get_int_count(status), 0);
