@@ -1,5 +1,8 @@
 #include "agent/agent.h"
 
+#include <fcntl.h>
+
+#include <condition_variable>
 #include <set>
 
 #include "agent/attached_ranks.h"
@@ -8,6 +11,7 @@
 #include "agent/membership_options.h"
 #include "agent/vote_file.h"
 #include "network/mesh.h"
+#include "process/descriptors.h"
 
 namespace libra {
 namespace {
@@ -171,10 +175,25 @@ class Agent : public MembershipHost {
   std::optional<JobOutcome> outcome_;
 };
 
+void send_heartbeats(const std::stop_token& stop, int pipe) {
+  const std::string frame = frame_message(encode(AgentMessage(AgentHeartbeat())));
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any condition;
+  while (!condition.wait_for(lock, stop, kLauncherHeartbeatInterval, [&] { return stop.stop_requested(); })) {
+    write_blocking(pipe, frame);
+  }
+}
+
 }  // namespace
 
 void run_agent(const JobDescription& job, AgentOptions options, DuplexDescriptors launcher) {
-  Agent(job, std::move(options), std::move(launcher)).run();
+  const FileDescriptor heartbeat_pipe(::fcntl(launcher.write_end.get(), F_DUPFD_CLOEXEC, 0));
+  std::jthread heartbeat_thread;
+  Agent agent(job, std::move(options), std::move(launcher));
+  agent.run();
+  // The agent's destructor waits for a blocked stdout and for a slow disk.
+  heartbeat_thread = std::jthread(send_heartbeats, heartbeat_pipe.get());
 }
 
 }  // namespace libra

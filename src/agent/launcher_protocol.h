@@ -39,7 +39,7 @@ struct InputRequest {
   LIBRA_FIELDS(epoch, offset)
 };
 
-// The JobOutcome is the last message. The agent exits once its output is written.
+// Only heartbeats follow the JobOutcome. The agent exits once its output is written.
 using AgentMessage = std::variant<AgentHeartbeat, Diagnostic, InputRequest, JobOutcome>;
 
 struct InputReply {

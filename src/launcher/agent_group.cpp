@@ -77,8 +77,7 @@ void AgentGroup::observe_agents(Duration observed_time) {
   const Duration timeout = get_launcher_silence_timeout(job_);
   for (AgentState& agent : agents_) {
     agent.silence += observed_time;
-    // An agent with an outcome is silent while it writes its remaining output.
-    if (has_outcome_ && !agent.outcome && agent.silence > timeout && !agent.is_closed) kill_agent(agent);
+    if (has_outcome_ && agent.silence > timeout && !agent.is_closed) kill_agent(agent);
   }
   const Duration remote_timeout = timeout + convert_to_duration(job_.restart_timeout_s);
   const auto is_lost = [&](const AgentState& agent) {
@@ -94,6 +93,7 @@ void AgentGroup::observe_agents(Duration observed_time) {
 void AgentGroup::record_loss(const AgentState& agent, int exit_status, const std::string& reason) {
   if (fallback_outcome_) return;
   fallback_outcome_ = {exit_status, format_text("node {} ({}) failed: agent {}", agent.slot, agent.host_name, reason)};
+  if (!job_.resume_command.empty()) fallback_outcome_->text += "\nto resume, run: " + job_.resume_command;
 }
 
 void AgentGroup::kill_agent(AgentState& agent) {

@@ -22,6 +22,7 @@ void set_up_agent_descriptors(const JobDescription& job, const AgentOptions& opt
   kept_descriptors.insert(kept_descriptors.end(),
                           {options.endpoint.socket.get(), control.read_end.get(), control.write_end.get()});
   close_private_descriptors(kept_descriptors);
+  reserve_shell_descriptors();
   reserve_descriptor_table(kBaseDescriptorCount + kDescriptorsPerRank * job.placement.get_local_rank_count(0));
 }
 

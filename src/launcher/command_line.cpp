@@ -66,7 +66,8 @@ class CommandLineParser {
     }
     check_unique_host_option(*option, spelling);
     std::string value = separator == std::string::npos ? take_value(spelling) : argument.substr(separator + 1);
-    if (word.ends_with("env") && value.find('=') == std::string::npos) value += '=' + take_value(spelling);
+    const bool takes_pair = word == "env" || word == "genv" || word == "mca";
+    if (takes_pair && value.find('=') == std::string::npos) value += '=' + take_value(spelling);
     options.push_back(std::move(value));
     return true;
   }

@@ -9,6 +9,8 @@ namespace {
 
 // How long an interrupted launcher waits for agents beyond the grace period, and then for a blocked stdout.
 constexpr Duration kExitTimeout = std::chrono::seconds(2);
+// A host that shuts down signals its agent too. In join mode that must be the loss of one node, not the end of the job.
+constexpr Duration kJoinInterruptDelay = std::chrono::milliseconds(200);
 // Lets SIGSTOP reach the ranks of other hosts before the launcher stops.
 constexpr Duration kSuspendDelay = std::chrono::milliseconds(100);
 
@@ -31,6 +33,10 @@ Launcher::Launcher(EventLoop& loop, const JobDescription& job, std::vector<Agent
           {std::bind_front(&Launcher::handle_diagnostic, this), std::bind_front(&Launcher::handle_input_request, this),
            std::bind_front(&Launcher::handle_job_end, this)}),
       finish_timer_(loop, [this] { finish_job(); }),
+      interrupt_timer_(loop,
+                       [this] {
+                         agents_.broadcast_message(InterruptRequest{interrupt_->exit_status, interrupt_->text});
+                       }),
       exit_timer_(loop, [this] { handle_exit_timeout(); }),
       suspend_timer_(loop, [] { ::kill(::getpid(), SIGSTOP); }) {
   become_subreaper();
@@ -72,7 +78,7 @@ void Launcher::handle_signal(int signal_number) {
 }
 
 void Launcher::forward_signal(int signal_number) {
-  agents_.broadcast_message(SignalRequest{signal_number, agents_.get_agent_count() == job_.get_slot_count()});
+  agents_.broadcast_message(SignalRequest{signal_number, has_all_agents()});
 }
 
 void Launcher::interrupt_job(int exit_status, const std::string& text) {
@@ -82,7 +88,7 @@ void Launcher::interrupt_job(int exit_status, const std::string& text) {
   } else {
     interrupt_ = {exit_status, text};
     timeout += convert_to_duration(job_.grace_period_s);
-    agents_.broadcast_message(InterruptRequest{exit_status, text});
+    interrupt_timer_.start_after(has_all_agents() ? Duration::zero() : kJoinInterruptDelay);
   }
   exit_timer_.start_no_later_than(Clock::now() + timeout);
   if (interrupt_ && !agents_.has_heard_all_agents()) abort_job(*interrupt_);

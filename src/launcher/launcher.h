@@ -23,6 +23,7 @@ class Launcher {
   int run(std::function<void()> on_job_end = {});
 
  private:
+  bool has_all_agents() const { return agents_.get_agent_count() == job_.get_slot_count(); }
   void handle_signal(int signal_number);
   void forward_signal(int signal_number);
   void interrupt_job(int exit_status, const std::string& text);
@@ -47,6 +48,7 @@ class Launcher {
   std::optional<JobOutcome> outcome_;
   std::function<void()> on_job_end_;
   Timer finish_timer_;
+  Timer interrupt_timer_;
   Timer exit_timer_;
   Timer suspend_timer_;
 };

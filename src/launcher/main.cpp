@@ -29,6 +29,8 @@ int run_mpiexec(const std::vector<std::string>& arguments) {
   ensure_standard_descriptors();
   const rlim_t rank_descriptor_limit = raise_descriptor_limit().rlim_cur;
   for (const int signal_number : {SIGPIPE, SIGUSR1, SIGUSR2}) ::signal(signal_number, SIG_IGN);
+  // At the time limit Slurm signals every process, and the ranks need their agent for the grace period.
+  if (find_variable("SLURM_JOB_ID")) ::signal(SIGTERM, SIG_IGN);
   ::signal(SIGCHLD, SIG_DFL);
   if (arguments.size() == 2 && arguments[1] == kRelayOption) return run_relay(rank_descriptor_limit);
   if (arguments.size() == 3 && arguments[1] == kAttachTaskOption) {

@@ -3,7 +3,9 @@
 #include <CLI/Config.hpp>
 #include <CLI/Formatter.hpp>
 #include <filesystem>
+#include <set>
 
+#include "launcher/host_list.h"
 #include "launcher/parse_number.h"
 
 namespace libra {
@@ -62,12 +64,25 @@ void add_variable(CLI::App& parser, const std::string& names, const std::string&
     const std::size_t separator = text.find('=');
     if (separator == 0) throw_error(ErrorClass::kArgument, "{}={} has no variable name", get_first_name(names), text);
     if (separator != std::string::npos) environment[text.substr(0, separator)] = text.substr(separator + 1);
-  })->multi_option_policy(CLI::MultiOptionPolicy::TakeAll);
+  })->take_all();
+}
+
+// Ranks are always placed in blocks, which is what Open MPI does for every unit below a node.
+void apply_mapping_policy(const std::string& text, CommandLine& command) {
+  static const std::set<std::string> kBlockPolicies{"slot", "hwthread", "core", "socket", "package", "numa"};
+  const std::vector<std::string> fields = split_text(text, ":");
+  if (fields.size() >= 3 && fields[0] == "ppr" && fields[2] == "node") {
+    command.ranks_per_node = parse_count("--map-by: ppr", fields[1], 1);
+  } else if (!text.starts_with(':') && !kBlockPolicies.contains(fields.front())) {
+    throw_error(ErrorClass::kArgument, "--map-by={} is not supported; use --ranks-per-node", text);
+  }
 }
 
 void define_placement_options(CLI::App& parser, CommandLine& command, Program& program) {
   add_count(parser, "-n,-c,--np", "Number of ranks", 1, program.rank_count);
   add_count(parser, "--ranks-per-node,-N,--ppn,--npernode", "Ranks on each node", 1, command.ranks_per_node);
+  add_text(parser, "--map-by", "POLICY", "",
+           [&command](const std::string& text) { apply_mapping_policy(text, command); });
   add_count(parser, "--virtual-nodes", "Run N nodes on this machine", 1, command.virtual_node_count);
   add_string(parser, "--hosts,-H,--host", "A,B:SLOTS", "Start the nodes through ssh", command.hosts);
   add_string(parser, "--hostfile,-f,--machinefile", "FILE", "Read the hosts from a file", command.host_file);
@@ -107,10 +122,10 @@ void define_recovery_options(CLI::App& parser, CommandLine& command) {
   add_seconds(parser, "--restart-timeout", "Time for lost nodes to be replaced", 0, job.restart_timeout_s);
 }
 
-// These ask for what Libra does anyway.
+// These ask for what Libra does anyway, or tune another library.
 void define_ignored_options(CLI::App& parser) {
   parser.add_flag("--oversubscribe,--allow-run-as-root,--use-hwthread-cpus,--genvall,--envall")->group("");
-  for (const char* names : {"--genvlist", "--envlist"}) add_text(parser, names, "NAMES", "", [](const std::string&) {});
+  add_text(parser, "--mca,--genvlist,--envlist", "TEXT", "", [](const std::string&) {})->take_all();
 }
 
 }  // namespace

@@ -90,6 +90,13 @@ rlimit raise_descriptor_limit() {
   return previous;
 }
 
+void reserve_shell_descriptors() {
+  constexpr int kLastShellDescriptor = 9;
+  for (FileDescriptor file = open_null_device(); file.get() <= kLastShellDescriptor; file = open_null_device()) {
+    file.release();
+  }
+}
+
 void reserve_descriptor_table(int descriptor_count) {
   const FileDescriptor duplicate(::fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, descriptor_count));
 }

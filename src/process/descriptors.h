@@ -38,6 +38,9 @@ bool write_blocking(int descriptor, std::string_view bytes);
 // Raises the soft limit on open descriptors to the hard limit and returns the previous limits.
 rlimit raise_descriptor_limit();
 
+// Occupies the free descriptors from 3 to 9, which shell scripts redirect, so that none that a child inherits is there.
+void reserve_shell_descriptors();
+
 // Grows the kernel's descriptor table. Call it before the first thread starts: in a process with several threads,
 // each doubling of the table waits for an RCU grace period of several milliseconds.
 void reserve_descriptor_table(int descriptor_count);

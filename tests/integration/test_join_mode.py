@@ -5,6 +5,8 @@ import os
 import signal
 from pathlib import Path
 
+import pytest
+
 from support.daemons import is_listening
 from support.join_mode import create_join_options, create_key_file
 from support.supervised import SUPERVISED, assert_survivor_errors, format_node
@@ -13,7 +15,9 @@ from support.waiting import wait_until
 
 def test_nodes_join_in_any_order(runner, rendezvous, key_file):
     jobs = {
-        index: runner.start_mpiexec("-n", 5, *create_join_options(3, index, rendezvous, key_file), SUPERVISED, "identity")
+        index: runner.start_mpiexec(
+            "-n", 5, *create_join_options(3, index, rendezvous, key_file), SUPERVISED, "identity"
+        )
         for index in (2, 0, 1)
     }
     for index, ranks in enumerate([[0, 1], [2, 3], [4]]):
@@ -23,7 +27,9 @@ def test_nodes_join_in_any_order(runner, rendezvous, key_file):
 
 
 def test_each_agent_runs_the_program_of_its_own_command_line(runner, rendezvous, key_file):
-    jobs = [runner.start_mpiexec(*create_join_options(2, index, rendezvous, key_file), "echo", index) for index in (0, 1)]
+    jobs = [
+        runner.start_mpiexec(*create_join_options(2, index, rendezvous, key_file), "echo", index) for index in (0, 1)
+    ]
     assert [job.wait().stdout for job in jobs] == ["0\n", "1\n"]
 
 
@@ -44,14 +50,19 @@ def test_join_timeout_names_the_missing_nodes(runner, rendezvous, key_file):
     assert "nodes 1-2" in result.stderr
 
 
-def test_killed_command_is_a_lost_node_that_can_rejoin(runner, rendezvous, key_file, tmp_path):
+@pytest.mark.parametrize("is_host_shutdown", [False, True])
+def test_killed_command_is_a_lost_node_that_can_rejoin(runner, rendezvous, key_file, tmp_path, is_host_shutdown):
     def start_node(index):
         options = ["-ppn", 2, "--max-restarts", 1, *create_join_options(3, index, rendezvous, key_file)]
         return runner.start_mpiexec(*options, SUPERVISED, "run", 0, tmp_path / "stop")
 
     jobs = [start_node(index) for index in range(3)]
     jobs[1].wait_for_output("ready", 2)
-    jobs[1].process.send_signal(signal.SIGKILL)
+    if is_host_shutdown:
+        for pid in (jobs[1].process.pid, jobs[1].find_rank(2).parent_pid):
+            os.kill(pid, signal.SIGTERM)
+    else:
+        jobs[1].process.kill()
     jobs[1].wait()
     jobs[0].wait_for_output("error on", 2)
     jobs[1] = start_node(1)

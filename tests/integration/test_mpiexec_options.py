@@ -3,6 +3,7 @@
 import os
 import resource
 import shutil
+import subprocess
 
 import pytest
 
@@ -19,6 +20,7 @@ from support.supervised import SUPERVISED, assert_identities
         ("--np=2 --", [2]),
         ("-n 7 --virtual-nodes 3", [3, 2, 2]),
         ("-ppn 2 --virtual-nodes 3 --spare-nodes 2", [2, 2, 2]),
+        ("--map-by ppr:2:node --mca btl self --mca pml ob1 --virtual-nodes 2", [2, 2]),
         ("-hosts localhost:2,localhost", [3]),
     ],
 )
@@ -58,6 +60,7 @@ def test_environment_and_working_directory(runner, tmp_path):
         ("-n 2 ./missing", "program=./missing was not found"),
         ("/etc/passwd", "program=/etc/passwd is not an executable file"),
         ("--bogus true", "unknown option --bogus"),
+        ("--map-by node true", "--map-by=node is not supported"),
         ("-n", "-n needs a value"),
         ("-n 0 true", "-n=0 is not an integer"),
         ("-n 4x true", "-n=4x is not an integer"),
@@ -104,6 +107,12 @@ def test_ranks_start_under_a_low_descriptor_limit_and_inherit_it(runner):
 
     result = runner.run_mpiexec("-n", 200, "sh", "-c", "ulimit -n", preexec_fn=lower_limit)
     assert (result.exit_status, result.stdout) == (0, "64\n" * 200)
+
+
+def test_wrapper_script_may_redirect_descriptors_3_to_9(runner):
+    script = f"exec {' '.join(f'{number}</dev/null' for number in range(3, 10))}; {SUPERVISED} identity"
+    result = runner.run_mpiexec("--virtual-nodes", 4, "sh", "-c", script, stderr=subprocess.STDOUT)
+    assert_identities(result, [1] * 4)
 
 
 def test_copied_tree_runs_programs_on_its_own_library(runner, tmp_path):

@@ -5,6 +5,7 @@ import os
 import random
 import signal
 import subprocess
+import time
 
 import pytest
 
@@ -132,4 +133,12 @@ def test_terminal_stop_suspends_the_ranks(runner, tmp_path):
     wait_until(lambda: all(read_process_info(pid).state == "T" for pid in pids), "the job to stop")
     (tmp_path / "stop").touch()
     os.kill(job.process.pid, signal.SIGCONT)
+    assert job.wait().exit_status == 0
+
+
+def test_slow_reader_gets_the_output_that_remains_at_the_end(runner):
+    arguments = ["--virtual-nodes", 2, "--failure-timeout", 1, "seq", 22000]
+    job = runner.start_mpiexec(*arguments, stdout=subprocess.PIPE)
+    time.sleep(6)
+    assert len(job.process.communicate()[0].splitlines()) == 44000
     assert job.wait().exit_status == 0

@@ -18,7 +18,9 @@ def slurm():
 
 
 def run_in_allocation(runner, slurm, allocation, *arguments):
-    return runner.run_command("salloc", "-Q", *allocation.split(), get_tool_path("mpiexec"), *arguments, environment=slurm)
+    return runner.run_command(
+        "salloc", "-Q", *allocation.split(), get_tool_path("mpiexec"), *arguments, environment=slurm
+    )
 
 
 def test_mpiexec_uses_the_tasks_of_the_allocation(runner, slurm):

@@ -86,7 +86,9 @@ def test_launcher_that_exits_ends_the_job(runner, ssh_options, tmp_path, signal_
 
 def test_killed_relay_is_a_lost_node(runner, ssh_options, tmp_path):
     job = start_running_job(runner, tmp_path, *ssh_options, "--failure-timeout", 4)
-    agent_pid = next(process.parent_pid for process in job.list_processes() if process.environment.get("LIBRA_RANK") == "0")
+    agent_pid = next(
+        process.parent_pid for process in job.list_processes() if process.environment.get("LIBRA_RANK") == "0"
+    )
     os.kill(read_process_info(agent_pid).parent_pid, signal.SIGKILL)
     result = job.wait()
     assert_survivor_errors(result.stdout, range(2, 6), "ranks 0-1 failed: node 0")

@@ -15,7 +15,9 @@ def assert_identities(result: JobResult, local_counts: list[int]) -> None:
     """Checks the `identity` scenario of a single program with `local_counts` ranks on each node."""
     size = sum(local_counts)
     counts = [count for count in local_counts for _ in range(count)]
-    expected = [f"rank={rank} size={size} program=0 sum={sum(range(size))} local={counts[rank]}" for rank in range(size)]
+    expected = [
+        f"rank={rank} size={size} program=0 sum={sum(range(size))} local={counts[rank]}" for rank in range(size)
+    ]
     assert (result.exit_status, sorted(result.stdout.splitlines())) == (0, sorted(expected)), result.stderr
 
 
