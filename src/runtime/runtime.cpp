@@ -14,6 +14,7 @@ constexpr std::size_t kMaxListedMessageCount = 20;
 // No rank starts a send any more, so the sum only falls.
 void wait_for_all_envelopes(Communicator& world) {
   for (std::int64_t balance = 1; balance != 0;) {
+    world.get_engine().poll();  // The reduction of a single rank does not poll.
     balance = world.get_engine().get_envelope_balance();
     const TypedBuffer buffer{&balance, 1, &get_predefined_type(TypeId::kInt64)};
     run_unsequenced_collective(create_allreduce(world, &balance, buffer, get_predefined_operation(OperationId::kSum)));

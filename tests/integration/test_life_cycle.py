@@ -55,3 +55,9 @@ def test_failure_reaches_the_handler_of_the_request_with_its_text(runner):
         "send: class 58: rank 1 failed",
         "failed: count 1, rank 1",
     ]
+
+
+def test_single_rank_reports_its_unreceived_message(runner):
+    result = runner.run_command(PROGRAM, "unreceived")
+    assert result.exit_status == 0
+    assert "source 0, destination 0, tag 4" in result.stderr

@@ -85,6 +85,7 @@ int main(int argument_count, char** arguments) {
   if (is_scenario("callbacks")) attach_label("first");
   if (is_scenario("callbacks")) attach_label("second");
   if (is_scenario("fatal")) MPI_Send(NULL, 0, MPI_INT, 0, -3, MPI_COMM_WORLD);
+  if (is_scenario("unreceived")) MPI_Send(NULL, 0, MPI_INT, 0, 4, MPI_COMM_WORLD);
   if (is_scenario("abort") && rank == 0) MPI_Abort(MPI_COMM_WORLD, (int)strtol(arguments[2], NULL, 10));
   if (is_scenario("failure")) report_failure(rank);
   if (is_scenario("unready_partition")) wait_for_unready_partition();
