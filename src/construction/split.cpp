@@ -1,6 +1,8 @@
 #include "construction/split.h"
 
 #include <algorithm>
+#include <array>
+#include <string_view>
 #include <vector>
 
 #include "construction/agreement.h"
@@ -9,7 +11,8 @@
 namespace libra {
 namespace {
 
-constexpr const char* kNodeResourceType = "mpi_shared_memory";
+// The standard's name for a node, and those of hwloc that programs written for other libraries use.
+constexpr std::array<std::string_view, 3> kNodeResourceTypes = {"mpi_shared_memory", "hwloc://Machine", "machine"};
 
 struct Choice {
   int color = 0;
@@ -36,6 +39,11 @@ bool is_on_one_node(const Group& group, const Placement& placement, int node_ind
                      [&](int world_rank) { return placement.get_node_index(world_rank) == node_index; });
 }
 
+bool is_node_requested(const Hints& hints) {
+  const auto hint = hints.find(kResourceTypeKey);
+  return hint != hints.end() && std::count(kNodeResourceTypes.begin(), kNodeResourceTypes.end(), hint->second) > 0;
+}
+
 int choose_color(Communicator& parent, SplitType type, const Hints& hints) {
   const Placement& placement = parent.get_engine().get_placement();
   const int node_index = placement.get_node_index(parent.get_engine().get_rank());
@@ -48,10 +56,8 @@ int choose_color(Communicator& parent, SplitType type, const Hints& hints) {
       return is_on_one_node(parent.get_union_communicator().get_group(), placement, node_index) ? kUndefined
                                                                                                 : node_index;
     case SplitType::kHardwareGuided:
-    case SplitType::kResourceGuided: {
-      const auto resource = hints.find(kResourceTypeKey);
-      return resource != hints.end() && resource->second == kNodeResourceType ? node_index : kUndefined;
-    }
+    case SplitType::kResourceGuided:
+      return is_node_requested(hints) ? node_index : kUndefined;
   }
   throw_error(ErrorClass::kArgument, "split_type={} is neither an MPI_COMM_TYPE_ constant nor MPI_UNDEFINED",
               static_cast<int>(type));
@@ -75,7 +81,7 @@ Ref<Communicator> split_communicator(Communicator& parent, int color, int key) {
 
 Ref<Communicator> split_by_type(Communicator& parent, SplitType type, int key, const Hints& hints) {
   Hints accepted_hints = merge_hints({}, hints);
-  if (type != SplitType::kShared) accepted_hints[kResourceTypeKey] = kNodeResourceType;
+  if (type != SplitType::kShared) accepted_hints[kResourceTypeKey] = kNodeResourceTypes.front();
   Ref<Communicator> communicator = split_communicator(parent, choose_color(parent, type, hints), key);
   if (communicator) communicator->set_hints(std::move(accepted_hints));
   return communicator;

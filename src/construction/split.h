@@ -18,7 +18,7 @@ enum class SplitType : int {
 // `parent` may be an intercommunicator. `color` is nonnegative or kUndefined.
 Ref<Communicator> split_communicator(Communicator& parent, int color, int key);
 
-// The only hardware resource is the node, with the name "mpi_shared_memory".
+// The only hardware resource is the node.
 Ref<Communicator> split_by_type(Communicator& parent, SplitType type, int key, const Hints& hints);
 
 // If both groups pass the same `is_high`, the one whose rank 0 has the lower world rank comes first.

@@ -31,6 +31,11 @@ class EntryPoint:
         return "MPI_COMM_WORLD" if "world" in self.function.attributes else "MPI_COMM_NULL"
 
     @property
+    def new_communicators(self) -> list[str]:
+        """The outputs that are MPI_COMM_NULL after an error."""
+        return [item.name for item in self.function.parameters if item.kind == "comm" and item.direction == "out"]
+
+    @property
     def glue_call(self) -> str:
         call = f"{self.function.glue}({', '.join(self.glue_arguments)})"
         return f"{self.function.executor}({call})" if self.function.executor else call

@@ -1,6 +1,6 @@
 #include "bindings/glue/communicator.h"
 
-#include <mpi.h>
+#include "bindings/communicator_handles.h"
 
 namespace libra::bindings {
 namespace {
@@ -22,6 +22,10 @@ int get_remote_size(Communicator& communicator) { return require_intercommunicat
 
 Ref<const Group> get_remote_group(Communicator& communicator) {
   return &require_intercommunicator(communicator).get_peer_group();
+}
+
+std::string get_communicator_name(MPI_Comm handle) {
+  return handle == MPI_COMM_NULL ? "MPI_COMM_NULL" : read_communicator(handle, "comm").get_name();
 }
 
 void set_communicator_name(Communicator& communicator, std::string_view name) {

@@ -1,6 +1,8 @@
 // The local properties of a communicator.
 #pragma once
 
+#include <mpi.h>
+
 #include <string>
 #include <string_view>
 
@@ -20,7 +22,8 @@ inline bool is_intercommunicator(const Communicator& communicator) { return comm
 int get_remote_size(Communicator& communicator);
 Ref<const Group> get_remote_group(Communicator& communicator);
 
-inline std::string get_communicator_name(const Communicator& communicator) { return communicator.get_name(); }
+// Also accepts MPI_COMM_NULL.
+std::string get_communicator_name(MPI_Comm handle);
 void set_communicator_name(Communicator& communicator, std::string_view name);
 
 Hints get_communicator_info(const Communicator& communicator);

@@ -3,6 +3,8 @@
 #include "bindings/arguments.h"
 #include "bindings/communicator_handles.h"
 #include "bindings/glue/communicator.h"
+#include "bindings/info_handles.h"
+#include "construction/agreement.h"
 #include "construction/intercommunicator.h"
 #include "runtime/runtime.h"
 
@@ -45,8 +47,13 @@ Ref<Communicator> create_communicator_from_group(const Group& group, std::string
   return construct_with_hints(hints, [&] { return create_from_group(get_runtime().get_engine(), group, string_tag); });
 }
 
-Ref<Communicator> split_communicator_by_type(Communicator& parent, int split_type, int key, const Hints& hints) {
-  return split_by_type(parent, static_cast<SplitType>(split_type), key, hints);
+Ref<Communicator> split_communicator_by_type(Communicator& parent, int split_type, int key, MPI_Info info) {
+  Ref<Communicator> result = split_by_type(parent, static_cast<SplitType>(split_type), key, read_info(info, "info"));
+  Hints* const output = info_table->find(info);
+  if (result && output != nullptr && split_type == MPI_COMM_TYPE_HW_UNGUIDED) {
+    (*output)[kResourceTypeKey] = result->get_hints().at(kResourceTypeKey);
+  }
+  return result;
 }
 
 Ref<Communicator> connect_groups(Communicator& local_communicator, int local_leader, MPI_Comm peer_handle,
@@ -68,6 +75,14 @@ Ref<Communicator> create_intercommunicator_from_groups(const Group& local_group,
 
 Ref<Communicator> merge_groups(Communicator& intercommunicator, bool is_high) {
   return merge_intercommunicator(require_intercommunicator(intercommunicator), is_high);
+}
+
+void disconnect_communicator(MPI_Comm& handle) {
+  // free_communicator rejects the predefined communicators, whose other members must not be waited for.
+  if (handle != MPI_COMM_WORLD && handle != MPI_COMM_SELF) {
+    run_construction_step(create_barrier(read_communicator(handle, "comm")));
+  }
+  free_communicator(handle);
 }
 
 }  // namespace libra::bindings

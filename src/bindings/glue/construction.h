@@ -26,7 +26,8 @@ Duplication start_duplication_with_info(Communicator& parent, const Hints& hints
 
 Ref<Communicator> create_tagged_subcommunicator(Communicator& parent, const Group& group, int tag);
 Ref<Communicator> create_communicator_from_group(const Group& group, std::string_view string_tag, const Hints& hints);
-Ref<Communicator> split_communicator_by_type(Communicator& parent, int split_type, int key, const Hints& hints);
+// An unguided split writes the resource type that it chose to `info`.
+Ref<Communicator> split_communicator_by_type(Communicator& parent, int split_type, int key, MPI_Info info);
 
 Ref<Communicator> connect_groups(Communicator& local_communicator, int local_leader, MPI_Comm peer_handle,
                                  int remote_leader, int tag);
@@ -34,5 +35,8 @@ Ref<Communicator> create_intercommunicator_from_groups(const Group& local_group,
                                                        const Group& remote_group, int remote_leader,
                                                        std::string_view string_tag, const Hints& hints);
 Ref<Communicator> merge_groups(Communicator& intercommunicator, bool is_high);
+
+// Without dynamic processes, MPI_Comm_disconnect is an MPI_Comm_free that synchronizes the members.
+void disconnect_communicator(MPI_Comm& handle);
 
 }  // namespace libra::bindings

@@ -36,6 +36,7 @@ TEST_F(DuplicationTest, HasItsOwnName) {
   MPI_Comm_set_name(communicator, std::string(1000, 'x').c_str());
   EXPECT_EQ(get_name(communicator), std::string(MPI_MAX_OBJECT_NAME - 1, 'x'));
   EXPECT_EQ(get_name(MPI_COMM_WORLD), "MPI_COMM_WORLD");
+  EXPECT_EQ(get_name(MPI_COMM_NULL), "MPI_COMM_NULL");
 }
 
 TEST_F(DuplicationTest, TakesHintsOnlyFromItsInfoArgument) {
@@ -82,6 +83,16 @@ TEST_F(DuplicationTest, CompletesAfterItsParentIsFreed) {
   MPI_Wait(&request, MPI_STATUS_IGNORE);
   expect_members(communicator, list_all_world_ranks());
   EXPECT_EQ(get_hint(communicator, "libra_grid_extents"), "8x8");
+}
+
+TEST_F(DuplicationTest, DisconnectFreesTheCommunicator) {
+  MPI_Comm communicator = MPI_COMM_WORLD;
+  if (get_rank() == 0) {
+    EXPECT_MPI_ERROR(MPI_Comm_disconnect(&communicator), MPI_ERR_COMM, "predefined");
+  }
+  MPI_Comm_dup(MPI_COMM_WORLD, &communicator);
+  MPI_Comm_disconnect(&communicator);
+  EXPECT_EQ(communicator, MPI_COMM_NULL);
 }
 
 TEST_F(MultiRankCommunicatorTest, AnIncompleteDuplicateIsRejected) {

@@ -36,10 +36,28 @@ TEST_F(SubsetTest, SplitTypeGroupsTheRanksOfANode) {
   const Ranks node_ranks = select_world_ranks([&](int rank) { return nodes[rank] == get_node_index(); });
   expect_members(split_by_type(MPI_COMM_WORLD, MPI_COMM_TYPE_SHARED), node_ranks);
   expect_members(split_by_type(MPI_COMM_WORLD, MPI_COMM_TYPE_HW_GUIDED, "mpi_shared_memory"), node_ranks);
+  expect_members(split_by_type(MPI_COMM_WORLD, MPI_COMM_TYPE_RESOURCE_GUIDED, "hwloc://Machine"), node_ranks);
   expect_members_or_null(split_by_type(MPI_COMM_WORLD, MPI_COMM_TYPE_HW_UNGUIDED),
                          nodes.back() > 0 ? node_ranks : Ranks());
   EXPECT_EQ(split_by_type(MPI_COMM_WORLD, MPI_COMM_TYPE_RESOURCE_GUIDED, "unknown"), MPI_COMM_NULL);
   EXPECT_EQ(split_by_type(MPI_COMM_WORLD, MPI_UNDEFINED), MPI_COMM_NULL);
+}
+
+TEST_F(SubsetTest, UnguidedSplitReportsItsResourceType) {
+  MPI_Info info = create_info({});
+  MPI_Comm& communicator = add_communicator();
+  MPI_Comm_split_type(MPI_COMM_WORLD, MPI_COMM_TYPE_HW_UNGUIDED, 0, info, &communicator);
+  if (communicator == MPI_COMM_NULL) GTEST_SKIP() << "needs 2 nodes";
+  EXPECT_EQ(get_hint(communicator, "mpi_hw_resource_type"), "mpi_shared_memory");
+  MPI_Comm& guided = add_communicator();
+  MPI_Comm_split_type(MPI_COMM_WORLD, MPI_COMM_TYPE_HW_GUIDED, 0, info, &guided);
+  expect_members(guided, gather_values(communicator, get_rank()));
+}
+
+TEST_F(SubsetTest, AFailedConstructorReturnsTheNullHandle) {
+  MPI_Comm result = MPI_COMM_WORLD;
+  EXPECT_MPI_ERROR(MPI_Comm_split(MPI_COMM_WORLD, -1, 0, &result), MPI_ERR_ARG);
+  EXPECT_EQ(result, MPI_COMM_NULL);
 }
 
 TEST_F(SubsetTest, CreateAcceptsDisjointAndEmptyGroups) {
