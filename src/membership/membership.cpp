@@ -72,6 +72,7 @@ void Membership::handle_message(ByteView message) {
   } catch (const Error&) {
     return;
   }
+  if (decoded.header.sender.incarnation == 0 || decoded.header.sender.address.empty()) return;
   implementation_->post_event(
       [decoded = std::move(decoded)](auto& lifecycle) mutable { lifecycle.handle_message(std::move(decoded)); });
 }

@@ -6,6 +6,7 @@
 
 #include "deadlock/deadlock_detector.h"
 #include "simulation/deadlock/program_model.h"
+#include "simulation/framework/seeds.h"
 
 namespace libra {
 namespace {
@@ -170,10 +171,7 @@ Simulation create_simulation(int seed) {
   return {create_random_programs(random, rank_count, seed % 3), node_count, random()};
 }
 
-int read_setting(const char* name, int default_value) {
-  const char* value = std::getenv(name);
-  return value == nullptr ? default_value : std::atoi(value);
-}
+using simulation::read_setting;
 
 TEST(DeadlockSimulation, AgreesWithTheReferenceModel) {
   const int first_seed = read_setting("LIBRA_SIMULATION_FIRST_SEED", 0);

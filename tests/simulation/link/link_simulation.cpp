@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include "simulated_link.h"
+#include "simulation/framework/seeds.h"
 
 namespace libra {
 namespace {
@@ -13,10 +14,7 @@ constexpr Duration kFaultDuration = std::chrono::seconds(20);
 // Two stall timeouts at their maximum, since the first new connection may lose to a dead one, and the transfer.
 constexpr Duration kRecoveryTimeout = std::chrono::seconds(10);
 
-std::uint64_t read_setting(const char* name, std::uint64_t default_value) {
-  const char* text = std::getenv(name);
-  return text != nullptr ? std::stoull(text) : default_value;
-}
+using simulation::read_setting;
 
 std::vector<Bytes> record_old_epoch(std::uint64_t seed) {
   SimulatedLink link(seed, 1);

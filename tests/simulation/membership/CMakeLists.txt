@@ -1,0 +1,15 @@
+add_library(membership_simulation_objects OBJECT cluster.cpp seeded_faults_test.cpp simulated_agent.cpp)
+target_include_directories(membership_simulation_objects PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(membership_simulation_objects PUBLIC GTest::gmock_main libra_membership)
+
+function(libra_add_membership_defect name test file)
+  libra_add_seeded_defect(membership_simulation_${name} membership_simulation_objects membership/${file} ${ARGN})
+  set_tests_properties(membership_simulation_${name} PROPERTIES ENVIRONMENT "GTEST_FILTER=*${test}*")
+endfunction()
+
+libra_add_simulation(membership_simulation membership_simulation_objects scenarios_test.cpp)
+libra_add_membership_defect(without_quorum Invariants proposer.cpp "return twice_count > member_count" "return true"
+                            "two rosters for one epoch")
+libra_add_membership_defect(without_plan_adoption Invariants proposer.cpp "!is_second_phase && vote.accepted_plan"
+                            "false && vote.accepted_plan" "two rosters for one epoch")
+libra_add_membership_defect(without_pause_discount ShortFaults context.cpp "2 * tick_" "2000 * tick_" "false report")

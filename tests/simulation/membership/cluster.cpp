@@ -1,0 +1,135 @@
+#include "simulation/membership/cluster.h"
+
+namespace libra::simulation {
+namespace {
+
+// An address is "HOST:PORT". A rendezvous host has port 0; on any other host each process has a new port.
+int parse_host(const std::string& address) { return std::stoi(address); }
+
+}  // namespace
+
+void require(bool condition, const std::string& violation) {
+  if (!condition) throw std::logic_error(violation);
+}
+
+Cluster::Cluster(const ClusterConfig& cluster_config, std::uint64_t seed)
+    : config(cluster_config), scheduler(seed), network(scheduler, config.conditions) {}
+
+JobOptions Cluster::create_options(int host, int slot) {
+  JobOptions options{.placement = Placement::create_even(config.node_count * kRanksPerNode, config.node_count),
+                     .spare_count = config.spare_count,
+                     .slot = slot,
+                     .address = format_text("{}:{}", host, host < config.rendezvous_count ? 0 : agents.size() + 1),
+                     .host_name = format_text("host{}", host),
+                     .parameter_digest = 1,
+                     .max_restarts = config.max_restarts,
+                     .failure_timeout = config.failure_timeout,
+                     .restart_timeout = config.restart_timeout,
+                     .resume_command = "mpiexec --resume",
+                     .random_seed = scheduler.draw_bits()};
+  for (int index = 0; index < config.rendezvous_count; ++index) {
+    options.rendezvous_addresses.push_back(format_text("{}:0", index));
+  }
+  return options;
+}
+
+SimulatedAgent& Cluster::start_agent(int host, JobOptions options) {
+  Host& entry = hosts_.try_emplace(host, Host{Disk(scheduler, config.max_sync_time)}).first->second;
+  entry.has_power = true;
+  entry.agent = &agents.emplace_back(*this, host, std::move(options));
+  ++live_agent_count_;
+  entry.agent->post_event([&](Membership& membership) { membership.start(entry.disk.read()); });
+  return *entry.agent;
+}
+
+void Cluster::start_job() {
+  for (int slot = 0; slot < get_slot_count(); ++slot) start_agent(slot, slot);
+  const auto has_started = [&] {
+    return !attempts_.empty() && std::ssize(attempts_.begin()->second.agents) == config.node_count;
+  };
+  require(scheduler.run_until(has_started, 60s), "the job does not start");
+}
+
+void Cluster::run_to_end(Duration timeout) {
+  require(scheduler.run_until([&] { return live_agent_count_ == 0; }, timeout), "the job does not end");
+}
+
+void Cluster::cut_power(int host) {
+  get_agent(host).kill();
+  get_disk(host).lose_power();
+  hosts_.at(host).has_power = false;
+}
+
+void Cluster::cut_between(const std::set<int>& sources, const std::set<int>& destinations, Duration duration) {
+  network.add_cut(
+      [=](int source, int destination) { return sources.contains(source) && destinations.contains(destination); },
+      duration);
+}
+
+void Cluster::isolate_hosts(const std::set<int>& hosts, Duration duration) {
+  network.add_cut([=](int source, int destination) { return hosts.contains(source) != hosts.contains(destination); },
+                  duration);
+}
+
+void Cluster::crash_rank(int host) {
+  SimulatedAgent& agent = get_agent(host);
+  agent.post_event([&agent](Membership& membership) {
+    if (!agent.has_ranks()) return;
+    const int rank = agent.attempts.back().node_index * kRanksPerNode;
+    membership.report_cause({StopKind::kFailure, 137, format_text("rank {} failed", rank), {rank}});
+  });
+}
+
+void Cluster::route_message(SimulatedAgent& sender, const std::string& address, Bytes message) {
+  network.transmit(sender.host, parse_host(address), [this, &sender, address, message = std::move(message)] {
+    deliver_message(sender, address, message);
+  });
+}
+
+void Cluster::deliver_message(SimulatedAgent& sender, const std::string& address, const Bytes& message) {
+  const auto host = hosts_.find(parse_host(address));
+  if (host == hosts_.end() || !host->second.has_power) return;
+  SimulatedAgent& receiver = *host->second.agent;
+  if (receiver.is_alive() && receiver.options.address == address) {
+    return receiver.post_event([message](Membership& membership) { membership.handle_message(message); });
+  }
+  if (network.is_cut(host->first, sender.host)) return;
+  sender.post_event([address, is_local = config.is_one_machine](Membership& membership) {
+    membership.handle_connection_refused(address, is_local);
+  });
+}
+
+void Cluster::handle_attempt_start(SimulatedAgent& agent) {
+  const Roster& roster = agent.attempts.back().roster;
+  const auto [entry, is_new] = attempts_.try_emplace({roster.job_id, roster.epoch});
+  Attempt& attempt = entry->second;
+  if (is_new) attempt.roster = roster;
+  require(attempt.roster == roster, "two rosters for one epoch");
+  attempt.agents.push_back(&agent);
+  if (std::ssize(attempt.agents) < config.node_count) return;
+  for (const auto& [id, other] : attempts_) {
+    require(id.first != roster.job_id || &other == &attempt || !is_running(other), format_text("epochs {} and {} of {} nodes run at once", id.second, roster.epoch, config.node_count));
+  }
+  scheduler.schedule(TimePoint(config.work_time) - scheduler.get_time(), [&] { complete_when_connected(attempt); });
+}
+
+bool Cluster::is_running(const Attempt& attempt) {
+  return attempt.agents.size() == attempt.roster.nodes.size() &&
+         std::ranges::all_of(attempt.agents, [&](const SimulatedAgent* agent) {
+           const AttemptRecord& record = agent->attempts.back();
+           return agent->has_ranks() && record.roster.epoch == attempt.roster.epoch && !record.cause;
+         });
+}
+
+void Cluster::complete_when_connected(const Attempt& attempt) {
+  if (!is_running(attempt)) return;
+  const bool is_blocked = std::ranges::any_of(attempt.agents, [&](SimulatedAgent* agent) {
+    const int peer = parse_host(attempt.roster.nodes[agent->list_linked_nodes().front()].address);
+    return agent->is_paused() || network.is_cut(agent->host, peer) || network.is_cut(peer, agent->host);
+  });
+  if (is_blocked) return scheduler.schedule(1s, [&] { complete_when_connected(attempt); });
+  has_completed_attempt_ = true;
+  for (SimulatedAgent* agent : attempt.agents) agent->end_ranks({});
+}
+
+}  // namespace libra::simulation

@@ -1,0 +1,96 @@
+// Hosts with simulated agents, and a model of the program that they run.
+//
+// The program completes once all nodes of one attempt run together after `work_time`. The cluster checks the safety
+// invariants on every command: one roster per epoch, and never two attempts of a job that both have all their nodes.
+#pragma once
+
+#include <deque>
+
+#include "simulation/framework/disk.h"
+#include "simulation/framework/network.h"
+#include "simulation/membership/simulated_agent.h"
+
+namespace libra::simulation {
+
+using namespace std::chrono_literals;
+
+inline constexpr int kRanksPerNode = 8;
+inline constexpr int kLinkDistance = 3;
+inline constexpr Duration kForever = 24h;
+
+// Throws std::logic_error with `violation` unless `condition` holds.
+void require(bool condition, const std::string& violation);
+
+struct ClusterConfig {
+  int node_count = 4;
+  int spare_count = 0;
+  int max_restarts = 3;
+  int rendezvous_count = 1;
+  bool is_one_machine = false;  // refused connections are local
+  bool has_checkpoints = false;
+  Duration failure_timeout = 10s;
+  Duration restart_timeout = 120s;
+  Duration work_time = 30s;
+  Duration max_stop_time = 50ms;
+  Duration max_sync_time = 5ms;
+  NetworkConditions conditions;
+};
+
+class Cluster {
+ public:
+  Cluster(const ClusterConfig& cluster_config, std::uint64_t seed);
+
+  // Host i has slot i at first; a host index from get_slot_count() on is a further machine.
+  int get_slot_count() const { return config.node_count + config.spare_count; }
+  JobOptions create_options(int host, int slot);
+  SimulatedAgent& start_agent(int host, JobOptions options);
+  SimulatedAgent& start_agent(int host, int slot) { return start_agent(host, create_options(host, slot)); }
+  // Starts every slot's agent and waits for the first attempt on all nodes.
+  void start_job();
+  // Fails unless all agents exit within `timeout`.
+  void run_to_end(Duration timeout = 30min);
+
+  void cut_power(int host);
+  void cut_between(const std::set<int>& sources, const std::set<int>& destinations, Duration duration);
+  void isolate_hosts(const std::set<int>& hosts, Duration duration);
+  void crash_rank(int host);
+
+  // The newest process of `host`.
+  SimulatedAgent& get_agent(int host) { return *hosts_.at(host).agent; }
+  Disk& get_disk(int host) { return hosts_.at(host).disk; }
+  bool has_completed_attempt() const { return has_completed_attempt_; }
+  int count_attempts() const { return static_cast<int>(attempts_.size()); }
+
+  void route_message(SimulatedAgent& sender, const std::string& address, Bytes message);
+  void handle_attempt_start(SimulatedAgent& agent);
+  void handle_agent_exit() { --live_agent_count_; }
+
+  const ClusterConfig config;
+  Scheduler scheduler;
+  Network network;
+  std::deque<SimulatedAgent> agents;
+  std::function<void(SimulatedAgent&)> on_persist;
+
+ private:
+  struct Host {
+    Disk disk;
+    SimulatedAgent* agent = nullptr;
+    bool has_power = true;
+  };
+
+  struct Attempt {
+    Roster roster;
+    std::vector<SimulatedAgent*> agents;
+  };
+
+  static bool is_running(const Attempt& attempt);
+  void complete_when_connected(const Attempt& attempt);
+  void deliver_message(SimulatedAgent& sender, const std::string& address, const Bytes& message);
+
+  std::map<int, Host> hosts_;
+  std::map<std::pair<std::uint64_t, std::uint64_t>, Attempt> attempts_;  // by job id and epoch
+  int live_agent_count_ = 0;
+  bool has_completed_attempt_ = false;
+};
+
+}  // namespace libra::simulation

@@ -1,0 +1,288 @@
+// One test per behavior of the contract, with the default timeouts and the exact texts.
+#include <gmock/gmock.h>
+
+#include "simulation/membership/cluster.h"
+
+namespace libra::simulation {
+namespace {
+
+using testing::HasSubstr;
+using testing::MatchesRegex;
+
+class Scenario : public testing::Test {
+ protected:
+  Cluster& create_cluster(const ClusterConfig& config) { return cluster_.emplace(config, 1); }
+
+  Cluster& start_job(const ClusterConfig& config) {
+    create_cluster(config).start_job();
+    cluster_->scheduler.run_for(2s);
+    fault_time_ = cluster_->scheduler.get_time();
+    return *cluster_;
+  }
+
+  // In `pattern`, SECONDS stands for a duration from 10.0 to 14.9 s.
+  void expect_error(int host, std::string pattern, Duration time_limit = 15s) {
+    const AttemptRecord& attempt = cluster_->get_agent(host).attempts.front();
+    ASSERT_TRUE(attempt.cause) << "host " << host;
+    if (const auto start = pattern.find("SECONDS"); start != std::string::npos) pattern.replace(start, 7, "1[0-4].. s");
+    EXPECT_THAT(attempt.cause->text, MatchesRegex(pattern));
+    EXPECT_LE(attempt.cause->text.size(), 511);
+    EXPECT_LT(convert_to_seconds(attempt.stop_time - fault_time_), convert_to_seconds(time_limit));
+  }
+
+  void expect_outcome(int host, int exit_status, const std::string& text) {
+    const std::optional<JobOutcome>& outcome = cluster_->get_agent(host).outcome;
+    ASSERT_TRUE(outcome) << "host " << host;
+    EXPECT_EQ(outcome->exit_status, exit_status) << "host " << host << ": " << outcome->text;
+    EXPECT_THAT(outcome->text, HasSubstr(text));
+  }
+
+  void expect_success(int attempt_count) {
+    cluster_->run_to_end();
+    EXPECT_EQ(cluster_->count_attempts(), attempt_count);
+    for (const SimulatedAgent& agent : cluster_->agents) {
+      if (agent.outcome) expect_outcome(agent.host, 0, "");
+    }
+  }
+
+  void report_cause(int host, const StopCause& cause) {
+    cluster_->get_agent(host).post_event([=](Membership& membership) { membership.report_cause(cause); });
+  }
+
+  std::optional<Cluster> cluster_;
+  TimePoint fault_time_;
+};
+
+TEST_F(Scenario, AJobStartsAndEndsWithoutWaitingForATimer) {
+  for (const int node_count : {1, 2, 8, 512}) {
+    Cluster& cluster = create_cluster({.node_count = node_count, .work_time = 0s});
+    cluster.start_job();
+    cluster.run_to_end(10ms);
+    expect_success(1);
+    EXPECT_EQ(std::ranges::count_if(cluster.agents, &SimulatedAgent::is_reporter), 1);
+  }
+}
+
+TEST_F(Scenario, AnyAgentCanBeTheRendezvous) {
+  Cluster& cluster = create_cluster({.node_count = 3, .work_time = 0s});
+  for (int host = 0; host < 3; ++host) cluster.start_agent(host, 2 - host);
+  cluster.run_to_end(20ms);
+  expect_success(1);
+}
+
+TEST_F(Scenario, TheJoinTimeoutNamesTheMissingNodes) {
+  Cluster& cluster = create_cluster({.node_count = 5});
+  for (const int host : {0, 1, 4}) cluster.start_agent(host, host);
+  cluster.run_to_end(121s);
+  for (const int host : {0, 1, 4}) expect_outcome(host, 1, "--join-timeout of 120 s expired: nodes 2-3 did not join");
+}
+
+TEST_F(Scenario, TheJoinTimeoutNamesASilentRendezvous) {
+  create_cluster({}).start_agent(1, 1);
+  cluster_->run_to_end(121s);
+  expect_outcome(1, 1, "node 0 did not answer through --rendezvous 0:0");
+}
+
+TEST_F(Scenario, AMissingSpareDoesNotPreventTheStart) {
+  Cluster& cluster = create_cluster({.node_count = 2, .spare_count = 1});
+  for (const int host : {0, 1}) cluster.start_agent(host, host);
+  expect_success(1);
+}
+
+TEST_F(Scenario, DuplicateIndicesAndOtherParametersAreRejected) {
+  Cluster& cluster = create_cluster({.node_count = 3});
+  const auto start_wrong_agents = [&] {
+    cluster.scheduler.run_for(1s);
+    cluster.start_agent(10, 0);
+    cluster.start_agent(11, 1);
+    JobOptions options = cluster.create_options(12, 2);
+    ++options.parameter_digest;
+    cluster.start_agent(12, options);
+    cluster.scheduler.run_for(1s);
+    expect_outcome(10, 1, "--node-index 0 is already in use by the agent at 0:0 (host0)");
+    expect_outcome(11, 1, "--node-index 1 is already in use");
+    expect_outcome(12, 1, "the job parameters of --node-index 2 differ");
+  };
+  for (const int host : {0, 1}) cluster.start_agent(host, host);
+  start_wrong_agents();
+  cluster.start_agent(2, 2);
+  start_wrong_agents();
+  cluster.run_to_end();
+  for (const int host : {0, 1, 2}) expect_outcome(host, 0, "");
+}
+
+TEST_F(Scenario, TheMajorityNamesTheMinorityWhichNamesItself) {
+  start_job({.max_restarts = 0}).isolate_hosts({2}, kForever);
+  cluster_->run_to_end();
+  for (const int host : {0, 1, 3}) expect_error(host, "ranks 16-23 failed: node 2 .host2. unreachable for SECONDS");
+  expect_error(2, "ranks 16-23 failed: node 2 .host2. unreachable for SECONDS, cut off from the majority");
+  expect_outcome(0, 1, "fatal error on ranks 0,8,24: ranks 16-23 failed");
+}
+
+TEST_F(Scenario, EqualSidesNameEachOtherAndNeitherContinues) {
+  start_job({.node_count = 2, .spare_count = 2}).isolate_hosts({0, 2}, kForever);
+  cluster_->run_to_end();
+  expect_error(0, "ranks 8-15 failed: node 1 .host1. unreachable for SECONDS");
+  expect_error(1, "ranks 0-7 failed: node 0 .host0. unreachable for SECONDS");
+  expect_outcome(2, 1, "expired: node 1 missing; only 2 of 4 agents can vote\nto resume, run: mpiexec --resume");
+  EXPECT_EQ(cluster_->count_attempts(), 1);
+}
+
+TEST_F(Scenario, AHealedPartitionRestartsOnTheSameNodes) {
+  start_job({.work_time = 60s}).isolate_hosts({0, 1}, 40s);
+  expect_success(2);
+}
+
+TEST_F(Scenario, ACutBetweenTwoNodesNamesBothAndASpareReplacesOne) {
+  // Of 10 nodes, 0 and 1 are overlay neighbors, while 2 and 5 only have a data link.
+  for (const auto& [first, second] : {std::pair{0, 1}, {1, 0}, {2, 5}, {5, 2}}) {
+    start_job({.node_count = 10, .spare_count = 1}).cut_between({first}, {second}, kForever);
+    cluster_->scheduler.run_for(20s);
+    const std::string nodes = first < 2 ? "ranks 0-15 failed: nodes 0-1" : "ranks 16-23,40-47 failed: nodes 2,5";
+    for (int host = 0; host < 10; ++host) expect_error(host, nodes + " .* unreachable for SECONDS from each other");
+    EXPECT_EQ(cluster_->get_agent(10).attempts.size(), 1);
+    cluster_->run_to_end();
+    EXPECT_EQ(cluster_->count_attempts(), 2);
+    expect_outcome(10, 0, "");
+  }
+}
+
+TEST_F(Scenario, AnAgentCrashOnOneMachineIsReportedWithinASecond) {
+  start_job({.spare_count = 1, .is_one_machine = true}).get_agent(0).kill();
+  expect_success(2);
+  for (const int host : {1, 2, 3}) expect_error(host, "ranks 0-7 failed: node 0 .host0. unreachable, agent exited", 1s);
+}
+
+TEST_F(Scenario, ALostSpareIsNoFailure) {
+  start_job({.spare_count = 1}).cut_power(4);
+  expect_success(1);
+}
+
+TEST_F(Scenario, SparesAloneDoNotRestartARunningJob) {
+  start_job({.node_count = 2, .spare_count = 3}).isolate_hosts({0, 1}, kForever);
+  cluster_->run_to_end();
+  EXPECT_EQ(cluster_->count_attempts(), 1);
+  expect_outcome(0, 0, "");
+  expect_outcome(2, 1, "no contact with its job");
+}
+
+TEST_F(Scenario, AnyOneHostCanRejoinWithAnEmptyDisk) {
+  for (const auto& [node_count, host] : {std::pair{2, 0}, {2, 1}, {5, 0}, {5, 3}}) {
+    for (const Duration downtime : {1s, 60s}) {
+      Cluster& cluster = start_job({.node_count = node_count});
+      cluster.cut_power(host);
+      cluster.get_disk(host).restore({});
+      cluster.scheduler.run_for(downtime);
+      cluster.start_agent(host, host);
+      expect_success(2);
+    }
+  }
+}
+
+TEST_F(Scenario, RebootedHostsVoteOnlyWithTheRecordOfTheCurrentEpoch) {
+  for (const bool is_disk_old : {false, true}) {
+    Cluster& cluster = start_job({.node_count = 3});
+    const Bytes old_records[] = {cluster.get_disk(0).read(), cluster.get_disk(1).read()};
+    cluster.crash_rank(2);
+    cluster.scheduler.run_for(2s);
+    for (const int host : {0, 1}) {
+      cluster.cut_power(host);
+      if (is_disk_old) cluster.get_disk(host).restore(old_records[host]);
+      cluster.start_agent(host, host);
+    }
+    cluster.run_to_end();
+    EXPECT_EQ(cluster.count_attempts(), is_disk_old ? 2 : 3);
+    for (const int host : {0, 1, 2}) expect_outcome(host, is_disk_old ? 1 : 0, is_disk_old ? "1 of 3 agents" : "");
+  }
+}
+
+TEST_F(Scenario, RestartsAreLimitedOnlyWithoutNewCheckpoints) {
+  for (const bool has_checkpoints : {false, true}) {
+    Cluster& cluster = start_job({.has_checkpoints = has_checkpoints});
+    for (int count = 0; count < 5; ++count) {
+      cluster.crash_rank(1);
+      cluster.scheduler.run_for(1s);
+    }
+    cluster.run_to_end();
+    EXPECT_EQ(cluster.count_attempts(), has_checkpoints ? 6 : 4);
+    expect_outcome(3, has_checkpoints ? 0 : 137, has_checkpoints ? "" : "--max-restarts 3 reached");
+  }
+}
+
+TEST_F(Scenario, TheFirstCauseDecidesAboutARestart) {
+  const StopCause abort_cause{StopKind::kAbort, 7, "MPI_Abort"};
+  start_job({.max_stop_time = 2s}).crash_rank(0);
+  cluster_->scheduler.run_for(5ms);
+  report_cause(1, abort_cause);
+  expect_success(2);
+
+  start_job({});
+  report_cause(1, abort_cause);
+  cluster_->crash_rank(0);
+  cluster_->run_to_end();
+  expect_outcome(0, 7, "MPI_Abort");
+
+  start_job({}).get_agent(3).post_event(&Membership::report_deadlock);
+  cluster_->crash_rank(0);
+  cluster_->run_to_end();
+  expect_outcome(0, 137, "rank 0 failed");
+}
+
+TEST_F(Scenario, AnInterruptEndsTheJobAtAnyPointOfARestart) {
+  for (Duration delay = 0ms; delay < 80ms; delay += 1ms) {
+    start_job({.spare_count = 1}).crash_rank(1);
+    cluster_->scheduler.run_for(delay);
+    report_cause(4, {StopKind::kInterrupt, 130, "interrupted"});
+    cluster_->run_to_end(3s);
+    for (int host = 0; host < 5; ++host) expect_outcome(host, 130, "interrupted");
+  }
+}
+
+TEST_F(Scenario, AFailureTimeoutOfZeroDisablesVerdicts) {
+  start_job({.failure_timeout = 0s}).get_agent(1).pause(10min);
+  expect_success(1);
+}
+
+TEST_F(Scenario, MalformedMessagesAreIgnored) {
+  Cluster& cluster = start_job({});
+  for (int count = 0; count < 2000; ++count) {
+    Bytes message(cluster.scheduler.draw_integer(0, 120));
+    for (std::byte& value : message) value = std::byte(cluster.scheduler.draw_chance(0.1) ? count : 0);
+    cluster.get_agent(1).post_event([&](Membership& membership) { membership.handle_message(message); });
+  }
+  expect_success(1);
+}
+
+TEST_F(Scenario, AThousandNodesIdleCheaplyAndRecoverFromACrashAndACut) {
+  Cluster& cluster = start_job({.node_count = 1000, .spare_count = 2, .work_time = 21s});
+  const std::int64_t message_count = cluster.get_agent(500).sent_message_count;
+  cluster.scheduler.run_for(1s);
+  EXPECT_LE(cluster.get_agent(500).sent_message_count - message_count, 30);
+
+  fault_time_ = cluster.scheduler.get_time();
+  cluster.crash_rank(700);
+  cluster.scheduler.run_for(1s);
+  EXPECT_EQ(cluster.count_attempts(), 2);
+  for (int host = 0; host < 1000; ++host) expect_error(host, "rank 5600 failed", 20ms);
+  cluster.cut_power(0);
+  cluster.isolate_hosts({333}, 20s);
+  cluster.scheduler.run_for(15s);
+  EXPECT_EQ(cluster.count_attempts(), 3);
+  EXPECT_THAT(cluster.get_agent(1).attempts.back().roster.restart_text, HasSubstr("ranks 0-7,2664-2671 failed"));
+  cluster.run_to_end();
+  expect_outcome(999, 0, "");
+}
+
+TEST_F(Scenario, AThousandNodesNameARandomMinority) {
+  Cluster& cluster = start_job({.node_count = 1000, .max_restarts = 0});
+  std::set<int> minority{0};
+  while (minority.size() < 499) minority.insert(cluster.scheduler.draw_integer(0, 999));
+  cluster.isolate_hosts(minority, kForever);
+  cluster.run_to_end();
+  for (int host = 0; host < 1000; ++host) {
+    expect_error(host, minority.contains(host) ? "ranks 0-.*3992 ranks.*majority" : "ranks 0-.*3992 ranks.*SECONDS");
+  }
+}
+
+}  // namespace
+}  // namespace libra::simulation

@@ -1,0 +1,106 @@
+#include "simulation/membership/simulated_agent.h"
+
+#include <utility>
+
+#include "simulation/membership/cluster.h"
+
+namespace libra::simulation {
+
+SimulatedAgent::SimulatedAgent(Cluster& cluster, int host_index, JobOptions job_options)
+    : host(host_index),
+      options(std::move(job_options)),
+      cluster_(cluster),
+      scheduler_(cluster.scheduler),
+      membership_(options, *this) {}
+
+void SimulatedAgent::post_event(std::function<void(Membership&)> event) {
+  if (!is_alive_) return;
+  if (is_paused()) return deferred_events_.push_back(std::move(event));
+  event(membership_);
+}
+
+void SimulatedAgent::pause(Duration duration) {
+  ++pause_count_;
+  scheduler_.schedule(duration, [this] {
+    --pause_count_;
+    for (auto& event : std::exchange(deferred_events_, {})) post_event(std::move(event));
+  });
+}
+
+void SimulatedAgent::kill() {
+  if (std::exchange(is_alive_, false)) cluster_.handle_agent_exit();
+}
+
+void SimulatedAgent::end_ranks(AttemptResult result) {
+  post_event([this, attempt_count = attempts.size(), result = std::move(result)](Membership& membership) {
+    if (attempts.size() != attempt_count || !has_ranks()) return;
+    attempts.back().has_ended = true;
+    membership.handle_attempt_ended(result);
+  });
+}
+
+TimePoint SimulatedAgent::get_time() { return scheduler_.get_time(); }
+
+void SimulatedAgent::set_timer(TimePoint deadline) {
+  scheduler_.schedule(deadline - get_time(), [this, version = ++timer_version_] {
+    if (version == timer_version_) post_event(&Membership::handle_timer);
+  });
+}
+
+void SimulatedAgent::send_message(const std::string& address, ByteView message) {
+  require(!outcome, "a message follows end_job");
+  ++sent_message_count;
+  cluster_.route_message(*this, address, Bytes(message.begin(), message.end()));
+}
+
+void SimulatedAgent::persist_record(Bytes record) {
+  require(!std::exchange(is_persisting_, true), "two persist requests are open");
+  cluster_.get_disk(host).write_and_sync(std::move(record), [this] {
+    is_persisting_ = false;
+    post_event(&Membership::handle_record_persisted);
+  });
+  if (cluster_.on_persist) cluster_.on_persist(*this);
+}
+
+// One link per node, known only to one end, and for most node counts outside the overlay.
+std::vector<int> SimulatedAgent::list_linked_nodes() {
+  return {(attempts.back().node_index + kLinkDistance) % options.placement.get_node_count()};
+}
+
+void SimulatedAgent::start_attempt(const Roster& roster, int node_index) {
+  require(!has_ranks(), "an attempt starts before the previous one has ended");
+  require(roster.nodes.at(node_index).address == options.address, "node_index belongs to another agent");
+  require(attempts.empty() || attempts.back().roster.epoch < roster.epoch, "the epoch does not increase");
+  attempts.push_back({roster, node_index, get_time()});
+  cluster_.handle_attempt_start(*this);
+}
+
+void SimulatedAgent::stop_attempt(const StopCause& cause) {
+  require(has_ranks(), "stop_attempt is called without ranks");
+  AttemptRecord& attempt = attempts.back();
+  if (attempt.cause) return require(cause.kind < attempt.cause->kind, "a later cause has no earlier kind");
+  attempt.cause = cause;
+  attempt.stop_time = get_time();
+  AttemptResult result{.exit_status = 1, .has_new_checkpoint = cluster_.config.has_checkpoints};
+  if (cause.kind == StopKind::kFailure) {
+    result.fatal_errors = {{ErrorClass::kProcessAborted, cause.text, {attempt.node_index * kRanksPerNode}}};
+  }
+  const Duration delay = scheduler_.draw_duration(Duration::zero(), cluster_.config.max_stop_time);
+  scheduler_.schedule(delay, [this, result, attempt_count = attempts.size()] {
+    if (attempts.size() == attempt_count) end_ranks(result);
+  });
+}
+
+void SimulatedAgent::deliver_notice(ByteView notice) {
+  require(notices.emplace(notice.begin(), notice.end()).second, "a notice is delivered twice");
+}
+
+void SimulatedAgent::end_job(const JobOutcome& job_outcome, bool is_job_reporter) {
+  require(!outcome, "end_job is called twice");
+  require(job_outcome.exit_status != 0 || cluster_.has_completed_attempt(), "success without a complete attempt");
+  outcome = job_outcome;
+  is_reporter = is_job_reporter;
+  kill();
+}
+
+}  // namespace libra::simulation
