@@ -12,4 +12,5 @@ libra_add_membership_defect(without_quorum Invariants proposer.cpp "return twice
                             "two rosters for one epoch")
 libra_add_membership_defect(without_plan_adoption Invariants proposer.cpp "!is_second_phase && vote.accepted_plan"
                             "false && vote.accepted_plan" "two rosters for one epoch")
-libra_add_membership_defect(without_pause_discount ShortFaults context.cpp "2 * tick_" "2000 * tick_" "false report")
+libra_add_membership_defect(with_early_verdict ShortFaults diagnosis.cpp "silence_s < timeout_s"
+                            "silence_s < timeout_s / 2" "false report")

@@ -106,9 +106,10 @@ void Cluster::handle_attempt_start(SimulatedAgent& agent) {
   if (is_new) attempt.roster = roster;
   require(attempt.roster == roster, "two rosters for one epoch");
   attempt.agents.push_back(&agent);
-  if (std::ssize(attempt.agents) < config.node_count) return;
+  if (!is_running(attempt)) return;
   for (const auto& [id, other] : attempts_) {
-    require(id.first != roster.job_id || &other == &attempt || !is_running(other), format_text("epochs {} and {} of {} nodes run at once", id.second, roster.epoch, config.node_count));
+    require(id.first != roster.job_id || &other == &attempt || !is_running(other),
+            format_text("epochs {} and {} of {} nodes run at once", id.second, roster.epoch, config.node_count));
   }
   scheduler.schedule(TimePoint(config.work_time) - scheduler.get_time(), [&] { complete_when_connected(attempt); });
 }

@@ -1,0 +1,173 @@
+"""Node faults and network cuts between real processes under halo load (P3, P4, P6)."""
+
+import re
+import signal
+import time
+
+import pytest
+
+from support.halo_cluster import RANKS_PER_NODE, HaloCluster
+from support.namespaces import find_namespace_obstacle
+
+OBSTACLE = find_namespace_obstacle()
+pytestmark = pytest.mark.skipif(OBSTACLE is not None, reason=str(OBSTACLE))
+
+SHORT_TIMEOUT = ("--failure-timeout", 3)
+REPORT_TIMEOUT_S = 30  # the promise; the simulation checks the tighter limit of 15 s
+UNREACHABLE = r"unreachable for \d+\.\d s"
+CUT_OFF = UNREACHABLE + ", cut off from the majority"
+
+
+def list_other_hosts(host, host_count):
+    return [other for other in range(host_count) if other != host]
+
+
+def check_errors(cluster, hosts, failed_nodes, pattern):
+    for host in hosts:
+        for error in cluster.wait_for_errors(host, REPORT_TIMEOUT_S):
+            assert error.is_process_aborted, error
+            assert error.failed_nodes == failed_nodes, error
+            assert re.fullmatch(pattern, error.text), error
+
+
+def check_node_is_named(cluster, hosts, node, finding):
+    ranks = f"{node * RANKS_PER_NODE}-{node * RANKS_PER_NODE + 1}"
+    check_errors(cluster, hosts, [node], rf"ranks {ranks} failed: node {node} \(host{node}\) {finding}")
+
+
+def finish_without_report(cluster):
+    cluster.finish(list(cluster.jobs))
+    assert "error: " not in cluster.read_output()
+    assert cluster.list_steps("started") == [0] * cluster.node_count * RANKS_PER_NODE
+
+
+NODE_FAULTS = {
+    "power_loss": lambda cluster, host: cluster.cut_power(host),
+    "crash": lambda cluster, host: cluster.signal_host(host, signal.SIGKILL),
+    "pause": lambda cluster, host: cluster.signal_host(host, signal.SIGSTOP),
+    "cut": lambda cluster, host: cluster.network.isolate_hosts([host]),
+    "outgoing_cut": lambda cluster, host: cluster.network.cut_one_way([host], list_other_hosts(host, 4)),
+    "incoming_cut": lambda cluster, host: cluster.network.cut_one_way(list_other_hosts(host, 4), [host]),
+}
+
+
+@pytest.mark.parametrize(
+    ("fault", "host", "options"),
+    [
+        pytest.param("power_loss", 0, (), id="power_loss-0-default_timeouts"),
+        *(pytest.param(fault, host, SHORT_TIMEOUT, id=f"{fault}-{host}") for fault in NODE_FAULTS for host in (0, 2)),
+    ],
+)
+def test_lost_node_is_named_and_a_spare_replaces_it(runner, tmp_path, fault, host, options):
+    cluster = HaloCluster(runner, tmp_path, 3, 1, *options)
+    saved_step = cluster.get_saved_step()
+    NODE_FAULTS[fault](cluster, host)
+    check_node_is_named(cluster, list_other_hosts(host, 3), host, UNREACHABLE)
+    if fault.endswith("cut"):
+        check_node_is_named(cluster, [host], host, CUT_OFF)
+    cluster.wait_for_restart(saved_step)
+    cluster.finish(list_other_hosts(host, 4))
+
+
+def test_node_that_wakes_after_its_verdict_is_fenced(runner, tmp_path):
+    cluster = HaloCluster(runner, tmp_path, 3, 1, *SHORT_TIMEOUT)
+    cluster.signal_host(0, signal.SIGSTOP)
+    cluster.wait_for_restart(1)
+    cluster.signal_host(0, signal.SIGCONT)
+    check_node_is_named(cluster, [0], 0, CUT_OFF)
+    cluster.finish([1, 2, 3])
+    assert cluster.jobs[0].read_stdout().count("started: ") == RANKS_PER_NODE
+
+
+def test_minority_names_itself_and_only_the_majority_continues(runner, tmp_path):
+    cluster = HaloCluster(runner, tmp_path, 5, 2, *SHORT_TIMEOUT, "--restart-timeout", 3)
+    cluster.network.isolate_hosts([0, 2])
+    named_nodes = r"ranks 0-1,4-5 failed: nodes 0,2 \(host0, host2\) "
+    check_errors(cluster, [1, 3, 4], [0, 2], named_nodes + UNREACHABLE)
+    check_errors(cluster, [0, 2], [0, 2], named_nodes + CUT_OFF)
+    cluster.wait_for_restart(1)
+    for host in (0, 2):
+        result = cluster.jobs[host].wait()
+        assert result.exit_status != 0
+        assert "expired: nodes 1,3-4 missing; only 2 of 7 agents can vote" in result.stderr
+        assert "--resume" in result.stderr
+    cluster.finish([1, 3, 4, 5, 6])
+
+
+def test_halves_name_each_other_and_restart_once_the_cut_heals(runner, tmp_path):
+    cluster = HaloCluster(runner, tmp_path, 4, 0, *SHORT_TIMEOUT)
+    cluster.network.isolate_hosts([0, 1])
+    check_errors(cluster, [0, 1], [2, 3], r"ranks 4-7 failed: nodes 2-3 \(host2, host3\) " + UNREACHABLE)
+    check_errors(cluster, [2, 3], [0, 1], r"ranks 0-3 failed: nodes 0-1 \(host0, host1\) " + UNREACHABLE)
+    cluster.network.heal()
+    cluster.wait_for_restart(1)
+    cluster.finish([0, 1, 2, 3])
+
+
+@pytest.mark.parametrize(("first", "second", "is_one_way"), [(0, 1, False), (2, 3, True)])
+def test_cut_between_two_nodes_names_both_and_a_spare_replaces_one(runner, tmp_path, first, second, is_one_way):
+    cluster = HaloCluster(runner, tmp_path, 4, 1, *SHORT_TIMEOUT)
+    cluster.network.cut_one_way([first], [second])
+    if not is_one_way:
+        cluster.network.cut_one_way([second], [first])
+    pattern = rf"ranks \S+ failed: nodes {first}-{second} \(host{first}, host{second}\) {UNREACHABLE} from each other"
+    check_errors(cluster, range(4), [first, second], pattern)
+    cluster.wait_for_restart(1)
+    cluster.finish([host for host in range(5) if host not in (first, second)])
+
+
+@pytest.mark.parametrize(("node_count", "host"), [(2, 0), (2, 1), (3, 0)])
+def test_host_rejoins_with_an_empty_disk(runner, tmp_path, node_count, host):
+    cluster = HaloCluster(runner, tmp_path, node_count, 0, *SHORT_TIMEOUT)
+    saved_step = cluster.get_saved_step()
+    cluster.cut_power(host)
+    cluster.erase_disk(host)
+    check_node_is_named(cluster, list_other_hosts(host, node_count), host, UNREACHABLE)
+    cluster.network.heal()
+    cluster.start_host(host)
+    cluster.wait_for_restart(saved_step)
+    cluster.finish(list(range(node_count)))
+
+
+def test_majority_rejoins_with_its_vote_records(runner, tmp_path):
+    cluster = HaloCluster(runner, tmp_path, 3, 0, *SHORT_TIMEOUT)
+    saved_step = cluster.get_saved_step()
+    for host in (0, 1):
+        cluster.cut_power(host)
+    cluster.network.heal()
+    for host in (0, 1):
+        cluster.start_host(host)
+    cluster.wait_for_restart(saved_step)
+    cluster.finish([0, 1, 2])
+
+
+@pytest.mark.parametrize(("host", "action"), [(0, "drop"), (2, "meta l4proto tcp reject with tcp reset")])
+def test_cut_of_8_seconds_is_no_failure(runner, tmp_path, host, action):
+    cluster = HaloCluster(runner, tmp_path, 3, 0)
+    heal_time = time.monotonic() + 8
+    cluster.network.isolate_hosts([host], action)
+    time.sleep(max(heal_time - time.monotonic(), 0))
+    cluster.network.heal()
+    time.sleep(4)
+    finish_without_report(cluster)
+
+
+@pytest.mark.parametrize(
+    ("hosts", "duration_s"), [([0], 8), ([0, 1, 2], 15), pytest.param([0, 1, 2], 60, marks=pytest.mark.large)]
+)
+def test_pause_of_a_node_or_suspension_of_the_job_is_no_failure(runner, tmp_path, hosts, duration_s):
+    cluster = HaloCluster(runner, tmp_path, 3, 0)
+    for signal_number, delay_s in ((signal.SIGSTOP, duration_s), (signal.SIGCONT, 4)):
+        for host in hosts:
+            cluster.signal_host(host, signal_number)
+        time.sleep(delay_s)
+    finish_without_report(cluster)
+
+
+def test_packet_loss_of_5_percent_is_no_failure(runner, tmp_path):
+    cluster = HaloCluster(runner, tmp_path, 3, 0)
+    cluster.network.lose_packets(5)
+    time.sleep(15)
+    cluster.wait_for_save()
+    cluster.network.heal()
+    finish_without_report(cluster)
