@@ -3,6 +3,7 @@
 #include "bindings/arguments.h"
 #include "bindings/communicator_handles.h"
 #include "bindings/glue/communicator.h"
+#include "bindings/glue/info.h"
 #include "bindings/info_handles.h"
 #include "construction/agreement.h"
 #include "construction/intercommunicator.h"
@@ -49,9 +50,8 @@ Ref<Communicator> create_communicator_from_group(const Group& group, std::string
 
 Ref<Communicator> split_communicator_by_type(Communicator& parent, int split_type, int key, MPI_Info info) {
   Ref<Communicator> result = split_by_type(parent, static_cast<SplitType>(split_type), key, read_info(info, "info"));
-  Hints* const output = info_table->find(info);
-  if (result && output != nullptr && split_type == MPI_COMM_TYPE_HW_UNGUIDED) {
-    (*output)[kResourceTypeKey] = result->get_hints().at(kResourceTypeKey);
+  if (result && split_type == MPI_COMM_TYPE_HW_UNGUIDED && info_table->find(info) != nullptr) {
+    set_info_value(info, kResourceTypeKey, result->get_hints().at(kResourceTypeKey));
   }
   return result;
 }
