@@ -39,3 +39,10 @@ An entry point could be one variadic C++ template over parameter kinds, with no 
 information outside C++, however, and generated code can be read in a debugger. Jinja templates lay out the text, and
 Python decides only which conversion each parameter gets. Glue signatures are not generated: ordinary overload resolution
 checks them, so the glue can be a template, an inline fast path or a function of a lower layer.
+
+## Cost per message
+Callgrind counts for one `MPI_Isend`, one `MPI_Irecv` and their share of `MPI_Waitall` (8 bytes, windows of 64): the first
+version spent about 830 instructions in the bindings, and the present one about 590.
+- A free list inside the handle slots, with entries built in place, took table updates from 213 instructions to 74 plus
+  an inlined erasure. The general pool had assigned whole slots and maintained a vector of free indices.
+- An inline shortcut for predefined types replaced two calls of the general buffer check, which cost 106.

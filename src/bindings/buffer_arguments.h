@@ -13,27 +13,22 @@ std::vector<Ref<const Datatype>> read_datatypes(const MPI_Datatype* handles, con
                                                 std::int64_t length);
 
 // Accepts any address. An empty buffer may have MPI_DATATYPE_NULL, as programs written for MPICH expect.
-inline TypedBuffer read_nullable_buffer(const void* base, const char* base_name, std::int64_t count,
-                                        const char* count_name, MPI_Datatype type_handle, const char* type_name) {
-  if (type_handle == MPI_DATATYPE_NULL && count == 0) type_handle = MPI_BYTE;
-  const Datatype& type = read_datatype(type_handle, type_name);
-  if (!type.is_committed()) throw_error(ErrorClass::kType, "{} is not committed", type_name);
-  if (std::int64_t byte_count = 0;
-      __builtin_mul_overflow(read_count(count, count_name), type.get_size(), &byte_count)) {
-    throw_invalid_value(ErrorClass::kCount, count_name, count, "makes the byte count overflow");
-  }
-  if (base == MPI_IN_PLACE && count > 0) throw_error(ErrorClass::kBuffer, "{} cannot be MPI_IN_PLACE", base_name);
-  return {const_cast<void*>(base), count, &type};
-}
+TypedBuffer read_nullable_buffer(const void* base, const char* base_name, std::int64_t count, const char* count_name,
+                                 MPI_Datatype type_handle, const char* type_name);
 
 // A null address is MPI_BOTTOM, which is valid for a type with absolute addresses.
-inline TypedBuffer read_buffer(const void* base, const char* base_name, std::int64_t count, const char* count_name,
-                               MPI_Datatype type_handle, const char* type_name) {
-  const TypedBuffer buffer = read_nullable_buffer(base, base_name, count, count_name, type_handle, type_name);
-  if (base == nullptr && buffer.get_byte_count() > 0 && buffer.type->get_true_lower_bound() == 0) {
-    throw_error(ErrorClass::kBuffer, "{} is a null pointer, but {} = {}", base_name, count_name, count);
+TypedBuffer read_any_buffer(const void* base, const char* base_name, std::int64_t count, const char* count_name,
+                            MPI_Datatype type_handle, const char* type_name);
+
+// read_any_buffer with a shortcut for an ordinary address, a predefined type and a count that cannot overflow.
+[[gnu::always_inline]] inline TypedBuffer read_buffer(const void* base, const char* base_name, std::int64_t count,
+                                                      const char* count_name, MPI_Datatype type_handle,
+                                                      const char* type_name) {
+  const Datatype* type = find_predefined_type(get_handle_value(type_handle));
+  if (type != nullptr && base != nullptr && base != MPI_IN_PLACE && count >= 0 && count <= INT32_MAX) [[likely]] {
+    return {const_cast<void*>(base), count, type};
   }
-  return buffer;
+  return read_any_buffer(base, base_name, count, count_name, type_handle, type_name);
 }
 
 // The buffer of a v call, with one type and displacements in its extent, or of a w call, with an array of types and
@@ -56,8 +51,8 @@ BlockBuffer read_blocks(const void* base, const char* base_name, const Count* co
       unit = read_datatype(types, types_name).get_extent();
     }
     const bool is_absolute = base == MPI_BOTTOM && displacements[index] != 0;
-    TypedBuffer block = (is_absolute ? read_nullable_buffer : read_buffer)(base, base_name, counts[index], counts_name,
-                                                                           type_handle, types_name);
+    TypedBuffer block = (is_absolute ? read_nullable_buffer : read_any_buffer)(base, base_name, counts[index],
+                                                                               counts_name, type_handle, types_name);
     block.base = offset_address(base, static_cast<std::int64_t>(displacements[index] * unit));
     blocks.append_block(block);
   }

@@ -24,7 +24,7 @@ void write_communicator(MPI_Comm* output, const Ref<Communicator>& communicator,
   *output = MPI_COMM_NULL;
   if (!communicator) return;
   CommunicatorState& state = get_state(*communicator);
-  state.handle = communicator_table->insert(communicator);
+  state.handle = communicator_table->insert(Ref(communicator));
   state.error_handler = std::move(handler);
   try {
     if (original != nullptr) {

@@ -7,6 +7,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <utility>
 
 #include "base/error.h"
@@ -27,12 +28,14 @@ std::uintptr_t get_handle_value(Handle handle) {
 template <typename Handle, typename Entry, HandleKind kKind>
 class HandleTable {
  public:
-  Handle insert(Entry entry) {
-    const std::uint32_t index = slots_.allocate();
-    if (index >= kIndexMask) throw_error(ErrorClass::kNoMemory, "{} handles of one kind are in use", index);
+  [[gnu::always_inline]] Handle insert(Entry&& entry) {
+    if (first_free_index_ == kIndexMask) add_slot();
+    const std::uint32_t index = first_free_index_;
     Slot& slot = slots_[index];
+    first_free_index_ = static_cast<std::uint32_t>(slot.handle_value);
     slot.handle_value = std::uint64_t{++serial_number_} << 32 | static_cast<std::uint32_t>(kKind) << kIndexBits | index;
-    slot.entry = std::move(entry);
+    // A free entry owns nothing, so it needs no destruction.
+    std::construct_at(&slot.entry, std::move(entry));
     return reinterpret_cast<Handle>(slot.handle_value);
   }
 
@@ -50,7 +53,13 @@ class HandleTable {
   }
 
   // `handle` is in the table.
-  void erase(Handle handle) { slots_.free(get_handle_value(handle) & kIndexMask); }
+  void erase(Handle handle) {
+    const std::uint32_t index = get_handle_value(handle) & kIndexMask;
+    Slot& slot = slots_[index];
+    slot.handle_value = std::exchange(first_free_index_, index);
+    std::destroy_at(&slot.entry);
+    std::construct_at(&slot.entry);
+  }
 
   // Returns the live handle that has this integer form. Any other value, predefined or invalid, is only widened.
   Handle convert_from_int(int value) const {
@@ -65,11 +74,19 @@ class HandleTable {
   static constexpr std::uint32_t kIndexMask = (1U << kIndexBits) - 1;
 
   struct Slot {
-    std::uint64_t handle_value = UINT64_MAX;  // This index is never allocated, so nothing matches a free slot.
+    // A free slot holds the index of the next one instead. That is not its own index, so no handle matches it.
+    std::uint64_t handle_value = kIndexMask;
     Entry entry{};
   };
 
+  [[gnu::noinline]] void add_slot() {
+    if (slots_.get_size() == kIndexMask)
+      throw_error(ErrorClass::kNoMemory, "{} handles of one kind are in use", kIndexMask);
+    first_free_index_ = slots_.allocate();
+  }
+
   IndexPool<Slot> slots_;
+  std::uint32_t first_free_index_ = kIndexMask;
   std::uint32_t serial_number_ = 0;
 };
 

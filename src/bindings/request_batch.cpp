@@ -44,34 +44,33 @@ void RequestBatch::make_progress(Progress progress) {
   }
 }
 
+// The lookup is repeated because the array may name one request twice.
 void RequestBatch::finish(std::size_t index, MPI_Status* statuses) {
   const std::size_t status_index = finished_count_++;
   MPI_Status* status = statuses == MPI_STATUSES_IGNORE ? MPI_STATUS_IGNORE : statuses + status_index;
-  if (!is_active(index)) return write_empty_status(status);
+  RequestEntry* entry = is_active(index) ? &read_request(handles_[index], "request") : nullptr;
+  if (entry == nullptr || !entry->request) return write_empty_status(status);
+  const Completion& completion = entry->request->get_completion();
+  if (!has_job_failure_ && !completion.error && !entry->is_generalized()) [[likely]] {
+    write_status(status, completion, *entry->communicator);
+    return release(index, *entry);
+  }
   try {
-    finish_active(index, status);
+    entry->is_generalized() && !has_job_failure_ ? finish_generalized(index, status)
+                                                 : finish_failed(index, *entry, status);
   } catch (const CallError& error) {
     errors_.emplace_back(status_index, error);
   }
 }
 
-// The lookup is repeated because the array may name one request twice.
-void RequestBatch::finish_active(std::size_t index, MPI_Status* status) {
-  RequestEntry& entry = read_request(handles_[index], "request");
-  if (!entry.request) return write_empty_status(status);
-  if (entry.is_generalized() && !has_job_failure_) return finish_generalized(index, status);
-  const Completion& completion = entry.request->get_completion();
-  if (!has_job_failure_ && !completion.error) [[likely]] {
-    write_status(status, completion, *entry.communicator);
-    return release(index, entry);
-  }
+void RequestBatch::finish_failed(std::size_t index, RequestEntry& entry, MPI_Status* status) {
   const Ref<Request> request = entry.request;
   const Ref<Communicator> communicator = entry.communicator;
   if (!entry.is_generalized()) {
-    write_status(status, completion, *communicator);
+    write_status(status, request->get_completion(), *communicator);
     release(index, entry);
   }
-  if (!has_job_failure_) throw CallError(*completion.error, communicator);
+  if (!has_job_failure_) throw CallError(*request->get_completion().error, communicator);
   run_on_communicator(communicator.get(), throw_job_failure);
 }
 
@@ -93,7 +92,7 @@ void RequestBatch::finish_generalized(std::size_t index, MPI_Status* status) {
   request->free_state();
 }
 
-void RequestBatch::release(std::size_t index, RequestEntry& entry) {
+inline void RequestBatch::release(std::size_t index, RequestEntry& entry) {
   if (releasable_handles_ == nullptr) return;
   if (entry.persistent_operation) {
     entry.request = {};

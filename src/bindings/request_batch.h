@@ -44,8 +44,8 @@ class RequestBatch {
 
   void collect_requests();
   void make_progress(Progress progress);
-  void finish_active(std::size_t index, MPI_Status* status);
-  void finish_generalized(std::size_t index, MPI_Status* status);
+  [[gnu::cold]] void finish_failed(std::size_t index, RequestEntry& entry, MPI_Status* status);
+  [[gnu::cold]] void finish_generalized(std::size_t index, MPI_Status* status);
   static void throw_job_failure();
   void release(std::size_t index, RequestEntry& entry);
 

@@ -26,7 +26,7 @@ inline void finish_request(Request& request, const Communicator& communicator, M
 }
 
 template <SendMode kMode>
-Ref<Request> start_send(const TypedBuffer& buffer, int destination, int tag, Communicator& communicator) {
+inline Ref<Request> start_send(const TypedBuffer& buffer, int destination, int tag, Communicator& communicator) {
   if (destination == MPI_PROC_NULL) return create_completed_request();
   const Envelope envelope = create_envelope(destination, tag, communicator);
   if constexpr (kMode != SendMode::kBuffered) return communicator.get_engine().start_send(buffer, envelope, kMode);
