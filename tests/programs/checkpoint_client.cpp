@@ -58,7 +58,7 @@ void set_state(std::int64_t step) {
   const std::filesystem::path directory = get_directory();
   std::filesystem::remove_all(directory / "restart");
   std::filesystem::create_directories(directory / "restart" / "empty");
-  std::ofstream(directory / "restart" / std::to_string(step)) << create_pattern(300000, step);
+  std::ofstream(directory / "restart" / std::to_string(step)) << create_pattern(state.size(), step);
 }
 
 bool is_state_of(std::int64_t step) {
@@ -67,7 +67,7 @@ bool is_state_of(std::int64_t step) {
   const std::filesystem::path directory = get_directory() / "restart";
   std::stringstream contents;
   contents << std::ifstream(directory / std::to_string(step)).rdbuf();
-  return contents.str() == create_pattern(300000, step) && std::filesystem::is_directory(directory / "empty") &&
+  return contents.str() == create_pattern(state.size(), step) && std::filesystem::is_directory(directory / "empty") &&
          std::distance(std::filesystem::directory_iterator(directory), {}) == 2;
 }
 

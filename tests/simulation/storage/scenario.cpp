@@ -1,0 +1,225 @@
+#include "simulation/storage/scenario.h"
+
+#include "simulation/storage/disk_array.h"
+#include "simulation/storage/promise_checker.h"
+#include "simulation/storage/simulated_attempt.h"
+
+namespace libra::storage {
+namespace {
+
+constexpr std::uint32_t kBlockSize = 32;
+constexpr std::size_t kWindowBlockCount = 2;
+// About the number of events and disk operations of one node in one save.
+constexpr int kOperationsPerSave = 80;
+
+// Whole blocks, then a partial one; the size and the bytes differ between steps and ranks.
+Bytes create_shard(std::int64_t step, int rank) {
+  Bytes shard = encode(std::pair(step, rank));
+  shard.resize(shard.size() + 20 * ((step + rank) % 7), static_cast<std::byte>(step * 31 + rank));
+  return shard;
+}
+
+class Scenario {
+ public:
+  Scenario(const ScenarioOptions& options, Coverage& coverage)
+      : random_(options.seed), coverage_(coverage), disks_(random_, coverage, draw(3) == 0, options.bug) {
+    const int node_count = options.node_count > 0 ? options.node_count : 1 + draw(draw(8) == 0 ? 20 : 4);
+    start_job(StartMode::kFresh, Placement::create_even(node_count + draw(node_count + 2), node_count));
+  }
+
+  // The last attempt is not interrupted, so every history ends with a recovery that must finish.
+  void run_attempts(int attempt_count) {
+    for (int index = 1; index < attempt_count && !is_refused_; ++index) {
+      run_attempt(1 + draw(get_node_count() * kOperationsPerSave * (draw(2) == 0 ? 2 : 5)));
+      inject_faults();
+      if (checker_.has_checkpoint() && draw(3) == 0) start_next_job();
+    }
+    if (!is_refused_) run_attempt(0);
+  }
+
+ private:
+  static constexpr int kSavesPerAttempt = 4;
+
+  int draw(std::size_t limit) { return draw_below(random_, limit); }
+  int get_node_count() const { return options_.placement.get_node_count(); }
+
+  void start_job(StartMode mode, const Placement& placement) {
+    options_ = {"", mode, random_(), 0, 0, placement, kBlockSize, kWindowBlockCount * kBlockSize};
+    memories_.assign(get_node_count(), {});
+  }
+
+  // Without a shared disk, fewer nodes would mean the loss of several disks.
+  void start_next_job() {
+    if (draw(8) == 0 && damaged_nodes_.empty()) {
+      ++coverage_["discard"];
+      checker_.record_discard();
+      return start_job(StartMode::kDiscard, options_.placement);
+    }
+    const int rank_count = options_.placement.get_rank_count();
+    const int min_node_count = disks_.is_shared() ? 1 : get_node_count();
+    const int node_count = draw(3) == 0 ? min_node_count + draw(rank_count - min_node_count + 1) : get_node_count();
+    ++coverage_[node_count == get_node_count() ? "resume" : "resume on another node count"];
+    start_job(StartMode::kResume, Placement::create_even(rank_count, node_count));
+  }
+
+  // Several directories are damaged only rarely, and one that has every confirmed commit record always stays intact.
+  void inject_faults() {
+    disks_.lose_power(50 * draw(3));
+    for (JobMemory& memory : memories_) {
+      if (draw(3) == 0) memory = {};
+    }
+    if (prepared_node_count_ < 2 || draw(2) == 0) return;
+    const int node_index =
+        damaged_nodes_.empty() || draw(5) == 0 ? draw(prepared_node_count_) : *damaged_nodes_.begin();
+    if (!damaged_nodes_.contains(node_index) && std::ssize(damaged_nodes_) + 1 == prepared_node_count_) return;
+    damaged_nodes_.insert(node_index);
+    disks_.damage_directory(node_index);
+  }
+
+  // An `operation_limit` of zero means none.
+  void run_attempt(std::int64_t operation_limit) {
+    start_attempt();
+    disks_.set_operation_limit(operation_limit);
+    try {
+      while (attempt_->run_next_event()) {
+        disks_.count_operation();
+        if (draw(20) == 0) disks_.take_snapshot(draw(get_node_count()));
+      }
+      check_promise(finished_node_count_ == get_node_count(), "only {} nodes have finished", finished_node_count_);
+      check_bounds();
+    } catch (const Interruption&) {
+      ++coverage_[has_started_ranks_ ? "interrupted save" : "interrupted recovery"];
+    }
+    disks_.clear_error();
+    first_step_ += kSavesPerAttempt;
+  }
+
+  void start_attempt() {
+    attempt_.emplace(random_);
+    checker_.record_new_attempt();
+    ++options_.epoch;
+    finished_node_count_ = 0;
+    has_started_ranks_ = false;
+    invalid_step_ = first_step_ + draw(4 * kSavesPerAttempt);
+    for (int index = 0; index < get_node_count(); ++index) {
+      options_.node_index = index;
+      attempt_->add_node(disks_.get_disk(index), options_, memories_[index]);
+      attempt_->post_task(index, [this, index] {
+        attempt_->get_node(index).start_recovery(
+            {}, [this, index](const Outcome& failure) { handle_recovery(index, failure); });
+      });
+    }
+  }
+
+  void handle_recovery(int node_index, const Outcome& failure) {
+    if (failure) return handle_refusal(*failure);
+    const std::optional<CommitRecord>& checkpoint = attempt_->get_node(node_index).get_checkpoint();
+    checker_.record_checkpoint(checkpoint ? checkpoint->step : 0);
+    if (checkpoint) check_shards(node_index);
+    if (!std::exchange(has_started_ranks_, true)) handle_first_recovery();
+    post_save(node_index, first_step_);
+  }
+
+  void handle_first_recovery() {
+    ++coverage_[damaged_nodes_.empty() ? "recovery" : "recovery with repair"];
+    damaged_nodes_.clear();
+    prepared_node_count_ = get_node_count();
+  }
+
+  void handle_refusal(const Failure& failure) {
+    check_promise(damaged_nodes_.size() > 1 && failure.text.find("is missing rank") != std::string::npos,
+                  "a refusal with {} damaged disks: {}", damaged_nodes_.size(), failure.text);
+    if (!std::exchange(is_refused_, true)) ++coverage_["refusal"];
+    ++finished_node_count_;
+  }
+
+  void post_save(int node_index, std::int64_t step) {
+    attempt_->post_task(node_index, [this, node_index, step] {
+      if (step == first_step_ + kSavesPerAttempt) return void(++finished_node_count_);
+      if (++submission_counts_[step] == get_node_count()) handle_last_submission(step);
+      attempt_->get_node(node_index)
+          .start_save(create_rank_shards(node_index, step), [this, node_index, step](const SaveVerdict& verdict) {
+            handle_verdict(node_index, step, verdict);
+          });
+    });
+  }
+
+  void handle_last_submission(std::int64_t step) {
+    if (step != invalid_step_) checker_.record_submission(step);
+    if (!disks_.has_reported_error() && draw(8) == 0)
+      disks_.schedule_error(draw(get_node_count()), draw(40), draw(2) == 0);
+  }
+
+  std::vector<RankShard> create_rank_shards(int node_index, std::int64_t step) const {
+    std::vector<RankShard> shards;
+    const Placement& placement = options_.placement;
+    for (int rank = placement.get_first_rank(node_index); rank < placement.get_first_rank(node_index + 1); ++rank) {
+      const Bytes shard = create_shard(step, rank);
+      const SaveVote vote{.step_ranks = {{step, rank}}, .message_balance = step == invalid_step_ && rank == 0 ? 1 : 0};
+      shards.push_back({vote, create_memory_reader("state", shard), shard.size()});
+    }
+    return shards;
+  }
+
+  void handle_verdict(int node_index, std::int64_t step, const SaveVerdict& verdict) {
+    if (node_index == 0) ++coverage_[verdict.failure ? "failed save" : "confirmed save"];
+    if (verdict.failure) {
+      check_promise(step == invalid_step_ || disks_.has_reported_error(), "a save failed: {}", verdict.failure->text);
+      checker_.record_failed_save(step);
+    } else {
+      checker_.record_checkpoint(step);
+      check_shards(node_index);
+    }
+    post_save(node_index, step + 1);
+  }
+
+  // The node must hold the exact bytes of its own ranks, and of those of the node whose partner it is.
+  void check_shards(int node_index) {
+    StorageNode& node = attempt_->get_node(node_index);
+    const CommitRecord& checkpoint = *node.get_checkpoint();
+    const Placement& placement = options_.placement;
+    for (const int owner : {node_index, (node_index + get_node_count() - 1) % get_node_count()}) {
+      for (int rank = placement.get_first_rank(owner); rank < placement.get_first_rank(owner + 1); ++rank) {
+        const auto file =
+            disks_.get_disk(node_index).open_file(node.get_store().get_shard_path(checkpoint.version, rank));
+        Bytes shard(file->get_byte_count());
+        file->read_bytes(0, shard);
+        check_promise(shard == create_shard(checkpoint.step, rank), "{} has wrong bytes", file->get_path());
+      }
+    }
+  }
+
+  // A node sends to its parent, its children and its two ring neighbours. Moving shards to other nodes adds links.
+  void check_bounds() const {
+    const std::size_t block_count = attempt_->get_max_unwritten_block_count();
+    check_promise(block_count <= 4 * kWindowBlockCount + 4, "a node has {} blocks in flight", block_count);
+    const std::size_t peer_count = attempt_->get_max_peer_count();
+    check_promise(options_.mode == StartMode::kResume || peer_count <= TreeReducer::kRadix + 3,
+                  "a node sends to {} peers", peer_count);
+  }
+
+  Random random_;
+  Coverage& coverage_;
+  DiskArray disks_;
+  PromiseChecker checker_;
+  NodeOptions options_;
+  std::vector<JobMemory> memories_;
+  int prepared_node_count_ = 0;  // in the last attempt that finished its recovery
+  std::set<int> damaged_nodes_;  // since that recovery
+  bool is_refused_ = false;
+
+  std::optional<SimulatedAttempt> attempt_;
+  std::int64_t first_step_ = 1;
+  std::int64_t invalid_step_ = 0;
+  std::map<std::int64_t, int> submission_counts_;  // by step
+  int finished_node_count_ = 0;
+  bool has_started_ranks_ = false;
+};
+
+}  // namespace
+
+void run_scenario(const ScenarioOptions& options, Coverage& coverage) {
+  Scenario(options, coverage).run_attempts(options.attempt_count);
+}
+
+}  // namespace libra::storage

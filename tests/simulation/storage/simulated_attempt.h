@@ -1,0 +1,51 @@
+#pragma once
+
+#include <deque>
+
+#include "simulation/storage/simulated_disk.h"
+#include "storage/storage_node.h"
+
+namespace libra::storage {
+
+// Runs the StorageNode of every node. Each link and each node's task queue is in order; they interleave at random.
+class SimulatedAttempt {
+ public:
+  explicit SimulatedAttempt(Random& random) : random_(random) {}
+
+  // Nodes are added in the order of their indices, before any event runs.
+  void add_node(Disk& disk, const NodeOptions& options, JobMemory& memory);
+  StorageNode& get_node(int node_index) { return *nodes_[node_index].node; }
+
+  void post_task(int node_index, std::function<void()> task) { post_event({node_index, node_index}, std::move(task)); }
+  // Returns false if no event is left.
+  bool run_next_event();
+
+  std::size_t get_max_peer_count() const;
+  std::size_t get_max_unwritten_block_count() const { return max_unwritten_block_count_; }
+
+ private:
+  using Link = std::pair<int, int>;  // source and destination
+  using EventQueue = std::deque<std::function<void()>>;
+
+  struct Host final : Network, Scheduler {
+    Host(SimulatedAttempt& owner, int index) : attempt(owner), node_index(index) {}
+    void send_message(int destination, ByteView header, ByteView payload) override;
+    void post_task(std::function<void()> task) override { attempt.post_task(node_index, std::move(task)); }
+
+    SimulatedAttempt& attempt;
+    int node_index;
+    std::set<int> peers;
+    std::size_t unwritten_block_count = 0;
+    std::optional<StorageNode> node;
+  };
+
+  void post_event(const Link& link, std::function<void()> event);
+
+  Random& random_;
+  std::deque<Host> nodes_;
+  std::map<Link, EventQueue> queues_;
+  std::vector<EventQueue*> nonempty_queues_;
+  std::size_t max_unwritten_block_count_ = 0;
+};
+
+}  // namespace libra::storage
