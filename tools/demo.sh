@@ -7,19 +7,14 @@ build_directory=$(realpath "${1:-build}")
 image_path=$build_directory/coastal_model.png
 work_directory=$(mktemp -d "$build_directory/demo.XXXXXX")
 job_pid=
-trap '[[ -z $job_pid ]] || kill "$job_pid" 2>/dev/null; wait; rm -rf "$work_directory"' EXIT
+trap '[[ -z $job_pid ]] || kill "$job_pid" 2>/dev/null || true; wait; rm -rf "$work_directory"' EXIT
 
 mpiexec=$build_directory/bin/mpiexec
 model=("$build_directory/bin/coastal_model" --grid 512x256x10 --steps 1500)
 victim_rank=5
 
-# Prints the pid of the descendant of process $1 that runs the rank $2.
-find_rank_pid() {
-  local child_pid
-  for child_pid in $(pgrep -P "$1"); do
-    if grep -qszx "LIBRA_RANK=$2" "/proc/$child_pid/environ"; then echo "$child_pid"; else find_rank_pid "$child_pid" "$2"; fi
-  done
-}
+# Each rank records its pid, and then becomes the model.
+record_pid=(sh -c 'echo $$ >"$0/rank-$LIBRA_RANK.pid" && exec "$@"' "$work_directory")
 
 read_checksum() { grep -o 'checksum=[0-9a-f]*' "$1"; }
 
@@ -34,7 +29,7 @@ echo "== Reference: 2 ranks on one node, without faults"
 echo "== Forecast: 12 ranks on 3 virtual nodes, with checkpoints"
 mkfifo "$work_directory/progress"
 "$mpiexec" -n 12 --virtual-nodes 3 --checkpoint-dir "$work_directory/checkpoints" \
-  "${model[@]}" --dims 3x2x2 --checkpoint-interval 200 --image "$image_path" \
+  "${record_pid[@]}" "${model[@]}" --dims 3x2x2 --checkpoint-interval 200 --image "$image_path" \
   >"$work_directory/forecast" 2>"$work_directory/progress" &
 job_pid=$!
 
@@ -43,7 +38,7 @@ has_restored=false
 while IFS= read -r line; do
   echo "$line"
   if [[ -z $victim_pid && $line == *"step 750/"* ]]; then
-    victim_pid=$(find_rank_pid "$job_pid" "$victim_rank")
+    victim_pid=$(<"$work_directory/rank-$victim_rank.pid")
     echo "== kill -9 $victim_pid (rank $victim_rank)"
     kill -9 "$victim_pid"
   fi

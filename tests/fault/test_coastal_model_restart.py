@@ -8,12 +8,14 @@ import pytest
 
 from support.coastal_model import MODEL_PATH, compute_reference_checksum, parse_checksum
 from support.paths import BUILD_DIRECTORY, SOURCE_DIRECTORY, get_program_path
+from support.waiting import wait_until
 
+PLACEMENT = ("-n", 12, "--virtual-nodes", 3)
 RUN = ("--grid", "67x37x11", "--fields", 2, "--steps", 60)
 
 
 def run_with_checkpoints(runner, directory, *command, **options):
-    return runner.run_mpiexec("-n", 12, "--virtual-nodes", 3, "--checkpoint-dir", directory, *command, **options)
+    return runner.run_mpiexec(*PLACEMENT, "--checkpoint-dir", directory, *command, **options)
 
 
 @pytest.mark.parametrize(
@@ -35,15 +37,17 @@ def test_crash_at_a_chosen_point_keeps_the_checksum(runner, tmp_path, crash, exp
 
 
 def test_kill_during_continuous_saves_keeps_the_checksum(runner, tmp_path):
-    options = ("--grid", "67x37x11", "--steps", 80)
-    job = runner.start_mpiexec(
-        "-n", 12, "--virtual-nodes", 3, "--checkpoint-dir", tmp_path, MODEL_PATH, *options, "--checkpoint-interval", 1
-    )
-    victim = job.find_rank(6)
+    # The first job has no end, so that it cannot finish before the signal. A second one resumes it for 20 steps.
+    command = (MODEL_PATH, *RUN[:4], "--checkpoint-interval", 1)
+    job = runner.start_mpiexec(*PLACEMENT, "--checkpoint-dir", tmp_path, *command, "--steps", 10**9)
     job.wait_for_output("confirmed the checkpoint")
-    os.kill(victim.pid, signal.SIGKILL)
-    result = job.wait()
-    assert parse_checksum(result) == compute_reference_checksum(runner, *options)
+    os.kill(job.find_rank(6).pid, signal.SIGKILL)
+    wait_until(lambda: "confirmed" in job.read_stderr().partition("restored")[2], "a save after the restart")
+    job.process.terminate()
+    step_count = int(re.findall(r"confirmed the checkpoint of step (\d+)\n", job.wait().stderr)[-1]) + 20
+
+    result = run_with_checkpoints(runner, tmp_path, "--resume", *command, "--steps", step_count)
+    assert parse_checksum(result) == compute_reference_checksum(runner, *RUN[:4], "--steps", step_count)
     assert "restored the checkpoint" in result.stderr
 
 
@@ -62,7 +66,6 @@ def test_resume_extends_a_run_and_refuses_other_options(runner, tmp_path):
     assert "restored the checkpoint of step 20" in result.stderr
 
 
-@pytest.mark.large
 def test_demo_verifies_its_checksum(runner):
     result = runner.run_command(SOURCE_DIRECTORY / "tools" / "demo.sh", BUILD_DIRECTORY, timeout_s=600)
     assert result.exit_status == 0 and "Verified" in result.stdout, result.stdout + result.stderr
