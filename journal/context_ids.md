@@ -30,3 +30,16 @@ of `MPI_Comm_create` and the two ends of each edge of a distributed graph.
 The collectives inside a construction carry a flag in their signature. Without it, the broadcast of `MPI_Comm_dup` is
 indistinguishable from a program's `MPI_Bcast` of 8 bytes from rank 0, and a rank that calls one instead of the other
 would accept the data.
+
+## Memory
+
+Heap growth on the last rank per communicator, after one barrier on it, with 16 ranks per virtual node:
+
+| Constructor | 64 ranks | 1,024 ranks |
+|---|---|---|
+| `MPI_Comm_dup` | 0.6 kB | 0.5 kB |
+| `MPI_Comm_split` into even and odd ranks | 1.9 kB | 3.4 kB |
+| `MPI_Cart_create` in 2D with `reorder` | 2.9 kB | 30 kB |
+
+A reordered grid is the expensive case: each row of each tile is a range of its own, in the group and again in the
+collective plan. Extrapolated to 16,000 ranks, that is about 0.5 MB per reordered grid; its duplicates share it.

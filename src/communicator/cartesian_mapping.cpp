@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "base/error.h"
 #include "communicator/hints.h"
@@ -24,8 +25,8 @@ NodeMembers list_node_members(std::span<const int> nodes) {
 
 // Lists the node index of every rank, largest nodes first, so that nodes of one size stay aligned with each other.
 std::vector<int> order_nodes_by_size(const NodeMembers& members) {
-  std::vector<int> nodes;
-  for (int node = 0; node < std::ssize(members); ++node) nodes.push_back(node);
+  std::vector<int> nodes(members.size());
+  std::iota(nodes.begin(), nodes.end(), 0);
   std::stable_sort(nodes.begin(), nodes.end(),
                    [&](int left, int right) { return members[left].size() > members[right].size(); });
   std::vector<int> node_sequence;

@@ -82,12 +82,11 @@ Ref<Communicator> create_adjacent_graph(Communicator& parent, Adjacency sources,
 
 Ref<Communicator> create_distributed_graph(Communicator& parent, const std::vector<GraphEdge>& edges,
                                            bool is_weighted) {
-  MessagesByRank messages = encode_half_edges(parent.get_group(), edges);
+  const MessagesByRank messages = encode_half_edges(parent.get_group(), edges);
   const std::vector<int> sources(count_incoming_messages(parent, messages), kAnySource);
   auto communicator = make_ref<Communicator>(parent.get_engine(), agree_on_context(parent), &parent.get_group());
   // The new communicator's context keeps the wildcard from matching the messages of a later construction.
-  communicator->set_topology(
-      decode_topology(exchange_messages(*communicator, 0, std::move(messages), sources), is_weighted));
+  communicator->set_topology(decode_topology(exchange_messages(*communicator, 0, messages, sources), is_weighted));
   return communicator;
 }
 

@@ -1,19 +1,21 @@
 #include "construction/pairwise_exchange.h"
 
+#include "collective/call.h"
 #include "communicator/context.h"
 #include "construction/agreement.h"
 #include "p2p/engine.h"
 
 namespace libra {
 
-MessagesByRank exchange_messages(const Communicator& communicator, int tag, MessagesByRank messages,
+MessagesByRank exchange_messages(const Communicator& communicator, int tag, const MessagesByRank& messages,
                                  const std::vector<int>& sources) {
   Engine& engine = communicator.get_engine();
   const ContextId context = communicator.get_context() + kExchangeContextOffset;
   std::vector<Ref<Request>> requests;
-  for (auto& [destination, bytes] : messages) {
-    requests.push_back(
-        engine.start_send(wrap_elements(bytes.data(), bytes.size()), {context, destination, tag}, SendMode::kLibrary));
+  requests.reserve(messages.size() + sources.size());
+  for (const auto& [destination, bytes] : messages) {
+    requests.push_back(engine.start_send(wrap_bytes(bytes.data(), std::ssize(bytes)), {context, destination, tag},
+                                         SendMode::kLibrary));
   }
   MessagesByRank received_messages;
   for (const int source : sources) {

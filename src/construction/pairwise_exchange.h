@@ -14,7 +14,7 @@ using MessagesByRank = std::map<int, Bytes>;
 
 // Sends `messages` and returns one message for each element of `sources`, which is a world rank or kAnySource. It uses
 // a context that belongs to `communicator` and that no other kind of traffic uses.
-MessagesByRank exchange_messages(const Communicator& communicator, int tag, MessagesByRank messages,
+MessagesByRank exchange_messages(const Communicator& communicator, int tag, const MessagesByRank& messages,
                                  const std::vector<int>& sources);
 
 }  // namespace libra

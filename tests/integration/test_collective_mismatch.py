@@ -35,6 +35,11 @@ def test_calls_of_different_kinds_fail_on_every_rank(runner, node_count):
     assert all(outcome["call_mismatch"] for outcome in run_mismatch(runner, node_count, "kind", 1))
 
 
+def test_duplication_rejects_a_broadcast_of_the_size_of_a_context(runner, node_count):
+    outcome = run_mismatch(runner, node_count, "construction", 2)[-1]
+    assert outcome["call_mismatch"] and "communicator construction" in outcome["text"], outcome
+
+
 @pytest.mark.parametrize("count", [1, LONG_COUNT])
 def test_broadcast_of_another_size_fails_on_every_receiver(runner, node_count, count):
     outcomes = run_mismatch(runner, node_count, "broadcast_count", count)

@@ -48,6 +48,9 @@ static int run_call(const char* difference) {
     return MPI_Bcast(is_deviant() ? input : output, count, MPI_INT, is_deviant() ? rank : 0, world);
   if (strcmp(difference, "extra_call") == 0)
     return is_deviant() ? MPI_Bcast(input, count, MPI_INT, rank, world) : MPI_SUCCESS;
+  MPI_Comm duplicate = MPI_COMM_NULL;
+  if (strcmp(difference, "construction") == 0)
+    return is_deviant() ? MPI_Comm_dup(world, &duplicate) : MPI_Bcast(input, count, MPI_INT, 0, world);
   return run_vector_call(difference);
 }
 
