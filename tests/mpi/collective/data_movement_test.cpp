@@ -167,6 +167,15 @@ TEST_P(DataMovementTest, Alltoall) {
   }
 }
 
+// In place, a rank waits and frees its copies of blocks each time that they reach 4 MiB.
+TEST(AlltoallTest, InPlaceWithLongBlocks) {
+  const int count = 1'300'000 / get_size();
+  const BlockLayout layout = BlockLayout::create_uniform(get_size(), count);
+  Buffer buffer = create_sent_blocks(layout, get_rank(), 1);
+  MPI_Alltoall(MPI_IN_PLACE, 0, MPI_DATATYPE_NULL, buffer.get_base(), count, MPI_UINT64_T, MPI_COMM_WORLD);
+  EXPECT_TRUE(buffer.matches(create_received_blocks(layout, get_rank(), 1)));
+}
+
 TEST_P(DataMovementTest, AlltoallvWithLargeCountArguments) {
   const BlockLayout layout = create_varying_layout(peer_count_, rank_);
   const std::vector<MPI_Count> counts(layout.counts.begin(), layout.counts.end());
