@@ -1,4 +1,4 @@
-libra_add_module(tool libra_storage libra_transport)
+libra_add_module(tool libra_transport libra_storage libra_transport)
 
 add_executable(libra main.cpp)
 target_link_libraries(libra PRIVATE libra_tool)

@@ -2,6 +2,7 @@
 #include <iostream>
 
 #include "tool/checkpoints_command.h"
+#include "tool/status_command.h"
 
 namespace {
 
@@ -15,6 +16,10 @@ int run_tool(int argument_count, char** arguments) {
     return std::string("libra: ") + error.what() + " (see libra --help)\n";
   });
   int exit_status = 0;
+
+  parser.add_subcommand("status", "Show each rank's current call, and whom a running job is waiting for")->callback([] {
+    libra::run_status_command(std::cout);
+  });
 
   std::string directory;
   CLI::App* checkpoints = parser.add_subcommand("checkpoints", "List and verify the checkpoints in a directory");

@@ -1,0 +1,42 @@
+#include "tool/status_command.h"
+
+#include <poll.h>
+
+#include "base/clock.h"
+#include "transport/status_socket.h"
+
+namespace libra {
+namespace {
+
+constexpr int kReplyTimeoutMs = 5000;
+
+std::optional<ControlSocket> connect_to_any_agent(const std::vector<std::string>& socket_names) {
+  for (const std::string& name : socket_names) {
+    if (std::optional<ControlSocket> socket = connect_status_socket(name)) return socket;
+  }
+  return std::nullopt;
+}
+
+std::string read_status(ControlSocket& socket, TimePoint deadline) {
+  pollfd descriptor{socket.get_descriptor(), POLLIN, 0};
+  const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(std::max(deadline - Clock::now(), Duration()));
+  ::poll(&descriptor, 1, static_cast<int>(timeout.count()));
+  if (const std::optional<ControlMessage> message = socket.receive_message()) return decode<std::string>(message->body);
+  if (socket.is_closed()) return "it is ending or restarting\n";
+  return format_text("no reply within {} s: a node is paused or unreachable\n", kReplyTimeoutMs / 1000);
+}
+
+}  // namespace
+
+// All jobs are asked first, so that their timeouts overlap.
+void run_status_command(std::ostream& output) {
+  std::vector<std::pair<std::string, ControlSocket>> jobs;
+  for (const auto& [job_id, socket_names] : list_status_sockets()) {
+    if (auto socket = connect_to_any_agent(socket_names)) jobs.emplace_back(job_id, std::move(*socket));
+  }
+  if (jobs.empty()) throw_error(ErrorClass::kOther, "this user has no running job with a node on this host");
+  const TimePoint deadline = Clock::now() + std::chrono::milliseconds(kReplyTimeoutMs);
+  for (auto& [job_id, socket] : jobs) output << "job " << job_id << ": " << read_status(socket, deadline);
+}
+
+}  // namespace libra
