@@ -94,6 +94,14 @@ std::vector<std::int64_t> compute_face_weights(const CartesianGrid& grid, std::s
   return face_weights;
 }
 
+std::vector<std::int64_t> assume_face_weights(const CartesianGrid& grid, std::span<const int> parent_nodes) {
+  std::vector<std::int64_t> face_weights(grid.get_dimension_count(), 1);
+  for (int axis = 0; axis < grid.get_dimension_count(); ++axis) {
+    if (count_cut_faces(grid, axis, parent_nodes) == 0) face_weights[axis] = std::lround(kLargestFaceWeight);
+  }
+  return face_weights;
+}
+
 std::int64_t measure_cut(const CartesianGrid& grid, std::span<const std::int64_t> face_weights,
                          std::span<const int> nodes) {
   std::int64_t cut = 0;

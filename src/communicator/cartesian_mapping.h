@@ -17,6 +17,10 @@ namespace libra {
 // beyond the grid's dimensions are undivided and have no effect; with no extents, all faces are equal.
 std::vector<std::int64_t> compute_face_weights(const CartesianGrid& grid, std::span<const std::int64_t> extents);
 
+// For unknown extents: all faces are equal, except that an axis which the parent's order keeps inside the nodes stays
+// there. Its faces may be the largest by far, like those between the layers of an ocean.
+std::vector<std::int64_t> assume_face_weights(const CartesianGrid& grid, std::span<const int> parent_nodes);
+
 // Returns the total weight of the faces between different nodes. `nodes` has the node index of each grid rank.
 std::int64_t measure_cut(const CartesianGrid& grid, std::span<const std::int64_t> face_weights,
                          std::span<const int> nodes);

@@ -62,7 +62,8 @@ Ref<const Group> map_cartesian_group(const Communicator& parent, const Cartesian
   for (int rank = 0; rank < grid.get_size(); ++rank) {
     nodes[rank] = placement.get_node_index(parent.get_group().get_world_rank(rank));
   }
-  const std::vector<std::int64_t> face_weights = compute_face_weights(grid, parse_grid_extents(parent.get_hints()));
+  const std::vector<std::int64_t> extents = parse_grid_extents(parent.get_hints());
+  const auto face_weights = extents.empty() ? assume_face_weights(grid, nodes) : compute_face_weights(grid, extents);
   return include_ranks(parent.get_group(), map_grid_to_parent_ranks(grid, face_weights, nodes));
 }
 

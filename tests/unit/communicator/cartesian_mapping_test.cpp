@@ -166,5 +166,13 @@ TEST(CartesianMapping, IsStableAcrossVersions) {
               testing::ElementsAre(0, 1, 6, 7, 11, 12, 16, 2, 3, 8, 9, 13, 17, 18, 4, 5, 10, 14, 15, 19, 20));
 }
 
+TEST(CartesianMapping, KeepsANodeLocalAxisWithoutExtents) {
+  const CartesianGrid grid({{8, true}, {8, true}, {8, true}});
+  std::vector<int> nodes(grid.get_size());
+  for (int rank = 0; rank < grid.get_size(); ++rank) nodes[rank] = rank / 8;
+  EXPECT_TRUE(std::ranges::is_sorted(map_grid_to_parent_ranks(grid, assume_face_weights(grid, nodes), nodes)));
+  EXPECT_FALSE(std::ranges::is_sorted(map_grid_to_parent_ranks(grid, compute_face_weights(grid, {}), nodes)));
+}
+
 }  // namespace
 }  // namespace libra
