@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 
+from support.checkpoint_client import CheckpointClient
 from support.job import JobRunner
 from support.join_mode import create_key_file, reserve_port
 
@@ -32,3 +33,8 @@ def rendezvous() -> Iterator[str]:
     """A loopback HOST:PORT that is reserved for this test."""
     with reserve_port() as reservation:
         yield f"127.0.0.1:{reservation.getsockname()[1]}"
+
+
+@pytest.fixture
+def checkpoint_client(runner: JobRunner, tmp_path: Path) -> CheckpointClient:
+    return CheckpointClient(runner, tmp_path / "checkpoints")

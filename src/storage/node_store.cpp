@@ -3,12 +3,36 @@
 #include "storage/failure.h"
 
 namespace libra::storage {
+namespace {
+
+constexpr const char* kTemporarySuffix = ".tmp";
+
+bool is_temporary_name(const std::string& name) { return name.ends_with(kTemporarySuffix); }
+
+template <typename Filter>
+std::vector<std::string> list_paths(Disk& disk, const std::string& directory, const Filter& accepts_name) {
+  std::vector<std::string> paths;
+  for (const std::string& name : disk.list_directory(directory)) {
+    if (accepts_name(name)) paths.push_back(join_path(directory, name));
+  }
+  return paths;
+}
+
+}  // namespace
 
 NodeStore::NodeStore(const Environment& environment, JobMemory& memory)
     : disk_(environment.disk),
       options_(environment.options),
       memory_(memory),
       directories_{join_path(options_.directory, format_node_name(options_.node_index))} {}
+
+void NodeStore::remove_stale_temporary_files() {
+  for (const std::string& series_path : list_paths(disk_, directories_.front(), parse_series_name)) {
+    for (const std::string& attempt_path : list_paths(disk_, series_path, parse_attempt_name)) {
+      for (const std::string& path : list_paths(disk_, attempt_path, is_temporary_name)) disk_.remove_path(path);
+    }
+  }
+}
 
 void NodeStore::claim_directory() {
   create_subdirectory(options_.directory, format_node_name(options_.node_index));
@@ -116,9 +140,7 @@ void NodeStore::remove_obsolete_files(Version horizon, const std::set<Version>& 
   };
   for (const std::string& directory : directories_) {
     capture_failure([&] {
-      for (const std::string& name : disk_.list_directory(get_series_path(directory))) {
-        if (is_obsolete(name)) remove_directory(join_path(get_series_path(directory), name));
-      }
+      for (const std::string& path : list_paths(disk_, get_series_path(directory), is_obsolete)) remove_directory(path);
     });
   }
 }
@@ -132,7 +154,7 @@ std::string NodeStore::get_version_path(Version version) const {
 }
 
 std::string NodeStore::get_temporary_path(const std::string& name) const {
-  return join_path(get_attempt_path(), name + ".tmp");
+  return join_path(get_attempt_path(), name + kTemporarySuffix);
 }
 
 Bytes NodeStore::encode_owner() const { return encode(std::pair(options_.job_id, options_.epoch)); }

@@ -12,6 +12,8 @@ class NodeStore {
  public:
   NodeStore(const Environment& environment, JobMemory& memory);
 
+  // Frees the space of an interrupted save, which may have filled the disk. Call it before the first write.
+  void remove_stale_temporary_files();
   // Marks this node's directory as in use by this attempt.
   void claim_directory();
   // Once every node has claimed its own, takes charge of the visible node directories that none has claimed.

@@ -5,7 +5,10 @@ namespace libra::storage {
 void RecoveryProtocol::start(Outcome local_failure, OutcomeHandler handler) {
   handler_ = std::move(handler);
   Outcome failure = name_node(std::move(local_failure), options_.node_index);
-  if (!failure) failure = context_.run_locally([this] { context_.store.claim_directory(); });
+  if (!failure) {
+    capture_failure([this] { context_.store.remove_stale_temporary_files(); });
+    failure = context_.run_locally([this] { context_.store.claim_directory(); });
+  }
   context_.reducer.start_round(std::move(failure), [this](const Outcome& result) { survey_directories(result); });
 }
 

@@ -103,6 +103,11 @@ void print_coordinates() {
   int extents[2] = {0, 0};
   const int periods[2] = {0, 0};
   MPI_Dims_create(rank_count, 2, extents);
+  MPI_Info info = MPI_INFO_NULL;
+  MPI_Info_create(&info);
+  MPI_Info_set(info, "libra_grid_extents", "64x64");
+  MPI_Comm_set_info(MPI_COMM_WORLD, info);
+  MPI_Info_free(&info);
   MPI_Comm grid = MPI_COMM_NULL;
   MPI_Cart_create(MPI_COMM_WORLD, 2, extents, periods, 1, &grid);
   int grid_rank = 0;

@@ -8,8 +8,8 @@
 
 namespace libra::storage {
 
-struct PromiseViolation : std::runtime_error {
-  using std::runtime_error::runtime_error;
+struct PromiseViolation : std::logic_error {
+  using std::logic_error::logic_error;
 };
 
 template <typename... Arguments>

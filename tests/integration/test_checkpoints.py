@@ -1,0 +1,195 @@
+"""The checkpoint calls, the start modes and `libra checkpoints`, without faults."""
+
+import shutil
+import stat
+from dataclasses import replace
+
+import pytest
+
+from support.paths import SOURCE_DIRECTORY, get_tool_path
+
+ERR_BUFFER, ERR_COUNT, ERR_ARG, ERR_OTHER, ERR_IO, ERR_NO_MEM, ERR_NOT_SAME = 1, 2, 13, 16, 35, 39, 40
+
+
+@pytest.fixture
+def client(checkpoint_client):
+    return checkpoint_client
+
+
+@pytest.mark.parametrize(("rank_count", "node_count"), [(1, 1), (3, 1), (2, 2), (5, 3), (12, 11)])
+def test_restores_regions_and_files(client, rank_count, node_count):
+    client = replace(client, rank_count=rank_count, node_count=node_count)
+    results = client.collect_results("files restore save=1 isave=2 wait restore save=3")
+    assert results == ["restore none", "save 1 ok", "wait ok", "restore 2 intact", "save 3 ok"]
+    assert client.collect_results("files check-files=3 restore", "--resume") == ["has files", "restore 3 intact"]
+
+
+def test_saves_an_empty_region(client):
+    assert replace(client, byte_count=0).collect_results("save=1 restore") == ["save 1 ok", "restore 1 intact"]
+
+
+def test_finalize_waits_for_isave(client):
+    client.collect_results("isave=1")
+    assert client.collect_results("restore", "--resume") == ["restore 1 intact"]
+
+
+def test_a_save_without_a_restore_keeps_the_files(client):
+    client.collect_results("files save=1")
+    client.collect_results("save=2", "--resume")
+    assert client.collect_results("check-files=1", "--resume") == ["has files"]
+
+
+def test_keeps_two_private_checkpoints(client):
+    client.collect_results("save=10 save=20 save=30")
+    for node_index in range(client.node_count):
+        assert [path.name for path in client.find_files(node_index, "checkpoint-*")] == ["checkpoint-1-2", "checkpoint-1-3"]
+    assert all(stat.S_IMODE(path.stat().st_mode) & 0o077 == 0 for path in client.directory.rglob("*"))
+    listing = client.list_checkpoints()
+    assert listing.exit_status == 0
+    assert [line.split(", ")[0] for line in listing.stdout.splitlines()[1:]] == [
+        "  checkpoint-1-3: step 30",
+        "  checkpoint-1-2: step 20",
+    ]
+    assert listing.stdout.count("complete, two copies of every rank") == 2
+
+
+@pytest.mark.parametrize(
+    ("script", "error_class", "text"),
+    [
+        ("send=4@0 save=2 receive=0@4", ERR_OTHER, "a message crosses the save: 1 sent before it"),
+        ("send=0@0 save=2 receive=0@0", ERR_OTHER, "a message crosses the save: 1 sent before it"),
+        ("isave=2@0 send=1@0 receive=0@1 isave=2@1 wait", ERR_OTHER, "rank 0 sent it afterwards (tag 5 on MPI_COMM_WORLD)"),
+        ("save=2@0 save=7@1", ERR_NOT_SAME, "rank 0 passed step=2, but rank 1 passed step=7"),
+    ],
+)
+def test_an_invalid_save_fails_on_every_rank(client, script, error_class, text):
+    client = replace(client, rank_count=5 if "@4" in script else 2, node_count=2)
+    result = client.run_script(f"save=1 {script} restore save=3")
+    assert result.exit_status == 0, result.stderr
+    for expected in (f"error {error_class}: ", text, "restore 1 intact", "save 3 ok"):
+        assert result.stdout.count(expected) == client.rank_count, result.stdout
+
+
+def test_an_active_collective_fails_the_save(client):
+    result = replace(client, rank_count=2, node_count=2).run_script("ibarrier@0 save=1 ibarrier@1 wait save=2")
+    assert result.stdout.count("rank 0: a nonblocking collective is active") == 2
+    assert result.stdout.count("save 2 ok") == 2
+
+
+def test_mismatched_collectives_fail_the_save(client):
+    result = replace(client, rank_count=2, node_count=2).run_script("bcast=0@0 bcast=1@1 save=1 restore")
+    assert result.stdout.count(f"save 1 error {ERR_NOT_SAME}") == result.stdout.count("calls of MPI_Bcast") == 2
+    assert result.stdout.count("restore none") == 2
+
+
+def test_a_symbolic_link_fails_the_save(client):
+    (result,) = client.collect_results("symlink@3 save=1")
+    assert f"error {ERR_IO}" in result and "rank 3: " in result and "link is neither a regular file" in result
+
+
+def test_a_missing_save_call_is_a_deadlock(client):
+    result = replace(client, rank_count=2, node_count=2).run_script("save=1@0 receive=0@1")
+    assert "deadlock: rank 0 -> rank 1 -> rank 0" in result.stdout + result.stderr
+
+
+@pytest.mark.parametrize(
+    ("changes", "script", "text"),
+    [
+        ({"rank_count": 4}, "restore", "has 5 ranks, but this job has 4"),
+        ({"rank_count": 6}, "save=2", "has 5 ranks, but this job has 6"),
+        ({"byte_count": 8}, "restore", "region 'state' has byte_count=8, but 600001 bytes"),
+        ({}, "register@2 restore", "rank 2: region 'extra' is not in the checkpoint"),
+    ],
+)
+def test_a_mismatch_is_an_error_and_keeps_the_checkpoint(client, changes, script, text):
+    client.collect_results("save=1")
+    (result,) = replace(client, **changes).collect_results(script, "--resume")
+    assert f"error {ERR_ARG}" in result and text in result
+    assert client.collect_results("restore", "--resume") == ["restore 1 intact"]
+
+
+def test_an_unregistered_region_is_an_error(client):
+    client.collect_results("register save=1")
+    assert "region 'extra' of the checkpoint is not registered" in client.collect_results("restore", "--resume")[0]
+
+
+def test_invalid_arguments_get_their_error_classes(client):
+    results = replace(client, rank_count=1, node_count=1).collect_results("invalid save=1")
+    error_classes = [int(result.split(" error ")[1].split(":")[0]) for result in results[:-1]]
+    assert error_classes == [ERR_ARG, ERR_ARG, ERR_BUFFER, ERR_COUNT, ERR_NO_MEM, ERR_ARG]
+    assert results[-1] == "save 1 ok"
+
+
+def test_a_save_needs_a_directory(client, runner):
+    restore, save = client.get_results(runner.run_mpiexec("-n", 5, *client.create_program_arguments("restore save=1")))
+    assert restore == "restore none"
+    assert f"error {ERR_OTHER}" in save and "--checkpoint-dir" in save
+
+
+@pytest.mark.parametrize("node_count", [1, 2, 8])
+def test_resumes_on_another_node_count_with_the_recorded_mapping(client, node_count):
+    client = replace(client, rank_count=16, node_count=4, byte_count=1000)
+
+    def list_grid_ranks(result):
+        return sorted(line for line in result.stdout.splitlines() if "grid rank" in line)
+
+    saved = client.run_script("grid save=1")
+    client.node_count = node_count
+    for step in (1, 2):
+        resumed = client.run_script(f"grid restore save={step + 1}", "--resume")
+        assert resumed.stdout.count(f"restore {step} intact") == 16, resumed
+        assert list_grid_ranks(resumed) == list_grid_ranks(saved)
+    assert list_grid_ranks(client.run_script("grid", "--discard-checkpoints")) != list_grid_ranks(saved)
+
+
+def test_refuses_a_used_directory_and_an_empty_one(client):
+    assert "holds no checkpoint" in client.get_refusal("--resume")
+    client.collect_results("restore")
+    client.collect_results("save=7")
+    assert "already holds a checkpoint (step 7 in" in client.get_refusal()
+    assert client.collect_results("restore", "--resume") == ["restore 7 intact"]
+
+
+def test_discards_only_once_the_program_runs(client, runner):
+    client.collect_results("save=7")
+    options = ["-n", 5, "--virtual-nodes", 3, "--checkpoint-dir", client.directory, "--discard-checkpoints"]
+    assert runner.run_mpiexec(*options, client.directory / "missing_program").exit_status != 0
+    assert client.collect_results("restore", "--resume") == ["restore 7 intact"]
+    assert replace(client, node_count=2).collect_results("restore", "--discard-checkpoints") == ["restore none"]
+    assert not list(client.directory.glob("*/*/checkpoint-*"))
+    assert client.list_checkpoints().stdout.startswith("no checkpoint in")
+
+
+def test_refuses_conflicting_job_ids(client, tmp_path):
+    other = replace(client, directory=tmp_path / "other")
+    client.collect_results("save=1")
+    other.collect_results("save=2")
+    shutil.rmtree(client.directory / "node-1")
+    shutil.move(other.directory / "node-1", client.directory)
+    assert "conflicting job ids" in client.get_refusal("--resume")
+    assert client.list_checkpoints().exit_status == 1
+
+
+def test_refuses_the_directory_of_a_running_job(client):
+    client.start_script("restore sleep").wait_for_output("restore none", client.rank_count)
+    assert "another job is running there" in client.get_refusal("--discard-checkpoints")
+
+
+def test_refuses_an_unusable_directory(client):
+    client.directory.mkdir()
+    (client.directory / "node-1").touch()
+    assert str(client.directory / "node-1") in client.get_refusal()
+
+
+def test_opens_format_version_1(client):
+    """Never regenerate this fixture: it stands for the checkpoints that users already have."""
+    shutil.copytree(SOURCE_DIRECTORY / "tests" / "fixtures" / "checkpoint_format_1", client.directory)
+    client = replace(client, rank_count=3, node_count=2, byte_count=1000)
+    assert "step 42, 3 ranks" in client.list_checkpoints().stdout
+    assert client.collect_results("files restore", "--resume") == ["restore 42 intact"]
+
+
+@pytest.mark.parametrize("arguments", [[], ["unknown"], ["checkpoints"], ["checkpoints", "missing_directory"]])
+def test_libra_reports_usage_errors_in_one_line(runner, arguments):
+    result = runner.run_command(get_tool_path("libra"), *arguments)
+    assert (result.exit_status, result.stderr.count("\n")) == (2, 1)

@@ -1,0 +1,1 @@
+libra_add_test(storage_test libra_storage external::rapidcheck)

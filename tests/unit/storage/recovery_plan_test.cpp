@@ -1,0 +1,92 @@
+#include "storage/recovery_plan.h"
+
+#include "support/error_matcher.h"
+
+namespace libra::storage {
+namespace {
+
+constexpr std::uint64_t kJobId = 100;
+constexpr SeriesId kOldSeries = 1;
+constexpr SeriesId kOtherSeries = 2;
+
+class RecoveryPlanTest : public testing::Test {
+ protected:
+  SeriesInventory& add_commit(SeriesId id, Generation generation, std::uint32_t sequence) {
+    SeriesInventory& series = survey.inventory.series[id];
+    series.add_attempt({id, generation, id});
+    series.add_commit({id, compose_version(generation, sequence), id, sequence});
+    return series;
+  }
+
+  RecoveryPlan create_plan(StartMode mode) {
+    survey.modes.insert(mode);
+    return create_recovery_plan(survey, {"D", mode, kJobId, 1, 0, Placement::create_even(4, 2)});
+  }
+
+  void expect_refusal(StartMode mode, const std::string& text, ErrorClass error_class = ErrorClass::kIo) {
+    EXPECT_THAT([&] { create_plan(mode); }, throws_error(error_class, text));
+  }
+
+  Survey survey;
+};
+
+TEST_F(RecoveryPlanTest, ResumesFromTheHighestCommitAndKeepsTwo) {
+  for (const std::uint32_t sequence : {7, 8, 9}) add_commit(kOldSeries, 1, sequence);
+  add_commit(kOldSeries, 2, 1);
+  const RecoveryPlan plan = create_plan(StartMode::kResume);
+  EXPECT_EQ(plan.checkpoint->version, compose_version(2, 1));
+  EXPECT_EQ(plan.kept_versions, (std::set{compose_version(1, 9), compose_version(2, 1)}));
+  EXPECT_EQ(plan.attempt.generation, 3U);
+}
+
+TEST_F(RecoveryPlanTest, IgnoresAVoidCommit) {
+  add_commit(kOldSeries, 1, 4);
+  add_commit(kOldSeries, 1, 5).add_attempt({kOldSeries, 2, kOldSeries, {compose_version(1, 4), compose_version(2, 0)}});
+  EXPECT_EQ(create_plan(StartMode::kResume).checkpoint->step, 4);
+}
+
+TEST_F(RecoveryPlanTest, SkipsADamagedCommitOnlyIfItWasNeverConfirmed) {
+  SeriesInventory& series = add_commit(kOldSeries, 1, 4);
+  series.damaged_commits[compose_version(1, 5)] = "FILE is damaged";
+  expect_refusal(StartMode::kResume, "FILE is damaged");
+  series.uncommitted_versions.insert(compose_version(1, 5));
+  EXPECT_EQ(create_plan(StartMode::kResume).checkpoint->step, 4);
+}
+
+TEST_F(RecoveryPlanTest, RefusesACheckpointBelowTheConfirmedOne) {
+  add_commit(kJobId, 1, 4);
+  survey.confirmed_version = compose_version(1, 5);
+  expect_refusal(StartMode::kFresh, "ranks 0-3 are missing");
+}
+
+TEST_F(RecoveryPlanTest, ARestartNeitherUsesNorDeletesAnotherJob) {
+  add_commit(kJobId, 1, 4);
+  add_commit(kOtherSeries, 9, 9);
+  const RecoveryPlan plan = create_plan(StartMode::kDiscard);
+  EXPECT_EQ(plan.checkpoint->step, 4);
+  EXPECT_TRUE(plan.obsolete_series.empty());
+  EXPECT_TRUE(plan.attempt.pending_discards.empty());
+}
+
+TEST_F(RecoveryPlanTest, ADiscardedSeriesIsNoConflict) {
+  add_commit(kOldSeries, 1, 4);
+  SeriesInventory& series = add_commit(kOtherSeries, 1, 2);
+  expect_refusal(StartMode::kResume, "conflicting job ids");
+  series.discarded_series.insert(kOldSeries);
+  const RecoveryPlan plan = create_plan(StartMode::kResume);
+  EXPECT_EQ(plan.attempt.series, kOtherSeries);
+  EXPECT_EQ(plan.obsolete_series, std::set{kOldSeries});
+}
+
+TEST_F(RecoveryPlanTest, RefusesTwoRecordsOfOneVersion) {
+  add_commit(kOldSeries, 2, 1).add_commit({kOldSeries, compose_version(2, 1), 55});
+  expect_refusal(StartMode::kResume, "conflicting job ids");
+}
+
+TEST_F(RecoveryPlanTest, RefusesDifferentModesInANewJob) {
+  survey.modes.insert(StartMode::kResume);
+  expect_refusal(StartMode::kDiscard, "differ in --resume or --discard-checkpoints", ErrorClass::kArgument);
+}
+
+}  // namespace
+}  // namespace libra::storage
