@@ -74,11 +74,11 @@ void Lifecycle::handle_message(Message message) {
   }
 }
 
-void Lifecycle::handle_connection_refused(const std::string& address, bool is_local) {
+void Lifecycle::handle_connection_refused(const std::string& address, bool proves_exit) {
   if (shutdown_) return shutdown_->remove_neighbor(address);
   const auto index = epoch_ ? epoch_->get_view().find_member(&Member::address, address) : std::nullopt;
   if (!index || *index == context_.get_header().sender_index) return;
-  if (is_local) {
+  if (proves_exit) {
     epoch_->handle_member_exit(*index);
   } else {
     epoch_->handle_refusal(*index);

@@ -16,7 +16,7 @@ class Lifecycle {
   void start(ByteView record);
   void handle_tick();
   void handle_message(Message message);
-  void handle_connection_refused(const std::string& address, bool is_local);
+  void handle_connection_refused(const std::string& address, bool proves_exit);
   void handle_record_persisted() { acceptor_.handle_record_persisted(); }
   void report_cause(StopCause cause);
   void report_deadlock();

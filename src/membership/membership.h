@@ -50,9 +50,9 @@ class Membership {
   void handle_timer();
   // Ignores a malformed message.
   void handle_message(ByteView message);
-  // A connection for send_message() was refused. `is_local` says that `address` is on this host (loopback or one of
-  // its own addresses); only then does the refusal prove that the agent has exited, since firewalls refuse too.
-  void handle_connection_refused(const std::string& address, bool is_local);
+  // A connection for send_message() was refused. Firewalls refuse too, so `proves_exit` requires more: `address` is on
+  // this host, or the agent there has just closed its own connection in order.
+  void handle_connection_refused(const std::string& address, bool proves_exit);
   void handle_record_persisted();
 
   // Stops the attempt on all nodes. Report every local event: a kFailure or kAbort that follows another cause is

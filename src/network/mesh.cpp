@@ -45,15 +45,26 @@ class Mesh::Implementation {
     return std::all_of(senders_.begin(), senders_.end(), [](const auto& entry) { return entry.second.is_flushed(); });
   }
 
+  bool has_peer_closed(const Address& peer) const { return close_times_.contains(peer); }
+
  private:
   void add_receiver(Connection connection) {
+    close_times_.erase(connection.identity.source_address);
     const FrameKey key = connection.keys.receive;
     const auto receiver =
         receivers_.insert(receivers_.end(), {std::move(connection), FrameReader(pool_, key), Clock::now()});
     receiver->watch =
         std::make_unique<Watch>(context_.loop, receiver->connection.socket.get(), EPOLLIN, [this, receiver](auto) {
-          if (!receive_frames(*receiver)) receivers_.erase(receiver);
+          if (!receive_frames(*receiver)) remove_receiver(receiver);
         });
+  }
+
+  // A connection without frames can be a surplus attempt of the peer's connector, which closes those in order.
+  void remove_receiver(std::list<Receiver>::iterator receiver) {
+    if (receiver->frame_count > 0 && is_closed_by_peer(receiver->connection.socket)) {
+      close_times_[receiver->connection.identity.source_address] = Clock::now();
+    }
+    receivers_.erase(receiver);
   }
 
   // Returns whether the connection is still usable.
@@ -71,6 +82,10 @@ class Mesh::Implementation {
 
   void remove_idle_connections() {
     const TimePoint now = Clock::now();
+    std::erase_if(close_times_, [&](const auto& entry) { return now - entry.second > kSweepInterval; });
+    for (auto& [address, sender] : senders_) {
+      if (sender.is_expired(now)) sender.close_connection();
+    }
     std::erase_if(senders_, [&](const auto& entry) { return entry.second.is_expired(now); });
     receivers_.remove_if(
         [&](const Receiver& receiver) { return now - receiver.last_input_time > kReceiverIdleTimeout; });
@@ -81,6 +96,7 @@ class Mesh::Implementation {
   BufferPool pool_;
   std::map<Address, MeshSender> senders_;
   std::list<Receiver> receivers_;
+  std::map<Address, TimePoint> close_times_;
   Timer sweep_timer_;
   Listener::Subscription subscription_;
 };
@@ -93,5 +109,7 @@ Mesh::~Mesh() = default;
 void Mesh::send(const Address& destination, ByteView message) { implementation_->send(destination, message); }
 
 bool Mesh::is_flushed() const { return implementation_->is_flushed(); }
+
+bool Mesh::has_peer_closed(const Address& peer) const { return implementation_->has_peer_closed(peer); }
 
 }  // namespace libra

@@ -24,6 +24,8 @@ class MeshSender {
   bool is_flushed() const { return queue_.empty() || (!socket_ && has_failed_); }
   // Returns whether the sender has been unused for long enough to be destroyed.
   bool is_expired(TimePoint now) const;
+  // Resets the connection. An orderly close is reserved for the end of the process; see Mesh::has_peer_closed().
+  void close_connection();
 
  private:
   struct QueuedFrame {
@@ -35,7 +37,6 @@ class MeshSender {
   void adopt_connection(Connection connection);
   void handle_connect_error(ConnectError error);
   void handle_events(std::uint32_t events);
-  void close_connection();
   void write_frames();
   void discard_old_frames();
   void pop_frame();

@@ -26,6 +26,13 @@ std::optional<std::size_t> convert_transfer_result(ssize_t result) {
   return std::nullopt;
 }
 
+tcp_info get_tcp_info(const FileDescriptor& socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  ::getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
+}
+
 }  // namespace
 
 FileDescriptor open_listening_socket(const Address& address) {
@@ -97,10 +104,10 @@ std::optional<std::size_t> read_socket(const FileDescriptor& socket, MutableByte
   return std::nullopt;
 }
 
+bool is_closed_by_peer(const FileDescriptor& socket) { return get_tcp_info(socket).tcpi_state == TCP_CLOSE_WAIT; }
+
 bool is_backing_off(const FileDescriptor& socket) {
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  ::getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  const tcp_info info = get_tcp_info(socket);
   return info.tcpi_backoff >= 2 || info.tcpi_retransmits >= 2;
 }
 

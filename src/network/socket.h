@@ -31,6 +31,9 @@ inline constexpr std::size_t kMaxWriteViewCount = 32;
 std::optional<std::size_t> write_socket(const FileDescriptor& socket, std::span<const ByteView> views);
 std::optional<std::size_t> read_socket(const FileDescriptor& socket, MutableByteView buffer);
 
+// Returns whether the peer has ended the connection in order, with FIN rather than a reset.
+bool is_closed_by_peer(const FileDescriptor& socket);
+
 // Returns whether TCP has doubled its retransmission timeout at least twice since the last acknowledgement.
 bool is_backing_off(const FileDescriptor& socket);
 

@@ -43,7 +43,6 @@ def finish_without_report(cluster):
 
 NODE_FAULTS = {
     "power_loss": lambda cluster, host: cluster.cut_power(host),
-    "crash": lambda cluster, host: cluster.signal_host(host, signal.SIGKILL),
     "pause": lambda cluster, host: cluster.signal_host(host, signal.SIGSTOP),
     "cut": lambda cluster, host: cluster.network.isolate_hosts([host]),
     "outgoing_cut": lambda cluster, host: cluster.network.cut_one_way([host], list_other_hosts(host, 4)),
@@ -65,6 +64,17 @@ def test_lost_node_is_named_and_a_spare_replaces_it(runner, tmp_path, fault, hos
     check_node_is_named(cluster, list_other_hosts(host, 3), host, UNREACHABLE)
     if fault.endswith("cut"):
         check_node_is_named(cluster, [host], host, CUT_OFF)
+    cluster.wait_for_restart(saved_step)
+    cluster.finish(list_other_hosts(host, 4))
+
+
+@pytest.mark.parametrize("host", [0, 2])
+def test_crashed_agent_is_named_without_a_timeout_and_a_spare_replaces_it(runner, tmp_path, host):
+    cluster = HaloCluster(runner, tmp_path, 3, 1, "--failure-timeout", 3600)
+    saved_step = cluster.get_saved_step()
+    time.sleep(1)  # Agents connect to their overlay neighbors with the first heartbeat.
+    cluster.signal_host(host, signal.SIGKILL)
+    check_node_is_named(cluster, list_other_hosts(host, 3), host, "unreachable, agent exited")
     cluster.wait_for_restart(saved_step)
     cluster.finish(list_other_hosts(host, 4))
 
@@ -141,11 +151,18 @@ def test_majority_rejoins_with_its_vote_records(runner, tmp_path):
     cluster.finish([0, 1, 2])
 
 
-@pytest.mark.parametrize(("host", "action"), [(0, "drop"), (2, "meta l4proto tcp reject with tcp reset")])
-def test_cut_of_8_seconds_is_no_failure(runner, tmp_path, host, action):
+SHORT_CUTS = {
+    "drop": lambda network: network.isolate_hosts([0]),
+    "reset": lambda network: network.isolate_hosts([2], "meta l4proto tcp reject with tcp reset"),
+    "one_way_reject": lambda network: network.cut_one_way([0, 2], [1], "meta l4proto tcp reject"),
+}
+
+
+@pytest.mark.parametrize("cut", SHORT_CUTS)
+def test_cut_of_8_seconds_is_no_failure(runner, tmp_path, cut):
     cluster = HaloCluster(runner, tmp_path, 3, 0)
     heal_time = time.monotonic() + 8
-    cluster.network.isolate_hosts([host], action)
+    SHORT_CUTS[cut](cluster.network)
     time.sleep(max(heal_time - time.monotonic(), 0))
     cluster.network.heal()
     time.sleep(4)

@@ -94,8 +94,8 @@ void Cluster::deliver_message(SimulatedAgent& sender, const std::string& address
     return receiver.post_event([message](Membership& membership) { membership.handle_message(message); });
   }
   if (network.is_cut(host->first, sender.host)) return;
-  sender.post_event([address, is_local = config.is_one_machine](Membership& membership) {
-    membership.handle_connection_refused(address, is_local);
+  sender.post_event([address, proves_exit = config.is_exit_provable](Membership& membership) {
+    membership.handle_connection_refused(address, proves_exit);
   });
 }
 

@@ -26,7 +26,7 @@ struct ClusterConfig {
   int spare_count = 0;
   int max_restarts = 3;
   int rendezvous_count = 1;
-  bool is_one_machine = false;  // refused connections are local
+  bool is_exit_provable = false;  // by a refused connection
   bool has_checkpoints = false;
   Duration failure_timeout = 10s;
   Duration restart_timeout = 120s;

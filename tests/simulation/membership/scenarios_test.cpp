@@ -147,8 +147,8 @@ TEST_F(Scenario, ACutBetweenTwoNodesNamesBothAndASpareReplacesOne) {
   }
 }
 
-TEST_F(Scenario, AnAgentCrashOnOneMachineIsReportedWithinASecond) {
-  start_job({.spare_count = 1, .is_one_machine = true}).get_agent(0).kill();
+TEST_F(Scenario, AnAgentCrashIsReportedWithinASecond) {
+  start_job({.spare_count = 1, .is_exit_provable = true}).get_agent(0).kill();
   expect_success(2);
   for (const int host : {1, 2, 3}) expect_error(host, "ranks 0-7 failed: node 0 .host0. unreachable, agent exited", 1s);
 }

@@ -10,7 +10,7 @@ namespace {
 ClusterConfig draw_config(Scheduler& random, int min_node_count) {
   ClusterConfig config{.node_count = random.draw_integer(min_node_count, random.draw_chance(0.1) ? 24 : 6),
                        .spare_count = random.draw_integer(0, 3),
-                       .is_one_machine = random.draw_chance(0.2),
+                       .is_exit_provable = random.draw_chance(0.2),
                        .max_stop_time = random.draw_chance(0.3) ? 3s : 10ms,
                        .max_sync_time = random.draw_chance(0.3) ? 600ms : 5ms};
   config.rendezvous_count = random.draw_integer(1, std::min(config.node_count, 2));
