@@ -83,10 +83,9 @@ void Epoch::merge_stop_state(const StopState& stop_state) {
 }
 
 std::vector<Member> Epoch::list_live_neighbors() const {
-  const std::map<int, double> silences_s = monitor_.list_silences_s();
   std::vector<Member> members;
   for (const int neighbor : neighbors_) {
-    if (silences_s.contains(neighbor) || get_stop_state().exited_members.contains(neighbor)) continue;
+    if (monitor_.has_timed_out(neighbor) || get_stop_state().exited_members.contains(neighbor)) continue;
     members.push_back(view_.get_member(neighbor));
   }
   return members;

@@ -25,7 +25,7 @@ class Epoch {
 
   const View& get_view() const { return view_; }
   const StopState& get_stop_state() const { return gossip_.get_stop_state(); }
-  // The overlay neighbors that have neither exited nor fallen silent.
+  // The overlay neighbors that have neither exited nor timed out.
   std::vector<Member> list_live_neighbors() const;
   // A spare's silence stops no attempt, so a spare that has lost its job must notice that by itself.
   std::optional<JobOutcome> check_spare_timeout() const;

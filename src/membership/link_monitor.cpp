@@ -53,6 +53,10 @@ bool LinkMonitor::suspects_node() const {
   });
 }
 
+bool LinkMonitor::has_timed_out(int member_index) const {
+  return get_silence_s(links_.at(member_index)) >= convert_to_seconds(context_.get_silence_limit());
+}
+
 Duration LinkMonitor::get_isolation() const { return context_.get_elapsed(heard_time_); }
 
 double LinkMonitor::get_silence_s(const Link& link) const {

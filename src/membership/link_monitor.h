@@ -19,6 +19,8 @@ class LinkMonitor {
   std::map<int, double> list_silences_s() const;
   // Whether a link to a node has been silent for half of the failure timeout.
   bool suspects_node() const;
+  // Whether the link to `member_index` has been silent for the failure timeout.
+  bool has_timed_out(int member_index) const;
   // The time since any peer was last heard.
   Duration get_isolation() const;
 

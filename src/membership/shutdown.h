@@ -1,6 +1,7 @@
 // The last role of a member: it passes the outcome on before it exits, so that its exit is not taken for a failure.
 //
-// A neighbor's own JobEnd is the acknowledgement. Without faults this takes one round trip.
+// A neighbor's own JobEnd, or its exit, is the acknowledgement. Without faults this takes one round trip. A silent
+// neighbor is awaited for the failure timeout, so a short cut at the end of a job does not change its outcome.
 #pragma once
 
 #include "membership/context.h"
@@ -15,7 +16,7 @@ class Shutdown {
   }
 
   void handle_tick() {
-    if (++tick_count_ == kMaxTickCount) neighbors_.clear();
+    if (context_.get_elapsed(start_time_) >= context_.get_silence_limit()) neighbors_.clear();
     send_outcome();
   }
 
@@ -36,8 +37,6 @@ class Shutdown {
   void end_job() { context_.host.end_job(end_.outcome, is_reporter_); }
 
  private:
-  static constexpr int kMaxTickCount = 4;
-
   void send_outcome() {
     for (const Member& neighbor : neighbors_) context_.send(neighbor, end_);
   }
@@ -46,7 +45,7 @@ class Shutdown {
   JobEnd end_;
   bool is_reporter_;
   std::vector<Member> neighbors_;
-  int tick_count_ = 0;
+  TimePoint start_time_ = context_.get_time();
 };
 
 }  // namespace libra::membership

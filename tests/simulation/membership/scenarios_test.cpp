@@ -238,6 +238,18 @@ TEST_F(Scenario, AnInterruptEndsTheJobAtAnyPointOfARestart) {
   }
 }
 
+TEST_F(Scenario, AShortCutAtTheEndDoesNotChangeTheOutcome) {
+  for (const int host : {0, 2}) {
+    for (Duration delay = 100us; delay < 5ms; delay += 100us) {
+      Cluster& cluster = start_job({.is_exit_provable = true, .work_time = 3s});
+      cluster.scheduler.run_until([&] { return cluster.has_completed_attempt(); }, 2s);
+      cluster.scheduler.run_for(delay);
+      cluster.isolate_hosts({host}, 8s);
+      expect_success(1);
+    }
+  }
+}
+
 TEST_F(Scenario, AFailureTimeoutOfZeroDisablesVerdicts) {
   start_job({.failure_timeout = 0s}).get_agent(1).pause(10min);
   expect_success(1);
