@@ -23,7 +23,8 @@ void copy_prefix(std::span<const int> values, std::span<int> output) {
   std::copy_n(values.begin(), std::min(values.size(), output.size()), output.begin());
 }
 
-Adjacency read_adjacency(Communicator& parent, std::span<const int> ranks, InputWeights weights, const char* parameter) {
+Adjacency read_adjacency(Communicator& parent, std::span<const int> ranks, InputWeights weights,
+                         const char* parameter) {
   require_intracommunicator(parent);
   for (std::size_t index = 0; index < ranks.size(); ++index) {
     if (!is_peer_rank(ranks[index], parent)) {
