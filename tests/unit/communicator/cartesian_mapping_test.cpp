@@ -167,7 +167,7 @@ TEST(CartesianMapping, IsStableAcrossVersions) {
 }
 
 TEST(CartesianMapping, KeepsANodeLocalAxisWithoutExtents) {
-  const CartesianGrid grid({{8, true}, {8, true}, {8, true}});
+  const CartesianGrid grid({{8, true}, {8, true}, {8, true}}, 512);
   std::vector<int> nodes(grid.get_size());
   for (int rank = 0; rank < grid.get_size(); ++rank) nodes[rank] = rank / 8;
   EXPECT_TRUE(std::ranges::is_sorted(map_grid_to_parent_ranks(grid, assume_face_weights(grid, nodes), nodes)));
