@@ -26,7 +26,7 @@ constexpr BasicType kBasicTypes[] = {
     {TypeId::kUnsignedLong, "MPI_UNSIGNED_LONG", kUnsigned, 8, 4},
     {TypeId::kUnsignedLongLong, "MPI_UNSIGNED_LONG_LONG", kUnsigned, 8, 8},
     {TypeId::kFloat, "MPI_FLOAT", kReal, 4, 4},
-    {TypeId::kCFloatComplex, "MPI_C_FLOAT_COMPLEX", kComplex, 8, 8},
+    {TypeId::kCFloatComplex, "MPI_C_COMPLEX", kComplex, 8, 8},
     {TypeId::kCxxFloatComplex, "MPI_CXX_FLOAT_COMPLEX", kComplex, 8, 8},
     {TypeId::kDouble, "MPI_DOUBLE", kReal, 8, 8},
     {TypeId::kCDoubleComplex, "MPI_C_DOUBLE_COMPLEX", kComplex, 16, 16},

@@ -55,6 +55,11 @@ TEST_F(QueryTest, SizeAboveIntIsUndefinedInTheIntForms) {
   EXPECT_EQ(sizes, Integers(2, MPI_UNDEFINED));
 }
 
+TEST_F(QueryTest, SynonymHasThePrimaryName) {
+  EXPECT_EQ(get_name(MPI_C_FLOAT_COMPLEX), "MPI_C_COMPLEX");
+  EXPECT_EQ(get_name(MPI_LONG_LONG), "MPI_LONG_LONG_INT");
+}
+
 TEST_F(QueryTest, NameIsTruncatedAndLosesTrailingSpaces) {
   EXPECT_EQ(get_name(MPI_DOUBLE_INT), "MPI_DOUBLE_INT");
   MPI_Type_dup(MPI_INT, add_type());
