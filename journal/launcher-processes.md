@@ -32,3 +32,8 @@ However a job ends, `kill -9` included, no process may stay behind, and a blocke
 would load Libra into every shell. An `LD_AUDIT` library of two functions and no dependencies changes only that look-up.
 Its first version skipped run-path candidates and relied on `LD_LIBRARY_PATH`, which breaks under a wrapper script that
 overwrites that variable; it now returns the absolute path.
+
+Using the audit library for every rank was wrong too. Under `LD_AUDIT`, glibc 2.36 sizes static thread-local storage before
+it loads the program's libraries: `libtsan` and a test library with a 100 KB initial-exec block failed to load, and
+LeakSanitizer crashed on the dynamic blocks. The agent now reads the executable's dynamic section and uses
+`LD_LIBRARY_PATH` where that suffices. Other programs get the audit library and 8 KiB of spare static storage.

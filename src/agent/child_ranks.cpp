@@ -2,24 +2,13 @@
 
 #include <filesystem>
 
+#include "agent/library_selection.h"
 #include "process/descriptors.h"
 #include "process/process_tree.h"
 #include "transport/control_socket.h"
 
 namespace libra {
 namespace {
-
-Environment create_rank_environment() {
-  Environment environment = copy_environment();
-  const std::string library_directory =
-      (std::filesystem::path(get_own_executable_path()).parent_path() / LIBRA_RELATIVE_LIBRARY_DIR).lexically_normal();
-  environment["LIBRA_LIBRARY_DIR"] = library_directory;
-  const std::string audit_library = library_directory + "/libra_loader_audit.so";
-  std::string& audit_list = environment["LD_AUDIT"];
-  if (audit_list.find(audit_library) == std::string::npos)
-    audit_list += (audit_list.empty() ? "" : ":") + audit_library;
-  return environment;
-}
 
 int find_program_index(const std::vector<Program>& programs, int rank) {
   int index = 0;
@@ -47,7 +36,7 @@ ChildRanks::ChildRanks(EventLoop& loop, const JobDescription& job, rlim_t descri
       job_(job),
       descriptor_limit_(descriptor_limit),
       send_input_request_(std::move(send_input_request)),
-      environment_(create_rank_environment()),
+      environment_(copy_environment()),
       child_signal_reader_(loop, {SIGCHLD}, [this](int) { reap_children(); }) {
   become_subreaper();
 }
@@ -85,6 +74,7 @@ SpawnOptions ChildRanks::create_spawn_options(const RankStart& start) const {
                                     {kControlDescriptorVariable, options.inherited_descriptors[2]}}) {
     environment[name] = std::to_string(value);
   }
+  select_mpi_library(options.executable_path, environment);
   options.environment = list_environment_entries(environment);
   return options;
 }

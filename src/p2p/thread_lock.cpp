@@ -5,7 +5,7 @@
 namespace libra {
 namespace {
 
-thread_local int lock_depth = 0;
+[[gnu::tls_model("initial-exec")]] thread_local int lock_depth = 0;
 
 }  // namespace
 

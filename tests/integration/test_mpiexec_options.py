@@ -128,24 +128,44 @@ def test_copied_tree_runs_programs_on_its_own_library(runner, tmp_path):
     assert libraries == {str(tmp_path.resolve() / "lib")}
 
 
-def build_linked_program(runner, directory, library_name):
-    """Returns a program whose DT_RPATH selects another implementation, which exits with status 9 in MPI_Init."""
+def build_linked_program(runner, directory, library_name, tag_option="--disable-new-dtags"):
+    """Returns a program whose run path selects another implementation, which exits with status 9 in MPI_Init."""
     declarations = "#include <unistd.h>\nint MPI_Init(void*, void*), MPI_Finalize(void);\n"
     definitions = "int MPI_Init(void* a, void* b) { _exit(9); } int MPI_Finalize(void) { return 0; }"
     (directory / "other.c").write_text(declarations + definitions)
     (directory / "main.c").write_text(declarations + "int main() { return MPI_Init(0, 0) || MPI_Finalize(); }")
     for arguments in (
         ["-shared", "-fPIC", "other.c", f"-Wl,-soname,{library_name}", "-o", library_name],
-        ["main.c", library_name, f"-Wl,--disable-new-dtags,-rpath,{directory}", "-o", "program"],
+        ["main.c", library_name, f"-Wl,{tag_option},-rpath,{directory}", "-o", "program"],
     ):
         assert runner.run_command("cc", *arguments, cwd=directory).exit_status == 0
     assert runner.run_command(directory / "program").exit_status == 9
     return directory / "program"
 
 
-def test_run_path_of_another_abi_library_is_overridden(runner, tmp_path):
-    program = build_linked_program(runner, tmp_path, "libmpi_abi.so.1")
-    result = runner.run_mpiexec("-n", 2, program, environment={"ASAN_OPTIONS": "verify_asan_link_order=0"})
+@pytest.mark.parametrize("wrapper", [[], ["env", "LD_LIBRARY_PATH=/"]])
+@pytest.mark.parametrize("tag_option", ["--disable-new-dtags", "--enable-new-dtags"])
+def test_run_path_of_another_abi_library_is_overridden(runner, tmp_path, tag_option, wrapper):
+    program = build_linked_program(runner, tmp_path, "libmpi_abi.so.1", tag_option)
+    # In a sanitized build the program is not instrumented, so the sanitizer's run time loads after libc.
+    environment = {"ASAN_OPTIONS": "verify_asan_link_order=0:detect_leaks=0"}
+    result = runner.run_mpiexec("-n", 2, *wrapper, program, environment=environment)
+    assert (result.exit_status, result.stderr) == (0, "")
+
+
+@pytest.mark.parametrize(("wrapper", "byte_count"), [([], 1_000_000), (["env"], 4096)])
+def test_library_with_static_thread_local_storage_loads(runner, tmp_path, wrapper, byte_count):
+    (tmp_path / "block.c").write_text(f"__thread char block[{byte_count}]; char* get_block(void) {{ return block; }}")
+    (tmp_path / "main.c").write_text(
+        "#include <mpi.h>\nchar* get_block(void);\n"
+        "int main() { return MPI_Init(0, 0) || *get_block() || MPI_Finalize(); }"
+    )
+    for command in (
+        ["cc", "-shared", "-fPIC", "-ftls-model=initial-exec", "block.c", "-o", "block.so"],
+        [get_tool_path("mpicc"), "main.c", "./block.so", "-o", "program"],
+    ):
+        assert runner.run_command(*command, cwd=tmp_path).exit_status == 0
+    result = runner.run_mpiexec("-n", 2, *wrapper, "./program", cwd=tmp_path)
     assert (result.exit_status, result.stderr) == (0, "")
 
 

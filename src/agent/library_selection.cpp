@@ -1,0 +1,91 @@
+#include "agent/library_selection.h"
+
+#include <fcntl.h>
+#include <link.h>
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+#include <filesystem>
+
+#include "base/file_descriptor.h"
+#include "process/spawn.h"
+
+namespace libra {
+namespace {
+
+constexpr std::string_view kLibraryPrefix = "libmpi_abi";
+constexpr std::size_t kMaxDynamicEntryCount = 4096;
+// Enough for the libraries of memory allocators and OpenMP run times. Every thread pays for it in stack space.
+constexpr const char* kStaticStorageTunable = "glibc.rtld.optional_static_tls=8192";
+
+// Reads the dynamic section of an executable. Whatever lies outside the file reads as zeros.
+class DynamicSection {
+ public:
+  explicit DynamicSection(const std::string& path) : file_(::open(path.c_str(), O_RDONLY | O_CLOEXEC)) {
+    const auto header = read_value<ElfW(Ehdr)>(0);
+    if (std::memcmp(header.e_ident, ELFMAG, SELFMAG) != 0 || header.e_phentsize != sizeof(ElfW(Phdr))) return;
+    for (std::size_t index = 0; index < header.e_phnum; ++index) {
+      const auto& segment = segments_.emplace_back(read_value<ElfW(Phdr)>(header.e_phoff + index * header.e_phentsize));
+      if (segment.p_type == PT_DYNAMIC) read_entries(segment.p_offset);
+    }
+  }
+
+  bool has_tag(int tag) const { return std::ranges::find(entries_, tag, &ElfW(Dyn)::d_tag) != entries_.end(); }
+
+  bool needs_mpi_library() const {
+    return std::ranges::any_of(entries_, [this](const ElfW(Dyn) & entry) {
+      if (entry.d_tag != DT_NEEDED) return false;
+      const auto name = read_value<std::array<char, kLibraryPrefix.size()>>(locate_string(entry.d_un.d_val));
+      return std::ranges::equal(name, kLibraryPrefix);
+    });
+  }
+
+ private:
+  template <typename T>
+  T read_value(std::uint64_t offset) const {
+    T value{};
+    return ::pread(file_.get(), &value, sizeof value, static_cast<off_t>(offset)) == sizeof value ? value : T{};
+  }
+
+  void read_entries(std::uint64_t offset) {
+    for (; entries_.size() < kMaxDynamicEntryCount; offset += sizeof(ElfW(Dyn))) {
+      const auto& entry = entries_.emplace_back(read_value<ElfW(Dyn)>(offset));
+      if (entry.d_tag == DT_STRTAB) string_table_address_ = entry.d_un.d_ptr;
+      if (entry.d_tag == DT_NULL) return;
+    }
+  }
+
+  std::uint64_t locate_string(std::uint64_t string_offset) const {
+    for (const auto& segment : segments_) {
+      const std::uint64_t offset = string_table_address_ + string_offset - segment.p_vaddr;
+      if (segment.p_type == PT_LOAD && offset < segment.p_filesz) return segment.p_offset + offset;
+    }
+    return 0;
+  }
+
+  FileDescriptor file_;
+  std::vector<ElfW(Phdr)> segments_;
+  std::vector<ElfW(Dyn)> entries_;
+  std::uint64_t string_table_address_ = 0;
+};
+
+void prepend_element(std::string& list, const std::string& element) {
+  if (!(list + ':').starts_with(element + ':')) list = list.empty() ? element : element + ':' + list;
+}
+
+}  // namespace
+
+void select_mpi_library(const std::string& executable_path, Environment& environment) {
+  static const std::string kLibraryDirectory =
+      (std::filesystem::path(get_own_executable_path()).parent_path() / LIBRA_RELATIVE_LIBRARY_DIR).lexically_normal();
+  const DynamicSection section(executable_path);
+  if (section.needs_mpi_library() && !section.has_tag(DT_RPATH)) {
+    return prepend_element(environment["LD_LIBRARY_PATH"], kLibraryDirectory);
+  }
+  environment["LIBRA_LIBRARY_DIR"] = kLibraryDirectory;
+  prepend_element(environment["LD_AUDIT"], kLibraryDirectory + "/libra_loader_audit.so");
+  prepend_element(environment["GLIBC_TUNABLES"], kStaticStorageTunable);
+}
+
+}  // namespace libra

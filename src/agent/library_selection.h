@@ -1,0 +1,16 @@
+// Makes a rank load the libmpi_abi that belongs to this mpiexec.
+//
+// LD_LIBRARY_PATH is enough for an executable that names the library and has no DT_RPATH. Any other program, such as a
+// wrapper script, gets the audit library of src/loader_audit. That is the second choice because under LD_AUDIT glibc
+// sizes static thread-local storage before it loads the program's libraries, so one with a large block fails to load.
+#pragma once
+
+#include <string>
+
+#include "process/environment.h"
+
+namespace libra {
+
+void select_mpi_library(const std::string& executable_path, Environment& environment);
+
+}  // namespace libra
