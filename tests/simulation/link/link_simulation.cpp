@@ -10,8 +10,6 @@ constexpr Duration kFaultDuration = std::chrono::seconds(20);
 // Two stall timeouts at their maximum, since the first new connection may lose to a dead one, and the transfer.
 constexpr Duration kRecoveryTimeout = std::chrono::seconds(10);
 
-using simulation::read_setting;
-
 std::vector<Bytes> record_old_epoch(std::uint64_t seed) {
   SimulatedLink link(seed, 1);
   for (int tick = 0; tick < 100; ++tick) {
