@@ -43,7 +43,9 @@ void Gossip::merge_notices(const Notices& notices) {
 
 void Gossip::broadcast_notice(Bytes notice) {
   const std::uint64_t lamport_time = notices_.empty() ? 1 : notices_.rbegin()->first.first + 1;
-  merge_notices({{{lamport_time, context_.get_header().sender_index}, std::move(notice)}});
+  Notices notices;
+  notices.emplace(NoticeId{lamport_time, context_.get_header().sender_index}, std::move(notice));
+  merge_notices(notices);
 }
 
 void Gossip::send_state(int member_index) {

@@ -81,7 +81,7 @@ TEST(SeededFaults, ShortFaultsAreNotReported) {
 std::set<int> inject_minority_fault(Cluster& cluster) {
   Scheduler& random = cluster.scheduler;
   const int max_count = std::min(cluster.config.spare_count, (cluster.config.node_count - 1) / 2);
-  const std::set<int> hosts = draw_hosts(random, cluster.config.node_count, random.draw_integer(1, max_count));
+  std::set<int> hosts = draw_hosts(random, cluster.config.node_count, random.draw_integer(1, max_count));
   const int kind = random.draw_integer(0, 4);
   if (kind == 0) cluster.isolate_hosts(hosts, 25s);
   for (const int host : hosts) {
