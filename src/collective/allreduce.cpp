@@ -2,29 +2,40 @@
 
 #include "collective/broadcast.h"
 #include "collective/definition.h"
+#include "collective/node_collectives.h"
+#include "collective/node_exchange_setup.h"
 #include "collective/reduce.h"
 #include "collective/sliced_reduction.h"
 #include "collective/tree_reduction.h"
-#include "collective/tree_transfer.h"
 #include "datatype/exact_sum.h"
 
 namespace libra {
 namespace {
 
-Routine run_allreduce(Call& call, const Reduction& reduction, const void* input, void* output) {
-  Reducer reducer(call, reduction);
-  const TypedBuffer output_vector = reduction.describe_vector(output);
-  PartialResults results{call.pack(reduction.describe_vector(input)), reducer.get_byte_count()};
-  if (should_reduce_by_slices(call, reducer)) {
-    std::byte* result = call.get_packed_space(output_vector);
-    co_await allreduce_by_slices(call, reducer, results.data, result);
-    call.unpack(result, output_vector);
-    co_return;
+Routine allreduce_long_vector(Call& call, Reducer& reducer, const std::byte* input, TypedBuffer output) {
+  std::byte* result = call.get_packed_space(output);
+  co_await allreduce_by_slices(call, reducer, input, result);
+  call.unpack(result, output);
+}
+
+Routine select_algorithm(Call& call, Reducer& reducer, const std::byte* input, const TypedBuffer& output) {
+  if (NodeExchange* exchange = find_node_exchange(call)) {
+    if (reducer.get_byte_count() <= NodeExchange::kMaxSlotBytes)
+      return allreduce_in_slots(call, *exchange, reducer, input, output);
+    if (call.get_plan().is_single_node() && reducer.get_element_size() <= exchange->get_buffer_size()) {
+      return allreduce_in_buffers(call, *exchange, reducer, input, output);
+    }
   }
-  const Role role = call.get_hierarchy().get_exchange_role();
-  co_await reduce_through_tree(call, reducer, role, results);
-  if (!role.parent_rank) call.unpack(results.data, output_vector);
-  co_await broadcast_through_tree(call, role, output_vector);
+  if (should_reduce_by_slices(call, reducer)) return allreduce_long_vector(call, reducer, input, output);
+  return allreduce_through_tree(call, reducer, call.get_hierarchy().get_exchange_role(),
+                                {input, reducer.get_byte_count()}, output);
+}
+
+Routine run_allreduce(Call& call, const Reduction& reduction, const void* input, void* output) {
+  if (needs_node_exchange_setup(call)) co_await set_up_node_exchange(call);
+  Reducer reducer(call, reduction);
+  co_await select_algorithm(call, reducer, call.pack(reduction.describe_vector(input)),
+                            reduction.describe_vector(output));
 }
 
 Routine allreduce_remote_group(Call& call, const Reduction& reduction, const void* input, void* output) {
@@ -36,14 +47,25 @@ Routine allreduce_remote_group(Call& call, const Reduction& reduction, const voi
   call.unpack(result, output_vector);
 }
 
+Ref<Collective> define_allreduce(Communicator& communicator, const CallSignature& signature, const Reduction& reduction,
+                                 const void* input, void* output) {
+  const auto algorithm = communicator.is_intercommunicator() ? allreduce_remote_group : run_allreduce;
+  return define_collective(communicator, signature,
+                           [=](Call& call) { return algorithm(call, reduction, input, output); });
+}
+
 }  // namespace
+
+// A barrier is an allreduce of empty vectors: no rank leaves before it has heard, through others, from every peer.
+Ref<Collective> create_barrier(Communicator& communicator) {
+  const Reduction reduction{&get_predefined_operation(OperationId::kBitwiseOr), &get_predefined_type(TypeId::kByte)};
+  return define_allreduce(communicator, {.kind = CollectiveKind::kBarrier}, reduction, nullptr, nullptr);
+}
 
 Ref<Collective> create_allreduce_of_kind(CollectiveKind kind, Communicator& communicator, const void* input,
                                          const TypedBuffer& output, const Operation& operation) {
   const Reduction reduction = create_reduction(operation, output);
-  const auto algorithm = communicator.is_intercommunicator() ? allreduce_remote_group : run_allreduce;
-  return define_collective(communicator, reduction.create_signature(kind),
-                           [=, output = output.base](Call& call) { return algorithm(call, reduction, input, output); });
+  return define_allreduce(communicator, reduction.create_signature(kind), reduction, input, output.base);
 }
 
 Ref<Collective> create_allreduce(Communicator& communicator, const void* input, const TypedBuffer& output,

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "collective/definition.h"
+#include "collective/node_collectives.h"
+#include "collective/node_exchange_setup.h"
 #include "collective/tree_transfer.h"
 
 namespace libra {
@@ -31,6 +33,17 @@ Routine broadcast_unsegmented(Call& call, TypedBuffer buffer, int root) {
   co_await broadcast_through_tree(call, role, buffer);
 }
 
+Routine broadcast_long_buffer(Call& call, TypedBuffer buffer, int root) {
+  const bool is_single_node = call.get_plan().is_single_node();
+  if (is_single_node && needs_node_exchange_setup(call)) co_await set_up_node_exchange(call);
+  NodeExchange* exchange = is_single_node ? find_node_exchange(call) : nullptr;
+  if (exchange != nullptr) {
+    co_await broadcast_in_buffers(call, *exchange, buffer, root);
+  } else {
+    co_await broadcast_in_segments(call, call.get_hierarchy().get_binary_tree_role(root), buffer);
+  }
+}
+
 }  // namespace
 
 Routine broadcast_in_segments(Call& call, BinaryTreeRole role, TypedBuffer buffer) {
@@ -55,7 +68,7 @@ Routine broadcast_in_segments(Call& call, BinaryTreeRole role, TypedBuffer buffe
 
 Routine broadcast_locally(Call& call, TypedBuffer buffer, int root) {
   if (buffer.get_byte_count() <= kMaxUnsegmentedBytes) return broadcast_unsegmented(call, buffer, root);
-  return broadcast_in_segments(call, call.get_hierarchy().get_binary_tree_role(root), buffer);
+  return broadcast_long_buffer(call, buffer, root);
 }
 
 Ref<Collective> create_broadcast(Communicator& communicator, const TypedBuffer& buffer, int root) {

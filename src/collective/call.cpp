@@ -21,15 +21,15 @@ int active_call_count = 0;
 
 int count_active_collectives() { return active_call_count; }
 
-Call::Call(Ref<Collective> collective, int tag, std::uint64_t id)
+Call::Call(Ref<Collective> collective, int tag, std::uint64_t id, bool is_exclusive)
     : collective_(std::move(collective)),
       id_(id),
+      is_exclusive_(is_exclusive),
       envelope_{.context = get_communicator().get_library_context(),
                 .tag = tag,
                 .signature = static_cast<std::uint32_t>(id % (kFailedSignature - 1)) + 1},
       routine_(collective_->create_routine(*this)),
       suspended_routine_(routine_->get_handle()) {
-  transfers_.reserve(kInitialTransferCapacity);
   scratch_.reserve(kInitialScratchCapacity);
   ++active_call_count;
 }
@@ -42,6 +42,7 @@ void Call::post(bool is_send, int world_rank, const TypedBuffer& buffer) {
       is_send ? engine.start_send(buffer, envelope_, SendMode::kLibrary) : engine.start_receive(buffer, envelope_),
       world_rank, is_send};
   if (transfer.request->is_complete()) return check_completion(transfer);
+  transfers_.reserve(kInitialTransferCapacity);
   transfers_.push_back(std::move(transfer));
 }
 
@@ -99,10 +100,14 @@ void Call::check_completion(const Transfer& transfer) {
   const std::optional<Error>& error = transfer.request->get_completion().error;
   if (!error || has_failed()) return;
   if (error->get_class() != ErrorClass::kNotSame) return fail(*error);
+  fail_with_different_call(transfer.world_rank);
+}
+
+void Call::fail_with_different_call(int world_rank) {
   fail_with_mismatch(
       format_text("differs from the call of rank {}, or of a rank that it depends on, in kind, root, "
                   "byte count, op or datatype",
-                  transfer.world_rank));
+                  world_rank));
 }
 
 void Call::fail_with_mismatch(const std::string& detail) {
@@ -133,6 +138,7 @@ void Call::check_routine() {
 }
 
 bool Call::advance() {
+  if (awaited_condition_ != nullptr && !awaited_condition_->is_met()) return false;
   const std::int64_t previous_retired_count = retired_count_;
   if (!retire_transfers()) return retired_count_ != previous_retired_count;
   if (routine_) {
@@ -148,9 +154,17 @@ bool Call::advance() {
   return true;
 }
 
+// Only what is awaited counts: the routine may send more before the later transfers complete.
 void Call::collect_pending_operations(std::vector<PendingOperation>& operations) const {
-  for (const Transfer& transfer : transfers_) {
-    if (!transfer.request->is_complete()) transfer.request->collect_pending_operations(operations);
+  std::vector<int> missing_ranks;
+  if (awaited_condition_ != nullptr) awaited_condition_->collect_missing_ranks(missing_ranks);
+  const std::int64_t byte_count = std::max<std::int64_t>(0, collective_->get_signature().byte_count);
+  for (const int world_rank : missing_ranks) {
+    operations.push_back({.envelope = {envelope_.context, world_rank, envelope_.tag}, .byte_count = byte_count});
+  }
+  for (std::int64_t index = 0; index < awaited_count_ - retired_count_; ++index) {
+    const Request& request = *transfers_[index].request;
+    if (!request.is_complete()) request.collect_pending_operations(operations);
   }
 }
 

@@ -28,6 +28,17 @@ inline void copy_bytes(const std::byte* source, std::byte* destination, std::int
   if (byte_count > 0 && source != destination) std::memcpy(destination, source, byte_count);
 }
 
+// Something other than a transfer that a routine waits for. Whoever makes it true wakes this rank.
+class Condition {
+ public:
+  virtual bool is_met() const = 0;
+  // Appends to an empty list the ranks that must all act first, as of now.
+  virtual void collect_missing_ranks(std::vector<int>& world_ranks) const = 0;
+
+ protected:
+  ~Condition() = default;
+};
+
 class Call final : public Task, public PoolAllocated {
  public:
   // The most transfers that an algorithm with O(ranks) messages keeps in flight.
@@ -46,10 +57,24 @@ class Call final : public Task, public PoolAllocated {
     void await_resume() const {}
   };
 
-  // `id` is the same on all members and distinct from that of any other call of the job.
-  Call(Ref<Collective> collective, int tag, std::uint64_t id);
+  struct [[nodiscard]] ConditionWait {
+    Call& call;
+    const Condition& condition;
 
-  const Communicator& get_communicator() const { return collective_->get_communicator(); }
+    bool await_ready() const { return condition.is_met(); }
+    void await_suspend(std::coroutine_handle<> handle) const {
+      call.suspended_routine_ = handle;
+      call.awaited_condition_ = &condition;
+    }
+    void await_resume() const { call.awaited_condition_ = nullptr; }
+  };
+
+  // `id` is the same on all members and distinct from that of any other call of the job.
+  Call(Ref<Collective> collective, int tag, std::uint64_t id, bool is_exclusive);
+
+  // Whether it is a sequenced blocking call. A communicator runs those one at a time, in the same order on all members.
+  bool is_exclusive() const { return is_exclusive_; }
+  Communicator& get_communicator() const { return collective_->get_communicator(); }
   CollectiveKind get_kind() const { return collective_->get_signature().kind; }
   std::uint64_t get_id() const { return id_; }
   int get_rank() const { return get_communicator().get_rank(); }
@@ -80,6 +105,8 @@ class Call final : public Task, public PoolAllocated {
   // Deadlock-free if all members post their transfers in one global order.
   Wait wait_for_window() { return wait_for_first(get_posted_count() - kWindowSize); }
 
+  ConditionWait wait_until(const Condition& condition) { return {*this, condition}; }
+
   // Returns memory that lives until the call is complete.
   std::byte* allocate(std::int64_t byte_count) { return scratch_.emplace_back(byte_count).get_data(); }
   std::size_t get_allocation_count() const { return scratch_.size(); }
@@ -99,6 +126,7 @@ class Call final : public Task, public PoolAllocated {
   // Fails the call unless the byte counts are equal.
   void check_byte_count(int source_rank, std::int64_t sent_byte_count, std::int64_t expected_byte_count);
 
+  void fail_with_different_call(int world_rank);
   bool has_failed() const { return get_completion().error.has_value(); }
 
   bool advance() override;
@@ -122,11 +150,13 @@ class Call final : public Task, public PoolAllocated {
 
   Ref<Collective> collective_;
   std::uint64_t id_;
+  bool is_exclusive_;
   Envelope envelope_;
   PooledVector<PooledBlock> scratch_;
   PooledVector<Transfer> transfers_;  // In posting order, from the oldest incomplete one.
   std::int64_t retired_count_ = 0;
   std::int64_t awaited_count_ = 0;
+  const Condition* awaited_condition_ = nullptr;
   std::optional<Routine> routine_;  // Empty once it has ended.
   std::coroutine_handle<> suspended_routine_;
 };

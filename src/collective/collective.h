@@ -33,7 +33,7 @@ class Collective : public RefCounted, public PoolAllocated {
   virtual Routine create_routine(Call& call) const = 0;
 
  private:
-  friend Ref<Request> start_collective(Ref<Collective> collective);
+  friend Ref<Request> start_sequenced_call(Ref<Collective> collective, bool is_blocking);
 
   Ref<Communicator> communicator_;
   CallSignature signature_;
@@ -43,7 +43,7 @@ class Collective : public RefCounted, public PoolAllocated {
 // Starts the operation; Task::advance may call it. A mismatch among the members is the error of the completion.
 Ref<Request> start_collective(Ref<Collective> collective);
 
-// Starts the operation, waits for it and throws the error of its completion.
+// Starts the operation, waits for it and throws the error of its completion. It does not match start_collective.
 void run_collective(Ref<Collective> collective);
 
 // Like run_collective, but without a sequence number: it also matches if the members have made different numbers of

@@ -41,6 +41,7 @@ Hierarchy::Hierarchy(const RankOrder& order, int rank, bool is_oversubscribed)
     return;
   }
   append_tree_levels(local_ranks, local_radix, 1);
+  node_level_count_ = levels_.size();
   Units nodes{{}, node_};
   for (int index = 0; index <= order.get_node_count(); ++index) nodes.bounds.push_back(order.get_first_position(index));
   append_exchange_levels(append_tree_levels(nodes, kRadix, kRadix * kRadix));
@@ -116,6 +117,12 @@ Role Hierarchy::find_role(int root_position, std::size_t tree_level_count) const
 }
 
 Role Hierarchy::get_exchange_role() const { return find_role(0, tree_level_count_); }
+
+Role Hierarchy::get_node_leader_role() const {
+  Role role = get_exchange_role();
+  role.first_level_index = node_level_count_;
+  return role;
+}
 
 BinaryTreeRole Hierarchy::get_binary_tree_role(int root) const {
   const int root_position = order_.get_position(root);

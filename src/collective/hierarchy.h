@@ -35,6 +35,8 @@ struct Role {
   // From the bottom: the levels that it leads, then those at which it exchanges.
   std::span<const Level> levels;
   std::size_t led_level_count = 0;
+  // The levels below it have been served by other means.
+  std::size_t first_level_index = 0;
   std::optional<int> parent_rank;
   // The positions whose data passes through it.
   Interval subtree;
@@ -60,11 +62,14 @@ class Hierarchy {
 
   const RankOrder& get_order() const { return order_; }
   int get_position() const { return position_; }
+  Interval get_node_positions() const { return order_.get_node_positions(node_); }
   const Level& get_level(std::size_t index) const { return levels_[index]; }
   std::size_t get_level_count() const { return levels_.size(); }
 
   Role get_tree_role(int root) const { return find_role(order_.get_position(root), levels_.size()); }
   Role get_exchange_role() const;
+  // The part of a node leader's exchange role that lies between nodes.
+  Role get_node_leader_role() const;
   BinaryTreeRole get_binary_tree_role(int root) const;
   // The tree inside this rank's node alone, rooted at the node's lowest rank.
   BinaryTreeRole get_node_binary_tree_role() const;
@@ -100,6 +105,7 @@ class Hierarchy {
   int position_;
   int node_;
   std::vector<Level> levels_;
+  std::size_t node_level_count_ = 0;  // Set if there are several nodes.
   std::size_t tree_level_count_ = 0;  // The levels above them serve as exchanges.
 };
 

@@ -1,5 +1,7 @@
 #include "collective/tree_reduction.h"
 
+#include "collective/tree_transfer.h"
+
 namespace libra {
 
 PartialResults SlotArray::merge(Call& call, Reducer& reducer) const {
@@ -21,7 +23,7 @@ Routine reduce_through_tree(Call& call, Reducer& reducer, const Role& role, Part
   const Hierarchy& hierarchy = plan.get_hierarchy();
   // Prefixes follow the rank order, whatever the operation.
   const bool is_order_independent = merged_levels == nullptr && reducer.is_order_independent();
-  for (std::size_t index = 0; index < role.levels.size(); ++index) {
+  for (std::size_t index = role.first_level_index; index < role.levels.size(); ++index) {
     for (const int rank : hierarchy.get_destinations(role, index)) call.send(rank, results.get_buffer());
     const SlotArray slots(call, plan.get_merge_program(index, is_order_independent), results.vector_byte_count);
     hierarchy.visit_sources(
@@ -33,6 +35,12 @@ Routine reduce_through_tree(Call& call, Reducer& reducer, const Role& role, Part
     if (merged_levels != nullptr) merged_levels->push_back(slots);
   }
   if (role.parent_rank) call.send(*role.parent_rank, results.get_buffer());
+}
+
+Routine allreduce_through_tree(Call& call, Reducer& reducer, Role role, PartialResults results, TypedBuffer output) {
+  co_await reduce_through_tree(call, reducer, role, results);
+  if (!role.parent_rank) call.unpack(results.data, output);
+  co_await broadcast_through_tree(call, role, output);
 }
 
 }  // namespace libra

@@ -49,4 +49,7 @@ class SlotArray {
 Routine reduce_through_tree(Call& call, Reducer& reducer, const Role& role, PartialResults& results,
                             PooledVector<SlotArray>* merged_levels = nullptr);
 
+// Reduces up the tree, and passes the result down again.
+Routine allreduce_through_tree(Call& call, Reducer& reducer, Role role, PartialResults results, TypedBuffer output);
+
 }  // namespace libra

@@ -67,6 +67,8 @@ class Communicator : public RefCounted {
 
   // State of the layers above, null until they set it. It must not hold a reference to this communicator.
   Ref<RefCounted>& get_collective_cache() { return collective_cache_; }
+  // Unlike the cache, it is never shared with a duplicate.
+  Ref<RefCounted>& get_collective_state() { return collective_state_; }
   Ref<RefCounted>& get_bindings_state() { return bindings_state_; }
 
  private:
@@ -83,6 +85,7 @@ class Communicator : public RefCounted {
   std::string name_;
   Hints hints_;
   Ref<RefCounted> collective_cache_;
+  Ref<RefCounted> collective_state_;
   Ref<RefCounted> bindings_state_;
 };
 

@@ -45,7 +45,7 @@ struct NodeSegment::Layout {
     transfer_slots = rank_statuses + rank_count * sizeof(RankStatus);
     mailboxes = round_up(transfer_slots + rank_count * kTransferSlotCount * sizeof(std::uint64_t), kPageAlignment);
     send_buffers = round_up(mailboxes + (rank_count + 1) * sizeof(Mailbox), kPageAlignment);
-    end = send_buffers + rank_count * kSendBufferRangeSize;
+    end = send_buffers + rank_count * (kSendBufferRangeSize + kCollectiveRegionCount * kCollectiveRegionSize);
   }
 
   std::size_t header, failed_rank_bits, doorbells, rank_statuses, transfer_slots, mailboxes, send_buffers, end;
@@ -168,6 +168,12 @@ std::atomic<std::uint64_t>& NodeSegment::get_transfer_slot(int local_index, std:
 
 std::size_t NodeSegment::get_send_buffer_offset(int local_index) const {
   return mapping_.get_bytes().size() + local_index * kSendBufferRangeSize;
+}
+
+// The regions follow the send buffers of all ranks.
+std::size_t NodeSegment::get_collective_region_offset(int local_index, int region_index) const {
+  return get_send_buffer_offset(local_rank_count_) +
+         (local_index * kCollectiveRegionCount + region_index) * kCollectiveRegionSize;
 }
 
 }  // namespace libra

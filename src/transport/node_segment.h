@@ -51,6 +51,9 @@ inline constexpr int kHeartbeatIntervalMs = 200;
 inline constexpr std::uint32_t kTransferSlotCount = 1 << 20;
 // The address range of a rank's send buffer. It exceeds the limit on its contents to absorb fragmentation.
 inline constexpr std::size_t kSendBufferRangeSize = 256 * kMiB;
+// The address ranges that each rank can give to communicators for their shared-memory collectives.
+inline constexpr int kCollectiveRegionCount = 8;
+inline constexpr std::size_t kCollectiveRegionSize = 48 * kMiB;
 
 // The shared memory of one node for one attempt. It is a sparse memory file: pages are allocated on first use.
 // Endpoints 0 to local rank count - 1 are the ranks; the next one is the agent. All methods are thread-safe.
@@ -92,6 +95,7 @@ class NodeSegment {
   std::atomic<std::uint64_t>& get_transfer_slot(int local_index, std::uint32_t slot_index) const;
   // The position of a rank's send buffer in the memory file.
   std::size_t get_send_buffer_offset(int local_index) const;
+  std::size_t get_collective_region_offset(int local_index, int region_index) const;
 
  private:
   struct Header;

@@ -9,24 +9,34 @@ from support.paths import get_program_path
 RANK_COUNT = 11
 LONG_COUNT = 100_000
 
+# After this many calls, blocking collectives use the shared-memory stage inside a node.
+WARM_UP_COUNT = 10
+
 pytestmark = pytest.mark.parametrize("node_count", [1, 3])
 
 
-def run_mismatch(runner, node_count, difference, count):
-    """Returns the outcomes in rank order, after checking what holds for every mismatch."""
+def run_program(runner, node_count, *arguments):
+    """Returns the outcomes in rank order."""
     program = get_program_path("collective_mismatch")
-    result = runner.run_mpiexec("-n", RANK_COUNT, "--virtual-nodes", node_count, program, difference, count)
+    result = runner.run_mpiexec("-n", RANK_COUNT, "--virtual-nodes", node_count, program, *arguments)
     outcomes = sorted((json.loads(line) for line in result.stdout.splitlines()), key=lambda outcome: outcome["rank"])
     assert len(outcomes) == RANK_COUNT, result.stderr
+    return outcomes
+
+
+def run_mismatch(runner, node_count, difference, count, barrier_count=0):
+    """Also checks what holds for every mismatch."""
+    outcomes = run_program(runner, node_count, difference, count, barrier_count)
     assert [outcome["foreign_count"] for outcome in outcomes] == [0] * RANK_COUNT
     assert all(outcome["finalize_mismatch"] for outcome in outcomes), outcomes
     return outcomes
 
 
+@pytest.mark.parametrize("barrier_count", [0, WARM_UP_COUNT - 2, WARM_UP_COUNT], ids=["messages", "setup", "shared"])
 @pytest.mark.parametrize("count", [1, LONG_COUNT])
 @pytest.mark.parametrize("difference", ["count", "op", "datatype"])
-def test_allreduce_fails_on_every_rank(runner, node_count, difference, count):
-    outcomes = run_mismatch(runner, node_count, difference, count)
+def test_allreduce_fails_on_every_rank(runner, node_count, difference, count, barrier_count):
+    outcomes = run_mismatch(runner, node_count, difference, count, barrier_count)
     assert all(outcome["call_mismatch"] for outcome in outcomes), outcomes
     assert f"MPI_Allreduce(byte_count={4 * count}, op=MPI_MAX, datatype=MPI_INT) of rank 0" in outcomes[0]["text"]
 
@@ -40,9 +50,9 @@ def test_duplication_rejects_a_broadcast_of_the_size_of_a_context(runner, node_c
     assert outcome["call_mismatch"] and "communicator construction" in outcome["text"], outcome
 
 
-@pytest.mark.parametrize("count", [1, LONG_COUNT])
-def test_broadcast_of_another_size_fails_on_every_receiver(runner, node_count, count):
-    outcomes = run_mismatch(runner, node_count, "broadcast_count", count)
+@pytest.mark.parametrize(("count", "barrier_count"), [(1, 0), (LONG_COUNT, 0), (LONG_COUNT, WARM_UP_COUNT)])
+def test_broadcast_of_another_size_fails_on_every_receiver(runner, node_count, count, barrier_count):
+    outcomes = run_mismatch(runner, node_count, "broadcast_count", count, barrier_count)
     assert all(outcome["call_mismatch"] for outcome in outcomes[:-1]), outcomes
 
 
@@ -55,3 +65,11 @@ def test_block_of_another_size_fails_on_its_receiver(runner, node_count, differe
 @pytest.mark.parametrize("difference", ["root", "extra_call", "unexpected_block"])
 def test_mismatch_that_no_receive_meets_fails_finalize(runner, node_count, difference):
     assert not any(outcome["call_mismatch"] for outcome in run_mismatch(runner, node_count, difference, 1))
+
+
+@pytest.mark.parametrize("difference", ["missing_call", "kind"])
+def test_rank_that_never_reaches_the_shared_stage_is_a_deadlock(runner, node_count, difference):
+    outcomes = run_program(runner, node_count, difference, 1, WARM_UP_COUNT)
+    assert all("deadlock: rank" in outcome["text"] or outcome["call_mismatch"] for outcome in outcomes), outcomes
+    assert f"rank {RANK_COUNT - 1}" in outcomes[-1]["text"]
+    assert not any(outcome["foreign_count"] for outcome in outcomes)

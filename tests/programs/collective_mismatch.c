@@ -1,5 +1,6 @@
 /* Makes one collective call in which the last rank differs from the others, under MPI_ERRORS_RETURN.
- * Usage: collective_mismatch DIFFERENCE COUNT. Each rank prints its outcome as a line of JSON. */
+ * Usage: collective_mismatch DIFFERENCE COUNT BARRIER_COUNT. The barriers come first.
+ * Each rank prints its outcome as a line of JSON. */
 #include <mpi.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -51,6 +52,9 @@ static int run_call(const char* difference) {
   MPI_Comm duplicate = MPI_COMM_NULL;
   if (strcmp(difference, "construction") == 0)
     return is_deviant() ? MPI_Comm_dup(world, &duplicate) : MPI_Bcast(input, count, MPI_INT, 0, world);
+  if (strcmp(difference, "missing_call") == 0) {
+    return is_deviant() ? MPI_Recv(output, 1, MPI_INT, 1, 0, world, MPI_STATUS_IGNORE) : MPI_Barrier(world);
+  }
   return run_vector_call(difference);
 }
 
@@ -61,7 +65,7 @@ static const char* format_mismatch_flag(int code) {
 }
 
 int main(int argument_count, char** arguments) {
-  if (argument_count != 3) return 2;
+  if (argument_count != 4) return 2;
   MPI_Init(NULL, NULL);
   MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
@@ -71,6 +75,7 @@ int main(int argument_count, char** arguments) {
   output = calloc(count + 1, sizeof(int));
   for (int index = 0; index <= count; ++index) input[index] = is_deviant() ? kDeviantValue : kInputValue;
 
+  for (int index = atoi(arguments[3]); index > 0; --index) MPI_Barrier(MPI_COMM_WORLD);
   const int code = run_call(arguments[1]);
   char text[MPI_MAX_ERROR_STRING];
   int length = 0;

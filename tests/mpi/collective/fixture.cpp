@@ -66,11 +66,17 @@ MPI_Comm create_communicator(Shape shape) {
   return intercommunicator;
 }
 
-// The modes share all code but the start, so only the world gets all of them.
+void enable_shared_memory_stage(MPI_Comm communicator) {
+  for (int call = 0; call < 10; ++call) MPI_Barrier(communicator);
+}
+
+// Blocking calls use the shared-memory stage, and the other two modes share their algorithms.
 std::vector<CollectiveTest::ParamType> CollectiveTest::list_parameters(bool includes_intercommunicator) {
-  std::vector<ParamType> parameters = {{Shape::kWorld, Mode::kBlocking, 1},   {Shape::kWorld, Mode::kNonblocking, 2},
-                                       {Shape::kWorld, Mode::kPersistent, 1}, {Shape::kShuffled, Mode::kBlocking, 1},
-                                       {Shape::kSplit, Mode::kBlocking, 2},   {Shape::kSelf, Mode::kBlocking, 2}};
+  std::vector<ParamType> parameters = {
+      {Shape::kWorld, Mode::kBlocking, 1},       {Shape::kWorld, Mode::kNonblocking, 2},
+      {Shape::kWorld, Mode::kPersistent, 1},     {Shape::kShuffled, Mode::kBlocking, 1},
+      {Shape::kShuffled, Mode::kNonblocking, 1}, {Shape::kSplit, Mode::kBlocking, 2},
+      {Shape::kSelf, Mode::kBlocking, 2}};
   if (includes_intercommunicator) {
     parameters.emplace_back(Shape::kIntercommunicator, Mode::kBlocking, 1);
     parameters.emplace_back(Shape::kIntercommunicator, Mode::kPersistent, 2);
@@ -91,6 +97,7 @@ void CollectiveTest::SetUp() {
   rank_ = get_rank(communicator_);
   peer_count_ = size_ = get_size(communicator_);
   if (is_intercommunicator_) MPI_Comm_remote_size(communicator_, &peer_count_);
+  enable_shared_memory_stage(communicator_);
   if (stride_ == 1) return;
   MPI_Type_create_resized(MPI_UINT64_T, 0, stride_ * sizeof(std::uint64_t), &type_);
   MPI_Type_commit(&type_);

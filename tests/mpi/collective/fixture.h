@@ -52,6 +52,9 @@ enum class Mode { kBlocking, kNonblocking, kPersistent };
 // A subset or permutation of the world, or an intercommunicator between two uneven parts of it.
 MPI_Comm create_communicator(Shape shape);
 
+// Makes the calls after which a communicator sets that stage up.
+void enable_shared_memory_stage(MPI_Comm communicator);
+
 class CollectiveTest : public testing::TestWithParam<std::tuple<Shape, Mode, int>> {
  public:
   static std::vector<ParamType> list_parameters(bool includes_intercommunicator);

@@ -7,7 +7,7 @@ namespace libra::test {
 namespace {
 
 // They cover short vectors, slices, and several rounds of slices within a node.
-constexpr std::array kCounts = {0, 1, 77, 4099, 140'003};
+constexpr std::array kCounts = {0, 1, 30, 77, 4099, 140'003};
 
 // Composes the affine maps x -> high * x + low, which is associative and not commutative.
 std::uint64_t compose_maps(std::uint64_t left, std::uint64_t right) {

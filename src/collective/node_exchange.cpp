@@ -1,0 +1,111 @@
+#include "collective/node_exchange.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "p2p/engine.h"
+#include "transport/agent_connection.h"
+
+namespace libra {
+namespace {
+
+constexpr int kMaxCombinerCount = 32;
+// The combiner wakes the first member of each group, and that member wakes the others.
+constexpr int kWakeGroupSize = 16;
+constexpr std::size_t kMaxBufferSize = 256 * kKiB;
+constexpr std::size_t kMaxMemberBufferBytes = 32 * kMiB;
+
+const AgentConnection& get_connection(const Call& call) {
+  return call.get_communicator().get_engine().get_agent_connection();
+}
+
+}  // namespace
+
+NodeExchange::NodeExchange(const Call& call, std::size_t region_offset)
+    : segment_(get_connection(call).get_segment()),
+      status_(get_connection(call).get_status()),
+      positions_(call.get_hierarchy().get_node_positions()),
+      own_member_(call.get_hierarchy().get_position() - positions_.begin),
+      counts_arrivals_(call.get_plan().is_oversubscribed()),
+      combiner_(select_combiner(call.get_plan())),
+      buffer_size_(static_cast<std::int64_t>(
+          std::min(kMaxBufferSize, std::bit_floor(kMaxMemberBufferBytes / positions_.get_size())))),
+      region_(segment_, region_offset,
+              sizeof(Header) + 2 * sizeof(Slot) * positions_.get_size() + (2 + positions_.get_size()) * buffer_size_),
+      header_(*reinterpret_cast<Header*>(region_.get_data())),
+      slots_(reinterpret_cast<Slot*>(&header_ + 1)),
+      buffers_(reinterpret_cast<std::byte*>(slots_ + 2 * positions_.get_size())) {
+  for (int position = positions_.begin; position < positions_.end; ++position) {
+    const int world_rank = call.get_communicator().get_group().get_world_rank(call.get_order().get_rank(position));
+    endpoints_.push_back(world_rank - segment_.get_first_rank());
+    level_.bounds.push_back(position);
+  }
+  level_.bounds.push_back(positions_.end);
+}
+
+NodeExchange::Combiner NodeExchange::select_combiner(const Plan& plan) {
+  if (!plan.is_single_node()) return Combiner::kLeader;
+  if (plan.is_oversubscribed()) return Combiner::kLastArrival;
+  return plan.get_order().get_size() <= kMaxCombinerCount ? Combiner::kEveryMember : Combiner::kLeader;
+}
+
+void NodeExchange::arrive(const Call& call, const std::byte* data, std::int64_t byte_count) {
+  // The deadlock detector must see that this rank has acted, although it sends no packet.
+  status_.activity_count.store(status_.activity_count.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
+  ++step_;
+  Slot& slot = get_slot(own_member_);
+  slot.call_id = call.get_id();
+  copy_bytes(data, slot.data, byte_count);
+  slot.step.store(step_, std::memory_order_release);
+  const bool may_be_last = !counts_arrivals_ || ++header_.arrival_count == step_ * endpoints_.size();
+  is_combiner_ = combiner_ == Combiner::kLeader ? own_member_ == 0 : may_be_last;
+  if (combiner_ == Combiner::kLeader && may_be_last) wake_members(0, 1);
+}
+
+bool NodeExchange::is_met() const {
+  if (!is_combiner_) return header_.result.step.load(std::memory_order_acquire) == step_;
+  if (counts_arrivals_) return header_.arrival_count.load() == step_ * endpoints_.size();
+  // Without an early exit the cache misses overlap.
+  bool have_all_arrived = true;
+  for (int member = 0; member < get_member_count(); ++member) have_all_arrived &= has_arrived(member);
+  return have_all_arrived;
+}
+
+void NodeExchange::collect_missing_ranks(std::vector<int>& world_ranks) const {
+  if (is_met()) return;
+  for (int member = 0; member < get_member_count(); ++member) {
+    if (!has_arrived(member)) world_ranks.push_back(get_world_rank(member));
+  }
+  if (world_ranks.empty() && combiner_ == Combiner::kLeader && !is_combiner_) world_ranks.push_back(get_world_rank(0));
+}
+
+void NodeExchange::check_calls(Call& call) const {
+  if (!is_combiner_ && header_.result.call_id == call.get_id()) return;
+  for (int member = 0; member < get_member_count(); ++member) {
+    if (get_slot(member).call_id != call.get_id()) return call.fail_with_different_call(get_world_rank(member));
+  }
+  if (!is_combiner_) call.fail_with_different_call(get_world_rank(0));
+}
+
+void NodeExchange::finish(const Call& call, const TypedBuffer& result) {
+  if (combiner_ == Combiner::kEveryMember) return wake_members(0, get_member_count());
+  if (is_combiner_) {
+    header_.result.call_id = call.has_failed() ? ~call.get_id() : call.get_id();
+    result.pack(0, MutableByteView(header_.result.data, result.get_byte_count()));
+    header_.result.step.store(step_);
+    wake_members(0, get_member_count(), kWakeGroupSize);
+  } else {
+    call.unpack(header_.result.data, result);
+  }
+  const int first_member = own_member_ / kWakeGroupSize * kWakeGroupSize;
+  if (is_combiner_ || own_member_ == first_member)
+    wake_members(first_member + 1, std::min(first_member + kWakeGroupSize, get_member_count()));
+}
+
+void NodeExchange::wake_members(int begin, int end, int stride) const {
+  for (int member = begin; member < end; member += stride) {
+    if (segment_.get_doorbell(endpoints_[member]).load() != 0) segment_.wake_endpoint(endpoints_[member]);
+  }
+}
+
+}  // namespace libra

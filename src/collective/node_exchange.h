@@ -1,0 +1,91 @@
+// The shared-memory stage of a communicator's blocking calls on one node. The members pass through numbered steps. In
+// each, a member writes its call's id and a short vector to its own slot; a combiner waits for all slots and checks the
+// ids; and every other member waits for the combiner's result.
+//
+// The combiner is the node's leader if the communicator spans nodes, or if there are many members. Otherwise every
+// member is one, which saves the second hop; on a host without spare cores it is the last to arrive, which is running
+// already.
+//
+// Invariant: no member finishes a step before all have arrived at it, so what is written before step k can be read
+// until the reader arrives at step k + 1, and overwritten by whoever has finished that step. Slots and the common
+// buffer alternate between two copies for this reason. A mismatch fails all members in the same step.
+#pragma once
+
+#include <atomic>
+
+#include "collective/call.h"
+#include "collective/shared_region.h"
+
+namespace libra {
+
+class NodeExchange final : public Condition {
+ public:
+  static constexpr std::int64_t kMaxSlotBytes = 240;
+
+  // `region_offset` comes from SharedRegion::try_reserve.
+  NodeExchange(const Call& call, std::size_t region_offset);
+
+  int get_member_count() const { return static_cast<int>(endpoints_.size()); }
+  int get_own_member() const { return own_member_; }
+
+  // A step is: arrive, await this condition, check_calls, finish.
+  void arrive(const Call& call, const std::byte* data, std::int64_t byte_count);
+  bool is_met() const override;
+  void collect_missing_ranks(std::vector<int>& world_ranks) const override;
+  void check_calls(Call& call) const;
+  // A combiner passes the result in `result`, and another member gets it there.
+  void finish(const Call& call, const TypedBuffer& result);
+
+  bool is_combiner() const { return is_combiner_; }
+  const std::byte* get_contribution(int member) const { return get_slot(member).data; }
+  // Its subgroups are the members.
+  const MergeProgram& get_merge_program(const Call& call, bool is_order_independent) {
+    return merge_programs_.get_program(call.get_order(), level_, is_order_independent);
+  }
+
+  // Buffers for long vectors: one per member, and a common one for the current step or the next.
+  std::int64_t get_buffer_size() const { return buffer_size_; }
+  std::byte* get_member_buffer(int member) const { return buffers_ + (2 + member) * buffer_size_; }
+  std::byte* get_common_buffer() const { return buffers_ + step_ % 2 * buffer_size_; }
+  std::byte* get_next_common_buffer() const { return buffers_ + (step_ + 1) % 2 * buffer_size_; }
+
+ private:
+  enum class Combiner { kEveryMember, kLastArrival, kLeader };
+
+  struct alignas(4 * kCacheLineSize) Slot {
+    std::atomic<std::uint64_t> step;
+    std::uint64_t call_id;
+    std::byte data[kMaxSlotBytes];
+  };
+
+  // The members' slots follow it, and then the buffers.
+  struct Header {
+    std::atomic<std::uint64_t> arrival_count;  // of all steps; only on a host without spare cores
+    Slot result;
+  };
+
+  static Combiner select_combiner(const Plan& plan);
+  Slot& get_slot(int member) const { return slots_[step_ % 2 * endpoints_.size() + member]; }
+  bool has_arrived(int member) const { return get_slot(member).step.load(std::memory_order_acquire) == step_; }
+  int get_world_rank(int member) const { return segment_.get_first_rank() + endpoints_[member]; }
+  void wake_members(int begin, int end, int stride = 1) const;
+
+  const NodeSegment& segment_;
+  RankStatus& status_;
+  const Interval positions_;
+  const int own_member_;
+  const bool counts_arrivals_;
+  const Combiner combiner_;
+  const std::int64_t buffer_size_;
+  const SharedRegion region_;
+  Header& header_;
+  Slot* const slots_;
+  std::byte* const buffers_;
+  std::vector<int> endpoints_;
+  Level level_;
+  MergeProgramCache merge_programs_;
+  std::uint64_t step_ = 0;
+  bool is_combiner_ = false;
+};
+
+}  // namespace libra
