@@ -10,7 +10,7 @@ ADMINISTRATION_PATH = "/usr/sbin:/sbin:/usr/bin:/bin"
 
 
 def get_host_address(host: int) -> str:
-    return f"10.77.0.{host + 1}"
+    return f"192.168.77.{host + 1}"
 
 
 def format_address_set(hosts: Iterable[int]) -> str:
