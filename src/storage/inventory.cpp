@@ -72,9 +72,10 @@ void SeriesInventory::add_commit(CommitRecord record) {
 
 std::vector<Version> SeriesInventory::list_valid_versions() const {
   std::vector<Version> versions;
-  for (auto commit = commits.rbegin(); commit != commits.rend(); ++commit) {
-    if (!void_range.contains(commit->first)) versions.push_back(commit->first);
+  for (const auto& [version, record] : commits) {
+    if (!void_range.contains(version)) versions.push_back(version);
   }
+  std::reverse(versions.begin(), versions.end());
   return versions;
 }
 
@@ -102,6 +103,7 @@ std::set<SeriesId> Inventory::list_discarded_series() const {
 }
 
 void merge(Inventory& inventory, Inventory other) {
+  inventory.series.merge(other.series);
   for (auto& [id, series] : other.series) merge_series(inventory.series[id], std::move(series));
 }
 

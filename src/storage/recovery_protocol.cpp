@@ -113,13 +113,14 @@ void RecoveryProtocol::write_decision(Outcome repair_failure) {
   context_.reducer.start_round(std::move(failure), [this](const Outcome& result) { finish_recovery(result); });
 }
 
+// The decision is reported as soon as it binds later attempts, and the ranks start during the deletions.
 void RecoveryProtocol::finish_recovery(const Outcome& failure) {
   if (failure) return handler_(add_prefix(failure, "cannot repair --checkpoint-dir " + options_.directory));
   context_.checkpoint = plan_.checkpoint;
   if (plan_.checkpoint) context_.store.get_memory().confirmed_version = plan_.checkpoint->version;
+  handler_(std::nullopt);
   context_.store.remove_obsolete_files(get_horizon(), plan_.kept_versions);
   context_.store.remove_series(plan_.obsolete_series);
-  handler_(std::nullopt);
 }
 
 BlockReader RecoveryProtocol::open_copy(int rank, const std::string& path) const {

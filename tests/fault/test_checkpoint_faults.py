@@ -161,6 +161,15 @@ def test_restarts_after_rank_crashes_during_saves(client):
     check_history(job.read_stdout())
 
 
+def test_a_spare_replaces_node_0_and_its_disk(client):
+    job = client.start_script("files restore save=1 sleep", "--spare-nodes", 1)
+    job.wait_for_output("save 1 ok", client.rank_count)
+    shutil.rmtree(client.directory / "node-0")
+    os.kill(job.find_rank(0).parent_pid, signal.SIGKILL)
+    job.wait_for_output("restore 1 intact", client.rank_count)
+    assert len(client.find_files(0, "checkpoint-1-1/rank-*")) == 3
+
+
 def test_hosts_need_no_shared_file_system(client, runner, tmp_path, key_file, rendezvous):
     """Each host has a working directory of its own. Later they swap indices, and one has an empty disk."""
 
@@ -169,7 +178,9 @@ def test_hosts_need_no_shared_file_system(client, runner, tmp_path, key_file, re
         for index, name in enumerate(host_names):
             (tmp_path / name).mkdir(exist_ok=True)
             layout = ["-n", 5, *create_join_options(3, index, rendezvous, key_file), "--checkpoint-dir", "state"]
-            jobs.append(runner.start_mpiexec(*layout, *options, *client.create_program_arguments(script), cwd=tmp_path / name))
+            jobs.append(
+                runner.start_mpiexec(*layout, *options, *client.create_program_arguments(script), cwd=tmp_path / name)
+            )
         results = [job.wait() for job in jobs]
         assert [result.exit_status for result in results] == [0, 0, 0], results
         return client.get_results(replace(results[0], stdout="".join(result.stdout for result in results)))

@@ -42,7 +42,10 @@ def test_a_save_without_a_restore_keeps_the_files(client):
 def test_keeps_two_private_checkpoints(client):
     client.collect_results("save=10 save=20 save=30")
     for node_index in range(client.node_count):
-        assert [path.name for path in client.find_files(node_index, "checkpoint-*")] == ["checkpoint-1-2", "checkpoint-1-3"]
+        assert [path.name for path in client.find_files(node_index, "checkpoint-*")] == [
+            "checkpoint-1-2",
+            "checkpoint-1-3",
+        ]
     assert all(stat.S_IMODE(path.stat().st_mode) & 0o077 == 0 for path in client.directory.rglob("*"))
     listing = client.list_checkpoints()
     assert listing.exit_status == 0
@@ -58,7 +61,11 @@ def test_keeps_two_private_checkpoints(client):
     [
         ("send=4@0 save=2 receive=0@4", ERR_OTHER, "a message crosses the save: 1 sent before it"),
         ("send=0@0 save=2 receive=0@0", ERR_OTHER, "a message crosses the save: 1 sent before it"),
-        ("isave=2@0 send=1@0 receive=0@1 isave=2@1 wait", ERR_OTHER, "rank 0 sent it afterwards (tag 5 on MPI_COMM_WORLD)"),
+        (
+            "isave=2@0 send=1@0 receive=0@1 isave=2@1 wait",
+            ERR_OTHER,
+            "rank 0 sent it afterwards (tag 5 on MPI_COMM_WORLD)",
+        ),
         ("save=2@0 save=7@1", ERR_NOT_SAME, "rank 0 passed step=2, but rank 1 passed step=7"),
     ],
 )
