@@ -1,0 +1,70 @@
+# Membership and failure detection
+
+**Problem.** Name the right nodes within 15 s for every kind of cut, never report a fault of 8 s, restart without a master,
+and idle at well under 1% of a core, on up to 1,000 nodes.
+
+## Who decides
+
+| Option | Cost at 1,000 nodes | Result |
+|---|---|---|
+| flood every suspicion, and let each agent judge | up to 5,000 suspicions in a half partition, 12,000 messages each | rejected on paper: with 12 neighbors a side can be disconnected in the overlay |
+| each observer probes all agents | 500,000 connections in a half partition | rejected on paper |
+| a temporary coordinator polls all agents | 2,000 messages per 0.5 s, only while a link is suspected or an attempt ends | built |
+
+The same role collects results and proposes the restart, so there is one election instead of three. Takeover delays have an
+exponentially growing density, so few of 500 simultaneous observers start before the first poll suppresses the rest. Polling
+starts after 5 s of silence, so the evidence is complete when the 10 s have passed.
+
+A node that has just resumed answers polls while its neighbors still report it silent, which looks like cut links. A link
+verdict therefore needs four ticks in a row, and takes 12 s instead of 10.
+
+## Consensus
+
+Single-decree Paxos per epoch. The value is a delta, since a whole roster to each of 1,000 voters would be 60 MB from one node.
+Three rules go beyond a plain majority:
+
+- Half is a quorum if a member outside it has provably exited. Otherwise a job of two nodes could never replace a host whose
+  disk is empty. A tie-break by lowest index was the alternative, but it makes node 0 special.
+- A new process continues the vote on its disk only once its predecessor has provably exited. On a shared file system both
+  could otherwise vote as the same member.
+- Spares alone cannot restart an attempt. With two nodes and three spares, the spares are a majority while both nodes run on.
+
+A disk that was rolled back within one epoch cannot be told from a current one.
+
+## Crashed agents
+
+A refused connection is no proof of an exit, since an 8 s cut by a rejecting firewall must not be reported. The first version
+trusted it only on the same host, so a crashed agent elsewhere cost the full 10 s. A live agent always resets a connection that
+it gives up, and a dying process closes it in order. An orderly close followed by a refusal is now a proof: 0.04 s.
+
+## The end of a job
+
+The first version passed the outcome on for at most 2 s. An 8 s cut in the last millisecond of a job would then have left one
+side without it. An exiting agent now waits up to the failure timeout for a silent neighbor; without faults the exit still takes
+one round trip.
+
+## Measurements
+
+Real processes, 8 nodes and a spare in network namespaces on one loaded machine, default timeouts, three runs each:
+
+| Fault on node 0 | Last survivor's error | All ranks restored |
+|---|---|---|
+| agent killed | 0.03 to 0.05 s | 0.06 to 0.12 s |
+| paused | 10.2 to 10.6 s | 10.3 to 10.7 s |
+| cut off | 10.2 to 10.8 s | 10.2 to 10.9 s |
+| one-way cut to node 1 | 12.1 to 12.4 s | 12.1 to 12.5 s |
+
+An idle agent uses 0.15% of a core with 8 virtual nodes and 0.18% with 256 (medians; the maximum is 0.38%).
+
+## Simulation
+
+Seeds 1 to 100,000 pass in each of the three seeded tests, with 1 to 24 nodes: short faults, a failed minority, and arbitrary
+faults aimed at vote writes. Fixed scenarios cover 1,000 nodes. The seeded defects (any set as a quorum, ignoring an accepted
+plan, a verdict at half the timeout) are caught within the quick set.
+
+- Seed 216 showed that an invariant was stated wrongly. A delayed view can start one node's ranks for an attempt that has
+  already been replaced. No protocol can exclude that, and epochs fence those ranks. The invariant is now that two attempts
+  never both have all their nodes running.
+- Wrong guess: I expected that removing the discount of an agent's own pauses would give false reports. It gave none in 4,000
+  seeds, since a coordinator polls for 2 s before any verdict and heartbeats return within that time. The discount stays for the
+  join and restart timeouts and for a coordinator that is suspended during its term.
