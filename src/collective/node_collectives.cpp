@@ -14,7 +14,10 @@ constexpr std::int64_t kBroadcastSegmentBytes = 128 * kKiB;
 
 PartialResults merge_contributions(Call& call, NodeExchange& exchange, Reducer& reducer) {
   const std::int64_t byte_count = reducer.get_byte_count();
-  const SlotArray slots(call, exchange.get_merge_program(call, reducer.is_order_independent()), byte_count);
+  if (byte_count == 0) return {};
+  // Between nodes the choice must match that of the other leaders; on a single node both programs cost the same.
+  const bool is_order_independent = !call.get_plan().is_single_node() && reducer.is_order_independent();
+  const SlotArray slots(call, exchange.get_merge_program(call, is_order_independent), byte_count);
   for (int member = 0; member < exchange.get_member_count(); ++member) {
     copy_bytes(exchange.get_contribution(member), slots.get_slot(member), byte_count);
   }

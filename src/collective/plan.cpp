@@ -4,18 +4,6 @@
 #include "transport/agent_connection.h"
 
 namespace libra {
-namespace {
-
-Ref<Plan> create_plan(const Communicator& communicator) {
-  const Engine& engine = communicator.get_engine();
-  const Placement& placement = engine.get_placement();
-  std::vector<int> node_indices = communicator.get_group().list_world_ranks();
-  for (int& entry : node_indices) entry = placement.get_node_index(entry);
-  return make_ref<Plan>(node_indices, communicator.get_rank(),
-                        engine.get_agent_connection().get_segment().is_oversubscribed());
-}
-
-}  // namespace
 
 Plan::Plan(std::span<const int> node_indices, int rank, bool is_oversubscribed)
     : order_(node_indices),
@@ -33,10 +21,13 @@ int Plan::get_max_partial_result_count() {
   return *max_partial_result_count_;
 }
 
-Plan& get_cached_plan(Communicator& communicator) {
-  Ref<RefCounted>& cache = communicator.get_collective_cache();
-  if (!cache) cache = create_plan(communicator);
-  return static_cast<Plan&>(*cache);
+Ref<Plan> create_plan(const Communicator& communicator) {
+  const Engine& engine = communicator.get_engine();
+  const Placement& placement = engine.get_placement();
+  std::vector<int> node_indices = communicator.get_group().list_world_ranks();
+  for (int& entry : node_indices) entry = placement.get_node_index(entry);
+  return make_ref<Plan>(node_indices, communicator.get_rank(),
+                        engine.get_agent_connection().get_segment().is_oversubscribed());
 }
 
 }  // namespace libra

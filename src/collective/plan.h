@@ -36,7 +36,13 @@ class Plan : public RefCounted {
   std::optional<int> max_partial_result_count_;
 };
 
-// Creates the plan in the communicator's first call, in O(ranks) time.
-Plan& get_cached_plan(Communicator& communicator);
+// O(ranks) time.
+Ref<Plan> create_plan(const Communicator& communicator);
+
+inline Plan& get_cached_plan(Communicator& communicator) {
+  Ref<RefCounted>& cache = communicator.get_collective_cache();
+  if (!cache) cache = create_plan(communicator);
+  return static_cast<Plan&>(*cache);
+}
 
 }  // namespace libra

@@ -20,12 +20,11 @@ CallSignature Reduction::create_signature(CollectiveKind kind) const {
 }
 
 Reduction create_reduction(const Operation& operation, const TypedBuffer& vector) {
-  operation.check_type(*vector.type);
-  return {&operation, vector.type, vector.count};
+  const bool has_kernel = operation.is_predefined() && vector.type->get_size() > 0;
+  return {&operation, vector.type, vector.count, has_kernel ? operation.get_kernel(*vector.type) : nullptr};
 }
 
-void Reducer::combine(const std::byte* left, std::byte* right, std::int64_t byte_count) {
-  if (byte_count == 0 || call_.has_failed()) return;
+void Reducer::apply_user_operation(const std::byte* left, std::byte* right, std::int64_t byte_count) {
   const Datatype& type = *reduction_.type;
   const std::int64_t count = byte_count / type.get_size();
   // A single element of a padded type is contiguous too, but its packed form may be misaligned.

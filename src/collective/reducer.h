@@ -13,6 +13,7 @@ struct Reduction {
   Ref<const Operation> operation;
   Ref<const Datatype> type;
   std::int64_t count = 0;
+  ReductionKernel kernel = nullptr;  // of a predefined operation
 
   std::int64_t get_byte_count() const { return count * type->get_size(); }
   // It includes the count, because members that divide a vector into elements differently would divide the work
@@ -40,9 +41,14 @@ class Reducer {
   }
 
   // right = left op right, for the first `byte_count` bytes. It does nothing in a failed call, whose data is undefined.
-  void combine(const std::byte* left, std::byte* right, std::int64_t byte_count);
+  void combine(const std::byte* left, std::byte* right, std::int64_t byte_count) {
+    if (byte_count == 0 || call_.has_failed()) return;
+    if (reduction_.kernel != nullptr) return reduction_.kernel(left, right, byte_count);
+    apply_user_operation(left, right, byte_count);
+  }
 
  private:
+  void apply_user_operation(const std::byte* left, std::byte* right, std::int64_t byte_count);
   void combine_unpacked(const std::byte* left, std::byte* right, std::int64_t count);
   std::byte* allocate_unpacked(std::int64_t count);
 

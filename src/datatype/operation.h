@@ -38,8 +38,10 @@ class Operation : public RefCounted {
   // alignment, and a result depends only on its two operands. Throws as check_type does.
   void apply(const void* input, void* inout, std::int64_t count, const Datatype& type) const;
 
- private:
+  // For a predefined operation and a nonempty type. Throws as check_type does.
   ReductionKernel get_kernel(const Datatype& type) const;
+
+ private:
   void apply_user_function(const void* input, void* inout, std::int64_t count, const Datatype& type) const;
 
   OperationId id_ = OperationId::kUser;
