@@ -14,8 +14,9 @@ However a job ends, `kill -9` included, no process may stay behind, and a blocke
 ## Decisions
 - Agents are forked without an exec, so 512 virtual nodes do not parse options or load libraries 512 times. The launcher
   therefore starts its threads after the last fork.
-- Ranks start by `clone(CLONE_VM | CLONE_VFORK)`, one per iteration of the event loop. `posix_spawn` cannot set the parent
-  death signal, and a loop over all ranks would hold up heartbeats on a loaded core.
+- Ranks start by `vfork`, one per iteration of the event loop. `posix_spawn` cannot set the parent
+  death signal, and a loop over all ranks would hold up heartbeats on a loaded core. With `clone(CLONE_VM)`
+  ThreadSanitizer took the child's `dup2` and `exec` for the parent's and reported races on descriptors.
 - The agent's parent death signal is SIGCONT, not SIGKILL: it has to run in order to kill its descendants, even if stopped.
 - Output passes two forwarder threads, the agent's and the launcher's. Agents that wrote to a shared stdout directly would
   interleave lines above `PIPE_BUF`, and would block for good on a full pipe after the launcher's death.

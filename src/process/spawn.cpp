@@ -1,7 +1,6 @@
 #include "process/spawn.h"
 
 #include <fcntl.h>
-#include <sched.h>
 #include <sys/prctl.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
@@ -12,14 +11,12 @@
 #include <filesystem>
 #include <sstream>
 
-#include "base/bytes.h"
 #include "base/error.h"
 
 namespace libra {
 namespace {
 
 constexpr int kExecutionFailureStatus = 127;
-constexpr std::size_t kChildStackSize = 64 * kKiB;
 
 // The child shares the parent's memory until it executes the program, so it must not allocate.
 struct ChildContext {
@@ -27,7 +24,7 @@ struct ChildContext {
   std::vector<char*> arguments;
   std::vector<char*> environment;
   pid_t parent_pid;
-  int error_number = 0;
+  volatile int error_number = 0;
 };
 
 std::vector<char*> create_pointer_array(const std::vector<std::string>& strings) {
@@ -59,9 +56,7 @@ void reset_signals() {
   ::sigprocmask(SIG_SETMASK, &mask, nullptr);
 }
 
-// It ends with a return, because AddressSanitizer instruments calls of _exit to unpoison the thread's own stack.
-int run_child(void* context_address) {
-  auto& context = *static_cast<ChildContext*>(context_address);
+[[noreturn]] void run_child(ChildContext& context) {
   const SpawnOptions& options = context.options;
   if (!options.is_foreground) ::setpgid(0, 0);
   ::prctl(PR_SET_PDEATHSIG, options.parent_death_signal);
@@ -72,7 +67,14 @@ int run_child(void* context_address) {
     ::execvpe(options.executable_path.c_str(), context.arguments.data(), context.environment.data());
   }
   context.error_number = errno;
-  return kExecutionFailureStatus;
+  ::_exit(kExecutionFailureStatus);
+}
+
+// The child shares this function's stack frame, so the function does nothing else.
+[[gnu::noinline]] pid_t start_child(ChildContext& context) {
+  const pid_t pid = ::vfork();
+  if (pid == 0) run_child(context);
+  return pid;
 }
 
 bool is_executable_file(const std::string& path) {
@@ -95,9 +97,7 @@ std::optional<std::string> search_path(const std::string& program) {
 pid_t spawn_process(const SpawnOptions& options) {
   ChildContext context{options, create_pointer_array(options.arguments), create_pointer_array(options.environment),
                        ::getpid()};
-  // For a script without a "#!" line, execvpe copies the argument array to the stack.
-  Bytes stack(kChildStackSize + round_up(context.arguments.size() * sizeof(char*), kKiB));
-  const pid_t pid = ::clone(run_child, stack.data() + stack.size(), CLONE_VM | CLONE_VFORK | SIGCHLD, &context);
+  const pid_t pid = start_child(context);
   if (pid < 0) throw_system_error(format_text("cannot create a process for program={}", options.executable_path));
   if (context.error_number == 0) return pid;
   ::waitpid(pid, nullptr, 0);

@@ -3,6 +3,7 @@
 import contextlib
 import getpass
 import os
+import pwd
 import shutil
 import socket
 import subprocess
@@ -54,6 +55,8 @@ def is_listening(port: int) -> bool:
 def run_sshd(directory: Path) -> Iterator[str]:
     """Yields an ssh command that reaches the server under every host name except 127.0.0.99, which refuses."""
     sshd = find_daemon("sshd")
+    if Path(pwd.getpwuid(os.geteuid()).pw_shell).name in ("nologin", "false"):
+        pytest.skip("sshd cannot run commands for a user without a login shell")
     if os.geteuid() == 0:
         Path("/run/sshd").mkdir(exist_ok=True)
     for name in ("host_key", "user_key"):
