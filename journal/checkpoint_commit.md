@@ -56,6 +56,11 @@ directory without a record, which proves that it was never confirmed. Otherwise 
   deferred to the first restore or save, so a mistyped program name loses nothing.
 - A crash during a save that filled the disk left no space for the next attempt record. Recovery now deletes temporary
   files before its first write.
+- Spares can outlive every node: a one-node job with two spares lost its disk and silently started again from step 0.
+  Node 0 now floods each confirmed version to the spares, and the restart refuses. The flood is not awaited, so it
+  narrows this case, which P6 does not cover, to the moments after a confirmation.
+- The storage tree has edges that neither the heartbeat overlay nor the data links have. A cut of one hung a save without
+  a verdict, so membership now monitors the storage links too.
 
 ## Simulation
 

@@ -84,8 +84,7 @@ class Agent : public MembershipHost {
   }
 
   void deliver_notice(ByteView notice) override {
-    post_attempt_command(
-        [this, bytes = Bytes(notice.begin(), notice.end())] { attempt_ ? attempt_->handle_notice(bytes) : void(); });
+    post_attempt_command([this, value = decode<Notice>(notice)] { handle_notice(value); });
   }
 
   void end_job(const JobOutcome& outcome, bool is_reporter) override {
@@ -101,6 +100,14 @@ class Agent : public MembershipHost {
 
   void post_attempt_command(std::function<void()> command) {
     loop_.post([this, command = std::move(command)] { outcome_ ? void() : command(); });
+  }
+
+  void handle_notice(const Notice& notice) {
+    if (const auto* cause = std::get_if<StopCause>(&notice)) {
+      if (attempt_) attempt_->handle_remote_exit(*cause);
+    } else if (checkpoint_service_) {
+      checkpoint_service_->record_confirmed_version(std::get<ConfirmedVersion>(notice));
+    }
   }
 
   void create_attempt(const Roster& roster, int node_index) {
@@ -119,7 +126,7 @@ class Agent : public MembershipHost {
   CheckpointService::Handlers create_checkpoint_handlers() {
     return {[this](const AttemptPreparation& preparation) { attempt_->handle_storage_prepared(preparation); },
             [this](int index, const ControlMessage& message) { attempt_->get_ranks().send_message(index, message); },
-            [this](const CheckpointSummary&) { attempt_->handle_checkpoint_confirmed(); }};
+            [this](const CheckpointSummary& checkpoint) { attempt_->handle_checkpoint_confirmed(checkpoint); }};
   }
 
   void handle_mesh_message(ByteView message) {

@@ -32,7 +32,8 @@ Attempt::Attempt(const AgentContext& agent, Roster roster, int node_index)
       links_(create_link_config(agent.listener, roster_, node_index)),
       segment_(NodeSegment::create(create_node_configuration(agent.job, links_))),
       early_exit_detector_(
-          agent.loop, segment_, [this](const StopCause& cause) { agent_.membership.broadcast_notice(encode(cause)); },
+          agent.loop, segment_,
+          [this](const StopCause& cause) { agent_.membership.broadcast_notice(encode(Notice(cause))); },
           [this](const StopCause& cause) { agent_.membership.report_cause(cause); }),
       ranks_(agent.loop, agent.job, roster_, segment_, agent.processes, create_rank_handlers()),
       deadlock_service_(agent.loop, segment_, links_, create_deadlock_handlers()) {
@@ -72,19 +73,30 @@ void Attempt::stop(const StopCause& cause) {
   ranks_.stop_ranks(cause);
 }
 
-void Attempt::handle_notice(ByteView notice) { early_exit_detector_.handle_remote_exit(decode<StopCause>(notice)); }
-
 std::vector<int> Attempt::list_linked_nodes() const {
   if (!router_) return {};
-  std::vector<int> nodes;
-  std::ranges::set_union(router_->list_linked_nodes(), deadlock_service_.list_linked_nodes(),
-                         std::back_inserter(nodes));
-  return nodes;
+  std::set<int> nodes;
+  if (agent_.checkpoint_service != nullptr) nodes = agent_.checkpoint_service->get_linked_nodes();
+  std::ranges::copy(router_->list_linked_nodes(), std::inserter(nodes, nodes.end()));
+  std::ranges::copy(deadlock_service_.list_linked_nodes(), std::inserter(nodes, nodes.end()));
+  return {nodes.begin(), nodes.end()};
 }
 
 void Attempt::handle_storage_prepared(const AttemptPreparation& preparation) {
+  if (preparation.checkpoint) announce_checkpoint(*preparation.checkpoint);
   if (preparation.error.empty()) return ranks_.start_ranks();
   agent_.membership.report_cause({StopKind::kInterrupt, 1, preparation.error});
+}
+
+void Attempt::handle_checkpoint_confirmed(const CheckpointSummary& checkpoint) {
+  has_new_checkpoint_ = true;
+  announce_checkpoint(checkpoint);
+}
+
+// Spares can outlive every node that knows the checkpoint, and must not then start from an older one or from none.
+void Attempt::announce_checkpoint(const CheckpointSummary& checkpoint) const {
+  if (links_.node_index != 0 || agent_.job.spare_count == 0) return;
+  agent_.membership.broadcast_notice(encode(Notice(checkpoint.version)));
 }
 
 void Attempt::handle_rank_message(int local_index, ControlMessage message) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <optional>
+#include <variant>
 
 #include "agent/checkpoint_service.h"
 #include "agent/data_router.h"
@@ -24,6 +25,11 @@ struct AgentContext {
   std::function<void(const std::string&)> print_diagnostic;
 };
 
+// The version of a checkpoint that was confirmed or resumed from.
+using ConfirmedVersion = std::uint64_t;
+// What an attempt broadcasts to all agents, spares included. The cause is that of a rank that has exited early.
+using Notice = std::variant<StopCause, ConfirmedVersion>;
+
 class Attempt {
  public:
   // Prepares storage, then starts the ranks. Throws Error if the node lacks a resource.
@@ -31,17 +37,18 @@ class Attempt {
   ~Attempt();
 
   void stop(const StopCause& cause);
-  void handle_notice(ByteView notice);
+  void handle_remote_exit(const StopCause& cause) { early_exit_detector_.handle_remote_exit(cause); }
   std::vector<int> list_linked_nodes() const;
   RankSupervisor& get_ranks() { return ranks_; }
 
   void handle_storage_prepared(const AttemptPreparation& preparation);
-  void handle_checkpoint_confirmed() { has_new_checkpoint_ = true; }
+  void handle_checkpoint_confirmed(const CheckpointSummary& checkpoint);
 
  private:
   RankSupervisor::Handlers create_rank_handlers();
   DeadlockService::Handlers create_deadlock_handlers();
   void handle_rank_message(int local_index, ControlMessage message);
+  void announce_checkpoint(const CheckpointSummary& checkpoint) const;
   void end_storage_attempt() const;
 
   AgentContext agent_;

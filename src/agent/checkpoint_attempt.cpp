@@ -39,6 +39,7 @@ void CheckpointAttempt::apply_pending_discards() {
 }
 
 void CheckpointAttempt::send_message(int node_index, ByteView header, ByteView payload) {
+  if (linked_nodes_.insert(node_index).second) handlers_.on_linked(node_index);
   links_->send(node_index, header, payload);
   links_->flush();
 }

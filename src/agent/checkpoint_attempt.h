@@ -17,6 +17,7 @@ class CheckpointAttempt final : private storage::Network, private storage::Sched
     std::function<void(const AttemptPreparation&)> on_prepared;
     std::function<void(int local_index, ControlMessage message)> on_reply;
     std::function<void(const CheckpointSummary&)> on_confirmed;
+    std::function<void(int node_index)> on_linked;  // at the first message to that node
   };
 
   // Starts the recovery. `local_failure` refuses the attempt on every node.
@@ -52,6 +53,7 @@ class CheckpointAttempt final : private storage::Network, private storage::Sched
   storage::PosixDisk disk_;
   storage::StorageNode node_;
   std::optional<LinkSet> links_;
+  std::set<int> linked_nodes_;
   std::map<int, Submission> submissions_;  // of the current save, by local index
 };
 

@@ -32,17 +32,21 @@ class CheckpointService::Implementation {
     thread_.join();
   }
 
-  void prepare_attempt(LinkSetConfig links, const Placement& placement, std::uint64_t confirmed_version) {
+  void prepare_attempt(LinkSetConfig links, const Placement& placement) {
     links.channel.plane = Plane::kStorage;
     const storage::NodeOptions options{directory_,       mode_,    links.channel.job_id, links.channel.epoch,
                                        links.node_index, placement};
     attempt_lifetime_ = std::make_shared<bool>();
-    storage_loop_.post(
-        [this, links = std::move(links), options, confirmed_version, handlers = create_attempt_handlers()] {
-          attempt_.reset();
-          memory_.confirmed_version = std::max(memory_.confirmed_version, confirmed_version);
-          attempt_.emplace(storage_loop_, links, options, memory_, lock_directory(options), handlers);
-        });
+    linked_nodes_.clear();
+    storage_loop_.post([this, links = std::move(links), options, handlers = create_attempt_handlers()] {
+      attempt_.reset();
+
+      attempt_.emplace(storage_loop_, links, options, memory_, lock_directory(options), handlers);
+    });
+  }
+
+  void record_confirmed_version(std::uint64_t version) {
+    storage_loop_.post([this, version] { memory_.confirmed_version = std::max(memory_.confirmed_version, version); });
   }
 
   void end_attempt() {
@@ -56,7 +60,7 @@ class CheckpointService::Implementation {
     });
   }
 
-  const std::optional<CheckpointSummary>& get_last_confirmed() const { return last_confirmed_; }
+  const std::set<int>& get_linked_nodes() const { return linked_nodes_; }
 
  private:
   // With SIGXFSZ blocked, a file size limit fails the write instead of killing the agent.
@@ -86,30 +90,22 @@ class CheckpointService::Implementation {
         if (!lifetime.expired()) task();
       });
     };
-    return {.on_prepared =
-                [this, post](const AttemptPreparation& preparation) {
-                  post([this, preparation] { report_preparation(preparation); });
-                },
-            .on_reply =
-                [this, post](int local_index, ControlMessage message) {
-                  post([this, local_index, reply = std::make_shared<ControlMessage>(std::move(message))] {
-                    handlers_.on_reply(local_index, *reply);
-                  });
-                },
-            .on_confirmed =
-                [this, post](const CheckpointSummary& summary) {
-                  post([this, summary] { report_confirmation(summary); });
-                }};
-  }
-
-  void report_preparation(const AttemptPreparation& preparation) {
-    if (preparation.checkpoint) last_confirmed_ = preparation.checkpoint;
-    handlers_.on_prepared(preparation);
-  }
-
-  void report_confirmation(const CheckpointSummary& summary) {
-    last_confirmed_ = summary;
-    if (handlers_.on_confirmed) handlers_.on_confirmed(summary);
+    return {
+        .on_prepared =
+            [this, post](const AttemptPreparation& preparation) {
+              post([this, preparation] { handlers_.on_prepared(preparation); });
+            },
+        .on_reply =
+            [this, post](int local_index, ControlMessage message) {
+              post([this, local_index, reply = std::make_shared<ControlMessage>(std::move(message))] {
+                handlers_.on_reply(local_index, *reply);
+              });
+            },
+        .on_confirmed =
+            [this, post](const CheckpointSummary& summary) {
+              post([this, summary] { handlers_.on_confirmed(summary); });
+            },
+        .on_linked = [this, post](int node_index) { post([this, node_index] { linked_nodes_.insert(node_index); }); }};
   }
 
   EventLoop& control_loop_;
@@ -120,7 +116,7 @@ class CheckpointService::Implementation {
   // Used by the control thread only.
   Handlers handlers_;
   std::shared_ptr<bool> attempt_lifetime_;
-  std::optional<CheckpointSummary> last_confirmed_;
+  std::set<int> linked_nodes_;
 
   // Used by the storage thread only.
   storage::JobMemory memory_;
@@ -136,9 +132,12 @@ CheckpointService::CheckpointService(EventLoop& control_loop, const std::string&
 
 CheckpointService::~CheckpointService() = default;
 
-void CheckpointService::prepare_attempt(LinkSetConfig links, const Placement& placement,
-                                        std::uint64_t confirmed_version) {
-  implementation_->prepare_attempt(std::move(links), placement, confirmed_version);
+void CheckpointService::prepare_attempt(LinkSetConfig links, const Placement& placement) {
+  implementation_->prepare_attempt(std::move(links), placement);
+}
+
+void CheckpointService::record_confirmed_version(std::uint64_t version) {
+  implementation_->record_confirmed_version(version);
 }
 
 void CheckpointService::handle_rank_message(int local_index, ControlMessage message) {
@@ -154,8 +153,6 @@ void CheckpointService::handle_job_success() {
   implementation_->post_to_attempt([](CheckpointAttempt& attempt) { attempt.apply_pending_discards(); });
 }
 
-std::optional<CheckpointSummary> CheckpointService::get_last_confirmed() const {
-  return implementation_->get_last_confirmed();
-}
+const std::set<int>& CheckpointService::get_linked_nodes() const { return implementation_->get_linked_nodes(); }
 
 }  // namespace libra

@@ -7,6 +7,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "base/placement.h"
@@ -38,7 +39,7 @@ class CheckpointService {
     std::function<void(const AttemptPreparation&)> on_prepared;
     // Send `message` to the rank with this local index, with its attachment if it has one, then notify that rank.
     std::function<void(int local_index, const ControlMessage& message)> on_reply;
-    // Optional. Runs before the replies that confirm the save.
+    // Runs before the replies that confirm the save.
     std::function<void(const CheckpointSummary&)> on_confirmed;
   };
 
@@ -52,9 +53,10 @@ class CheckpointService {
   // links.channel.job_id must be the same in all attempts of one job and differ between jobs, even those with the same
   // key file: it tells a restart, which keeps the shards, from the creation of a job, where the mode applies. The first
   // attempt therefore also makes the job-wide decision to refuse the directory. The plane is set here.
-  // `confirmed_version` is the highest version that any agent is known to have confirmed, or 0; an older checkpoint is
-  // refused. The service adds what it has confirmed itself.
-  void prepare_attempt(LinkSetConfig links, const Placement& placement, std::uint64_t confirmed_version = 0);
+  void prepare_attempt(LinkSetConfig links, const Placement& placement);
+
+  // Takes a version that another agent has confirmed. Later attempts refuse to start from an older checkpoint.
+  void record_confirmed_version(std::uint64_t version);
 
   // Takes a ControlService::kCheckpoint message from a rank of the current attempt.
   void handle_rank_message(int local_index, ControlMessage message);
@@ -66,8 +68,8 @@ class CheckpointService {
   // or restore, or else here, so that a program that fails to start loses no checkpoint.
   void handle_job_success();
 
-  // The latest checkpoint that this agent has confirmed or resumed from.
-  std::optional<CheckpointSummary> get_last_confirmed() const;
+  // The nodes that the current attempt has sent storage messages to.
+  const std::set<int>& get_linked_nodes() const;
 
  private:
   class Implementation;

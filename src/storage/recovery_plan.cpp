@@ -84,12 +84,16 @@ void select_checkpoint(const SeriesInventory& series, RecoveryPlan& plan) {
   plan.attempt.generation = series.max_generation;
 }
 
+[[noreturn]] void throw_checkpoint_lost(const NodeOptions& options) {
+  throw_error(ErrorClass::kIo, "cannot resume: no node has the last confirmed checkpoint in {}; ranks 0-{} are missing",
+              options.directory, options.placement.get_rank_count() - 1);
+}
+
 void check_is_latest(const RecoveryPlan& plan, Version confirmed_version, const NodeOptions& options) {
   const bool is_resumed_job = plan.attempt.series != options.job_id;
   if (plan.checkpoint ? plan.checkpoint->version >= confirmed_version : confirmed_version == 0 && !is_resumed_job)
     return;
-  throw_error(ErrorClass::kIo, "cannot resume: no node has the last confirmed checkpoint in {}; ranks 0-{} are missing",
-              options.directory, options.placement.get_rank_count() - 1);
+  throw_checkpoint_lost(options);
 }
 
 }  // namespace
@@ -107,6 +111,8 @@ RecoveryPlan create_recovery_plan(const Survey& survey, const NodeOptions& optio
   RecoveryPlan plan{{.job_id = options.job_id, .discarded_series = inventory.list_discarded_series()}};
   if (const std::optional<SeriesId> id = find_series_of_job(inventory, options.job_id)) {
     plan_restart(survey, *id, plan);
+  } else if (survey.confirmed_version != 0) {
+    throw_checkpoint_lost(options);
   } else {
     plan_new_job(survey, options, plan);
   }

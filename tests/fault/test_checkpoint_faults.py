@@ -14,6 +14,8 @@ import pytest
 
 from support.checkpoint_client import corrupt_file
 from support.join_mode import create_join_options
+from support.namespaces import NamespaceNetwork, find_namespace_obstacle, get_host_address
+from support.paths import get_tool_path
 from support.waiting import wait_until
 
 ERR_NO_SPACE = 41
@@ -162,12 +164,46 @@ def test_restarts_after_rank_crashes_during_saves(client):
 
 
 def test_a_spare_replaces_node_0_and_its_disk(client):
-    job = client.start_script("files restore save=1 sleep", "--spare-nodes", 1)
+    job = client.start_script("files restore save=1 sleep", "--spare-nodes", 1, "--grace-period", 1)
     job.wait_for_output("save 1 ok", client.rank_count)
     shutil.rmtree(client.directory / "node-0")
     os.kill(job.find_rank(0).parent_pid, signal.SIGKILL)
     job.wait_for_output("restore 1 intact", client.rank_count)
     assert len(client.find_files(0, "checkpoint-1-1/rank-*")) == 3
+
+
+def test_a_spare_refuses_to_start_afresh_after_the_only_disk_is_lost(client):
+    client.node_count = 1
+    job = client.start_script("restore save=1 sleep", "--spare-nodes", 2)
+    job.wait_for_output("save 1 ok", client.rank_count)
+    time.sleep(1)  # Agents connect to their overlay neighbors with the first heartbeat.
+    shutil.rmtree(client.directory / "node-0")
+    os.kill(job.find_rank(0).parent_pid, signal.SIGKILL)
+    result = job.wait(timeout_s=60)
+    assert result.exit_status != 0 and "ranks 0-4 are missing" in result.stderr
+    assert result.stdout.count("restore none") == client.rank_count
+
+
+def test_a_cut_of_a_link_that_only_storage_uses_is_a_failure(client, runner, key_file):
+    """Of 12 nodes, 0 and 5 are adjacent in the storage tree but not in the overlay, and these ranks send nothing."""
+    if obstacle := find_namespace_obstacle():
+        pytest.skip(obstacle)
+    network = NamespaceNetwork(runner, 12)
+    jobs = [
+        runner.start_command(
+            *network.create_prefix(pid),
+            get_tool_path("mpiexec"),
+            *create_join_options(12, host, f"{get_host_address(0)}:7000", key_file),
+            *("-n", 12, "--checkpoint-dir", client.directory, "--max-restarts", 0),
+            *("--failure-timeout", 3, "--grace-period", 1),
+            *client.create_program_arguments("check-files=0 sleep"),
+        )
+        for host, pid in enumerate(network.host_pids)
+    ]
+    for job in jobs:
+        job.wait_for_output("no files")
+    network.cut_one_way([0], [5])
+    assert "nodes 0,5 (host0, host5) unreachable" in jobs[1].wait(timeout_s=30).stderr
 
 
 def test_hosts_need_no_shared_file_system(client, runner, tmp_path, key_file, rendezvous):
