@@ -29,14 +29,3 @@ other. Two cases need more.
   without bound and need a collective per communicator, freed ones included. Instead one member of a call adds
   -(m - 1) times its hash to a per-process sum and the others add it once, so one allreduce over the world checks all
   communicators.
-
-## The stage inside a node
-
-It uses the point-to-point engine's shared-memory messages, so mismatch checks, wake-ups and the deadlock detector's packet
-counts apply to it unchanged. The price is the engine's work per message. Under callgrind, with 32 engines in one process,
-an 8-byte allreduce executes about 20,000 instructions per rank for its 10 sends and 10 receives, and about three quarters
-of them are in the engine and the transport.
-
-Not built: slots in the node segment that each rank writes once and all ranks read. They would remove the matching and one
-of the two stages. They need slots per communicator, and a way for the deadlock detector to see a contribution that is
-written but not yet read. The radices and the size thresholds come from cost estimates, except radix 8 between nodes.
