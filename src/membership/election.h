@@ -1,8 +1,9 @@
 // Chooses which member coordinates. It aims at one coordinator per side of a partition, and guarantees at least one.
 //
-// A member that needs a coordinator asks the lowest member index that has not exited. If no poll follows, it takes
-// over after a random delay. The delay's density grows exponentially, so that of n members only O(1) start before the
-// first one's poll arrives. Of two coordinators that hear each other, the lower index continues.
+// A member that needs a coordinator asks the lowest member index that has not exited. If no poll follows and it has
+// lost its lower neighbors, it takes over after a random delay. The delay's density grows exponentially, so that of n
+// members only O(1) start before the first one's poll arrives. Of two coordinators that hear each other, the lower
+// index continues.
 #pragma once
 
 #include <cmath>
@@ -28,8 +29,8 @@ class Election {
   }
 
   // Call once per tick. Returns whether this member should start to coordinate.
-  bool check_takeover(bool needs_coordinator) {
-    if (!needs_coordinator || find_coordinator()) {
+  bool check_takeover(bool is_candidate) {
+    if (!is_candidate) {
       takeover_time_.reset();
       return false;
     }

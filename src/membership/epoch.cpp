@@ -1,5 +1,7 @@
 #include "membership/epoch.h"
 
+#include <algorithm>
+
 #include "membership/overlay.h"
 #include "membership/report.h"
 
@@ -7,6 +9,9 @@ namespace libra::membership {
 namespace {
 
 constexpr Duration kInvitationInterval = std::chrono::seconds(1);
+// In units of the failure timeout.
+constexpr double kSuspicionSilence = 0.5;
+constexpr double kUnattendedSilence = 1.5;
 
 }  // namespace
 
@@ -28,7 +33,7 @@ void Epoch::handle_tick() {
   monitor_.send_heartbeats(gossip_.compute_digest());
   coordinator_.handle_tick();
   const bool lacks_coordinator = needs_coordinator() && !coordinator_.is_active() && !election_.find_coordinator();
-  if (election_.check_takeover(lacks_coordinator)) {
+  if (election_.check_takeover(lacks_coordinator && may_take_over())) {
     coordinator_.begin_term();
   } else if (lacks_coordinator) {
     send_status(choose_coordinator());
@@ -85,8 +90,7 @@ void Epoch::merge_stop_state(const StopState& stop_state) {
 std::vector<Member> Epoch::list_live_neighbors() const {
   std::vector<Member> members;
   for (const int neighbor : neighbors_) {
-    if (monitor_.has_timed_out(neighbor) || get_stop_state().exited_members.contains(neighbor)) continue;
-    members.push_back(view_.get_member(neighbor));
+    if (!is_neighbor_silent(neighbor, 1)) members.push_back(view_.get_member(neighbor));
   }
   return members;
 }
@@ -115,7 +119,23 @@ void Epoch::handle_status(int sender_index, Status status) {
 
 bool Epoch::needs_coordinator() const {
   const bool detects_failures = view_.is_node(index_) && context_.options.failure_timeout > Duration::zero();
-  return get_stop_state().cause || result_ || (detects_failures && monitor_.suspects_node());
+  return get_stop_state().cause || result_ ||
+         (detects_failures && monitor_.get_longest_relative_node_silence() >= kSuspicionSilence);
+}
+
+// Each side of a partition has a lowest member, which hears no lower neighbor. Other members do not take over from a
+// coordinator that is merely slow: their polls would add O(members^2) connections to an overloaded job.
+bool Epoch::may_take_over() const {
+  const auto precedes_this = [&](int neighbor) {
+    return neighbor < index_ && !is_neighbor_silent(neighbor, kSuspicionSilence);
+  };
+  return std::ranges::none_of(neighbors_, precedes_this) ||
+         monitor_.get_longest_relative_node_silence() >= kUnattendedSilence;
+}
+
+bool Epoch::is_neighbor_silent(int neighbor, double relative_silence) const {
+  return get_stop_state().exited_members.contains(neighbor) ||
+         monitor_.get_relative_silence(neighbor) >= relative_silence;
 }
 
 int Epoch::choose_coordinator() const {

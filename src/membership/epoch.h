@@ -34,6 +34,8 @@ class Epoch {
   void handle_poll(int sender_index, const Poll& poll);
   void handle_status(int sender_index, Status status);
   bool needs_coordinator() const;
+  bool may_take_over() const;
+  bool is_neighbor_silent(int neighbor, double relative_silence) const;
   int choose_coordinator() const;
   void send_status(int recipient_index);
   JoinReply create_join_reply() const;

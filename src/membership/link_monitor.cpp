@@ -46,15 +46,16 @@ std::map<int, double> LinkMonitor::list_silences_s() const {
   return silences_s;
 }
 
-bool LinkMonitor::suspects_node() const {
-  const double threshold_s = convert_to_seconds(context_.get_silence_limit() / 2);
-  return std::ranges::any_of(links_, [&](const auto& entry) {
-    return view_.is_node(entry.first) && get_silence_s(entry.second) >= threshold_s;
-  });
+double LinkMonitor::get_relative_silence(int member_index) const {
+  return get_silence_s(links_.at(member_index)) / convert_to_seconds(context_.get_silence_limit());
 }
 
-bool LinkMonitor::has_timed_out(int member_index) const {
-  return get_silence_s(links_.at(member_index)) >= convert_to_seconds(context_.get_silence_limit());
+double LinkMonitor::get_longest_relative_node_silence() const {
+  double longest_silence = 0;
+  for (const auto& [index, link] : links_) {
+    if (view_.is_node(index)) longest_silence = std::max(longest_silence, get_relative_silence(index));
+  }
+  return longest_silence;
 }
 
 Duration LinkMonitor::get_isolation() const { return context_.get_elapsed(heard_time_); }

@@ -17,10 +17,9 @@ class LinkMonitor {
 
   // The links that have been silent for a quarter of the failure timeout or longer, by member index.
   std::map<int, double> list_silences_s() const;
-  // Whether a link to a node has been silent for half of the failure timeout.
-  bool suspects_node() const;
-  // Whether the link to `member_index` has been silent for the failure timeout.
-  bool has_timed_out(int member_index) const;
+  // Durations are in units of the failure timeout.
+  double get_relative_silence(int member_index) const;
+  double get_longest_relative_node_silence() const;
   // The time since any peer was last heard.
   Duration get_isolation() const;
 

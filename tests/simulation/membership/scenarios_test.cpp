@@ -250,6 +250,22 @@ TEST_F(Scenario, AShortCutAtTheEndDoesNotChangeTheOutcome) {
   }
 }
 
+TEST_F(Scenario, NoAgentTakesOverFromASlowCoordinator) {
+  Cluster& cluster = start_job({.node_count = 200, .work_time = 3s});
+  cluster.scheduler.run_until([&] { return cluster.has_completed_attempt(); }, 2s);
+  cluster.get_agent(0).pause(4s);
+  for (SimulatedAgent& agent : cluster.agents) agent.sent_message_count = 0;
+  expect_success(1);
+  for (int host = 1; host < 200; ++host) EXPECT_LT(cluster.get_agent(host).sent_message_count, 200) << "host " << host;
+}
+
+TEST_F(Scenario, ACutIsNamedEvenIfNeitherEndReachesNode0) {
+  Cluster& cluster = start_job({.node_count = 20, .max_restarts = 0});
+  cluster.cut_between({6, 7}, {0, 6, 7}, kForever);
+  cluster.run_to_end();
+  for (int host = 0; host < 20; ++host) expect_error(host, "ranks 48-63 failed: nodes 6-7 .*", 30s);
+}
+
 TEST_F(Scenario, AFailureTimeoutOfZeroDisablesVerdicts) {
   start_job({.failure_timeout = 0s}).get_agent(1).pause(10min);
   expect_success(1);
