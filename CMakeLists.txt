@@ -6,6 +6,7 @@ set(LIBRA_SANITIZERS "" CACHE STRING "Value of -fsanitize=, such as address,unde
 
 include(cmake/compiler_options.cmake)
 include(cmake/dependencies.cmake)
+include(cmake/fortran.cmake)
 include(cmake/targets.cmake)
 
 libra_add_subdirectories(src)

@@ -16,7 +16,7 @@ set(CMAKE_BUILD_RPATH_USE_ORIGIN ON)
 set(CMAKE_LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib)
 
 # Fused multiply-add would make floating-point results depend on the processor.
-add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -ffp-contract=off)
+add_compile_options(-Wall -Wextra $<$<COMPILE_LANGUAGE:C,CXX>:-Wno-missing-field-initializers> -ffp-contract=off)
 
 if(LIBRA_SANITIZERS)
   add_compile_options(-fsanitize=${LIBRA_SANITIZERS} -fno-sanitize-recover=all -fno-omit-frame-pointer -g1)

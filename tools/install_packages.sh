@@ -5,9 +5,9 @@ set -eu
 
 list_packages() {
   case $1 in
-    build) echo g++ cmake ninja-build python3 python3-jinja2 libcli11-dev libfmt-dev libxxhash-dev libsodium-dev nlohmann-json3-dev \
+    build) echo g++ gfortran cmake ninja-build python3 python3-jinja2 libcli11-dev libfmt-dev libxxhash-dev libsodium-dev nlohmann-json3-dev \
       libpng-dev zlib1g-dev robin-map-dev ;;
-    test) echo gfortran libgtest-dev libgmock-dev librapidcheck-dev libbenchmark-dev python3-pytest \
+    test) echo libgtest-dev libgmock-dev librapidcheck-dev libbenchmark-dev python3-pytest \
       python3-pytest-xdist iproute2 nftables ;;
     # Debian starts a system-wide sshd with these, so `make test` leaves them out and skips their tests.
     launchers) echo openssh-client openssh-server slurmctld slurmd slurm-client munge ;;

@@ -2,11 +2,16 @@ set(generator_directory ${PROJECT_SOURCE_DIR}/tools/bindgen)
 file(GLOB generator_files CONFIGURE_DEPENDS ${generator_directory}/*.py ${generator_directory}/templates/*)
 file(GLOB api_files CONFIGURE_DEPENDS api/*.api)
 list(TRANSFORM api_files REPLACE ".*/(.*)\\.api$" "${PROJECT_BINARY_DIR}/generated/\\1.cpp" OUTPUT_VARIABLE entry_points)
-set(headers ${PROJECT_BINARY_DIR}/include/mpi.h ${PROJECT_BINARY_DIR}/include/mpix.h)
+list(TRANSFORM entry_points REPLACE "\\.cpp$" _fortran.cpp OUTPUT_VARIABLE fortran_entry_points)
+list(APPEND entry_points ${fortran_entry_points})
+set(headers ${PROJECT_BINARY_DIR}/include/mpi.h ${PROJECT_BINARY_DIR}/include/mpix.h ${PROJECT_BINARY_DIR}/include/mpif.h)
+set(fortran_modules libra_mpi_types libra_mpi_callbacks mpi mpi_f08 mpix)
+list(TRANSFORM fortran_modules REPLACE .+ ${PROJECT_BINARY_DIR}/generated/\\0.f90)
+set(LIBRA_FORTRAN_MODULES ${fortran_modules} PARENT_SCOPE)
 set(function_list ${PROJECT_BINARY_DIR}/generated/functions.md)
 
 add_custom_command(
-  OUTPUT ${entry_points} ${headers} ${function_list}
+  OUTPUT ${entry_points} ${headers} ${fortran_modules} ${function_list}
   COMMAND Python3::Interpreter -B -m bindgen ${CMAKE_CURRENT_SOURCE_DIR}/api ${PROJECT_BINARY_DIR}
   WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}/tools
   DEPENDS ${generator_files} ${api_files} api/constants.txt
@@ -15,12 +20,12 @@ add_custom_target(generated_bindings DEPENDS ${headers})
 add_custom_target(update_function_list COMMAND ${CMAKE_COMMAND} -E copy ${function_list} ${PROJECT_SOURCE_DIR}/docs/)
 add_dependencies(update_function_list generated_bindings)
 
-file(GLOB sources CONFIGURE_DEPENDS *.cpp glue/*.cpp)
+file(GLOB sources CONFIGURE_DEPENDS *.cpp fortran/*.cpp glue/*.cpp)
 add_library(mpi_abi SHARED ${sources} ${entry_points})
 add_dependencies(mpi_abi generated_bindings)
 target_include_directories(mpi_abi PUBLIC ${PROJECT_BINARY_DIR}/include)
 target_compile_definitions(mpi_abi PRIVATE LIBRA_VERSION="${PROJECT_VERSION}")
 target_link_libraries(mpi_abi PRIVATE libra_construction libra_runtime)
 target_link_options(mpi_abi PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map LINKER:-z,defs
-                                    LINKER:-z,nodelete)
+                                    LINKER:-z,nodelete LINKER:-Bsymbolic-functions)
 set_target_properties(mpi_abi PROPERTIES SOVERSION 1 LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)

@@ -21,12 +21,32 @@ Permanent<std::map<int, AttributeKey<Handle>*>> keys_by_id;
 
 template <typename Handle>
 int AttributeKey<Handle>::create_id(CopyFunction* copy_function, DeleteFunction* delete_function, void* extra_state) {
+  const auto copy_value = [=](Handle original, int id, const AttributeValue& value) -> std::optional<AttributeValue> {
+    if (copy_function == nullptr) return std::nullopt;
+    // MPI_TYPE_DUP_FN has the same value.
+    if (reinterpret_cast<void*>(copy_function) == reinterpret_cast<void*>(MPI_COMM_DUP_FN)) return value;
+    void* copy = nullptr;
+    int is_copied = 0;
+    check_callback_result(copy_function(original, id, extra_state, value.get_pointer(), &copy, &is_copied),
+                          "attribute copy");
+    if (is_copied == 0) return std::nullopt;
+    // The address of an integer that Fortran set is valid only as long as its value.
+    return copy == value.get_pointer() ? value : copy;
+  };
+  const auto delete_value = [=](Handle object, int id, const AttributeValue& value) {
+    if (delete_function == nullptr) return;
+    check_callback_result(delete_function(object, id, value.get_pointer(), extra_state), "attribute delete");
+  };
+  return register_callbacks(copy_value, delete_value);
+}
+
+template <typename Handle>
+int AttributeKey<Handle>::register_callbacks(CopyCallback copy_callback, DeleteCallback delete_callback) {
   if (last_key_id == INT_MAX) throw_error(ErrorClass::kNoMemory, "the program has used all {} attribute keys", INT_MAX);
   Ref<AttributeKey> key(new AttributeKey);
   key->id_ = ++last_key_id;
-  key->copy_function_ = copy_function;
-  key->delete_function_ = delete_function;
-  key->extra_state_ = extra_state;
+  key->copy_callback_ = std::move(copy_callback);
+  key->delete_callback_ = std::move(delete_callback);
   (*keys_by_id<Handle>)[key->id_] = key.get();
   return key.release()->id_;
 }
@@ -53,33 +73,16 @@ AttributeKey<Handle>::~AttributeKey() {
 }
 
 template <typename Handle>
-std::optional<void*> AttributeKey<Handle>::copy_value(Handle original, void* value) const {
-  if (copy_function_ == nullptr) return std::nullopt;
-  // MPI_TYPE_DUP_FN has the same value.
-  if (reinterpret_cast<void*>(copy_function_) == reinterpret_cast<void*>(MPI_COMM_DUP_FN)) return value;
-  void* copy = nullptr;
-  int is_copied = 0;
-  check_callback_result(copy_function_(original, id_, extra_state_, value, &copy, &is_copied), "attribute copy");
-  return is_copied != 0 ? std::optional(copy) : std::nullopt;
-}
-
-template <typename Handle>
-void AttributeKey<Handle>::delete_value(Handle object, void* value) const {
-  if (delete_function_ == nullptr) return;
-  check_callback_result(delete_function_(object, id_, value, extra_state_), "attribute delete");
-}
-
-template <typename Handle>
-std::optional<void*> AttributeList<Handle>::find_value(int key_id) const {
+std::optional<AttributeValue> AttributeList<Handle>::find_value(int key_id) const {
   const auto attribute = std::ranges::find(attributes_, Ref(&AttributeKey<Handle>::get_by_id(key_id)), &Attribute::key);
   return attribute != attributes_.end() ? std::optional(attribute->value) : std::nullopt;
 }
 
 template <typename Handle>
-void AttributeList<Handle>::set_value(Handle object, int key_id, void* value) {
+void AttributeList<Handle>::set_value(Handle object, int key_id, AttributeValue value) {
   const Ref key(&AttributeKey<Handle>::get_by_id(key_id));
   delete_value(object, key_id);
-  attributes_.push_back({key, value});
+  attributes_.push_back({key, std::move(value)});
 }
 
 template <typename Handle>

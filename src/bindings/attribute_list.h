@@ -1,10 +1,12 @@
 // Attribute keys and the attributes of one object. Handle is MPI_Comm or MPI_Datatype.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <vector>
 
 #include "base/ref.h"
+#include "bindings/attribute_value.h"
 
 namespace libra::bindings {
 
@@ -14,8 +16,12 @@ class AttributeKey final : public RefCounted {
  public:
   using CopyFunction = int(Handle, int, void*, void*, void*, int*);
   using DeleteFunction = int(Handle, int, void*, void*);
+  // The callbacks of any language. They get the key's id, and throw if they fail.
+  using CopyCallback = std::function<std::optional<AttributeValue>(Handle, int, const AttributeValue&)>;
+  using DeleteCallback = std::function<void(Handle, int, const AttributeValue&)>;
 
   // Each returns the program's new value of the id.
+  static int register_callbacks(CopyCallback copy_callback, DeleteCallback delete_callback);
   static int create_id(CopyFunction* copy_function, DeleteFunction* delete_function, void* extra_state);
   static int free_id(int id);
   static AttributeKey& get_by_id(int id);
@@ -23,16 +29,17 @@ class AttributeKey final : public RefCounted {
   ~AttributeKey() override;
 
   // Returns the value for a duplicate of `original`, or nothing if it gets no attribute.
-  std::optional<void*> copy_value(Handle original, void* value) const;
-  void delete_value(Handle object, void* value) const;
+  std::optional<AttributeValue> copy_value(Handle original, const AttributeValue& value) const {
+    return copy_callback_(original, id_, value);
+  }
+  void delete_value(Handle object, const AttributeValue& value) const { delete_callback_(object, id_, value); }
 
  private:
   AttributeKey() = default;
 
   int id_ = 0;
-  CopyFunction* copy_function_ = nullptr;
-  DeleteFunction* delete_function_ = nullptr;
-  void* extra_state_ = nullptr;
+  CopyCallback copy_callback_;
+  DeleteCallback delete_callback_;
   bool is_freed_ = false;
 };
 
@@ -40,8 +47,8 @@ class AttributeKey final : public RefCounted {
 template <typename Handle>
 class AttributeList {
  public:
-  std::optional<void*> find_value(int key_id) const;
-  void set_value(Handle object, int key_id, void* value);
+  std::optional<AttributeValue> find_value(int key_id) const;
+  void set_value(Handle object, int key_id, AttributeValue value);
   void delete_value(Handle object, int key_id);
   // Deletes the newest attribute first, as MPI_Finalize requires.
   void delete_all(Handle object);
@@ -51,7 +58,7 @@ class AttributeList {
  private:
   struct Attribute {
     Ref<AttributeKey<Handle>> key;
-    void* value;
+    AttributeValue value;
   };
 
   void delete_attribute(Handle object, Attribute attribute);

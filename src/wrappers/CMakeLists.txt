@@ -1,5 +1,7 @@
 # Writes build/bin/<name>. The environment variable `variable` and the option `option`=COMPILER override `compiler`.
+# The remaining arguments are options for compiling.
 function(libra_add_compiler_wrapper name compiler variable option libraries)
+  list(JOIN ARGN " " compile_options)
   set(extra_options "")
   if(LIBRA_SANITIZERS)
     set(extra_options -fsanitize=${LIBRA_SANITIZERS})
@@ -12,3 +14,13 @@ endfunction()
 libra_add_compiler_wrapper(mpicc cc LIBRA_CC -cc -lmpi_abi)
 libra_add_compiler_wrapper(mpicxx c++ LIBRA_CXX -cxx -lmpi_abi)
 file(CREATE_LINK mpicxx ${PROJECT_BINARY_DIR}/bin/mpic++ SYMBOLIC)
+
+if(LIBRA_HAS_FORTRAN)
+  get_filename_component(fortran_compiler ${CMAKE_Fortran_COMPILER} NAME)
+  string(REGEX REPLACE "^f95$" gfortran fortran_compiler ${fortran_compiler})
+  # Through mpif.h a program passes buffers of different types to one procedure, which gfortran rejects by default.
+  libra_add_compiler_wrapper(mpifort ${fortran_compiler} LIBRA_FC -fc "-lmpi_fortran -lmpi_abi" -fallow-argument-mismatch)
+  foreach(alias mpif77 mpif90)
+    file(CREATE_LINK mpifort ${PROJECT_BINARY_DIR}/bin/${alias} SYMBOLIC)
+  endforeach()
+endif()

@@ -31,7 +31,7 @@ def compute_digest(text):
 
 
 def test_constants_have_the_standard_values(runner, tmp_path):
-    header = (BUILD_DIRECTORY / "include" / "mpi.h").read_text()
+    header = (BUILD_DIRECTORY / "include" / "mpi.h").read_text().partition("/* Conversions to and from Fortran")[0]
     names = set(re.findall(r"(?<=#define )MPIX?_\w+|MPI_T_\w+(?= = )", header)) - EXTRA_CONSTANTS
     statements = "\n".join(f"PRINT({name})" for name in sorted(names))
     (tmp_path / "values.c").write_text(PROGRAM.replace("STATEMENTS", statements))
@@ -44,7 +44,9 @@ def test_library_exports_every_function_with_its_twin_and_nothing_else(runner):
     library = BUILD_DIRECTORY / "lib" / "libmpi_abi.so.1"
     symbols = set(runner.run_command("nm", "-D", "--defined-only", "--format=just-symbols", library).stdout.split())
     names = {symbol for symbol in symbols if symbol.startswith(("MPI_", "MPIX_"))}
-    assert symbols == names | {f"P{name}" for name in names}
+    fortran_symbols = {symbol for symbol in symbols if re.fullmatch(r"p?mpix?_\w+_|P?MPIX?_\w+_f(08)?ts", symbol)}
+    names -= fortran_symbols
+    assert symbols - fortran_symbols == names | {f"P{name}" for name in names}
     standard_names = sorted(name for name in names - EXTRA_FUNCTIONS if name.startswith("MPI_"))
     assert compute_digest("\n".join(standard_names)) == FUNCTIONS_DIGEST
 

@@ -7,10 +7,13 @@ from pathlib import Path
 
 import jinja2
 
+from bindgen import fortran_entry_point, fortran_interface, fortran_model
 from bindgen.c_signature import format_signature
 from bindgen.entry_point import plan_entry_point
 from bindgen.model import Chapter
 from bindgen.table_parser import TableError, read_chapters, read_constants
+
+FORTRAN_MODULES = ("libra_mpi_types", "libra_mpi_callbacks", "mpi", "mpi_f08", "mpix")
 
 
 def create_environment() -> jinja2.Environment:
@@ -22,6 +25,7 @@ def create_environment() -> jinja2.Environment:
         keep_trailing_newline=True,
     )
     environment.filters.update(format_signature=format_signature, plan_entry_point=plan_entry_point)
+    environment.globals.update(model=fortran_model, interface=fortran_interface, conversion=fortran_entry_point)
     return environment
 
 
@@ -38,14 +42,22 @@ def select_c_functions(chapter: Chapter) -> Chapter:
 
 def generate_files(api_directory: Path, output_directory: Path) -> None:
     environment = create_environment()
-    chapters = [select_c_functions(chapter) for chapter in read_chapters(api_directory)]
+
+    def render_file(path: str, template_name: str = "", **values: object) -> None:
+        template = environment.get_template(template_name or f"{Path(path).name}.j2")
+        write_if_changed(output_directory / path, template.render(values))
+
+    chapters = read_chapters(api_directory)
+    c_chapters = [select_c_functions(chapter) for chapter in chapters]
     constant_groups = read_constants(api_directory)
-    for path in map(Path, ["include/mpi.h", "include/mpix.h", "generated/functions.md"]):
-        text = environment.get_template(f"{path.name}.j2").render(chapters=chapters, constant_groups=constant_groups)
-        write_if_changed(output_directory / path, text)
-    for chapter in chapters:
-        text = environment.get_template("entry_points.cpp.j2").render(chapter=chapter)
-        write_if_changed(output_directory / "generated" / f"{chapter.name}.cpp", text)
+    for path in "include/mpi.h", "include/mpix.h", "generated/functions.md":
+        render_file(path, chapters=c_chapters, constant_groups=constant_groups)
+    procedures = [procedure for chapter in chapters for procedure in fortran_model.list_procedures(chapter)]
+    for path in "include/mpif.h", *(f"generated/{name}.f90" for name in FORTRAN_MODULES):
+        render_file(path, procedures=procedures, constant_groups=fortran_model.list_constant_groups(constant_groups))
+    for chapter, c_chapter in zip(chapters, c_chapters, strict=True):
+        render_file(f"generated/{chapter.name}.cpp", "entry_points.cpp.j2", chapter=c_chapter)
+        render_file(f"generated/{chapter.name}_fortran.cpp", "fortran_entry_points.cpp.j2", chapter=chapter)
 
 
 def main() -> None:

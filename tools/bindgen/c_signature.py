@@ -13,7 +13,7 @@ def format_parameter(parameter: Parameter, is_large: bool) -> str:
     if parameter.kind == "rank_range":
         return f"int {name}[][3]"
     kind = KINDS[parameter.kind]
-    c_type = kind.large_type if is_large and kind.large_type else kind.c_type
+    c_type = kind.get_c_type(is_large)
     is_input = parameter.direction == "in"
     if parameter.length is not None or kind.is_address:
         # A pointer instead of an array: GCC warns when a sentinel such as MPI_UNWEIGHTED is passed as an array.

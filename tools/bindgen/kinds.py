@@ -14,6 +14,9 @@ class Kind:
     is_handle: bool = False
     is_address: bool = False  # the C type is a pointer in every direction
 
+    def get_c_type(self, is_large: bool) -> str:
+        return self.large_type if is_large and self.large_type else self.c_type
+
 
 def create_handle_kind(c_type: str, noun: str | None = None, array_reader: str = "read_array") -> Kind:
     reader = noun and f"read_{noun}"

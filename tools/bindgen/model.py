@@ -20,6 +20,7 @@ class Function:
     attributes: frozenset[str] = frozenset()
     return_kind: str | None = None  # None: the function returns an error code
     glue: str | None = None  # None: the function is unsupported
+    fortran_glue: str | None = None  # takes the Fortran arguments, in place of the generated conversion
     is_large: bool = False  # the _c form of a function with the attribute `large`
     executor: str | None = None  # the function that receives the result of a collective's glue
 

@@ -21,11 +21,13 @@ ATTRIBUTES = frozenset(
         "world",
     ]
 )
-MODIFIERS = frozenset(["at_leaf", "at_participant", "at_root", "in_place", "nullable", "raw", "unused"])
+MODIFIERS = frozenset(
+    ["at_leaf", "at_participant", "at_root", "f08_only", "in_place", "location", "nullable", "raw", "retained", "unused"]
+)
 
 FUNCTION_PATTERN = re.compile(
     r"(?P<name>\w+)\((?P<parameters>.*?)\)(?: returns\((?P<return_kind>\w+)\))?"
-    r"(?P<attributes>(?: \w+)*)(?: -> (?P<glue>[\w:<>]+))?"
+    r"(?P<attributes>(?: \w+)*)(?: -> (?P<glue>[\w:<>]+))?(?: fortran -> (?P<fortran_glue>[\w<>]+))?"
 )
 PARAMETER_PATTERN = re.compile(
     r'(?P<name>\w+)(?:: (?:(?P<direction>out|inout) )?(?P<kind>\w+|"[^"]+")'
@@ -62,7 +64,7 @@ def parse_function(text: str) -> Function:
         raise TableError("malformed function")
     parameters = tuple(parse_parameter(item) for item in match["parameters"].split(", ") if item)
     attributes = parse_words(match["attributes"], ATTRIBUTES)
-    return Function(match["name"], parameters, attributes, match["return_kind"], match["glue"])
+    return Function(match["name"], parameters, attributes, match["return_kind"], match["glue"], match["fortran_glue"])
 
 
 def read_entries(path: Path) -> list[str]:

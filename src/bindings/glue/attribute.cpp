@@ -9,7 +9,14 @@
 namespace libra::bindings {
 namespace {
 
-// Every communicator has these attributes. Returns null for any other key.
+bool write_attribute(void* output, const std::optional<AttributeValue>& value) {
+  check_pointer(output, "attribute_val");
+  if (value) write_pointer(output, value->get_pointer());
+  return value.has_value();
+}
+
+}  // namespace
+
 const int* find_predefined_attribute(int key_id) {
   static constexpr int kMaxTag = INT_MAX;
   static constexpr int kIoRank = MPI_ANY_SOURCE;
@@ -38,17 +45,13 @@ const int* find_predefined_attribute(int key_id) {
   }
 }
 
-bool write_attribute(void* output, std::optional<void*> value) {
-  check_pointer(output, "attribute_val");
-  if (value) write_pointer(output, *value);
-  return value.has_value();
+AttributeList<MPI_Comm>& get_attributes(MPI_Comm handle) {
+  return get_state(read_communicator(handle, "comm")).attributes;
 }
 
 AttributeList<MPI_Datatype>& get_attributes(MPI_Datatype handle) {
   return get_state(read_datatype(handle, "datatype")).attributes;
 }
-
-}  // namespace
 
 void set_communicator_attribute(Communicator& communicator, int key_id, void* value) {
   CommunicatorState& state = get_state(communicator);
@@ -56,7 +59,8 @@ void set_communicator_attribute(Communicator& communicator, int key_id, void* va
 }
 
 bool get_communicator_attribute(Communicator& communicator, int key_id, void* output) {
-  if (const int* value = find_predefined_attribute(key_id)) return write_attribute(output, const_cast<int*>(value));
+  if (const int* value = find_predefined_attribute(key_id))
+    return write_attribute(output, AttributeValue(const_cast<int*>(value)));
   return write_attribute(output, get_state(communicator).attributes.find_value(key_id));
 }
 

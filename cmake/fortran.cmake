@@ -1,0 +1,22 @@
+# Enables Fortran if gfortran 12 or later is available, and sets LIBRA_HAS_FORTRAN.
+option(LIBRA_BUILD_FORTRAN "Build the Fortran modules and mpifort if a compiler is available" ON)
+set(LIBRA_HAS_FORTRAN OFF)
+if(NOT LIBRA_BUILD_FORTRAN)
+  return()
+endif()
+
+include(CheckLanguage)
+check_language(Fortran)
+if(CMAKE_Fortran_COMPILER)
+  enable_language(Fortran)
+  set(CMAKE_Fortran_FLAGS_RELEASE "-O2")
+endif()
+if(CMAKE_Fortran_COMPILER_ID STREQUAL GNU AND CMAKE_Fortran_COMPILER_VERSION VERSION_GREATER_EQUAL 12)
+  set(LIBRA_HAS_FORTRAN ON)
+else()
+  message(STATUS "Found no gfortran 12 or later: building without the Fortran modules and mpifort")
+  # A later configuration searches again.
+  if(NOT CMAKE_Fortran_COMPILER)
+    unset(CMAKE_Fortran_COMPILER CACHE)
+  endif()
+endif()

@@ -1,0 +1,70 @@
+// The two array descriptors that gfortran 12 and later pass for TYPE(*), DIMENSION(..). They are declared here so that
+// the library builds without a Fortran compiler.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+namespace libra::bindings::fortran {
+
+constexpr int kMaxArrayRank = 15;
+
+struct Dimension {
+  std::int64_t extent;  // negative for the last dimension of an assumed-size array
+  std::int64_t byte_stride;
+};
+
+// What a procedure without BIND(C) gets. Only the first `rank` dimensions exist.
+struct NativeDescriptor {
+  void* base;
+  std::ptrdiff_t offset;
+  std::size_t element_size;
+  int version;
+  std::int8_t rank;
+  std::int8_t type;
+  std::int16_t attribute;
+  std::ptrdiff_t span;  // valid only for a pointer
+  struct {
+    std::ptrdiff_t stride;
+    std::ptrdiff_t lower_bound;
+    std::ptrdiff_t upper_bound;
+  } dimensions[kMaxArrayRank];
+
+  Dimension get_dimension(int index) const {
+    const auto& [stride, lower_bound, upper_bound] = dimensions[index];
+    return {upper_bound - lower_bound + 1, stride * static_cast<std::int64_t>(element_size)};
+  }
+};
+
+// What a BIND(C) procedure gets: CFI_cdesc_t.
+struct InteroperableDescriptor {
+  void* base;
+  std::size_t element_size;
+  int version;
+  std::int8_t rank;
+  std::int8_t attribute;
+  std::int16_t type;
+  struct {
+    std::ptrdiff_t lower_bound;
+    std::ptrdiff_t extent;
+    std::ptrdiff_t byte_stride;
+  } dimensions[kMaxArrayRank];
+
+  Dimension get_dimension(int index) const { return {dimensions[index].extent, dimensions[index].byte_stride}; }
+};
+
+// An empty or assumed-size array counts as contiguous.
+template <typename Descriptor>
+bool is_contiguous(const Descriptor& array) {
+  bool has_gaps = false;
+  auto dense_stride = static_cast<std::int64_t>(array.element_size);
+  for (int index = 0; index < array.rank; ++index) {
+    const auto [extent, byte_stride] = array.get_dimension(index);
+    if (extent <= 0) return true;
+    has_gaps |= extent > 1 && byte_stride != dense_stride;
+    dense_stride *= extent;
+  }
+  return !has_gaps;
+}
+
+}  // namespace libra::bindings::fortran

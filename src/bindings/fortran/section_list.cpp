@@ -1,0 +1,77 @@
+#include "bindings/fortran/section_list.h"
+
+#include "bindings/entry_point.h"
+#include "bindings/fortran/handles.h"
+
+namespace libra::bindings::fortran {
+namespace {
+
+struct SharedSections final : RefCounted {
+  std::vector<StagedSection> sections;
+};
+
+// Completes when the operation on the copies has completed and the outputs are written back. As a task it outlives
+// MPI_Request_free, and the engine never advances it after a failure of the job.
+class StagedRequest final : public Task {
+ public:
+  StagedRequest(Ref<Request> request, Ref<SharedSections> copies)
+      : request_(std::move(request)), copies_(std::move(copies)) {}
+
+  bool advance() override {
+    if (!request_->is_complete()) return false;
+    for (const StagedSection& section : copies_->sections) section.write_back();
+    get_mutable_completion() = request_->get_completion();
+    mark_complete();
+    return true;
+  }
+
+  void cancel() override { request_->cancel(); }
+  void collect_pending_operations(std::vector<PendingOperation>& operations) const override {
+    if (!request_->is_complete()) request_->collect_pending_operations(operations);
+  }
+  void handle_stall(TimePoint now) override {
+    if (!request_->is_complete()) request_->handle_stall(now);
+  }
+
+ private:
+  Ref<Request> request_;
+  Ref<SharedSections> copies_;
+};
+
+Ref<Request> start_staged_request(Ref<Request> request, const Ref<SharedSections>& copies) {
+  const auto task = make_ref<StagedRequest>(std::move(request), copies);
+  get_runtime().get_engine().start_task(task);
+  return task;
+}
+
+}  // namespace
+
+void SectionList::attach_to_request(int request) {
+  const CallGuard call_guard;
+  RequestEntry& entry = read_request(to_handle<MPI_Request>(request), "request");
+  const auto copies = make_ref<SharedSections>();
+  copies->sections = std::move(sections_);
+  if (!entry.persistent_operation) {
+    entry.request = start_staged_request(entry.request, copies);
+    return;
+  }
+  entry.persistent_operation = create_persistent_operation([operation = entry.persistent_operation, copies] {
+    for (StagedSection& section : copies->sections) section.read_elements();
+    return start_staged_request(operation->start(), copies);
+  });
+}
+
+void check_byte_count(std::int64_t byte_count, const char* parameter, std::int64_t count, int datatype) {
+  if (count <= 0) return;
+  const CallGuard call_guard;
+  const Datatype& type = read_datatype(to_handle<MPI_Datatype>(datatype), "datatype");
+  const __int128_t last_offset = static_cast<__int128_t>(count - 1) * type.get_extent();
+  const __int128_t begin = type.get_true_lower_bound() + std::min<__int128_t>(last_offset, 0);
+  const __int128_t end = std::max<__int128_t>(last_offset, 0) + type.get_true_lower_bound() + type.get_true_extent();
+  if (type.get_size() > 0 && (begin < 0 || end > byte_count)) {
+    throw_error(ErrorClass::kBuffer, "count = {} reaches outside {}, an array section of {} bytes", count, parameter,
+                byte_count);
+  }
+}
+
+}  // namespace libra::bindings::fortran

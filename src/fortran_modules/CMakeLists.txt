@@ -1,0 +1,15 @@
+# Builds the Fortran modules and mpifort. The entry points are C++ and part of mpi_abi, with gfortran's conventions.
+if(NOT LIBRA_HAS_FORTRAN)
+  return()
+endif()
+
+set(sources ${LIBRA_FORTRAN_MODULES})
+set_source_files_properties(${sources} PROPERTIES GENERATED ON)
+# The archive holds only the comparison operators and the type information of the handles.
+add_library(mpi_fortran STATIC ${sources})
+add_dependencies(mpi_fortran generated_bindings)
+# The standard's default INTEGER and LOGICAL arguments are interoperable in gfortran, though not by definition.
+target_compile_options(mpi_fortran PRIVATE -Wno-c-binding-type INTERFACE $<$<COMPILE_LANGUAGE:Fortran>:-fallow-argument-mismatch>)
+target_link_libraries(mpi_fortran PUBLIC mpi_abi)
+set_target_properties(mpi_fortran PROPERTIES Fortran_MODULE_DIRECTORY ${PROJECT_BINARY_DIR}/include
+                                             ARCHIVE_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib)

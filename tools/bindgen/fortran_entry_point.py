@@ -1,0 +1,118 @@
+"""Decides how the entry point of a Fortran procedure converts each argument for the C function.
+
+The helpers named here are in src/bindings/fortran. One that writes back does so when the C call has returned.
+"""
+
+import re
+
+from bindgen.fortran_model import Procedure, is_choice, is_command_line
+from bindgen.kinds import KINDS
+from bindgen.model import Function, Parameter
+
+
+def is_string(parameter: Parameter) -> bool:
+    return parameter.kind == "string"
+
+
+def format_address_type(function: Function, parameter: Parameter) -> str:
+    """Returns the C++ type of an argument that Fortran passes by address."""
+    if parameter.kind == "attribute":
+        return "int*" if "legacy" in function.attributes else "MPI_Aint*"
+    kind = KINDS.get(parameter.kind)
+    if kind is None:
+        return "void*"
+    return "int*" if kind.is_handle else f"{kind.get_c_type(function.is_large)}*"
+
+
+def format_return_type(function: Function) -> str:
+    return KINDS[function.return_kind].c_type if function.return_kind else "void"
+
+
+def list_entry_parameters(procedure: Procedure, form: str) -> list[str]:
+    """`form` is "integers" (mpif.h), "f08", "descriptors" (mpi_f08 with arrays of any rank) or "conversion"."""
+    is_interoperable = form == "descriptors" and procedure.is_interoperable
+    declarations, string_lengths = [], []
+    for item in procedure.parameters:
+        if (form == "descriptors" and is_choice(item)) or (is_interoperable and is_string(item)):
+            declarations.append(f"const {'Interoperable' if is_interoperable else 'Native'}Descriptor* {item.name}")
+        else:
+            declarations.append(f"{format_address_type(procedure.function, item)} {item.name}")
+            string_lengths += [f"std::size_t {item.name}_length"] * is_string(item)
+    return declarations + ["int* ierror"] * (procedure.has_error_argument and form != "conversion") + string_lengths
+
+
+def format_section(procedure: Procedure, parameter: Parameter) -> str:
+    name = parameter.name
+    if "location" in parameter.modifiers:
+        return f"{name}->base"
+    if "retained" in parameter.modifiers:
+        return f'get_contiguous_address(*{name}, "{name}")'
+    address = f"sections.stage(*{name}, {str(parameter.direction != 'in').lower()})"
+    return f"static_cast<double*>({address})" if parameter.kind == "double" else address
+
+
+def list_forwarded_arguments(procedure: Procedure, form: str) -> list[str]:
+    """Returns the arguments that an entry point passes to the function that converts them."""
+    arguments, string_lengths = [], []
+    for item in procedure.parameters:
+        if form == "descriptors" and procedure.is_interoperable and is_string(item):
+            arguments.append(f"static_cast<char*>({item.name}->base)")
+            string_lengths.append(f"{item.name}->element_size")
+        elif form == "integers" and "f08_only" in item.modifiers:
+            arguments.append("DiscardedPointer()")
+        else:
+            arguments.append(format_section(procedure, item) if form == "descriptors" and is_choice(item) else item.name)
+            string_lengths += [f"{item.name}_length"] * is_string(item)
+    return arguments + string_lengths
+
+
+def list_bounded_sections(procedure: Procedure) -> list[Parameter]:
+    """Returns the buffers that must hold at least their count on every rank."""
+    return [item for item in procedure.parameters if item.kind == "buffer" and item.modifiers <= {"in_place"}]
+
+
+def format_array_length(function: Function, parameter: Parameter) -> str:
+    call = re.fullmatch(r"(\w+)\((\w+)\)", parameter.length or "")
+    if call is None:
+        return f"*{parameter.length}"
+    buffer = next(item for item in function.parameters if parameter.name in item.arguments)
+    return f"count_blocks({call[1]}, *{call[2]}, {buffer.name})"
+
+
+def convert_handle(function: Function, parameter: Parameter) -> str:
+    name, c_type = parameter.name, KINDS[parameter.kind].c_type
+    if parameter.length is not None:
+        constness = "const " if parameter.direction == "in" else ""
+        return f"HandleArray<{c_type}, {constness}int>({name}, {format_array_length(function, parameter)})"
+    if parameter.direction == "in":
+        return f"to_handle<{c_type}>(*{name})"
+    return f"{'to_handle_output' if parameter.direction == 'out' else 'HandleReference'}<{c_type}>({name})"
+
+
+def convert_string(function: Function, parameter: Parameter) -> str:
+    arguments = [parameter.name, f"{parameter.name}_length"]
+    if parameter.direction == "in":
+        return f"{'strip' if function.name.startswith('MPI_Info_') else 'trim'}_string({', '.join(arguments)}).c_str()"
+    lengths = [item.name for item in function.parameters if item.kind == "string_length"]
+    return f"StringOutput({', '.join([*arguments, *parameter.arguments, *lengths])})"
+
+
+def convert_argument(parameter: Parameter, function: Function) -> str:
+    """Returns the expression of the C argument."""
+    name, kind = parameter.name, parameter.kind
+    if is_command_line(parameter):
+        return "{}"
+    if is_choice(parameter):
+        return name if kind == "double" else f"to_buffer({name})"
+    if KINDS[kind].is_handle:
+        return convert_handle(function, parameter)
+    if is_string(parameter):
+        return convert_string(function, parameter)
+    if kind == "index" and parameter.length is None:
+        return f"IndexOutput({name})"
+    if kind == "callback":
+        return f"to_callback<{parameter.arguments[0]}>({name})"
+    if kind in ("status", "weight", "rank_range"):
+        return f"to_{kind}({name})"
+    is_by_value = parameter.direction == "in" and parameter.length is None
+    return f"*{name}" if is_by_value else name
