@@ -13,13 +13,12 @@ TypeRef define_contiguous(std::int64_t count, const Datatype& type, bool is_larg
 TypeRef define_vector(std::int64_t count, std::int64_t block_length, std::int64_t stride, const Datatype& type,
                       bool is_large);
 TypeRef define_hvector(std::int64_t count, std::int64_t block_length, std::int64_t stride_bytes, const Datatype& type,
-                       bool is_large = false);
+                       bool is_large);
 TypeRef define_indexed(CountSpan block_lengths, CountSpan displacements, const Datatype& type, bool is_large);
 TypeRef define_hindexed(CountSpan block_lengths, CountSpan offsets, const Datatype& type, bool is_large);
 TypeRef define_indexed_block(std::int64_t block_length, CountSpan displacements, const Datatype& type, bool is_large);
 TypeRef define_hindexed_block(std::int64_t block_length, CountSpan offsets, const Datatype& type, bool is_large);
-TypeRef define_struct(CountSpan block_lengths, CountSpan offsets, std::span<const TypeRef> types,
-                      bool is_large = false);
+TypeRef define_struct(CountSpan block_lengths, CountSpan offsets, std::span<const TypeRef> types, bool is_large);
 TypeRef define_subarray(CountSpan sizes, CountSpan subsizes, CountSpan starts, int order, const Datatype& type,
                         bool is_large);
 TypeRef define_darray(int rank_count, int rank, CountSpan global_sizes, std::span<const int> distributions,

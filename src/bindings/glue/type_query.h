@@ -22,6 +22,7 @@ inline void set_type_name(Datatype& type, std::string_view name) {
   name = name.substr(0, MPI_MAX_OBJECT_NAME - 1);
   type.set_name(std::string(name.substr(0, name.find_last_not_of(' ') + 1)));
 }
+inline std::int64_t get_extent_bytes(const Datatype& type) { return type.get_extent(); }
 inline MPI_Aint get_address(const void* location) { return reinterpret_cast<MPI_Aint>(location); }
 
 // The forms without large counts reject a datatype that has any.
