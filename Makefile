@@ -1,11 +1,12 @@
 BUILD_DIR ?= build
 CMAKE_OPTIONS ?=
+AUDIT_OPTIONS ?=
 # Most tests are jobs of several processes that spend their time waiting for timeouts.
 TEST_JOBS ?= $(shell echo $$(($$(nproc) / 4 + 3)))
 
 CONFIGURE = cmake -S . -B $(BUILD_DIR) -G Ninja $(CMAKE_OPTIONS)
 
-.PHONY: all test-build test demo clean
+.PHONY: all test-build test audit demo clean
 
 all:
 	tools/install_packages.sh build
@@ -20,6 +21,9 @@ test-build:
 test: test-build
 	ctest --test-dir $(BUILD_DIR) --output-on-failure --timeout 900 --parallel $(TEST_JOBS)
 	LIBRA_BUILD_DIR=$(BUILD_DIR) pytest-3 -q --numprocesses $(TEST_JOBS)
+
+audit: test-build
+	LIBRA_BUILD_DIR=$(BUILD_DIR) PYTHONPATH=tests python3 -m audit run $(AUDIT_OPTIONS)
 
 demo: all
 	tools/demo.sh $(BUILD_DIR)

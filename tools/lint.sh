@@ -12,4 +12,5 @@ git ls-files '*.c' '*.cpp' '*.h' | xargs clang-format --dry-run --Werror
 ruff check .
 ruff format --check .
 git ls-files '*.py' ':!tests' | xargs mypy
+mypy tests/audit/*.py
 git ls-files '*.c' '*.cpp' | xargs --max-procs "$(nproc)" --max-args 1 clang-tidy --quiet -p build 2> >(grep -v 'warnings\? generated' >&2)

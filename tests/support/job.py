@@ -37,10 +37,11 @@ class Job:
         self.stderr_path = output_directory / f"{self.marker}.stderr"
         self.start_time = time.monotonic()
         with self.stdout_path.open("wb") as stdout, self.stderr_path.open("wb") as stderr:
-            self.process = subprocess.Popen(
+            options: Any = {"stdin": subprocess.DEVNULL, "stdout": stdout, "stderr": stderr, **popen_options}
+            self.process: subprocess.Popen[bytes] = subprocess.Popen(
                 [str(argument) for argument in command],
                 env={**os.environ, **environment, MARKER_VARIABLE: self.marker},
-                **{"stdin": subprocess.DEVNULL, "stdout": stdout, "stderr": stderr, **popen_options},
+                **options,
             )
 
     def read_stdout(self) -> str:

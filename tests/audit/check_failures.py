@@ -1,0 +1,124 @@
+"""P4 and P5: every failure and deadlock is reported in time with the right ranks, and nothing else is."""
+
+import re
+
+from audit.faults import Fault
+from audit.records import Attempt, Rank, RankError, parse_ranks
+from audit.report import Evidence, Report
+
+DEADLOCK_REPORT_LIMIT_S = 10
+LATER_CALL_COUNT = 4
+
+
+def check_failures(evidence: Evidence, report: Report) -> None:
+    for attempt in evidence.attempts:
+        causes = [fault for fault in list_active_faults(evidence, attempt) if fault.allows_report(attempt)]
+        is_restarted = any(other.key > attempt.key and other.key[0] == attempt.key[0] for other in evidence.attempts)
+        if is_restarted and not causes:
+            report.add_violation("P4", f"{attempt.key} was restarted without a failure")
+        if attempt.list_records("deadlock") and not causes:
+            check_deadlock(evidence, attempt, report)
+            continue
+        for rank in attempt.ranks:
+            if error := rank.log.get_error():
+                report.counts["errors"] += 1
+                check_error(evidence, attempt, causes, rank, error, report)
+            check_report_time(evidence, attempt, rank, report)
+
+
+def list_active_faults(evidence: Evidence, attempt: Attempt) -> list[Fault]:
+    """Includes a pause or cut that began before `attempt` and was undone during it."""
+    start_time = attempt.get_start_time()
+    earlier = [fault for fault in evidence.faults if fault.time < start_time < fault.time + (fault.duration_s or 0)]
+    return earlier + evidence.list_faults_in(attempt)
+
+
+def check_error(
+    evidence: Evidence, attempt: Attempt, causes: list[Fault], rank: Rank, error: RankError, report: Report
+) -> None:
+    subject = f"{rank} got {error.class_name} {error.text!r} in {error.function_name} at {error.time:.3f}"
+    causes = [fault for fault in causes if fault.time <= error.time + evidence.clock_tolerance_s]
+    if error.class_name == "DEADLOCK":
+        report.add_violation("P5", f"false deadlock: {subject}")
+    elif not causes:
+        report.add_violation("P4", f"false report: {subject}")
+    elif problem := find_format_problem(error) or find_naming_problem(attempt, causes, rank, error):
+        report.add_violation("P4", f"{subject}: {problem}, after {', '.join(map(str, causes))}")
+    elif not any(fault.stops_rank(attempt, rank) for fault in causes):
+        check_later_calls(rank, report)
+
+
+def find_format_problem(error: RankError) -> str | None:
+    classes = ("PROC_ABORTED", "IN_STATUS") if error.function_name == "MPI_Waitall" else ("PROC_ABORTED",)
+    if error.class_name not in classes:
+        return "expected MPI_ERR_PROC_ABORTED"
+    match = re.match(r"ranks? (\d[\d,-]*)( ?\.\.\. \(\d+ ranks\))? failed: ", error.text)
+    if not match:
+        return "the text names no ranks"
+    named_ranks = set(parse_ranks(match[1].rstrip(",")))
+    is_consistent = named_ranks <= error.failed_ranks if match[2] else named_ranks == error.failed_ranks
+    return None if is_consistent else f"MPIX_Get_failed_ranks returned {sorted(error.failed_ranks)}"
+
+
+def find_naming_problem(attempt: Attempt, causes: list[Fault], rank: Rank, error: RankError) -> str | None:
+    """After several faults, an error must name all ranks of one, and may name those of the others."""
+    expected = [fault.get_expected_ranks(attempt, rank) for fault in causes]
+    is_complete = any(ranks <= error.failed_ranks for ranks in expected)
+    if not is_complete or error.failed_ranks.difference(*expected):
+        return f"expected ranks {' or '.join(str(sorted(ranks)) for ranks in expected)}"
+    if all(fault.is_in_minority(attempt, rank) for fault in causes) and "cut off from the majority" not in error.text:
+        return "expected 'cut off from the majority'"
+    return None
+
+
+def check_later_calls(rank: Rank, report: Report) -> None:
+    for record in rank.log.records["later_call"]:
+        report.counts["calls after a failure"] += 1
+        function_name, class_name = record.get_fields()
+        if class_name != "PROC_ABORTED":
+            report.add_violation("P4", f"{function_name} returned {class_name} after a failure on {rank}")
+
+
+def check_report_time(evidence: Evidence, attempt: Attempt, rank: Rank, report: Report) -> None:
+    faults = evidence.list_faults_in(attempt)
+    required = [fault for fault in faults if fault.requires_report(attempt)]
+    is_stopped = any(fault.allows_report(attempt) and fault.stops_rank(attempt, rank) for fault in faults)
+    if not required or is_stopped or rank.log.records["finish"]:
+        return
+    fault = min(required, key=lambda fault: fault.time + fault.injection_s + fault.get_report_limit_s())
+    error = rank.log.get_error()
+    if error is None:
+        if evidence.is_log_complete(rank) or not is_host_lost_later(evidence, rank, fault):
+            report.add_violation("P4", f"{rank} got no error after {fault}")
+        return
+    compute_ends = [record.time for record in rank.log.records["compute_end"]]
+    latency_s = error.time - max([fault.time + fault.injection_s, *compute_ends])
+    report.add_latency(f"reports of a {fault.kind}", latency_s)
+    if latency_s > fault.get_report_limit_s() + evidence.clock_tolerance_s:
+        report.add_violation("P4", f"{rank} got its error {latency_s:.2f} s after {fault}")
+    if error.failed_ranks and len(rank.log.records["later_call"]) < LATER_CALL_COUNT:
+        report.add_violation("P4", f"a call after the error of {rank} never returned")
+
+
+def is_host_lost_later(evidence: Evidence, rank: Rank, fault: Fault) -> bool:
+    later_faults = [other for other in evidence.faults if other.time > fault.time and other.kind == "power_loss"]
+    return any(rank.host in other.hosts for other in later_faults)
+
+
+def check_deadlock(evidence: Evidence, attempt: Attempt, report: Report) -> None:
+    records = attempt.list_records("deadlock")
+    cycle = parse_ranks(records[0].text)
+    rotations = [[*cycle[index:], *cycle[: index + 1]] for index in range(len(cycle))]
+    texts = ["deadlock: " + " -> ".join(f"rank {rank}" for rank in rotation) for rotation in rotations]
+    for rank in attempt.ranks:
+        error = rank.log.get_error()
+        if rank.index not in cycle:
+            if error and error.class_name == "DEADLOCK":
+                report.add_violation("P5", f"{rank} was running, but got {error.text!r}")
+        elif error is None or error.class_name != "DEADLOCK" or not re.match(f"({'|'.join(texts)})\\b", error.text):
+            report.add_violation("P5", f"{rank} got {error and error.text!r}, expected {texts[0]!r}")
+        else:
+            latency_s = error.time - max(record.time for record in records)
+            report.add_latency("reports of a deadlock", latency_s)
+            if latency_s > DEADLOCK_REPORT_LIMIT_S + evidence.clock_tolerance_s:
+                report.add_violation("P5", f"{rank} got its deadlock error after {latency_s:.2f} s")

@@ -1,0 +1,44 @@
+"""Checks a directory of logs, whoever injected the faults."""
+
+import subprocess
+import tempfile
+from pathlib import Path
+
+from audit.check_failures import check_failures
+from audit.check_restarts import check_restarts
+from audit.check_traffic import check_traffic
+from audit.faults import FAULT_FILE_NAME, read_faults
+from audit.records import LOG_PATTERN, Attempt, LogDirectory
+from audit.report import Evidence, Report
+from support.paths import get_program_path, get_tool_path
+
+WORKLOAD_PATH = get_program_path("audit_workload")
+REFERENCE_TIMEOUT_S = 3600
+
+
+def run_reference(attempts: list[Attempt]) -> Attempt:
+    """Runs the workload of `attempts` up to their final step, on one node."""
+    rank = attempts[0].ranks[0]
+    finishes = attempts[-1].list_records("finish")
+    last_step = max(rank.log.get_last_step() for attempt in attempts for rank in attempt.ranks)
+    step_count = finishes[0].get_fields()[0] if finishes else last_step
+    with tempfile.TemporaryDirectory() as directory:
+        command = [get_tool_path("mpiexec"), "-n", rank.rank_count, WORKLOAD_PATH, "--log-directory", directory]
+        command += ["--seed", rank.seed, "--field-bytes", rank.field_byte_count, "--steps", step_count]
+        command += ["--save-interval", 0, "--sleep-ms", 0]
+        subprocess.run(list(map(str, command)), stdin=subprocess.DEVNULL, check=True, timeout=REFERENCE_TIMEOUT_S)
+        return LogDirectory(Path(directory)).read_attempts()[0]
+
+
+def check_directory(directory: Path, clock_tolerance_s: float = 0, allows_truncated_logs: bool = False) -> Report:
+    attempts = LogDirectory(directory).read_attempts()
+    if not attempts:
+        raise ValueError(f"directory={directory} has no log named {LOG_PATTERN}")
+    fault_path = directory / FAULT_FILE_NAME
+    faults = read_faults(fault_path) if fault_path.exists() else []
+    evidence = Evidence(attempts, faults, run_reference(attempts), clock_tolerance_s, allows_truncated_logs)
+    report = Report()
+    report.counts["faults"] = len(faults)
+    for check in (check_traffic, check_failures, check_restarts):
+        check(evidence, report)
+    return report

@@ -1,0 +1,87 @@
+"""Private disks of the hosts: one tmpfs each, in a mount namespace."""
+
+import contextlib
+import os
+import random
+import shutil
+from pathlib import Path
+
+from support.namespaces import NamespaceNetwork
+
+DISK_SIZE = "320m"
+DAMAGE_KINDS = ("empty", "old", "corrupt")
+
+
+class Disks:
+    """`mount_path` is a path in the namespace. This process reaches the same files through /proc."""
+
+    def __init__(self, network: NamespaceNetwork, mount_path: Path) -> None:
+        self.mount_path = mount_path
+        self.holder_pid = network.start_namespace(*network.create_prefix(network.bridge_pid), "unshare", "-m")
+        mount_path.mkdir()
+        script = f"mount -t tmpfs disks . && cd '{mount_path}' && mount -t tmpfs shm /dev/shm"
+        for host in range(len(network.host_pids)):
+            script += f" && mkdir {host} && mount -t tmpfs -o size={DISK_SIZE} disk {host}"
+        command = [*network.create_prefix(network.bridge_pid), self.get_nsenter_option(), "sh", "-c"]
+        result = network.runner.run_command(*command, f"cd '{mount_path}' && {script}")
+        assert result.exit_status == 0, result.stderr
+
+    def get_nsenter_option(self) -> str:
+        return f"--mount=/proc/{self.holder_pid}/ns/mnt"
+
+    def translate_path(self, path: Path) -> Path:
+        return Path(f"/proc/{self.holder_pid}/root{path}")
+
+    def get_checkpoint_directory(self, host: int) -> Path:
+        return self.mount_path / str(host) / "checkpoints"
+
+    def get_local_path(self, host: int) -> Path:
+        return self.translate_path(self.get_checkpoint_directory(host))
+
+    def get_snapshot_path(self, host: int) -> Path:
+        return self.translate_path(self.mount_path / f"snapshot-{host}")
+
+    def list_paths(self, host: int, pattern: str) -> set[Path]:
+        """Returns the matches of `pattern` in the job's directory, which the agent changes meanwhile."""
+        while True:
+            with contextlib.suppress(FileNotFoundError):
+                return set(self.get_local_path(host).glob(f"node-*/job-*/{pattern}"))
+
+    def list_shared_memory_files(self) -> list[str]:
+        return os.listdir(self.translate_path(Path("/dev/shm")))
+
+    def take_snapshot(self, host: int) -> None:
+        shutil.rmtree(self.get_snapshot_path(host), ignore_errors=True)
+        # The agent deletes old checkpoints during the copy.
+        with contextlib.suppress(shutil.Error):
+            shutil.copytree(self.get_local_path(host), self.get_snapshot_path(host))
+
+    def damage_disk(self, host: int, damage: str, generator: random.Random) -> None:
+        """`damage` is intact or one of DAMAGE_KINDS; old needs a snapshot."""
+        path = self.get_local_path(host)
+        if damage in ("empty", "old"):
+            shutil.rmtree(path)
+        if damage == "old":
+            shutil.copytree(self.get_snapshot_path(host), path)
+        if damage == "corrupt":
+            probability = generator.choice([0.3, 1])
+            for file_path in sorted(filter(Path.is_file, path.rglob("*"))):
+                if generator.random() < probability:
+                    corrupt_file(file_path, generator)
+
+    def fill_disk(self, host: int) -> None:
+        with contextlib.suppress(OSError), self.get_local_path(host).with_name("filler").open("ab", 0) as filler:
+            while True:
+                filler.write(bytes(1 << 20))
+
+    def free_disk(self, host: int) -> None:
+        self.get_local_path(host).with_name("filler").unlink()
+
+
+def corrupt_file(path: Path, generator: random.Random) -> None:
+    """Flips a bit in the first 64 bytes or anywhere, truncates the file, or fills it with zeros."""
+    contents = bytearray(path.read_bytes() or b"\0")
+    method = generator.randrange(4)
+    offset = generator.randrange(min(len(contents), 64) if method == 0 else len(contents))
+    contents[offset] ^= 1 << generator.randrange(8)
+    path.write_bytes(contents if method < 2 else contents[:offset] if method == 2 else bytes(len(contents)))

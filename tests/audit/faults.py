@@ -1,0 +1,89 @@
+"""The list of injected faults, and the report that the promises require for each."""
+
+import json
+import math
+from dataclasses import asdict, dataclass, field
+from pathlib import Path
+
+from audit.records import Attempt, Rank
+
+FAULT_FILE_NAME = "faults.jsonl"
+MAX_HARMLESS_DURATION_S = 8
+CRASH_REPORT_LIMIT_S = 1
+SILENCE_REPORT_LIMIT_S = 15
+FAILURE_KINDS = ("crash", "pause", "power_loss", "cut", "pair_cut", "full_cut")
+OTHER_KINDS = ("harmless", "deadlock", "full_disk", "checkpoint_loss")
+
+
+@dataclass
+class Fault:
+    """It took effect between `time` and `time + injection_s`. Without `duration_s` it was never undone."""
+
+    kind: str
+    time: float
+    injection_s: float = 0
+    duration_s: float | None = None
+    ranks: list[int] = field(default_factory=list)
+    hosts: list[str] = field(default_factory=list)
+    spare_hosts: list[str] = field(default_factory=list)
+    recovery_limit_s: float | None = None
+    description: str = ""
+
+    def __post_init__(self) -> None:
+        if self.kind not in FAILURE_KINDS + OTHER_KINDS:
+            raise ValueError(f"kind={self.kind!r} is not one of {', '.join(FAILURE_KINDS + OTHER_KINDS)}")
+
+    def __str__(self) -> str:
+        return f"{self.description or self.kind} of {self.hosts or self.ranks} at {self.time:.3f}"
+
+    def get_duration_s(self) -> float:
+        return math.inf if self.duration_s is None else self.duration_s
+
+    def get_report_limit_s(self) -> float:
+        return CRASH_REPORT_LIMIT_S if self.kind == "crash" else SILENCE_REPORT_LIMIT_S
+
+    def find_ranks(self, attempt: Attempt) -> set[int]:
+        return set(self.ranks) | {rank for rank, host in attempt.map_hosts().items() if host in self.hosts}
+
+    def allows_report(self, attempt: Attempt) -> bool:
+        is_long = self.get_duration_s() > MAX_HARMLESS_DURATION_S
+        return self.kind in FAILURE_KINDS and is_long and bool(self.find_ranks(attempt))
+
+    def requires_report(self, attempt: Attempt) -> bool:
+        return self.allows_report(attempt) and self.get_duration_s() >= SILENCE_REPORT_LIMIT_S
+
+    def stops_rank(self, attempt: Attempt, rank: Rank) -> bool:
+        return self.kind in ("crash", "pause", "power_loss") and rank.index in self.find_ranks(attempt)
+
+    def is_in_minority(self, attempt: Attempt, observer: Rank) -> bool:
+        """Returns whether `observer` reaches fewer than half of the agents."""
+        if self.kind in ("crash", "pair_cut") or not self.hosts or self.stops_rank(attempt, observer):
+            return False
+        agents = {*attempt.map_hosts().values(), *self.spare_hosts, *self.hosts}
+        if self.kind == "full_cut":
+            return len(agents) > 2
+        side = set(self.hosts) if observer.host in self.hosts else agents - set(self.hosts)
+        return 2 * len(side) < len(agents)
+
+    def get_expected_ranks(self, attempt: Attempt, observer: Rank) -> set[int]:
+        """Returns the ranks that the error of `observer` must name."""
+        hosts = attempt.map_hosts()
+        victims = self.find_ranks(attempt)
+        if self.kind in ("crash", "pair_cut") or self.stops_rank(attempt, observer):
+            return victims
+        if self.kind == "full_cut":
+            side = {rank for rank, host in hosts.items() if host == observer.host}
+        else:
+            side = victims if observer.index in victims else hosts.keys() - victims
+        return side if self.is_in_minority(attempt, observer) else hosts.keys() - side
+
+
+def write_faults(path: Path, faults: list[Fault]) -> None:
+    path.write_text("".join(json.dumps(asdict(fault)) + "\n" for fault in faults))
+
+
+def read_faults(path: Path) -> list[Fault]:
+    try:
+        return [Fault(**json.loads(line)) for line in path.read_text().splitlines() if line.strip()]
+    except (TypeError, ValueError) as error:
+        raise ValueError(f"{path} has an invalid fault: {error}") from error

@@ -1,0 +1,144 @@
+"""Power loss, with intact, empty, old, corrupted and full disks."""
+
+import re
+import signal
+import time
+
+from audit.disks import DAMAGE_KINDS
+from audit.faults import SILENCE_REPORT_LIMIT_S, Fault
+from audit.injector import Injector
+from audit.process_scenarios import crash_rank
+from audit.records import Attempt
+
+SPARE_RECOVERY_LIMIT_S = 30
+
+
+def cut_power(injector: Injector, hosts: list[int], waits_for_save: bool = True) -> Fault:
+    """The peers get no TCP reset. The hosts stay isolated until the network is healed."""
+    cluster = injector.cluster
+    pids, fault = cluster.list_pids(hosts), injector.create_fault("power_loss", hosts)
+    if waits_for_save:
+        injector.wait_for_save_phase(hosts[0])
+    injector.inject_signal(fault, pids, signal.SIGSTOP)
+    if len(hosts) < len(cluster.hosts):
+        cluster.network.isolate_hosts(hosts)
+    cluster.kill_hosts(hosts)
+    return fault
+
+
+def prepare_old_disk(injector: Injector, host: int) -> None:
+    """docs/failures.md excludes a snapshot of the running attempt, so a crash ends that attempt."""
+    injector.cluster.disks.take_snapshot(host)
+    crash_rank(injector, signal.SIGKILL)
+    injector.cluster.wait_for_save()
+
+
+def lose_host(injector: Injector, damage: str) -> None:
+    """The host reboots before its loss is noticed, or after that, or after a spare has replaced it."""
+    cluster, hosts = injector.cluster, injector.choose_hosts()
+    if damage == "old":
+        prepare_old_disk(injector, hosts[0])
+    key = cluster.read_attempt().key
+    is_late = injector.choose_detail("early-reboot", "late-reboot", "late-reboot") == "late-reboot"
+    fault = cut_power(injector, hosts)
+    cluster.disks.damage_disk(hosts[0], damage, injector.generator)
+    if is_late and cluster.spare_count:
+        fault.recovery_limit_s = SPARE_RECOVERY_LIMIT_S
+        cluster.wait_for_restart(key)
+    else:
+        time.sleep(SILENCE_REPORT_LIMIT_S if is_late else injector.generator.uniform(0, 6))
+    cluster.network.heal()
+    cluster.start_hosts(hosts)
+    cluster.wait_for_restart(key)
+
+
+def lose_several_hosts(injector: Injector) -> None:
+    cluster = injector.cluster
+    key = cluster.read_attempt().key
+    hosts = injector.choose_hosts(injector.generator.randint(2, cluster.node_count - 1))
+    cut_power(injector, hosts)
+    time.sleep(SILENCE_REPORT_LIMIT_S)
+    cluster.network.heal()
+    cluster.start_hosts(hosts)
+    cluster.wait_for_restart(key)
+
+
+def lose_spare(injector: Injector) -> None:
+    hosts = injector.cluster.list_spare_hosts()
+    cut_power(injector, hosts, waits_for_save=False)
+    time.sleep(SILENCE_REPORT_LIMIT_S)
+    injector.cluster.network.heal()
+    injector.cluster.start_hosts(hosts)
+
+
+def cut_all_power(injector: Injector, first_host: int, waits_for_save: bool = True) -> None:
+    cut_power(injector, sorted(injector.cluster.hosts, key=lambda host: host != first_host), waits_for_save)
+
+
+def resume_job(injector: Injector, kind: str = "step") -> None:
+    key = injector.cluster.read_attempt().key
+    injector.cluster.resume_job()
+    injector.cluster.wait_for_restart(key, kind)
+
+
+def lose_all_hosts(injector: Injector) -> None:
+    (host,) = injector.choose_hosts()
+    injector.cluster.disks.take_snapshot(host)
+    injector.cluster.wait_for_save()
+    damage = injector.choose_detail("intact", *DAMAGE_KINDS)
+    cut_all_power(injector, host)
+    injector.cluster.disks.damage_disk(host, damage, injector.generator)
+    resume_job(injector)
+
+
+def choose_partner_hosts(injector: Injector) -> list[int]:
+    """Returns the two hosts that store one node's shards."""
+    hosts = injector.cluster.list_active_hosts()
+    index = injector.generator.randrange(len(hosts))
+    return injector.generator.sample([hosts[index - 1], hosts[index]], 2)
+
+
+def lose_disks_in_turn(injector: Injector) -> None:
+    """The second disk is lost before the next save, so the first must have been repaired before the ranks ran."""
+    for host, kind in zip(choose_partner_hosts(injector), ("block", "step"), strict=True):
+        damage = injector.choose_detail("empty", "corrupt")
+        cut_all_power(injector, host, waits_for_save=kind == "block")
+        injector.cluster.disks.damage_disk(host, damage, injector.generator)
+        resume_job(injector, kind)
+
+
+def fill_disk(injector: Injector) -> None:
+    """After a failed save, the job either saves again or loses power and resumes from the previous save."""
+    cluster, (host,) = injector.cluster, injector.choose_hosts()
+    is_resumed = injector.choose_detail("continue", "resume") == "resume"
+    failure_count = len(cluster.read_attempt().list_records("save_failed"))
+
+    def has_failed_save(attempt: Attempt) -> bool:
+        cluster.disks.fill_disk(host)
+        return len(attempt.list_records("save_failed")) >= failure_count + 2 * cluster.rank_count
+
+    with injector.record_injection(injector.create_fault("full_disk", [host])):
+        cluster.wait_for_attempt(has_failed_save, f"a failed save on host{host}")
+    if is_resumed:
+        cut_all_power(injector, host, waits_for_save=False)
+    cluster.disks.free_disk(host)
+    if is_resumed:
+        resume_job(injector)
+
+
+def lose_checkpoint(injector: Injector) -> None:
+    """Destroys both copies of some shards, which ends the job."""
+    cluster, hosts = injector.cluster, choose_partner_hosts(injector)
+    for host in hosts:
+        cluster.disks.take_snapshot(host)
+    cluster.wait_for_save()
+    cluster.wait_for_save()
+    cut_all_power(injector, hosts[0])
+    damage = injector.choose_detail("empty", "old")
+    with injector.record_injection(injector.create_fault("checkpoint_loss", hosts)):
+        for host in hosts:
+            cluster.disks.damage_disk(host, damage, injector.generator)
+    cluster.resume_job()
+    results = cluster.wait_for_exit(cluster.hosts)
+    assert all(result.exit_status > 0 for result in results), f"expected a refusal, got {results}"
+    assert any(re.search(r"ranks? \d", result.stderr) for result in results), f"the refusal names no rank: {results}"

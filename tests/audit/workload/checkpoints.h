@@ -1,0 +1,30 @@
+#pragma once
+
+#include <filesystem>
+
+#include "model.h"
+
+namespace audit {
+
+// Saves two regions and one file, and records a digest of all three at each save and restore.
+class Checkpoints {
+ public:
+  // Restores `model` if the job has a checkpoint.
+  explicit Checkpoints(Model& model);
+
+  void start_save();
+  void poll_save();
+  void wait_for_save();
+
+ private:
+  void write_file(std::uint64_t key) const;
+  std::uint64_t compute_digest() const;
+  void record_outcome(int error_code, const char* function_name) const;
+
+  Model& model_;
+  std::filesystem::path file_path_;
+  MPI_Request request_ = MPI_REQUEST_NULL;
+  std::int64_t saved_step_ = 0;
+};
+
+}  // namespace audit

@@ -1,0 +1,131 @@
+// The MPI program of the audit; see docs/audit.md.
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <chrono>
+#include <optional>
+#include <thread>
+
+#include "checkpoints.h"
+#include "errors.h"
+#include "program_faults.h"
+#include "record_log.h"
+#include "traffic.h"
+
+namespace audit {
+namespace {
+
+using HostName = std::array<char, MPI_MAX_PROCESSOR_NAME>;
+
+struct Options {
+  std::filesystem::path log_directory;
+  std::filesystem::path stop_file;
+  std::uint64_t seed = 1;
+  std::int64_t step_count = INT64_MAX;
+  unsigned save_interval = 20;
+  unsigned sleep_ms = 10;
+  unsigned run_index = 0;
+  std::size_t field_byte_count = 1'000'000;
+};
+
+// In order of precedence.
+enum Decision { keep_running, stop_running, start_deadlock };
+
+void declare_options(CLI::App& parser, Options& options) {
+  parser.option_defaults()->always_capture_default();
+  parser.add_option("--log-directory", options.log_directory, "Receives one log per rank and attempt")->required();
+  parser.add_option("--stop-file", options.stop_file, "The job ends once any rank finds this file");
+  parser.add_option("--seed", options.seed, "Selects the traffic");
+  parser.add_option("--steps", options.step_count, "The last step");
+  parser.add_option("--save-interval", options.save_interval, "Steps between saves; 0 for none");
+  parser.add_option("--sleep-ms", options.sleep_ms, "Sleep per step; 0 for peak traffic");
+  parser.add_option("--run-index", options.run_index, "Increase it for each mpiexec --resume");
+  parser.add_option("--field-bytes", options.field_byte_count, "Mean checkpoint size per rank");
+}
+
+std::string get_variable(const char* name) { return std::getenv(name) != nullptr ? std::getenv(name) : "0"; }
+
+// Every log names the host of every rank, since a lost host may take its own logs with it.
+void record_hosts(const HostName& own_host, int rank_count) {
+  std::vector<HostName> hosts(rank_count);
+  CALL_MPI(MPI_Allgather, own_host.data(), own_host.size(), MPI_CHAR, hosts.data(), own_host.size(), MPI_CHAR,
+           MPI_COMM_WORLD);
+  std::string fields;
+  for (const HostName& host : hosts) fields += ' ' + std::string(host.data());
+  append_record("hosts", fields);
+}
+
+void start_log(const Options& options) {
+  int rank = 0;
+  int rank_count = 0;
+  int length = 0;
+  HostName host{};
+  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  MPI_Comm_size(MPI_COMM_WORLD, &rank_count);
+  MPI_Get_processor_name(host.data(), &length);
+  const std::string restart_count = get_variable("LIBRA_RESTART_COUNT");
+  std::ostringstream name;
+  name << "attempt-" << options.run_index << '-' << restart_count << "-rank-" << rank << '-' << getpid() << ".log";
+  std::error_code ignored;
+  std::filesystem::create_directories(options.log_directory, ignored);
+  open_log(options.log_directory / name.str());
+  start_error_recording(hash_values(options.seed, rank) % 4 == 0);
+  write_record("start", options.run_index, restart_count, rank, rank_count, get_variable("LIBRA_NODE_INDEX"),
+               host.data(), getpid(), options.seed, options.field_byte_count);
+  record_hosts(host, rank_count);
+}
+
+// No rank leaves this call before all have entered it, so a wildcard receive never matches a send of a later step.
+int agree_on_decision(const Options& options) {
+  int decision = std::filesystem::exists(options.stop_file) ? stop_running : keep_running;
+  if (is_deadlock_requested()) decision = start_deadlock;
+  CALL_MPI(MPI_Allreduce, MPI_IN_PLACE, &decision, 1, MPI_INT, MPI_MAX, MPI_COMM_WORLD);
+  return decision;
+}
+
+void run_steps(const Options& options, Model& model) {
+  std::optional<Checkpoints> checkpoints;
+  if (options.save_interval != 0) checkpoints.emplace(model);
+  while (model.step < options.step_count) {
+    const int decision = agree_on_decision(options);
+    if (decision == stop_running) break;
+    if (decision == start_deadlock) enter_deadlock(model);
+    ++model.step;
+    exchange_messages(model);
+    run_collectives(model);
+    model.finish_step();
+    if (checkpoints && model.step % options.save_interval == 0) checkpoints->start_save();
+    std::this_thread::sleep_for(std::chrono::milliseconds(options.sleep_ms));
+    compute_if_requested();
+    if (checkpoints) checkpoints->poll_save();
+  }
+  if (checkpoints) checkpoints->wait_for_save();
+}
+
+void run_workload(const Options& options) {
+  install_signal_handlers();
+  MPI_Init(nullptr, nullptr);
+  start_log(options);
+  Model model(options.seed, options.field_byte_count);
+  run_steps(options, model);
+  std::uint64_t checksum = hash_values(model.state, hash_elements(model.field));
+  CALL_MPI(MPI_Allreduce, MPI_IN_PLACE, &checksum, 1, MPI_UINT64_T, MPI_SUM, model.grid.handle);
+  stop_error_recording();
+  check_result(MPI_Finalize(), "MPI_Finalize");
+  write_record("finish", model.step, checksum);
+}
+
+}  // namespace
+}  // namespace audit
+
+int main(int argument_count, char** arguments) try {
+  audit::Options options;
+  CLI::App parser("Runs seeded MPI traffic with checkpoints, and records it for the audit");
+  audit::declare_options(parser, options);
+  CLI11_PARSE(parser, argument_count, arguments);
+  audit::run_workload(options);
+  return 0;
+} catch (const std::exception& error) {
+  std::fprintf(stderr, "audit_workload: %s\n", error.what());
+  return 4;
+}

@@ -1,0 +1,27 @@
+// The log of one rank. Each record is one write(), so it survives kill -9; tests/audit/records.py reads it.
+#pragma once
+
+#include <filesystem>
+#include <sstream>
+#include <string>
+#include <vector>
+
+namespace audit {
+
+void open_log(const std::filesystem::path& path);
+void append_record(const char* kind, const std::string& fields);
+
+template <typename... Fields>
+void write_record(const char* kind, const Fields&... fields) {
+  std::ostringstream line;
+  line.precision(17);
+  ((line << ' ' << fields), ...);
+  append_record(kind, line.str());
+}
+
+// Returns the ranks separated by commas, or "-" for none.
+std::string format_ranks(const std::vector<int>& ranks);
+
+[[noreturn]] void exit_with_system_error(const std::filesystem::path& path);
+
+}  // namespace audit
