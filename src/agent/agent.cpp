@@ -12,6 +12,7 @@
 #include "agent/vote_file.h"
 #include "network/mesh.h"
 #include "process/descriptors.h"
+#include "profile/profile_format.h"
 
 namespace libra {
 namespace {
@@ -88,7 +89,10 @@ class Agent : public MembershipHost {
   }
 
   void end_job(const JobOutcome& outcome, bool is_reporter) override {
-    outcome_ = {outcome.exit_status, is_reporter || !has_shared_stderr_ ? outcome.text : ""};
+    outcome_ = is_reporter || !has_shared_stderr_ ? outcome : JobOutcome{outcome.exit_status};
+    if (!job_.should_print_report || !outcome_->profile) return;
+    // The cause of a failure stays in the last lines.
+    outcome_->text = format_profile_text(*outcome_->profile, job_.placement) + '\n' + outcome_->text;
   }
 
  private:
@@ -113,8 +117,10 @@ class Agent : public MembershipHost {
   void create_attempt(const Roster& roster, int node_index) {
     CheckpointService* storage = checkpoint_service_ ? &*checkpoint_service_ : nullptr;
     const auto print_diagnostic = [this](const std::string& text) { send_to_launcher(Diagnostic{text}); };
+    first_attempt_time_ = std::min(first_attempt_time_, Clock::now());
     try {
-      attempt_.emplace(AgentContext{loop_, job_, listener_, membership_, *processes_, storage, print_diagnostic},
+      attempt_.emplace(AgentContext{loop_, job_, listener_, membership_, *processes_, storage, print_diagnostic,
+                                    first_attempt_time_},
                        roster, node_index);
     } catch (const Error& error) {
       membership_.report_cause(
@@ -181,6 +187,7 @@ class Agent : public MembershipHost {
   Timer membership_timer_;
   std::optional<VoteFile> vote_file_;
   std::optional<CheckpointService> checkpoint_service_;
+  TimePoint first_attempt_time_ = TimePoint::max();
   std::optional<Attempt> attempt_;
   std::optional<JobOutcome> outcome_;
 };

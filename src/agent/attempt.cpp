@@ -21,7 +21,8 @@ NodeConfiguration create_node_configuration(const JobDescription& job, const Lin
           .node_index = links.node_index,
           .host_process_count = host_process_count,
           .is_strict_send = job.is_strict_send,
-          .has_checkpoint_directory = !job.checkpoint_directory.empty()};
+          .has_checkpoint_directory = !job.checkpoint_directory.empty(),
+          .is_profiled = job.is_profiled()};
 }
 
 }  // namespace
@@ -29,6 +30,7 @@ NodeConfiguration create_node_configuration(const JobDescription& job, const Lin
 Attempt::Attempt(const AgentContext& agent, Roster roster, int node_index)
     : agent_(agent),
       roster_(std::move(roster)),
+      profiler_(agent.first_attempt_time),
       links_(create_link_config(agent.listener, roster_, node_index)),
       segment_(NodeSegment::create(create_node_configuration(agent.job, links_))),
       early_exit_detector_(
@@ -51,11 +53,7 @@ RankSupervisor::Handlers Attempt::create_rank_handlers() {
   return {.on_cause = [this](StopCause cause) { agent_.membership.report_cause(std::move(cause)); },
           .on_early_exit = [this](const StopCause& cause) { early_exit_detector_.handle_local_exit(cause); },
           .on_message = std::bind_front(&Attempt::handle_rank_message, this),
-          .on_ended =
-              [this](AttemptResult result) {
-                result.has_new_checkpoint = has_new_checkpoint_;
-                agent_.membership.handle_attempt_ended(std::move(result));
-              }};
+          .on_ended = std::bind_front(&Attempt::handle_ranks_ended, this)};
 }
 
 DeadlockService::Handlers Attempt::create_deadlock_handlers() {
@@ -90,6 +88,7 @@ void Attempt::handle_storage_prepared(const AttemptPreparation& preparation) {
 
 void Attempt::handle_checkpoint_confirmed(const CheckpointSummary& checkpoint) {
   has_new_checkpoint_ = true;
+  profiler_.handle_checkpoint_confirmed();
   announce_checkpoint(checkpoint);
 }
 
@@ -105,6 +104,12 @@ void Attempt::handle_rank_message(int local_index, ControlMessage message) {
   if (message.service == ControlService::kCheckpoint && agent_.checkpoint_service != nullptr) {
     agent_.checkpoint_service->handle_rank_message(local_index, std::move(message));
   }
+}
+
+void Attempt::handle_ranks_ended(AttemptResult result) {
+  result.has_new_checkpoint = has_new_checkpoint_;
+  if (agent_.job.is_profiled()) result.profile = profiler_.create_profile(segment_, get_host_name());
+  agent_.membership.handle_attempt_ended(std::move(result));
 }
 
 void Attempt::end_storage_attempt() const {

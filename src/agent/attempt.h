@@ -5,6 +5,7 @@
 #include <optional>
 #include <variant>
 
+#include "agent/attempt_profiler.h"
 #include "agent/checkpoint_service.h"
 #include "agent/data_router.h"
 #include "agent/deadlock_service.h"
@@ -23,6 +24,7 @@ struct AgentContext {
   RankProcesses& processes;
   CheckpointService* checkpoint_service;  // null without --checkpoint-dir
   std::function<void(const std::string&)> print_diagnostic;
+  TimePoint first_attempt_time;
 };
 
 // The version of a checkpoint that was confirmed or resumed from.
@@ -49,10 +51,12 @@ class Attempt {
   DeadlockService::Handlers create_deadlock_handlers();
   void handle_rank_message(int local_index, ControlMessage message);
   void announce_checkpoint(const CheckpointSummary& checkpoint) const;
+  void handle_ranks_ended(AttemptResult result);
   void end_storage_attempt() const;
 
   AgentContext agent_;
   Roster roster_;
+  AttemptProfiler profiler_;
   LinkSetConfig links_;  // each service sets its own plane
   NodeSegment segment_;
   std::optional<DataRouter> router_;

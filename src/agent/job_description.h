@@ -35,12 +35,16 @@ struct JobDescription {
   double restart_timeout_s = 120;
   bool is_strict_send = false;
   std::string resume_command;
+  bool should_print_report = false;
+  std::string report_path;  // for JSON; may be empty
 
+  bool is_profiled() const { return should_print_report || !report_path.empty(); }
   int get_slot_count() const { return placement.get_node_count() + spare_count; }
   std::string get_node_directory(int slot) const { return format_text("{}/node-{}", checkpoint_directory, slot); }
 
   LIBRA_FIELDS(placement, spare_count, programs, checkpoint_directory, start_mode, max_restarts, failure_timeout_s,
-               grace_period_s, join_timeout_s, restart_timeout_s, is_strict_send, resume_command)
+               grace_period_s, join_timeout_s, restart_timeout_s, is_strict_send, resume_command, should_print_report,
+               report_path)
 };
 
 inline Duration convert_to_duration(double seconds) {

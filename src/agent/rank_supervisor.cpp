@@ -112,6 +112,7 @@ void RankSupervisor::handle_exit(int local_index, std::optional<int> wait_status
   running_ranks_.erase(local_index);
   heartbeat_monitor_.remove_rank(local_index);
   channels_[local_index]->read_messages();
+  segment_.get_rank_status(local_index).meter.stop(Clock::now());
   const RankPhase phase = segment_.get_rank_status(local_index).phase.load();
   const int exit_status = wait_status ? convert_to_exit_status(*wait_status) : 0;
   if (result_.exit_status == 0) result_.exit_status = exit_status;

@@ -1,11 +1,24 @@
 #include "bindings/request_batch.h"
 
+#include "bindings/call_guard.h"
 #include "bindings/error_codes.h"
 #include "bindings/generalized_request.h"
 #include "bindings/glue/status.h"
 #include "runtime/runtime.h"
 
 namespace libra::bindings {
+namespace {
+
+// A completion call is timed as point-to-point communication, unless it waits for a collective or a checkpoint.
+Activity find_pending_activity(std::span<Request* const> requests) {
+  Activity activity = Activity::kComputing;
+  for (const Request* request : requests) {
+    if (request != nullptr && !request->is_complete()) activity = std::max(activity, request->get_activity());
+  }
+  return activity;
+}
+
+}  // namespace
 
 RequestBatch::RequestBatch(std::span<MPI_Request> handles, Progress progress)
     : handles_(handles), releasable_handles_(handles.data()) {
@@ -30,6 +43,7 @@ void RequestBatch::collect_requests() {
 
 void RequestBatch::make_progress(Progress progress) {
   Engine& engine = get_runtime().get_engine();
+  const CallGuard timing_guard(is_timing_enabled() ? find_pending_activity(requests_) : Activity::kComputing);
   try {
     if (progress == Progress::kPoll) {
       engine.poll(requests_);

@@ -11,6 +11,7 @@ class SaveRequest final : public Task {
   SaveRequest(Engine& engine, std::int64_t step, Ref<AgentCall> call, Ref<Request> barrier)
       : engine_(engine), step_(step), call_(std::move(call)), barrier_(std::move(barrier)) {}
 
+  Activity get_activity() const override { return Activity::kCheckpoint; }
   bool advance() override;
   void collect_pending_operations(std::vector<PendingOperation>& operations) const override;
   void handle_stall(TimePoint now) override;

@@ -129,6 +129,7 @@ class Call final : public Task, public PoolAllocated {
   void fail_with_different_call(int world_rank);
   bool has_failed() const { return get_completion().error.has_value(); }
 
+  Activity get_activity() const override { return Activity::kCollective; }
   bool advance() override;
   void collect_pending_operations(std::vector<PendingOperation>& operations) const override;
 

@@ -26,6 +26,7 @@ class DuplicationTask : public Task {
         broadcast_(start_construction_step(
             create_broadcast(parent.get_union_communicator(), wrap_elements(&context_, 1), 0))) {}
 
+  Activity get_activity() const override { return Activity::kCollective; }
   bool advance() override {
     if (!broadcast_->is_complete()) return false;
     get_mutable_completion().error = broadcast_->get_completion().error;

@@ -2,6 +2,7 @@
 
 #include <cstring>
 
+#include "launcher/report_file.h"
 #include "process/process_tree.h"
 
 namespace libra {
@@ -141,6 +142,11 @@ void Launcher::handle_job_end(const JobOutcome& outcome) {
 
 void Launcher::finish_job() {
   kill_descendants();
+  try {
+    write_report_file(job_, *outcome_);
+  } catch (const Error& error) {
+    output_.print_message(error.what());
+  }
   output_.flush([this] {
     output_.print_message(outcome_->text);
     output_.flush([this] { loop_.stop(); });

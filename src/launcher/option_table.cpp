@@ -7,6 +7,7 @@
 
 #include "launcher/host_list.h"
 #include "launcher/parse_number.h"
+#include "launcher/report_file.h"
 
 namespace libra {
 namespace {
@@ -122,6 +123,15 @@ void define_recovery_options(CLI::App& parser, CommandLine& command) {
   add_seconds(parser, "--restart-timeout", "Time for lost nodes to be replaced", 0, job.restart_timeout_s);
 }
 
+void define_report_options(CLI::App& parser, JobDescription& job) {
+  parser.add_flag_callback(
+      "--report", [&job] { job.should_print_report = true; }, "Print where the time went");
+  add_text(parser, "--report-json", "FILE", "Write that report as JSON", [&job](const std::string& path) {
+    job.report_path = std::filesystem::absolute(path);
+    check_report_path(job.report_path);
+  });
+}
+
 // These ask for what Libra does anyway, or tune another library.
 void define_ignored_options(CLI::App& parser) {
   parser.add_flag("--oversubscribe,--allow-run-as-root,--use-hwthread-cpus,--genvall,--envall")->group("");
@@ -133,6 +143,7 @@ void define_ignored_options(CLI::App& parser) {
 void define_options(CLI::App& parser, CommandLine& command, Environment& job_environment, Program& program) {
   define_placement_options(parser, command, program);
   define_recovery_options(parser, command);
+  define_report_options(parser, command.job);
   parser.add_flag_callback(
       "--strict-send", [&command] { command.job.is_strict_send = true; }, "Make every standard send synchronous");
   add_text(parser, "--wdir,--wd", "DIRECTORY", "Working directory of this program",

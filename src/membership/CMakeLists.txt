@@ -1,1 +1,1 @@
-libra_add_module(membership libra_base)
+libra_add_module(membership libra_profile)

@@ -80,7 +80,7 @@ void Coordinator::decide_next_step() {
   for (int index = 0; index < view_.get_node_count(); ++index) {
     if (census_->find_result(index) == nullptr) return;
   }
-  end_job(summarize_attempt(std::nullopt, list_results()));
+  end_job(summarize_attempt(view_, std::nullopt, list_results()));
 }
 
 bool Coordinator::is_needed() const {
@@ -113,7 +113,7 @@ void Coordinator::decide_after_stop(const StopCause& cause) {
   if (!has_ended && context_.get_time() < *restart_deadline_) return;
 
   const std::vector<AttemptResult> results = list_results();
-  const JobOutcome outcome = summarize_attempt(cause, results);
+  const JobOutcome outcome = summarize_attempt(view_, cause, results);
   const int retry_count = std::ranges::any_of(results, &AttemptResult::has_new_checkpoint) ? 0 : view_.retry_count;
   if (cause.kind != StopKind::kFailure || gossip_.get_stop_state().has_deadlock) {
     end_job(outcome);
@@ -140,6 +140,7 @@ void Coordinator::restart_or_time_out(const RestartPlanner& planner, const JobOu
     plan->attempt_id = context_.draw_id();
     plan->retry_count = retry_count;
     plan->restart_text = outcome.text;
+    plan->profile = outcome.profile;
     proposer_.start_ballot(std::move(electorate), std::move(*plan));
   }
 }

@@ -9,6 +9,7 @@
 #include "base/clock.h"
 #include "base/codec.h"
 #include "base/placement.h"
+#include "profile/job_profile.h"
 
 namespace libra {
 
@@ -87,16 +88,18 @@ struct AttemptResult {
   int exit_status = 0;                   // the first non-zero status of a rank
   std::vector<FatalError> fatal_errors;  // membership merges entries with equal texts
   bool has_new_checkpoint = false;       // a save was confirmed during this attempt
+  std::optional<AttemptProfile> profile;
 
-  LIBRA_FIELDS(exit_status, fatal_errors, has_new_checkpoint)
+  LIBRA_FIELDS(exit_status, fatal_errors, has_new_checkpoint, profile)
 };
 
 struct JobOutcome {
   int exit_status = 0;
   std::string text;  // lines for stderr, without a prefix or a final newline; empty if there is nothing to report
+  std::optional<JobProfile> profile;  // if any node measured one
 
   bool operator==(const JobOutcome& other) const = default;
-  LIBRA_FIELDS(exit_status, text)
+  LIBRA_FIELDS(exit_status, text, profile)
 };
 
 }  // namespace libra

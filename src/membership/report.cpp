@@ -71,6 +71,16 @@ std::string format_fatal_errors(const std::vector<FatalError>& errors) {
   return text;
 }
 
+std::optional<JobProfile> extend_profile(const View& view, const std::vector<AttemptResult>& results) {
+  const auto has_profile = [](const AttemptResult& result) { return result.profile.has_value(); };
+  if (!view.profile && std::ranges::none_of(results, has_profile)) return std::nullopt;
+  AttemptProfile attempt;
+  for (const AttemptResult& result : results) attempt.merge(result.profile.value_or(AttemptProfile()));
+  JobProfile job = view.profile.value_or(JobProfile());
+  job.append_attempt(view.roster.restart_count, attempt);
+  return job;
+}
+
 }  // namespace
 
 std::string format_node_list(const std::vector<int>& node_indices) {
@@ -93,9 +103,10 @@ StopCause describe_cause(const Cause& cause, const View& view, const Placement& 
   return described;
 }
 
-JobOutcome summarize_attempt(const std::optional<StopCause>& cause, const std::vector<AttemptResult>& results) {
+JobOutcome summarize_attempt(const View& view, const std::optional<StopCause>& cause,
+                             const std::vector<AttemptResult>& results) {
   const std::string error_text = format_fatal_errors(merge_fatal_errors(results));
-  JobOutcome outcome;
+  JobOutcome outcome{.profile = extend_profile(view, results)};
   if (cause) {
     outcome.exit_status = cause->exit_status;
     if (error_text.find(cause->text) == std::string::npos) outcome.text = cause->text;

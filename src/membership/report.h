@@ -12,7 +12,8 @@ std::string format_node_list(const std::vector<int>& node_indices);
 StopCause describe_cause(const Cause& cause, const View& view, const Placement& placement, int member_index);
 
 // The cause, if any, and each distinct fatal error once with all of its ranks.
-JobOutcome summarize_attempt(const std::optional<StopCause>& cause, const std::vector<AttemptResult>& results);
+JobOutcome summarize_attempt(const View& view, const std::optional<StopCause>& cause,
+                             const std::vector<AttemptResult>& results);
 
 // Appends to `outcome` why the job is not restarted, and the command that resumes it.
 JobOutcome add_restart_refusal(JobOutcome outcome, const std::string& reason, const JobOptions& options);

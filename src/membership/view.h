@@ -15,14 +15,16 @@ struct RestartPlan {
   std::string restart_text;
   std::map<int, Member> replacements;  // by node index
   std::vector<Member> spares;
+  std::optional<JobProfile> profile;
 
-  LIBRA_FIELDS(attempt_id, retry_count, restart_text, replacements, spares)
+  LIBRA_FIELDS(attempt_id, retry_count, restart_text, replacements, spares, profile)
 };
 
 struct View {
   Roster roster;
   std::vector<Member> spares;
-  int retry_count = 0;  // restarts in a row without a new confirmed checkpoint
+  int retry_count = 0;                // restarts in a row without a new confirmed checkpoint
+  std::optional<JobProfile> profile;  // of the earlier attempts
 
   int get_node_count() const { return static_cast<int>(roster.nodes.size()); }
   int get_member_count() const { return get_node_count() + static_cast<int>(spares.size()); }
@@ -42,7 +44,7 @@ struct View {
   }
 
   View apply_plan(const RestartPlan& plan) const {
-    View next{roster, plan.spares, plan.retry_count};
+    View next{roster, plan.spares, plan.retry_count, plan.profile};
     ++next.roster.epoch;
     ++next.roster.restart_count;
     next.roster.attempt_id = plan.attempt_id;
@@ -53,7 +55,7 @@ struct View {
     return next;
   }
 
-  LIBRA_FIELDS(roster, spares, retry_count)
+  LIBRA_FIELDS(roster, spares, retry_count, profile)
 };
 
 }  // namespace libra::membership

@@ -22,7 +22,7 @@ class Engine::Implementation {
         outbox(port, connection.get_rank()),
         credits(peers, outbox),
         sender(segment, connection.get_rank(), outbox),
-        receiver(segment, port, peers, outbox, credits) {}
+        receiver(segment, port, peers, outbox, credits, status.meter) {}
 
   void throw_if_failed() {
     if (status.has_error.load(std::memory_order_acquire)) [[unlikely]] {

@@ -81,8 +81,9 @@ class Receiver::Receive final : public Request, public Recycled<Receive> {
   std::int64_t cleared_byte_count = 0;
 };
 
-Receiver::Receiver(const NodeSegment& segment, Port& port, PeerTable& peers, Outbox& outbox, Credits& credits)
-    : segment_(segment), peers_(peers), outbox_(outbox), credits_(credits), payloads_(port) {}
+Receiver::Receiver(const NodeSegment& segment, Port& port, PeerTable& peers, Outbox& outbox, Credits& credits,
+                   RankMeter& meter)
+    : segment_(segment), peers_(peers), outbox_(outbox), credits_(credits), meter_(meter), payloads_(port) {}
 
 Receiver::~Receiver() {
   for (const std::uint32_t index : unexpected_.list_in_arrival_order()) {
@@ -154,6 +155,7 @@ void Receiver::handle_envelope(Peer& peer, Packet& packet) {
   if (posted_index == kNoEntry) {
     if (message.is_eager) payloads_.append(message.last_fragment, packet);
     peer.incoming_index = unexpected_.append(key, message);
+    meter_.add_unexpected_bytes(message.get_memory_size());
     peer.is_incoming_matched = false;
     return;
   }
@@ -188,6 +190,7 @@ void Receiver::handle_cancel(Peer& peer, const Packet& packet) {
   const std::uint32_t index = unexpected_.find_if(
       key, [&](const Message& message) { return !message.is_eager && message.slot_index == slot_index; });
   if (index == kNoEntry) return;
+  meter_.add_unexpected_bytes(-unexpected_.get_message(index).get_memory_size());
   unexpected_.unlink(index);
   unexpected_.free(index);
   arrived_user_message_count_ -= is_library_context(key.context) ? 0 : 1;
@@ -199,6 +202,7 @@ void Receiver::receive_unexpected(Receive& receive, std::uint32_t index) {
   const MatchKey key = unexpected_.get_key(index);
   const Message message = unexpected_.get_message(index);
   unexpected_.free(index);
+  meter_.add_unexpected_bytes(-message.get_memory_size());
   accept_envelope(receive, peers_.get_peer(key.source), key, message);
   if (!message.is_eager) return start_transfer(receive, message.slot_index);
   payloads_.drain(message.last_fragment, [&](ByteView fragment) { receive.deliver(fragment); });

@@ -19,7 +19,8 @@ namespace libra {
 
 class Receiver {
  public:
-  Receiver(const NodeSegment& segment, Port& port, PeerTable& peers, Outbox& outbox, Credits& credits);
+  Receiver(const NodeSegment& segment, Port& port, PeerTable& peers, Outbox& outbox, Credits& credits,
+           RankMeter& meter);
   ~Receiver();
 
   Ref<Request> start_receive(const TypedBuffer& buffer, const Envelope& envelope);
@@ -50,6 +51,8 @@ class Receiver {
       PayloadStore::Fragment* last_fragment;
       std::uint32_t slot_index;
     };
+
+    std::int64_t get_memory_size() const { return kEnvelopeCost + (is_eager ? byte_count : 0); }
   };
 
   void handle_envelope(Peer& peer, Packet& packet);
@@ -70,6 +73,7 @@ class Receiver {
   PeerTable& peers_;
   Outbox& outbox_;
   Credits& credits_;
+  RankMeter& meter_;
   PayloadStore payloads_;
   PostedQueue<Ref<Receive>> posted_;
   UnexpectedQueue<Message> unexpected_;

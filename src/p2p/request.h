@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "base/ref.h"
 #include "p2p/envelope.h"
+#include "profile/activity.h"
 
 namespace libra {
 
@@ -51,6 +52,8 @@ class Request : public RefCounted {
   bool is_complete() const { return is_complete_; }
   const Completion& get_completion() const { return completion_; }
 
+  // How mpiexec --report counts a wait for this request.
+  virtual Activity get_activity() const { return Activity::kPointToPoint; }
   // Asks for cancellation. The request still has to complete, and its completion has the outcome.
   virtual void cancel() {}
   // Appends the sends and receives that must all complete before this request can. If it appends none, the request

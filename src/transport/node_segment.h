@@ -10,6 +10,7 @@
 #include "base/file_descriptor.h"
 #include "base/memory_mapping.h"
 #include "base/placement.h"
+#include "profile/rank_meter.h"
 
 namespace libra {
 
@@ -23,8 +24,9 @@ struct NodeConfiguration {
   int host_process_count = 1;
   bool is_strict_send = false;
   bool has_checkpoint_directory = false;
+  bool is_profiled = false;
 
-  LIBRA_FIELDS(placement, node_index, host_process_count, is_strict_send, has_checkpoint_directory)
+  LIBRA_FIELDS(placement, node_index, host_process_count, is_strict_send, has_checkpoint_directory, is_profiled)
 };
 
 inline constexpr std::size_t kMaxErrorTextLength = 511;
@@ -44,6 +46,7 @@ struct alignas(kCacheLineSize) RankStatus {
   // Increases with each send, receive and blocking wait that the rank starts.
   std::atomic<std::uint64_t> activity_count;
   char deadlock_text[kMaxErrorTextLength + 1];
+  RankMeter meter;
 };
 
 inline constexpr int kHeartbeatIntervalMs = 200;

@@ -48,6 +48,13 @@ def test_srun_survivors_name_the_failed_rank(runner, slurm, scenario):
     assert result.stderr.count("mpiexec: rank 2 failed") == 1
 
 
+def test_srun_prints_one_report(runner, slurm):
+    command = ["srun", "--mpi=pmi2", "-N", 2, "--ntasks-per-node", 2, SUPERVISED, "identity"]
+    result = runner.run_command(*command, environment={**slurm, "LIBRA_OPTIONS": "--report"})
+    assert_identities(result, [2, 2])
+    assert result.stderr.count("report: 4 ranks on 2 nodes") == result.stderr.count("  rank 3 ") == 1
+
+
 def test_srun_takes_options_from_the_environment(runner, slurm, tmp_path):
     environment = {**slurm, "LIBRA_OPTIONS": f"--checkpoint-dir {tmp_path} --resume"}
     result = runner.run_command("srun", "--mpi=pmi2", "-n", 2, SUPERVISED, "identity", environment=environment)

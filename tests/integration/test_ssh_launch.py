@@ -40,6 +40,14 @@ def test_host_file(runner, ssh_options, tmp_path):
     assert_identities(runner.run_mpiexec(*ssh_options, "-f", host_file, SUPERVISED, "identity"), [3, 3, 1])
 
 
+def test_report_covers_all_hosts(runner, ssh_options, tmp_path):
+    result = runner.run_mpiexec(
+        *ssh_options, *THREE_HOSTS, "--report-json", "a.json", SUPERVISED, "identity", cwd=tmp_path
+    )
+    assert_identities(result, [1, 1, 1])
+    assert '"measured_rank_count": 3' in (tmp_path / "a.json").read_text()
+
+
 def test_tree_with_two_levels(runner, ssh_options):
     hosts = ",".join(f"127.0.0.{index}" for index in range(2, 37))
     assert_identities(runner.run_mpiexec(*ssh_options, "--hosts", hosts, SUPERVISED, "identity"), [1] * 35)

@@ -9,6 +9,13 @@ from bindgen.model import Function, Parameter
 BUFFER_KINDS = ("buffer", "blocks")
 UNCHECKED_KINDS = ("address", "attribute", "callback")
 SIGNIFICANCE_TESTS = {"at_root": "is_root", "at_leaf": "is_leaf", "at_participant": "is_participant"}
+# How mpiexec --report counts the communicating calls of each .api file. Those of other files are point-to-point.
+CHAPTER_ACTIVITIES = {
+    "checkpoint": "kCheckpoint",
+    "collective": "kCollective",
+    "communicator": "kCollective",
+    "topology": "kCollective",
+}
 
 
 @dataclass
@@ -34,6 +41,13 @@ class EntryPoint:
     def new_communicators(self) -> list[str]:
         """The outputs that are MPI_COMM_NULL after an error."""
         return [item.name for item in self.function.parameters if item.kind == "comm" and item.direction == "out"]
+
+    def select_activity(self, chapter_name: str) -> str:
+        """Returns the enumerator of Activity under which the call is timed."""
+        has_request = any(item.kind == "request" for item in self.function.parameters)
+        if has_request or chapter_name == "buffering" or "communicates" in self.function.attributes:
+            return CHAPTER_ACTIVITIES.get(chapter_name, "kPointToPoint")
+        return "kComputing"
 
     @property
     def glue_call(self) -> str:

@@ -26,6 +26,14 @@ const char* get_thread_level_name(int level) {
   }
 }
 
+void enable_call_guards(Engine& engine) {
+  const bool is_multithreaded = thread_level == MPI_THREAD_MULTIPLE;
+  const bool is_profiled = engine.get_agent_connection().get_segment().get_configuration().is_profiled;
+  if (is_multithreaded) engine.enable_threads(get_library_lock());
+  if (is_profiled) get_rank_meter().start(Clock::now());
+  call_flags = (is_multithreaded ? kLockFlag : 0) | (is_profiled ? kTimingFlag : 0);
+}
+
 // Handles the error while the library still runs, so that the program's handler applies.
 void finalize_runtime_with_handler() {
   try {
@@ -51,8 +59,7 @@ int initialize_library(int required_thread_level) {
   environment_info->emplace_back("thread_level", level_name);
   thread_level = required_thread_level;
   main_thread_id = std::this_thread::get_id();
-  is_lock_enabled = thread_level == MPI_THREAD_MULTIPLE;
-  if (is_lock_enabled) runtime.get_engine().enable_threads(get_library_lock());
+  enable_call_guards(runtime.get_engine());
   library_phase = LibraryPhase::kRunning;
   return thread_level;
 }
@@ -62,6 +69,7 @@ void finalize_library() {
   get_state(runtime.get_self()).attributes.delete_all(MPI_COMM_SELF);
   get_state(runtime.get_world()).attributes.delete_all(MPI_COMM_WORLD);
   begin_call("MPI_Finalize");  // The callbacks may have made other calls.
+  get_rank_meter().stop(Clock::now());
   finalize_runtime_with_handler();
   library_phase = LibraryPhase::kFinalized;
 }

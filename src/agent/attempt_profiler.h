@@ -1,0 +1,35 @@
+#pragma once
+
+#include "profile/job_profile.h"
+#include "transport/node_segment.h"
+
+namespace libra {
+
+// Collects the share of one node and one attempt in mpiexec --report.
+class AttemptProfiler {
+ public:
+  // `job_start_time` is the start of this agent's first attempt.
+  explicit AttemptProfiler(TimePoint job_start_time) : job_start_time_(job_start_time) {}
+
+  void handle_checkpoint_confirmed() { save_time_ = Clock::now(); }
+
+  // The ranks must have ended.
+  AttemptProfile create_profile(const NodeSegment& segment, const std::string& host_name) const {
+    std::vector<RankMeter> meters(segment.get_local_rank_count());
+    for (int index = 0; index < std::ssize(meters); ++index) meters[index] = segment.get_rank_status(index).meter;
+    AttemptProfile profile =
+        create_node_profile(segment.get_configuration().node_index, host_name, segment.get_first_rank(), meters);
+    const TimePoint now = Clock::now();
+    profile.elapsed_s = convert_to_seconds(now - start_time_);
+    profile.job_elapsed_s = convert_to_seconds(now - job_start_time_);
+    profile.unsaved_s = convert_to_seconds(now - save_time_);
+    return profile;
+  }
+
+ private:
+  TimePoint job_start_time_;
+  TimePoint start_time_ = Clock::now();
+  TimePoint save_time_ = start_time_;
+};
+
+}  // namespace libra

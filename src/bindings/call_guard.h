@@ -1,0 +1,54 @@
+// What surrounds every MPI call: the lock of MPI_THREAD_MULTIPLE and the timing of mpiexec --report.
+#pragma once
+
+#include <atomic>
+
+#include "bindings/permanent.h"
+#include "p2p/thread_lock.h"
+#include "profile/rank_meter.h"
+
+namespace libra::bindings {
+
+inline constexpr unsigned kLockFlag = 1;
+inline constexpr unsigned kTimingFlag = 2;
+
+// Calls lock before MPI_Init too, since any thread may then make those that need no initialization.
+inline std::atomic<unsigned> call_flags{kLockFlag};
+
+inline bool is_timing_enabled() { return (call_flags.load(std::memory_order_relaxed) & kTimingFlag) != 0; }
+
+inline ThreadLock& get_library_lock() {
+  static Permanent<ThreadLock> lock;
+  return *lock;
+}
+
+// Valid from MPI_Init on.
+RankMeter& get_rank_meter();
+
+// Lives for the whole of an MPI call. Without a flag it costs one load and two predictable branches.
+class CallGuard {
+ public:
+  // A call that only computes is not timed.
+  explicit CallGuard(Activity activity = Activity::kComputing)
+      : flags_(call_flags.load(std::memory_order_relaxed)), activity_(activity) {
+    if (flags_ != 0) [[unlikely]] {
+      enter_call(flags_, activity_);
+    }
+  }
+  CallGuard(const CallGuard&) = delete;
+  CallGuard& operator=(const CallGuard&) = delete;
+  ~CallGuard() {
+    if (flags_ != 0) [[unlikely]] {
+      leave_call(flags_, activity_);
+    }
+  }
+
+ private:
+  static void enter_call(unsigned flags, Activity activity);
+  static void leave_call(unsigned flags, Activity activity);
+
+  const unsigned flags_;
+  const Activity activity_;
+};
+
+}  // namespace libra::bindings

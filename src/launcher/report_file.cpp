@@ -1,0 +1,38 @@
+#include "launcher/report_file.h"
+
+#include <unistd.h>
+
+#include <filesystem>
+#include <fstream>
+
+#include "profile/profile_format.h"
+
+namespace libra {
+namespace {
+
+[[noreturn]] void throw_write_error(const std::string& path) {
+  throw_system_error(format_text("cannot write --report-json={}", path));
+}
+
+}  // namespace
+
+void check_report_path(const std::string& path) {
+  std::error_code error;
+  if (std::filesystem::is_directory(path, error)) {
+    throw_error(ErrorClass::kArgument, "--report-json={} is a directory", path);
+  }
+  if (::access(path.c_str(), W_OK) == 0) return;
+  if (errno != ENOENT || ::access(std::filesystem::path(path).parent_path().c_str(), W_OK) != 0)
+    throw_write_error(path);
+}
+
+// In join mode several launchers may write one shared file. They write the same bytes, so any order is correct.
+void write_report_file(const JobDescription& job, const JobOutcome& outcome) {
+  if (job.report_path.empty() || !outcome.profile) return;
+  std::ofstream file(job.report_path);
+  file << format_profile_json(*outcome.profile, job.placement, outcome.exit_status);
+  file.close();
+  if (!file) throw_write_error(job.report_path);
+}
+
+}  // namespace libra

@@ -1,0 +1,15 @@
+// The file of --report-json. The launcher writes it, so its path belongs to the launcher's host.
+#pragma once
+
+#include "agent/job_description.h"
+#include "membership/job.h"
+
+namespace libra {
+
+// Throws Error unless the file can be written, so that a wrong path shows before a long run.
+void check_report_path(const std::string& path);
+
+// Does nothing without --report-json or without a profile. Throws Error if the file cannot be written.
+void write_report_file(const JobDescription& job, const JobOutcome& outcome);
+
+}  // namespace libra

@@ -1,0 +1,1 @@
+libra_add_module(profile libra_base)

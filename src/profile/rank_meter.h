@@ -1,0 +1,66 @@
+// The counters of one rank for mpiexec --report. They are in zero-filled shared memory, so they survive a crash.
+//
+// Invariant: the durations sum to the time from start() to the last change. A change costs one clock reading.
+// The rank writes under the library lock; the agent accesses the meter only after the rank has exited.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+#include "base/bytes.h"
+#include "base/clock.h"
+#include "profile/activity.h"
+
+namespace libra {
+
+class alignas(kCacheLineSize) RankMeter {
+ public:
+  void start(TimePoint now) {
+    last_change_time_ = now;
+    has_started_ = is_running_ = true;
+  }
+
+  void stop(TimePoint now) {
+    charge_interval(now);
+    is_running_ = false;
+  }
+
+  void enter_call(Activity activity, TimePoint now) {
+    charge_interval(now);
+    ++open_call_counts_[static_cast<std::size_t>(activity)];
+  }
+
+  void leave_call(Activity activity, TimePoint now) {
+    charge_interval(now);
+    --open_call_counts_[static_cast<std::size_t>(activity)];
+  }
+
+  // `byte_count` is negative when a message leaves the unexpected queue.
+  void add_unexpected_bytes(std::int64_t byte_count) {
+    unexpected_byte_count_ += byte_count;
+    peak_unexpected_byte_count_ = std::max(peak_unexpected_byte_count_, unexpected_byte_count_);
+  }
+
+  bool has_started() const { return has_started_; }
+  const std::array<Duration, kActivityCount>& get_durations() const { return durations_; }
+  std::int64_t get_peak_unexpected_byte_count() const { return peak_unexpected_byte_count_; }
+
+ private:
+  void charge_interval(TimePoint now) {
+    if (!is_running_) return;
+    std::size_t index = kActivityCount - 1;
+    while (index > 0 && open_call_counts_[index] == 0) --index;
+    durations_[index] += now - std::exchange(last_change_time_, now);
+  }
+
+  std::int64_t unexpected_byte_count_;
+  std::int64_t peak_unexpected_byte_count_;
+  TimePoint last_change_time_;
+  std::array<Duration, kActivityCount> durations_;
+  std::array<int, kActivityCount> open_call_counts_;
+  bool has_started_;
+  bool is_running_;
+};
+
+}  // namespace libra
