@@ -18,7 +18,8 @@ starts after 5 s of silence, so the evidence is complete when the 10 s have pass
 At first any agent that had no poll for about 2 s took over. That passed every simulation, which has no CPU cost, but collapsed
 on real processes: with 512 virtual nodes on 2 cores the first coordinator's handshakes took longer than that, many agents polled
 all others, and after 45 s the overload ended in a false verdict. Now only an agent that hears none of its lower overlay neighbors
-takes over, and each side of a partition has one. The same job then succeeds in 10 s.
+takes over, and each side of a partition has one. The same job then succeeds in 10 s. On one core it still ends in a false
+verdict: at 0.18% each, 512 idle agents alone nearly saturate the core.
 
 A node that has just resumed answers polls while its neighbors still report it silent, which looks like cut links. A link
 verdict therefore needs four ticks in a row, and takes 12 s instead of 10.
