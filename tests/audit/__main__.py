@@ -7,7 +7,7 @@ import sys
 from concurrent.futures import ProcessPoolExecutor, as_completed
 from pathlib import Path
 
-from audit.checker import WORKLOAD_PATH, check_directory
+from audit.checker import WORKLOAD_PATH, check_evidence, read_evidence
 from audit.driver import SCENARIOS, audit_job
 from audit.records import parse_ranks
 from audit.report import Report
@@ -57,7 +57,9 @@ def run_jobs(options: argparse.Namespace) -> Report:
 
 
 def check_logs(options: argparse.Namespace) -> Report:
-    report = check_directory(options.directory, options.clock_tolerance, options.allow_truncated_logs)
+    evidence = read_evidence(options.directory)
+    evidence.clock_tolerance_s, evidence.allows_truncated_logs = options.clock_tolerance, options.allow_truncated_logs
+    report = check_evidence(evidence)
     print(report.format_violations(), end="")
     return report
 

@@ -30,15 +30,18 @@ def run_reference(attempts: list[Attempt]) -> Attempt:
         return LogDirectory(Path(directory)).read_attempts()[0]
 
 
-def check_directory(directory: Path, clock_tolerance_s: float = 0, allows_truncated_logs: bool = False) -> Report:
+def read_evidence(directory: Path, reference: Attempt | None = None) -> Evidence:
     attempts = LogDirectory(directory).read_attempts()
     if not attempts:
         raise ValueError(f"directory={directory} has no log named {LOG_PATTERN}")
     fault_path = directory / FAULT_FILE_NAME
     faults = read_faults(fault_path) if fault_path.exists() else []
-    evidence = Evidence(attempts, faults, run_reference(attempts), clock_tolerance_s, allows_truncated_logs)
+    return Evidence(attempts, faults, reference or run_reference(attempts))
+
+
+def check_evidence(evidence: Evidence) -> Report:
     report = Report()
-    report.counts["faults"] = len(faults)
+    report.counts["faults"] = len(evidence.faults)
     for check in (check_traffic, check_failures, check_restarts):
         check(evidence, report)
     return report

@@ -11,7 +11,7 @@ from pathlib import Path
 from audit import network_scenarios as network
 from audit import process_scenarios as process
 from audit import storage_scenarios as storage
-from audit.checker import check_directory
+from audit.checker import check_evidence, read_evidence
 from audit.cluster import Cluster
 from audit.disks import DAMAGE_KINDS
 from audit.faults import FAULT_FILE_NAME, write_faults
@@ -100,7 +100,7 @@ def audit_job(output_directory: Path, seed: int, scenario_count: int, names: lis
     finally:
         runner.kill_jobs()
     if cluster.logs.ranks:
-        report.merge_report(check_directory(directory))
+        report.merge_report(check_evidence(read_evidence(directory)))
     if not report.violations and not keeps_logs:
         shutil.rmtree(directory)
     return report

@@ -5,6 +5,7 @@ import time
 from collections.abc import Iterator
 
 from audit.injector import Injector
+from audit.process_scenarios import admit_spare
 
 RESET_COUNT = 12
 PACKET_LOSS_PERCENT = 5
@@ -32,6 +33,7 @@ def cut_minority(injector: Injector, is_long: bool) -> None:
 
 def cut_half(injector: Injector, is_long: bool) -> None:
     """With an odd agent count, the chosen hosts are the largest minority."""
+    admit_spare(injector)
     hosts = injector.choose_hosts(len(injector.cluster.hosts) // 2)
     with hold_cut(injector, "cut", hosts, is_long):
         injector.cluster.network.isolate_hosts(hosts)

@@ -25,6 +25,17 @@ def crash_rank(injector: Injector, signal_number: int) -> None:
     injector.cluster.wait_for_restart(rank.key)
 
 
+def start_next_attempt(injector: Injector) -> None:
+    crash_rank(injector, signal.SIGKILL)
+    injector.cluster.wait_for_save()
+
+
+def admit_spare(injector: Injector) -> None:
+    """A host that became a spare during an attempt counts towards the majority from the next attempt on."""
+    if injector.cluster.spare_count and injector.faults:
+        start_next_attempt(injector)
+
+
 def crash_rank_twice(injector: Injector) -> None:
     """The second crash comes during the restore, or just after it."""
     for kind in ("block", "step"):

@@ -9,7 +9,7 @@ from audit.records import Attempt, Rank
 MAX_PRINTED_VIOLATIONS = 12
 
 
-@dataclass(frozen=True)
+@dataclass
 class Evidence:
     attempts: list[Attempt]
     faults: list[Fault]

@@ -7,7 +7,7 @@ import time
 from audit.disks import DAMAGE_KINDS
 from audit.faults import SILENCE_REPORT_LIMIT_S, Fault
 from audit.injector import Injector
-from audit.process_scenarios import crash_rank
+from audit.process_scenarios import admit_spare, start_next_attempt
 from audit.records import Attempt
 
 SPARE_RECOVERY_LIMIT_S = 30
@@ -29,8 +29,7 @@ def cut_power(injector: Injector, hosts: list[int], waits_for_save: bool = True)
 def prepare_old_disk(injector: Injector, host: int) -> None:
     """docs/failures.md excludes a snapshot of the running attempt, so a crash ends that attempt."""
     injector.cluster.disks.take_snapshot(host)
-    crash_rank(injector, signal.SIGKILL)
-    injector.cluster.wait_for_save()
+    start_next_attempt(injector)
 
 
 def lose_host(injector: Injector, damage: str) -> None:
@@ -53,6 +52,7 @@ def lose_host(injector: Injector, damage: str) -> None:
 
 
 def lose_several_hosts(injector: Injector) -> None:
+    admit_spare(injector)
     cluster = injector.cluster
     key = cluster.read_attempt().key
     hosts = injector.choose_hosts(injector.generator.randint(2, cluster.node_count - 1))
