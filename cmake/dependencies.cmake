@@ -15,6 +15,9 @@ libra_import_static_libraries(external::sodium sodium)
 libra_import_static_libraries(external::xxhash xxhash)
 libra_import_static_libraries(external::png png z)
 
+# Only the header: --bind-to loads the library at run time.
+find_path(LIBRA_HWLOC_INCLUDE_DIR hwloc.h REQUIRED)
+
 if(LIBRA_BUILD_TESTS)
   find_package(GTest REQUIRED)
   find_package(benchmark REQUIRED)

@@ -6,7 +6,7 @@ set -eu
 list_packages() {
   case $1 in
     build) echo g++ gfortran cmake ninja-build python3 python3-jinja2 libcli11-dev libfmt-dev libxxhash-dev libsodium-dev nlohmann-json3-dev \
-      libpng-dev zlib1g-dev robin-map-dev ;;
+      libhwloc-dev libpng-dev zlib1g-dev robin-map-dev ;;
     test) echo libgtest-dev libgmock-dev librapidcheck-dev libbenchmark-dev python3-pytest \
       python3-pytest-xdist iproute2 nftables ;;
     # Debian starts a system-wide sshd with these, so `make test` leaves them out and skips their tests.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "agent/host_sharing.h"
+
 namespace libra {
 namespace {
 
@@ -11,15 +13,11 @@ LinkSetConfig create_link_config(Listener& listener, const Roster& roster, int n
   return links;
 }
 
-NodeConfiguration create_node_configuration(const JobDescription& job, const LinkSetConfig& links) {
-  int host_process_count = 0;
-  for (int node_index = 0; node_index < job.placement.get_node_count(); ++node_index) {
-    if (links.node_addresses[node_index].host != links.node_addresses[links.node_index].host) continue;
-    host_process_count += job.placement.get_local_rank_count(node_index) + 1;
-  }
+NodeConfiguration create_node_configuration(const JobDescription& job, const Roster& roster, int node_index) {
+  const HostSharing host = compute_host_sharing(roster, job.placement, node_index);
   return {.placement = job.placement,
-          .node_index = links.node_index,
-          .host_process_count = host_process_count,
+          .node_index = node_index,
+          .host_process_count = host.rank_count + host.node_count,
           .is_strict_send = job.is_strict_send,
           .has_checkpoint_directory = !job.checkpoint_directory.empty(),
           .is_profiled = job.is_profiled()};
@@ -32,7 +30,7 @@ Attempt::Attempt(const AgentContext& agent, Roster roster, int node_index)
       roster_(std::move(roster)),
       profiler_(agent.first_attempt_time),
       links_(create_link_config(agent.listener, roster_, node_index)),
-      segment_(NodeSegment::create(create_node_configuration(agent.job, links_))),
+      segment_(NodeSegment::create(create_node_configuration(agent.job, roster_, node_index))),
       early_exit_detector_(
           agent.loop, segment_,
           [this](const StopCause& cause) { agent_.membership.broadcast_notice(encode(Notice(cause))); },

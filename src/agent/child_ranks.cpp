@@ -2,7 +2,10 @@
 
 #include <filesystem>
 
+#include "affinity/hardware_topology.h"
+#include "agent/host_sharing.h"
 #include "agent/library_selection.h"
+#include "base/rank_list.h"
 #include "process/descriptors.h"
 #include "process/process_tree.h"
 #include "transport/control_socket.h"
@@ -46,6 +49,7 @@ void ChildRanks::start_rank(const RankStart& start, ExitHandler on_exit) {
   const FileDescriptor input = open_input(start);
   OutputPipes pipes = create_output_pipes();
   options.standard_descriptors = {input.get(), pipes.write_ends.output.get(), pipes.write_ends.get_error_descriptor()};
+  options.affinity = select_affinity(start, pipes.write_ends.get_error_descriptor());
   const pid_t pid = spawn_process(options);
   output_.add_child(std::move(pipes.read_ends));
   children_[pid] = {start.local_index, std::move(on_exit)};
@@ -77,6 +81,23 @@ SpawnOptions ChildRanks::create_spawn_options(const RankStart& start) const {
   select_mpi_library(options.executable_path, environment);
   options.environment = list_environment_entries(environment);
   return options;
+}
+
+// The agent itself stays unbound, so the node segment counts all usable cores of the host.
+std::optional<CpuMask> ChildRanks::select_affinity(const RankStart& start, int error_descriptor) {
+  if (job_.binding.unit == BindingUnit::kNone) return std::nullopt;
+  if (!cpu_assignment_) {
+    cpu_assignment_.emplace(job_.binding, list_hardware_units(job_.binding, CpuMask::list_allowed_cpus()));
+  }
+  const HostSharing host =
+      compute_host_sharing(start.roster, job_.placement, start.segment.get_configuration().node_index);
+  const CpuList& cpus = cpu_assignment_->select_cpus(host.preceding_rank_count + start.local_index, host.rank_count);
+  if (job_.should_print_bindings) {
+    write_blocking(error_descriptor, format_text("mpiexec: rank {} is bound to {} of {}\n",
+                                                 start.segment.get_first_rank() + start.local_index,
+                                                 format_rank_list(cpus, kMaxErrorTextLength, "CPU"), get_host_name()));
+  }
+  return CpuMask(cpus);
 }
 
 FileDescriptor ChildRanks::open_input(const RankStart& start) {

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "affinity/cpu_assignment.h"
 #include "agent/job_description.h"
 #include "agent/rank_input.h"
 #include "agent/rank_processes.h"
@@ -34,6 +35,8 @@ class ChildRanks : public RankProcesses {
   };
 
   SpawnOptions create_spawn_options(const RankStart& start) const;
+  // Prints the binding to `error_descriptor` under --report-bindings.
+  std::optional<CpuMask> select_affinity(const RankStart& start, int error_descriptor);
   FileDescriptor open_input(const RankStart& start);
   void reap_children();
 
@@ -44,6 +47,7 @@ class ChildRanks : public RankProcesses {
   Environment environment_;
   SignalReader child_signal_reader_;
   StandardOutput output_;
+  std::optional<CpuAssignment> cpu_assignment_;  // from the first rank that is bound
   std::optional<RankInput> input_;
   std::map<pid_t, Child> children_;
   std::map<int, pid_t> pids_;

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "affinity/binding_policy.h"
 #include "base/clock.h"
 #include "base/codec.h"
 #include "base/placement.h"
@@ -35,6 +36,8 @@ struct JobDescription {
   double restart_timeout_s = 120;
   bool is_strict_send = false;
   std::string resume_command;
+  BindingPolicy binding;
+  bool should_print_bindings = false;
   bool should_print_report = false;
   std::string report_path;  // for JSON; may be empty
 
@@ -43,8 +46,8 @@ struct JobDescription {
   std::string get_node_directory(int slot) const { return format_text("{}/node-{}", checkpoint_directory, slot); }
 
   LIBRA_FIELDS(placement, spare_count, programs, checkpoint_directory, start_mode, max_restarts, failure_timeout_s,
-               grace_period_s, join_timeout_s, restart_timeout_s, is_strict_send, resume_command, should_print_report,
-               report_path)
+               grace_period_s, join_timeout_s, restart_timeout_s, is_strict_send, resume_command, binding,
+               should_print_bindings, should_print_report, report_path)
 };
 
 inline Duration convert_to_duration(double seconds) {

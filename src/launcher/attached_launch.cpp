@@ -21,6 +21,10 @@ JobDescription read_job_options() {
   arguments.emplace_back("program");
   try {
     JobDescription job = plan_job(parse_command_line(arguments), {}).job;
+    if (job.binding.unit != BindingUnit::kNone) {
+      throw_error(ErrorClass::kArgument, "--bind-to={} needs Libra's mpiexec; use srun --cpu-bind",
+                  job.binding.get_unit_name());
+    }
     job.spare_count = job.max_restarts = 0;
     job.resume_command.clear();
     return job;

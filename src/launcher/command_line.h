@@ -10,9 +10,11 @@
 namespace libra {
 
 struct CommandLine {
-  // Its placement and max_restarts are not set. A program without -n has a rank_count of 0.
+  // Its placement, binding and max_restarts are not set. A program without -n has a rank_count of 0.
   JobDescription job;
   std::optional<int> ranks_per_node;
+  std::optional<BindingPolicy> binding;
+  std::optional<int> cores_per_rank;
   std::optional<int> virtual_node_count;
   std::optional<int> max_restarts;
   std::optional<std::string> hosts;

@@ -102,6 +102,15 @@ Placement place_on_hosts(const CommandLine& command, std::span<const Host> hosts
   return Placement::create_even(rank_count, (rank_count - 1) / *command.ranks_per_node + 1);
 }
 
+// As in Open MPI, "--map-by slot:PE=N" implies a binding to cores.
+BindingPolicy select_binding(const CommandLine& command) {
+  if (!command.cores_per_rank) return command.binding.value_or(BindingPolicy());
+  const BindingPolicy policy{command.binding ? command.binding->unit : BindingUnit::kCore, *command.cores_per_rank};
+  if (policy.unit <= BindingUnit::kCore) return policy;
+  throw_error(ErrorClass::kArgument, "--map-by PE={} contradicts --bind-to={}", policy.unit_count,
+              policy.get_unit_name());
+}
+
 std::pair<LaunchMode, std::vector<Host>> select_hosts(const CommandLine& command,
                                                       const std::vector<Host>& slurm_hosts) {
   if (command.node_count) return {LaunchMode::kJoin, {}};
@@ -126,6 +135,7 @@ JobPlan plan_job(const CommandLine& command, const std::vector<Host>& slurm_host
   JobPlan plan{mode, command.job};
   JobDescription& job = plan.job;
   job.max_restarts = command.max_restarts.value_or(job.checkpoint_directory.empty() ? 0 : kDefaultMaxRestarts);
+  job.binding = select_binding(command);
   job.placement = hosts.empty() ? place_on_nodes(command, job.programs) : place_on_hosts(command, hosts, job.programs);
   if (job.placement.get_local_rank_count(0) > kMaxLocalRankCount) {
     throw_error(ErrorClass::kArgument, "-n={} exceeds the limit of {} ranks per node", job.placement.get_rank_count(),

@@ -3,9 +3,8 @@
 #include <CLI/Config.hpp>
 #include <CLI/Formatter.hpp>
 #include <filesystem>
-#include <set>
 
-#include "launcher/host_list.h"
+#include "launcher/binding_syntax.h"
 #include "launcher/parse_number.h"
 #include "launcher/report_file.h"
 
@@ -68,22 +67,28 @@ void add_variable(CLI::App& parser, const std::string& names, const std::string&
   })->take_all();
 }
 
-// Ranks are always placed in blocks, which is what Open MPI does for every unit below a node.
-void apply_mapping_policy(const std::string& text, CommandLine& command) {
-  static const std::set<std::string> kBlockPolicies{"slot", "hwthread", "core", "socket", "package", "numa"};
-  const std::vector<std::string> fields = split_text(text, ":");
-  if (fields.size() >= 3 && fields[0] == "ppr" && fields[2] == "node") {
-    command.ranks_per_node = parse_count("--map-by: ppr", fields[1], 1);
-  } else if (!text.starts_with(':') && !kBlockPolicies.contains(fields.front())) {
-    throw_error(ErrorClass::kArgument, "--map-by={} is not supported; use --ranks-per-node", text);
+void apply_mapping_policy(const MappingPolicy& policy, CommandLine& command) {
+  if (policy.ranks_per_node) command.ranks_per_node = policy.ranks_per_node;
+  if (policy.cores_per_rank) command.cores_per_rank = policy.cores_per_rank;
+}
+
+void define_binding_options(CLI::App& parser, CommandLine& command) {
+  const auto set_binding = [&command](const std::string& text) { command.binding = parse_binding_policy(text); };
+  add_text(parser, "--bind-to,--binding", "UNIT[:N]",
+           "Bind each rank to N units: hwthread, core, l3cache, numa or package [none]", set_binding);
+  for (const std::string unit : {"none", "core", "socket"}) {
+    parser.add_flag_callback("--bind-to-" + unit, [=] { set_binding(unit); })->group("");
   }
+  parser.add_flag_callback(
+      "--report-bindings", [&command] { command.job.should_print_bindings = true; },
+      "Print the CPUs of each bound rank");
 }
 
 void define_placement_options(CLI::App& parser, CommandLine& command, Program& program) {
   add_count(parser, "-n,-c,--np", "Number of ranks", 1, program.rank_count);
   add_count(parser, "--ranks-per-node,-N,--ppn,--npernode", "Ranks on each node", 1, command.ranks_per_node);
   add_text(parser, "--map-by", "POLICY", "",
-           [&command](const std::string& text) { apply_mapping_policy(text, command); });
+           [&command](const std::string& text) { apply_mapping_policy(parse_mapping_policy(text), command); });
   add_count(parser, "--virtual-nodes", "Run N nodes on this machine", 1, command.virtual_node_count);
   add_string(parser, "--hosts,-H,--host", "A,B:SLOTS", "Start the nodes through ssh", command.hosts);
   add_string(parser, "--hostfile,-f,--machinefile", "FILE", "Read the hosts from a file", command.host_file);
@@ -142,6 +147,7 @@ void define_ignored_options(CLI::App& parser) {
 
 void define_options(CLI::App& parser, CommandLine& command, Environment& job_environment, Program& program) {
   define_placement_options(parser, command, program);
+  define_binding_options(parser, command);
   define_recovery_options(parser, command);
   define_report_options(parser, command.job);
   parser.add_flag_callback(

@@ -61,7 +61,8 @@ void reset_signals() {
   if (!options.is_foreground) ::setpgid(0, 0);
   ::prctl(PR_SET_PDEATHSIG, options.parent_death_signal);
   const bool has_directory = options.working_directory.empty() || ::chdir(options.working_directory.c_str()) == 0;
-  if (has_directory && ::getppid() == context.parent_pid && arrange_descriptors(options)) {
+  const bool has_affinity = !options.affinity || options.affinity->apply();
+  if (has_directory && has_affinity && ::getppid() == context.parent_pid && arrange_descriptors(options)) {
     reset_signals();
     // Unlike execve, it runs a script that has no "#!" line.
     ::execvpe(options.executable_path.c_str(), context.arguments.data(), context.environment.data());

@@ -9,6 +9,8 @@
 #include <string>
 #include <vector>
 
+#include "affinity/cpu_mask.h"
+
 namespace libra {
 
 struct SpawnOptions {
@@ -26,6 +28,8 @@ struct SpawnOptions {
   bool is_foreground = false;
   // Empty for that of the caller.
   std::string working_directory;
+  // Absent for that of the caller.
+  std::optional<CpuMask> affinity;
 };
 
 // Starts a child, by default in a new process group, with the default action for every signal, and returns once it has

@@ -1,0 +1,1 @@
+libra_add_test(affinity_test libra_affinity)
