@@ -5,6 +5,7 @@
 
 #include "collective/collectives.h"
 #include "transport/foreign_launcher.h"
+#include "runtime/output_flush.h"
 
 namespace libra {
 namespace {
@@ -80,7 +81,7 @@ void finalize_runtime() {
 }
 
 void terminate_rank(const TerminationNotice& notice) {
-  std::fflush(nullptr);
+  flush_program_output();
   if (runtime_instance != nullptr && get_runtime().get_engine().get_agent_connection().has_agent()) {
     get_runtime().get_engine().get_agent_connection().send_message(ControlService::kTermination, encode(notice));
   } else if (!notice.text.empty()) {

@@ -1,4 +1,4 @@
-"""mpicc and mpicxx, used from a copy of the build tree."""
+"""mpicc, mpicxx and mpifort, used from a copy of the build tree."""
 
 import os
 import shutil
@@ -6,6 +6,7 @@ import shutil
 import pytest
 
 from support.paths import BUILD_DIRECTORY
+from support.toolchain import requires_fortran, run_checked
 
 # Intercepts a call, as a profiling library does.
 SOURCE = r"""
@@ -21,32 +22,51 @@ int main(void) {
 }
 """
 
+# Also passes buffers of two types to one procedure.
+FORTRAN_SOURCE = """
+subroutine MPI_Comm_size(comm, size, ierror)
+  integer :: comm, size, ierror
+  write(*, '(a)', advance='no') 'intercepted '
+  call PMPI_Comm_size(comm, size, ierror)
+end
+program main
+  implicit none
+  include 'mpif.h'
+  integer :: size, ierror
+  real :: depth = 0
+  call MPI_Init(ierror)
+  call MPI_Comm_size(MPI_COMM_WORLD, size, ierror)
+  call MPI_Bcast(size, 1, MPI_INTEGER, 0, MPI_COMM_WORLD, ierror)
+  call MPI_Bcast(depth, 1, MPI_REAL, 0, MPI_COMM_WORLD, ierror)
+  print '(a, i0)', 'size=', size
+  call MPI_Finalize(ierror)
+end
+"""
+
 CMAKE_PROJECT = """
 cmake_minimum_required(VERSION 3.22)
-project(Example C)
+project(Example ${EXAMPLE_LANGUAGE})
 find_package(MPI 5.0 REQUIRED)
-add_executable(program program.c)
-target_link_libraries(program MPI::MPI_C)
+if(MPI_Fortran_FOUND AND NOT (MPI_Fortran_HAVE_F90_MODULE AND MPI_Fortran_HAVE_F08_MODULE))
+  message(FATAL_ERROR "a Fortran module is missing")
+endif()
+add_executable(program ${EXAMPLE_SOURCE})
+target_link_libraries(program MPI::MPI_${EXAMPLE_LANGUAGE})
 """
 
 
 @pytest.fixture
 def prefix(tmp_path):
-    """A relocated tree with a space in its path. The source program.c is next to it."""
+    """A relocated tree with a space in its path. The sources are next to it."""
     directory = tmp_path / "moved tree"
     for name in "include", "lib":
         shutil.copytree(BUILD_DIRECTORY / name, directory / name, symlinks=True)
     (directory / "bin").mkdir()
-    for name in "mpicc", "mpicxx":
-        shutil.copy(BUILD_DIRECTORY / "bin" / name, directory / "bin")
+    for path in (BUILD_DIRECTORY / "bin").glob("mpi[cf]*"):
+        shutil.copy(path, directory / "bin", follow_symlinks=False)
     (tmp_path / "program.c").write_text(SOURCE)
+    (tmp_path / "program.f90").write_text(FORTRAN_SOURCE)
     return directory
-
-
-def run_checked(runner, *command, **options):
-    result = runner.run_command(*command, **options)
-    assert result.exit_status == 0, result.stdout + result.stderr
-    return result.stdout
 
 
 def split_words(runner, line):
@@ -59,6 +79,14 @@ def test_compiles_and_links_in_separate_steps(runner, prefix, tmp_path, wrapper,
     link.symlink_to(prefix / "bin" / wrapper)
     run_checked(runner, link, f"-std={standard}", "-pedantic", "-Wall", "-Werror", "-c", "program.c", cwd=tmp_path)
     run_checked(runner, link, "program.o", "-o", "program", cwd=tmp_path)
+    assert run_checked(runner, tmp_path / "program") == "intercepted size=1\n"
+
+
+@requires_fortran
+@pytest.mark.parametrize("wrapper", ["mpifort", "mpif77", "mpif90"])
+def test_fortran_compiles_and_links_in_separate_steps(runner, prefix, tmp_path, wrapper):
+    run_checked(runner, prefix / "bin" / wrapper, "-std=f2003", "-c", "program.f90", cwd=tmp_path)
+    run_checked(runner, prefix / "bin" / wrapper, "program.o", "-o", "program", cwd=tmp_path)
     assert run_checked(runner, tmp_path / "program") == "intercepted size=1\n"
 
 
@@ -78,13 +106,15 @@ def test_queries_behave_like_the_compilers(runner, prefix):
     assert runner.run_command(prefix / "bin" / "mpicc", "--unknown-query").exit_status != 0
 
 
-def test_cmake_finds_the_library(runner, prefix, tmp_path):
+@pytest.mark.parametrize(
+    ("language", "source"), [("C", "program.c"), pytest.param("Fortran", "program.f90", marks=requires_fortran)]
+)
+def test_cmake_finds_the_library(runner, prefix, tmp_path, language, source):
     (tmp_path / "CMakeLists.txt").write_text(CMAKE_PROJECT)
     link_options = split_words(runner, run_checked(runner, prefix / "bin" / "mpicc", "-showme:link"))
-    environment = {
-        "PATH": f"{prefix / 'bin'}:{os.environ['PATH']}",
-        "CFLAGS": " ".join(option for option in link_options if option.startswith("-fsanitize")),
-    }
-    run_checked(runner, "cmake", "-S", tmp_path, "-B", tmp_path / "build", "-G", "Ninja", environment=environment)
+    flags = " ".join(option for option in link_options if option.startswith("-fsanitize"))
+    environment = {"PATH": f"{prefix / 'bin'}:{os.environ['PATH']}", "CFLAGS": flags, "FFLAGS": flags}
+    options = ("-G", "Ninja", f"-DEXAMPLE_LANGUAGE={language}", f"-DEXAMPLE_SOURCE={source}")
+    run_checked(runner, "cmake", "-S", tmp_path, "-B", tmp_path / "build", *options, environment=environment)
     run_checked(runner, "cmake", "--build", tmp_path / "build")
     assert run_checked(runner, tmp_path / "build" / "program") == "intercepted size=1\n"

@@ -1,0 +1,10 @@
+if(NOT LIBRA_HAS_FORTRAN)
+  return()
+endif()
+
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/benchmarks/bin)
+link_libraries(mpi_fortran)
+add_executable(call_overhead_c call_overhead.c)
+add_executable(call_overhead_mpi call_overhead.F90)
+add_executable(call_overhead_f08 call_overhead.F90)
+target_compile_definitions(call_overhead_f08 PRIVATE USE_F08)
