@@ -11,6 +11,8 @@ include(cmake/targets.cmake)
 
 libra_add_subdirectories(src)
 libra_add_subdirectories(examples)
+include(cmake/install.cmake)
+include(cmake/debian_package.cmake)
 if(LIBRA_BUILD_TESTS)
   enable_testing()
   libra_add_subdirectories(tests)

@@ -1,22 +1,32 @@
 BUILD_DIR ?= build
 CMAKE_OPTIONS ?=
+PREFIX ?= /usr/local
+BUILD_JOBS ?= $(shell tools/count_build_jobs.sh)
 AUDIT_OPTIONS ?=
 # Most tests are jobs of several processes that spend their time waiting for timeouts.
 TEST_JOBS ?= $(shell echo $$(($$(nproc) / 4 + 3)))
 
 CONFIGURE = cmake -S . -B $(BUILD_DIR) -G Ninja $(CMAKE_OPTIONS)
+BUILD = cmake --build $(BUILD_DIR) --parallel $(BUILD_JOBS)
 
-.PHONY: all test-build test audit demo clean
+.PHONY: all install package test-build test audit demo clean
 
 all:
 	tools/install_packages.sh build
 	test -f $(BUILD_DIR)/build.ninja || $(CONFIGURE) -DLIBRA_BUILD_TESTS=OFF
-	cmake --build $(BUILD_DIR)
+	$(BUILD)
+
+install: all
+	umask 022 && DESTDIR="$(DESTDIR)" cmake --install $(BUILD_DIR) --prefix "$(patsubst ~/%,$(HOME)/%,$(PREFIX))"
+
+package: all
+	tools/install_packages.sh package
+	umask 022 && cpack --config $(BUILD_DIR)/CPackConfig.cmake
 
 test-build:
-	tools/install_packages.sh build test
+	tools/install_packages.sh build package test
 	$(CONFIGURE) -DLIBRA_BUILD_TESTS=ON
-	cmake --build $(BUILD_DIR)
+	$(BUILD)
 
 test: test-build
 	ctest --test-dir $(BUILD_DIR) --output-on-failure --timeout 900 --parallel $(TEST_JOBS)

@@ -1,21 +1,24 @@
 #!/bin/sh
 # Usage: install_packages.sh GROUP...
-# Installs the missing Debian or Ubuntu packages of each group: build, test, launchers or lint.
+# Installs the missing Debian or Ubuntu packages of each group: build, package, test, launchers or lint.
+# With INSTALL_PACKAGES=no in the environment it does nothing.
 set -eu
 
 list_packages() {
   case $1 in
     build) echo g++ gfortran cmake ninja-build python3 python3-jinja2 libcli11-dev libfmt-dev libxxhash-dev libsodium-dev nlohmann-json3-dev \
       libhwloc-dev libpng-dev zlib1g-dev robin-map-dev ;;
+    package) echo dpkg-dev file ;;
     test) echo libgtest-dev libgmock-dev librapidcheck-dev libbenchmark-dev python3-pytest \
-      python3-pytest-xdist iproute2 nftables ;;
+      python3-pytest-xdist iproute2 nftables pkg-config ;;
     # Debian starts a system-wide sshd with these, so `make test` leaves them out and skips their tests.
     launchers) echo openssh-client openssh-server slurmctld slurmd slurm-client munge ;;
     lint) echo clang-format clang-tidy mypy ;;
-    *) echo "install_packages.sh: group '$1' is not build, test, launchers or lint" >&2; exit 2 ;;
+    *) echo "install_packages.sh: group '$1' is not build, package, test, launchers or lint" >&2; exit 2 ;;
   esac
 }
 
+[ "${INSTALL_PACKAGES:-yes}" != no ] || exit 0
 packages=$(for group in "$@"; do list_packages "$group"; done)
 if ! command -v dpkg-query >/dev/null; then
   echo "This system has no dpkg; the build needs the equivalents of:" $packages >&2
@@ -29,5 +32,9 @@ done)
 
 echo "Installing" $missing_packages
 [ "$(id -u)" = 0 ] && privilege= || privilege=sudo
-$privilege apt-get update -qq
-$privilege env DEBIAN_FRONTEND=noninteractive apt-get install -y -qq --no-install-recommends $missing_packages
+# One unreachable repository fails the update, although the others may have the packages.
+$privilege apt-get update -qq || true
+$privilege env DEBIAN_FRONTEND=noninteractive apt-get install -y -qq --no-install-recommends $missing_packages && exit
+echo "install_packages.sh: cannot install the packages. Have an administrator run: apt-get install" $missing_packages >&2
+echo "To build with dependencies from another source, run: make INSTALL_PACKAGES=no" >&2
+exit 1

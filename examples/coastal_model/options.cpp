@@ -1,5 +1,7 @@
 #include "options.h"
 
+#include <mpi.h>
+
 #include <CLI/CLI.hpp>
 #include <charconv>
 #include <limits>
@@ -80,6 +82,13 @@ void check_sizes(const Options& options) {
   }
 }
 
+std::string describe_version() {
+  std::array<char, MPI_MAX_LIBRARY_VERSION_STRING> text{};
+  int length = 0;
+  MPI_Get_library_version(text.data(), &length);
+  return std::string("coastal_model on ") + text.data();
+}
+
 }  // namespace
 
 std::optional<Options> parse_options(int argument_count, char** arguments, int rank_count) {
@@ -96,10 +105,14 @@ std::optional<Options> parse_options(int argument_count, char** arguments, int r
   add_integer_option(app, "--checkpoint-interval", options.checkpoint_interval, 0, kMaxStepCount,
                      "Steps between saves, or 0 for none; needs mpiexec --checkpoint-dir");
   app.add_option("--image", options.image_path, "Write a PNG map of the first tracer")->type_name("FILE");
+  app.set_version_flag("--version", describe_version);
   try {
     app.parse(argument_count, arguments);
   } catch (const CLI::CallForHelp&) {
     if (is_root()) std::fputs(app.help().c_str(), stdout);
+    return std::nullopt;
+  } catch (const CLI::CallForVersion& version) {
+    if (is_root()) std::puts(version.what());
     return std::nullopt;
   } catch (const CLI::ParseError& error) {
     throw UsageError(error.what());

@@ -1,0 +1,33 @@
+# The package libra-mpi. To coexist with Debian's MPI packages it installs under /usr/lib/libra, registers no
+# alternative, and names its commands in /usr/bin as they do theirs, such as mpicc.libra beside mpicc.mpich.
+set(system_files ${PROJECT_BINARY_DIR}/package_system_files)
+file(REMOVE_RECURSE ${system_files})
+file(MAKE_DIRECTORY ${system_files}/bin ${system_files}/share/doc)
+
+set(commands mpiexec mpirun mpicc mpicxx mpic++)
+if(LIBRA_HAS_FORTRAN)
+  list(APPEND commands mpifort mpif77 mpif90)
+endif()
+foreach(command IN LISTS commands)
+  file(CREATE_LINK ../lib/libra/bin/${command} ${system_files}/bin/${command}.libra SYMBOLIC)
+endforeach()
+file(CREATE_LINK ../lib/libra/bin/libra ${system_files}/bin/libra SYMBOLIC)
+file(CREATE_LINK ../../lib/libra/share/doc/libra ${system_files}/share/doc/libra-mpi SYMBOLIC)
+libra_write_pkgconfig_files(${system_files}/lib/pkgconfig /usr/lib/libra)
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_PACKAGE_NAME libra-mpi)
+set(CPACK_PACKAGE_CONTACT "The Libra developers")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "MPI library for long simulations")
+set(CPACK_PACKAGE_DESCRIPTION "Libra implements the MPI-5.0 standard ABI, with failure and deadlock detection,
+checkpoints and automatic restarts. Put /usr/lib/libra/bin first in PATH to use it.")
+set(CPACK_PACKAGE_DIRECTORY ${PROJECT_BINARY_DIR})
+set(CPACK_INSTALL_CMAKE_PROJECTS ${PROJECT_BINARY_DIR} ${PROJECT_NAME} ALL /usr/lib/libra)
+set(CPACK_INSTALLED_DIRECTORIES ${system_files} /usr)
+set(CPACK_PACKAGING_INSTALL_PREFIX /)
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION science)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_RECOMMENDS libhwloc15)
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS "gcc, g++, gfortran, openssh-client")
+include(CPack)

@@ -1,0 +1,22 @@
+# The build tree is relocatable and already has the installed layout, so installing copies it.
+set(executable_permissions OWNER_READ OWNER_WRITE OWNER_EXECUTE GROUP_READ GROUP_EXECUTE WORLD_READ WORLD_EXECUTE)
+
+install(DIRECTORY ${PROJECT_BINARY_DIR}/bin/ DESTINATION bin FILE_PERMISSIONS ${executable_permissions})
+install(DIRECTORY ${PROJECT_BINARY_DIR}/include/ DESTINATION include)
+install(DIRECTORY ${PROJECT_BINARY_DIR}/lib/ DESTINATION lib
+        FILES_MATCHING PATTERN "libmpi_*" PATTERN libra_loader_audit.so PATTERN "*.pc")
+install(DIRECTORY docs/ DESTINATION share/doc/libra)
+install(FILES LICENSE DESTINATION share/doc/libra)
+
+# Writes libra.pc and libra-fortran.pc. `prefix` is the text of their variable of that name.
+function(libra_write_pkgconfig_files directory prefix)
+  if(LIBRA_SANITIZERS)
+    set(extra_options -fsanitize=${LIBRA_SANITIZERS})
+  endif()
+  configure_file(cmake/libra.pc.in ${directory}/libra.pc @ONLY NO_SOURCE_PERMISSIONS)
+  if(LIBRA_HAS_FORTRAN)
+    configure_file(cmake/libra-fortran.pc.in ${directory}/libra-fortran.pc @ONLY NO_SOURCE_PERMISSIONS)
+  endif()
+endfunction()
+
+libra_write_pkgconfig_files(${PROJECT_BINARY_DIR}/lib/pkgconfig "\${pcfiledir}/../..")
