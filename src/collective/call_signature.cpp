@@ -4,7 +4,6 @@
 
 #include "base/format.h"
 #include "collective/word_hash.h"
-#include "datatype/pair_types.h"
 
 namespace libra {
 
@@ -47,7 +46,8 @@ std::string CallSignature::describe() const {
   if (byte_count != kNone) arguments += format_text(", byte_count={}", byte_count);
   if (operation != OperationId::kUser)
     arguments += format_text(", op={}", get_predefined_operation(operation).get_name());
-  if (element_type != TypeId::kNone) arguments += format_text(", datatype={}", format_element_name(element_type));
+  if (element_type != TypeId::kNone)
+    arguments += format_text(", datatype={}", get_predefined_type(element_type).get_name());
   return format_text("{}({})", get_kind_name(kind), arguments.erase(0, 2));
 }
 

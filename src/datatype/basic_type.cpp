@@ -101,25 +101,18 @@ const BasicType* find_basic_type(TypeId id) {
   return nullptr;
 }
 
-std::optional<PairType> find_pair_type(TypeId id) {
+const PairType* find_pair_type(TypeId id) {
   for (const PairType& type : kPairTypes) {
-    if (type.id == id) return type;
+    if (type.id == id) return &type;
   }
-  const auto number = static_cast<std::uintptr_t>(id);
-  return find_pair_type(static_cast<TypeId>(number % kTypeIdCount), static_cast<TypeId>(number / kTypeIdCount));
+  return nullptr;
 }
 
-std::optional<PairType> find_pair_type(TypeId value_id, TypeId index_id) {
+const PairType* find_pair_type(TypeId value_id, TypeId index_id) {
   for (const PairType& type : kPairTypes) {
-    if (type.value_id == value_id && type.index_id == index_id) return type;
+    if (type.value_id == value_id && type.index_id == index_id) return &type;
   }
-  const BasicType* value = find_basic_type(value_id);
-  const BasicType* index = find_basic_type(index_id);
-  if (value == nullptr || index == nullptr || !(value->is_integer() || value->is_real()) || !index->is_integer()) {
-    return std::nullopt;
-  }
-  const auto number = static_cast<std::uintptr_t>(value_id) + static_cast<std::uintptr_t>(index_id) * kTypeIdCount;
-  return PairType{static_cast<TypeId>(number), {}, value_id, index_id};
+  return nullptr;
 }
 
 }  // namespace libra

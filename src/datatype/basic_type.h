@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 #include <span>
 #include <string_view>
 
@@ -29,8 +28,6 @@ struct BasicType {
   int size;
   int external_size;
 
-  bool is_integer() const { return type_class == TypeClass::kSigned || type_class == TypeClass::kUnsigned; }
-  bool is_real() const { return type_class == TypeClass::kReal || type_class == TypeClass::kExtendedReal; }
   int get_component_count() const {
     return type_class == TypeClass::kComplex || type_class == TypeClass::kExtendedComplex ? 2 : 1;
   }
@@ -39,18 +36,17 @@ struct BasicType {
 // A predefined type of MPI_MINLOC and MPI_MAXLOC: a C struct of a value and an index.
 struct PairType {
   TypeId id;
-  std::string_view name;  // Empty for an unnamed pair.
+  std::string_view name;
   TypeId value_id;
   TypeId index_id;
 };
 
 std::span<const BasicType> list_basic_types();
-// The named ones.
 std::span<const PairType> list_pair_types();
 
-// Each returns nothing if there is no such type.
+// Each returns null if there is no such type.
 const BasicType* find_basic_type(TypeId id);
-std::optional<PairType> find_pair_type(TypeId id);
-std::optional<PairType> find_pair_type(TypeId value_id, TypeId index_id);
+const PairType* find_pair_type(TypeId id);
+const PairType* find_pair_type(TypeId value_id, TypeId index_id);
 
 }  // namespace libra

@@ -1,8 +1,10 @@
 #include "datatype/datatype.h"
 
+#include <algorithm>
+
 #include "datatype/basic_type.h"
 #include "datatype/checked_size.h"
-#include "datatype/pair_types.h"
+#include "datatype/type_map_builder.h"
 
 namespace libra {
 namespace {
@@ -14,6 +16,14 @@ TypeMap create_basic_map(const BasicType& type) {
           .alignment = type.size / type.get_component_count(),
           .basic_element_count = 1,
           .external_size = type.external_size};
+}
+
+TypeMap create_pair_map(const Datatype& value_type, const Datatype& index_type) {
+  TypeMapBuilder builder;
+  builder.append(value_type, 1, 0);
+  builder.append(index_type, 1, std::max(value_type.get_size(), index_type.get_map().alignment));
+  builder.pad_to_alignment();
+  return builder.finish();
 }
 
 void add_predefined_type(PredefinedTypeTable& table, TypeId id, std::string_view name, TypeMap map) {

@@ -146,19 +146,19 @@ struct LocationReducer {
   static constexpr std::size_t kSize = sizeof(Value) + sizeof(Index);
 
   static void reduce(const std::byte* input, std::byte* inout) {
-    const auto left = load_operand<Value>(input);
-    const auto right = load_operand<Value>(inout);
+    const auto left = load_number<Value>(input);
+    const auto right = load_number<Value>(inout);
     const auto left_index = load_number<Index>(input + sizeof(Value));
     const auto right_index = load_number<Index>(inout + sizeof(Value));
     const Index index = is_selected(left, right)   ? left_index
                         : is_selected(right, left) ? right_index
                                                    : Minimum::combine(left_index, right_index);
-    store_number(inout, static_cast<Value>(Operator::combine(left, right)));
+    store_number(inout, Operator::combine(left, right));
     store_number(inout + sizeof(Value), index);
   }
 
  private:
-  static bool is_selected(ComputedType<Value> value, ComputedType<Value> other) {
+  static bool is_selected(Value value, Value other) {
     return are_unordered(value, other) ? !are_unordered(other, other) : Operator::is_preferred(value, other);
   }
 };

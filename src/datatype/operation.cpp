@@ -5,7 +5,6 @@
 
 #include "base/error.h"
 #include "datatype/basic_type.h"
-#include "datatype/pair_types.h"
 #include "datatype/typed_buffer.h"
 
 namespace libra {
@@ -45,7 +44,7 @@ void reduce_through_packing(ReductionKernel kernel, const TypedBuffer& input, co
   constexpr std::int64_t kMaxChunkSize = 8 * kKiB;
   alignas(kCacheLineSize) std::array<std::byte, kMaxChunkSize> input_chunk;
   alignas(kCacheLineSize) std::array<std::byte, kMaxChunkSize> inout_chunk;
-  const std::int64_t element_size = get_element_type(input.type->get_element_id()).get_size();
+  const std::int64_t element_size = get_predefined_type(input.type->get_element_id()).get_size();
   const std::int64_t chunk_size = kMaxChunkSize - kMaxChunkSize % element_size;
   for (std::int64_t offset = 0; offset < input.get_byte_count(); offset += chunk_size) {
     const std::int64_t size = std::min(chunk_size, input.get_byte_count() - offset);
@@ -65,15 +64,14 @@ Operation* find_predefined_operation(std::uintptr_t handle) {
 
 ReductionKernel Operation::get_kernel(const Datatype& type) const {
   const TypeId element_id = type.get_element_id();
-  const auto index = static_cast<std::size_t>(element_id);
-  if (index < kernels_.size() && kernels_[index] != nullptr) return kernels_[index];
-  const ReductionKernel kernel = select_reduction_kernel(id_, element_id);
-  if (index < kernels_.size()) kernels_[index] = kernel;
+  ReductionKernel& kernel = kernels_[static_cast<std::size_t>(element_id)];
+  if (kernel == nullptr) kernel = select_reduction_kernel(id_, element_id);
   if (kernel != nullptr) return kernel;
   if (element_id == TypeId::kNone) {
     throw_error(ErrorClass::kOperation, "op = {} is not defined for a datatype with different basic types", name_);
   }
-  throw_error(ErrorClass::kOperation, "op = {} is not defined for datatype {}", name_, format_element_name(element_id));
+  throw_error(ErrorClass::kOperation, "op = {} is not defined for datatype {}", name_,
+              get_predefined_type(element_id).get_name());
 }
 
 void Operation::check_type(const Datatype& type) const {
@@ -83,7 +81,8 @@ void Operation::check_type(const Datatype& type) const {
 bool Operation::is_order_independent(const Datatype& type) const {
   if (id_ != kSum && id_ != kProduct) return is_predefined();
   const BasicType* element = find_basic_type(type.get_element_id());
-  return element != nullptr && element->is_integer();
+  return element != nullptr &&
+         (element->type_class == TypeClass::kSigned || element->type_class == TypeClass::kUnsigned);
 }
 
 void Operation::apply(const void* input, void* inout, std::int64_t count, const Datatype& type) const {

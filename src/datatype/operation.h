@@ -46,7 +46,7 @@ class Operation : public RefCounted {
 
   OperationId id_ = OperationId::kUser;
   std::string_view name_ = "user-defined";
-  mutable std::vector<ReductionKernel> kernels_;  // By TypeId, filled on first use; not for unnamed pairs.
+  mutable std::vector<ReductionKernel> kernels_;  // By TypeId, filled on first use.
   UserFunction function_;
   std::int64_t max_count_ = 0;
   bool is_commutative_ = true;

@@ -93,15 +93,12 @@ ReductionKernel select_floating_kernel(OperationId operation, const BasicType& t
   return nullptr;
 }
 
-// Calls `visitor` with a value of the C++ type that represents one component of the real or complex type `type`.
-ReductionKernel visit_floating_type(const BasicType& type, const auto& visitor) {
-  if (type.type_class == TypeClass::kExtendedReal || type.type_class == TypeClass::kExtendedComplex)
-    return visitor(0.0L);
+ReductionKernel select_ieee_kernel(OperationId operation, const BasicType& type) {
   const int component_size = type.size / type.get_component_count();
-  if (component_size == 2) return visitor(Binary16{});
-  if (component_size == 4) return visitor(float{});
-  if (component_size == 8) return visitor(double{});
-  return visitor(Binary128{});
+  if (component_size == 2) return select_floating_kernel<Binary16>(operation, type);
+  if (component_size == 4) return select_floating_kernel<float>(operation, type);
+  if (component_size == 8) return select_floating_kernel<double>(operation, type);
+  return select_floating_kernel<Binary128>(operation, type);
 }
 
 ReductionKernel select_basic_kernel(OperationId operation, const BasicType& type) {
@@ -114,10 +111,10 @@ ReductionKernel select_basic_kernel(OperationId operation, const BasicType& type
       return select_integer_kernel(operation, type);
     case TypeClass::kReal:
     case TypeClass::kComplex:
+      return select_ieee_kernel(operation, type);
     case TypeClass::kExtendedReal:
     case TypeClass::kExtendedComplex:
-      return visit_floating_type(
-          type, [&]<typename Component>(Component) { return select_floating_kernel<Component>(operation, type); });
+      return select_floating_kernel<long double>(operation, type);
     default:
       return nullptr;
   }
@@ -130,33 +127,23 @@ ReductionKernel select_location_kernel(OperationId operation) {
   return nullptr;
 }
 
-// Calls `visitor` with a value of the C++ type that represents the integer type `type`.
-ReductionKernel visit_integer_type(const BasicType& type, const auto& visitor) {
-  const bool is_signed = type.type_class == TypeClass::kSigned;
-  if (type.size == 1) return is_signed ? visitor(std::int8_t{}) : visitor(std::uint8_t{});
-  if (type.size == 2) return is_signed ? visitor(std::int16_t{}) : visitor(std::uint16_t{});
-  if (type.size == 4) return is_signed ? visitor(std::int32_t{}) : visitor(std::uint32_t{});
-  if (type.size == 8) return is_signed ? visitor(std::int64_t{}) : visitor(std::uint64_t{});
-  return visitor(__int128_t{});
-}
-
-ReductionKernel select_pair_kernel(OperationId operation, const PairType& pair) {
-  if (pair.id == TypeId::kTwoReal) return select_location_kernel<float, float>(operation);
-  if (pair.id == TypeId::kTwoDoublePrecision) return select_location_kernel<double, double>(operation);
-  const auto select_by_value = [&]<typename Value>(Value) {
-    return visit_integer_type(*find_basic_type(pair.index_id),
-                              [&]<typename Index>(Index) { return select_location_kernel<Value, Index>(operation); });
-  };
-  const BasicType& value = *find_basic_type(pair.value_id);
-  return value.is_integer() ? visit_integer_type(value, select_by_value) : visit_floating_type(value, select_by_value);
+ReductionKernel select_pair_kernel(OperationId operation, TypeId type) {
+  if (type == TypeId::kFloatInt) return select_location_kernel<float, int>(operation);
+  if (type == TypeId::kDoubleInt) return select_location_kernel<double, int>(operation);
+  if (type == TypeId::kLongInt) return select_location_kernel<long, int>(operation);
+  if (type == TypeId::kShortInt) return select_location_kernel<short, int>(operation);
+  if (type == TypeId::kLongDoubleInt) return select_location_kernel<long double, int>(operation);
+  if (type == TypeId::kTwoReal) return select_location_kernel<float, float>(operation);
+  if (type == TypeId::kTwoDoublePrecision) return select_location_kernel<double, double>(operation);
+  if (type == TypeId::kTwoInt || type == TypeId::kTwoInteger) return select_location_kernel<int, int>(operation);
+  return nullptr;
 }
 
 }  // namespace
 
 ReductionKernel select_reduction_kernel(OperationId operation, TypeId type) {
-  if (const BasicType* basic_type = find_basic_type(type)) return select_basic_kernel(operation, *basic_type);
-  const std::optional<PairType> pair = find_pair_type(type);
-  return pair ? select_pair_kernel(operation, *pair) : nullptr;
+  const BasicType* basic_type = find_basic_type(type);
+  return basic_type != nullptr ? select_basic_kernel(operation, *basic_type) : select_pair_kernel(operation, type);
 }
 
 }  // namespace libra

@@ -8,9 +8,8 @@ namespace libra {
 inline constexpr std::uintptr_t kTypeHandleBase = 0x200;
 inline constexpr std::uintptr_t kTypeIdCount = 256;
 
-// Identifies a predefined datatype, with the same value in every process. An unnamed value-index pair has no such
-// handle: its id is that of its value plus kTypeIdCount times that of its index.
-enum class TypeId : std::uint16_t {
+// Identifies a predefined datatype, with the same value in every process.
+enum class TypeId : std::uint8_t {
   kNone = 0x00,
   kAint = 0x01,
   kCount = 0x02,

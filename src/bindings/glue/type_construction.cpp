@@ -3,6 +3,7 @@
 #include <mpi.h>
 
 #include "datatype/array_types.h"
+#include "datatype/basic_type.h"
 #include "datatype/checked_size.h"
 
 namespace libra::bindings {
@@ -161,6 +162,11 @@ TypeRef define_resized(const Datatype& type, std::int64_t lower_bound, std::int6
 
 TypeRef define_duplicate(const Datatype& type) {
   return ContentsRecorder(Combiner::kDup, false).attach(duplicate_type(type), type);
+}
+
+TypeRef select_pair_type(const Datatype& value_type, const Datatype& index_type) {
+  const PairType* pair = find_pair_type(value_type.get_id(), index_type.get_id());
+  return pair != nullptr ? &get_predefined_type(pair->id) : nullptr;
 }
 
 }  // namespace libra::bindings

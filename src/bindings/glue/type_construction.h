@@ -4,7 +4,6 @@
 
 #include "datatype/constructors.h"
 #include "datatype/fortran_types.h"
-#include "datatype/pair_types.h"
 
 namespace libra::bindings {
 
@@ -34,5 +33,7 @@ inline TypeRef select_f90_complex(int precision, int range) { return &get_f90_co
 inline TypeRef select_type_by_size(int type_class, int size) {
   return &match_type_size(static_cast<FortranTypeClass>(type_class), size);
 }
+// Returns null if no predefined pair has these members.
+TypeRef select_pair_type(const Datatype& value_type, const Datatype& index_type);
 
 }  // namespace libra::bindings
