@@ -36,7 +36,7 @@ std::string_view get_kind_name(CollectiveKind kind) {
 }
 
 std::uint64_t CallSignature::compute_hash() const {
-  return hash_words(kind, root, byte_count, counts_hash, operation, element_type, is_construction);
+  return hash_words(kind, root, byte_count, counts_hash, operation, element_type, is_construction, is_nonblocking);
 }
 
 std::string CallSignature::describe() const {
@@ -48,7 +48,7 @@ std::string CallSignature::describe() const {
     arguments += format_text(", op={}", get_predefined_operation(operation).get_name());
   if (element_type != TypeId::kNone)
     arguments += format_text(", datatype={}", get_predefined_type(element_type).get_name());
-  return format_text("{}({})", get_kind_name(kind), arguments.erase(0, 2));
+  return format_text("{}{}({})", is_nonblocking ? "nonblocking " : "", get_kind_name(kind), arguments.erase(0, 2));
 }
 
 }  // namespace libra

@@ -52,6 +52,7 @@ struct CallSignature {
   OperationId operation = OperationId::kUser;
   TypeId element_type = TypeId::kNone;  // set only with a predefined operation
   bool is_construction = false;         // The library makes the call to construct a communicator.
+  bool is_nonblocking = false;          // or persistent; such a call never matches a blocking one
 
   std::uint64_t compute_hash() const;
   // For example "MPI_Reduce(root=0, byte_count=8, op=MPI_SUM, datatype=MPI_DOUBLE)".

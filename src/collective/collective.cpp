@@ -34,6 +34,7 @@ Ref<Request> start_sequenced_call(Ref<Collective> collective, bool is_blocking) 
   const bool is_persistent = collective->persistent_sequence_.has_value();
   const std::uint64_t sequence =
       is_persistent ? *collective->persistent_sequence_ : communicator.take_collective_sequence();
+  collective->signature_.is_nonblocking = !is_blocking;
   const std::uint64_t id = record_call(communicator, sequence, collective->get_signature());
   const int tag = static_cast<int>(sequence % kTagsPerRange) + (is_persistent ? kFirstPersistentTag : 0);
   return start_call(std::move(collective), tag, id, is_blocking);

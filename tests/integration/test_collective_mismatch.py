@@ -45,6 +45,12 @@ def test_calls_of_different_kinds_fail_on_every_rank(runner, node_count):
     assert all(outcome["call_mismatch"] for outcome in run_mismatch(runner, node_count, "kind", 1))
 
 
+def test_nonblocking_call_does_not_match_a_blocking_one(runner, node_count):
+    outcomes = run_mismatch(runner, node_count, "blocking", 1)
+    assert all(outcome["call_mismatch"] for outcome in outcomes), outcomes
+    assert "nonblocking MPI_Allreduce(" in outcomes[-1]["text"]
+
+
 def test_duplication_rejects_a_broadcast_of_the_size_of_a_context(runner, node_count):
     outcome = run_mismatch(runner, node_count, "construction", 2)[-1]
     assert outcome["call_mismatch"] and "communicator construction" in outcome["text"], outcome

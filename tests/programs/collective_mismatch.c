@@ -49,6 +49,12 @@ static int run_call(const char* difference) {
     return MPI_Bcast(is_deviant() ? input : output, count, MPI_INT, is_deviant() ? rank : 0, world);
   if (strcmp(difference, "extra_call") == 0)
     return is_deviant() ? MPI_Bcast(input, count, MPI_INT, rank, world) : MPI_SUCCESS;
+  if (strcmp(difference, "blocking") == 0) {
+    if (!is_deviant()) return MPI_Allreduce(input, output, count, MPI_INT, MPI_MAX, world);
+    MPI_Request request;
+    MPI_Iallreduce(input, output, count, MPI_INT, MPI_MAX, world, &request);
+    return MPI_Wait(&request, MPI_STATUS_IGNORE);
+  }
   MPI_Comm duplicate = MPI_COMM_NULL;
   if (strcmp(difference, "construction") == 0)
     return is_deviant() ? MPI_Comm_dup(world, &duplicate) : MPI_Bcast(input, count, MPI_INT, 0, world);
