@@ -25,6 +25,11 @@ Routine exchange_with_neighbors(Call& call, GetInput get_input, const BlockBuffe
 
 const Topology& require_topology(const Communicator& communicator) {
   if (communicator.get_topology() == nullptr) throw_error(ErrorClass::kTopology, "comm has no topology");
+  if (communicator.get_topology()->has_unpaired_edge()) {
+    throw_error(ErrorClass::kNotSame,
+                "an edge of the graph of comm is in the destinations of one rank or in the sources of the other, but "
+                "not in both");
+  }
   return *communicator.get_topology();
 }
 

@@ -23,6 +23,10 @@ class Topology : public RefCounted {
   std::span<const int> get_sources() const { return sources_; }
   std::span<const int> get_destinations() const { return destinations_; }
 
+  // Whether some rank lists an edge that its other end does not. It is the same on all ranks.
+  bool has_unpaired_edge() const { return has_unpaired_edge_; }
+  void mark_unpaired_edge() { has_unpaired_edge_ = true; }
+
  protected:
   Topology(TopologyKind kind, std::vector<int> sources, std::vector<int> destinations)
       : kind_(kind), sources_(std::move(sources)), destinations_(std::move(destinations)) {}
@@ -31,6 +35,7 @@ class Topology : public RefCounted {
   TopologyKind kind_;
   std::vector<int> sources_;
   std::vector<int> destinations_;
+  bool has_unpaired_edge_ = false;
 };
 
 }  // namespace libra

@@ -37,13 +37,17 @@ ContextId agree_on_context(Communicator& parent) {
   return context;
 }
 
-ContextId agree_on_context(Communicator& parent, std::uint64_t checksum_term, std::string_view mismatch_description) {
+CheckedContext agree_on_checked_context(Communicator& parent, std::uint64_t checksum_term) {
   Communicator& members = parent.get_union_communicator();
   std::array<std::uint64_t, 2> sums{members.get_rank() == 0 ? allocate_context(parent.get_engine()) : 0, checksum_term};
   const TypedBuffer buffer{sums.data(), std::ssize(sums), &get_predefined_type(TypeId::kUint64)};
   run_construction_step(create_allreduce(members, sums.data(), buffer, get_predefined_operation(OperationId::kSum)));
-  const auto [context, checksum] = sums;
-  if (checksum != 0) {
+  return {.context = sums[0], .do_terms_cancel = sums[1] == 0};
+}
+
+ContextId agree_on_context(Communicator& parent, std::uint64_t checksum_term, std::string_view mismatch_description) {
+  const auto [context, do_terms_cancel] = agree_on_checked_context(parent, checksum_term);
+  if (!do_terms_cancel) {
     throw_error(ErrorClass::kNotSame, "collective mismatch on {}: {}",
                 describe_context(parent.get_engine(), parent.get_context()), mismatch_description);
   }

@@ -29,8 +29,15 @@ ContextId allocate_context(const Engine& engine);
 // Returns a new context, the same on every member.
 ContextId agree_on_context(Communicator& parent);
 
-// Also verifies that the members' arguments fit together: their checksum terms must sum to zero modulo 2^64.
-// Otherwise every member throws kNotSame with `mismatch_description`.
+struct CheckedContext {
+  ContextId context;
+  bool do_terms_cancel;
+};
+
+// Also checks whether the members' arguments fit together: their checksum terms then sum to zero modulo 2^64.
+CheckedContext agree_on_checked_context(Communicator& parent, std::uint64_t checksum_term);
+
+// Throws kNotSame with `mismatch_description` on every member unless the terms cancel.
 ContextId agree_on_context(Communicator& parent, std::uint64_t checksum_term, std::string_view mismatch_description);
 
 // Returns the term of `rank`, such that the terms of `rank_count` ranks cancel if they all have the same `arguments`.

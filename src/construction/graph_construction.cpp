@@ -72,11 +72,11 @@ Ref<Communicator> create_adjacent_graph(Communicator& parent, Adjacency sources,
   std::uint64_t term = 0;
   for (const int source : sources.ranks) term -= hash_words(source, parent.get_rank());
   for (const int destination : destinations.ranks) term += hash_words(parent.get_rank(), destination);
-  const ContextId context = agree_on_context(
-      parent, term, "an edge is in the destinations of one rank or in the sources of the other, but not in both");
+  const auto [context, are_edges_paired] = agree_on_checked_context(parent, term);
+  auto topology = make_ref<DistributedGraphTopology>(std::move(sources), std::move(destinations), is_weighted);
+  if (!are_edges_paired) topology->mark_unpaired_edge();
   auto communicator = make_ref<Communicator>(parent.get_engine(), context, &parent.get_group());
-  communicator->set_topology(
-      make_ref<DistributedGraphTopology>(std::move(sources), std::move(destinations), is_weighted));
+  communicator->set_topology(std::move(topology));
   return communicator;
 }
 

@@ -17,8 +17,9 @@ struct GraphEdge {
 // The members are the first graph.get_vertex_count() ranks of `parent`. Throws kNotSame if the ranks' graphs differ.
 Ref<Communicator> create_graph(Communicator& parent, Graph graph);
 
-// MPI_Dist_graph_create_adjacent. The caller has checked the ranks and weights. Throws kNotSame on every rank unless
-// each edge is listed at both of its ends. Cost: one allreduce.
+// MPI_Dist_graph_create_adjacent. The caller has checked the ranks and weights. Programs create graphs with an edge
+// that is listed at one end only, and merely query them, so that is no error before a neighbourhood collective. Cost:
+// one allreduce.
 Ref<Communicator> create_adjacent_graph(Communicator& parent, Adjacency sources, Adjacency destinations,
                                         bool is_weighted);
 

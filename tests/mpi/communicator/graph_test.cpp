@@ -108,11 +108,18 @@ TEST_F(GraphTest, RejectsInvalidArguments) {
   EXPECT_MPI_ERROR(MPI_Graph_neighbors_count(MPI_COMM_WORLD, 0, &negative), MPI_ERR_TOPOLOGY);
 }
 
-TEST_F(GraphTest, AnEdgeWithOneEndFailsOnEveryRank) {
+TEST_F(GraphTest, AnEdgeWithOneEndFailsANeighbourhoodCollectiveOnEveryRank) {
   const int destination = get_next_rank();
-  EXPECT_MPI_ERROR(MPI_Dist_graph_create_adjacent(MPI_COMM_WORLD, 0, nullptr, MPI_UNWEIGHTED, get_rank() == 0 ? 1 : 0,
-                                                  &destination, MPI_UNWEIGHTED, MPI_INFO_NULL, 0, &add_communicator()),
-                   MPI_ERR_NOT_SAME, "edge");
+  MPI_Comm& graph = add_communicator();
+  MPI_Dist_graph_create_adjacent(MPI_COMM_WORLD, 0, nullptr, MPI_UNWEIGHTED, get_rank() == 0 ? 1 : 0, &destination,
+                                 MPI_UNWEIGHTED, MPI_INFO_NULL, 0, &graph);
+  MPI_Comm& duplicate = add_communicator();
+  MPI_Comm_dup(graph, &duplicate);
+  int output = 0;
+  EXPECT_MPI_ERROR(MPI_Neighbor_allgather(&destination, 1, MPI_INT, &output, 1, MPI_INT, graph), MPI_ERR_NOT_SAME,
+                   "edge");
+  EXPECT_MPI_ERROR(MPI_Neighbor_alltoall(&destination, 1, MPI_INT, &output, 1, MPI_INT, duplicate), MPI_ERR_NOT_SAME,
+                   "edge");
 }
 
 }  // namespace
