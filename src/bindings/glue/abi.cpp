@@ -47,12 +47,8 @@ Hints get_fortran_info() {
   return info;
 }
 
-void set_fortran_info(const Hints& info) {
-  for (const auto& [key, value] : get_fortran_info()) {
-    if (key.ends_with("_size") && info.contains(key) && info.at(key) != value) {
-      throw_error(ErrorClass::kAbi, "{} = {} differs from the fixed value {}", key, info.at(key), value);
-    }
-  }
+void set_fortran_info(const Hints& /*info*/) {
+  throw_error(ErrorClass::kAbi, "the Fortran types are already set; MPI_Abi_get_fortran_info returns them");
 }
 
 bool get_fortran_booleans(int logical_size, void* true_value, void* false_value) {
@@ -64,10 +60,7 @@ bool get_fortran_booleans(int logical_size, void* true_value, void* false_value)
 
 void set_fortran_booleans(int logical_size, const void* true_value, const void* false_value) {
   check_boolean_arguments(logical_size, true_value, false_value);
-  if (std::memcmp(true_value, &kFortranTrue, logical_size) != 0 ||
-      std::memcmp(false_value, &kFortranFalse, logical_size) != 0) {
-    throw_error(ErrorClass::kAbi, "logical_true and logical_false differ from the fixed values 1 and 0");
-  }
+  throw_error(ErrorClass::kAbi, "logical_true and logical_false are already set, to 1 and 0");
 }
 
 template <typename Handle>

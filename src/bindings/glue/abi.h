@@ -10,7 +10,8 @@ namespace libra::bindings {
 inline std::tuple<int, int> get_abi_version() { return {MPI_ABI_VERSION, MPI_ABI_SUBVERSION}; }
 Hints get_abi_info();
 
-// The Fortran types are fixed: those of gfortran with default options. Setting them is an error unless nothing changes.
+// The Fortran types are fixed: those of gfortran with default options. They count as already set, so setting them is an
+// error.
 Hints get_fortran_info();
 void set_fortran_info(const Hints& info);
 bool get_fortran_booleans(int logical_size, void* true_value, void* false_value);

@@ -19,6 +19,10 @@ void check_capacity(const char* parameter, std::size_t capacity, std::size_t cou
 
 }  // namespace
 
+std::string get_type_name(MPI_Datatype handle) {
+  return handle == MPI_DATATYPE_NULL ? "MPI_DATATYPE_NULL" : read_datatype(handle, "datatype").get_name();
+}
+
 std::tuple<int, int, int, Combiner> get_type_envelope(const Datatype& type) {
   check_no_large_counts(type);
   const TypeContents& contents = type.get_contents();

@@ -17,7 +17,7 @@ inline std::pair<std::int64_t, std::int64_t> get_type_extent(const Datatype& typ
   return {type.get_lower_bound(), type.get_extent()};
 }
 inline ByteRange get_true_type_extent(const Datatype& type) { return type.get_map().true_range; }
-inline std::string get_type_name(const Datatype& type) { return type.get_name(); }
+std::string get_type_name(MPI_Datatype handle);
 inline void set_type_name(Datatype& type, std::string_view name) {
   name = name.substr(0, MPI_MAX_OBJECT_NAME - 1);
   type.set_name(std::string(name.substr(0, name.find_last_not_of(' ') + 1)));

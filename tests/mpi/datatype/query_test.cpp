@@ -60,6 +60,8 @@ TEST_F(QueryTest, SynonymHasThePrimaryName) {
   EXPECT_EQ(get_name(MPI_LONG_LONG), "MPI_LONG_LONG_INT");
 }
 
+TEST_F(QueryTest, NullHandleHasAName) { EXPECT_EQ(get_name(MPI_DATATYPE_NULL), "MPI_DATATYPE_NULL"); }
+
 TEST_F(QueryTest, NameIsTruncatedAndLosesTrailingSpaces) {
   EXPECT_EQ(get_name(MPI_DOUBLE_INT), "MPI_DOUBLE_INT");
   MPI_Type_dup(MPI_INT, add_type());

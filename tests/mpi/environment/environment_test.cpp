@@ -71,7 +71,6 @@ TEST(EnvironmentTest, FortranBooleansAreFixed) {
   int is_set = 0;
   MPI_Abi_get_fortran_booleans(sizeof(int), &true_value, &false_value, &is_set);
   EXPECT_EQ(std::tuple(true_value, false_value, is_set), std::tuple(1, 0, 1));
-  true_value = -1;
   EXPECT_MPI_ERROR(MPI_Abi_set_fortran_booleans(sizeof(int), &true_value, &false_value), MPI_ERR_ABI);
   EXPECT_MPI_ERROR(MPI_Abi_get_fortran_booleans(3, &true_value, &false_value, &is_set), MPI_ERR_ARG);
 }

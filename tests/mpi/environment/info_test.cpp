@@ -77,9 +77,8 @@ TEST(PredefinedInfoTest, DescribesTheJobAndTheAbi) {
   EXPECT_EQ(get_value(info, "mpi_count_size"), "8");
   MPI_Info_free(&info);
   MPI_Abi_get_fortran_info(&info);
-  EXPECT_EQ(MPI_Abi_set_fortran_info(info), MPI_SUCCESS);
-  MPI_Info_set(info, "mpi_integer_size", "8");
-  EXPECT_MPI_ERROR(MPI_Abi_set_fortran_info(info), MPI_ERR_ABI, "mpi_integer_size = 8");
+  EXPECT_EQ(get_value(info, "mpi_integer_size"), "4");
+  EXPECT_MPI_ERROR(MPI_Abi_set_fortran_info(info), MPI_ERR_ABI, "already set");
   MPI_Info_free(&info);
 }
 
