@@ -46,6 +46,9 @@ class Sender::Send final : public Request, public Recycled<Send> {
 
   bool is_stageable() const { return mode == SendMode::kStandard || mode == SendMode::kBuffered; }
 
+  // Such a message needs no copy to advance while this rank computes, so it stays in the program's attached buffer.
+  bool is_buffered_to_self() const { return mode == SendMode::kBuffered && peer.rank == sender.rank_; }
+
   Buffering classify_buffering() const {
     if (!is_stageable()) return Buffering::kNotAllowed;
     const bool is_over_limit = get_byte_count() > kSendBufferLimit || !Credits::can_stage(peer);
@@ -112,7 +115,7 @@ bool Sender::try_write_eager(Peer& peer, const PacketHeader& header, const Typed
 bool Sender::write_message(Send& send) {
   if (send.is_complete()) return true;  // cancelled while queued
   if (send.state == Send::State::kQueued) {
-    if (send.mode == SendMode::kSynchronous ||
+    if (send.mode == SendMode::kSynchronous || send.is_buffered_to_self() ||
         !Credits::can_send_eager(send.peer, send.get_byte_count(), send.header.message.context)) {
       return write_rendezvous(send);
     }
@@ -135,7 +138,7 @@ bool Sender::write_rendezvous(Send& send) {
   transfers_[slot_index].send = &send;
   send.slot_index = slot_index;
   send.state = Send::State::kAnnounced;
-  if (!send.peer.is_local || send.mode == SendMode::kBuffered) try_stage(send);
+  if (!send.peer.is_local || (send.mode == SendMode::kBuffered && !send.is_buffered_to_self())) try_stage(send);
   return true;
 }
 

@@ -49,6 +49,28 @@ TEST(BufferedSendTest, CommunicatorBufferServesOnlyItsCommunicator) {
   EXPECT_EQ(address, storage);
 }
 
+TEST(BufferedSendTest, MessageToSelfOccupiesTheBufferUntilItsReceiveOrAFlush) {
+  constexpr int kCount = 50'000;
+  const auto send = [](int tag) {
+    return MPI_Bsend(create_payload(0, tag, kCount).data(), kCount, MPI_INT, 0, tag, MPI_COMM_SELF);
+  };
+  const auto receive = [](int tag) {
+    std::vector<int> output(kCount);
+    MPI_Recv(output.data(), kCount, MPI_INT, 0, tag, MPI_COMM_SELF, MPI_STATUS_IGNORE);
+    EXPECT_EQ(output, create_payload(0, tag, kCount));
+  };
+  std::vector<char> storage(sizeof(int) * kCount + MPI_BSEND_OVERHEAD);
+  MPI_Buffer_attach_c(storage.data(), std::ssize(storage));
+  send(1);
+  EXPECT_MPI_ERROR(send(2), MPI_ERR_BUFFER, "does not fit");
+  receive(1);
+  send(3);
+  void* address = nullptr;
+  int size = 0;
+  MPI_Buffer_detach(&address, &size);
+  receive(3);
+}
+
 TEST(BufferedSendTest, RejectsInvalidBuffers) {
   char byte = 0;
   EXPECT_MPI_ERROR(MPI_Buffer_attach(&byte, -1), MPI_ERR_ARG, "size = -1");
