@@ -30,6 +30,11 @@ def test_send_then_receive_completes(runner, rank_count, node_count, byte_count)
     run_pattern(runner, rank_count, node_count, "ring", byte_count)
 
 
+@pytest.mark.parametrize("node_count", [1, 2])
+def test_message_above_2_gib_arrives(runner, node_count):
+    run_pattern(runner, 2, node_count, "long")
+
+
 @pytest.mark.parametrize("seed", [1, 2, 3])
 @pytest.mark.parametrize("node_count", [1, 3, 6])
 def test_random_traffic_arrives_in_order(runner, node_count, seed):

@@ -1,4 +1,4 @@
-// Usage: traffic_patterns ring BYTE_COUNT | incast BYTE_COUNT MESSAGE_COUNT | random SEED | unreceived | idle
+// Usage: traffic_patterns ring BYTE_COUNT | incast BYTE_COUNT MESSAGE_COUNT | random SEED | unreceived | idle | long
 // Every received word is checked. Rank 0 prints "key=value" results.
 #include <mpi.h>
 #include <unistd.h>
@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <cstdio>
+#include <cstdlib>
 #include <fstream>
 #include <random>
 #include <string>
@@ -118,6 +119,26 @@ void run_random(int seed) {
   MPI_Waitall(static_cast<int>(sends.size()), sends.data(), MPI_STATUSES_IGNORE);
 }
 
+// One message of more than 2 GiB, with a count above INT_MAX. The sender touches only the pages of the markers.
+void run_long() {
+  constexpr std::size_t kMarkerStride = (std::size_t{1} << 22) + 1;
+  constexpr std::size_t kWordCount = 64 * kMarkerStride + 1;
+  const auto get_word = [](std::size_t index) { return index % kMarkerStride == 0 ? index + 1 : 0; };
+  if (rank == 0) {
+    auto* words = static_cast<std::uint64_t*>(std::calloc(kWordCount, 8));
+    for (std::size_t index = 0; index < kWordCount; index += kMarkerStride) words[index] = get_word(index);
+    MPI_Send_c(words, kWordCount * 8, MPI_BYTE, 1, 0, MPI_COMM_WORLD);
+    return std::free(words);
+  }
+  Words words(kWordCount, UINT64_MAX);
+  MPI_Status status;
+  MPI_Recv_c(words.data(), kWordCount * 8, MPI_BYTE, 0, 0, MPI_COMM_WORLD, &status);
+  MPI_Count byte_count = 0;
+  MPI_Get_count_c(&status, MPI_BYTE, &byte_count);
+  require(byte_count == kWordCount * 8, "byte count of the long message");
+  for (std::size_t index = 0; index < kWordCount; ++index) require(words[index] == get_word(index), "long payload");
+}
+
 void run_unreceived() {
   if (rank != 0) return;
   MPI_Send(Words(1).data(), 1, MPI_UINT64_T, rank_count - 1, 41, MPI_COMM_WORLD);
@@ -142,6 +163,7 @@ int main(int argc, char** argv) {
   if (pattern == "incast") run_incast(std::atoi(argv[2]) / 8, std::atoi(argv[3]));
   if (pattern == "random") run_random(std::atoi(argv[2]));
   if (pattern == "unreceived") run_unreceived();
+  if (pattern == "long") run_long();
   if (pattern == "idle") run_idle();
   MPI_Finalize();
   if (rank == 0) std::printf("completed=%s\n", pattern.c_str());

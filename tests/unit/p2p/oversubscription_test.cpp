@@ -1,0 +1,41 @@
+#include <gtest/gtest.h>
+#include <sched.h>
+
+#include <thread>
+
+#include "transport/backoff.h"
+#include "transport/node_segment.h"
+
+namespace libra {
+namespace {
+
+bool is_oversubscribed_on_one_core(int process_count) {
+  bool is_oversubscribed = false;
+  std::jthread([&] {
+    cpu_set_t affinity;
+    CPU_ZERO(&affinity);
+    CPU_SET(::sched_getcpu(), &affinity);
+    ASSERT_EQ(::sched_setaffinity(0, sizeof affinity, &affinity), 0);
+    NodeConfiguration configuration{Placement::create_even(process_count, 1)};
+    configuration.host_process_count = process_count + 1;  // with the agent
+    is_oversubscribed = NodeSegment::create(configuration).is_oversubscribed();
+  }).join();
+  return is_oversubscribed;
+}
+
+TEST(OversubscriptionTest, IsDetectedFromTheAffinityMask) {
+  EXPECT_FALSE(is_oversubscribed_on_one_core(1));
+  EXPECT_TRUE(is_oversubscribed_on_one_core(2));
+}
+
+TEST(OversubscriptionTest, WaitDoesNotSpinAndSleepsWithinAMillisecond) {
+  EXPECT_TRUE(Backoff(/*is_oversubscribed=*/false).try_spin());
+  Backoff backoff(/*is_oversubscribed=*/true);
+  EXPECT_FALSE(backoff.try_spin());
+  const TimePoint start;
+  EXPECT_TRUE(backoff.try_yield(start));
+  EXPECT_FALSE(backoff.try_yield(start + std::chrono::milliseconds(1)));
+}
+
+}  // namespace
+}  // namespace libra
