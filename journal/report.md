@@ -25,3 +25,6 @@ the report off, so the request has a virtual `get_activity()` that is called onl
 
 Every level keeps sums and five slowest entries, under 1 KB with 64-byte host names. Per-rank rows for 4,096 ranks would
 have been 130 KB in each restart plan and outcome. The price is that the slowest ranks are those of the last attempt only.
+
+**Cost.** A rank's `MPI_Irecv`, `MPI_Isend` to itself and `MPI_Waitall`, counted by callgrind over 100,000 rounds, took 2,235
+instructions before the change and 2,241 after it with the report off. With it on, the round has eight clock readings.

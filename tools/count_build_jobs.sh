@@ -2,7 +2,7 @@
 # Prints how many compilers can run at once, given the cores and the available memory, cgroup limits included.
 set -eu
 
-# The largest translation unit needs about 600 MiB with sanitizers.
+# The largest translation unit needs about 440 MiB, and 720 MiB with sanitizers.
 job_memory_kib=$((768 * 1024))
 
 list_memory_limits_kib() {

@@ -6,6 +6,7 @@
 #include <mpix.h>
 
 #include <csignal>
+#include <cstdint>
 #include <cstdlib>
 #include <string>
 

@@ -43,7 +43,7 @@ TEST(CartesianTopology, ListsTheLowerNeighbourOfEachAxisFirst) {
 
 TEST(Graph, ListsRepeatedEdges) {
   const std::vector edges{1, 1, 0, 0};
-  const Graph graph(std::vector{2, 4, 4}, edges, 3);
+  const Graph graph(std::vector<int>{2, 4, 4}, edges, 3);
   EXPECT_THAT(graph.list_neighbours(0), ElementsAre(1, 1));
   EXPECT_THAT(graph.list_neighbours(2), ElementsAre());
   EXPECT_THAT([&] { graph.list_neighbours(3); }, throws_error(ErrorClass::kRank, "rank=3"));
