@@ -3,6 +3,7 @@
 #include <mpix.h>
 
 #include <algorithm>
+#include <cstdint>
 #include <cstdio>
 #include <string>
 #include <vector>
