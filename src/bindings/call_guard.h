@@ -15,6 +15,7 @@ inline constexpr unsigned kTimingFlag = 2;
 // Calls lock before MPI_Init too, since any thread may then make those that need no initialization.
 inline std::atomic<unsigned> call_flags{kLockFlag};
 
+inline bool is_lock_enabled() { return (call_flags.load(std::memory_order_relaxed) & kLockFlag) != 0; }
 inline bool is_timing_enabled() { return (call_flags.load(std::memory_order_relaxed) & kTimingFlag) != 0; }
 
 inline ThreadLock& get_library_lock() {

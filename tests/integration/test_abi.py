@@ -30,6 +30,11 @@ def compute_digest(text):
     return hashlib.sha256(text.encode()).hexdigest()
 
 
+def list_exported_symbols(runner):
+    library = BUILD_DIRECTORY / "lib" / "libmpi_abi.so.1"
+    return set(runner.run_command("nm", "-D", "--defined-only", "--format=just-symbols", library).stdout.split())
+
+
 def test_constants_have_the_standard_values(runner, tmp_path):
     header = (BUILD_DIRECTORY / "include" / "mpi.h").read_text().partition("/* Conversions to and from Fortran")[0]
     names = set(re.findall(r"(?<=#define )MPIX?_\w+|MPI_T_\w+(?= = )", header)) - EXTRA_CONSTANTS
@@ -41,14 +46,23 @@ def test_constants_have_the_standard_values(runner, tmp_path):
 
 
 def test_library_exports_every_function_with_its_twin_and_nothing_else(runner):
-    library = BUILD_DIRECTORY / "lib" / "libmpi_abi.so.1"
-    symbols = set(runner.run_command("nm", "-D", "--defined-only", "--format=just-symbols", library).stdout.split())
+    symbols = list_exported_symbols(runner)
     names = {symbol for symbol in symbols if symbol.startswith(("MPI_", "MPIX_"))}
     fortran_symbols = {symbol for symbol in symbols if re.fullmatch(r"p?mpix?_\w+_|P?MPIX?_\w+_f(08)?ts", symbol)}
     names -= fortran_symbols
     assert symbols - fortran_symbols == names | {f"P{name}" for name in names}
     standard_names = sorted(name for name in names - EXTRA_FUNCTIONS if name.startswith("MPI_"))
     assert compute_digest("\n".join(standard_names)) == FUNCTIONS_DIGEST
+
+
+def test_every_fortran_interface_has_a_symbol(runner):
+    expected_symbols = set()
+    for module in "mpi", "mpi_f08", "mpix", "libra_mpi_types":
+        text = (BUILD_DIRECTORY / "generated" / f"{module}.f90").read_text()
+        for name, label in re.findall(r"(?:subroutine|function) (P?MPI\w+)\([^)]*\)( &\s+bind)?", text):
+            expected_symbols.add(name if label else f"{name.lower()}_")
+    assert {"mpi_send_", "pmpi_send_c_f08ts_", "MPI_Isend_f08ts", "mpi_sizeof_"} <= expected_symbols
+    assert expected_symbols - list_exported_symbols(runner) == set()
 
 
 def test_function_list_is_current():

@@ -90,6 +90,14 @@ def test_fortran_compiles_and_links_in_separate_steps(runner, prefix, tmp_path, 
     assert run_checked(runner, tmp_path / "program") == "intercepted size=1\n"
 
 
+@requires_fortran
+@pytest.mark.parametrize("declarations", ["use mpi", "use mpi_f08", "include 'mpif.h'"])
+def test_clock_is_correct_with_promoted_reals(runner, prefix, tmp_path, declarations):
+    (tmp_path / "clock.f90").write_text(f"{declarations}\nprint '(i0)', kind(MPI_Wtime())\nend\n")
+    run_checked(runner, prefix / "bin" / "mpifort", "-fdefault-real-8", "clock.f90", "-o", "clock", cwd=tmp_path)
+    assert run_checked(runner, tmp_path / "clock") == "8\n"
+
+
 def test_show_prints_the_command(runner, prefix):
     mpicc = prefix / "bin" / "mpicc"
     words = split_words(

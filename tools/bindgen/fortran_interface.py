@@ -7,7 +7,8 @@ from bindgen.model import Function, Parameter
 TYPES = {
     "int": "integer",
     "int64_t": "integer(int64)",
-    "double": "double precision",
+    # DOUBLE PRECISION has 16 bytes in a program that includes mpif.h under -fdefault-real-8.
+    "double": "real(kind=8)",
     "MPI_Aint": "integer(MPI_ADDRESS_KIND)",
     "MPI_Count": "integer(MPI_COUNT_KIND)",
     "MPI_Offset": "integer(MPI_OFFSET_KIND)",

@@ -2,6 +2,7 @@
 // the library builds without a Fortran compiler.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 
@@ -23,7 +24,7 @@ struct NativeDescriptor {
   std::int8_t rank;
   std::int8_t type;
   std::int16_t attribute;
-  std::ptrdiff_t span;  // valid only for a pointer
+  std::ptrdiff_t span;  // the unit of the strides: above element_size for a pointer to components
   struct {
     std::ptrdiff_t stride;
     std::ptrdiff_t lower_bound;
@@ -32,7 +33,7 @@ struct NativeDescriptor {
 
   Dimension get_dimension(int index) const {
     const auto& [stride, lower_bound, upper_bound] = dimensions[index];
-    return {upper_bound - lower_bound + 1, stride * static_cast<std::int64_t>(element_size)};
+    return {upper_bound - lower_bound + 1, stride * std::max(span, static_cast<std::ptrdiff_t>(element_size))};
   }
 };
 
@@ -53,9 +54,16 @@ struct InteroperableDescriptor {
   Dimension get_dimension(int index) const { return {dimensions[index].extent, dimensions[index].byte_stride}; }
 };
 
+template <typename Descriptor>
+[[gnu::noinline]] std::int64_t count_bytes(const Descriptor& array) {
+  auto byte_count = static_cast<std::int64_t>(array.element_size);
+  for (int index = 0; index < array.rank; ++index) byte_count *= array.get_dimension(index).extent;
+  return byte_count;
+}
+
 // An empty or assumed-size array counts as contiguous.
 template <typename Descriptor>
-bool is_contiguous(const Descriptor& array) {
+[[gnu::noinline]] bool has_dense_layout(const Descriptor& array) {
   bool has_gaps = false;
   auto dense_stride = static_cast<std::int64_t>(array.element_size);
   for (int index = 0; index < array.rank; ++index) {
@@ -65,6 +73,15 @@ bool is_contiguous(const Descriptor& array) {
     dense_stride *= extent;
   }
   return !has_gaps;
+}
+
+// has_dense_layout with a shortcut for scalars and vectors.
+template <typename Descriptor>
+[[gnu::always_inline]] inline bool is_contiguous(const Descriptor& array) {
+  if (array.rank == 0) return true;
+  const bool is_dense_vector =
+      array.rank == 1 && array.get_dimension(0).byte_stride == static_cast<std::int64_t>(array.element_size);
+  return is_dense_vector || has_dense_layout(array);
 }
 
 }  // namespace libra::bindings::fortran

@@ -4,9 +4,9 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <memory>
 #include <span>
 #include <type_traits>
-#include <vector>
 
 #include "bindings/glue/abi.h"
 #include "communicator/communicator.h"
@@ -14,10 +14,14 @@
 namespace libra::bindings::fortran {
 
 template <typename Handle>
-Handle to_handle(int value) {
+[[gnu::always_inline]] inline Handle to_handle(int value) {
   constexpr unsigned kPredefinedHandleEnd = 4096;
   const auto bits = static_cast<unsigned>(value);
-  return bits < kPredefinedHandleEnd ? reinterpret_cast<Handle>(std::uintptr_t{bits}) : convert_from_int<Handle>(value);
+  if (bits < kPredefinedHandleEnd) return reinterpret_cast<Handle>(std::uintptr_t{bits});
+  if (is_lock_enabled()) [[unlikely]] {
+    return convert_from_int<Handle>(value);
+  }
+  return look_up_handle<Handle>(value);
 }
 
 // A reduction or an error handler gets its arguments by address in both languages, and the first four bytes of a C
@@ -57,16 +61,16 @@ class HandleArray {
  public:
   HandleArray(Integer* values, std::int64_t length) : values_(values, std::max<std::int64_t>(length, 0)) {
     if (values_.size() > inline_handles_.size()) {
-      heap_handles_.resize(values_.size());
-      handles_ = heap_handles_.data();
+      heap_handles_ = std::make_unique_for_overwrite<Handle[]>(values_.size());
+      handles_ = heap_handles_.get();
     }
-    std::ranges::transform(values_, handles_, to_handle<Handle>);
+    for (std::size_t index = 0; index < values_.size(); ++index) handles_[index] = to_handle<Handle>(values_[index]);
   }
   HandleArray(const HandleArray&) = delete;
   HandleArray& operator=(const HandleArray&) = delete;
   ~HandleArray() {
     if constexpr (!std::is_const_v<Integer>) {
-      std::transform(handles_, handles_ + values_.size(), values_.begin(), convert_to_int<Handle>);
+      for (std::size_t index = 0; index < values_.size(); ++index) values_[index] = convert_to_int(handles_[index]);
     }
   }
 
@@ -75,7 +79,7 @@ class HandleArray {
  private:
   std::span<Integer> values_;
   std::array<Handle, 128> inline_handles_;
-  std::vector<Handle> heap_handles_;
+  std::unique_ptr<Handle[]> heap_handles_;
   Handle* handles_ = inline_handles_.data();
 };
 

@@ -6,20 +6,16 @@
 namespace libra::bindings::fortran {
 namespace {
 
-struct SharedSections final : RefCounted {
-  std::vector<StagedSection> sections;
-};
-
 // Completes when the operation on the copies has completed and the outputs are written back. As a task it outlives
 // MPI_Request_free, and the engine never advances it after a failure of the job.
 class StagedRequest final : public Task {
  public:
-  StagedRequest(Ref<Request> request, Ref<SharedSections> copies)
+  StagedRequest(Ref<Request> request, Ref<StagedSections> copies)
       : request_(std::move(request)), copies_(std::move(copies)) {}
 
   bool advance() override {
     if (!request_->is_complete()) return false;
-    for (const StagedSection& section : copies_->sections) section.write_back();
+    copies_->write_back();
     get_mutable_completion() = request_->get_completion();
     mark_complete();
     return true;
@@ -35,10 +31,10 @@ class StagedRequest final : public Task {
 
  private:
   Ref<Request> request_;
-  Ref<SharedSections> copies_;
+  Ref<StagedSections> copies_;
 };
 
-Ref<Request> start_staged_request(Ref<Request> request, const Ref<SharedSections>& copies) {
+Ref<Request> start_staged_request(Ref<Request> request, const Ref<StagedSections>& copies) {
   const auto task = make_ref<StagedRequest>(std::move(request), copies);
   get_runtime().get_engine().start_task(task);
   return task;
@@ -49,14 +45,14 @@ Ref<Request> start_staged_request(Ref<Request> request, const Ref<SharedSections
 void SectionList::attach_to_request(int request) {
   const CallGuard call_guard;
   RequestEntry& entry = read_request(to_handle<MPI_Request>(request), "request");
-  const auto copies = make_ref<SharedSections>();
-  copies->sections = std::move(sections_);
+  // The reference count is not atomic, so no reference stays outside the lock.
+  const Ref<StagedSections> copies = std::move(sections_);
   if (!entry.persistent_operation) {
     entry.request = start_staged_request(entry.request, copies);
     return;
   }
   entry.persistent_operation = create_persistent_operation([operation = entry.persistent_operation, copies] {
-    for (StagedSection& section : copies->sections) section.read_elements();
+    for (StagedSection& section : copies->items) section.read_elements();
     return start_staged_request(operation->start(), copies);
   });
 }

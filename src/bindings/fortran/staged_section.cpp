@@ -35,9 +35,6 @@ void StagedSection::visit_elements(const Visitor& visit) const {
 }
 
 void StagedSection::read_elements() {
-  std::size_t byte_count = element_size_;
-  for (const Dimension& dimension : dimensions_) byte_count *= dimension.extent;
-  copy_.resize(byte_count);
   visit_elements([copy = copy_.data()](const std::byte* element, std::size_t offset, auto size) {
     std::memcpy(copy + offset, element, size);
   });

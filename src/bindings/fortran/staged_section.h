@@ -16,7 +16,10 @@ class StagedSection {
  public:
   template <typename Descriptor>
   StagedSection(const Descriptor& array, bool is_output)
-      : base_(static_cast<std::byte*>(array.base)), element_size_(array.element_size), is_output_(is_output) {
+      : base_(static_cast<std::byte*>(array.base)),
+        element_size_(array.element_size),
+        is_output_(is_output),
+        copy_(count_bytes(array)) {
     for (int index = 0; index < array.rank; ++index) dimensions_.push_back(array.get_dimension(index));
     read_elements();
   }

@@ -21,13 +21,6 @@ void check_boolean_arguments(int logical_size, const void* true_value, const voi
   check_pointer(false_value, "logical_false");
 }
 
-template <typename Handle, typename Entry, HandleKind kKind>
-void look_up_handle(const HandleTable<Handle, Entry, kKind>& table, int value, Handle* handle) {
-  *handle = table.convert_from_int(value);
-}
-template <typename Table>
-void look_up_handle(const Table& /*table_of_another_kind*/, int /*value*/, void* /*handle*/) {}
-
 }  // namespace
 
 Hints get_abi_info() {
@@ -62,27 +55,5 @@ void set_fortran_booleans(int logical_size, const void* true_value, const void* 
   check_boolean_arguments(logical_size, true_value, false_value);
   throw_error(ErrorClass::kAbi, "logical_true and logical_false are already set, to 1 and 0");
 }
-
-template <typename Handle>
-Handle convert_from_int(int value) {
-  const CallGuard call_guard;
-  auto handle = reinterpret_cast<Handle>(static_cast<std::uintptr_t>(value));
-  const auto look_up_in = [&](auto&... tables) { (look_up_handle(*tables, value, &handle), ...); };
-  look_up_in(communicator_table, datatype_table, error_handler_table, group_table, info_table, message_table,
-             operation_table, request_table);
-  return handle;
-}
-
-template MPI_Comm convert_from_int(int);
-template MPI_Datatype convert_from_int(int);
-template MPI_Errhandler convert_from_int(int);
-template MPI_File convert_from_int(int);
-template MPI_Group convert_from_int(int);
-template MPI_Info convert_from_int(int);
-template MPI_Message convert_from_int(int);
-template MPI_Op convert_from_int(int);
-template MPI_Request convert_from_int(int);
-template MPI_Session convert_from_int(int);
-template MPI_Win convert_from_int(int);
 
 }  // namespace libra::bindings

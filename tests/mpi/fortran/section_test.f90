@@ -6,12 +6,14 @@ program section_test
   use mpix
   implicit none
   type(MPI_Request) :: requests(3)
-  integer :: ierror, i
+  integer :: scratch(12), ierror, i
 
   call start_tests()
   call test_faces(4)
   call test_faces(200)
   call test_components()
+  call test_pointers_to_components()
+  call test_assumed_size(scratch)
   call test_receives_into_one_section()
   call test_persistent_requests()
   call test_freed_and_cancelled_requests()
@@ -65,6 +67,41 @@ contains
     labels = merge('sea', 'air', rank == 0)
     call MPI_Bcast(labels(::2), 6, MPI_CHARACTER, 0, MPI_COMM_WORLD)
     call check(labels(3) == 'sea' .and. labels(2) == labels(4) .and. (labels(2) == 'sea' .eqv. rank == 0), 'strings')
+  end subroutine
+
+  subroutine test_pointers_to_components()
+    type :: cell
+      integer :: level, copy, maximum
+    end type
+    type :: view
+      integer, pointer :: values(:)
+    end type
+    type(cell), target, asynchronous :: cells(4)
+    type(view), asynchronous :: levels, copies, maxima
+    cells = [(cell(rank + i, 0, 0), i = 1, 4)]
+    levels%values => cells%level
+    copies%values => cells%copy
+    maxima%values => cells%maximum
+    call MPI_Irecv(copies%values, 4, MPI_INTEGER, left, 0, MPI_COMM_WORLD, requests(1))
+    call MPI_Barrier(MPI_COMM_WORLD)
+    call MPI_Send(levels%values, 4, MPI_INTEGER, right, 0, MPI_COMM_WORLD)
+    call MPI_Wait(requests(1), MPI_STATUS_IGNORE)
+    call check(all(cells%copy == [(left + i, i = 1, 4)]), 'pointer components')
+    call reduce_pointers(levels%values, maxima%values)
+    call check(all(cells%maximum == [(rank_count - 1 + i, i = 1, 4)]), 'pointer arguments')
+  end subroutine
+
+  subroutine reduce_pointers(input, output)
+    integer, pointer :: input(:), output(:)
+    call MPI_Allreduce(input, output, 4, MPI_INTEGER, MPI_MAX, MPI_COMM_WORLD)
+  end subroutine
+
+  subroutine test_assumed_size(values)
+    integer, asynchronous :: values(3, *)
+    values(:, :4) = rank
+    call MPI_Isendrecv_replace(values, 12, MPI_INTEGER, right, 0, left, 0, MPI_COMM_WORLD, requests(1))
+    call MPI_Wait(requests(1), MPI_STATUS_IGNORE)
+    call check(all(values(:, :4) == left), 'an assumed-size array')
   end subroutine
 
   ! Two receives fill the two halves of one element, while the program writes another element.
