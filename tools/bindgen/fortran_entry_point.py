@@ -61,7 +61,9 @@ def list_forwarded_arguments(procedure: Procedure, form: str) -> list[str]:
         elif form == "integers" and "f08_only" in item.modifiers:
             arguments.append("DiscardedPointer()")
         else:
-            arguments.append(format_section(procedure, item) if form == "descriptors" and is_choice(item) else item.name)
+            arguments.append(
+                format_section(procedure, item) if form == "descriptors" and is_choice(item) else item.name
+            )
             string_lengths += [f"{item.name}_length"] * is_string(item)
     return arguments + string_lengths
 

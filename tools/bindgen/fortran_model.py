@@ -7,7 +7,7 @@ from bindgen.model import Chapter, ConstantGroup, Function, Parameter
 
 CHOICE_KINDS = ("address", "blocks", "buffer")
 REQUEST_KINDS = ("request", "persistent_request")
-HANDLE_TYPES = "Comm Datatype Errhandler File Group Info Message Op Request Session Win".split()
+HANDLE_TYPES = ["Comm", "Datatype", "Errhandler", "File", "Group", "Info", "Message", "Op", "Request", "Session", "Win"]
 C_ONLY_CONSTANT_PREFIXES = ("MPI_T_", "MPI_F_")
 
 

@@ -22,7 +22,18 @@ ATTRIBUTES = frozenset(
     ]
 )
 MODIFIERS = frozenset(
-    ["at_leaf", "at_participant", "at_root", "f08_only", "in_place", "location", "nullable", "raw", "retained", "unused"]
+    [
+        "at_leaf",
+        "at_participant",
+        "at_root",
+        "f08_only",
+        "in_place",
+        "location",
+        "nullable",
+        "raw",
+        "retained",
+        "unused",
+    ]
 )
 
 FUNCTION_PATTERN = re.compile(
