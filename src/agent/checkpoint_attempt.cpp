@@ -1,5 +1,7 @@
 #include "agent/checkpoint_attempt.h"
 
+#include "storage/space_reserve.h"
+
 namespace libra {
 
 CheckpointAttempt::CheckpointAttempt(EventLoop& loop, LinkSetConfig links, storage::NodeOptions options,
@@ -9,7 +11,9 @@ CheckpointAttempt::CheckpointAttempt(EventLoop& loop, LinkSetConfig links, stora
       node_({disk_, *this, *this, std::move(options)}, memory),
       links_(std::in_place, loop, std::move(links),
              [this](int source, ByteView message) { node_.handle_peer_message(source, message); }) {
+  storage::release_space_reserve(disk_, node_.get_options());
   node_.start_recovery(std::move(local_failure), [this](const storage::Outcome& failure) {
+    storage::create_space_reserve(disk_, node_.get_options());
     handlers_.on_prepared({failure ? failure->text : "", summarize_checkpoint()});
   });
 }

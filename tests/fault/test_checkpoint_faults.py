@@ -4,6 +4,7 @@ import os
 import random
 import re
 import resource
+import shlex
 import shutil
 import signal
 import time
@@ -101,6 +102,22 @@ def test_a_full_disk_fails_one_save_on_every_rank(client):
     _, failure, *later_results = client.get_results(job.wait())
     assert failure.startswith(f"save 2 error {ERR_NO_SPACE}") and "node 1: cannot write" in failure
     assert later_results == ["restore 1 intact", "save 3 ok"]
+
+
+def test_resumes_on_a_disk_that_stays_full(client):
+    client.directory.mkdir(exist_ok=True)
+    mount = ["mount", "-t", "tmpfs", "-o", "size=32m", "tmpfs", client.directory]
+    if client.runner.run_command("unshare", "-Urm", *mount).exit_status != 0:
+        pytest.skip("mount namespaces are unavailable")
+    mpiexec = [get_tool_path("mpiexec"), "-n", 5, "--virtual-nodes", 3, "--checkpoint-dir", client.directory]
+    fill = ["sh", "-c", 'cat /dev/zero >> "$0"; true', client.directory / "filler"]
+    resume = [*mpiexec, "--resume", *client.create_program_arguments("restore save=2")]
+    commands = [mount, [*mpiexec, *client.create_program_arguments("save=1")], fill, resume, fill, resume]
+    script = " && ".join(shlex.join(map(str, command)) for command in commands)
+    result = client.runner.run_command("unshare", "-Urm", "sh", "-c", script)
+    assert result.exit_status == 0, result.stderr
+    for expected in ("restore 1 intact", f"save 2 error {ERR_NO_SPACE}"):
+        assert result.stdout.count(expected) == 2 * client.rank_count
 
 
 def test_a_save_succeeds_after_a_directory_is_emptied(client):

@@ -1,0 +1,12 @@
+// A file that holds the disk space for the records of the next recovery, so that a job can restart on a full disk.
+// Both functions ignore errors: without the file only that guarantee is lost.
+#pragma once
+
+#include "storage/environment.h"
+
+namespace libra::storage {
+
+void create_space_reserve(Disk& disk, const NodeOptions& options);
+void release_space_reserve(Disk& disk, const NodeOptions& options);
+
+}  // namespace libra::storage
