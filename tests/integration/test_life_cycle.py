@@ -22,7 +22,7 @@ def test_error_is_fatal_by_default(runner, scenario, expected_text):
         assert expected_text in result.stderr
 
 
-@pytest.mark.parametrize(("error_code", "expected_status"), [(7, 7), (256, 1)])
+@pytest.mark.parametrize(("error_code", "expected_status"), [(7, 7), (256, 1), (0, 1)])
 def test_abort_ends_the_job_with_its_code(runner, error_code, expected_status):
     result = runner.run_mpiexec("-n", 3, PROGRAM, "abort", error_code)
     assert result.exit_status == expected_status

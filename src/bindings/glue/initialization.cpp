@@ -74,9 +74,9 @@ void finalize_library() {
   library_phase = LibraryPhase::kFinalized;
 }
 
-// An exit status has 8 bits, and a nonzero code must not become a success.
+// An exit status has 8 bits, and an aborted job is no success, whatever the code.
 void abort_job(int error_code) {
-  const int exit_status = (error_code & 0xff) == 0 && error_code != 0 ? 1 : error_code & 0xff;
+  const int exit_status = (error_code & 0xff) == 0 ? 1 : error_code & 0xff;
   terminate_rank({.is_abort = true,
                   .exit_status = exit_status,
                   .text = format_text("MPI_Abort was called with errorcode {}", error_code)});
