@@ -61,6 +61,12 @@ class HandleTable {
     std::construct_at(&slot.entry);
   }
 
+  // Also visits free entries, which are value-initialized.
+  template <typename Visitor>
+  void visit_entries(const Visitor& visitor) const {
+    for (std::uint32_t index = 0; index < slots_.get_end_index(); ++index) visitor(slots_[index].entry);
+  }
+
   // Returns the live handle that has this integer form. Any other value, predefined or invalid, is only widened.
   Handle convert_from_int(int value) const {
     const auto low_bits = static_cast<std::uint32_t>(value);

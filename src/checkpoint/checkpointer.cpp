@@ -33,6 +33,16 @@ LatestCheckpoint query_latest_checkpoint(Engine& engine, bool is_restore) {
   return {call->get_reply<storage::QueryResult>(), call->take_attachment()};
 }
 
+// MPI_Init precedes the program's error handlers, so a failure of the job is left to the first call that communicates.
+LatestCheckpoint query_initial_checkpoint(Engine& engine) {
+  try {
+    return query_latest_checkpoint(engine, false);
+  } catch (const Error&) {
+    if (!engine.has_raised_failure()) throw;
+    return {};
+  }
+}
+
 // The checkpoint calls have a communicator of their own, so they never match a collective of the program. It uses
 // contexts of the world's allocation that only an intercommunicator would need.
 Ref<Communicator> create_private_communicator(Communicator& world) {
@@ -42,14 +52,19 @@ Ref<Communicator> create_private_communicator(Communicator& world) {
   return communicator;
 }
 
-void check_save_boundary(const Engine& engine, const SaveBoundary& boundary) {
+void check_save_boundary(const Engine& engine, const SaveBoundary& boundary, OpenRequestCounts open_requests) {
   if (const std::optional<Envelope>& message = boundary.crossing_message) {
     throw_error(
         ErrorClass::kOther,
         "a message crosses the save: it was received before the save, but rank {} sent it afterwards (tag {} on {})",
         message->peer, message->tag, describe_context(engine, message->context));
   }
-  if (const int active_count = count_active_collectives(); active_count > 0) {
+  if (open_requests.finished_receive_count > 0) {
+    throw_error(ErrorClass::kOther,
+                "a message crosses the save: {} sent before it matched receive requests that are still active",
+                open_requests.finished_receive_count);
+  }
+  if (const int active_count = std::max(count_active_collectives(), open_requests.collective_count); active_count > 0) {
     throw_error(ErrorClass::kOther, "a nonblocking collective is active ({} incomplete)", active_count);
   }
 }
@@ -61,7 +76,7 @@ class Checkpointer::Implementation {
   Implementation(Engine& engine, Communicator& world)
       : engine_(engine),
         communicator_(create_private_communicator(world)),
-        initial_checkpoint_(query_latest_checkpoint(engine, false)),
+        initial_checkpoint_(query_initial_checkpoint(engine)),
         state_(engine.get_rank(), initial_checkpoint_->result.file_directory) {
     const std::vector<int>& rank_counts = initial_checkpoint_->result.mapping_rank_counts;
     if (!rank_counts.empty()) set_mapping_placement(Placement(rank_counts));
@@ -76,10 +91,10 @@ class Checkpointer::Implementation {
     return state_.get_directory();
   }
 
-  Ref<Request> start_save(std::int64_t step) {
+  Ref<Request> start_save(std::int64_t step, OpenRequestCounts open_requests) {
     check_has_directory();
     wait_for_pending_save();
-    storage::SaveSubmission submission = prepare_submission(step);
+    storage::SaveSubmission submission = prepare_submission(step, open_requests);
     const int attachment = submission.vote.failure ? -1 : state_.get_staging_descriptor();
     Ref<AgentCall> call = AgentCall::start(engine_, std::move(submission), attachment);
     pending_save_ =
@@ -112,6 +127,7 @@ class Checkpointer::Implementation {
  private:
   void check_has_directory() const {
     if (state_.get_directory().empty()) {
+      engine_.throw_if_failed();
       throw_error(ErrorClass::kOther, "the job has no checkpoint directory: start it with mpiexec --checkpoint-dir D");
     }
   }
@@ -130,14 +146,14 @@ class Checkpointer::Implementation {
   }
 
   // A local error becomes part of the vote, so that the save fails on every rank.
-  storage::SaveSubmission prepare_submission(std::int64_t step) {
+  storage::SaveSubmission prepare_submission(std::int64_t step, OpenRequestCounts open_requests) {
     const SaveBoundary boundary = engine_.pass_save_boundary();
     storage::SaveSubmission submission;
     submission.vote.step_ranks[step] = engine_.get_rank();
     submission.vote.message_balance = boundary.message_balance;
     submission.vote.call_digest.assign(get_call_digest().begin(), get_call_digest().end());
     const storage::Outcome outcome = storage::capture_failure([&] {
-      check_save_boundary(engine_, boundary);
+      check_save_boundary(engine_, boundary, open_requests);
       restore_initial_files();
       submission.shard_size = state_.capture_shard(step);
     });
@@ -178,13 +194,15 @@ void Checkpointer::register_region(const std::string& name, void* buffer, std::i
 
 std::string Checkpointer::get_directory() { return implementation_->get_directory(); }
 
-void Checkpointer::save(std::int64_t step) {
-  const Ref<Request> request = start_save(step);
+void Checkpointer::save(std::int64_t step, OpenRequestCounts open_requests) {
+  const Ref<Request> request = start_save(step, open_requests);
   wait_for_pending_save();
   if (request->get_completion().error) throw Error(*request->get_completion().error);
 }
 
-Ref<Request> Checkpointer::start_save(std::int64_t step) { return implementation_->start_save(step); }
+Ref<Request> Checkpointer::start_save(std::int64_t step, OpenRequestCounts open_requests) {
+  return implementation_->start_save(step, open_requests);
+}
 std::optional<std::int64_t> Checkpointer::restore() { return implementation_->restore(); }
 void Checkpointer::wait_for_pending_save() { implementation_->wait_for_pending_save(); }
 

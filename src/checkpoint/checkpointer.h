@@ -12,6 +12,13 @@
 
 namespace libra {
 
+// Requests that the program has not completed with a Wait or Test call. Whether the library has finished them is a
+// matter of timing, and a restart loses their results either way.
+struct OpenRequestCounts {
+  int collective_count = 0;
+  int finished_receive_count = 0;
+};
+
 class Checkpointer {
  public:
   // Does nothing if the job has no checkpoint directory. Otherwise it asks the agent, and no other rank, for the
@@ -25,9 +32,9 @@ class Checkpointer {
   std::string get_directory();
 
   // Returns once the save is confirmed.
-  void save(std::int64_t step);
+  void save(std::int64_t step, OpenRequestCounts open_requests);
   // Returns once the regions and files are copied. The request completes with the confirmation or with an error.
-  Ref<Request> start_save(std::int64_t step);
+  Ref<Request> start_save(std::int64_t step, OpenRequestCounts open_requests);
   // Returns the step of the latest confirmed checkpoint, or nothing if there is none.
   std::optional<std::int64_t> restore();
 

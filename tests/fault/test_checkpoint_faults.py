@@ -244,6 +244,15 @@ def test_hosts_need_no_shared_file_system(client, runner, tmp_path, key_file, re
     assert run_hosts("adb", "files restore", "--resume") == ["restore 2 intact"]
 
 
+def test_a_crash_while_other_ranks_start_is_raised_after_mpi_init(client):
+    """The other ranks call MPI_Init only after rank 0 has been killed."""
+    script = 'if [ "$LIBRA_RANK" = 0 ]; then kill -9 $$; fi; sleep 1; exec "$@"'
+    options = ["-n", 3, "--checkpoint-dir", client.directory, "--max-restarts", 0]
+    result = client.runner.run_mpiexec(*options, "sh", "-c", script, "sh", *client.create_program_arguments("save=1"))
+    assert result.stdout.count("save 1 error 58: rank 0 failed: killed by signal 9") == 2, result
+    assert result.stderr.count("rank 0 failed") == 1
+
+
 @pytest.mark.large
 def test_restores_the_full_state_of_a_node(client):
     client = replace(client, rank_count=16, node_count=2, byte_count=105_000_000)

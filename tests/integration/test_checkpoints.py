@@ -66,6 +66,8 @@ def test_keeps_two_private_checkpoints(client):
             ERR_OTHER,
             "rank 0 sent it afterwards (tag 5 on MPI_COMM_WORLD)",
         ),
+        ("send=1@0 ireceive=0@1 poll save=2 wait", ERR_OTHER, "matched receive requests that are still active"),
+        ("ibarrier poll save=2 wait", ERR_OTHER, "a nonblocking collective is active"),
         ("save=2@0 save=7@1", ERR_NOT_SAME, "rank 0 passed step=2, but rank 1 passed step=7"),
     ],
 )
@@ -75,6 +77,11 @@ def test_an_invalid_save_fails_on_every_rank(client, script, error_class, text):
     assert result.exit_status == 0, result.stderr
     for expected in (f"error {error_class}: ", text, "restore 1 intact", "save 3 ok"):
         assert result.stdout.count(expected) == client.rank_count, result.stdout
+
+
+def test_a_receive_may_be_posted_before_the_save_for_a_later_message(client):
+    client = replace(client, rank_count=2, node_count=2)
+    assert client.collect_results("ireceive=0@1 save=1 send=1@0 wait save=2") == ["save 1 ok", "wait ok", "save 2 ok"]
 
 
 def test_an_active_collective_fails_the_save(client):

@@ -131,6 +131,11 @@ void crash_in_first_attempt() {
   if (restart_count != nullptr && std::string(restart_count) == "0") std::raise(SIGKILL);
 }
 
+// Leaves the request active.
+void poll_until_finished() {
+  for (int is_finished = 0; is_finished == 0;) MPI_Request_get_status(request, &is_finished, MPI_STATUS_IGNORE);
+}
+
 void run_command(const std::string& name, int value) {
   const std::map<std::string, std::function<void()>> commands = {
       {"save", [&] { save_state(value); }},
@@ -148,6 +153,8 @@ void run_command(const std::string& name, int value) {
       {"register", [] { MPIX_Checkpoint_register("extra", &message, sizeof message); }},
       {"send", [&] { MPI_Send(&message, 1, MPI_INT, value, 5, MPI_COMM_WORLD); }},
       {"receive", [&] { MPI_Recv(&message, 1, MPI_INT, value, 5, MPI_COMM_WORLD, MPI_STATUS_IGNORE); }},
+      {"ireceive", [&] { MPI_Irecv(&message, 1, MPI_INT, value, 5, MPI_COMM_WORLD, &request); }},
+      {"poll", poll_until_finished},
       {"barrier", [] { MPI_Barrier(MPI_COMM_WORLD); }},
       {"ibarrier", [] { MPI_Ibarrier(MPI_COMM_WORLD, &request); }},
       {"bcast", [&] { MPI_Bcast(&message, 1, MPI_INT, value, MPI_COMM_WORLD); }},

@@ -21,6 +21,7 @@ class StagedRequest final : public Task {
     return true;
   }
 
+  Activity get_activity() const override { return request_->get_activity(); }
   void cancel() override { request_->cancel(); }
   void collect_pending_operations(std::vector<PendingOperation>& operations) const override {
     if (!request_->is_complete()) request_->collect_pending_operations(operations);

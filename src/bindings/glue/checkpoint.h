@@ -3,6 +3,7 @@
 #include <string_view>
 #include <utility>
 
+#include "bindings/request_handles.h"
 #include "runtime/runtime.h"
 
 namespace libra::bindings {
@@ -21,10 +22,25 @@ inline std::string get_checkpoint_directory(int max_length) {
   return path;
 }
 
-inline void save_checkpoint(std::int64_t step) { get_runtime().get_checkpointer().save(step); }
+// The wait for the previous save comes first, because it can finish receives.
+inline OpenRequestCounts count_open_requests() {
+  get_runtime().get_checkpointer().wait_for_pending_save();
+  OpenRequestCounts counts;
+  request_table->visit_entries([&](const RequestEntry& entry) {
+    if (!entry.request) return;
+    if (entry.request->get_activity() == Activity::kCollective) {
+      ++counts.collective_count;
+    } else if (entry.request->is_complete() && entry.request->get_completion().source >= 0) {
+      ++counts.finished_receive_count;
+    }
+  });
+  return counts;
+}
+
+inline void save_checkpoint(std::int64_t step) { get_runtime().get_checkpointer().save(step, count_open_requests()); }
 
 inline Ref<Request> start_checkpoint_save(std::int64_t step) {
-  return get_runtime().get_checkpointer().start_save(step);
+  return get_runtime().get_checkpointer().start_save(step, count_open_requests());
 }
 
 // Returns the step, which is 0 on a fresh start, and whether a checkpoint was found.
