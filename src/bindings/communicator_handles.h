@@ -31,13 +31,19 @@ inline Communicator* find_communicator_object(MPI_Comm handle) {
   return handle == MPI_COMM_SELF ? &get_runtime().get_self() : nullptr;
 }
 
-inline Communicator& read_communicator(MPI_Comm handle, const char* parameter) {
+// For calls that use no context. Programs such as mpi4py make them on the result of an incomplete MPI_Comm_idup.
+inline Communicator& read_local_communicator(MPI_Comm handle, const char* parameter) {
   Communicator* communicator = find_communicator_object(handle);
   if (communicator == nullptr) throw_invalid_handle(ErrorClass::kCommunicator, parameter, handle);
-  if (communicator->is_under_construction()) [[unlikely]] {
+  return *communicator;
+}
+
+inline Communicator& read_communicator(MPI_Comm handle, const char* parameter) {
+  Communicator& communicator = read_local_communicator(handle, parameter);
+  if (communicator.is_under_construction()) [[unlikely]] {
     throw_error(ErrorClass::kCommunicator, "{} is the result of an MPI_Comm_idup that has not completed", parameter);
   }
-  return *communicator;
+  return communicator;
 }
 
 // A null communicator gives MPI_COMM_NULL. A duplicate copies the attributes of `original`.

@@ -115,6 +115,8 @@ def convert_input(function: Function, parameter: Parameter) -> str:
     value = name if parameter.direction == "in" or kind.is_address else f"dereference({quote_argument(name)})"
     if is_raw or kind.reader is None:
         return value
+    if parameter.kind == "comm" and "local" in function.attributes:
+        return f"read_local_communicator({quote_argument(name)})"
     communicator = f", {get_communicator_value(function)}" if kind.needs_communicator else ""
     return f'{kind.reader}({value}, "{name}"{communicator})'
 

@@ -14,6 +14,7 @@ ATTRIBUTES = frozenset(
         "communicates",
         "large",
         "legacy",
+        "local",
         "no_handler",
         "removed",
         "variadic",

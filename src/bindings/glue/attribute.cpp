@@ -46,7 +46,7 @@ const int* find_predefined_attribute(int key_id) {
 }
 
 AttributeList<MPI_Comm>& get_attributes(MPI_Comm handle) {
-  return get_state(read_communicator(handle, "comm")).attributes;
+  return get_state(read_local_communicator(handle, "comm")).attributes;
 }
 
 AttributeList<MPI_Datatype>& get_attributes(MPI_Datatype handle) {

@@ -25,7 +25,7 @@ Ref<const Group> get_remote_group(Communicator& communicator) {
 }
 
 std::string get_communicator_name(MPI_Comm handle) {
-  return handle == MPI_COMM_NULL ? "MPI_COMM_NULL" : read_communicator(handle, "comm").get_name();
+  return handle == MPI_COMM_NULL ? "MPI_COMM_NULL" : read_local_communicator(handle, "comm").get_name();
 }
 
 void set_communicator_name(Communicator& communicator, std::string_view name) {

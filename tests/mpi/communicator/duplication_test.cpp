@@ -95,13 +95,22 @@ TEST_F(DuplicationTest, DisconnectFreesTheCommunicator) {
   EXPECT_EQ(communicator, MPI_COMM_NULL);
 }
 
-TEST_F(MultiRankCommunicatorTest, AnIncompleteDuplicateIsRejected) {
+TEST_F(MultiRankCommunicatorTest, AnIncompleteDuplicateAllowsOnlyLocalCalls) {
   MPI_Comm parent = duplicate_communicator();
   MPI_Comm& communicator = add_communicator();
   MPI_Request request = MPI_REQUEST_NULL;
   if (get_rank() != 0) {
     MPI_Comm_idup(parent, &communicator, &request);
     EXPECT_MPI_ERROR(MPI_Barrier(communicator), MPI_ERR_COMM, "MPI_Comm_idup");
+    MPI_Comm_set_errhandler(communicator, MPI_ERRORS_RETURN);
+    EXPECT_EQ(MPI_Comm_set_name(communicator, "incomplete"), MPI_SUCCESS);
+    int rank = -1;
+    MPI_Comm_rank(communicator, &rank);
+    EXPECT_EQ(rank, get_rank());
+    MPI_Errhandler handler = MPI_ERRHANDLER_NULL;
+    MPI_Comm_get_errhandler(communicator, &handler);
+    EXPECT_EQ(handler, MPI_ERRORS_RETURN);
+    MPI_Errhandler_free(&handler);
   }
   MPI_Barrier(MPI_COMM_WORLD);
   if (get_rank() == 0) MPI_Comm_idup(parent, &communicator, &request);
