@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "agent/write_batcher.h"
 #include "transport/backoff.h"
 #include "transport/delivery_queue.h"
 #include "transport/transfer_slot.h"
@@ -13,6 +14,8 @@ namespace {
 
 // Above this many unwritten bytes the ranks' packets stay in the agent's mailbox.
 constexpr std::size_t kMaxQueuedByteCount = 8 * kMiB;
+// A larger batch would keep the network idle for longer than it saves.
+constexpr std::size_t kMaxBatchSize = 128 * kKiB;
 
 }  // namespace
 
@@ -23,6 +26,7 @@ class DataRouter::Implementation {
         placement_(segment.get_configuration().placement),
         port_(segment, segment.get_agent_endpoint()),
         deliveries_(port_),
+        batcher_(segment),
         links_(loop_, links.select_plane(Plane::kData),
                [this](int node_index, ByteView message) { handle_message(node_index, message); }),
         doorbell_watch_(loop_, segment.get_agent_doorbell_descriptor(), EPOLLIN,
@@ -39,21 +43,32 @@ class DataRouter::Implementation {
  private:
   void run() {
     ::pthread_setname_np(::pthread_self(), "libra-data");
-    for (Backoff backoff(segment_.is_oversubscribed()); !is_stopped_;) {
+    for (Backoff backoff(segment_); !is_stopped_;) {
       const bool has_local_progress = poll_mailboxes();
       if (poll_links(Duration::zero()) || has_local_progress) {
         backoff.reset();
-      } else if (!backoff.try_spin() && !backoff.try_yield(Clock::now()) && sleep(backoff.take_sleep_timeout())) {
+      } else if (!backoff.try_spin() && !backoff.try_yield(Clock::now()) && sleep(backoff)) {
         backoff.reset();
       }
     }
   }
 
-  bool poll_mailboxes() {
-    const bool has_packets = links_.get_queued_byte_count() < kMaxQueuedByteCount && port_.poll([this](Packet& packet) {
+  bool collect_packets() {
+    return links_.get_queued_byte_count() < kMaxQueuedByteCount && port_.poll([this](Packet& packet) {
       links_.send(placement_.get_node_index(packet.header.destination), view_bytes(packet.header), packet.payload);
     });
-    if (has_packets) links_.flush();
+  }
+
+  bool poll_mailboxes() {
+    const bool has_packets = collect_packets();
+    if (has_packets) {
+      port_.cancel_sleep();
+      batcher_.complete_batch([this] {
+        collect_packets();
+        return links_.get_queued_byte_count() < kMaxBatchSize;
+      });
+      links_.flush();
+    }
     return deliveries_.run_backlog() || has_packets;
   }
 
@@ -64,7 +79,9 @@ class DataRouter::Implementation {
   }
 
   // Returns false after a timeout.
-  bool sleep(Duration timeout) {
+  bool sleep(Backoff& backoff) {
+    const bool may_miss_wakeup = !port_.has_reliable_wakeups() || deliveries_.has_backlog();
+    const Duration timeout = may_miss_wakeup ? backoff.take_sleep_timeout() : Backoff::kMaxSleepTimeout;
     deliveries_.request_space_notifications();
     port_.announce_sleep();
     const bool has_progress = poll_mailboxes() || poll_links(timeout);
@@ -109,6 +126,7 @@ class DataRouter::Implementation {
   const Placement& placement_;
   Port port_;
   DeliveryQueue deliveries_;
+  WriteBatcher batcher_;
   EventLoop loop_;
   LinkSet links_;
   Watch doorbell_watch_;

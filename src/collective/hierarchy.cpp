@@ -44,7 +44,8 @@ Hierarchy::Hierarchy(const RankOrder& order, int rank, bool is_oversubscribed)
   node_level_count_ = levels_.size();
   Units nodes{{}, node_};
   for (int index = 0; index <= order.get_node_count(); ++index) nodes.bounds.push_back(order.get_first_position(index));
-  append_exchange_levels(append_tree_levels(nodes, kRadix, kRadix * kRadix));
+  // A second exchange saves a hop, but above a few nodes its packets cost more (journal/network-path.md).
+  append_exchange_levels(append_tree_levels(nodes, kRadix, order.get_node_count() <= 2 * kRadix ? 2 * kRadix : kRadix));
 }
 
 Hierarchy::Units Hierarchy::append_tree_levels(Units units, int radix, int max_unit_count) {

@@ -104,7 +104,7 @@ void NodeExchange::finish(const Call& call, const TypedBuffer& result) {
 
 void NodeExchange::wake_members(int begin, int end, int stride) const {
   for (int member = begin; member < end; member += stride) {
-    if (segment_.get_doorbell(endpoints_[member]).load() != 0) segment_.wake_endpoint(endpoints_[member]);
+    segment_.wake_endpoint(endpoints_[member]);
   }
 }
 

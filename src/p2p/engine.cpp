@@ -5,8 +5,11 @@
 #include "p2p/receiver.h"
 #include "p2p/sender.h"
 #include "p2p/thread_lock.h"
+#include "p2p/wake_condition.h"
 #include "transport/agent_connection.h"
 #include "transport/backoff.h"
+#include "transport/cross_memory.h"
+#include "transport/home_core.h"
 
 namespace libra {
 
@@ -22,7 +25,9 @@ class Engine::Implementation {
         outbox(port, connection.get_rank()),
         credits(peers, outbox),
         sender(segment, connection.get_rank(), outbox),
-        receiver(segment, port, peers, outbox, credits, status.meter) {}
+        receiver(segment, port, peers, outbox, credits, status.meter) {
+    if (is_oversubscribed) offer_cross_memory(status);
+  }
 
   void throw_if_failed() {
     if (status.has_error.load(std::memory_order_acquire)) [[unlikely]] {
@@ -51,19 +56,20 @@ class Engine::Implementation {
   void wait_until(const Predicate& is_done, const Wait& wait) {
     begin_operation();
     wake_other_threads();
-    for (Backoff backoff(is_oversubscribed); !is_done();) {
+    while (!is_done()) {
       if (make_progress()) {
         backoff.reset();
         wake_other_threads();
       } else if (!backoff.try_spin()) {
         const TimePoint now = Clock::now();
         report_stall(wait.requests, now);
-        if (is_done()) return;
+        if (is_done()) break;
         notify_observer(wait);
-        if (!backoff.try_yield(now)) sleep(backoff);
+        if (!try_yield(now)) sleep(wait);
       }
       if (thread_lock != nullptr) thread_lock->admit_contenders();
     }
+    backoff.reset();
   }
 
   void handle_idle_test(const Wait& wait) {
@@ -82,6 +88,8 @@ class Engine::Implementation {
   const NodeSegment& segment;
   RankStatus& status;
   const bool is_oversubscribed;
+  Backoff backoff{segment};
+  HomeCore home_core{segment, connection.get_rank() - segment.get_first_rank()};
   Port port;
   PeerTable peers;
   Outbox outbox;
@@ -144,17 +152,27 @@ class Engine::Implementation {
     thread_lock->sleep_on_doorbell([&] { port.sleep(timeout); });
   }
 
-  void sleep(Backoff& backoff) {
+  bool try_yield(TimePoint now) {
+    home_core.return_if_displaced(now);
+    port.set_yielding(true);
+    const bool has_yielded = backoff.try_yield(now);
+    port.set_yielding(false);
+    return has_yielded;
+  }
+
+  void sleep(const Wait& wait) {
     outbox.request_space_notifications();
     if (thread_lock != nullptr && thread_lock->has_doorbell_sleeper()) {
       return thread_lock->sleep_until_woken(backoff.take_sleep_timeout());
     }
-    port.announce_sleep();
+    const bool may_sleep_deeply = port.has_reliable_wakeups() && thread_lock == nullptr && !outbox.has_backlog();
+    const WakeCondition condition = may_sleep_deeply ? compute_wake_condition(wait, tasks) : WakeCondition();
+    port.announce_sleep(condition.message_count);
     if (make_progress()) {
       backoff.reset();
       wake_other_threads();
     } else if (!connection.has_notification()) {
-      sleep_on_doorbell(backoff.take_sleep_timeout());
+      sleep_on_doorbell(condition.has_pending_send ? backoff.take_sleep_timeout() : Backoff::kMaxSleepTimeout);
     }
     port.cancel_sleep();
   }
@@ -184,7 +202,8 @@ void Engine::throw_if_failed() const { implementation_->throw_if_failed(); }
 Ref<Request> Engine::start_send(const TypedBuffer& buffer, const Envelope& envelope, SendMode mode) {
   Implementation& state = *implementation_;
   state.begin_operation();
-  if (mode == SendMode::kStandard && state.segment.get_configuration().is_strict_send) mode = SendMode::kSynchronous;
+  const bool is_standard = mode == SendMode::kStandard || mode == SendMode::kOverlapped;
+  if (is_standard && state.segment.get_configuration().is_strict_send) mode = SendMode::kSynchronous;
   Peer& peer = state.peers.get_peer(envelope.peer);
   // A burst of sends makes no other call that would collect returned credit.
   if (!Credits::can_send_eager(peer, buffer.get_byte_count(), envelope.context)) state.poll_packets();

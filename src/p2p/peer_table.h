@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/index_pool.h"
+#include "p2p/fragment_writer.h"
 #include "p2p/queue_index.h"
 #include "transport/node_segment.h"
 
@@ -19,6 +20,8 @@ struct Peer {
   std::int32_t send_allowance;
   std::int32_t send_credit;
   std::uint32_t staged_message_count;
+  FragmentWriter fragment_writer;
+  std::uint16_t direct_send_delay;  // the number of large messages to send before the next direct one
 
   // Messages from the peer.
   std::int32_t receive_allowance;

@@ -1,5 +1,6 @@
 #include "p2p/receiver.h"
 
+#include "transport/cross_memory.h"
 #include "transport/transfer_slot.h"
 
 namespace libra {
@@ -7,6 +8,8 @@ namespace {
 
 constexpr std::int64_t kClearanceWindow = 4 * kMiB;
 constexpr std::int64_t kClearanceSize = 1 * kMiB;
+constexpr std::int64_t kMinCrossMemorySize = 8 * kKiB;
+constexpr std::int64_t kMaxReadSize = 64 * kMiB;
 
 MatchKey create_key(const Envelope& envelope) { return {envelope.context, envelope.peer, envelope.tag}; }
 
@@ -235,8 +238,7 @@ void Receiver::start_transfer(Receive& receive, std::uint32_t slot_index) {
   credits_.record_consumption(peer, false, 0);
   receive.slot_index = slot_index;
   activate(receive);
-  const bool is_served = peer.is_local && TransferSlot(segment_, peer.rank, slot_index).claim_unless_staged();
-  if (is_served) read_staged_payload(receive);
+  const bool is_served = peer.is_local && try_read_payload(receive);
   if (!is_served && receive.get_accepted_byte_count() > 0) return send_clearances(receive);
   const PacketHeader header{.kind = is_served ? PacketKind::kServed : PacketKind::kClearance,
                             .is_last_range = true,
@@ -253,16 +255,27 @@ void Receiver::start_transfer(Receive& receive, std::uint32_t slot_index) {
   });
 }
 
-void Receiver::read_staged_payload(Receive& receive) {
-  const TransferSlot slot(segment_, receive.source->rank, receive.slot_index);
+// Reads from the send buffer or from the sender's memory. After a failure the sender streams the whole payload.
+bool Receiver::try_read_payload(Receive& receive) {
+  TransferSlot slot(segment_, receive.source->rank, receive.slot_index);
+  const bool is_staged = slot.claim_unless_staged();
   const std::int64_t byte_count = receive.get_accepted_byte_count();
-  if (std::byte* data = receive.buffer.get_contiguous_data()) {
-    return slot.read_staged_bytes(0, {data, static_cast<std::size_t>(byte_count)});
+  if (!is_staged && (slot.get_payload_address() == 0 || byte_count < kMinCrossMemorySize)) return false;
+  std::byte* const data = receive.buffer.get_contiguous_data();
+  const std::int64_t max_size = data != nullptr ? kMaxReadSize : std::int64_t{kMaxPayloadSize};
+  Bytes packed(data != nullptr ? 0 : std::min(max_size, byte_count));
+  for (std::int64_t offset = 0; offset < byte_count; offset += max_size) {
+    const MutableByteView output(data != nullptr ? data + offset : packed.data(),
+                                 std::min(max_size, byte_count - offset));
+    if (is_staged) {
+      slot.read_staged_bytes(offset, output);
+    } else if (!read_cross_memory(segment_.get_rank_status(receive.source->endpoint),
+                                  slot.get_payload_address() + offset, output)) {
+      return false;
+    }
+    if (data == nullptr) receive.buffer.unpack(offset, output);
   }
-  for (Bytes fragment; receive.delivered_byte_count < byte_count; receive.deliver(fragment)) {
-    fragment.resize(std::min<std::size_t>(kMaxPayloadSize, byte_count - receive.delivered_byte_count));
-    slot.read_staged_bytes(receive.delivered_byte_count, fragment);
-  }
+  return true;
 }
 
 // A sender on this node writes only into free mailbox space, so it gets one clearance for everything.

@@ -6,6 +6,9 @@ namespace libra {
 namespace {
 
 constexpr std::int64_t kStagingChunkSize = 256 * kKiB;
+constexpr std::int64_t kMinDirectSize = 32 * kKiB;
+// The receiver of a direct send may have to wait for a core.
+constexpr Duration kDirectStagingDelay = std::chrono::milliseconds(50);
 
 class CompletedRequest final : public Request {
  public:
@@ -34,6 +37,10 @@ class Sender::Send final : public Request, public Recycled<Send> {
     --sender.open_send_count_;
     mark_complete();
   }
+  // The receiver was late or cannot read this process's memory, which is likely to recur.
+  void record_missed_direct_read() {
+    if (is_direct) peer.direct_send_delay = 1000;
+  }
   void mark_cancelled() { get_mutable_completion().is_cancelled = true; }
   void cancel() override { sender.cancel(*this); }
 
@@ -44,7 +51,7 @@ class Sender::Send final : public Request, public Recycled<Send> {
     operations.push_back({true, envelope, message.byte_count, state != State::kAnnounced, classify_buffering()});
   }
 
-  bool is_stageable() const { return mode == SendMode::kStandard || mode == SendMode::kBuffered; }
+  bool is_stageable() const { return mode != SendMode::kSynchronous && mode != SendMode::kLibrary; }
 
   // Such a message needs no copy to advance while this rank computes, so it stays in the program's attached buffer.
   bool is_buffered_to_self() const { return mode == SendMode::kBuffered && peer.rank == sender.rank_; }
@@ -57,7 +64,8 @@ class Sender::Send final : public Request, public Recycled<Send> {
 
   void handle_stall(TimePoint now) override {
     if (stall_start == TimePoint()) stall_start = now;
-    if (now - stall_start >= estimate_copy_time(get_byte_count())) sender.try_stage(*this);
+    const Duration delay = estimate_copy_time(get_byte_count()) + (is_direct ? kDirectStagingDelay : Duration());
+    if (now - stall_start >= delay) sender.try_stage(*this);
   }
 
   Sender& sender;
@@ -67,6 +75,7 @@ class Sender::Send final : public Request, public Recycled<Send> {
   PacketHeader header;
   const SendMode mode;
   State state = State::kQueued;
+  bool is_direct = false;
   bool is_cancel_requested = false;
   std::uint32_t slot_index = 0;
   std::int64_t written_byte_count = 0;
@@ -76,6 +85,7 @@ class Sender::Send final : public Request, public Recycled<Send> {
 Sender::Sender(const NodeSegment& segment, int rank, Outbox& outbox)
     : segment_(segment),
       rank_(rank),
+      is_oversubscribed_(segment.is_oversubscribed()),
       outbox_(outbox),
       send_buffer_(segment, rank - segment.get_first_rank()),
       completed_request_(make_ref<CompletedRequest>()) {}
@@ -89,23 +99,32 @@ Ref<Request> Sender::start_send(Peer& peer, const TypedBuffer& buffer, const Env
   }
   const std::int64_t byte_count = buffer.get_byte_count();
   const PacketHeader header{.kind = PacketKind::kEager,
+                            .is_last_range = byte_count <= static_cast<std::int64_t>(kMaxPayloadSize),
                             .save_count = save_count_,
                             .message = {envelope.context, envelope.tag, envelope.signature, byte_count}};
   user_message_count_ += is_library_context(envelope.context) ? 0 : 1;
-  if (byte_count <= static_cast<std::int64_t>(kMaxPayloadSize) && mode != SendMode::kSynchronous &&
+  const bool is_direct =
+      byte_count >= kMinDirectSize && mode == SendMode::kOverlapped && should_send_directly(peer, buffer);
+  if (byte_count <= static_cast<std::int64_t>(kMaxPayloadSize) && !is_direct && mode != SendMode::kSynchronous &&
       Credits::can_send_eager(peer, byte_count, envelope.context) && !outbox_.has_backlog(peer) &&
       try_write_eager(peer, header, buffer)) {
     return completed_request_;
   }
   auto send = make_ref<Send>(*this, peer, buffer, header, mode);
+  send->is_direct = is_direct;
   ++open_send_count_;
   outbox_.submit(peer, [this, send] { return write_message(*send); });
   return send;
 }
 
+bool Sender::should_send_directly(Peer& peer, const TypedBuffer& buffer) const {
+  if (!is_oversubscribed_ || !peer.is_local || buffer.get_contiguous_data() == nullptr) return false;
+  return peer.direct_send_delay == 0 || --peer.direct_send_delay == 0;
+}
+
 // Writes the envelope and the first fragment.
 bool Sender::try_write_eager(Peer& peer, const PacketHeader& header, const TypedBuffer& buffer) {
-  const auto fill = [&](MutableByteView payload) { buffer.pack(0, payload); };
+  const auto fill = [&](MutableByteView payload) { peer.fragment_writer.write(buffer, 0, payload); };
   if (!outbox_.try_write(peer, header, get_fragment_size(header.message.byte_count), fill)) return false;
   Credits::charge_eager_send(peer, header.message.byte_count);
   return true;
@@ -115,7 +134,7 @@ bool Sender::try_write_eager(Peer& peer, const PacketHeader& header, const Typed
 bool Sender::write_message(Send& send) {
   if (send.is_complete()) return true;  // cancelled while queued
   if (send.state == Send::State::kQueued) {
-    if (send.mode == SendMode::kSynchronous || send.is_buffered_to_self() ||
+    if (send.mode == SendMode::kSynchronous || send.is_direct || send.is_buffered_to_self() ||
         !Credits::can_send_eager(send.peer, send.get_byte_count(), send.header.message.context)) {
       return write_rendezvous(send);
     }
@@ -130,7 +149,7 @@ bool Sender::write_message(Send& send) {
 
 bool Sender::write_rendezvous(Send& send) {
   const std::uint32_t slot_index = transfers_.allocate();
-  TransferSlot(segment_, rank_, slot_index).open();
+  TransferSlot(segment_, rank_, slot_index).open(is_oversubscribed_ ? send.buffer.get_contiguous_data() : nullptr);
   if (!write_slot_packet(send, PacketKind::kRendezvous, slot_index)) {
     transfers_.free(slot_index);
     return false;
@@ -150,10 +169,13 @@ bool Sender::write_slot_packet(Send& send, PacketKind kind, std::uint32_t slot_i
   });
 }
 
-bool Sender::write_fragments(Send& send, const PacketHeader& header, std::int64_t end_offset) {
+bool Sender::write_fragments(Send& send, PacketHeader header, std::int64_t end_offset) {
   while (send.written_byte_count < end_offset) {
     const std::size_t size = get_fragment_size(end_offset - send.written_byte_count);
-    const auto fill = [&](MutableByteView payload) { send.buffer.pack(send.written_byte_count, payload); };
+    const auto fill = [&](MutableByteView payload) {
+      send.peer.fragment_writer.write(send.buffer, send.written_byte_count, payload);
+    };
+    header.is_last_range = send.written_byte_count + static_cast<std::int64_t>(size) == end_offset;
     if (!outbox_.try_write(send.peer, header, size, fill)) return false;
     send.written_byte_count += static_cast<std::int64_t>(size);
   }
@@ -163,6 +185,7 @@ bool Sender::write_fragments(Send& send, const PacketHeader& header, std::int64_
 void Sender::stream_range(Peer& peer, const PacketHeader& clearance) {
   Ref<Send> send = transfers_[clearance.transfer.slot_index].send;
   send->state = Send::State::kStreaming;
+  send->record_missed_direct_read();
   if (clearance.is_last_range) transfers_.free(send->slot_index);
   outbox_.submit(peer, [this, send, range = clearance.transfer, is_last_range = clearance.is_last_range] {
     if (!write_fragments(*send, {.kind = PacketKind::kData, .transfer = range}, range.end_offset)) return false;
@@ -186,6 +209,7 @@ void Sender::try_stage(Send& send) {
   }
   if (!slot.try_mark_staged(*offset)) return send_buffer_.free(*offset, byte_count);
   Credits::charge_staged_send(send.peer);
+  send.record_missed_direct_read();
   send.complete();
   transfers_[send.slot_index] = {nullptr, *offset, byte_count};
 }
@@ -213,6 +237,8 @@ void Sender::handle_packet(Peer& peer, const PacketHeader& header) {
   const Transfer& transfer = transfers_[header.transfer.slot_index];
   if (header.kind == PacketKind::kCancelled) {
     complete_cancellation(*transfer.send);
+  } else if (transfer.send) {
+    transfer.send->complete();
   } else if (header.is_last_range) {
     send_buffer_.free(transfer.staged_offset, transfer.staged_byte_count);
     Credits::refund_staged_send(peer);

@@ -5,6 +5,8 @@
 // Staging: a standard rendezvous send that has no clearance yet is copied to the send buffer and completes; clearances
 // are then served without this rank. That happens at once for another node, and on this node after the program has
 // waited about as long as the copy takes.
+// Direct: if processes outnumber cores, memory traffic limits the step, and a large overlapped send on one node is a
+// rendezvous whose receiver copies from the program's buffer itself.
 #pragma once
 
 #include "base/recycled.h"
@@ -39,11 +41,12 @@ class Sender {
     std::int64_t staged_byte_count;
   };
 
+  bool should_send_directly(Peer& peer, const TypedBuffer& buffer) const;
   bool write_slot_packet(Send& send, PacketKind kind, std::uint32_t slot_index);
   bool try_write_eager(Peer& peer, const PacketHeader& header, const TypedBuffer& buffer);
   bool write_message(Send& send);
   bool write_rendezvous(Send& send);
-  bool write_fragments(Send& send, const PacketHeader& header, std::int64_t end_offset);
+  bool write_fragments(Send& send, PacketHeader header, std::int64_t end_offset);
   void stream_range(Peer& peer, const PacketHeader& clearance);
   void try_stage(Send& send);
   void cancel(Send& send);
@@ -51,6 +54,7 @@ class Sender {
 
   const NodeSegment& segment_;
   const int rank_;
+  const bool is_oversubscribed_;
   Outbox& outbox_;
   SendBuffer send_buffer_;
   IndexPool<Transfer> transfers_;

@@ -6,16 +6,19 @@
 #include <utility>
 
 #include "base/clock.h"
+#include "transport/node_segment.h"
 
 namespace libra {
 
 // Paces a polling loop that finds nothing to do: it spins, then yields the core, then tells the caller to sleep.
-// It never spins when processes outnumber cores. journal/waiting.md has the measurements behind the durations.
+// It never spins when processes outnumber cores. If they outnumber them by far and wait for other hosts, it sleeps at
+// once, because polling takes the core from the network. journal/waiting.md has the measurements.
 class Backoff {
  public:
-  explicit Backoff(bool is_oversubscribed)
-      : spin_count_(is_oversubscribed ? 0 : kSpinCount),
-        yield_duration_(is_oversubscribed ? kOversubscribedYieldDuration : kYieldDuration) {}
+  static constexpr Duration kMaxSleepTimeout = std::chrono::milliseconds(500);
+
+  explicit Backoff(const NodeSegment& segment)
+      : spin_count_(segment.is_oversubscribed() ? 0 : kSpinCount), yield_duration_(select_yield_duration(segment)) {}
 
   void reset() { idle_count_ = 0; }
 
@@ -51,12 +54,18 @@ class Backoff {
  private:
   static constexpr int kSpinCount = 500;
   static constexpr Duration kYieldDuration = std::chrono::milliseconds(2);
-  static constexpr Duration kOversubscribedYieldDuration = std::chrono::microseconds(200);
   static constexpr Duration kFirstSleepTimeout = std::chrono::milliseconds(4);
-  static constexpr Duration kMaxSleepTimeout = std::chrono::milliseconds(500);
 
-  int spin_count_;
-  Duration yield_duration_;
+  static Duration select_yield_duration(const NodeSegment& segment) {
+    const NodeConfiguration& node = segment.get_configuration();
+    const bool has_other_hosts =
+        node.host_process_count < node.placement.get_rank_count() + node.placement.get_node_count();
+    const bool is_crowded = node.host_process_count >= 2 * segment.get_usable_core_count();
+    return has_other_hosts && is_crowded ? Duration() : kYieldDuration;
+  }
+
+  const int spin_count_;
+  const Duration yield_duration_;
   int idle_count_ = 0;
   TimePoint idle_start_;
   Duration sleep_timeout_ = kFirstSleepTimeout;

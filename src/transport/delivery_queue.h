@@ -20,6 +20,8 @@ class DeliveryQueue {
     }
   }
 
+  bool has_backlog() const { return !backlogs_.empty(); }
+
   // Returns whether any waiting packet was written.
   bool run_backlog() {
     bool has_progress = false;

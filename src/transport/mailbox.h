@@ -71,10 +71,10 @@ struct alignas(4096) Mailbox {
   alignas(4096) std::byte blocks[kBlockCount][kMaxPayloadSize];
 
   // The payload of the packet in `slot`, which ends at `end` in `ring`.
-  std::byte* locate_payload(Ring& ring, RingSlot& slot, RingPosition end) {
-    if (slot.payload_size <= kMaxSlotPayloadSize) return slot.payload;
-    if (slot.payload_size > kMaxRingPayloadSize) return blocks[slot.block_index];
-    return ring.data + (end.byte_count - round_up<std::size_t>(slot.payload_size, kCacheLineSize)) % kRingDataSize;
+  std::byte* locate_payload(Ring& ring, RingSlot& slot, RingPosition end, std::size_t size, std::uint32_t block_index) {
+    if (size <= kMaxSlotPayloadSize) return slot.payload;
+    if (size > kMaxRingPayloadSize) return blocks[block_index];
+    return ring.data + (end.byte_count - round_up(size, kCacheLineSize)) % kRingDataSize;
   }
 };
 

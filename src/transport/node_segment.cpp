@@ -101,6 +101,8 @@ bool NodeSegment::is_oversubscribed() const {
   return configuration_.host_process_count - idle_process_count > header_->usable_core_count;
 }
 
+int NodeSegment::get_usable_core_count() const { return header_->usable_core_count; }
+
 RankStatus& NodeSegment::get_rank_status(int local_index) const { return rank_statuses_[local_index]; }
 
 void NodeSegment::notify_rank(int local_index) const {
@@ -151,7 +153,7 @@ std::vector<int> NodeSegment::get_failed_ranks() const {
 Mailbox& NodeSegment::get_mailbox(int endpoint) const { return mailboxes_[endpoint]; }
 
 void NodeSegment::wake_endpoint(int endpoint) const {
-  auto& doorbell = get_doorbell(endpoint);
+  auto& doorbell = get_doorbell(endpoint).is_sleeping;
   if (doorbell.load() == 0 || doorbell.exchange(0) == 0) return;
   if (endpoint == get_agent_endpoint()) {
     ::eventfd_write(agent_doorbell_.get(), 1);

@@ -45,8 +45,22 @@ struct alignas(kCacheLineSize) RankStatus {
   std::atomic<bool> is_deadlocked;
   // Increases with each send, receive and blocking wait that the rank starts.
   std::atomic<std::uint64_t> activity_count;
+  struct {
+    int process_id;
+    void* token_address;
+    std::uint64_t token;
+  } identity;  // for other ranks; see cross_memory.h
   char deadlock_text[kMaxErrorTextLength + 1];
   RankMeter meter;
+};
+
+// How an endpoint waits.
+struct alignas(kCacheLineSize) Doorbell {
+  std::atomic<std::uint32_t> is_sleeping;  // a futex
+  // Senders count it down for each eager message, and wake the endpoint at zero.
+  std::atomic<std::int32_t> missing_message_count;
+  // On a line of its own, because senders read the fields above for each packet.
+  alignas(kCacheLineSize) std::atomic<bool> is_yielding;
 };
 
 inline constexpr int kHeartbeatIntervalMs = 200;
@@ -71,6 +85,7 @@ class NodeSegment {
   int get_agent_endpoint() const { return local_rank_count_; }
   // Whether more of the job's processes may want to run on this machine than it has usable cores.
   bool is_oversubscribed() const;
+  int get_usable_core_count() const;
   int get_memory_descriptor() const { return memory_.get(); }
   // An eventfd that becomes readable when a rank wakes the agent's data thread.
   int get_agent_doorbell_descriptor() const { return agent_doorbell_.get(); }
@@ -91,8 +106,7 @@ class NodeSegment {
   std::vector<int> get_failed_ranks() const;
 
   Mailbox& get_mailbox(int endpoint) const;
-  // A futex that is nonzero while the endpoint sleeps.
-  std::atomic<std::uint32_t>& get_doorbell(int endpoint) const { return doorbells_[endpoint].is_sleeping; }
+  Doorbell& get_doorbell(int endpoint) const { return doorbells_[endpoint]; }
   // Wakes the endpoint if it sleeps.
   void wake_endpoint(int endpoint) const;
   std::atomic<std::uint64_t>& get_transfer_slot(int local_index, std::uint32_t slot_index) const;
@@ -103,9 +117,6 @@ class NodeSegment {
  private:
   struct Header;
   struct Layout;
-  struct alignas(kCacheLineSize) Doorbell {
-    std::atomic<std::uint32_t> is_sleeping;
-  };
 
   NodeSegment(FileDescriptor memory, FileDescriptor agent_doorbell, NodeConfiguration configuration);
 

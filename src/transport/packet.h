@@ -12,7 +12,7 @@ enum class PacketKind : std::uint8_t {
   kEagerData,     // the next fragment of the source's last kEager message
   kRendezvous,    // message: the envelope alone; the payload is the index of the sender's transfer slot
   kClearance,     // transfer: the receiver accepts a byte range
-  kServed,        // transfer: a kClearance that the sender's node has answered from the send buffer
+  kServed,        // transfer: a kClearance that was answered from the send buffer or the sender's memory
   kData,          // transfer: a fragment of a cleared range
   kCancel,        // message: withdraws a kRendezvous; the payload is the slot index
   kCancelled,     // transfer: the withdrawal succeeded
@@ -39,7 +39,7 @@ struct TransferFields {
 
 struct PacketHeader {
   PacketKind kind;
-  bool is_last_range;        // of a transfer
+  bool is_last_range;        // of a transfer, or the last fragment of an eager message
   std::uint16_t save_count;  // the sender's, modulo 2^16, when it started the message
   std::int32_t source;       // world ranks
   std::int32_t destination;

@@ -49,6 +49,7 @@ Port::Port(const NodeSegment& segment, int endpoint)
       endpoint_(endpoint),
       mailbox_(segment.get_mailbox(endpoint)),
       doorbell_(segment.get_doorbell(endpoint)),
+      has_reliable_wakeups_(segment.is_oversubscribed()),
       readers_{{&mailbox_.shared_ring, {}}},
       writers_(segment.get_local_rank_count() + 1) {}
 
@@ -80,9 +81,8 @@ Port::Reservation Port::reserve_slot(Writer& writer, std::size_t payload_size, i
     return {};
   }
   RingSlot& slot = ring.slots[(end.slot_count - 1) % kRingSlotCount];
-  slot.payload_size = static_cast<std::uint32_t>(payload_size);
-  if (block_index != kNoBlock) slot.block_index = block_index;
-  return {&slot, writer.mailbox->locate_payload(ring, slot, end), end.slot_count};
+  return {&slot, writer.mailbox->locate_payload(ring, slot, end, payload_size, block_index), end.slot_count,
+          static_cast<std::uint32_t>(payload_size), block_index};
 }
 
 Port::Writer& Port::prepare_writer(int endpoint) {
@@ -123,6 +123,15 @@ void Port::request_space_notification(int endpoint) {
   destination.has_space_waiters.store(true);
 }
 
+// The agent forwards fragments as they come.
+void Port::wake_for_packet(int endpoint, const PacketHeader& header) const {
+  const bool is_eager = header.kind == PacketKind::kEager || header.kind == PacketKind::kEagerData;
+  if (is_eager && has_reliable_wakeups_ && endpoint != segment_.get_agent_endpoint()) {
+    if (!header.is_last_range || --segment_.get_doorbell(endpoint).missing_message_count > 0) return;
+  }
+  segment_.wake_endpoint(endpoint);
+}
+
 void Port::wake_space_waiters() {
   mailbox_.has_space_waiters.store(false);
   for (int word_index = 0; word_index <= segment_.get_agent_endpoint() / 64; ++word_index) {
@@ -135,7 +144,7 @@ void Port::wake_space_waiters() {
 void Port::sleep(Duration timeout) {
   const auto timeout_ns = std::chrono::nanoseconds(timeout).count();
   const timespec relative_timeout{timeout_ns / 1'000'000'000, timeout_ns % 1'000'000'000};
-  ::syscall(SYS_futex, &doorbell_, FUTEX_WAIT, 1, &relative_timeout);
+  ::syscall(SYS_futex, &doorbell_.is_sleeping, FUTEX_WAIT, 1, &relative_timeout);
 }
 
 }  // namespace libra

@@ -30,7 +30,10 @@ class Port {
   template <typename Fill>
   bool try_send(int endpoint, const PacketHeader& header, std::size_t payload_size, const Fill& fill) {
     const Reservation reservation = reserve(endpoint, payload_size);
-    if (reservation.slot == nullptr) return false;
+    if (reservation.slot == nullptr) {
+      segment_.wake_endpoint(endpoint);
+      return false;
+    }
     if (payload_size > 0) fill(MutableByteView(reservation.payload, payload_size));
     publish(endpoint, reservation, header);
     return true;
@@ -55,12 +58,18 @@ class Port {
 
   // To sleep: call request_space_notification for each full destination, then announce_sleep, then poll and retry the
   // sends once more, then sleep (a rank) or wait for the doorbell descriptor (the agent), then cancel_sleep.
-  // Senders publish without a fence, so a wake-up can be lost in a window of nanoseconds: the first sleep must be
-  // short.
+  // Unless has_reliable_wakeups, senders publish without a fence, so a wake-up can be lost in a window of nanoseconds
+  // and the first sleep must be short. That always holds for notifications of space.
   void request_space_notification(int endpoint);
-  void announce_sleep() { doorbell_.store(1, std::memory_order_seq_cst); }
+  // Fewer than `message_count` eager messages do not end the sleep.
+  void announce_sleep(int message_count = 1) {
+    doorbell_.missing_message_count.store(message_count, std::memory_order_relaxed);
+    doorbell_.is_sleeping.store(1, std::memory_order_seq_cst);
+  }
   void sleep(Duration timeout);
-  void cancel_sleep() { doorbell_.store(0, std::memory_order_relaxed); }
+  void cancel_sleep() { doorbell_.is_sleeping.store(0, std::memory_order_relaxed); }
+  void set_yielding(bool is_yielding) { doorbell_.is_yielding.store(is_yielding, std::memory_order_relaxed); }
+  bool has_reliable_wakeups() const { return has_reliable_wakeups_; }
 
  private:
   static constexpr int kMaxBatchSize = kRingSlotCount / 4;
@@ -86,6 +95,8 @@ class Port {
     RingSlot* slot;
     std::byte* payload;
     std::uint32_t sequence;
+    std::uint32_t payload_size;
+    int block_index;
   };
 
   template <typename Handler>
@@ -99,7 +110,8 @@ class Port {
         continue;
       }
       Packet packet{slot.header,
-                    {mailbox_.locate_payload(*reader.ring, slot, reader.position), slot.payload_size},
+                    {mailbox_.locate_payload(*reader.ring, slot, reader.position, slot.payload_size, slot.block_index),
+                     slot.payload_size},
                     slot.payload_size > kMaxRingPayloadSize ? static_cast<int>(slot.block_index) : kNoBlock};
       handler(packet);
       if (packet.block_index != kNoBlock) release_block(packet.block_index);
@@ -107,11 +119,18 @@ class Port {
     reader.ring->consumed.store(reader.position, std::memory_order_release);
   }
 
+  // The receiver polls the slot, so all stores to it come together, after the payload.
   void publish(int endpoint, const Reservation& reservation, const PacketHeader& header) {
+    if (reservation.block_index != kNoBlock) reservation.slot->block_index = reservation.block_index;
+    reservation.slot->payload_size = reservation.payload_size;
     reservation.slot->header = header;
-    reservation.slot->sequence.store(reservation.sequence, std::memory_order_release);
+    if (has_reliable_wakeups_) {
+      reservation.slot->sequence.store(reservation.sequence, std::memory_order_seq_cst);
+    } else {
+      reservation.slot->sequence.store(reservation.sequence, std::memory_order_release);
+    }
     ++sent_packet_count_;
-    if (segment_.get_doorbell(endpoint).load(std::memory_order_relaxed) != 0) segment_.wake_endpoint(endpoint);
+    if (segment_.get_doorbell(endpoint).is_sleeping.load() != 0) wake_for_packet(endpoint, header);
   }
 
   static void release_block(Mailbox& mailbox, int block_index) {
@@ -123,12 +142,14 @@ class Port {
   Writer& prepare_writer(int endpoint);
   void switch_to_lane(int endpoint, Writer& writer);
   void limit_mapped_mailboxes(int endpoint);
+  void wake_for_packet(int endpoint, const PacketHeader& header) const;
   void wake_space_waiters();
 
   const NodeSegment& segment_;
   const int endpoint_;
   Mailbox& mailbox_;
-  std::atomic<std::uint32_t>& doorbell_;
+  Doorbell& doorbell_;
+  const bool has_reliable_wakeups_;
   std::size_t reader_count_ = 1;
   Reader readers_[1 + kLaneCount];
   std::vector<std::unique_ptr<Writer>> writers_;

@@ -9,42 +9,52 @@ namespace libra {
 // The word that decides who supplies the payload of a rendezvous send.
 //
 // It starts open. Either the sender copies the payload to its send buffer and marks it staged, and then any process
-// of the node can serve clearances without the sender; or the first clearance marks it claimed, and then the sender
-// streams from the program's buffer. Both transitions are one compare-and-swap, so exactly one happens.
+// of the node can serve clearances without the sender; or the first clearance marks it claimed, and then the payload
+// comes from the program's buffer. Both transitions are one compare-and-swap, so exactly one happens.
 class TransferSlot {
  public:
   TransferSlot(const NodeSegment& segment, int sender_rank, std::uint32_t slot_index)
       : segment_(segment),
         local_index_(sender_rank - segment.get_first_rank()),
-        state_(segment.get_transfer_slot(local_index_, slot_index)) {}
+        word_(segment.get_transfer_slot(local_index_, slot_index)) {}
 
-  void open() { state_.store(kOpen, std::memory_order_relaxed); }
-  bool is_open() const { return state_.load(std::memory_order_relaxed) == kOpen; }
-  bool try_mark_staged(std::size_t buffer_offset) { return try_leave_open_state(kStaged + buffer_offset); }
+  // A receiver may read the payload at `address` in the sender's memory, unless that is null.
+  void open(const std::byte* address) {
+    word_.store(reinterpret_cast<std::uintptr_t>(address) << kStateBitCount | kOpen, std::memory_order_relaxed);
+  }
+  bool is_open() const { return get_state(word_.load(std::memory_order_relaxed)) == kOpen; }
+  bool try_mark_staged(std::size_t buffer_offset) { return try_leave_open_state(buffer_offset, kStaged); }
   // Returns true if the payload is staged, and otherwise claims the slot.
-  bool claim_unless_staged() { return !try_leave_open_state(kClaimed) && state_.load() >= kStaged; }
+  bool claim_unless_staged() {
+    return !try_leave_open_state(get_value(), kClaimed) && get_state(word_.load()) == kStaged;
+  }
+  // Valid once the slot is claimed; 0 if the sender offers none.
+  std::uintptr_t get_payload_address() const { return get_value(); }
 
   // Copies staged bytes. It reads through the descriptor, so the sender's pages do not join the caller's resident set.
   void read_staged_bytes(std::int64_t message_offset, MutableByteView output) const {
-    const std::size_t position = segment_.get_send_buffer_offset(local_index_) + (state_.load() - kStaged);
+    const std::size_t position = segment_.get_send_buffer_offset(local_index_) + get_value();
     const ssize_t byte_count = ::pread(segment_.get_memory_descriptor(), output.data(), output.size(),
                                        static_cast<off_t>(position) + message_offset);
     LIBRA_ASSERT(byte_count == static_cast<ssize_t>(output.size()));
   }
 
  private:
-  static constexpr std::uint64_t kOpen = 0;
-  static constexpr std::uint64_t kClaimed = 1;
-  static constexpr std::uint64_t kStaged = 2;  // plus the offset in the send buffer
+  // The bits above the state hold the address or, once staged, the offset in the send buffer.
+  enum State : std::uint64_t { kOpen, kClaimed, kStaged };
+  static constexpr int kStateBitCount = 2;
 
-  bool try_leave_open_state(std::uint64_t new_state) {
-    std::uint64_t expected = kOpen;
-    return state_.compare_exchange_strong(expected, new_state);
+  static State get_state(std::uint64_t word) { return static_cast<State>(word % (1 << kStateBitCount)); }
+  std::uint64_t get_value() const { return word_.load() >> kStateBitCount; }
+
+  bool try_leave_open_state(std::uint64_t value, State state) {
+    std::uint64_t word = word_.load();
+    return get_state(word) == kOpen && word_.compare_exchange_strong(word, value << kStateBitCount | state);
   }
 
   const NodeSegment& segment_;
   int local_index_;
-  std::atomic<std::uint64_t>& state_;
+  std::atomic<std::uint64_t>& word_;
 };
 
 }  // namespace libra

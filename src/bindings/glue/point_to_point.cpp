@@ -5,7 +5,7 @@ namespace libra::bindings {
 // Here and below the send starts first: if it is refused, no receive stays posted.
 void exchange_messages(const TypedBuffer& input, int destination, int send_tag, const TypedBuffer& output, int source,
                        int receive_tag, Communicator& communicator, MPI_Status* status) {
-  const Ref<Request> send = start_send<SendMode::kStandard>(input, destination, send_tag, communicator);
+  const Ref<Request> send = start_send<SendMode::kOverlapped>(input, destination, send_tag, communicator);
   const Ref<Request> receive = start_receive(output, source, receive_tag, communicator);
   if (!send->is_complete()) communicator.get_engine().wait_all(std::array{receive.get(), send.get()});
   finish_request(*receive, communicator, status);
@@ -13,7 +13,7 @@ void exchange_messages(const TypedBuffer& input, int destination, int send_tag, 
 
 Ref<Request> start_exchange(const TypedBuffer& input, int destination, int send_tag, const TypedBuffer& output,
                             int source, int receive_tag, Communicator& communicator, Bytes input_storage) {
-  const Ref<Request> send = start_send<SendMode::kStandard>(input, destination, send_tag, communicator);
+  const Ref<Request> send = start_send<SendMode::kOverlapped>(input, destination, send_tag, communicator);
   Ref<Request> receive = start_receive(output, source, receive_tag, communicator);
   if (send->is_complete()) return receive;
   return join_requests(communicator.get_engine(), {receive, send}, std::move(input_storage));

@@ -11,7 +11,8 @@ namespace libra {
 // The engines of all ranks of one node, driven by one thread.
 class LocalNode {
  public:
-  explicit LocalNode(int rank_count) : segment_(NodeSegment::create({Placement::create_even(rank_count, 1)})) {
+  explicit LocalNode(int rank_count, bool is_oversubscribed = false)
+      : segment_(NodeSegment::create({Placement::create_even(rank_count, 1), 0, is_oversubscribed ? 1'000'000 : 1})) {
     for (int rank = 0; rank < rank_count; ++rank) {
       connections_.emplace_back(NodeSegment::attach(FileDescriptor(::dup(segment_.get_memory_descriptor())), {}), rank);
       engines_.emplace_back(connections_.back());

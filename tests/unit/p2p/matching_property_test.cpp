@@ -60,7 +60,8 @@ class ReferenceMatcher {
 // former by delivering all packets whenever the sender changes, and leaves every other interleaving random.
 class Scenario {
  public:
-  explicit Scenario(int seed) : random_(seed), send_percent_(30 + seed % 6 * 10) {}
+  explicit Scenario(int seed)
+      : random_(seed), send_percent_(30 + seed % 6 * 10), node_(kSenderCount + 1, seed % 5 == 0) {}
 
   void run() {
     for (int step = 0; step < 400; ++step) run_step();
@@ -101,7 +102,8 @@ class Scenario {
       node_.deliver_packets();
       sender_ = 1 + draw(kSenderCount);
     }
-    constexpr std::array kModes{SendMode::kStandard, SendMode::kStandard, SendMode::kSynchronous, SendMode::kBuffered};
+    constexpr std::array kModes{SendMode::kStandard, SendMode::kOverlapped, SendMode::kSynchronous,
+                                SendMode::kBuffered};
     Operation& message = messages_.emplace_back(
         Operation{{draw_context(), sender_, draw(3)}, create_payload(draw_size(), messages_.size())});
     message.request = node_.get_engine(sender_).start_send(
@@ -158,7 +160,7 @@ class Scenario {
   std::mt19937_64 random_;
   const int send_percent_;  // High values exhaust the credit.
   int sender_ = 1;
-  LocalNode node_{kSenderCount + 1};
+  LocalNode node_;
   ReferenceMatcher reference_;
   std::deque<Operation> messages_;
   std::deque<Operation> receives_;

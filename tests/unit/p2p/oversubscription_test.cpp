@@ -28,13 +28,21 @@ TEST(OversubscriptionTest, IsDetectedFromTheAffinityMask) {
   EXPECT_TRUE(is_oversubscribed_on_one_core(2));
 }
 
-TEST(OversubscriptionTest, WaitDoesNotSpinAndSleepsWithinAMillisecond) {
-  EXPECT_TRUE(Backoff(/*is_oversubscribed=*/false).try_spin());
-  Backoff backoff(/*is_oversubscribed=*/true);
+constexpr int kCrowdedRankCount = 4096;
+
+TEST(OversubscriptionTest, WaitSpinsOnlyWithASpareCore) {
+  EXPECT_TRUE(Backoff(NodeSegment::create({Placement::create_even(1, 1)})).try_spin());
+  Backoff backoff(NodeSegment::create({Placement::create_even(kCrowdedRankCount, 1), 0, kCrowdedRankCount + 1}));
   EXPECT_FALSE(backoff.try_spin());
   const TimePoint start;
   EXPECT_TRUE(backoff.try_yield(start));
-  EXPECT_FALSE(backoff.try_yield(start + std::chrono::milliseconds(1)));
+  EXPECT_FALSE(backoff.try_yield(start + std::chrono::milliseconds(2)));
+}
+
+TEST(OversubscriptionTest, CrowdedHostSleepsAtOnceIfThereAreOtherHosts) {
+  Backoff backoff(NodeSegment::create({Placement::create_even(2 * kCrowdedRankCount, 2), 0, kCrowdedRankCount + 1}));
+  EXPECT_FALSE(backoff.try_spin());
+  EXPECT_FALSE(backoff.try_yield(TimePoint()));
 }
 
 }  // namespace

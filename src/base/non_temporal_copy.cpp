@@ -1,0 +1,36 @@
+#include "base/non_temporal_copy.h"
+
+#include <cstring>
+
+#if defined(__x86_64__)
+#include <immintrin.h>
+#endif
+
+namespace libra {
+namespace {
+
+#if defined(__x86_64__)
+[[gnu::target("avx2")]] std::size_t stream_cache_lines(ByteView source, std::byte* destination) {
+  const std::size_t byte_count = source.size() / kCacheLineSize * kCacheLineSize;
+  const auto* input = reinterpret_cast<const __m256i*>(source.data());
+  auto* output = reinterpret_cast<__m256i*>(destination);
+  for (const auto* end = input + byte_count / sizeof(__m256i); input != end; input += 2, output += 2) {
+    _mm256_stream_si256(output, _mm256_loadu_si256(input));
+    _mm256_stream_si256(output + 1, _mm256_loadu_si256(input + 1));
+  }
+  _mm_sfence();
+  return byte_count;
+}
+#endif
+
+}  // namespace
+
+void copy_non_temporal(ByteView source, std::byte* destination) {
+  std::size_t offset = 0;
+#if defined(__x86_64__)
+  if (__builtin_cpu_supports("avx2")) offset = stream_cache_lines(source, destination);
+#endif
+  std::memcpy(destination + offset, source.data() + offset, source.size() - offset);
+}
+
+}  // namespace libra

@@ -1,0 +1,55 @@
+#include "p2p/fragment_writer.h"
+
+#include <algorithm>
+#include <atomic>
+
+#include "base/clock.h"
+#include "base/non_temporal_copy.h"
+
+namespace libra {
+namespace {
+
+// The first two fragments of each interval are trials. A prime lets them reach every fragment of a periodic pattern.
+constexpr int kTrialInterval = 31;
+constexpr int kInitialTrialInterval = 4;
+constexpr int kInitialFragmentCount = 64;
+constexpr std::size_t kPackChunkSize = 8 * kKiB;
+
+void write_payload(const TypedBuffer& buffer, std::int64_t byte_offset, MutableByteView payload, bool is_non_temporal) {
+  if (!is_non_temporal) return buffer.pack(byte_offset, payload);
+  if (const std::byte* data = buffer.get_contiguous_data()) {
+    return copy_non_temporal({data + byte_offset, payload.size()}, payload.data());
+  }
+  std::array<std::byte, kPackChunkSize> storage;
+  for (std::size_t offset = 0; offset < payload.size(); offset += kPackChunkSize) {
+    const MutableByteView chunk(storage.data(), std::min(kPackChunkSize, payload.size() - offset));
+    buffer.pack(byte_offset + static_cast<std::int64_t>(offset), chunk);
+    copy_non_temporal(chunk, payload.data() + offset);
+  }
+}
+
+// Without the fence, the store buffer would hide the cost of a short copy.
+TimePoint read_time_after_stores() {
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+  return Clock::now();
+}
+
+}  // namespace
+
+void FragmentWriter::write_large(const TypedBuffer& buffer, std::int64_t byte_offset, MutableByteView payload) {
+  const int phase =
+      fragment_count_ % (fragment_count_ < kInitialFragmentCount ? kInitialTrialInterval : kTrialInterval);
+  ++fragment_count_;
+  // The margin of 10% pays for the reader, who is slower from memory than from a shared cache.
+  if (phase >= 2) return write_payload(buffer, byte_offset, payload, 11 * costs_[1] < 10 * costs_[0]);
+  const TimePoint start = read_time_after_stores();
+  write_payload(buffer, byte_offset, payload, phase == 1);
+  const std::int64_t sample =
+      std::chrono::nanoseconds(read_time_after_stores() - start).count() * kKiB / payload.size();
+  // The cap limits the effect of a page fault or a preemption.
+  std::uint16_t& cost = costs_[phase];
+  const auto capped_sample = std::min<std::int64_t>({sample, 2 * cost + 50, UINT16_MAX});
+  cost = static_cast<std::uint16_t>((3 * cost + capped_sample + 2) / 4);
+}
+
+}  // namespace libra
