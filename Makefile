@@ -2,6 +2,7 @@ BUILD_DIR ?= build
 CMAKE_OPTIONS ?=
 PREFIX ?= /usr/local
 BUILD_JOBS ?= $(shell tools/count_build_jobs.sh)
+BENCHMARK_OPTIONS ?=
 AUDIT_OPTIONS ?=
 # Most tests are jobs of several processes that spend their time waiting for timeouts.
 TEST_JOBS ?= $(shell echo $$(($$(nproc) / 4 + 3)))
@@ -9,7 +10,7 @@ TEST_JOBS ?= $(shell echo $$(($$(nproc) / 4 + 3)))
 CONFIGURE = cmake -S . -B $(BUILD_DIR) -G Ninja $(CMAKE_OPTIONS)
 BUILD = cmake --build $(BUILD_DIR) --parallel $(BUILD_JOBS)
 
-.PHONY: all install package test-build test audit demo clean
+.PHONY: all install package test-build test audit demo benchmark clean
 
 all:
 	tools/install_packages.sh build
@@ -37,6 +38,9 @@ audit: test-build
 
 demo: all
 	tools/demo.sh $(BUILD_DIR)
+
+benchmark: all
+	python3 -m benchmarks.harness --build $(BUILD_DIR) $(BENCHMARK_OPTIONS)
 
 clean:
 	rm -rf $(BUILD_DIR)

@@ -1,0 +1,1 @@
+"""Runs the benchmark programs under Libra and other MPI libraries, and compares the results."""

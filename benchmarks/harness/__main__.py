@@ -1,0 +1,119 @@
+"""Entry point. The exit status is 1 if a run of Libra failed, and 2 if the benchmarks could not start."""
+
+import dataclasses
+import json
+import platform
+import signal
+import sys
+from argparse import Namespace
+from collections.abc import Sequence
+from fnmatch import fnmatchcase
+from pathlib import Path
+
+from .errors import HarnessError
+from .installation import build_programs, ensure_installed
+from .jobs import JobSettings, Launcher
+from .libraries import BASELINE, LIBRA, LIBRARIES, count_cores
+from .options import parse_options
+from .plot import draw_plot
+from .results import Row, compute_geometric_mean, list_ratios, sort_by_gap
+from .schedule import run_suite
+from .suites import SUITES, Case, Scale
+from .tables import format_compact_table, format_full_table
+
+DEFAULT_DURATION_S = 0.5
+SWEEP_DURATION_S = 0.05
+
+
+def select_cases(options: Namespace) -> dict[str, list[Case]]:
+    patterns = options.cases.split(",")
+    scale = Scale(options.ranks, options.state_mb * 1_000_000)
+    selection = {
+        suite: [case for case in SUITES[suite](scale) if any(fnmatchcase(case.name, text) for text in patterns)]
+        for suite in options.suites
+    }
+    if not any(selection.values()):
+        raise HarnessError(f"--cases '{options.cases}' matches no case of {','.join(options.suites)}; see --list")
+    return {suite: cases for suite, cases in selection.items() if cases}
+
+
+def prepare_launchers(options: Namespace) -> list[Launcher]:
+    def prepare_prefix(installation: str) -> Path:
+        prefix: Path = {LIBRA: options.build, BASELINE: options.baseline}.get(
+            installation, options.peers / installation
+        )
+        ensure_installed(installation, prefix)
+        return prefix
+
+    program_directories = {LIBRA: options.programs} if options.programs else {}
+    launchers = []
+    for library in (LIBRARIES[name] for name in options.libraries):
+        compiler = library.compiler_installation
+        if compiler not in program_directories:
+            build_directory = options.build / "benchmark-programs" / compiler
+            program_directories[compiler] = build_programs(prepare_prefix(compiler), build_directory)
+        prefix = prepare_prefix(library.installation)
+        launchers.append(Launcher(library, prefix, program_directories[compiler], options.output))
+    return launchers
+
+
+def describe_row(row: Row) -> dict[str, object]:
+    return {
+        "name": row.case.name,
+        "metric": row.case.metric,
+        "medians": {library: row.compute_median(library) for library in row.runs},
+        "best_peer": row.find_best_peer(),
+        "ratio": row.compute_ratio(),
+        "runs": {library: [dataclasses.asdict(run) for run in runs] for library, runs in row.runs.items()},
+    }
+
+
+def report_suite(suite: str, rows: Sequence[Row], options: Namespace) -> None:
+    full_table = format_full_table(suite, rows, options.libraries)
+    print(format_compact_table(suite, rows) if options.compact else full_table + "\n", flush=True)
+    (options.output / f"{suite}.txt").write_text(full_table + "\n")
+    if list_ratios(rows):
+        (options.output / f"{suite}.svg").write_text(draw_plot(suite, rows))
+
+
+def run_benchmarks(selection: dict[str, list[Case]], options: Namespace) -> bool:
+    """Returns whether all runs of Libra succeeded."""
+    options.output.mkdir(parents=True, exist_ok=True)
+    launchers = prepare_launchers(options)
+    versions = {launcher.library.name: launcher.read_version() for launcher in launchers}
+    suites: dict[str, object] = {}
+    document = {"platform": platform.platform(), "core_count": count_cores(), "versions": versions, "suites": suites}
+    has_failure = False
+    with (options.output / "jobs.log").open("w") as log:
+        for suite, cases in selection.items():
+            is_sweep = suite == "sweep"
+            duration_s = options.seconds or (SWEEP_DURATION_S if is_sweep else DEFAULT_DURATION_S)
+            settings = JobSettings(duration_s, options.seed, options.timeout)
+            rows = run_suite(cases, launchers, options.repeats, settings, log)
+            report_suite(suite, sort_by_gap(rows) if is_sweep else rows, options)
+            summary = dataclasses.asdict(settings) | {"geometric_mean": compute_geometric_mean(rows)}
+            suites[suite] = summary | {"cases": [describe_row(row) for row in rows]}
+            (options.output / "results.json").write_text(json.dumps(document, indent=1) + "\n")
+            has_failure |= any(row.get_failure(LIBRA) for row in rows)
+    return not has_failure
+
+
+def main() -> int:
+    options = parse_options()
+    # The jobs have their own sessions, so only an exception in this process ends them.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    try:
+        selection = select_cases(options)
+        if options.list:
+            print("\n".join(case.name for cases in selection.values() for case in cases))
+            return 0
+        return 0 if run_benchmarks(selection, options) else 1
+    except (HarnessError, OSError) as error:
+        print(f"benchmark: {error}", file=sys.stderr)
+        return 2
+    except KeyboardInterrupt:
+        return 128 + signal.SIGINT
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,149 @@
+"""The benchmark cases, grouped in suites."""
+
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, replace
+from enum import Enum
+
+KIB = 1024
+MIB = 1024 * KIB
+
+SWEEP_BYTE_COUNTS = (0, 8, KIB, 32 * KIB, MIB, 64 * MIB)
+SWEEP_JOB_BYTE_LIMIT = 2048 * MIB
+TRANSFERS = ["pingpong", "ssend", "wildcard", "test", "probe", "iprobe", "mprobe", "persistent"]
+LAYOUTS = ["column", "rows", "indexed", "struct"]
+SINGLE_BLOCK_COLLECTIVES = ["bcast", "reduce", "allreduce", "scan", "exscan"]
+EXCHANGES = ["allgather", "allgatherv", "alltoall", "alltoallv", "alltoallw"]
+BLOCK_PER_RANK_COLLECTIVES = ["gather", "gatherv", "scatter", "scatterv", "reduce_scatter", "reduce_scatter_block"]
+NEIGHBOR_COUNT = 6
+CONSTRUCTORS = [
+    *(f"comm_{name}" for name in ("dup", "idup", "split", "split_type", "create", "create_group")),
+    *("cart_create", "dist_graph_create", "intercomm_merge"),
+]
+CHECKPOINT_METRICS = ["memcpy_ms", "stall_ms", "background_ms", "save_ms", "restore_ms"]
+CHECKPOINT_STEP_METRICS = ["mean_us", "saving_mean_us", "saving_p99_us"]
+
+
+class Transport(Enum):
+    SHARED_MEMORY = "shm"
+    TCP = "tcp"
+
+
+@dataclass(frozen=True)
+class Case:
+    """One row of a table. Lower values of `metric` are better. Cases that differ only in `specification` and
+    `metric` share a job, so `batch` separates those that must not."""
+
+    specification: str
+    rank_count: int
+    metric: str = "mean_us"
+    transport: Transport = Transport.SHARED_MEMORY
+    batch: str = ""
+    program: str = "mpi_benchmark"
+    uses_checkpoints: bool = False
+
+    @property
+    def name(self) -> str:
+        prefix = "tcp:" if self.transport is Transport.TCP else ""
+        suffix = f"/{self.metric.rpartition('_')[0]}" if self.uses_checkpoints else ""
+        return f"{prefix}{self.specification}{suffix}@{self.rank_count}"
+
+    @property
+    def unit(self) -> str:
+        return self.metric.rpartition("_")[2].replace("mib", "MiB")
+
+
+@dataclass(frozen=True)
+class Scale:
+    """Empty `rank_counts` select each suite's own."""
+
+    rank_counts: Sequence[int]
+    state_byte_count: int
+
+
+def list_halo_cases(scale: Scale) -> Iterator[Case]:
+    for rank_count in scale.rank_counts or (8, 32, 256):
+        yield from (Case(f"halo:{variant}", rank_count) for variant in ("small", "juno", "datatype"))
+
+
+def list_tcp_cases(scale: Scale) -> Iterator[Case]:
+    yield Case("pingpong:8", 2, transport=Transport.TCP)
+    for rank_count in scale.rank_counts or (32,):
+        yield from (Case(f"halo:{variant}", rank_count, transport=Transport.TCP) for variant in ("small", "juno"))
+
+
+def list_operation_cases(scale: Scale) -> Iterator[Case]:
+    yield from (Case(f"pingpong:{byte_count}", 2) for byte_count in (8, 32 * KIB, MIB))
+    yield Case("rate", 2, "message_ns")
+    for queue in ("posted", "unexpected", "posted:wildcard", "unexpected:wildcard"):
+        yield Case(f"match:10000:{queue}", 2, "match_ns")
+    yield from (Case("allreduce:8", rank_count) for rank_count in scale.rank_counts or (8, 32, 256))
+    for rank_count in scale.rank_counts or (32,):
+        yield from (Case(f"{name}:{MIB}", rank_count) for name in ("allreduce", "bcast"))
+
+
+def list_resource_cases(scale: Scale) -> Iterator[Case]:
+    for rank_count in scale.rank_counts or (256,):
+        yield Case(f"incast:{KIB}:2000", rank_count, "growth_mib", batch="incast")
+        yield Case("memory", rank_count, "pss_mib", batch="memory", program="startup_benchmark")
+    for rank_count in scale.rank_counts or (32, 256, 1024):
+        yield Case("startup", rank_count, "job_ms", batch="startup", program="startup_benchmark")
+
+
+def list_workload_cases(scale: Scale) -> Iterator[Case]:
+    for rank_count in scale.rank_counts or (24, 128):
+        yield from (Case(name, rank_count) for name in ("tiles", "solver", "fields", "output"))
+
+
+def list_size_cases(name: str, rank_count: int, block_count: int = 1, variant: str = "") -> Iterator[Case]:
+    """Reduces the largest sizes so that a buffer of `block_count` blocks fits the limits per rank and per job."""
+    limit = min(SWEEP_BYTE_COUNTS[-1], SWEEP_JOB_BYTE_LIMIT // rank_count) // block_count // 8 * 8
+    for byte_count in sorted({min(byte_count, limit) for byte_count in SWEEP_BYTE_COUNTS}):
+        batch = "large" if byte_count * block_count > MIB else "small"
+        yield Case(f"{name}:{byte_count}:{variant}".rstrip(":"), rank_count, batch=batch)
+
+
+def list_collective_cases(rank_count: int) -> Iterator[Case]:
+    block_counts = dict.fromkeys(SINGLE_BLOCK_COLLECTIVES, 1)
+    block_counts |= dict.fromkeys(BLOCK_PER_RANK_COLLECTIVES + EXCHANGES, rank_count)
+    block_counts |= {f"neighbor_{name}": NEIGHBOR_COUNT for name in EXCHANGES}
+    yield Case("barrier:0", rank_count, batch="small")
+    for name, block_count in block_counts.items():
+        yield from list_size_cases(name, rank_count, block_count)
+    for form in ("nonblocking", "persistent"):
+        yield Case(f"barrier:0:{form}", rank_count, batch=form)
+        for name, block_count in block_counts.items():
+            cases = list(list_size_cases(name, rank_count, block_count, form))
+            yield from (replace(case, batch=form) for case in cases[1:4:2])  # 8 B and 32 KiB
+
+
+def list_sweep_cases(scale: Scale) -> Iterator[Case]:
+    for name in TRANSFERS:
+        yield from list_size_cases(name, 2)
+    for layout in LAYOUTS:
+        for name in ("typed", "pack"):
+            yield from list_size_cases(name, 2, variant=layout)
+        yield Case(f"commit:{KIB}:{layout}", 2, batch="small")
+    for rank_count in scale.rank_counts or (32,):
+        yield from list_size_cases("sendrecv", rank_count)
+        yield from list_collective_cases(rank_count)
+        yield from (Case(name, rank_count, batch="constructors") for name in CONSTRUCTORS)
+
+
+def list_checkpoint_cases(scale: Scale) -> Iterator[Case]:
+    for rank_count in scale.rank_counts or (8,):
+        for metric in CHECKPOINT_METRICS + CHECKPOINT_STEP_METRICS:
+            yield Case(f"checkpoint:{scale.state_byte_count}", rank_count, metric, batch="save", uses_checkpoints=True)
+        yield Case(
+            f"recovery:{scale.state_byte_count}", rank_count, "recovery_ms", batch="crash", uses_checkpoints=True
+        )
+
+
+SUITES = {
+    "halo": list_halo_cases,
+    "workloads": list_workload_cases,
+    "tcp": list_tcp_cases,
+    "operations": list_operation_cases,
+    "resources": list_resource_cases,
+    "sweep": list_sweep_cases,
+    "checkpoint": list_checkpoint_cases,
+}
