@@ -1,0 +1,40 @@
+# Outside Fortran programs
+
+All were built with Libra's wrappers and gfortran 12.2, outside the repository, with unchanged sources.
+
+## MPICH's test suite
+Every entry of the test lists of `test/mpi/f77`, `f90` (with the tests that its `f77tof90` derives) and `f08`, except the
+directories `io`, `rma` and `spawn`, which are outside the mission. Tests with several ranks ran on one node and on two
+virtual nodes, with the same result.
+
+| Directory | Run | Pass | Excluded |
+|---|---|---|---|
+| `f77` | 65 | 64 | `allctypesf` |
+| `f90` | 77 | 74 | `allctypesf90`, `attrlangf90`, `fandcattrf90` |
+| `f08` | 94 | 91 | `allctypesf08`, `attrlangf08`, `fandcattrf08` |
+
+- `allctypes*` report only that `MPI_LB` and `MPI_UB` are missing. MPI-3 removed them, and the standard ABI has no values
+  for them.
+- `attrlang*` and `fandcattr*` need window attributes. All four pass when they are linked with stand-ins for the window
+  calls, so their communicator and datatype parts pass.
+
+## Models and benchmarks
+
+| Program | Layout | Result |
+|---|---|---|
+| MITgcm `tutorial_barotropic_gyre` | 4 ranks, 2 virtual nodes | `testreport` passes: 13 digits of `cg2d_init_res` |
+| MITgcm `tutorial_baroclinic_gyre` (15 levels) | 4 ranks, 2 virtual nodes | passes: 16 digits |
+| MITgcm `global_ocean.90x40x15` and its runs `dwnslp` and `idemix` | 5 ranks, 2 virtual nodes | pass: 16, 16 and 12 digits |
+| ROMS upwelling, 2 x 2 tiles | 4 ranks, 2 virtual nodes | the data of all four NetCDF files equal those under MPICH 5.0.2, at full precision |
+| NAS 3.4 BT, CG, EP, FT, IS, LU, MG and SP, class A | 4 ranks, on 1 and on 2 nodes | 16 of 16 verify |
+| NAS 3.4 DT, class S, graphs BH, WH and SH | 5, 5 and 12 ranks, on 1 and on 2 nodes | 6 of 6 verify |
+
+In the barotropic gyre the mean velocities get 0 digits, because after the first step they are rounding errors of zero
+(about 1e-21). NAS needs `-fallow-invalid-boz` with gfortran 12, for its random number generator.
+
+## Faults that they found
+
+| Found by | Fault | Test |
+|---|---|---|
+| every `f77` test | one line of `mpif.h` started in column 1, which fixed form rejects | `include_file_test.f` |
+| `hindex1f`, `get_elem_u` | they call the removed `MPI_Type_hindexed` and `MPI_Type_extent`; both were added, with the three removed `MPI_Errhandler_` calls | `include_file_test.f` |
