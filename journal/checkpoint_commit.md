@@ -17,7 +17,7 @@ disks of which one may be empty, old or corrupted, with no node that is special.
 The ranks still start a barrier, on a private communicator, only so that the deadlock detector has edges to a rank that
 never calls the save.
 
-The shard goes to the agent in a memory file that is populated at `register` and stays mapped. `checkpoint_benchmark`,
+The shard goes to the agent in a memory file that is populated at `register` and stays mapped. A checkpoint benchmark,
 105 MB per rank, five saves, on a host under other load, so the ratios mean more than the times:
 
 | Layout | Memory copy | `isave` | Worst ratio | `register`, once |

@@ -1,3 +1,0 @@
-add_executable(checkpoint_benchmark checkpoint_benchmark.cpp)
-target_link_libraries(checkpoint_benchmark PRIVATE mpi_abi)
-set_target_properties(checkpoint_benchmark PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/benchmarks/bin)

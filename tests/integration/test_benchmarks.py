@@ -1,0 +1,130 @@
+"""Every benchmark program runs and verifies its data under Libra, and the harness reports what they measure."""
+
+import json
+import sys
+from contextlib import ExitStack
+
+import pytest
+
+from support.join_mode import reserve_port
+from support.paths import BUILD_DIRECTORY, SOURCE_DIRECTORY
+
+PROGRAM_DIRECTORY = BUILD_DIRECTORY / "benchmarks" / "bin"
+SHORT_RUN = ["--seconds", "0.00001", "--repeats", 1]
+
+
+@pytest.fixture
+def run_harness(runner, tmp_path):
+    def run(*options, **popen_options):
+        paths = ["--build", BUILD_DIRECTORY, "--programs", PROGRAM_DIRECTORY, "--output", tmp_path / "results"]
+        command = [sys.executable, "-m", "benchmarks.harness", *paths, "--peers", tmp_path, *options]
+        return runner.run_command(*command, cwd=SOURCE_DIRECTORY, **popen_options)
+
+    return run
+
+
+def read_cases(tmp_path, suite):
+    return json.loads((tmp_path / "results" / "results.json").read_text())["suites"][suite]["cases"]
+
+
+@pytest.mark.parametrize(
+    ("suite", "options", "minimum_case_count"),
+    [
+        ("halo", ["--ranks", "1,6"], 6),
+        ("workloads", ["--ranks", "2,17"], 8),
+        ("tcp", ["--ranks", 3], 3),
+        ("operations", ["--ranks", 3], 11),
+        ("resources", ["--ranks", 3], 3),
+        ("checkpoint", ["--ranks", 3, "--state-mb", 1], 9),
+        ("sweep", ["--ranks", 3, "--cases", "*:0[:@]*,*:8[:@]*,*:1024[:@]*,comm_*,*_create@*,*_merge@*"], 170),
+        pytest.param("sweep", ["--ranks", 5], 300, marks=pytest.mark.large),
+    ],
+)
+def test_suite_runs_with_correct_data(run_harness, tmp_path, suite, options, minimum_case_count):
+    result = run_harness("--suites", suite, "--libraries", "libra", "--compact", *SHORT_RUN, *options)
+    assert result.exit_status == 0, result.stdout + result.stderr
+    assert len(result.stdout) <= 2000
+    cases = read_cases(tmp_path, suite)
+    assert len(cases) >= minimum_case_count
+    for case in cases:
+        [run] = case["runs"]["libra"]
+        assert run["metrics"]["error_count"] == 0
+        assert case["medians"]["libra"] == run["metrics"][case["metric"]]
+
+
+def test_baseline_is_compared_with_libra(run_harness, tmp_path):
+    result = run_harness("--libraries", "libra", "--baseline", BUILD_DIRECTORY, "--ranks", 2, *SHORT_RUN)
+    assert "against baseline: geometric mean" in result.stdout
+    assert all(case["medians"]["baseline"] > 0 for case in read_cases(tmp_path, "halo"))
+
+
+def test_missing_micromamba_is_reported(run_harness):
+    result = run_harness("--libraries", "mpich", environment={"PATH": ""})
+    assert result.exit_status == 2
+    assert "micromamba is not on PATH to install mpich=" in result.stderr
+
+
+@pytest.mark.parametrize(
+    ("specification", "message"),
+    [
+        ("unknown", "unknown name"),
+        ("pingpong:12", "byte count 12 is not a multiple of 8"),
+        ("pingpong:-8", "parameter '-8' is not an integer"),
+        ("halo:large", "parameter 'large' is not one of: juno small datatype"),
+        ("solver:1", "unused parameter '1'"),
+    ],
+)
+def test_invalid_case_is_reported_once(runner, specification, message):
+    result = runner.run_mpiexec("-n", 2, PROGRAM_DIRECTORY / "mpi_benchmark", specification)
+    assert result.exit_status == 2
+    assert result.stderr.count(f"case '{specification}': {message}") == 1
+
+
+@pytest.mark.parametrize("specification", ["halo:small", "halo:datatype", "pingpong:8", "typed:64", "alltoall:64"])
+def test_wrong_data_is_detected(runner, specification):
+    """Ranks with different seeds disagree on every word."""
+    program = [PROGRAM_DIRECTORY / "mpi_benchmark", specification, "--seconds", "0.00001", "--seed"]
+    result = runner.run_mpiexec("-n", 1, *program, 1, ":", "-n", 1, *program, 2)
+    assert result.exit_status != 0
+    assert json.loads(result.stdout)["error_count"] > 0
+
+
+@pytest.fixture
+def start_floor(runner):
+    """Starts the given hosts of a grid on reserved loopback ports."""
+    with ExitStack() as reservations:
+
+        def start(host_count, indices, *options):
+            ports = [reservations.enter_context(reserve_port()).getsockname()[1] for _ in range(host_count)]
+            hosts = ",".join(f"127.0.0.1:{port}" for port in ports)
+            command = [PROGRAM_DIRECTORY / "network_floor", "--hosts", hosts, "--listen-address", "127.0.0.1", *options]
+            return [runner.start_command(*command, "--index", index) for index in indices]
+
+        yield start
+
+
+def test_network_floor_runs_each_schedule(start_floor):
+    schedules = ["x6", "t6", "x2,x3", "t3,x2", "x2,t3"]
+    jobs = start_floor(
+        6, range(6), "--grid", "2x3", "--face-bytes", "2048,4000000", "--steps", 3, "--schedule", *schedules
+    )
+    results = [job.wait() for job in jobs]
+    assert [(result.exit_status, result.stderr) for result in results] == [(0, "")] * 6
+    assert [json.loads(line)["schedule"] for line in results[0].stdout.splitlines()] == schedules
+
+
+@pytest.mark.parametrize(
+    ("index", "schedule", "message"),
+    [
+        (0, "x3", "the radices multiply to 3, but there are 2 hosts"),
+        (0, "2", "stage '2' is not tRADIX or xRADIX"),
+        (2, "x2", "--index 2 is not below the host count 2"),
+        (0, "x2", "a peer did not connect within --timeout 1"),
+        (1, "x2", "no connection to 127.0.0.1"),
+    ],
+)
+def test_network_floor_reports_errors(start_floor, index, schedule, message):
+    [job] = start_floor(2, [index], "--grid", 2, "--face-bytes", 8, "--schedule", schedule, "--timeout", 1)
+    result = job.wait()
+    assert result.exit_status == 1
+    assert message in result.stderr
