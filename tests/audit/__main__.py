@@ -8,7 +8,7 @@ from concurrent.futures import ProcessPoolExecutor, as_completed
 from pathlib import Path
 
 from audit.checker import WORKLOAD_PATH, check_evidence, read_evidence
-from audit.driver import SCENARIOS, audit_job
+from audit.driver import SCENARIOS, JobOptions, audit_job
 from audit.records import parse_ranks
 from audit.report import Report
 from support.namespaces import find_namespace_obstacle
@@ -29,6 +29,7 @@ def create_parser() -> argparse.ArgumentParser:
     run.add_argument("--seeds", type=parse_ranks, default="1-40", metavar="LIST", help="one job each (default 1-40)")
     run.add_argument("--scenario-count", type=parse_count, default=5, help="random scenarios per job (default 5)")
     run.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=[], metavar="NAME", help="%(choices)s")
+    run.add_argument("--node-count", type=int, choices=range(3, 65), metavar="3..64", help="(default 3 to 6, by seed)")
     run.add_argument("--parallel", type=parse_count, default=len(os.sched_getaffinity(0)) // 2 + 1, help="jobs at once")
     run.add_argument("--output-directory", type=Path, default=BUILD_DIRECTORY / "audit")
     run.add_argument("--keep-logs", action="store_true", help="also of jobs without violations")
@@ -44,9 +45,11 @@ def run_jobs(options: argparse.Namespace) -> Report:
     if obstacle := find_namespace_obstacle():
         raise ValueError(obstacle)
     total = Report()
-    arguments = (options.scenario_count, options.scenarios, options.keep_logs)
+    job_options = JobOptions(
+        options.output_directory, options.scenarios, options.scenario_count, options.node_count, options.keep_logs
+    )
     with ProcessPoolExecutor(options.parallel) as pool:
-        seeds = {pool.submit(audit_job, options.output_directory, seed, *arguments): seed for seed in options.seeds}
+        seeds = {pool.submit(audit_job, job_options, seed): seed for seed in options.seeds}
         for future in as_completed(seeds):
             report, seed = future.result(), seeds[future]
             verdict = f"failed, see {options.output_directory}/seed-{seed}" if report.violations else "passed"

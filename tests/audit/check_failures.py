@@ -2,7 +2,7 @@
 
 import re
 
-from audit.faults import Fault
+from audit.faults import SILENCE_REPORT_LIMIT_S, Fault
 from audit.records import Attempt, Rank, RankError, parse_ranks
 from audit.report import Evidence, Report
 
@@ -66,7 +66,11 @@ def find_naming_problem(attempt: Attempt, causes: list[Fault], rank: Rank, error
     is_complete = any(ranks <= error.failed_ranks for ranks in expected)
     if not is_complete or error.failed_ranks.difference(*expected):
         return f"expected ranks {' or '.join(str(sorted(ranks)) for ranks in expected)}"
-    if all(fault.is_in_minority(attempt, rank) for fault in causes) and "cut off from the majority" not in error.text:
+    # After a borderline cut, the minority can learn the verdict from the majority.
+    is_cut_off = all(
+        fault.is_in_minority(attempt, rank) and fault.get_duration_s() >= SILENCE_REPORT_LIMIT_S for fault in causes
+    )
+    if is_cut_off and "cut off from the majority" not in error.text:
         return "expected 'cut off from the majority'"
     return None
 

@@ -31,11 +31,11 @@ def send_signal(pids: Iterable[int], signal_number: int) -> None:
 class Cluster:
     """Its methods raise AssertionError if the job hangs, ends early or leaves a process behind."""
 
-    def __init__(self, runner: JobRunner, directory: Path, seed: int) -> None:
+    def __init__(self, runner: JobRunner, directory: Path, seed: int, node_count: int | None) -> None:
         generator = random.Random(f"layout {seed}")
         self.runner = runner
         self.directory = directory
-        self.node_count = generator.randint(3, 6)
+        self.node_count = node_count or generator.randint(3, 6)
         self.spare_count = generator.randint(0, 1)
         self.rank_count = generator.randint(self.node_count + 1, 3 * self.node_count)
         self.workload_options = ["--seed", seed, "--sleep-ms", generator.choice([1, 10, 20])]

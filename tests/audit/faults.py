@@ -43,14 +43,19 @@ class Fault:
         return CRASH_REPORT_LIMIT_S if self.kind == "crash" else SILENCE_REPORT_LIMIT_S
 
     def find_ranks(self, attempt: Attempt) -> set[int]:
-        return set(self.ranks) | {rank for rank, host in attempt.map_hosts().items() if host in self.hosts}
+        """A rank on an unknown host was lost before its first record."""
+        hosts = attempt.map_hosts()
+        unknown_ranks = set(range(attempt.rank_count)) - hosts.keys() if self.hosts else set()
+        return set(self.ranks) | unknown_ranks | {rank for rank, host in hosts.items() if host in self.hosts}
 
     def allows_report(self, attempt: Attempt) -> bool:
         is_long = self.get_duration_s() > MAX_HARMLESS_DURATION_S
         return self.kind in FAILURE_KINDS and is_long and bool(self.find_ranks(attempt))
 
     def requires_report(self, attempt: Attempt) -> bool:
-        return self.allows_report(attempt) and self.get_duration_s() >= SILENCE_REPORT_LIMIT_S
+        """A fault of borderline duration must be reported to all survivors or to none."""
+        is_due = self.get_duration_s() >= SILENCE_REPORT_LIMIT_S or attempt.count_ranks_with("error") > 0
+        return self.allows_report(attempt) and is_due
 
     def stops_rank(self, attempt: Attempt, rank: Rank) -> bool:
         return self.kind in ("crash", "pause", "power_loss") and rank.index in self.find_ranks(attempt)
@@ -67,15 +72,15 @@ class Fault:
 
     def get_expected_ranks(self, attempt: Attempt, observer: Rank) -> set[int]:
         """Returns the ranks that the error of `observer` must name."""
-        hosts = attempt.map_hosts()
+        hosts, all_ranks = attempt.map_hosts(), set(range(attempt.rank_count))
         victims = self.find_ranks(attempt)
         if self.kind in ("crash", "pair_cut") or self.stops_rank(attempt, observer):
             return victims
         if self.kind == "full_cut":
             side = {rank for rank, host in hosts.items() if host == observer.host}
         else:
-            side = victims if observer.index in victims else hosts.keys() - victims
-        return side if self.is_in_minority(attempt, observer) else hosts.keys() - side
+            side = victims if observer.index in victims else all_ranks - victims
+        return side if self.is_in_minority(attempt, observer) else all_ranks - side
 
 
 def write_faults(path: Path, faults: list[Fault]) -> None:

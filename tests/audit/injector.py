@@ -1,6 +1,7 @@
 """Chooses the victim and the moment of a fault, and records it."""
 
 import contextlib
+import enum
 import random
 import time
 from collections.abc import Callable, Iterable, Iterator
@@ -13,6 +14,14 @@ from audit.records import Rank
 SAVE_PHASES = ("any", "save_begin", "shard", "commit", "save_confirmed")
 # Leaves time to undo the fault within MAX_HARMLESS_DURATION_S.
 UNDO_MARGIN_S = 0.3
+
+
+class Duration(enum.Enum):
+    """A pause or cut must not be reported, may be, or must be."""
+
+    SHORT = "short"
+    BORDERLINE = "borderline"
+    LONG = "long"
 
 
 @dataclass
@@ -75,15 +84,24 @@ class Injector:
         with self.record_injection(fault):
             send_signal(pids, signal_number)
 
-    def hold_fault(self, fault: Fault, is_long: bool, undo: Callable[[], None]) -> None:
-        """Undoes `fault` within the harmless duration, or else after its report is due."""
-        if is_long:
-            duration_s = fault.injection_s + SILENCE_REPORT_LIMIT_S + self.generator.uniform(0.5, 3)
-        else:
-            duration_s = min(self.generator.uniform(1, 14), MAX_HARMLESS_DURATION_S - UNDO_MARGIN_S)
-        time.sleep(max(fault.time + duration_s - time.time(), 0))
+    def draw_duration_s(self, fault: Fault, duration: Duration) -> float:
+        if duration is Duration.LONG:
+            return fault.injection_s + SILENCE_REPORT_LIMIT_S + self.generator.uniform(0.5, 3)
+        if duration is Duration.BORDERLINE:
+            return self.generator.uniform(9.3, 11.3)
+        return min(self.generator.uniform(1, 14), MAX_HARMLESS_DURATION_S - UNDO_MARGIN_S)
+
+    def hold_fault(self, fault: Fault, duration: Duration, undo: Callable[[], None]) -> None:
+        """Undoes `fault` after `duration`, and returns once any report of it is due."""
+        sleep_until(fault.time + self.draw_duration_s(fault, duration))
         undo()
         fault.duration_s = time.time() - fault.time
+        if duration is Duration.BORDERLINE:
+            sleep_until(fault.time + SILENCE_REPORT_LIMIT_S)
+
+
+def sleep_until(unix_time: float) -> None:
+    time.sleep(max(unix_time - time.time(), 0))
 
 
 def wait_for_new_item(list_items: Callable[[], Iterable[object]], description: str) -> None:

@@ -4,7 +4,7 @@ import signal
 import time
 
 from audit.cluster import format_hosts, send_signal
-from audit.injector import Injector
+from audit.injector import Duration, Injector
 from audit.records import Rank
 
 CRASH_RECOVERY_LIMIT_S = 5
@@ -57,7 +57,7 @@ def crash_host(injector: Injector, process_name: str | None) -> None:
     cluster.wait_for_restart(key)
 
 
-def pause_rank(injector: Injector, is_long: bool) -> None:
+def pause_rank(injector: Injector, duration: Duration) -> None:
     fault = injector.create_fault("pause")
     rank = choose_rank_in_save(injector)
     fault.ranks = [rank.index]
@@ -65,19 +65,19 @@ def pause_rank(injector: Injector, is_long: bool) -> None:
     # The agent kills a failed rank, after which its pid can belong to another process.
     cluster = injector.cluster
     hosts = [format_hosts(cluster.hosts).index(rank.host)]
-    injector.hold_fault(fault, is_long, lambda: send_signal(cluster.list_pids(hosts), signal.SIGCONT))
-    if is_long:
+    injector.hold_fault(fault, duration, lambda: send_signal(cluster.list_pids(hosts), signal.SIGCONT))
+    if duration is Duration.LONG:
         cluster.wait_for_restart(rank.key)
 
 
-def pause_host(injector: Injector, process_name: str | None, is_long: bool) -> None:
+def pause_host(injector: Injector, process_name: str | None, duration: Duration) -> None:
     cluster, hosts = injector.cluster, injector.choose_hosts()
     key, pids = cluster.read_attempt().key, cluster.list_pids(hosts, process_name)
     fault = injector.create_fault("pause", hosts)
     injector.wait_for_save_phase(hosts[0])
     injector.inject_signal(fault, pids, signal.SIGSTOP)
-    injector.hold_fault(fault, is_long, lambda: send_signal(pids, signal.SIGCONT))
-    if is_long:
+    injector.hold_fault(fault, duration, lambda: send_signal(pids, signal.SIGCONT))
+    if duration is Duration.LONG:
         cluster.wait_for_restart(key)
 
 

@@ -4,9 +4,10 @@ import re
 import signal
 import time
 
-from audit.disks import DAMAGE_KINDS
+from audit.cluster import format_hosts
+from audit.disks import DAMAGE_KINDS, corrupt_file
 from audit.faults import SILENCE_REPORT_LIMIT_S, Fault
-from audit.injector import Injector
+from audit.injector import Duration, Injector
 from audit.process_scenarios import admit_spare, start_next_attempt
 from audit.records import Attempt
 
@@ -61,6 +62,36 @@ def lose_several_hosts(injector: Injector) -> None:
     cluster.network.heal()
     cluster.start_hosts(hosts)
     cluster.wait_for_restart(key)
+
+
+def lose_host_in_recovery(injector: Injector) -> None:
+    """A rank crashes, and another host loses power while the agents vote, verify shards or start ranks."""
+    cluster, hosts = injector.cluster, injector.choose_hosts()
+    rank = injector.generator.choice(
+        [rank for rank in cluster.read_attempt().ranks if rank.host not in format_hosts(hosts)]
+    )
+    damage = injector.choose_detail("intact", "empty", "corrupt")
+    pids, fault = cluster.list_pids(hosts), injector.create_fault("power_loss", hosts)
+    injector.inject_signal(injector.create_fault("crash", ranks=[rank.index]), [rank.pid], signal.SIGKILL)
+    time.sleep(injector.generator.uniform(0, 0.4) ** 2)
+    injector.inject_signal(fault, pids, signal.SIGSTOP)
+    cluster.network.isolate_hosts(hosts)
+    cluster.kill_hosts(hosts)
+    cluster.disks.damage_disk(hosts[0], damage, injector.generator)
+    injector.hold_fault(fault, Duration.LONG, cluster.network.heal)
+    cluster.start_hosts(hosts)
+    cluster.wait_for_restart(rank.key)
+
+
+def corrupt_live_disk(injector: Injector) -> None:
+    """Damages the checkpoints of a running host, and crashes a rank before the next save."""
+    cluster, rank, (host,) = injector.cluster, injector.choose_rank(), injector.choose_hosts()
+    injector.inject_signal(injector.create_fault("harmless", ranks=[rank.index]), [rank.pid], signal.SIGSTOP)
+    time.sleep(1)
+    for path in sorted(cluster.disks.list_paths(host, "checkpoint-*/*")):
+        corrupt_file(path, injector.generator)
+    injector.inject_signal(injector.create_fault("crash", ranks=[rank.index]), [rank.pid], signal.SIGKILL)
+    cluster.wait_for_restart(rank.key)
 
 
 def lose_spare(injector: Injector) -> None:

@@ -6,7 +6,7 @@ import shutil
 import pytest
 
 from audit.checker import check_evidence, read_evidence
-from audit.driver import audit_job
+from audit.driver import JobOptions, audit_job
 from audit.faults import FAULT_FILE_NAME, Fault, read_faults, write_faults
 from support.namespaces import find_namespace_obstacle
 
@@ -89,7 +89,7 @@ TAMPERINGS = [
 
 
 def test_checker_rejects_each_tampering_of_a_passing_record(tmp_path):
-    report = audit_job(tmp_path, SEED, 0, ["kill_rank", "deadlock"], keeps_logs=True)
+    report = audit_job(JobOptions(tmp_path, ["kill_rank", "deadlock"], keeps_logs=True), SEED)
     assert report.violations == []
     original = tmp_path / f"seed-{SEED}"
     evidence = read_evidence(original)
@@ -105,7 +105,7 @@ def test_checker_rejects_each_tampering_of_a_passing_record(tmp_path):
     "scenarios", [["reset_connections", "kill_agent", "fill_disk"], ["cut_one_way_long", "lose_checkpoint"]]
 )
 def test_audit_passes(tmp_path, scenarios):
-    report = audit_job(tmp_path, SEED, 0, scenarios, keeps_logs=False)
+    report = audit_job(JobOptions(tmp_path, scenarios), SEED)
     assert report.violations == []
     assert report.counts["faults"] >= len(scenarios)
     assert report.counts["messages"] > 0
