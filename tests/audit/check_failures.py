@@ -12,7 +12,7 @@ LATER_CALL_COUNT = 4
 
 def check_failures(evidence: Evidence, report: Report) -> None:
     for attempt in evidence.attempts:
-        causes = [fault for fault in list_active_faults(evidence, attempt) if fault.allows_report(attempt)]
+        causes = [fault for fault in list_active_faults(evidence, attempt) if fault.is_failure(attempt)]
         is_restarted = any(other.key > attempt.key and other.key[0] == attempt.key[0] for other in evidence.attempts)
         if is_restarted and not causes:
             report.add_violation("P4", f"{attempt.key} was restarted without a failure")
@@ -84,12 +84,10 @@ def check_later_calls(rank: Rank, report: Report) -> None:
 
 
 def check_report_time(evidence: Evidence, attempt: Attempt, rank: Rank, report: Report) -> None:
-    faults = evidence.list_faults_in(attempt)
-    required = [fault for fault in faults if fault.requires_report(attempt)]
-    is_stopped = any(fault.allows_report(attempt) and fault.stops_rank(attempt, rank) for fault in faults)
-    if not required or is_stopped or rank.log.records["finish"]:
+    failures = [fault for fault in evidence.list_faults_in(attempt) if fault.is_failure(attempt)]
+    if not failures or any(fault.stops_rank(attempt, rank) for fault in failures) or rank.log.records["finish"]:
         return
-    fault = min(required, key=lambda fault: fault.time + fault.injection_s + fault.get_report_limit_s())
+    fault = min(failures, key=Fault.get_report_deadline)
     error = rank.log.get_error()
     if error is None:
         if evidence.is_log_complete(rank) or not is_host_lost_later(evidence, rank, fault):

@@ -48,14 +48,15 @@ class Fault:
         unknown_ranks = set(range(attempt.rank_count)) - hosts.keys() if self.hosts else set()
         return set(self.ranks) | unknown_ranks | {rank for rank, host in hosts.items() if host in self.hosts}
 
-    def allows_report(self, attempt: Attempt) -> bool:
-        is_long = self.get_duration_s() > MAX_HARMLESS_DURATION_S
-        return self.kind in FAILURE_KINDS and is_long and bool(self.find_ranks(attempt))
+    def get_report_deadline(self) -> float:
+        return self.time + self.injection_s + self.get_report_limit_s()
 
-    def requires_report(self, attempt: Attempt) -> bool:
-        """A fault of borderline duration must be reported to all survivors or to none."""
-        is_due = self.get_duration_s() >= SILENCE_REPORT_LIMIT_S or attempt.count_ranks_with("error") > 0
-        return self.allows_report(attempt) and is_due
+    def is_failure(self, attempt: Attempt) -> bool:
+        """A pause or cut of borderline duration is a failure if any rank gets an error before the deadline."""
+        if self.kind not in FAILURE_KINDS or self.get_duration_s() <= MAX_HARMLESS_DURATION_S:
+            return False
+        is_reported = any(error.time <= self.get_report_deadline() for error in attempt.list_records("error"))
+        return (self.get_duration_s() >= SILENCE_REPORT_LIMIT_S or is_reported) and bool(self.find_ranks(attempt))
 
     def stops_rank(self, attempt: Attempt, rank: Rank) -> bool:
         return self.kind in ("crash", "pause", "power_loss") and rank.index in self.find_ranks(attempt)
