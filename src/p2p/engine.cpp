@@ -63,8 +63,11 @@ class Engine::Implementation {
       } else if (!backoff.try_spin()) {
         const TimePoint now = Clock::now();
         report_stall(wait.requests, now);
+        // A send that only waits for its staging delay must not be reported as blocked.
+        const bool is_observed = has_observer_work();
+        if (is_observed) report_stall(wait.requests, TimePoint::max());
         if (is_done()) break;
-        notify_observer(wait);
+        if (is_observed) observer->handle_idle_wait(wait);
         if (!try_yield(now)) sleep(wait);
       }
       if (thread_lock != nullptr) thread_lock->admit_contenders();
@@ -74,7 +77,7 @@ class Engine::Implementation {
 
   void handle_idle_test(const Wait& wait) {
     report_stall(wait.requests, Clock::now());
-    if (connection.has_agent()) notify_observer(wait);
+    if (connection.has_agent() && has_observer_work()) observer->handle_idle_wait(wait);
     if (is_oversubscribed) ::sched_yield();
   }
 
@@ -107,8 +110,8 @@ class Engine::Implementation {
     throw segment.get_rank_error(connection.get_rank() - segment.get_first_rank());
   }
 
-  void notify_observer(const Wait& wait) {
-    if (observer != nullptr && (connection.has_messages() || !connection.has_agent())) observer->handle_idle_wait(wait);
+  bool has_observer_work() const {
+    return observer != nullptr && (connection.has_messages() || !connection.has_agent());
   }
 
   void dispatch_packet(Packet& packet) {
@@ -279,7 +282,10 @@ void Engine::set_wait_observer(WaitObserver& observer) { implementation_->observ
 
 std::vector<std::vector<PendingOperation>> Engine::list_task_operations() const {
   std::vector<std::vector<PendingOperation>> lists;
-  for (const Ref<Task>& task : implementation_->tasks) task->collect_pending_operations(lists.emplace_back());
+  for (const Ref<Task>& task : implementation_->tasks) {
+    // No other task sends library messages, so the progress of one cannot release another rank.
+    if (task->get_activity() == Activity::kCollective) task->collect_pending_operations(lists.emplace_back());
+  }
   return lists;
 }
 

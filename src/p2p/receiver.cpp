@@ -243,7 +243,7 @@ void Receiver::start_transfer(Receive& receive, std::uint32_t slot_index) {
   const PacketHeader header{.kind = is_served ? PacketKind::kServed : PacketKind::kClearance,
                             .is_last_range = true,
                             .transfer = {slot_index}};
-  if (is_served) {
+  if (is_served && TransferSlot(segment_, peer.rank, slot_index).is_staged()) {
     outbox_.send_control(peer, header);
     return complete(receive);
   }

@@ -52,7 +52,7 @@ class Request : public RefCounted {
   bool is_complete() const { return is_complete_; }
   const Completion& get_completion() const { return completion_; }
 
-  // How mpiexec --report counts a wait for this request.
+  // How mpiexec --report counts a wait for this request. A task that starts library operations must be kCollective.
   virtual Activity get_activity() const { return Activity::kPointToPoint; }
   // Asks for cancellation. The request still has to complete, and its completion has the outcome.
   virtual void cancel() {}

@@ -11,12 +11,20 @@ std::size_t compute_range_size(std::int64_t byte_count) {
 
 }  // namespace
 
-std::optional<std::size_t> SendBuffer::allocate(std::int64_t byte_count) {
-  if (used_byte_count_ + byte_count > kSendBufferLimit) return std::nullopt;
-  if (get_bytes().empty()) {
+// An exception would return the buffer of an announced send to the program, so without address space the send waits.
+bool SendBuffer::try_map_range() {
+  if (!get_bytes().empty()) return true;
+  try {
     mapping_ = MemoryMapping(segment_.get_memory_descriptor(), segment_.get_send_buffer_offset(local_index_),
                              kSendBufferRangeSize);
+    return true;
+  } catch (const Error&) {
+    return false;
   }
+}
+
+std::optional<std::size_t> SendBuffer::allocate(std::int64_t byte_count) {
+  if (used_byte_count_ + byte_count > kSendBufferLimit || !try_map_range()) return std::nullopt;
   const std::size_t size = compute_range_size(byte_count);
   const auto range = std::find_if(free_ranges_.begin(), free_ranges_.end(),
                                   [&](const auto& candidate) { return candidate.second - candidate.first >= size; });

@@ -15,12 +15,14 @@ class SendBuffer {
  public:
   SendBuffer(const NodeSegment& segment, int local_index) : segment_(segment), local_index_(local_index) {}
 
-  // Returns an offset, or nothing if the contents would exceed kSendBufferLimit.
+  // Returns an offset, or nothing if the contents would exceed kSendBufferLimit or the range cannot be mapped.
   std::optional<std::size_t> allocate(std::int64_t byte_count);
   void free(std::size_t offset, std::int64_t byte_count);
   MutableByteView get_bytes() const { return mapping_.get_bytes(); }
 
  private:
+  bool try_map_range();
+
   const NodeSegment& segment_;
   const int local_index_;
   MemoryMapping mapping_;

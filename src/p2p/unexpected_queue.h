@@ -44,13 +44,14 @@ class UnexpectedQueue {
   // Excludes the message from matching. It stays accessible until `free`.
   void unlink(std::uint32_t index) {
     visit_used_indices([&](auto& queues) { queues.remove(index); });
-    entries_[index].arrival_number = 0;
+    entries_[index].arrival_number = kUnlinked;
   }
   void free(std::uint32_t index) { entries_.free(index); }
 
   const MatchKey& get_key(std::uint32_t index) const { return entries_[index].key; }
   Message& get_message(std::uint32_t index) const { return entries_[index].message; }
 
+  // Unlinked messages come last.
   std::vector<std::uint32_t> list_in_arrival_order() const {
     std::vector<std::uint32_t> indices;
     for (std::uint32_t index = 0; index < entries_.get_end_index(); ++index) {
@@ -63,9 +64,11 @@ class UnexpectedQueue {
   }
 
  private:
+  static constexpr std::uint64_t kUnlinked = UINT64_MAX;
+
   struct Entry {
     MatchKey key;
-    std::uint64_t arrival_number;  // 0 if free or unlinked
+    std::uint64_t arrival_number;  // 0 if free
     std::array<QueueLinks, kWildcardClassCount> links;
     Message message;
 
@@ -80,7 +83,9 @@ class UnexpectedQueue {
   }
 
   void build_index(int wildcard_class) {
-    for (const std::uint32_t index : list_in_arrival_order()) indices_[wildcard_class].append(index);
+    for (const std::uint32_t index : list_in_arrival_order()) {
+      if (entries_[index].arrival_number != kUnlinked) indices_[wildcard_class].append(index);
+    }
     is_class_used_[wildcard_class] = true;
   }
 

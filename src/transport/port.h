@@ -65,6 +65,10 @@ class Port {
   void announce_sleep(int message_count = 1) {
     doorbell_.missing_message_count.store(message_count, std::memory_order_relaxed);
     doorbell_.is_sleeping.store(1, std::memory_order_seq_cst);
+    // Packets behind an unpublished slot of the shared ring can be neither polled nor counted.
+    if (message_count > 1 && mailbox_.shared_ring.reserved.load().slot_count != readers_[0].position.slot_count) {
+      doorbell_.missing_message_count.store(1);
+    }
   }
   void sleep(Duration timeout);
   void cancel_sleep() { doorbell_.is_sleeping.store(0, std::memory_order_relaxed); }

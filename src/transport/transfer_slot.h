@@ -23,11 +23,10 @@ class TransferSlot {
     word_.store(reinterpret_cast<std::uintptr_t>(address) << kStateBitCount | kOpen, std::memory_order_relaxed);
   }
   bool is_open() const { return get_state(word_.load(std::memory_order_relaxed)) == kOpen; }
+  bool is_staged() const { return get_state(word_.load()) == kStaged; }
   bool try_mark_staged(std::size_t buffer_offset) { return try_leave_open_state(buffer_offset, kStaged); }
   // Returns true if the payload is staged, and otherwise claims the slot.
-  bool claim_unless_staged() {
-    return !try_leave_open_state(get_value(), kClaimed) && get_state(word_.load()) == kStaged;
-  }
+  bool claim_unless_staged() { return !try_leave_open_state(get_value(), kClaimed) && is_staged(); }
   // Valid once the slot is claimed; 0 if the sender offers none.
   std::uintptr_t get_payload_address() const { return get_value(); }
 

@@ -2,6 +2,7 @@
 
 import re
 import subprocess
+from dataclasses import replace
 
 import pytest
 
@@ -51,6 +52,12 @@ def test_deadlock_is_reported_with_its_cycle(runner, scenario, rank_count, expec
     result = start_scenario(runner, scenario, rank_count, node_count).wait()
     check_deadlock(result, range(rank_count), PAIR_CYCLE)
     assert expected_detail in result.stderr
+
+
+@pytest.mark.parametrize("script", ["save=1@1", "isave=1@1", "save=1@1 barrier@0", "isave=1@1 receive=0@1 barrier@0"])
+def test_a_save_that_another_rank_skips_is_a_deadlock(checkpoint_client, script):
+    result = replace(checkpoint_client, rank_count=2, node_count=2).run_script(script)
+    assert PAIR_CYCLE in result.stderr
 
 
 @pytest.mark.parametrize(("rank_count", "node_count"), [(96, 12), pytest.param(4096, 512, marks=pytest.mark.large)])

@@ -30,6 +30,18 @@ def test_send_then_receive_completes(runner, rank_count, node_count, byte_count)
     run_pattern(runner, rank_count, node_count, "ring", byte_count)
 
 
+def test_program_without_mpiexec_buffers_a_send_to_itself(runner):
+    result = runner.run_command(get_program_path("traffic_patterns"), "ring", 48 * MIB)
+    assert (result.exit_status, result.stderr) == (0, "")
+
+
+@measures_memory
+def test_sends_complete_without_address_space_for_the_send_buffer(runner):
+    limited_program = ("sh", "-c", 'ulimit -v 250000; exec "$@"', "sh", get_program_path("traffic_patterns"))
+    result = runner.run_mpiexec("-n", 3, "--virtual-nodes", 2, *limited_program, "incast", 4 * MIB, 2)
+    assert result.exit_status == 0, result.stderr
+
+
 @pytest.mark.parametrize("node_count", [1, 2])
 def test_message_above_2_gib_arrives(runner, node_count):
     run_pattern(runner, 2, node_count, "long")
@@ -68,4 +80,5 @@ def test_idle_rank_takes_at_most_2_mib(runner):
 def test_finalize_reports_unreceived_messages(runner, node_count):
     result = run_pattern(runner, 3, node_count, "unreceived")
     assert "source 0, destination 2, tag 41, 8 bytes on MPI_COMM_WORLD" in result.stderr
+    assert "source 0, destination 2, tag 43, 8 bytes on MPI_COMM_WORLD" in result.stderr
     assert "source 0, destination 2, tag 42, 4000000 bytes on MPI_COMM_WORLD" in result.stderr

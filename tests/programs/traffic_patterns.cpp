@@ -140,7 +140,10 @@ void run_long() {
 }
 
 void run_unreceived() {
+  MPI_Message message = MPI_MESSAGE_NULL;
+  if (rank == rank_count - 1) MPI_Mprobe(0, 43, MPI_COMM_WORLD, &message, MPI_STATUS_IGNORE);
   if (rank != 0) return;
+  MPI_Send(Words(1).data(), 1, MPI_UINT64_T, rank_count - 1, 43, MPI_COMM_WORLD);
   MPI_Send(Words(1).data(), 1, MPI_UINT64_T, rank_count - 1, 41, MPI_COMM_WORLD);
   MPI_Send(Words(500'000).data(), 500'000, MPI_UINT64_T, rank_count - 1, 42, MPI_COMM_WORLD);
 }

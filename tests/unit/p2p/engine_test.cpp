@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "p2p/send_buffer.h"
+#include "transport/port.h"
 #include "unit/p2p/local_node.h"
 
 namespace libra {
@@ -69,6 +70,23 @@ TEST(DirectSend, IsReadWithoutTheSender) {
   EXPECT_TRUE(receive->is_complete() && received == payload);
 }
 
+TEST(DirectSend, CompletesWithoutCallsAfterTheReceiveHasCompleted) {
+  LocalNode node(2, true);
+  Bytes payload(200'000);
+  Bytes received(payload.size());
+  Bytes filler(8);
+  const auto send = node.get_engine(1).start_send(view_buffer(payload), {0, 0, 0}, SendMode::kOverlapped);
+  for (std::uint32_t index = 0; index < 3 * kRingSlotCount; ++index) {
+    node.get_engine(0).start_send(view_buffer(filler), {0, 1, 1}, SendMode::kOverlapped);
+  }
+  const auto receive = node.get_engine(0).start_receive(view_buffer(received), {0, 1, 0});
+  for (int round = 0; round < 100; ++round) {
+    if (!receive->is_complete()) node.get_engine(0).poll();
+    node.get_engine(1).poll();
+  }
+  EXPECT_TRUE(receive->is_complete() && send->is_complete());
+}
+
 TEST(DirectSend, FallsBackToStreamingIfTheProcessIsAnother) {
   LocalNode node(2, true);
   ++node.get_segment().get_rank_status(1).identity.token;
@@ -101,6 +119,20 @@ TEST(Doorbell, WakesOnlyForTheLastAwaitedEagerMessage) {
   EXPECT_EQ(doorbell.is_sleeping, 1);
   node.get_engine(1).start_send(view_buffer(payload), {0, 0, 0}, SendMode::kStandard);
   EXPECT_EQ(doorbell.is_sleeping, 0);
+}
+
+TEST(Doorbell, WakesForAPacketThatHidesALaterOne) {
+  LocalNode node(3, true);
+  Port receiver(node.get_segment(), 0);
+  Port first_sender(node.get_segment(), 1);
+  Port second_sender(node.get_segment(), 2);
+  const PacketHeader header{.kind = PacketKind::kEager, .is_last_range = true};
+  first_sender.try_send(0, header, 8, [&](MutableByteView) {
+    second_sender.try_send(0, header, 0, [](MutableByteView) {});
+    receiver.announce_sleep(2);
+    EXPECT_FALSE(receiver.poll([](Packet&) {}));
+  });
+  EXPECT_EQ(node.get_segment().get_doorbell(0).is_sleeping, 0);
 }
 
 TEST(Failure, LeavesTheBufferOfAPendingReceiveUntouched) {
