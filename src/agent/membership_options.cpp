@@ -3,6 +3,9 @@
 #include <random>
 
 #include "base/checksum.h"
+#include "storage/failure.h"
+#include "storage/layout.h"
+#include "storage/posix_disk.h"
 
 namespace libra {
 namespace {
@@ -12,6 +15,35 @@ std::uint64_t compute_parameter_digest(const JobDescription& job) {
   const Bytes bytes = encode(std::tuple(job.placement, job.spare_count, job.checkpoint_directory.empty(),
                                         job.max_restarts, job.failure_timeout_s, job.is_strict_send));
   return compute_checksum(bytes);
+}
+
+// Of equal versions the one in the directory of `slot` counts.
+void add_stored_checkpoints(const JobDescription& job, int node_index, int slot, StoredCheckpoints& checkpoints) {
+  storage::PosixDisk disk;
+  const std::string directory = job.get_node_directory(node_index);
+  for (const std::string& series_name : disk.list_directory(directory)) {
+    const std::optional<storage::SeriesId> series = storage::parse_series_name(series_name);
+    if (!series) continue;
+    for (const std::string& name : disk.list_directory(storage::join_path(directory, series_name))) {
+      const std::optional<storage::Version> version = storage::parse_checkpoint_name(name);
+      if (!version) continue;
+      StoredCheckpoint& newest = checkpoints[*series];
+      if (*version > newest.version || (*version == newest.version && node_index == slot))
+        newest = {*version, node_index};
+    }
+  }
+}
+
+// Storage reports an unreadable directory once the job starts.
+StoredCheckpoints list_stored_checkpoints(const JobDescription& job, int slot) {
+  StoredCheckpoints checkpoints;
+  storage::capture_failure([&] {
+    for (const std::string& name : storage::PosixDisk().list_directory(job.checkpoint_directory)) {
+      if (const auto node_index = storage::parse_node_name(name))
+        add_stored_checkpoints(job, *node_index, slot, checkpoints);
+    }
+  });
+  return checkpoints;
 }
 
 }  // namespace
@@ -33,6 +65,9 @@ JobOptions create_membership_options(const JobDescription& job, const AgentOptio
                      .random_seed = std::uniform_int_distribution<std::uint64_t>()(entropy)};
   for (const Address& address : agent.rendezvous_addresses) {
     options.rendezvous_addresses.push_back(format_address(address));
+  }
+  if (job.start_mode == StartMode::kResume && job.spare_count > 0) {
+    options.stored_checkpoints = list_stored_checkpoints(job, agent.slot);
   }
   return options;
 }

@@ -15,7 +15,7 @@ bool ApplicantTable::record_request(const Member& member, const JoinRequest& req
     return false;
   }
   const bool is_new = holder == nullptr || holder->member != member;
-  applicants_[member.slot] = {member, request.voter, context_.get_time()};
+  applicants_[member.slot] = {member, request.voter, request.stored_checkpoints, context_.get_time()};
   return is_new;
 }
 

@@ -8,6 +8,7 @@ namespace libra::membership {
 struct Applicant {
   Member member;
   VoterId voter;
+  StoredCheckpoints stored_checkpoints;
   TimePoint request_time;
   bool is_contested = false;  // another process claimed the slot after this one's last request
 };

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -12,6 +13,16 @@
 #include "profile/job_profile.h"
 
 namespace libra {
+
+// The newest checkpoint directory of one series that a host can see.
+struct StoredCheckpoint {
+  std::uint64_t version = 0;
+  int node_index = 0;  // of the node directory that holds it
+
+  LIBRA_FIELDS(version, node_index)
+};
+
+using StoredCheckpoints = std::map<std::uint64_t, StoredCheckpoint>;  // by series id
 
 struct JobOptions {
   Placement placement;  // has the node count K
@@ -31,6 +42,7 @@ struct JobOptions {
   Duration restart_timeout = std::chrono::seconds(120);
   std::string resume_command;     // printed when a job gives up restarting; may be empty
   std::uint64_t random_seed = 0;  // from the system's entropy: it must differ between any two processes
+  std::optional<StoredCheckpoints> stored_checkpoints;  // set if the job is resumed and has spares
 };
 
 // One agent process.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "membership/first_placement.h"
 #include "membership/report.h"
 
 namespace libra::membership {
@@ -15,7 +16,10 @@ constexpr std::size_t kMaxReferralCount = 8;
 }  // namespace
 
 Joiner::Joiner(Context& context, ApplicantTable& applicants, const VoterId& voter)
-    : context_(context), applicants_(applicants), request_{voter}, timeout_start_(context.get_time()) {}
+    : context_(context),
+      applicants_(applicants),
+      request_{voter, context.options.stored_checkpoints.value_or(StoredCheckpoints())},
+      timeout_start_(context.get_time()) {}
 
 void Joiner::start(const std::vector<std::string>& referrals) {
   has_seen_job_ = context_.get_header().job_id != 0;
@@ -93,17 +97,29 @@ void Joiner::send_reply(const Member& recipient) {
 void Joiner::create_job_if_complete() {
   const JobOptions& options = context_.options;
   if (options.slot != 0 || context_.get_header().job_id != 0 || !list_missing_nodes().empty()) return;
-  View view{.roster = {.job_id = context_.draw_id(), .epoch = 1, .attempt_id = context_.draw_id()}};
-  view.roster.nodes.push_back(context_.get_self());
+  std::vector<Candidate> candidates{{context_.get_self(), request_.stored_checkpoints}};
   for (const auto& [slot, applicant] : applicants_.get_applicants()) {
     if (applicant.is_contested) return;
-    (slot < options.placement.get_node_count() ? view.roster.nodes : view.spares).push_back(applicant.member);
+    candidates.push_back({applicant.member, applicant.stored_checkpoints});
   }
+  const int node_count = options.placement.get_node_count();
   if (!spare_wait_start_) spare_wait_start_ = context_.get_time();
-  const bool awaits_spares = std::ssize(view.spares) < options.spare_count &&
-                             context_.get_elapsed(*spare_wait_start_) < kSpareWait &&
-                             context_.get_elapsed(timeout_start_) + 2 * context_.get_tick() < options.join_timeout;
-  if (!awaits_spares) context_.send(context_.get_self(), std::move(view));
+  if (std::ssize(candidates) < node_count + options.spare_count && should_wait_for_spares()) return;
+  View view = place_candidates(std::move(candidates), node_count);
+  view.roster.job_id = context_.draw_id();
+  view.roster.epoch = 1;
+  view.roster.attempt_id = context_.draw_id();
+  // A view spreads over a tree whose root is node 0.
+  if (view.get_member(0) != context_.get_self()) context_.send(view.get_member(0), view);
+  context_.send(context_.get_self(), std::move(view));
+}
+
+// The spares of a resumed job may hold its last checkpoint.
+bool Joiner::should_wait_for_spares() const {
+  const JobOptions& options = context_.options;
+  const Duration wait_limit = options.stored_checkpoints ? options.join_timeout / 2 : kSpareWait;
+  return context_.get_elapsed(*spare_wait_start_) < wait_limit &&
+         context_.get_elapsed(timeout_start_) + 2 * context_.get_tick() < options.join_timeout;
 }
 
 std::vector<int> Joiner::list_missing_nodes() const {

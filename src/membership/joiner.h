@@ -26,6 +26,7 @@ class Joiner {
   void send_requests();
   void send_reply(const Member& recipient);
   void create_job_if_complete();
+  bool should_wait_for_spares() const;
   std::vector<int> list_missing_nodes() const;
 
   Context& context_;

@@ -54,8 +54,9 @@ struct VoterId {
 // Asks for admission. Repeated until a view includes the sender.
 struct JoinRequest {
   VoterId voter;  // from the sender's vote record
+  StoredCheckpoints stored_checkpoints;
 
-  LIBRA_FIELDS(voter)
+  LIBRA_FIELDS(voter, stored_checkpoints)
 };
 
 // Answers a JoinRequest, or invites a process that may listen at a rendezvous address.

@@ -14,7 +14,7 @@ from pathlib import Path
 import pytest
 
 from support.checkpoint_client import corrupt_file
-from support.join_mode import create_join_options
+from support.join_mode import create_join_options, reserve_port
 from support.namespaces import NamespaceNetwork, find_namespace_obstacle, get_host_address
 from support.paths import get_tool_path
 from support.waiting import wait_until
@@ -199,6 +199,40 @@ def test_a_spare_refuses_to_start_afresh_after_the_only_disk_is_lost(client):
     result = job.wait(timeout_s=60)
     assert result.exit_status != 0 and "ranks 0-4 are missing" in result.stderr
     assert result.stdout.count("restore none") == client.rank_count
+
+
+@pytest.mark.parametrize(("node_count", "spare_delay_s"), [(1, 0), (1, 6), (3, 0)])
+def test_resume_finds_the_checkpoint_on_the_disks_of_spares(client, runner, key_file, node_count, spare_delay_s):
+    """The disks are as if spares had replaced adjacent nodes, whose hosts keep an older checkpoint."""
+    spare_count = min(node_count, 2)
+    hosts = range(node_count + spare_count)
+
+    def start_host(host, port, script, *options):
+        return runner.start_mpiexec(
+            *create_join_options(node_count, host, f"127.0.0.1:{port}", key_file),
+            *("-ppn", 1, "--spare-nodes", spare_count, "--checkpoint-dir", client.directory / f"host-{host}"),
+            *options,
+            *client.create_program_arguments(script),
+        )
+
+    def run_hosts(script, *options, delay_s=0):
+        with reserve_port() as reservation:
+            port = reservation.getsockname()[1]
+            jobs = [start_host(host, port, script, *options) for host in hosts[:node_count]]
+            time.sleep(delay_s)
+            jobs += [start_host(host, port, script, *options) for host in hosts[node_count:]]
+            results = [job.wait() for job in jobs]
+        assert all(result.exit_status == 0 for result in results), results
+        return "".join(result.stdout for result in results)
+
+    run_hosts("restore save=1")
+    shutil.copytree(client.directory, client.directory.with_name("old"))
+    run_hosts("restore save=2", "--resume")
+    for host in range(spare_count):
+        name = f"host-{host}/node-{host}"
+        (client.directory / name).rename(client.directory / f"host-{node_count + host}/node-{host}")
+        (client.directory.with_name("old") / name).rename(client.directory / name)
+    assert run_hosts("restore", "--resume", delay_s=spare_delay_s).count("restore 2 intact") == node_count
 
 
 def test_a_cut_of_a_link_that_only_storage_uses_is_a_failure(client, runner, key_file):
