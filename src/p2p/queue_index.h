@@ -22,6 +22,10 @@ struct MatchKey {
   int tag;
 
   bool operator==(const MatchKey& other) const = default;
+  bool accepts(const MatchKey& message) const {
+    return (source == message.source || source == kAnySource) && (tag == message.tag || tag == kAnyTag) &&
+           context == message.context;
+  }
   int get_wildcard_class() const {
     return (source == kAnySource ? kSourceWildcard : 0) | (tag == kAnyTag ? kTagWildcard : 0);
   }

@@ -18,6 +18,15 @@ bool is_within_capacity(RingPosition end, RingPosition consumed) {
          end.byte_count - consumed.byte_count <= kRingDataSize;
 }
 
+// The receiver polls the next slot, but the one after it can become the sender's ahead of time.
+void prefetch_for_write(const RingSlot* slot) {
+#if defined(__x86_64__)
+  asm volatile("prefetchw %0" ::"m"(*slot));  // The builtin emits it only with -mprfchw.
+#else
+  __builtin_prefetch(slot, 1);
+#endif
+}
+
 // Takes the lowest free block, which keeps the working set small.
 int allocate_block(Mailbox& mailbox) {
   std::uint64_t used_blocks = 0;
@@ -74,6 +83,7 @@ Port::Reservation Port::reserve_slot(Writer& writer, std::size_t payload_size, i
       if (!is_within_capacity(end, writer.consumed)) return {};
     }
     writer.reserved = end;
+    prefetch_for_write(&ring.slots[(end.slot_count + 1) % kRingSlotCount]);
   } else if (const auto shared_end = reserve_in_shared_ring(ring, payload_size)) {
     end = *shared_end;
     ++writer.shared_packet_count;
