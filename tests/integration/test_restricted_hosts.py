@@ -45,5 +45,7 @@ def test_address_space_limit_below_the_shared_memory_is_a_message(runner):
 
 @pytest.mark.parametrize("node_count", [1, 2])
 def test_fork_and_system_leave_messages_intact(runner, node_count):
-    result = runner.run_mpiexec("-n", 2, "--virtual-nodes", node_count, get_program_path("child_processes"), "exit 3")
+    arguments = ["-n", 2, "--virtual-nodes", node_count, get_program_path("child_processes"), "exit 3"]
+    # LeakSanitizer cannot scan the forked child of a process with threads, and prints a warning.
+    result = runner.run_mpiexec(*arguments, environment={"LSAN_OPTIONS": "detect_leaks=0"})
     assert (result.exit_status, sorted(result.stdout.splitlines()), result.stderr) == (0, ["done 0", "done 1"], "")
