@@ -1,23 +1,19 @@
 #include "agent/vote_file.h"
 
-#include <algorithm>
-
 #include "base/error.h"
 #include "storage/posix_disk.h"
+#include "storage/record_frame.h"
 
 namespace libra {
 namespace {
 
-constexpr std::uint64_t kMaxRecordSize = 16 * kMiB;
+constexpr storage::Magic kMagic{'L', 'I', 'B', 'R', 'A', 'V', 'O', 'T'};
 
 }  // namespace
 
 Bytes VoteFile::read_record() const {
   try {
-    const auto file = storage::PosixDisk().open_file(path_);
-    Bytes record(std::min(file->get_byte_count(), kMaxRecordSize));
-    file->read_bytes(0, record);
-    return record;
+    return storage::read_frame_body(*storage::PosixDisk().open_file(path_), kMagic);
   } catch (const Error&) {
     return {};
   }
@@ -38,7 +34,7 @@ void VoteFile::replace_file(const Bytes& record) const {
   storage::PosixDisk disk;
   const std::string temporary_path = path_ + ".new";
   disk.create_directory(directory_);
-  disk.create_file(temporary_path)->append_bytes(record);
+  disk.create_file(temporary_path)->append_bytes(storage::frame_body(kMagic, record));
   disk.sync_path(temporary_path);
   disk.rename_file(temporary_path, path_);
   disk.sync_path(directory_);

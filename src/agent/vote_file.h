@@ -15,7 +15,7 @@ class VoteFile {
   VoteFile(EventLoop& loop, const std::string& node_directory)
       : loop_(loop), directory_(node_directory), path_(node_directory + "/vote") {}
 
-  // Returns an empty record if the file is missing or unreadable.
+  // Returns an empty record if the file is missing, unreadable or damaged.
   Bytes read_record() const;
   // Replaces the record or, on an error, removes it. Then runs `on_done` on the loop.
   void write_record(Bytes record, std::function<void()> on_done);

@@ -9,6 +9,7 @@ namespace libra {
 bool SaveRequest::advance() {
   if (!barrier_->is_complete()) return false;
   if (const std::optional<Error>& error = barrier_->get_completion().error) {
+    engine_.throw_if_failed();  // A failure of the job keeps its own text.
     call_->cancel();
     complete_with_verdict({storage::Failure{error->get_class(), error->what()}});
   } else if (call_->is_complete()) {

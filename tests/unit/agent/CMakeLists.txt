@@ -1,0 +1,1 @@
+libra_add_test(agent_test libra_agent)
