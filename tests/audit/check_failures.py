@@ -12,7 +12,7 @@ LATER_CALL_COUNT = 4
 
 def check_failures(evidence: Evidence, report: Report) -> None:
     for attempt in evidence.attempts:
-        causes = [fault for fault in list_active_faults(evidence, attempt) if fault.is_failure(attempt)]
+        causes = [fault for fault in evidence.list_active_faults(attempt) if fault.is_failure(attempt)]
         is_restarted = any(other.key > attempt.key and other.key[0] == attempt.key[0] for other in evidence.attempts)
         if is_restarted and not causes:
             report.add_violation("P4", f"{attempt.key} was restarted without a failure")
@@ -24,13 +24,6 @@ def check_failures(evidence: Evidence, report: Report) -> None:
                 report.counts["errors"] += 1
                 check_error(evidence, attempt, causes, rank, error, report)
             check_report_time(evidence, attempt, rank, report)
-
-
-def list_active_faults(evidence: Evidence, attempt: Attempt) -> list[Fault]:
-    """Includes a pause or cut that began before `attempt` and was undone during it."""
-    start_time = attempt.get_start_time()
-    earlier = [fault for fault in evidence.faults if fault.time < start_time < fault.time + (fault.duration_s or 0)]
-    return earlier + evidence.list_faults_in(attempt)
 
 
 def check_error(

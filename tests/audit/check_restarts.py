@@ -44,7 +44,7 @@ def check_saves(evidence: Evidence, attempt: Attempt, report: Report) -> None:
     for step in sorted(confirmed_steps - list_complete_saves(evidence, attempt)):
         report.add_violation("P6", f"step {step} of {attempt.key} was confirmed, but a rank failed or never saved it")
     failures = attempt.list_records("save_failed")
-    if failures and not any(fault.kind == "full_disk" for fault in evidence.list_faults_in(attempt)):
+    if failures and not any(fault.kind == "full_disk" for fault in evidence.list_active_faults(attempt)):
         report.add_violation("P6", f"a save of {attempt.key} failed without a full disk: step {failures[0].text}")
 
 

@@ -42,7 +42,6 @@ class Cluster:
         self.workload_options += ["--field-bytes", generator.choice([100_000, 1_000_000, 4_000_000])]
         self.workload_options += ["--log-directory", directory / "logs", "--stop-file", directory / "stop"]
         self.hosts = list(range(self.node_count + self.spare_count))
-        self.node_indices = list(self.hosts)
         self.run_index = 0
         self.logs = LogDirectory(directory / "logs")
         self.key_file = create_key_file(directory)
@@ -58,7 +57,7 @@ class Cluster:
                 *self.network.create_prefix(self.network.host_pids[host]),
                 self.disks.get_nsenter_option(),
                 get_tool_path("mpiexec"),
-                *create_join_options(self.node_count, self.node_indices[host], rendezvous, self.key_file),
+                *create_join_options(self.node_count, host, rendezvous, self.key_file),
                 *("-n", self.rank_count, "--spare-nodes", self.spare_count),
                 *("--checkpoint-dir", self.disks.get_checkpoint_directory(host)),
                 *(["--resume"] if self.run_index else []),
@@ -67,9 +66,6 @@ class Cluster:
             self.started_jobs.append((host, self.jobs[host]))
 
     def resume_job(self) -> None:
-        """Gives each host the node index that it had last."""
-        hosts = self.list_active_hosts() + self.list_spare_hosts()
-        self.node_indices = [hosts.index(host) for host in self.hosts]
         self.run_index += 1
         self.start_hosts(self.hosts)
 

@@ -62,7 +62,9 @@ SCENARIOS: dict[str, Callable[[Injector], None]] = {
     "lose_spare": storage.lose_spare,
     "lose_all_hosts": storage.lose_all_hosts,
     "lose_disks_in_turn": storage.lose_disks_in_turn,
-    "fill_disk": storage.fill_disk,
+    "fill_disk": partial(storage.fill_disk, next_event="none"),
+    "fill_disk_then_crash": partial(storage.fill_disk, next_event="crash"),
+    "fill_disk_then_lose_power": partial(storage.fill_disk, next_event="power_loss"),
     "lose_checkpoint": storage.lose_checkpoint,
 }
 

@@ -36,11 +36,15 @@ def admit_spare(injector: Injector) -> None:
         start_next_attempt(injector)
 
 
+def kill_rank_now(injector: Injector, rank: Rank) -> None:
+    injector.inject_signal(injector.create_fault("crash", ranks=[rank.index]), [rank.pid], signal.SIGKILL)
+
+
 def crash_rank_twice(injector: Injector) -> None:
     """The second crash comes during the restore, or just after it."""
     for kind in ("block", "step"):
         rank = injector.choose_rank()
-        injector.inject_signal(injector.create_fault("crash", ranks=[rank.index]), [rank.pid], signal.SIGKILL)
+        kill_rank_now(injector, rank)
         injector.cluster.wait_for_restart(rank.key, kind)
 
 

@@ -30,6 +30,12 @@ class Evidence:
         faults = [fault for fault in self.faults if fault.time >= start_time]
         return [fault for fault in faults if not end_times or fault.time < end_times[0]]
 
+    def list_active_faults(self, attempt: Attempt) -> list[Fault]:
+        """Includes a fault that began before `attempt` and was undone during it."""
+        start_time = attempt.get_start_time()
+        earlier = [fault for fault in self.faults if fault.time < start_time < fault.time + (fault.duration_s or 0)]
+        return earlier + self.list_faults_in(attempt)
+
 
 @dataclass
 class Report:

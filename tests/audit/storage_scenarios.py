@@ -8,7 +8,7 @@ from audit.cluster import format_hosts
 from audit.disks import DAMAGE_KINDS, corrupt_file
 from audit.faults import SILENCE_REPORT_LIMIT_S, Fault
 from audit.injector import Duration, Injector
-from audit.process_scenarios import admit_spare, start_next_attempt
+from audit.process_scenarios import admit_spare, kill_rank_now, start_next_attempt
 from audit.records import Attempt
 
 SPARE_RECOVERY_LIMIT_S = 30
@@ -72,7 +72,7 @@ def lose_host_in_recovery(injector: Injector) -> None:
     )
     damage = injector.choose_detail("intact", "empty", "corrupt")
     pids, fault = cluster.list_pids(hosts), injector.create_fault("power_loss", hosts)
-    injector.inject_signal(injector.create_fault("crash", ranks=[rank.index]), [rank.pid], signal.SIGKILL)
+    kill_rank_now(injector, rank)
     time.sleep(injector.generator.uniform(0, 0.4) ** 2)
     injector.inject_signal(fault, pids, signal.SIGSTOP)
     cluster.network.isolate_hosts(hosts)
@@ -90,7 +90,7 @@ def corrupt_live_disk(injector: Injector) -> None:
     time.sleep(1)
     for path in sorted(cluster.disks.list_paths(host, "checkpoint-*/*")):
         corrupt_file(path, injector.generator)
-    injector.inject_signal(injector.create_fault("crash", ranks=[rank.index]), [rank.pid], signal.SIGKILL)
+    kill_rank_now(injector, rank)
     cluster.wait_for_restart(rank.key)
 
 
@@ -138,22 +138,27 @@ def lose_disks_in_turn(injector: Injector) -> None:
         resume_job(injector, kind)
 
 
-def fill_disk(injector: Injector) -> None:
-    """After a failed save, the job either saves again or loses power and resumes from the previous save."""
+def fill_disk(injector: Injector, next_event: str) -> None:
+    """After two failed saves comes `next_event`: a crash or a power loss on the full disk, or none."""
     cluster, (host,) = injector.cluster, injector.choose_hosts()
-    is_resumed = injector.choose_detail("continue", "resume") == "resume"
     failure_count = len(cluster.read_attempt().list_records("save_failed"))
 
     def has_failed_save(attempt: Attempt) -> bool:
         cluster.disks.fill_disk(host)
         return len(attempt.list_records("save_failed")) >= failure_count + 2 * cluster.rank_count
 
-    with injector.record_injection(injector.create_fault("full_disk", [host])):
+    fault = injector.create_fault("full_disk", [host])
+    with injector.record_injection(fault):
         cluster.wait_for_attempt(has_failed_save, f"a failed save on host{host}")
-    if is_resumed:
+    if next_event == "crash":
+        rank = injector.choose_rank()
+        kill_rank_now(injector, rank)
+        cluster.wait_for_restart(rank.key)
+    if next_event == "power_loss":
         cut_all_power(injector, host, waits_for_save=False)
     cluster.disks.free_disk(host)
-    if is_resumed:
+    fault.duration_s = time.time() - fault.time
+    if next_event == "power_loss":
         resume_job(injector)
 
 
