@@ -13,7 +13,9 @@ merely waits for rank 0's I/O. So the first survey has no counts. Only if the gr
 for its sums over the candidate set (the four-counter method).
 
 **Edges that a plain wait-for graph gets wrong.** Each has a test.
-- A blocked rank still advances its nonblocking collectives. Each rank therefore has two nodes, its program and its library.
+- A blocked rank still advances its nonblocking collectives. Each rank therefore has a node for its program and one for each
+  collective call. With one node for the whole library, a pending save or an `MPI_Ibarrier` that waited for a running rank hid
+  every deadlock through another collective.
 - A send that does not fit into the send buffer can complete once a third rank receives a staged message. Its edge is an OR over
   the destination and those ranks.
 - A collective that waits for a window of its transfers continues before all are complete, so it reports only the awaited ones.

@@ -1,6 +1,7 @@
 #include "deadlock/wait_graph.h"
 
 #include <algorithm>
+#include <optional>
 #include <tuple>
 #include <utility>
 
@@ -37,13 +38,13 @@ class ThresholdGraph {
   std::vector<Node> nodes_;
 };
 
-// Node r is the program of rank r. Node rank_count + r is its library, which can also act through a collective
-// operation that continues in the background.
+// Node r is the program of rank r. A rank also has a node for each collective call, which the program can start and
+// which can continue in the background.
 class WaitGraph {
  public:
   WaitGraph(std::span<const WaitReport> reports, int rank_count, const std::set<int>& stopped_ranks,
             WaitCriterion criterion)
-      : rank_count_(rank_count), stopped_ranks_(stopped_ranks), is_certain_(criterion == WaitCriterion::kCertain) {
+      : stopped_ranks_(stopped_ranks), is_certain_(criterion == WaitCriterion::kCertain) {
     std::vector<std::size_t> thresholds(rank_count, 0);
     for (const WaitReport& report : reports) {
       if (report.call_clauses.empty() || (is_certain_ && !report.is_conclusive)) continue;
@@ -52,7 +53,9 @@ class WaitGraph {
     }
     for (const int rank : stopped_ranks) thresholds[rank] = 1;
     for (const std::size_t threshold : thresholds) graph_.add_node(threshold);
-    for (int rank = 0; rank < rank_count; ++rank) graph_.add_input(graph_.add_node(1), rank);
+    for (const WaitReport* report : reports_) {
+      if (std::ranges::any_of(report->task_clauses, &WaitClause::empty)) ranks_with_ready_task_.insert(report->rank);
+    }
     for (const WaitReport* report : reports_) add_report(*report);
     graph_.propagate_releases();
   }
@@ -73,13 +76,30 @@ class WaitGraph {
     int node;
   };
 
-  int get_source_node(int rank, bool is_library) const { return is_library ? rank_count_ + rank : rank; }
+  // Empty for a message of the program.
+  using CallKey = std::optional<std::pair<std::uint64_t, int>>;
+
+  static CallKey get_call_key(const WaitEdge& edge) {
+    return edge.is_library ? CallKey({edge.context, edge.tag}) : std::nullopt;
+  }
+
+  // Returns the node through which `rank` can complete `edge`.
+  int get_source_node(int rank, const WaitEdge& edge) {
+    if (!edge.is_library) return rank;
+    const auto [entry, is_new] = call_nodes_.try_emplace({rank, get_call_key(edge)});
+    if (is_new) {
+      entry->second = graph_.add_node(ranks_with_ready_task_.contains(rank) ? 0 : 1);
+      graph_.add_input(entry->second, rank);
+    }
+    return entry->second;
+  }
 
   void add_report(const WaitReport& report) {
     for (const WaitClause& clause : report.call_clauses)
       graph_.add_input(report.rank, add_clause(report, clause, true));
     for (const WaitClause& clause : report.task_clauses) {
-      graph_.add_input(get_source_node(report.rank, true), add_clause(report, clause, false));
+      if (clause.empty()) continue;
+      graph_.add_input(get_source_node(report.rank, clause[0]), add_clause(report, clause, false));
     }
   }
 
@@ -96,7 +116,7 @@ class WaitGraph {
   int add_edge(int rank, const WaitEdge& edge) {
     if (edge.is_matched) return graph_.add_node(stopped_ranks_.contains(edge.peer) ? 1 : 0);
     const int node = graph_.add_node(1);
-    if (edge.peer >= 0) graph_.add_input(node, get_source_node(edge.peer, edge.is_library));
+    if (edge.peer >= 0) graph_.add_input(node, get_source_node(edge.peer, edge));
     if (edge.peer < 0 || (is_certain_ && !edge.alternatives.empty())) graph_.add_input(node, add_group(rank, edge));
     return node;
   }
@@ -112,11 +132,10 @@ class WaitGraph {
         threshold += range.count - (contains_rank ? 1 : 0);
       }
     }
-    const auto [entry, is_new] = group_nodes_.try_emplace({edge.alternatives, edge.is_library, threshold});
+    const auto [entry, is_new] = group_nodes_.try_emplace({edge.alternatives, get_call_key(edge), threshold});
     if (!is_new) return entry->second;
     const int node = entry->second = graph_.add_node(threshold);
-    visit_ranks(edge.alternatives,
-                [&](int member) { graph_.add_input(node, get_source_node(member, edge.is_library)); });
+    visit_ranks(edge.alternatives, [&](int member) { graph_.add_input(node, get_source_node(member, edge)); });
     return node;
   }
 
@@ -130,12 +149,13 @@ class WaitGraph {
     return rank;
   }
 
-  const int rank_count_;
   const std::set<int>& stopped_ranks_;
   const bool is_certain_;
   std::vector<const WaitReport*> reports_;
   ThresholdGraph graph_;
-  std::map<std::tuple<std::vector<RankRange>, bool, std::size_t>, int> group_nodes_;
+  std::set<int> ranks_with_ready_task_;  // An empty clause names no call, so it releases all.
+  std::map<std::pair<int, CallKey>, int> call_nodes_;
+  std::map<std::tuple<std::vector<RankRange>, CallKey, std::size_t>, int> group_nodes_;
   std::vector<CallEdge> call_edges_;
 };
 

@@ -35,12 +35,13 @@ struct WaitEdge {
   bool exceeds_buffering = false;  // a standard send that the send buffer or the receiver's credit cannot take
   int peer = 0;                    // negative for MPI_ANY_SOURCE
   int tag = 0;                     // negative for MPI_ANY_TAG
+  std::uint64_t context = 0;       // with the tag, it identifies a collective call
   std::int64_t byte_count = 0;
   std::string communicator_name;
   // Other ranks of which any one can complete it: the candidates of a wildcard, or those that can free the send buffer.
   std::vector<RankRange> alternatives;
 
-  LIBRA_FIELDS(is_send, is_library, is_matched, exceeds_buffering, peer, tag, byte_count, communicator_name,
+  LIBRA_FIELDS(is_send, is_library, is_matched, exceeds_buffering, peer, tag, context, byte_count, communicator_name,
                alternatives)
 };
 
@@ -88,7 +89,7 @@ struct WaitReport {
   std::string call;                      // empty if the rank did not answer
   bool is_conclusive = true;             // false in a Test loop, or if other threads may communicate
   std::vector<WaitClause> call_clauses;  // the call returns once any one completes
-  std::vector<WaitClause> task_clauses;  // each lets a collective operation of the rank continue
+  std::vector<WaitClause> task_clauses;  // each lets the collective call of its edges continue
   PacketCounts packet_counts;
 
   LIBRA_FIELDS(rank, activity_count, duration_ms, call, is_conclusive, call_clauses, task_clauses, packet_counts)

@@ -16,7 +16,9 @@ using Operations = std::vector<PendingOperation>;
 
 // Operations with equal keys are the same edge of the graph.
 auto create_edge_key(const PendingOperation& operation) {
-  return std::tuple(operation.envelope.context, operation.envelope.peer, operation.is_send, operation.is_matched,
+  const Envelope& envelope = operation.envelope;
+  const int call_tag = is_library_context(envelope.context) ? envelope.tag : 0;
+  return std::tuple(envelope.context, call_tag, envelope.peer, operation.is_send, operation.is_matched,
                     operation.buffering);
 }
 
@@ -38,6 +40,7 @@ WaitEdge create_edge(const Engine& engine, const PendingOperation& operation) {
                 .exceeds_buffering = operation.buffering != Buffering::kNotAllowed,
                 .peer = envelope.peer,
                 .tag = envelope.tag,
+                .context = envelope.context,
                 .byte_count = operation.byte_count,
                 .communicator_name = describe_context(engine, envelope.context)};
   if (envelope.peer == kAnySource) edge.alternatives = list_wildcard_candidates(engine, envelope.context);

@@ -87,6 +87,10 @@ def test_strict_send_exposes_dependence_on_buffering(runner):
     check_deadlock(start_scenario(runner, "send_first", 2, 1, "--strict-send").wait(), [0, 1], PAIR_CYCLE)
 
 
+def test_a_collective_that_waits_for_a_running_rank_hides_no_deadlock(runner):
+    check_deadlock(start_scenario(runner, "unrelated_collective", 3, 2).wait(), [0, 1], PAIR_CYCLE)
+
+
 def test_program_without_mpiexec_detects_its_own_deadlock(runner):
     result = runner.run_command(get_program_path("deadlock_scenarios"), "ring")
     check_deadlock(result, [0], "deadlock: rank 0 -> rank 0")

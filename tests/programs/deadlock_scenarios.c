@@ -54,6 +54,16 @@ static int run_wildcard(void) { return receive_from(rank == 0 ? MPI_ANY_SOURCE :
 static int run_probe(void) { return MPI_Probe(1 - rank, kTag, MPI_COMM_WORLD, MPI_STATUS_IGNORE); }
 static int run_finalize(void) { return rank == 0 ? MPI_SUCCESS : receive_from(0); }
 
+// Ranks 0 and 1 deadlock through a broadcast, while a barrier of theirs waits for rank 2, which computes for 12 s.
+static int run_unrelated_collective(void) {
+  MPI_Comm pair = MPI_COMM_NULL;
+  MPI_Comm_split(MPI_COMM_WORLD, rank < 2, 0, &pair);
+  if (rank == 2) return (int)sleep(12);
+  MPI_Request request = MPI_REQUEST_NULL;
+  MPI_Ibarrier(MPI_COMM_WORLD, &request);
+  return rank == 0 ? MPI_Bcast(&value, 1, MPI_INT, 1, pair) : receive_from(0);
+}
+
 static int wait_for_rank_1_or_2(void) {
   MPI_Request requests[2];
   start_receive(1, &requests[0]);
@@ -155,6 +165,7 @@ static int run_scenario(const char* name) {
                    SCENARIO(late_waitany),
                    SCENARIO(late_wildcard),
                    SCENARIO(background_collective),
+                   SCENARIO(unrelated_collective),
                    SCENARIO(full_send_buffer),
                    SCENARIO(test_loop),
                    SCENARIO(threads),
