@@ -16,7 +16,7 @@ struct RankRange {
   int stride = 1;
   int count = 1;
 
-  auto operator<=>(const RankRange& other) const = default;
+  auto operator<=>(const RankRange& other) const = default;  // NOLINT(modernize-use-nullptr)
   LIBRA_FIELDS(first, stride, count)
 };
 
