@@ -1,0 +1,62 @@
+# The audit
+
+## Problem
+
+Tests written with the implementation share its assumptions. The audit was written from the promises, `docs/` and the
+built commands, without reading `src/` or other tests. `docs/audit.md` describes it.
+
+## Decisions
+
+| Question | Choice | Why not the alternative |
+|---|---|---|
+| Where to compare | Ranks only log; a checker compares afterwards | A program that checks itself cannot see across attempts, and cannot be shown to reject a tampered record |
+| Fault-free result | A second run on one node, up to the same step | A fixed step count either ends before the faults or wastes minutes. Another placement also tests P2 |
+| Identity of state | The rank in the reordered grid | With world ranks the two runs would differ whenever `reorder` does |
+| Disks | One tmpfs per host | It fills without privilege. The cost: power loss keeps unsynced writes |
+| Corrupted frames | Not injected | The kernel refuses nftables payload edits in a user namespace, and has no netem |
+
+## Results
+
+All on real processes in network namespaces, on 12 cores of one machine whose load average was 50 to 170. No real machines.
+
+| Commit | Jobs | Faults | Selection | Violations by Libra |
+|---|---|---|---|---|
+| first version | 36 | 130 | random | none; one gap in the manual |
+| 9b0ae65 | 41 | 236 | random | 1 (seed 65), 2 (seed 72) |
+| 7db2c1a | 14 | 204 | borderline durations, faults during recovery | 1 (seed 108) |
+| 3eabdd9 | 56 | 276 | random; 12 jobs have 14 nodes | none |
+| 0f410b9 | 12 | 126 | resumes and full disks | 1 (seed 212) |
+| 7b285fe | 16 | 184 | corrupted disks and rank crashes, with the four seeds above | none |
+| 7b285fe | 40 | 253 | the default of `make audit`, which covers all 49 scenarios | none |
+
+That is 1,409 faults and 14.6 million checked messages, with no wrong value, lost checkpoint, false or late report, or
+leftover process. The times in the last campaign:
+
+| From the fault to | Median | Maximum | Limit |
+|---|---|---|---|
+| the report of a crash | 0.01 s | 0.07 s | 1 s |
+| the report of a pause, a power loss or a cut | 10.4 to 10.6 s | 11.0 s | 15 s |
+| the report of a two-node cut | 12.3 s | 12.6 s | 15 s |
+| the report of a deadlock | 3.0 s | 3.0 s | 10 s |
+| the first step after a rank crash, at up to 4 MB per rank | 0.15 s | 0.27 s | 5 s |
+| the first step after a lost node, with a spare | 10.7 s | 10.9 s | 30 s |
+
+## Violations
+
+Commit 249e149 fixes both. Each depended on timing or on the damaged byte, so the reruns are evidence, not a replay.
+
+1. One flipped bit in the peer addresses on a host's disk ended its agent with `cannot resolve host '192.168.77,1'`. The
+   host could neither rejoin nor resume, although P6 covers the loss of that whole disk.
+2. After a rank crash, `MPI_Test` on an `isave` request gave `the save of step 60 failed: rank 11 failed: ...`. The text
+   must start with the failed ranks. It occurred once.
+
+## Mistakes in the audit
+
+- It counted a replaced host that had returned as a spare towards the majority, as the manual then said. Libra counts it
+  from the next attempt on, and the manual now says so. The check is unchanged: the driver starts a new attempt before a
+  cut whose verdict depends on the spare.
+- It blamed a pause of about 10 s that nobody had reported for the errors of a later fault, and called them late (13 jobs
+  at 7db2c1a). Such a pause now counts only if an error follows within 15 s; a later error without another cause is a
+  false report. Those 13 records pass the corrected check.
+- The five reset scenarios at 9b0ae65 closed no socket, since the hosts' subnet had changed. The scenario now fails in
+  that case.
