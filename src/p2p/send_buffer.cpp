@@ -1,6 +1,8 @@
 #include "p2p/send_buffer.h"
 
 #include <algorithm>
+#include <cstdio>
+#include <utility>
 
 namespace libra {
 namespace {
@@ -18,7 +20,12 @@ bool SendBuffer::try_map_range() {
     mapping_ = MemoryMapping(segment_.get_memory_descriptor(), segment_.get_send_buffer_offset(local_index_),
                              kSendBufferRangeSize);
     return true;
-  } catch (const Error&) {
+  } catch (const Error& error) {
+    if (!std::exchange(has_reported_failure_, true)) {
+      std::fprintf(stderr,
+                   "libra: warning: rank %d has no send buffer, so its large sends wait for their receives: %s\n",
+                   segment_.get_first_rank() + local_index_, error.what());
+    }
     return false;
   }
 }

@@ -26,6 +26,7 @@ class SendBuffer {
   const NodeSegment& segment_;
   const int local_index_;
   MemoryMapping mapping_;
+  bool has_reported_failure_ = false;
   std::int64_t used_byte_count_ = 0;
   std::map<std::size_t, std::size_t> free_ranges_{{0, kSendBufferRangeSize}};  // begin to end; never adjacent
 };
