@@ -4,15 +4,28 @@
 #include <poll.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 
 #include <algorithm>
 #include <array>
 #include <cerrno>
+#include <climits>
 #include <filesystem>
 
 #include "base/error.h"
 
 namespace libra {
+namespace {
+
+std::vector<int> list_open_descriptors() {
+  std::vector<int> descriptors;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    descriptors.push_back(std::stoi(entry.path().filename()));
+  }
+  return descriptors;
+}
+
+}  // namespace
 
 Pipe create_pipe() {
   std::array<int, 2> ends{};
@@ -50,14 +63,23 @@ bool wait_until_readable(int descriptor, TimePoint deadline) {
   return true;
 }
 
-void close_private_descriptors(const std::vector<int>& kept_descriptors) {
-  std::vector<int> descriptors;
-  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
-    descriptors.push_back(std::stoi(entry.path().filename()));
+std::vector<int> list_inheritable_descriptors() {
+  std::vector<int> descriptors = list_open_descriptors();
+  std::erase_if(descriptors, [](int descriptor) { return ::fcntl(descriptor, F_GETFD) != 0; });
+  return descriptors;
+}
+
+void close_other_descriptors(std::set<int> kept_descriptors) {
+  kept_descriptors.insert(INT_MAX);
+  int first = 0;
+  for (const int kept : kept_descriptors) {
+    if (first < kept && ::syscall(SYS_close_range, first, kept - 1, 0) < 0) break;
+    if (kept == INT_MAX) return;
+    first = kept + 1;
   }
-  for (const int descriptor : descriptors) {
-    const bool is_kept = std::ranges::find(kept_descriptors, descriptor) != kept_descriptors.end();
-    if (!is_kept && ::fcntl(descriptor, F_GETFD) == FD_CLOEXEC) ::close(descriptor);
+  // Linux before 5.9 has no close_range.
+  for (const int descriptor : list_open_descriptors()) {
+    if (!kept_descriptors.contains(descriptor)) ::close(descriptor);
   }
 }
 

@@ -3,6 +3,7 @@
 #include <sys/resource.h>
 #include <sys/socket.h>
 
+#include <set>
 #include <string_view>
 #include <vector>
 
@@ -26,8 +27,11 @@ ucred get_peer_credentials(int unix_socket);
 // Returns false at `deadline`.
 bool wait_until_readable(int descriptor, TimePoint deadline);
 
-// In a forked child, closes the descriptors that an exec would close, except `kept_descriptors`.
-void close_private_descriptors(const std::vector<int>& kept_descriptors);
+// Returns the descriptors that an exec would keep open.
+std::vector<int> list_inheritable_descriptors();
+
+// In a forked child, closes every descriptor except `kept_descriptors`, with one system call per gap between them.
+void close_other_descriptors(std::set<int> kept_descriptors);
 
 // Opens /dev/null on each of descriptors 0, 1 and 2 that is closed, so that no other file receives those numbers.
 void ensure_standard_descriptors();
