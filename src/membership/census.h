@@ -16,6 +16,7 @@ class Census {
     const bool had_result = entry.status && entry.status->result;
     const bool is_news = !entry.status || (status.result && !had_result);
     if (had_result) status.result = std::move(entry.status->result);  // a reordered status must not withdraw it
+    if (!entry.status && get_age() >= get_reply_window()) late_reply_time_ = context_.get_time();
     entry = {context_.get_time(), std::move(status)};
     return is_news;
   }
@@ -30,6 +31,11 @@ class Census {
   Duration get_silence(int member_index) const { return context_.get_elapsed(entries_[member_index].reply_time); }
   bool is_responsive(int member_index) const {
     return entries_[member_index].status && get_silence(member_index) < get_reply_window();
+  }
+
+  // Whether a silent member has just answered for the first time. After a cut, links reconnect one by one.
+  bool is_reconnecting() const {
+    return late_reply_time_ && context_.get_elapsed(*late_reply_time_) < get_reply_window();
   }
 
   // Requires is_responsive(member_index).
@@ -48,6 +54,7 @@ class Census {
 
   const Context& context_;
   TimePoint start_time_;
+  std::optional<TimePoint> late_reply_time_;
   std::vector<Entry> entries_;
 };
 

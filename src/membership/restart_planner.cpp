@@ -42,6 +42,8 @@ std::optional<RestartPlan> RestartPlanner::assign_members() const {
   for (int index = view_.get_node_count(); index < view_.get_member_count(); ++index) {
     if (!is_available(index) && !is_lost(index)) return std::nullopt;
   }
+  // A replacement copies the node's shards, which takes longer than waiting for the remaining links.
+  if (!vacancies.empty() && census_.is_reconnecting()) return std::nullopt;
   std::deque<Member> candidates = list_candidates();
   if (candidates.size() < vacancies.size()) return std::nullopt;
 

@@ -133,6 +133,14 @@ TEST_F(Scenario, AHealedPartitionRestartsOnTheSameNodes) {
   expect_success(2);
 }
 
+TEST_F(Scenario, NodesThatReconnectLastAfterAPartitionAreNotReplaced) {
+  Cluster& cluster = start_job({.node_count = 8, .spare_count = 2, .work_time = 60s});
+  cluster.isolate_hosts({1, 2}, 30s);
+  cluster.isolate_hosts({3, 4}, 31s);
+  expect_success(2);
+  for (const int spare : {8, 9}) EXPECT_TRUE(cluster.get_agent(spare).attempts.empty());
+}
+
 TEST_F(Scenario, ACutBetweenTwoNodesNamesBothAndASpareReplacesOne) {
   // Of 10 nodes, 0 and 1 are overlay neighbors, while 2 and 5 only have a data link.
   for (const auto& [first, second] : {std::pair{0, 1}, {1, 0}, {2, 5}, {5, 2}}) {
