@@ -15,7 +15,25 @@ bool is_permanent(const Datatype& type) {
          combiner == Combiner::kF90Integer || combiner == Combiner::kValueIndex;
 }
 
+void add_program_reference(const Datatype& type) {
+  DatatypeState& state = get_state(type);
+  if (state.reserved_handle == nullptr) {
+    state.reserved_handle = datatype_table->insert({});
+    type.set_handle(state.reserved_handle);
+  }
+  if (state.program_reference_count++ == 0) *datatype_table->find(state.reserved_handle) = const_cast<Datatype*>(&type);
+}
+
+// The caller holds a reference to the type of `state`.
+void remove_program_reference(DatatypeState& state) {
+  if (--state.program_reference_count == 0) *datatype_table->find(state.reserved_handle) = {};
+}
+
 }  // namespace
+
+DatatypeState::~DatatypeState() {
+  if (reserved_handle != nullptr) datatype_table->erase(reserved_handle);
+}
 
 DatatypeState& get_state(const Datatype& type) {
   Ref<RefCounted>& state = type.get_binding_state();
@@ -31,15 +49,14 @@ Datatype& ReductionScope::get_type(MPI_Datatype handle, const char* parameter) {
 }
 
 void write_datatype(MPI_Datatype* output, const Ref<const Datatype>& type, const Datatype* original) {
-  if (type && !type->is_predefined() && get_state(*type).program_reference_count++ == 0) {
-    type->set_handle(datatype_table->insert(const_cast<Datatype*>(type.get())));
-  }
+  if (type && !type->is_predefined()) add_program_reference(*type);
   *output = type ? get_handle(*type) : MPI_DATATYPE_NULL;
   if (original == nullptr) return;
   try {
     get_state(*type).attributes.copy_from(*output, get_state(*original).attributes, get_handle(*original));
   } catch (...) {
-    datatype_table->erase(std::exchange(*output, MPI_DATATYPE_NULL));
+    remove_program_reference(get_state(*type));
+    *output = MPI_DATATYPE_NULL;
     throw;
   }
 }
@@ -51,7 +68,7 @@ void free_datatype(MPI_Datatype& handle) {
   DatatypeState& state = get_state(*type);
   if (state.program_reference_count == 0) throw_invalid_handle(ErrorClass::kType, "datatype", value);
   if (state.program_reference_count == 1) state.attributes.delete_all(value);
-  if (--state.program_reference_count == 0) datatype_table->erase(value);
+  remove_program_reference(state);
   handle = MPI_DATATYPE_NULL;
 }
 

@@ -10,8 +10,13 @@
 
 namespace libra::bindings {
 
-// A derived type has one handle at a time. MPI_Type_get_contents returns it again, and the program frees it again.
+// A derived type has one handle. MPI_Type_get_contents returns it again, and the program frees it again. While the
+// program has no reference, the handle's table entry is null but stays reserved: a pending reduction passes the handle
+// to its user-defined operation, and Fortran could not distinguish it from a later handle of the same slot.
 struct DatatypeState final : RefCounted {
+  ~DatatypeState() override;
+
+  MPI_Datatype reserved_handle = nullptr;
   std::int64_t program_reference_count = 0;
   AttributeList<MPI_Datatype> attributes;
 };
@@ -41,7 +46,7 @@ class ReductionScope {
 inline Datatype& read_datatype(MPI_Datatype handle, const char* parameter) {
   if (Datatype* type = find_predefined_type(get_handle_value(handle))) return *type;
   const Ref<Datatype>* entry = datatype_table->find(handle);
-  return entry != nullptr ? **entry : ReductionScope::get_type(handle, parameter);
+  return entry != nullptr && *entry ? **entry : ReductionScope::get_type(handle, parameter);
 }
 
 // A null type gives MPI_DATATYPE_NULL. A duplicate copies the attributes of `original`.

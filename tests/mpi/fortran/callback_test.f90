@@ -30,6 +30,17 @@ contains
     call compose_maps(invec, inoutvec, int(len), datatype)
   end subroutine
 
+  subroutine add_integers(invec, inoutvec, len, datatype)
+    type(c_ptr), value :: invec, inoutvec
+    integer :: len, byte_count
+    type(MPI_Datatype) :: datatype
+    integer, pointer :: first(:), second(:)
+    call MPI_Type_size(datatype, byte_count)
+    call c_f_pointer(invec, first, [len * byte_count / 4])
+    call c_f_pointer(inoutvec, second, shape(first))
+    second = second + first
+  end subroutine
+
   subroutine record_error(comm, error_code)
     type(MPI_Comm) :: comm
     integer :: error_code
@@ -106,6 +117,7 @@ program callback_test
 
   call start_tests()
   call test_user_operations()
+  call test_operation_on_freed_type()
   call test_error_handler()
   call test_attribute_callbacks()
   call test_attributes_between_languages()
@@ -133,6 +145,27 @@ contains
     end do
     call check(all(operations == MPI_OP_NULL), 'freed operations')
     call MPI_Type_free(map_type)
+  end subroutine
+
+  ! The second type would get the integer handle of the first if MPI_Type_free released that at once.
+  subroutine test_operation_on_freed_type()
+    type(MPI_Datatype) :: pair_type, later_type
+    type(MPI_Op) :: operation
+    type(MPI_Request) :: request
+    integer, asynchronous :: sums(2)
+    call MPI_Type_contiguous(2, MPI_INTEGER, pair_type)
+    call MPI_Type_commit(pair_type)
+    call MPI_Op_create(add_integers, .true., operation)
+    call MPI_Allreduce_init(MPI_IN_PLACE, sums, 1, pair_type, operation, MPI_COMM_WORLD, MPI_INFO_NULL, request)
+    call MPI_Type_free(pair_type)
+    call MPI_Type_contiguous(1, MPI_INTEGER, later_type)
+    sums = [1, 2]
+    call MPI_Start(request)
+    call MPI_Wait(request, MPI_STATUS_IGNORE)
+    call check(all(sums == [1, 2] * rank_count), 'a user operation that queries its freed datatype')
+    call MPI_Request_free(request)
+    call MPI_Type_free(later_type)
+    call MPI_Op_free(operation)
   end subroutine
 
   subroutine test_error_handler()
