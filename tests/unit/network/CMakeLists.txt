@@ -1,1 +1,8 @@
 libra_add_test(network_test libra_network external::rapidcheck)
+
+# One test needs CAP_NET_ADMIN, which any user has in a private network namespace.
+set(cut_test LinkFaultTest.LinkAndMeshRecoverFromAnEightSecondCutBeforeTcpDoes)
+set_tests_properties(network_test PROPERTIES ENVIRONMENT GTEST_FILTER=-${cut_test})
+add_test(NAME network_cut_test COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run_in_network_namespace.sh
+                                       $<TARGET_FILE:network_test> --gtest_filter=${cut_test})
+set_tests_properties(network_cut_test PROPERTIES SKIP_REGULAR_EXPRESSION "SKIPPED" FAIL_REGULAR_EXPRESSION "Running 0 tests")

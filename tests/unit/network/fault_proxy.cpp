@@ -3,16 +3,21 @@
 #include <linux/filter.h>
 #include <sys/socket.h>
 
+#include <cerrno>
+
 namespace libra {
 namespace {
 
 constexpr std::size_t kBlockSize = 64 * kKiB;
 
-void set_packet_discard(const FileDescriptor& socket, bool is_discarding) {
+int attach_filter(const FileDescriptor& socket, bool is_discarding) {
   sock_filter instruction = BPF_STMT(BPF_RET | BPF_K, is_discarding ? 0 : UINT32_MAX);
   const sock_fprog program{1, &instruction};
-  check_system_call(::setsockopt(socket.get(), SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program),
-                    "attach filter");
+  return ::setsockopt(socket.get(), SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program);
+}
+
+void set_packet_discard(const FileDescriptor& socket, bool is_discarding) {
+  check_system_call(attach_filter(socket, is_discarding), "attach filter");
 }
 
 }  // namespace
@@ -32,6 +37,10 @@ void FaultProxy::reset_connections() {
 
 void FaultProxy::set_corruption_interval(std::size_t mean_byte_count) {
   corruption_interval_ = corruption_offset_ = mean_byte_count;
+}
+
+bool FaultProxy::is_cut_permitted() {
+  return attach_filter(open_listening_socket(create_loopback_address()), false) == 0 || errno != EPERM;
 }
 
 void FaultProxy::set_cut(bool is_cut) {

@@ -20,6 +20,8 @@ class FaultProxy {
   void set_corruption_interval(std::size_t mean_byte_count);
   // During a cut the kernel discards every packet for the proxy's sockets, so the peers' TCP really backs off.
   void set_cut(bool is_cut);
+  // Some kernels require CAP_NET_ADMIN for a filter on a TCP socket.
+  static bool is_cut_permitted();
 
   // The bytes that initiators have sent, up to a limit.
   const Bytes& get_recording() const { return recording_; }

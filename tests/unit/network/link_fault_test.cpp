@@ -42,6 +42,7 @@ TEST_F(LinkFaultTest, CorruptedBitsLoseNothing) {
 
 // TCP alone would retransmit 6.2 s and 12.6 s after the start of the cut, and so miss the timeout by 1.6 s.
 TEST_F(LinkFaultTest, LinkAndMeshRecoverFromAnEightSecondCutBeforeTcpDoes) {
+  if (!FaultProxy::is_cut_permitted()) GTEST_SKIP() << "SO_ATTACH_FILTER needs CAP_NET_ADMIN or a user namespace";
   constexpr Duration kRecoveryTimeout = 3s;
   TimePoint last_heartbeat_time;
   const Mesh receiver(loop_, listeners_[1], addresses_[1], {[&](const Address&, ByteView message) {
