@@ -12,7 +12,7 @@ set(function_list ${PROJECT_BINARY_DIR}/generated/functions.md)
 
 add_custom_command(
   OUTPUT ${entry_points} ${headers} ${fortran_modules} ${function_list}
-  COMMAND Python3::Interpreter -B -m bindgen ${CMAKE_CURRENT_SOURCE_DIR}/api ${PROJECT_BINARY_DIR}
+  COMMAND ${LIBRA_GENERATOR_PYTHON} -B -m bindgen ${CMAKE_CURRENT_SOURCE_DIR}/api ${PROJECT_BINARY_DIR}
   WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}/tools
   DEPENDS ${generator_files} ${api_files} api/constants.txt
   COMMENT "Generating the MPI bindings")
