@@ -18,4 +18,4 @@ incast bound as measured by RSS. It therefore unmaps all but the latest 256.
 **Wake-ups.** A sender publishes without a fence and then reads the receiver's doorbell. A wake-up can be lost in a window of
 nanoseconds; the first sleep is 4 ms, which bounds the cost. A fence per message was not worth avoiding that.
 
-The options were chosen from the costs in `PERFORMANCE.md`; a ring per pair was not built.
+The options were chosen from estimated costs; a ring per pair was not built.

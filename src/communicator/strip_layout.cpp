@@ -7,7 +7,7 @@
 namespace libra {
 namespace {
 
-// The estimate ignores partial layers, so the caller measures this many layouts. See journal/cartesian_mapping.md.
+// The estimate ignores partial layers, so the caller measures this many layouts. See journal/cartesian-mapping.md.
 constexpr std::size_t kMaxInexactLayoutCount = 12;
 
 // Enumerates the layouts whose narrowest layer fits on a node: at most one per axis and grid position.

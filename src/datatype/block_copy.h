@@ -56,7 +56,7 @@ struct BlockGrid {
 };
 
 // How many blocks ahead of the copy to prefetch, or 0. A face is rarely in the cache after a model's computation,
-// and the hardware prefetcher stops at each page boundary. See journal/datatype_layouts.md for the thresholds.
+// and the hardware prefetcher stops at each page boundary. See journal/datatype-layouts.md for the thresholds.
 inline std::int64_t get_prefetch_distance(const BlockGrid<StridedOffsets>& grid) {
   constexpr std::int64_t kLineSize = kCacheLineSize;
   constexpr std::int64_t kSmallBlockDistance = 64;

@@ -9,7 +9,7 @@ namespace {
 using Kind = LayoutNode::Kind;
 
 // Blocks of different sizes are split into units of one size if that gives at most this many units per block: a
-// copy of constant size has no branch to mispredict. See journal/datatype_layouts.md.
+// copy of constant size has no branch to mispredict. See journal/datatype-layouts.md.
 constexpr std::int64_t kMaxUnitsPerBlock = 8;
 
 bool have_same_shape(const Layout& left, const Layout& right) {
