@@ -11,7 +11,7 @@ trap '[[ -z $job_pid ]] || kill "$job_pid" 2>/dev/null || true; wait; rm -rf "$w
 
 mpiexec=$build_directory/bin/mpiexec
 model=("$build_directory/bin/coastal_model" --grid 512x256x10 --steps 1500)
-victim_rank=5
+killed_rank=5
 
 # Each rank records its pid, and then becomes the model.
 record_pid=(sh -c 'echo $$ >"$0/rank-$LIBRA_RANK.pid" && exec "$@"' "$work_directory")
@@ -33,14 +33,14 @@ mkfifo "$work_directory/progress"
   >"$work_directory/forecast" 2>"$work_directory/progress" &
 job_pid=$!
 
-victim_pid=
+killed_pid=
 has_restored=false
 while IFS= read -r line; do
   echo "$line"
-  if [[ -z $victim_pid && $line == *"step 750/"* ]]; then
-    victim_pid=$(<"$work_directory/rank-$victim_rank.pid")
-    echo "== kill -9 $victim_pid (rank $victim_rank)"
-    kill -9 "$victim_pid"
+  if [[ -z $killed_pid && $line == *"step 750/"* ]]; then
+    killed_pid=$(<"$work_directory/rank-$killed_rank.pid")
+    echo "== kill -9 $killed_pid (rank $killed_rank)"
+    kill -9 "$killed_pid"
   fi
   [[ $line != *"restored the checkpoint"* ]] || has_restored=true
 done <"$work_directory/progress"

@@ -6,7 +6,7 @@ cd "$(dirname "$0")/.."
 tools/install_packages.sh lint
 # Debian 12 has no ruff package.
 export PATH=$PATH:$PWD/.cache/ruff/bin
-command -v ruff >/dev/null || micromamba create --quiet --yes --prefix "$PWD/.cache/ruff" --channel conda-forge ruff
+command -v ruff >/dev/null || micromamba create --quiet --yes --prefix "$PWD/.cache/ruff" --channel conda-forge ruff=0.16
 
 git ls-files '*.c' '*.cpp' '*.h' | xargs clang-format --dry-run --Werror
 ruff check .

@@ -4,8 +4,8 @@
 #include <exception>
 
 #include "collective/collectives.h"
-#include "transport/foreign_launcher.h"
 #include "runtime/output_flush.h"
+#include "transport/foreign_launcher.h"
 
 namespace libra {
 namespace {

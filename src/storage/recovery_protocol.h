@@ -5,9 +5,9 @@
 //   3. Verify: each node makes the new generation durable and checks its shards of the chosen checkpoint.
 //   4. Repair: missing copies and the commit record are written, and versions above the chosen one are voided.
 //
-// Invariants: no checkpoint is deleted before round 4 has ended, so an interruption or a refusal loses nothing. A void range
-// is written only once every node has its generation, so a later attempt that sees any of those disks saves above it.
-// Cost: one read of the node's shards, and O(ranks) bytes per tree edge.
+// Invariants: no checkpoint is deleted before round 4 has ended, so an interruption or a refusal loses nothing. A void
+// range is written only once every node has its generation, so a later attempt that sees any of those disks saves above
+// it. Cost: one read of the node's shards, and O(ranks) bytes per tree edge.
 #pragma once
 
 #include "storage/copy_map.h"

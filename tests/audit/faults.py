@@ -74,13 +74,13 @@ class Fault:
     def get_expected_ranks(self, attempt: Attempt, observer: Rank) -> set[int]:
         """Returns the ranks that the error of `observer` must name."""
         hosts, all_ranks = attempt.map_hosts(), set(range(attempt.rank_count))
-        victims = self.find_ranks(attempt)
+        affected_ranks = self.find_ranks(attempt)
         if self.kind in ("crash", "pair_cut") or self.stops_rank(attempt, observer):
-            return victims
+            return affected_ranks
         if self.kind == "full_cut":
             side = {rank for rank, host in hosts.items() if host == observer.host}
         else:
-            side = victims if observer.index in victims else all_ranks - victims
+            side = affected_ranks if observer.index in affected_ranks else all_ranks - affected_ranks
         return side if self.is_in_minority(attempt, observer) else all_ranks - side
 
 

@@ -1,4 +1,4 @@
-"""Chooses the victim and the moment of a fault, and records it."""
+"""Chooses the target and the time of a fault, and records it."""
 
 import contextlib
 import enum

@@ -1,5 +1,5 @@
-// Runs a scenario for a range of seeds. LIBRA_SIMULATION_SEED_COUNT sets their number and LIBRA_SIMULATION_FIRST_SEED the
-// first one, so that a reported seed can be replayed.
+// Runs a scenario for a range of seeds. LIBRA_SIMULATION_SEED_COUNT sets their number and LIBRA_SIMULATION_FIRST_SEED
+// the first one, so that a reported seed can be replayed.
 #pragma once
 
 #include <gtest/gtest.h>
