@@ -20,5 +20,7 @@ add_compile_options(-Wall -Wextra $<$<COMPILE_LANGUAGE:C,CXX>:-Wno-missing-field
 
 if(LIBRA_SANITIZERS)
   add_compile_options(-fsanitize=${LIBRA_SANITIZERS} -fno-sanitize-recover=all -fno-omit-frame-pointer -g1)
+  # The instrumentation causes false reports of this kind in std::optional and std::function.
+  add_compile_options($<$<COMPILE_LANG_AND_ID:CXX,GNU>:-Wno-maybe-uninitialized>)
   add_link_options(-fsanitize=${LIBRA_SANITIZERS})
 endif()

@@ -45,11 +45,8 @@ class DataRouter::Implementation {
     ::pthread_setname_np(::pthread_self(), "libra-data");
     for (Backoff backoff(segment_); !is_stopped_;) {
       const bool has_local_progress = poll_mailboxes();
-      if (poll_links(Duration::zero()) || has_local_progress) {
-        backoff.reset();
-      } else if (!backoff.try_spin() && !backoff.try_yield(Clock::now()) && sleep(backoff)) {
-        backoff.reset();
-      }
+      const bool has_progress = poll_links(Duration::zero()) || has_local_progress;
+      if (has_progress || (!backoff.try_spin() && !backoff.try_yield(Clock::now()) && sleep(backoff))) backoff.reset();
     }
   }
 

@@ -37,10 +37,11 @@ def test_file_size_limit_below_the_shared_memory_is_a_message(runner):
 
 
 @pytest.mark.skipif(is_sanitized_build(), reason="sanitizers reserve terabytes of address space")
-def test_address_space_limit_below_the_shared_memory_is_a_message(runner):
-    result = runner.run_mpiexec("-n", 4, "prlimit", f"--as={128 << 20}", *RING)
+@pytest.mark.parametrize(("limit_mib", "text"), [(32, "libra: MPI_Init: "), (128, "has no send buffer")])
+def test_address_space_limit_below_the_shared_memory_is_a_message(runner, limit_mib, text):
+    result = runner.run_mpiexec("-n", 4, "prlimit", f"--as={limit_mib << 20}", *RING)
     assert result.exit_status == 1
-    assert "bytes of shared memory" in result.stderr
+    assert "bytes of shared memory" in result.stderr and text in result.stderr
 
 
 @pytest.mark.parametrize("node_count", [1, 2])
