@@ -14,6 +14,9 @@ namespace {
 
 using Operations = std::vector<PendingOperation>;
 
+// Leaving out edges of a clause can delay a verdict until other edges have completed, but never causes one.
+constexpr std::size_t kMaxClauseSize = 1024;
+
 // Operations with equal keys are the same edge of the graph.
 auto create_edge_key(const PendingOperation& operation) {
   const Envelope& envelope = operation.envelope;
@@ -59,6 +62,7 @@ std::vector<WaitClause> create_clauses(const Engine& engine, const std::vector<O
     EdgeKeys keys;
     WaitClause clause;
     for (const PendingOperation& operation : operations) {
+      if (clause.size() == kMaxClauseSize) break;
       if (keys.insert(create_edge_key(operation)).second) clause.push_back(create_edge(engine, operation));
     }
     if (seen_clauses.insert(std::move(keys)).second) clauses.push_back(std::move(clause));
