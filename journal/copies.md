@@ -50,5 +50,9 @@ step. A direct read is chosen only for nonblocking sends: a blocking one would w
 strided array; keeping the gather of strided data out of the timed trials. Always using non-temporal stores was about 7% faster than
 choosing for strided faces on 256 ranks, where the sender's time does not show the saved memory traffic.
 
+**A 1 MiB allreduce on 32 ranks** took 2,246, 1,738, 1,843. Merging in private memory alone made it slower (3,371, 2,263, 3,023);
+with the members' buffers written by the measured kind of store it takes 2,190, 1,301, 1,695, and on 8 ranks 529, 473, 515 instead
+of 515, 637, 591. Rounds of 64 KiB or 1 MiB instead of 256 KiB, and a single combiner for 8 bytes, gained nothing.
+
 **Matching.** Hashing a posted receive cost 480 of the 1,980 instructions of a message. New receives are now only listed, and are
 hashed once a search has passed 8 of them. Its gain in time was not measured by itself.

@@ -13,7 +13,11 @@ fills its host checks its core every 10 ms, and if displaced binds itself for an
 | 32 | 34.0, 58.1, 46.7 | 20.1, 14.4, 14.8 | 22.7, 14.4, 13.2 |
 | 256 | 352, 309, 311 | 364, 254, 236 | 288, 238, 247 |
 
-Its effect on uneven loads with more ranks than cores has not been measured.
+On 32 virtual nodes of one rank, home cores took the step from 546, 615, 749 to 509, 607, 487, and with each data thread on its
+rank's core to 389, 321, 304. With 8 ranks on 32 cores about one run in eight had an 8-byte allreduce of 10 to 19 µs instead of 1,
+which looks like the same collision, so such a rank now leaves a core that a lower rank uses; that rule was not timed by itself.
+
+The effect on uneven loads with more ranks than cores has not been measured.
 
 ## Yield or sleep
 

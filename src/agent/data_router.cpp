@@ -7,6 +7,7 @@
 #include "agent/write_batcher.h"
 #include "transport/backoff.h"
 #include "transport/delivery_queue.h"
+#include "transport/home_core.h"
 #include "transport/transfer_slot.h"
 
 namespace libra {
@@ -43,7 +44,11 @@ class DataRouter::Implementation {
  private:
   void run() {
     ::pthread_setname_np(::pthread_self(), "libra-data");
+    // The data thread of a single rank runs in turn with it, so they do best on one core.
+    std::optional<HomeCore> home_core;
+    if (segment_.get_local_rank_count() == 1) home_core.emplace(segment_, 0);
     for (Backoff backoff(segment_); !is_stopped_;) {
+      if (home_core && home_core->is_assigned()) home_core->move_if_displaced(Clock::now());
       const bool has_local_progress = poll_mailboxes();
       const bool has_progress = poll_links(Duration::zero()) || has_local_progress;
       if (has_progress || (!backoff.try_spin() && !backoff.try_yield(Clock::now()) && sleep(backoff))) backoff.reset();

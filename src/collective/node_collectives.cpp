@@ -33,19 +33,21 @@ Routine synchronize_members(Call& call, NodeExchange& exchange) {
 }
 
 // Merges this member's slice of the first `byte_count` bytes of the members' buffers into the next common buffer.
-void reduce_own_slice(const Call& call, NodeExchange& exchange, Reducer& reducer, std::int64_t byte_count) {
+void reduce_own_slice(Call& call, NodeExchange& exchange, Reducer& reducer, std::int64_t byte_count) {
   const std::int64_t unit = reducer.count_round_elements(kMinSliceBytes) * reducer.get_element_size();
   const std::int64_t slice_size = round_up((byte_count - 1) / exchange.get_member_count() + 1, unit);
   const std::int64_t offset = exchange.get_own_member() * slice_size;
   const std::int64_t size = std::min(slice_size, byte_count - offset);
   if (size <= 0) return;
   const MergeProgram& program = exchange.get_merge_program(call, reducer.is_order_independent());
-  for (const MergeProgram::Step& step : program.steps) {
-    reducer.combine(exchange.get_member_buffer(step.left_slot) + offset,
-                    exchange.get_member_buffer(step.right_slot) + offset, size);
+  // Merging in private memory leaves the members' buffers unmodified, so their lines cross between cores only once.
+  const std::size_t allocation_count = call.get_allocation_count();
+  const SlotArray slots(call, program, size);
+  for (int member = 0; member < exchange.get_member_count(); ++member) {
+    copy_bytes(exchange.get_member_buffer(member) + offset, slots.get_slot(member), size);
   }
-  copy_bytes(exchange.get_member_buffer(program.result_slots[0]) + offset, exchange.get_next_common_buffer() + offset,
-             size);
+  copy_bytes(slots.merge(call, reducer).data, exchange.get_next_common_buffer() + offset, size);
+  call.release_allocations(allocation_count);
 }
 
 }  // namespace
@@ -72,7 +74,7 @@ Routine allreduce_in_buffers(Call& call, NodeExchange& exchange, Reducer& reduce
       reducer.count_round_elements(exchange.get_buffer_size()) * reducer.get_element_size();
   for (std::int64_t offset = 0; offset < reducer.get_byte_count(); offset += round_bytes) {
     const std::int64_t byte_count = std::min(round_bytes, reducer.get_byte_count() - offset);
-    copy_bytes(input + offset, exchange.get_member_buffer(exchange.get_own_member()), byte_count);
+    exchange.write_own_buffer(wrap_bytes(input + offset, byte_count));
     co_await synchronize_members(call, exchange);
     if (call.has_failed()) co_return;
     reduce_own_slice(call, exchange, reducer, byte_count);

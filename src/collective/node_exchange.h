@@ -15,6 +15,7 @@
 
 #include "collective/call.h"
 #include "collective/shared_region.h"
+#include "p2p/fragment_writer.h"
 
 namespace libra {
 
@@ -46,6 +47,9 @@ class NodeExchange final : public Condition {
   // Buffers for long vectors: one per member, and a common one for the current step or the next.
   std::int64_t get_buffer_size() const { return buffer_size_; }
   std::byte* get_member_buffer(int member) const { return buffers_ + (2 + member) * buffer_size_; }
+  void write_own_buffer(const TypedBuffer& data) {
+    writer_.write(data, 0, MutableByteView(get_member_buffer(own_member_), data.get_byte_count()));
+  }
   std::byte* get_common_buffer() const { return buffers_ + step_ % 2 * buffer_size_; }
   std::byte* get_next_common_buffer() const { return buffers_ + (step_ + 1) % 2 * buffer_size_; }
 
@@ -86,6 +90,7 @@ class NodeExchange final : public Condition {
   MergeProgramCache merge_programs_;
   std::uint64_t step_ = 0;
   bool is_combiner_ = false;
+  FragmentWriter writer_;
 };
 
 }  // namespace libra

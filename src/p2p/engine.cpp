@@ -156,7 +156,7 @@ class Engine::Implementation {
   }
 
   bool try_yield(TimePoint now) {
-    home_core.return_if_displaced(now);
+    home_core.move_if_displaced(now);
     port.set_yielding(true);
     const bool has_yielded = backoff.try_yield(now);
     port.set_yielding(false);

@@ -57,11 +57,8 @@ class Backoff {
   static constexpr Duration kFirstSleepTimeout = std::chrono::milliseconds(4);
 
   static Duration select_yield_duration(const NodeSegment& segment) {
-    const NodeConfiguration& node = segment.get_configuration();
-    const bool has_other_hosts =
-        node.host_process_count < node.placement.get_rank_count() + node.placement.get_node_count();
-    const bool is_crowded = node.host_process_count >= 2 * segment.get_usable_core_count();
-    return has_other_hosts && is_crowded ? Duration() : kYieldDuration;
+    const bool is_crowded = segment.get_configuration().host_process_count >= 2 * segment.get_usable_core_count();
+    return segment.has_other_hosts() && is_crowded ? Duration() : kYieldDuration;
   }
 
   const int spin_count_;

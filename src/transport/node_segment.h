@@ -45,6 +45,7 @@ struct alignas(kCacheLineSize) RankStatus {
   std::atomic<bool> is_deadlocked;
   // Increases with each send, receive and blocking wait that the rank starts.
   std::atomic<std::uint64_t> activity_count;
+  std::atomic<int> core_number;  // 1 + the core where the rank last waited, or 0
   struct {
     int process_id;
     void* token_address;
@@ -86,6 +87,10 @@ class NodeSegment {
   // Whether more of the job's processes may want to run on this machine than it has usable cores.
   bool is_oversubscribed() const;
   int get_usable_core_count() const;
+  bool has_other_hosts() const {
+    const Placement& placement = configuration_.placement;
+    return configuration_.host_process_count < placement.get_rank_count() + placement.get_node_count();
+  }
   int get_memory_descriptor() const { return memory_.get(); }
   // An eventfd that becomes readable when a rank wakes the agent's data thread.
   int get_agent_doorbell_descriptor() const { return agent_doorbell_.get(); }
