@@ -60,3 +60,16 @@ Commit 249e149 fixes both. Each depended on timing or on the damaged byte, so th
   false report. Those 13 records pass the corrected check.
 - The five reset scenarios at 9b0ae65 closed no socket, since the hosts' subnet had changed. The scenario now fails in
   that case.
+
+## Review of those corrections
+
+Someone who wrote neither Libra nor the audit compared each correction with the promises.
+
+- The reset scenario became stricter. The spare correction keeps the check, but no scenario now cuts a job in half while a
+  returned spare has no vote.
+- Commit 7db2c1a dropped the demand for `cut off from the majority` after every cut shorter than 15 s. It is now dropped only
+  for an error that comes after the cut has healed.
+- An unreported pause passed up to 15 s, while P4 says 10 s. The limit is now 11 s, and the summary counts the unreported
+  pauses above 10 s. **Libra misses the exact 10 s**, since it samples heartbeats every 0.4 s (ranks) and 0.5 s (nodes). With two
+  runs per duration, pauses of up to 10.2 s (a rank) and 10.4 s (a node) went unreported and the job finished; from 10.4 s
+  and 10.6 s all were reported. Closing that gap needs verdicts before the timeout, or failing a rank that has already resumed.

@@ -2,7 +2,7 @@
 
 import re
 
-from audit.faults import SILENCE_REPORT_LIMIT_S, Fault
+from audit.faults import FAILURE_TIMEOUT_S, SILENCE_REPORT_LIMIT_S, Fault
 from audit.records import Attempt, Rank, RankError, parse_ranks
 from audit.report import Evidence, Report
 
@@ -13,6 +13,9 @@ LATER_CALL_COUNT = 4
 def check_failures(evidence: Evidence, report: Report) -> None:
     for attempt in evidence.attempts:
         causes = [fault for fault in evidence.list_active_faults(attempt) if fault.is_failure(attempt)]
+        for fault in evidence.list_faults_in(attempt):
+            if fault.is_pause_longer_than(FAILURE_TIMEOUT_S) and fault not in causes:
+                report.counts["unreported pauses past the failure timeout"] += 1
         is_restarted = any(other.key > attempt.key and other.key[0] == attempt.key[0] for other in evidence.attempts)
         if is_restarted and not causes:
             report.add_violation("P4", f"{attempt.key} was restarted without a failure")
@@ -59,9 +62,11 @@ def find_naming_problem(attempt: Attempt, causes: list[Fault], rank: Rank, error
     is_complete = any(ranks <= error.failed_ranks for ranks in expected)
     if not is_complete or error.failed_ranks.difference(*expected):
         return f"expected ranks {' or '.join(str(sorted(ranks)) for ranks in expected)}"
-    # After a borderline cut, the minority can learn the verdict from the majority.
+    # Once a cut has healed, the minority can learn the verdict from the majority.
     is_cut_off = all(
-        fault.is_in_minority(attempt, rank) and fault.get_duration_s() >= SILENCE_REPORT_LIMIT_S for fault in causes
+        fault.is_in_minority(attempt, rank)
+        and (error.time < fault.get_undo_time() or fault.get_duration_s() >= SILENCE_REPORT_LIMIT_S)
+        for fault in causes
     )
     if is_cut_off and "cut off from the majority" not in error.text:
         return "expected 'cut off from the majority'"

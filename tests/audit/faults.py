@@ -9,6 +9,9 @@ from audit.records import Attempt, Rank
 
 FAULT_FILE_NAME = "faults.jsonl"
 MAX_HARMLESS_DURATION_S = 8
+FAILURE_TIMEOUT_S = 10
+# Heartbeats are sampled, so a pause can end between the failure timeout and the next sample.
+PAUSE_RESOLUTION_S = 1
 CRASH_REPORT_LIMIT_S = 1
 SILENCE_REPORT_LIMIT_S = 15
 FAILURE_KINDS = ("crash", "pause", "power_loss", "cut", "pair_cut", "full_cut")
@@ -17,12 +20,13 @@ OTHER_KINDS = ("harmless", "deadlock", "full_disk", "checkpoint_loss")
 
 @dataclass
 class Fault:
-    """It took effect between `time` and `time + injection_s`. Without `duration_s` it was never undone."""
+    """It took effect in the first `injection_s` of `duration_s`, and ended in the last `undo_s`, or else never."""
 
     kind: str
     time: float
     injection_s: float = 0
     duration_s: float | None = None
+    undo_s: float = 0
     ranks: list[int] = field(default_factory=list)
     hosts: list[str] = field(default_factory=list)
     spare_hosts: list[str] = field(default_factory=list)
@@ -38,6 +42,12 @@ class Fault:
 
     def get_duration_s(self) -> float:
         return math.inf if self.duration_s is None else self.duration_s
+
+    def get_undo_time(self) -> float:
+        return self.time + self.get_duration_s() - self.undo_s
+
+    def is_pause_longer_than(self, duration_s: float) -> bool:
+        return self.kind == "pause" and self.get_undo_time() > self.time + self.injection_s + duration_s
 
     def get_report_limit_s(self) -> float:
         return CRASH_REPORT_LIMIT_S if self.kind == "crash" else SILENCE_REPORT_LIMIT_S
@@ -56,7 +66,9 @@ class Fault:
         if self.kind not in FAILURE_KINDS or self.get_duration_s() <= MAX_HARMLESS_DURATION_S:
             return False
         is_reported = any(error.time <= self.get_report_deadline() for error in attempt.list_records("error"))
-        return (self.get_duration_s() >= SILENCE_REPORT_LIMIT_S or is_reported) and bool(self.find_ranks(attempt))
+        is_long_pause = self.is_pause_longer_than(FAILURE_TIMEOUT_S + PAUSE_RESOLUTION_S)
+        is_due = is_long_pause or self.get_duration_s() >= SILENCE_REPORT_LIMIT_S
+        return (is_due or is_reported) and bool(self.find_ranks(attempt))
 
     def stops_rank(self, attempt: Attempt, rank: Rank) -> bool:
         return self.kind in ("crash", "pause", "power_loss") and rank.index in self.find_ranks(attempt)

@@ -94,8 +94,10 @@ class Injector:
     def hold_fault(self, fault: Fault, duration: Duration, undo: Callable[[], None]) -> None:
         """Undoes `fault` after `duration`, and returns once any report of it is due."""
         sleep_until(fault.time + self.draw_duration_s(fault, duration))
+        undo_time = time.time()
         undo()
-        fault.duration_s = time.time() - fault.time
+        fault.undo_s = time.time() - undo_time
+        fault.duration_s = undo_time + fault.undo_s - fault.time
         if duration is Duration.BORDERLINE:
             sleep_until(fault.time + SILENCE_REPORT_LIMIT_S)
 

@@ -37,6 +37,11 @@ def edit_crash(**values):
     return edit_directory
 
 
+def hide_pause(directory):
+    edit_crash(kind="pause", duration_s=11.5)(directory)
+    edit_log("0-0", r"^error .*\n", "")(directory)
+
+
 def add_seconds(seconds):
     return lambda match: f"{match[1]} {float(match[2]) + seconds}"
 
@@ -66,6 +71,7 @@ TAMPERINGS = [
     ("P2: .* different bits", edit_log(FIRST_RANK, r"^(reduction \S+ 1 grid) \d+", r"\1 1")),
     ("P2: .* expected", edit_log("0-0", r"^(reduction \S+ 1 grid \d+) \S+", r"\1 1.5")),
     ("P4: .* got no error", edit_log("0-0", r"^error .*\n", "")),
+    ("P4: .* got no error", hide_pause),
     ("P4: .* got its error", edit_log("0-0", r"^(error) (\S+)", add_seconds(1.1))),
     ("P4: .* names no ranks", edit_log("0-0", r"rank \d+ failed: ", "")),
     ("P4: MPI_Iprobe returned SUCCESS", edit_log("0-0", r"MPI_Iprobe PROC_ABORTED$", "MPI_Iprobe SUCCESS")),
