@@ -85,7 +85,8 @@ The counts are those across nodes. The programs that use windows are excluded.
   scatter leaving early.
 - The other unreported errors are leaks, races, wrong buffer sizes and datatype mismatches. All of those programs end.
 - `ordering/deadlock.c` and `deadlock_2.c` deadlock under `MPI_THREAD_MULTIPLE` with idle OpenMP threads. No verdict is
-  possible, so they get the warning that lists the cycle.
+  possible, so they get the warning that lists the cycle. So does `deadlock_probe_2.c` when its race occurs, in 1 of 10
+  runs with Libra and with MPICH.
 - Three OpenMP programs filed as correct are not. `request_reuse` calls `MPI_Comm_rank` after `MPI_Finalize`, and MPICH
   rejects it too. `two_collectives_5` makes four broadcasts on one rank and two on the other. `two_collectives_4` calls
   collectives from two threads at once, and fails in some runs, with MPICH too.
@@ -99,6 +100,12 @@ The counts are those across nodes. The programs that use windows are excluded.
   fails with MPICH too. `osu_bw_fan_in` and `osu_bw_fan_out` refuse nodes that share a host name. `osu_latency_mt` never
   calls `MPI_Finalize`, which Libra reports after the last size; with several threads it also calls collectives
   concurrently, which can be a mismatch.
+
+## Repeat at f1c0259
+
+The results above held for MPICH's 556 cases that need under 1 GB, on one node and across nodes; for mpi4py on 3 ranks of one
+node and 4 across nodes; and across nodes for both sets with expected verdicts, HPCG, IMB-MPI1 and OSU. The two races named
+above, `deadlock_probe_2` and `two_collectives_4`, both occurred.
 
 ## What users report against other libraries
 

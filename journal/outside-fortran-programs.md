@@ -32,6 +32,8 @@ virtual nodes, with the same result.
 In the barotropic gyre the mean velocities get 0 digits, because after the first step they are rounding errors of zero
 (about 1e-21). NAS needs `-fallow-invalid-boz` with gfortran 12, for its random number generator.
 
+Rebuilt from source, the two MITgcm tutorials and ROMS gave the same results at 387a98d, and NAS and MPICH's tests at f1c0259.
+
 ## Faults that they found
 
 | Found by | Fault | Test |
