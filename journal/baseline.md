@@ -29,3 +29,10 @@ times Intel MPI. `waiting.md` and `copies.md` have what closed that gap, so thos
 At `0bd5efb`, on 8 one-core machines with 8 ranks each, in join mode from a copied `bin` and `lib`,
 `coastal_model --grid 256x128x20 --steps 200` printed `checksum=795999e17d745fde`, the same as on one rank. It printed the same
 after rank 40 was killed and the job restarted from step 40. `network-path.md` has the step times on 64 machines.
+
+## Later versions
+
+`2de5cb1`, run in turn with the baseline, was 1.11 times as fast as a geometric mean of the nine halo cases (0.92 to 1.35). The host
+was busy and the ranges overlap in every case, so that is no proven gain. In the same run the 32-rank allreduce took 9 to 1,708 µs for
+8 bytes, against 2.2 to 3.3 µs in every run on a quiet host: Libra suffers more than Intel MPI when a virtual core is descheduled,
+perhaps because its ranks sleep after 2 ms. That is the first thing to examine next.
