@@ -73,3 +73,11 @@ Someone who wrote neither Libra nor the audit compared each correction with the 
   pauses above 10 s. **Libra misses the exact 10 s**, since it samples heartbeats every 0.4 s (ranks) and 0.5 s (nodes). With two
   runs per duration, pauses of up to 10.2 s (a rank) and 10.4 s (a node) went unreported and the job finished; from 10.4 s
   and 10.6 s all were reported. Closing that gap needs verdicts before the timeout, or failing a rank that has already resumed.
+
+## After the last fixes
+
+One run of `make audit` at 5fa1f30, with the stricter checks and 16 jobs at once, found no violation. It had 40 jobs, 253
+faults from all 49 scenarios, 4,346,150 messages, 207,187 collectives, 2,298 confirmed saves, 140 restores and 1,082 errors.
+35 jobs ended with the fault-free checksum, and 5 refused after both copies of a shard were destroyed. One pause between 10
+and 11 s went unreported. The slowest report took 0.07 s for a crash, 11.2 s for a pause, power loss or cut, 12.3 s for a
+two-node cut and 1.9 s for a deadlock.
