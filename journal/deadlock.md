@@ -26,3 +26,5 @@ keeps the counts that deadlocked ranks had sent. Waiting 10 s instead would have
 
 **Order of errors.** Verdicts are recorded on all nodes before any rank raises one. Otherwise a rank that exits on its error makes
 the others report a crash.
+
+**Seeds.** At `3bef018`, seeds 1 to 100,000 agree with the reference model; 49,164 of those programs deadlock.

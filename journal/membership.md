@@ -74,3 +74,5 @@ plan, a verdict at half the timeout) are caught within the quick set.
 - Wrong guess: I expected that removing the discount of an agent's own pauses would give false reports. It gave none in 4,000
   seeds, since a coordinator polls for 2 s before any verdict and heartbeats return within that time. The discount stays for the
   join and restart timeouts and for a coordinator that is suspended during its term.
+
+The three seeded tests passed seeds 1 to 100,000 again at `3bef018`, after the changes that the real machines prompted.
