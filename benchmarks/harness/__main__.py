@@ -16,28 +16,31 @@ from .jobs import JobSettings, Launcher
 from .libraries import BASELINE, LIBRA, LIBRARIES, count_cores
 from .options import parse_options
 from .plot import draw_plot
+from .records import describe_row, format_export, merge_results
 from .results import Row, compute_geometric_mean, list_ratios, sort_by_gap
 from .schedule import run_suite
-from .suites import SUITES, Case, Scale
+from .suites import SUITES, SWEEP_SUITES, Case, Scale
 from .tables import format_compact_table, format_full_table
 
 DEFAULT_DURATION_S = 0.5
-SWEEP_DURATION_S = 0.05
+SWEEP_DURATION_S = 0.02
+
+
+def is_selected(case: Case, options: Namespace) -> bool:
+    return any(fnmatchcase(case.name, pattern) for pattern in options.cases.split(","))
 
 
 def select_cases(options: Namespace) -> dict[str, list[Case]]:
-    patterns = options.cases.split(",")
     scale = Scale(options.ranks, options.state_mb * 1_000_000)
     selection = {
-        suite: [case for case in SUITES[suite](scale) if any(fnmatchcase(case.name, text) for text in patterns)]
-        for suite in options.suites
+        suite: [case for case in SUITES[suite](scale) if is_selected(case, options)] for suite in options.suites
     }
     if not any(selection.values()):
         raise HarnessError(f"--cases '{options.cases}' matches no case of {','.join(options.suites)}; see --list")
     return {suite: cases for suite, cases in selection.items() if cases}
 
 
-def prepare_launchers(options: Namespace) -> list[Launcher]:
+def prepare_launchers(options: Namespace, needs_fortran: bool) -> list[Launcher]:
     def prepare_prefix(installation: str) -> Path:
         prefix: Path = {LIBRA: options.build, BASELINE: options.baseline}.get(
             installation, options.peers / installation
@@ -51,26 +54,19 @@ def prepare_launchers(options: Namespace) -> list[Launcher]:
         compiler = library.compiler_installation
         if compiler not in program_directories:
             build_directory = options.build / "benchmark-programs" / compiler
-            program_directories[compiler] = build_programs(prepare_prefix(compiler), build_directory)
+            program_directories[compiler] = build_programs(prepare_prefix(compiler), build_directory, needs_fortran)
         prefix = prepare_prefix(library.installation)
         launchers.append(Launcher(library, prefix, program_directories[compiler], options.output))
     return launchers
 
 
-def describe_row(row: Row) -> dict[str, object]:
-    return {
-        "name": row.case.name,
-        "metric": row.case.metric,
-        "medians": {library: row.compute_median(library) for library in row.runs},
-        "best_peer": row.find_best_peer(),
-        "ratio": row.compute_ratio(),
-        "runs": {library: [dataclasses.asdict(run) for run in runs] for library, runs in row.runs.items()},
-    }
-
-
 def report_suite(suite: str, rows: Sequence[Row], options: Namespace) -> None:
-    full_table = format_full_table(suite, rows, options.libraries)
-    print(format_compact_table(suite, rows) if options.compact else full_table + "\n", flush=True)
+    rows = sort_by_gap(rows) if suite in SWEEP_SUITES else rows
+    full_table = format_full_table(suite, rows, list(LIBRARIES))
+    if options.export:
+        print(format_export(suite, rows), flush=True)
+    else:
+        print(format_compact_table(suite, rows) if options.compact else full_table + "\n", flush=True)
     (options.output / f"{suite}.txt").write_text(full_table + "\n")
     if list_ratios(rows):
         (options.output / f"{suite}.svg").write_text(draw_plot(suite, rows))
@@ -78,19 +74,18 @@ def report_suite(suite: str, rows: Sequence[Row], options: Namespace) -> None:
 
 def run_benchmarks(selection: dict[str, list[Case]], options: Namespace) -> bool:
     """Returns whether all runs of Libra succeeded."""
-    options.output.mkdir(parents=True, exist_ok=True)
-    launchers = prepare_launchers(options)
+    launchers = prepare_launchers(options, any(case.is_fortran for cases in selection.values() for case in cases))
     versions = {launcher.library.name: launcher.read_version() for launcher in launchers}
     suites: dict[str, object] = {}
     document = {"platform": platform.platform(), "core_count": count_cores(), "versions": versions, "suites": suites}
     has_failure = False
     with (options.output / "jobs.log").open("w") as log:
         for suite, cases in selection.items():
-            is_sweep = suite == "sweep"
+            is_sweep = suite in SWEEP_SUITES
             duration_s = options.seconds or (SWEEP_DURATION_S if is_sweep else DEFAULT_DURATION_S)
             settings = JobSettings(duration_s, options.seed, options.timeout)
-            rows = run_suite(cases, launchers, options.repeats, settings, log)
-            report_suite(suite, sort_by_gap(rows) if is_sweep else rows, options)
+            rows = run_suite(cases, launchers, options.repeats, settings, log, skips_slow_peers=is_sweep)
+            report_suite(suite, rows, options)
             summary = dataclasses.asdict(settings) | {"geometric_mean": compute_geometric_mean(rows)}
             suites[suite] = summary | {"cases": [describe_row(row) for row in rows]}
             (options.output / "results.json").write_text(json.dumps(document, indent=1) + "\n")
@@ -98,11 +93,22 @@ def run_benchmarks(selection: dict[str, list[Case]], options: Namespace) -> bool
     return not has_failure
 
 
+def render_results(options: Namespace) -> None:
+    for suite, rows in merge_results(options.render).items():
+        if selected_rows := [row for row in rows if is_selected(row.case, options)]:
+            report_suite(suite, selected_rows, options)
+
+
 def main() -> int:
     options = parse_options()
     # The jobs have their own sessions, so only an exception in this process ends them.
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     try:
+        if not options.list:
+            options.output.mkdir(parents=True, exist_ok=True)
+        if options.render:
+            render_results(options)
+            return 0
         selection = select_cases(options)
         if options.list:
             print("\n".join(case.name for cases in selection.values() for case in cases))

@@ -95,7 +95,7 @@ class Launcher:
     output_directory: Path
 
     def run_program(self, case: Case, arguments: Sequence[str], timeout_s: float) -> JobOutput:
-        launch = self.library.get_launch(self.prefix, case.rank_count, case.transport)
+        launch = self.library.get_launch(self.prefix, case)
         command = [str(self.prefix / "bin" / "mpiexec"), *launch.arguments.split(), "-n", str(case.rank_count)]
         if case.uses_checkpoints:
             command += ["--checkpoint-dir", "checkpoints", "--virtual-nodes", str(min(2, case.rank_count))]
@@ -120,6 +120,6 @@ class Launcher:
 
     def run_cases(self, cases: Sequence[Case], settings: JobSettings) -> JobOutput:
         arguments = list(dict.fromkeys(case.specification for case in cases))
-        if cases[0].program == "mpi_benchmark":
+        if cases[0].program != "startup_benchmark":
             arguments += ["--seconds", str(settings.duration_s), "--seed", str(settings.seed)]
         return self.run_program(cases[0], arguments, settings.timeout_s + 10 * settings.duration_s * len(cases))

@@ -9,12 +9,22 @@ from .jobs import JobSettings, Launcher, parse_runs
 from .results import TIMEOUT, Row
 from .suites import Case
 
+SLOW_PEER_FACTOR = 2
+
 
 def group_by_job(rows: Sequence[Row]) -> list[list[Row]]:
     groups = defaultdict(list)
     for row in rows:
         groups[row.case.program, row.case.rank_count, row.case.transport, row.case.batch].append(row)
     return list(groups.values())
+
+
+def is_slow_peer(row: Row, launcher: Launcher) -> bool:
+    """Whether this library is a peer whose results so far are too far behind to make it the best one."""
+    best_peer, values = row.find_best_peer(), row.list_values(launcher.library.name)
+    if not launcher.library.is_peer or best_peer is None or not values:
+        return False
+    return min(values) > SLOW_PEER_FACTOR * max(row.list_values(best_peer))
 
 
 def run_job(rows: Sequence[Row], launcher: Launcher, settings: JobSettings, log: TextIO) -> None:
@@ -35,7 +45,12 @@ def run_job(rows: Sequence[Row], launcher: Launcher, settings: JobSettings, log:
 
 
 def run_suite(
-    cases: Sequence[Case], launchers: Sequence[Launcher], repeat_count: int, settings: JobSettings, log: TextIO
+    cases: Sequence[Case],
+    launchers: Sequence[Launcher],
+    repeat_count: int,
+    settings: JobSettings,
+    log: TextIO,
+    skips_slow_peers: bool = False,
 ) -> list[Row]:
     rows = [Row(case) for case in cases]
     for repeat in range(repeat_count):
@@ -43,7 +58,8 @@ def run_suite(
         first = repeat % len(launchers)
         for group in group_by_job(rows):
             for launcher in [*launchers[first:], *launchers[:first]]:
-                run_job(group, launcher, settings, log)
+                selected_rows = [row for row in group if not (skips_slow_peers and is_slow_peer(row, launcher))]
+                run_job(selected_rows, launcher, settings, log)
     if sys.stderr.isatty():
         print("\x1b[K", end="", file=sys.stderr, flush=True)
     return rows

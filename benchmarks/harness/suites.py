@@ -9,7 +9,22 @@ MIB = 1024 * KIB
 
 SWEEP_BYTE_COUNTS = (0, 8, KIB, 32 * KIB, MIB, 64 * MIB)
 SWEEP_JOB_BYTE_LIMIT = 2048 * MIB
-TRANSFERS = ["pingpong", "ssend", "wildcard", "test", "probe", "iprobe", "mprobe", "persistent"]
+TRANSFERS = ["pingpong", "isend", "ssend", "bsend", "persistent", "self"]
+# These differ from the transfers above only in their fixed costs.
+SHORT_TRANSFERS = ["rsend", "wildcard", "test", "probe", "iprobe", "mprobe", "improbe"]
+COMPLETIONS = ["wait", "waitall", "waitany", "waitsome", "testall", "testany", "testsome"]
+LOCAL_CALLS = [
+    "rank_query",
+    "wtime",
+    "attribute",
+    "cart_queries",
+    "dims_create:4096",
+    "empty_iprobe",
+    "empty_test",
+    "cancel",
+]
+TYPE_CONSTRUCTORS = ["contiguous", "vector", "subarray", "darray", "indexed", "indexed_block", "struct"]
+FORTRAN_PROGRAMS = {"mpif_benchmark": "mpif:", "f08_benchmark": "f08:"}
 LAYOUTS = ["column", "rows", "indexed", "struct"]
 SINGLE_BLOCK_COLLECTIVES = ["bcast", "reduce", "allreduce", "scan", "exscan"]
 EXCHANGES = ["allgather", "allgatherv", "alltoall", "alltoallv", "alltoallw"]
@@ -17,7 +32,7 @@ BLOCK_PER_RANK_COLLECTIVES = ["gather", "gatherv", "scatter", "scatterv", "reduc
 NEIGHBOR_COUNT = 6
 CONSTRUCTORS = [
     *(f"comm_{name}" for name in ("dup", "idup", "split", "split_type", "create", "create_group")),
-    *("cart_create", "dist_graph_create", "intercomm_merge"),
+    *("cart_create", "cart_sub", "graph_create", "dist_graph_create", "dist_graph_create_adjacent", "intercomm_merge"),
 ]
 CHECKPOINT_METRICS = ["memcpy_ms", "stall_ms", "background_ms", "save_ms", "restore_ms"]
 CHECKPOINT_STEP_METRICS = ["mean_us", "saving_mean_us", "saving_p99_us"]
@@ -43,9 +58,17 @@ class Case:
 
     @property
     def name(self) -> str:
-        prefix = "tcp:" if self.transport is Transport.TCP else ""
+        prefix = "tcp:" if self.transport is Transport.TCP else FORTRAN_PROGRAMS.get(self.program, "")
         suffix = f"/{self.metric.rpartition('_')[0]}" if self.uses_checkpoints else ""
         return f"{prefix}{self.specification}{suffix}@{self.rank_count}"
+
+    @property
+    def is_fortran(self) -> bool:
+        return self.program in FORTRAN_PROGRAMS
+
+    @property
+    def is_threaded(self) -> bool:
+        return self.specification.startswith("threads")
 
     @property
     def unit(self) -> str:
@@ -116,17 +139,47 @@ def list_collective_cases(rank_count: int) -> Iterator[Case]:
             yield from (replace(case, batch=form) for case in cases[1:4:2])  # 8 B and 32 KiB
 
 
-def list_sweep_cases(scale: Scale) -> Iterator[Case]:
+def list_transfer_cases() -> Iterator[Case]:
     for name in TRANSFERS:
         yield from list_size_cases(name, 2)
+    for name in SHORT_TRANSFERS:
+        yield from (Case(f"{name}:{byte_count}", 2, batch="small") for byte_count in (8, 32 * KIB, MIB))
+    yield from (Case(f"partitioned:{byte_count}", 2, batch="partitioned") for byte_count in SWEEP_BYTE_COUNTS[1:])
+    for count in (4, 256):
+        yield from (Case(f"{name}:{count}", 2, batch="small") for name in COMPLETIONS)
+        yield Case(f"waitall:{count}:persistent", 2, batch="small")
+    for thread_count in (1, 2, 8):
+        yield from (Case(f"threads:{byte_count}:{thread_count}", 2, batch="threads") for byte_count in (8, 32 * KIB))
+
+
+def list_datatype_cases() -> Iterator[Case]:
+    for name in TYPE_CONSTRUCTORS:
+        yield from (Case(f"type_{name}:{count}", 2, batch="small") for count in (4, 10_000))
     for layout in LAYOUTS:
         for name in ("typed", "pack"):
             yield from list_size_cases(name, 2, variant=layout)
         yield Case(f"commit:{KIB}:{layout}", 2, batch="small")
+
+
+def list_sweep_cases(scale: Scale) -> Iterator[Case]:
+    yield from list_transfer_cases()
+    yield from list_datatype_cases()
+    yield from (Case(name, 2, batch="small") for name in LOCAL_CALLS)
     for rank_count in scale.rank_counts or (32,):
         yield from list_size_cases("sendrecv", rank_count)
+        yield from list_size_cases("sendrecv_replace", rank_count)
         yield from list_collective_cases(rank_count)
-        yield from (Case(name, rank_count, batch="constructors") for name in CONSTRUCTORS)
+        yield from (Case(name, rank_count, batch="constructors") for name in [*CONSTRUCTORS, "groups"])
+
+
+def list_fortran_cases(scale: Scale) -> Iterator[Case]:
+    cases = [*list_size_cases("pingpong", 2), Case("waitall:4", 2), Case("waitall:256", 2)]
+    for layout in ("column", "rows"):
+        cases += list(list_size_cases("section", 2, variant=layout))[2:5]  # 1 KiB to 1 MiB
+    for rank_count in scale.rank_counts or (32,):
+        cases += (Case(f"halo:{variant}", rank_count) for variant in ("small", "juno", "sections"))
+        cases += (Case(f"allreduce:{byte_count}", rank_count) for byte_count in (8, 32 * KIB))
+    return (replace(case, program=program, batch="") for program in FORTRAN_PROGRAMS for case in cases)
 
 
 def list_checkpoint_cases(scale: Scale) -> Iterator[Case]:
@@ -138,6 +191,8 @@ def list_checkpoint_cases(scale: Scale) -> Iterator[Case]:
         )
 
 
+# Suites of many short cases, which are listed by ascending ratio and do not repeat the slowest peers.
+SWEEP_SUITES = ("sweep", "fortran")
 SUITES = {
     "halo": list_halo_cases,
     "workloads": list_workload_cases,
@@ -145,5 +200,6 @@ SUITES = {
     "operations": list_operation_cases,
     "resources": list_resource_cases,
     "sweep": list_sweep_cases,
+    "fortran": list_fortran_cases,
     "checkpoint": list_checkpoint_cases,
 }

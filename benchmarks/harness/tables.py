@@ -60,6 +60,7 @@ def format_summary(suite: str, rows: Sequence[Row]) -> list[str]:
 
 
 def format_full_table(suite: str, rows: Sequence[Row], libraries: Sequence[str]) -> str:
+    libraries = [library for library in libraries if any(library in row.runs for row in rows)]
     table = [["case", "unit", *libraries, "best peer", "ratio", "p99 libra/best"]]
     for row in rows:
         cells = [format_cell(row, library) for library in libraries]

@@ -1,6 +1,7 @@
 // Each step creates a communicator, counts its members with an allreduce, and frees it. The allreduce checks the
 // communicator, and includes any set-up that a library defers to the first use.
 #include <array>
+#include <numeric>
 
 #include "cases.h"
 
@@ -69,6 +70,36 @@ int create_ring_graph(const Trial& trial, MPI_Comm* communicator) {
   return trial.get_rank_count();
 }
 
+int create_cartesian_plane(const Trial& trial, MPI_Comm* communicator) {
+  MPI_Comm grid = MPI_COMM_NULL;
+  create_cartesian(trial, &grid);
+  std::array<int, 3> dimensions, periods, coordinates;
+  MPI_Cart_get(grid, dimensions.size(), dimensions.data(), periods.data(), coordinates.data());
+  const std::array is_kept = {1, 1, 0};
+  MPI_Cart_sub(grid, is_kept.data(), communicator);
+  MPI_Comm_free(&grid);
+  return dimensions[0] * dimensions[1];
+}
+
+int create_adjacent_ring_graph(const Trial& trial, MPI_Comm* communicator) {
+  const int successor = (trial.get_rank() + 1) % trial.get_rank_count();
+  const int predecessor = (trial.get_rank() + trial.get_rank_count() - 1) % trial.get_rank_count();
+  const int weight = 1;
+  MPI_Dist_graph_create_adjacent(MPI_COMM_WORLD, 1, &predecessor, &weight, 1, &successor, &weight, MPI_INFO_NULL, 0,
+                                 communicator);
+  return trial.get_rank_count();
+}
+
+// Node i has one edge, to node i + 1, so the index array and the edge array differ only in their last element.
+int create_global_ring_graph(const Trial& trial, MPI_Comm* communicator) {
+  std::vector<int> indices(trial.get_rank_count());
+  std::iota(indices.begin(), indices.end(), 1);
+  std::vector<int> edges = indices;
+  edges.back() = 0;
+  MPI_Graph_create(MPI_COMM_WORLD, indices.size(), indices.data(), edges.data(), 0, communicator);
+  return trial.get_rank_count();
+}
+
 int create_by_merge(const Trial& trial, MPI_Comm* communicator) {
   const int parity = trial.get_rank() % 2;
   MPI_Comm half = MPI_COMM_NULL;
@@ -105,6 +136,9 @@ CaseTable get_communicator_cases() {
           {"comm_create", run_construction<create_from_group<true>>},
           {"comm_create_group", run_construction<create_from_group<false>>},
           {"cart_create", run_construction<create_cartesian>},
+          {"cart_sub", run_construction<create_cartesian_plane>},
+          {"graph_create", run_construction<create_global_ring_graph>},
+          {"dist_graph_create_adjacent", run_construction<create_adjacent_ring_graph>},
           {"dist_graph_create", run_construction<create_ring_graph>},
           {"intercomm_merge", run_construction<create_by_merge>}};
 }

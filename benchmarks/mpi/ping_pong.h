@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/buffer.h"
 #include "trial.h"
 
 namespace benchmarks {
@@ -19,6 +20,26 @@ void measure_ping_pong(Trial& trial, Send send, Receive receive) {
     }
   });
   trial.record_metric("mean_us", round_trip_us / 2);
+}
+
+struct BufferPair {
+  explicit BufferPair(int word_count) : outgoing(word_count), incoming(word_count) {}
+
+  Buffer outgoing;
+  Buffer incoming;
+};
+
+// The same for contiguous buffers, which it writes and checks. Both functions take a buffer and the peer's rank.
+template <typename Send, typename Receive>
+void measure_transfers(Trial& trial, const BufferPair& buffers, Send send, Receive receive) {
+  const auto write_and_send = [&](int peer, const Payload& payload) {
+    payload.write_words(buffers.outgoing.get_words());
+    send(buffers.outgoing, peer);
+  };
+  measure_ping_pong(trial, write_and_send, [&](int peer, const Payload& payload) {
+    receive(buffers.incoming, peer);
+    trial.add_errors(payload.count_mismatches(buffers.incoming.get_words()));
+  });
 }
 
 }  // namespace benchmarks

@@ -1,7 +1,6 @@
 // Long queues at rank 0: the time of one match, and the memory that a flood of unexpected messages takes.
 #include <chrono>
 #include <fstream>
-#include <stdexcept>
 #include <thread>
 
 #include "cases.h"
@@ -63,8 +62,7 @@ class MatchRound {
 
 void run_match(Trial& trial) {
   trial.require_rank_count(2);
-  const int depth = trial.parse_count();
-  if (depth == 0) throw std::invalid_argument("queue depth 0 is below 1");
+  const int depth = trial.parse_positive_count();
   const bool is_posted = trial.parse_choice({"posted", "unexpected"}) == "posted";
   MatchRound round(depth, is_posted, trial.parse_choice({"exact", "wildcard"}) == "exact" ? 1 : MPI_ANY_SOURCE);
   std::vector<double> match_times_s;

@@ -40,6 +40,12 @@ int Trial::parse_count() {
   return count;
 }
 
+int Trial::parse_positive_count() {
+  const int count = parse_count();
+  if (count == 0) throw std::invalid_argument("parameter 0 is below 1");
+  return count;
+}
+
 int Trial::parse_byte_count_as_words() {
   const int byte_count = parse_count();
   if (byte_count % sizeof(double) != 0) {
@@ -63,6 +69,10 @@ void Trial::require_rank_count(int minimum) const {
   throw std::invalid_argument("rank count " + std::to_string(rank_count_) + " is below " + std::to_string(minimum));
 }
 
+void Trial::require_no_more_parameters() const {
+  if (!remaining_parameters_.empty()) throw std::invalid_argument("unused parameter '" + remaining_parameters_ + "'");
+}
+
 void Trial::run_exhaustive_step(const StepFunction& run_step) {
   MPI_Barrier(MPI_COMM_WORLD);
   run_step({next_step_index_++, seed_, true});
@@ -78,7 +88,7 @@ double Trial::time_steps(const StepFunction& run_step, int step_count) {
 }
 
 int Trial::calibrate_step_count(const StepFunction& run_step) {
-  if (!remaining_parameters_.empty()) throw std::invalid_argument("unused parameter '" + remaining_parameters_ + "'");
+  require_no_more_parameters();
   run_exhaustive_step(run_step);
   // Libraries set up connections and buffers during the first steps.
   time_steps(run_step, 2);

@@ -31,10 +31,12 @@ class Trial {
 
   // Each of these consumes the next parameter. An omitted choice is the first one.
   int parse_count();
+  int parse_positive_count();
   int parse_byte_count_as_words();
   std::string_view parse_choice(std::initializer_list<std::string_view> choices);
 
   void require_rank_count(int minimum) const;
+  void require_no_more_parameters() const;
 
   // Collective. Runs steps for about the duration, between two exhaustive ones, and returns the slowest rank's mean.
   double measure_mean_us(const StepFunction& run_step);

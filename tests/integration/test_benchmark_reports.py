@@ -1,16 +1,19 @@
 """The harness's statistics and its handling of failed jobs, with fixed measurements and mock launchers."""
 
 import io
+import json
 from xml.etree import ElementTree
 
 import pytest
 
+from benchmarks.harness.errors import HarnessError
 from benchmarks.harness.jobs import JobSettings, Launcher
 from benchmarks.harness.libraries import LIBRARIES
 from benchmarks.harness.plot import draw_plot
+from benchmarks.harness.records import describe_row, format_export, merge_results
 from benchmarks.harness.results import WRONG_DATA, Row, Run, compute_geometric_mean, sort_by_gap
-from benchmarks.harness.schedule import run_suite
-from benchmarks.harness.suites import Case
+from benchmarks.harness.schedule import is_slow_peer, run_suite
+from benchmarks.harness.suites import SUITES, Case, Scale
 from benchmarks.harness.tables import format_compact_table, format_full_table
 
 
@@ -50,10 +53,50 @@ def test_compact_table_keeps_the_summary_of_all_rows():
     assert table.endswith("0 of 500 behind")
 
 
-def test_plot_has_two_bars_per_compared_case():
+def test_plot_has_a_bar_per_library_with_results():
     plot = ElementTree.fromstring(draw_plot("suite", [AHEAD, BEHIND, FAILED]))
-    _, *widths = (float(rectangle.get("width")) for rectangle in plot.findall("{*}rect"))
-    assert [widths[1] / widths[0], widths[3] / widths[2]] == pytest.approx([8, 0.5], rel=0.01)
+    ahead, behind = ([float(bar.get("width")) for bar in panel.findall("{*}rect")] for panel in plot.findall("{*}g"))
+    assert [width / ahead[0] for width in ahead] == pytest.approx([1, 8, 10], rel=0.01)
+    assert [width / behind[0] for width in behind] == pytest.approx([1, 0.5], rel=0.01)
+    assert WRONG_DATA in plot.itertext()
+
+
+def test_export_preserves_medians_ranges_and_failures(tmp_path):
+    rows = [AHEAD, BEHIND, FAILED, create_row("repeated", libra=[5, 1, 3, 4, 2], intel=[0.000012])]
+    (tmp_path / "output").write_text(f"other output\n{format_export('suite', rows)}\nmore output\n")
+    restored_rows = merge_results([tmp_path / "output"])["suite"]
+    assert format_full_table("suite", restored_rows, LIBRARIES) == format_full_table("suite", rows, LIBRARIES)
+
+
+@pytest.mark.parametrize("suite", ["halo", "workloads", "tcp", "operations", "resources"])
+def test_export_of_all_libraries_has_at_most_2000_characters(suite):
+    cases = SUITES[suite](Scale([], 0))
+    metrics = {"mean_us": 1234, "p99_us": 1234} if suite != "operations" else {}
+    rows = [Row(case, {name: [Run(metrics | {case.metric: 1234})] * 9 for name in LIBRARIES}) for case in cases]
+    assert len(format_export(suite, rows)) <= 2000
+
+
+def test_merged_files_accumulate_runs(tmp_path):
+    (tmp_path / "first").write_text(json.dumps({"suites": {"suite": {"cases": [describe_row(AHEAD)]}}}))
+    (tmp_path / "second").write_text(format_export("suite", [BEHIND, create_row("ahead", libra=[3], openmpi=[7])]))
+    ahead, behind = merge_results([tmp_path / "first", tmp_path / "second"])["suite"]
+    assert (ahead.list_values("libra"), ahead.find_best_peer()) == ([1, 2, 9, 3], "openmpi")
+    assert behind.compute_ratio() == 0.5
+
+
+@pytest.mark.parametrize(
+    "text", ["", "{}", "suite halo libra\ncase@2 mean_us 1 2", "suite halo other\ncase@2 mean_us 1"]
+)
+def test_invalid_results_are_reported(tmp_path, text):
+    (tmp_path / "results").write_text(text)
+    with pytest.raises(HarnessError, match=str(tmp_path)):
+        merge_results([tmp_path / "results"])
+
+
+def test_only_peers_far_behind_the_best_one_are_slow(tmp_path):
+    row = create_row("case", libra=[100], mpich=[2], intel=[4], openmpi=[5])
+    launchers = [Launcher(library, tmp_path, tmp_path, tmp_path) for library in LIBRARIES.values()]
+    assert [launcher.library.name for launcher in launchers if is_slow_peer(row, launcher)] == ["openmpi"]
 
 
 def test_failed_case_does_not_affect_the_others_in_its_job(tmp_path):

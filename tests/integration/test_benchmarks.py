@@ -8,6 +8,7 @@ import pytest
 
 from support.join_mode import reserve_port
 from support.paths import BUILD_DIRECTORY, SOURCE_DIRECTORY
+from support.toolchain import requires_fortran
 
 PROGRAM_DIRECTORY = BUILD_DIRECTORY / "benchmarks" / "bin"
 SHORT_RUN = ["--seconds", "0.00001", "--repeats", 1]
@@ -36,7 +37,8 @@ def read_cases(tmp_path, suite):
         ("operations", ["--ranks", 3], 11),
         ("resources", ["--ranks", 3], 3),
         ("checkpoint", ["--ranks", 3, "--state-mb", 1], 9),
-        ("sweep", ["--ranks", 3, "--cases", "*:0[:@]*,*:8[:@]*,*:1024[:@]*,comm_*,*_create@*,*_merge@*"], 170),
+        ("sweep", ["--ranks", 3, "--cases", "*:0[:@]*,*:8[:@]*,*:1024[:@]*,*:4[:@]*,*[a-z]@*"], 230),
+        pytest.param("fortran", ["--ranks", 3, "--cases", "*@3,*:8@*,*:1024[:@]*,*waitall*"], 20, marks=requires_fortran),
         pytest.param("sweep", ["--ranks", 5], 300, marks=pytest.mark.large),
     ],
 )
@@ -56,6 +58,14 @@ def test_baseline_is_compared_with_libra(run_harness, tmp_path):
     result = run_harness("--libraries", "libra", "--baseline", BUILD_DIRECTORY, "--ranks", 2, *SHORT_RUN)
     assert "against baseline: geometric mean" in result.stdout
     assert all(case["medians"]["baseline"] > 0 for case in read_cases(tmp_path, "halo"))
+
+
+def test_exported_results_are_rendered(run_harness, tmp_path):
+    result = run_harness("--libraries", "libra", "--ranks", 2, "--export", *SHORT_RUN)
+    (tmp_path / "export").write_text(result.stdout)
+    table = (tmp_path / "results" / "halo.txt").read_text()
+    for path in (tmp_path / "export", tmp_path / "results" / "results.json"):
+        assert run_harness("--render", path).stdout.strip() == table.strip()
 
 
 def test_missing_micromamba_is_reported(run_harness):
