@@ -20,7 +20,8 @@ NodeConfiguration create_node_configuration(const JobDescription& job, const Ros
           .host_process_count = host.rank_count + host.node_count,
           .is_strict_send = job.is_strict_send,
           .has_checkpoint_directory = !job.checkpoint_directory.empty(),
-          .is_profiled = job.is_profiled()};
+          .is_profiled = job.is_profiled(),
+          .network_mode = job.network_mode};
 }
 
 }  // namespace
@@ -31,6 +32,7 @@ Attempt::Attempt(const AgentContext& agent, Roster roster, int node_index)
       profiler_(agent.first_attempt_time),
       links_(create_link_config(agent.listener, roster_, node_index)),
       segment_(NodeSegment::create(create_node_configuration(agent.job, roster_, node_index))),
+      link_broker_(agent.loop, segment_, links_),
       early_exit_detector_(
           agent.loop, segment_,
           [this](const StopCause& cause) { agent_.membership.broadcast_notice(encode(Notice(cause))); },
@@ -97,6 +99,8 @@ void Attempt::announce_checkpoint(const CheckpointSummary& checkpoint) const {
 }
 
 void Attempt::handle_rank_message(int local_index, ControlMessage message) {
+  if (message.service == ControlService::kLink)
+    return link_broker_.add_rank(local_index, std::move(message.attachment));
   if (message.service == ControlService::kDeadlock)
     return deadlock_service_.handle_rank_message(local_index, message.body);
   if (message.service == ControlService::kCheckpoint && agent_.checkpoint_service != nullptr) {

@@ -10,6 +10,7 @@
 #include "agent/data_router.h"
 #include "agent/deadlock_service.h"
 #include "agent/early_exit_detector.h"
+#include "agent/link_broker.h"
 #include "agent/rank_supervisor.h"
 #include "membership/membership.h"
 
@@ -60,6 +61,7 @@ class Attempt {
   LinkSetConfig links_;  // each service sets its own plane
   NodeSegment segment_;
   std::optional<DataRouter> router_;
+  LinkBroker link_broker_;
   EarlyExitDetector early_exit_detector_;
   RankSupervisor ranks_;
   DeadlockService deadlock_service_;

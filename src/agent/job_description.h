@@ -10,6 +10,7 @@
 #include "base/placement.h"
 #include "process/environment.h"
 #include "storage/start_mode.h"
+#include "transport/network_mode.h"
 
 namespace libra {
 
@@ -35,6 +36,7 @@ struct JobDescription {
   double join_timeout_s = 120;
   double restart_timeout_s = 120;
   bool is_strict_send = false;
+  NetworkMode network_mode = NetworkMode::kAuto;
   std::string resume_command;
   BindingPolicy binding;
   bool should_print_bindings = false;
@@ -46,7 +48,7 @@ struct JobDescription {
   std::string get_node_directory(int slot) const { return format_text("{}/node-{}", checkpoint_directory, slot); }
 
   LIBRA_FIELDS(placement, spare_count, programs, checkpoint_directory, start_mode, max_restarts, failure_timeout_s,
-               grace_period_s, join_timeout_s, restart_timeout_s, is_strict_send, resume_command, binding,
+               grace_period_s, join_timeout_s, restart_timeout_s, is_strict_send, network_mode, resume_command, binding,
                should_print_bindings, should_print_report, report_path)
 };
 

@@ -137,6 +137,18 @@ void define_report_options(CLI::App& parser, JobDescription& job) {
   });
 }
 
+void define_network_option(CLI::App& parser, JobDescription& job) {
+  const auto set_mode = [&job](const std::string& text) {
+    const std::map<std::string, NetworkMode> modes{
+        {"auto", NetworkMode::kAuto}, {"agent", NetworkMode::kAgent}, {"direct", NetworkMode::kDirect}};
+    if (!modes.contains(text)) throw_error(ErrorClass::kArgument, "--network={} is not auto, agent or direct", text);
+    job.network_mode = modes.at(text);
+  };
+  // The variable must not override the option of an earlier section.
+  add_text(parser, "--network", "MODE", "Path of messages between nodes: auto, agent or direct [auto]", set_mode)
+      ->envname(job.programs.size() == 1 ? "LIBRA_NETWORK" : "");
+}
+
 // These ask for what Libra does anyway, or tune another library.
 void define_ignored_options(CLI::App& parser) {
   parser.add_flag("--oversubscribe,--allow-run-as-root,--use-hwthread-cpus,--genvall,--envall")->group("");
@@ -150,6 +162,7 @@ void define_options(CLI::App& parser, CommandLine& command, Environment& job_env
   define_binding_options(parser, command);
   define_recovery_options(parser, command);
   define_report_options(parser, command.job);
+  define_network_option(parser, command.job);
   parser.add_flag_callback(
       "--strict-send", [&command] { command.job.is_strict_send = true; }, "Make every standard send synchronous");
   add_text(parser, "--wdir,--wd", "DIRECTORY", "Working directory of this program",

@@ -17,6 +17,7 @@ enum class Plane : std::uint8_t {
   kData,        // Messages between ranks.
   kStorage,     // Checkpoint replicas and commits.
   kControl,     // Other reliable traffic between agents.
+  kDirect,      // Messages between two ranks, which hold the connection themselves.
 };
 
 // Both ends of a connection have the same channel.
@@ -32,9 +33,9 @@ struct Channel {
 // What the initiator of a connection states about it. The handshake authenticates every field.
 struct ConnectionIdentity {
   Channel channel;
-  std::int32_t source_node = 0;       // LinkSet only.
-  std::int32_t destination_node = 0;  // LinkSet only.
-  std::uint64_t generation = 0;       // LinkSet only: orders the connections of one link.
+  std::int32_t source_node = 0;       // Links only; a rank in the direct plane.
+  std::int32_t destination_node = 0;  // Likewise.
+  std::uint64_t generation = 0;       // Links only: orders the connections of one link.
   Address source_address;             // Mesh only.
 
   bool operator==(const ConnectionIdentity& other) const = default;

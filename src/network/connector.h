@@ -16,6 +16,9 @@ class Connector {
  public:
   // Limits the rate of connections to a peer that accepts and then closes them.
   static constexpr Duration kReconnectDelay = std::chrono::milliseconds(10);
+  static Duration select_start_delay(std::uint64_t generation) {
+    return generation == 1 ? Duration::zero() : kReconnectDelay;
+  }
 
   // Handlers run from the loop.
   struct Handlers {

@@ -34,10 +34,4 @@ bool are_digests_equal(const Digest& left, const Digest& right) {
   return ::crypto_verify_32(left.data(), right.data()) == 0;
 }
 
-std::uint64_t compute_short_mac(const Digest& key, ByteView input) {
-  std::uint64_t mac = 0;
-  ::crypto_shorthash(reinterpret_cast<unsigned char*>(&mac), get_characters(input), input.size(), key.data());
-  return mac;
-}
-
 }  // namespace libra

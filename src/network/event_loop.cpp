@@ -72,12 +72,15 @@ void EventLoop::post(std::function<void()> task) {
   if (tasks_.size() == 1) ::eventfd_write(wake_event_.get(), 1);
 }
 
+Duration EventLoop::limit_timeout(Duration timeout) const {
+  if (timers_.empty()) return timeout;
+  const TimePoint now = Clock::now();
+  return std::min(timeout, std::max(timers_.begin()->first, now) - now);
+}
+
 int EventLoop::compute_timeout_ms(Duration timeout) const {
   if (timeout <= Duration::zero()) return 0;
-  if (!timers_.empty()) {
-    const TimePoint now = Clock::now();
-    timeout = std::min(timeout, std::max(timers_.begin()->first, now) - now);
-  }
+  timeout = limit_timeout(timeout);
   if (timeout == kNoTimeout) return -1;
   return std::chrono::ceil<std::chrono::milliseconds>(std::min<Duration>(timeout, std::chrono::hours(24))).count();
 }

@@ -87,6 +87,10 @@ class EventLoop {
   // Runs `task` on the loop's thread. Tasks run in the order of posting.
   void post(std::function<void()> task);
 
+  // To wait outside the loop: run_once has work when the descriptor is readable, or after the limited timeout.
+  int get_descriptor() const { return epoll_.get(); }
+  Duration limit_timeout(Duration timeout) const;
+
  private:
   friend class Watch;
   friend class Timer;

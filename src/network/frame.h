@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "base/bytes.h"
+#include "base/codec.h"
 #include "network/crypto.h"
 
 namespace libra {
@@ -21,11 +22,15 @@ static_assert(sizeof(FrameHeader) == 32);
 struct FrameKey {
   Digest secret{};
   bool uses_mac = false;  // SipHash instead of the much faster, but not cryptographic, XXH3.
+
+  LIBRA_FIELDS(secret, uses_mac)
 };
 
 struct SessionKeys {
   FrameKey send;
   FrameKey receive;
+
+  LIBRA_FIELDS(send, receive)
 };
 
 constexpr std::size_t get_frame_size(std::size_t payload_size) {

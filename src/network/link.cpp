@@ -14,11 +14,11 @@ std::size_t count_bytes(std::span<const ByteView> views) {
 
 }  // namespace
 
-Link::Link(LinkContext& context, int node_index)
+Link::Link(LinkContext& context, int peer_index)
     : context_(context),
-      node_index_(node_index),
+      peer_index_(peer_index),
       protocol_(context.pool, context.counters,
-                [this](ByteView message) { context_.message_handler(node_index_, message); }),
+                [this](ByteView message) { context_.message_handler(peer_index_, message); }),
       timer_(context.loop, [this] { handle_timer(); }) {}
 
 MutableByteView Link::append_message(std::size_t byte_count) {
@@ -86,13 +86,7 @@ void Link::close_connection() {
 
 void Link::update_connector(TimePoint now) {
   if (!protocol_.needs_connection(now, is_backing_off_)) return connector_.reset();
-  if (connector_) return;
-  const LinkSetConfig& config = context_.config;
-  const ConnectionIdentity identity{config.channel, config.node_index, node_index_, protocol_.get_next_generation()};
-  connector_ = std::make_unique<Connector>(
-      context_.loop, config.listener->get_key(), config.node_addresses[node_index_], identity,
-      identity.generation == 1 ? Duration::zero() : Connector::kReconnectDelay,
-      Connector::Handlers{[this](Connection connection) { adopt_connection(std::move(connection)); }});
+  if (!connector_) connector_ = context_.create_connector(peer_index_, protocol_.get_next_generation());
 }
 
 void Link::update_queued_byte_count() {
@@ -111,7 +105,7 @@ void Link::advance(TimePoint now) {
 void Link::advance_from_loop(TimePoint now) {
   const std::size_t old_byte_count = queued_byte_count_;
   advance(now);
-  if (queued_byte_count_ < old_byte_count && context_.drain_handler) context_.drain_handler(node_index_);
+  if (queued_byte_count_ < old_byte_count && context_.drain_handler) context_.drain_handler(peer_index_);
 }
 
 }  // namespace libra

@@ -1,16 +1,19 @@
-// Runs the LinkProtocol for one peer node over sockets and an event loop.
+// Runs the LinkProtocol for one peer, a node or a rank, over sockets and an event loop.
 #pragma once
 
-#include "network/connector.h"
+#include "network/connection.h"
 #include "network/link_protocol.h"
 #include "network/link_set.h"
 
 namespace libra {
 
-// The state that the links of a LinkSet share.
+// The state that the links of one set share.
 struct LinkContext {
+  // Tries to connect for as long as the result exists. The set passes the connection to Link::adopt_connection.
+  using ConnectorFactory = std::function<std::shared_ptr<void>(int peer_index, std::uint64_t generation)>;
+
   EventLoop& loop;
-  LinkSetConfig config;
+  ConnectorFactory create_connector;
   LinkSet::MessageHandler message_handler;
   LinkSet::DrainHandler drain_handler;
   BufferPool pool;
@@ -20,11 +23,13 @@ struct LinkContext {
 
 class Link {
  public:
-  Link(LinkContext& context, int node_index);
+  Link(LinkContext& context, int peer_index);
 
   MutableByteView append_message(std::size_t byte_count);
   void flush() { advance(Clock::now()); }
   void adopt_connection(Connection connection);
+  // Only for the message handler: acknowledges the message without the usual delay.
+  void expedite_acknowledgement() { protocol_.expedite_acknowledgement(); }
 
   // Whether the link is in its set's list of links to flush.
   bool is_dirty = false;
@@ -44,14 +49,14 @@ class Link {
   void advance_from_loop(TimePoint now);
 
   LinkContext& context_;
-  int node_index_;
+  int peer_index_;
   LinkProtocol protocol_;
   std::size_t queued_byte_count_ = 0;
   FileDescriptor socket_;
   std::optional<Watch> watch_;
   bool is_write_blocked_ = false;
   bool is_backing_off_ = false;  // Sampled by the timer.
-  std::unique_ptr<Connector> connector_;
+  std::shared_ptr<void> connector_;
   Timer timer_;
 };
 

@@ -41,13 +41,15 @@ class LinkProtocol {
   // Returns whether the owner should be making a new connection. `is_backing_off` tells whether TCP is.
   bool needs_connection(TimePoint now, bool is_backing_off) const;
 
-  // The next four functions require a connection.
+  // The next five functions require a connection.
   MutableByteView get_input_buffer() { return session_->reader.get_input_buffer(); }
   // Returns false if the input is invalid; the owner then drops the connection.
   bool handle_input(std::size_t byte_count, TimePoint now);
   // Fills `views` with the bytes to write next and returns the filled part.
   std::span<ByteView> prepare_output(std::span<ByteView> views, TimePoint now);
   void consume_output(std::size_t byte_count);
+  // Makes the next output acknowledge all input.
+  void expedite_acknowledgement() { session_->acknowledgement_deadline = TimePoint(); }
 
   // When to call prepare_output, if its last output was consumed, and needs_connection again.
   std::optional<TimePoint> get_acknowledgement_deadline() const;

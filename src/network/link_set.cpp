@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "network/connector.h"
 #include "network/link.h"
 
 namespace libra {
@@ -9,9 +10,10 @@ namespace libra {
 class LinkSet::Implementation {
  public:
   Implementation(EventLoop& loop, LinkSetConfig config, MessageHandler handler)
-      : context_{loop, std::move(config), std::move(handler)},
-        links_(context_.config.node_addresses.size()),
-        subscription_(*context_.config.listener, context_.config.channel, loop,
+      : config_(std::move(config)),
+        context_{loop, std::bind_front(&Implementation::create_connector, this), std::move(handler)},
+        links_(config_.node_addresses.size()),
+        subscription_(*config_.listener, config_.channel, loop,
                       [this](Connection connection) { accept_connection(std::move(connection)); }) {}
 
   MutableByteView append_message(int node_index, std::size_t byte_count) {
@@ -47,7 +49,7 @@ class LinkSet::Implementation {
 
  private:
   bool is_peer(int node_index) const {
-    return node_index >= 0 && node_index < std::ssize(links_) && node_index != context_.config.node_index;
+    return node_index >= 0 && node_index < std::ssize(links_) && node_index != config_.node_index;
   }
 
   Link& get_or_create_link(int node_index) {
@@ -60,12 +62,22 @@ class LinkSet::Implementation {
     return *links_[node_index];
   }
 
+  std::shared_ptr<void> create_connector(int node_index, std::uint64_t generation) {
+    const auto adopt = [this, node_index](Connection connection) {
+      links_[node_index]->adopt_connection(std::move(connection));
+    };
+    return std::make_shared<Connector>(context_.loop, config_.listener->get_key(), config_.node_addresses[node_index],
+                                       ConnectionIdentity{config_.channel, config_.node_index, node_index, generation},
+                                       Connector::select_start_delay(generation), Connector::Handlers{adopt});
+  }
+
   void accept_connection(Connection connection) {
     const int source_node = connection.identity.source_node;
-    if (connection.identity.destination_node != context_.config.node_index || !is_peer(source_node)) return;
+    if (connection.identity.destination_node != config_.node_index || !is_peer(source_node)) return;
     get_or_create_link(source_node).adopt_connection(std::move(connection));
   }
 
+  LinkSetConfig config_;
   LinkContext context_;
   std::vector<std::unique_ptr<Link>> links_;  // By node index; null until first use.
   std::vector<Link*> dirty_links_;

@@ -22,7 +22,8 @@ class Engine::Implementation {
         is_oversubscribed(segment.is_oversubscribed()),
         port(segment, connection.get_rank() - segment.get_first_rank()),
         peers(segment, compute_initial_allowance(segment.get_configuration().placement.get_rank_count())),
-        outbox(port, connection.get_rank()),
+        router(DirectRouter::create(connection, port, [this](Packet& packet) { dispatch_packet(packet); })),
+        outbox(port, router.get(), connection.get_rank()),
         credits(peers, outbox),
         sender(segment, connection.get_rank(), outbox),
         receiver(segment, port, peers, outbox, credits, status.meter) {
@@ -41,7 +42,8 @@ class Engine::Implementation {
   }
 
   bool poll_packets() {
-    const bool has_arrival = port.poll([this](Packet& packet) { dispatch_packet(packet); });
+    bool has_arrival = port.poll([this](Packet& packet) { dispatch_packet(packet); });
+    if (router) has_arrival |= router->poll();
     return (outbox.has_backlog() && outbox.run_backlog()) || has_arrival;
   }
 
@@ -95,6 +97,7 @@ class Engine::Implementation {
   HomeCore home_core{segment, connection.get_rank() - segment.get_first_rank()};
   Port port;
   PeerTable peers;
+  std::unique_ptr<DirectRouter> router;  // null if all packets for other nodes go through the agent
   Outbox outbox;
   Credits credits;
   Sender sender;
@@ -116,6 +119,9 @@ class Engine::Implementation {
 
   void dispatch_packet(Packet& packet) {
     const PacketHeader& header = packet.header;
+    if (header.kind == PacketKind::kLinkControl) [[unlikely]] {
+      return router ? router->handle_packet(header) : void();
+    }
     Peer& peer = peers.get_peer(header.source);
     peer.send_credit += static_cast<std::int32_t>(header.returned_credit);
     peer.received_packet_count += header.kind != PacketKind::kData ? 1 : 0;
@@ -151,8 +157,8 @@ class Engine::Implementation {
   }
 
   void sleep_on_doorbell(Duration timeout) {
-    if (thread_lock == nullptr) return port.sleep(timeout);
-    thread_lock->sleep_on_doorbell([&] { port.sleep(timeout); });
+    const auto block = [&] { router ? router->sleep(timeout) : port.sleep(timeout); };
+    thread_lock == nullptr ? block() : thread_lock->sleep_on_doorbell(block);
   }
 
   bool try_yield(TimePoint now) {
@@ -319,6 +325,12 @@ std::int64_t Engine::get_envelope_balance() const {
 
 std::vector<UnreceivedMessage> Engine::list_unreceived_messages() const {
   return implementation_->receiver.list_unreceived_messages();
+}
+
+void Engine::close_links() {
+  if (DirectRouter* router = implementation_->router.get()) {
+    implementation_->wait_until([&] { return router->try_close_links(); }, {current_call_, WaitKind::kAll, {}});
+  }
 }
 
 void Engine::flush() {

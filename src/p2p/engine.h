@@ -78,6 +78,8 @@ class Engine {
   std::vector<UnreceivedMessage> list_unreceived_messages() const;
   // Returns once every queued packet has left this rank and every matched receive has its data.
   void flush();
+  // Returns once no packet of this rank, sent or still to send, depends on this process. No rank may exit before that.
+  void close_links();
 
  private:
   class Implementation;

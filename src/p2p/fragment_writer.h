@@ -15,9 +15,11 @@ namespace libra {
 class FragmentWriter {
  public:
   void write(const TypedBuffer& buffer, std::int64_t byte_offset, MutableByteView payload) {
-    if (payload.size() < kMinNonTemporalSize) return buffer.pack(byte_offset, payload);
+    if (payload.size() < kMinNonTemporalSize || is_destination_private_) return buffer.pack(byte_offset, payload);
     write_large(buffer, byte_offset, payload);
   }
+  // The payloads may lie in a direct link's queue, which is not aligned and which this core reads next.
+  void mark_destination_private() { is_destination_private_ = true; }
 
  private:
   static constexpr std::size_t kMinNonTemporalSize = 1 * kKiB;
@@ -26,6 +28,7 @@ class FragmentWriter {
 
   std::array<std::uint16_t, 2> costs_{};  // nanoseconds per KiB of ordinary and of non-temporal stores
   std::uint16_t fragment_count_ = 0;
+  bool is_destination_private_ = false;
 };
 
 }  // namespace libra

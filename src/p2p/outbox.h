@@ -5,6 +5,7 @@
 #include <map>
 
 #include "p2p/peer_table.h"
+#include "transport/direct_router.h"
 #include "transport/port.h"
 
 namespace libra {
@@ -13,7 +14,8 @@ namespace libra {
 // length is bounded by the program's open requests and the messages that credit allows.
 class Outbox {
  public:
-  Outbox(Port& port, int rank) : port_(port), rank_(rank) {}
+  // `router` may be null.
+  Outbox(Port& port, DirectRouter* router, int rank) : port_(port), router_(router), rank_(rank) {}
 
   bool has_backlog() const { return !backlogs_.empty(); }
   bool has_backlog(const Peer& peer) const { return has_backlog() && backlogs_.contains(peer.endpoint); }
@@ -25,7 +27,12 @@ class Outbox {
     header.source = rank_;
     header.destination = peer.rank;
     header.returned_credit = peer.unreturned_credit;
-    if (!port_.try_send(peer.endpoint, header, payload_size, fill)) return false;
+    if (peer.is_local || router_ == nullptr) {
+      if (!port_.try_send(peer.endpoint, header, payload_size, fill)) return false;
+    } else {
+      peer.fragment_writer.mark_destination_private();
+      if (!router_->try_send(header, payload_size, std::cref(fill))) return false;
+    }
     peer.unreturned_credit = 0;
     peer.sent_packet_count += header.kind != PacketKind::kData ? 1 : 0;
     return true;
@@ -51,6 +58,7 @@ class Outbox {
 
  private:
   Port& port_;
+  DirectRouter* const router_;
   const int rank_;
   std::map<int, std::deque<std::function<bool()>>> backlogs_;
 };

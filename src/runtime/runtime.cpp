@@ -45,6 +45,7 @@ void drain_messages(Communicator& world) {
   Engine& engine = world.get_engine();
   wait_for_all_envelopes(world);
   engine.flush();
+  engine.close_links();
   report_unreceived_messages(engine);
   run_unsequenced_collective(create_barrier(world));
   engine.flush();

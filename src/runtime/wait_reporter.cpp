@@ -8,6 +8,7 @@
 #include "communicator/communicator.h"
 #include "deadlock/wait_text.h"
 #include "transport/agent_connection.h"
+#include "transport/library_thread.h"
 
 namespace libra {
 namespace {
@@ -84,7 +85,7 @@ bool has_other_program_threads(const Engine& engine) {
   if (!engine.is_multithreaded()) return false;
   std::error_code error;
   const auto thread_count = std::distance(std::filesystem::directory_iterator("/proc/self/task", error), {});
-  return error || thread_count > (engine.get_agent_connection().has_agent() ? 2 : 1);
+  return error || thread_count > 1 + get_library_thread_count();
 }
 
 PacketCounts count_packets(const Engine& engine, const WaitQuery& query) {

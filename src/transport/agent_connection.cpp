@@ -7,6 +7,7 @@
 #include <cstdlib>
 
 #include "transport/foreign_launcher.h"
+#include "transport/library_thread.h"
 
 namespace libra {
 namespace {
@@ -44,16 +45,6 @@ NodeSegment open_segment() {
   }
 }
 
-// The thread blocks all signals, so the program's handlers run on the program's threads.
-void start_heartbeat_thread(RankStatus& status, int control_descriptor) {
-  sigset_t all_signals;
-  sigset_t previous_signals;
-  ::sigfillset(&all_signals);
-  ::pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
-  std::thread(run_heartbeat, &status, control_descriptor).detach();
-  ::pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
-}
-
 }  // namespace
 
 AgentConnection::AgentConnection() : segment_(open_segment()) {
@@ -67,7 +58,7 @@ AgentConnection::AgentConnection() : segment_(open_segment()) {
   if (!get_status().phase.compare_exchange_strong(expected_phase, RankPhase::kRunning)) {
     throw_error(ErrorClass::kOther, "another process has already called MPI_Init as rank {}", rank_);
   }
-  start_heartbeat_thread(get_status(), socket_->get_descriptor());
+  start_library_thread(std::bind_front(run_heartbeat, &get_status(), socket_->get_descriptor()));
 }
 
 void AgentConnection::send_message(ControlService service, ByteView body, int attachment) const {

@@ -15,7 +15,7 @@ inline constexpr const char* kSegmentDescriptorVariable = "LIBRA_SEGMENT_FD";
 inline constexpr const char* kDoorbellDescriptorVariable = "LIBRA_DOORBELL_FD";
 inline constexpr const char* kControlDescriptorVariable = "LIBRA_CONTROL_FD";
 
-enum class ControlService : std::uint8_t { kTermination, kCheckpoint, kDeadlock, kAttachment };
+enum class ControlService : std::uint8_t { kTermination, kCheckpoint, kDeadlock, kAttachment, kLink };
 
 // One message between a rank and its agent. Each service defines the encoding of its body.
 struct ControlMessage {

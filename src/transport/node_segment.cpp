@@ -9,6 +9,7 @@
 
 #include "base/usable_cores.h"
 #include "transport/mailbox.h"
+#include "transport/socket_doorbell.h"
 
 namespace libra {
 namespace {
@@ -154,8 +155,11 @@ Mailbox& NodeSegment::get_mailbox(int endpoint) const { return mailboxes_[endpoi
 
 void NodeSegment::wake_endpoint(int endpoint) const {
   auto& doorbell = get_doorbell(endpoint).is_sleeping;
-  if (doorbell.load() == 0 || doorbell.exchange(0) == 0) return;
-  if (endpoint == get_agent_endpoint()) {
+  const std::uint32_t sleep_state = doorbell.load() == 0 ? 0 : doorbell.exchange(0);
+  if (sleep_state == 0) return;
+  if (sleep_state == SocketDoorbell::kSleepState) {
+    SocketDoorbell::wake_owner(get_doorbell(endpoint));
+  } else if (endpoint == get_agent_endpoint()) {
     ::eventfd_write(agent_doorbell_.get(), 1);
   } else {
     ::syscall(SYS_futex, &doorbell, FUTEX_WAKE, 1);

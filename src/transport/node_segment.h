@@ -11,6 +11,7 @@
 #include "base/memory_mapping.h"
 #include "base/placement.h"
 #include "profile/rank_meter.h"
+#include "transport/network_mode.h"
 
 namespace libra {
 
@@ -25,8 +26,10 @@ struct NodeConfiguration {
   bool is_strict_send = false;
   bool has_checkpoint_directory = false;
   bool is_profiled = false;
+  NetworkMode network_mode = NetworkMode::kAuto;
 
-  LIBRA_FIELDS(placement, node_index, host_process_count, is_strict_send, has_checkpoint_directory, is_profiled)
+  LIBRA_FIELDS(placement, node_index, host_process_count, is_strict_send, has_checkpoint_directory, is_profiled,
+               network_mode)
 };
 
 inline constexpr std::size_t kMaxErrorTextLength = 511;
@@ -60,6 +63,8 @@ struct alignas(kCacheLineSize) Doorbell {
   std::atomic<std::uint32_t> is_sleeping;  // a futex
   // Senders count it down for each eager message, and wake the endpoint at zero.
   std::atomic<std::int32_t> missing_message_count;
+  std::uint64_t socket_name;  // this and the next: see SocketDoorbell
+  std::atomic<bool> is_unreachable;
   // On a line of its own, because senders read the fields above for each packet.
   alignas(kCacheLineSize) std::atomic<bool> is_yielding;
 };

@@ -21,6 +21,7 @@ enum class PacketKind : std::uint8_t {
   kCreditRecall,  // asks the destination to give up unused allowance
   kCreditYield,   // amount: the answer to kCreditRecall
   kLaneSwitch,    // amount: the index of the lane that carries the endpoint's later packets; internal to Port
+  kLinkControl,   // amount: a step in the life of a direct link; internal to DirectRouter
 };
 
 struct MessageFields {

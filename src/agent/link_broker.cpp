@@ -1,0 +1,50 @@
+#include "agent/link_broker.h"
+
+#include "transport/link_messages.h"
+
+namespace libra {
+
+LinkBroker::LinkBroker(EventLoop& loop, const NodeSegment& segment, const LinkSetConfig& links)
+    : loop_(loop),
+      segment_(segment),
+      links_(links.select_plane(Plane::kDirect)),
+      subscription_(*links_.listener, links_.channel, loop, [this](Connection connection) {
+        const int rank = connection.identity.destination_node;
+        hand_over(rank, std::move(connection));
+      }) {}
+
+void LinkBroker::add_rank(int local_index, FileDescriptor socket) {
+  if (!socket) return;
+  const int rank = segment_.get_first_rank() + local_index;
+  channels_.try_emplace(rank, loop_, ControlSocket(std::move(socket)),
+                        std::bind_front(&LinkBroker::handle_request, this, rank));
+}
+
+void LinkBroker::handle_request(int rank, const ControlMessage& message) {
+  const auto [peer_rank, generation] = decode<ConnectionRequest>(message.body);
+  const std::pair key(rank, peer_rank);
+  if (generation == ConnectionRequest::kCancellation) {
+    requests_.erase(key);
+    return;
+  }
+  Request& request = requests_[key];
+  if (std::exchange(request.generation, generation) == generation) return;
+  const auto complete_request = [this, key](Connection connection) {
+    requests_.erase(key);
+    hand_over(key.first, std::move(connection));
+  };
+  const int node_index = segment_.get_configuration().placement.get_node_index(peer_rank);
+  request.connector.emplace(loop_, links_.listener->get_key(), links_.node_addresses.at(node_index),
+                            ConnectionIdentity{links_.channel, rank, peer_rank, generation},
+                            Connector::select_start_delay(generation), Connector::Handlers{complete_request});
+}
+
+// If the rank cannot take the connection, it closes, and the end that needs one asks again.
+void LinkBroker::hand_over(int rank, Connection connection) const {
+  const auto channel = channels_.find(rank);
+  if (channel == channels_.end()) return;
+  channel->second.send_message({ControlService::kLink, encode(ConnectionHandover{connection.identity, connection.keys}),
+                                std::move(connection.socket)});
+}
+
+}  // namespace libra

@@ -1,0 +1,30 @@
+// How a rank gets the connections of its direct links. Its agent makes and authenticates them and passes the sockets
+// on, so a rank has no listening port and never sees the job key.
+//
+// The rank opens a control socket for these messages alone by attaching it to a message of ControlService::kLink.
+#pragma once
+
+#include "network/channel.h"
+#include "network/frame.h"
+
+namespace libra {
+
+// From the rank. The agent keeps trying until it succeeds or gets another request for the same peer.
+struct ConnectionRequest {
+  static constexpr std::uint64_t kCancellation = 0;
+
+  int peer_rank = 0;
+  std::uint64_t generation = kCancellation;
+
+  LIBRA_FIELDS(peer_rank, generation)
+};
+
+// From the agent, whichever end asked for the connection. The socket is the attachment.
+struct ConnectionHandover {
+  ConnectionIdentity identity;
+  SessionKeys keys;
+
+  LIBRA_FIELDS(identity, keys)
+};
+
+}  // namespace libra

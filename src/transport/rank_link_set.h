@@ -1,0 +1,58 @@
+// The reliable links of one rank to ranks on other nodes.
+//
+// The program's thread runs them while it polls or sleeps in the library. Once it has done neither for a while, a
+// thread of the set takes over, so that writes, acknowledgements and reconnections continue while the rank computes.
+// That thread stays off the sockets otherwise, because a second waiter would cost a context switch for each message.
+#pragma once
+
+#include <condition_variable>
+#include <map>
+#include <mutex>
+
+#include "network/link.h"
+#include "transport/agent_connection.h"
+#include "transport/socket_doorbell.h"
+
+namespace libra {
+
+class RankLinkSet {
+ public:
+  // Every other method but sleep requires the lock, as does any use of a Link.
+  using Lock = std::unique_lock<std::recursive_mutex>;
+
+  // `handler` runs on either thread, with the lock. The object must live until the process exits. Throws if the process
+  // is out of descriptors or threads.
+  RankLinkSet(AgentConnection& connection, LinkSet::MessageHandler handler);
+
+  Lock acquire_lock() { return Lock(mutex_); }
+
+  // Connections are accepted only from the peers of existing links.
+  Link& add_link(int peer_rank);
+  // Writes the link's new messages. What the kernel does not take at once is written later, by either thread.
+  void flush(Link& link);
+  // Returns whether a socket or a timer had work.
+  bool poll();
+  // Replaces Port::sleep. Also returns when poll has work.
+  void sleep(Duration timeout);
+
+ private:
+  class AgentConnector;
+
+  void request_connection(int peer_rank, std::uint64_t generation) const;
+  void adopt_connections();
+  [[noreturn]] void run_thread();
+
+  const int rank_;
+  std::recursive_mutex mutex_;
+  EventLoop loop_;
+  LinkContext context_;
+  std::map<int, Link> links_;  // by peer rank
+  SocketDoorbell doorbell_;
+  std::optional<ControlSocket> agent_socket_;
+  std::optional<Watch> agent_watch_;
+  std::condition_variable_any thread_condition_;
+  bool has_polled_ = true;  // since the thread's last check
+  bool is_urgent_ = false;  // whether the thread checks at the short interval
+};
+
+}  // namespace libra
