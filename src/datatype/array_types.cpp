@@ -4,7 +4,6 @@
 #include <vector>
 
 #include "datatype/checked_size.h"
-#include "datatype/constructors.h"
 #include "datatype/type_map_builder.h"
 
 namespace libra {
@@ -26,27 +25,24 @@ Ref<Datatype> create_dimension_type(const IndexSelection& selection, const Datat
   const std::int64_t period = std::min(selection.period, selection.size);
   const std::int64_t period_count = (selection.size - start) / period;
   const std::int64_t last_start = start + period_count * period;
-  const Ref<Datatype> block = create_contiguous_type(std::min(selection.block_length, period), element);
   // The last period is incomplete. Its block continues the loop if it is whole.
   const std::int64_t last_length = std::min(selection.block_length, selection.size - last_start);
   const bool is_last_whole = last_length == selection.block_length && last_length > 0;
   TypeMapBuilder builder;
-  builder.append(*block, period_count + (is_last_whole ? 1 : 0), start * element_extent, period * element_extent);
+  const std::array loops = {Loop{std::min(selection.block_length, period), element_extent},
+                            Loop{period_count + (is_last_whole ? 1 : 0), period * element_extent}};
+  builder.append_loops(element, loops, start * element_extent);
   if (!is_last_whole) builder.append(element, last_length, last_start * element_extent);
   builder.set_bounds(0, extent);
   return builder.create_type();
 }
 
-Ref<Datatype> create_array_type(std::vector<IndexSelection> selections, ArrayOrder order, const Datatype& type) {
-  if (selections.empty()) throw_error(ErrorClass::kDimensions, "ndims = 0 is not positive");
+void check_array_shape(std::size_t dimension_count, ArrayOrder order) {
+  if (dimension_count == 0) throw_error(ErrorClass::kDimensions, "ndims = 0 is not positive");
   if (order != ArrayOrder::kC && order != ArrayOrder::kFortran) {
     throw_error(ErrorClass::kArgument, "order = {} is neither MPI_ORDER_C nor MPI_ORDER_FORTRAN",
                 static_cast<int>(order));
   }
-  if (order == ArrayOrder::kC) std::reverse(selections.begin(), selections.end());
-  Ref<Datatype> array;
-  for (const IndexSelection& selection : selections) array = create_dimension_type(selection, array ? *array : type);
-  return array;
 }
 
 void check_positive(const char* array_name, std::size_t index, std::int64_t value) {
@@ -91,21 +87,32 @@ void check_process_grid(int rank_count, int rank, std::span<const DistributedDim
 
 Ref<Datatype> create_subarray_type(std::span<const SubarrayDimension> dimensions, ArrayOrder order,
                                    const Datatype& type) {
-  std::vector<IndexSelection> selections;
-  for (std::size_t index = 0; index < dimensions.size(); ++index) {
+  check_array_shape(dimensions.size(), order);
+  std::vector<Loop> loops(dimensions.size());
+  std::int64_t extent = type.get_extent();
+  std::int64_t displacement = 0;
+  for (std::size_t level = 0; level < dimensions.size(); ++level) {
+    const std::size_t index = order == ArrayOrder::kC ? dimensions.size() - 1 - level : level;
     const auto [size, subsize, start] = dimensions[index];
     check_positive("array_of_sizes", index, size);
     check_up_to("array_of_subsizes", index, subsize, size);
     check_up_to("array_of_starts", index, start, size - subsize);
-    selections.push_back({size, start, subsize, size});
+    loops[level] = {subsize, extent};
+    displacement = add_sizes(displacement, multiply_sizes(start, extent));
+    extent = multiply_sizes(size, extent);
   }
-  return create_array_type(std::move(selections), order, type);
+  TypeMapBuilder builder;
+  builder.append_loops(type, loops, displacement);
+  builder.set_bounds(0, extent);
+  return builder.create_type();
 }
 
 Ref<Datatype> create_darray_type(int rank_count, int rank, std::span<const DistributedDimension> dimensions,
                                  ArrayOrder order, const Datatype& type) {
   check_process_grid(rank_count, rank, dimensions);
+  check_array_shape(dimensions.size(), order);
   std::vector<IndexSelection> selections;
+  selections.reserve(dimensions.size());
   int rank_stride = rank_count;
   for (std::size_t index = 0; index < dimensions.size(); ++index) {
     const DistributedDimension& dimension = dimensions[index];
@@ -115,7 +122,10 @@ Ref<Datatype> create_darray_type(int rank_count, int rank, std::span<const Distr
     const std::int64_t period = multiply_sizes(block_length, dimension.process_count);
     selections.push_back({dimension.global_size, coordinate * block_length, block_length, period});
   }
-  return create_array_type(std::move(selections), order, type);
+  if (order == ArrayOrder::kC) std::reverse(selections.begin(), selections.end());
+  Ref<Datatype> array;
+  for (const IndexSelection& selection : selections) array = create_dimension_type(selection, array ? *array : type);
+  return array;
 }
 
 }  // namespace libra

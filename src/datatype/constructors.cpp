@@ -1,7 +1,8 @@
 #include "datatype/constructors.h"
 
+#include <algorithm>
+
 #include "base/error.h"
-#include "datatype/type_map_builder.h"
 
 namespace libra {
 namespace {
@@ -10,14 +11,15 @@ void check_count(std::int64_t count) {
   if (count < 0) throw_error(ErrorClass::kCount, "count = {} is negative", count);
 }
 
-Ref<Datatype> create_block_type(std::int64_t block_length, const Datatype& type) {
+void check_block_length(std::int64_t block_length) {
   if (block_length < 0) throw_error(ErrorClass::kArgument, "blocklength = {} is negative", block_length);
-  return create_contiguous_type(block_length, type);
 }
 
-std::int64_t get_block_length(CountSpan block_lengths, std::size_t index) {
-  if (block_lengths[index] >= 0) return block_lengths[index];
-  throw_error(ErrorClass::kArgument, "array_of_blocklengths[{}] = {} is negative", index, block_lengths[index]);
+void check_block_lengths(CountSpan block_lengths) {
+  const auto length = std::ranges::find_if(block_lengths, [](std::int64_t value) { return value < 0; });
+  if (length == block_lengths.end()) return;
+  throw_error(ErrorClass::kArgument, "array_of_blocklengths[{}] = {} is negative", length - block_lengths.begin(),
+              *length);
 }
 
 }  // namespace
@@ -32,33 +34,33 @@ Ref<Datatype> create_contiguous_type(std::int64_t count, const Datatype& type) {
 Ref<Datatype> create_vector_type(std::int64_t count, std::int64_t block_length, std::int64_t stride_bytes,
                                  const Datatype& type) {
   check_count(count);
+  check_block_length(block_length);
   TypeMapBuilder builder;
-  builder.append(*create_block_type(block_length, type), count, 0, stride_bytes);
+  builder.append_loops(type, std::array{Loop{block_length, type.get_extent()}, Loop{count, stride_bytes}}, 0);
   return builder.create_type();
 }
 
 Ref<Datatype> create_indexed_type(CountSpan block_lengths, CountSpan displacements, const Datatype& type) {
+  check_block_lengths(block_lengths);
   TypeMapBuilder builder;
-  builder.append(type, 0, 0);  // Counts towards the nesting depth even if there is no block.
-  for (std::size_t index = 0; index < displacements.size(); ++index) {
-    builder.append(type, get_block_length(block_lengths, index), displacements[index]);
-  }
+  builder.append_blocks(type, block_lengths, displacements);
   return builder.create_type();
 }
 
 Ref<Datatype> create_indexed_block_type(std::int64_t block_length, CountSpan displacements, const Datatype& type) {
-  const Ref<Datatype> block = create_block_type(block_length, type);
+  check_block_length(block_length);
   TypeMapBuilder builder;
-  builder.append(*block, 0, 0);
-  for (const std::int64_t displacement : displacements) builder.append(*block, 1, displacement);
+  builder.append_blocks(type, {&block_length, 1}, displacements);
   return builder.create_type();
 }
 
 Ref<Datatype> create_struct_type(CountSpan block_lengths, CountSpan displacements,
                                  std::span<const Ref<const Datatype>> types) {
+  check_block_lengths(block_lengths);
   TypeMapBuilder builder;
-  for (std::size_t index = 0; index < types.size(); ++index) {
-    builder.append(*types[index], get_block_length(block_lengths, index), displacements[index]);
+  for (std::size_t first = 0, count = 0; first < types.size(); first += count) {
+    for (count = 1; first + count < types.size() && types[first + count] == types[first];) ++count;
+    builder.append_blocks(*types[first], block_lengths.subspan(first, count), displacements.subspan(first, count));
   }
   builder.pad_to_alignment();
   return builder.create_type();

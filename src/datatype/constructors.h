@@ -3,14 +3,12 @@
 #include <cstdint>
 #include <span>
 
-#include "datatype/datatype.h"
+#include "datatype/type_map_builder.h"
 
 // The constructors of derived datatypes. Strides and displacements are in bytes. Each throws for an invalid argument,
 // which it names as the MPI standard does, and returns an uncommitted type without contents. All spans of one call
 // have the same length.
 namespace libra {
-
-using CountSpan = std::span<const std::int64_t>;
 
 Ref<Datatype> create_contiguous_type(std::int64_t count, const Datatype& type);
 Ref<Datatype> create_vector_type(std::int64_t count, std::int64_t block_length, std::int64_t stride_bytes,

@@ -73,7 +73,7 @@ struct TypeMap {
 // A predefined or derived datatype. Its type map never changes. Predefined ones hold a permanent reference.
 class Datatype : public RefCounted {
  public:
-  explicit Datatype(TypeMap map, TypeId id = TypeId::kNone)
+  explicit Datatype(TypeMap&& map, TypeId id = TypeId::kNone)
       : map_(std::move(map)), id_(id), is_committed_(id != TypeId::kNone) {}
 
   std::int64_t get_size() const { return map_.layout.size; }

@@ -25,12 +25,13 @@ bool continues_loop(const Layout& layout, std::int64_t stride) {
 
 void merge_adjacent_blocks(std::vector<Layout>& parts) {
   std::size_t merged_count = 0;
-  for (const Layout& part : parts) {
+  for (Layout& part : parts) {
     Layout* last = merged_count > 0 ? &parts[merged_count - 1] : nullptr;
     if (last != nullptr && last->is_block() && part.is_block() && last->offset + last->size == part.offset) {
       last->size += part.size;
     } else {
-      parts[merged_count++] = part;
+      if (&part != &parts[merged_count]) parts[merged_count] = std::move(part);
+      ++merged_count;
     }
   }
   parts.resize(merged_count);
@@ -54,13 +55,13 @@ Layout create_indexed_layout(const Layout& first, std::vector<std::int64_t> offs
 }
 
 // The offsets, relative to the first part, of the units of `unit_size` bytes that make up the parts.
-std::vector<std::int64_t> list_unit_offsets(const std::vector<Layout>& parts, std::int64_t unit_size) {
-  std::vector<std::int64_t> offsets;
-  offsets.reserve(parts.size());
+std::vector<std::int64_t> list_unit_offsets(const std::vector<Layout>& parts, std::int64_t unit_size,
+                                            std::int64_t unit_count) {
+  std::vector<std::int64_t> offsets(unit_count);
+  auto offset = offsets.begin();
   for (const Layout& part : parts) {
-    for (std::int64_t start = 0; start < part.size; start += unit_size) {
-      offsets.push_back(part.offset - parts[0].offset + start);
-    }
+    const std::int64_t first = part.offset - parts[0].offset;
+    for (std::int64_t start = 0, size = part.size; start < size; start += unit_size) *offset++ = first + start;
   }
   return offsets;
 }
@@ -69,6 +70,7 @@ Layout create_irregular_layout(Kind kind, const std::vector<Layout>& parts) {
   auto node = make_ref<LayoutNode>();
   node->kind = kind;
   node->count = std::ssize(parts);
+  node->packed_offsets.reserve(parts.size() + 1);
   node->packed_offsets.push_back(0);
   for (const Layout& part : parts) {
     const std::int64_t offset = part.offset - parts[0].offset;
@@ -80,16 +82,17 @@ Layout create_irregular_layout(Kind kind, const std::vector<Layout>& parts) {
 }
 
 Layout concatenate_blocks(const std::vector<Layout>& blocks) {
-  std::int64_t unit_size = 0;
+  std::int64_t unit_size = blocks[0].size;
   std::int64_t total_size = 0;
   for (const Layout& block : blocks) {
-    unit_size = std::gcd(unit_size, block.size);
+    if (block.size % unit_size != 0) unit_size = std::gcd(unit_size, block.size);
     total_size += block.size;
   }
   if (total_size / unit_size > kMaxUnitsPerBlock * std::ssize(blocks)) {
     return create_irregular_layout(Kind::kBlockList, blocks);
   }
-  return create_indexed_layout({blocks[0].offset, unit_size}, list_unit_offsets(blocks, unit_size));
+  return create_indexed_layout({blocks[0].offset, unit_size},
+                               list_unit_offsets(blocks, unit_size, total_size / unit_size));
 }
 
 }  // namespace
@@ -106,12 +109,26 @@ Layout repeat_layout(const Layout& layout, std::int64_t count, std::int64_t stri
   return {layout.offset, count * layout.size, node};
 }
 
+Layout place_layout(const Layout& layout, std::span<const std::int64_t> displacements) {
+  Layout first{layout.offset + displacements[0], layout.size, layout.node};
+  if (displacements.size() == 1) return first;
+  const auto are_adjacent = [&](std::int64_t left, std::int64_t right) { return right - left == layout.size; };
+  if (layout.is_block() && std::ranges::adjacent_find(displacements, are_adjacent) != displacements.end()) {
+    std::vector<Layout> blocks;
+    blocks.reserve(displacements.size());
+    for (const std::int64_t displacement : displacements) blocks.push_back({layout.offset + displacement, layout.size});
+    return concatenate_layouts(std::move(blocks));
+  }
+  std::vector<std::int64_t> offsets(displacements.begin(), displacements.end());
+  for (std::int64_t& offset : offsets) offset -= displacements[0];
+  return create_indexed_layout(first, std::move(offsets));
+}
+
 Layout concatenate_layouts(std::vector<Layout> parts) {
-  std::erase_if(parts, [](const Layout& part) { return part.size == 0; });
   merge_adjacent_blocks(parts);
-  if (parts.size() <= 1) return parts.empty() ? Layout{} : parts[0];
+  if (parts.size() == 1) return parts[0];
   if (std::all_of(parts.begin(), parts.end(), [&](const Layout& part) { return have_same_shape(part, parts[0]); })) {
-    return create_indexed_layout(parts[0], list_unit_offsets(parts, parts[0].size));
+    return create_indexed_layout(parts[0], list_unit_offsets(parts, parts[0].size, std::ssize(parts)));
   }
   if (std::all_of(parts.begin(), parts.end(), [](const Layout& part) { return part.is_block(); })) {
     return concatenate_blocks(parts);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "base/ref.h"
@@ -46,7 +47,10 @@ struct LayoutNode : RefCounted {
 // `count` copies of `layout`, `stride` bytes apart. O(1) time and memory.
 Layout repeat_layout(const Layout& layout, std::int64_t count, std::int64_t stride);
 
-// The parts one after the other. O(parts) time and memory.
+// A copy of `layout` at each of `displacements`, of which there is at least one. O(displacements) time and memory.
+Layout place_layout(const Layout& layout, std::span<const std::int64_t> displacements);
+
+// The parts one after the other; there is at least one, and none is empty. O(parts) time and memory.
 Layout concatenate_layouts(std::vector<Layout> parts);
 
 }  // namespace libra

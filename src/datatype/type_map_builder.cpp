@@ -12,19 +12,70 @@ constexpr int kMaxDepth = 4096;
 
 }  // namespace
 
-void TypeMapBuilder::append(const Datatype& type, std::int64_t count, std::int64_t displacement, std::int64_t stride) {
+void TypeMapBuilder::append_loops(const Datatype& type, std::span<const Loop> loops, std::int64_t displacement) {
+  map_.depth = std::max(map_.depth, type.get_map().depth + static_cast<int>(loops.size()));
+  if (std::ranges::any_of(loops, [](const Loop& loop) { return loop.count == 0; })) return;
+  std::int64_t count = 1;
+  Bounds displacements{displacement, displacement};
+  for (const Loop& loop : loops) {
+    const std::int64_t distance = multiply_sizes(loop.count - 1, loop.stride);
+    std::int64_t& bound = distance < 0 ? displacements.lower : displacements.upper;
+    bound = add_sizes(bound, distance);
+    if (type.get_size() > 0) count = multiply_sizes(count, loop.count);
+  }
+  if (!include_instances(type, count, displacements)) return;
+  Layout layout = type.get_layout();
+  for (const Loop& loop : loops) layout = repeat_layout(layout, loop.count, loop.stride);
+  layout.offset += displacement;
+  append_layout(std::move(layout));
+}
+
+void TypeMapBuilder::append_blocks(const Datatype& type, CountSpan lengths, CountSpan displacements) {
+  map_.depth = std::max(map_.depth, type.get_map().depth + 1);
+  const std::size_t length_step = lengths.size() == 1 ? 0 : 1;
+  const std::int64_t extent = type.get_extent();
+  const bool has_data = type.get_size() > 0;
+  std::int64_t count = 0;
+  Bounds bounds{INT64_MAX, INT64_MIN};
+  for (std::size_t index = 0; index < displacements.size(); ++index) {
+    const std::int64_t length = lengths[index * length_step];
+    if (length == 0) continue;
+    const std::int64_t first = displacements[index];
+    const std::int64_t last = add_sizes(first, multiply_sizes(length - 1, extent));
+    bounds = {std::min({bounds.lower, first, last}), std::max({bounds.upper, first, last})};
+    count = has_data ? add_sizes(count, length) : 1;
+  }
+  if (count == 0 || !include_instances(type, count, bounds)) return;
+  if (length_step == 0)
+    return append_layout(place_layout(repeat_layout(type.get_layout(), lengths[0], extent), displacements));
+  if (parts_.empty()) parts_.reserve(displacements.size() + 1);
+  for (std::size_t index = 0; index < displacements.size(); ++index) {
+    Layout layout = repeat_layout(type.get_layout(), lengths[index], extent);
+    layout.offset += displacements[index];
+    append_layout(std::move(layout));
+  }
+}
+
+bool TypeMapBuilder::include_instances(const Datatype& type, std::int64_t count, Bounds displacements) {
   const TypeMap& part = type.get_map();
-  map_.depth = std::max(map_.depth, part.depth + 1);
-  if (count == 0) return;
-  const std::int64_t last_displacement = add_sizes(displacement, multiply_sizes(count - 1, stride));
-  const Bounds displacements{std::min(displacement, last_displacement), std::max(displacement, last_displacement)};
   if (part.has_explicit_bounds) include_bounds(marker_bounds_, {part.lower_bound, part.extent}, displacements);
-  if (type.get_size() == 0) return;
+  if (type.get_size() == 0) return false;
   include_bounds(implicit_bounds_, {part.lower_bound, part.extent}, displacements);
   include_bounds(true_bounds_, part.true_range, displacements);
+  // The offsets within a layout are differences of these bounds.
+  subtract_sizes(true_bounds_->upper, true_bounds_->lower);
   append_elements(type, count);
-  parts_.push_back(repeat_layout(part.layout, count, stride));
-  parts_.back().offset += displacement;
+  return true;
+}
+
+inline void TypeMapBuilder::append_layout(Layout layout) {
+  if (layout.size == 0) return;
+  if (parts_.empty() && map_.layout.size == 0) {
+    map_.layout = std::move(layout);
+    return;
+  }
+  if (parts_.empty()) parts_.push_back(std::move(map_.layout));
+  parts_.push_back(std::move(layout));
 }
 
 void TypeMapBuilder::include_bounds(std::optional<Bounds>& bounds, ByteRange instance, Bounds displacements) {
@@ -70,7 +121,7 @@ TypeMap TypeMapBuilder::finish() {
   map_.lower_bound = bounds.lower;
   map_.extent = subtract_sizes(bounds.upper, bounds.lower);
   map_.true_range = {true_bounds.lower, subtract_sizes(true_bounds.upper, true_bounds.lower)};
-  map_.layout = concatenate_layouts(std::move(parts_));
+  if (!parts_.empty()) map_.layout = concatenate_layouts(std::move(parts_));
   return std::move(map_);
 }
 

@@ -2,11 +2,20 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "datatype/datatype.h"
 
 namespace libra {
+
+using CountSpan = std::span<const std::int64_t>;
+
+// `count` iterations, each `stride` bytes after the previous one.
+struct Loop {
+  std::int64_t count;
+  std::int64_t stride;
+};
 
 // Concatenates type maps. Every constructor of a derived datatype goes through it, so it alone holds the standard's
 // rules for bounds, and it alone checks that sizes and displacements fit 64 bits.
@@ -15,11 +24,14 @@ namespace libra {
 // bounds of the parts that hold data.
 class TypeMapBuilder {
  public:
-  // Appends `count` instances of `type`, the first at `displacement` and each next one `stride` bytes further.
-  void append(const Datatype& type, std::int64_t count, std::int64_t displacement, std::int64_t stride);
+  // Appends an instance of `type` for each iteration of `loops`, whose innermost is first, starting at `displacement`.
+  void append_loops(const Datatype& type, std::span<const Loop> loops, std::int64_t displacement);
+  // Appends `count` consecutive instances.
   void append(const Datatype& type, std::int64_t count, std::int64_t displacement) {
-    append(type, count, displacement, type.get_extent());
+    append_loops(type, std::array{Loop{count, type.get_extent()}}, displacement);
   }
+  // Appends lengths[i] consecutive instances at each displacements[i]. A single length applies to all displacements.
+  void append_blocks(const Datatype& type, CountSpan lengths, CountSpan displacements);
 
   // Replaces the bound markers. Call it after the last append.
   void set_bounds(std::int64_t lower_bound, std::int64_t extent);
@@ -36,6 +48,9 @@ class TypeMapBuilder {
   };
 
   static void include_bounds(std::optional<Bounds>& bounds, ByteRange instance, Bounds displacements);
+  // Accounts for `count` instances with the given extreme displacements, and returns whether they hold data.
+  bool include_instances(const Datatype& type, std::int64_t count, Bounds displacements);
+  void append_layout(Layout layout);
   void append_elements(const Datatype& type, std::int64_t count);
 
   TypeMap map_;
@@ -43,7 +58,7 @@ class TypeMapBuilder {
   std::optional<Bounds> marker_bounds_;
   std::optional<Bounds> implicit_bounds_;
   std::optional<Bounds> true_bounds_;
-  std::vector<Layout> parts_;
+  std::vector<Layout> parts_;  // Empty while there is at most one part, which is then map_.layout.
 };
 
 }  // namespace libra

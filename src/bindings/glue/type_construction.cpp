@@ -41,8 +41,12 @@ class ContentsRecorder {
   }
 
  private:
+  // One allocation holds the arguments of a constructor of up to three dimensions.
+  static constexpr std::size_t kMinimumByteCount = 64;
+
   template <typename Element, typename Values>
   ContentsRecorder& append(std::vector<Element>& list, Values values) {
+    list.reserve(std::max(kMinimumByteCount / sizeof(Element), list.size() + values.size()));
     list.insert(list.end(), values.begin(), values.end());
     return *this;
   }
@@ -52,9 +56,9 @@ class ContentsRecorder {
 };
 
 std::vector<std::int64_t> convert_to_bytes(CountSpan displacements, const Datatype& type) {
-  std::vector<std::int64_t> offsets;
-  for (const std::int64_t displacement : displacements)
-    offsets.push_back(multiply_sizes(displacement, type.get_extent()));
+  std::vector<std::int64_t> offsets(displacements.begin(), displacements.end());
+  for (const std::int64_t extent = type.get_extent(); std::int64_t & offset : offsets)
+    offset = multiply_sizes(offset, extent);
   return offsets;
 }
 
@@ -123,9 +127,9 @@ TypeRef define_struct(CountSpan block_lengths, CountSpan offsets, std::span<cons
 
 TypeRef define_subarray(CountSpan sizes, CountSpan subsizes, CountSpan starts, int order, const Datatype& type,
                         bool is_large) {
-  std::vector<SubarrayDimension> dimensions;
+  std::vector<SubarrayDimension> dimensions(sizes.size());
   for (std::size_t index = 0; index < sizes.size(); ++index)
-    dimensions.push_back({sizes[index], subsizes[index], starts[index]});
+    dimensions[index] = {sizes[index], subsizes[index], starts[index]};
   return ContentsRecorder(Combiner::kSubarray, is_large)
       .add_integer(std::ssize(sizes))
       .add_counts(sizes)
@@ -139,6 +143,7 @@ TypeRef define_darray(int rank_count, int rank, CountSpan global_sizes, std::spa
                       std::span<const int> arguments, std::span<const int> process_counts, int order,
                       const Datatype& type, bool is_large) {
   std::vector<DistributedDimension> dimensions;
+  dimensions.reserve(global_sizes.size());
   for (std::size_t index = 0; index < global_sizes.size(); ++index) {
     dimensions.push_back({global_sizes[index], static_cast<Distribution>(distributions[index]), arguments[index],
                           process_counts[index]});
