@@ -72,7 +72,7 @@ class Engine::Implementation {
         if (is_observed) observer->handle_idle_wait(wait);
         if (!try_yield(now)) sleep(wait);
       }
-      if (thread_lock != nullptr) thread_lock->admit_contenders();
+      if (thread_lock != nullptr) thread_lock->admit_contenders(is_done);
     }
     backoff.reset();
   }

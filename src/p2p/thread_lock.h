@@ -1,6 +1,10 @@
 // The lock under which one thread at a time runs the library at MPI_THREAD_MULTIPLE.
 //
-// A waiting thread releases it when another thread asks for it, and while it sleeps. At most one sleeper waits on the
+// A waiting thread releases it when another thread asks for it, and while it sleeps. In the first case it becomes a
+// follower: it spins outside the lock while the holders test its condition, so that the lock moves only to threads that
+// have work. It stops after a bounded time, or when it sees that nobody holds the lock.
+//
+// At most one sleeper waits on the
 // rank's doorbell; the others wait on a condition variable. No wake-up is lost, because a thread goes to sleep only
 // with the lock held since it last tested its condition, and every holder wakes all sleepers after anything that could
 // complete a request: at the end of a call, at the start of a wait, and after progress.
@@ -10,7 +14,9 @@
 #include <condition_variable>
 #include <functional>
 #include <mutex>
+#include <vector>
 
+#include "base/bytes.h"
 #include "base/clock.h"
 
 namespace libra {
@@ -24,8 +30,11 @@ class ThreadLock {
   // The remaining methods require the lock.
   void set_doorbell_waker(std::function<void()> wake_doorbell) { wake_doorbell_ = std::move(wake_doorbell); }
   void wake_sleepers();
-  // Lets the threads that are waiting for the lock run.
-  void admit_contenders();
+  // Lets the threads that are waiting for the lock run. They may call `is_done`, the caller's condition.
+  template <typename Predicate>
+  void admit_contenders(const Predicate& is_done) {
+    if (contender_count_.load(std::memory_order_relaxed) > 0) follow(std::cref(is_done));
+  }
 
   bool has_doorbell_sleeper() const { return has_doorbell_sleeper_; }
   // Calls `sleep` without the lock. There must be no other doorbell sleeper.
@@ -33,10 +42,22 @@ class ThreadLock {
   void sleep_until_woken(Duration timeout);
 
  private:
-  void acquire_mutex();
+  struct Follower {
+    const std::function<bool()>& is_done;
+    alignas(kCacheLineSize) std::atomic<bool> is_released{false};
+  };
 
-  std::mutex mutex_;
-  std::atomic<int> contender_count_{0};
+  void acquire_mutex();
+  bool try_acquire_mutex();
+  void release_mutex();
+  void follow(const std::function<bool()>& is_done);
+
+  // Contenders spin on it, so it has a cache line of its own.
+  alignas(kCacheLineSize) std::atomic<bool> is_held_{false};
+  alignas(kCacheLineSize) std::atomic<int> contender_count_{0};
+  std::atomic<int> blocked_contender_count_{0};
+  alignas(kCacheLineSize) std::mutex mutex_;
+  std::vector<Follower*> followers_;
   std::condition_variable_any wake_condition_;
   int condition_sleeper_count_ = 0;
   std::function<void()> wake_doorbell_;

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/clock.h"
+#include "base/pause.h"
 #include "transport/node_segment.h"
 
 namespace libra {
@@ -26,11 +27,7 @@ class Backoff {
   bool try_spin() {
     if (idle_count_ >= spin_count_) return false;
     ++idle_count_;
-#if defined(__x86_64__)
-    __builtin_ia32_pause();
-#elif defined(__aarch64__)
-    asm volatile("isb");
-#endif
+    pause_processor();
     return true;
   }
 
