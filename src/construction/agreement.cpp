@@ -18,8 +18,8 @@ Ref<Request> start_construction_step(Ref<Collective> collective) {
 }
 
 void run_construction_step(Ref<Collective> collective) {
-  Engine& engine = collective->get_communicator().get_engine();
-  finish_request(engine, *start_construction_step(std::move(collective)));
+  collective->mark_as_construction();
+  run_collective(std::move(collective));
 }
 
 void finish_request(Engine& engine, Request& request) {

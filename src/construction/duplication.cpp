@@ -6,13 +6,11 @@
 namespace libra {
 namespace {
 
-// Creates a duplicate with a context of this rank's own, which no other rank knows yet.
-Ref<Communicator> create_local_duplicate(Communicator& parent) {
-  Engine& engine = parent.get_engine();
+Ref<Communicator> create_local_duplicate(Communicator& parent, ContextId context) {
   const Group* remote_group = parent.is_intercommunicator() ? &parent.get_peer_group() : nullptr;
-  auto duplicate = make_ref<Communicator>(engine, allocate_context(engine), &parent.get_group(), remote_group);
+  auto duplicate = make_ref<Communicator>(parent.get_engine(), context, &parent.get_group(), remote_group);
   duplicate->set_topology(parent.get_topology());
-  duplicate->begin_construction();
+  duplicate->get_collective_cache() = parent.get_collective_cache();
   return duplicate;
 }
 
@@ -50,16 +48,16 @@ class DuplicationTask : public Task {
 }  // namespace
 
 Duplication start_duplication(Communicator& parent) {
-  const Ref<Communicator> duplicate = create_local_duplicate(parent);
+  // Until the task completes, the context is one of this rank's own, which no other rank knows.
+  const Ref<Communicator> duplicate = create_local_duplicate(parent, allocate_context(parent.get_engine()));
+  duplicate->begin_construction();
   const auto task = make_ref<DuplicationTask>(parent, *duplicate);
   parent.get_engine().start_task(task);
   return {duplicate, task};
 }
 
 Ref<Communicator> duplicate_communicator(Communicator& parent) {
-  const Duplication duplication = start_duplication(parent);
-  finish_request(parent.get_engine(), *duplication.request);
-  return duplication.communicator;
+  return create_local_duplicate(parent, agree_on_context(parent));
 }
 
 }  // namespace libra
