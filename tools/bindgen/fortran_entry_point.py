@@ -48,6 +48,8 @@ def format_section(procedure: Procedure, parameter: Parameter) -> str:
     if "retained" in parameter.modifiers:
         return f'get_contiguous_address(*{name}, "{name}")'
     address = f"sections.stage(*{name}, {str(parameter.direction != 'in').lower()})"
+    if parameter in list_described_sections(procedure):
+        return f"{name}_type.is_base_usable() ? {name}->base : {address}"
     return f"static_cast<double*>({address})" if parameter.kind == "double" else address
 
 
@@ -71,6 +73,12 @@ def list_forwarded_arguments(procedure: Procedure, form: str) -> list[str]:
 def list_bounded_sections(procedure: Procedure) -> list[Parameter]:
     """Returns the buffers that must hold at least their count on every rank."""
     return [item for item in procedure.parameters if item.kind == "buffer" and item.modifiers <= {"in_place"}]
+
+
+def list_described_sections(procedure: Procedure) -> list[Parameter]:
+    """Returns the buffers of a send or receive, whose datatype may be replaced by one with the same signature."""
+    is_point_to_point = any(item.kind in ("destination", "source") for item in procedure.parameters)
+    return list_bounded_sections(procedure) if is_point_to_point else []
 
 
 def format_array_length(function: Function, parameter: Parameter) -> str:

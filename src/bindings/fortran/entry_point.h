@@ -5,7 +5,7 @@
 #include "bindings/fortran/attributes.h"
 #include "bindings/fortran/generalized_request.h"
 #include "bindings/fortran/handles.h"
-#include "bindings/fortran/section_list.h"
+#include "bindings/fortran/section_datatype.h"
 #include "bindings/fortran/special_arguments.h"
 #include "bindings/fortran/strings.h"
 

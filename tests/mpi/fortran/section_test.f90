@@ -15,6 +15,7 @@ program section_test
   call test_pointers_to_components()
   call test_assumed_size(scratch)
   call test_receives_into_one_section()
+  call test_short_and_truncated_messages()
   call test_persistent_requests()
   call test_freed_and_cancelled_requests()
   call test_collectives()
@@ -119,6 +120,24 @@ contains
     call MPI_Waitall(2, requests, MPI_STATUSES_IGNORE)
     call check(all(abs(values - [(1, 2), (0, 0), (7, 8), (0, 0), (0, 0)]) < 0.1), 'only received bytes change')
     call MPI_Type_free(imaginary_part)
+  end subroutine
+
+  ! The receives cover their sections exactly, with two reals per element.
+  subroutine test_short_and_truncated_messages()
+    complex, asynchronous :: values(5)
+    real :: message(7) = [1, 2, 3, 4, 5, 6, 7]
+    type(MPI_Status) :: status
+    integer :: received_count
+    values = (9, 9)
+    call MPI_Irecv(values(5:1:-2), 6, MPI_REAL, left, 0, MPI_COMM_WORLD, requests(1))
+    call MPI_Send(message, 3, MPI_REAL, right, 0, MPI_COMM_WORLD)
+    call MPI_Wait(requests(1), status)
+    call MPI_Get_count(status, MPI_REAL, received_count)
+    call check(all(abs(values - [(9, 9), (9, 9), (3, 9), (9, 9), (1, 2)]) < 0.1), 'a short message fills a prefix')
+    call check(received_count == 3, 'count of a short message')
+    call MPI_Sendrecv(message, 7, MPI_REAL, right, 0, values(::2), 6, MPI_REAL, left, 0, MPI_COMM_WORLD, status, ierror)
+    call check_error_class(ierror, MPI_ERR_TRUNCATE, 'MPI_Sendrecv')
+    call check(all(abs(values(2::2) - (9, 9)) < 0.1), 'a truncated message stays in the section')
   end subroutine
 
   subroutine test_persistent_requests()
