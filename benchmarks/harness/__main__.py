@@ -23,7 +23,7 @@ from .suites import SUITES, SWEEP_SUITES, Case, Scale
 from .tables import format_compact_table, format_full_table
 
 DEFAULT_DURATION_S = 0.5
-SWEEP_DURATION_S = 0.02
+SUITE_DURATIONS_S = {"sweep": 0.02, "fortran": 0.1}
 
 
 def is_selected(case: Case, options: Namespace) -> bool:
@@ -81,10 +81,9 @@ def run_benchmarks(selection: dict[str, list[Case]], options: Namespace) -> bool
     has_failure = False
     with (options.output / "jobs.log").open("w") as log:
         for suite, cases in selection.items():
-            is_sweep = suite in SWEEP_SUITES
-            duration_s = options.seconds or (SWEEP_DURATION_S if is_sweep else DEFAULT_DURATION_S)
+            duration_s = options.seconds or SUITE_DURATIONS_S.get(suite, DEFAULT_DURATION_S)
             settings = JobSettings(duration_s, options.seed, options.timeout)
-            rows = run_suite(cases, launchers, options.repeats, settings, log, skips_slow_peers=is_sweep)
+            rows = run_suite(cases, launchers, options.repeats, settings, log, skips_slow_peers=suite in SWEEP_SUITES)
             report_suite(suite, rows, options)
             summary = dataclasses.asdict(settings) | {"geometric_mean": compute_geometric_mean(rows)}
             suites[suite] = summary | {"cases": [describe_row(row) for row in rows]}

@@ -47,7 +47,7 @@ def parse_options() -> argparse.Namespace:
     add("--cases", default="*", metavar="PATTERNS", help="shell patterns for case names, such as 'halo:small@*'")
     add("--libraries", type=create_list_parser(LIBRARIES), help=f"of {','.join(LIBRARIES)} (default: all)")
     add("--ranks", type=parse_counts, default=[], metavar="COUNTS", help="replace the suites' rank counts")
-    add("--seconds", type=parse_seconds, help="duration of each timed loop (default: 0.5; 0.02 in a sweep)")
+    add("--seconds", type=parse_seconds, help="duration of each timed loop (default: 0.5; less in sweep and fortran)")
     add("--repeats", type=parse_count, default=3, help="runs of each case under each library (default: 3)")
     add("--seed", type=parse_count, default=1, help="seed of the payloads and decompositions (default: 1)")
     add("--state-mb", type=parse_count, default=105, help="checkpoint size per rank (default: 105)")
