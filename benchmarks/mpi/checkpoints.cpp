@@ -64,20 +64,21 @@ void run_steps_during(MPI_Request& request, const Trial& trial, const StepFuncti
   }
 }
 
-void measure_saves(Trial& trial, const State& state, const StepFunction& run_step) {
-  const Buffer source(state.get_words().size());
-  state.get_contents().write_words(source.get_words());
+// A full measurement has several rounds, each with a plain copy and a blocking save too. Otherwise there is one save.
+void measure_saves(Trial& trial, const State& state, const StepFunction& run_step, bool is_full) {
+  const Buffer source(is_full ? state.get_words().size() : 1);
+  state.get_contents().write_words(is_full ? source.get_words() : state.get_words());
   std::map<std::string, std::vector<double>> samples;
   std::vector<double> step_times_us;
-  for (int index = 0; index < kSaveCount; ++index) {
+  const auto measure = [&](const char* name, const auto& operation) { samples[name].push_back(measure_ms(operation)); };
+  for (int index = 0; index < (is_full ? kSaveCount : 1); ++index) {
     MPI_Request request = MPI_REQUEST_NULL;
-    samples["memcpy_ms"].push_back(
-        measure_ms([&] { std::ranges::copy(source.get_words(), state.get_words().begin()); }));
-    samples["stall_ms"].push_back(measure_ms([&] { MPIX_Checkpoint_isave(2 * index, &request); }));
-    samples["background_ms"].push_back(measure_ms([&] { run_steps_during(request, trial, run_step, step_times_us); }));
-    samples["save_ms"].push_back(measure_ms([&] { MPIX_Checkpoint_save(2 * index + 1); }));
+    if (is_full) measure("memcpy_ms", [&] { std::ranges::copy(source.get_words(), state.get_words().begin()); });
+    measure("stall_ms", [&] { MPIX_Checkpoint_isave(2 * index, &request); });
+    measure("background_ms", [&] { run_steps_during(request, trial, run_step, step_times_us); });
+    if (is_full) measure("save_ms", [&] { MPIX_Checkpoint_save(2 * index + 1); });
     std::ranges::fill(state.get_words(), 0.0);
-    samples["restore_ms"].push_back(measure_ms(State::restore_checkpoint));
+    measure("restore_ms", State::restore_checkpoint);
     trial.add_errors(state.get_contents().count_mismatches(state.get_words()));
   }
   for (auto& [name, values] : samples) trial.record_metric(name, compute_quantile(values, 0.5));
@@ -86,11 +87,12 @@ void measure_saves(Trial& trial, const State& state, const StepFunction& run_ste
   trial.record_metric("saving_p99_us", compute_quantile(step_times_us, 0.99));
 }
 
+template <bool kIsFull>
 void run_checkpoint(Trial& trial) {
   const State state(trial);
   use_halo_step(trial, [&](const StepFunction& run_step) {
     trial.record_metric("mean_us", trial.measure_mean_us(run_step));
-    measure_saves(trial, state, run_step);
+    measure_saves(trial, state, run_step, kIsFull);
   });
 }
 
@@ -124,7 +126,9 @@ void run_recovery(Trial& trial) {
 
 }  // namespace
 
-CaseTable get_checkpoint_cases() { return {{"checkpoint", run_checkpoint}, {"recovery", run_recovery}}; }
+CaseTable get_checkpoint_cases() {
+  return {{"checkpoint", run_checkpoint<true>}, {"save", run_checkpoint<false>}, {"recovery", run_recovery}};
+}
 
 }  // namespace benchmarks
 #else

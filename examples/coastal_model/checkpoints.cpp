@@ -17,12 +17,12 @@ void Checkpoints::register_region([[maybe_unused]] const std::string& name, [[ma
 #endif
 }
 
-std::int64_t Checkpoints::restore_regions() {
+std::optional<std::int64_t> Checkpoints::restore_regions() {
   int is_found = 0;
 #if COASTAL_HAS_MPIX
   MPIX_Checkpoint_restore(&saved_step_, &is_found);
 #endif
-  if (is_found == 0) return 0;
+  if (is_found == 0) return std::nullopt;
   COASTAL_LOG("restored the checkpoint of step %" PRId64, saved_step_);
   return saved_step_;
 }
@@ -30,6 +30,7 @@ std::int64_t Checkpoints::restore_regions() {
 void Checkpoints::start_save(std::int64_t step) {
   wait_for_save();
   saved_step_ = step;
+  timeline_.record_job_event("save");
 #if COASTAL_HAS_MPIX
   MPIX_Checkpoint_isave(step, &request_);
 #endif
@@ -48,6 +49,9 @@ void Checkpoints::wait_for_save() {
   report_confirmation();
 }
 
-void Checkpoints::report_confirmation() const { COASTAL_LOG("confirmed the checkpoint of step %" PRId64, saved_step_); }
+void Checkpoints::report_confirmation() const {
+  timeline_.record_job_event("confirmed");
+  COASTAL_LOG("confirmed the checkpoint of step %" PRId64, saved_step_);
+}
 
 }  // namespace coastal

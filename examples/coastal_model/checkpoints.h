@@ -4,7 +4,10 @@
 #include <mpi.h>
 
 #include <cstdint>
+#include <optional>
 #include <string>
+
+#include "timeline.h"
 
 #if __has_include(<mpix.h>) && !defined(COASTAL_WITHOUT_MPIX)
 #define COASTAL_HAS_MPIX 1
@@ -17,10 +20,12 @@ namespace coastal {
 // A save proceeds while the model computes, and is reported on stderr once it is confirmed.
 class Checkpoints {
  public:
+  explicit Checkpoints(const Timeline& timeline) : timeline_(timeline) {}
+
   void register_region(const std::string& name, void* buffer, std::size_t byte_count);
 
-  // Fills the regions from the last confirmed checkpoint and returns its step, or returns 0 on a fresh start.
-  std::int64_t restore_regions();
+  // Fills the regions from the last confirmed checkpoint and returns its step, or nothing on a fresh start.
+  std::optional<std::int64_t> restore_regions();
 
   // Waits for the previous save, then copies the regions. No message may be in flight.
   void start_save(std::int64_t step);
@@ -30,6 +35,7 @@ class Checkpoints {
  private:
   void report_confirmation() const;
 
+  const Timeline& timeline_;
   MPI_Request request_ = MPI_REQUEST_NULL;
   std::int64_t saved_step_ = 0;
 };

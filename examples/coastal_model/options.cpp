@@ -105,6 +105,7 @@ std::optional<Options> parse_options(int argument_count, char** arguments, int r
   add_integer_option(app, "--checkpoint-interval", options.checkpoint_interval, 0, kMaxStepCount,
                      "Steps between saves, or 0 for none; needs mpiexec --checkpoint-dir");
   app.add_option("--image", options.image_path, "Write a PNG map of the first tracer")->type_name("FILE");
+  app.add_flag("--timeline", options.should_print_timeline, "Print the times of saves, errors and restarts");
   app.set_version_flag("--version", describe_version);
   try {
     app.parse(argument_count, arguments);

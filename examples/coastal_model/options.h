@@ -12,7 +12,8 @@ struct Options {
   std::int64_t step_count = 200;
   int field_count = 1;
   std::int64_t checkpoint_interval = 0;  // 0 disables saves.
-  std::string image_path;                // Empty for no image.
+  bool should_print_timeline = false;
+  std::string image_path;  // Empty for no image.
 };
 
 // An error that every rank detects. Its text names the option and its value.

@@ -5,6 +5,7 @@
 #include "flow.h"
 #include "halo_exchange.h"
 #include "options.h"
+#include "timeline.h"
 
 namespace coastal {
 
@@ -19,11 +20,12 @@ class Simulation {
   const Tracers& get_tracers() const { return tracers_; }
 
  private:
-  void restore_state();
+  void load_state();
   void advance_step();
   void report_progress();
 
   Options options_;
+  Timeline timeline_;
   CartesianCommunicator communicator_;
   Flow flow_;
   Tracers tracers_;
@@ -37,7 +39,6 @@ class Simulation {
   // Wall-clock statistics of this attempt.
   std::int64_t first_step_ = 0;
   double elapsed_s_ = 0;
-  double communication_s_ = 0;
   double last_report_time_s_ = 0;
 };
 
