@@ -7,7 +7,10 @@
 namespace libra {
 namespace {
 
-constexpr Duration kRoundInterval = std::chrono::seconds(1);
+constexpr Duration kMinRoundInterval = std::chrono::seconds(1);
+constexpr Duration kMaxRoundInterval = std::chrono::seconds(4);
+// A round costs node 0 a report per waiting rank, so larger jobs have fewer rounds.
+constexpr Duration kRoundIntervalPerRank = std::chrono::milliseconds(1);
 // Longer than any pause or cut that is not a failure.
 constexpr std::int64_t kSuspicionDurationMs = 15'000;
 // Keeps a message of verdicts within the size limit. Further cycles follow in the next round.
@@ -111,6 +114,9 @@ void DeadlockDetector::warn_of_suspected_cycles(Reports reports) {
   }
 }
 
-void DeadlockDetector::end_round() { next_round_time_ = host_.get_time() + kRoundInterval; }
+void DeadlockDetector::end_round() {
+  next_round_time_ =
+      host_.get_time() + std::clamp(kRoundIntervalPerRank * rank_count_, kMinRoundInterval, kMaxRoundInterval);
+}
 
 }  // namespace libra

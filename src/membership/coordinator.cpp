@@ -52,10 +52,22 @@ void Coordinator::handle_status(int sender_index, Status status) {
 void Coordinator::handle_vote(const Member& sender, const Vote& vote) {
   if (vote.voter.job_id != view_.roster.job_id || vote.voter.epoch != view_.roster.epoch) return;
   const std::optional<RestartPlan> plan = proposer_.handle_vote(sender, vote);
-  if (!plan) return;
-  const View next_view = view_.apply_plan(*plan);
-  context_.send(next_view.get_member(0), next_view);
-  context_.send(context_.get_self(), next_view);
+  if (plan) announce_plan(*plan);
+}
+
+// The polls have opened a connection to every member, so this is faster than a tree with new connections.
+void Coordinator::announce_plan(const RestartPlan& plan) {
+  std::set<std::uint64_t> incarnations;
+  for (int index = 0; index < view_.get_member_count(); ++index) {
+    const Member& member = view_.get_member(index);
+    incarnations.insert(member.incarnation);
+    if (!gossip_.get_stop_state().exited_members.contains(index)) context_.send(member, ChosenPlan{plan});
+  }
+  const View next_view = view_.apply_plan(plan);
+  for (int index = 0; index < next_view.get_member_count(); ++index) {
+    const Member& member = next_view.get_member(index);
+    if (!incarnations.contains(member.incarnation)) context_.send(member, next_view);
+  }
 }
 
 void Coordinator::handle_refusal(int member_index) {

@@ -27,6 +27,7 @@ class Coordinator {
 
  private:
   bool is_needed() const;
+  void announce_plan(const RestartPlan& plan);
   void check_for_failure();
   void decide_after_stop(const StopCause& cause);
   void restart_or_time_out(const RestartPlanner& planner, const JobOutcome& outcome, int retry_count);

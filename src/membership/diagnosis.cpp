@@ -10,6 +10,8 @@ namespace {
 // The links of a partition do not all break in the same instant. A verdict waits for the suspected ones, at most
 // until the longest silence is this multiple of the failure timeout.
 constexpr double kMaxDelayFactor = 1.3;
+// The same limit while the coordinator is still connecting to members that others hear.
+constexpr double kMaxConnectionDelayFactor = 2;
 
 struct Evidence {
   std::set<std::pair<int, int>> cut_links;
@@ -52,6 +54,11 @@ bool is_reachable(int index, const View& view, const Census& census, double time
   });
 }
 
+bool has_responsive_neighbor(int index, const View& view, const Census& census) {
+  return std::ranges::any_of(list_overlay_neighbors(index, view.get_node_count(), view.get_member_count()),
+                             [&](int neighbor) { return census.is_responsive(neighbor); });
+}
+
 Verdict name_cut_links(Evidence evidence) {
   Verdict verdict{VerdictKind::kLinkCut, {}, std::move(evidence.cut_links), evidence.longest_silence_s};
   for (const auto& [first_index, second_index] : verdict.cut_links) verdict.nodes.insert({first_index, second_index});
@@ -71,11 +78,19 @@ std::optional<Verdict> diagnose_failure(const Context& context, const View& view
   std::set<int> reachable_nodes;
   std::set<int> lost_nodes;
   int majority_margin = 0;
+  bool has_pending_answer = false;
+  bool has_unobserved_member = false;
   for (int index = 0; index < view.get_member_count(); ++index) {
     if (exited_members.contains(index)) continue;
     const bool is_on_this_side = is_reachable(index, view, census, timeout_s);
+    has_pending_answer |= is_on_this_side && !census.is_responsive(index);
+    has_unobserved_member |= !is_on_this_side && !has_responsive_neighbor(index, view, census);
     majority_margin += is_on_this_side ? 1 : -1;
     if (view.is_node(index)) (is_on_this_side ? reachable_nodes : lost_nodes).insert(index);
+  }
+  if (has_pending_answer && has_unobserved_member &&
+      evidence.longest_silence_s < kMaxConnectionDelayFactor * timeout_s) {
+    return std::nullopt;
   }
   if (lost_nodes.empty()) return name_cut_links(std::move(evidence));
   return Verdict{.kind = majority_margin == 0 ? VerdictKind::kEvenSplit : VerdictKind::kMinority,

@@ -3,6 +3,7 @@
 //
 // A member is on the coordinator's side if it answers polls, or if an overlay neighbor that answers still hears it.
 // The nodes outside that side are lost. If there is none, the silent links themselves are cut.
+// A member of which nothing is known is not named while others on this side have yet to answer: they may hear it.
 #pragma once
 
 #include "membership/census.h"

@@ -8,7 +8,10 @@
 namespace libra::membership {
 namespace {
 
-constexpr Duration kRequestInterval = std::chrono::milliseconds(400);
+constexpr Duration kMinRequestInterval = std::chrono::milliseconds(400);
+constexpr Duration kMaxRequestInterval = std::chrono::milliseconds(1400);
+// Limits the requests at a rendezvous host to about 1,100 per second.
+constexpr Duration kRequestIntervalPerSlot = std::chrono::microseconds(900);
 // A spare that misses the first view can still replace a node, but has no vote until the next view.
 constexpr Duration kSpareWait = std::chrono::seconds(5);
 constexpr std::size_t kMaxReferralCount = 8;
@@ -24,14 +27,16 @@ Joiner::Joiner(Context& context, ApplicantTable& applicants, const VoterId& vote
 void Joiner::start(const std::vector<std::string>& referrals) {
   has_seen_job_ = context_.get_header().job_id != 0;
   create_job_if_complete();
-  if (context_.options.placement.get_node_count() + context_.options.spare_count == 1) return;
+  if (count_slots() == 1) return;
   referrals_.assign(referrals.begin(), referrals.end());
   send_requests();
 }
 
 void Joiner::handle_tick() {
   missing_nodes_ = format_node_list(list_missing_nodes());
-  if (context_.get_elapsed(request_time_) >= kRequestInterval) send_requests();
+  const Duration interval =
+      std::clamp(kRequestIntervalPerSlot * count_slots(), kMinRequestInterval, kMaxRequestInterval);
+  if (context_.get_elapsed(request_time_) >= interval) send_requests();
   create_job_if_complete();
 }
 
@@ -43,8 +48,7 @@ void Joiner::handle_request(const Member& sender, const JoinRequest& request) {
   } else {
     send_reply(sender);
   }
-  const int slot_count = context_.options.placement.get_node_count() + context_.options.spare_count;
-  if (std::ssize(applicants_.get_applicants()) + 1 == slot_count) create_job_if_complete();
+  if (std::ssize(applicants_.get_applicants()) + 1 == count_slots()) create_job_if_complete();
 }
 
 void Joiner::handle_reply(const Member& sender, const JoinReply& reply) {
@@ -104,7 +108,7 @@ void Joiner::create_job_if_complete() {
   }
   const int node_count = options.placement.get_node_count();
   if (!spare_wait_start_) spare_wait_start_ = context_.get_time();
-  if (std::ssize(candidates) < node_count + options.spare_count && should_wait_for_spares()) return;
+  if (std::ssize(candidates) < count_slots() && should_wait_for_spares()) return;
   View view = place_candidates(std::move(candidates), node_count);
   view.roster.job_id = context_.draw_id();
   view.roster.epoch = 1;

@@ -155,6 +155,8 @@ void Lifecycle::handle_epoch_message(Message message) {
   } else if (header.epoch > view.roster.epoch) {
     // The sender answers a heartbeat of an older epoch with its view.
     if (is_periodic) context_.send(header.sender, Heartbeat{});
+  } else if (const auto* chosen = std::get_if<ChosenPlan>(&message.payload)) {
+    handle_view(view.apply_plan(chosen->plan));
   } else if (view.is_member(header.sender_index) && view.get_member(header.sender_index) == header.sender) {
     epoch_->handle_member_message(std::move(message));
   }
@@ -198,8 +200,10 @@ void Lifecycle::enter_epoch(View view, int member_index) {
   joiner_.reset();
   applicants_.clear();
   context_.set_epoch(view.roster, member_index);
-  for (const int child : list_tree_children(member_index, view.get_member_count())) {
-    context_.send(view.get_member(child), view);
+  if (view.roster.epoch == 1) {
+    for (const int child : list_tree_children(member_index, view.get_member_count())) {
+      context_.send(view.get_member(child), view);
+    }
   }
   acceptor_.begin_epoch({view.roster.job_id, view.roster.epoch, member_index}, peer_addresses_);
   epoch_.emplace(context_, std::move(view), member_index, attempt_, applicants_);

@@ -1,11 +1,19 @@
 #include "membership/link_monitor.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace libra::membership {
+namespace {
+
+// Below the idle timeouts of the mesh, and of common overlay networks and neighbor caches.
+constexpr Duration kKeepaliveInterval = std::chrono::seconds(20);
+constexpr int kLikelyCoordinatorCount = 2;
+
+}  // namespace
 
 LinkMonitor::LinkMonitor(Context& context, const View& view, const std::vector<int>& neighbors)
-    : context_(context), view_(view), heard_time_(context.get_time()) {
+    : context_(context), view_(view), heard_time_(context.get_time()), keepalive_period_(get_keepalive_period()) {
   for (const int neighbor : neighbors) links_[neighbor] = {.heard_time = heard_time_, .is_overlay = true};
 }
 
@@ -24,6 +32,21 @@ void LinkMonitor::send_heartbeats(std::uint64_t gossip_digest) {
     const double silence_s = convert_to_seconds(context_.get_elapsed(link.heard_time));
     context_.send(view_.get_member(index), Heartbeat{false, silence_s, gossip_digest});
   }
+  send_keepalives(gossip_digest);
+}
+
+void LinkMonitor::send_keepalives(std::uint64_t gossip_digest) {
+  if (std::exchange(keepalive_period_, get_keepalive_period()) == get_keepalive_period()) return;
+  for (int index = 0; index < std::min(kLikelyCoordinatorCount, view_.get_node_count()); ++index) {
+    if (index == context_.get_header().sender_index || links_.contains(index)) continue;
+    context_.send(view_.get_member(index), Heartbeat{false, 0, gossip_digest});
+  }
+}
+
+// The members' periods are staggered, and do not restart with an epoch.
+std::int64_t LinkMonitor::get_keepalive_period() const {
+  const Duration offset = kKeepaliveInterval * context_.get_header().sender_index / view_.get_member_count();
+  return (context_.get_time().time_since_epoch() + offset) / kKeepaliveInterval;
 }
 
 void LinkMonitor::handle_heartbeat(int sender_index, const Heartbeat& heartbeat, std::uint64_t gossip_digest) {

@@ -1,5 +1,8 @@
 // Heartbeats with the overlay neighbors and the linked nodes. Costs one message per peer and tick.
 //
+// In addition, each member contacts the likely coordinators, members 0 and 1, every 20 s. A coordinator thus has an
+// open connection and a resolved route to every member when it starts to poll.
+//
 // The silence of a link is the longer of its two directions, so both ends notice a one-way cut.
 #pragma once
 
@@ -30,12 +33,15 @@ class LinkMonitor {
     bool is_overlay = false;
   };
 
+  void send_keepalives(std::uint64_t gossip_digest);
+  std::int64_t get_keepalive_period() const;
   double get_silence_s(const Link& link) const;
 
   Context& context_;
   const View& view_;
   std::map<int, Link> links_;
   TimePoint heard_time_;
+  std::int64_t keepalive_period_;
 };
 
 }  // namespace libra::membership

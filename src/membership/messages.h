@@ -139,6 +139,13 @@ struct Vote {
   LIBRA_FIELDS(voter, promised_ballot, accepted_ballot, accepted_plan)
 };
 
+// The result of the consensus round, for the members of the epoch that it ends.
+struct ChosenPlan {
+  RestartPlan plan;
+
+  LIBRA_FIELDS(plan)
+};
+
 struct JobEnd {
   JobOutcome outcome;
 
@@ -146,7 +153,7 @@ struct JobEnd {
 };
 
 using Payload = std::variant<JoinRequest, JoinReply, SlotConflict, Rejection, AddressReused, View, Heartbeat,
-                             GossipUpdate, Poll, Status, VoteRequest, Vote, JobEnd>;
+                             GossipUpdate, Poll, Status, VoteRequest, Vote, JobEnd, ChosenPlan>;
 
 struct Header {
   std::uint64_t parameter_digest = 0;

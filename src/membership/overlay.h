@@ -1,4 +1,4 @@
-// The graphs along which agents exchange heartbeats and forward views.
+// The graphs along which agents exchange heartbeats and forward the first view.
 #pragma once
 
 #include <vector>
