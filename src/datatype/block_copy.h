@@ -5,13 +5,17 @@
 #include <cstring>
 #include <type_traits>
 
+#include "base/non_temporal_copy.h"
 #include "datatype/typed_buffer.h"
 
 // The inner loops of packing and unpacking. Each copies between blocks in memory and a packed stream, and returns
 // the stream position after its last byte.
 namespace libra {
 
-enum class Direction { kPack, kUnpack };
+// kUnpackNonTemporal is kUnpack with unfenced non-temporal stores for blocks from kMinNonTemporalBlockSize.
+enum class Direction { kPack, kUnpack, kUnpackNonTemporal };
+
+inline constexpr std::int64_t kMinNonTemporalBlockSize = 1 * kKiB;
 
 template <Direction kDirection>
 [[gnu::always_inline]] inline std::byte* copy_bytes(std::byte* memory, std::byte* stream, std::int64_t size) {
@@ -33,6 +37,10 @@ template <Direction kDirection, std::int64_t kMinSize>
 // Copies a block whose size is known only at run time, without a call if it is small.
 template <Direction kDirection>
 [[gnu::always_inline]] inline std::byte* copy_block(std::byte* memory, std::byte* stream, std::int64_t size) {
+  if (kDirection == Direction::kUnpackNonTemporal && size >= kMinNonTemporalBlockSize) {
+    copy_non_temporal_unfenced(ByteView(stream, size), memory);
+    return stream + size;
+  }
   if (size > 64 || size < 4) return copy_bytes<kDirection>(memory, stream, size);
   if (size > 32) return copy_both_ends<kDirection, 32>(memory, stream, size);
   if (size >= 16) return copy_both_ends<kDirection, 16>(memory, stream, size);
@@ -73,7 +81,7 @@ class GridCopier {
   GridCopier(const BlockGrid<Offsets>& grid, std::byte* stream) : grid_(grid), stream_(stream) {}
 
   std::byte* copy_rows(std::byte* memory) {
-    if constexpr (std::is_same_v<Offsets, StridedOffsets>) {
+    if constexpr (std::is_same_v<Offsets, StridedOffsets> && kDirection != Direction::kUnpackNonTemporal) {
       const std::int64_t distance = get_prefetch_distance(grid_);
       if (distance > 0) return copy_rows_with_prefetch(memory, distance);
     }
@@ -126,7 +134,8 @@ template <Direction kDirection, std::int64_t kBlockSize, typename Offsets>
 }
 
 template <Direction kDirection, typename Offsets>
-std::byte* copy_grid(const BlockGrid<Offsets>& grid, std::byte* memory, std::byte* stream) {
+requires(kDirection != Direction::kUnpackNonTemporal) std::byte* copy_grid(const BlockGrid<Offsets>& grid,
+                                                                           std::byte* memory, std::byte* stream) {
   switch (grid.block_size) {
     case 1:
       return copy_grid_of_size<kDirection, 1>(grid, memory, stream);
@@ -147,6 +156,13 @@ std::byte* copy_grid(const BlockGrid<Offsets>& grid, std::byte* memory, std::byt
     default:
       return copy_grid_of_size<kDirection, 0>(grid, memory, stream);
   }
+}
+
+template <Direction kDirection, typename Offsets>
+requires(kDirection == Direction::kUnpackNonTemporal) std::byte* copy_grid(const BlockGrid<Offsets>& grid,
+                                                                           std::byte* memory, std::byte* stream) {
+  if (grid.block_size < kMinNonTemporalBlockSize) return copy_grid<Direction::kUnpack>(grid, memory, stream);
+  return copy_grid_of_size<kDirection, 0>(grid, memory, stream);
 }
 
 }  // namespace libra

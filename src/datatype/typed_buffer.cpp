@@ -120,6 +120,14 @@ void TypedBuffer::unpack_noncontiguous(std::int64_t byte_offset, ByteView source
   copy_stream<Direction::kUnpack>(*this, {byte_offset, std::ssize(source)}, const_cast<std::byte*>(source.data()));
 }
 
+void TypedBuffer::unpack_non_temporal(std::int64_t byte_offset, ByteView source) const {
+  if (source.empty()) return;
+  if (std::byte* const data = get_contiguous_data()) return copy_non_temporal(source, data + byte_offset);
+  copy_stream<Direction::kUnpackNonTemporal>(*this, {byte_offset, std::ssize(source)},
+                                             const_cast<std::byte*>(source.data()));
+  fence_non_temporal_stores();
+}
+
 void copy_typed_buffer(const TypedBuffer& source, const TypedBuffer& destination) {
   const std::int64_t size = std::min(source.get_byte_count(), destination.get_byte_count());
   if (size == 0 || (source.base == destination.base && source.type == destination.type)) return;

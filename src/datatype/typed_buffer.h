@@ -44,6 +44,9 @@ struct TypedBuffer {
     std::memcpy(offset_address(base, type->get_layout().offset + byte_offset), source.data(), source.size());
   }
 
+  // Like unpack, for a buffer that will have left the cache when it is read: long blocks go straight to memory.
+  void unpack_non_temporal(std::int64_t byte_offset, ByteView source) const;
+
  private:
   void pack_noncontiguous(std::int64_t byte_offset, MutableByteView destination) const;
   void unpack_noncontiguous(std::int64_t byte_offset, ByteView source) const;

@@ -8,7 +8,6 @@
 #include "p2p/wake_condition.h"
 #include "transport/agent_connection.h"
 #include "transport/backoff.h"
-#include "transport/cross_memory.h"
 #include "transport/home_core.h"
 
 namespace libra {
@@ -26,9 +25,7 @@ class Engine::Implementation {
         outbox(port, router.get(), connection.get_rank()),
         credits(peers, outbox),
         sender(segment, connection.get_rank(), outbox),
-        receiver(segment, port, peers, outbox, credits, status.meter) {
-    if (is_oversubscribed) offer_cross_memory(status);
-  }
+        receiver(segment, port, peers, outbox, credits, status.meter) {}
 
   void throw_if_failed() {
     if (status.has_error.load(std::memory_order_acquire)) [[unlikely]] {

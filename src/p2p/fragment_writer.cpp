@@ -20,12 +20,13 @@ void write_payload(const TypedBuffer& buffer, std::int64_t byte_offset, MutableB
   if (const std::byte* data = buffer.get_contiguous_data()) {
     return copy_non_temporal({data + byte_offset, payload.size()}, payload.data());
   }
-  std::array<std::byte, kPackChunkSize> storage;
+  alignas(kCacheLineSize) std::array<std::byte, kPackChunkSize> storage;
   for (std::size_t offset = 0; offset < payload.size(); offset += kPackChunkSize) {
     const MutableByteView chunk(storage.data(), std::min(kPackChunkSize, payload.size() - offset));
     buffer.pack(byte_offset + static_cast<std::int64_t>(offset), chunk);
-    copy_non_temporal(chunk, payload.data() + offset);
+    copy_non_temporal_unfenced(chunk, payload.data() + offset);
   }
+  fence_non_temporal_stores();
 }
 
 // Without the fence, the store buffer would hide the cost of a short copy.

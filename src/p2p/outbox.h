@@ -19,6 +19,7 @@ class Outbox {
 
   bool has_backlog() const { return !backlogs_.empty(); }
   bool has_backlog(const Peer& peer) const { return has_backlog() && backlogs_.contains(peer.endpoint); }
+  bool has_unread_packets(const Peer& peer) const { return port_.has_unread_packets(peer.endpoint); }
 
   // Writes one packet now or returns false. It addresses the packet and adds the credit that is owed to the peer.
   // Only a job, or a caller that has checked has_backlog, may call it.

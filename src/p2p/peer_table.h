@@ -21,7 +21,7 @@ struct Peer {
   std::int32_t send_credit;
   std::uint32_t staged_message_count;
   FragmentWriter fragment_writer;
-  std::uint16_t direct_send_delay;  // the number of large messages to send before the next direct one
+  std::uint16_t pacing_delay;  // the number of large messages to send before the next paced one
 
   // Messages from the peer.
   std::int32_t receive_allowance;

@@ -1,6 +1,5 @@
 #include "p2p/receiver.h"
 
-#include "transport/cross_memory.h"
 #include "transport/transfer_slot.h"
 
 namespace libra {
@@ -8,7 +7,6 @@ namespace {
 
 constexpr std::int64_t kClearanceWindow = 4 * kMiB;
 constexpr std::int64_t kClearanceSize = 1 * kMiB;
-constexpr std::int64_t kMinCrossMemorySize = 8 * kKiB;
 constexpr std::int64_t kMaxReadSize = 64 * kMiB;
 
 MatchKey create_key(const Envelope& envelope) { return {envelope.context, envelope.peer, envelope.tag}; }
@@ -54,7 +52,11 @@ class Receiver::Receive final : public Request, public Recycled<Receive> {
   void deliver(ByteView fragment) {
     const auto size = static_cast<std::int64_t>(fragment.size());
     const std::int64_t accepted_size = std::min(size, get_accepted_byte_count() - delivered_byte_count);
-    if (accepted_size > 0) buffer.unpack(delivered_byte_count, fragment.first(accepted_size));
+    if (accepted_size > 0 && receiver.cache_pressure_.exceeds_cache(message_byte_count)) {
+      buffer.unpack_non_temporal(delivered_byte_count, fragment.first(accepted_size));
+    } else if (accepted_size > 0) {
+      buffer.unpack(delivered_byte_count, fragment.first(accepted_size));
+    }
     delivered_byte_count += size;
   }
 
@@ -238,15 +240,12 @@ void Receiver::start_transfer(Receive& receive, std::uint32_t slot_index) {
   credits_.record_consumption(peer, false, 0);
   receive.slot_index = slot_index;
   activate(receive);
-  const bool is_served = peer.is_local && try_read_payload(receive);
-  if (!is_served && receive.get_accepted_byte_count() > 0) return send_clearances(receive);
-  const PacketHeader header{.kind = is_served ? PacketKind::kServed : PacketKind::kClearance,
-                            .is_last_range = true,
-                            .transfer = {slot_index}};
-  if (is_served && TransferSlot(segment_, peer.rank, slot_index).is_staged()) {
-    outbox_.send_control(peer, header);
+  if (peer.is_local && try_read_staged_payload(receive)) {
+    outbox_.send_control(peer, {.kind = PacketKind::kServed, .is_last_range = true, .transfer = {slot_index}});
     return complete(receive);
   }
+  if (receive.get_accepted_byte_count() > 0) return send_clearances(receive);
+  const PacketHeader header{.kind = PacketKind::kClearance, .is_last_range = true, .transfer = {slot_index}};
   // No data will follow, and the sender needs this packet even if the program makes no further call.
   outbox_.submit(peer, [this, receive = Ref(&receive), header] {
     if (!outbox_.try_write(*receive->source, header)) return false;
@@ -255,24 +254,18 @@ void Receiver::start_transfer(Receive& receive, std::uint32_t slot_index) {
   });
 }
 
-// Reads from the send buffer or from the sender's memory. After a failure the sender streams the whole payload.
-bool Receiver::try_read_payload(Receive& receive) {
+// If the payload is not in the send buffer, this claims the slot and the sender has to stream the payload.
+bool Receiver::try_read_staged_payload(Receive& receive) {
   TransferSlot slot(segment_, receive.source->rank, receive.slot_index);
-  const bool is_staged = slot.claim_unless_staged();
+  if (!slot.claim_unless_staged()) return false;
   const std::int64_t byte_count = receive.get_accepted_byte_count();
-  if (!is_staged && (slot.get_payload_address() == 0 || byte_count < kMinCrossMemorySize)) return false;
   std::byte* const data = receive.buffer.get_contiguous_data();
   const std::int64_t max_size = data != nullptr ? kMaxReadSize : std::int64_t{kMaxPayloadSize};
   Bytes packed(data != nullptr ? 0 : std::min(max_size, byte_count));
   for (std::int64_t offset = 0; offset < byte_count; offset += max_size) {
     const MutableByteView output(data != nullptr ? data + offset : packed.data(),
                                  std::min(max_size, byte_count - offset));
-    if (is_staged) {
-      slot.read_staged_bytes(offset, output);
-    } else if (!read_cross_memory(segment_.get_rank_status(receive.source->endpoint),
-                                  slot.get_payload_address() + offset, output)) {
-      return false;
-    }
+    slot.read_staged_bytes(offset, output);
     if (data == nullptr) receive.buffer.unpack(offset, output);
   }
   return true;

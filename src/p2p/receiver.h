@@ -9,6 +9,7 @@
 
 #include "base/recycled.h"
 #include "datatype/typed_buffer.h"
+#include "p2p/cache_pressure.h"
 #include "p2p/credits.h"
 #include "p2p/payload_store.h"
 #include "p2p/posted_queue.h"
@@ -63,13 +64,14 @@ class Receiver {
   void accept_envelope(Receive& receive, Peer& peer, const MatchKey& key, const Message& message);
   void continue_eager(Receive& receive);
   void start_transfer(Receive& receive, std::uint32_t slot_index);
-  bool try_read_payload(Receive& receive);
+  bool try_read_staged_payload(Receive& receive);
   void send_clearances(Receive& receive);
   void activate(Receive& receive);
   void complete(Receive& receive);
   Completion describe_message(std::uint32_t index) const;
 
   const NodeSegment& segment_;
+  const CachePressure cache_pressure_{segment_};
   PeerTable& peers_;
   Outbox& outbox_;
   Credits& credits_;

@@ -6,9 +6,9 @@ namespace libra {
 namespace {
 
 constexpr std::int64_t kStagingChunkSize = 256 * kKiB;
-constexpr std::int64_t kMinDirectSize = 32 * kKiB;
-// The receiver of a direct send may have to wait for a core.
-constexpr Duration kDirectStagingDelay = std::chrono::milliseconds(50);
+// The receiver of a paced send may have to wait for a core. After a timeout, kPacingDelay messages are not paced.
+constexpr Duration kPacingTimeout = std::chrono::milliseconds(50);
+constexpr std::uint16_t kPacingDelay = 100;
 
 class CompletedRequest final : public Request {
  public:
@@ -37,10 +37,6 @@ class Sender::Send final : public Request, public Recycled<Send> {
     --sender.open_send_count_;
     mark_complete();
   }
-  // The receiver was late or cannot read this process's memory, which is likely to recur.
-  void record_missed_direct_read() {
-    if (is_direct) peer.direct_send_delay = 1000;
-  }
   void mark_cancelled() { get_mutable_completion().is_cancelled = true; }
   void cancel() override { sender.cancel(*this); }
 
@@ -64,8 +60,7 @@ class Sender::Send final : public Request, public Recycled<Send> {
 
   void handle_stall(TimePoint now) override {
     if (stall_start == TimePoint()) stall_start = now;
-    const Duration delay = estimate_copy_time(get_byte_count()) + (is_direct ? kDirectStagingDelay : Duration());
-    if (now - stall_start >= delay) sender.try_stage(*this);
+    if (now - stall_start >= estimate_copy_time(get_byte_count())) sender.try_stage(*this);
   }
 
   Sender& sender;
@@ -75,17 +70,18 @@ class Sender::Send final : public Request, public Recycled<Send> {
   PacketHeader header;
   const SendMode mode;
   State state = State::kQueued;
-  bool is_direct = false;
+  bool is_paced = false;
   bool is_cancel_requested = false;
   std::uint32_t slot_index = 0;
   std::int64_t written_byte_count = 0;
   TimePoint stall_start;
+  TimePoint pause_start;
 };
 
 Sender::Sender(const NodeSegment& segment, int rank, Outbox& outbox)
     : segment_(segment),
       rank_(rank),
-      is_oversubscribed_(segment.is_oversubscribed()),
+      cache_pressure_(segment),
       outbox_(outbox),
       send_buffer_(segment, rank - segment.get_first_rank()),
       completed_request_(make_ref<CompletedRequest>()) {}
@@ -103,23 +99,36 @@ Ref<Request> Sender::start_send(Peer& peer, const TypedBuffer& buffer, const Env
                             .save_count = save_count_,
                             .message = {envelope.context, envelope.tag, envelope.signature, byte_count}};
   user_message_count_ += is_library_context(envelope.context) ? 0 : 1;
-  const bool is_direct =
-      byte_count >= kMinDirectSize && mode == SendMode::kOverlapped && should_send_directly(peer, buffer);
-  if (byte_count <= static_cast<std::int64_t>(kMaxPayloadSize) && !is_direct && mode != SendMode::kSynchronous &&
+  if (byte_count <= static_cast<std::int64_t>(kMaxPayloadSize) && mode != SendMode::kSynchronous &&
       Credits::can_send_eager(peer, byte_count, envelope.context) && !outbox_.has_backlog(peer) &&
       try_write_eager(peer, header, buffer)) {
     return completed_request_;
   }
   auto send = make_ref<Send>(*this, peer, buffer, header, mode);
-  send->is_direct = is_direct;
+  send->is_paced = should_pace(peer, byte_count, mode);
   ++open_send_count_;
   outbox_.submit(peer, [this, send] { return write_message(*send); });
   return send;
 }
 
-bool Sender::should_send_directly(Peer& peer, const TypedBuffer& buffer) const {
-  if (!is_oversubscribed_ || !peer.is_local || buffer.get_contiguous_data() == nullptr) return false;
-  return peer.direct_send_delay == 0 || --peer.direct_send_delay == 0;
+bool Sender::should_pace(Peer& peer, std::int64_t byte_count, SendMode mode) const {
+  if (mode != SendMode::kOverlapped || !peer.is_local || !cache_pressure_.should_pace(byte_count)) return false;
+  return peer.pacing_delay == 0 || --peer.pacing_delay == 0;
+}
+
+// Returns whether the next fragment of a paced send has to wait. A receiver that does not poll ends the pacing.
+bool Sender::should_pause(Send& send) const {
+  if (!outbox_.has_unread_packets(send.peer)) {
+    send.pause_start = {};
+    return false;
+  }
+  const TimePoint now = Clock::now();
+  if (send.pause_start == TimePoint()) send.pause_start = now;
+  segment_.wake_endpoint(send.peer.endpoint);
+  if (now - send.pause_start < kPacingTimeout) return true;
+  send.is_paced = false;
+  send.peer.pacing_delay = kPacingDelay;
+  return false;
 }
 
 // Writes the envelope and the first fragment.
@@ -134,7 +143,7 @@ bool Sender::try_write_eager(Peer& peer, const PacketHeader& header, const Typed
 bool Sender::write_message(Send& send) {
   if (send.is_complete()) return true;  // cancelled while queued
   if (send.state == Send::State::kQueued) {
-    if (send.mode == SendMode::kSynchronous || send.is_direct || send.is_buffered_to_self() ||
+    if (send.mode == SendMode::kSynchronous || send.is_buffered_to_self() ||
         !Credits::can_send_eager(send.peer, send.get_byte_count(), send.header.message.context)) {
       return write_rendezvous(send);
     }
@@ -149,7 +158,7 @@ bool Sender::write_message(Send& send) {
 
 bool Sender::write_rendezvous(Send& send) {
   const std::uint32_t slot_index = transfers_.allocate();
-  TransferSlot(segment_, rank_, slot_index).open(is_oversubscribed_ ? send.buffer.get_contiguous_data() : nullptr);
+  TransferSlot(segment_, rank_, slot_index).open();
   if (!write_slot_packet(send, PacketKind::kRendezvous, slot_index)) {
     transfers_.free(slot_index);
     return false;
@@ -171,8 +180,10 @@ bool Sender::write_slot_packet(Send& send, PacketKind kind, std::uint32_t slot_i
 
 bool Sender::write_fragments(Send& send, PacketHeader header, std::int64_t end_offset) {
   while (send.written_byte_count < end_offset) {
+    if (send.is_paced && should_pause(send)) return false;
     const std::size_t size = get_fragment_size(end_offset - send.written_byte_count);
     const auto fill = [&](MutableByteView payload) {
+      if (send.is_paced) return send.buffer.pack(send.written_byte_count, payload);
       send.peer.fragment_writer.write(send.buffer, send.written_byte_count, payload);
     };
     header.is_last_range = send.written_byte_count + static_cast<std::int64_t>(size) == end_offset;
@@ -185,7 +196,6 @@ bool Sender::write_fragments(Send& send, PacketHeader header, std::int64_t end_o
 void Sender::stream_range(Peer& peer, const PacketHeader& clearance) {
   Ref<Send> send = transfers_[clearance.transfer.slot_index].send;
   send->state = Send::State::kStreaming;
-  send->record_missed_direct_read();
   if (clearance.is_last_range) transfers_.free(send->slot_index);
   outbox_.submit(peer, [this, send, range = clearance.transfer, is_last_range = clearance.is_last_range] {
     if (!write_fragments(*send, {.kind = PacketKind::kData, .transfer = range}, range.end_offset)) return false;
@@ -209,7 +219,6 @@ void Sender::try_stage(Send& send) {
   }
   if (!slot.try_mark_staged(*offset)) return send_buffer_.free(*offset, byte_count);
   Credits::charge_staged_send(send.peer);
-  send.record_missed_direct_read();
   send.complete();
   transfers_[send.slot_index] = {nullptr, *offset, byte_count};
 }
@@ -237,8 +246,6 @@ void Sender::handle_packet(Peer& peer, const PacketHeader& header) {
   const Transfer& transfer = transfers_[header.transfer.slot_index];
   if (header.kind == PacketKind::kCancelled) {
     complete_cancellation(*transfer.send);
-  } else if (transfer.send) {
-    transfer.send->complete();
   } else if (header.is_last_range) {
     send_buffer_.free(transfer.staged_offset, transfer.staged_byte_count);
     Credits::refund_staged_send(peer);

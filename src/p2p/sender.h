@@ -5,12 +5,13 @@
 // Staging: a standard rendezvous send that has no clearance yet is copied to the send buffer and completes; clearances
 // are then served without this rank. That happens at once for another node, and on this node after the program has
 // waited about as long as the copy takes.
-// Direct: if processes outnumber cores, memory traffic limits the step, and a large overlapped send on one node is a
-// rendezvous whose receiver copies from the program's buffer itself.
+// Pacing: if ranks share cores and their messages exceed the cache, an overlapped send on this node writes a fragment
+// only when the receiver has read the previous one, so that the fragments never travel through memory.
 #pragma once
 
 #include "base/recycled.h"
 #include "datatype/typed_buffer.h"
+#include "p2p/cache_pressure.h"
 #include "p2p/credits.h"
 #include "p2p/request.h"
 #include "p2p/send_buffer.h"
@@ -41,7 +42,8 @@ class Sender {
     std::int64_t staged_byte_count;
   };
 
-  bool should_send_directly(Peer& peer, const TypedBuffer& buffer) const;
+  bool should_pace(Peer& peer, std::int64_t byte_count, SendMode mode) const;
+  bool should_pause(Send& send) const;
   bool write_slot_packet(Send& send, PacketKind kind, std::uint32_t slot_index);
   bool try_write_eager(Peer& peer, const PacketHeader& header, const TypedBuffer& buffer);
   bool write_message(Send& send);
@@ -54,7 +56,7 @@ class Sender {
 
   const NodeSegment& segment_;
   const int rank_;
-  const bool is_oversubscribed_;
+  const CachePressure cache_pressure_;
   Outbox& outbox_;
   SendBuffer send_buffer_;
   IndexPool<Transfer> transfers_;

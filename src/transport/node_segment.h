@@ -49,11 +49,6 @@ struct alignas(kCacheLineSize) RankStatus {
   // Increases with each send, receive and blocking wait that the rank starts.
   std::atomic<std::uint64_t> activity_count;
   std::atomic<int> core_number;  // 1 + the core where the rank last waited, or 0
-  struct {
-    int process_id;
-    void* token_address;
-    std::uint64_t token;
-  } identity;  // for other ranks; see cross_memory.h
   char deadlock_text[kMaxErrorTextLength + 1];
   RankMeter meter;
 };

@@ -12,7 +12,7 @@ enum class PacketKind : std::uint8_t {
   kEagerData,     // the next fragment of the source's last kEager message
   kRendezvous,    // message: the envelope alone; the payload is the index of the sender's transfer slot
   kClearance,     // transfer: the receiver accepts a byte range
-  kServed,        // transfer: a kClearance that was answered from the send buffer or the sender's memory
+  kServed,        // transfer: a kClearance that was answered from the send buffer
   kData,          // transfer: a fragment of a cleared range
   kCancel,        // message: withdraws a kRendezvous; the payload is the slot index
   kCancelled,     // transfer: the withdrawal succeeded

@@ -127,6 +127,12 @@ void Port::limit_mapped_mailboxes(int endpoint) {
   if (oldest.lane == nullptr) ::madvise(oldest.mailbox, sizeof(Mailbox), MADV_DONTNEED);
 }
 
+bool Port::has_unread_packets(int endpoint) const {
+  const Writer* writer = writers_[endpoint].get();
+  return writer != nullptr && writer->lane != nullptr &&
+         writer->lane->consumed.load(std::memory_order_relaxed).slot_count != writer->reserved.slot_count;
+}
+
 void Port::request_space_notification(int endpoint) {
   Mailbox& destination = segment_.get_mailbox(endpoint);
   destination.space_waiters[endpoint_ / 64].fetch_or(std::uint64_t{1} << endpoint_ % 64);

@@ -54,6 +54,8 @@ class Port {
   }
 
   void release_block(int block_index) { release_block(mailbox_, block_index); }
+  // Whether the endpoint has not yet read all packets of this one. It is false on the shared ring.
+  bool has_unread_packets(int endpoint) const;
   std::uint64_t get_sent_packet_count() const { return sent_packet_count_; }
 
   // To sleep: call request_space_notification for each full destination, then announce_sleep, then poll and retry the

@@ -18,17 +18,12 @@ class TransferSlot {
         local_index_(sender_rank - segment.get_first_rank()),
         word_(segment.get_transfer_slot(local_index_, slot_index)) {}
 
-  // A receiver may read the payload at `address` in the sender's memory, unless that is null.
-  void open(const std::byte* address) {
-    word_.store(reinterpret_cast<std::uintptr_t>(address) << kStateBitCount | kOpen, std::memory_order_relaxed);
-  }
+  void open() { word_.store(kOpen, std::memory_order_relaxed); }
   bool is_open() const { return get_state(word_.load(std::memory_order_relaxed)) == kOpen; }
   bool is_staged() const { return get_state(word_.load()) == kStaged; }
   bool try_mark_staged(std::size_t buffer_offset) { return try_leave_open_state(buffer_offset, kStaged); }
   // Returns true if the payload is staged, and otherwise claims the slot.
-  bool claim_unless_staged() { return !try_leave_open_state(get_value(), kClaimed) && is_staged(); }
-  // Valid once the slot is claimed; 0 if the sender offers none.
-  std::uintptr_t get_payload_address() const { return get_value(); }
+  bool claim_unless_staged() { return !try_leave_open_state(0, kClaimed) && is_staged(); }
 
   // Copies staged bytes. It reads through the descriptor, so the sender's pages do not join the caller's resident set.
   void read_staged_bytes(std::int64_t message_offset, MutableByteView output) const {
@@ -39,7 +34,7 @@ class TransferSlot {
   }
 
  private:
-  // The bits above the state hold the address or, once staged, the offset in the send buffer.
+  // Once the slot is staged, the bits above the state hold the offset in the send buffer.
   enum State : std::uint64_t { kOpen, kClaimed, kStaged };
   static constexpr int kStateBitCount = 2;
 

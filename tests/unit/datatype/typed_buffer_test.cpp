@@ -41,6 +41,11 @@ void check_grid_of_blocks(std::int64_t row_count, std::int64_t block_count, std:
   std::ranges::fill(memory, 0);
   buffer.unpack(0, std::as_bytes(std::span(stream)));
   RC_ASSERT(std::ranges::equal(memory, expected_memory));
+  std::ranges::fill(memory, 0);
+  const std::int64_t split_offset = draw_integer(0, std::ssize(stream));
+  buffer.unpack_non_temporal(split_offset, std::as_bytes(std::span(stream)).subspan(split_offset));
+  buffer.unpack_non_temporal(0, std::as_bytes(std::span(stream)).first(split_offset));
+  RC_ASSERT(std::ranges::equal(memory, expected_memory));
 }
 
 TEST(TypedBuffer, CopiesLongLoopsOfSmallBlocks) {

@@ -59,56 +59,6 @@ TEST(SynchronousSend, CompletesOnlyAfterTheMatch) {
   EXPECT_TRUE(send->is_complete());
 }
 
-TEST(DirectSend, IsReadWithoutTheSender) {
-  LocalNode node(2, true);
-  Bytes payload = create_payload(200'000, 1);
-  Bytes received(payload.size());
-  const auto send = node.get_engine(1).start_send(view_buffer(payload), {0, 0, 0}, SendMode::kOverlapped);
-  EXPECT_FALSE(send->is_complete());
-  const auto receive = node.get_engine(0).start_receive(view_buffer(received), {0, 1, 0});
-  node.get_engine(0).poll();
-  EXPECT_TRUE(receive->is_complete() && received == payload);
-}
-
-TEST(DirectSend, CompletesWithoutCallsAfterTheReceiveHasCompleted) {
-  LocalNode node(2, true);
-  Bytes payload(200'000);
-  Bytes received(payload.size());
-  Bytes filler(8);
-  const auto send = node.get_engine(1).start_send(view_buffer(payload), {0, 0, 0}, SendMode::kOverlapped);
-  for (std::uint32_t index = 0; index < 3 * kRingSlotCount; ++index) {
-    node.get_engine(0).start_send(view_buffer(filler), {0, 1, 1}, SendMode::kOverlapped);
-  }
-  const auto receive = node.get_engine(0).start_receive(view_buffer(received), {0, 1, 0});
-  for (int round = 0; round < 100; ++round) {
-    if (!receive->is_complete()) node.get_engine(0).poll();
-    node.get_engine(1).poll();
-  }
-  EXPECT_TRUE(receive->is_complete() && send->is_complete());
-}
-
-TEST(DirectSend, FallsBackToStreamingIfTheProcessIsAnother) {
-  LocalNode node(2, true);
-  ++node.get_segment().get_rank_status(1).identity.token;
-  Bytes payload = create_payload(200'000, 1);
-  Bytes received(payload.size());
-  node.get_engine(1).start_send(view_buffer(payload), {0, 0, 0}, SendMode::kOverlapped);
-  node.wait(*node.get_engine(0).start_receive(view_buffer(received), {0, 1, 0}));
-  EXPECT_TRUE(received == payload);
-  EXPECT_TRUE(node.get_engine(1).start_send(view_buffer(payload), {0, 0, 0}, SendMode::kOverlapped)->is_complete());
-}
-
-TEST(DirectSend, IsNotAcceptedFromASenderThatHasRaisedAnError) {
-  LocalNode node(2, true);
-  Bytes payload(200'000);
-  Bytes received(payload.size());
-  node.get_engine(1).start_send(view_buffer(payload), {0, 0, 0}, SendMode::kOverlapped);
-  node.get_segment().raise_error(1);
-  const auto receive = node.get_engine(0).start_receive(view_buffer(received), {0, 1, 0});
-  node.get_engine(0).poll();
-  EXPECT_FALSE(receive->is_complete());
-}
-
 TEST(Doorbell, WakesOnlyForTheLastAwaitedEagerMessage) {
   LocalNode node(2, true);
   Doorbell& doorbell = node.get_segment().get_doorbell(0);

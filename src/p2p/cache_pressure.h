@@ -1,0 +1,35 @@
+// Which messages are too large for the caches of this host. Memory traffic then limits their transfer, so the receiver
+// writes its buffer with non-temporal stores and the sender may pace its fragments. See journal/copies.md.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "transport/node_segment.h"
+
+namespace libra {
+
+class CachePressure {
+ public:
+  explicit CachePressure(const NodeSegment& segment) {
+    const int process_count = segment.get_configuration().host_process_count;
+    if (process_count < 2 * segment.get_usable_core_count()) return;
+    min_uncached_size_ = std::max(kMinUncachedSize, kCacheSize / process_count);
+    allows_pacing_ = !segment.has_other_hosts();
+  }
+
+  bool exceeds_cache(std::int64_t byte_count) const { return byte_count >= min_uncached_size_; }
+  // Pacing costs a context switch per fragment, which is cheap only between ranks that yield and do not sleep.
+  bool should_pace(std::int64_t byte_count) const { return exceeds_cache(byte_count) && allows_pacing_; }
+
+ private:
+  // A typical last-level cache. Virtual machines misreport theirs.
+  static constexpr std::int64_t kCacheSize = 32 * kMiB;
+  static constexpr std::int64_t kMinUncachedSize = 128 * kKiB;
+
+  // If ranks share cores, the messages of all of them are in the cache together.
+  std::int64_t min_uncached_size_ = kCacheSize / 2;
+  bool allows_pacing_ = false;
+};
+
+}  // namespace libra
