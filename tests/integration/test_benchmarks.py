@@ -38,7 +38,9 @@ def read_cases(tmp_path, suite):
         ("resources", ["--ranks", 3], 3),
         ("checkpoint", ["--ranks", 3, "--state-mb", 1], 9),
         ("sweep", ["--ranks", 3, "--cases", "*:0[:@]*,*:8[:@]*,*:1024[:@]*,*:4[:@]*,*[a-z]@*"], 230),
-        pytest.param("fortran", ["--ranks", 3, "--cases", "*@3,*:8@*,*:1024[:@]*,*waitall*"], 20, marks=requires_fortran),
+        pytest.param(
+            "fortran", ["--ranks", 3, "--cases", "*@3,*:8@*,*:1024[:@]*,*waitall*"], 20, marks=requires_fortran
+        ),
         pytest.param("sweep", ["--ranks", 5], 300, marks=pytest.mark.large),
     ],
 )
