@@ -13,7 +13,7 @@ namespace libra::bindings {
 // A derived type has one handle. MPI_Type_get_contents returns it again, and the program frees it again. While the
 // program has no reference, the handle's table entry is null but stays reserved: a pending reduction passes the handle
 // to its user-defined operation, and Fortran could not distinguish it from a later handle of the same slot.
-struct DatatypeState final : RefCounted {
+struct DatatypeState final : RefCounted, Recycled<DatatypeState> {
   ~DatatypeState() override;
 
   MPI_Datatype reserved_handle = nullptr;

@@ -43,14 +43,14 @@ Ref<Datatype> create_vector_type(std::int64_t count, std::int64_t block_length, 
 Ref<Datatype> create_indexed_type(CountSpan block_lengths, CountSpan displacements, const Datatype& type) {
   check_block_lengths(block_lengths);
   TypeMapBuilder builder;
-  builder.append_blocks(type, block_lengths, displacements);
+  builder.append_blocks(type, {block_lengths, displacements});
   return builder.create_type();
 }
 
 Ref<Datatype> create_indexed_block_type(std::int64_t block_length, CountSpan displacements, const Datatype& type) {
   check_block_length(block_length);
   TypeMapBuilder builder;
-  builder.append_blocks(type, {&block_length, 1}, displacements);
+  builder.append_blocks(type, {{&block_length, 1}, displacements});
   return builder.create_type();
 }
 
@@ -58,9 +58,11 @@ Ref<Datatype> create_struct_type(CountSpan block_lengths, CountSpan displacement
                                  std::span<const Ref<const Datatype>> types) {
   check_block_lengths(block_lengths);
   TypeMapBuilder builder;
-  for (std::size_t first = 0, count = 0; first < types.size(); first += count) {
-    for (count = 1; first + count < types.size() && types[first + count] == types[first];) ++count;
-    builder.append_blocks(*types[first], block_lengths.subspan(first, count), displacements.subspan(first, count));
+  if (!types.empty() && std::ranges::adjacent_find(types, std::not_equal_to()) == types.end()) {
+    builder.append_blocks(*types[0], {block_lengths, displacements});
+  } else {
+    for (std::size_t index = 0; index < types.size(); ++index)
+      builder.append(*types[index], block_lengths[index], displacements[index]);
   }
   builder.pad_to_alignment();
   return builder.create_type();

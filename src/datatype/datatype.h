@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/recycled.h"
 #include "base/ref.h"
 #include "datatype/layout.h"
 #include "datatype/type_id.h"
@@ -71,7 +72,7 @@ struct TypeMap {
 };
 
 // A predefined or derived datatype. Its type map never changes. Predefined ones hold a permanent reference.
-class Datatype : public RefCounted {
+class Datatype final : public RefCounted, public Recycled<Datatype> {
  public:
   explicit Datatype(TypeMap&& map, TypeId id = TypeId::kNone)
       : map_(std::move(map)), id_(id), is_committed_(id != TypeId::kNone) {}

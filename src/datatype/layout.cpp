@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <tuple>
 
 namespace libra {
 namespace {
@@ -54,45 +55,76 @@ Layout create_indexed_layout(const Layout& first, std::vector<std::int64_t> offs
   return {first.offset, count * first.size, node};
 }
 
-// The offsets, relative to the first part, of the units of `unit_size` bytes that make up the parts.
-std::vector<std::int64_t> list_unit_offsets(const std::vector<Layout>& parts, std::int64_t unit_size,
-                                            std::int64_t unit_count) {
-  std::vector<std::int64_t> offsets(unit_count);
-  auto offset = offsets.begin();
-  for (const Layout& part : parts) {
-    const std::int64_t first = part.offset - parts[0].offset;
-    for (std::int64_t start = 0, size = part.size; start < size; start += unit_size) *offset++ = first + start;
+struct Block {
+  std::int64_t offset;
+  std::int64_t size;
+};
+
+// Visits get_block(0) to get_block(count - 1), without the empty ones and with adjacent ones merged. One is not empty.
+template <typename GetBlock, typename Visitor>
+void visit_merged_blocks(std::size_t count, const GetBlock& get_block, Visitor visit) {
+  Block pending{0, 0};
+  for (std::size_t index = 0; index < count; ++index) {
+    const Block block = get_block(index);
+    if (block.size == 0) continue;
+    if (pending.offset + pending.size == block.offset) {
+      pending.size += block.size;
+      continue;
+    }
+    if (pending.size > 0) visit(pending);
+    pending = block;
   }
-  return offsets;
+  visit(pending);
 }
 
-Layout create_irregular_layout(Kind kind, const std::vector<Layout>& parts) {
+Ref<LayoutNode> create_irregular_node(Kind kind, std::int64_t count) {
   auto node = make_ref<LayoutNode>();
   node->kind = kind;
-  node->count = std::ssize(parts);
-  node->packed_offsets.reserve(parts.size() + 1);
+  node->count = count;
+  node->packed_offsets.reserve(count + 1);
   node->packed_offsets.push_back(0);
-  for (const Layout& part : parts) {
-    const std::int64_t offset = part.offset - parts[0].offset;
-    if (kind == Kind::kBlockList) node->offsets.push_back(offset);
-    if (kind == Kind::kSequence) node->children.push_back({offset, part.size, part.node});
-    node->packed_offsets.push_back(node->packed_offsets.back() + part.size);
-  }
-  return {parts[0].offset, node->packed_offsets.back(), node};
+  return node;
 }
 
-Layout concatenate_blocks(const std::vector<Layout>& blocks) {
-  std::int64_t unit_size = blocks[0].size;
+template <typename GetBlock>
+Layout concatenate_blocks(std::size_t count, const GetBlock& get_block) {
+  std::int64_t start = 0;
+  std::int64_t unit_size = 0;
   std::int64_t total_size = 0;
-  for (const Layout& block : blocks) {
-    if (block.size % unit_size != 0) unit_size = std::gcd(unit_size, block.size);
+  std::int64_t merged_count = 0;
+  visit_merged_blocks(count, get_block, [&](Block block) {
+    if (merged_count++ == 0) std::tie(start, unit_size) = std::pair(block.offset, block.size);
+    // A unit is usually a power of two, for which the test needs no division.
+    const bool is_multiple = ((block.size | unit_size) & (unit_size - 1)) == 0 || block.size == unit_size;
+    if (!is_multiple) unit_size = std::gcd(unit_size, block.size);
     total_size += block.size;
+  });
+  if (merged_count == 1) return {start, total_size};
+  if (total_size / unit_size > kMaxUnitsPerBlock * merged_count) {
+    const Ref<LayoutNode> node = create_irregular_node(Kind::kBlockList, merged_count);
+    node->offsets.reserve(merged_count);
+    visit_merged_blocks(count, get_block, [&](Block block) {
+      node->offsets.push_back(block.offset - start);
+      node->packed_offsets.push_back(node->packed_offsets.back() + block.size);
+    });
+    return {start, total_size, node};
   }
-  if (total_size / unit_size > kMaxUnitsPerBlock * std::ssize(blocks)) {
-    return create_irregular_layout(Kind::kBlockList, blocks);
+  std::vector<std::int64_t> offsets(total_size / unit_size);
+  visit_merged_blocks(count, get_block, [offset = offsets.begin(), start, unit_size](Block block) mutable {
+    for (std::int64_t index = 0; index < block.size; index += unit_size) *offset++ = block.offset - start + index;
+  });
+  return create_indexed_layout({start, unit_size}, std::move(offsets));
+}
+
+Layout create_sequence(std::vector<Layout> parts) {
+  const std::int64_t start = parts[0].offset;
+  const Ref<LayoutNode> node = create_irregular_node(Kind::kSequence, std::ssize(parts));
+  for (Layout& part : parts) {
+    part.offset -= start;
+    node->packed_offsets.push_back(node->packed_offsets.back() + part.size);
   }
-  return create_indexed_layout({blocks[0].offset, unit_size},
-                               list_unit_offsets(blocks, unit_size, total_size / unit_size));
+  node->children = std::move(parts);
+  return {start, node->packed_offsets.back(), node};
 }
 
 }  // namespace
@@ -109,31 +141,40 @@ Layout repeat_layout(const Layout& layout, std::int64_t count, std::int64_t stri
   return {layout.offset, count * layout.size, node};
 }
 
-Layout place_layout(const Layout& layout, std::span<const std::int64_t> displacements) {
-  Layout first{layout.offset + displacements[0], layout.size, layout.node};
-  if (displacements.size() == 1) return first;
-  const auto are_adjacent = [&](std::int64_t left, std::int64_t right) { return right - left == layout.size; };
-  if (layout.is_block() && std::ranges::adjacent_find(displacements, are_adjacent) != displacements.end()) {
-    std::vector<Layout> blocks;
-    blocks.reserve(displacements.size());
-    for (const std::int64_t displacement : displacements) blocks.push_back({layout.offset + displacement, layout.size});
-    return concatenate_layouts(std::move(blocks));
+Layout place_layouts(const Layout& layout, std::int64_t stride, const IndexedBlocks& blocks) {
+  if (layout.is_block() && stride == layout.size) {
+    return concatenate_blocks(blocks.get_size(), [&blocks, offset = layout.offset, stride](std::size_t index) {
+      const std::int64_t length = blocks.get_length(index);
+      return Block{length == 0 ? 0 : offset + blocks.displacements[index], length * stride};
+    });
   }
-  std::vector<std::int64_t> offsets(displacements.begin(), displacements.end());
-  for (std::int64_t& offset : offsets) offset -= displacements[0];
-  return create_indexed_layout(first, std::move(offsets));
+  std::vector<Layout> parts;
+  parts.reserve(blocks.get_size());
+  // Consecutive blocks of one length share their node, so that they have the same shape.
+  Layout repeated;
+  for (std::size_t index = 0; index < blocks.get_size(); ++index) {
+    const std::int64_t length = blocks.get_length(index);
+    if (length == 0) continue;
+    if (repeated.size != length * layout.size) repeated = repeat_layout(layout, length, stride);
+    parts.push_back({repeated.offset + blocks.displacements[index], repeated.size, repeated.node});
+  }
+  return concatenate_layouts(std::move(parts));
 }
 
 Layout concatenate_layouts(std::vector<Layout> parts) {
+  if (std::ranges::all_of(parts, &Layout::is_block)) {
+    return concatenate_blocks(parts.size(), [&](std::size_t index) {
+      return Block{parts[index].offset, parts[index].size};
+    });
+  }
   merge_adjacent_blocks(parts);
   if (parts.size() == 1) return parts[0];
-  if (std::all_of(parts.begin(), parts.end(), [&](const Layout& part) { return have_same_shape(part, parts[0]); })) {
-    return create_indexed_layout(parts[0], list_unit_offsets(parts, parts[0].size, std::ssize(parts)));
+  if (!std::ranges::all_of(parts, [&](const Layout& part) { return have_same_shape(part, parts[0]); })) {
+    return create_sequence(std::move(parts));
   }
-  if (std::all_of(parts.begin(), parts.end(), [](const Layout& part) { return part.is_block(); })) {
-    return concatenate_blocks(parts);
-  }
-  return create_irregular_layout(Kind::kSequence, parts);
+  std::vector<std::int64_t> offsets(parts.size());
+  std::ranges::transform(parts, offsets.begin(), [&](const Layout& part) { return part.offset - parts[0].offset; });
+  return create_indexed_layout(parts[0], std::move(offsets));
 }
 
 }  // namespace libra

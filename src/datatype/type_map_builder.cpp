@@ -30,30 +30,22 @@ void TypeMapBuilder::append_loops(const Datatype& type, std::span<const Loop> lo
   append_layout(std::move(layout));
 }
 
-void TypeMapBuilder::append_blocks(const Datatype& type, CountSpan lengths, CountSpan displacements) {
+void TypeMapBuilder::append_blocks(const Datatype& type, const IndexedBlocks& blocks) {
   map_.depth = std::max(map_.depth, type.get_map().depth + 1);
-  const std::size_t length_step = lengths.size() == 1 ? 0 : 1;
   const std::int64_t extent = type.get_extent();
   const bool has_data = type.get_size() > 0;
   std::int64_t count = 0;
   Bounds bounds{INT64_MAX, INT64_MIN};
-  for (std::size_t index = 0; index < displacements.size(); ++index) {
-    const std::int64_t length = lengths[index * length_step];
+  for (std::size_t index = 0; index < blocks.get_size(); ++index) {
+    const std::int64_t length = blocks.get_length(index);
     if (length == 0) continue;
-    const std::int64_t first = displacements[index];
+    const std::int64_t first = blocks.displacements[index];
     const std::int64_t last = add_sizes(first, multiply_sizes(length - 1, extent));
     bounds = {std::min({bounds.lower, first, last}), std::max({bounds.upper, first, last})};
     count = has_data ? add_sizes(count, length) : 1;
   }
-  if (count == 0 || !include_instances(type, count, bounds)) return;
-  if (length_step == 0)
-    return append_layout(place_layout(repeat_layout(type.get_layout(), lengths[0], extent), displacements));
-  if (parts_.empty()) parts_.reserve(displacements.size() + 1);
-  for (std::size_t index = 0; index < displacements.size(); ++index) {
-    Layout layout = repeat_layout(type.get_layout(), lengths[index], extent);
-    layout.offset += displacements[index];
-    append_layout(std::move(layout));
-  }
+  if (count > 0 && include_instances(type, count, bounds))
+    append_layout(place_layouts(type.get_layout(), extent, blocks));
 }
 
 bool TypeMapBuilder::include_instances(const Datatype& type, std::int64_t count, Bounds displacements) {
@@ -68,8 +60,7 @@ bool TypeMapBuilder::include_instances(const Datatype& type, std::int64_t count,
   return true;
 }
 
-inline void TypeMapBuilder::append_layout(Layout layout) {
-  if (layout.size == 0) return;
+void TypeMapBuilder::append_layout(Layout layout) {
   if (parts_.empty() && map_.layout.size == 0) {
     map_.layout = std::move(layout);
     return;

@@ -9,8 +9,6 @@
 
 namespace libra {
 
-using CountSpan = std::span<const std::int64_t>;
-
 // `count` iterations, each `stride` bytes after the previous one.
 struct Loop {
   std::int64_t count;
@@ -30,8 +28,7 @@ class TypeMapBuilder {
   void append(const Datatype& type, std::int64_t count, std::int64_t displacement) {
     append_loops(type, std::array{Loop{count, type.get_extent()}}, displacement);
   }
-  // Appends lengths[i] consecutive instances at each displacements[i]. A single length applies to all displacements.
-  void append_blocks(const Datatype& type, CountSpan lengths, CountSpan displacements);
+  void append_blocks(const Datatype& type, const IndexedBlocks& blocks);
 
   // Replaces the bound markers. Call it after the last append.
   void set_bounds(std::int64_t lower_bound, std::int64_t extent);

@@ -46,7 +46,7 @@ class ContentsRecorder {
 
   template <typename Element, typename Values>
   ContentsRecorder& append(std::vector<Element>& list, Values values) {
-    list.reserve(std::max(kMinimumByteCount / sizeof(Element), list.size() + values.size()));
+    list.reserve(kMinimumByteCount / sizeof(Element));
     list.insert(list.end(), values.begin(), values.end());
     return *this;
   }
