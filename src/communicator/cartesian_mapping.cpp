@@ -45,6 +45,7 @@ std::vector<int> fill_strips(const CartesianGrid& grid, std::span<const std::int
 
 std::vector<int> choose_grid_nodes(const CartesianGrid& grid, std::span<const std::int64_t> face_weights,
                                    std::span<const int> parent_nodes, const NodeMembers& members) {
+  if (members.size() == 1) return {parent_nodes.begin(), parent_nodes.end()};
   const std::vector<int> node_sequence = order_nodes_by_size(members);
   const int median_node_size = static_cast<int>(members[node_sequence[node_sequence.size() / 2]].size());
   std::vector<int> best_nodes(parent_nodes.begin(), parent_nodes.end());

@@ -33,6 +33,8 @@ class Group : public RefCounted {
   std::span<const RangeMap::Run> get_ranges() const { return world_ranks_.get_runs(); }
 
  private:
+  void set_range(int first_world_rank, int stride);
+
   int size_ = 0;
   RangeMap world_ranks_;
   RangeMap ranks_;

@@ -56,7 +56,8 @@ Comparison compare_groups(const Group& first, const Group& second) {
 
 Ref<const Group> unite_groups(const Group& first, const Group& second) {
   std::vector<int> world_ranks = first.list_world_ranks();
-  for (const int world_rank : filter_members(second, first, false)) world_ranks.push_back(world_rank);
+  const std::vector<int> added_ranks = filter_members(second, first, false);
+  world_ranks.insert(world_ranks.end(), added_ranks.begin(), added_ranks.end());
   return make_ref<Group>(world_ranks);
 }
 
