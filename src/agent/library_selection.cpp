@@ -16,8 +16,13 @@ namespace {
 
 constexpr std::string_view kLibraryPrefix = "libmpi_abi";
 constexpr std::size_t kMaxDynamicEntryCount = 4096;
+#ifdef __SANITIZE_THREAD__
+// This build's library loads ThreadSanitizer's run time.
+constexpr const char* kStaticStorageTunable = "glibc.rtld.optional_static_tls=1048576";
+#else
 // Enough for the libraries of memory allocators and OpenMP run times. Every thread pays for it in stack space.
 constexpr const char* kStaticStorageTunable = "glibc.rtld.optional_static_tls=8192";
+#endif
 
 // Reads the dynamic section of an executable. Whatever lies outside the file reads as zeros.
 class DynamicSection {
