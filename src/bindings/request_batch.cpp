@@ -31,7 +31,7 @@ RequestBatch::RequestBatch(std::span<const MPI_Request> handles) : handles_(hand
   make_progress(Progress::kPoll);
 }
 
-void RequestBatch::collect_requests() {
+[[gnu::flatten]] void RequestBatch::collect_requests() {
   if (get_size() > kInlineCount) heap_requests_.resize(get_size());
   requests_ = {get_size() > kInlineCount ? heap_requests_.data() : inline_requests_.data(), get_size()};
   for (std::size_t index = 0; index < get_size(); ++index) {
@@ -69,11 +69,19 @@ void RequestBatch::finish(std::size_t index, MPI_Status* statuses) {
     write_status(status, completion, *entry->communicator);
     return release(index, *entry);
   }
+  finish_with_error_capture(index, *entry, status);
+}
+
+[[gnu::flatten]] void RequestBatch::finish_all(MPI_Status* statuses) {
+  for (std::size_t index = 0; index < get_size(); ++index) finish(index, statuses);
+}
+
+void RequestBatch::finish_with_error_capture(std::size_t index, RequestEntry& entry, MPI_Status* status) {
   try {
-    entry->is_generalized() && !has_job_failure_ ? finish_generalized(index, status)
-                                                 : finish_failed(index, *entry, status);
+    entry.is_generalized() && !has_job_failure_ ? finish_generalized(index, status)
+                                                : finish_failed(index, entry, status);
   } catch (const CallError& error) {
-    errors_.emplace_back(status_index, error);
+    errors_.emplace_back(finished_count_ - 1, error);
   }
 }
 

@@ -31,6 +31,7 @@ class RequestBatch {
 
   // Reports a request that is ready or inactive in the next element of `statuses`.
   void finish(std::size_t index, MPI_Status* statuses);
+  void finish_all(MPI_Status* statuses);
   // Throws the first error of the finished requests, or else the failure of the job.
   void throw_first_error() const {
     if (!errors_.empty()) throw CallError(errors_.front().second);
@@ -44,6 +45,7 @@ class RequestBatch {
 
   void collect_requests();
   void make_progress(Progress progress);
+  [[gnu::noinline]] void finish_with_error_capture(std::size_t index, RequestEntry& entry, MPI_Status* status);
   [[gnu::cold]] void finish_failed(std::size_t index, RequestEntry& entry, MPI_Status* status);
   [[gnu::cold]] void finish_generalized(std::size_t index, MPI_Status* status);
   static void throw_job_failure();

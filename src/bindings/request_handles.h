@@ -46,7 +46,8 @@ inline RequestEntry& read_request(MPI_Request handle, const char* parameter) {
   return request_table->get(handle, ErrorClass::kRequest, parameter);
 }
 
-inline void write_request(MPI_Request* output, Ref<Request> request, Communicator& communicator) {
+[[gnu::always_inline]] inline void write_request(MPI_Request* output, Ref<Request>&& request,
+                                                 Communicator& communicator) {
   *output = request_table->insert({std::move(request), &communicator, {}});
 }
 

@@ -25,6 +25,8 @@ void Credits::grow_allowance(Peer& peer, std::int64_t required_allowance) {
   outbox_.send_control(peer, {.kind = PacketKind::kCreditGrant, .amount = static_cast<std::uint32_t>(amount)});
 }
 
+void Credits::return_credit(Peer& peer) { outbox_.send_control(peer, {PacketKind::kCredit}); }
+
 // A peer is idle if nothing has arrived from it since the previous sweep.
 void Credits::recall_idle_allowances() {
   const TimePoint now = Clock::now();

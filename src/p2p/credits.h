@@ -65,7 +65,7 @@ class Credits {
     const std::int32_t threshold = peer.receive_allowance / (peer.is_local ? 4 : 2);
     const bool was_below_threshold = peer.unreturned_credit < threshold;
     peer.unreturned_credit += compute_eager_cost(byte_count);
-    if (was_below_threshold && peer.unreturned_credit >= threshold) outbox_.send_control(peer, {PacketKind::kCredit});
+    if (was_below_threshold && peer.unreturned_credit >= threshold) return_credit(peer);
   }
 
   // Handles kCredit, kCreditGrant, kCreditRecall and kCreditYield.
@@ -73,6 +73,7 @@ class Credits {
 
  private:
   void grow_allowance(Peer& peer, std::int64_t required_allowance);
+  void return_credit(Peer& peer);
   void recall_idle_allowances();
   void yield_unused_allowance(Peer& peer);
 

@@ -38,7 +38,7 @@ class Engine::Implementation {
     status.activity_count.store(status.activity_count.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
   }
 
-  bool poll_packets() {
+  [[gnu::flatten, gnu::noinline]] bool poll_packets() {
     bool has_arrival = port.poll([this](Packet& packet) { dispatch_packet(packet); });
     if (router) has_arrival |= router->poll();
     return (outbox.has_backlog() && outbox.run_backlog()) || has_arrival;
@@ -51,12 +51,19 @@ class Engine::Implementation {
     return (!tasks.empty() && advance_tasks()) || has_packet_progress;
   }
 
+  // A task that ends the wait leaves the packets of the program's next step in the mailbox. Their receives are not
+  // posted yet, so each would cost another copy.
+  bool make_wait_progress() {
+    throw_if_failed();
+    return (!tasks.empty() && advance_tasks()) || poll_packets();
+  }
+
   template <typename Predicate>
   void wait_until(const Predicate& is_done, const Wait& wait) {
     begin_operation();
     wake_other_threads();
     while (!is_done()) {
-      if (make_progress()) {
+      if (make_wait_progress()) {
         backoff.reset();
         wake_other_threads();
       } else if (!backoff.try_spin()) {
@@ -75,7 +82,10 @@ class Engine::Implementation {
   }
 
   void handle_idle_test(const Wait& wait) {
-    report_stall(wait.requests, Clock::now());
+    const auto needs_report = [](const Request* request) {
+      return request != nullptr && !request->is_complete() && request->needs_stall_reports();
+    };
+    if (std::ranges::any_of(wait.requests, needs_report)) report_stall(wait.requests, Clock::now());
     if (connection.has_agent() && has_observer_work()) observer->handle_idle_wait(wait);
     if (is_oversubscribed) ::sched_yield();
   }
@@ -205,12 +215,15 @@ void Engine::enable_threads(ThreadLock& lock) {
 
 void Engine::throw_if_failed() const { implementation_->throw_if_failed(); }
 
-Ref<Request> Engine::start_send(const TypedBuffer& buffer, const Envelope& envelope, SendMode mode) {
+[[gnu::flatten]] Ref<Request> Engine::start_send(const TypedBuffer& buffer, const Envelope& envelope, SendMode mode) {
   Implementation& state = *implementation_;
   state.begin_operation();
   const bool is_standard = mode == SendMode::kStandard || mode == SendMode::kOverlapped;
   if (is_standard && state.segment.get_configuration().is_strict_send) mode = SendMode::kSynchronous;
   Peer& peer = state.peers.get_peer(envelope.peer);
+  if (mode == SendMode::kStandard || mode == SendMode::kOverlapped || mode == SendMode::kLibrary) {
+    if (Request* request = state.sender.try_send_small(peer, buffer, envelope)) return request;
+  }
   // A burst of sends makes no other call that would collect returned credit.
   if (!Credits::can_send_eager(peer, buffer.get_byte_count(), envelope.context)) state.poll_packets();
   return state.sender.start_send(peer, buffer, envelope, mode);

@@ -30,9 +30,8 @@ class Outbox {
     header.returned_credit = peer.unreturned_credit;
     if (peer.is_local || router_ == nullptr) {
       if (!port_.try_send(peer.endpoint, header, payload_size, fill)) return false;
-    } else {
-      peer.fragment_writer.mark_destination_private();
-      if (!router_->try_send(header, payload_size, std::cref(fill))) return false;
+    } else if (!try_write_direct(peer, header, payload_size, fill)) {
+      return false;
     }
     peer.unreturned_credit = 0;
     peer.sent_packet_count += header.kind != PacketKind::kData ? 1 : 0;
@@ -58,6 +57,13 @@ class Outbox {
   void request_space_notifications();
 
  private:
+  // The copies keep the caller's header and closure in registers.
+  template <typename Fill>
+  bool try_write_direct(Peer& peer, PacketHeader header, std::size_t payload_size, Fill fill) {
+    peer.fragment_writer.mark_destination_private();
+    return router_->try_send(header, payload_size, std::cref(fill));
+  }
+
   Port& port_;
   DirectRouter* const router_;
   const int rank_;

@@ -3,49 +3,63 @@
 #include <array>
 
 #include "p2p/queue_index.h"
+#include "p2p/request.h"
 
 namespace libra {
+
+// The part of a receive that PostedQueue manages.
+class PostedReceive : public Request {
+ public:
+  explicit PostedReceive(const MatchKey& key) : key_(key) {}
+
+  const MatchKey& get_key() const { return key_; }
+  bool needs_stall_reports() const final { return false; }
+
+ private:
+  friend class PostedQueue;
+
+  const MatchKey key_;
+  PostedReceive* next_ = nullptr;
+  PostedReceive** incoming_link_ = nullptr;  // null unless listed
+  std::uint32_t entry_index_ = kNoEntry;     // while indexed
+};
 
 // The receives that wait for a message. An indexed receive is in the queue of its own key, so a message has one
 // candidate in each wildcard class; the lowest posting number among those four is the oldest matching receive.
 //
 // Most messages match one of the first few receives, so new receives are only listed. A search indexes them once it has
 // passed kScanLength of them. Indexed receives are thus older than listed ones, and a match is O(1) amortized.
-template <typename Receive>
 class PostedQueue {
  public:
-  // Returns the index that `remove` takes.
-  std::uint32_t append(const MatchKey& key, Receive receive) {
-    const std::uint32_t index = entries_.allocate();
-    Entry& entry = entries_[index] = {key, 0, {last_listed_, kNoEntry}, std::move(receive)};
-    get_forward_link(entry.links.previous) = last_listed_ = index;
-    return index;
+  PostedQueue() = default;
+  PostedQueue(const PostedQueue&) = delete;
+  PostedQueue& operator=(const PostedQueue&) = delete;
+  ~PostedQueue();
+
+  // The queue holds a reference until `remove`.
+  void append(PostedReceive& receive) {
+    receive.add_reference();
+    receive.incoming_link_ = last_link_;
+    *last_link_ = &receive;
+    last_link_ = &receive.next_;
   }
 
-  // Returns the oldest receive that accepts a message with `key`, or kNoEntry.
-  std::uint32_t find_oldest(const MatchKey& key) {
-    if (const std::uint32_t index = indexed_count_ > 0 ? find_indexed(key) : kNoEntry; index != kNoEntry) return index;
+  // Returns the oldest receive that accepts a message with `key`, or null.
+  PostedReceive* find_oldest(const MatchKey& key) {
+    if (PostedReceive* receive = indexed_count_ > 0 ? find_indexed(key) : nullptr) return receive;
     int passed_count = 0;
-    for (std::uint32_t index = first_listed_; index != kNoEntry;) {
-      const Entry& entry = entries_[index];
-      if (entry.key.accepts(key)) return index;
-      index = entry.links.next;
-      if (++passed_count % kScanLength == 0) index_listed_before(index);
+    for (PostedReceive* receive = first_listed_; receive != nullptr;) {
+      if (receive->key_.accepts(key)) return receive;
+      receive = receive->next_;
+      if (++passed_count % kScanLength == 0) index_listed_before(receive);
     }
-    return kNoEntry;
+    return nullptr;
   }
 
-  Receive remove(std::uint32_t index) {
-    Entry& entry = entries_[index];
-    if (entry.posting_number == 0) {
-      unlist(entry);
-    } else {
-      indices_[entry.key.get_wildcard_class()].remove(index);
-      --indexed_count_;
-    }
-    Receive receive = std::move(entry.receive);
-    entries_.free(index);
-    return receive;
+  // Releases the reference of the queue.
+  void remove(PostedReceive& receive) {
+    receive.incoming_link_ != nullptr ? unlist(receive) : remove_indexed(receive);
+    receive.remove_reference();
   }
 
  private:
@@ -53,48 +67,27 @@ class PostedQueue {
 
   struct Entry {
     MatchKey key;
-    std::uint64_t posting_number;  // 0 while listed
+    std::uint64_t posting_number;
     QueueLinks links;
-    Receive receive;
+    PostedReceive* receive;  // null if the entry is free
 
     QueueLinks& get_links(int /*wildcard_class*/) { return links; }
   };
 
-  std::uint32_t& get_forward_link(std::uint32_t index) {
-    return index == kNoEntry ? first_listed_ : entries_[index].links.next;
+  void unlist(PostedReceive& receive) {
+    PostedReceive** const link = std::exchange(receive.incoming_link_, nullptr);
+    *link = receive.next_;
+    (receive.next_ != nullptr ? receive.next_->incoming_link_ : last_link_) = link;
   }
 
-  void unlist(const Entry& entry) {
-    get_forward_link(entry.links.previous) = entry.links.next;
-    (entry.links.next == kNoEntry ? last_listed_ : entries_[entry.links.next].links.previous) = entry.links.previous;
-  }
+  void index_listed_before(const PostedReceive* end);
+  PostedReceive* find_indexed(MatchKey key) const;
+  void remove_indexed(const PostedReceive& receive);
 
-  [[gnu::noinline]] void index_listed_before(std::uint32_t end) {
-    while (first_listed_ != end) {
-      const std::uint32_t index = first_listed_;
-      Entry& entry = entries_[index];
-      unlist(entry);
-      entry.posting_number = ++posting_count_;
-      indices_[entry.key.get_wildcard_class()].append(index);
-      ++indexed_count_;
-    }
-  }
-
-  std::uint32_t find_indexed(const MatchKey& key) const {
-    std::uint32_t oldest = kNoEntry;
-    for (int wildcard_class = 0; wildcard_class < kWildcardClassCount; ++wildcard_class) {
-      if (indices_[wildcard_class].is_empty()) continue;
-      const std::uint32_t head = indices_[wildcard_class].find_head(key.apply_wildcards(wildcard_class));
-      if (head == kNoEntry) continue;
-      if (oldest == kNoEntry || entries_[head].posting_number < entries_[oldest].posting_number) oldest = head;
-    }
-    return oldest;
-  }
-
-  IndexPool<Entry> entries_;
-  std::uint32_t first_listed_ = kNoEntry;
-  std::uint32_t last_listed_ = kNoEntry;
+  PostedReceive* first_listed_ = nullptr;
+  PostedReceive** last_link_ = &first_listed_;
   std::uint32_t indexed_count_ = 0;
+  IndexPool<Entry> entries_;
   std::array<QueueIndex<Entry>, kWildcardClassCount> indices_{
       {{entries_, 0}, {entries_, 1}, {entries_, 2}, {entries_, 3}}};
   std::uint64_t posting_count_ = 0;

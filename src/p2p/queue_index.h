@@ -67,16 +67,15 @@ class QueueIndex {
     get_links(head).previous = index;
   }
 
-  void remove(std::uint32_t index) {
-    const QueueLinks links = get_links(index);
-    if (links.next == index) {
-      heads_.erase(Head{index});
-      return;
-    }
-    get_links(links.previous).next = links.next;
-    get_links(links.next).previous = links.previous;
-    const Head& head = *heads_.find(Head{index});
-    if (head.index == index) head.index = links.next;
+  void remove(std::uint32_t index) { unlink(heads_.find(Head{index}), index); }
+
+  // find_head and remove with one lookup.
+  std::uint32_t take_head(const MatchKey& key) {
+    const auto position = heads_.find(key);
+    if (position == heads_.end()) return kNoEntry;
+    const std::uint32_t index = position->index;
+    unlink(position, index);
+    return index;
   }
 
  private:
@@ -110,6 +109,19 @@ class QueueIndex {
 
   QueueLinks& get_links(std::uint32_t index) const {
     return (*traits_.entries)[index].get_links(traits_.wildcard_class);
+  }
+
+  // `position` is that of the entry's queue in the table.
+  template <typename Iterator>
+  void unlink(Iterator position, std::uint32_t index) {
+    const QueueLinks links = get_links(index);
+    if (links.next == index) {
+      heads_.erase(Head{index});
+      return;
+    }
+    get_links(links.previous).next = links.next;
+    get_links(links.next).previous = links.previous;
+    if (position->index == index) position->index = links.next;
   }
 
   // The table derives from both function types, so they must differ.

@@ -19,10 +19,14 @@ std::uint32_t read_slot_index(const Packet& packet) {
 
 }  // namespace
 
-class Receiver::Receive final : public Request, public Recycled<Receive> {
+class Receiver::Receive final : public PostedReceive, public Recycled<Receive> {
  public:
   Receive(Receiver& receiver, const TypedBuffer& buffer, const Envelope& envelope)
-      : receiver(receiver), buffer(buffer), datatype(buffer.type), envelope(envelope) {}
+      : PostedReceive(create_key(envelope)),
+        receiver(receiver),
+        buffer(buffer),
+        datatype(buffer.type),
+        signature(envelope.signature) {}
 
   using Request::mark_complete;
 
@@ -34,16 +38,26 @@ class Receiver::Receive final : public Request, public Recycled<Receive> {
     completion.tag = key.tag;
     completion.byte_count = std::min(message.byte_count, capacity);
     message_byte_count = message.byte_count;
-    if (message.signature != envelope.signature || (envelope.signature != 0 && message.byte_count != capacity)) {
-      completion.byte_count = 0;
-      completion.error.emplace(ErrorClass::kNotSame,
-                               format_text("rank {} made a different collective call", key.source));
+    if (message.signature != signature || (signature != 0 && message.byte_count != capacity)) {
+      record_different_call();
     } else if (message.byte_count > capacity) {
-      completion.error.emplace(
-          ErrorClass::kTruncate,
-          format_text("message truncated: rank {} sent {} bytes with tag {}, but the receive buffer holds {} bytes",
-                      key.source, message.byte_count, key.tag, capacity));
+      record_truncation();
     }
+  }
+
+  [[gnu::cold, gnu::noinline]] void record_different_call() {
+    Completion& completion = get_mutable_completion();
+    completion.byte_count = 0;
+    completion.error.emplace(ErrorClass::kNotSame,
+                             format_text("rank {} made a different collective call", completion.source));
+  }
+
+  [[gnu::cold, gnu::noinline]] void record_truncation() {
+    Completion& completion = get_mutable_completion();
+    completion.error.emplace(
+        ErrorClass::kTruncate,
+        format_text("message truncated: rank {} sent {} bytes with tag {}, but the receive buffer holds {} bytes",
+                    completion.source, message_byte_count, completion.tag, completion.byte_count));
   }
 
   std::int64_t get_accepted_byte_count() const { return get_completion().byte_count; }
@@ -61,24 +75,24 @@ class Receiver::Receive final : public Request, public Recycled<Receive> {
   }
 
   void cancel() override {
-    if (posted_index == kNoEntry) return;
+    if (is_complete() || source != nullptr) return;
     get_mutable_completion().is_cancelled = true;
     mark_complete();
-    receiver.posted_.remove(std::exchange(posted_index, kNoEntry));
+    receiver.posted_.remove(*this);
   }
 
   void collect_pending_operations(std::vector<PendingOperation>& operations) const override {
     if (is_complete()) return;
+    const MatchKey& key = get_key();
+    const Envelope envelope{key.context, source != nullptr ? source->rank : key.source, key.tag, signature};
     operations.push_back({false, envelope, buffer.get_byte_count(), source != nullptr});
-    if (source != nullptr) operations.back().envelope.peer = source->rank;
   }
 
   Receiver& receiver;
   const TypedBuffer buffer;
   const Ref<const Datatype> datatype;
-  const Envelope envelope;
-  Peer* source = nullptr;
-  std::uint32_t posted_index = kNoEntry;
+  Peer* source = nullptr;  // null until matched
+  const std::uint32_t signature;
   std::uint32_t active_index = kNoEntry;
   std::uint32_t slot_index = 0;
   std::int64_t message_byte_count = 0;
@@ -93,18 +107,16 @@ Receiver::Receiver(const NodeSegment& segment, Port& port, PeerTable& peers, Out
 Receiver::~Receiver() {
   for (const std::uint32_t index : unexpected_.list_in_arrival_order()) {
     const Message& message = unexpected_.get_message(index);
-    if (message.is_eager) payloads_.drain(message.last_fragment, [](ByteView) {});
+    if (message.is_eager && !message.has_inline_payload()) payloads_.drain(message.last_fragment, [](ByteView) {});
   }
 }
 
-Ref<Request> Receiver::start_receive(const TypedBuffer& buffer, const Envelope& envelope) {
+[[gnu::flatten]] Ref<Request> Receiver::start_receive(const TypedBuffer& buffer, const Envelope& envelope) {
   auto receive = make_ref<Receive>(*this, buffer, envelope);
-  const MatchKey key = create_key(envelope);
-  const std::uint32_t index = unexpected_.find_oldest(key);
+  const std::uint32_t index = unexpected_.take_oldest(receive->get_key());
   if (index == kNoEntry) {
-    receive->posted_index = posted_.append(key, receive);
+    posted_.append(*receive);
   } else {
-    unexpected_.unlink(index);
     receive_unexpected(*receive, index);
   }
   return receive;
@@ -116,9 +128,8 @@ std::optional<Completion> Receiver::probe(const Envelope& envelope) {
 }
 
 MatchedMessage Receiver::take_message(const Envelope& envelope) {
-  const std::uint32_t index = unexpected_.find_oldest(create_key(envelope));
+  const std::uint32_t index = unexpected_.take_oldest(create_key(envelope));
   LIBRA_ASSERT(index != kNoEntry);
-  unexpected_.unlink(index);
   return {describe_message(index), index};
 }
 
@@ -134,7 +145,7 @@ Completion Receiver::describe_message(std::uint32_t index) const {
   return {key.source, key.tag, unexpected_.get_message(index).byte_count};
 }
 
-void Receiver::handle_packet(Peer& peer, Packet& packet) {
+void Receiver::handle_other_packet(Peer& peer, Packet& packet) {
   switch (packet.header.kind) {
     case PacketKind::kEagerData:
       return handle_eager_data(peer, packet);
@@ -147,25 +158,36 @@ void Receiver::handle_packet(Peer& peer, Packet& packet) {
   }
 }
 
-void Receiver::handle_envelope(Peer& peer, Packet& packet) {
-  const MessageFields& fields = packet.header.message;
-  const MatchKey key{fields.context, peer.rank, fields.tag};
-  Message message{fields.byte_count, fields.signature, packet.header.save_count,
-                  packet.header.kind == PacketKind::kEager};
+Receiver::Message Receiver::read_message(const Packet& packet) {
+  const PacketHeader& header = packet.header;
+  Message message{header.message.byte_count, header.message.signature, header.save_count,
+                  header.kind == PacketKind::kEager};
   if (!message.is_eager) message.slot_index = read_slot_index(packet);
+  return message;
+}
+
+[[gnu::noinline]] void Receiver::store_unexpected(Peer& peer, Packet& packet) {
+  Message message = read_message(packet);
+  if (message.has_inline_payload()) {
+    std::ranges::copy(packet.payload, message.inline_payload);
+  } else if (message.is_eager) {
+    payloads_.append(message.last_fragment, packet);
+  }
+  const MessageFields& fields = packet.header.message;
+  peer.incoming_index = unexpected_.append({fields.context, peer.rank, fields.tag}, message);
+  peer.is_incoming_matched = false;
+  meter_.add_unexpected_bytes(message.get_memory_size());
+}
+
+[[gnu::flatten]] void Receiver::handle_envelope(Peer& peer, Packet& packet) {
+  const MatchKey key{packet.header.message.context, peer.rank, packet.header.message.tag};
+  const Message message = read_message(packet);
   arrived_user_message_count_ += is_library_context(key.context) ? 0 : 1;
   credits_.record_arrival(peer, message.is_eager, message.byte_count);
 
-  const std::uint32_t posted_index = posted_.find_oldest(key);
-  if (posted_index == kNoEntry) {
-    if (message.is_eager) payloads_.append(message.last_fragment, packet);
-    peer.incoming_index = unexpected_.append(key, message);
-    meter_.add_unexpected_bytes(message.get_memory_size());
-    peer.is_incoming_matched = false;
-    return;
-  }
-  const Ref<Receive> receive = posted_.remove(posted_index);
-  receive->posted_index = kNoEntry;
+  const Ref receive(static_cast<Receive*>(posted_.find_oldest(key)));
+  if (!receive) return store_unexpected(peer, packet);
+  posted_.remove(*receive);
   accept_envelope(*receive, peer, key, message);
   if (!message.is_eager) return start_transfer(*receive, message.slot_index);
   receive->deliver(packet.payload);
@@ -203,14 +225,18 @@ void Receiver::handle_cancel(Peer& peer, const Packet& packet) {
   outbox_.send_control(peer, {.kind = PacketKind::kCancelled, .transfer = {slot_index}});
 }
 
-void Receiver::receive_unexpected(Receive& receive, std::uint32_t index) {
+[[gnu::flatten, gnu::noinline]] void Receiver::receive_unexpected(Receive& receive, std::uint32_t index) {
   const MatchKey key = unexpected_.get_key(index);
   const Message message = unexpected_.get_message(index);
   unexpected_.free(index);
   meter_.add_unexpected_bytes(-message.get_memory_size());
   accept_envelope(receive, peers_.get_peer(key.source), key, message);
   if (!message.is_eager) return start_transfer(receive, message.slot_index);
-  payloads_.drain(message.last_fragment, [&](ByteView fragment) { receive.deliver(fragment); });
+  if (message.has_inline_payload()) {
+    receive.deliver(ByteView(message.inline_payload, message.byte_count));
+  } else {
+    payloads_.drain(message.last_fragment, [&](ByteView fragment) { receive.deliver(fragment); });
+  }
   continue_eager(receive);
 }
 
@@ -235,7 +261,7 @@ void Receiver::continue_eager(Receive& receive) {
   }
 }
 
-void Receiver::start_transfer(Receive& receive, std::uint32_t slot_index) {
+[[gnu::noinline]] void Receiver::start_transfer(Receive& receive, std::uint32_t slot_index) {
   Peer& peer = *receive.source;
   credits_.record_consumption(peer, false, 0);
   receive.slot_index = slot_index;
@@ -291,14 +317,14 @@ void Receiver::send_clearances(Receive& receive) {
   }
 }
 
-void Receiver::activate(Receive& receive) {
+[[gnu::noinline]] void Receiver::activate(Receive& receive) {
   receive.active_index = active_receives_.allocate();
   active_receives_[receive.active_index] = &receive;
 }
 
 // The caller holds a reference to `receive`.
 void Receiver::complete(Receive& receive) {
-  received_user_message_count_ += is_library_context(receive.envelope.context) ? 0 : 1;
+  received_user_message_count_ += is_library_context(receive.get_key().context) ? 0 : 1;
   receive.mark_complete();
   if (receive.active_index != kNoEntry) active_receives_.free(receive.active_index);
 }

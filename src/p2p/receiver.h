@@ -29,7 +29,10 @@ class Receiver {
   MatchedMessage take_message(const Envelope& envelope);
   Ref<Request> start_matched_receive(const TypedBuffer& buffer, const MatchedMessage& message);
   // Handles kEager, kEagerData, kRendezvous, kData and kCancel.
-  void handle_packet(Peer& peer, Packet& packet);
+  void handle_packet(Peer& peer, Packet& packet) {
+    if (packet.header.kind == PacketKind::kEager) return handle_envelope(peer, packet);
+    handle_other_packet(peer, packet);
+  }
 
   // Whether a matched receive still lacks data.
   bool has_active_receives() const { return active_receives_.get_size() > 0; }
@@ -50,13 +53,18 @@ class Receiver {
     bool is_eager;
     union {
       PayloadStore::Fragment* last_fragment;
+      std::byte inline_payload[kMaxSlotPayloadSize];
       std::uint32_t slot_index;
     };
 
+    bool has_inline_payload() const { return is_eager && byte_count <= std::ssize(inline_payload); }
     std::int64_t get_memory_size() const { return kEnvelopeCost + (is_eager ? byte_count : 0); }
   };
 
+  static Message read_message(const Packet& packet);
   void handle_envelope(Peer& peer, Packet& packet);
+  void handle_other_packet(Peer& peer, Packet& packet);
+  void store_unexpected(Peer& peer, Packet& packet);
   void handle_eager_data(Peer& peer, Packet& packet);
   void handle_data(const Packet& packet);
   void handle_cancel(Peer& peer, const Packet& packet);
@@ -77,7 +85,7 @@ class Receiver {
   Credits& credits_;
   RankMeter& meter_;
   PayloadStore payloads_;
-  PostedQueue<Ref<Receive>> posted_;
+  PostedQueue posted_;
   UnexpectedQueue<Message> unexpected_;
   IndexPool<Ref<Receive>> active_receives_;
   std::int64_t cleared_byte_count_ = 0;

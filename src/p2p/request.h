@@ -62,6 +62,8 @@ class Request : public RefCounted {
   // Called while the program waits for or tests this request and nothing else progresses. A standard send uses it
   // to complete from the send buffer; a request that contains such sends forwards the call.
   virtual void handle_stall(TimePoint /*now*/) {}
+  // If false, a test saves the clock reading for handle_stall.
+  virtual bool needs_stall_reports() const { return true; }
 
  protected:
   Completion& get_mutable_completion() { return completion_; }

@@ -94,10 +94,7 @@ Ref<Request> Sender::start_send(Peer& peer, const TypedBuffer& buffer, const Env
                 transfers_.get_size());
   }
   const std::int64_t byte_count = buffer.get_byte_count();
-  const PacketHeader header{.kind = PacketKind::kEager,
-                            .is_last_range = byte_count <= static_cast<std::int64_t>(kMaxPayloadSize),
-                            .save_count = save_count_,
-                            .message = {envelope.context, envelope.tag, envelope.signature, byte_count}};
+  const PacketHeader header = create_header(envelope, byte_count);
   user_message_count_ += is_library_context(envelope.context) ? 0 : 1;
   if (byte_count <= static_cast<std::int64_t>(kMaxPayloadSize) && mode != SendMode::kSynchronous &&
       Credits::can_send_eager(peer, byte_count, envelope.context) && !outbox_.has_backlog(peer) &&
@@ -129,14 +126,6 @@ bool Sender::should_pause(Send& send) const {
   send.is_paced = false;
   send.peer.pacing_delay = kPacingDelay;
   return false;
-}
-
-// Writes the envelope and the first fragment.
-bool Sender::try_write_eager(Peer& peer, const PacketHeader& header, const TypedBuffer& buffer) {
-  const auto fill = [&](MutableByteView payload) { peer.fragment_writer.write(buffer, 0, payload); };
-  if (!outbox_.try_write(peer, header, get_fragment_size(header.message.byte_count), fill)) return false;
-  Credits::charge_eager_send(peer, header.message.byte_count);
-  return true;
 }
 
 // The protocol is chosen when the envelope is written, with the credit of that moment.

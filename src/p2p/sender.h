@@ -25,6 +25,17 @@ class Sender {
   ~Sender();
 
   Ref<Request> start_send(Peer& peer, const TypedBuffer& buffer, const Envelope& envelope, SendMode mode);
+  // The short path of start_send for a small message that is not synchronous. Returns null if it does not apply.
+  Request* try_send_small(Peer& peer, const TypedBuffer& buffer, const Envelope& envelope) {
+    const std::int64_t byte_count = buffer.get_byte_count();
+    if (byte_count > static_cast<std::int64_t>(kMaxRingPayloadSize) || outbox_.has_backlog() ||
+        !Credits::can_send_eager(peer, byte_count, envelope.context) ||
+        !try_write_eager(peer, create_header(envelope, byte_count), buffer)) {
+      return nullptr;
+    }
+    user_message_count_ += is_library_context(envelope.context) ? 0 : 1;
+    return completed_request_.get();
+  }
   // Handles kClearance, kServed and kCancelled.
   void handle_packet(Peer& peer, const PacketHeader& header);
 
@@ -42,10 +53,25 @@ class Sender {
     std::int64_t staged_byte_count;
   };
 
+  PacketHeader create_header(const Envelope& envelope, std::int64_t byte_count) const {
+    return {.kind = PacketKind::kEager,
+            .is_last_range = byte_count <= static_cast<std::int64_t>(kMaxPayloadSize),
+            .save_count = save_count_,
+            .message = {envelope.context, envelope.tag, envelope.signature, byte_count}};
+  }
+
+  // Writes the envelope and the first fragment.
+  bool try_write_eager(Peer& peer, const PacketHeader& header, const TypedBuffer& buffer) {
+    const auto fill = [&](MutableByteView payload) { peer.fragment_writer.write(buffer, 0, payload); };
+    const std::int64_t byte_count = header.message.byte_count;
+    if (!outbox_.try_write(peer, header, std::min<std::size_t>(byte_count, kMaxPayloadSize), fill)) return false;
+    Credits::charge_eager_send(peer, byte_count);
+    return true;
+  }
+
   bool should_pace(Peer& peer, std::int64_t byte_count, SendMode mode) const;
   bool should_pause(Send& send) const;
   bool write_slot_packet(Send& send, PacketKind kind, std::uint32_t slot_index);
-  bool try_write_eager(Peer& peer, const PacketHeader& header, const TypedBuffer& buffer);
   bool write_message(Send& send);
   bool write_rendezvous(Send& send);
   bool write_fragments(Send& send, PacketHeader header, std::int64_t end_offset);

@@ -29,6 +29,9 @@ class UnexpectedQueue {
     return indices_[wildcard_class].find_head(key);
   }
 
+  // find_oldest and unlink.
+  std::uint32_t take_oldest(const MatchKey& key) { return indices_[0].is_empty() ? kNoEntry : take_indexed(key); }
+
   // Returns the oldest message with exactly `key` that satisfies `predicate`, or kNoEntry. Linear in that queue.
   template <typename Predicate>
   std::uint32_t find_if(const MatchKey& key, const Predicate& predicate) const {
@@ -82,7 +85,20 @@ class UnexpectedQueue {
     }
   }
 
-  void build_index(int wildcard_class) {
+  [[gnu::noinline]] std::uint32_t take_indexed(const MatchKey& key) {
+    const int wildcard_class = key.get_wildcard_class();
+    if (!is_class_used_[wildcard_class]) build_index(wildcard_class);
+    QueueIndex<Entry>& key_queues = indices_[wildcard_class];
+    const std::uint32_t index = key_queues.take_head(key);
+    if (index == kNoEntry) return kNoEntry;
+    visit_used_indices([&](auto& queues) {
+      if (&queues != &key_queues) queues.remove(index);
+    });
+    entries_[index].arrival_number = kUnlinked;
+    return index;
+  }
+
+  [[gnu::noinline]] void build_index(int wildcard_class) {
     for (const std::uint32_t index : list_in_arrival_order()) {
       if (entries_[index].arrival_number != kUnlinked) indices_[wildcard_class].append(index);
     }

@@ -48,6 +48,11 @@ struct Ring {
   std::byte data[kRingDataSize];
 };
 
+constexpr bool is_within_capacity(RingPosition end, RingPosition consumed) {
+  return end.slot_count - consumed.slot_count <= kRingSlotCount &&
+         end.byte_count - consumed.byte_count <= kRingDataSize;
+}
+
 constexpr bool is_ring_payload(std::size_t size) { return size > kMaxSlotPayloadSize && size <= kMaxRingPayloadSize; }
 
 // Returns the position after a packet that starts at `position`. A payload never wraps around the data area.

@@ -13,20 +13,6 @@ namespace {
 constexpr std::uint32_t kPacketCountBeforeLane = 8;
 constexpr std::size_t kMaxMappedMailboxCount = 256;
 
-bool is_within_capacity(RingPosition end, RingPosition consumed) {
-  return end.slot_count - consumed.slot_count <= kRingSlotCount &&
-         end.byte_count - consumed.byte_count <= kRingDataSize;
-}
-
-// The receiver polls the next slot, but the one after it can become the sender's ahead of time.
-void prefetch_for_write(const RingSlot* slot) {
-#if defined(__x86_64__)
-  asm volatile("prefetchw %0" ::"m"(*slot));  // The builtin emits it only with -mprfchw.
-#else
-  __builtin_prefetch(slot, 1);
-#endif
-}
-
 // Takes the lowest free block, which keeps the working set small.
 int allocate_block(Mailbox& mailbox) {
   std::uint64_t used_blocks = 0;
@@ -74,25 +60,12 @@ Port::Reservation Port::reserve(int endpoint, std::size_t payload_size) {
 }
 
 Port::Reservation Port::reserve_slot(Writer& writer, std::size_t payload_size, int block_index) {
-  Ring& ring = writer.lane != nullptr ? *writer.lane : writer.mailbox->shared_ring;
-  RingPosition end;
-  if (writer.lane != nullptr) {
-    end = advance_position(writer.reserved, payload_size);
-    if (!is_within_capacity(end, writer.consumed)) {
-      writer.consumed = ring.consumed.load(std::memory_order_acquire);
-      if (!is_within_capacity(end, writer.consumed)) return {};
-    }
-    writer.reserved = end;
-    prefetch_for_write(&ring.slots[(end.slot_count + 1) % kRingSlotCount]);
-  } else if (const auto shared_end = reserve_in_shared_ring(ring, payload_size)) {
-    end = *shared_end;
-    ++writer.shared_packet_count;
-  } else {
-    return {};
-  }
-  RingSlot& slot = ring.slots[(end.slot_count - 1) % kRingSlotCount];
-  return {&slot, writer.mailbox->locate_payload(ring, slot, end, payload_size, block_index), end.slot_count,
-          static_cast<std::uint32_t>(payload_size), block_index};
+  if (writer.lane != nullptr) return reserve_in_lane(writer, payload_size, block_index);
+  Ring& ring = writer.mailbox->shared_ring;
+  const std::optional<RingPosition> end = reserve_in_shared_ring(ring, payload_size);
+  if (!end) return {};
+  ++writer.shared_packet_count;
+  return create_reservation(writer, ring, *end, payload_size, block_index);
 }
 
 Port::Writer& Port::prepare_writer(int endpoint) {
@@ -140,10 +113,10 @@ void Port::request_space_notification(int endpoint) {
 }
 
 // The agent forwards fragments as they come.
-void Port::wake_for_packet(int endpoint, const PacketHeader& header) const {
-  const bool is_eager = header.kind == PacketKind::kEager || header.kind == PacketKind::kEagerData;
+void Port::wake_for_packet(int endpoint, PacketKind kind, bool is_last_range) const {
+  const bool is_eager = kind == PacketKind::kEager || kind == PacketKind::kEagerData;
   if (is_eager && has_reliable_wakeups_ && endpoint != segment_.get_agent_endpoint()) {
-    if (!header.is_last_range || --segment_.get_doorbell(endpoint).missing_message_count > 0) return;
+    if (!is_last_range || --segment_.get_doorbell(endpoint).missing_message_count > 0) return;
   }
   segment_.wake_endpoint(endpoint);
 }

@@ -29,7 +29,10 @@ class Port {
   // Writes a packet whose payload `fill(MutableByteView)` produces. Returns false if the destination has no space.
   template <typename Fill>
   bool try_send(int endpoint, const PacketHeader& header, std::size_t payload_size, const Fill& fill) {
-    const Reservation reservation = reserve(endpoint, payload_size);
+    Writer* writer = writers_[endpoint].get();
+    const bool is_lane_payload = writer != nullptr && writer->lane != nullptr && payload_size <= kMaxRingPayloadSize;
+    const Reservation reservation =
+        is_lane_payload ? reserve_in_lane(*writer, payload_size, kNoBlock) : reserve(endpoint, payload_size);
     if (reservation.slot == nullptr) {
       segment_.wake_endpoint(endpoint);
       return false;
@@ -49,7 +52,7 @@ class Port {
       consume_packets(readers_[index], handler);
       has_progress = true;
     }
-    if (mailbox_.has_space_waiters.load(std::memory_order_relaxed) && has_progress) wake_space_waiters();
+    if (has_progress && mailbox_.has_space_waiters.load(std::memory_order_relaxed)) wake_space_waiters();
     return has_progress;
   }
 
@@ -105,6 +108,34 @@ class Port {
     int block_index;
   };
 
+  static Reservation create_reservation(Writer& writer, Ring& ring, RingPosition end, std::size_t payload_size,
+                                        int block_index) {
+    RingSlot& slot = ring.slots[(end.slot_count - 1) % kRingSlotCount];
+    return {&slot, writer.mailbox->locate_payload(ring, slot, end, payload_size, block_index), end.slot_count,
+            static_cast<std::uint32_t>(payload_size), block_index};
+  }
+
+  static Reservation reserve_in_lane(Writer& writer, std::size_t payload_size, int block_index) {
+    Ring& lane = *writer.lane;
+    const RingPosition end = advance_position(writer.reserved, payload_size);
+    if (!is_within_capacity(end, writer.consumed)) {
+      writer.consumed = lane.consumed.load(std::memory_order_acquire);
+      if (!is_within_capacity(end, writer.consumed)) return {};
+    }
+    writer.reserved = end;
+    // The receiver polls the next slot, but the one after it can become the sender's ahead of time.
+    prefetch_for_write(&lane.slots[(end.slot_count + 1) % kRingSlotCount]);
+    return create_reservation(writer, lane, end, payload_size, block_index);
+  }
+
+  static void prefetch_for_write(const void* address) {
+#if defined(__x86_64__)
+    asm volatile("prefetchw %0" ::"m"(*static_cast<const char*>(address)));  // The builtin needs -mprfchw.
+#else
+    __builtin_prefetch(address, 1);
+#endif
+  }
+
   template <typename Handler>
   void consume_packets(Reader& reader, Handler& handler) {
     for (int count = 0; count < kMaxBatchSize && reader.has_packet(); ++count) {
@@ -136,7 +167,8 @@ class Port {
       reservation.slot->sequence.store(reservation.sequence, std::memory_order_release);
     }
     ++sent_packet_count_;
-    if (segment_.get_doorbell(endpoint).is_sleeping.load() != 0) wake_for_packet(endpoint, header);
+    if (segment_.get_doorbell(endpoint).is_sleeping.load() != 0)
+      wake_for_packet(endpoint, header.kind, header.is_last_range);
   }
 
   static void release_block(Mailbox& mailbox, int block_index) {
@@ -148,7 +180,7 @@ class Port {
   Writer& prepare_writer(int endpoint);
   void switch_to_lane(int endpoint, Writer& writer);
   void limit_mapped_mailboxes(int endpoint);
-  void wake_for_packet(int endpoint, const PacketHeader& header) const;
+  void wake_for_packet(int endpoint, PacketKind kind, bool is_last_range) const;
   void wake_space_waiters();
 
   const NodeSegment& segment_;

@@ -23,7 +23,7 @@ void finish_all(RequestBatch&& batch, int& flag, MPI_Status* statuses) {
     if (batch.is_active(index) && !batch.is_ready(index)) return;
   }
   flag = 1;
-  for (std::size_t index = 0; index < batch.get_size(); ++index) batch.finish(index, statuses);
+  batch.finish_all(statuses);
   batch.throw_error_in_status(statuses);
 }
 
@@ -69,8 +69,9 @@ void inspect_any(std::span<const MPI_Request> handles, int& index, int& flag, MP
 }
 
 void wait_all(std::span<MPI_Request> handles, MPI_Status* statuses) {
-  int flag = 0;
-  finish_all({handles, Progress::kWaitAll}, flag, statuses);
+  RequestBatch batch(handles, Progress::kWaitAll);
+  batch.finish_all(statuses);
+  batch.throw_error_in_status(statuses);
 }
 
 void test_all(std::span<MPI_Request> handles, int& flag, MPI_Status* statuses) {
