@@ -70,6 +70,8 @@ class Agent : public MembershipHost {
     return attempt_ ? attempt_->list_linked_nodes() : std::vector<int>();
   }
 
+  bool has_node_local_checkpoint() override { return has_checkpoint_ && !is_directory_shared_; }
+
   void start_attempt(const Roster& roster, int node_index) override {
     if (roster.restart_count > 0) {
       const std::string text =
@@ -130,9 +132,16 @@ class Agent : public MembershipHost {
   }
 
   CheckpointService::Handlers create_checkpoint_handlers() {
-    return {[this](const AttemptPreparation& preparation) { attempt_->handle_storage_prepared(preparation); },
+    return {[this](const AttemptPreparation& preparation) {
+              has_checkpoint_ |= preparation.checkpoint.has_value();
+              is_directory_shared_ = preparation.is_directory_shared;
+              attempt_->handle_storage_prepared(preparation);
+            },
             [this](int index, const ControlMessage& message) { attempt_->get_ranks().send_message(index, message); },
-            [this](const CheckpointSummary& checkpoint) { attempt_->handle_checkpoint_confirmed(checkpoint); }};
+            [this](const CheckpointSummary& checkpoint) {
+              has_checkpoint_ = true;
+              attempt_->handle_checkpoint_confirmed(checkpoint);
+            }};
   }
 
   void handle_mesh_message(ByteView message) {
@@ -187,6 +196,8 @@ class Agent : public MembershipHost {
   Timer membership_timer_;
   std::optional<VoteFile> vote_file_;
   std::optional<CheckpointService> checkpoint_service_;
+  bool has_checkpoint_ = false;
+  bool is_directory_shared_ = false;
   TimePoint first_attempt_time_ = TimePoint::max();
   std::optional<Attempt> attempt_;
   std::optional<JobOutcome> outcome_;

@@ -30,6 +30,8 @@ struct AttemptPreparation {
   std::string error;
   // The checkpoint that the ranks resume from; nothing on a fresh start.
   std::optional<CheckpointSummary> checkpoint;
+  // Whether this node sees the directories of others. It is the only field that can differ between nodes.
+  bool is_directory_shared = false;
 };
 
 class CheckpointService {

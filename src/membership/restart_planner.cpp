@@ -65,6 +65,16 @@ std::optional<RestartPlan> RestartPlanner::assign_members() const {
   return plan;
 }
 
+bool RestartPlanner::replaces_consecutive_nodes(const RestartPlan& plan) const {
+  const auto changes_host = [&](int index) {
+    const auto replacement = plan.replacements.find(index);
+    return replacement != plan.replacements.end() && replacement->second.slot != view_.get_member(index).slot;
+  };
+  return std::ranges::any_of(plan.replacements, [&](const auto& entry) {
+    return changes_host(entry.first) && changes_host((entry.first + 1) % view_.get_node_count());
+  });
+}
+
 // A refusal alone may come from a firewall. Together with a new process for the same slot it shows an exit.
 bool RestartPlanner::has_exited(int index) const {
   return stop_state_.exited_members.contains(index) ||

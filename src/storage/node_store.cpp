@@ -52,9 +52,10 @@ void NodeStore::adopt_unclaimed_directories() {
     const std::string directory = join_path(options_.directory, format_node_name(node_index));
     if (!is_claimed(directory)) {
       directories_.push_back(directory);
-    } else if (node_index < options_.node_index) {
-      return directories_.resize(1);
+      continue;
     }
+    is_shared_ = true;
+    if (node_index < options_.node_index) return directories_.resize(1);
   }
 }
 

@@ -21,6 +21,8 @@ class NodeStore {
   // This node's directory, then the adopted ones.
   const std::vector<std::string>& get_directories() const { return directories_; }
 
+  // Whether adopt_unclaimed_directories() has seen the directory of another node of this attempt.
+  bool is_shared() const { return is_shared_; }
   JobMemory& get_memory() const { return memory_; }
   // The remaining methods need an attempt record.
   const AttemptRecord& get_attempt() const { return *memory_.attempt; }
@@ -60,6 +62,7 @@ class NodeStore {
   const NodeOptions& options_;
   JobMemory& memory_;
   std::vector<std::string> directories_;
+  bool is_shared_ = false;
 };
 
 }  // namespace libra::storage

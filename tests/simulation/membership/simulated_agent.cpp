@@ -67,6 +67,8 @@ std::vector<int> SimulatedAgent::list_linked_nodes() {
   return {(attempts.back().node_index + kLinkDistance) % options.placement.get_node_count()};
 }
 
+bool SimulatedAgent::has_node_local_checkpoint() { return cluster_.config.has_node_local_disks; }
+
 void SimulatedAgent::start_attempt(const Roster& roster, int node_index) {
   require(!has_ranks(), "an attempt starts before the previous one has ended");
   require(roster.nodes.at(node_index).address == options.address, "node_index belongs to another agent");

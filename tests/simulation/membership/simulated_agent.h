@@ -38,6 +38,7 @@ class SimulatedAgent : public MembershipHost {
   void send_message(const std::string& address, ByteView message) override;
   void persist_record(Bytes record) override;
   std::vector<int> list_linked_nodes() override;
+  bool has_node_local_checkpoint() override;
   void start_attempt(const Roster& roster, int node_index) override;
   void stop_attempt(const StopCause& cause) override;
   void deliver_notice(ByteView notice) override;
