@@ -62,7 +62,7 @@ def describe_steps(events: list[Event], start: Event) -> list[str]:
     for event in events:
         delay_s = event.time - save.time - (event.step - save.step) * step_s
         if event.name == "save":
-            save = event
+            save, stall_s = event, 0.0
         elif event.name == "after_save":
             stall_s = delay_s
         elif event.name == "confirmed":

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numbers>
+#include <unordered_map>
 
 namespace coastal {
 namespace {
@@ -60,12 +61,20 @@ Point locate_point(const Triple& grid, double x, double y) {
   return {std::fmod(x + grid[kX], grid[kX]) / grid[kX] * kLengthKm, y / grid[kY] * kWidthKm};
 }
 
+double compute_shore_y(double x) {
+  const double turns = x / kLengthKm;
+  const double bay = 16 * compute_bump(x - 44, 18);
+  const double headland = 20 * compute_bump(x - 96, 22);
+  return 22 + 6 * compute_sine(turns) + 3 * compute_sine(5 * turns + 0.2) + headland - bay;
+}
+
 // Runs from 0 on the mainland to 1 at the offshore wall.
 double compute_offshore_fraction(Point point) {
-  const double turns = point.x / kLengthKm;
-  const double bay = 16 * compute_bump(point.x - 44, 18);
-  const double headland = 20 * compute_bump(point.x - 96, 22);
-  const double shore_y = 22 + 6 * compute_sine(turns) + 3 * compute_sine(5 * turns + 0.2) + headland - bay;
+  // A block has few distinct values of x, and the sines would dominate its set-up.
+  static std::unordered_map<double, double> shore_cache;
+  const auto [entry, is_new] = shore_cache.try_emplace(point.x);
+  if (is_new) entry->second = compute_shore_y(point.x);
+  const double shore_y = entry->second;
   return std::clamp((point.y - shore_y) / (kWidthKm - shore_y), 0.0, 1.0);
 }
 

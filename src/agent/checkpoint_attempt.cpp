@@ -5,8 +5,10 @@
 namespace libra {
 
 CheckpointAttempt::CheckpointAttempt(EventLoop& loop, LinkSetConfig links, storage::NodeOptions options,
-                                     storage::JobMemory& memory, storage::Outcome local_failure, Handlers handlers)
+                                     storage::JobMemory& memory, StagingFiles& staging_files,
+                                     storage::Outcome local_failure, Handlers handlers)
     : loop_(loop),
+      staging_files_(staging_files),
       handlers_(std::move(handlers)),
       node_({disk_, *this, *this, std::move(options)}, memory),
       links_(std::in_place, loop, std::move(links),
@@ -14,7 +16,7 @@ CheckpointAttempt::CheckpointAttempt(EventLoop& loop, LinkSetConfig links, stora
   storage::release_space_reserve(disk_, node_.get_options());
   node_.start_recovery(std::move(local_failure), [this](const storage::Outcome& failure) {
     storage::create_space_reserve(disk_, node_.get_options());
-    handlers_.on_prepared({failure ? failure->text : "", summarize_checkpoint()});
+    handlers_.on_prepared({failure ? failure->text : "", summarize_checkpoint(), node_.get_store().is_shared()});
   });
 }
 
@@ -25,6 +27,8 @@ void CheckpointAttempt::handle_rank_message(int local_index, ControlMessage mess
   if (storage::capture_failure([&] { request = decode<storage::RankRequest>(message.body); })) return;
   if (const auto* query = std::get_if<storage::CheckpointQuery>(&request.body))
     return answer_query(local_index, request.id, *query);
+  if (std::holds_alternative<storage::StagingQuery>(request.body))
+    return send_reply(local_index, {request.id, storage::StagingQuery()}, staging_files_.open_file(local_index));
   auto& submission = std::get<storage::SaveSubmission>(request.body);
   auto file =
       storage::adopt_file(std::move(message.attachment), format_text("the state of local rank {}", local_index));

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "agent/checkpoint_service.h"
+#include "agent/staging_files.h"
 #include "storage/posix_disk.h"
 #include "storage/rank_messages.h"
 #include "storage/storage_node.h"
@@ -22,7 +23,7 @@ class CheckpointAttempt final : private storage::Network, private storage::Sched
 
   // Starts the recovery. `local_failure` refuses the attempt on every node.
   CheckpointAttempt(EventLoop& loop, LinkSetConfig links, storage::NodeOptions options, storage::JobMemory& memory,
-                    storage::Outcome local_failure, Handlers handlers);
+                    StagingFiles& staging_files, storage::Outcome local_failure, Handlers handlers);
 
   void handle_rank_message(int local_index, ControlMessage message);
   // Closes the links and stops the protocols. Later messages from ranks are dropped.
@@ -47,6 +48,7 @@ class CheckpointAttempt final : private storage::Network, private storage::Sched
   std::optional<CheckpointSummary> summarize_checkpoint() const;
 
   EventLoop& loop_;
+  StagingFiles& staging_files_;
   Handlers handlers_;
   // Posted tasks hold a weak reference, and do not run after stop().
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();

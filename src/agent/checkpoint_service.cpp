@@ -41,7 +41,7 @@ class CheckpointService::Implementation {
     storage_loop_.post([this, links = std::move(links), options, handlers = create_attempt_handlers()] {
       attempt_.reset();
 
-      attempt_.emplace(storage_loop_, links, options, memory_, lock_directory(options), handlers);
+      attempt_.emplace(storage_loop_, links, options, memory_, staging_files_, lock_directory(options), handlers);
     });
   }
 
@@ -120,6 +120,7 @@ class CheckpointService::Implementation {
 
   // Used by the storage thread only.
   storage::JobMemory memory_;
+  StagingFiles staging_files_;
   std::optional<storage::DirectoryLock> lock_;
   std::optional<CheckpointAttempt> attempt_;
 

@@ -26,17 +26,29 @@ struct LatestCheckpoint {
   }
 };
 
+bool has_checkpoint_directory(Engine& engine) {
+  return engine.get_agent_connection().get_segment().get_configuration().has_checkpoint_directory;
+}
+
 LatestCheckpoint query_latest_checkpoint(Engine& engine, bool is_restore) {
-  if (!engine.get_agent_connection().get_segment().get_configuration().has_checkpoint_directory) return {};
+  if (!has_checkpoint_directory(engine)) return {};
   const Ref<AgentCall> call = AgentCall::start(engine, storage::CheckpointQuery{is_restore});
   engine.wait(*call);
   return {call->get_reply<storage::QueryResult>(), call->take_attachment()};
 }
 
+FileDescriptor query_staging_file(Engine& engine) {
+  if (!has_checkpoint_directory(engine)) return {};
+  const Ref<AgentCall> call = AgentCall::start(engine, storage::StagingQuery());
+  engine.wait(*call);
+  return call->take_attachment();
+}
+
 // MPI_Init precedes the program's error handlers, so a failure of the job is left to the first call that communicates.
-LatestCheckpoint query_initial_checkpoint(Engine& engine) {
+template <typename Query>
+auto run_initial_query(Engine& engine, const Query& query) -> decltype(query(engine)) {
   try {
-    return query_latest_checkpoint(engine, false);
+    return query(engine);
   } catch (const Error&) {
     if (!engine.has_raised_failure()) throw;
     return {};
@@ -76,8 +88,10 @@ class Checkpointer::Implementation {
   Implementation(Engine& engine, Communicator& world)
       : engine_(engine),
         communicator_(create_private_communicator(world)),
-        initial_checkpoint_(query_initial_checkpoint(engine)),
-        state_(engine.get_rank(), initial_checkpoint_->result.file_directory) {
+        initial_checkpoint_(
+            run_initial_query(engine, [](Engine& self) { return query_latest_checkpoint(self, false); })),
+        state_(engine.get_rank(), initial_checkpoint_->result.file_directory,
+               run_initial_query(engine, query_staging_file)) {
     const std::vector<int>& rank_counts = initial_checkpoint_->result.mapping_rank_counts;
     if (!rank_counts.empty()) set_mapping_placement(Placement(rank_counts));
   }

@@ -11,7 +11,8 @@ namespace libra {
 class RankState {
  public:
   // `directory` is empty if the job has no checkpoint directory.
-  RankState(int rank, std::string directory) : rank_(rank), directory_(std::move(directory)) {}
+  RankState(int rank, std::string directory, FileDescriptor staging_file)
+      : rank_(rank), directory_(std::move(directory)), staging_(std::move(staging_file)) {}
 
   const std::string& get_directory() const { return directory_; }
   void register_region(const std::string& name, MutableByteView bytes);

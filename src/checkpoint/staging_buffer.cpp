@@ -31,7 +31,9 @@ void StagingBuffer::grow_mapping(std::size_t capacity) {
   if (capacity / ::sysconf(_SC_PAGESIZE) > static_cast<std::size_t>(::sysconf(_SC_PHYS_PAGES)))
     throw_no_memory(capacity);
   if (!file_) file_ = create_memory_file("libra-checkpoint", 0);
-  if (::ftruncate(file_.get(), static_cast<off_t>(capacity)) < 0) throw_no_memory(capacity);
+  const off_t file_size = ::lseek(file_.get(), 0, SEEK_END);
+  const bool has_pages = file_size >= static_cast<off_t>(capacity);
+  if (!has_pages && ::ftruncate(file_.get(), static_cast<off_t>(capacity)) < 0) throw_no_memory(capacity);
   const std::size_t old_capacity = mapping_.size();
   void* address = old_capacity == 0 ? ::mmap(nullptr, capacity, PROT_READ | PROT_WRITE, MAP_SHARED, file_.get(), 0)
                                     : ::mremap(mapping_.data(), old_capacity, capacity, MREMAP_MAYMOVE);
@@ -39,7 +41,8 @@ void StagingBuffer::grow_mapping(std::size_t capacity) {
   mapping_ = {static_cast<std::byte*>(address), capacity};
   ::madvise(address, capacity, MADV_DONTDUMP);
   const MutableByteView new_bytes = mapping_.subspan(old_capacity);
-  if (::madvise(new_bytes.data(), new_bytes.size(), MADV_POPULATE_WRITE) == 0) return;
+  // A read fault maps several existing pages at once, and in shared memory they are writable too.
+  if (::madvise(new_bytes.data(), new_bytes.size(), has_pages ? MADV_POPULATE_READ : MADV_POPULATE_WRITE) == 0) return;
   if (errno != EINVAL) throw_no_memory(capacity);
   std::fill(new_bytes.begin(), new_bytes.end(), std::byte{});  // Linux before 5.14
 }

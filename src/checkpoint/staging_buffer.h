@@ -9,7 +9,8 @@ namespace libra {
 // costs one memory copy and no page faults.
 class StagingBuffer {
  public:
-  StagingBuffer() = default;
+  // `file` may have pages of an earlier attempt. If it is empty, the buffer creates one.
+  explicit StagingBuffer(FileDescriptor file) : file_(std::move(file)) {}
   StagingBuffer(const StagingBuffer&) = delete;
   StagingBuffer& operator=(const StagingBuffer&) = delete;
   ~StagingBuffer();

@@ -13,6 +13,12 @@ struct CheckpointQuery {
   LIBRA_FIELDS(is_restore)
 };
 
+// Asks for the memory file that the agent keeps for this rank across attempts. The reply is a StagingQuery too, with
+// the file as its attachment if there is one.
+struct StagingQuery {
+  LIBRA_FIELDS()
+};
+
 // The attachment is a memory file that starts with the shard, unless the vote has a failure. The rank leaves it
 // unchanged until the reply, a SaveVerdict.
 struct SaveSubmission {
@@ -43,14 +49,14 @@ struct QueryResult {
 
 struct RankRequest {
   std::uint64_t id = 0;
-  std::variant<CheckpointQuery, SaveSubmission> body;
+  std::variant<CheckpointQuery, SaveSubmission, StagingQuery> body;
 
   LIBRA_FIELDS(id, body)
 };
 
 struct RankReply {
   std::uint64_t id = 0;
-  std::variant<QueryResult, SaveVerdict> body;
+  std::variant<QueryResult, SaveVerdict, StagingQuery> body;
 
   LIBRA_FIELDS(id, body)
 };

@@ -1,0 +1,32 @@
+#include "agent/staging_files.h"
+
+#include <gtest/gtest.h>
+#include <sys/mman.h>
+
+namespace libra {
+namespace {
+
+constexpr off_t kFileSize = 4096;
+
+off_t get_size(const FileDescriptor& file) { return ::lseek(file.get(), 0, SEEK_END); }
+
+TEST(StagingFiles, ARankGetsTheFileOfItsPredecessor) {
+  StagingFiles files;
+  ASSERT_EQ(::ftruncate(files.open_file(0).get(), kFileSize), 0);
+  EXPECT_EQ(get_size(files.open_file(0)), kFileSize);
+  EXPECT_EQ(get_size(files.open_file(1)), 0);
+}
+
+TEST(StagingFiles, AFileThatIsStillMappedIsReplaced) {
+  StagingFiles files;
+  FileDescriptor file = files.open_file(0);
+  ASSERT_EQ(::ftruncate(file.get(), kFileSize), 0);
+  void* address = ::mmap(nullptr, kFileSize, PROT_WRITE, MAP_SHARED, file.get(), 0);
+  ASSERT_NE(address, MAP_FAILED);
+  file.reset();
+  EXPECT_EQ(get_size(files.open_file(0)), 0);
+  ::munmap(address, kFileSize);
+}
+
+}  // namespace
+}  // namespace libra
