@@ -83,11 +83,14 @@ def run_benchmarks(selection: dict[str, list[Case]], options: Namespace) -> bool
         for suite, cases in selection.items():
             duration_s = options.seconds or SUITE_DURATIONS_S.get(suite, DEFAULT_DURATION_S)
             settings = JobSettings(duration_s, options.seed, options.timeout)
-            rows = run_suite(cases, launchers, options.repeats, settings, log, skips_slow_peers=suite in SWEEP_SUITES)
-            report_suite(suite, rows, options)
-            summary = dataclasses.asdict(settings) | {"geometric_mean": compute_geometric_mean(rows)}
-            suites[suite] = summary | {"cases": [describe_row(row) for row in rows]}
-            (options.output / "results.json").write_text(json.dumps(document, indent=1) + "\n")
+            rows = [Row(case) for case in cases]
+            try:
+                run_suite(rows, launchers, options.repeats, settings, log, skips_slow_peers=suite in SWEEP_SUITES)
+            finally:  # An interrupted suite reports the runs so far.
+                report_suite(suite, rows, options)
+                summary = dataclasses.asdict(settings) | {"geometric_mean": compute_geometric_mean(rows)}
+                suites[suite] = summary | {"cases": [describe_row(row) for row in rows]}
+                (options.output / "results.json").write_text(json.dumps(document, indent=1) + "\n")
             has_failure |= any(row.get_failure(LIBRA) for row in rows)
     return not has_failure
 

@@ -19,6 +19,7 @@ from .suites import Case, Transport
 
 TERMINATION_TIMEOUT_S = 5
 VERSION_TIMEOUT_S = 60
+RESULT_PREFIX = '{"case"'
 
 
 @dataclass(frozen=True)
@@ -45,7 +46,12 @@ def terminate_process_group(process: subprocess.Popen[bytes]) -> None:
     process.wait()
 
 
+def count_results(descriptor: int) -> int:
+    return os.pread(descriptor, os.fstat(descriptor).st_size, 0).count(RESULT_PREFIX.encode())
+
+
 def run_process(command: Sequence[str], environment: dict[str, str], directory: str, timeout_s: float) -> JobOutput:
+    """The process times out if it prints no result during an interval of `timeout_s`."""
     with tempfile.TemporaryFile("w+", errors="replace") as output:
         start_s = time.monotonic()
         process = subprocess.Popen(
@@ -61,7 +67,10 @@ def run_process(command: Sequence[str], environment: dict[str, str], directory: 
         waiter = threading.Thread(target=process.wait)
         waiter.start()
         try:
-            waiter.join(timeout_s)
+            previous_count, result_count = -1, 0
+            while waiter.is_alive() and result_count > previous_count:
+                waiter.join(timeout_s)
+                previous_count, result_count = result_count, count_results(output.fileno())
             elapsed_s, status = time.monotonic() - start_s, process.returncode
         finally:
             terminate_process_group(process)
@@ -72,7 +81,7 @@ def run_process(command: Sequence[str], environment: dict[str, str], directory: 
 
 def parse_runs(cases: Sequence[Case], output: JobOutput) -> list[Run]:
     """A case that printed its result counts even if a later case of the job failed."""
-    lines = [line for line in output.text.splitlines() if line.startswith('{"case"') and line.endswith("}")]
+    lines = [line for line in output.text.splitlines() if line.startswith(RESULT_PREFIX) and line.endswith("}")]
     records = {record.pop("case"): record for record in map(json.loads, lines)}
     is_complete = all(case.specification in records for case in cases)
     runs = []
@@ -122,4 +131,4 @@ class Launcher:
         arguments = list(dict.fromkeys(case.specification for case in cases))
         if cases[0].program != "startup_benchmark":
             arguments += ["--seconds", str(settings.duration_s), "--seed", str(settings.seed)]
-        return self.run_program(cases[0], arguments, settings.timeout_s + 10 * settings.duration_s * len(cases))
+        return self.run_program(cases[0], arguments, settings.timeout_s + 10 * settings.duration_s)

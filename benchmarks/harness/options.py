@@ -51,7 +51,7 @@ def parse_options() -> argparse.Namespace:
     add("--repeats", type=parse_count, default=3, help="runs of each case under each library (default: 3)")
     add("--seed", type=parse_count, default=1, help="seed of the payloads and decompositions (default: 1)")
     add("--state-mb", type=parse_count, default=105, help="checkpoint size per rank (default: 105)")
-    add("--timeout", type=parse_seconds, default=120, help="seconds per job, beyond its timed loops (default: 120)")
+    add("--timeout", type=parse_seconds, default=120, help="seconds per case, beyond its timed loop (default: 120)")
     add("--compact", action="store_true", help="print at most 2,000 characters per suite")
     add("--export", action="store_true", help="print every library's results in a short form that --render reads")
     add("--render", type=parse_path, nargs="+", metavar="FILE", help="run nothing, and merge and report these results")

@@ -13,14 +13,14 @@ MARGIN = 16
 HEADER_HEIGHT = 62
 PANEL_WIDTH = 280
 PANEL_HEADER_HEIGHT = 22
-LABEL_WIDTH = 92
+LABEL_WIDTH = 98
 MAXIMUM_BAR_WIDTH = 128
 BAR_HEIGHT = 12
 BAR_SPACING = 16
 # A slower peer's bar is truncated, so that it does not compress the others.
 MAXIMUM_SCALE_FACTOR = 2.5
 TEXT_COLOR = "#1f2328"
-LIBRA_COLOR = "#2f81f7"
+LIBRA_COLOR = "#1f6feb"
 BEST_PEER_COLOR = "#8c959f"
 PEER_COLOR = "#d0d7de"
 
@@ -50,8 +50,8 @@ def draw_bar(row: Row, library: str, y: float, limit: float) -> Iterator[str]:
 def draw_panel(row: Row) -> Iterator[str]:
     title = f"{row.case.name.replace('@', ', ')} ranks ({row.case.unit.replace('us', 'µs')})"
     yield draw_text(0, 12, title, 'font-weight="bold"')
-    ratio_attributes = f'text-anchor="end" font-weight="bold" fill="{LIBRA_COLOR}"'
-    yield draw_text(PANEL_WIDTH - MARGIN, PANEL_HEADER_HEIGHT + 10, format_ratio(row.compute_ratio()), ratio_attributes)
+    ratio_attributes = f'font-weight="bold" fill="{LIBRA_COLOR}"'
+    yield draw_text(0, PANEL_HEADER_HEIGHT + 10, format_ratio(row.compute_ratio()), ratio_attributes)
     compared_medians = [row.compute_median(library) or 0 for library in (LIBRA, row.find_best_peer() or LIBRA)]
     largest_value = max(value for library in row.runs for value in row.list_values(library))
     limit = min(largest_value, MAXIMUM_SCALE_FACTOR * max(compared_medians))
@@ -67,7 +67,7 @@ def draw_plot(suite: str, all_rows: Sequence[Row]) -> str:
     height = HEADER_HEIGHT + panel_height * math.ceil(len(rows) / COLUMN_COUNT)
     size = f'width="{width}" height="{height}"'
     title = f"{suite}: best peer / Libra, geometric mean {format_ratio(compute_geometric_mean(rows))}"
-    legend = "Shorter is better. Bars are medians, and lines are ranges. Each panel has its own scale and ratio."
+    legend = "Shorter is better. Bars are medians, and lines are ranges. Each panel has its own scale, and its ratio in blue."
     elements = [
         f'<svg xmlns="http://www.w3.org/2000/svg" {size} viewBox="0 0 {width} {height}" font-size="12"',
         f' font-family="Helvetica, Arial, sans-serif" fill="{TEXT_COLOR}">',

@@ -7,7 +7,6 @@ from typing import TextIO
 
 from .jobs import JobSettings, Launcher, parse_runs
 from .results import TIMEOUT, Row
-from .suites import Case
 
 SLOW_PEER_FACTOR = 2
 
@@ -45,14 +44,13 @@ def run_job(rows: Sequence[Row], launcher: Launcher, settings: JobSettings, log:
 
 
 def run_suite(
-    cases: Sequence[Case],
+    rows: Sequence[Row],
     launchers: Sequence[Launcher],
     repeat_count: int,
     settings: JobSettings,
     log: TextIO,
     skips_slow_peers: bool = False,
-) -> list[Row]:
-    rows = [Row(case) for case in cases]
+) -> None:
     for repeat in range(repeat_count):
         # Rotating the order keeps a library from always running after the same other one.
         first = repeat % len(launchers)
@@ -62,4 +60,3 @@ def run_suite(
                 run_job(selected_rows, launcher, settings, log)
     if sys.stderr.isatty():
         print("\x1b[K", end="", file=sys.stderr, flush=True)
-    return rows

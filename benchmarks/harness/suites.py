@@ -8,7 +8,7 @@ KIB = 1024
 MIB = 1024 * KIB
 
 SWEEP_BYTE_COUNTS = (0, 8, KIB, 32 * KIB, MIB, 64 * MIB)
-SWEEP_JOB_BYTE_LIMIT = 2048 * MIB
+SWEEP_JOB_BYTE_LIMIT = 512 * MIB
 TRANSFERS = ["pingpong", "isend", "ssend", "bsend", "persistent", "self"]
 # These differ from the transfers above only in their fixed costs.
 SHORT_TRANSFERS = ["rsend", "wildcard", "test", "probe", "iprobe", "mprobe", "improbe"]

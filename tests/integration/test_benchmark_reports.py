@@ -110,8 +110,8 @@ def test_failed_case_does_not_affect_the_others_in_its_job(tmp_path):
           hang) exec sleep 600 ;;
         esac; done""")
     launcher_path.chmod(0o700)
-    cases = [Case(name, 2) for name in ("correct1", "crash", "hang", "wrong", "correct2")]
+    rows = [Row(Case(name, 2)) for name in ("correct1", "crash", "hang", "wrong", "correct2")]
     launcher = Launcher(LIBRARIES["libra"], tmp_path, tmp_path, tmp_path)
-    rows = run_suite(cases, [launcher], 2, JobSettings(duration_s=0, seed=1, timeout_s=3), io.StringIO())
+    run_suite(rows, [launcher], 2, JobSettings(duration_s=0, seed=1, timeout_s=3), io.StringIO())
     failures = [[run.failure for run in row.runs["libra"]] for row in rows]
     assert failures == [[None] * 2, ["exit-3"] * 2, ["timeout"], [WRONG_DATA] * 2, [None] * 2]
