@@ -67,7 +67,7 @@ def draw_plot(suite: str, all_rows: Sequence[Row]) -> str:
     height = HEADER_HEIGHT + panel_height * math.ceil(len(rows) / COLUMN_COUNT)
     size = f'width="{width}" height="{height}"'
     title = f"{suite}: best peer / Libra, geometric mean {format_ratio(compute_geometric_mean(rows))}"
-    legend = "Shorter is better. Bars are medians, and lines are ranges. Each panel has its own scale, and its ratio in blue."
+    legend = "Shorter is better. Bars are medians and lines are ranges. Each panel has its own scale and ratio."
     elements = [
         f'<svg xmlns="http://www.w3.org/2000/svg" {size} viewBox="0 0 {width} {height}" font-size="12"',
         f' font-family="Helvetica, Arial, sans-serif" fill="{TEXT_COLOR}">',
