@@ -25,6 +25,7 @@ void BsendBuffer::attach(void* address, std::int64_t byte_count) {
 
 std::tuple<void*, std::int64_t> BsendBuffer::detach() {
   flush();
+  spare_storage_ = Bytes();
   const auto [address, byte_count] = std::exchange(attachment_, std::nullopt).value_or(Attachment{});
   return {address, byte_count};
 }
@@ -32,12 +33,22 @@ std::tuple<void*, std::int64_t> BsendBuffer::detach() {
 void BsendBuffer::send(const TypedBuffer& buffer, const Envelope& envelope) {
   const std::int64_t byte_count = buffer.get_byte_count();
   reserve_space(byte_count);
-  Bytes payload = pack_buffer(buffer);
-  const TypedBuffer copy = TypedBuffer::from_bytes(payload.data(), byte_count);
+  Bytes storage = take_storage(byte_count);
+  buffer.pack(0, MutableByteView(storage).first(byte_count));
+  const TypedBuffer copy = TypedBuffer::from_bytes(storage.data(), byte_count);
   Ref<Request> request = get_runtime().get_engine().start_send(copy, envelope, SendMode::kBuffered);
-  if (request->is_complete()) return;
+  if (request->is_complete()) {
+    spare_storage_ = std::move(storage);
+    return;
+  }
   used_byte_count_ += byte_count + MPI_BSEND_OVERHEAD;
-  pending_sends_.push_back({std::move(request), std::move(payload)});
+  pending_sends_.push_back({std::move(request), std::move(storage), byte_count});
+}
+
+// A much larger spare is not used, because a pending send would hold its memory.
+Bytes BsendBuffer::take_storage(std::size_t byte_count) {
+  const bool does_spare_fit = byte_count <= spare_storage_.size() && spare_storage_.size() <= 2 * byte_count;
+  return does_spare_fit ? std::exchange(spare_storage_, {}) : Bytes(byte_count);
 }
 
 void BsendBuffer::flush() {
@@ -69,9 +80,12 @@ void BsendBuffer::reserve_space(std::int64_t byte_count) {
 }
 
 void BsendBuffer::release_completed_sends() {
+  for (PendingSend& send : pending_sends_) {
+    if (!send.request->is_complete()) continue;
+    used_byte_count_ -= send.byte_count + MPI_BSEND_OVERHEAD;
+    spare_storage_ = std::move(send.storage);
+  }
   std::erase_if(pending_sends_, [](const PendingSend& send) { return send.request->is_complete(); });
-  used_byte_count_ = 0;
-  for (const PendingSend& send : pending_sends_) used_byte_count_ += std::ssize(send.payload) + MPI_BSEND_OVERHEAD;
   release_threshold_ = 2 * used_byte_count_;
 }
 

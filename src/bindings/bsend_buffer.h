@@ -37,15 +37,18 @@ class BsendBuffer {
 
   struct PendingSend {
     Ref<Request> request;
-    Bytes payload;
+    Bytes storage;
+    std::int64_t byte_count;
   };
 
   bool has_space(std::int64_t byte_count) const;
   void reserve_space(std::int64_t byte_count);
   void release_completed_sends();
+  Bytes take_storage(std::size_t byte_count);
 
   std::optional<Attachment> attachment_;
   std::vector<PendingSend> pending_sends_;
+  Bytes spare_storage_;  // Of the last completed send. Reusing it saves the page faults of a long message.
   std::int64_t used_byte_count_ = 0;
   std::int64_t release_threshold_ = 0;  // Doubling it keeps the scans for completed sends at O(1) per send.
 };

@@ -1,5 +1,7 @@
 #include "bindings/glue/completion.h"
 
+#include <algorithm>
+
 #include "bindings/glue/status.h"
 #include "bindings/request_batch.h"
 
@@ -14,6 +16,23 @@ void finish_any(RequestBatch&& batch, int& ready_index, int& flag, MPI_Status* s
   flag = is_found || !batch.has_active_request() ? 1 : 0;
   if (is_found) batch.finish(index, status);
   if (!batch.has_active_request()) write_empty_status(status);
+  batch.throw_first_error();
+}
+
+// Programs call MPI_Waitany once per request, so a long array is read only up to its first complete request.
+void complete_any(std::span<MPI_Request> handles, Progress progress, int& ready_index, int& flag, MPI_Status* status) {
+  constexpr std::size_t kMaxShortCount = 4;
+  const auto is_complete = [](MPI_Request handle) {
+    if (handle == MPI_REQUEST_NULL) return false;
+    const Ref<Request>& request = read_request(handle, "request").request;
+    return request && request->is_complete();
+  };
+  const auto position = handles.size() <= kMaxShortCount ? handles.end() : std::ranges::find_if(handles, is_complete);
+  if (position == handles.end()) return finish_any({handles, progress}, ready_index, flag, status);
+  ready_index = static_cast<int>(position - handles.begin());
+  flag = 1;
+  RequestBatch batch({position, 1}, progress);
+  batch.finish(0, status);
   batch.throw_first_error();
 }
 
@@ -57,11 +76,11 @@ void inspect_request(MPI_Request handle, int& flag, MPI_Status* status) {
 
 void wait_any(std::span<MPI_Request> handles, int& index, MPI_Status* status) {
   int flag = 0;
-  finish_any({handles, Progress::kWaitAny}, index, flag, status);
+  complete_any(handles, Progress::kWaitAny, index, flag, status);
 }
 
 void test_any(std::span<MPI_Request> handles, int& index, int& flag, MPI_Status* status) {
-  finish_any({handles, Progress::kPoll}, index, flag, status);
+  complete_any(handles, Progress::kPoll, index, flag, status);
 }
 
 void inspect_any(std::span<const MPI_Request> handles, int& index, int& flag, MPI_Status* status) {

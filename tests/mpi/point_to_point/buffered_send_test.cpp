@@ -71,6 +71,22 @@ TEST(BufferedSendTest, MessageToSelfOccupiesTheBufferUntilItsReceiveOrAFlush) {
   receive(3);
 }
 
+TEST(BufferedSendTest, PendingMessagesOfSimilarSizesKeepTheirData) {
+  MPI_Buffer_attach(MPI_BUFFER_AUTOMATIC, 0);
+  for (int round = 0; round < 3; ++round) {
+    std::array messages = {RingMessage(round, kLargeCount - round), RingMessage(10 + round, kLargeCount - 7),
+                           RingMessage(20 + round, 5)};
+    for (RingMessage& message : messages) message.send_with(MPI_Bsend);
+    for (RingMessage& message : messages) {
+      message.receive();
+      EXPECT_TRUE(message.has_expected_output());
+    }
+  }
+  void* address = nullptr;
+  int size = 0;
+  MPI_Buffer_detach(&address, &size);
+}
+
 TEST(BufferedSendTest, RejectsInvalidBuffers) {
   char byte = 0;
   EXPECT_MPI_ERROR(MPI_Buffer_attach(&byte, -1), MPI_ERR_ARG, "size = -1");

@@ -1,4 +1,5 @@
 #include <array>
+#include <deque>
 
 #include "mpi/support/ring_messages.h"
 
@@ -102,6 +103,28 @@ TEST(LargeBatchTest, WaitallKeepsMessageOrder) {
     MPI_Isend(&value, 1, MPI_INT, get_next_rank(), 0, MPI_COMM_WORLD, &requests.emplace_back());
   MPI_Waitall(2 * kMessageCount, requests.data(), MPI_STATUSES_IGNORE);
   EXPECT_TRUE(message.has_expected_output());
+}
+
+TEST(LargeBatchTest, WaitanyAndTestanyReturnEachRequestOnce) {
+  constexpr int kCount = 40;
+  std::deque<RingMessage> messages;
+  std::vector<MPI_Request> requests(kCount);
+  for (int tag = 0; tag < kCount; ++tag) requests[tag] = messages.emplace_back(tag).start_receive();
+  for (int tag = kCount - 1; tag >= 0; --tag) messages[tag].send();
+  std::vector<int> completion_counts(kCount);
+  for (int round = 0; round < kCount; ++round) {
+    int index = -1;
+    MPI_Status status;
+    if (round % 2 == 0) MPI_Waitany(kCount, requests.data(), &index, &status);
+    for (int flag = 1 - round % 2; flag == 0;) MPI_Testany(kCount, requests.data(), &index, &flag, &status);
+    ++completion_counts.at(index);
+    EXPECT_EQ(requests[index], MPI_REQUEST_NULL);
+    EXPECT_TRUE(messages[index].matches_status(status) && messages[index].has_expected_output());
+  }
+  EXPECT_THAT(completion_counts, testing::Each(1));
+  int index = -1;
+  MPI_Waitany(kCount, requests.data(), &index, MPI_STATUS_IGNORE);
+  EXPECT_EQ(index, MPI_UNDEFINED);
 }
 
 TEST(CancelTest, UnmatchedOperationsAreCancelled) {
