@@ -7,6 +7,7 @@
 #include "collective/broadcast.h"
 #include "collective/definition.h"
 #include "collective/pairwise_exchange.h"
+#include "collective/stream_transfers.h"
 #include "collective/tree_transfer.h"
 #include "collective/word_hash.h"
 
@@ -89,11 +90,16 @@ Routine run_allgather(Call& call, const std::optional<RetainedBuffer>& input, co
   }
 }
 
-std::uint64_t hash_block_sizes(const BlockBuffer& buffer, int block_count) {
-  std::uint64_t hash = 0;
-  for (int index = 0; index < block_count; ++index) hash = hash_words(hash, buffer.get_byte_count(index));
-  return hash;
-}
+struct Allgather {
+  std::optional<RetainedBuffer> input;
+  BlockBuffer output;
+
+  Routine create_routine(Call& call) const { return run_allgather(call, input, output); }
+
+  bool advance_in_stream(StreamCall& call) const {
+    return advance_gather(call, input ? &*input : nullptr, output, std::nullopt);
+  }
+};
 
 }  // namespace
 
@@ -107,15 +113,14 @@ Ref<Collective> create_allgather(Communicator& communicator, const std::optional
                                    call, [&](int /*rank*/) { return TypedBuffer(input); }, output);
                              });
   }
-  if (output.is_uniform()) {
-    signature.byte_count = output.get_byte_count(0);
-  } else {
-    signature.counts_hash = hash_block_sizes(output, communicator.get_size());
+  bool has_data = input && input->get_byte_count() > 0;
+  for (int rank = 0; rank < (output.is_uniform() ? 1 : communicator.get_size()); ++rank) {
+    signature.counts_hash = mix_word(signature.counts_hash + output.get_byte_count(rank));
+    has_data |= output.get_byte_count(rank) > 0;
   }
-  return define_collective(communicator, signature,
-                           [input = std::optional<RetainedBuffer>(input), output = std::move(output)](Call& call) {
-                             return run_allgather(call, input, output);
-                           });
+  if (output.is_uniform()) signature.byte_count = output.get_byte_count(0);
+  return define_collective<Allgather>(communicator, signature, has_data ? Method::kStream : Method::kNone, input,
+                                      std::move(output));
 }
 
 }  // namespace libra

@@ -6,6 +6,7 @@
 #include "collective/node_exchange_setup.h"
 #include "collective/reduce.h"
 #include "collective/sliced_reduction.h"
+#include "collective/stream_reductions.h"
 #include "collective/tree_reduction.h"
 #include "datatype/exact_sum.h"
 
@@ -19,13 +20,9 @@ Routine allreduce_long_vector(Call& call, Reducer& reducer, const std::byte* inp
 }
 
 Routine select_algorithm(Call& call, Reducer& reducer, const std::byte* input, const TypedBuffer& output) {
-  if (NodeExchange* exchange = find_node_exchange(call)) {
-    if (reducer.get_byte_count() <= NodeExchange::kMaxSlotBytes)
-      return allreduce_in_slots(call, *exchange, reducer, input, output);
-    if (call.get_plan().is_single_node() && reducer.get_element_size() <= exchange->get_buffer_size()) {
-      return allreduce_in_buffers(call, *exchange, reducer, input, output);
-    }
-  }
+  NodeExchange* exchange = find_node_exchange(call);
+  if (exchange != nullptr && reducer.get_byte_count() <= NodeExchange::kMaxSlotBytes)
+    return allreduce_in_slots(call, *exchange, reducer, input, output);
   if (should_reduce_by_slices(call, reducer)) return allreduce_long_vector(call, reducer, input, output);
   return allreduce_through_tree(call, reducer, call.get_hierarchy().get_exchange_role(),
                                 {input, reducer.get_byte_count()}, output);
@@ -47,25 +44,45 @@ Routine allreduce_remote_group(Call& call, const Reduction& reduction, const voi
   call.unpack(result, output_vector);
 }
 
-Ref<Collective> define_allreduce(Communicator& communicator, const CallSignature& signature, const Reduction& reduction,
+struct Allreduce {
+  Reduction reduction;
+  const void* input;
+  void* output;
+
+  Routine create_routine(Call& call) const {
+    const auto algorithm = call.get_communicator().is_intercommunicator() ? allreduce_remote_group : run_allreduce;
+    return algorithm(call, reduction, input, output);
+  }
+
+  bool advance_in_stream(StreamCall& call) const {
+    const std::int64_t byte_count = reduction.get_byte_count();
+    return advance_reduction(call, reduction, input, reduction.describe_vector(output),
+                             {.part = {0, byte_count}, .max_part_size = byte_count, .is_replicated = true});
+  }
+};
+
+Ref<Collective> define_allreduce(Communicator& communicator, const CallSignature& signature, Reduction&& reduction,
                                  const void* input, void* output) {
-  const auto algorithm = communicator.is_intercommunicator() ? allreduce_remote_group : run_allreduce;
-  return define_collective(communicator, signature,
-                           [=](Call& call) { return algorithm(call, reduction, input, output); });
+  const Method method = reduction.get_byte_count() <= NodeExchange::kMaxSlotBytes
+                            ? Method::kStreamUnlessOversubscribed
+                            : select_reduction_method(reduction, communicator);
+  return define_collective<Allreduce>(communicator, signature, skip_if_empty(signature, method), std::move(reduction),
+                                      input, output);
 }
 
 }  // namespace
 
 // A barrier is an allreduce of empty vectors: no rank leaves before it has heard, through others, from every peer.
 Ref<Collective> create_barrier(Communicator& communicator) {
-  const Reduction reduction{&get_predefined_operation(OperationId::kBitwiseOr), &get_predefined_type(TypeId::kByte)};
-  return define_allreduce(communicator, {.kind = CollectiveKind::kBarrier}, reduction, nullptr, nullptr);
+  Reduction reduction{&get_predefined_operation(OperationId::kBitwiseOr), &get_predefined_type(TypeId::kByte)};
+  return define_allreduce(communicator, {.kind = CollectiveKind::kBarrier}, std::move(reduction), nullptr, nullptr);
 }
 
 Ref<Collective> create_allreduce_of_kind(CollectiveKind kind, Communicator& communicator, const void* input,
                                          const TypedBuffer& output, const Operation& operation) {
-  const Reduction reduction = create_reduction(operation, output);
-  return define_allreduce(communicator, reduction.create_signature(kind), reduction, input, output.base);
+  Reduction reduction = create_reduction(operation, output);
+  const CallSignature signature = reduction.create_signature(kind);
+  return define_allreduce(communicator, signature, std::move(reduction), input, output.base);
 }
 
 Ref<Collective> create_allreduce(Communicator& communicator, const void* input, const TypedBuffer& output,

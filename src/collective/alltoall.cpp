@@ -1,6 +1,7 @@
 #include "collective/bruck_alltoall.h"
 #include "collective/definition.h"
 #include "collective/pairwise_exchange.h"
+#include "collective/stream_transfers.h"
 
 namespace libra {
 namespace {
@@ -15,14 +16,37 @@ Routine start_alltoall(Call& call, const std::optional<BlockBuffer>& input, cons
       call, [&](int rank) { return input->get_block(rank); }, output);
 }
 
+struct Alltoall {
+  std::optional<BlockBuffer> input;
+  BlockBuffer output;
+
+  Routine create_routine(Call& call) const { return start_alltoall(call, input, output); }
+
+  bool advance_in_stream(StreamCall& call) const {
+    return advance_short_alltoall(call, input ? *input : output, output);
+  }
+
+  bool has_long_blocks(const Communicator& communicator) const {
+    if (output.is_uniform()) return false;
+    return has_long_block(output, communicator) || (input && has_long_block(*input, communicator));
+  }
+};
+
+Method select_method(const Communicator& communicator, const std::optional<BlockBuffer>& input,
+                     const BlockBuffer& output) {
+  if (!output.is_uniform()) return Method::kStreamThenMessages;
+  const std::int64_t byte_count = output.get_byte_count(0);
+  if (byte_count == 0 && (!input || input->get_byte_count(0) == 0)) return Method::kNone;
+  return byte_count <= compute_max_short_block_size(communicator.get_size()) ? Method::kStream : Method::kMessages;
+}
+
 }  // namespace
 
 Ref<Collective> create_alltoall(Communicator& communicator, std::optional<BlockBuffer> input, BlockBuffer output) {
   CallSignature signature{.kind = output.select_kind(CollectiveKind::kAlltoall)};
   if (output.is_uniform() && !communicator.is_intercommunicator()) signature.byte_count = output.get_byte_count(0);
-  return define_collective(communicator, signature, [input = std::move(input), output = std::move(output)](Call& call) {
-    return start_alltoall(call, input, output);
-  });
+  const Method method = select_method(communicator, input, output);
+  return define_collective<Alltoall>(communicator, signature, method, std::move(input), std::move(output));
 }
 
 }  // namespace libra

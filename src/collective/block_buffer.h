@@ -42,6 +42,11 @@ class BlockBuffer {
     return {offset_address(first_block_.base, byte_offset), first_block_.count, first_block_.type};
   }
 
+  // The first `block_count` blocks of the plain form as one buffer.
+  TypedBuffer get_array(int block_count) const {
+    return {first_block_.base, block_count * first_block_.count, first_block_.type};
+  }
+
   std::int64_t get_byte_count(int index) const {
     return is_uniform() ? first_block_.get_byte_count() : blocks_[index].get_byte_count();
   }

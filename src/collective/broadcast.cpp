@@ -3,8 +3,7 @@
 #include <algorithm>
 
 #include "collective/definition.h"
-#include "collective/node_collectives.h"
-#include "collective/node_exchange_setup.h"
+#include "collective/stream_transfers.h"
 #include "collective/tree_transfer.h"
 
 namespace libra {
@@ -33,16 +32,18 @@ Routine broadcast_unsegmented(Call& call, TypedBuffer buffer, int root) {
   co_await broadcast_through_tree(call, role, buffer);
 }
 
-Routine broadcast_long_buffer(Call& call, TypedBuffer buffer, int root) {
-  const bool is_single_node = call.get_plan().is_single_node();
-  if (is_single_node && needs_node_exchange_setup(call)) co_await set_up_node_exchange(call);
-  NodeExchange* exchange = is_single_node ? find_node_exchange(call) : nullptr;
-  if (exchange != nullptr) {
-    co_await broadcast_in_buffers(call, *exchange, buffer, root);
-  } else {
-    co_await broadcast_in_segments(call, call.get_hierarchy().get_binary_tree_role(root), buffer);
+struct Broadcast {
+  RetainedBuffer buffer;
+  int root;
+
+  Routine create_routine(Call& call) const {
+    const auto algorithm =
+        call.get_communicator().is_intercommunicator() ? broadcast_to_remote_group : broadcast_locally;
+    return algorithm(call, buffer, root);
   }
-}
+
+  bool advance_in_stream(StreamCall& call) const { return advance_broadcast(call, buffer, root); }
+};
 
 }  // namespace
 
@@ -68,16 +69,14 @@ Routine broadcast_in_segments(Call& call, BinaryTreeRole role, TypedBuffer buffe
 
 Routine broadcast_locally(Call& call, TypedBuffer buffer, int root) {
   if (buffer.get_byte_count() <= kMaxUnsegmentedBytes) return broadcast_unsegmented(call, buffer, root);
-  return broadcast_long_buffer(call, buffer, root);
+  return broadcast_in_segments(call, call.get_hierarchy().get_binary_tree_role(root), buffer);
 }
 
 Ref<Collective> create_broadcast(Communicator& communicator, const TypedBuffer& buffer, int root) {
   CallSignature signature{.kind = CollectiveKind::kBroadcast, .root = resolve_root(communicator, root)};
   if (root == kProcNull) return define_idle_collective(communicator, signature.kind);
   signature.byte_count = buffer.get_byte_count();
-  const auto algorithm = communicator.is_intercommunicator() ? broadcast_to_remote_group : broadcast_locally;
-  return define_collective(communicator, signature,
-                           [=, buffer = RetainedBuffer(buffer)](Call& call) { return algorithm(call, buffer, root); });
+  return define_collective<Broadcast>(communicator, signature, skip_if_empty(signature, Method::kStream), buffer, root);
 }
 
 }  // namespace libra

@@ -27,10 +27,7 @@ Call::Call(Ref<Collective> collective, int tag, std::uint64_t id, bool is_exclus
       is_exclusive_(is_exclusive),
       envelope_{.context = get_communicator().get_library_context(),
                 .tag = tag,
-                .signature = static_cast<std::uint32_t>(id % (kFailedSignature - 1)) + 1},
-      routine_(collective_->create_routine(*this)),
-      suspended_routine_(routine_->get_handle()) {
-  scratch_.reserve(kInitialScratchCapacity);
+                .signature = static_cast<std::uint32_t>(id % (kFailedSignature - 1)) + 1} {
   ++active_call_count;
 }
 
@@ -56,6 +53,11 @@ void Call::post_substitute(bool is_send, int world_rank) const {
   }
 }
 
+std::byte* Call::allocate(std::int64_t byte_count) {
+  scratch_.reserve(kInitialScratchCapacity);
+  return scratch_.emplace_back(byte_count).get_data();
+}
+
 std::byte* Call::get_packed_space(const TypedBuffer& buffer) {
   std::byte* data = buffer.get_contiguous_data();
   return data != nullptr ? data : allocate(buffer.get_byte_count());
@@ -78,8 +80,7 @@ void Call::copy_block(int source_rank, const TypedBuffer& source, const TypedBuf
 
 void Call::check_byte_count(int source_rank, std::int64_t sent_byte_count, std::int64_t expected_byte_count) {
   if (sent_byte_count == expected_byte_count) return;
-  fail_with_mismatch(format_text("expects {} bytes from rank {}, which sends {} bytes", expected_byte_count,
-                                 get_communicator().get_group().get_world_rank(source_rank), sent_byte_count));
+  fail(collective_->create_byte_count_error(source_rank, sent_byte_count, expected_byte_count));
 }
 
 bool Call::retire_transfers() {
@@ -103,20 +104,7 @@ void Call::check_completion(const Transfer& transfer) {
   fail_with_different_call(transfer.world_rank);
 }
 
-void Call::fail_with_different_call(int world_rank) {
-  fail_with_mismatch(
-      format_text("differs from the call of rank {}, or of a rank that it depends on, in kind, root, "
-                  "byte count, op or datatype",
-                  world_rank));
-}
-
-void Call::fail_with_mismatch(const std::string& detail) {
-  const Communicator& communicator = get_communicator();
-  fail(Error(ErrorClass::kNotSame,
-             format_text("collective mismatch: {} of rank {} on {} {}", collective_->get_signature().describe(),
-                         communicator.get_engine().get_rank(),
-                         describe_context(communicator.get_engine(), communicator.get_context()), detail)));
-}
+void Call::fail_with_different_call(int world_rank) { fail(collective_->create_different_call_error(world_rank)); }
 
 void Call::fail(const Error& error) {
   if (has_failed()) return;
@@ -160,7 +148,8 @@ void Call::collect_pending_operations(std::vector<PendingOperation>& operations)
   if (awaited_condition_ != nullptr) awaited_condition_->collect_missing_ranks(missing_ranks);
   const std::int64_t byte_count = std::max<std::int64_t>(0, collective_->get_signature().byte_count);
   for (const int world_rank : missing_ranks) {
-    operations.push_back({.envelope = {envelope_.context, world_rank, envelope_.tag}, .byte_count = byte_count});
+    const int tag = awaited_condition_->get_tag().value_or(envelope_.tag);
+    operations.push_back({.envelope = {envelope_.context, world_rank, tag}, .byte_count = byte_count});
   }
   for (std::int64_t index = 0; index < awaited_count_ - retired_count_; ++index) {
     const Request& request = *transfers_[index].request;

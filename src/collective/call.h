@@ -13,6 +13,7 @@
 
 #include "collective/block_buffer.h"
 #include "collective/collective.h"
+#include "collective/condition.h"
 #include "collective/plan.h"
 #include "collective/routine.h"
 
@@ -27,17 +28,6 @@ inline TypedBuffer wrap_bytes(const std::byte* data, std::int64_t byte_count) {
 inline void copy_bytes(const std::byte* source, std::byte* destination, std::int64_t byte_count) {
   if (byte_count > 0 && source != destination) std::memcpy(destination, source, byte_count);
 }
-
-// Something other than a transfer that a routine waits for. Whoever makes it true wakes this rank.
-class Condition {
- public:
-  virtual bool is_met() const = 0;
-  // Appends to an empty list the ranks that must all act first, as of now.
-  virtual void collect_missing_ranks(std::vector<int>& world_ranks) const = 0;
-
- protected:
-  ~Condition() = default;
-};
 
 class Call final : public Task, public PoolAllocated {
  public:
@@ -71,9 +61,12 @@ class Call final : public Task, public PoolAllocated {
 
   // `id` is the same on all members and distinct from that of any other call of the job.
   Call(Ref<Collective> collective, int tag, std::uint64_t id, bool is_exclusive);
+  // Must precede the first advance.
+  void set_routine(Routine routine) { suspended_routine_ = routine_.emplace(std::move(routine)).get_handle(); }
 
   // Whether it is a sequenced blocking call. A communicator runs those one at a time, in the same order on all members.
   bool is_exclusive() const { return is_exclusive_; }
+  const Collective& get_collective() const { return *collective_; }
   Communicator& get_communicator() const { return collective_->get_communicator(); }
   CollectiveKind get_kind() const { return collective_->get_signature().kind; }
   std::uint64_t get_id() const { return id_; }
@@ -82,6 +75,11 @@ class Call final : public Task, public PoolAllocated {
   Plan& get_plan() const { return get_cached_plan(collective_->get_communicator()); }
   const Hierarchy& get_hierarchy() const { return get_plan().get_hierarchy(); }
   const RankOrder& get_order() const { return get_plan().get_order(); }
+
+  // The blocks up to this size have already passed through the NodeStream. It is negative if the call has not used
+  // that.
+  std::int64_t get_max_skipped_block_size() const { return max_skipped_block_size_; }
+  void set_max_skipped_block_size(std::int64_t byte_count) { max_skipped_block_size_ = byte_count; }
 
   // These post a transfer with a rank of the local group.
   void send(int rank, const TypedBuffer& buffer) {
@@ -108,7 +106,7 @@ class Call final : public Task, public PoolAllocated {
   ConditionWait wait_until(const Condition& condition) { return {*this, condition}; }
 
   // Returns memory that lives until the call is complete.
-  std::byte* allocate(std::int64_t byte_count) { return scratch_.emplace_back(byte_count).get_data(); }
+  std::byte* allocate(std::int64_t byte_count);
   std::size_t get_allocation_count() const { return scratch_.size(); }
   // Frees all but the first `allocation_count` allocations. No transfer may be using them.
   void release_allocations(std::size_t allocation_count) {
@@ -146,13 +144,13 @@ class Call final : public Task, public PoolAllocated {
   bool retire_transfers();
   void check_completion(const Transfer& transfer);
   void check_routine();
-  void fail_with_mismatch(const std::string& detail);
   void fail(const Error& error);
 
   Ref<Collective> collective_;
   std::uint64_t id_;
   bool is_exclusive_;
   Envelope envelope_;
+  std::int64_t max_skipped_block_size_ = -1;
   PooledVector<PooledBlock> scratch_;
   PooledVector<Transfer> transfers_;  // In posting order, from the oldest incomplete one.
   std::int64_t retired_count_ = 0;

@@ -17,9 +17,12 @@ struct CallRecord {
 CallDigest digest;
 std::array<std::optional<CallRecord>, kCollectiveKindCount> last_calls;
 
+void record_term(CollectiveKind kind, std::uint64_t term) { digest[static_cast<std::size_t>(kind)] += term; }
+
 // A member that all members can name. It also tells apart the disjoint communicators that share a context.
 int find_anchor_world_rank(const Communicator& communicator) {
-  return std::min(communicator.get_group().get_world_rank(0), communicator.get_peer_world_rank(0));
+  const int world_rank = communicator.get_group().get_world_rank(0);
+  return communicator.is_intercommunicator() ? std::min(world_rank, communicator.get_peer_world_rank(0)) : world_rank;
 }
 
 std::int64_t compute_weight(const Communicator& communicator, int root, int anchor_world_rank) {
@@ -41,7 +44,9 @@ std::uint64_t record_call(const Communicator& communicator, std::uint64_t sequen
   return id;
 }
 
-void record_term(CollectiveKind kind, std::uint64_t term) { digest[static_cast<std::size_t>(kind)] += term; }
+void record_block(CollectiveKind kind, std::uint64_t call_id, int source, int destination, int sign) {
+  record_term(kind, sign * hash_words(call_id + source, destination));
+}
 
 void record_failed_call(CollectiveKind kind) { record_term(kind, 1); }
 

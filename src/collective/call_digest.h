@@ -20,8 +20,9 @@ using CallDigest = std::array<std::uint64_t, kCollectiveKindCount>;
 // Returns the call's id. On an intercommunicator, signature.root is a world rank, or kProcNull on an idle member.
 std::uint64_t record_call(const Communicator& communicator, std::uint64_t sequence, const CallSignature& signature);
 
-// Adds a term of which another rank adds the negation if the two agree.
-void record_term(CollectiveKind kind, std::uint64_t term);
+// For a call that skips empty blocks, where only the digest can tell that one end of a transfer takes it for empty. The
+// source of a block passes the `sign` 1, and its destination -1.
+void record_block(CollectiveKind kind, std::uint64_t call_id, int source, int destination, int sign);
 
 // Makes every later check fail.
 void record_failed_call(CollectiveKind kind);

@@ -3,7 +3,6 @@
 #include <array>
 
 #include "base/format.h"
-#include "collective/word_hash.h"
 
 namespace libra {
 
@@ -33,10 +32,6 @@ std::string_view get_kind_name(CollectiveKind kind) {
                                                                                 "MPIX_Allreduce_exact_sum",
                                                                                 "check_collectives_agree"};
   return kNames[static_cast<std::size_t>(kind)];
-}
-
-std::uint64_t CallSignature::compute_hash() const {
-  return hash_words(kind, root, byte_count, counts_hash, operation, element_type, is_construction, is_nonblocking);
 }
 
 std::string CallSignature::describe() const {

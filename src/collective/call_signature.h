@@ -4,6 +4,7 @@
 #include <string>
 #include <string_view>
 
+#include "collective/word_hash.h"
 #include "datatype/operation.h"
 
 namespace libra {
@@ -54,7 +55,12 @@ struct CallSignature {
   bool is_construction = false;         // The library makes the call to construct a communicator.
   bool is_nonblocking = false;          // or persistent; such a call never matches a blocking one
 
-  std::uint64_t compute_hash() const;
+  std::uint64_t compute_hash() const {
+    const auto shift = [](auto field, int bit_count) { return static_cast<std::uint64_t>(field) << bit_count; };
+    return hash_words(shift(is_construction, 0) | shift(is_nonblocking, 1) | shift(kind, 2) | shift(operation, 8) |
+                          shift(element_type, 16) | shift(root, 32),
+                      byte_count, counts_hash);
+  }
   // For example "MPI_Reduce(root=0, byte_count=8, op=MPI_SUM, datatype=MPI_DOUBLE)".
   std::string describe() const;
 };

@@ -1,7 +1,10 @@
 #include "collective/collective.h"
 
+#include "base/pause.h"
 #include "collective/call.h"
 #include "collective/call_digest.h"
+#include "collective/node_exchange_setup.h"
+#include "collective/stream_transfers.h"
 #include "p2p/engine.h"
 
 namespace libra {
@@ -11,49 +14,148 @@ namespace {
 constexpr std::uint64_t kTagsPerRange = std::uint64_t{1} << 29;
 constexpr int kFirstPersistentTag = kTagsPerRange;
 constexpr int kUnsequencedTag = 2 * kTagsPerRange;
-
-Ref<Request> start_call(Ref<Collective> collective, int tag, std::uint64_t id, bool is_exclusive) {
-  Engine& engine = collective->get_communicator().get_engine();
-  Ref<Call> call = make_ref<Call>(std::move(collective), tag, id, is_exclusive);
-  engine.start_task(call);
-  return call;
-}
+static_assert(kUnsequencedTag < kStreamTag);
+// A blocking call polls the stream this often before it becomes a task of the engine.
+constexpr int kMaxPollCount = 300;
 
 void finish_call(Engine& engine, Request& call) {
   if (!call.is_complete()) engine.wait(call);
   if (call.get_completion().error) throw Error(*call.get_completion().error);
 }
 
+Routine run_idle_call(Call& /*call*/) { co_return; }
+
+Routine continue_in_stream(Call& call, StreamCall stream_call) {
+  while (!stream_call.advance()) co_await call.wait_until(stream_call);
+  if (!call.get_collective().has_long_blocks()) co_return;
+  call.set_max_skipped_block_size(compute_max_short_block_size(call.get_size()));
+  co_await call.get_collective().create_routine(call);
+}
+
+// Returns whether the call has finished. Other requests progress once, while the records are on their way.
+bool poll_stream(Engine& engine, StreamCall& call) {
+  const bool has_finished = call.advance();
+  engine.poll();
+  if (has_finished || call.get_stream().is_oversubscribed() || engine.is_multithreaded()) return has_finished;
+  for (int poll_count = 0; poll_count < kMaxPollCount; ++poll_count) {
+    if (!call.is_met()) {
+      pause_processor();
+    } else if (call.advance()) {
+      return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
+
+// Numbers one execution of a collective, and selects its algorithm.
+class SequencedStart {
+ public:
+  SequencedStart(Collective& collective, bool is_blocking)
+      : collective_(collective), communicator_(collective.get_communicator()), is_blocking_(is_blocking) {
+    communicator_.get_engine().throw_if_failed();
+    sequence_ = is_persistent() ? *collective.persistent_sequence_ : communicator_.take_collective_sequence();
+    collective.signature_.is_nonblocking = !is_blocking;
+    id_ = record_call(communicator_, sequence_, collective.get_signature());
+  }
+
+  Ref<Call> start_task() const {
+    Ref<Call> call = create_call();
+    call->set_routine(should_set_up_stream() ? run_after_setup(*call, *this) : create_routine(*call));
+    communicator_.get_engine().start_task(call);
+    return call;
+  }
+
+  void run() const {
+    if (collective_.method_ == Method::kNone) return;
+    Engine& engine = communicator_.get_engine();
+    NodeStream* stream = find_stream();
+    if (stream == nullptr) return finish_call(engine, *start_task());
+    StreamCall stream_call(*stream, collective_, sequence_, id_);
+    if (poll_stream(engine, stream_call) && !collective_.has_long_blocks()) return;
+    const Ref<Call> call = create_call();
+    call->set_routine(continue_in_stream(*call, stream_call));
+    engine.start_task(call);
+    finish_call(engine, *call);
+  }
+
+ private:
+  static Routine run_after_setup(Call& call, SequencedStart start) {
+    co_await set_up_node_exchange(call);
+    co_await start.create_routine(call);
+  }
+
+  bool is_persistent() const { return collective_.persistent_sequence_.has_value(); }
+
+  bool should_set_up_stream() const {
+    return is_blocking_ && collective_.method_ >= Method::kStream &&
+           needs_node_stream_setup(communicator_, collective_.get_signature());
+  }
+
+  NodeStream* find_stream() const {
+    const Method method = collective_.method_;
+    NodeStream* stream = find_node_stream(communicator_);
+    if (stream == nullptr || method < Method::kStream || is_persistent() || sequence_ >= NodeStream::kSequenceLimit)
+      return nullptr;
+    if (method == Method::kStreamUnlessOversubscribed && is_blocking_ && stream->is_oversubscribed()) return nullptr;
+    return method != Method::kStreamThenMessages || is_blocking_ ? stream : nullptr;
+  }
+
+  Ref<Call> create_call() const {
+    const int tag = static_cast<int>(sequence_ % kTagsPerRange) + (is_persistent() ? kFirstPersistentTag : 0);
+    return make_ref<Call>(&collective_, tag, id_, is_blocking_);
+  }
+
+  Routine create_routine(Call& call) const {
+    if (collective_.method_ == Method::kNone) return run_idle_call(call);
+    NodeStream* stream = find_stream();
+    if (stream == nullptr) return collective_.create_routine(call);
+    return continue_in_stream(call, StreamCall(*stream, collective_, sequence_, id_));
+  }
+
+  Collective& collective_;
+  Communicator& communicator_;
+  bool is_blocking_;
+  std::uint64_t sequence_;
+  std::uint64_t id_;
+};
 
 void Collective::make_persistent() { persistent_sequence_ = communicator_->take_collective_sequence(); }
 
-Ref<Request> start_sequenced_call(Ref<Collective> collective, bool is_blocking) {
-  Communicator& communicator = collective->get_communicator();
-  communicator.get_engine().throw_if_failed();
-  const bool is_persistent = collective->persistent_sequence_.has_value();
-  const std::uint64_t sequence =
-      is_persistent ? *collective->persistent_sequence_ : communicator.take_collective_sequence();
-  collective->signature_.is_nonblocking = !is_blocking;
-  const std::uint64_t id = record_call(communicator, sequence, collective->get_signature());
-  const int tag = static_cast<int>(sequence % kTagsPerRange) + (is_persistent ? kFirstPersistentTag : 0);
-  return start_call(std::move(collective), tag, id, is_blocking);
+Error Collective::create_different_call_error(int world_rank) const {
+  return create_mismatch_error(format_text(
+      "differs from the call of rank {}, or of a rank that it depends on, in kind, root, byte count, op or datatype",
+      world_rank));
+}
+
+Error Collective::create_byte_count_error(int source_rank, std::int64_t sent_byte_count,
+                                          std::int64_t expected_byte_count) const {
+  return create_mismatch_error(format_text("expects {} bytes from rank {}, which sends {} bytes", expected_byte_count,
+                                           communicator_->get_group().get_world_rank(source_rank), sent_byte_count));
+}
+
+Error Collective::create_mismatch_error(const std::string& detail) const {
+  const Engine& engine = communicator_->get_engine();
+  return {ErrorClass::kNotSame,
+          format_text("collective mismatch: {} of rank {} on {} {}", signature_.describe(), engine.get_rank(),
+                      describe_context(engine, communicator_->get_context()), detail)};
 }
 
 Ref<Request> start_collective(Ref<Collective> collective) {
-  return start_sequenced_call(std::move(collective), /*is_blocking=*/false);
+  return SequencedStart(*collective, /*is_blocking=*/false).start_task();
 }
 
-void run_collective(Ref<Collective> collective) {
-  Engine& engine = collective->get_communicator().get_engine();
-  finish_call(engine, *start_sequenced_call(std::move(collective), /*is_blocking=*/true));
-}
+void run_collective(Ref<Collective> collective) { SequencedStart(*collective, /*is_blocking=*/true).run(); }
 
 void run_unsequenced_collective(Ref<Collective> collective) {
   Engine& engine = collective->get_communicator().get_engine();
   engine.throw_if_failed();
   const std::uint64_t id = collective->get_signature().compute_hash();
-  finish_call(engine, *start_call(std::move(collective), kUnsequencedTag, id, /*is_exclusive=*/false));
+  const Ref<Call> call = make_ref<Call>(collective, kUnsequencedTag, id, /*is_exclusive=*/false);
+  call->set_routine(collective->create_routine(*call));
+  engine.start_task(call);
+  finish_call(engine, *call);
 }
 
 }  // namespace libra

@@ -12,12 +12,26 @@ namespace libra {
 
 class Call;
 class Routine;
+class StreamCall;
+
+// The tags of calls are below it.
+inline constexpr int kStreamTag = (1 << 30) + 1;
+
+// How a call proceeds. It is the same on all members, except that a member may have nothing to do.
+enum class Method : std::uint8_t {
+  kNone,
+  kMessages,
+  // The others use messages in a communicator without a NodeStream, and for a persistent call.
+  kStream,
+  kStreamUnlessOversubscribed,  // There a blocking call uses the routine.
+  kStreamThenMessages,          // A nonblocking call uses the routine alone.
+};
 
 // A collective operation with its arguments. collective/collectives.h creates them.
 class Collective : public RefCounted, public PoolAllocated {
  public:
-  Collective(Communicator& communicator, const CallSignature& signature)
-      : communicator_(&communicator), signature_(signature) {}
+  Collective(Communicator& communicator, const CallSignature& signature, Method method = Method::kMessages)
+      : communicator_(&communicator), signature_(signature), method_(method) {}
 
   Communicator& get_communicator() const { return *communicator_; }
   const CallSignature& get_signature() const { return signature_; }
@@ -31,12 +45,23 @@ class Collective : public RefCounted, public PoolAllocated {
 
   // Returns the algorithm, suspended at its beginning.
   virtual Routine create_routine(Call& call) const = 0;
+  // The algorithm in a NodeStream; see StreamCall.
+  virtual bool advance_in_stream(StreamCall& /*call*/) const { return true; }
+  // Whether this member continues with the routine after its part in the stream.
+  virtual bool has_long_blocks() const { return false; }
+
+  // The errors of a mismatch.
+  Error create_different_call_error(int world_rank) const;
+  Error create_byte_count_error(int source_rank, std::int64_t sent_byte_count, std::int64_t expected_byte_count) const;
 
  private:
-  friend Ref<Request> start_sequenced_call(Ref<Collective> collective, bool is_blocking);
+  friend class SequencedStart;
+
+  Error create_mismatch_error(const std::string& detail) const;
 
   Ref<Communicator> communicator_;
   CallSignature signature_;
+  Method method_;
   std::optional<std::uint64_t> persistent_sequence_;
 };
 

@@ -8,20 +8,51 @@
 
 namespace libra {
 
-// `start(call)` returns the routine of one execution, which may hold references to the captures of `start`.
+// `Algorithms` holds the arguments. It has the method create_routine of Collective, and may have advance_in_stream and
+// has_long_blocks.
+template <typename Algorithms>
+class Definition final : public Collective {
+ public:
+  template <typename... Arguments>
+  Definition(Communicator& communicator, const CallSignature& signature, Method method, Arguments&&... arguments)
+      : Collective(communicator, signature, method), algorithms_{std::forward<Arguments>(arguments)...} {}
+
+  Routine create_routine(Call& call) const override { return algorithms_.create_routine(call); }
+
+  bool advance_in_stream(StreamCall& call) const override {
+    if constexpr (requires { algorithms_.advance_in_stream(call); }) return algorithms_.advance_in_stream(call);
+    return true;
+  }
+
+  bool has_long_blocks() const override {
+    if constexpr (requires { &Algorithms::has_long_blocks; }) return algorithms_.has_long_blocks(get_communicator());
+    return false;
+  }
+
+ private:
+  Algorithms algorithms_;
+};
+
+// `arguments` initialize the members of `Algorithms`.
+template <typename Algorithms, typename... Arguments>
+Ref<Collective> define_collective(Communicator& communicator, const CallSignature& signature, Method method,
+                                  Arguments&&... arguments) {
+  return make_ref<Definition<Algorithms>>(communicator, signature, method, std::forward<Arguments>(arguments)...);
+}
+
+// For a call that always uses messages. `start(call)` returns the routine of one execution, which may hold references
+// to the captures of `start`.
 template <typename Start>
 Ref<Collective> define_collective(Communicator& communicator, const CallSignature& signature, Start start) {
-  class Definition final : public Collective {
-   public:
-    Definition(Communicator& communicator, const CallSignature& signature, Start&& start)
-        : Collective(communicator, signature), start_(std::move(start)) {}
-
-    Routine create_routine(Call& call) const override { return start_(call); }
-
-   private:
-    Start start_;
+  struct Algorithms {
+    Start create_routine;
   };
-  return make_ref<Definition>(communicator, signature, std::move(start));
+  return define_collective<Algorithms>(communicator, signature, Method::kMessages, std::move(start));
+}
+
+// A call whose signature says that it has no data needs no communication: the digest finds a mismatch.
+inline Method skip_if_empty(const CallSignature& signature, Method method) {
+  return signature.byte_count == 0 ? Method::kNone : method;
 }
 
 // The call of a member of an intercommunicator that passes kProcNull as the root.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "collective/definition.h"
+#include "collective/stream_transfers.h"
 #include "collective/tree_transfer.h"
 
 namespace libra {
@@ -17,6 +18,20 @@ struct RootedArguments {
   BlockBuffer root_blocks;
   int root = 0;
   bool is_gather = false;
+
+  Routine create_routine(Call& call) const;
+
+  bool advance_in_stream(StreamCall& call) const {
+    const TypedBuffer* block = own_block ? &*own_block : nullptr;
+    if (is_gather) return advance_gather(call, block, root_blocks, root);
+    return advance_short_scatter(call, root_blocks, block, root);
+  }
+
+  bool has_long_blocks(const Communicator& communicator) const {
+    if (is_gather || root_blocks.is_uniform()) return false;
+    if (is_root(communicator, root)) return has_long_block(root_blocks, communicator);
+    return own_block->get_byte_count() > compute_max_short_block_size(communicator.get_size());
+  }
 };
 
 void post_direct_transfer(Call& call, bool is_send, int peer_rank, const TypedBuffer& block) {
@@ -125,10 +140,27 @@ Routine run_rooted_transfer(Call& call, const RootedArguments& arguments) {
   if (call.get_communicator().is_intercommunicator()) {
     const auto is_direct = [](int /*rank*/) { return true; };
     co_await transfer_directly(call, arguments, is_direct);
+  } else if (const std::int64_t max_skipped_size = call.get_max_skipped_block_size(); max_skipped_size >= 0) {
+    const auto is_direct = [&](int rank) {
+      if (call.get_rank() != arguments.root) return true;
+      return rank != arguments.root && arguments.root_blocks.get_byte_count(rank) > max_skipped_size;
+    };
+    co_await transfer_directly(call, arguments, is_direct);
   } else {
     RootedTransfer transfer(call, arguments);
     co_await transfer.run();
   }
+}
+
+Routine RootedArguments::create_routine(Call& call) const { return run_rooted_transfer(call, *this); }
+
+Method select_method(const CallSignature& signature, const Communicator& communicator,
+                     const std::optional<TypedBuffer>& own_block) {
+  if (signature.byte_count == 0 && (!own_block || own_block->get_byte_count() == 0)) return Method::kNone;
+  if (signature.kind == CollectiveKind::kScatterv) return Method::kStreamThenMessages;
+  const bool is_long_scatter = signature.kind == CollectiveKind::kScatter &&
+                               signature.byte_count > compute_max_short_block_size(communicator.get_size());
+  return is_long_scatter ? Method::kMessages : Method::kStream;
 }
 
 Ref<Collective> create_rooted_transfer(CollectiveKind plain_kind, Communicator& communicator,
@@ -138,11 +170,9 @@ Ref<Collective> create_rooted_transfer(CollectiveKind plain_kind, Communicator& 
   if (root_blocks.is_uniform()) {
     signature.byte_count = is_root(communicator, root) ? root_blocks.get_byte_count(0) : own_block->get_byte_count();
   }
-  RootedArguments arguments{root == kRoot ? std::nullopt : own_block, std::move(root_blocks), root,
-                            plain_kind == CollectiveKind::kGather};
-  return define_collective(communicator, signature, [arguments = std::move(arguments)](Call& call) {
-    return run_rooted_transfer(call, arguments);
-  });
+  return define_collective<RootedArguments>(communicator, signature, select_method(signature, communicator, own_block),
+                                            root == kRoot ? std::nullopt : own_block, std::move(root_blocks), root,
+                                            plain_kind == CollectiveKind::kGather);
 }
 
 }  // namespace

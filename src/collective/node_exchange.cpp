@@ -1,7 +1,6 @@
 #include "collective/node_exchange.h"
 
 #include <algorithm>
-#include <bit>
 
 #include "p2p/engine.h"
 #include "transport/agent_connection.h"
@@ -9,11 +8,8 @@
 namespace libra {
 namespace {
 
-constexpr int kMaxCombinerCount = 32;
 // The combiner wakes the first member of each group, and that member wakes the others.
 constexpr int kWakeGroupSize = 16;
-constexpr std::size_t kMaxBufferSize = 256 * kKiB;
-constexpr std::size_t kMaxMemberBufferBytes = 32 * kMiB;
 
 const AgentConnection& get_connection(const Call& call) {
   return call.get_communicator().get_engine().get_agent_connection();
@@ -21,20 +17,15 @@ const AgentConnection& get_connection(const Call& call) {
 
 }  // namespace
 
-NodeExchange::NodeExchange(const Call& call, std::size_t region_offset)
+NodeExchange::NodeExchange(const Call& call, std::byte* memory)
     : segment_(get_connection(call).get_segment()),
       status_(get_connection(call).get_status()),
       positions_(call.get_hierarchy().get_node_positions()),
       own_member_(call.get_hierarchy().get_position() - positions_.begin),
       counts_arrivals_(call.get_plan().is_oversubscribed()),
       combiner_(select_combiner(call.get_plan())),
-      buffer_size_(static_cast<std::int64_t>(
-          std::min(kMaxBufferSize, std::bit_floor(kMaxMemberBufferBytes / positions_.get_size())))),
-      region_(segment_, region_offset,
-              sizeof(Header) + 2 * sizeof(Slot) * positions_.get_size() + (2 + positions_.get_size()) * buffer_size_),
-      header_(*reinterpret_cast<Header*>(region_.get_data())),
-      slots_(reinterpret_cast<Slot*>(&header_ + 1)),
-      buffers_(reinterpret_cast<std::byte*>(slots_ + 2 * positions_.get_size())) {
+      header_(*reinterpret_cast<Header*>(memory)),
+      slots_(reinterpret_cast<Slot*>(&header_ + 1)) {
   for (int position = positions_.begin; position < positions_.end; ++position) {
     const int world_rank = call.get_communicator().get_group().get_world_rank(call.get_order().get_rank(position));
     endpoints_.push_back(world_rank - segment_.get_first_rank());
@@ -44,9 +35,7 @@ NodeExchange::NodeExchange(const Call& call, std::size_t region_offset)
 }
 
 NodeExchange::Combiner NodeExchange::select_combiner(const Plan& plan) {
-  if (!plan.is_single_node()) return Combiner::kLeader;
-  if (plan.is_oversubscribed()) return Combiner::kLastArrival;
-  return plan.get_order().get_size() <= kMaxCombinerCount ? Combiner::kEveryMember : Combiner::kLeader;
+  return plan.is_single_node() && plan.is_oversubscribed() ? Combiner::kLastArrival : Combiner::kLeader;
 }
 
 void NodeExchange::arrive(const Call& call, const std::byte* data, std::int64_t byte_count) {
@@ -88,7 +77,6 @@ void NodeExchange::check_calls(Call& call) const {
 }
 
 void NodeExchange::finish(const Call& call, const TypedBuffer& result) {
-  if (combiner_ == Combiner::kEveryMember) return wake_members(0, get_member_count());
   if (is_combiner_) {
     header_.result.call_id = call.has_failed() ? ~call.get_id() : call.get_id();
     result.pack(0, MutableByteView(header_.result.data, result.get_byte_count()));

@@ -2,20 +2,18 @@
 // each, a member writes its call's id and a short vector to its own slot; a combiner waits for all slots and checks the
 // ids; and every other member waits for the combiner's result.
 //
-// The combiner is the node's leader if the communicator spans nodes, or if there are many members. Otherwise every
-// member is one, which saves the second hop; on a host without spare cores it is the last to arrive, which is running
-// already.
+// The combiner is the node's leader if the communicator spans nodes. On a single node without spare cores it is the
+// last to arrive, which is running already.
 //
 // Invariant: no member finishes a step before all have arrived at it, so what is written before step k can be read
-// until the reader arrives at step k + 1, and overwritten by whoever has finished that step. Slots and the common
-// buffer alternate between two copies for this reason. A mismatch fails all members in the same step.
+// until the reader arrives at step k + 1, and overwritten by whoever has finished that step. Slots alternate between
+// two copies for this reason. A mismatch fails all members in the same step.
 #pragma once
 
 #include <atomic>
 
 #include "collective/call.h"
-#include "collective/shared_region.h"
-#include "p2p/fragment_writer.h"
+#include "transport/node_segment.h"
 
 namespace libra {
 
@@ -23,11 +21,12 @@ class NodeExchange final : public Condition {
  public:
   static constexpr std::int64_t kMaxSlotBytes = 240;
 
-  // `region_offset` comes from SharedRegion::try_reserve.
-  NodeExchange(const Call& call, std::size_t region_offset);
+  static std::size_t compute_memory_size(int member_count) { return sizeof(Header) + 2 * sizeof(Slot) * member_count; }
+
+  // `memory` is zeroed and shared by all members.
+  NodeExchange(const Call& call, std::byte* memory);
 
   int get_member_count() const { return static_cast<int>(endpoints_.size()); }
-  int get_own_member() const { return own_member_; }
 
   // A step is: arrive, await this condition, check_calls, finish.
   void arrive(const Call& call, const std::byte* data, std::int64_t byte_count);
@@ -44,17 +43,8 @@ class NodeExchange final : public Condition {
     return merge_programs_.get_program(call.get_order(), level_, is_order_independent);
   }
 
-  // Buffers for long vectors: one per member, and a common one for the current step or the next.
-  std::int64_t get_buffer_size() const { return buffer_size_; }
-  std::byte* get_member_buffer(int member) const { return buffers_ + (2 + member) * buffer_size_; }
-  void write_own_buffer(const TypedBuffer& data) {
-    writer_.write(data, 0, MutableByteView(get_member_buffer(own_member_), data.get_byte_count()));
-  }
-  std::byte* get_common_buffer() const { return buffers_ + step_ % 2 * buffer_size_; }
-  std::byte* get_next_common_buffer() const { return buffers_ + (step_ + 1) % 2 * buffer_size_; }
-
  private:
-  enum class Combiner { kEveryMember, kLastArrival, kLeader };
+  enum class Combiner { kLastArrival, kLeader };
 
   struct alignas(4 * kCacheLineSize) Slot {
     std::atomic<std::uint64_t> step;
@@ -62,7 +52,7 @@ class NodeExchange final : public Condition {
     std::byte data[kMaxSlotBytes];
   };
 
-  // The members' slots follow it, and then the buffers.
+  // The members' slots follow it.
   struct Header {
     std::atomic<std::uint64_t> arrival_count;  // of all steps; only on a host without spare cores
     Slot result;
@@ -80,17 +70,13 @@ class NodeExchange final : public Condition {
   const int own_member_;
   const bool counts_arrivals_;
   const Combiner combiner_;
-  const std::int64_t buffer_size_;
-  const SharedRegion region_;
   Header& header_;
   Slot* const slots_;
-  std::byte* const buffers_;
   std::vector<int> endpoints_;
   Level level_;
   MergeProgramCache merge_programs_;
   std::uint64_t step_ = 0;
   bool is_combiner_ = false;
-  FragmentWriter writer_;
 };
 
 }  // namespace libra

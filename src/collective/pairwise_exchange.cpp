@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "collective/call_digest.h"
-#include "collective/word_hash.h"
 #include "p2p/engine.h"
 
 namespace libra {
@@ -12,17 +11,20 @@ namespace {
 // An exchange in place keeps copies of about this many bytes.
 constexpr std::int64_t kMaxCopiedBytes = 4 * kMiB;
 
-// Empty blocks are skipped, so only the digest can tell that one end of a transfer takes it for empty.
+bool needs_message(const Call& call, const TypedBuffer& block) {
+  return block.get_byte_count() > std::max<std::int64_t>(0, call.get_max_skipped_block_size());
+}
+
 void post_blocks(Call& call, int peer_rank, const TypedBuffer& input, const TypedBuffer& output) {
   const int world_rank = call.get_communicator().get_engine().get_rank();
   const int peer_world_rank = call.get_communicator().get_peer_world_rank(peer_rank);
-  if (output.get_byte_count() > 0) {
+  if (needs_message(call, output)) {
     call.receive_from_peer(peer_rank, output);
-    record_term(call.get_kind(), -hash_words(call.get_id(), peer_world_rank, world_rank));
+    record_block(call.get_kind(), call.get_id(), peer_world_rank, world_rank, -1);
   }
-  if (input.get_byte_count() > 0) {
+  if (needs_message(call, input)) {
     call.send_to_peer(peer_rank, input);
-    record_term(call.get_kind(), hash_words(call.get_id(), world_rank, peer_world_rank));
+    record_block(call.get_kind(), call.get_id(), world_rank, peer_world_rank, 1);
   }
 }
 
@@ -44,7 +46,7 @@ Routine exchange_pairwise(Call& call, std::function<TypedBuffer(int)> get_input,
     if (peer_rank >= communicator.get_peer_count()) continue;
     const TypedBuffer block = output.get_block(peer_rank);
     if (peer_rank == call.get_rank() && !communicator.is_intercommunicator()) {
-      if (get_input) call.copy_block(peer_rank, get_input(peer_rank), block);
+      if (get_input && call.get_max_skipped_block_size() < 0) call.copy_block(peer_rank, get_input(peer_rank), block);
       continue;
     }
     post_blocks(call, peer_rank, get_input ? get_input(peer_rank) : create_copy(call, block), block);

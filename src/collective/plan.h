@@ -24,6 +24,10 @@ class Plan : public RefCounted {
   const MergeProgram& get_merge_program(std::size_t level_index, bool is_order_independent) {
     return merge_programs_[level_index].get_program(order_, hierarchy_.get_level(level_index), is_order_independent);
   }
+  std::span<const int> get_leaves_for_halving() {
+    if (leaves_for_halving_.empty()) leaves_for_halving_ = list_leaves_for_halving(order_.get_size());
+    return leaves_for_halving_;
+  }
   SlicePlan& get_slice_plan();
   int get_max_partial_result_count();
 
@@ -32,6 +36,7 @@ class Plan : public RefCounted {
   Hierarchy hierarchy_;
   bool is_oversubscribed_;
   std::vector<MergeProgramCache> merge_programs_;
+  std::vector<int> leaves_for_halving_;
   std::optional<SlicePlan> slice_plan_;
   std::optional<int> max_partial_result_count_;
 };

@@ -2,6 +2,7 @@
 
 #include "collective/definition.h"
 #include "collective/sliced_reduction.h"
+#include "collective/stream_reductions.h"
 #include "collective/tree_reduction.h"
 
 namespace libra {
@@ -31,6 +32,24 @@ Routine reduce_remote_group(Call& call, const Reduction& reduction, const void* 
   co_await reduce_for_peer(call, reducer, call.pack(reduction.describe_vector(input)), root);
 }
 
+struct Reduce {
+  Reduction reduction;
+  const void* input;
+  void* output;
+  int root;
+
+  Routine create_routine(Call& call) const {
+    const auto algorithm = call.get_communicator().is_intercommunicator() ? reduce_remote_group : run_reduce;
+    return algorithm(call, reduction, input, output, root);
+  }
+
+  bool advance_in_stream(StreamCall& call) const {
+    const std::int64_t byte_count = reduction.get_byte_count();
+    return advance_reduction(call, reduction, input, reduction.describe_vector(output),
+                             {.part = {0, call.get_rank() == root ? byte_count : 0}, .max_part_size = byte_count});
+  }
+};
+
 }  // namespace
 
 Routine reduce_locally(Call& call, Reducer& reducer, const std::byte* input, std::byte* output, int root) {
@@ -56,13 +75,11 @@ Ref<Collective> create_reduce(Communicator& communicator, const void* input, con
                               const Operation& operation, int root) {
   const int resolved_root = resolve_root(communicator, root);
   if (root == kProcNull) return define_idle_collective(communicator, CollectiveKind::kReduce);
-  const Reduction reduction = create_reduction(operation, output);
+  Reduction reduction = create_reduction(operation, output);
   CallSignature signature = reduction.create_signature(CollectiveKind::kReduce);
   signature.root = resolved_root;
-  const auto algorithm = communicator.is_intercommunicator() ? reduce_remote_group : run_reduce;
-  return define_collective(communicator, signature, [=, output = output.base](Call& call) {
-    return algorithm(call, reduction, input, output, root);
-  });
+  const Method method = skip_if_empty(signature, select_reduction_method(reduction, communicator));
+  return define_collective<Reduce>(communicator, signature, method, std::move(reduction), input, output.base, root);
 }
 
 }  // namespace libra

@@ -3,6 +3,7 @@
 #include "collective/definition.h"
 #include "collective/reduce.h"
 #include "collective/sliced_reduction.h"
+#include "collective/stream_reductions.h"
 #include "collective/tree_transfer.h"
 #include "collective/word_hash.h"
 #include "datatype/checked_size.h"
@@ -10,15 +11,24 @@
 namespace libra {
 namespace {
 
-struct ReduceScatterArguments {
+struct ReduceScatter {
   Reduction reduction;  // of the whole vector
   const void* input = nullptr;
   TypedBuffer output;
   PooledVector<std::int64_t> offsets;  // Rank i gets the bytes [offsets[i], offsets[i + 1]).
+  std::int64_t max_part_size = 0;
+
+  Routine create_routine(Call& call) const;
+
+  bool advance_in_stream(StreamCall& call) const {
+    return advance_reduction(
+        call, reduction, input, output,
+        {.part = {offsets[call.get_rank()], output.get_byte_count()}, .max_part_size = max_part_size});
+  }
 };
 
 // `result` is significant on rank 0.
-Routine scatter_result(Call& call, const ReduceScatterArguments& arguments, const std::byte* result) {
+Routine scatter_result(Call& call, const ReduceScatter& arguments, const std::byte* result) {
   const RankOrder& order = call.get_order();
   const Role role = call.get_hierarchy().get_tree_role(0);
   PackedBlocks blocks(role.subtree, [&](int position) {
@@ -33,7 +43,7 @@ Routine scatter_result(Call& call, const ReduceScatterArguments& arguments, cons
   call.unpack(blocks.get_address(call.get_hierarchy().get_position()), arguments.output);
 }
 
-Routine run_reduce_scatter(Call& call, const ReduceScatterArguments& arguments) {
+Routine run_reduce_scatter(Call& call, const ReduceScatter& arguments) {
   Reducer reducer(call, arguments.reduction);
   const bool is_intercommunicator = call.get_communicator().is_intercommunicator();
   const std::byte* input = call.pack(arguments.reduction.describe_vector(arguments.input));
@@ -53,23 +63,26 @@ Routine run_reduce_scatter(Call& call, const ReduceScatterArguments& arguments) 
   co_await scatter_result(call, arguments, result);
 }
 
+Routine ReduceScatter::create_routine(Call& call) const { return run_reduce_scatter(call, *this); }
+
 template <typename GetCount>
 Ref<Collective> create_reduce_scatter_of_kind(CollectiveKind kind, Communicator& communicator, const void* input,
                                               const TypedBuffer& output, const Operation& operation,
                                               GetCount get_count) {
-  ReduceScatterArguments arguments{create_reduction(operation, {nullptr, 0, output.type}), input, output, {0}};
+  ReduceScatter arguments{create_reduction(operation, {nullptr, 0, output.type}), input, output};
+  arguments.offsets.resize(communicator.get_size() + 1);
   std::uint64_t counts_hash = 0;
   for (int rank = 0; rank < communicator.get_size(); ++rank) {
     arguments.reduction.count = add_sizes(arguments.reduction.count, get_count(rank));
-    arguments.offsets.push_back(multiply_sizes(arguments.reduction.count, output.type->get_size()));
-    counts_hash = hash_words(counts_hash, get_count(rank));
+    arguments.offsets[rank + 1] = multiply_sizes(arguments.reduction.count, output.type->get_size());
+    arguments.max_part_size = std::max(arguments.max_part_size, arguments.offsets[rank + 1] - arguments.offsets[rank]);
+    counts_hash = mix_word(counts_hash + get_count(rank));
   }
   CallSignature signature = arguments.reduction.create_signature(kind);
   // The groups of an intercommunicator agree only on the total.
   if (!communicator.is_intercommunicator()) signature.counts_hash = counts_hash;
-  return define_collective(communicator, signature, [arguments = std::move(arguments)](Call& call) {
-    return run_reduce_scatter(call, arguments);
-  });
+  const Method method = skip_if_empty(signature, select_reduction_method(arguments.reduction, communicator));
+  return define_collective<ReduceScatter>(communicator, signature, method, std::move(arguments));
 }
 
 }  // namespace

@@ -8,6 +8,11 @@
 
 namespace libra {
 
+inline ByteRange intersect_ranges(ByteRange first, ByteRange second) {
+  const std::int64_t begin = std::max(first.offset, second.offset);
+  return {begin, std::max<std::int64_t>(0, std::min(first.offset + first.size, second.offset + second.size) - begin)};
+}
+
 // The operation and the shape of a reduction's vectors. It keeps the operation and the datatype alive.
 struct Reduction {
   Ref<const Operation> operation;
@@ -28,7 +33,8 @@ Reduction create_reduction(const Operation& operation, const TypedBuffer& vector
 // Applies a reduction's operation to packed vectors, which is the form in which the algorithms keep them.
 class Reducer {
  public:
-  Reducer(Call& call, const Reduction& reduction) : call_(call), reduction_(reduction) {}
+  explicit Reducer(const Reduction& reduction) : reduction_(reduction) {}
+  Reducer(const Call& call, const Reduction& reduction) : call_(&call), reduction_(reduction) {}
 
   std::int64_t get_count() const { return reduction_.count; }
   std::int64_t get_element_size() const { return reduction_.type->get_size(); }
@@ -42,7 +48,7 @@ class Reducer {
 
   // right = left op right, for the first `byte_count` bytes. It does nothing in a failed call, whose data is undefined.
   void combine(const std::byte* left, std::byte* right, std::int64_t byte_count) {
-    if (byte_count == 0 || call_.has_failed()) return;
+    if (byte_count == 0 || (call_ != nullptr && call_->has_failed())) return;
     if (reduction_.kernel != nullptr) return reduction_.kernel(left, right, byte_count);
     apply_user_operation(left, right, byte_count);
   }
@@ -52,7 +58,7 @@ class Reducer {
   void combine_unpacked(const std::byte* left, std::byte* right, std::int64_t count);
   std::byte* allocate_unpacked(std::int64_t count);
 
-  Call& call_;
+  const Call* call_ = nullptr;
   const Reduction& reduction_;
   PooledVector<PooledBlock> unpacked_storage_;
   // Base addresses of the operands of a datatype with gaps.

@@ -78,6 +78,18 @@ const MergeProgram& MergeProgramCache::get_program(const RankOrder& order, const
   return *program;
 }
 
+std::vector<int> list_leaves_for_halving(int rank_count) {
+  if (rank_count == 1) return {0};
+  const std::vector<int> parents = list_leaves_for_halving((rank_count + 1) / 2);
+  const int pair_count = rank_count / 2;
+  std::vector<int> leaves(rank_count, rank_count - 1);
+  for (int index = 0; index < pair_count; ++index) {
+    leaves[index] = 2 * parents[index];
+    leaves[pair_count + index] = 2 * parents[index] + 1;
+  }
+  return leaves;
+}
+
 int count_max_partial_results(const RankOrder& order) {
   const int node_count = order.get_node_count();
   std::size_t max_count = 1;

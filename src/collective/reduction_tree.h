@@ -44,6 +44,10 @@ class MergeProgramCache {
   std::optional<MergeProgram> unordered_program_;
 };
 
+// Orders the ranks so that each level of the tree is one elementwise operation: of m values, the first m / 2 are the
+// left operands of the next m / 2, whose results and a remaining value are the next level in the same kind of order.
+std::vector<int> list_leaves_for_halving(int rank_count);
+
 // The most partial results that a node or a group of Hierarchy::kRadix^k nodes has.
 int count_max_partial_results(const RankOrder& order);
 

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "collective/definition.h"
+#include "collective/stream_reductions.h"
 #include "collective/tree_reduction.h"
 
 namespace libra {
@@ -80,12 +81,26 @@ Routine run_scan(Call& call, const Reduction& reduction, const void* input, void
   if (is_inclusive || has_prefix) call.unpack(result, output_vector);
 }
 
+struct Scan {
+  Reduction reduction;
+  const void* input;
+  void* output;
+
+  Routine create_routine(Call& call) const { return run_scan(call, reduction, input, output); }
+
+  bool advance_in_stream(StreamCall& call) const {
+    const bool is_inclusive = call.get_collective().get_signature().kind == CollectiveKind::kScan;
+    return advance_scan(call, reduction, input, output, is_inclusive);
+  }
+};
+
 Ref<Collective> create_scan_of_kind(CollectiveKind kind, Communicator& communicator, const void* input,
                                     const TypedBuffer& output, const Operation& operation) {
   check_intracommunicator(communicator, kind);
-  const Reduction reduction = create_reduction(operation, output);
-  return define_collective(communicator, reduction.create_signature(kind),
-                           [=, output = output.base](Call& call) { return run_scan(call, reduction, input, output); });
+  Reduction reduction = create_reduction(operation, output);
+  const CallSignature signature = reduction.create_signature(kind);
+  const Method method = skip_if_empty(signature, select_scan_method(reduction, communicator));
+  return define_collective<Scan>(communicator, signature, method, std::move(reduction), input, output.base);
 }
 
 }  // namespace

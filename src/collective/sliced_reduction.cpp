@@ -19,11 +19,6 @@ int count_partial_results(Call& call, const Reducer& reducer) {
   return reducer.is_order_independent() ? 1 : call.get_plan().get_max_partial_result_count();
 }
 
-ByteRange intersect_ranges(ByteRange first, ByteRange second) {
-  const std::int64_t begin = std::max(first.offset, second.offset);
-  return {begin, std::max<std::int64_t>(0, std::min(first.offset + first.size, second.offset + second.size) - begin)};
-}
-
 // The columns `range` of `results`, whose vectors start at `first_offset`.
 class Columns {
  public:

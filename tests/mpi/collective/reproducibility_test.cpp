@@ -38,7 +38,7 @@ Values list_bits(int count, GetValue get_value) {
 
 class ReproducibilityTest : public CollectiveTest {
  protected:
-  static constexpr std::array kCounts = {1, 30, 100, 1024, 4096, 40'001};
+  static constexpr std::array kCounts = {1, 3, 30, 100, 1024, 4096, 40'001};
 
   // Also delays some ranks, so that the arrival order differs between the counts.
   Buffer create_input(int count) const {

@@ -35,6 +35,61 @@ TEST(SharedStageTest, LateRankFindsTheOthersAsleep) {
   }
 }
 
+// The root of the broadcasts and the leaves of the gathers run ahead until their records or rings are full.
+TEST(SharedStageTest, WritersWaitForALateReader) {
+  enable_shared_memory_stage(MPI_COMM_WORLD);
+  const int late_rank = get_size() - 1;
+  for (const int count : {1, 300, 5000}) {
+    if (get_rank() == late_rank) std::this_thread::sleep_for(std::chrono::milliseconds(20));
+    for (int step = 0; step < 150; ++step) {
+      Buffer buffer(create_values(get_rank(), step, count), 1);
+      MPI_Bcast(buffer.get_base(), count, MPI_UINT64_T, 0, MPI_COMM_WORLD);
+      EXPECT_TRUE(buffer.matches(create_values(0, step, count)));
+    }
+    if (get_rank() == late_rank) std::this_thread::sleep_for(std::chrono::milliseconds(20));
+    for (int step = 0; step < 150; ++step) {
+      Buffer input(create_values(get_rank(), step, count), 1);
+      Buffer output(count, 1);
+      MPI_Reduce(input.get_base(), output.get_base(), count, MPI_UINT64_T, MPI_MAX, late_rank, MPI_COMM_WORLD);
+      EXPECT_TRUE(get_rank() != late_rank || output.matches(create_values(late_rank, step, count)));
+    }
+  }
+}
+
+TEST(SharedStageTest, NonblockingCallsCompleteInAnyOrderAroundABlockingOne) {
+  enable_shared_memory_stage(MPI_COMM_WORLD);
+  const auto get_count = [](int index) { return index % 10 == 0 ? 40'000 : index % 7; };
+  std::vector<Buffer> buffers;
+  std::array<MPI_Request, 100> requests{};
+  buffers.reserve(requests.size());
+  for (int index = 0; index < std::ssize(requests); ++index) {
+    void* base = buffers.emplace_back(create_values(get_rank(), index, get_count(index)), 1).get_base();
+    MPI_Iallreduce(MPI_IN_PLACE, base, get_count(index), MPI_UINT64_T, MPI_MAX, MPI_COMM_WORLD, &requests.at(index));
+    if (index == 50) expect_maximum(MPI_COMM_WORLD, index, 100);
+  }
+  for (int index = std::ssize(requests); index-- > 0;) {
+    MPI_Wait(&requests.at(index), MPI_STATUS_IGNORE);
+    EXPECT_TRUE(buffers[index].matches(create_values(get_size() - 1, index, get_count(index))));
+  }
+}
+
+// Rank 0 is always the last to arrive, so it never waits in a call.
+TEST(SharedStageTest, OtherRequestsProgressDuringCallsThatNeverWait) {
+  enable_shared_memory_stage(MPI_COMM_WORLD);
+  constexpr int kCount = 300'000;
+  Buffer buffer(create_values(get_rank(), 0, kCount), 1);
+  MPI_Request request = MPI_REQUEST_NULL;
+  if (get_rank() == 0) MPI_Issend(buffer.get_base(), kCount, MPI_UINT64_T, 1, 0, MPI_COMM_WORLD, &request);
+  if (get_rank() == 1) MPI_Irecv(buffer.get_base(), kCount, MPI_UINT64_T, 0, 0, MPI_COMM_WORLD, &request);
+  for (int is_received = 0; is_received == 0;) {
+    if (get_rank() == 0) std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    if (get_rank() == 1) MPI_Test(&request, &is_received, MPI_STATUS_IGNORE);
+    MPI_Allreduce(MPI_IN_PLACE, &is_received, 1, MPI_INT, MPI_MAX, MPI_COMM_WORLD);
+  }
+  MPI_Wait(&request, MPI_STATUS_IGNORE);
+  EXPECT_TRUE(get_rank() != 1 || buffer.matches(create_values(0, 0, kCount)));
+}
+
 // A leader has 8 regions, so the later communicators use messages, and the second generation reuses regions.
 TEST(SharedStageTest, CommunicatorsOutnumberTheRegions) {
   for (int generation = 0; generation < 2; ++generation) {

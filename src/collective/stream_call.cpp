@@ -1,0 +1,38 @@
+#include "collective/stream_call.h"
+
+#include "collective/call_digest.h"
+
+namespace libra {
+
+bool StreamCall::advance() {
+  if (!stream_.is_current(ticket_)) return has_finished_;
+  try {
+    if (!collective_.advance_in_stream(*this)) return false;
+  } catch (...) {
+    record_failed_call(collective_.get_signature().kind);
+    finish();
+    throw;
+  }
+  finish();
+  return true;
+}
+
+void StreamCall::throw_different_call(int rank) const {
+  throw collective_.create_different_call_error(collective_.get_communicator().get_group().get_world_rank(rank));
+}
+
+void StreamCall::throw_round_overflow() const {
+  throw_error(ErrorClass::kCount, "{} needs more than {} segments", collective_.get_signature().describe(), kRoundMask);
+}
+
+std::int64_t select_pipeline_segment_size(const NodeStream& stream, std::int64_t byte_count) {
+  constexpr std::int64_t kMinSegmentSize = 8 * kKiB;
+  constexpr std::int64_t kMaxSegmentSize = 64 * kKiB;
+  constexpr std::int64_t kMinSegmentCount = 4;
+  // Each round may cost a context switch.
+  if (stream.is_oversubscribed()) return stream.get_max_payload_size();
+  const std::int64_t segment_size = byte_count / kMinSegmentCount / kMinSegmentSize * kMinSegmentSize;
+  return std::min(std::clamp(segment_size, kMinSegmentSize, kMaxSegmentSize), stream.get_max_payload_size());
+}
+
+}  // namespace libra

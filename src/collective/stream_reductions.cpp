@@ -1,0 +1,310 @@
+#include "collective/stream_reductions.h"
+
+namespace libra {
+namespace {
+
+constexpr auto kLineSize = static_cast<std::int64_t>(kCacheLineSize);
+// Leaving out a shorter part of a copy saves nothing.
+constexpr std::int64_t kMinGapSize = 4 * kKiB;
+// The partial results of one tile stay in the first-level cache.
+constexpr std::int64_t kTileSize = 4 * kKiB;
+// Shorter slices would save less than their records cost.
+constexpr std::int64_t kMinSliceSize = 512;
+constexpr std::int64_t kMinRepeatedSliceSize = 1 * kKiB;
+// A second round costs about as much as reading this many bytes.
+constexpr std::int64_t kRoundCostBytes = 4 * kKiB;
+// Above it, the cache-line transfers of all members reading all records outweigh a second round.
+constexpr std::int64_t kMaxReplicatingMemberCount = 8;
+
+std::int64_t round_to_elements(const Reducer& reducer, std::int64_t byte_count) {
+  if (reducer.get_byte_count() <= byte_count) return byte_count;
+  return reducer.count_round_elements(byte_count) * reducer.get_element_size();
+}
+
+// Reduces ranges of the segments that the members have published in the current round.
+class SegmentReducer {
+ public:
+  // The first `reserved_byte_count` bytes of the stream's scratch memory are the caller's.
+  SegmentReducer(const StreamCall& call, Reducer& reducer, const TypedBuffer& input, std::int64_t reserved_byte_count)
+      : call_(call),
+        reducer_(reducer),
+        input_(input),
+        tile_size_(round_to_elements(reducer, kTileSize)),
+        tile_stride_(round_up(std::min(tile_size_, reducer.get_byte_count()), kLineSize)),
+        reserved_size_(round_up(reserved_byte_count, kLineSize)),
+        scratch_(call.get_stream().get_scratch(
+            reserved_size_ + (std::bit_width(static_cast<unsigned>(call.get_size())) + 2) * tile_stride_)) {}
+
+  std::byte* get_reserved_scratch() const { return scratch_; }
+
+  // Writes the result for `range` of the vector, which lies in `segment`, to `output` from `output_offset` on.
+  void reduce(ByteRange segment, ByteRange range, const TypedBuffer& output, std::int64_t output_offset) {
+    segment_offset_ = segment.offset;
+    std::byte* result = scratch_ + reserved_size_;
+    // The cache misses of short ranges overlap only if they are requested together.
+    if (range.size < kMinSliceSize) {
+      tile_ = range;
+      for (const int rank : call_.get_stream().get_found_members()) prefetch_tile(rank);
+    }
+    for (std::int64_t offset = 0; offset < range.size; offset += tile_size_) {
+      tile_ = {range.offset + offset, std::min(tile_size_, range.size - offset)};
+      reduce_ranks(0, call_.get_size(), result);
+      output.unpack(output_offset + offset, ByteView(result, tile_.size));
+    }
+  }
+
+ private:
+  const std::byte* locate_tile(int rank) const { return call_.get_payload(rank) + (tile_.offset - segment_offset_); }
+
+  void prefetch_tile(int rank) const {
+    const std::byte* tile = locate_tile(rank);
+    for (std::int64_t offset = 0; offset < tile_.size; offset += kLineSize) __builtin_prefetch(tile + offset, 0, 2);
+  }
+
+  // Returns the tile of `rank`, for which it may use `space`. The ranks are used in descending order.
+  const std::byte* get_operand(int rank, std::byte* space) const {
+    if (rank > 0 && rank - 1 != call_.get_rank() && tile_.size >= kMinSliceSize) prefetch_tile(rank - 1);
+    if (rank != call_.get_rank()) return locate_tile(rank);
+    if (const std::byte* data = input_.get_contiguous_data()) return data + tile_.offset;
+    input_.pack(tile_.offset, MutableByteView(space, tile_.size));
+    return space;
+  }
+
+  // Evaluates the subtree of `count` ranks, at least 2, into `result`. It overwrites the tiles behind that.
+  void reduce_ranks(int first, int count, std::byte* result) const {
+    const int left_count = static_cast<int>(std::bit_floor(static_cast<unsigned>(count - 1)));
+    if (count - left_count == 1) {
+      copy_bytes(get_operand(first + left_count, result), result, tile_.size);
+    } else {
+      reduce_ranks(first + left_count, count - left_count, result);
+    }
+    std::byte* left = result + tile_stride_;
+    if (left_count > 1) reduce_ranks(first, left_count, left);
+    reducer_.combine(left_count > 1 ? left : get_operand(first, left), result, tile_.size);
+  }
+
+  const StreamCall& call_;
+  Reducer& reducer_;
+  const TypedBuffer& input_;
+  const std::int64_t tile_size_;
+  const std::int64_t tile_stride_;
+  const std::int64_t reserved_size_;
+  std::byte* const scratch_;
+  std::int64_t segment_offset_ = 0;
+  ByteRange tile_;
+};
+
+// Leaves out the cache lines within `private_range`, which only this member needs.
+bool try_publish_segment(StreamCall& call, const TypedBuffer& input, ByteRange segment, ByteRange private_range) {
+  if (private_range.size == segment.size) return true;
+  const auto fill = [&](std::byte* payload) {
+    const auto write = [&](std::int64_t begin, std::int64_t end) {
+      call.get_stream().write(input, segment.offset + begin, MutableByteView(payload + begin, end - begin));
+    };
+    if (private_range.size < kMinGapSize) return write(0, segment.size);
+    const std::int64_t gap_begin = private_range.offset - segment.offset;
+    write(0, gap_begin);
+    write((gap_begin + private_range.size) / kLineSize * kLineSize, segment.size);
+  };
+  return call.try_publish(segment.size, 0, fill);
+}
+
+bool should_reduce_parts_directly(const StreamCall& call, std::int64_t byte_count, const ResultShare& share) {
+  if (call.get_size() == 2) return true;
+  if (share.is_replicated && call.get_size() > kMaxReplicatingMemberCount) return false;
+  return byte_count <= call.get_stream().get_max_payload_size() &&
+         share.max_part_size * (call.get_size() - 1) <= byte_count + kRoundCostBytes;
+}
+
+[[gnu::noinline]] bool advance_direct_reduction(StreamCall& call, Reducer& reducer, const TypedBuffer& input,
+                                                const TypedBuffer& output, const ResultShare& share) {
+  const NodeStream& stream = call.get_stream();
+  const std::int64_t byte_count = reducer.get_byte_count();
+  const std::int64_t segment_size = round_to_elements(
+      reducer, call.get_size() == 2 ? select_pipeline_segment_size(stream, byte_count) : stream.get_max_payload_size());
+  for (;; call.start_next_round()) {
+    const ByteRange segment = locate_segment(byte_count, segment_size, call.get_round());
+    const ByteRange range = intersect_ranges(segment, share.part);
+    if (!try_publish_segment(call, input, segment, share.is_replicated ? ByteRange() : range)) return false;
+    if (range.size > 0) {
+      if (!call.has_records(call.list_ranks())) return false;
+      SegmentReducer(call, reducer, input, 0).reduce(segment, range, output, range.offset - share.part.offset);
+    }
+    if (segment.offset + segment.size == byte_count) return true;
+  }
+}
+
+// The slices of a segment. Their owners are evenly spaced, because consecutive ranks may share a core.
+class Slices {
+ public:
+  Slices(const Reducer& reducer, ByteRange segment, int member_count) : segment_(segment) {
+    const std::int64_t unit = reducer.count_round_elements(kMinSliceSize) * reducer.get_element_size();
+    size_ = round_up((segment.size - 1) / member_count + 1, unit);
+    rank_stride_ = member_count / static_cast<int>((segment.size - 1) / size_ + 1);
+  }
+
+  int get_owner(int index) const { return index * rank_stride_; }
+  ByteRange locate(int index) const {
+    const ByteRange slice = locate_segment(segment_.size, size_, index);
+    return {segment_.offset + slice.offset, slice.size};
+  }
+  // Empty if `rank` has none.
+  ByteRange locate_own(int rank) const { return rank % rank_stride_ == 0 ? locate(rank / rank_stride_) : ByteRange(); }
+  // The slices that overlap `range`, which lies in the segment and is not empty.
+  auto list_indices(ByteRange range) const {
+    const std::int64_t offset = range.offset - segment_.offset;
+    return std::views::iota(static_cast<int>(offset / size_), static_cast<int>((offset + range.size - 1) / size_ + 1));
+  }
+
+ private:
+  ByteRange segment_;
+  std::int64_t size_;
+  int rank_stride_;
+};
+
+[[gnu::noinline]] bool advance_sliced_reduction(StreamCall& call, Reducer& reducer, const TypedBuffer& input,
+                                                const TypedBuffer& output, const ResultShare& share) {
+  const std::int64_t byte_count = reducer.get_byte_count();
+  const std::int64_t segment_size = round_to_elements(reducer, call.get_stream().get_max_payload_size());
+  for (;; call.start_next_round()) {
+    const ByteRange segment = locate_segment(byte_count, segment_size, call.get_round() / 2);
+    const Slices slices(reducer, segment, call.get_size());
+    const ByteRange own_slice = slices.locate_own(call.get_rank());
+    if (call.get_round() % 2 == 0) {
+      if (!try_publish_segment(call, input, segment, own_slice)) return false;
+      if (own_slice.size > 0) {
+        if (!call.has_records(call.list_ranks())) return false;
+        SegmentReducer segment_reducer(call, reducer, input, own_slice.size);
+        segment_reducer.reduce(segment, own_slice, wrap_bytes(segment_reducer.get_reserved_scratch(), own_slice.size),
+                               0);
+      }
+      call.start_next_round();
+    }
+    const std::byte* own_result = call.get_stream().get_scratch(0);
+    if (own_slice.size > 0 && !call.try_publish(wrap_bytes(own_result, own_slice.size), {0, own_slice.size}))
+      return false;
+    if (const ByteRange range = intersect_ranges(segment, share.part); range.size > 0) {
+      const auto get_owner = [&](int index) { return slices.get_owner(index); };
+      if (!call.has_records(slices.list_indices(range) | std::views::transform(get_owner))) return false;
+      for (const int rank : call.get_stream().get_found_members()) __builtin_prefetch(call.get_payload(rank));
+      for (const int index : slices.list_indices(range)) {
+        const ByteRange slice = slices.locate(index);
+        const ByteRange piece = intersect_ranges(slice, range);
+        const std::byte* result = get_owner(index) == call.get_rank() ? own_result : call.get_payload(get_owner(index));
+        output.unpack(piece.offset - share.part.offset, ByteView(result + (piece.offset - slice.offset), piece.size));
+      }
+    }
+    if (segment.offset + segment.size == byte_count) return true;
+  }
+}
+
+// Returns the result, with one call of the kernel per level of the tree.
+const std::byte* reduce_inline_payloads(const StreamCall& call, ReductionKernel kernel, std::int64_t byte_count) {
+  std::byte* const values = call.get_stream().get_scratch(call.get_size() * NodeStream::kMaxInlineBytes);
+  std::byte* value = values;
+  // A copy of constant size needs no call, and the next one overwrites its excess.
+  for (const int rank : get_cached_plan(call.get_collective().get_communicator()).get_leaves_for_halving()) {
+    std::memcpy(value, call.get_inline_payload(rank), NodeStream::kMaxInlineBytes);
+    value += byte_count;
+  }
+  value = values;
+  for (int count = call.get_size(); count > 1; count -= count / 2) {
+    const std::int64_t half_size = count / 2 * byte_count;
+    kernel(value, value + half_size, half_size);
+    value += half_size;
+  }
+  return value;
+}
+
+// The same rounds as for longer vectors, in a fraction of the instructions.
+bool advance_inline_reduction(StreamCall& call, ReductionKernel kernel, const TypedBuffer& input,
+                              const TypedBuffer& output, const ResultShare& share) {
+  const std::int64_t byte_count = input.get_byte_count();
+  const bool has_leader = share.is_replicated && call.get_size() > kMaxReplicatingMemberCount;
+  if (call.get_round() == 0) {
+    const auto write_input = [&](std::byte* payload) { input.pack(0, MutableByteView(payload, byte_count)); };
+    if (!call.try_publish(byte_count, 0, write_input)) return false;
+    if (has_leader ? call.get_rank() == 0 : share.is_replicated || share.part.size > 0) {
+      if (!call.has_records(call.list_ranks())) return false;
+      const std::byte* result = byte_count > 0 ? reduce_inline_payloads(call, kernel, byte_count) : nullptr;
+      output.unpack(0, ByteView(result + share.part.offset, share.part.size));
+    }
+    if (!has_leader) return true;
+    call.start_next_round();
+  }
+  if (call.get_rank() == 0) return call.try_publish(output, {0, byte_count});
+  if (!call.has_record(0)) return false;
+  output.unpack(0, ByteView(call.get_inline_payload(0), byte_count));
+  return true;
+}
+
+}  // namespace
+
+Method select_scan_method(const Reduction& reduction, const Communicator& communicator) {
+  const bool does_element_fit =
+      reduction.type->get_size() <= NodeStream::compute_max_payload_size(communicator.get_size());
+  return does_element_fit ? Method::kStream : Method::kMessages;
+}
+
+// Among many members a segment has only short slices, and the levels of the message algorithm keep them longer.
+Method select_reduction_method(const Reduction& reduction, const Communicator& communicator) {
+  const std::int64_t segment_size = NodeStream::compute_max_payload_size(communicator.get_size());
+  if (reduction.get_byte_count() <= segment_size) return Method::kStream;
+  return segment_size < communicator.get_size() * kMinRepeatedSliceSize ? Method::kMessages
+                                                                        : select_scan_method(reduction, communicator);
+}
+
+bool advance_reduction(StreamCall& call, const Reduction& reduction, const void* input, const TypedBuffer& output,
+                       const ResultShare& share) {
+  const TypedBuffer input_vector = reduction.describe_vector(input);
+  const std::int64_t byte_count = reduction.get_byte_count();
+  if (byte_count == 0 || (byte_count <= NodeStream::kMaxInlineBytes && reduction.kernel != nullptr))
+    return advance_inline_reduction(call, reduction.kernel, input_vector, output, share);
+  Reducer reducer(reduction);
+  if (should_reduce_parts_directly(call, byte_count, share))
+    return advance_direct_reduction(call, reducer, input_vector, output, share);
+  return advance_sliced_reduction(call, reducer, input_vector, output, share);
+}
+
+bool advance_scan(StreamCall& call, const Reduction& reduction, const void* input, void* output, bool is_inclusive) {
+  Reducer reducer(reduction);
+  const TypedBuffer input_vector = reduction.describe_vector(input);
+  const std::int64_t byte_count = reducer.get_byte_count();
+  const std::int64_t segment_size =
+      round_to_elements(reducer, select_pipeline_segment_size(call.get_stream(), byte_count));
+  // The last ranks of the subtrees before this rank, nearest first. The first few complete its own subtree.
+  std::array<int, std::bit_width(unsigned{NodeStream::kMaxMemberCount})> storage;
+  std::size_t source_count = 0;
+  for (int end = call.get_rank(); end > 0; end &= end - 1) storage[source_count++] = end - 1;
+  const std::span<const int> sources(storage.data(), source_count);
+  const std::span<const int> children = sources.first(std::countr_one(static_cast<unsigned>(call.get_rank())));
+  for (;; call.start_next_round()) {
+    const ByteRange segment = locate_segment(byte_count, segment_size, call.get_round());
+    const auto write_subtree = [&](std::byte* value) {
+      input_vector.pack(segment.offset, MutableByteView(value, segment.size));
+      for (const int rank : children) reducer.combine(call.get_payload(rank), value, segment.size);
+    };
+    const bool has_readers = call.get_rank() + 1 < call.get_size();
+    if (has_readers && !(call.has_records(children) && call.try_publish(segment.size, 0, write_subtree))) return false;
+    if (!call.has_records(sources)) return false;
+    const std::int64_t stride = round_up(segment.size, kLineSize);
+    std::byte* next_prefix = call.get_stream().get_scratch(2 * stride);
+    std::byte* spare = next_prefix + stride;
+    const std::byte* prefix = sources.empty() ? nullptr : call.get_payload(sources.back());
+    for (std::size_t index = sources.size(); index-- > 1;) {
+      copy_bytes(call.get_payload(sources[index - 1]), next_prefix, segment.size);
+      reducer.combine(prefix, next_prefix, segment.size);
+      prefix = next_prefix;
+      std::swap(next_prefix, spare);
+    }
+    if (is_inclusive) {
+      input_vector.pack(segment.offset, MutableByteView(next_prefix, segment.size));
+      if (prefix != nullptr) reducer.combine(prefix, next_prefix, segment.size);
+      prefix = next_prefix;
+    }
+    if (prefix != nullptr) reduction.describe_vector(output).unpack(segment.offset, ByteView(prefix, segment.size));
+    if (segment.offset + segment.size == byte_count) return true;
+  }
+}
+
+}  // namespace libra
