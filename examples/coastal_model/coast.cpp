@@ -1,9 +1,9 @@
 #include "coast.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <numbers>
-#include <unordered_map>
 
 namespace coastal {
 namespace {
@@ -58,7 +58,8 @@ double compute_distance(Point first, Point second) {
 
 // Takes fractional cell indices. The periodic image of a position gets exactly its coordinates.
 Point locate_point(const Triple& grid, double x, double y) {
-  return {std::fmod(x + grid[kX], grid[kX]) / grid[kX] * kLengthKm, y / grid[kY] * kWidthKm};
+  const double wrapped_x = x >= 0 && x < grid[kX] ? x : std::fmod(x + grid[kX], grid[kX]);
+  return {wrapped_x / grid[kX] * kLengthKm, y / grid[kY] * kWidthKm};
 }
 
 double compute_shore_y(double x) {
@@ -68,13 +69,18 @@ double compute_shore_y(double x) {
   return 22 + 6 * compute_sine(turns) + 3 * compute_sine(5 * turns + 0.2) + headland - bay;
 }
 
+// A block has few distinct values of x, and their sines would dominate its set-up.
+double get_cached_shore_y(double x) {
+  constexpr int kIndexBitCount = 12;
+  static std::vector<Point> cache(1 << kIndexBitCount, {-1, 0});
+  Point& entry = cache[(std::bit_cast<std::uint64_t>(x) >> 24) * 0x9e3779b97f4a7c15 >> (64 - kIndexBitCount)];
+  if (entry.x != x) entry = {x, compute_shore_y(x)};
+  return entry.y;
+}
+
 // Runs from 0 on the mainland to 1 at the offshore wall.
 double compute_offshore_fraction(Point point) {
-  // A block has few distinct values of x, and the sines would dominate its set-up.
-  static std::unordered_map<double, double> shore_cache;
-  const auto [entry, is_new] = shore_cache.try_emplace(point.x);
-  if (is_new) entry->second = compute_shore_y(point.x);
-  const double shore_y = entry->second;
+  const double shore_y = get_cached_shore_y(point.x);
   return std::clamp((point.y - shore_y) / (kWidthKm - shore_y), 0.0, 1.0);
 }
 

@@ -8,21 +8,22 @@
 namespace coastal {
 namespace {
 
+constexpr int kLineLength = 8;  // values per cache line
+
 // Upwinding is a centred flux with a conductance of half the transport. Half of the physical conductance remains on
 // top of it, so that the downstream cell always has a positive weight.
 double limit_conductance(double half_transport, double half_conductance) {
   return half_conductance + std::max(half_conductance, std::abs(half_transport));
 }
 
-double compute_flux(double half_transport, double half_conductance, double lower, double upper) {
-  return half_transport * (lower + upper) - limit_conductance(half_transport, half_conductance) * (upper - lower);
+double compute_flux(double half_transport, double conductance, double lower, double upper) {
+  return half_transport * (lower + upper) - conductance * (upper - lower);
 }
 
 // Runs independent iterations in vectors of one cache line, and prefetches one line of `upcoming` with each. Spread
 // over the loop like this, the memory accesses overlap with the arithmetic.
 template <typename Function>
 void run_with_prefetch(int count, const double* upcoming, Function run_iteration) {
-  constexpr int kLineLength = 8;
   int index = 0;
   for (; index + kLineLength <= count; index += kLineLength) {
     __builtin_prefetch(upcoming + index, 1);
@@ -39,7 +40,7 @@ struct RowFaces {
   double compute_face_flux(int x) const {
     double transport = profile_factor * half_overturning[x];
     if constexpr (kAxis == kY) transport += half_transport[x];
-    return compute_flux(transport, half_conductance[x], lower[x], upper[x]);
+    return compute_flux(transport, limit_conductance(transport, half_conductance[x]), lower[x], upper[x]);
   }
 
   const double* half_transport;
@@ -62,6 +63,8 @@ class FieldSweep {
 
   void advance_plane(int y, double time_step_s) {
     for (const Axis axis : kAxes) flow_.compute_faces(axis, axis == kY ? y + 1 : y, faces_[axis]);
+    std::transform(faces_[kX].half_transport.begin(), faces_[kX].half_transport.end(), faces_[kX].half_conductance,
+                   x_conductances_.begin(), limit_conductance);
     store_fluxes(get_row_faces<kZ>(y, 0), z_fluxes_);
     for (int z = 0; z < size_[kZ]; ++z) {
       store_x_fluxes(y, z);
@@ -108,12 +111,19 @@ class FieldSweep {
   void store_x_fluxes(int y, int z) {
     const double* row = tracers_.get_row(field_, y, z);
     const std::int64_t row_index = tracers_.get_row_index(field_, y, z);
+    const double* half_transport = faces_[kX].half_transport.data();
+    const double* conductances = x_conductances_.data();
+    double* fluxes = x_fluxes_.data();
     const auto set_flux = [&](int x, double lower, double upper) {
-      x_fluxes_[x] = compute_flux(faces_[kX].half_transport[x], faces_[kX].half_conductance[x], lower, upper);
+      fluxes[x] = compute_flux(half_transport[x], conductances[x], lower, upper);
     };
+    const int count = size_[kX];
     set_flux(0, tracers_.halos[kX][kLower][row_index], row[0]);
-    for (int x = 1; x < size_[kX]; ++x) set_flux(x, row[x - 1], row[x]);
-    set_flux(size_[kX], row[size_[kX] - 1], tracers_.halos[kX][kUpper][row_index]);
+    // The second loop starts at a cache line.
+    for (int x = 1; x < std::min(kLineLength, count); ++x) set_flux(x, row[x - 1], row[x]);
+#pragma GCC ivdep
+    for (int x = kLineLength; x < count; ++x) set_flux(x, row[x - 1], row[x]);
+    set_flux(count, row[count - 1], tracers_.halos[kX][kUpper][row_index]);
   }
 
   // Replaces the stored lower y and z fluxes with the row's upper ones.
@@ -143,6 +153,7 @@ class FieldSweep {
   Array profile_;
   std::array<FaceRow, 3> faces_;
   const Array zeros_ = Array(size_[kX]);
+  Array x_conductances_ = Array(size_[kX] + 1);  // Limited; the same in every layer.
   Array x_fluxes_ = Array(size_[kX] + 1);
   std::vector<Array> y_fluxes_ = std::vector<Array>(size_[kZ], Array(size_[kX]));
   Array z_fluxes_ = Array(size_[kX]);
