@@ -21,7 +21,8 @@ NodeConfiguration create_node_configuration(const JobDescription& job, const Ros
           .is_strict_send = job.is_strict_send,
           .has_checkpoint_directory = !job.checkpoint_directory.empty(),
           .is_profiled = job.is_profiled(),
-          .network_mode = job.network_mode};
+          .network_mode = job.network_mode,
+          .heartbeat_interval_ms = select_heartbeat_interval_ms(job.failure_timeout_s)};
 }
 
 }  // namespace

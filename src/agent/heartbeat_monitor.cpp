@@ -3,10 +3,15 @@
 namespace libra {
 namespace {
 
-constexpr Duration kHeartbeatInterval = std::chrono::milliseconds(kHeartbeatIntervalMs);
 constexpr int kObservationsPerTimeout = 25;
 
 }  // namespace
+
+// Wake-ups are most of an idle rank's cost. A longer interval would let report_silent_ranks() name a rank after a pause
+// of 8 s at the default timeout.
+int select_heartbeat_interval_ms(double failure_timeout_s) {
+  return static_cast<int>(std::clamp(1000 * failure_timeout_s / 30, 200.0, 1000.0));
+}
 
 HeartbeatMonitor::HeartbeatMonitor(EventLoop& loop, const NodeSegment& segment, const RankProcesses& processes,
                                    Duration timeout, SilenceHandler on_silence)
@@ -34,7 +39,8 @@ bool HeartbeatMonitor::observe_activity(int local_index, Observation& observatio
 
 // Ranks that were paused at the same moment differ by the phase of their heartbeats and by one observation.
 void HeartbeatMonitor::report_silent_ranks(Duration silence) {
-  const Duration tolerance = std::min(kHeartbeatInterval + 2 * timeout_ / kObservationsPerTimeout, timeout_ / 2);
+  const std::chrono::milliseconds interval(segment_.get_configuration().heartbeat_interval_ms);
+  const Duration tolerance = std::min(interval + 2 * timeout_ / kObservationsPerTimeout, timeout_ / 2);
   std::vector<int> local_indices;
   for (const auto& [local_index, observation] : ranks_) {
     if (observation.silence > timeout_ - tolerance) local_indices.push_back(local_index);

@@ -1,3 +1,5 @@
+int select_heartbeat_interval_ms(double failure_timeout_s);
+
 // Finds paused ranks. Between MPI_Init and MPI_Finalize a rank is alive while its heartbeat count advances; outside
 // that range, while its process is not stopped. Only time during which the agent itself ran counts as silence.
 #pragma once

@@ -37,9 +37,9 @@ NodeSegment open_segment() {
 }
 
 // Also ends the rank when its agent is gone, which covers ranks that a wrapper script started.
-[[noreturn]] void run_heartbeat(RankStatus* status, int control_descriptor) {
+[[noreturn]] void run_heartbeat(RankStatus* status, int control_descriptor, int interval_ms) {
   for (pollfd control{control_descriptor, 0, 0};; status->heartbeat_count.fetch_add(1, std::memory_order_relaxed)) {
-    if (::poll(&control, 1, kHeartbeatIntervalMs) <= 0) continue;
+    if (::poll(&control, 1, interval_ms) <= 0) continue;
     if ((control.revents & POLLHUP) != 0 && !is_waiting_for_foreign_job_end()) ::kill(::getpid(), SIGKILL);
     control.fd = -1;  // The program closed the descriptor.
   }
@@ -58,7 +58,8 @@ AgentConnection::AgentConnection() : segment_(open_segment()) {
   if (!get_status().phase.compare_exchange_strong(expected_phase, RankPhase::kRunning)) {
     throw_error(ErrorClass::kOther, "another process has already called MPI_Init as rank {}", rank_);
   }
-  start_library_thread(std::bind_front(run_heartbeat, &get_status(), socket_->get_descriptor()));
+  start_library_thread(std::bind_front(run_heartbeat, &get_status(), socket_->get_descriptor(),
+                                       segment_.get_configuration().heartbeat_interval_ms));
 }
 
 void AgentConnection::send_message(ControlService service, ByteView body, int attachment) const {

@@ -27,9 +27,10 @@ struct NodeConfiguration {
   bool has_checkpoint_directory = false;
   bool is_profiled = false;
   NetworkMode network_mode = NetworkMode::kAuto;
+  int heartbeat_interval_ms = 200;
 
   LIBRA_FIELDS(placement, node_index, host_process_count, is_strict_send, has_checkpoint_directory, is_profiled,
-               network_mode)
+               network_mode, heartbeat_interval_ms)
 };
 
 inline constexpr std::size_t kMaxErrorTextLength = 511;
@@ -39,7 +40,7 @@ enum class RankPhase : std::uint32_t { kBeforeInit, kRunning, kFinalized };
 // Written by a rank and read by its agent, except where noted.
 struct alignas(kCacheLineSize) RankStatus {
   std::atomic<RankPhase> phase;
-  // A thread of the rank increments it every kHeartbeatInterval from MPI_Init until the process exits.
+  // A thread of the rank increments it every heartbeat_interval_ms from MPI_Init until the process exits.
   std::atomic<std::uint64_t> heartbeat_count;
   // The agent increments it after each control message to the rank.
   std::atomic<std::uint32_t> notification_count;
@@ -64,7 +65,6 @@ struct alignas(kCacheLineSize) Doorbell {
   alignas(kCacheLineSize) std::atomic<bool> is_yielding;
 };
 
-inline constexpr int kHeartbeatIntervalMs = 200;
 // The limit on a rank's rendezvous sends in progress.
 inline constexpr std::uint32_t kTransferSlotCount = 1 << 20;
 // The address range of a rank's send buffer. It exceeds the limit on its contents to absorb fragmentation.
