@@ -1,5 +1,3 @@
-int select_heartbeat_interval_ms(double failure_timeout_s);
-
 // Finds paused ranks. Between MPI_Init and MPI_Finalize a rank is alive while its heartbeat count advances; outside
 // that range, while its process is not stopped. Only time during which the agent itself ran counts as silence.
 #pragma once
@@ -12,6 +10,8 @@ int select_heartbeat_interval_ms(double failure_timeout_s);
 #include "process/observer_timer.h"
 
 namespace libra {
+
+int select_heartbeat_interval_ms(double failure_timeout_s);
 
 class HeartbeatMonitor {
  public:
