@@ -8,7 +8,7 @@
 #include "p2p/wake_condition.h"
 #include "transport/agent_connection.h"
 #include "transport/backoff.h"
-#include "transport/home_core.h"
+#include "transport/rank_pairing.h"
 
 namespace libra {
 
@@ -62,6 +62,7 @@ class Engine::Implementation {
   void wait_until(const Predicate& is_done, const Wait& wait) {
     begin_operation();
     wake_other_threads();
+    count_wait();
     while (!is_done()) {
       if (make_wait_progress()) {
         backoff.reset();
@@ -87,7 +88,7 @@ class Engine::Implementation {
     };
     if (std::ranges::any_of(wait.requests, needs_report)) report_stall(wait.requests, Clock::now());
     if (connection.has_agent() && has_observer_work()) observer->handle_idle_wait(wait);
-    if (is_oversubscribed) ::sched_yield();
+    is_oversubscribed ? void(::sched_yield()) : count_wait();
   }
 
   static void report_stall(std::span<Request* const> requests, TimePoint now) {
@@ -102,6 +103,9 @@ class Engine::Implementation {
   const bool is_oversubscribed;
   Backoff backoff{segment};
   HomeCore home_core{segment, connection.get_rank() - segment.get_first_rank()};
+  const CoreProbe core_probe{};
+  RankPairing pairing{segment, connection.get_rank() - segment.get_first_rank(), home_core, core_probe};
+  std::uint32_t wait_count = 0;
   Port port;
   PeerTable peers;
   std::unique_ptr<DirectRouter> router;  // null if all packets for other nodes go through the agent
@@ -115,6 +119,8 @@ class Engine::Implementation {
   bool has_raised_failure = false;
 
  private:
+  static constexpr std::uint32_t kWaitsPerPlacementCheck = 32;
+
   [[noreturn, gnu::noinline]] void raise_failure() {
     has_raised_failure = true;
     throw segment.get_rank_error(connection.get_rank() - segment.get_first_rank());
@@ -168,8 +174,18 @@ class Engine::Implementation {
     thread_lock == nullptr ? block() : thread_lock->sleep_on_doorbell(block);
   }
 
-  bool try_yield(TimePoint now) {
+  void check_placement(TimePoint now) {
     home_core.move_if_displaced(now);
+    pairing.check_if_due(now);
+  }
+
+  // Tests and short waits never reach the check in try_yield.
+  void count_wait() {
+    if (++wait_count % kWaitsPerPlacementCheck == 0) check_placement(Clock::now());
+  }
+
+  bool try_yield(TimePoint now) {
+    check_placement(now);
     port.set_yielding(true);
     const bool has_yielded = backoff.try_yield(now);
     port.set_yielding(false);

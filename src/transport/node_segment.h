@@ -49,8 +49,13 @@ struct alignas(kCacheLineSize) RankStatus {
   std::atomic<bool> is_deadlocked;
   // Increases with each send, receive and blocking wait that the rank starts.
   std::atomic<std::uint64_t> activity_count;
-  std::atomic<int> core_number;  // 1 + the core where the rank last waited, or 0
+  std::atomic<std::uint32_t> probe_count;  // Other ranks time its increment; see rank_pairing.h.
   char deadlock_text[kMaxErrorTextLength + 1];
+  // Any rank of the node may write these. They are on a line that calls do not use.
+  std::atomic<int> core_number;  // 1 + the rank's home core or the core where it last waited, or 0
+  std::atomic<bool> is_partner_distant;
+  // No rank starts a move before this time, which also serves as their lock. Only that of local rank 0 is used.
+  std::atomic<TimePoint> next_move_time;
   RankMeter meter;
 };
 

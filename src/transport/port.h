@@ -82,6 +82,7 @@ class Port {
 
  private:
   static constexpr int kMaxBatchSize = kRingSlotCount / 4;
+  static constexpr std::uint32_t kMinBurstLength = 3;
 
   struct Reader {
     Ring* ring;
@@ -115,7 +116,7 @@ class Port {
             static_cast<std::uint32_t>(payload_size), block_index};
   }
 
-  static Reservation reserve_in_lane(Writer& writer, std::size_t payload_size, int block_index) {
+  Reservation reserve_in_lane(Writer& writer, std::size_t payload_size, int block_index) {
     Ring& lane = *writer.lane;
     const RingPosition end = advance_position(writer.reserved, payload_size);
     if (!is_within_capacity(end, writer.consumed)) {
@@ -123,8 +124,10 @@ class Port {
       if (!is_within_capacity(end, writer.consumed)) return {};
     }
     writer.reserved = end;
-    // The receiver polls the next slot, but the one after it can become the sender's ahead of time.
-    prefetch_for_write(&lane.slots[(end.slot_count + 1) % kRingSlotCount]);
+    // The receiver polls the next slot, but the one after it can become the sender's ahead of time. That only pays in a
+    // burst, because the receiver has to fetch the slot again to see that it is empty.
+    burst_length_ = std::exchange(burst_lane_, &lane) == &lane ? burst_length_ + 1 : 1;
+    if (burst_length_ >= kMinBurstLength) prefetch_for_write(&lane.slots[(end.slot_count + 1) % kRingSlotCount]);
     return create_reservation(writer, lane, end, payload_size, block_index);
   }
 
@@ -153,6 +156,7 @@ class Port {
       handler(packet);
       if (packet.block_index != kNoBlock) release_block(packet.block_index);
     }
+    burst_lane_ = nullptr;
     reader.ring->consumed.store(reader.position, std::memory_order_release);
   }
 
@@ -176,7 +180,7 @@ class Port {
   }
 
   Reservation reserve(int endpoint, std::size_t payload_size);
-  static Reservation reserve_slot(Writer& writer, std::size_t payload_size, int block_index);
+  Reservation reserve_slot(Writer& writer, std::size_t payload_size, int block_index);
   Writer& prepare_writer(int endpoint);
   void switch_to_lane(int endpoint, Writer& writer);
   void limit_mapped_mailboxes(int endpoint);
@@ -193,6 +197,9 @@ class Port {
   std::vector<std::unique_ptr<Writer>> writers_;
   std::deque<int> mapped_endpoints_;
   std::uint64_t sent_packet_count_ = 0;
+  // The latest packets that went to one lane with no arrival between them.
+  const Ring* burst_lane_ = nullptr;
+  std::uint32_t burst_length_ = 0;
 };
 
 }  // namespace libra
