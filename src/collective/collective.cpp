@@ -52,12 +52,12 @@ bool poll_stream(Engine& engine, StreamCall& call) {
 // Numbers one execution of a collective, and selects its algorithm.
 class SequencedStart {
  public:
-  SequencedStart(Collective& collective, bool is_blocking)
-      : collective_(collective), communicator_(collective.get_communicator()), is_blocking_(is_blocking) {
+  SequencedStart(Ref<Collective> collective, bool is_blocking)
+      : collective_(std::move(collective)), communicator_(collective_->get_communicator()), is_blocking_(is_blocking) {
     communicator_.get_engine().throw_if_failed();
-    sequence_ = is_persistent() ? *collective.persistent_sequence_ : communicator_.take_collective_sequence();
-    collective.signature_.is_nonblocking = !is_blocking;
-    id_ = record_call(communicator_, sequence_, collective.get_signature());
+    sequence_ = is_persistent() ? *collective_->persistent_sequence_ : communicator_.take_collective_sequence();
+    collective_->signature_.is_nonblocking = !is_blocking;
+    id_ = record_call(communicator_, sequence_, collective_->get_signature());
   }
 
   Ref<Call> start_task() const {
@@ -68,12 +68,12 @@ class SequencedStart {
   }
 
   void run() const {
-    if (collective_.method_ == Method::kNone) return;
+    if (collective_->method_ == Method::kNone) return;
     Engine& engine = communicator_.get_engine();
     NodeStream* stream = find_stream();
     if (stream == nullptr) return finish_call(engine, *start_task());
-    StreamCall stream_call(*stream, collective_, sequence_, id_);
-    if (poll_stream(engine, stream_call) && !collective_.has_long_blocks()) return;
+    StreamCall stream_call(*stream, *collective_, sequence_, id_);
+    if (poll_stream(engine, stream_call) && !collective_->has_long_blocks()) return;
     const Ref<Call> call = create_call();
     call->set_routine(continue_in_stream(*call, stream_call));
     engine.start_task(call);
@@ -86,15 +86,15 @@ class SequencedStart {
     co_await start.create_routine(call);
   }
 
-  bool is_persistent() const { return collective_.persistent_sequence_.has_value(); }
+  bool is_persistent() const { return collective_->persistent_sequence_.has_value(); }
 
   bool should_set_up_stream() const {
-    return is_blocking_ && collective_.method_ >= Method::kStream &&
-           needs_node_stream_setup(communicator_, collective_.get_signature());
+    return is_blocking_ && collective_->method_ >= Method::kStream &&
+           needs_node_stream_setup(communicator_, collective_->get_signature());
   }
 
   NodeStream* find_stream() const {
-    const Method method = collective_.method_;
+    const Method method = collective_->method_;
     NodeStream* stream = find_node_stream(communicator_);
     if (stream == nullptr || method < Method::kStream || is_persistent() || sequence_ >= NodeStream::kSequenceLimit)
       return nullptr;
@@ -104,17 +104,17 @@ class SequencedStart {
 
   Ref<Call> create_call() const {
     const int tag = static_cast<int>(sequence_ % kTagsPerRange) + (is_persistent() ? kFirstPersistentTag : 0);
-    return make_ref<Call>(&collective_, tag, id_, is_blocking_);
+    return make_ref<Call>(collective_, tag, id_, is_blocking_);
   }
 
   Routine create_routine(Call& call) const {
-    if (collective_.method_ == Method::kNone) return run_idle_call(call);
+    if (collective_->method_ == Method::kNone) return run_idle_call(call);
     NodeStream* stream = find_stream();
-    if (stream == nullptr) return collective_.create_routine(call);
-    return continue_in_stream(call, StreamCall(*stream, collective_, sequence_, id_));
+    if (stream == nullptr) return collective_->create_routine(call);
+    return continue_in_stream(call, StreamCall(*stream, *collective_, sequence_, id_));
   }
 
-  Collective& collective_;
+  Ref<Collective> collective_;
   Communicator& communicator_;
   bool is_blocking_;
   std::uint64_t sequence_;
@@ -143,17 +143,17 @@ Error Collective::create_mismatch_error(const std::string& detail) const {
 }
 
 Ref<Request> start_collective(Ref<Collective> collective) {
-  return SequencedStart(*collective, /*is_blocking=*/false).start_task();
+  return SequencedStart(std::move(collective), /*is_blocking=*/false).start_task();
 }
 
-void run_collective(Ref<Collective> collective) { SequencedStart(*collective, /*is_blocking=*/true).run(); }
+void run_collective(Ref<Collective> collective) { SequencedStart(std::move(collective), /*is_blocking=*/true).run(); }
 
 void run_unsequenced_collective(Ref<Collective> collective) {
   Engine& engine = collective->get_communicator().get_engine();
   engine.throw_if_failed();
   const std::uint64_t id = collective->get_signature().compute_hash();
-  const Ref<Call> call = make_ref<Call>(collective, kUnsequencedTag, id, /*is_exclusive=*/false);
-  call->set_routine(collective->create_routine(*call));
+  const Ref<Call> call = make_ref<Call>(std::move(collective), kUnsequencedTag, id, /*is_exclusive=*/false);
+  call->set_routine(call->get_collective().create_routine(*call));
   engine.start_task(call);
   finish_call(engine, *call);
 }

@@ -84,6 +84,13 @@ std::byte* NodeStream::try_reserve_chunks(std::uint64_t position, std::int64_t b
   return get_chunk(own_member_, first);
 }
 
+// Members that fault on the same page at once take turns on its lock, so each starts at another page.
+void NodeStream::map_records() const {
+  for (int index = 0; index < member_count_; ++index) {
+    records_[std::ptrdiff_t{(own_member_ + index) % member_count_} * kRecordCount].position.load();
+  }
+}
+
 // Linux maps the existing pages around a read fault, so a reader has one fault per block instead of one per page.
 void NodeStream::populate_ring(std::int64_t byte_count) {
   const std::int64_t size = std::min(ring_size_, round_up(byte_count, kPopulatedBlockSize));

@@ -49,7 +49,10 @@ class NodeStream final {
   std::int64_t get_max_payload_size() const { return ring_size_ / 2; }
 
   // The calls of a member run one at a time, in the order of their tickets.
-  std::uint64_t take_ticket() { return ticket_count_++; }
+  std::uint64_t take_ticket() {
+    if (ticket_count_ == 0) map_records();
+    return ticket_count_++;
+  }
   bool is_current(std::uint64_t ticket) const { return ticket == finished_call_count_; }
   void finish_call(std::uint64_t next_position) {
     ++finished_call_count_;
@@ -169,6 +172,7 @@ class NodeStream final {
 
   bool try_free_records(std::size_t index);
   std::byte* try_reserve_chunks(std::uint64_t position, std::int64_t byte_count);
+  void map_records() const;
   void populate_ring(std::int64_t byte_count);
   bool try_raise_horizon(std::uint64_t required_horizon, std::uint64_t preferred_horizon);
   bool has_acted(int member) const;

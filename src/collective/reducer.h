@@ -46,6 +46,11 @@ class Reducer {
     return std::max<std::int64_t>(1, byte_count / std::max<std::int64_t>(1, get_element_size()));
   }
 
+  // The same in bytes, unless the whole vector is at most `byte_count`.
+  std::int64_t round_to_elements(std::int64_t byte_count) const {
+    return get_byte_count() <= byte_count ? byte_count : count_round_elements(byte_count) * get_element_size();
+  }
+
   // right = left op right, for the first `byte_count` bytes. It does nothing in a failed call, whose data is undefined.
   void combine(const std::byte* left, std::byte* right, std::int64_t byte_count) {
     if (byte_count == 0 || (call_ != nullptr && call_->has_failed())) return;

@@ -2,16 +2,20 @@
 //
 // Invariant: the prefix of a subtree is the reduction of all ranks before it. A left half inherits its parent's prefix,
 // and that of a right half is (parent's prefix) op (left half), so the association depends on the rank alone.
-// Cost: that of a short allreduce for each round.
+// A short vector costs as much as a short allreduce. A long one passes in rounds through the binary tree itself,
+// which has 2 log(ranks) hops, but in which the average rank receives only two vectors.
 #include <algorithm>
 
 #include "collective/definition.h"
-#include "collective/stream_reductions.h"
+#include "collective/stream_scan.h"
 #include "collective/tree_reduction.h"
 
 namespace libra {
 namespace {
 
+// Hops cost more between nodes.
+constexpr std::int64_t kMinLongBytes = 4 * kKiB;
+constexpr std::int64_t kMinLongBytesBetweenNodes = 64 * kKiB;
 constexpr std::int64_t kRoundBytes = 256 * kKiB;
 
 // Given the prefixes of a level's results, returns those of its slots. The prefix of a subtree with rank 0 is
@@ -56,6 +60,44 @@ Routine compute_prefix(Call& call, Reducer& reducer, PartialResults& vector) {
   co_await call.wait_for_all();
 }
 
+// The same in the binary tree (Brent and Kung). The last rank of a subtree holds its value. That rank also obtains the
+// prefix of the subtree and so that of the next rank, which it passes to the subtrees that start there.
+Routine compute_prefix_in_binary_tree(Call& call, Reducer& reducer, PartialResults& vector) {
+  const int rank = call.get_rank();
+  const int end = rank + 1;
+  const int subtree_size = end & -end;
+  const std::int64_t byte_count = vector.vector_byte_count;
+  const auto allocate_vector = [&] { return wrap_bytes(call.allocate(byte_count), byte_count); };
+  // No rank needs the value of a subtree that ends with the last rank.
+  const auto needs_value = [&](int subtree_end) { return subtree_end < call.get_size(); };
+  const TypedBuffer value = allocate_vector();
+  const TypedBuffer operand = allocate_vector();
+  const TypedBuffer prefix = allocate_vector();
+  if (needs_value(end)) copy_bytes(vector.data, value.get_contiguous_data(), byte_count);
+  for (int distance = 1; needs_value(end) && distance < subtree_size; distance *= 2) {
+    call.receive(rank - distance, operand);
+    co_await call.wait_for_all();
+    reducer.combine(operand.get_contiguous_data(), value.get_contiguous_data(), byte_count);
+  }
+  if (needs_value(end + subtree_size)) call.send(rank + subtree_size, value);
+  // A subtree of one rank has that rank's prefix.
+  if (subtree_size == 1 ? rank > 0 : needs_value(end) && end > subtree_size)
+    call.receive(rank - subtree_size, subtree_size == 1 ? prefix : operand);
+  co_await call.wait_for_all();
+  if (needs_value(end)) {
+    if (end > subtree_size)
+      reducer.combine((subtree_size == 1 ? prefix : operand).get_contiguous_data(), value.get_contiguous_data(),
+                      byte_count);
+    for (int size = subtree_size / 2; size > 1; size /= 2) {
+      if (needs_value(end + size)) call.send(rank + size, value);
+    }
+    call.send(end, value);
+  }
+  if (subtree_size > 1) call.receive(rank - 1, prefix);
+  co_await call.wait_for_all();
+  vector.data = prefix.get_contiguous_data();
+}
+
 Routine run_scan(Call& call, const Reduction& reduction, const void* input, void* output) {
   Reducer reducer(call, reduction);
   const bool is_inclusive = call.get_kind() == CollectiveKind::kScan;
@@ -64,20 +106,20 @@ Routine run_scan(Call& call, const Reduction& reduction, const void* input, void
   const std::byte* packed_input = call.pack(reduction.describe_vector(input));
   std::byte* result = call.get_packed_space(output_vector);
   const std::size_t allocation_count = call.get_allocation_count();
+  const bool is_long =
+      reducer.get_byte_count() >= (call.get_plan().is_single_node() ? kMinLongBytes : kMinLongBytesBetweenNodes);
+  const auto algorithm = is_long ? compute_prefix_in_binary_tree : compute_prefix;
   const std::int64_t round_bytes =
-      reducer.count_round_elements(kRoundBytes / call.get_plan().get_max_partial_result_count()) *
-      reducer.get_element_size();
-  std::int64_t offset = 0;
-  do {
+      reducer.round_to_elements(kRoundBytes / (is_long ? 1 : call.get_plan().get_max_partial_result_count()));
+  for (std::int64_t offset = 0; offset < reducer.get_byte_count(); offset += round_bytes) {
     const std::int64_t byte_count = std::min(round_bytes, reducer.get_byte_count() - offset);
     PartialResults vector{packed_input + offset, byte_count};
-    co_await compute_prefix(call, reducer, vector);
+    co_await algorithm(call, reducer, vector);
     if (is_inclusive || has_prefix)
       call.unpack(is_inclusive ? packed_input + offset : vector.data, wrap_bytes(result + offset, byte_count));
     if (is_inclusive && has_prefix) reducer.combine(vector.data, result + offset, byte_count);
     call.release_allocations(allocation_count);
-    offset += byte_count;
-  } while (offset < reducer.get_byte_count());
+  }
   if (is_inclusive || has_prefix) call.unpack(result, output_vector);
 }
 

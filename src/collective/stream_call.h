@@ -3,11 +3,10 @@
 // coroutine frame, so a blocking call that waits only briefly allocates nothing.
 #pragma once
 
-#include <ranges>
-
 #include "collective/collective.h"
 #include "collective/condition.h"
 #include "collective/node_stream.h"
+#include "collective/rank_selection.h"
 
 namespace libra {
 
@@ -36,7 +35,13 @@ class StreamCall final : public Condition {
   std::uint64_t get_id() const { return id_; }
   int get_rank() const { return stream_.get_own_member(); }
   int get_size() const { return stream_.get_member_count(); }
-  auto list_ranks() const { return std::views::iota(0, get_size()); }
+  template <typename Predicate>
+  auto select_ranks(Predicate is_selected) const {
+    return RankSelection({0, get_size()}, is_selected);
+  }
+  auto list_ranks() const {
+    return select_ranks([](int /*rank*/) { return true; });
+  }
   std::int64_t get_round() const { return static_cast<std::int64_t>(position_ & kRoundMask); }
 
   // Ends a round that is not the last. Its records may then be overwritten.
@@ -83,7 +88,7 @@ class StreamCall final : public Condition {
     return has_all;
   }
   bool has_started_reading() const { return read_position_ != 0; }
-  bool has_record(int rank) { return has_records(std::views::single(rank)); }
+  bool has_record(int rank) { return has_records(std::array{rank}); }
   const std::byte* get_payload(int rank) const { return stream_.get_payload(position_, rank); }
   const std::byte* get_inline_payload(int rank) const { return stream_.get_record(position_, rank).data; }
   std::int64_t get_total_byte_count(int rank) const { return stream_.get_record(position_, rank).total_byte_count; }

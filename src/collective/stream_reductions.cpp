@@ -8,18 +8,15 @@ constexpr auto kLineSize = static_cast<std::int64_t>(kCacheLineSize);
 constexpr std::int64_t kMinGapSize = 4 * kKiB;
 // The partial results of one tile stay in the first-level cache.
 constexpr std::int64_t kTileSize = 4 * kKiB;
-// Shorter slices would save less than their records cost.
-constexpr std::int64_t kMinSliceSize = 512;
+// Shorter ranges are prefetched for all members at once, and longer ones for one member at a time.
+constexpr std::int64_t kMinStreamedSize = 512;
+// Members that share cores gain less from dividing the work.
+constexpr std::int64_t kMinOversubscribedSliceSize = 512;
 constexpr std::int64_t kMinRepeatedSliceSize = 1 * kKiB;
 // A second round costs about as much as reading this many bytes.
 constexpr std::int64_t kRoundCostBytes = 4 * kKiB;
 // Above it, the cache-line transfers of all members reading all records outweigh a second round.
 constexpr std::int64_t kMaxReplicatingMemberCount = 8;
-
-std::int64_t round_to_elements(const Reducer& reducer, std::int64_t byte_count) {
-  if (reducer.get_byte_count() <= byte_count) return byte_count;
-  return reducer.count_round_elements(byte_count) * reducer.get_element_size();
-}
 
 // Reduces ranges of the segments that the members have published in the current round.
 class SegmentReducer {
@@ -29,7 +26,7 @@ class SegmentReducer {
       : call_(call),
         reducer_(reducer),
         input_(input),
-        tile_size_(round_to_elements(reducer, kTileSize)),
+        tile_size_(reducer.round_to_elements(kTileSize)),
         tile_stride_(round_up(std::min(tile_size_, reducer.get_byte_count()), kLineSize)),
         reserved_size_(round_up(reserved_byte_count, kLineSize)),
         scratch_(call.get_stream().get_scratch(
@@ -41,8 +38,7 @@ class SegmentReducer {
   void reduce(ByteRange segment, ByteRange range, const TypedBuffer& output, std::int64_t output_offset) {
     segment_offset_ = segment.offset;
     std::byte* result = scratch_ + reserved_size_;
-    // The cache misses of short ranges overlap only if they are requested together.
-    if (range.size < kMinSliceSize) {
+    if (range.size < kMinStreamedSize) {
       tile_ = range;
       for (const int rank : call_.get_stream().get_found_members()) prefetch_tile(rank);
     }
@@ -63,7 +59,7 @@ class SegmentReducer {
 
   // Returns the tile of `rank`, for which it may use `space`. The ranks are used in descending order.
   const std::byte* get_operand(int rank, std::byte* space) const {
-    if (rank > 0 && rank - 1 != call_.get_rank() && tile_.size >= kMinSliceSize) prefetch_tile(rank - 1);
+    if (rank > 0 && rank - 1 != call_.get_rank() && tile_.size >= kMinStreamedSize) prefetch_tile(rank - 1);
     if (rank != call_.get_rank()) return locate_tile(rank);
     if (const std::byte* data = input_.get_contiguous_data()) return data + tile_.offset;
     input_.pack(tile_.offset, MutableByteView(space, tile_.size));
@@ -120,8 +116,8 @@ bool should_reduce_parts_directly(const StreamCall& call, std::int64_t byte_coun
                                                 const TypedBuffer& output, const ResultShare& share) {
   const NodeStream& stream = call.get_stream();
   const std::int64_t byte_count = reducer.get_byte_count();
-  const std::int64_t segment_size = round_to_elements(
-      reducer, call.get_size() == 2 ? select_pipeline_segment_size(stream, byte_count) : stream.get_max_payload_size());
+  const std::int64_t segment_size = reducer.round_to_elements(
+      call.get_size() == 2 ? select_pipeline_segment_size(stream, byte_count) : stream.get_max_payload_size());
   for (;; call.start_next_round()) {
     const ByteRange segment = locate_segment(byte_count, segment_size, call.get_round());
     const ByteRange range = intersect_ranges(segment, share.part);
@@ -137,38 +133,45 @@ bool should_reduce_parts_directly(const StreamCall& call, std::int64_t byte_coun
 // The slices of a segment. Their owners are evenly spaced, because consecutive ranks may share a core.
 class Slices {
  public:
-  Slices(const Reducer& reducer, ByteRange segment, int member_count) : segment_(segment) {
-    const std::int64_t unit = reducer.count_round_elements(kMinSliceSize) * reducer.get_element_size();
+  Slices(const Reducer& reducer, ByteRange segment, const NodeStream& stream) : segment_(segment) {
+    const int member_count = stream.get_member_count();
+    const std::int64_t min_size = stream.is_oversubscribed() ? kMinOversubscribedSliceSize : kLineSize;
+    const std::int64_t unit = reducer.count_round_elements(min_size) * reducer.get_element_size();
     size_ = round_up((segment.size - 1) / member_count + 1, unit);
-    rank_stride_ = member_count / static_cast<int>((segment.size - 1) / size_ + 1);
+    rank_stride_ = static_cast<int>(std::bit_floor<unsigned>(member_count / ((segment.size - 1) / size_ + 1)));
   }
 
-  int get_owner(int index) const { return index * rank_stride_; }
-  ByteRange locate(int index) const {
-    const ByteRange slice = locate_segment(segment_.size, size_, index);
+  // Empty if `rank` has none.
+  ByteRange locate_own(int rank) const {
+    if (!may_own(rank)) return {};
+    const ByteRange slice = locate_segment(segment_.size, size_, rank / rank_stride_);
     return {segment_.offset + slice.offset, slice.size};
   }
-  // Empty if `rank` has none.
-  ByteRange locate_own(int rank) const { return rank % rank_stride_ == 0 ? locate(rank / rank_stride_) : ByteRange(); }
-  // The slices that overlap `range`, which lies in the segment and is not empty.
-  auto list_indices(ByteRange range) const {
-    const std::int64_t offset = range.offset - segment_.offset;
-    return std::views::iota(static_cast<int>(offset / size_), static_cast<int>((offset + range.size - 1) / size_ + 1));
+
+  // The owners of the slices that overlap `range`, which lies in the segment and is not empty.
+  auto list_owners(ByteRange range) const {
+    const auto find_owner = [&](std::int64_t offset) {
+      return static_cast<int>((offset - segment_.offset) / size_) * rank_stride_;
+    };
+    return RankSelection({find_owner(range.offset), find_owner(range.offset + range.size - 1) + 1},
+                         [this](int rank) { return may_own(rank); });
   }
 
  private:
+  bool may_own(int rank) const { return (rank & (rank_stride_ - 1)) == 0; }
+
   ByteRange segment_;
   std::int64_t size_;
-  int rank_stride_;
+  int rank_stride_;  // a power of two
 };
 
 [[gnu::noinline]] bool advance_sliced_reduction(StreamCall& call, Reducer& reducer, const TypedBuffer& input,
                                                 const TypedBuffer& output, const ResultShare& share) {
   const std::int64_t byte_count = reducer.get_byte_count();
-  const std::int64_t segment_size = round_to_elements(reducer, call.get_stream().get_max_payload_size());
+  const std::int64_t segment_size = reducer.round_to_elements(call.get_stream().get_max_payload_size());
   for (;; call.start_next_round()) {
     const ByteRange segment = locate_segment(byte_count, segment_size, call.get_round() / 2);
-    const Slices slices(reducer, segment, call.get_size());
+    const Slices slices(reducer, segment, call.get_stream());
     const ByteRange own_slice = slices.locate_own(call.get_rank());
     if (call.get_round() % 2 == 0) {
       if (!try_publish_segment(call, input, segment, own_slice)) return false;
@@ -184,15 +187,15 @@ class Slices {
     if (own_slice.size > 0 && !call.try_publish(wrap_bytes(own_result, own_slice.size), {0, own_slice.size}))
       return false;
     if (const ByteRange range = intersect_ranges(segment, share.part); range.size > 0) {
-      const auto get_owner = [&](int index) { return slices.get_owner(index); };
-      if (!call.has_records(slices.list_indices(range) | std::views::transform(get_owner))) return false;
-      for (const int rank : call.get_stream().get_found_members()) __builtin_prefetch(call.get_payload(rank));
-      for (const int index : slices.list_indices(range)) {
-        const ByteRange slice = slices.locate(index);
+      const auto read_result = [&](int rank) {
+        const ByteRange slice = slices.locate_own(rank);
         const ByteRange piece = intersect_ranges(slice, range);
-        const std::byte* result = get_owner(index) == call.get_rank() ? own_result : call.get_payload(get_owner(index));
-        output.unpack(piece.offset - share.part.offset, ByteView(result + (piece.offset - slice.offset), piece.size));
-      }
+        const std::byte* result = rank == call.get_rank() ? own_result : call.get_payload(rank);
+        if (piece.size > 0)
+          output.unpack(piece.offset - share.part.offset, ByteView(result + (piece.offset - slice.offset), piece.size));
+      };
+      if (!call.try_read_records(slices.list_owners(range), read_result)) return false;
+      read_result(call.get_rank());
     }
     if (segment.offset + segment.size == byte_count) return true;
   }
@@ -240,18 +243,12 @@ bool advance_inline_reduction(StreamCall& call, ReductionKernel kernel, const Ty
 
 }  // namespace
 
-Method select_scan_method(const Reduction& reduction, const Communicator& communicator) {
-  const bool does_element_fit =
-      reduction.type->get_size() <= NodeStream::compute_max_payload_size(communicator.get_size());
-  return does_element_fit ? Method::kStream : Method::kMessages;
-}
-
 // Among many members a segment has only short slices, and the levels of the message algorithm keep them longer.
 Method select_reduction_method(const Reduction& reduction, const Communicator& communicator) {
   const std::int64_t segment_size = NodeStream::compute_max_payload_size(communicator.get_size());
   if (reduction.get_byte_count() <= segment_size) return Method::kStream;
-  return segment_size < communicator.get_size() * kMinRepeatedSliceSize ? Method::kMessages
-                                                                        : select_scan_method(reduction, communicator);
+  const bool are_slices_long = segment_size >= communicator.get_size() * kMinRepeatedSliceSize;
+  return are_slices_long && reduction.type->get_size() <= segment_size ? Method::kStream : Method::kMessages;
 }
 
 bool advance_reduction(StreamCall& call, const Reduction& reduction, const void* input, const TypedBuffer& output,
@@ -264,47 +261,6 @@ bool advance_reduction(StreamCall& call, const Reduction& reduction, const void*
   if (should_reduce_parts_directly(call, byte_count, share))
     return advance_direct_reduction(call, reducer, input_vector, output, share);
   return advance_sliced_reduction(call, reducer, input_vector, output, share);
-}
-
-bool advance_scan(StreamCall& call, const Reduction& reduction, const void* input, void* output, bool is_inclusive) {
-  Reducer reducer(reduction);
-  const TypedBuffer input_vector = reduction.describe_vector(input);
-  const std::int64_t byte_count = reducer.get_byte_count();
-  const std::int64_t segment_size =
-      round_to_elements(reducer, select_pipeline_segment_size(call.get_stream(), byte_count));
-  // The last ranks of the subtrees before this rank, nearest first. The first few complete its own subtree.
-  std::array<int, std::bit_width(unsigned{NodeStream::kMaxMemberCount})> storage;
-  std::size_t source_count = 0;
-  for (int end = call.get_rank(); end > 0; end &= end - 1) storage[source_count++] = end - 1;
-  const std::span<const int> sources(storage.data(), source_count);
-  const std::span<const int> children = sources.first(std::countr_one(static_cast<unsigned>(call.get_rank())));
-  for (;; call.start_next_round()) {
-    const ByteRange segment = locate_segment(byte_count, segment_size, call.get_round());
-    const auto write_subtree = [&](std::byte* value) {
-      input_vector.pack(segment.offset, MutableByteView(value, segment.size));
-      for (const int rank : children) reducer.combine(call.get_payload(rank), value, segment.size);
-    };
-    const bool has_readers = call.get_rank() + 1 < call.get_size();
-    if (has_readers && !(call.has_records(children) && call.try_publish(segment.size, 0, write_subtree))) return false;
-    if (!call.has_records(sources)) return false;
-    const std::int64_t stride = round_up(segment.size, kLineSize);
-    std::byte* next_prefix = call.get_stream().get_scratch(2 * stride);
-    std::byte* spare = next_prefix + stride;
-    const std::byte* prefix = sources.empty() ? nullptr : call.get_payload(sources.back());
-    for (std::size_t index = sources.size(); index-- > 1;) {
-      copy_bytes(call.get_payload(sources[index - 1]), next_prefix, segment.size);
-      reducer.combine(prefix, next_prefix, segment.size);
-      prefix = next_prefix;
-      std::swap(next_prefix, spare);
-    }
-    if (is_inclusive) {
-      input_vector.pack(segment.offset, MutableByteView(next_prefix, segment.size));
-      if (prefix != nullptr) reducer.combine(prefix, next_prefix, segment.size);
-      prefix = next_prefix;
-    }
-    if (prefix != nullptr) reduction.describe_vector(output).unpack(segment.offset, ByteView(prefix, segment.size));
-    if (segment.offset + segment.size == byte_count) return true;
-  }
 }
 
 }  // namespace libra

@@ -25,9 +25,6 @@ std::int64_t get_max_short_block_size(const StreamCall& call) { return compute_m
 
 bool try_publish_short_blocks(StreamCall& call, const BlockBuffer& blocks) {
   if (call.has_published()) return true;
-  const auto other_ranks = [&] {
-    return call.list_ranks() | std::views::filter([&](int rank) { return rank != call.get_rank(); });
-  };
   if (blocks.is_uniform()) {
     const std::int64_t block_size = blocks.get_byte_count(0);
     const TypedBuffer array = blocks.get_array(call.get_size());
@@ -35,16 +32,17 @@ bool try_publish_short_blocks(StreamCall& call, const BlockBuffer& blocks) {
       call.get_stream().write(array, 0, MutableByteView(payload, array.get_byte_count()));
     });
   }
+  const auto other_ranks = call.select_ranks([&](int rank) { return rank != call.get_rank(); });
   const std::int64_t max_size = get_max_short_block_size(call);
   const auto count_published_bytes = [&](int rank) {
     return blocks.get_byte_count(rank) <= max_size ? blocks.get_byte_count(rank) : 0;
   };
   const auto table_size = static_cast<std::int64_t>(call.get_size() * sizeof(BlockEntry));
   std::int64_t payload_size = table_size;
-  for (const int rank : other_ranks()) payload_size += count_published_bytes(rank);
+  for (const int rank : other_ranks) payload_size += count_published_bytes(rank);
   return call.try_publish(payload_size, 0, [&](std::byte* payload) {
     std::int64_t offset = table_size;
-    for (const int rank : other_ranks()) {
+    for (const int rank : other_ranks) {
       reinterpret_cast<BlockEntry*>(payload)[rank] = {blocks.get_byte_count(rank), offset};
       blocks.get_block(rank).pack(0, MutableByteView(payload + offset, count_published_bytes(rank)));
       offset += count_published_bytes(rank);
@@ -61,9 +59,10 @@ BlockEntry find_own_entry(const StreamCall& call, int source_rank, bool is_unifo
 void read_short_block(const StreamCall& call, int source_rank, bool is_uniform, const TypedBuffer& output,
                       std::int64_t max_size) {
   const BlockEntry entry = find_own_entry(call, source_rank, is_uniform);
+  // A source would wait for ever if its message were not received.
+  if (entry.byte_count > max_size && output.get_byte_count() > max_size) return;
   call.check_byte_count(source_rank, entry.byte_count, output.get_byte_count());
-  if (entry.byte_count <= max_size)
-    output.unpack(0, ByteView(call.get_payload(source_rank) + entry.offset, entry.byte_count));
+  output.unpack(0, ByteView(call.get_payload(source_rank) + entry.offset, entry.byte_count));
 }
 
 }  // namespace
@@ -105,8 +104,7 @@ bool advance_gather(StreamCall& call, const TypedBuffer* input, const BlockBuffe
     };
     if (is_receiver && input != nullptr && !call.has_started_reading())
       copy_own_block(call, *input, output.get_block(call.get_rank()));
-    if (is_receiver && !call.try_read_records(call.list_ranks() | std::views::filter(is_source), read_segment))
-      return false;
+    if (is_receiver && !call.try_read_records(call.select_ranks(is_source), read_segment)) return false;
     if (offset + segment_size >= max_byte_count) return true;
   }
 }
@@ -118,9 +116,10 @@ std::int64_t compute_max_short_block_size(int member_count) {
 
 bool has_long_block(const BlockBuffer& blocks, const Communicator& communicator) {
   const std::int64_t max_size = compute_max_short_block_size(communicator.get_size());
-  return std::ranges::any_of(std::views::iota(0, communicator.get_size()), [&](int rank) {
+  const auto is_long = [&](int rank) {
     return rank != communicator.get_rank() && blocks.get_byte_count(rank) > max_size;
-  });
+  };
+  return !RankSelection({0, communicator.get_size()}, is_long).is_empty();
 }
 
 bool advance_short_scatter(StreamCall& call, const BlockBuffer& input, const TypedBuffer* output, int root) {
@@ -137,14 +136,14 @@ bool advance_short_scatter(StreamCall& call, const BlockBuffer& input, const Typ
 bool advance_short_alltoall(StreamCall& call, const BlockBuffer& input, const BlockBuffer& output) {
   const std::int64_t max_size = get_max_short_block_size(call);
   const auto list_short_blocks = [&](const BlockBuffer& blocks) {
-    return call.list_ranks() | std::views::filter([&](int rank) {
-             const std::int64_t byte_count = blocks.get_byte_count(rank);
-             return rank != call.get_rank() && byte_count > 0 && byte_count <= max_size;
-           });
+    return call.select_ranks([&](int rank) {
+      const std::int64_t byte_count = blocks.get_byte_count(rank);
+      return rank != call.get_rank() && byte_count > 0 && byte_count <= max_size;
+    });
   };
   // A longer input of the plain form is a mismatch, which the check of the own block reports.
-  if (!list_short_blocks(input).empty() && !try_publish_short_blocks(call, input)) return false;
-  auto sources = list_short_blocks(output);
+  if (!list_short_blocks(input).is_empty() && !try_publish_short_blocks(call, input)) return false;
+  const auto sources = list_short_blocks(output);
   if (!call.has_started_reading()) {
     if (&input != &output) copy_own_block(call, input.get_block(call.get_rank()), output.get_block(call.get_rank()));
     if (!output.is_uniform()) {

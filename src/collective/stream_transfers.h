@@ -18,7 +18,7 @@ std::int64_t compute_max_short_block_size(int member_count);
 // Whether the block for another member is longer.
 bool has_long_block(const BlockBuffer& blocks, const Communicator& communicator);
 
-// Scatter in one round. Longer blocks are only checked for their size. `output` is null for MPI_IN_PLACE.
+// Scatter in one round, of the short blocks. `output` is null for MPI_IN_PLACE.
 bool advance_short_scatter(StreamCall& call, const BlockBuffer& input, const TypedBuffer* output, int root);
 
 // Alltoall in one round, of the blocks that are short and not empty. `input` may be `output`.

@@ -91,13 +91,17 @@ def test_a_collective_that_waits_for_a_running_rank_hides_no_deadlock(runner):
     check_deadlock(start_scenario(runner, "unrelated_collective", 3, 2).wait(), [0, 1], PAIR_CYCLE)
 
 
+def test_broadcasts_that_fill_the_shared_stage_are_a_deadlock(runner):
+    check_deadlock(start_scenario(runner, "unread_broadcasts", 2, 1).wait(), [0, 1], PAIR_CYCLE)
+
+
 def test_program_without_mpiexec_detects_its_own_deadlock(runner):
     result = runner.run_command(get_program_path("deadlock_scenarios"), "ring")
     check_deadlock(result, [0], "deadlock: rank 0 -> rank 0")
 
 
 @pytest.mark.parametrize("node_count", [1, 3])
-@pytest.mark.parametrize("scenario", ["late_waitany", "background_collective", "full_send_buffer"])
+@pytest.mark.parametrize("scenario", ["late_waitany", "background_collective", "queued_collective", "full_send_buffer"])
 def test_program_that_can_progress_gets_no_report(runner, scenario, node_count):
     result = start_scenario(runner, scenario, 3, node_count).wait()
     assert (result.exit_status, result.stdout, result.stderr) == (0, "", "")

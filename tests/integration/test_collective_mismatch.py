@@ -62,15 +62,26 @@ def test_broadcast_of_another_size_fails_on_every_receiver(runner, node_count, c
     assert all(outcome["call_mismatch"] for outcome in outcomes[:-1]), outcomes
 
 
+@pytest.mark.parametrize("barrier_count", [0, WARM_UP_COUNT])
 @pytest.mark.parametrize("count", [2, LONG_COUNT])
-@pytest.mark.parametrize(("difference", "receiver"), [("gatherv", 0), ("scatterv", RANK_COUNT - 1)])
-def test_block_of_another_size_fails_on_its_receiver(runner, node_count, difference, receiver, count):
-    assert run_mismatch(runner, node_count, difference, count)[receiver]["call_mismatch"]
+@pytest.mark.parametrize(("difference", "receiver"), [("gatherv", 0), ("scatterv", RANK_COUNT - 1), ("alltoallv", 0)])
+def test_block_of_another_size_fails_on_its_receiver(runner, node_count, difference, receiver, count, barrier_count):
+    assert run_mismatch(runner, node_count, difference, count, barrier_count)[receiver]["call_mismatch"]
 
 
-@pytest.mark.parametrize("difference", ["root", "extra_call", "unexpected_block"])
-def test_mismatch_that_no_receive_meets_fails_finalize(runner, node_count, difference):
-    assert not any(outcome["call_mismatch"] for outcome in run_mismatch(runner, node_count, difference, 1))
+@pytest.mark.parametrize("barrier_count", [0, WARM_UP_COUNT])
+@pytest.mark.parametrize("difference", ["root", "extra_call", "unexpected_block", "unexpected_neighbor_block"])
+def test_mismatch_that_no_receive_meets_fails_finalize(runner, node_count, difference, barrier_count):
+    outcomes = run_mismatch(runner, node_count, difference, 1, barrier_count)
+    assert not any(outcome["call_mismatch"] for outcome in outcomes)
+
+
+@pytest.mark.parametrize("count", [2, LONG_COUNT])
+def test_calls_match_again_after_a_mismatch_in_the_shared_stage(runner, node_count, count):
+    if node_count > 1:
+        pytest.skip("a broadcast across nodes uses messages")
+    outcomes = run_mismatch(runner, node_count, "recovery", count, WARM_UP_COUNT)
+    assert all(outcome["call_mismatch"] for outcome in outcomes[:-1]), outcomes
 
 
 @pytest.mark.parametrize("difference", ["missing_call", "kind"])
@@ -79,3 +90,9 @@ def test_rank_that_never_reaches_the_shared_stage_is_a_deadlock(runner, node_cou
     assert all("deadlock: rank" in outcome["text"] or outcome["call_mismatch"] for outcome in outcomes), outcomes
     assert f"rank {RANK_COUNT - 1}" in outcomes[-1]["text"]
     assert not any(outcome["foreign_count"] for outcome in outcomes)
+
+
+@pytest.mark.parametrize("barrier_count", [0, WARM_UP_COUNT])
+def test_call_without_data_leaves_the_others_in_a_deadlock(runner, node_count, barrier_count):
+    outcomes = run_program(runner, node_count, "empty", 1, barrier_count)
+    assert all("deadlock: rank" in outcome["text"] for outcome in outcomes[:-1]), outcomes

@@ -24,12 +24,34 @@ static int run_vector_call(const char* difference) {
   } else if (strcmp(difference, "scatterv") == 0) {
     code =
         MPI_Scatterv(input, counts, zeros, MPI_INT, output, is_deviant() ? count - 1 : 0, MPI_INT, 0, MPI_COMM_WORLD);
+  } else if (strcmp(difference, "alltoallv") == 0) {
+    int* send_counts = calloc(size, sizeof(int));
+    send_counts[0] = is_deviant() ? count + 1 : 0;
+    code = MPI_Alltoallv(input, send_counts, zeros, MPI_INT, output, rank == 0 ? counts : zeros, zeros, MPI_INT,
+                         MPI_COMM_WORLD);
+    free(send_counts);
+  } else if (strcmp(difference, "unexpected_neighbor_block") == 0) {
+    const int root = 0, deviant_rank = size - 1;
+    MPI_Comm graph = MPI_COMM_NULL;
+    MPI_Dist_graph_create_adjacent(MPI_COMM_WORLD, rank == root, &deviant_rank, MPI_UNWEIGHTED, is_deviant(), &root,
+                                   MPI_UNWEIGHTED, MPI_INFO_NULL, 0, &graph);
+    code = MPI_Neighbor_allgather(input, count, MPI_INT, output, 0, MPI_INT, graph);
   } else if (strcmp(difference, "unexpected_block") == 0) {
     counts[size - 1] = rank == 0;
     code = MPI_Alltoallv(input, counts, zeros, MPI_INT, output, zeros, zeros, MPI_INT, MPI_COMM_WORLD);
   }
   free(counts);
   free(zeros);
+  return code;
+}
+
+/* Returns the error of a broadcast whose root has twice the others' count, unless the matching call after it fails. */
+static int run_call_after_mismatch(void) {
+  const int code =
+      MPI_Bcast(is_deviant() ? input : output, is_deviant() ? count : count / 2, MPI_INT, size - 1, MPI_COMM_WORLD);
+  int rank_count = 1;
+  if (MPI_Allreduce(MPI_IN_PLACE, &rank_count, 1, MPI_INT, MPI_SUM, MPI_COMM_WORLD) || rank_count != size)
+    return MPI_ERR_OTHER;
   return code;
 }
 
@@ -55,6 +77,9 @@ static int run_call(const char* difference) {
     MPI_Iallreduce(input, output, count, MPI_INT, MPI_MAX, world, &request);
     return MPI_Wait(&request, MPI_STATUS_IGNORE);
   }
+  if (strcmp(difference, "empty") == 0)
+    return MPI_Allreduce(input, output, is_deviant() ? 0 : count, MPI_INT, MPI_MAX, world);
+  if (strcmp(difference, "recovery") == 0) return run_call_after_mismatch();
   MPI_Comm duplicate = MPI_COMM_NULL;
   if (strcmp(difference, "construction") == 0)
     return is_deviant() ? MPI_Comm_dup(world, &duplicate) : MPI_Bcast(input, count, MPI_INT, 0, world);

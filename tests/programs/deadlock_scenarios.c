@@ -96,6 +96,29 @@ static int run_background_collective(void) {
   return MPI_Wait(&request, MPI_STATUS_IGNORE) || (rank == 1 && send_to(0));
 }
 
+static void enable_shared_stage(void) {
+  for (int call = 0; call < 10; ++call) MPI_Barrier(MPI_COMM_WORLD);
+}
+
+// Rank 0 fills its part of the shared memory with broadcasts that rank 1 never makes.
+static int run_unread_broadcasts(void) {
+  enable_shared_stage();
+  int code = rank == 0 ? MPI_SUCCESS : receive_from(0);
+  while (code == MPI_SUCCESS) code = MPI_Bcast(&value, 1, MPI_INT, 0, MPI_COMM_WORLD);
+  return code;
+}
+
+// Rank 1 waits for rank 0 in a broadcast that rank 0 has queued behind a reduction, which waits for rank 2.
+static int run_queued_collective(void) {
+  enable_shared_stage();
+  int sum = 0;
+  MPI_Request requests[2];
+  if (rank == 2) sleep(5);
+  MPI_Ireduce(&rank, &sum, 1, MPI_INT, MPI_SUM, 0, MPI_COMM_WORLD, &requests[0]);
+  MPI_Ibcast(&value, 1, MPI_INT, 0, MPI_COMM_WORLD, &requests[1]);
+  return (rank == 0 && receive_from(1)) || MPI_Waitall(2, requests, MPI_STATUSES_IGNORE) || (rank == 1 && send_to(0));
+}
+
 // The send of rank 0 to rank 1 completes from the send buffer once rank 2 has emptied it.
 static int run_full_send_buffer(void) {
   const int byte_count = 40 * kMiB;
@@ -166,6 +189,8 @@ static int run_scenario(const char* name) {
                    SCENARIO(late_wildcard),
                    SCENARIO(background_collective),
                    SCENARIO(unrelated_collective),
+                   SCENARIO(unread_broadcasts),
+                   SCENARIO(queued_collective),
                    SCENARIO(full_send_buffer),
                    SCENARIO(test_loop),
                    SCENARIO(threads),

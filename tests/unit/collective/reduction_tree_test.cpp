@@ -116,5 +116,18 @@ TEST(SlicePlanTest, GivesEachRankOneSliceInRegularJobs) {
   }
 }
 
+TEST(HalvingOrderTest, EvaluatesTheTree) {
+  for (int rank_count = 1; rank_count <= 70; ++rank_count) {
+    Expressions values;
+    for (const int rank : list_leaves_for_halving(rank_count)) values.push_back(std::to_string(rank));
+    for (std::size_t half = values.size() / 2; half > 0; half = values.size() / 2) {
+      for (std::size_t index = 0; index < half; ++index)
+        values[half + index] = "(" + values[index] + " " + values[half + index] + ")";
+      values.erase(values.begin(), values.begin() + half);
+    }
+    EXPECT_EQ(values, Expressions{create_expected_expression(0, rank_count)});
+  }
+}
+
 }  // namespace
 }  // namespace libra
