@@ -9,6 +9,9 @@ namespace {
 
 enum class LinkStep : std::uint32_t { kOffer, kRefusal, kProbe, kSwitch, kClose };
 
+// A peer is frequent after this many packets, of which a large one counts several times.
+constexpr int kPacketCountBeforeLink = 12;
+constexpr int kLargePacketWeight = 6;
 // The fragments of a large message leave in writes of about this size.
 constexpr std::size_t kWriteSize = 256 * kKiB;
 
@@ -48,8 +51,9 @@ class DirectRouter::Implementation {
   bool try_send(const PacketHeader& header, std::size_t payload_size,
                 const std::function<void(MutableByteView)>& fill) {
     std::uint8_t& packet_count = packet_counts_[header.destination];
-    if (packet_count < kPacketCountBeforeLink && ++packet_count == kPacketCountBeforeLink) {
-      try_offer(header.destination);
+    if (packet_count < kPacketCountBeforeLink) {
+      packet_count += payload_size > kMaxRingPayloadSize ? kLargePacketWeight : 1;
+      if (packet_count >= kPacketCountBeforeLink) try_offer(header.destination);
     }
     if (RankLinkSet* links = links_.load(); links != nullptr && header.kind != PacketKind::kClearance) {
       const auto lock = links->acquire_lock();

@@ -26,7 +26,6 @@ class DirectRouter {
   using PacketHandler = std::function<void(Packet& packet)>;
 
   static constexpr std::size_t kMaxLinkCount = 32;
-  static constexpr std::uint8_t kPacketCountBeforeLink = 16;
 
   // Returns null if the rank is to use its agent only. `handler` gets the packets from links, within poll and
   // handle_packet. The router must live until the process exits.

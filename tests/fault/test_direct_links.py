@@ -1,0 +1,72 @@
+"""The promises P1 and P3 to P5 on direct links between ranks, with faults in the ranks' own sockets."""
+
+import re
+
+import pytest
+
+from support.paths import get_program_path
+
+MAX_LINK_COUNT = 32
+WRITE_FAULTS = ["short_write", "reset", "corruption"]
+
+
+def run_scenario(runner, *arguments, layout=(2, 2), network="direct", wrapper=()):
+    placement = ("-n", layout[0], "--virtual-nodes", layout[1])
+    return runner.run_mpiexec(*placement, "--network", network, *wrapper, get_program_path("direct_links"), *arguments)
+
+
+def read_figures(result):
+    assert (result.exit_status, result.stderr) == (0, "")
+    return {key: int(value) for key, value in re.findall(r"(\w+)=(\d+)", result.stdout)}
+
+
+@pytest.mark.parametrize("layout", [(2, 2), (5, 3)])
+@pytest.mark.parametrize("fault", ["none", *WRITE_FAULTS])
+def test_messages_arrive_in_order(runner, fault, layout):
+    figures = read_figures(run_scenario(runner, "stream", fault, layout=layout))
+    assert figures["write_count"] > 100
+    assert figures["fault_count"] > 0 or fault == "none" or layout != (2, 2)
+
+
+def test_ranks_use_no_sockets_with_the_agent_network(runner):
+    assert read_figures(run_scenario(runner, "stream", network="agent"))["write_count"] == 0
+
+
+def test_ranks_without_free_descriptors_stay_with_their_agents(runner):
+    read_figures(run_scenario(runner, "stream", wrapper=("sh", "-c", 'ulimit -n 8; exec "$@"', "sh")))
+
+
+@pytest.mark.parametrize("fault", [*WRITE_FAULTS, "loss"])
+def test_messages_arrive_while_the_sender_computes(runner, tmp_path, fault):
+    assert read_figures(run_scenario(runner, "computing_sender", fault, tmp_path / "received"))["fault_count"] == 1
+
+
+@pytest.mark.parametrize("fault", WRITE_FAULTS)
+def test_messages_stay_in_order_while_the_receiver_computes(runner, fault):
+    assert read_figures(run_scenario(runner, "computing_receiver", fault))["fault_count"] == 1
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_last_packets_survive_the_exit_of_their_sender(runner, seed):
+    read_figures(run_scenario(runner, "finalize", "reset", seed))
+
+
+def test_link_count_is_bounded(runner):
+    figures = read_figures(run_scenario(runner, "all_pairs", layout=(48, 6)))
+    assert 0 < figures["socket_count"] <= MAX_LINK_COUNT
+
+
+def test_deadlock_is_reported(runner):
+    result = run_scenario(runner, "deadlock")
+    assert result.exit_status != 0
+    assert "deadlock: rank 0 -> rank 1 -> rank 0" in result.stderr
+
+
+def test_message_on_a_broken_link_is_no_deadlock(runner):
+    assert read_figures(run_scenario(runner, "delayed_message", "reset"))["fault_count"] > 1
+
+
+def test_crashed_peer_is_named(runner):
+    result = run_scenario(runner, "crash")
+    assert result.exit_status != 0
+    assert "rank 1 failed: killed by signal 9" in result.stderr

@@ -1,0 +1,215 @@
+// Usage: direct_links SCENARIO [FAULT [ARGUMENT]]. Every received word is checked. Rank 0 prints "key=value" results.
+//
+// The program replaces sendmsg, and so injects FAULT into the writes of the ranks' own TCP sockets.
+#include <mpi.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <csignal>
+#include <cstdio>
+#include <filesystem>
+#include <fstream>
+#include <map>
+#include <numeric>
+#include <random>
+#include <string>
+#include <vector>
+
+namespace {
+
+using Words = std::vector<long>;
+
+int rank = 0;
+int rank_count = 0;
+std::string fault;
+std::string argument;
+std::atomic<int> fault_interval;     // in writes, on average; 0 for none
+std::atomic<bool> is_fault_pending;  // for the next write
+std::atomic<int> fault_count;
+std::atomic<int> write_count;
+
+bool is_tcp_socket(int descriptor) {
+  int domain = 0;
+  socklen_t size = sizeof domain;
+  return ::getsockopt(descriptor, SOL_SOCKET, SO_DOMAIN, &domain, &size) == 0 && domain != AF_UNIX;
+}
+
+// The library holds one lock during all of its writes.
+int draw_write_number(int limit) {
+  static std::minstd_rand random(rank + 1);
+  return static_cast<int>(random() % limit);
+}
+
+// Sends the first half of `part`, or pretends to send it.
+ssize_t write_with_fault(int descriptor, const iovec& part, int flags) {
+  ++fault_count;
+  std::string bytes(static_cast<const char*>(part.iov_base), (part.iov_len + 1) / 2);
+  if (fault == "reset") ::shutdown(descriptor, SHUT_RDWR);
+  if (fault == "reset" || fault == "loss") return static_cast<ssize_t>(part.iov_len);
+  if (fault == "corruption") bytes[draw_write_number(static_cast<int>(bytes.size()))] ^= 4;
+  return ::send(descriptor, bytes.data(), bytes.size(), flags);
+}
+
+Words create_words(int word_count, int source, int sequence) {
+  Words words(word_count);
+  std::iota(words.begin(), words.end(), long{source} << 50 | long{sequence} << 28);
+  return words;
+}
+
+void send_words(int word_count, int destination, int sequence) {
+  MPI_Send(create_words(word_count, rank, sequence).data(), word_count, MPI_LONG, destination, 0, MPI_COMM_WORLD);
+}
+
+void receive_words(int word_count, int source, int sequence) {
+  Words words(word_count);
+  MPI_Recv(words.data(), word_count, MPI_LONG, source, MPI_ANY_TAG, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+  if (words == create_words(word_count, source, sequence)) return;
+  std::fprintf(stderr, "rank %d: wrong message %d from rank %d\n", rank, sequence, source);
+  MPI_Abort(MPI_COMM_WORLD, 3);
+}
+
+void print_maximum(const char* key, int value) {
+  MPI_Allreduce(MPI_IN_PLACE, &value, 1, MPI_INT, MPI_MAX, MPI_COMM_WORLD);
+  if (rank == 0) std::printf("%s=%d\n", key, value);
+}
+
+constexpr int kEagerWordCount = 40'000;
+
+void exchange_on_ring(int word_count, int sequence) {
+  send_words(word_count, (rank + 1) % rank_count, sequence);
+  receive_words(word_count, (rank + rank_count - 1) % rank_count, sequence);
+}
+
+// Returns once two ranks send to each other over a link and have credit for kEagerWordCount.
+void establish_link() {
+  for (int min_write_count = 0; min_write_count < 20;) {
+    exchange_on_ring(kEagerWordCount, 0);
+    min_write_count = write_count;
+    MPI_Allreduce(MPI_IN_PLACE, &min_write_count, 1, MPI_INT, MPI_MIN, MPI_COMM_WORLD);
+  }
+}
+
+void wait_for_file() {
+  while (!std::filesystem::exists(argument)) ::usleep(1000);
+}
+
+// Bursts of messages of every protocol, from before the links exist. The faults continue during MPI_Finalize.
+void run_stream() {
+  constexpr int kBurstLength = 10;
+  constexpr int kWordCountLimits[] = {2, 2, 2, 300, 300, 9000, 9000, 40'000, 200'000};
+  fault_interval = fault == "none" ? 0 : 40;
+  std::minstd_rand random;
+  for (int first = 0; first < 100 * kBurstLength; first += kBurstLength) {
+    std::vector<int> word_counts(kBurstLength);
+    for (int& word_count : word_counts) {
+      const int limit = kWordCountLimits[random() % std::size(kWordCountLimits)];
+      word_count = static_cast<int>(random() % limit);
+    }
+    for (int index = 0; index < kBurstLength; ++index) {
+      send_words(word_counts[index], (rank + 1) % rank_count, first + index);
+    }
+    for (int index = 0; index < kBurstLength; ++index) {
+      receive_words(word_counts[index], (rank + rank_count - 1) % rank_count, first + index);
+    }
+  }
+  print_maximum("write_count", write_count);
+}
+
+// Every third write fails while the ranks finalize.
+void run_finalize() {
+  establish_link();
+  for (int count = std::stoi(argument); count > 0; --count) draw_write_number(1);
+  fault_interval = 3;
+}
+
+// Rank 0 makes no MPI call from the end of its sends until rank 1 has received them.
+void run_computing_sender() {
+  establish_link();
+  is_fault_pending = rank == 0;
+  int sequence = 0;
+  for (const int word_count : {kEagerWordCount, 1, 1'000'000}) {
+    rank == 0 ? send_words(word_count, 1, ++sequence) : receive_words(word_count, 0, ++sequence);
+  }
+  if (rank == 1) std::ofstream{argument};
+  wait_for_file();
+}
+
+// The links' thread of rank 1 stores the first messages, and the program's thread reads the later ones.
+void run_computing_receiver() {
+  establish_link();
+  is_fault_pending = rank == 0;
+  if (rank == 1) ::usleep(700'000);
+  for (int sequence = 0; sequence < 1000; ++sequence) {
+    rank == 0 ? send_words(10, 1, sequence) : receive_words(10, 0, sequence);
+    if (rank == 0) ::usleep(1000);
+  }
+}
+
+void run_all_pairs() {
+  for (int sequence = 0; sequence < 40; ++sequence) {
+    for (int peer = 0; peer < rank_count; ++peer) send_words(8, peer, sequence);
+    for (int peer = 0; peer < rank_count; ++peer) receive_words(8, peer, sequence);
+    ::usleep(5000);
+  }
+  int socket_count = 0;
+  for (int descriptor = 0; descriptor < 1024; ++descriptor) socket_count += is_tcp_socket(descriptor) ? 1 : 0;
+  print_maximum("socket_count", socket_count);
+}
+
+void run_deadlock() {
+  establish_link();
+  receive_words(1, 1 - rank, 0);
+}
+
+// For longer than a deadlock verdict takes, both ranks wait and the message that releases them is in flight.
+void run_delayed_message() {
+  establish_link();
+  if (rank == 0) {
+    fault_interval = 1;
+    std::signal(SIGALRM, [](int) { fault_interval = 0; });
+    ::alarm(8);
+    send_words(1, 1, 0);
+  }
+  receive_words(1, 1 - rank, 0);
+  if (rank == 1) send_words(1, 0, 0);
+}
+
+void run_crash() {
+  establish_link();
+  if (rank == 1) std::raise(SIGKILL);
+  receive_words(1, 1, 0);
+}
+
+}  // namespace
+
+extern "C" [[gnu::visibility("default")]] ssize_t sendmsg(int descriptor, const msghdr* message, int flags) {
+  if (is_tcp_socket(descriptor)) {
+    ++write_count;
+    const int interval = fault_interval;
+    if (is_fault_pending.exchange(false) || (interval > 0 && draw_write_number(interval) == 0)) {
+      return write_with_fault(descriptor, message->msg_iov[0], flags);
+    }
+  }
+  return ::syscall(SYS_sendmsg, descriptor, message, flags);
+}
+
+int main(int argc, char** argv) {
+  const std::map<std::string, void (*)()> scenarios{{"stream", run_stream},
+                                                    {"finalize", run_finalize},
+                                                    {"computing_sender", run_computing_sender},
+                                                    {"computing_receiver", run_computing_receiver},
+                                                    {"all_pairs", run_all_pairs},
+                                                    {"deadlock", run_deadlock},
+                                                    {"delayed_message", run_delayed_message},
+                                                    {"crash", run_crash}};
+  fault = argc > 2 ? argv[2] : "none";
+  argument = argc > 3 ? argv[3] : "";
+  MPI_Init(&argc, &argv);
+  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  MPI_Comm_size(MPI_COMM_WORLD, &rank_count);
+  scenarios.at(argv[1])();
+  MPI_Finalize();
+  if (rank == 0) std::printf("fault_count=%d\n", fault_count.load());
+}
