@@ -1,9 +1,7 @@
 #include "base/checksum.h"
 
-#define XXH_INLINE_ALL
-#include <xxhash.h>
-
 #include "base/checksum_avx2.h"
+#include "base/checksum_parts.h"
 
 namespace libra {
 
@@ -14,6 +12,14 @@ std::uint64_t compute_checksum(ByteView bytes, std::uint64_t seed) {
   }
 #endif
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
+}
+
+std::uint64_t compute_checksum(ByteView head, ByteView tail, std::uint64_t seed) {
+#ifdef __x86_64__
+  if (__builtin_cpu_supports("avx2"))
+    return compute_checksum_with_avx2(head.data(), head.size(), tail.data(), tail.size(), seed);
+#endif
+  return hash_two_parts(head.data(), head.size(), tail.data(), tail.size(), seed);
 }
 
 }  // namespace libra

@@ -42,9 +42,10 @@ FrameHeader read_frame_header(ByteView frame);
 // Writes the payload size and the padding of a frame of get_frame_size(payload_size) bytes. Returns its payload.
 MutableByteView initialize_frame(MutableByteView frame, std::size_t payload_size);
 
-// Completes the header of the initialized frame at the start of `bytes`. Returns the frame's size.
+// Completes the header of the initialized frame at the start of `bytes`. Returns the frame's size. `tail` stands for
+// the frame's last bytes, which requires a key without a MAC.
 std::size_t seal_frame(MutableByteView bytes, const FrameKey& key, std::uint64_t sequence_number,
-                       std::uint64_t acknowledgement);
+                       std::uint64_t acknowledgement, ByteView tail = {});
 
 bool is_header_valid(const FrameHeader& header, const FrameKey& key);
 bool is_tag_valid(ByteView frame, const FrameKey& key);

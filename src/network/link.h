@@ -28,8 +28,8 @@ class Link {
   MutableByteView append_message(std::size_t byte_count);
   void flush() { advance(Clock::now()); }
   void adopt_connection(Connection connection);
-  // Only for the message handler: acknowledges the message without the usual delay.
-  void expedite_acknowledgement() { protocol_.expedite_acknowledgement(); }
+  // For references and acknowledgements. Connections, input and output are this object's business.
+  LinkProtocol& get_protocol() { return protocol_; }
 
   // Whether the link is in its set's list of links to flush.
   bool is_dirty = false;

@@ -93,7 +93,7 @@ std::span<ByteView> LinkProtocol::prepare_output(std::span<ByteView> views, Time
     views[view_count++] = std::span(session.acknowledgement_frame).last(session.unwritten_acknowledgement_size);
   }
   for (std::uint64_t offset = session.written_offset; offset < session.sealed.offset && view_count < views.size();) {
-    const ByteView bytes = queue_.get_contiguous_bytes(offset);
+    const ByteView bytes = queue_.resolve_bytes(offset);
     views[view_count] = bytes.first(std::min<std::size_t>(bytes.size(), session.sealed.offset - offset));
     offset += views[view_count++].size();
   }
@@ -112,8 +112,9 @@ void LinkProtocol::seal_messages() {
   const std::uint64_t end_offset = std::min(queue_.get_end_offset(), session_->written_offset + kMaxSealedByteCount);
   for (MutableByteView bytes; sealed.offset < end_offset;) {
     if (bytes.empty()) bytes = queue_.get_contiguous_bytes(sealed.offset);
-    const std::size_t frame_size = seal_next_frame(bytes, ++sealed.message_count);
+    const std::size_t frame_size = get_frame_size(read_frame_header(bytes).payload_size);
     sealed.offset += frame_size;
+    seal_next_frame(bytes, ++sealed.message_count, queue_.find_reference(sealed.offset));
     bytes = bytes.subspan(frame_size);
   }
 }
@@ -124,10 +125,10 @@ void LinkProtocol::seal_acknowledgement() {
   ++counters_.acknowledgement_frame_count;
 }
 
-std::size_t LinkProtocol::seal_next_frame(MutableByteView bytes, std::uint64_t sequence_number) {
+std::size_t LinkProtocol::seal_next_frame(MutableByteView bytes, std::uint64_t sequence_number, ByteView tail) {
   session_->acknowledgement_deadline.reset();
   session_->unreported_byte_count = 0;
-  return seal_frame(bytes, session_->send_key, sequence_number, received_message_count_);
+  return seal_frame(bytes, session_->send_key, sequence_number, received_message_count_, tail);
 }
 
 // An acknowledgement frame can only follow the frames that are already sealed.

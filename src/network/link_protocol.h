@@ -30,6 +30,13 @@ class LinkProtocol {
 
   // Queues a message and returns its bytes for the caller to fill.
   MutableByteView append_message(std::size_t byte_count);
+  // Fills the end of the last message without a copy. Both sizes are multiples of 8. `bytes` stay valid until the
+  // message is acknowledged or copy_references has covered them.
+  void add_reference(ByteView bytes) { queue_.add_reference(bytes); }
+  void copy_references(ByteView source) { queue_.copy_references(source); }
+  // Offsets in the stream of frames.
+  std::uint64_t get_end_offset() const { return queue_.get_end_offset(); }
+  std::uint64_t get_acknowledged_offset() const { return acknowledged_.offset; }
 
   // Replaces the current connection, unless that has a higher generation or, at the same generation, an initiator
   // with a lower index. Both ends thus keep the same one of two simultaneous connections. Returns whether it did.
@@ -83,7 +90,7 @@ class LinkProtocol {
   void schedule_acknowledgement(TimePoint now);
   void seal_messages();
   void seal_acknowledgement();
-  std::size_t seal_next_frame(MutableByteView bytes, std::uint64_t sequence_number);
+  std::size_t seal_next_frame(MutableByteView bytes, std::uint64_t sequence_number, ByteView tail = {});
 
   BufferPool& pool_;
   LinkCounters& counters_;

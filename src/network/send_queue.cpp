@@ -27,7 +27,30 @@ MutableByteView SendQueue::get_contiguous_bytes(std::uint64_t offset) const {
   return MutableByteView(chunk.buffer.get(), chunk.size).last(chunk.end_offset - offset);
 }
 
+ByteView SendQueue::resolve_bytes(std::uint64_t offset) const {
+  const ByteView bytes = get_contiguous_bytes(offset);
+  const auto next = std::ranges::upper_bound(references_, offset, {}, &Reference::end_offset);
+  if (next == references_.end()) return bytes;
+  if (offset >= next->get_begin_offset()) return next->bytes.last(next->end_offset - offset);
+  return bytes.first(std::min<std::size_t>(bytes.size(), next->get_begin_offset() - offset));
+}
+
+ByteView SendQueue::find_reference(std::uint64_t end_offset) const {
+  const auto entry = std::ranges::lower_bound(references_, end_offset, {}, &Reference::end_offset);
+  return entry != references_.end() && entry->end_offset == end_offset ? entry->bytes : ByteView();
+}
+
+void SendQueue::copy_references(ByteView source) {
+  std::erase_if(references_, [&](const Reference& reference) {
+    const ByteView bytes = reference.bytes;
+    if (bytes.data() < source.data() || bytes.data() + bytes.size() > source.data() + source.size()) return false;
+    std::ranges::copy(bytes, get_contiguous_bytes(reference.get_begin_offset()).begin());
+    return true;
+  });
+}
+
 void SendQueue::release_before(std::uint64_t offset) {
+  std::erase_if(references_, [&](const Reference& reference) { return reference.end_offset <= offset; });
   while (!chunks_.empty() && chunks_.front().end_offset <= offset) chunks_.pop_front();
 }
 

@@ -20,6 +20,11 @@ void set_option(const FileDescriptor& socket, int level, int name, const Value& 
   ::setsockopt(socket.get(), level, name, &value, sizeof value);
 }
 
+// Loopback has no congestion, and the pacing timers of a system default such as BBR cost processor time.
+void select_congestion_control(const FileDescriptor& socket, const Address& address) {
+  if (is_loopback(address)) set_option(socket, IPPROTO_TCP, TCP_CONGESTION, "reno");
+}
+
 std::optional<std::size_t> convert_transfer_result(ssize_t result) {
   if (result >= 0) return result;
   if (errno == EAGAIN || errno == EINTR) return 0;
@@ -45,6 +50,7 @@ FileDescriptor open_listening_socket(const Address& address) {
   check_system_call(socket.get(), operation);
   set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);  // Accepted sockets inherit it.
+  select_congestion_control(socket, address);
   if (!is_ipv4(address)) set_option(socket, IPPROTO_IPV6, IPV6_V6ONLY, 0);
   check_system_call(::bind(socket.get(), &local.storage.generic, local.size), operation);
   check_system_call(::listen(socket.get(), SOMAXCONN), operation);
@@ -77,6 +83,7 @@ FileDescriptor start_connect(const Address& address) {
   FileDescriptor socket = create_socket(target, SOCK_STREAM);
   if (!socket) return socket;
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  select_congestion_control(socket, address);
   // Otherwise this socket's ephemeral port could keep an agent from listening on the same number.
   set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
   if (::connect(socket.get(), &target.storage.generic, target.size) < 0 && errno != EINPROGRESS) socket.reset();

@@ -12,7 +12,7 @@ namespace libra {
 class CachePressure {
  public:
   explicit CachePressure(const NodeSegment& segment) {
-    const int process_count = segment.get_configuration().host_process_count;
+    const int process_count = count_busy_processes(segment);
     if (process_count < 2 * segment.get_usable_core_count()) return;
     min_uncached_size_ = std::max(kMinUncachedSize, kCacheSize / process_count);
     allows_pacing_ = !segment.has_other_hosts();

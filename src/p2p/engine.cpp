@@ -123,6 +123,7 @@ class Engine::Implementation {
 
   [[noreturn, gnu::noinline]] void raise_failure() {
     has_raised_failure = true;
+    if (router) router->stop_links();
     throw segment.get_rank_error(connection.get_rank() - segment.get_first_rank());
   }
 

@@ -25,20 +25,28 @@ class Outbox {
   // Only a job, or a caller that has checked has_backlog, may call it.
   template <typename Fill>
   bool try_write(Peer& peer, PacketHeader header, std::size_t payload_size, const Fill& fill) {
-    header.source = rank_;
-    header.destination = peer.rank;
-    header.returned_credit = peer.unreturned_credit;
+    address_packet(peer, header);
     if (peer.is_local || router_ == nullptr) {
       if (!port_.try_send(peer.endpoint, header, payload_size, fill)) return false;
     } else if (!try_write_direct(peer, header, payload_size, fill)) {
       return false;
     }
-    peer.unreturned_credit = 0;
-    peer.sent_packet_count += header.kind != PacketKind::kData ? 1 : 0;
+    record_packet(peer, header);
     return true;
   }
   bool try_write(Peer& peer, const PacketHeader& header) {
     return try_write(peer, header, 0, [](MutableByteView) {});
+  }
+
+  // Returns null unless the peer's packets take a direct link.
+  DirectRouter* find_link_router(const Peer& peer) const {
+    return router_ != nullptr && router_->has_link(peer.rank) ? router_ : nullptr;
+  }
+  // Like try_write; see DirectRouter::send_in_place.
+  void write_in_place(Peer& peer, PacketHeader header, ByteView payload) {
+    address_packet(peer, header);
+    router_->send_in_place(header, payload);
+    record_packet(peer, header);
   }
 
   // Runs `job()` after the earlier jobs for the peer's endpoint, again and again until it returns true.
@@ -57,6 +65,16 @@ class Outbox {
   void request_space_notifications();
 
  private:
+  void address_packet(const Peer& peer, PacketHeader& header) const {
+    header.source = rank_;
+    header.destination = peer.rank;
+    header.returned_credit = peer.unreturned_credit;
+  }
+  static void record_packet(Peer& peer, const PacketHeader& header) {
+    peer.unreturned_credit = 0;
+    peer.sent_packet_count += header.kind != PacketKind::kData ? 1 : 0;
+  }
+
   // The copies keep the caller's header and closure in registers.
   template <typename Fill>
   bool try_write_direct(Peer& peer, PacketHeader header, std::size_t payload_size, Fill fill) {

@@ -9,6 +9,10 @@ constexpr std::int64_t kStagingChunkSize = 256 * kKiB;
 // The receiver of a paced send may have to wait for a core. After a timeout, kPacingDelay messages are not paced.
 constexpr Duration kPacingTimeout = std::chrono::milliseconds(50);
 constexpr std::uint16_t kPacingDelay = 100;
+// An overlapped eager send from this size leaves over a direct link without a copy, and completes on the peer's
+// acknowledgement. If the program waits this many copy times for that, the bytes are copied after all.
+constexpr std::int64_t kMinInPlaceSize = 192 * kKiB;
+constexpr int kInPlaceCopyDelayFactor = 16;
 
 class CompletedRequest final : public Request {
  public:
@@ -33,7 +37,10 @@ class Sender::Send final : public Request, public Recycled<Send> {
 
   std::int64_t get_byte_count() const { return header.message.byte_count; }
 
+  ByteView get_contiguous_bytes() const { return ByteView(buffer.get_contiguous_data(), get_byte_count()); }
+
   void complete() {
+    link_router = nullptr;
     --sender.open_send_count_;
     mark_complete();
   }
@@ -60,7 +67,12 @@ class Sender::Send final : public Request, public Recycled<Send> {
 
   void handle_stall(TimePoint now) override {
     if (stall_start == TimePoint()) stall_start = now;
-    if (now - stall_start >= estimate_copy_time(get_byte_count())) sender.try_stage(*this);
+    const Duration copy_time = estimate_copy_time(get_byte_count());
+    if (now - stall_start >= copy_time) sender.try_stage(*this);
+    if (link_router != nullptr && now - stall_start >= kInPlaceCopyDelayFactor * copy_time) {
+      link_router->copy_payloads(peer.rank, get_contiguous_bytes());
+      complete();
+    }
   }
 
   Sender& sender;
@@ -74,6 +86,7 @@ class Sender::Send final : public Request, public Recycled<Send> {
   bool is_cancel_requested = false;
   std::uint32_t slot_index = 0;
   std::int64_t written_byte_count = 0;
+  DirectRouter* link_router = nullptr;  // set while a link refers to the buffer
   TimePoint stall_start;
   TimePoint pause_start;
 };
@@ -139,9 +152,19 @@ bool Sender::write_message(Send& send) {
     if (!try_write_eager(send.peer, send.header, send.buffer)) return false;
     send.state = Send::State::kEager;
     send.written_byte_count = static_cast<std::int64_t>(get_fragment_size(send.get_byte_count()));
+    if (send.get_byte_count() >= kMinInPlaceSize && send.mode == SendMode::kOverlapped &&
+        send.buffer.get_contiguous_data() != nullptr) {
+      send.link_router = outbox_.find_link_router(send.peer);
+    }
   }
   if (!write_fragments(send, {PacketKind::kEagerData}, send.get_byte_count())) return false;
-  send.complete();
+  if (send.link_router == nullptr) {
+    send.complete();
+  } else {
+    send.link_router->request_release(send.peer.rank, [send = Ref(&send)] {
+      if (!send->is_complete()) send->complete();
+    });
+  }
   return true;
 }
 
@@ -176,7 +199,11 @@ bool Sender::write_fragments(Send& send, PacketHeader header, std::int64_t end_o
       send.peer.fragment_writer.write(send.buffer, send.written_byte_count, payload);
     };
     header.is_last_range = send.written_byte_count + static_cast<std::int64_t>(size) == end_offset;
-    if (!outbox_.try_write(send.peer, header, size, fill)) return false;
+    if (send.link_router != nullptr) {
+      outbox_.write_in_place(send.peer, header, send.get_contiguous_bytes().subspan(send.written_byte_count, size));
+    } else if (!outbox_.try_write(send.peer, header, size, fill)) {
+      return false;
+    }
     send.written_byte_count += static_cast<std::int64_t>(size);
   }
   return true;

@@ -12,7 +12,10 @@
 // link queues and stores.
 #pragma once
 
+#include <atomic>
+#include <deque>
 #include <functional>
+#include <map>
 #include <memory>
 
 #include "transport/port.h"
@@ -20,6 +23,8 @@
 namespace libra {
 
 class AgentConnection;
+class Link;
+class RankLinkSet;
 
 class DirectRouter {
  public:
@@ -31,10 +36,20 @@ class DirectRouter {
   // handle_packet. The router must live until the process exits.
   static std::unique_ptr<DirectRouter> create(AgentConnection& connection, Port& port, PacketHandler handler);
   DirectRouter(AgentConnection& connection, Port& port, PacketHandler handler);
-  ~DirectRouter();
 
   // Like Port::try_send. A link always has space.
   bool try_send(const PacketHeader& header, std::size_t payload_size, const std::function<void(MutableByteView)>& fill);
+
+  // A link must keep its bytes until they are acknowledged. To save that copy, send_in_place refers to the payload
+  // where it lies. The caller leaves it unchanged until `on_release`, which poll calls once the peer has all packets
+  // so far, or until it has called copy_payloads or stop_links. The three methods after has_link require it.
+  bool has_link(int rank) const;
+  void send_in_place(const PacketHeader& header, ByteView payload);
+  void request_release(int rank, std::function<void()> on_release);
+  void copy_payloads(int rank, ByteView source);
+  // For a rank that will not communicate again.
+  void stop_links();
+
   // Handles kLinkControl from the mailbox.
   void handle_packet(const PacketHeader& header);
   // Returns whether anything progressed.
@@ -47,8 +62,50 @@ class DirectRouter {
   bool try_close_links();
 
  private:
-  class Implementation;
-  std::unique_ptr<Implementation> implementation_;
+  enum class Step : std::uint32_t { kOffer, kRefusal, kProbe, kSwitch, kClose };
+
+  // What a rank keeps about a peer for which it has reserved a link.
+  struct Route {
+    Link* link = nullptr;  // null until the peer has offered
+    bool has_sent_probe = false;
+    bool has_received_probe = false;
+    bool is_sending = false;    // between this rank's kSwitch and kClose
+    bool is_receiving = false;  // after the peer's kSwitch
+    std::deque<Bytes> stored_packets;
+  };
+
+  struct Release {
+    Link* link;
+    std::uint64_t end_offset;
+    std::function<void()> handler;
+  };
+
+  RankLinkSet& get_links() const { return *links_.load(); }
+  bool try_create_links();
+  bool try_offer(int rank);
+  Link* select_link(int rank);
+  PacketHeader create_step_header(int rank, Step step) const;
+  bool try_send_step(int rank, Step step);
+  void send_probe(int rank, Route& route);
+  void handle_message(int rank, ByteView message);
+  void dispatch_stored_packets(Route& route);
+  void dispatch_packet(ByteView message);
+  bool run_releases();
+
+  AgentConnection& connection_;
+  const NodeSegment& segment_;
+  Port& port_;
+  PacketHandler handler_;
+  std::vector<std::uint8_t> packet_counts_;  // by destination, until it counts as frequent
+  bool may_switch_ = true;
+  std::vector<Release> releases_;
+  // Created with the first offer and never destroyed. Atomic because sleep runs without the engine's thread lock.
+  std::atomic<RankLinkSet*> links_ = nullptr;
+
+  // The lock of links_ guards these. The links' thread neither adds nor removes a route, nor changes is_sending.
+  std::map<int, Route> routes_;  // by peer rank
+  bool has_stored_packets_ = false;
+  bool is_polling_ = false;
 };
 
 }  // namespace libra

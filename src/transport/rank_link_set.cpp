@@ -88,6 +88,7 @@ void RankLinkSet::adopt_connections() {
 void RankLinkSet::run_thread() {
   ::pthread_setname_np(::pthread_self(), "libra-links");
   for (Lock lock(mutex_);;) {
+    thread_condition_.wait(lock, [this] { return !is_stopped_; });
     if (std::exchange(has_polled_, false) || doorbell_.is_sleeping()) {
       is_urgent_ = context_.queued_byte_count > 0;
       if (!is_urgent_) thread_condition_.wait_for(lock, kCheckInterval, [this] { return is_urgent_; });

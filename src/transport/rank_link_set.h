@@ -32,6 +32,8 @@ class RankLinkSet {
   void flush(Link& link);
   // Returns whether a socket or a timer had work.
   bool poll();
+  // Ends the work of the links' thread for good.
+  void stop_thread() { is_stopped_ = true; }
   // Replaces Port::sleep. Also returns when poll has work.
   void sleep(Duration timeout);
 
@@ -51,6 +53,7 @@ class RankLinkSet {
   std::optional<ControlSocket> agent_socket_;
   std::optional<Watch> agent_watch_;
   std::condition_variable_any thread_condition_;
+  bool is_stopped_ = false;
   bool has_polled_ = true;  // since the thread's last check
   bool is_urgent_ = false;  // whether the thread checks at the short interval
 };

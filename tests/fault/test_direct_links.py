@@ -1,5 +1,6 @@
 """The promises P1 and P3 to P5 on direct links between ranks, with faults in the ranks' own sockets."""
 
+import os
 import re
 
 import pytest
@@ -10,9 +11,10 @@ MAX_LINK_COUNT = 32
 WRITE_FAULTS = ["short_write", "reset", "corruption"]
 
 
-def run_scenario(runner, *arguments, layout=(2, 2), network="direct", wrapper=()):
+def run_scenario(runner, *arguments, layout=(2, 2), network="direct", wrapper=(), **options):
     placement = ("-n", layout[0], "--virtual-nodes", layout[1])
-    return runner.run_mpiexec(*placement, "--network", network, *wrapper, get_program_path("direct_links"), *arguments)
+    program = get_program_path("direct_links")
+    return runner.run_mpiexec(*placement, "--network", network, *wrapper, program, *arguments, **options)
 
 
 def read_figures(result):
@@ -28,8 +30,18 @@ def test_messages_arrive_in_order(runner, fault, layout):
     assert figures["fault_count"] > 0 or fault == "none" or layout != (2, 2)
 
 
-def test_ranks_use_no_sockets_with_the_agent_network(runner):
-    assert read_figures(run_scenario(runner, "stream", network="agent"))["write_count"] == 0
+@pytest.mark.parametrize(
+    ("network", "layout", "core_count", "expects_links"),
+    [("agent", (2, 2), 2, False), ("auto", (2, 2), 2, True), ("auto", (2, 2), 1, False), ("auto", (4, 2), 2, False)],
+)
+def test_network_option_selects_the_path(runner, network, layout, core_count, expects_links):
+    cores = sorted(os.sched_getaffinity(0))[:core_count]
+    if len(cores) < core_count:
+        pytest.skip(f"fewer than {core_count} cores")
+    result = run_scenario(
+        runner, "all_pairs", layout=layout, network=network, preexec_fn=lambda: os.sched_setaffinity(0, cores)
+    )
+    assert (read_figures(result)["socket_count"] > 0) == expects_links
 
 
 def test_ranks_without_free_descriptors_stay_with_their_agents(runner):
@@ -44,6 +56,11 @@ def test_messages_arrive_while_the_sender_computes(runner, tmp_path, fault):
 @pytest.mark.parametrize("fault", WRITE_FAULTS)
 def test_messages_stay_in_order_while_the_receiver_computes(runner, fault):
     assert read_figures(run_scenario(runner, "computing_receiver", fault))["fault_count"] == 1
+
+
+@pytest.mark.parametrize("fault", WRITE_FAULTS)
+def test_completed_send_is_independent_of_its_buffer(runner, fault):
+    assert read_figures(run_scenario(runner, "stopped_receiver", fault))["fault_count"] == 1
 
 
 @pytest.mark.parametrize("seed", range(8))

@@ -6,6 +6,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <atomic>
 #include <csignal>
 #include <cstdio>
@@ -75,6 +76,16 @@ void print_maximum(const char* key, int value) {
   if (rank == 0) std::printf("%s=%d\n", key, value);
 }
 
+// The send of a large message refers to `words`, which change as soon as it has completed.
+void exchange_overlapped(int word_count, int sequence) {
+  Words words = create_words(word_count, rank, sequence);
+  MPI_Request request = MPI_REQUEST_NULL;
+  MPI_Isend(words.data(), word_count, MPI_LONG, (rank + 1) % rank_count, 0, MPI_COMM_WORLD, &request);
+  MPI_Wait(&request, MPI_STATUS_IGNORE);
+  std::ranges::fill(words, -1);
+  receive_words(word_count, (rank + rank_count - 1) % rank_count, sequence);
+}
+
 constexpr int kEagerWordCount = 40'000;
 
 void exchange_on_ring(int word_count, int sequence) {
@@ -113,6 +124,7 @@ void run_stream() {
     for (int index = 0; index < kBurstLength; ++index) {
       receive_words(word_counts[index], (rank + rank_count - 1) % rank_count, first + index);
     }
+    exchange_overlapped(kEagerWordCount + first, first);
   }
   print_maximum("write_count", write_count);
 }
@@ -145,6 +157,22 @@ void run_computing_receiver() {
     rank == 0 ? send_words(10, 1, sequence) : receive_words(10, 0, sequence);
     if (rank == 0) ::usleep(1000);
   }
+}
+
+// An overlapped send completes although its receiver is stopped, and its retransmission does not use its buffer.
+void run_stopped_receiver() {
+  establish_link();
+  int process_id = ::getpid();
+  MPI_Bcast(&process_id, 1, MPI_INT, 1, MPI_COMM_WORLD);
+  if (rank == 1) return receive_words(kEagerWordCount, 0, 1);
+  ::kill(process_id, SIGSTOP);
+  is_fault_pending = true;
+  Words words = create_words(kEagerWordCount, rank, 1);
+  MPI_Request request = MPI_REQUEST_NULL;
+  MPI_Isend(words.data(), kEagerWordCount, MPI_LONG, 1, 0, MPI_COMM_WORLD, &request);
+  MPI_Wait(&request, MPI_STATUS_IGNORE);
+  std::ranges::fill(words, -1);
+  ::kill(process_id, SIGCONT);
 }
 
 void run_all_pairs() {
@@ -200,6 +228,7 @@ int main(int argc, char** argv) {
                                                     {"finalize", run_finalize},
                                                     {"computing_sender", run_computing_sender},
                                                     {"computing_receiver", run_computing_receiver},
+                                                    {"stopped_receiver", run_stopped_receiver},
                                                     {"all_pairs", run_all_pairs},
                                                     {"deadlock", run_deadlock},
                                                     {"delayed_message", run_delayed_message},
