@@ -39,7 +39,8 @@ void LinkMonitor::send_keepalives(std::uint64_t gossip_digest) {
   if (std::exchange(keepalive_period_, get_keepalive_period()) == get_keepalive_period()) return;
   for (int index = 0; index < std::min(kLikelyCoordinatorCount, view_.get_node_count()); ++index) {
     if (index == context_.get_header().sender_index || links_.contains(index)) continue;
-    context_.send(view_.get_member(index), Heartbeat{false, 0, gossip_digest});
+    // A reply is not answered, which halves the cost at the recipient.
+    context_.send(view_.get_member(index), Heartbeat{true, 0, gossip_digest});
   }
 }
 

@@ -1,7 +1,7 @@
 // Heartbeats with the overlay neighbors and the linked nodes. Costs one message per peer and tick.
 //
-// In addition, each member contacts the likely coordinators, members 0 and 1, every 20 s. A coordinator thus has an
-// open connection and a resolved route to every member when it starts to poll.
+// In addition, each member contacts the likely coordinators, members 0 and 1, every 20 s. A coordinator thus has a
+// resolved route to every member when it starts to poll.
 //
 // The silence of a link is the longer of its two directions, so both ends notice a one-way cut.
 #pragma once
