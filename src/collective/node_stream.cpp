@@ -18,6 +18,9 @@ constexpr int kPayloadsPerCycle = 4;
 constexpr std::int64_t kPopulatedBlockSize = 64 * kKiB;
 // A poll reads this many lines at once, so that the cache misses overlap.
 constexpr int kMaxPolledCount = 32;
+// A prime above every member count, so that its multiples reach all members.
+constexpr int kWakeStride = 2221;
+static_assert(kWakeStride > NodeStream::kMaxMemberCount);
 // Reading a member's position slows its next store, so most polls do not look for a departure.
 constexpr unsigned kPollsPerDepartureCheck = 1024;
 
@@ -126,6 +129,7 @@ bool NodeStream::has_departed(int member) const {
 
 bool NodeStream::is_ready() {
   ++poll_count_;
+  if (waking_member_ != kNoMember) continue_wakeups(std::exchange(waking_member_, kNoMember));
   // Each arrival counts as progress, which keeps this rank from sleeping while the others take turns on the cores.
   if (is_oversubscribed_ && missing_count_ > 0 && has_acted(missing_members_[poll_count_ % missing_count_]))
     return true;
@@ -143,6 +147,7 @@ bool NodeStream::is_ready() {
       }
     }
     if (segment_.get_doorbell(endpoints_[own_member_]).is_sleeping.load(std::memory_order_relaxed) != 0) {
+      waking_member_ = member;
       awaited_members_[own_member_].store(member, std::memory_order_relaxed);
       members_[member].has_sleepers.store(true);
       if (has_acted(member)) continue;
@@ -163,10 +168,21 @@ void NodeStream::collect_missing_ranks(std::vector<int>& world_ranks) const {
   }
 }
 
-void NodeStream::wake_sleepers() {
+void NodeStream::start_wakeups() {
   members_[own_member_].has_sleepers.exchange(false);
-  for (int member = 0; member < member_count_; ++member) {
-    if (awaited_members_[member].load() == own_member_) segment_.wake_endpoint(endpoints_[member]);
+  members_[own_member_].unwoken_count.store(member_count_);
+  continue_wakeups(own_member_);
+}
+
+// The woken members take part. If one member woke a thousand, the first would be asleep again before the last is awake.
+void NodeStream::continue_wakeups(int awaited_member) const {
+  std::atomic<int>& unwoken_count = members_[awaited_member].unwoken_count;
+  for (int count = unwoken_count.load(); count > 0;) {
+    if (!unwoken_count.compare_exchange_weak(count, count - 1)) continue;
+    --count;
+    // Consecutive members may share a core.
+    const int member = count * std::int64_t{kWakeStride} % member_count_;
+    if (awaited_members_[member].load() == awaited_member) segment_.wake_endpoint(endpoints_[member]);
   }
 }
 

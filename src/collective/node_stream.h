@@ -143,6 +143,7 @@ class NodeStream final {
   struct Member {
     alignas(kCacheLineSize) std::atomic<std::uint64_t> position;
     alignas(kCacheLineSize) std::atomic<bool> has_sleepers;
+    std::atomic<int> unwoken_count;  // The members below it may still need the wake-up for its last announcement.
   };
 
   struct alignas(kCacheLineSize) CacheLine {
@@ -166,9 +167,10 @@ class NodeStream final {
     } else {
       word.store(position, std::memory_order_release);
     }
-    if (members_[own_member_].has_sleepers.load()) wake_sleepers();
+    if (members_[own_member_].has_sleepers.load()) start_wakeups();
   }
-  void wake_sleepers();
+  void start_wakeups();
+  void continue_wakeups(int awaited_member) const;
 
   bool try_free_records(std::size_t index);
   std::byte* try_reserve_chunks(std::uint64_t position, std::int64_t byte_count);
@@ -210,6 +212,7 @@ class NodeStream final {
   std::uint64_t awaited_position_ = 0;
   bool awaits_records_ = false;
   int departed_member_ = kNoMember;
+  int waking_member_ = kNoMember;  // the one that was asked to wake this rank
   unsigned poll_count_ = 0;
 
   FragmentWriter writer_;
