@@ -126,7 +126,7 @@ void Call::check_routine() {
 }
 
 bool Call::advance() {
-  if (awaited_condition_ != nullptr && !awaited_condition_->is_met()) return false;
+  if (awaited_condition_ != nullptr && !awaited_condition_->is_met()) return awaited_condition_->has_progressed();
   const std::int64_t previous_retired_count = retired_count_;
   if (!retire_transfers()) return retired_count_ != previous_retired_count;
   if (routine_) {

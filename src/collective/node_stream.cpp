@@ -9,7 +9,7 @@ namespace libra {
 namespace {
 
 constexpr std::size_t kMaxRingSize = 512 * kKiB;
-constexpr std::size_t kMaxTotalRingBytes = 32 * kMiB;
+constexpr std::size_t kMaxTotalRingBytes = 128 * kMiB;
 // Keeps the payloads of different members in different cache sets.
 constexpr std::size_t kRingPadding = 5 * kCacheLineSize;
 // Payloads cycle through a part of the ring that holds this many, and at least one block. Every further page would cost
@@ -129,15 +129,18 @@ bool NodeStream::has_departed(int member) const {
 
 bool NodeStream::is_ready() {
   ++poll_count_;
+  has_progressed_ = false;
   if (waking_member_ != kNoMember) continue_wakeups(std::exchange(waking_member_, kNoMember));
-  // Each arrival counts as progress, which keeps this rank from sleeping while the others take turns on the cores.
-  if (is_oversubscribed_ && missing_count_ > 0 && has_acted(missing_members_[poll_count_ % missing_count_]))
-    return true;
+  // The list is checked from its end, so this finds the arrival of a member further ahead in it.
+  if (is_oversubscribed_ && missing_count_ > 1) {
+    int& member = missing_members_[poll_count_ % missing_count_];
+    if (has_acted(member)) std::swap(member, missing_members_[missing_count_ - 1]);
+  }
   while (missing_count_ > 0) {
     const int member = missing_members_[missing_count_ - 1];
     if (has_acted(member)) {
       --missing_count_;
-      if (is_oversubscribed_) return true;
+      has_progressed_ = true;
       continue;
     }
     if (awaits_records_ && !is_oversubscribed_) {

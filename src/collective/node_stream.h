@@ -123,8 +123,10 @@ class NodeStream final {
     return record.chunk == kInline ? record.data : get_chunk(member, record.chunk);
   }
 
-  // Whether the attempt that last failed is worth repeating. If this rank is about to sleep, it arranges its wake-up.
+  // Whether the attempt that last failed can succeed. If this rank is about to sleep, it arranges its wake-up.
   bool is_ready();
+  // Whether the last is_ready found that a missing member has acted.
+  bool has_progressed() const { return has_progressed_; }
   void collect_missing_ranks(std::vector<int>& world_ranks) const;
 
   // Private memory, aligned to a cache line. It keeps its contents until a call asks for more.
@@ -211,6 +213,7 @@ class NodeStream final {
   int missing_count_ = 0;
   std::uint64_t awaited_position_ = 0;
   bool awaits_records_ = false;
+  bool has_progressed_ = false;
   int departed_member_ = kNoMember;
   int waking_member_ = kNoMember;  // the one that was asked to wake this rank
   unsigned poll_count_ = 0;

@@ -23,6 +23,7 @@ class StreamCall final : public Condition {
   bool advance();
 
   bool is_met() const override { return stream_.is_current(ticket_) && stream_.is_ready(); }
+  bool has_progressed() const override { return stream_.has_progressed(); }
   // A queued call waits for the same ranks as the current one.
   void collect_missing_ranks(std::vector<int>& world_ranks) const override {
     stream_.collect_missing_ranks(world_ranks);

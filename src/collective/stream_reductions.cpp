@@ -105,9 +105,14 @@ bool try_publish_segment(StreamCall& call, const TypedBuffer& input, ByteRange s
   return call.try_publish(segment.size, 0, fill);
 }
 
+std::int64_t select_min_slice_size(const NodeStream& stream) {
+  return stream.is_oversubscribed() ? kMinOversubscribedSliceSize : kLineSize;
+}
+
 bool should_reduce_parts_directly(const StreamCall& call, std::int64_t byte_count, const ResultShare& share) {
   if (call.get_size() == 2) return true;
-  if (share.is_replicated && call.get_size() > kMaxReplicatingMemberCount) return false;
+  const bool has_short_parts = share.max_part_size < std::min(byte_count, select_min_slice_size(call.get_stream()));
+  if ((share.is_replicated || has_short_parts) && call.get_size() > kMaxReplicatingMemberCount) return false;
   return byte_count <= call.get_stream().get_max_payload_size() &&
          share.max_part_size * (call.get_size() - 1) <= byte_count + kRoundCostBytes;
 }
@@ -135,8 +140,7 @@ class Slices {
  public:
   Slices(const Reducer& reducer, ByteRange segment, const NodeStream& stream) : segment_(segment) {
     const int member_count = stream.get_member_count();
-    const std::int64_t min_size = stream.is_oversubscribed() ? kMinOversubscribedSliceSize : kLineSize;
-    const std::int64_t unit = reducer.count_round_elements(min_size) * reducer.get_element_size();
+    const std::int64_t unit = reducer.count_round_elements(select_min_slice_size(stream)) * reducer.get_element_size();
     size_ = round_up((segment.size - 1) / member_count + 1, unit);
     rank_stride_ = static_cast<int>(std::bit_floor<unsigned>(member_count / ((segment.size - 1) / size_ + 1)));
   }

@@ -76,7 +76,7 @@ inline constexpr std::uint32_t kTransferSlotCount = 1 << 20;
 inline constexpr std::size_t kSendBufferRangeSize = 256 * kMiB;
 // The address ranges that each rank can give to communicators for their shared-memory collectives.
 inline constexpr int kCollectiveRegionCount = 8;
-inline constexpr std::size_t kCollectiveRegionSize = 48 * kMiB;
+inline constexpr std::size_t kCollectiveRegionSize = 144 * kMiB;
 
 // The shared memory of one node for one attempt. It is a sparse memory file: pages are allocated on first use.
 // Endpoints 0 to local rank count - 1 are the ranks; the next one is the agent. All methods are thread-safe.
