@@ -143,10 +143,7 @@ void Coordinator::restart_or_time_out(const RestartPlanner& planner, const JobOu
   const JobOptions& options = context_.options;
   std::optional<RestartPlan> plan = planner.assign_members();
   // Storage would refuse that attempt and end the job, so the lost hosts get time to return.
-  if (plan && context_.get_time() < *restart_deadline_ && context_.host.has_node_local_checkpoint() &&
-      planner.replaces_consecutive_nodes(*plan)) {
-    return;
-  }
+  if (plan && context_.get_time() < *restart_deadline_ && planner.loses_shards(*plan)) return;
   Electorate electorate = plan ? planner.find_electorate() : Electorate{view_.get_member_count()};
   const bool can_restart = plan && electorate.can_form_quorum();
   // The timeout limits the wait for hosts, and does not interrupt a ballot among those that are present.

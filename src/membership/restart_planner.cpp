@@ -65,7 +65,8 @@ std::optional<RestartPlan> RestartPlanner::assign_members() const {
   return plan;
 }
 
-bool RestartPlanner::replaces_consecutive_nodes(const RestartPlan& plan) const {
+bool RestartPlanner::loses_shards(const RestartPlan& plan) const {
+  if (!context_.host.has_node_local_checkpoint()) return false;
   const auto changes_host = [&](int index) {
     const auto replacement = plan.replacements.find(index);
     return replacement != plan.replacements.end() && replacement->second.slot != view_.get_member(index).slot;
@@ -129,9 +130,13 @@ void RestartPlanner::replace_cut_nodes(RestartPlan& plan, std::deque<Member>& ca
   for (const auto& [first_index, second_index] : verdict->cut_links) {
     if (candidates.empty()) return;
     if (plan.replacements.contains(first_index) || plan.replacements.contains(second_index)) continue;
-    plan.replacements[cut_counts[first_index] > cut_counts[second_index] ? first_index : second_index] =
-        candidates.front();
-    candidates.pop_front();
+    const int index = cut_counts[first_index] > cut_counts[second_index] ? first_index : second_index;
+    plan.replacements[index] = candidates.front();
+    if (loses_shards(plan)) {
+      plan.replacements.erase(index);
+    } else {
+      candidates.pop_front();
+    }
   }
 }
 

@@ -21,8 +21,8 @@ class RestartPlanner {
   Electorate find_electorate() const;
   // Returns the replacements and spares, or nothing while a node is undecided or cannot be replaced.
   std::optional<RestartPlan> assign_members() const;
-  // Whether `plan` gives two consecutive node indices to other hosts, and so loses both copies of some shards.
-  bool replaces_consecutive_nodes(const RestartPlan& plan) const;
+  // Whether `plan` gives two consecutive node indices to other hosts, so that no node can read some shards.
+  bool loses_shards(const RestartPlan& plan) const;
 
  private:
   bool has_exited(int index) const;

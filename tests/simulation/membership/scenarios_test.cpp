@@ -173,6 +173,15 @@ TEST_F(Scenario, SparesReplaceHostsThatHoldTheSameShardsAtTheRestartTimeout) {
   expect_success(2);
 }
 
+TEST_F(Scenario, CutLinksDoNotCostBothHostsThatHoldTheSameShards) {
+  Cluster& cluster = start_job({.node_count = 8, .spare_count = 2, .has_node_local_disks = true});
+  cluster.cut_between({1}, {5}, 14s);
+  cluster.cut_between({2}, {6}, 14s);
+  expect_success(2);
+  const Roster& roster = cluster.get_agent(0).attempts.back().roster;
+  EXPECT_EQ(std::pair(roster.nodes[5].slot, roster.nodes[6].slot), std::pair(8, 6));
+}
+
 TEST_F(Scenario, AnAgentCrashIsReportedWithinASecond) {
   start_job({.spare_count = 1, .is_exit_provable = true}).get_agent(0).kill();
   expect_success(2);
