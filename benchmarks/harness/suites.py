@@ -59,7 +59,7 @@ class Case:
     @property
     def name(self) -> str:
         prefix = "tcp:" if self.transport is Transport.TCP else FORTRAN_PROGRAMS.get(self.program, "")
-        suffix = f"/{self.metric.rpartition('_')[0]}" if self.uses_checkpoints else ""
+        suffix = f"/{self.metric.rpartition('_')[0]}" if self.uses_checkpoints or self.metric == "receive_ms" else ""
         return f"{prefix}{self.specification}{suffix}@{self.rank_count}"
 
     @property
@@ -107,6 +107,7 @@ def list_operation_cases(scale: Scale) -> Iterator[Case]:
 def list_resource_cases(scale: Scale) -> Iterator[Case]:
     for rank_count in scale.rank_counts or (256,):
         yield Case(f"incast:{KIB}:2000", rank_count, "growth_mib", batch="incast")
+        yield Case(f"incast:{KIB}:2000", rank_count, "receive_ms", batch="incast")
         yield Case("memory", rank_count, "pss_mib", batch="memory", program="startup_benchmark")
     for rank_count in scale.rank_counts or (32, 256, 1024):
         yield Case("startup", rank_count, "job_ms", batch="startup", program="startup_benchmark")

@@ -48,9 +48,13 @@ Port::Port(const NodeSegment& segment, int endpoint)
       readers_{{&mailbox_.shared_ring, {}}},
       writers_(segment.get_local_rank_count() + 1) {}
 
-Port::Reservation Port::reserve(int endpoint, std::size_t payload_size) {
+Port::Reservation Port::reserve(int endpoint, PacketKind kind, std::size_t payload_size) {
   Writer* writer = writers_[endpoint].get();
-  if (writer == nullptr || writer->lane == nullptr) writer = &prepare_writer(endpoint);
+  if (writer == nullptr || writer->lane == nullptr) {
+    writer = &prepare_writer(endpoint);
+    // Replies alone claim no lane, whose pages would add to the resident set of an incast's receiver for each sender.
+    writer->shared_packet_count += payload_size > 0 || kind == PacketKind::kEager ? 1 : 0;
+  }
   if (payload_size <= kMaxRingPayloadSize) return reserve_slot(*writer, payload_size, kNoBlock);
   const int block_index = allocate_block(*writer->mailbox);
   if (block_index == kNoBlock) return {};
@@ -64,7 +68,6 @@ Port::Reservation Port::reserve_slot(Writer& writer, std::size_t payload_size, i
   Ring& ring = writer.mailbox->shared_ring;
   const std::optional<RingPosition> end = reserve_in_shared_ring(ring, payload_size);
   if (!end) return {};
-  ++writer.shared_packet_count;
   return create_reservation(writer, ring, *end, payload_size, block_index);
 }
 
@@ -121,12 +124,27 @@ void Port::wake_for_packet(int endpoint, PacketKind kind, bool is_last_range) co
   segment_.wake_endpoint(endpoint);
 }
 
-void Port::wake_space_waiters() {
+void Port::collect_space_waiters() {
+  is_space_waiter_.resize(writers_.size());
   mailbox_.has_space_waiters.store(false);
   for (int word_index = 0; word_index <= segment_.get_agent_endpoint() / 64; ++word_index) {
     for (std::uint64_t bits = mailbox_.space_waiters[word_index].exchange(0); bits != 0; bits &= bits - 1) {
-      segment_.wake_endpoint(word_index * 64 + std::countr_zero(bits));
+      const int endpoint = word_index * 64 + std::countr_zero(bits);
+      space_waiter_count_ += is_space_waiter_[endpoint] ? 0 : 1;
+      is_space_waiter_[endpoint] = true;
     }
+  }
+}
+
+// Only waiters that sleep count as woken.
+void Port::wake_space_waiters(int max_wake_count) {
+  while (space_waiter_count_ > 0 && max_wake_count > 0) {
+    const int endpoint = static_cast<int>(next_space_waiter_++ % is_space_waiter_.size());
+    if (!is_space_waiter_[endpoint]) continue;
+    is_space_waiter_[endpoint] = false;
+    --space_waiter_count_;
+    max_wake_count -= segment_.get_doorbell(endpoint).is_sleeping.load() != 0 ? 1 : 0;
+    segment_.wake_endpoint(endpoint);
   }
 }
 

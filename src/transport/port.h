@@ -31,8 +31,8 @@ class Port {
   bool try_send(int endpoint, const PacketHeader& header, std::size_t payload_size, const Fill& fill) {
     Writer* writer = writers_[endpoint].get();
     const bool is_lane_payload = writer != nullptr && writer->lane != nullptr && payload_size <= kMaxRingPayloadSize;
-    const Reservation reservation =
-        is_lane_payload ? reserve_in_lane(*writer, payload_size, kNoBlock) : reserve(endpoint, payload_size);
+    const Reservation reservation = is_lane_payload ? reserve_in_lane(*writer, payload_size, kNoBlock)
+                                                    : reserve(endpoint, header.kind, payload_size);
     if (reservation.slot == nullptr) {
       segment_.wake_endpoint(endpoint);
       return false;
@@ -52,7 +52,8 @@ class Port {
       consume_packets(readers_[index], handler);
       has_progress = true;
     }
-    if (has_progress && mailbox_.has_space_waiters.load(std::memory_order_relaxed)) wake_space_waiters();
+    if (has_progress && mailbox_.has_space_waiters.load(std::memory_order_relaxed)) collect_space_waiters();
+    if (space_waiter_count_ > 0) wake_space_waiters(kMaxWakeCountPerPoll);
     return has_progress;
   }
 
@@ -68,6 +69,7 @@ class Port {
   void request_space_notification(int endpoint);
   // Fewer than `message_count` eager messages do not end the sleep.
   void announce_sleep(int message_count = 1) {
+    if (space_waiter_count_ > 0) wake_space_waiters(space_waiter_count_);
     doorbell_.missing_message_count.store(message_count, std::memory_order_relaxed);
     doorbell_.is_sleeping.store(1, std::memory_order_seq_cst);
     // Packets behind an unpublished slot of the shared ring can be neither polled nor counted.
@@ -83,6 +85,8 @@ class Port {
  private:
   static constexpr int kMaxBatchSize = kRingSlotCount / 4;
   static constexpr std::uint32_t kMinBurstLength = 3;
+  // One sender can refill a ring, so waking all waiters of an incast wastes a system call on each of the others.
+  static constexpr int kMaxWakeCountPerPoll = 2;
 
   struct Reader {
     Ring* ring;
@@ -94,10 +98,10 @@ class Port {
 
   struct Writer {
     Mailbox* mailbox;
-    Ring* lane;             // null while on the shared ring
-    RingPosition reserved;  // in the lane
-    RingPosition consumed;  // the last value read from the lane
-    std::uint32_t shared_packet_count;
+    Ring* lane;                         // null while on the shared ring
+    RingPosition reserved;              // in the lane
+    RingPosition consumed;              // the last value read from the lane
+    std::uint32_t shared_packet_count;  // of messages
     bool is_mapped;
   };
 
@@ -179,23 +183,28 @@ class Port {
     mailbox.used_blocks.fetch_and(~(std::uint64_t{1} << block_index), std::memory_order_release);
   }
 
-  Reservation reserve(int endpoint, std::size_t payload_size);
+  Reservation reserve(int endpoint, PacketKind kind, std::size_t payload_size);
   Reservation reserve_slot(Writer& writer, std::size_t payload_size, int block_index);
   Writer& prepare_writer(int endpoint);
   void switch_to_lane(int endpoint, Writer& writer);
   void limit_mapped_mailboxes(int endpoint);
   void wake_for_packet(int endpoint, PacketKind kind, bool is_last_range) const;
-  void wake_space_waiters();
+  void collect_space_waiters();
+  void wake_space_waiters(int max_wake_count);
 
   const NodeSegment& segment_;
   const int endpoint_;
   Mailbox& mailbox_;
   Doorbell& doorbell_;
   const bool has_reliable_wakeups_;
+  int space_waiter_count_ = 0;
   std::size_t reader_count_ = 1;
   Reader readers_[1 + kLaneCount];
   std::vector<std::unique_ptr<Writer>> writers_;
   std::deque<int> mapped_endpoints_;
+  // The endpoints that asked for space before it was last freed, and that are still to be woken, in cyclic order.
+  std::vector<bool> is_space_waiter_;
+  std::size_t next_space_waiter_ = 0;
   std::uint64_t sent_packet_count_ = 0;
   // The latest packets that went to one lane with no arrival between them.
   const Ring* burst_lane_ = nullptr;
