@@ -14,7 +14,7 @@ class CachePressure {
   explicit CachePressure(const NodeSegment& segment) {
     const int process_count = count_busy_processes(segment);
     if (process_count < 2 * segment.get_usable_core_count()) return;
-    min_uncached_size_ = std::max(kMinUncachedSize, kCacheSize / process_count);
+    min_uncached_size_ = std::clamp(kMaxCachedTotalSize / process_count, kMinUncachedSize, kMaxCachedSize);
     allows_pacing_ = !segment.has_other_hosts();
   }
 
@@ -23,12 +23,13 @@ class CachePressure {
   bool should_pace(std::int64_t byte_count) const { return exceeds_cache(byte_count) && allows_pacing_; }
 
  private:
-  // A typical last-level cache. Virtual machines misreport theirs.
-  static constexpr std::int64_t kCacheSize = 32 * kMiB;
+  // The sizes are measured, because virtual machines misreport their caches.
+  static constexpr std::int64_t kMaxCachedSize = 16 * kMiB;
+  // For one message of each process, if the processes share cores.
+  static constexpr std::int64_t kMaxCachedTotalSize = 64 * kMiB;
   static constexpr std::int64_t kMinUncachedSize = 128 * kKiB;
 
-  // If ranks share cores, the messages of all of them are in the cache together.
-  std::int64_t min_uncached_size_ = kCacheSize / 2;
+  std::int64_t min_uncached_size_ = kMaxCachedSize;
   bool allows_pacing_ = false;
 };
 
