@@ -56,3 +56,114 @@ of 515, 637, 591. Rounds of 64 KiB or 1 MiB instead of 256 KiB, and a single com
 
 **Matching.** Hashing a posted receive cost 480 of the 1,980 instructions of a message. New receives are now only listed, and are
 hashed once a search has passed 8 of them. Its gain in time was not measured by itself.
+
+## A second machine
+
+The rest of this entry is from a 32-core virtual machine with Zen 5 cores (1 MiB of L2, 4 KiB pages). Its cores lie in
+about eight core complexes of 1 to 10 cores each, which the host rearranges within seconds. Two runs of one binary differ by
+up to 2x, so most variants alternated within one job, 6 to 10 times each. Such a figure is the median step in µs, with the
+quartiles in parentheses.
+
+### The limit of each method
+
+Pairs of processes exchange 1.25 MiB, the bytes of Juno's six faces, without a library. Three runs:
+
+| Method | 8, one complex per pair | 8, across complexes | 32, 14 of 16 pairs in one | 32, across |
+|---|---|---|---|---|
+| write and check only | 53-60 | 48-56 | 81-102 | 89-131 |
+| two copies | 131-137 | 323-330 | 414-643 | 1,012-1,134 |
+| two copies, the first non-temporal | 362-366 | 307-319 | 766-784 | 785-910 |
+| `process_vm_readv` | 212-223 | 656-667 | 615-627 | 1,224-1,401 |
+| one copy out of a shared send buffer | 95-106 | 527-534 | 409-438 | 1,141-1,491 |
+| one copy into a shared receive buffer, best kind of store | 95-99 | 284-294 | 225-391 | 693-816 |
+
+Placement decides (`placement.md`), and the slowest pair sets the step. Even one copy saves only 10% across complexes and 28%
+within one. It needs the program's buffers to come from a shared `MPI_Alloc_mem`, which a child of `fork` would then share
+with its parent. That was not built: programs that call `malloc` gain nothing from it.
+
+With 256 ranks, each of 32 processes played 8 ranks and moved only the 512 KiB faces, 84% of the bytes. One run:
+
+| Schedule | `memcpy` | Last copy non-temporal | `process_vm_readv` |
+|---|---|---|---|
+| write and check only: 4,674 | | | |
+| one copy, after all faces are written | 7,172 | 6,687 | 16,188; 6,347 with huge pages |
+| two copies through 32 KiB per face | 9,671 | 7,765 | |
+| two copies through memory | 9,092 | 10,295 | |
+| two copies, both right after the face is written | 7,914 | 5,385 | |
+
+The last row needs the receiver to run at the moment when the sender calls `MPI_Isend`. The limit for a library is the
+third: 9,200 for all six faces, and 1,200 to 1,500 more for strided x faces. A timeline shows cores busy for 5 to 13 ms of a
+13 ms step, so the busiest complex sets the step. One core reads memory at 10 GB/s and writes it at 13 GB/s, or at 24 GB/s with
+non-temporal stores; no prefetch distance, TLB warm-up or interleaving of four pages was faster than `memcpy`.
+
+### More ranks than cores
+
+Open MPI won the strided case because its short pipeline stays in the cache, while Libra wrote whole faces to the mailbox, and
+so to memory and back. Each row adds one change:
+
+| Change | 256 juno | 256 datatype | 8 juno on one core |
+|---|---|---|---|
+| `process_vm_readv` for contiguous faces (commit 07e378a) | 11,266 (9,075-13,513) | 13,782 (10,781-18,164) | 2,959 (2,572-3,571) |
+| eager instead | 11,879 (9,686-13,690) | 11,807 (9,988-16,445), the same code | 2,309 (1,772-2,981) |
+| at most 64 KiB unread per pair | 12,503 (11,682-13,521) | 11,221 (9,833-12,629) | 2,846 (2,485-3,015) |
+| non-temporal unpacking | 10,403 (9,427-11,261) | 9,299 (7,724-10,176) | 2,369 (2,221-2,565) |
+| that as one fragment instead of two | 10,183 (9,294-11,655) | 8,491 (7,656-9,901) | |
+
+Pinning 4 KiB pages costs more than a second copy, so cross-memory attach was removed. It remains the faster method for buffers
+on huge pages, and was 13% faster than plain copies on the first machine, where the new method has not been measured.
+
+Pacing and non-temporal unpacking pay only once the messages of all ranks exceed the cache:
+
+| Case | Neither | Non-temporal unpacking | Both |
+|---|---|---|---|
+| 64 juno | 2,293 (2,084-2,522) | 2,868 (2,560-3,060) | 3,014 (2,829-3,127) |
+| 64 datatype | 2,530 (2,280-2,767) | 2,119 (1,961-2,551) | 2,135 (1,982-2,200) |
+| 128 juno | 7,156 (6,759-8,202) | 6,965 (6,330-8,114) | 6,391 (5,358-7,862) |
+| 128 datatype | 7,821 (6,630-8,620) | 6,616 (4,863-7,803) | 4,698 (4,356-5,201) |
+| 256 juno | 14,046 (12,981-16,574) | 12,343 (10,357-14,847) | 11,224 (9,839-11,948) |
+
+The threshold is therefore 128 ranks for 512 KiB. For two ranks, non-temporal unpacking changes nothing at 8 MiB, and between
+-4% and 13% at 16 and 64 MiB. The price of pacing is that `MPI_Isend` returns with most of its data unsent. That costs little
+on a core that other ranks keep busy. Hosts whose ranks sleep instead of yielding do not pace, since each fragment would need
+two wake-ups.
+
+**No gain:** windows of 128 and 256 KiB (10 and 12 to 30% slower); fragments of 32 KiB (6% slower); completing each large send inside
+`MPI_Isend`, to copy the face while it is in the cache; `prefetchnta` of the source; non-temporal unpacking of the 51 KB faces; yielding for
+100 ms instead of 2 ms.
+
+### Strided fragments
+
+On this processor `rep movsb` replaces whole lines without fetching them, and costs about as much as non-temporal stores across
+complexes. The stores of a packing loop cost twice that. The loads of an unpacking loop keep few lines in flight. "Fields" is
+the exchange of the `fields` workload without its computation, 24 messages of 5 KiB.
+
+| Change | Case | Without | With |
+|---|---|---|---|
+| pack up to 8 KiB on the stack, then `rep movsb` | 24 fields | 105 (92-120) | 97 (87-109) |
+| | 128 fields | 407 (342-517) | 368 (296-472) |
+| prefetch the fragment while unpacking | 24 fields | 105 (92-120) | 94 (83-107) |
+| | 128 fields | 407 (342-517) | 335 (269-397) |
+| | 8 datatype | 448 (406-504) | 362 (327-393) |
+| | 32 datatype | 984 (896-1,268) | 866 (797-967) |
+| one store fence per fragment instead of per 8 KiB | 2 datatype, across | 377 (353-396) | 335 (317-360) |
+| try the other kind of store every 127 fragments instead of 31 | 32 KiB ping-pong, one complex | 2.54 (2.43-2.70) | 2.40 (2.30-2.54) |
+
+The whole `fields` workload is mostly computation and waiting for the largest tile, and did not change measurably.
+
+**No gain:** packing longer fragments on the stack (20% slower within a complex); copying a fragment to the stack before unpacking;
+prefetching into L2 only, or for contiguous receives; a margin of 30 or 60% against non-temporal stores; `MADV_COLLAPSE` of the
+strided array (5% within a complex, nothing across); rings of 128 KiB; AVX-512 stores.
+
+### Ping-pong
+
+Half a round trip, with the same placement for every library:
+
+| Size | Cores | Limit | Libra | Open MPI | With UCX |
+|---|---|---|---|---|---|
+| 32 KiB | one complex | 2.0-2.4 | 2.4 | 3.1 | 2.7 |
+| 32 KiB | across | 4.2-5.3 | 4.9-6.1 | 7.2 | 6.6 |
+| 1 MiB | one complex | 65-69 | 69 | 71 | 84 |
+| 1 MiB | across | 90-105 | 122 | 165 | 155 |
+
+Libra is slower than a peer only when its ranks are further apart. Fragments of 8 KiB gain 5 to 10% for 32 KiB across
+complexes, and lose 10% within one and 25 to 50% for 1 MiB.

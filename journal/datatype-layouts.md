@@ -66,3 +66,10 @@ busy machine:
 | in units | 2.9-5.4 | 5.5-10.5 | 11.2-20.8 | 23.5-42.5 | 48.5-87.4 |
 
 The two meet near 8 units per block, which is the threshold.
+
+## Prefetching on Zen 5
+
+In the strided halo step, the prefetch of the next 2 KiB block costs 4 to 10% while the faces are in the cache (2 and 8 ranks),
+changes nothing on 256 ranks, and gains 1 to 6% on one core from memory. It stays, for the gain from memory on both machines.
+For the 8-byte blocks, a prefetch into L2 only was 20% faster from memory and 25% slower from the cache in a loop without the
+library, and within the noise in the step on 256 ranks.

@@ -1,5 +1,6 @@
 #include "p2p/receiver.h"
 
+#include "p2p/fragment_reader.h"
 #include "transport/transfer_slot.h"
 
 namespace libra {
@@ -66,10 +67,9 @@ class Receiver::Receive final : public PostedReceive, public Recycled<Receive> {
   void deliver(ByteView fragment) {
     const auto size = static_cast<std::int64_t>(fragment.size());
     const std::int64_t accepted_size = std::min(size, get_accepted_byte_count() - delivered_byte_count);
-    if (accepted_size > 0 && receiver.cache_pressure_.exceeds_cache(message_byte_count)) {
-      buffer.unpack_non_temporal(delivered_byte_count, fragment.first(accepted_size));
-    } else if (accepted_size > 0) {
-      buffer.unpack(delivered_byte_count, fragment.first(accepted_size));
+    if (accepted_size > 0) {
+      read_fragment(fragment.first(accepted_size), buffer, delivered_byte_count,
+                    receiver.cache_pressure_.exceeds_cache(message_byte_count));
     }
     delivered_byte_count += size;
   }
