@@ -23,6 +23,12 @@ def runner(tmp_path_factory: pytest.TempPathFactory) -> Iterator[JobRunner]:
     job_runner.kill_jobs()
 
 
+@pytest.fixture(params=["agent", "direct"])
+def each_network(request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch) -> None:
+    """Repeats the test for both values of --network."""
+    monkeypatch.setenv("LIBRA_NETWORK", request.param)
+
+
 @pytest.fixture
 def key_file(tmp_path: Path) -> Path:
     return create_key_file(tmp_path)

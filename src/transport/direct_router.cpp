@@ -10,6 +10,8 @@ namespace {
 // A peer is frequent after this many packets, of which a large one counts several times.
 constexpr int kPacketCountBeforeLink = 12;
 constexpr int kLargePacketWeight = 6;
+// Further short messages to one peer without a poll in between share their writes.
+constexpr int kMaxUnjoinedMessageCount = 3;
 // The fragments of a large message leave in writes of about this size.
 constexpr std::size_t kWriteSize = 256 * kKiB;
 
@@ -50,11 +52,10 @@ bool DirectRouter::try_send(const PacketHeader& header, std::size_t payload_size
   }
   if (RankLinkSet* links = links_.load(); links != nullptr && header.kind != PacketKind::kClearance) {
     const auto lock = links->acquire_lock();
-    if (Link* link = select_link(header.destination)) {
-      const MutableByteView payload = append_packet(*link, header, payload_size);
+    if (Route* route = select_route(header.destination)) {
+      const MutableByteView payload = append_packet(*route->link, header, payload_size);
       if (!payload.empty()) fill(payload);
-      const bool has_next_fragment = payload_size == kMaxPayloadSize && !header.is_last_range;
-      if (!has_next_fragment || link->get_queued_byte_count() >= kWriteSize) links->flush(*link);
+      flush_packet(*route, header, payload_size);
       return true;
     }
   }
@@ -122,6 +123,7 @@ bool DirectRouter::poll() {
   if (had_stored_packets) {
     for (auto& entry : routes_) dispatch_stored_packets(entry.second);
   }
+  ++poll_count_;
   is_polling_ = true;
   const bool has_progress = links->poll();
   is_polling_ = false;
@@ -169,14 +171,24 @@ bool DirectRouter::try_offer(int rank) {
   return false;
 }
 
-Link* DirectRouter::select_link(int rank) {
+void DirectRouter::flush_packet(Route& route, const PacketHeader& header, std::size_t payload_size) {
+  if (std::exchange(route.burst_poll_count, poll_count_) != poll_count_) route.burst_length = 0;
+  const bool is_short_message = header.kind == PacketKind::kEager && payload_size <= kMaxRingPayloadSize;
+  const bool is_in_burst = is_short_message && ++route.burst_length > kMaxUnjoinedMessageCount;
+  const std::size_t queued_byte_count = route.link->get_queued_byte_count();
+  if (is_in_burst && queued_byte_count < kMaxPayloadSize) return get_links().flush_later(*route.link);
+  const bool has_next_fragment = payload_size == kMaxPayloadSize && !header.is_last_range;
+  if (!has_next_fragment || queued_byte_count >= kWriteSize) get_links().flush(*route.link);
+}
+
+DirectRouter::Route* DirectRouter::select_route(int rank) {
   const auto entry = routes_.find(rank);
   if (entry == routes_.end()) return nullptr;
   Route& route = entry->second;
   if (!route.is_sending && route.has_received_probe && may_switch_) {
     route.is_sending = try_send_step(rank, Step::kSwitch);
   }
-  return route.is_sending ? route.link : nullptr;
+  return route.is_sending ? &route : nullptr;
 }
 
 PacketHeader DirectRouter::create_step_header(int rank, Step step) const {

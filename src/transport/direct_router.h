@@ -69,8 +69,10 @@ class DirectRouter {
     Link* link = nullptr;  // null until the peer has offered
     bool has_sent_probe = false;
     bool has_received_probe = false;
-    bool is_sending = false;    // between this rank's kSwitch and kClose
-    bool is_receiving = false;  // after the peer's kSwitch
+    bool is_sending = false;             // between this rank's kSwitch and kClose
+    bool is_receiving = false;           // after the peer's kSwitch
+    std::uint64_t burst_poll_count = 0;  // poll_count_ at the last message
+    std::uint64_t burst_length = 0;
     std::deque<Bytes> stored_packets;
   };
 
@@ -83,7 +85,8 @@ class DirectRouter {
   RankLinkSet& get_links() const { return *links_.load(); }
   bool try_create_links();
   bool try_offer(int rank);
-  Link* select_link(int rank);
+  Route* select_route(int rank);
+  void flush_packet(Route& route, const PacketHeader& header, std::size_t payload_size);
   PacketHeader create_step_header(int rank, Step step) const;
   bool try_send_step(int rank, Step step);
   void send_probe(int rank, Route& route);
@@ -98,6 +101,7 @@ class DirectRouter {
   PacketHandler handler_;
   std::vector<std::uint8_t> packet_counts_;  // by destination, until it counts as frequent
   bool may_switch_ = true;
+  std::uint64_t poll_count_ = 0;
   std::vector<Release> releases_;
   // Created with the first offer and never destroyed. Atomic because sleep runs without the engine's thread lock.
   std::atomic<RankLinkSet*> links_ = nullptr;

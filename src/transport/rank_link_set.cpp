@@ -9,7 +9,7 @@ namespace {
 // Two intervals and the delay of an acknowledgement stay well below the peer's stall timeout.
 constexpr Duration kCheckInterval = std::chrono::milliseconds(100);
 // Applies while a link has bytes that the kernel has not taken.
-constexpr Duration kUrgentCheckInterval = std::chrono::milliseconds(2);
+constexpr Duration kUrgentCheckInterval = std::chrono::microseconds(500);
 // A request or its answer is lost if the control socket is full or the rank has no descriptor left.
 constexpr Duration kRequestInterval = std::chrono::seconds(1);
 
@@ -55,11 +55,30 @@ Link& RankLinkSet::add_link(int peer_rank) { return links_.try_emplace(peer_rank
 
 void RankLinkSet::flush(Link& link) {
   link.flush();
-  if (context_.queued_byte_count > 0 && !std::exchange(is_urgent_, true)) thread_condition_.notify_one();
+  if (context_.queued_byte_count > 0) shorten_check_interval();
+}
+
+// Once the thread has taken over, it waits for the sockets only.
+void RankLinkSet::flush_later(Link& link) {
+  if (has_thread_taken_over_) return flush(link);
+  if (!std::exchange(link.is_dirty, true)) dirty_links_.push_back(&link);
+  shorten_check_interval();
+}
+
+void RankLinkSet::flush_dirty_links() {
+  for (; !dirty_links_.empty(); dirty_links_.pop_back()) {
+    dirty_links_.back()->is_dirty = false;
+    flush(*dirty_links_.back());
+  }
+}
+
+void RankLinkSet::shorten_check_interval() {
+  if (!std::exchange(is_urgent_, true)) thread_condition_.notify_one();
 }
 
 bool RankLinkSet::poll() {
   has_polled_ = true;
+  flush_dirty_links();
   return loop_.run_once(Duration::zero());
 }
 
@@ -89,12 +108,14 @@ void RankLinkSet::run_thread() {
   ::pthread_setname_np(::pthread_self(), "libra-links");
   for (Lock lock(mutex_);;) {
     thread_condition_.wait(lock, [this] { return !is_stopped_; });
-    if (std::exchange(has_polled_, false) || doorbell_.is_sleeping()) {
+    has_thread_taken_over_ = !std::exchange(has_polled_, false) && !doorbell_.is_sleeping();
+    if (!has_thread_taken_over_) {
       is_urgent_ = context_.queued_byte_count > 0;
       if (!is_urgent_) thread_condition_.wait_for(lock, kCheckInterval, [this] { return is_urgent_; });
       if (is_urgent_) thread_condition_.wait_for(lock, kUrgentCheckInterval);
       continue;
     }
+    flush_dirty_links();
     loop_.run_once(Duration::zero());
     const Duration timeout = loop_.limit_timeout(2 * kCheckInterval);
     lock.unlock();

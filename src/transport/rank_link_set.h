@@ -30,6 +30,8 @@ class RankLinkSet {
   Link& add_link(int peer_rank);
   // Writes the link's new messages. What the kernel does not take at once is written later, by either thread.
   void flush(Link& link);
+  // Leaves that to the next poll, or to the links' thread if none comes within a millisecond.
+  void flush_later(Link& link);
   // Returns whether a socket or a timer had work.
   bool poll();
   // Ends the work of the links' thread for good.
@@ -42,6 +44,8 @@ class RankLinkSet {
 
   void request_connection(int peer_rank, std::uint64_t generation) const;
   void adopt_connections();
+  void flush_dirty_links();
+  void shorten_check_interval();
   [[noreturn]] void run_thread();
 
   const int rank_;
@@ -49,10 +53,12 @@ class RankLinkSet {
   EventLoop loop_;
   LinkContext context_;
   std::map<int, Link> links_;  // by peer rank
+  std::vector<Link*> dirty_links_;
   SocketDoorbell doorbell_;
   std::optional<ControlSocket> agent_socket_;
   std::optional<Watch> agent_watch_;
   std::condition_variable_any thread_condition_;
+  bool has_thread_taken_over_ = false;
   bool is_stopped_ = false;
   bool has_polled_ = true;  // since the thread's last check
   bool is_urgent_ = false;  // whether the thread checks at the short interval

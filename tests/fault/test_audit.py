@@ -110,6 +110,7 @@ def test_checker_rejects_each_tampering_of_a_passing_record(tmp_path):
 @pytest.mark.parametrize(
     "scenarios", [["reset_connections", "kill_agent", "fill_disk"], ["cut_one_way_long", "lose_checkpoint"]]
 )
+@pytest.mark.usefixtures("each_network")
 def test_audit_passes(tmp_path, scenarios):
     report = audit_job(JobOptions(tmp_path, scenarios), SEED)
     assert report.violations == []

@@ -32,7 +32,7 @@ def test_messages_arrive_in_order(runner, fault, layout):
 
 @pytest.mark.parametrize(
     ("network", "layout", "core_count", "expects_links"),
-    [("agent", (2, 2), 2, False), ("auto", (2, 2), 2, True), ("auto", (2, 2), 1, False), ("auto", (4, 2), 2, False)],
+    [("agent", (2, 2), 2, False), ("auto", (2, 2), 2, True), ("auto", (2, 2), 1, False), ("auto", (4, 2), 4, True)],
 )
 def test_network_option_selects_the_path(runner, network, layout, core_count, expects_links):
     cores = sorted(os.sched_getaffinity(0))[:core_count]

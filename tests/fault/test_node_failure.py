@@ -115,6 +115,7 @@ def test_halves_name_each_other_and_restart_once_the_cut_heals(runner, tmp_path)
 
 
 @pytest.mark.parametrize(("first", "second", "is_one_way"), [(0, 1, False), (2, 3, True)])
+@pytest.mark.usefixtures("each_network")
 def test_cut_between_two_nodes_names_both_and_a_spare_replaces_one(runner, tmp_path, first, second, is_one_way):
     cluster = HaloCluster(runner, tmp_path, 4, 1, *SHORT_TIMEOUT)
     cluster.network.cut_one_way([first], [second])
@@ -159,6 +160,7 @@ SHORT_CUTS = {
 
 
 @pytest.mark.parametrize("cut", SHORT_CUTS)
+@pytest.mark.usefixtures("each_network")
 def test_cut_of_8_seconds_is_no_failure(runner, tmp_path, cut):
     cluster = HaloCluster(runner, tmp_path, 3, 0)
     heal_time = time.monotonic() + 8

@@ -26,6 +26,7 @@ def read_figure(result, key):
 
 @pytest.mark.parametrize("byte_count", [32 * KIB, 128 * KIB, 48 * MIB, 64 * MIB])
 @pytest.mark.parametrize(("rank_count", "node_count"), [(2, 1), (2, 2), (5, 1), (5, 3)])
+@pytest.mark.usefixtures("each_network")
 def test_send_then_receive_completes(runner, rank_count, node_count, byte_count):
     run_pattern(runner, rank_count, node_count, "ring", byte_count)
 
@@ -49,6 +50,7 @@ def test_message_above_2_gib_arrives(runner, node_count):
 
 @pytest.mark.parametrize("seed", [1, 2, 3])
 @pytest.mark.parametrize("node_count", [1, 3, 6])
+@pytest.mark.usefixtures("each_network")
 def test_random_traffic_arrives_in_order(runner, node_count, seed):
     run_pattern(runner, 6, node_count, "random", seed)
 
@@ -65,6 +67,7 @@ def test_random_traffic_arrives_in_order(runner, node_count, seed):
         pytest.param(4001, 501, 64 * KIB, 1, marks=pytest.mark.large),
     ],
 )
+@pytest.mark.usefixtures("each_network")
 def test_incast_memory_is_bounded(runner, rank_count, node_count, byte_count, message_count):
     result = run_pattern(runner, rank_count, node_count, "incast", byte_count, message_count)
     growth_kib = read_figure(result, "rank_growth_kib") + read_figure(result, "agent_growth_kib")

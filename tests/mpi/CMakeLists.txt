@@ -4,14 +4,14 @@ target_link_libraries(mpi_test_support PUBLIC mpi_abi GTest::gmock Threads::Thre
 add_dependencies(mpi_test_support generated_bindings)
 
 # Registers one CTest test of the program `name` for each further argument, a layout: "4" is 4 ranks, and "6x3" is 6
-# ranks on 3 virtual nodes. The suffix "_direct" adds --network direct.
+# ranks on 3 virtual nodes. The suffix "_direct" selects --network direct instead of agent.
 function(libra_register_mpi_test name)
   set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)
   foreach(layout IN LISTS ARGN)
     string(REPLACE x ";--virtual-nodes;" options ${layout})
     string(REPLACE _ ";--network;" options "${options}")
     add_test(NAME ${name}_${layout} COMMAND ${PROJECT_BINARY_DIR}/bin/mpiexec -n ${options} $<TARGET_FILE:${name}>)
-    set_tests_properties(${name}_${layout} PROPERTIES TIMEOUT 300 LABELS mpi)
+    set_tests_properties(${name}_${layout} PROPERTIES TIMEOUT 300 LABELS mpi ENVIRONMENT LIBRA_NETWORK=agent)
   endforeach()
 endfunction()
 

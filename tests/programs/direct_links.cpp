@@ -141,7 +141,7 @@ void run_computing_sender() {
   establish_link();
   is_fault_pending = rank == 0;
   int sequence = 0;
-  for (const int word_count : {kEagerWordCount, 1, 1'000'000}) {
+  for (const int word_count : {kEagerWordCount, 1'000'000, 1, 1, 1, 1, 1, 1, 1, 1}) {
     rank == 0 ? send_words(word_count, 1, ++sequence) : receive_words(word_count, 0, ++sequence);
   }
   if (rank == 1) std::ofstream{argument};
