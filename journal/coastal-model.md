@@ -46,3 +46,14 @@ virtual machine serialized loads behind stores: grouping the stores of a test lo
 
 The goal is missed by 1.2x to 1.7x. The stencil alone costs 1.1 ns in cache. Blocks of 25 layers also read the 4 MB
 table once per field, without a prefetch, which is the next thing to try.
+
+The loop over x faces began at index 1, so all its accesses were misaligned, and it limited the same conductances in every
+layer. Milliseconds for 8 blocks of 256x256x25 on one core of a later EPYC, run alternately:
+
+| Version | Runs |
+|---|---|
+| before | 24.8, 30.0, 24.0 |
+| the first cache line peeled off | 19.2, 17.2, 28.2 |
+| also one set of limited conductances per plane (kept) | 17.6, 26.9, 18.4 |
+
+The slow runs coincide with a slow `x += 1`, which took 4.4 to 9.9 ms. Computing the x fluxes one row ahead gained nothing.

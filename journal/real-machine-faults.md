@@ -80,9 +80,8 @@ page faults on the node's 1.9 GB.
 A lost node takes 11 s to detect, 27 to 29 s to repair, and 8 to 9 s as above. The spare receives 1.7 GB at 65 MB/s with a saturated
 core. A plain TCP copy to a file reaches 92 MB/s between these machines, so detection and the copy alone need 29 s.
 
-Not built, with estimated gains:
+`recovery-time.md` has the later work on this. Not built, with the estimated gain:
 
-- The agent keeps the ranks' staging memory across attempts: about 3 s per crash.
 - Verify and rebuild replicas while the ranks run: about 13 s per lost node, which still misses. The job would run with one
   copy of some shards, and a disk must be repaired before ranks run.
 

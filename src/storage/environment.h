@@ -35,7 +35,8 @@ struct NodeOptions {
   int node_index = 0;
   Placement placement;
   std::uint32_t block_size = 256 * kKiB;
-  // The limit on the replica bytes that a node has sent and their receivers have not written.
+  // The limit on the replica bytes that a node has sent and their receivers have not written. A smaller one slows
+  // the steps during a save less, but limits repairs on links with a long round trip (journal/recovery-time.md).
   std::uint64_t window_size = 4 * kMiB;
 
   // The node that holds the replicas of the shards of `index`; with one node, that node itself.
