@@ -37,7 +37,8 @@ Hierarchy::Hierarchy(const RankOrder& order, int rank, bool is_oversubscribed, b
   const Units local_ranks{list_integers(node.begin, node.end), position_ - node.begin};
   const int local_radix = is_oversubscribed ? kOversubscribedRadix : kRadix;
   if (order.get_node_count() == 1) {
-    append_exchange_levels(append_tree_levels(local_ranks, local_radix, is_oversubscribed ? kRadix : kRadix * kRadix));
+    append_exchange_levels(append_tree_levels(local_ranks, local_radix, is_oversubscribed ? kRadix : kRadix * kRadix),
+                           kRadix);
     return;
   }
   append_tree_levels(local_ranks, local_radix, 1);
@@ -48,8 +49,8 @@ Hierarchy::Hierarchy(const RankOrder& order, int rank, bool is_oversubscribed, b
     append_pairwise_levels(nodes);
     return;
   }
-  // A second exchange saves a hop, but above a few nodes its packets cost more (journal/network-path.md).
-  append_exchange_levels(append_tree_levels(nodes, kRadix, order.get_node_count() <= 2 * kRadix ? 2 * kRadix : kRadix));
+  // Between nodes, a hop costs more than the packets of a wider exchange (journal/network-path.md).
+  append_exchange_levels(append_tree_levels(nodes, kRadix, kMaxNodeExchangeSize), kMaxNodeExchangeSize);
 }
 
 Hierarchy::Units Hierarchy::append_tree_levels(Units units, int radix, int max_unit_count) {
@@ -69,10 +70,10 @@ Hierarchy::Units Hierarchy::append_tree_levels(Units units, int radix, int max_u
 }
 
 // The groups of the first exchange differ in size by at most one, which balances the second.
-void Hierarchy::append_exchange_levels(const Units& units) {
+void Hierarchy::append_exchange_levels(const Units& units, int max_single_exchange_size) {
   const int unit_count = units.get_count();
   int group_count = 1;
-  while (unit_count > kRadix && group_count * group_count < unit_count) group_count *= 2;
+  while (unit_count > max_single_exchange_size && group_count * group_count < unit_count) group_count *= 2;
   std::vector<int> group_bounds;
   for (int group = 0; group <= group_count; ++group) group_bounds.push_back(group * unit_count / group_count);
   const auto group_end = std::upper_bound(group_bounds.begin(), group_bounds.end(), units.own_unit);

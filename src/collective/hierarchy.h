@@ -56,6 +56,7 @@ class Hierarchy {
   static constexpr int kRadix = 8;
   // On a host with more processes than cores, each level may cost a scheduling delay.
   static constexpr int kOversubscribedRadix = 32;
+  static constexpr int kMaxNodeExchangeSize = 16;
 
   // `is_oversubscribed` is the same for all ranks of a node. `order` must outlive this object.
   // `is_pairwise` is the same for all ranks, and makes the nodes exchange by recursive doubling.
@@ -97,7 +98,7 @@ class Hierarchy {
   struct Units;
 
   Units append_tree_levels(Units units, int radix, int max_unit_count);
-  void append_exchange_levels(const Units& units);
+  void append_exchange_levels(const Units& units, int max_single_exchange_size);
   void append_pairwise_levels(const Units& units);
   void append_exchange_level(const Units& units, std::span<const int> unit_bounds);
   Role find_role(int root_position, std::size_t tree_level_count) const;

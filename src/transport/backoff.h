@@ -7,7 +7,7 @@
 
 #include "base/clock.h"
 #include "base/pause.h"
-#include "transport/node_segment.h"
+#include "transport/crowded_host.h"
 
 namespace libra {
 
@@ -19,7 +19,8 @@ class Backoff {
   static constexpr Duration kMaxSleepTimeout = std::chrono::milliseconds(500);
 
   explicit Backoff(const NodeSegment& segment)
-      : spin_count_(segment.is_oversubscribed() ? 0 : kSpinCount), yield_duration_(select_yield_duration(segment)) {}
+      : spin_count_(segment.is_oversubscribed() ? 0 : kSpinCount),
+        yield_duration_(is_crowded_cluster_host(segment) ? Duration() : kYieldDuration) {}
 
   void reset() { idle_count_ = 0; }
 
@@ -52,11 +53,6 @@ class Backoff {
   static constexpr int kSpinCount = 500;
   static constexpr Duration kYieldDuration = std::chrono::milliseconds(2);
   static constexpr Duration kFirstSleepTimeout = std::chrono::milliseconds(4);
-
-  static Duration select_yield_duration(const NodeSegment& segment) {
-    const bool is_crowded = segment.get_configuration().host_process_count >= 2 * segment.get_usable_core_count();
-    return segment.has_other_hosts() && is_crowded ? Duration() : kYieldDuration;
-  }
 
   const int spin_count_;
   const Duration yield_duration_;

@@ -108,13 +108,12 @@ TEST_P(MessageCountTest, RoundOfLongAllreduce) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Jobs, MessageCountTest,
-                         testing::Values(Job{"EightPerNode", place_in_blocks(4096, 8)},
-                                         Job{"OneExtraNode", place_in_blocks(4097, 8)},
-                                         Job{"OnePerNode", place_in_blocks(4096, 1)},
-                                         Job{"LargeNodes", place_in_blocks(4096, 128)},
-                                         Job{"Random", place_randomly(4096, 512, 1)}),
-                         testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(
+    Jobs, MessageCountTest,
+    testing::Values(Job{"EightPerNode", place_in_blocks(4096, 8)}, Job{"OneExtraNode", place_in_blocks(4097, 8)},
+                    Job{"OnePerNode", place_in_blocks(4096, 1)}, Job{"FourPerNode", place_in_blocks(4096, 4)},
+                    Job{"LargeNodes", place_in_blocks(4096, 128)}, Job{"Random", place_randomly(4096, 512, 1)}),
+    testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace libra

@@ -1,0 +1,26 @@
+// Scheduling on a host that has few cores for its ranks and exchanges messages with other hosts. There the network
+// competes with the ranks for processor time. journal/network-path.md has the measurements.
+#pragma once
+
+#include <unistd.h>
+
+#include <tuple>
+
+#include "transport/node_segment.h"
+
+namespace libra {
+
+inline bool is_crowded_cluster_host(const NodeSegment& segment) {
+  return segment.has_other_hosts() &&
+         segment.get_configuration().host_process_count >= 2 * segment.get_usable_core_count();
+}
+
+// The agent forwards the packets of all ranks. With the scheduling weight of one rank, it would wait for the core until
+// every rank has computed, and so would the other hosts. Raising its priority needs a privilege; lowering that of the
+// calling thread does not.
+inline void give_priority_to_agent(const NodeSegment& segment) {
+  constexpr int kNiceIncrement = 5;
+  if (is_crowded_cluster_host(segment)) std::ignore = ::nice(kNiceIncrement);
+}
+
+}  // namespace libra

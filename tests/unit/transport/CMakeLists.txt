@@ -1,0 +1,1 @@
+libra_add_test(transport_test libra_transport)
