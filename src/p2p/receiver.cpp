@@ -266,7 +266,7 @@ void Receiver::continue_eager(Receive& receive) {
   credits_.record_consumption(peer, false, 0);
   receive.slot_index = slot_index;
   activate(receive);
-  if (peer.is_local && try_read_staged_payload(receive)) {
+  if (peer.is_local && try_read_payload(receive)) {
     outbox_.send_control(peer, {.kind = PacketKind::kServed, .is_last_range = true, .transfer = {slot_index}});
     return complete(receive);
   }
@@ -280,11 +280,15 @@ void Receiver::continue_eager(Receive& receive) {
   });
 }
 
-// If the payload is not in the send buffer, this claims the slot and the sender has to stream the payload.
-bool Receiver::try_read_staged_payload(Receive& receive) {
+// Reads from the send buffer or from a send of this rank. Otherwise it claims the slot, and the sender has to stream.
+bool Receiver::try_read_payload(Receive& receive) {
   TransferSlot slot(segment_, receive.source->rank, receive.slot_index);
-  if (!slot.claim_unless_staged()) return false;
   const std::int64_t byte_count = receive.get_accepted_byte_count();
+  if (!slot.claim_unless_staged()) {
+    const auto* source = static_cast<const TypedBuffer*>(slot.get_source());
+    if (source != nullptr && byte_count > 0) copy_typed_buffer(*source, receive.buffer);
+    return source != nullptr;
+  }
   std::byte* const data = receive.buffer.get_contiguous_data();
   const std::int64_t max_size = data != nullptr ? kMaxReadSize : std::int64_t{kMaxPayloadSize};
   Bytes packed(data != nullptr ? 0 : std::min(max_size, byte_count));

@@ -72,7 +72,7 @@ class Receiver {
   void accept_envelope(Receive& receive, Peer& peer, const MatchKey& key, const Message& message);
   void continue_eager(Receive& receive);
   void start_transfer(Receive& receive, std::uint32_t slot_index);
-  bool try_read_staged_payload(Receive& receive);
+  bool try_read_payload(Receive& receive);
   void send_clearances(Receive& receive);
   void activate(Receive& receive);
   void complete(Receive& receive);

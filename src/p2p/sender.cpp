@@ -6,6 +6,7 @@ namespace libra {
 namespace {
 
 constexpr std::int64_t kStagingChunkSize = 256 * kKiB;
+constexpr std::int64_t kMinSingleCopySize = 16 * kKiB;
 // The receiver of a paced send may have to wait for a core. After a timeout, kPacingDelay messages are not paced.
 constexpr Duration kPacingTimeout = std::chrono::milliseconds(50);
 constexpr std::uint16_t kPacingDelay = 100;
@@ -21,6 +22,11 @@ class CompletedRequest final : public Request {
 
 std::size_t get_fragment_size(std::int64_t remaining_byte_count) {
   return std::min<std::size_t>(remaining_byte_count, kMaxPayloadSize);
+}
+
+// A large overlapped send to the own rank is a rendezvous, so that the receive can copy from the program's buffer.
+bool prefers_single_copy(bool is_to_self, std::int64_t byte_count, SendMode mode) {
+  return is_to_self && byte_count >= kMinSingleCopySize && mode == SendMode::kOverlapped;
 }
 
 // A copy runs at about 8 bytes per nanosecond.
@@ -82,6 +88,7 @@ class Sender::Send final : public Request, public Recycled<Send> {
   PacketHeader header;
   const SendMode mode;
   State state = State::kQueued;
+  bool is_rendezvous = false;  // even with credit
   bool is_paced = false;
   bool is_cancel_requested = false;
   std::uint32_t slot_index = 0;
@@ -109,12 +116,15 @@ Ref<Request> Sender::start_send(Peer& peer, const TypedBuffer& buffer, const Env
   const std::int64_t byte_count = buffer.get_byte_count();
   const PacketHeader header = create_header(envelope, byte_count);
   user_message_count_ += is_library_context(envelope.context) ? 0 : 1;
-  if (byte_count <= static_cast<std::int64_t>(kMaxPayloadSize) && mode != SendMode::kSynchronous &&
+  const bool is_rendezvous =
+      mode == SendMode::kSynchronous || prefers_single_copy(peer.rank == rank_, byte_count, mode);
+  if (byte_count <= static_cast<std::int64_t>(kMaxPayloadSize) && !is_rendezvous &&
       Credits::can_send_eager(peer, byte_count, envelope.context) && !outbox_.has_backlog(peer) &&
       try_write_eager(peer, header, buffer)) {
     return completed_request_;
   }
   auto send = make_ref<Send>(*this, peer, buffer, header, mode);
+  send->is_rendezvous = is_rendezvous;
   send->is_paced = should_pace(peer, byte_count, mode);
   ++open_send_count_;
   outbox_.submit(peer, [this, send] { return write_message(*send); });
@@ -145,7 +155,7 @@ bool Sender::should_pause(Send& send) const {
 bool Sender::write_message(Send& send) {
   if (send.is_complete()) return true;  // cancelled while queued
   if (send.state == Send::State::kQueued) {
-    if (send.mode == SendMode::kSynchronous || send.is_buffered_to_self() ||
+    if (send.is_rendezvous || send.is_buffered_to_self() ||
         !Credits::can_send_eager(send.peer, send.get_byte_count(), send.header.message.context)) {
       return write_rendezvous(send);
     }
@@ -170,7 +180,7 @@ bool Sender::write_message(Send& send) {
 
 bool Sender::write_rendezvous(Send& send) {
   const std::uint32_t slot_index = transfers_.allocate();
-  TransferSlot(segment_, rank_, slot_index).open();
+  TransferSlot(segment_, rank_, slot_index).open(send.peer.rank == rank_ ? &send.buffer : nullptr);
   if (!write_slot_packet(send, PacketKind::kRendezvous, slot_index)) {
     transfers_.free(slot_index);
     return false;
@@ -262,6 +272,8 @@ void Sender::handle_packet(Peer& peer, const PacketHeader& header) {
   const Transfer& transfer = transfers_[header.transfer.slot_index];
   if (header.kind == PacketKind::kCancelled) {
     complete_cancellation(*transfer.send);
+  } else if (transfer.send) {
+    transfer.send->complete();
   } else if (header.is_last_range) {
     send_buffer_.free(transfer.staged_offset, transfer.staged_byte_count);
     Credits::refund_staged_send(peer);

@@ -12,7 +12,7 @@ enum class PacketKind : std::uint8_t {
   kEagerData,     // the next fragment of the source's last kEager message
   kRendezvous,    // message: the envelope alone; the payload is the index of the sender's transfer slot
   kClearance,     // transfer: the receiver accepts a byte range
-  kServed,        // transfer: a kClearance that was answered from the send buffer
+  kServed,        // transfer: a kClearance that was answered from the send buffer, or by a copy within one rank
   kData,          // transfer: a fragment of a cleared range
   kCancel,        // message: withdraws a kRendezvous; the payload is the slot index
   kCancelled,     // transfer: the withdrawal succeeded

@@ -18,12 +18,17 @@ class TransferSlot {
         local_index_(sender_rank - segment.get_first_rank()),
         word_(segment.get_transfer_slot(local_index_, slot_index)) {}
 
-  void open() { word_.store(kOpen, std::memory_order_relaxed); }
+  // `source` is for a receiver in the same process, and may be null.
+  void open(const void* source) {
+    word_.store(reinterpret_cast<std::uintptr_t>(source) << kStateBitCount | kOpen, std::memory_order_relaxed);
+  }
   bool is_open() const { return get_state(word_.load(std::memory_order_relaxed)) == kOpen; }
   bool is_staged() const { return get_state(word_.load()) == kStaged; }
   bool try_mark_staged(std::size_t buffer_offset) { return try_leave_open_state(buffer_offset, kStaged); }
   // Returns true if the payload is staged, and otherwise claims the slot.
-  bool claim_unless_staged() { return !try_leave_open_state(0, kClaimed) && is_staged(); }
+  bool claim_unless_staged() { return !try_leave_open_state(get_value(), kClaimed) && is_staged(); }
+  // The argument of open. It is valid once the slot is claimed.
+  const void* get_source() const { return reinterpret_cast<const void*>(get_value()); }
 
   // Copies staged bytes. It reads through the descriptor, so the sender's pages do not join the caller's resident set.
   void read_staged_bytes(std::int64_t message_offset, MutableByteView output) const {
@@ -34,7 +39,7 @@ class TransferSlot {
   }
 
  private:
-  // Once the slot is staged, the bits above the state hold the offset in the send buffer.
+  // The bits above the state hold the source or, once staged, the offset in the send buffer.
   enum State : std::uint64_t { kOpen, kClaimed, kStaged };
   static constexpr int kStateBitCount = 2;
 

@@ -59,6 +59,31 @@ TEST(SynchronousSend, CompletesOnlyAfterTheMatch) {
   EXPECT_TRUE(send->is_complete());
 }
 
+TEST(SendToSelf, CopiesAtTheMatchAndWithinTheReceiveBuffer) {
+  LocalNode node(1);
+  Engine& engine = node.get_engine(0);
+  Bytes payload = create_payload(200'000, 1);
+  const auto send = engine.start_send(view_buffer(payload), {0, 0, 0}, SendMode::kOverlapped);
+  node.deliver_packets();
+  EXPECT_FALSE(send->is_complete());
+  Bytes received(payload.size());
+  const auto receive = engine.start_receive(TypedBuffer::from_bytes(received.data(), 150'000), {0, 0, 0});
+  EXPECT_TRUE(receive->is_complete() && receive->get_completion().error.has_value());
+  node.wait(*send);
+  std::fill(payload.begin() + 150'000, payload.end(), std::byte{0});
+  EXPECT_TRUE(received == payload);
+}
+
+TEST(SendToSelf, CompletesFromTheSendBufferWithoutAReceive) {
+  LocalNode node(1);
+  Engine& engine = node.get_engine(0);
+  Bytes payload = create_payload(200'000, 1);
+  engine.wait(*engine.start_send(view_buffer(payload), {0, 0, 0}, SendMode::kOverlapped));
+  std::ranges::fill(payload, std::byte{0});
+  node.wait(*engine.start_receive(view_buffer(payload), {0, 0, 0}));
+  EXPECT_TRUE(payload == create_payload(200'000, 1));
+}
+
 TEST(Doorbell, WakesOnlyForTheLastAwaitedEagerMessage) {
   LocalNode node(2, true);
   Doorbell& doorbell = node.get_segment().get_doorbell(0);
