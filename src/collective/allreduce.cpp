@@ -64,7 +64,7 @@ struct Allreduce {
 Ref<Collective> define_allreduce(Communicator& communicator, const CallSignature& signature, Reduction&& reduction,
                                  const void* input, void* output) {
   const Method method = reduction.get_byte_count() <= NodeExchange::kMaxSlotBytes
-                            ? Method::kStreamUnlessOversubscribed
+                            ? Method::kStreamOrExchange
                             : select_reduction_method(reduction, communicator);
   return define_collective<Allreduce>(communicator, signature, skip_if_empty(signature, method), std::move(reduction),
                                       input, output);

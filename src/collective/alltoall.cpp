@@ -23,6 +23,8 @@ struct Alltoall {
   Routine create_routine(Call& call) const { return start_alltoall(call, input, output); }
 
   bool advance_in_stream(StreamCall& call) const {
+    if (output.is_uniform() && output.get_byte_count(0) > compute_max_short_block_size(call.get_size()))
+      return advance_paired_alltoall(call, input ? *input : output, output);
     return advance_short_alltoall(call, input ? *input : output, output);
   }
 
@@ -37,7 +39,8 @@ Method select_method(const Communicator& communicator, const std::optional<Block
   if (!output.is_uniform()) return Method::kStreamThenMessages;
   const std::int64_t byte_count = output.get_byte_count(0);
   if (byte_count == 0 && (!input || input->get_byte_count(0) == 0)) return Method::kNone;
-  return byte_count <= compute_max_short_block_size(communicator.get_size()) ? Method::kStream : Method::kMessages;
+  if (byte_count <= compute_max_short_block_size(communicator.get_size())) return Method::kStream;
+  return byte_count <= kMaxSwappedBlockSize ? Method::kStreamWithSpareCores : Method::kMessages;
 }
 
 }  // namespace

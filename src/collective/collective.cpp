@@ -36,7 +36,8 @@ Routine continue_in_stream(Call& call, StreamCall stream_call) {
 bool poll_stream(Engine& engine, StreamCall& call) {
   const bool has_finished = call.advance();
   engine.poll();
-  if (has_finished || call.get_stream().is_oversubscribed() || engine.is_multithreaded()) return has_finished;
+  if (has_finished || call.is_queued() || call.get_stream().is_oversubscribed() || engine.is_multithreaded())
+    return has_finished;
   for (int poll_count = 0; poll_count < kMaxPollCount; ++poll_count) {
     if (!call.is_met()) {
       pause_processor();
@@ -98,7 +99,8 @@ class SequencedStart {
     NodeStream* stream = find_node_stream(communicator_);
     if (stream == nullptr || method < Method::kStream || is_persistent() || sequence_ >= NodeStream::kSequenceLimit)
       return nullptr;
-    if (method == Method::kStreamUnlessOversubscribed && is_blocking_ && stream->is_oversubscribed()) return nullptr;
+    if (method == Method::kStreamOrExchange && is_blocking_ && stream->is_oversubscribed()) return nullptr;
+    if (method == Method::kStreamWithSpareCores && stream->is_oversubscribed()) return nullptr;
     return method != Method::kStreamThenMessages || is_blocking_ ? stream : nullptr;
   }
 

@@ -23,8 +23,9 @@ enum class Method : std::uint8_t {
   kMessages,
   // The others use messages in a communicator without a NodeStream, and for a persistent call.
   kStream,
-  kStreamUnlessOversubscribed,  // There a blocking call uses the routine.
-  kStreamThenMessages,          // A nonblocking call uses the routine alone.
+  kStreamOrExchange,      // On an oversubscribed host a blocking call uses the routine, and so the NodeExchange.
+  kStreamWithSpareCores,  // On an oversubscribed host every call uses the routine.
+  kStreamThenMessages,    // A nonblocking call uses the routine alone.
 };
 
 // A collective operation with its arguments. collective/collectives.h creates them.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
 #include "p2p/engine.h"
 #include "transport/agent_connection.h"
 
@@ -31,7 +32,8 @@ std::int64_t compute_ring_size(int member_count) {
 }  // namespace
 
 std::size_t NodeStream::compute_memory_size(int member_count) {
-  return member_count * (kRecordCount * sizeof(Record) + sizeof(Member) + compute_ring_size(member_count) +
+  return count_copies(member_count) * sizeof(Record) +
+         member_count * (kRecordCount * sizeof(Record) + sizeof(Member) + compute_ring_size(member_count) +
                          kRingPadding + sizeof(std::atomic<int>));
 }
 
@@ -46,7 +48,8 @@ NodeStream::NodeStream(const Communicator& communicator, std::byte* memory)
       ring_size_(compute_ring_size(member_count_)),
       ring_stride_(ring_size_ + static_cast<std::int64_t>(kRingPadding)),
       chunk_shift_(std::countr_zero(static_cast<std::uint64_t>(ring_size_ / kChunkCount))),
-      records_(reinterpret_cast<Record*>(memory)),
+      copies_(reinterpret_cast<Record*>(memory)),
+      records_(copies_ + count_copies(member_count_)),
       members_(reinterpret_cast<Member*>(records_ + std::ptrdiff_t{kRecordCount} * member_count_)),
       rings_(reinterpret_cast<std::byte*>(members_ + member_count_)),
       awaited_members_(reinterpret_cast<std::atomic<int>*>(rings_ + member_count_ * ring_stride_)),
@@ -60,6 +63,18 @@ NodeStream::NodeStream(const Communicator& communicator, std::byte* memory)
 void NodeStream::write(const TypedBuffer& buffer, std::int64_t byte_offset, MutableByteView destination) {
   if (buffer.get_contiguous_data() != nullptr) return buffer.pack(byte_offset, destination);
   writer_.write(buffer, byte_offset, destination);
+}
+
+void NodeStream::copy_record_to_readers(std::uint64_t position) {
+  const Record& record = get_record(position, own_member_);
+  for (int reader = 0; reader < member_count_; ++reader) prefetch_for_write(get_copies(position, reader) + own_member_);
+  for (int reader = 0; reader < member_count_; ++reader) {
+    Record& copy = get_copies(position, reader)[own_member_];
+    copy.call_id = record.call_id;
+    copy.horizon = record.horizon;
+    std::memcpy(copy.data, record.data, kMaxInlineBytes);
+    announce(copy.position, position);
+  }
 }
 
 bool NodeStream::try_free_records(std::size_t index) {
@@ -118,7 +133,7 @@ bool NodeStream::try_raise_horizon(std::uint64_t required_horizon, std::uint64_t
 }
 
 bool NodeStream::has_acted(int member) const {
-  if (awaits_records_) return get_record(awaited_position_, member).position.load() == awaited_position_;
+  if (awaits_records_) return awaited_records_[member].position.load() == awaited_position_;
   return members_[member].position.load() >= awaited_position_;
 }
 
@@ -131,6 +146,10 @@ bool NodeStream::is_ready() {
   ++poll_count_;
   has_progressed_ = false;
   if (waking_member_ != kNoMember) continue_wakeups(std::exchange(waking_member_, kNoMember));
+  const auto has_record = [this](int member) { return has_acted(member); };
+  if (awaits_records_ && awaits_any_ &&
+      std::ranges::any_of(std::span(missing_members_).first(missing_count_), has_record))
+    return true;
   // The list is checked from its end, so this finds the arrival of a member further ahead in it.
   if (is_oversubscribed_ && missing_count_ > 1) {
     int& member = missing_members_[poll_count_ % missing_count_];
@@ -144,7 +163,7 @@ bool NodeStream::is_ready() {
       continue;
     }
     if (awaits_records_ && !is_oversubscribed_) {
-      const Record* records = &get_record(awaited_position_, 0);
+      const Record* records = awaited_records_;
       for (int index = std::max(0, missing_count_ - kMaxPolledCount); index < missing_count_ - 1; ++index) {
         __builtin_prefetch(records + missing_members_[index]);
       }

@@ -26,6 +26,7 @@ class NodeStream final {
   static constexpr std::uint64_t kRoundMask = (std::uint64_t{1} << kRoundBitCount) - 1;
   // Later calls use messages.
   static constexpr std::uint64_t kSequenceLimit = (std::uint64_t{1} << (64 - kRoundBitCount)) - 1;
+  static constexpr int kMaxCopyingMemberCount = 8;
   static constexpr std::int64_t kMaxInlineBytes = 32;
 
   struct alignas(kCacheLineSize) Record {
@@ -83,13 +84,18 @@ class NodeStream final {
     announce(record.position, position);
   }
 
+  // Gives each member a cache line of its own with the inline record that this one has just published, because the
+  // readers of one line are served in turn. For at most kMaxCopyingMemberCount members.
+  void copy_record_to_readers(std::uint64_t position);
+
   // Divides the other ones of `members` into those that have published a record at `position` and those that have not,
   // and returns whether all have. If not, the caller must wait until is_ready and try again. Calls reject(member),
   // which must throw, for a member in a different call.
   template <typename Members, typename Reject>
-  bool has_records(std::uint64_t position, std::uint64_t call_id, Members&& members, Reject reject) {
+  bool has_records(std::uint64_t position, std::uint64_t call_id, Members&& members, bool reads_copies, Reject reject) {
     if (departed_member_ != kNoMember) reject(departed_member_);
-    const Record* records = &get_record(position, 0);
+    const Record* records = awaited_records_ =
+        reads_copies ? get_copies(position, own_member_) : &get_record(position, 0);
     int* found_end = found_members_.data();
     int* missing_end = missing_members_.data();
     std::uint64_t horizon = horizon_;
@@ -109,9 +115,13 @@ class NodeStream final {
     horizon_ = found_count_ == member_count_ - 1 ? std::max(horizon, position) : horizon;
     awaited_position_ = position;
     awaits_records_ = true;
+    awaits_any_ = false;
     return missing_count_ == 0;
   }
-  // The two parts, as of the last has_records.
+  // Lets the wait that has_records has just started end with the first arrival, where checking for that is cheap.
+  void await_any_record() { awaits_any_ = !is_oversubscribed_; }
+  // As of the last has_records: the records by member, and the two parts.
+  const Record* get_awaited_records() const { return awaited_records_; }
   std::span<const int> get_found_members() const { return std::span(found_members_).first(found_count_); }
   std::span<const int> get_awaited_members() const { return std::span(missing_members_).first(awaited_count_); }
 
@@ -152,9 +162,15 @@ class NodeStream final {
     std::byte bytes[kCacheLineSize];
   };
 
+  static std::size_t count_copies(int member_count) {
+    return member_count <= kMaxCopyingMemberCount ? kRecordCount * member_count * member_count : 0;
+  }
   // The odd factor keeps the rounds of a call away from the records of the calls next to it.
   static std::size_t get_record_index(std::uint64_t position) {
     return ((position >> kRoundBitCount) + 27 * position) % kRecordCount;
+  }
+  Record* get_copies(std::uint64_t position, int reader) const {
+    return copies_ + (get_record_index(position) * member_count_ + reader) * member_count_;
   }
   std::byte* get_chunk(int member, std::int64_t chunk) const {
     return rings_ + member * ring_stride_ + (chunk << chunk_shift_);
@@ -190,6 +206,7 @@ class NodeStream final {
   const std::int64_t ring_size_;
   const std::int64_t ring_stride_;
   const int chunk_shift_;
+  Record* const copies_;
   Record* const records_;
   Member* const members_;
   std::byte* const rings_;
@@ -212,7 +229,9 @@ class NodeStream final {
   int awaited_count_ = 0;  // at its start
   int missing_count_ = 0;
   std::uint64_t awaited_position_ = 0;
+  const Record* awaited_records_ = nullptr;
   bool awaits_records_ = false;
+  bool awaits_any_ = false;
   bool has_progressed_ = false;
   int departed_member_ = kNoMember;
   int waking_member_ = kNoMember;  // the one that was asked to wake this rank

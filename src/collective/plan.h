@@ -28,6 +28,11 @@ class Plan : public RefCounted {
     if (leaves_for_halving_.empty()) leaves_for_halving_ = list_leaves_for_halving(order_.get_size());
     return leaves_for_halving_;
   }
+  // Only on a single node.
+  const ArrivalProgram& get_arrival_program() {
+    if (!arrival_program_) arrival_program_ = create_arrival_program(order_.get_size(), hierarchy_.get_position());
+    return *arrival_program_;
+  }
   SlicePlan& get_slice_plan();
   int get_max_partial_result_count();
 
@@ -37,6 +42,7 @@ class Plan : public RefCounted {
   bool is_oversubscribed_;
   std::vector<MergeProgramCache> merge_programs_;
   std::vector<int> leaves_for_halving_;
+  std::optional<ArrivalProgram> arrival_program_;
   std::optional<SlicePlan> slice_plan_;
   std::optional<int> max_partial_result_count_;
 };

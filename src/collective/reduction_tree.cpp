@@ -78,6 +78,38 @@ const MergeProgram& MergeProgramCache::get_program(const RankOrder& order, const
   return *program;
 }
 
+ArrivalProgram create_arrival_program(int rank_count, int first_rank) {
+  ArrivalProgram program;
+  std::vector<Subtree> subtrees;
+  for (int index = 0; index < rank_count; ++index) {
+    std::vector<ArrivalProgram::Step>& steps = program.steps.emplace_back();
+    const int rank = (first_rank - index + rank_count) % rank_count;
+    Subtree current{{rank, rank + 1}, ArrivalProgram::kArrival};
+    const auto is_right_sibling = [&](const Subtree& other) {
+      return are_siblings(current.ranks, other.ranks, rank_count);
+    };
+    const auto is_sibling = [&](const Subtree& other) {
+      return is_right_sibling(other) || are_siblings(other.ranks, current.ranks, rank_count);
+    };
+    if (std::ranges::none_of(subtrees, is_right_sibling)) {
+      for (current.slot = 0; std::ranges::count(subtrees, current.slot, &Subtree::slot) > 0;) ++current.slot;
+      program.slot_count = std::max(program.slot_count, current.slot + 1);
+      steps.push_back({ArrivalProgram::kArrival, current.slot, /*is_copy=*/true});
+    }
+    for (auto sibling = std::ranges::find_if(subtrees, is_sibling); sibling != subtrees.end();
+         sibling = std::ranges::find_if(subtrees, is_sibling)) {
+      const auto [left, right] =
+          is_right_sibling(*sibling) ? std::pair(current, *sibling) : std::pair(*sibling, current);
+      steps.push_back({left.slot, right.slot});
+      current = {{left.ranks.begin, right.ranks.end}, right.slot};
+      subtrees.erase(sibling);
+    }
+    subtrees.push_back(current);
+  }
+  program.result_slot = subtrees.front().slot;
+  return program;
+}
+
 std::vector<int> list_leaves_for_halving(int rank_count) {
   if (rank_count == 1) return {0};
   const std::vector<int> parents = list_leaves_for_halving((rank_count + 1) / 2);

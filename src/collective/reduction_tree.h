@@ -44,6 +44,25 @@ class MergeProgramCache {
   std::optional<MergeProgram> unordered_program_;
 };
 
+// Evaluates the tree while the values arrive one at a time, from `first_rank` downwards and around, in O(log ranks)
+// slots.
+struct ArrivalProgram {
+  static constexpr int kArrival = -1;  // The slot of the value that has just arrived, which is constant.
+
+  // As in a MergeProgram, or slots[right] = slots[left].
+  struct Step {
+    int left_slot = 0;
+    int right_slot = 0;
+    bool is_copy = false;
+  };
+
+  std::vector<std::vector<Step>> steps;  // for each arrival
+  int slot_count = 0;
+  int result_slot = 0;
+};
+
+ArrivalProgram create_arrival_program(int rank_count, int first_rank);
+
 // Orders the ranks so that each level of the tree is one elementwise operation: of m values, the first m / 2 are the
 // left operands of the next m / 2, whose results and a remaining value are the next level in the same kind of order.
 std::vector<int> list_leaves_for_halving(int rank_count);

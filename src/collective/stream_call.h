@@ -31,6 +31,7 @@ class StreamCall final : public Condition {
   // A missing member may be in any call of the stream.
   std::optional<int> get_tag() const override { return kStreamTag; }
 
+  bool is_queued() const { return !stream_.is_current(ticket_); }
   NodeStream& get_stream() const { return stream_; }
   const Collective& get_collective() const { return collective_; }
   std::uint64_t get_id() const { return id_; }
@@ -69,12 +70,13 @@ class StreamCall final : public Condition {
       stream_.write(buffer, range.offset, MutableByteView(payload, range.size));
     });
   }
+  void copy_record_to_readers() { stream_.copy_record_to_readers(position_); }
   bool has_published() const { return has_published_; }
 
   // Returns false if the algorithm must wait for this round's records of `ranks`, of which it ignores its own.
   template <typename Ranks>
-  bool has_records(Ranks&& ranks) {
-    return stream_.has_records(position_, id_, ranks, [this](int rank) { throw_different_call(rank); });
+  bool has_records(Ranks&& ranks, bool reads_copies = false) {
+    return stream_.has_records(position_, id_, ranks, reads_copies, [this](int rank) { throw_different_call(rank); });
   }
   // The same, but calls read(rank) once for each record, early ones first. In a round, only try_publish may precede it.
   template <typename Ranks, typename Read>
@@ -86,12 +88,14 @@ class StreamCall final : public Condition {
       for (const int rank : stream_.get_found_members()) read(rank);
       if (has_all) break;
     }
+    stream_.await_any_record();
     return has_all;
   }
   bool has_started_reading() const { return read_position_ != 0; }
   bool has_record(int rank) { return has_records(std::array{rank}); }
   const std::byte* get_payload(int rank) const { return stream_.get_payload(position_, rank); }
-  const std::byte* get_inline_payload(int rank) const { return stream_.get_record(position_, rank).data; }
+  // Only after has_records.
+  const std::byte* get_inline_payload(int rank) const { return stream_.get_awaited_records()[rank].data; }
   std::int64_t get_total_byte_count(int rank) const { return stream_.get_record(position_, rank).total_byte_count; }
 
   // Throws a mismatch unless the byte counts are equal.

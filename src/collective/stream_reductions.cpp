@@ -1,94 +1,23 @@
 #include "collective/stream_reductions.h"
 
+#include "collective/segment_reducer.h"
+
 namespace libra {
 namespace {
 
 constexpr auto kLineSize = static_cast<std::int64_t>(kCacheLineSize);
 // Leaving out a shorter part of a copy saves nothing.
 constexpr std::int64_t kMinGapSize = 4 * kKiB;
-// The partial results of one tile stay in the first-level cache.
-constexpr std::int64_t kTileSize = 4 * kKiB;
-// Shorter ranges are prefetched for all members at once, and longer ones for one member at a time.
-constexpr std::int64_t kMinStreamedSize = 512;
 // Members that share cores gain less from dividing the work.
 constexpr std::int64_t kMinOversubscribedSliceSize = 512;
 constexpr std::int64_t kMinRepeatedSliceSize = 1 * kKiB;
+// The rotation needs slices that outlast a round's latency, and a few of them must fit the second-level cache.
+constexpr std::int64_t kMinRotatedSliceSize = 16 * kKiB;
+constexpr std::int64_t kMaxRotatedSliceSize = 32 * kKiB;
 // A second round costs about as much as reading this many bytes.
 constexpr std::int64_t kRoundCostBytes = 4 * kKiB;
 // Above it, the cache-line transfers of all members reading all records outweigh a second round.
-constexpr std::int64_t kMaxReplicatingMemberCount = 8;
-
-// Reduces ranges of the segments that the members have published in the current round.
-class SegmentReducer {
- public:
-  // The first `reserved_byte_count` bytes of the stream's scratch memory are the caller's.
-  SegmentReducer(const StreamCall& call, Reducer& reducer, const TypedBuffer& input, std::int64_t reserved_byte_count)
-      : call_(call),
-        reducer_(reducer),
-        input_(input),
-        tile_size_(reducer.round_to_elements(kTileSize)),
-        tile_stride_(round_up(std::min(tile_size_, reducer.get_byte_count()), kLineSize)),
-        reserved_size_(round_up(reserved_byte_count, kLineSize)),
-        scratch_(call.get_stream().get_scratch(
-            reserved_size_ + (std::bit_width(static_cast<unsigned>(call.get_size())) + 2) * tile_stride_)) {}
-
-  std::byte* get_reserved_scratch() const { return scratch_; }
-
-  // Writes the result for `range` of the vector, which lies in `segment`, to `output` from `output_offset` on.
-  void reduce(ByteRange segment, ByteRange range, const TypedBuffer& output, std::int64_t output_offset) {
-    segment_offset_ = segment.offset;
-    std::byte* result = scratch_ + reserved_size_;
-    if (range.size < kMinStreamedSize) {
-      tile_ = range;
-      for (const int rank : call_.get_stream().get_found_members()) prefetch_tile(rank);
-    }
-    for (std::int64_t offset = 0; offset < range.size; offset += tile_size_) {
-      tile_ = {range.offset + offset, std::min(tile_size_, range.size - offset)};
-      reduce_ranks(0, call_.get_size(), result);
-      output.unpack(output_offset + offset, ByteView(result, tile_.size));
-    }
-  }
-
- private:
-  const std::byte* locate_tile(int rank) const { return call_.get_payload(rank) + (tile_.offset - segment_offset_); }
-
-  void prefetch_tile(int rank) const {
-    const std::byte* tile = locate_tile(rank);
-    for (std::int64_t offset = 0; offset < tile_.size; offset += kLineSize) __builtin_prefetch(tile + offset, 0, 2);
-  }
-
-  // Returns the tile of `rank`, for which it may use `space`. The ranks are used in descending order.
-  const std::byte* get_operand(int rank, std::byte* space) const {
-    if (rank > 0 && rank - 1 != call_.get_rank() && tile_.size >= kMinStreamedSize) prefetch_tile(rank - 1);
-    if (rank != call_.get_rank()) return locate_tile(rank);
-    if (const std::byte* data = input_.get_contiguous_data()) return data + tile_.offset;
-    input_.pack(tile_.offset, MutableByteView(space, tile_.size));
-    return space;
-  }
-
-  // Evaluates the subtree of `count` ranks, at least 2, into `result`. It overwrites the tiles behind that.
-  void reduce_ranks(int first, int count, std::byte* result) const {
-    const int left_count = static_cast<int>(std::bit_floor(static_cast<unsigned>(count - 1)));
-    if (count - left_count == 1) {
-      copy_bytes(get_operand(first + left_count, result), result, tile_.size);
-    } else {
-      reduce_ranks(first + left_count, count - left_count, result);
-    }
-    std::byte* left = result + tile_stride_;
-    if (left_count > 1) reduce_ranks(first, left_count, left);
-    reducer_.combine(left_count > 1 ? left : get_operand(first, left), result, tile_.size);
-  }
-
-  const StreamCall& call_;
-  Reducer& reducer_;
-  const TypedBuffer& input_;
-  const std::int64_t tile_size_;
-  const std::int64_t tile_stride_;
-  const std::int64_t reserved_size_;
-  std::byte* const scratch_;
-  std::int64_t segment_offset_ = 0;
-  ByteRange tile_;
-};
+constexpr std::int64_t kMaxReplicatingMemberCount = NodeStream::kMaxCopyingMemberCount;
 
 // Leaves out the cache lines within `private_range`, which only this member needs.
 bool try_publish_segment(StreamCall& call, const TypedBuffer& input, ByteRange segment, ByteRange private_range) {
@@ -169,25 +98,72 @@ class Slices {
   int rank_stride_;  // a power of two
 };
 
+// The two ways to reduce this member's slice return its result, or null if the algorithm must wait. `step` counts the
+// segment's rounds; they continue to the one that follows their last.
+const std::byte* reduce_slice_at_once(StreamCall& call, Reducer& reducer, const TypedBuffer& input, ByteRange segment,
+                                      ByteRange own_slice, int step) {
+  if (step > 0) return call.get_stream().get_scratch(0);
+  if (!try_publish_segment(call, input, segment, own_slice)) return nullptr;
+  if (own_slice.size > 0) {
+    if (!call.has_records(call.list_ranks())) return nullptr;
+    SegmentReducer segment_reducer(call, reducer, input, own_slice.size);
+    segment_reducer.reduce(segment, own_slice, wrap_bytes(segment_reducer.get_reserved_scratch(), own_slice.size), 0);
+  }
+  call.start_next_round();
+  return call.get_stream().get_scratch(0);
+}
+
+// In each round a member publishes one slice and reads one, which keeps the ring's lines in the caches of both.
+const std::byte* reduce_slice_by_rotation(StreamCall& call, Reducer& reducer, const TypedBuffer& input,
+                                          const Slices& slices, int step) {
+  const ArrivalProgram& program = get_cached_plan(call.get_collective().get_communicator()).get_arrival_program();
+  const ByteRange own_slice = slices.locate_own(call.get_rank());
+  const std::int64_t stride = round_up(own_slice.size, kLineSize);
+  std::byte* const slots = call.get_stream().get_scratch(program.slot_count * stride);
+  for (int distance = step + 1; distance < call.get_size(); ++distance, call.start_next_round()) {
+    const int source = (call.get_rank() - distance + call.get_size()) % call.get_size();
+    if (!call.try_publish(input, slices.locate_own((call.get_rank() + distance) % call.get_size()))) return nullptr;
+    if (!call.has_record(source)) return nullptr;
+    // The program starts by copying this member's value to the first slot.
+    if (distance == 1) input.pack(own_slice.offset, MutableByteView(slots, own_slice.size));
+    for (const auto& [left_slot, right_slot, is_copy] : program.steps[distance]) {
+      const std::byte* left =
+          left_slot == ArrivalProgram::kArrival ? call.get_payload(source) : slots + left_slot * stride;
+      if (is_copy) {
+        copy_bytes(left, slots + right_slot * stride, own_slice.size);
+      } else {
+        reducer.combine(left, slots + right_slot * stride, own_slice.size);
+      }
+    }
+  }
+  return slots + program.result_slot * stride;
+}
+
+// Returns 0 if the rotation is unsuitable. The segments are about equal, because each takes a round per member.
+std::int64_t select_rotation_segment_size(const StreamCall& call, const Reducer& reducer) {
+  if (call.get_stream().is_oversubscribed() || reducer.get_byte_count() < call.get_size() * kMinRotatedSliceSize ||
+      reducer.get_element_size() > kMinRotatedSliceSize)
+    return 0;
+  const std::int64_t segment_count = (reducer.get_byte_count() - 1) / (call.get_size() * kMaxRotatedSliceSize) + 1;
+  return ((reducer.get_count() - 1) / segment_count + 1) * reducer.get_element_size();
+}
+
 [[gnu::noinline]] bool advance_sliced_reduction(StreamCall& call, Reducer& reducer, const TypedBuffer& input,
                                                 const TypedBuffer& output, const ResultShare& share) {
   const std::int64_t byte_count = reducer.get_byte_count();
-  const std::int64_t segment_size = reducer.round_to_elements(call.get_stream().get_max_payload_size());
+  const std::int64_t rotation_size = select_rotation_segment_size(call, reducer);
+  const std::int64_t segment_size =
+      rotation_size > 0 ? rotation_size : reducer.round_to_elements(call.get_stream().get_max_payload_size());
+  const int rounds_per_segment = rotation_size > 0 ? call.get_size() : 2;
   for (;; call.start_next_round()) {
-    const ByteRange segment = locate_segment(byte_count, segment_size, call.get_round() / 2);
+    const ByteRange segment = locate_segment(byte_count, segment_size, call.get_round() / rounds_per_segment);
+    const int step = static_cast<int>(call.get_round() % rounds_per_segment);
     const Slices slices(reducer, segment, call.get_stream());
     const ByteRange own_slice = slices.locate_own(call.get_rank());
-    if (call.get_round() % 2 == 0) {
-      if (!try_publish_segment(call, input, segment, own_slice)) return false;
-      if (own_slice.size > 0) {
-        if (!call.has_records(call.list_ranks())) return false;
-        SegmentReducer segment_reducer(call, reducer, input, own_slice.size);
-        segment_reducer.reduce(segment, own_slice, wrap_bytes(segment_reducer.get_reserved_scratch(), own_slice.size),
-                               0);
-      }
-      call.start_next_round();
-    }
-    const std::byte* own_result = call.get_stream().get_scratch(0);
+    const std::byte* own_result = rotation_size > 0
+                                      ? reduce_slice_by_rotation(call, reducer, input, slices, step)
+                                      : reduce_slice_at_once(call, reducer, input, segment, own_slice, step);
+    if (own_result == nullptr) return false;
     if (own_slice.size > 0 && !call.try_publish(wrap_bytes(own_result, own_slice.size), {0, own_slice.size}))
       return false;
     if (const ByteRange range = intersect_ranges(segment, share.part); range.size > 0) {
@@ -230,9 +206,13 @@ bool advance_inline_reduction(StreamCall& call, ReductionKernel kernel, const Ty
   const bool has_leader = share.is_replicated && call.get_size() > kMaxReplicatingMemberCount;
   if (call.get_round() == 0) {
     const auto write_input = [&](std::byte* payload) { input.pack(0, MutableByteView(payload, byte_count)); };
-    if (!call.try_publish(byte_count, 0, write_input)) return false;
+    const bool uses_copies = share.is_replicated && !has_leader;
+    if (!call.has_published()) {
+      if (!call.try_publish(byte_count, 0, write_input)) return false;
+      if (uses_copies) call.copy_record_to_readers();
+    }
     if (has_leader ? call.get_rank() == 0 : share.is_replicated || share.part.size > 0) {
-      if (!call.has_records(call.list_ranks())) return false;
+      if (!call.has_records(call.list_ranks(), uses_copies)) return false;
       const std::byte* result = byte_count > 0 ? reduce_inline_payloads(call, kernel, byte_count) : nullptr;
       output.unpack(0, ByteView(result + share.part.offset, share.part.size));
     }

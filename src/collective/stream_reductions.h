@@ -18,7 +18,7 @@ struct ResultShare {
 
 // The members publish their vectors, segment by segment. Either each reduces its part of all of them, which takes one
 // round per segment; or each reduces a slice and publishes it for a second round, so that a member reads about 2 n
-// bytes whatever the parts are.
+// bytes whatever the parts are. Long slices pass one at a time, in a round per member.
 bool advance_reduction(StreamCall& call, const Reduction& reduction, const void* input, const TypedBuffer& output,
                        const ResultShare& share);
 

@@ -5,7 +5,7 @@
 namespace libra {
 namespace {
 
-// A longer block for a single reader is as fast as a message, which its reader can start on earlier.
+// Longer blocks pass one at a time, so that their readers can start earlier.
 constexpr std::int64_t kMaxShortBlockSize = 8 * kKiB;
 // The members of a v form do not know the same block sizes, so they select their segment size for this one.
 constexpr std::int64_t kNominalBlockSize = 64 * kKiB;
@@ -63,6 +63,12 @@ void read_short_block(const StreamCall& call, int source_rank, bool is_uniform, 
   if (entry.byte_count > max_size && output.get_byte_count() > max_size) return;
   call.check_byte_count(source_rank, entry.byte_count, output.get_byte_count());
   output.unpack(0, ByteView(call.get_payload(source_rank) + entry.offset, entry.byte_count));
+}
+
+// A round-robin tournament of cycle_length + 1 members, an even number, in cycle_length rounds.
+int find_partner(int rank, int round, int cycle_length) {
+  if (rank == cycle_length) return round;
+  return rank == round ? cycle_length : (2 * round - rank + cycle_length) % cycle_length;
 }
 
 }  // namespace
@@ -157,6 +163,20 @@ bool advance_short_alltoall(StreamCall& call, const BlockBuffer& input, const Bl
   return call.try_read_records(
       sources, [&](int rank) { read_short_block(call, rank, output.is_uniform(), output.get_block(rank), max_size); },
       first_offset);
+}
+
+bool advance_paired_alltoall(StreamCall& call, const BlockBuffer& input, const BlockBuffer& output) {
+  const std::int64_t byte_count = output.get_byte_count(0);
+  call.check_byte_count(call.get_rank(), input.get_byte_count(0), byte_count);
+  const int cycle_length = (call.get_size() - 1) | 1;
+  for (; call.get_round() < cycle_length; call.start_next_round()) {
+    const int peer = find_partner(call.get_rank(), static_cast<int>(call.get_round()), cycle_length);
+    if (peer == call.get_size()) continue;
+    if (!call.try_publish(input.get_block(peer), {0, byte_count}) || !call.has_record(peer)) return false;
+    output.get_block(peer).unpack(0, ByteView(call.get_payload(peer), byte_count));
+  }
+  if (&input != &output) copy_own_block(call, input.get_block(call.get_rank()), output.get_block(call.get_rank()));
+  return true;
 }
 
 }  // namespace libra

@@ -24,4 +24,8 @@ bool advance_short_scatter(StreamCall& call, const BlockBuffer& input, const Typ
 // Alltoall in one round, of the blocks that are short and not empty. `input` may be `output`.
 bool advance_short_alltoall(StreamCall& call, const BlockBuffer& input, const BlockBuffer& output);
 
+// Alltoall of the plain form. In each round the members swap a block in pairs. `input` may be `output`.
+inline constexpr std::int64_t kMaxSwappedBlockSize = 64 * kKiB;
+bool advance_paired_alltoall(StreamCall& call, const BlockBuffer& input, const BlockBuffer& output);
+
 }  // namespace libra

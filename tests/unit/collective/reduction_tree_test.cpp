@@ -116,6 +116,24 @@ TEST(SlicePlanTest, GivesEachRankOneSliceInRegularJobs) {
   }
 }
 
+TEST(ArrivalProgramTest, EvaluatesTheTreeInFewSlots) {
+  for (int rank_count = 1; rank_count <= 70; ++rank_count) {
+    for (int first_rank = 0; first_rank < rank_count; ++first_rank) {
+      const ArrivalProgram program = create_arrival_program(rank_count, first_rank);
+      Expressions slots(program.slot_count);
+      for (int index = 0; index < rank_count; ++index) {
+        const std::string arrival = std::to_string((first_rank - index + rank_count) % rank_count);
+        for (const auto& [left_slot, right_slot, is_copy] : program.steps.at(index)) {
+          const std::string& left = left_slot == ArrivalProgram::kArrival ? arrival : slots.at(left_slot);
+          slots.at(right_slot) = is_copy ? left : "(" + left + " " + slots.at(right_slot) + ")";
+        }
+      }
+      EXPECT_EQ(slots.at(program.result_slot), create_expected_expression(0, rank_count));
+      EXPECT_LE(program.slot_count, 2 * std::bit_width<unsigned>(rank_count));
+    }
+  }
+}
+
 TEST(HalvingOrderTest, EvaluatesTheTree) {
   for (int rank_count = 1; rank_count <= 70; ++rank_count) {
     Expressions values;
