@@ -43,8 +43,12 @@ void LinkBroker::handle_request(int rank, const ControlMessage& message) {
 void LinkBroker::hand_over(int rank, Connection connection) const {
   const auto channel = channels_.find(rank);
   if (channel == channels_.end()) return;
-  channel->second.send_message({ControlService::kLink, encode(ConnectionHandover{connection.identity, connection.keys}),
-                                std::move(connection.socket)});
+  try {
+    channel->second.send_message({ControlService::kLink,
+                                  encode(ConnectionHandover{connection.identity, connection.keys}),
+                                  std::move(connection.socket)});
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): paused ranks hold too many descriptors in transit.
+  }
 }
 
 }  // namespace libra

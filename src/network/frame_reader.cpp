@@ -6,15 +6,10 @@
 #include "network/channel.h"
 
 namespace libra {
-namespace {
-
-constexpr std::size_t kWindowSize = 256 * kKiB;
-
-}  // namespace
 
 MutableByteView FrameReader::get_input_buffer() {
-  if (!buffer_) buffer_ = pool_.acquire(kWindowSize + get_frame_size(kMaxMessageSize));
-  return {buffer_.get() + end_, std::max(kWindowSize, frame_end_) - end_};
+  if (!buffer_) buffer_ = pool_.acquire(window_size_ + get_frame_size(kMaxMessageSize));
+  return {buffer_.get() + end_, std::max(window_size_, frame_end_) - end_};
 }
 
 std::optional<Frame> FrameReader::read_frame() {

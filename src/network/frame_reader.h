@@ -18,7 +18,10 @@ struct Frame {
 
 class FrameReader {
  public:
-  FrameReader(BufferPool& pool, const FrameKey& key) : pool_(pool), key_(key) {}
+  static constexpr std::size_t kDefaultWindowSize = 256 * kKiB;
+
+  FrameReader(BufferPool& pool, const FrameKey& key, std::size_t window_size = kDefaultWindowSize)
+      : pool_(pool), key_(key), window_size_(window_size) {}
 
   // Returns the nonempty destination of the next read. After each read, call add_input and then read_frame until it
   // returns nothing.
@@ -38,6 +41,7 @@ class FrameReader {
 
   BufferPool& pool_;
   FrameKey key_;
+  std::size_t window_size_;
   BufferPool::Buffer buffer_;  // Held only during a read and while a frame is incomplete.
   std::size_t begin_ = 0;
   std::size_t end_ = 0;

@@ -17,8 +17,9 @@ std::size_t count_bytes(std::span<const ByteView> views) {
 Link::Link(LinkContext& context, int peer_index)
     : context_(context),
       peer_index_(peer_index),
-      protocol_(context.pool, context.counters,
-                [this](ByteView message) { context_.message_handler(peer_index_, message); }),
+      protocol_(
+          context.pool, context.counters, [this](ByteView message) { context_.message_handler(peer_index_, message); },
+          context.read_window_size),
       timer_(context.loop, [this] { handle_timer(); }) {}
 
 MutableByteView Link::append_message(std::size_t byte_count) {

@@ -15,6 +15,7 @@ struct LinkContext {
   EventLoop& loop;
   ConnectorFactory create_connector;
   LinkSet::MessageHandler message_handler;
+  std::size_t read_window_size = FrameReader::kDefaultWindowSize;
   LinkSet::DrainHandler drain_handler;
   BufferPool pool;
   LinkCounters counters;

@@ -24,7 +24,7 @@ bool LinkProtocol::adopt_connection(const ConnectionIdentity& identity, const Se
   if (session_ && priority <= session_->priority) return false;
   generation_ = std::max(generation_, identity.generation);
   stall_detector_.record_connection(session_ && !session_->is_resumed);
-  session_.emplace(Session{FrameReader(pool_, keys.receive), keys.send, priority, now});
+  session_.emplace(Session{FrameReader(pool_, keys.receive, read_window_size_), keys.send, priority, now});
   seal_acknowledgement();
   ++counters_.connection_count;
   return true;

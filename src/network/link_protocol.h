@@ -25,8 +25,13 @@ class LinkProtocol {
   // The handler may append messages and produce output.
   using MessageHandler = std::function<void(ByteView message)>;
 
-  LinkProtocol(BufferPool& pool, LinkCounters& counters, MessageHandler handler)
-      : pool_(pool), counters_(counters), handler_(std::move(handler)), queue_(pool) {}
+  LinkProtocol(BufferPool& pool, LinkCounters& counters, MessageHandler handler,
+               std::size_t read_window_size = FrameReader::kDefaultWindowSize)
+      : pool_(pool),
+        counters_(counters),
+        handler_(std::move(handler)),
+        read_window_size_(read_window_size),
+        queue_(pool) {}
 
   // Queues a message and returns its bytes for the caller to fill.
   MutableByteView append_message(std::size_t byte_count);
@@ -95,6 +100,7 @@ class LinkProtocol {
   BufferPool& pool_;
   LinkCounters& counters_;
   MessageHandler handler_;
+  std::size_t read_window_size_;
   SendQueue queue_;
   Position acknowledged_;
   std::uint64_t max_written_offset_ = 0;  // Over all connections.

@@ -2,6 +2,7 @@
 
 #include "transport/library_thread.h"
 #include "transport/link_messages.h"
+#include "transport/packet.h"
 
 namespace libra {
 namespace {
@@ -12,6 +13,8 @@ constexpr Duration kCheckInterval = std::chrono::milliseconds(100);
 constexpr Duration kUrgentCheckInterval = std::chrono::microseconds(500);
 // A request or its answer is lost if the control socket is full or the rank has no descriptor left.
 constexpr Duration kRequestInterval = std::chrono::seconds(1);
+// One fragment. Every link may hold twice this, which counts towards the bound for an incast.
+constexpr std::size_t kReadWindowSize = get_frame_size(sizeof(PacketHeader) + kMaxPayloadSize);
 
 }  // namespace
 
@@ -42,7 +45,7 @@ RankLinkSet::RankLinkSet(AgentConnection& connection, LinkSet::MessageHandler ha
                [this](int peer_rank, std::uint64_t generation) {
                  return std::make_shared<AgentConnector>(*this, peer_rank, generation);
                },
-               std::move(handler)},
+               std::move(handler), kReadWindowSize},
       doorbell_(connection.get_segment().get_doorbell(rank_ - connection.get_segment().get_first_rank())) {
   auto [own_end, agent_end] = ControlSocket::create_pair();
   connection.send_message(ControlService::kLink, {}, agent_end.get_descriptor());

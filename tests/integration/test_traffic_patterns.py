@@ -24,6 +24,11 @@ def read_figure(result, key):
     return int(re.search(rf"{key}=(-?\d+)", result.stdout)[1])
 
 
+def check_incast_memory(result, rank_count):
+    growth_kib = read_figure(result, "rank_growth_kib") + read_figure(result, "agent_growth_kib")
+    assert growth_kib * KIB <= 16 * MIB + 128 * rank_count, result.stdout
+
+
 @pytest.mark.parametrize("byte_count", [32 * KIB, 128 * KIB, 48 * MIB, 64 * MIB])
 @pytest.mark.parametrize(("rank_count", "node_count"), [(2, 1), (2, 2), (5, 1), (5, 3)])
 @pytest.mark.usefixtures("each_network")
@@ -69,9 +74,14 @@ def test_random_traffic_arrives_in_order(runner, node_count, seed):
 )
 @pytest.mark.usefixtures("each_network")
 def test_incast_memory_is_bounded(runner, rank_count, node_count, byte_count, message_count):
-    result = run_pattern(runner, rank_count, node_count, "incast", byte_count, message_count)
-    growth_kib = read_figure(result, "rank_growth_kib") + read_figure(result, "agent_growth_kib")
-    assert growth_kib * KIB <= 16 * MIB + 128 * rank_count, result.stdout
+    check_incast_memory(run_pattern(runner, rank_count, node_count, "incast", byte_count, message_count), rank_count)
+
+
+@measures_memory
+@pytest.mark.parametrize("byte_count", [4 * KIB, 48 * KIB, 128 * KIB])
+@pytest.mark.usefixtures("each_network")
+def test_incast_memory_is_bounded_with_established_senders(runner, byte_count):
+    check_incast_memory(run_pattern(runner, 40, 20, "paused_incast", byte_count, 16 * MIB // byte_count), 40)
 
 
 @measures_memory

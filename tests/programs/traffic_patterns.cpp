@@ -1,4 +1,5 @@
-// Usage: traffic_patterns ring BYTE_COUNT | incast BYTE_COUNT MESSAGE_COUNT | random SEED | unreceived | idle | long
+// Usage: traffic_patterns ring BYTE_COUNT | [paused_]incast BYTE_COUNT MESSAGE_COUNT | random SEED | unreceived | idle
+// | long
 // Every received word is checked. Rank 0 prints "key=value" results.
 #include <mpi.h>
 #include <unistd.h>
@@ -53,8 +54,9 @@ void run_ring(int word_count) {
   }
 }
 
-// Rank 0 first computes, then lets every sender's first envelope arrive, and only then receives.
-void run_incast(int word_count, int message_count) {
+// Rank 0 first computes, then lets every sender's first envelope arrive, and only then receives. With `has_pause` it
+// computes again halfway, when the senders have their full credit and their links.
+void run_incast(int word_count, int message_count, bool has_pause) {
   const long initial_kib = read_peak_kib(::getpid());
   const long initial_agent_kib = read_peak_kib(::getppid());
   MPI_Barrier(MPI_COMM_WORLD);
@@ -67,6 +69,7 @@ void run_incast(int word_count, int message_count) {
   std::vector<int> received_counts(rank_count);
   Words words(word_count);
   for (long index = 0; index < long{message_count} * (rank_count - 1); ++index) {
+    if (has_pause && index == long{message_count} * (rank_count - 1) / 2) ::sleep(1);
     MPI_Status status;
     MPI_Recv(words.data(), word_count, MPI_UINT64_T, MPI_ANY_SOURCE, 0, MPI_COMM_WORLD, &status);
     const int source = status.MPI_SOURCE;
@@ -163,7 +166,7 @@ int main(int argc, char** argv) {
   MPI_Comm_size(MPI_COMM_WORLD, &rank_count);
   const std::string pattern = argv[1];
   if (pattern == "ring") run_ring(std::atoi(argv[2]) / 8);
-  if (pattern == "incast") run_incast(std::atoi(argv[2]) / 8, std::atoi(argv[3]));
+  if (pattern.ends_with("incast")) run_incast(std::atoi(argv[2]) / 8, std::atoi(argv[3]), pattern != "incast");
   if (pattern == "random") run_random(std::atoi(argv[2]));
   if (pattern == "unreceived") run_unreceived();
   if (pattern == "long") run_long();
