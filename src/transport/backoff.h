@@ -19,8 +19,7 @@ class Backoff {
   static constexpr Duration kMaxSleepTimeout = std::chrono::milliseconds(500);
 
   explicit Backoff(const NodeSegment& segment)
-      : spin_count_(segment.is_oversubscribed() ? 0 : kSpinCount),
-        yield_duration_(is_crowded_cluster_host(segment) ? Duration() : kYieldDuration) {}
+      : spin_count_(segment.is_oversubscribed() ? 0 : kSpinCount), yield_duration_(select_yield_duration(segment)) {}
 
   void reset() { idle_count_ = 0; }
 
@@ -52,7 +51,16 @@ class Backoff {
  private:
   static constexpr int kSpinCount = 500;
   static constexpr Duration kYieldDuration = std::chrono::milliseconds(2);
+  static constexpr Duration kDedicatedYieldDuration = std::chrono::milliseconds(20);
   static constexpr Duration kFirstSleepTimeout = std::chrono::milliseconds(4);
+
+  static Duration select_yield_duration(const NodeSegment& segment) {
+    // A core that goes idle is slow to wake, and a hypervisor may move it away from its partner's cache.
+    if (!segment.is_oversubscribed() && segment.get_configuration().placement.get_node_count() == 1) {
+      return kDedicatedYieldDuration;
+    }
+    return is_crowded_cluster_host(segment) ? Duration() : kYieldDuration;
+  }
 
   const int spin_count_;
   const Duration yield_duration_;

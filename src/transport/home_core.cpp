@@ -5,7 +5,9 @@
 namespace libra {
 namespace {
 
-constexpr Duration kCheckInterval = std::chrono::milliseconds(10);
+// The load balancer moves ranks all the time if they outnumber the cores.
+constexpr Duration kCheckInterval = std::chrono::milliseconds(1);
+constexpr Duration kOversubscribedCheckInterval = std::chrono::milliseconds(10);
 
 }  // namespace
 
@@ -26,7 +28,7 @@ HomeCore::HomeCore(const NodeSegment& segment, int local_index)
 }
 
 void HomeCore::check_core(TimePoint now) {
-  next_check_time_ = now + kCheckInterval;
+  next_check_time_ = now + (segment_.is_oversubscribed() ? kOversubscribedCheckInterval : kCheckInterval);
   const int current_core = ::sched_getcpu();
   if (is_assigned_) {
     core_ = get_published_core();

@@ -39,6 +39,15 @@ TEST(OversubscriptionTest, WaitSpinsOnlyWithASpareCore) {
   EXPECT_FALSE(backoff.try_yield(start + std::chrono::milliseconds(2)));
 }
 
+TEST(OversubscriptionTest, RankWithItsOwnCoreYieldsLonger) {
+  Backoff backoff(NodeSegment::create({Placement::create_even(1, 1), 0, 2}));
+  while (backoff.try_spin()) continue;
+  const TimePoint start;
+  EXPECT_TRUE(backoff.try_yield(start));
+  EXPECT_TRUE(backoff.try_yield(start + std::chrono::milliseconds(19)));
+  EXPECT_FALSE(backoff.try_yield(start + std::chrono::milliseconds(20)));
+}
+
 TEST(OversubscriptionTest, CrowdedHostSleepsAtOnceIfThereAreOtherHosts) {
   Backoff backoff(NodeSegment::create({Placement::create_even(2 * kCrowdedRankCount, 2), 0, kCrowdedRankCount + 1}));
   EXPECT_FALSE(backoff.try_spin());
