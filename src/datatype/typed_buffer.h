@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "base/bytes.h"
+#include "base/opaque_value.h"
 #include "datatype/datatype.h"
 
 namespace libra {
@@ -34,7 +35,9 @@ struct TypedBuffer {
   void pack(std::int64_t byte_offset, MutableByteView destination) const {
     if (destination.empty()) return;
     if (!type->is_contiguous(count)) return pack_noncontiguous(byte_offset, destination);
-    std::memcpy(destination.data(), offset_address(base, type->get_layout().offset + byte_offset), destination.size());
+    // For a size with a known bound, GCC emits `rep movsq`, which takes 30 ns longer than the call.
+    const std::size_t size = make_opaque(destination.size());
+    std::memcpy(destination.data(), offset_address(base, type->get_layout().offset + byte_offset), size);
   }
 
   // Overwrites the stream's bytes from `byte_offset` on with `source`. The range must lie within the stream.

@@ -62,7 +62,7 @@ class Credits {
   void record_consumption(Peer& peer, bool is_eager, std::int64_t byte_count) {
     peer.unconsumed_cost -= compute_eager_cost(is_eager ? byte_count : 0);
     if (!is_eager) return;
-    const std::int32_t threshold = peer.receive_allowance / (peer.is_local ? 4 : 2);
+    const std::int32_t threshold = peer.receive_allowance >> (peer.is_local ? 2 : 1);
     const bool was_below_threshold = peer.unreturned_credit < threshold;
     peer.unreturned_credit += compute_eager_cost(byte_count);
     if (was_below_threshold && peer.unreturned_credit >= threshold) return_credit(peer);

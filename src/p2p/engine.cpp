@@ -211,7 +211,8 @@ class Engine::Implementation {
   }
 };
 
-Engine::Engine(AgentConnection& connection) : implementation_(std::make_unique<Implementation>(connection)) {}
+Engine::Engine(AgentConnection& connection)
+    : implementation_(std::make_unique<Implementation>(connection)), has_error_(connection.get_status().has_error) {}
 
 Engine::~Engine() = default;
 
@@ -230,7 +231,7 @@ void Engine::enable_threads(ThreadLock& lock) {
   implementation_->thread_lock = &lock;
 }
 
-void Engine::throw_if_failed() const { implementation_->throw_if_failed(); }
+void Engine::throw_failure() const { implementation_->throw_if_failed(); }
 
 [[gnu::flatten]] Ref<Request> Engine::start_send(const TypedBuffer& buffer, const Envelope& envelope, SendMode mode) {
   Implementation& state = *implementation_;

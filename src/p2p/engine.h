@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <optional>
 #include <span>
@@ -34,7 +35,11 @@ class Engine {
   int get_rank() const;
   const Placement& get_placement() const;
   AgentConnection& get_agent_connection() const;
-  void throw_if_failed() const;
+  void throw_if_failed() const {
+    if (has_error_.load(std::memory_order_relaxed)) [[unlikely]] {
+      throw_failure();
+    }
+  }
   // Whether a call has already thrown a failure or a deadlock.
   bool has_raised_failure() const;
   // Whether the program may call the library from several threads at once.
@@ -84,7 +89,10 @@ class Engine {
  private:
   class Implementation;
 
+  void throw_failure() const;
+
   std::unique_ptr<Implementation> implementation_;
+  const std::atomic<bool>& has_error_;
   const char* current_call_ = "";
 };
 

@@ -49,6 +49,17 @@ class Outbox {
     record_packet(peer, header);
   }
 
+  // try_write for a kEager packet to a rank of this node, whose header `write_header(PacketHeader&)` builds in place.
+  template <typename WriteHeader, typename Fill>
+  bool try_emplace_local(Peer& peer, const WriteHeader& write_header, std::size_t payload_size, const Fill& fill) {
+    const auto write_addressed_header = [&](PacketHeader& header) {
+      write_header(header);
+      address_packet(peer, header);
+      record_packet(peer, header);
+    };
+    return port_.try_emplace(peer.endpoint, PacketKind::kEager, write_addressed_header, payload_size, fill);
+  }
+
   // Runs `job()` after the earlier jobs for the peer's endpoint, again and again until it returns true.
   // A job must not submit jobs.
   template <typename Job>

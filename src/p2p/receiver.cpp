@@ -1,5 +1,6 @@
 #include "p2p/receiver.h"
 
+#include "base/opaque_value.h"
 #include "p2p/fragment_reader.h"
 #include "transport/transfer_slot.h"
 
@@ -10,7 +11,8 @@ constexpr std::int64_t kClearanceWindow = 4 * kMiB;
 constexpr std::int64_t kClearanceSize = 1 * kMiB;
 constexpr std::int64_t kMaxReadSize = 64 * kMiB;
 
-MatchKey create_key(const Envelope& envelope) { return {envelope.context, envelope.peer, envelope.tag}; }
+// Here and in Receive, one load of two fields that the caller has just stored would defeat store forwarding.
+MatchKey create_key(const Envelope& envelope) { return {envelope.context, envelope.peer, make_opaque(envelope.tag)}; }
 
 std::uint32_t read_slot_index(const Packet& packet) {
   std::uint32_t slot_index = 0;
@@ -25,7 +27,7 @@ class Receiver::Receive final : public PostedReceive, public Recycled<Receive> {
   Receive(Receiver& receiver, const TypedBuffer& buffer, const Envelope& envelope)
       : PostedReceive(create_key(envelope)),
         receiver(receiver),
-        buffer(buffer),
+        buffer{make_opaque(buffer.base), buffer.count, buffer.type},
         datatype(buffer.type),
         signature(envelope.signature) {}
 

@@ -9,6 +9,7 @@
 // only when the receiver has read the previous one, so that the fragments never travel through memory.
 #pragma once
 
+#include "base/opaque_value.h"
 #include "base/recycled.h"
 #include "datatype/typed_buffer.h"
 #include "p2p/cache_pressure.h"
@@ -28,11 +29,14 @@ class Sender {
   // The short path of start_send for a small message that is not synchronous. Returns null if it does not apply.
   Request* try_send_small(Peer& peer, const TypedBuffer& buffer, const Envelope& envelope) {
     const std::int64_t byte_count = buffer.get_byte_count();
-    if (byte_count > static_cast<std::int64_t>(kMaxRingPayloadSize) || outbox_.has_backlog() ||
+    const auto write_header = [&](PacketHeader& header) { write_envelope(envelope, byte_count, header); };
+    const auto fill = [&](MutableByteView payload) { peer.fragment_writer.write(buffer, 0, payload); };
+    if (byte_count > static_cast<std::int64_t>(kMaxRingPayloadSize) || !peer.is_local || outbox_.has_backlog() ||
         !Credits::can_send_eager(peer, byte_count, envelope.context) ||
-        !try_write_eager(peer, create_header(envelope, byte_count), buffer)) {
+        !outbox_.try_emplace_local(peer, write_header, byte_count, fill)) {
       return nullptr;
     }
+    Credits::charge_eager_send(peer, byte_count);
     user_message_count_ += is_library_context(envelope.context) ? 0 : 1;
     return completed_request_.get();
   }
@@ -53,11 +57,17 @@ class Sender {
     std::int64_t staged_byte_count;
   };
 
+  void write_envelope(const Envelope& envelope, std::int64_t byte_count, PacketHeader& header) const {
+    header.kind = PacketKind::kEager;
+    header.is_last_range = byte_count <= static_cast<std::int64_t>(kMaxPayloadSize);
+    header.save_count = save_count_;
+    header.message = {envelope.context, make_opaque(envelope.tag), envelope.signature, byte_count};
+  }
+
   PacketHeader create_header(const Envelope& envelope, std::int64_t byte_count) const {
-    return {.kind = PacketKind::kEager,
-            .is_last_range = byte_count <= static_cast<std::int64_t>(kMaxPayloadSize),
-            .save_count = save_count_,
-            .message = {envelope.context, envelope.tag, envelope.signature, byte_count}};
+    PacketHeader header{};
+    write_envelope(envelope, byte_count, header);
+    return header;
   }
 
   // Writes the envelope and the first fragment.

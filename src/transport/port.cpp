@@ -88,7 +88,8 @@ void Port::switch_to_lane(int endpoint, Writer& writer) {
   if (reservation.slot == nullptr) return;
   const std::uint32_t lane_index = writer.mailbox->claimed_lane_count.fetch_add(1, std::memory_order_relaxed);
   if (lane_index < kLaneCount) writer.lane = &writer.mailbox->lanes[lane_index];
-  publish(endpoint, reservation, {.kind = PacketKind::kLaneSwitch, .amount = lane_index});
+  publish(endpoint, reservation,
+          [&](PacketHeader& header) { header = {.kind = PacketKind::kLaneSwitch, .amount = lane_index}; });
 }
 
 // Every mailbox that a rank writes to adds pages to its resident set. With thousands of ranks on a node that would

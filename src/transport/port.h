@@ -29,16 +29,25 @@ class Port {
   // Writes a packet whose payload `fill(MutableByteView)` produces. Returns false if the destination has no space.
   template <typename Fill>
   bool try_send(int endpoint, const PacketHeader& header, std::size_t payload_size, const Fill& fill) {
+    return try_emplace(
+        endpoint, header.kind, [&](PacketHeader& output) { output = header; }, payload_size, fill);
+  }
+
+  // The same with a header that `write_header(PacketHeader&)` builds in the slot. Copying a header that was just built
+  // defeats store forwarding, and then waits for the cache misses of all earlier packets.
+  template <typename WriteHeader, typename Fill>
+  bool try_emplace(int endpoint, PacketKind kind, const WriteHeader& write_header, std::size_t payload_size,
+                   const Fill& fill) {
     Writer* writer = writers_[endpoint].get();
     const bool is_lane_payload = writer != nullptr && writer->lane != nullptr && payload_size <= kMaxRingPayloadSize;
-    const Reservation reservation = is_lane_payload ? reserve_in_lane(*writer, payload_size, kNoBlock)
-                                                    : reserve(endpoint, header.kind, payload_size);
+    const Reservation reservation =
+        is_lane_payload ? reserve_in_lane(*writer, payload_size, kNoBlock) : reserve(endpoint, kind, payload_size);
     if (reservation.slot == nullptr) {
       segment_.wake_endpoint(endpoint);
       return false;
     }
     if (payload_size > 0) fill(MutableByteView(reservation.payload, payload_size));
-    publish(endpoint, reservation, header);
+    publish(endpoint, reservation, write_header);
     return true;
   }
 
@@ -165,18 +174,20 @@ class Port {
   }
 
   // The receiver polls the slot, so all stores to it come together, after the payload.
-  void publish(int endpoint, const Reservation& reservation, const PacketHeader& header) {
+  template <typename WriteHeader>
+  void publish(int endpoint, const Reservation& reservation, const WriteHeader& write_header) {
     if (reservation.block_index != kNoBlock) reservation.slot->block_index = reservation.block_index;
     reservation.slot->payload_size = reservation.payload_size;
-    reservation.slot->header = header;
+    write_header(reservation.slot->header);
+    const PacketKind kind = reservation.slot->header.kind;
+    const bool is_last_range = reservation.slot->header.is_last_range;
     if (has_reliable_wakeups_) {
       reservation.slot->sequence.store(reservation.sequence, std::memory_order_seq_cst);
     } else {
       reservation.slot->sequence.store(reservation.sequence, std::memory_order_release);
     }
     ++sent_packet_count_;
-    if (segment_.get_doorbell(endpoint).is_sleeping.load() != 0)
-      wake_for_packet(endpoint, header.kind, header.is_last_range);
+    if (segment_.get_doorbell(endpoint).is_sleeping.load() != 0) wake_for_packet(endpoint, kind, is_last_range);
   }
 
   static void release_block(Mailbox& mailbox, int block_index) {
