@@ -25,20 +25,33 @@ NodeExchange::NodeExchange(const Call& call, std::byte* memory)
       counts_arrivals_(call.get_plan().is_oversubscribed()),
       combiner_(select_combiner(call.get_plan())),
       header_(*reinterpret_cast<Header*>(memory)),
-      slots_(reinterpret_cast<Slot*>(&header_ + 1)) {
+      slots_(reinterpret_cast<Slot*>(&header_ + 1)),
+      block_counter_(
+          reinterpret_cast<Counter*>(slots_ + std::ptrdiff_t{2} * positions_.get_size())[own_member_ / kBlockSize]) {
   for (int position = positions_.begin; position < positions_.end; ++position) {
     const int world_rank = call.get_communicator().get_group().get_world_rank(call.get_order().get_rank(position));
     endpoints_.push_back(world_rank - segment_.get_first_rank());
-    level_.bounds.push_back(position);
   }
-  level_.bounds.push_back(positions_.end);
+  const int first_member = own_member_ / kBlockSize * kBlockSize;
+  block_operands_ = list_operands({first_member, std::min(first_member + kBlockSize, get_member_count())}, 1);
+  node_operands_ = list_operands({0, get_member_count()}, combiner_ == Combiner::kLastArrival ? kBlockSize : 1);
+}
+
+NodeExchange::Operands NodeExchange::list_operands(Interval members, int stride) const {
+  Operands operands;
+  for (int member = members.begin; member < members.end; member += stride) {
+    operands.members.push_back(member);
+    operands.level.bounds.push_back(positions_.begin + member);
+  }
+  operands.level.bounds.push_back(positions_.begin + members.end);
+  return operands;
 }
 
 NodeExchange::Combiner NodeExchange::select_combiner(const Plan& plan) {
   return plan.is_single_node() && plan.is_oversubscribed() ? Combiner::kLastArrival : Combiner::kLeader;
 }
 
-void NodeExchange::arrive(const Call& call, const std::byte* data, std::int64_t byte_count) {
+bool NodeExchange::arrive(Call& call, const std::byte* data, std::int64_t byte_count) {
   // The deadlock detector must see that this rank has acted, although it sends no packet.
   status_.activity_count.store(status_.activity_count.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
   ++step_;
@@ -46,14 +59,26 @@ void NodeExchange::arrive(const Call& call, const std::byte* data, std::int64_t 
   slot.call_id = call.get_id();
   copy_bytes(data, slot.data, byte_count);
   slot.step.store(step_, std::memory_order_release);
-  const bool may_be_last = !counts_arrivals_ || ++header_.arrival_count == step_ * endpoints_.size();
-  is_combiner_ = combiner_ == Combiner::kLeader ? own_member_ == 0 : may_be_last;
-  if (combiner_ == Combiner::kLeader && may_be_last) wake_members(0, 1);
+  is_combiner_ = combiner_ == Combiner::kLeader && own_member_ == 0;
+  if (combiner_ == Combiner::kLeader) {
+    if (!counts_arrivals_ || count_arrival()) wake_members(0, 1);
+    return false;
+  }
+  if (++block_counter_.arrival_count != step_ * block_operands_.members.size()) return false;
+  check_operands(call, block_operands_);
+  return true;
+}
+
+void NodeExchange::complete_block(const Call& call, const std::byte* data, std::int64_t byte_count) {
+  Slot& slot = get_slot(block_operands_.members.front());
+  if (call.has_failed()) slot.call_id = ~call.get_id();
+  copy_bytes(data, slot.data, byte_count);
+  is_combiner_ = count_arrival();
 }
 
 bool NodeExchange::is_met() const {
   if (!is_combiner_) return header_.result.step.load(std::memory_order_acquire) == step_;
-  if (counts_arrivals_) return header_.arrival_count.load() == step_ * endpoints_.size();
+  if (counts_arrivals_) return header_.arrival_count.load() == step_ * node_operands_.members.size();
   // Without an early exit the cache misses overlap.
   bool have_all_arrived = true;
   for (int member = 0; member < get_member_count(); ++member) have_all_arrived &= has_arrived(member);
@@ -68,12 +93,18 @@ void NodeExchange::collect_missing_ranks(std::vector<int>& world_ranks) const {
   if (world_ranks.empty() && combiner_ == Combiner::kLeader && !is_combiner_) world_ranks.push_back(get_world_rank(0));
 }
 
+bool NodeExchange::check_operands(Call& call, const Operands& operands) const {
+  for (const int member : operands.members) {
+    if (get_slot(member).call_id == call.get_id()) continue;
+    call.fail_with_different_call(get_world_rank(member));
+    return false;
+  }
+  return true;
+}
+
 void NodeExchange::check_calls(Call& call) const {
   if (!is_combiner_ && header_.result.call_id == call.get_id()) return;
-  for (int member = 0; member < get_member_count(); ++member) {
-    if (get_slot(member).call_id != call.get_id()) return call.fail_with_different_call(get_world_rank(member));
-  }
-  if (!is_combiner_) call.fail_with_different_call(get_world_rank(0));
+  if (check_operands(call, node_operands_) && !is_combiner_) call.fail_with_different_call(get_world_rank(0));
 }
 
 void NodeExchange::finish(const Call& call, const TypedBuffer& result) {

@@ -91,6 +91,11 @@ class Engine::Implementation {
     is_oversubscribed ? void(::sched_yield()) : count_wait();
   }
 
+  // Tests and short waits never reach the check in try_yield.
+  void count_wait() {
+    if (++wait_count % kWaitsPerPlacementCheck == 0) check_placement(Clock::now());
+  }
+
   static void report_stall(std::span<Request* const> requests, TimePoint now) {
     for (Request* request : requests) {
       if (request != nullptr && !request->is_complete()) request->handle_stall(now);
@@ -178,11 +183,6 @@ class Engine::Implementation {
   void check_placement(TimePoint now) {
     home_core.move_if_displaced(now);
     pairing.check_if_due(now);
-  }
-
-  // Tests and short waits never reach the check in try_yield.
-  void count_wait() {
-    if (++wait_count % kWaitsPerPlacementCheck == 0) check_placement(Clock::now());
   }
 
   bool try_yield(TimePoint now) {
@@ -282,6 +282,8 @@ MatchedMessage Engine::take_message(const Envelope& envelope) {
 }
 
 void Engine::poll(std::span<Request* const> requests) {
+  // A collective that polls shared memory by itself calls this in place of a wait.
+  if (requests.empty() && !implementation_->is_oversubscribed) implementation_->count_wait();
   if (implementation_->make_progress()) return;
   const auto is_pending = [](const Request* request) { return request != nullptr && !request->is_complete(); };
   if (std::none_of(requests.begin(), requests.end(), is_pending)) return;
