@@ -4,8 +4,7 @@ namespace libra {
 namespace {
 
 constexpr std::int32_t kMaxAllowance = 4 * kMiB;
-// The first grant. The last kReservedBudget bytes go only to first grants, so that busy senders cannot starve new ones.
-constexpr std::int32_t kBaseAllowance = 16 * kKiB;
+// The last kReservedBudget bytes go only to first grants, so that busy senders cannot starve new ones.
 constexpr std::int32_t kReservedBudget = 1 * kMiB;
 constexpr Duration kRecallInterval = std::chrono::milliseconds(100);
 

@@ -18,6 +18,8 @@ inline constexpr std::int32_t kEnvelopeCost = 192;
 inline constexpr std::int32_t kInitialCreditBudget = 2 * kMiB;
 inline constexpr std::int32_t kMinInitialAllowance = 256;
 inline constexpr std::int32_t kGrowthCreditBudget = 6 * kMiB;
+// The first grant.
+inline constexpr std::int32_t kBaseAllowance = 16 * kKiB;
 
 constexpr std::int32_t compute_initial_allowance(int rank_count) {
   return std::max(kMinInitialAllowance, kInitialCreditBudget / rank_count);
@@ -50,12 +52,14 @@ class Credits {
     if (--peer.staged_message_count > 0) peer.send_credit += kEnvelopeCost;
   }
 
-  // Grows the allowance to three times the peer's demand, which covers the messages of two steps.
+  // Grows the allowance to three times the peer's demand, which covers the messages of two steps. A small demand gets
+  // five times, so that its credit stays below the threshold of record_consumption and returns with the next message.
   void record_arrival(Peer& peer, bool is_eager, std::int64_t byte_count) {
     peer.has_recent_arrival = true;
     peer.unconsumed_cost += compute_eager_cost(is_eager ? byte_count : 0);
     const std::int64_t demand = peer.unconsumed_cost + (!is_eager && byte_count <= kMaxEagerSize ? byte_count : 0);
-    if (3 * demand > peer.receive_allowance) grow_allowance(peer, 3 * demand);
+    const std::int64_t required_allowance = std::max(3 * demand, std::min<std::int64_t>(5 * demand, kBaseAllowance));
+    if (required_allowance > peer.receive_allowance) grow_allowance(peer, required_allowance);
   }
 
   // Credit returns with the next packet to the peer, or in a packet of its own once much is owed.

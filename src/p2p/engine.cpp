@@ -67,7 +67,7 @@ class Engine::Implementation {
       if (make_wait_progress()) {
         backoff.reset();
         wake_other_threads();
-      } else if (!backoff.try_spin()) {
+      } else if (!backoff.try_spin() && !backoff.try_yield_untimed()) {
         const TimePoint now = Clock::now();
         report_stall(wait.requests, now);
         // A send that only waits for its staging delay must not be reported as blocked.

@@ -19,15 +19,26 @@ class Backoff {
   static constexpr Duration kMaxSleepTimeout = std::chrono::milliseconds(500);
 
   explicit Backoff(const NodeSegment& segment)
-      : spin_count_(segment.is_oversubscribed() ? 0 : kSpinCount), yield_duration_(select_yield_duration(segment)) {}
+      : spin_count_(segment.is_oversubscribed() ? 0 : kSpinCount),
+        max_untimed_yield_count_(segment.is_oversubscribed() && is_only_node(segment) ? kUntimedYieldCount : 0),
+        yield_duration_(select_yield_duration(segment)) {}
 
-  void reset() { idle_count_ = 0; }
+  void reset() { idle_count_ = untimed_yield_count_ = 0; }
 
   // Spins briefly and returns true, until the spinning phase is over.
   bool try_spin() {
     if (idle_count_ >= spin_count_) return false;
     ++idle_count_;
     pause_processor();
+    return true;
+  }
+
+  // The first yields of an oversubscribed job on one node. Each page that a process touches after a context switch
+  // costs a TLB miss, so they skip the clock and everything that depends on it.
+  bool try_yield_untimed() {
+    if (untimed_yield_count_ >= max_untimed_yield_count_) return false;
+    ++untimed_yield_count_;
+    ::sched_yield();
     return true;
   }
 
@@ -50,21 +61,28 @@ class Backoff {
 
  private:
   static constexpr int kSpinCount = 500;
+  static constexpr int kUntimedYieldCount = 8;
   static constexpr Duration kYieldDuration = std::chrono::milliseconds(2);
   static constexpr Duration kDedicatedYieldDuration = std::chrono::milliseconds(20);
   static constexpr Duration kFirstSleepTimeout = std::chrono::milliseconds(4);
 
+  static bool is_only_node(const NodeSegment& segment) {
+    return segment.get_configuration().placement.get_node_count() == 1;
+  }
+
   static Duration select_yield_duration(const NodeSegment& segment) {
     // A core that goes idle is slow to wake, and a hypervisor may move it away from its partner's cache.
-    if (!segment.is_oversubscribed() && segment.get_configuration().placement.get_node_count() == 1) {
+    if (!segment.is_oversubscribed() && is_only_node(segment)) {
       return kDedicatedYieldDuration;
     }
     return is_crowded_cluster_host(segment) ? Duration() : kYieldDuration;
   }
 
   const int spin_count_;
+  const int max_untimed_yield_count_;
   const Duration yield_duration_;
   int idle_count_ = 0;
+  int untimed_yield_count_ = 0;
   TimePoint idle_start_;
   Duration sleep_timeout_ = kFirstSleepTimeout;
 };

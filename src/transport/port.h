@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "base/prefetch.h"
 #include "transport/mailbox.h"
 #include "transport/node_segment.h"
 
@@ -142,14 +143,6 @@ class Port {
     burst_length_ = std::exchange(burst_lane_, &lane) == &lane ? burst_length_ + 1 : 1;
     if (burst_length_ >= kMinBurstLength) prefetch_for_write(&lane.slots[(end.slot_count + 1) % kRingSlotCount]);
     return create_reservation(writer, lane, end, payload_size, block_index);
-  }
-
-  static void prefetch_for_write(const void* address) {
-#if defined(__x86_64__)
-    asm volatile("prefetchw %0" ::"m"(*static_cast<const char*>(address)));  // The builtin needs -mprfchw.
-#else
-    __builtin_prefetch(address, 1);
-#endif
   }
 
   template <typename Handler>

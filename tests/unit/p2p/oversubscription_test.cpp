@@ -51,6 +51,7 @@ TEST(OversubscriptionTest, RankWithItsOwnCoreYieldsLonger) {
 TEST(OversubscriptionTest, CrowdedHostSleepsAtOnceIfThereAreOtherHosts) {
   Backoff backoff(NodeSegment::create({Placement::create_even(2 * kCrowdedRankCount, 2), 0, kCrowdedRankCount + 1}));
   EXPECT_FALSE(backoff.try_spin());
+  EXPECT_FALSE(backoff.try_yield_untimed());
   EXPECT_FALSE(backoff.try_yield(TimePoint()));
 }
 
