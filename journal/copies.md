@@ -114,16 +114,27 @@ on huge pages, and was 13% faster than plain copies on the first machine, where 
 
 Pacing and non-temporal unpacking pay only once the messages of all ranks exceed the cache:
 
-| Case | Neither | Non-temporal unpacking | Both |
-|---|---|---|---|
-| 64 juno | 2,293 (2,084-2,522) | 2,868 (2,560-3,060) | 3,014 (2,829-3,127) |
-| 64 datatype | 2,530 (2,280-2,767) | 2,119 (1,961-2,551) | 2,135 (1,982-2,200) |
-| 128 juno | 7,156 (6,759-8,202) | 6,965 (6,330-8,114) | 6,391 (5,358-7,862) |
-| 128 datatype | 7,821 (6,630-8,620) | 6,616 (4,863-7,803) | 4,698 (4,356-5,201) |
-| 256 juno | 14,046 (12,981-16,574) | 12,343 (10,357-14,847) | 11,224 (9,839-11,948) |
+| Case | Neither | Pacing | Non-temporal unpacking | Both |
+|---|---|---|---|---|
+| 64 juno | 2,708 (2,530-2,985) | 2,568 | 2,737 | 3,064 (2,986-3,336) |
+| 128 juno | 7,111 (6,345-8,023) | 7,212 | 6,513 | 6,418 (5,944-7,622) |
+| 256 juno | 14,046 (12,981-16,574) | | 12,343 | 11,224 (9,839-11,948) |
+| 256 juno, on a busier host | 17,049 (15,210-18,617) | 17,383 | 15,804 | 15,725 (13,289-19,858) |
+| 64 datatype | 2,165 (1,967-2,358) | 2,198 | 1,798 | 1,653 (1,552-1,825) |
+| 128 datatype | 6,628 (5,329-8,172) | 6,723 | 5,001 | 4,734 (3,327-7,060) |
+| ring shift of 512 KiB, 64 ranks | 418 (302-505) | 447 | 862 | 1,172 (1,135-1,216) |
+| 128 ranks | 1,395 (1,230-2,106) | 1,152 | 1,688 | 1,905 (1,816-2,140) |
+| 256 ranks | 4,776 (3,960-6,631) | 5,243 | 5,341 | 5,188 (4,163-5,675) |
+| ring shift of 1 MiB, 128 ranks | 4,913 (4,628-5,663) | 5,189 | 4,643 | 4,160 (3,957-4,976) |
+| 256 ranks | 11,654 (10,830-12,510) | 12,690 | 10,901 | 11,728 (10,586-13,265) |
 
-The threshold is therefore 128 ranks for 512 KiB. For two ranks, non-temporal unpacking changes nothing at 8 MiB, and between
--4% and 13% at 16 and 64 MiB. The price of pacing is that `MPI_Isend` returns with most of its data unsent. That costs little
+My first threshold, 32 MiB for one message of every rank, came from the halo step alone and would have cost a ring shift up to
+2.8x. It is now 128 MiB for contiguous buffers and 64 MiB for strided ones. Two losses remain on 128 ranks: a 1 MiB shift takes
+about 4,400 instead of 3,600 with `process_vm_readv`, and a 1 MiB `MPI_Isend` ping-pong among idle ranks 300 instead of 155 to 230;
+Open MPI takes 3,500 to 4,300 and 215 to 260. For two ranks, non-temporal unpacking changes nothing at 8 MiB, and between -4% and
+13% at 16 and 64 MiB.
+
+The price of pacing is that `MPI_Isend` returns with most of its data unsent. That costs little
 on a core that other ranks keep busy. Hosts whose ranks sleep instead of yielding do not pace, since each fragment would need
 two wake-ups.
 
@@ -167,3 +178,9 @@ Half a round trip, with the same placement for every library:
 
 Libra is slower than a peer only when its ranks are further apart. Fragments of 8 KiB gain 5 to 10% for 32 KiB across
 complexes, and lose 10% within one and 25 to 50% for 1 MiB.
+
+### Sends to the own rank
+
+A periodic grid with a dimension of 1 sends faces to itself. From 16 KiB such a send is now a rendezvous whose receive copies from
+the program's buffer. Three runs of 1 MiB took 65, 80, 70 instead of 86, 99, 112, and Open MPI 71, 70, 71. At 16 and 32 KiB and at
+16 MiB the change is within the noise.

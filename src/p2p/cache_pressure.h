@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstdint>
 
+#include "datatype/typed_buffer.h"
 #include "transport/node_segment.h"
 
 namespace libra {
@@ -18,9 +19,15 @@ class CachePressure {
     allows_pacing_ = !segment.has_other_hosts();
   }
 
-  bool exceeds_cache(std::int64_t byte_count) const { return byte_count >= min_uncached_size_; }
+  // The program is about to read a contiguous buffer, whereas a strided one is a small part of a larger array.
+  bool exceeds_cache(const TypedBuffer& buffer, std::int64_t byte_count) const {
+    return byte_count >= min_uncached_size_ &&
+           (byte_count >= 2 * min_uncached_size_ || buffer.get_contiguous_data() == nullptr);
+  }
   // Pacing costs a context switch per fragment, which is cheap only between ranks that yield and do not sleep.
-  bool should_pace(std::int64_t byte_count) const { return exceeds_cache(byte_count) && allows_pacing_; }
+  bool should_pace(const TypedBuffer& buffer) const {
+    return allows_pacing_ && exceeds_cache(buffer, buffer.get_byte_count());
+  }
 
  private:
   // The sizes are measured, because virtual machines misreport their caches.

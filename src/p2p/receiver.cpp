@@ -71,7 +71,7 @@ class Receiver::Receive final : public PostedReceive, public Recycled<Receive> {
     const std::int64_t accepted_size = std::min(size, get_accepted_byte_count() - delivered_byte_count);
     if (accepted_size > 0) {
       read_fragment(fragment.first(accepted_size), buffer, delivered_byte_count,
-                    receiver.cache_pressure_.exceeds_cache(message_byte_count));
+                    receiver.cache_pressure_.exceeds_cache(buffer, message_byte_count));
     }
     delivered_byte_count += size;
   }

@@ -125,14 +125,14 @@ Ref<Request> Sender::start_send(Peer& peer, const TypedBuffer& buffer, const Env
   }
   auto send = make_ref<Send>(*this, peer, buffer, header, mode);
   send->is_rendezvous = is_rendezvous;
-  send->is_paced = should_pace(peer, byte_count, mode);
+  send->is_paced = should_pace(peer, buffer, mode);
   ++open_send_count_;
   outbox_.submit(peer, [this, send] { return write_message(*send); });
   return send;
 }
 
-bool Sender::should_pace(Peer& peer, std::int64_t byte_count, SendMode mode) const {
-  if (mode != SendMode::kOverlapped || !peer.is_local || !cache_pressure_.should_pace(byte_count)) return false;
+bool Sender::should_pace(Peer& peer, const TypedBuffer& buffer, SendMode mode) const {
+  if (mode != SendMode::kOverlapped || !peer.is_local || !cache_pressure_.should_pace(buffer)) return false;
   return peer.pacing_delay == 0 || --peer.pacing_delay == 0;
 }
 

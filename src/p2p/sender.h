@@ -79,7 +79,7 @@ class Sender {
     return true;
   }
 
-  bool should_pace(Peer& peer, std::int64_t byte_count, SendMode mode) const;
+  bool should_pace(Peer& peer, const TypedBuffer& buffer, SendMode mode) const;
   bool should_pause(Send& send) const;
   bool write_slot_packet(Send& send, PacketKind kind, std::uint32_t slot_index);
   bool write_message(Send& send);
