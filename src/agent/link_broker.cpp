@@ -1,5 +1,6 @@
 #include "agent/link_broker.h"
 
+#include "network/authenticator.h"
 #include "transport/link_messages.h"
 
 namespace libra {
@@ -8,6 +9,7 @@ LinkBroker::LinkBroker(EventLoop& loop, const NodeSegment& segment, const LinkSe
     : loop_(loop),
       segment_(segment),
       links_(links.select_plane(Plane::kDirect)),
+      max_request_count_(get_max_pending_connection_count() / Connector::kMaxAttemptCount),
       subscription_(*links_.listener, links_.channel, loop, [this](Connection connection) {
         const int rank = connection.identity.destination_node;
         hand_over(rank, std::move(connection));
@@ -27,6 +29,7 @@ void LinkBroker::handle_request(int rank, const ControlMessage& message) {
     requests_.erase(key);
     return;
   }
+  if (requests_.size() >= max_request_count_ && !requests_.contains(key)) return;  // The rank asks again.
   Request& request = requests_[key];
   if (std::exchange(request.generation, generation) == generation) return;
   const auto complete_request = [this, key](Connection connection) {

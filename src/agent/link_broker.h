@@ -30,6 +30,8 @@ class LinkBroker {
   EventLoop& loop_;
   const NodeSegment& segment_;
   LinkSetConfig links_;
+  // During a cut all links reconnect at once, and must leave descriptors for membership.
+  const std::size_t max_request_count_;
   std::map<int, RankChannel> channels_;              // by rank
   std::map<std::pair<int, int>, Request> requests_;  // by rank and peer rank
   Listener::Subscription subscription_;

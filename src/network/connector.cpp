@@ -8,7 +8,6 @@ namespace {
 
 constexpr Duration kAttemptInterval = std::chrono::milliseconds(400);
 constexpr Duration kAttemptTimeout = std::chrono::seconds(10);
-constexpr std::size_t kMaxAttemptCount = 4;
 
 ConnectError classify_errno() { return errno == ECONNREFUSED ? ConnectError::kRefused : ConnectError::kUnreachable; }
 

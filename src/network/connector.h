@@ -14,6 +14,7 @@ namespace libra {
 
 class Connector {
  public:
+  static constexpr std::size_t kMaxAttemptCount = 4;
   // Limits the rate of connections to a peer that accepts and then closes them.
   static constexpr Duration kReconnectDelay = std::chrono::milliseconds(10);
   static Duration select_start_delay(std::uint64_t generation) {

@@ -13,12 +13,11 @@ int estimate_host_rank_count(const NodeSegment& segment) {
 
 }  // namespace
 
-// An agent joins the packets of its node's ranks into few writes, which on a real network is worth more than its hop.
+// An agent joins the packets of its ranks into few writes, which is worth more than its hop if the ranks share cores.
 bool should_use_direct_links(const NodeSegment& segment) {
   const NodeConfiguration& node = segment.get_configuration();
   if (node.placement.get_node_count() == 1) return false;
   if (node.network_mode != NetworkMode::kAuto) return node.network_mode == NetworkMode::kDirect;
-  if (segment.has_other_hosts() && segment.get_local_rank_count() > 1) return false;
   return estimate_host_rank_count(segment) <= segment.get_usable_core_count();
 }
 

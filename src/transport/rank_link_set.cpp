@@ -41,6 +41,7 @@ class RankLinkSet::AgentConnector {
 
 RankLinkSet::RankLinkSet(AgentConnection& connection, LinkSet::MessageHandler handler)
     : rank_(connection.get_rank()),
+      status_(connection.get_status()),
       context_{loop_,
                [this](int peer_rank, std::uint64_t generation) {
                  return std::make_shared<AgentConnector>(*this, peer_rank, generation);
@@ -110,7 +111,7 @@ void RankLinkSet::adopt_connections() {
 void RankLinkSet::run_thread() {
   ::pthread_setname_np(::pthread_self(), "libra-links");
   for (Lock lock(mutex_);;) {
-    thread_condition_.wait(lock, [this] { return !is_stopped_; });
+    thread_condition_.wait(lock, [this] { return !is_stopped_ && status_.phase.load() != RankPhase::kFinalized; });
     has_thread_taken_over_ = !std::exchange(has_polled_, false) && !doorbell_.is_sleeping();
     if (!has_thread_taken_over_) {
       is_urgent_ = context_.queued_byte_count > 0;

@@ -34,7 +34,7 @@ class RankLinkSet {
   void flush_later(Link& link);
   // Returns whether a socket or a timer had work.
   bool poll();
-  // Ends the work of the links' thread for good.
+  // Ends the work of the links' thread for good, as does MPI_Finalize.
   void stop_thread() { is_stopped_ = true; }
   // Replaces Port::sleep. Also returns when poll has work.
   void sleep(Duration timeout);
@@ -49,6 +49,7 @@ class RankLinkSet {
   [[noreturn]] void run_thread();
 
   const int rank_;
+  const RankStatus& status_;
   std::recursive_mutex mutex_;
   EventLoop loop_;
   LinkContext context_;

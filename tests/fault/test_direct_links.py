@@ -5,7 +5,8 @@ import re
 
 import pytest
 
-from support.paths import get_program_path
+from support.join_mode import create_join_options
+from support.paths import get_program_path, get_tool_path
 
 MAX_LINK_COUNT = 32
 WRITE_FAULTS = ["short_write", "reset", "corruption"]
@@ -42,6 +43,28 @@ def test_network_option_selects_the_path(runner, network, layout, core_count, ex
         runner, "all_pairs", layout=layout, network=network, preexec_fn=lambda: os.sched_setaffinity(0, cores)
     )
     assert (read_figures(result)["socket_count"] > 0) == expects_links
+
+
+def test_hosts_with_different_choices_work_together(runner, key_file, rendezvous):
+    """Node 0 has one core for the job's three ranks, and so ignores the offers of the others."""
+    program = get_program_path("direct_links")
+    prefixes = [("taskset", "--cpu-list", min(os.sched_getaffinity(0))), (), ()]
+    jobs = [
+        runner.start_command(
+            *prefix,
+            get_tool_path("mpiexec"),
+            *create_join_options(3, index, rendezvous, key_file),
+            "-n",
+            3,
+            "--network",
+            "auto",
+            program,
+            "stream",
+        )
+        for index, prefix in enumerate(prefixes)
+    ]
+    for job in jobs:
+        read_figures(job.wait())
 
 
 def test_ranks_without_free_descriptors_stay_with_their_agents(runner):

@@ -10,7 +10,7 @@ from support.halo_cluster import RANKS_PER_NODE, HaloCluster
 from support.namespaces import find_namespace_obstacle
 
 OBSTACLE = find_namespace_obstacle()
-pytestmark = pytest.mark.skipif(OBSTACLE is not None, reason=str(OBSTACLE))
+pytestmark = [pytest.mark.skipif(OBSTACLE is not None, reason=str(OBSTACLE)), pytest.mark.usefixtures("each_network")]
 
 SHORT_TIMEOUT = ("--failure-timeout", 3)
 REPORT_TIMEOUT_S = 30  # the promise; the simulation checks the tighter limit of 15 s
@@ -115,7 +115,6 @@ def test_halves_name_each_other_and_restart_once_the_cut_heals(runner, tmp_path)
 
 
 @pytest.mark.parametrize(("first", "second", "is_one_way"), [(0, 1, False), (2, 3, True)])
-@pytest.mark.usefixtures("each_network")
 def test_cut_between_two_nodes_names_both_and_a_spare_replaces_one(runner, tmp_path, first, second, is_one_way):
     cluster = HaloCluster(runner, tmp_path, 4, 1, *SHORT_TIMEOUT)
     cluster.network.cut_one_way([first], [second])
@@ -160,7 +159,6 @@ SHORT_CUTS = {
 
 
 @pytest.mark.parametrize("cut", SHORT_CUTS)
-@pytest.mark.usefixtures("each_network")
 def test_cut_of_8_seconds_is_no_failure(runner, tmp_path, cut):
     cluster = HaloCluster(runner, tmp_path, 3, 0)
     heal_time = time.monotonic() + 8
