@@ -157,10 +157,12 @@ Routine RootedArguments::create_routine(Call& call) const { return run_rooted_tr
 Method select_method(const CallSignature& signature, const Communicator& communicator,
                      const std::optional<TypedBuffer>& own_block) {
   if (signature.byte_count == 0 && (!own_block || own_block->get_byte_count() == 0)) return Method::kNone;
-  if (signature.kind == CollectiveKind::kScatterv) return Method::kStreamThenMessages;
-  const bool is_long_scatter = signature.kind == CollectiveKind::kScatter &&
-                               signature.byte_count > compute_max_short_block_size(communicator.get_size());
-  return is_long_scatter ? Method::kMessages : Method::kStream;
+  if (signature.kind == CollectiveKind::kGather || signature.kind == CollectiveKind::kGatherv) return Method::kStream;
+  const std::int64_t max_short_size = compute_max_short_block_size(communicator.get_size());
+  if (signature.kind == CollectiveKind::kScatter)
+    return signature.byte_count <= max_short_size ? Method::kStream : Method::kMessages;
+  // After the stream the root sends each remaining block directly, which is slower for those that the tree would take.
+  return max_short_size >= kMaxForwardedBytes ? Method::kStreamThenMessages : Method::kMessages;
 }
 
 Ref<Collective> create_rooted_transfer(CollectiveKind plain_kind, Communicator& communicator,
