@@ -14,7 +14,7 @@ support noncontiguous sections in nonblocking calls. The C library must build wi
 
 ## Cost
 Instructions that Fortran adds to one `MPI_Irecv`, one `MPI_Isend` and one `MPI_Waitall` on a duplicated communicator
-(callgrind, `benchmarks/fortran`; the three C calls take 2,283):
+(callgrind; the three C calls take 2,283):
 
 | Version | `mpi` | `mpi_f08` |
 |---|---|---|
@@ -28,6 +28,7 @@ The first column is the gain of the inline lookups by themselves. What remains i
   section. It cannot serve a gather, or a reduction with two different sections. Not built.
 - **Chosen: a contiguous copy,** which is how the standard defines the result. A task wraps the request, so the copy
   survives `MPI_Request_free`, and deadlock reports still see the operation.
+  A send or receive that does tile its section has since got the datatype: see [the sweep](wide-sweep.md).
 - Writing the whole copy back would undo the program's changes to elements beyond the count, and another receive into the
   same section. Only bytes that differ from a second copy are written, which costs two more passes.
 
