@@ -44,3 +44,6 @@ tried again on an idle host with 32 ranks.
 With 256 ranks on the fully loaded machine, the 8-byte allreduce took 1,877, 1,320 and 2,020 us when the last arrival
 combines, and 3,895, 2,406 and 2,677 us with messages. Only the ratio means anything there. No idle machine was available
 for 32 or 256 ranks, so the limit of 32 combiners is an estimate, as are the size thresholds of the message algorithms.
+
+The buffers and the reading of all slots by every member have since been replaced; see `node-stream.md`. The slots remain for
+communicators across nodes and for nodes with more ranks than cores.
