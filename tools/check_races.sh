@@ -3,7 +3,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 build_directory=$(realpath --canonicalize-missing "${1:-build-tsan}")
-job_count=$(($(nproc) / 8 + 2))
+job_count=$(($(nproc) / 4 + 3))
 
 make test-build BUILD_DIR="$build_directory" CMAKE_OPTIONS="-DLIBRA_SANITIZERS=thread -DLIBRA_BUILD_FORTRAN=OFF"
 
