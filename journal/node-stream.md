@@ -82,8 +82,8 @@ These were measured in consecutive runs, not alternately:
 | rings of 128 MiB in all instead of 32 | broadcast 1 MiB, 1,024 ranks | 98,324 | 26,499 |
 | slices for short parts | reduce-scatter 8 B, 1,024 ranks | 7,875 | 1,624 |
 
-**Wrong guesses.** I expected a long cycle through the ring to be free. But 31 readers that fault on the same fresh pages take turns on
-their locks: with a rotating root, the first hundreds of 1 KiB broadcasts took 200 µs instead of 2. Payloads now cycle through
+**Wrong guesses.** I expected a long cycle through the ring to be free. But with a rotating root the first 1 KiB broadcasts took 200 µs
+instead of 2, probably because 31 readers that fault on the same fresh pages take turns on their locks. Payloads now cycle through
 few pages, which their writer populates in blocks. And when one member woke 1,023 sleepers, the first were asleep again before the
 last was awake, so the job never left that state.
 
@@ -138,7 +138,7 @@ returns in 0.03 to 0.4 and checks nothing. The worst ten with data at 32 ranks:
 | exscan 32 KiB | 0.16 | neighbourhood alltoallv 8 B | 0.45 |
 | persistent scan 32 KiB | 0.16 | neighbourhood allgather 32 KiB | 0.45 |
 
-The broadcast is the first case that touches the rings, and in so short a run it times their page faults; in a longer one it took 2.3 µs
+The broadcast is the first case that touches the rings, and in so short a run it seems to time their page faults; in a longer one it took 2.3 µs
 against Intel MPI's 10.3. All the others use messages.
 
 With buffers of 16 MiB (one run, before the slices passed one per round), the ratios of eleven collectives were 0.75 to 1.8 at 2 ranks. At
