@@ -77,7 +77,7 @@ Pairs of processes exchange 1.25 MiB, the bytes of Juno's six faces, without a l
 | one copy out of a shared send buffer | 95-106 | 527-534 | 409-438 | 1,141-1,491 |
 | one copy into a shared receive buffer, best kind of store | 95-99 | 284-294 | 225-391 | 693-816 |
 
-Placement decides (`placement.md`), and the slowest pair sets the step. Even one copy saves only 10% across complexes and 28%
+Placement decides, and the slowest pair sets the step. Even one copy saves only 10% across complexes and 28%
 within one. It needs the program's buffers to come from a shared `MPI_Alloc_mem`, which a child of `fork` would then share
 with its parent. That was not built: programs that call `malloc` gain nothing from it.
 
@@ -112,7 +112,7 @@ so to memory and back. Each row adds one change:
 Pinning 4 KiB pages costs more than a second copy, so cross-memory attach was removed. It remains the faster method for buffers
 on huge pages, and was 13% faster than plain copies on the first machine, where the new method has not been measured.
 
-Pacing and non-temporal unpacking pay only once the messages of all ranks exceed the cache:
+Non-temporal unpacking pays only once the messages of all ranks exceed the cache:
 
 | Case | Neither | Pacing | Non-temporal unpacking | Both |
 |---|---|---|---|---|
@@ -128,11 +128,22 @@ Pacing and non-temporal unpacking pay only once the messages of all ranks exceed
 | ring shift of 1 MiB, 128 ranks | 4,913 (4,628-5,663) | 5,189 | 4,643 | 4,160 (3,957-4,976) |
 | 256 ranks | 11,654 (10,830-12,510) | 12,690 | 10,901 | 11,728 (10,586-13,265) |
 
-My first threshold, 32 MiB for one message of every rank, came from the halo step alone and would have cost a ring shift up to
-2.8x. It is now 128 MiB for contiguous buffers and 64 MiB for strided ones. Two losses remain on 128 ranks: a 1 MiB shift takes
-about 4,400 instead of 3,600 with `process_vm_readv`, and a 1 MiB `MPI_Isend` ping-pong among idle ranks 300 instead of 155 to 230;
-Open MPI takes 3,500 to 4,300 and 215 to 260. For two ranks, non-temporal unpacking changes nothing at 8 MiB, and between -4% and
-13% at 16 and 64 MiB.
+My first threshold for both, 32 MiB for one message of every rank, came from the halo step alone and would have cost a ring shift
+up to 2.8x. Non-temporal unpacking now starts at 128 MiB for contiguous buffers and 64 MiB for strided ones. For two ranks it
+changes nothing at 8 MiB, and between -4% and 13% at 16 and 64 MiB.
+
+Those shifts had a barrier per step. Without one, an eager sender runs up to 4 MiB ahead of its receiver, and all data goes through
+memory. The rendezvous of `process_vm_readv` had hidden that. `MPI_Sendrecv` on 128 ranks, means of two runs:
+
+| Size | Eager | Paced | Rendezvous | Both | Open MPI |
+|---|---|---|---|---|---|
+| 128 KiB | 641, 808 | 164, 174 | 127, 119 | 127, 135 | 323, 140 |
+| 256 KiB | 920, 967 | 336, 252 | 409, 231 | 269, 477 | 688, 248 |
+| 512 KiB | 1,569, 1,937 | 1,822, 1,312 | 1,720, 1,321 | 1,337, 1,197 | 2,002, 957 |
+| 1 MiB | 4,641, 4,341 | 5,421, 4,664 | 5,331, 4,170 | 5,555, 4,536 | 4,123, 4,236 |
+
+Pacing therefore starts above 64 KiB; it needs no second protocol. Two losses remain on 128 ranks: the 1 MiB shift took 3,600 with
+`process_vm_readv`, and a 1 MiB `MPI_Isend` ping-pong among idle ranks takes about 300 instead of 110 unpaced (Open MPI: 215 to 260).
 
 The price of pacing is that `MPI_Isend` returns with most of its data unsent. That costs little
 on a core that other ranks keep busy. Hosts whose ranks sleep instead of yielding do not pace, since each fragment would need

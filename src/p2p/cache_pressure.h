@@ -1,5 +1,5 @@
-// Which messages are too large for the caches of this host. Memory traffic then limits their transfer, so the receiver
-// writes its buffer with non-temporal stores and the sender may pace its fragments. See journal/copies.md.
+// How to keep large messages from overflowing the caches of this host: the sender may pace its fragments, and the
+// receiver may write its buffer with non-temporal stores. See journal/copies.md.
 #pragma once
 
 #include <algorithm>
@@ -7,6 +7,7 @@
 
 #include "datatype/typed_buffer.h"
 #include "transport/node_segment.h"
+#include "transport/packet.h"
 
 namespace libra {
 
@@ -24,9 +25,10 @@ class CachePressure {
     return byte_count >= min_uncached_size_ &&
            (byte_count >= 2 * min_uncached_size_ || buffer.get_contiguous_data() == nullptr);
   }
-  // Pacing costs a context switch per fragment, which is cheap only between ranks that yield and do not sleep.
+  // Pacing also keeps a sender from running many messages ahead, so it applies from the second fragment on. It costs a
+  // context switch per fragment, which is cheap only between ranks that yield and do not sleep.
   bool should_pace(const TypedBuffer& buffer) const {
-    return allows_pacing_ && exceeds_cache(buffer, buffer.get_byte_count());
+    return allows_pacing_ && buffer.get_byte_count() > static_cast<std::int64_t>(kMaxPayloadSize);
   }
 
  private:

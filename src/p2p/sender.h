@@ -5,8 +5,8 @@
 // Staging: a standard rendezvous send that has no clearance yet is copied to the send buffer and completes; clearances
 // are then served without this rank. That happens at once for another node, and on this node after the program has
 // waited about as long as the copy takes.
-// Pacing: if ranks share cores and their messages exceed the cache, an overlapped send on this node writes a fragment
-// only when the receiver has read the previous one, so that the fragments never travel through memory.
+// Pacing: if ranks share cores, a large overlapped send on this node writes a fragment only when the receiver has read
+// the previous one, so that the fragments never travel through memory.
 #pragma once
 
 #include "base/opaque_value.h"
