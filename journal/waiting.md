@@ -2,23 +2,6 @@
 
 All figures are µs per step with small faces on an idle 32-core virtual machine, three runs.
 
-## Two ranks on one core
-
-With 32 ranks the step took anything from 15 to 85 µs, and binding removed the spread: the kernel leaves two polling ranks on one
-core. Binding by default would confine a program's threads and defeat the load balancer. Instead a waiting rank of a job that
-fills its host checks its core every 10 ms, and if displaced binds itself for an instant.
-
-| Ranks | Neither | Returning to the home core | Bound |
-|---|---|---|---|
-| 32 | 34.0, 58.1, 46.7 | 20.1, 14.4, 14.8 | 22.7, 14.4, 13.2 |
-| 256 | 352, 309, 311 | 364, 254, 236 | 288, 238, 247 |
-
-On 32 virtual nodes of one rank, home cores took the step from 546, 615, 749 to 509, 607, 487, and with each data thread on its
-rank's core to 389, 321, 304. With 8 ranks on 32 cores about one run in eight had an 8-byte allreduce of 10 to 19 µs instead of 1,
-which looks like the same collision, so such a rank now leaves a core that a lower rank uses; that rule was not timed by itself.
-
-The effect on uneven loads with more ranks than cores has not been measured.
-
 ## Yield or sleep
 
 256 ranks, without the home core:
@@ -33,6 +16,36 @@ The effect on uneven loads with more ranks than cores has not been measured.
 The adaptive policy was my favourite and the worst. Sleeping makes waits long, so once it sleeps it never recovers. The policy is
 now fixed by the job's shape: yield for 2 ms, except on a crowded host in a job with other hosts, where an agent that yielded for
 5 ms doubled the step (29 ms against 15 on 64 one-core machines).
+
+## A longer yield with a core per rank
+
+While the hypervisor's host is busy, a virtual processor pauses for milliseconds. All other ranks then went to sleep, and their
+halted processors were slow to return.
+
+| Case, busy host | 2 ms | Longer |
+|---|---|---|
+| 24 `solver`, 20 ms (with the store-forwarding fixes of `transport.md`) | 2,510, 2,540, 2,000, 530, 2,150 | 723, 451, 561, 736, 670 |
+| 32 ranks, 30 ms | 14, 1,100, 32, 38, 41 | 14, 118, 19, 10, 67 |
+| 256 ranks, 20 ms | 229, 2,460, 247, 204, 208, 229 | 240, 7,780, 212, 252, 466, 247 |
+
+So only a one-node job with a core per rank yields for 20 ms.
+
+## Eight ranks per core
+
+A context switch by `sched_yield` takes 3.2 µs among 8 processes, so one pass over a core's ranks takes 26 µs; a bare barrier of
+256 processes takes 31 µs, and `SCHED_BATCH` changes nothing. A step needs two passes and 8 x 7.5 µs of calls and copies: a
+roofline of about 115 µs. At 236 µs a rank yielded 0.9 times in `MPI_Waitall` and 4.6 times in the allreduce.
+
+The variants alternated within one job, 21 times each; medians per job. Identical variants differ by up to 3%.
+
+| Change | Without | With |
+|---|---|---|
+| a wait advances tasks before it polls, so the next step's faces are not copied as unexpected messages | 258 | 224 |
+| no credit packet per face (timed with a higher threshold; built as a larger allowance) | 197, 207, 209, 224 | 184, 191, 199, 198 |
+| no clock reading in the first 8 yields | the same | 186, 194, 211, 205 |
+| spin for 10 µs after the first yield (not kept) | the same | 194, 199, 215, 216 |
+| poll the lanes in every 8th round of a collective (not kept) | the same | 189, 202, 216, 215 |
+| the last four together | the same | 177, 177, 200, 204 |
 
 ## One wake-up per wait
 
