@@ -7,9 +7,10 @@ namespace {
 
 constexpr std::int64_t kStagingChunkSize = 256 * kKiB;
 constexpr std::int64_t kMinSingleCopySize = 16 * kKiB;
-// The receiver of a paced send may have to wait for a core. After a timeout, kPacingDelay messages are not paced.
+// The receiver of a paced send may have to wait for a core. After a timeout, some messages are not paced:
+// few if timeouts are rare, and up to kMaxPacingDelay if they recur.
 constexpr Duration kPacingTimeout = std::chrono::milliseconds(50);
-constexpr std::uint16_t kPacingDelay = 100;
+constexpr int kMaxPacingDelay = 1000;
 // An overlapped eager send from this size leaves over a direct link without a copy, and completes on the peer's
 // acknowledgement. If the program waits this many copy times for that, the bytes are copied after all.
 constexpr std::int64_t kMinInPlaceSize = 192 * kKiB;
@@ -131,13 +132,15 @@ Ref<Request> Sender::start_send(Peer& peer, const TypedBuffer& buffer, const Env
   return send;
 }
 
-bool Sender::should_pace(Peer& peer, const TypedBuffer& buffer, SendMode mode) const {
+bool Sender::should_pace(Peer& peer, const TypedBuffer& buffer, SendMode mode) {
   if (mode != SendMode::kOverlapped || !peer.is_local || !cache_pressure_.should_pace(buffer)) return false;
-  return peer.pacing_delay == 0 || --peer.pacing_delay == 0;
+  if (peer.pacing_delay > 0 && --peer.pacing_delay > 0) return false;
+  pacing_delay_ = std::max(pacing_delay_ - 1, 0);
+  return true;
 }
 
 // Returns whether the next fragment of a paced send has to wait. A receiver that does not poll ends the pacing.
-bool Sender::should_pause(Send& send) const {
+bool Sender::should_pause(Send& send) {
   if (!outbox_.has_unread_packets(send.peer)) {
     send.pause_start = {};
     return false;
@@ -147,7 +150,8 @@ bool Sender::should_pause(Send& send) const {
   segment_.wake_endpoint(send.peer.endpoint);
   if (now - send.pause_start < kPacingTimeout) return true;
   send.is_paced = false;
-  send.peer.pacing_delay = kPacingDelay;
+  pacing_delay_ = std::min(2 * pacing_delay_ + 4, kMaxPacingDelay);
+  send.peer.pacing_delay = static_cast<std::uint16_t>(pacing_delay_);
   return false;
 }
 

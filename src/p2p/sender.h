@@ -79,8 +79,8 @@ class Sender {
     return true;
   }
 
-  bool should_pace(Peer& peer, const TypedBuffer& buffer, SendMode mode) const;
-  bool should_pause(Send& send) const;
+  bool should_pace(Peer& peer, const TypedBuffer& buffer, SendMode mode);
+  bool should_pause(Send& send);
   bool write_slot_packet(Send& send, PacketKind kind, std::uint32_t slot_index);
   bool write_message(Send& send);
   bool write_rendezvous(Send& send);
@@ -100,6 +100,7 @@ class Sender {
   std::uint16_t save_count_ = 0;
   std::int64_t user_message_count_ = 0;
   std::uint32_t open_send_count_ = 0;
+  int pacing_delay_ = 0;  // grows with each pacing timeout and shrinks with each paced message
 };
 
 }  // namespace libra

@@ -53,6 +53,17 @@ TEST_F(Pacing, EndsIfTheReceiverDoesNotPoll) {
   expect_payload();
 }
 
+TEST_F(Pacing, ResumesSoonAfterASingleTimeout) {
+  node_.get_engine(1).wait(*start_send(SendMode::kOverlapped));
+  int unpaced_message_count = 0;
+  do {
+    expect_payload();
+    node_.deliver_packets();
+  } while (start_send(SendMode::kOverlapped)->is_complete() && ++unpaced_message_count < 10);
+  EXPECT_EQ(unpaced_message_count, 3);
+  expect_payload();
+}
+
 TEST_F(Pacing, DoesNotDelayABlockingSend) {
   EXPECT_TRUE(start_send(SendMode::kStandard)->is_complete());
   expect_payload();
