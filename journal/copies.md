@@ -142,7 +142,8 @@ memory. The rendezvous of `process_vm_readv` had hidden that. `MPI_Sendrecv` on 
 | 512 KiB | 1,569, 1,937 | 1,822, 1,312 | 1,720, 1,321 | 1,337, 1,197 | 2,002, 957 |
 | 1 MiB | 4,641, 4,341 | 5,421, 4,664 | 5,331, 4,170 | 5,555, 4,536 | 4,123, 4,236 |
 
-Pacing therefore starts above 64 KiB; it needs no second protocol. Two losses remain on 128 ranks: the 1 MiB shift took 3,600 with
+Pacing needs no second protocol, so it was chosen. It starts at 32 KiB and includes the first fragment: a 64 KiB shift then takes
+63, 61 instead of 380, 284, and 110, 110 with `process_vm_readv`. Two losses remain on 128 ranks: the 1 MiB shift took 3,600 with
 `process_vm_readv`, and a 1 MiB `MPI_Isend` ping-pong among idle ranks takes about 300 instead of 110 unpaced (Open MPI: 215 to 260).
 
 The price of pacing is that `MPI_Isend` returns with most of its data unsent. That costs little
@@ -152,6 +153,9 @@ two wake-ups.
 **No gain:** windows of 128 and 256 KiB (10 and 12 to 30% slower); fragments of 32 KiB (6% slower); completing each large send inside
 `MPI_Isend`, to copy the face while it is in the cache; `prefetchnta` of the source; non-temporal unpacking of the 51 KB faces; yielding for
 100 ms instead of 2 ms.
+
+In whole runs on 256 ranks the strided step takes 11,468, 9,378, 11,923 (Open MPI: 11,558, 13,462, 13,540), and the contiguous
+one 13,765, 13,660, 12,376 (15,534, 14,979, 14,669). The latter is level with `process_vm_readv`.
 
 ### Strided fragments
 

@@ -7,7 +7,6 @@
 
 #include "datatype/typed_buffer.h"
 #include "transport/node_segment.h"
-#include "transport/packet.h"
 
 namespace libra {
 
@@ -25,10 +24,10 @@ class CachePressure {
     return byte_count >= min_uncached_size_ &&
            (byte_count >= 2 * min_uncached_size_ || buffer.get_contiguous_data() == nullptr);
   }
-  // Pacing also keeps a sender from running many messages ahead, so it applies from the second fragment on. It costs a
+  // Pacing also keeps a sender from running many messages ahead, so it starts at a smaller size. It costs a
   // context switch per fragment, which is cheap only between ranks that yield and do not sleep.
   bool should_pace(const TypedBuffer& buffer) const {
-    return allows_pacing_ && buffer.get_byte_count() > static_cast<std::int64_t>(kMaxPayloadSize);
+    return allows_pacing_ && buffer.get_byte_count() >= kMinPacedSize;
   }
 
  private:
@@ -36,6 +35,7 @@ class CachePressure {
   static constexpr std::int64_t kMaxCachedSize = 16 * kMiB;
   // For one message of each process, if the processes share cores.
   static constexpr std::int64_t kMaxCachedTotalSize = 64 * kMiB;
+  static constexpr std::int64_t kMinPacedSize = 32 * kKiB;
   static constexpr std::int64_t kMinUncachedSize = 128 * kKiB;
 
   std::int64_t min_uncached_size_ = kMaxCachedSize;

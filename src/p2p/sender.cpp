@@ -119,14 +119,15 @@ Ref<Request> Sender::start_send(Peer& peer, const TypedBuffer& buffer, const Env
   user_message_count_ += is_library_context(envelope.context) ? 0 : 1;
   const bool is_rendezvous =
       mode == SendMode::kSynchronous || prefers_single_copy(peer.rank == rank_, byte_count, mode);
+  const bool is_paced = should_pace(peer, buffer, mode);
   if (byte_count <= static_cast<std::int64_t>(kMaxPayloadSize) && !is_rendezvous &&
-      Credits::can_send_eager(peer, byte_count, envelope.context) && !outbox_.has_backlog(peer) &&
-      try_write_eager(peer, header, buffer)) {
+      !(is_paced && outbox_.has_unread_packets(peer)) && Credits::can_send_eager(peer, byte_count, envelope.context) &&
+      !outbox_.has_backlog(peer) && try_write_eager(peer, header, buffer)) {
     return completed_request_;
   }
   auto send = make_ref<Send>(*this, peer, buffer, header, mode);
   send->is_rendezvous = is_rendezvous;
-  send->is_paced = should_pace(peer, buffer, mode);
+  send->is_paced = is_paced;
   ++open_send_count_;
   outbox_.submit(peer, [this, send] { return write_message(*send); });
   return send;
@@ -159,6 +160,7 @@ bool Sender::should_pause(Send& send) {
 bool Sender::write_message(Send& send) {
   if (send.is_complete()) return true;  // cancelled while queued
   if (send.state == Send::State::kQueued) {
+    if (send.is_paced && should_pause(send)) return false;
     if (send.is_rendezvous || send.is_buffered_to_self() ||
         !Credits::can_send_eager(send.peer, send.get_byte_count(), send.header.message.context)) {
       return write_rendezvous(send);

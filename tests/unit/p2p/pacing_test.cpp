@@ -37,6 +37,16 @@ TEST_F(Pacing, WritesOneFragmentUntilTheReceiverPolls) {
   EXPECT_TRUE(send->is_complete());
 }
 
+TEST_F(Pacing, HoldsBackASecondMessageOfOneFragment) {
+  payload_.resize(40'000);
+  EXPECT_TRUE(start_send(SendMode::kOverlapped)->is_complete());
+  const auto second_send = start_send(SendMode::kOverlapped);
+  EXPECT_FALSE(second_send->is_complete());
+  expect_payload();
+  expect_payload();
+  EXPECT_TRUE(second_send->is_complete());
+}
+
 TEST_F(Pacing, WakesASleepingReceiver) {
   Doorbell& doorbell = node_.get_segment().get_doorbell(0);
   doorbell.missing_message_count = 6;
