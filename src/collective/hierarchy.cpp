@@ -49,8 +49,10 @@ Hierarchy::Hierarchy(const RankOrder& order, int rank, bool is_oversubscribed, b
     append_pairwise_levels(nodes);
     return;
   }
-  // Between nodes, a hop costs more than the packets of a wider exchange (journal/network-path.md).
-  append_exchange_levels(append_tree_levels(nodes, kRadix, kMaxNodeExchangeSize), kMaxNodeExchangeSize);
+  // Between nodes, a hop costs more than the packets of a wider exchange, and than those of a second exchange unless
+  // every node takes part in it (journal/network-path.md).
+  const int max_unit_count = order.get_node_count() > kRadix * kRadix ? kRadix * kRadix : kMaxNodeExchangeSize;
+  append_exchange_levels(append_tree_levels(nodes, kRadix, max_unit_count), kMaxNodeExchangeSize);
 }
 
 Hierarchy::Units Hierarchy::append_tree_levels(Units units, int radix, int max_unit_count) {
