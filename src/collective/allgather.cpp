@@ -119,7 +119,7 @@ Ref<Collective> create_allgather(Communicator& communicator, const std::optional
     has_data |= output.get_byte_count(rank) > 0;
   }
   if (output.is_uniform()) signature.byte_count = output.get_byte_count(0);
-  return define_collective<Allgather>(communicator, signature, has_data ? Method::kStream : Method::kNone, input,
+  return define_collective<Allgather>(communicator, signature, has_data ? Method::kStream : Method::kEmpty, input,
                                       std::move(output));
 }
 

@@ -66,8 +66,8 @@ Ref<Collective> define_allreduce(Communicator& communicator, const CallSignature
   const Method method = reduction.get_byte_count() <= NodeExchange::kMaxSlotBytes
                             ? Method::kStreamOrExchange
                             : select_reduction_method(reduction, communicator);
-  return define_collective<Allreduce>(communicator, signature, skip_if_empty(signature, method), std::move(reduction),
-                                      input, output);
+  return define_collective<Allreduce>(communicator, signature, select_unless_empty(signature, method),
+                                      std::move(reduction), input, output);
 }
 
 }  // namespace

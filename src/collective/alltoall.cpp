@@ -38,7 +38,7 @@ Method select_method(const Communicator& communicator, const std::optional<Block
                      const BlockBuffer& output) {
   if (!output.is_uniform()) return Method::kStreamThenMessages;
   const std::int64_t byte_count = output.get_byte_count(0);
-  if (byte_count == 0 && (!input || input->get_byte_count(0) == 0)) return Method::kNone;
+  if (byte_count == 0 && (!input || input->get_byte_count(0) == 0)) return Method::kEmpty;
   if (byte_count <= compute_max_short_block_size(communicator.get_size())) return Method::kStream;
   return byte_count <= kMaxSwappedBlockSize ? Method::kStreamWithSpareCores : Method::kMessages;
 }

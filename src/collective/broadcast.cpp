@@ -76,7 +76,8 @@ Ref<Collective> create_broadcast(Communicator& communicator, const TypedBuffer& 
   CallSignature signature{.kind = CollectiveKind::kBroadcast, .root = resolve_root(communicator, root)};
   if (root == kProcNull) return define_idle_collective(communicator, signature.kind);
   signature.byte_count = buffer.get_byte_count();
-  return define_collective<Broadcast>(communicator, signature, skip_if_empty(signature, Method::kStream), buffer, root);
+  return define_collective<Broadcast>(communicator, signature, select_unless_empty(signature, Method::kStream), buffer,
+                                      root);
 }
 
 }  // namespace libra

@@ -23,8 +23,6 @@ void finish_call(Engine& engine, Request& call) {
   if (call.get_completion().error) throw Error(*call.get_completion().error);
 }
 
-Routine run_idle_call(Call& /*call*/) { co_return; }
-
 Routine continue_in_stream(Call& call, StreamCall stream_call) {
   while (!stream_call.advance()) co_await call.wait_until(stream_call);
   if (!call.get_collective().has_long_blocks()) co_return;
@@ -69,11 +67,11 @@ class SequencedStart {
   }
 
   void run() const {
-    if (collective_->method_ == Method::kNone) return;
     Engine& engine = communicator_.get_engine();
     NodeStream* stream = find_stream();
     if (stream == nullptr) return finish_call(engine, *start_task());
     StreamCall stream_call(*stream, *collective_, sequence_, id_);
+    if (collective_->is_empty() && stream_call.advance()) return;
     if (poll_stream(engine, stream_call) && !collective_->has_long_blocks()) return;
     const Ref<Call> call = create_call();
     call->set_routine(continue_in_stream(*call, stream_call));
@@ -110,7 +108,6 @@ class SequencedStart {
   }
 
   Routine create_routine(Call& call) const {
-    if (collective_->method_ == Method::kNone) return run_idle_call(call);
     NodeStream* stream = find_stream();
     if (stream == nullptr) return collective_->create_routine(call);
     return continue_in_stream(call, StreamCall(*stream, *collective_, sequence_, id_));

@@ -17,12 +17,12 @@ class StreamCall;
 // The tags of calls are below it.
 inline constexpr int kStreamTag = (1 << 30) + 1;
 
-// How a call proceeds. It is the same on all members, except that a member may have nothing to do.
+// How a call proceeds. It is the same on all members.
 enum class Method : std::uint8_t {
-  kNone,
   kMessages,
   // The others use messages in a communicator without a NodeStream, and for a persistent call.
   kStream,
+  kEmpty,                 // No data. It only passes its position in the stream, which shows others a mismatch.
   kStreamOrExchange,      // On an oversubscribed host a blocking call uses the routine, and so the NodeExchange.
   kStreamWithSpareCores,  // On an oversubscribed host every call uses the routine.
   kStreamThenMessages,    // A nonblocking call uses the routine alone.
@@ -36,6 +36,7 @@ class Collective : public RefCounted, public PoolAllocated {
 
   Communicator& get_communicator() const { return *communicator_; }
   const CallSignature& get_signature() const { return signature_; }
+  bool is_empty() const { return method_ == Method::kEmpty; }
 
   // Takes the communicator's next sequence number for all later starts, so that members may start their persistent
   // collectives in different orders. Each start must follow the completion of the previous one.

@@ -50,9 +50,8 @@ Ref<Collective> define_collective(Communicator& communicator, const CallSignatur
   return define_collective<Algorithms>(communicator, signature, Method::kMessages, std::move(start));
 }
 
-// A call whose signature says that it has no data needs no communication: the digest finds a mismatch.
-inline Method skip_if_empty(const CallSignature& signature, Method method) {
-  return signature.byte_count == 0 ? Method::kNone : method;
+inline Method select_unless_empty(const CallSignature& signature, Method method) {
+  return signature.byte_count == 0 ? Method::kEmpty : method;
 }
 
 // The call of a member of an intercommunicator that passes kProcNull as the root.

@@ -156,7 +156,7 @@ Routine RootedArguments::create_routine(Call& call) const { return run_rooted_tr
 
 Method select_method(const CallSignature& signature, const Communicator& communicator,
                      const std::optional<TypedBuffer>& own_block) {
-  if (signature.byte_count == 0 && (!own_block || own_block->get_byte_count() == 0)) return Method::kNone;
+  if (signature.byte_count == 0 && (!own_block || own_block->get_byte_count() == 0)) return Method::kEmpty;
   if (signature.kind == CollectiveKind::kGather || signature.kind == CollectiveKind::kGatherv) return Method::kStream;
   const std::int64_t max_short_size = compute_max_short_block_size(communicator.get_size());
   if (signature.kind == CollectiveKind::kScatter)

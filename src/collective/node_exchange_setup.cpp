@@ -26,18 +26,46 @@ bool is_synchronizing(const CallSignature& signature) {
          kind == kReduceScatterBlock;
 }
 
-Ref<SharedStage> create_stage(const Call& call, std::size_t region_offset) {
-  Ref<SharedStage> stage = make_ref<SharedStage>();
-  if (region_offset == kNoRegion) return stage;
-  const int member_count = call.get_hierarchy().get_node_positions().get_size();
-  const bool has_stream = call.get_plan().is_single_node() && member_count <= NodeStream::kMaxMemberCount;
-  const std::size_t exchange_size = NodeExchange::compute_memory_size(member_count);
-  const SharedRegion& region =
-      stage->region.emplace(call.get_communicator().get_engine().get_agent_connection().get_segment(), region_offset,
-                            exchange_size + (has_stream ? NodeStream::compute_memory_size(member_count) : 0));
-  stage->exchange.emplace(call, region.get_data());
-  if (has_stream) stage->stream.emplace(call.get_communicator(), region.get_data() + exchange_size);
-  return stage;
+bool has_stream(const Call& call) {
+  return call.get_plan().is_single_node() && call.get_size() <= NodeStream::kMaxMemberCount;
+}
+
+std::size_t compute_exchange_size(const Call& call) {
+  return NodeExchange::compute_memory_size(call.get_hierarchy().get_node_positions().get_size());
+}
+
+// Returns whether this member has the region.
+bool try_map_region(const Call& call, SharedStage& stage, std::size_t region_offset) {
+  if (region_offset == kNoRegion) return false;
+  const NodeSegment& segment = call.get_communicator().get_engine().get_agent_connection().get_segment();
+  const std::size_t stream_size = has_stream(call) ? NodeStream::compute_memory_size(call.get_size()) : 0;
+  return stage.region.emplace(segment, region_offset, compute_exchange_size(call) + stream_size).is_mapped();
+}
+
+void start_stage(const Call& call, SharedStage& stage) {
+  std::byte* const memory = stage.region->get_data();
+  stage.exchange.emplace(call, memory);
+  if (has_stream(call)) stage.stream.emplace(call.get_communicator(), memory + compute_exchange_size(call));
+}
+
+// Passes the minimum of `value` up the node's tree, so that the root has that of all members.
+Routine reduce_minimum(Call& call, const BinaryTreeRole& role, std::size_t& value) {
+  for (const int rank : role.get_children()) {
+    std::size_t child_value = 0;
+    call.receive(rank, TypedBuffer::from_bytes(&child_value, sizeof child_value));
+    co_await call.wait_for_all();
+    value = std::min(value, child_value);
+  }
+  if (role.parent_rank) call.send(*role.parent_rank, TypedBuffer::from_bytes(&value, sizeof value));
+  co_await call.wait_for_all();
+}
+
+Routine broadcast_value(Call& call, const BinaryTreeRole& role, std::size_t& value) {
+  const TypedBuffer message = TypedBuffer::from_bytes(&value, sizeof value);
+  if (role.parent_rank) call.receive(*role.parent_rank, message);
+  co_await call.wait_for_all();
+  for (const int rank : role.get_children()) call.send(rank, message);
+  co_await call.wait_for_all();
 }
 
 std::size_t reserve_region(const Call& call) {
@@ -62,18 +90,18 @@ bool needs_node_stream_setup(Communicator& communicator, const CallSignature& si
 
 Routine set_up_node_exchange(Call& call) {
   const BinaryTreeRole role = call.get_hierarchy().get_node_binary_tree_role();
-  for (const int rank : role.get_children()) call.receive(rank, wrap_bytes(nullptr, 0));
-  co_await call.wait_for_all();
-  std::size_t region_offset = role.parent_rank || call.has_failed() ? kNoRegion : reserve_region(call);
-  const TypedBuffer message = TypedBuffer::from_bytes(&region_offset, sizeof region_offset);
-  if (role.parent_rank) {
-    call.send(*role.parent_rank, wrap_bytes(nullptr, 0));
-    call.receive(*role.parent_rank, message);
-    co_await call.wait_for_all();
-  }
-  for (const int rank : role.get_children()) call.send(rank, message);
-  co_await call.wait_for_all();
-  if (!call.has_failed()) call.get_communicator().get_collective_state() = create_stage(call, region_offset);
+  std::size_t region_offset = kNoRegion;
+  // This pass only shows the root that all members are in the same call.
+  co_await reduce_minimum(call, role, region_offset);
+  if (!role.parent_rank && !call.has_failed()) region_offset = reserve_region(call);
+  co_await broadcast_value(call, role, region_offset);
+  if (call.has_failed()) co_return;
+  const Ref<SharedStage> stage = make_ref<SharedStage>();
+  if (!try_map_region(call, *stage, region_offset)) region_offset = kNoRegion;
+  co_await reduce_minimum(call, role, region_offset);
+  co_await broadcast_value(call, role, region_offset);
+  region_offset != kNoRegion ? start_stage(call, *stage) : stage->region.reset();
+  call.get_communicator().get_collective_state() = stage;
 }
 
 NodeExchange* find_node_exchange(const Call& call) {

@@ -21,7 +21,8 @@ bool needs_node_exchange_setup(const Call& call);
 // The same for a blocking call and find_node_stream.
 bool needs_node_stream_setup(Communicator& communicator, const CallSignature& signature);
 
-// Messages go up and down a binary tree inside the node, so a mismatch leaves all members without an exchange.
+// Messages go up and down a binary tree inside the node twice: a mismatch leaves all members without an exchange, and
+// so does a member that cannot map the region.
 Routine set_up_node_exchange(Call& call);
 
 // Returns null if the call must use messages. The answer is the same for all members on a node.

@@ -78,7 +78,7 @@ Ref<Collective> create_reduce(Communicator& communicator, const void* input, con
   Reduction reduction = create_reduction(operation, output);
   CallSignature signature = reduction.create_signature(CollectiveKind::kReduce);
   signature.root = resolved_root;
-  const Method method = skip_if_empty(signature, select_reduction_method(reduction, communicator));
+  const Method method = select_unless_empty(signature, select_reduction_method(reduction, communicator));
   return define_collective<Reduce>(communicator, signature, method, std::move(reduction), input, output.base, root);
 }
 

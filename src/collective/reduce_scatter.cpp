@@ -81,7 +81,7 @@ Ref<Collective> create_reduce_scatter_of_kind(CollectiveKind kind, Communicator&
   CallSignature signature = arguments.reduction.create_signature(kind);
   // The groups of an intercommunicator agree only on the total.
   if (!communicator.is_intercommunicator()) signature.counts_hash = counts_hash;
-  const Method method = skip_if_empty(signature, select_reduction_method(arguments.reduction, communicator));
+  const Method method = select_unless_empty(signature, select_reduction_method(arguments.reduction, communicator));
   return define_collective<ReduceScatter>(communicator, signature, method, std::move(arguments));
 }
 

@@ -141,7 +141,7 @@ Ref<Collective> create_scan_of_kind(CollectiveKind kind, Communicator& communica
   check_intracommunicator(communicator, kind);
   Reduction reduction = create_reduction(operation, output);
   const CallSignature signature = reduction.create_signature(kind);
-  const Method method = skip_if_empty(signature, select_scan_method(reduction, communicator));
+  const Method method = select_unless_empty(signature, select_scan_method(reduction, communicator));
   return define_collective<Scan>(communicator, signature, method, std::move(reduction), input, output.base);
 }
 

@@ -92,7 +92,20 @@ def test_rank_that_never_reaches_the_shared_stage_is_a_deadlock(runner, node_cou
     assert not any(outcome["foreign_count"] for outcome in outcomes)
 
 
+@pytest.mark.parametrize("barrier_count", [0, WARM_UP_COUNT - 2, WARM_UP_COUNT], ids=["messages", "setup", "shared"])
+@pytest.mark.parametrize("difference", ["empty", "polled_empty", "empty_root"])
+def test_call_without_data_fails_the_ranks_that_wait_for_it(runner, node_count, difference, barrier_count):
+    # With these counts both calls use the slots, or neither does.
+    outcomes = run_mismatch(runner, node_count, difference, 1000 if node_count == 1 else 1, barrier_count)
+    assert all(outcome["call_mismatch"] for outcome in outcomes[:-1]), outcomes
+
+
 @pytest.mark.parametrize("barrier_count", [0, WARM_UP_COUNT])
-def test_call_without_data_leaves_the_others_in_a_deadlock(runner, node_count, barrier_count):
-    outcomes = run_program(runner, node_count, "empty", 1, barrier_count)
-    assert all("deadlock: rank" in outcome["text"] for outcome in outcomes[:-1]), outcomes
+def test_root_whose_receivers_expect_no_data_fails_finalize(runner, node_count, barrier_count):
+    run_mismatch(runner, node_count, "empty_receivers", 1, barrier_count)
+
+
+def test_short_allreduce_against_an_empty_one_is_an_error(runner, node_count):
+    """With more ranks than cores, only the call with data uses the slots."""
+    outcomes = run_program(runner, node_count, "empty", 1, WARM_UP_COUNT)
+    assert all("deadlock: rank" in outcome["text"] or outcome["call_mismatch"] for outcome in outcomes[:-1]), outcomes

@@ -55,6 +55,15 @@ static int run_call_after_mismatch(void) {
   return code;
 }
 
+/* A loop of tests gets no deadlock error, so only the detection of the mismatch ends it. */
+static int poll_allreduce(int own_count) {
+  MPI_Request request = MPI_REQUEST_NULL;
+  int code = MPI_Iallreduce(input, output, own_count, MPI_INT, MPI_MAX, MPI_COMM_WORLD, &request);
+  for (int is_complete = 0; code == MPI_SUCCESS && !is_complete;)
+    code = MPI_Test(&request, &is_complete, MPI_STATUS_IGNORE);
+  return code;
+}
+
 static int run_call(const char* difference) {
   MPI_Comm world = MPI_COMM_WORLD;
   if (strcmp(difference, "count") == 0)
@@ -79,6 +88,11 @@ static int run_call(const char* difference) {
   }
   if (strcmp(difference, "empty") == 0)
     return MPI_Allreduce(input, output, is_deviant() ? 0 : count, MPI_INT, MPI_MAX, world);
+  if (strcmp(difference, "polled_empty") == 0) return poll_allreduce(is_deviant() ? 0 : count);
+  if (strcmp(difference, "empty_root") == 0)
+    return MPI_Bcast(output, is_deviant() ? 0 : count, MPI_INT, size - 1, world);
+  if (strcmp(difference, "empty_receivers") == 0)
+    return MPI_Bcast(is_deviant() ? input : output, is_deviant() ? count : 0, MPI_INT, size - 1, world);
   if (strcmp(difference, "recovery") == 0) return run_call_after_mismatch();
   MPI_Comm duplicate = MPI_COMM_NULL;
   if (strcmp(difference, "construction") == 0)

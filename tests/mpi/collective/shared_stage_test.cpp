@@ -1,5 +1,9 @@
 // The reuse of shared memory by consecutive calls and by consecutive communicators.
+#include <sys/resource.h>
+#include <unistd.h>
+
 #include <chrono>
+#include <fstream>
 #include <thread>
 
 #include "mpi/collective/fixture.h"
@@ -88,6 +92,28 @@ TEST(SharedStageTest, OtherRequestsProgressDuringCallsThatNeverWait) {
   }
   MPI_Wait(&request, MPI_STATUS_IGNORE);
   EXPECT_TRUE(get_rank() != 1 || buffer.matches(create_values(0, 0, kCount)));
+}
+
+// The limit is below the size of any region on a single node.
+TEST(SharedStageTest, MemberWithoutAddressSpaceLeavesAllWithMessages) {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+  GTEST_SKIP() << "the allocators of sanitizers map memory at any time";
+#endif
+  for (int generation = 0; generation < 3; ++generation) {
+    MPI_Comm communicator = MPI_COMM_NULL;
+    MPI_Comm_dup(MPI_COMM_WORLD, &communicator);
+    MPI_Barrier(communicator);
+    rlimit original_limit{};
+    ::getrlimit(RLIMIT_AS, &original_limit);
+    rlim_t page_count = 0;
+    std::ifstream("/proc/self/statm") >> page_count;
+    const rlimit limit{page_count * ::getpagesize() + (1 << 20), original_limit.rlim_max};
+    if (get_rank() == generation % get_size()) ::setrlimit(RLIMIT_AS, &limit);
+    enable_shared_memory_stage(communicator);
+    ::setrlimit(RLIMIT_AS, &original_limit);
+    for (const int count : {1, 1000}) expect_maximum(communicator, generation, count);
+    MPI_Comm_free(&communicator);
+  }
 }
 
 // A leader has 8 regions, so the later communicators use messages, and the second generation reuses regions.
