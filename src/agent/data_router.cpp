@@ -96,11 +96,8 @@ class DataRouter::Implementation {
     ::eventfd_read(segment_.get_agent_doorbell_descriptor(), &count);
   }
 
-  // The link has authenticated the sender and verified the checksum, so a malformed packet is a defect.
   void handle_message(int node_index, ByteView message) {
-    PacketHeader header;
-    LIBRA_ASSERT(message.size() >= sizeof header && message.size() <= sizeof header + kMaxPayloadSize);
-    std::memcpy(&header, message.data(), sizeof header);
+    PacketHeader header = read_packet_header(message);
     const int endpoint = header.destination - segment_.get_first_rank();
     LIBRA_ASSERT(endpoint >= 0 && endpoint < segment_.get_local_rank_count());
     if (header.kind == PacketKind::kClearance && try_serve_clearance(node_index, header)) {

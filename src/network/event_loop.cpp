@@ -1,5 +1,6 @@
 #include "network/event_loop.h"
 
+#include <fcntl.h>
 #include <sys/eventfd.h>
 
 #include <algorithm>
@@ -70,6 +71,10 @@ void EventLoop::post(std::function<void()> task) {
   const std::lock_guard lock(task_mutex_);
   tasks_.push_back(std::move(task));
   if (tasks_.size() == 1) ::eventfd_write(wake_event_.get(), 1);
+}
+
+FileDescriptor EventLoop::reserve_descriptor() const {
+  return FileDescriptor(::fcntl(epoll_.get(), F_DUPFD_CLOEXEC, 0));
 }
 
 Duration EventLoop::limit_timeout(Duration timeout) const {

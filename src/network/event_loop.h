@@ -89,6 +89,8 @@ class EventLoop {
 
   // To wait outside the loop: run_once has work when the descriptor is readable, or after the limited timeout.
   int get_descriptor() const { return epoll_.get(); }
+  // Returns a duplicate of that descriptor, only to keep its number in use. It is empty if the process has none left.
+  FileDescriptor reserve_descriptor() const;
   Duration limit_timeout(Duration timeout) const;
 
  private:

@@ -14,12 +14,13 @@ std::size_t count_bytes(std::span<const ByteView> views) {
 
 }  // namespace
 
-Link::Link(LinkContext& context, int peer_index)
+Link::Link(LinkContext& context, int peer_index, FileDescriptor reserved_descriptor)
     : context_(context),
       peer_index_(peer_index),
       protocol_(
           context.pool, context.counters, [this](ByteView message) { context_.message_handler(peer_index_, message); },
           context.read_window_size),
+      reserved_descriptor_(std::move(reserved_descriptor)),
       timer_(context.loop, [this] { handle_timer(); }) {}
 
 MutableByteView Link::append_message(std::size_t byte_count) {
@@ -33,6 +34,7 @@ void Link::adopt_connection(Connection connection) {
   connector_.reset();
   if (protocol_.adopt_connection(connection.identity, connection.keys, now)) {
     close_connection();
+    reserved_descriptor_.reset();
     socket_ = std::move(connection.socket);
     watch_.emplace(context_.loop, socket_.get(), EPOLLIN, [this](std::uint32_t events) { handle_events(events); });
   }
@@ -81,7 +83,7 @@ void Link::write_output(TimePoint now) {
 
 void Link::close_connection() {
   watch_.reset();
-  abort_connection(socket_);
+  if (socket_) reserved_descriptor_ = abort_and_replace_socket(std::move(socket_), context_.loop.get_descriptor());
   is_write_blocked_ = is_backing_off_ = false;
 }
 

@@ -24,11 +24,13 @@ struct LinkContext {
 
 class Link {
  public:
-  Link(LinkContext& context, int peer_index);
+  // Without a connection, the link keeps a descriptor in use for the next one, starting with `reserved_descriptor`.
+  Link(LinkContext& context, int peer_index, FileDescriptor reserved_descriptor = {});
 
   MutableByteView append_message(std::size_t byte_count);
   void flush() { advance(Clock::now()); }
   void adopt_connection(Connection connection);
+  void release_reserved_descriptor() { reserved_descriptor_.reset(); }
   // For references and acknowledgements. Connections, input and output are this object's business.
   LinkProtocol& get_protocol() { return protocol_; }
 
@@ -54,6 +56,7 @@ class Link {
   LinkProtocol protocol_;
   std::size_t queued_byte_count_ = 0;
   FileDescriptor socket_;
+  FileDescriptor reserved_descriptor_;  // Empty while there is a socket.
   std::optional<Watch> watch_;
   bool is_write_blocked_ = false;
   bool is_backing_off_ = false;  // Sampled by the timer.

@@ -1,5 +1,6 @@
 #include "network/socket.h"
 
+#include <fcntl.h>
 #include <netinet/tcp.h>
 
 #include <cerrno>
@@ -23,6 +24,10 @@ void set_option(const FileDescriptor& socket, int level, int name, const Value& 
 // Loopback has no congestion, and the pacing timers of a system default such as BBR cost processor time.
 void select_congestion_control(const FileDescriptor& socket, const Address& address) {
   if (is_loopback(address)) set_option(socket, IPPROTO_TCP, TCP_CONGESTION, "reno");
+}
+
+void enable_reset_on_close(const FileDescriptor& socket) {
+  set_option(socket, SOL_SOCKET, SO_LINGER, linger{.l_onoff = 1, .l_linger = 0});
 }
 
 std::optional<std::size_t> convert_transfer_result(ssize_t result) {
@@ -119,8 +124,14 @@ bool is_backing_off(const FileDescriptor& socket) {
 }
 
 void abort_connection(FileDescriptor& socket) {
-  if (socket) set_option(socket, SOL_SOCKET, SO_LINGER, linger{.l_onoff = 1, .l_linger = 0});
+  if (socket) enable_reset_on_close(socket);
   socket.reset();
+}
+
+FileDescriptor abort_and_replace_socket(FileDescriptor socket, int substitute) {
+  enable_reset_on_close(socket);
+  if (::dup3(substitute, socket.get(), O_CLOEXEC) < 0) socket.reset();
+  return socket;
 }
 
 }  // namespace libra

@@ -39,5 +39,7 @@ bool is_backing_off(const FileDescriptor& socket);
 
 // Closes `socket` with a reset, which discards its unsent data.
 void abort_connection(FileDescriptor& socket);
+// The same, but its descriptor stays in use, as a duplicate of `substitute`. The result is empty if that fails.
+FileDescriptor abort_and_replace_socket(FileDescriptor socket, int substitute);
 
 }  // namespace libra

@@ -15,13 +15,6 @@ constexpr int kMaxUnjoinedMessageCount = 3;
 // The fragments of a large message leave in writes of about this size.
 constexpr std::size_t kWriteSize = 256 * kKiB;
 
-PacketHeader read_packet_header(ByteView message) {
-  PacketHeader header;
-  LIBRA_ASSERT(message.size() >= sizeof header);
-  std::memcpy(&header, message.data(), sizeof header);
-  return header;
-}
-
 // Returns the payload for the caller to fill.
 MutableByteView append_packet(Link& link, const PacketHeader& header, std::size_t payload_size) {
   const MutableByteView message = link.append_message(sizeof header + payload_size);
@@ -97,7 +90,8 @@ void DirectRouter::stop_links() {
 void DirectRouter::handle_packet(const PacketHeader& header) {
   const auto step = static_cast<Step>(header.amount);
   if (step == Step::kOffer && !try_offer(header.source)) {
-    try_send_step(header.source, Step::kRefusal);
+    // A peer without an answer would take a later offer for one, and connect to a link that this rank never adds.
+    if (!try_send_step(header.source, Step::kRefusal)) packet_counts_[header.source] = kPacketCountBeforeLink;
     return;
   }
   const auto lock = get_links().acquire_lock();
@@ -107,7 +101,7 @@ void DirectRouter::handle_packet(const PacketHeader& header) {
   }
   Route& route = routes_.at(header.source);
   if (step == Step::kOffer) {
-    route.link = &get_links().add_link(header.source);
+    route.link = &get_links().add_link(header.source, std::move(route.reserved_descriptor));
     if (connection_.get_rank() < header.source) send_probe(header.source, route);
   } else {
     route.is_receiving = true;
@@ -166,7 +160,12 @@ bool DirectRouter::try_offer(int rank) {
   if (routes_.contains(rank)) return true;
   if (!may_switch_ || routes_.size() == kMaxLinkCount || !try_create_links()) return false;
   const auto lock = get_links().acquire_lock();
-  if (try_send_step(rank, Step::kOffer)) return routes_.try_emplace(rank).second;
+  FileDescriptor descriptor = get_links().reserve_descriptor();
+  if (!descriptor) return false;
+  if (try_send_step(rank, Step::kOffer)) {
+    routes_[rank].reserved_descriptor = std::move(descriptor);
+    return true;
+  }
   packet_counts_[rank] = 0;
   return false;
 }

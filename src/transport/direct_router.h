@@ -18,6 +18,7 @@
 #include <map>
 #include <memory>
 
+#include "base/file_descriptor.h"
 #include "transport/port.h"
 
 namespace libra {
@@ -66,7 +67,8 @@ class DirectRouter {
 
   // What a rank keeps about a peer for which it has reserved a link.
   struct Route {
-    Link* link = nullptr;  // null until the peer has offered
+    Link* link = nullptr;                // null until the peer has offered
+    FileDescriptor reserved_descriptor;  // passes to the link
     bool has_sent_probe = false;
     bool has_received_probe = false;
     bool is_sending = false;             // between this rank's kSwitch and kClose

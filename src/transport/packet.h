@@ -1,8 +1,10 @@
 #pragma once
 
 #include <cstdint>
+#include <cstring>
 
 #include "base/bytes.h"
+#include "base/error.h"
 
 namespace libra {
 
@@ -54,5 +56,13 @@ struct PacketHeader {
 static_assert(sizeof(PacketHeader) == 40);
 
 inline constexpr std::size_t kMaxPayloadSize = 64 * kKiB;
+
+// A link has authenticated the sender of `message` and verified its checksum, so a malformed packet is a defect.
+inline PacketHeader read_packet_header(ByteView message) {
+  PacketHeader header;
+  LIBRA_ASSERT(message.size() >= sizeof header && message.size() <= sizeof header + kMaxPayloadSize);
+  std::memcpy(&header, message.data(), sizeof header);
+  return header;
+}
 
 }  // namespace libra

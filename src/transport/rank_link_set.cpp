@@ -1,7 +1,6 @@
 #include "transport/rank_link_set.h"
 
 #include "transport/library_thread.h"
-#include "transport/link_messages.h"
 #include "transport/packet.h"
 
 namespace libra {
@@ -11,51 +10,24 @@ namespace {
 constexpr Duration kCheckInterval = std::chrono::milliseconds(100);
 // Applies while a link has bytes that the kernel has not taken.
 constexpr Duration kUrgentCheckInterval = std::chrono::microseconds(500);
-// A request or its answer is lost if the control socket is full or the rank has no descriptor left.
-constexpr Duration kRequestInterval = std::chrono::seconds(1);
 // One fragment. Every link may hold twice this, which counts towards the bound for an incast.
 constexpr std::size_t kReadWindowSize = get_frame_size(sizeof(PacketHeader) + kMaxPayloadSize);
 
 }  // namespace
 
-// Has the agent connect to a peer for as long as this object exists.
-class RankLinkSet::AgentConnector {
- public:
-  AgentConnector(RankLinkSet& set, int peer_rank, std::uint64_t generation)
-      : set_(set), peer_rank_(peer_rank), generation_(generation), timer_(set.loop_, [this] { send_request(); }) {
-    send_request();
-  }
-  ~AgentConnector() { set_.request_connection(peer_rank_, ConnectionRequest::kCancellation); }
-
- private:
-  void send_request() {
-    set_.request_connection(peer_rank_, generation_);
-    timer_.start_after(kRequestInterval);
-  }
-
-  RankLinkSet& set_;
-  int peer_rank_;
-  std::uint64_t generation_;
-  Timer timer_;
-};
-
 RankLinkSet::RankLinkSet(AgentConnection& connection, LinkSet::MessageHandler handler)
-    : rank_(connection.get_rank()),
-      status_(connection.get_status()),
-      context_{loop_,
-               [this](int peer_rank, std::uint64_t generation) {
-                 return std::make_shared<AgentConnector>(*this, peer_rank, generation);
-               },
-               std::move(handler), kReadWindowSize},
-      doorbell_(connection.get_segment().get_doorbell(rank_ - connection.get_segment().get_first_rank())) {
-  auto [own_end, agent_end] = ControlSocket::create_pair();
-  connection.send_message(ControlService::kLink, {}, agent_end.get_descriptor());
-  agent_socket_.emplace(std::move(own_end));
-  agent_watch_.emplace(loop_, agent_socket_->get_descriptor(), EPOLLIN, [this](std::uint32_t) { adopt_connections(); });
+    : status_(connection.get_status()),
+      doorbell_(
+          connection.get_segment().get_doorbell(connection.get_rank() - connection.get_segment().get_first_rank())),
+      broker_(connection, loop_,
+              [this](int peer_rank) { return links_.contains(peer_rank) ? &links_.at(peer_rank) : nullptr; }),
+      context_{loop_, std::bind_front(&BrokerClient::create_connector, &broker_), std::move(handler), kReadWindowSize} {
   start_library_thread([this] { run_thread(); });
 }
 
-Link& RankLinkSet::add_link(int peer_rank) { return links_.try_emplace(peer_rank, context_, peer_rank).first->second; }
+Link& RankLinkSet::add_link(int peer_rank, FileDescriptor reserved_descriptor) {
+  return links_.try_emplace(peer_rank, context_, peer_rank, std::move(reserved_descriptor)).first->second;
+}
 
 void RankLinkSet::flush(Link& link) {
   link.flush();
@@ -91,21 +63,6 @@ void RankLinkSet::sleep(Duration timeout) {
   timeout = loop_.limit_timeout(timeout);
   lock.unlock();
   doorbell_.sleep(loop_.get_descriptor(), timeout);
-}
-
-void RankLinkSet::request_connection(int peer_rank, std::uint64_t generation) const {
-  agent_socket_->send_message(ControlService::kLink, encode(ConnectionRequest{peer_rank, generation}), -1,
-                              /*should_block=*/false);
-}
-
-void RankLinkSet::adopt_connections() {
-  while (auto message = agent_socket_->receive_message()) {
-    const auto [identity, keys] = decode<ConnectionHandover>(message->body);
-    const auto entry = links_.find(identity.source_node == rank_ ? identity.destination_node : identity.source_node);
-    if (entry == links_.end() || !message->attachment) continue;
-    entry->second.adopt_connection({std::move(message->attachment), identity, keys});
-  }
-  if (agent_socket_->is_closed()) agent_watch_.reset();
 }
 
 void RankLinkSet::run_thread() {

@@ -9,8 +9,7 @@
 #include <map>
 #include <mutex>
 
-#include "network/link.h"
-#include "transport/agent_connection.h"
+#include "transport/broker_client.h"
 #include "transport/socket_doorbell.h"
 
 namespace libra {
@@ -26,8 +25,10 @@ class RankLinkSet {
 
   Lock acquire_lock() { return Lock(mutex_); }
 
+  // For add_link. The result is empty if the process is out of descriptors.
+  FileDescriptor reserve_descriptor() const { return loop_.reserve_descriptor(); }
   // Connections are accepted only from the peers of existing links.
-  Link& add_link(int peer_rank);
+  Link& add_link(int peer_rank, FileDescriptor reserved_descriptor);
   // Writes the link's new messages. What the kernel does not take at once is written later, by either thread.
   void flush(Link& link);
   // Leaves that to the next poll, or to the links' thread if none comes within a millisecond.
@@ -40,24 +41,18 @@ class RankLinkSet {
   void sleep(Duration timeout);
 
  private:
-  class AgentConnector;
-
-  void request_connection(int peer_rank, std::uint64_t generation) const;
-  void adopt_connections();
   void flush_dirty_links();
   void shorten_check_interval();
   [[noreturn]] void run_thread();
 
-  const int rank_;
   const RankStatus& status_;
   std::recursive_mutex mutex_;
   EventLoop loop_;
+  SocketDoorbell doorbell_;
+  BrokerClient broker_;
   LinkContext context_;
   std::map<int, Link> links_;  // by peer rank
   std::vector<Link*> dirty_links_;
-  SocketDoorbell doorbell_;
-  std::optional<ControlSocket> agent_socket_;
-  std::optional<Watch> agent_watch_;
   std::condition_variable_any thread_condition_;
   bool has_thread_taken_over_ = false;
   bool is_stopped_ = false;

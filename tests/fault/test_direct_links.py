@@ -71,6 +71,27 @@ def test_ranks_without_free_descriptors_stay_with_their_agents(runner):
     read_figures(run_scenario(runner, "stream", wrapper=("sh", "-c", 'ulimit -n 8; exec "$@"', "sh")))
 
 
+@pytest.mark.parametrize("fault", ["reset", "loss"])
+def test_link_reconnects_after_the_program_exhausts_its_descriptors(runner, fault):
+    assert read_figures(run_scenario(runner, "exhausted_descriptors", fault))["fault_count"] == 3
+
+
+def test_link_without_a_descriptor_is_an_error(runner):
+    result = run_scenario(runner, "lowered_descriptor_limit", "reset")
+    assert result.exit_status != 0
+    assert "no free file descriptor for the connection to rank 0" in result.stderr
+
+
+def test_link_reconnects_while_a_child_process_holds_its_socket(runner):
+    assert read_figures(run_scenario(runner, "forked_child", "corruption"))["fault_count"] > 0
+
+
+@pytest.mark.parametrize("fault", ["none", "reset"])
+def test_threads_share_a_link(runner, fault):
+    figures = read_figures(run_scenario(runner, "threads", fault, layout=(3, 3)))
+    assert figures["fault_count"] > 0 or fault == "none"
+
+
 @pytest.mark.parametrize("fault", [*WRITE_FAULTS, "loss"])
 def test_messages_arrive_while_the_sender_computes(runner, tmp_path, fault):
     assert read_figures(run_scenario(runner, "computing_sender", fault, tmp_path / "received"))["fault_count"] == 1

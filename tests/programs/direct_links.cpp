@@ -1,9 +1,12 @@
 // Usage: direct_links SCENARIO [FAULT [ARGUMENT]]. Every received word is checked. Rank 0 prints "key=value" results.
 //
 // The program replaces sendmsg, and so injects FAULT into the writes of the ranks' own TCP sockets.
+#include <fcntl.h>
 #include <mpi.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -16,6 +19,7 @@
 #include <numeric>
 #include <random>
 #include <string>
+#include <thread>
 #include <vector>
 
 namespace {
@@ -175,6 +179,69 @@ void run_stopped_receiver() {
   ::kill(process_id, SIGCONT);
 }
 
+void set_descriptor_limit(rlim_t descriptor_count) {
+  const rlimit limit{descriptor_count, descriptor_count};
+  ::setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+// The program takes every free descriptor between its calls, also one that a closed connection leaves.
+void run_exhausted_descriptors() {
+  establish_link();
+  set_descriptor_limit(64);
+  for (int sequence = 0; sequence < 3; ++sequence) {
+    Words words(1);
+    MPI_Request request = MPI_REQUEST_NULL;
+    MPI_Irecv(words.data(), 1, MPI_LONG, 1 - rank, 0, MPI_COMM_WORLD, &request);
+    is_fault_pending = rank == 0;
+    send_words(1, 1 - rank, sequence);
+    for (int is_complete = 0; is_complete == 0; MPI_Test(&request, &is_complete, MPI_STATUS_IGNORE)) {
+      while (::open("/dev/null", O_RDONLY) >= 0) continue;
+    }
+    if (words != create_words(1, 1 - rank, sequence)) MPI_Abort(MPI_COMM_WORLD, 3);
+    MPI_Barrier(MPI_COMM_WORLD);
+  }
+}
+
+// The limit of rank 1 falls below the descriptors that the library has reserved.
+void run_lowered_descriptor_limit() {
+  establish_link();
+  if (rank == 1) set_descriptor_limit(3);
+  MPI_Barrier(MPI_COMM_WORLD);
+  is_fault_pending = rank == 0;
+  exchange_on_ring(1, 0);
+}
+
+// A child process holds copies of the sockets, so closing them resets no connection.
+void run_forked_child() {
+  establish_link();
+  const pid_t child = ::fork();
+  while (child == 0) ::pause();
+  for (int sequence = 0; sequence < 3; ++sequence) {
+    is_fault_pending = rank == 0;
+    exchange_overlapped(kEagerWordCount, sequence);
+  }
+  ::kill(child, SIGKILL);
+  ::waitpid(child, nullptr, 0);
+}
+
+// Each thread has its own tag. The link starts while all of them communicate.
+void run_threads() {
+  fault_interval = fault == "none" ? 0 : 200;
+  const auto exchange_messages = [](int tag) {
+    std::minstd_rand random(tag + 1);
+    const int source = (rank + rank_count - 1) % rank_count;
+    for (int sequence = 0; sequence < 300; ++sequence) {
+      const int word_count = static_cast<int>(random() % (sequence % 4 == 0 ? 4 * kEagerWordCount : 100));
+      Words words = create_words(word_count, rank, sequence * 4 + tag);
+      MPI_Sendrecv_replace(words.data(), word_count, MPI_LONG, (rank + 1) % rank_count, tag, source, tag,
+                           MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+      if (words != create_words(word_count, source, sequence * 4 + tag)) MPI_Abort(MPI_COMM_WORLD, 3);
+    }
+  };
+  std::vector<std::jthread> threads(4);
+  for (int tag = 0; std::jthread & thread : threads) thread = std::jthread(exchange_messages, tag++);
+}
+
 void run_all_pairs() {
   for (int sequence = 0; sequence < 40; ++sequence) {
     for (int peer = 0; peer < rank_count; ++peer) send_words(8, peer, sequence);
@@ -229,13 +296,18 @@ int main(int argc, char** argv) {
                                                     {"computing_sender", run_computing_sender},
                                                     {"computing_receiver", run_computing_receiver},
                                                     {"stopped_receiver", run_stopped_receiver},
+                                                    {"exhausted_descriptors", run_exhausted_descriptors},
+                                                    {"lowered_descriptor_limit", run_lowered_descriptor_limit},
+                                                    {"forked_child", run_forked_child},
+                                                    {"threads", run_threads},
                                                     {"all_pairs", run_all_pairs},
                                                     {"deadlock", run_deadlock},
                                                     {"delayed_message", run_delayed_message},
                                                     {"crash", run_crash}};
   fault = argc > 2 ? argv[2] : "none";
   argument = argc > 3 ? argv[3] : "";
-  MPI_Init(&argc, &argv);
+  int thread_level = argv[1] == std::string("threads") ? MPI_THREAD_MULTIPLE : MPI_THREAD_SINGLE;
+  MPI_Init_thread(&argc, &argv, thread_level, &thread_level);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Comm_size(MPI_COMM_WORLD, &rank_count);
   scenarios.at(argv[1])();

@@ -1,0 +1,93 @@
+#include "transport/broker_client.h"
+
+#include <cstdio>
+#include <cstdlib>
+
+#include "transport/link_messages.h"
+
+namespace libra {
+namespace {
+
+// A request or its answer is lost if the control socket is full.
+constexpr Duration kRequestInterval = std::chrono::seconds(1);
+// While an end needs a connection, sockets arrive at shorter intervals than this.
+constexpr Duration kMaxDiscardInterval = std::chrono::seconds(5);
+constexpr Duration kDiscardTimeout = std::chrono::seconds(10);
+
+}  // namespace
+
+// Has the agent connect to a peer for as long as this object exists.
+class BrokerClient::AgentConnector {
+ public:
+  AgentConnector(BrokerClient& client, int peer_rank, std::uint64_t generation)
+      : client_(client),
+        peer_rank_(peer_rank),
+        generation_(generation),
+        timer_(client.loop_, [this] { send_request(); }) {
+    send_request();
+  }
+  ~AgentConnector() { client_.request_connection(peer_rank_, ConnectionRequest::kCancellation); }
+
+ private:
+  void send_request() {
+    client_.request_connection(peer_rank_, generation_);
+    timer_.start_after(kRequestInterval);
+  }
+
+  BrokerClient& client_;
+  int peer_rank_;
+  std::uint64_t generation_;
+  Timer timer_;
+};
+
+BrokerClient::BrokerClient(AgentConnection& connection, EventLoop& loop, LinkFinder find_link)
+    : rank_(connection.get_rank()),
+      loop_(loop),
+      find_link_(std::move(find_link)),
+      spare_descriptor_(loop.reserve_descriptor()) {
+  // This throws if there was no spare descriptor either.
+  auto [own_end, agent_end] = ControlSocket::create_pair();
+  connection.send_message(ControlService::kLink, {}, agent_end.get_descriptor());
+  socket_.emplace(std::move(own_end));
+  watch_.emplace(loop, socket_->get_descriptor(), EPOLLIN, [this](std::uint32_t) { receive_connection(); });
+}
+
+std::shared_ptr<void> BrokerClient::create_connector(int peer_rank, std::uint64_t generation) {
+  return std::make_shared<AgentConnector>(*this, peer_rank, generation);
+}
+
+void BrokerClient::request_connection(int peer_rank, std::uint64_t generation) const {
+  socket_->send_message(ControlService::kLink, encode(ConnectionRequest{peer_rank, generation}), -1,
+                        /*should_block=*/false);
+}
+
+// Adoption closes the link's previous descriptor or the new socket, which makes room for the next spare.
+void BrokerClient::receive_connection() {
+  spare_descriptor_.reset();
+  if (auto message = socket_->receive_message()) adopt_connection(std::move(*message));
+  spare_descriptor_ = loop_.reserve_descriptor();
+  if (socket_->is_closed()) watch_.reset();
+}
+
+void BrokerClient::adopt_connection(ControlMessage message) {
+  const auto [identity, keys] = decode<ConnectionHandover>(message.body);
+  const int peer_rank = identity.source_node == rank_ ? identity.destination_node : identity.source_node;
+  Link* const link = find_link_(peer_rank);
+  if (link == nullptr) return;
+  if (message.attachment) return link->adopt_connection({std::move(message.attachment), identity, keys});
+  link->release_reserved_descriptor();  // It becomes the next spare.
+  record_discarded_socket(peer_rank);
+}
+
+// Another thread has taken the spare descriptor, or the program has lowered its limit. If that lasts, the link's
+// messages cannot be delivered, so the rank fails. The program may be computing, which rules out an error handler.
+void BrokerClient::record_discarded_socket(int peer_rank) {
+  const TimePoint now = Clock::now();
+  if (now - std::exchange(last_discard_time_, now) > kMaxDiscardInterval) first_discard_time_ = now;
+  if (now - first_discard_time_ < kDiscardTimeout) return;
+  std::fprintf(stderr, "libra: rank %d has no free file descriptor for the connection to rank %d (see ulimit -n)\n",
+               rank_, peer_rank);
+  std::_Exit(EXIT_FAILURE);
+}
+
+}  // namespace libra

@@ -1,0 +1,42 @@
+// A rank's end of link_messages.h: asks the agent for the connections of direct links and receives them.
+//
+// The kernel discards a passed socket if the process has no free descriptor. Each link therefore keeps one descriptor
+// for its lifetime, and this class keeps one more, which it closes just before it receives.
+#pragma once
+
+#include "network/link.h"
+#include "transport/agent_connection.h"
+
+namespace libra {
+
+class BrokerClient {
+ public:
+  // Returns null if there is no link to the rank.
+  using LinkFinder = std::function<Link*(int peer_rank)>;
+
+  // Throws if the process is out of descriptors.
+  BrokerClient(AgentConnection& connection, EventLoop& loop, LinkFinder find_link);
+
+  // A LinkContext::ConnectorFactory.
+  std::shared_ptr<void> create_connector(int peer_rank, std::uint64_t generation);
+
+ private:
+  class AgentConnector;
+
+  void request_connection(int peer_rank, std::uint64_t generation) const;
+  void receive_connection();
+  void adopt_connection(ControlMessage message);
+  void record_discarded_socket(int peer_rank);
+
+  const int rank_;
+  EventLoop& loop_;
+  const LinkFinder find_link_;
+  FileDescriptor spare_descriptor_;
+  std::optional<ControlSocket> socket_;
+  std::optional<Watch> watch_;
+  // The latest series of discarded sockets.
+  TimePoint first_discard_time_;
+  TimePoint last_discard_time_;
+};
+
+}  // namespace libra
