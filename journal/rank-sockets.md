@@ -24,6 +24,15 @@ once, because the non-temporal copy expects the aligned payloads of a mailbox.
 
 A link is never given up for a better peer. A rank whose first 32 frequent peers fall idle reaches later ones at the agents' speed.
 
+## Exhausted descriptors
+
+The kernel discards a socket that is passed to a process without a free descriptor. A program that opened files up to its limit after
+its link existed therefore hung, with no error, after one reset or one lost write (both stopped after 12 s). Two parts are needed. A
+spare descriptor serves a stalled connection, which stays open until its successor arrives. It does not survive a reset, because the
+program takes the descriptor of the closed socket and the new socket takes the spare, so a disconnected link keeps its number with
+`dup3`. Neither helps if the program lowers its limit; the rank then fails after 10 s. Returning to the agents would avoid that, but
+needs a second path for retransmissions, and was not built. Nothing changed in the path of a message.
+
 ## Which is faster
 
 Mean time per step, runs alternating.

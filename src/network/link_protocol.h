@@ -47,7 +47,6 @@ class LinkProtocol {
   // with a lower index. Both ends thus keep the same one of two simultaneous connections. Returns whether it did.
   bool adopt_connection(const ConnectionIdentity& identity, const SessionKeys& keys, TimePoint now);
   void drop_connection() { session_.reset(); }
-  bool is_connected() const { return session_.has_value(); }
   std::uint64_t get_next_generation() const { return generation_ + 1; }
 
   // Returns whether the owner should be making a new connection. `is_backing_off` tells whether TCP is.

@@ -4,10 +4,10 @@
 // follower: it spins outside the lock while the holders test its condition, so that the lock moves only to threads that
 // have work. It stops after a bounded time, or when it sees that nobody holds the lock.
 //
-// At most one sleeper waits on the
-// rank's doorbell; the others wait on a condition variable. No wake-up is lost, because a thread goes to sleep only
-// with the lock held since it last tested its condition, and every holder wakes all sleepers after anything that could
-// complete a request: at the end of a call, at the start of a wait, and after progress.
+// At most one sleeper waits on the rank's doorbell; the others wait on a condition variable. No wake-up is lost,
+// because a thread goes to sleep only with the lock held since it last tested its condition, and every holder wakes all
+// sleepers after anything that could complete a request: at the end of a call, at the start of a wait, and after
+// progress.
 #pragma once
 
 #include <atomic>

@@ -215,7 +215,7 @@ void run_lowered_descriptor_limit() {
 void run_forked_child() {
   establish_link();
   const pid_t child = ::fork();
-  while (child == 0) ::pause();
+  if (child == 0) ::_exit(::pause());
   for (int sequence = 0; sequence < 3; ++sequence) {
     is_fault_pending = rank == 0;
     exchange_overlapped(kEagerWordCount, sequence);
