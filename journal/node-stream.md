@@ -50,7 +50,12 @@ extending the slots' barrier steps, but a broadcast would then wait for all memb
 - A member may wait for another that is in any earlier call, so all these waits have one tag in the deadlock detector's graph.
 - The algorithms are resumable functions instead of coroutines, so a blocking call runs them without a `Call`. It polls the engine
   once, for other requests.
-- A call without data only enters the digest. The price: 0 against another count is a deadlock report instead of an immediate mismatch.
+- A call without data only passes its position, so that a member that expects data finds a mismatch. At first it only entered the
+  digest, in every communicator. Then 0 against another count was a deadlock report, and in a loop of `MPI_Test` no error at all.
+  Passing the position costs 0.01 to 0.02 µs (broadcast, 2 ranks: 0.073 without, 0.084 with; medians of three alternating runs). Without a
+  stream such a call runs its algorithm again.
+- The set-up goes up and down the node's tree a second time, to agree that every member has mapped the region, which takes up to 140 MiB
+  of address space. Before, a member near `ulimit -v` failed its barrier, and the others got a deadlock report.
 
 ## Each change by itself
 
@@ -142,7 +147,20 @@ The broadcast is the first case that touches the rings, and in so short a run it
 against Intel MPI's 10.3. All the others use messages.
 
 With buffers of 16 MiB (one run, before the slices passed one per round), the ratios of eleven collectives were 0.75 to 1.8 at 2 ranks. At
-32 ranks they were 0.85 to 1.2, except scatter (0.45), alltoall (0.60), reduce (0.65) and reduce-scatter (0.72). 64 MiB was not timed.
+32 ranks they were 0.85 to 1.2, except scatter (0.45), alltoall (0.60), reduce (0.65) and reduce-scatter (0.72).
+
+With 64 MiB (for the allgather, in all), in ms: medians and ranges of three alternating runs. The peer is the best of the same three.
+
+| Case | Libra | Best peer | Ratio |
+|---|---|---|---|
+| broadcast, 2 ranks | 14.9 (14.3 to 23.8) | 20.3 (15.9 to 24.4) Open MPI | 1.36 |
+| reduce, 2 ranks | 20.2 (18.5 to 22.0) | 26.5 (25.4 to 37.4) Intel | 1.31 |
+| allreduce, 2 ranks | 26.5 (25.2 to 30.0) | 39.0 (37.5 to 48.4) Intel | 1.47 |
+| allgather, 2 ranks | 18.3 (16.6 to 22.5) | 23.4 (21.9 to 30.8) MPICH | 1.27 |
+| broadcast, 8 ranks | 30.3 (28.7 to 31.0) | 45.0 (43.8 to 57.9) Intel | 1.49 |
+| reduce, 8 ranks | 44.2 (38.4 to 51.8) | 38.9 (36.3 to 40.7) Intel | 0.88 |
+| allreduce, 8 ranks | 66.7 (56.7 to 68.2) | 84.3 (83.8 to 85.7) Intel | 1.26 |
+| allgather, 8 ranks | 29.8 (27.2 to 30.3) | 32.3 (31.9 to 33.7) Intel | 1.08 |
 
 At 1,024 ranks Open MPI gave no result within the 25 s allowed. One run each, before and after: allreduce 8 B 522 and 516, 32 KiB 7,150 and
 2,622; broadcast 8 B 510 and 139, 32 KiB 1,419 and 2,068; reduce 381 and 153; gather 459 and 161; scatter 391 and 592; allgather 1,291 and

@@ -18,11 +18,6 @@ static_assert(kUnsequencedTag < kStreamTag);
 // A blocking call polls the stream this often before it becomes a task of the engine.
 constexpr int kMaxPollCount = 300;
 
-void finish_call(Engine& engine, Request& call) {
-  if (!call.is_complete()) engine.wait(call);
-  if (call.get_completion().error) throw Error(*call.get_completion().error);
-}
-
 Routine continue_in_stream(Call& call, StreamCall stream_call) {
   while (!stream_call.advance()) co_await call.wait_until(stream_call);
   if (!call.get_collective().has_long_blocks()) co_return;
@@ -69,14 +64,14 @@ class SequencedStart {
   void run() const {
     Engine& engine = communicator_.get_engine();
     NodeStream* stream = find_stream();
-    if (stream == nullptr) return finish_call(engine, *start_task());
+    if (stream == nullptr) return finish_request(engine, *start_task());
     StreamCall stream_call(*stream, *collective_, sequence_, id_);
     if (collective_->is_empty() && stream_call.advance()) return;
     if (poll_stream(engine, stream_call) && !collective_->has_long_blocks()) return;
     const Ref<Call> call = create_call();
     call->set_routine(continue_in_stream(*call, stream_call));
     engine.start_task(call);
-    finish_call(engine, *call);
+    finish_request(engine, *call);
   }
 
  private:
@@ -141,6 +136,11 @@ Error Collective::create_mismatch_error(const std::string& detail) const {
                       describe_context(engine, communicator_->get_context()), detail)};
 }
 
+void finish_request(Engine& engine, Request& request) {
+  if (!request.is_complete()) engine.wait(request);
+  if (request.get_completion().error) throw Error(*request.get_completion().error);
+}
+
 Ref<Request> start_collective(Ref<Collective> collective) {
   return SequencedStart(std::move(collective), /*is_blocking=*/false).start_task();
 }
@@ -154,7 +154,7 @@ void run_unsequenced_collective(Ref<Collective> collective) {
   const Ref<Call> call = make_ref<Call>(std::move(collective), kUnsequencedTag, id, /*is_exclusive=*/false);
   call->set_routine(call->get_collective().create_routine(*call));
   engine.start_task(call);
-  finish_call(engine, *call);
+  finish_request(engine, *call);
 }
 
 }  // namespace libra

@@ -67,6 +67,9 @@ class Collective : public RefCounted, public PoolAllocated {
   std::optional<std::uint64_t> persistent_sequence_;
 };
 
+// Waits for `request` and throws the error of its completion.
+void finish_request(Engine& engine, Request& request);
+
 // Starts the operation; Task::advance may call it. A mismatch among the members is the error of the completion.
 Ref<Request> start_collective(Ref<Collective> collective);
 

@@ -7,6 +7,7 @@ namespace libra {
 namespace {
 
 constexpr std::uint64_t kCallCountBeforeSetup = 8;
+static_assert(kCallCountBeforeSetup > 0, "a NodeStream takes an unwritten record for one of sequence number 0");
 // The setup waits for all members, which some programs do not expect of a broadcast or a gather.
 constexpr std::uint64_t kCallCountBeforeAnySetup = 256;
 constexpr std::int64_t kMaxBufferedBytes = 32 * kKiB;

@@ -22,11 +22,6 @@ void run_construction_step(Ref<Collective> collective) {
   run_collective(std::move(collective));
 }
 
-void finish_request(Engine& engine, Request& request) {
-  engine.wait(request);
-  if (request.get_completion().error) throw Error(*request.get_completion().error);
-}
-
 ContextId allocate_context(const Engine& engine) {
   return allocate_context(engine.get_rank(), engine.get_placement().get_rank_count());
 }

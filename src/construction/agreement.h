@@ -21,9 +21,6 @@ std::uint64_t hash_bytes(ByteView bytes);
 Ref<Request> start_construction_step(Ref<Collective> collective);
 void run_construction_step(Ref<Collective> collective);
 
-// Waits for `request` and throws the error of its completion.
-void finish_request(Engine& engine, Request& request);
-
 ContextId allocate_context(const Engine& engine);
 
 // Returns a new context, the same on every member.
