@@ -6,10 +6,11 @@ import re
 import pytest
 
 from support.join_mode import create_join_options
-from support.paths import get_program_path, get_tool_path
+from support.paths import get_program_path, get_tool_path, is_sanitized_build
 
 MAX_LINK_COUNT = 32
 WRITE_FAULTS = ["short_write", "reset", "corruption"]
+exhausts_descriptors = pytest.mark.skipif(is_sanitized_build(), reason="UBSan opens a pipe to check a virtual call")
 
 
 def run_scenario(runner, *arguments, layout=(2, 2), network="direct", wrapper=(), **options):
@@ -67,15 +68,18 @@ def test_hosts_with_different_choices_work_together(runner, key_file, rendezvous
         read_figures(job.wait())
 
 
+@exhausts_descriptors
 def test_ranks_without_free_descriptors_stay_with_their_agents(runner):
     read_figures(run_scenario(runner, "stream", wrapper=("sh", "-c", 'ulimit -n 8; exec "$@"', "sh")))
 
 
+@exhausts_descriptors
 @pytest.mark.parametrize("fault", ["reset", "loss"])
 def test_link_reconnects_after_the_program_exhausts_its_descriptors(runner, fault):
     assert read_figures(run_scenario(runner, "exhausted_descriptors", fault))["fault_count"] == 3
 
 
+@exhausts_descriptors
 def test_link_without_a_descriptor_is_an_error(runner):
     result = run_scenario(runner, "lowered_descriptor_limit", "reset")
     assert result.exit_status != 0
