@@ -107,6 +107,34 @@ The results above held for MPICH's 556 cases that need under 1 GB, on one node a
 node and 4 across nodes; and across nodes for both sets with expected verdicts, HPCG, IMB-MPI1 and OSU. The two races named
 above, `deadlock_probe_2` and `two_collectives_4`, both occurred.
 
+## Repeat at 3c9001d, after the tuning of transports and collectives
+
+No wrong result was found. Each case with several ranks ran on one node, and on two or three virtual nodes with
+`--network direct` and with `--network agent`. The cases are those of the test lists as `configure` wrote them, so some totals
+are lower than above.
+
+| Directory | Cases | Pass | The others |
+|---|---|---|---|
+| pt2pt | 142 | 138 | the four that cancel completed sends |
+| coll | 219 | 219 | |
+| comm, topo, group, info | 81 | 81 | |
+| datatype | 75 | 71 | `indexed_misc` and three `*_oldapi` programs |
+| attr, errhan | 34 | 31 | as above |
+| part, threads | 143 | 142 | `mult_session` |
+
+IMB-MPI1 with `-DCHECK`, 5 ranks, up to 1 MiB, has no defect in any of the three layouts.
+
+`sendflood` (100,000 round trips between rank 0 and seven others) exceeded a 100 s timeout across nodes while compilers loaded
+every core, and passed in 4 to 5 s without them. A yielding rank loses a time slice per round trip, as it did before the tuning.
+On idle cores direct links are slower for this pattern, probably because rank 0 makes seven writes where its agent makes two.
+
+| µs per round trip, 8 ranks, 3 virtual nodes, 14 cores | Before the tuning | `direct` | `agent` |
+|---|---|---|---|
+| idle | 42, 40, 37 | 61, 61, 62 | 34, 44, 37 |
+| 14 busy loops on the same cores | 7,297, 4,788, 4,086 | 3,769, 3,788, 3,723 | 4,914, 4,189, 4,671 |
+
+Not repeated: `coll_large`, the directory `errors`, mpi4py, both sets with expected verdicts, HPCG, IMB-NBC and OSU.
+
 ## What users report against other libraries
 
 | Report | Test |

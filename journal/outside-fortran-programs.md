@@ -34,6 +34,16 @@ In the barotropic gyre the mean velocities get 0 digits, because after the first
 
 Rebuilt from source, the two MITgcm tutorials and ROMS gave the same results at 387a98d, and NAS and MPICH's tests at f1c0259.
 
+## Repeat at 3c9001d, after the tuning of transports and collectives
+
+All were rebuilt. Across nodes each ran with `--network direct` and with `--network agent`.
+
+- MPICH's tests: the same 229 of 236 pass, on one node and across nodes.
+- MITgcm: the two tutorials pass with 13 and 16 digits, on 4 ranks over 2 virtual nodes.
+- NAS 3.4.2: 33 of 33 runs verify (the eleven cases above, on one node and in both network modes).
+
+Not repeated: ROMS and MITgcm's `global_ocean.90x40x15`.
+
 ## Faults that they found
 
 | Found by | Fault | Test |
