@@ -81,3 +81,10 @@ faults from all 49 scenarios, 4,346,150 messages, 207,187 collectives, 2,298 con
 35 jobs ended with the fault-free checksum, and 5 refused after both copies of a shard were destroyed. One pause between 10
 and 11 s went unreported. The slowest report took 0.07 s for a crash, 11.2 s for a pause, power loss or cut, 12.3 s for a
 two-node cut and 1.9 s for a deadlock.
+
+## On the tuned code
+
+The unchanged audit ran twice at 3c9001d, once with the default network, which on this machine means direct links, and once with
+`LIBRA_NETWORK=agent`. Neither found a violation. Each had 40 jobs, 253 faults and about 4,060,000 messages; 35 jobs ended with the
+fault-free checksum and 5 refused after both copies of a shard were destroyed. In each, two pauses between 10 and 11 s went unreported.
+The slowest report took 0.08 s for a crash, 11.3 s for a pause, power loss or cut, 12.7 s for a two-node cut and 1.8 s for a deadlock.

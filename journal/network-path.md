@@ -132,3 +132,23 @@ On 16 of them the floor's best sum is one exchange among all (6.8 ms per small s
 tree). Libra's small step went from 21.0, 17.5, 16.2, 15.9 to 14.4, 14.1, 14.0, 10.6 with it, so the top exchange now has up to 16
 nodes. Two exchanges of 8 on the 64 one-core machines remain no better than a tree and one exchange (16.1 against 17.6 in a noisy
 round, with 22 packets per node instead of 7). `rank-sockets.md` has the larger gain on those machines.
+
+### 512 machines
+
+The floor's best sum there is a tree stage and two exchanges (17.6, 15.2, 16.2 ms per small step, against 19.7, 16.7, 17.7 for two tree
+stages and one exchange). Libra's small step went from 25.6, 24.6, 23.1 to 22.2, 21.0, 20.6 with it, so above 64 nodes the top two levels
+are exchanges. Juno's faces then took 69.6, 65.4, 68.7 against the floor's 46.9, 52.0, 43.2; the same ratio as on 64 machines.
+
+### The result
+
+At 3c9001d, on new machines, in turn:
+
+| Machines | Faces | Libra | Floor, best schedule | MPICH |
+|---|---|---|---|---|
+| 16 x 8 cores | small | 9.0, 7.5, 5.9 | 8.6, 6.9, 5.0 | 13.8, 12.0, 11.6 |
+| | Juno | 19.6, 19.4, 24.0 | 30.0, 18.3, 22.2 | 33.5, 26.1, 27.6 |
+| 64 x 1 core | small | 12.2, 11.1, 12.7 | 9.5, 9.2, 9.3 | 50.0, 58.2, 58.2 |
+| | Juno | 50.8, 49.9, 55.4 | 38.5, 33.6, 34.6 | 89.7, 90.1; two more runs hit the time limit of the script |
+
+The targets on 8-core machines are met. On one-core machines 1.2 times the floor is missed for the reasons of the roofline above, and so are 6 and
+2.7 times MPICH's speed (4.8 and 1.8); on these machines the floor itself is only 6.3 and 2.6 times as fast as MPICH.

@@ -107,3 +107,6 @@ With Juno's faces both are bound by memory, and wait for the slowest rank for ab
 out of the socket takes 11 to 15% of all cycles and clearing its pages 6 to 8%. Libra adds two checksums (5%) and one copy from the read
 window to the receive buffer (5 to 7%), which is a fifth more work. Reading into the receive buffer would remove the copy and has not been
 built; the checksums are the price of P3.
+
+A loss found later: short requests and replies between rank 0 and seven ranks on three idle virtual nodes take 61 µs with direct links and
+34 to 44 through the agents.

@@ -3,7 +3,7 @@
 **Problem.** A forecast runs on 512 one-core machines with 8 ranks each. There the first packet to a peer that has been
 idle for 30 s can take seconds. Nothing on a typical node may grow with the job, and a slow route must not look like a failure.
 
-All figures here come from virtual nodes on one 32-core machine or from simulation. They are single runs, and the machine's
+All figures before the last section come from virtual nodes on one 32-core machine or from simulation. They are single runs, and the machine's
 speed varied by up to 2x between runs.
 
 ## What grows
@@ -78,3 +78,28 @@ directories that it has seen claimed.
 
 Not built: fewer agent heartbeats on the long overlay links. They would save about 0.1% of a core and take half a second
 from the margin between a harmless cut of 8 s and the timeout.
+
+## On real machines
+
+**Rehearsal**, at 291162c: 56 one-core machines and 8 spares, `--grid 2048x1792x200 --dims 8x7x8 --steps 1700`, with the forecast's faults.
+It printed `checksum=817d4970c3c118b1`, as did a fault-free run on 63 machines with `--dims 9x7x8`. The job stepped again 2.0 s after a
+kill, 11.7 s after a pause, 15.3 s after a cut, 13.5 s after three machines lost power, and 14.5 s after node 0 was destroyed.
+
+**The forecast** ran at faed61f and needed no fix; `docs/performance.md` has its figures. Later commits changed the direct links, which this
+job does not use, and the handling of empty collectives and of a region that cannot be mapped. The 7 s partition took 5.5 s to reach all machines and 6.5 s to undo, so its length is approximate; the 7 s of
+total packet loss on one machine was added for that reason. The step was 141 to 150 ms without faults, although the median machine computes
+for 27 ms and the slowest for 48: each step waits for whichever machine is late in that step.
+
+**The fault-free run at full size is missing.** Its cost was measured with 30 steps, for which every layout printed
+`checksum=47b8807223562d2b`:
+
+| Machines | `--dims` | ms per step | Core-hours for 20,000 steps |
+|---|---|---|---|
+| 16 x 8 cores | 8x4x4; 16x8x1 | 321; 290 | 228; 206 |
+| 192 x 1 core, 1 rank each | 16x12x1 | 317 | 338 |
+| 192 x 1 core, 4 ranks each | 32x24x1; 16x12x4 | 276; 304 | 294; 324 |
+
+I had expected 190 ms on 192 machines. Fewer and larger machines are cheaper, because less of the step is spent waiting for the slowest.
+
+**Steps during a save** take 3.5 times as long with 105 MB per rank, for 41 s, because the replicas and the halos share a link and a core
+that are both the limit. A model that computes for a second per step leaves the link idle most of the time; that case was not measured.

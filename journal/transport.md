@@ -80,3 +80,16 @@ In Libra, alternating within one job, medians of 21:
 | no fence after non-temporal stores (incorrect; a bound) | 8 ranks | 9.7, 9.6 | 9.1, 9.1 |
 | spinning without `pause` | 8 ranks | 10.3 | 10.2 |
 | prefetching slots further ahead, at both ends | 64 messages | 8.4 | 8.1 |
+
+## What a match among 10,000 entries costs
+
+The receiver's timed part of the `match` case under callgrind, per message, with a simulated 512 KiB cache:
+
+| Queue | Libra: instructions; cache misses | Open MPI with UCX |
+|---|---|---|
+| unexpected | 708; 1.5 | 462; 4.4 |
+| posted | 980; 13.7 | 348; 16.8 |
+
+Libra misses the cache less and executes more. At the 8 instructions per nanosecond above, the instructions alone are 88 and 122 ns, which
+is all of the unexpected case and two thirds of the posted one. The counts do not say which part of the surplus is the index that serves
+wildcards in O(1), where UCX takes 12 to 25 µs, and which is credits and checks.
