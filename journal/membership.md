@@ -76,3 +76,5 @@ plan, a verdict at half the timeout) are caught within the quick set.
   join and restart timeouts and for a coordinator that is suspended during its term.
 
 The three seeded tests passed seeds 1 to 100,000 again at `3bef018`, after the changes that the real machines prompted.
+
+Seeds 200,001 to 206,000 passed at `3c9001d`, after the changes of `scale.md`.

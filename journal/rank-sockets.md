@@ -110,3 +110,8 @@ built; the checksums are the price of P3.
 
 A loss found later: short requests and replies between rank 0 and seven ranks on three idle virtual nodes take 61 µs with direct links and
 34 to 44 through the agents.
+
+## Faults on real machines
+
+At 3c9001d, `coastal_model` ran over direct links on 14 machines of 8 cores with 2 spares. A 7 s cut went unreported; a killed rank and a
+machine without power were named. The job printed the checksum of a fault-free run on one machine.
