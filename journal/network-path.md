@@ -152,3 +152,11 @@ At 3c9001d, on new machines, in turn:
 
 The targets on 8-core machines are met. On one-core machines 1.2 times the floor is missed for the reasons of the roofline above, and so are 6 and
 2.7 times MPICH's speed (4.8 and 1.8); on these machines the floor itself is only 6.3 and 2.6 times as fast as MPICH.
+
+p99 over the mean, as the median of the same runs. The slow steps of the floor show that they come from the machines and their network:
+
+| Machines | Small faces: Libra; floor | Juno's faces: Libra; floor |
+|---|---|---|
+| 16 x 8 cores | 1.8; 2.1 | 1.7; 1.7 |
+| 64 x 1 core | 2.1; 3.0 | 1.8; 1.8 |
+| 512 x 1 core | 2.0; 2.0 | 2.5; 1.9 |
