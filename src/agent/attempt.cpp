@@ -18,6 +18,7 @@ NodeConfiguration create_node_configuration(const JobDescription& job, const Ros
   return {.placement = job.placement,
           .node_index = node_index,
           .host_process_count = host.rank_count + host.node_count,
+          .host_rank_count = host.rank_count,
           .is_strict_send = job.is_strict_send,
           .has_checkpoint_directory = !job.checkpoint_directory.empty(),
           .is_profiled = job.is_profiled(),

@@ -33,15 +33,15 @@ void DeadlockService::send_message(int node_index, const Bytes& message) {
 }
 
 std::uint64_t DeadlockService::read_activity_count(int rank) {
-  return segment_.get_rank_status(rank - segment_.get_first_rank()).activity_count.load(std::memory_order_relaxed);
+  return segment_.get_rank_status(segment_.get_local_index(rank)).activity_count.load(std::memory_order_relaxed);
 }
 
 void DeadlockService::query_rank(int rank, const WaitQuery& query) {
-  handlers_.on_query(rank - segment_.get_first_rank(), encode(query));
+  handlers_.on_query(segment_.get_local_index(rank), encode(query));
 }
 
 void DeadlockService::record_deadlock(int rank, const std::string& text) {
-  segment_.record_deadlock(rank - segment_.get_first_rank(), text);
+  segment_.record_deadlock(segment_.get_local_index(rank), text);
   handlers_.on_deadlock();
 }
 

@@ -32,7 +32,7 @@ class DeadlockService final : private DeadlockHost {
   std::uint64_t read_activity_count(int rank) override;
   void query_rank(int rank, const WaitQuery& query) override;
   void record_deadlock(int rank, const std::string& text) override;
-  void raise_deadlock(int rank) override { segment_.raise_error(rank - segment_.get_first_rank()); }
+  void raise_deadlock(int rank) override { segment_.raise_error(segment_.get_local_index(rank)); }
   void print_diagnostic(const std::string& text) override { handlers_.on_diagnostic(text); }
 
   void handle_tick();

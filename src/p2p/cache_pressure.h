@@ -14,7 +14,7 @@ class CachePressure {
  public:
   explicit CachePressure(const NodeSegment& segment) {
     const int process_count = count_busy_processes(segment);
-    if (process_count < 2 * segment.get_usable_core_count()) return;
+    if (!segment.is_heavily_oversubscribed_by(process_count)) return;
     min_uncached_size_ = std::clamp(kMaxCachedTotalSize / process_count, kMinUncachedSize, kMaxCachedSize);
     allows_pacing_ = !segment.has_other_hosts();
   }

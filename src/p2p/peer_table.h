@@ -56,7 +56,7 @@ class PeerTable {
 
  private:
   [[gnu::noinline]] Peer& create_peer(int rank) {
-    const int local_index = rank - segment_.get_first_rank();
+    const int local_index = segment_.get_local_index(rank);
     const bool is_local = local_index >= 0 && local_index < segment_.get_local_rank_count();
     indices_[rank] = peers_.allocate();
     return peers_[indices_[rank]] = {.rank = rank,

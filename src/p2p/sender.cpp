@@ -104,7 +104,7 @@ Sender::Sender(const NodeSegment& segment, int rank, Outbox& outbox)
       rank_(rank),
       cache_pressure_(segment),
       outbox_(outbox),
-      send_buffer_(segment, rank - segment.get_first_rank()),
+      send_buffer_(segment, segment.get_local_index(rank)),
       completed_request_(make_ref<CompletedRequest>()) {}
 
 Sender::~Sender() = default;

@@ -21,7 +21,8 @@ class AgentConnection {
 
   const NodeSegment& get_segment() const { return segment_; }
   int get_rank() const { return rank_; }
-  RankStatus& get_status() const { return segment_.get_rank_status(rank_ - segment_.get_first_rank()); }
+  int get_local_index() const { return segment_.get_local_index(rank_); }
+  RankStatus& get_status() const { return segment_.get_rank_status(get_local_index()); }
   bool has_agent() const { return socket_.has_value(); }
 
   // Does nothing without an agent.

@@ -20,7 +20,7 @@ class Backoff {
 
   explicit Backoff(const NodeSegment& segment)
       : spin_count_(segment.is_oversubscribed() ? 0 : kSpinCount),
-        max_untimed_yield_count_(segment.is_oversubscribed() && is_only_node(segment) ? kUntimedYieldCount : 0),
+        max_untimed_yield_count_(segment.is_oversubscribed() && segment.is_only_node_in_job() ? kUntimedYieldCount : 0),
         yield_duration_(select_yield_duration(segment)) {}
 
   void reset() { idle_count_ = untimed_yield_count_ = 0; }
@@ -66,13 +66,9 @@ class Backoff {
   static constexpr Duration kDedicatedYieldDuration = std::chrono::milliseconds(20);
   static constexpr Duration kFirstSleepTimeout = std::chrono::milliseconds(4);
 
-  static bool is_only_node(const NodeSegment& segment) {
-    return segment.get_configuration().placement.get_node_count() == 1;
-  }
-
   static Duration select_yield_duration(const NodeSegment& segment) {
     // A core that goes idle is slow to wake, and a hypervisor may move it away from its partner's cache.
-    if (!segment.is_oversubscribed() && is_only_node(segment)) {
+    if (!segment.is_oversubscribed() && segment.is_only_node_in_job()) {
       return kDedicatedYieldDuration;
     }
     return is_crowded_cluster_host(segment) ? Duration() : kYieldDuration;

@@ -12,7 +12,7 @@ namespace libra {
 
 inline bool is_crowded_cluster_host(const NodeSegment& segment) {
   return segment.has_other_hosts() &&
-         segment.get_configuration().host_process_count >= 2 * segment.get_usable_core_count();
+         segment.is_heavily_oversubscribed_by(segment.get_configuration().host_process_count);
 }
 
 // The agent forwards the packets of all ranks. With the scheduling weight of one rank, it would wait for the core until

@@ -219,7 +219,7 @@ void DirectRouter::handle_message(int rank, ByteView message) {
   } else {
     route.stored_packets.emplace_back(message.begin(), message.end());
     has_stored_packets_ = true;
-    segment_.wake_endpoint(connection_.get_rank() - segment_.get_first_rank());
+    segment_.wake_endpoint(connection_.get_local_index());
   }
 }
 

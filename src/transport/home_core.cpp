@@ -17,10 +17,10 @@ HomeCore::HomeCore(const NodeSegment& segment, int local_index)
   const cpu_set_t allowed = read_allowed_cores();
   const int core_count = CPU_COUNT(&allowed);
   if (core_count != segment.get_usable_core_count() || core_count <= 1) return;
-  const NodeConfiguration& node = segment.get_configuration();
   const bool is_whole_job = !segment.has_other_hosts();
-  if (!is_whole_job && node.host_process_count != segment.get_local_rank_count() + 1) return;
-  const int rank_count = is_whole_job ? node.placement.get_rank_count() : segment.get_local_rank_count();
+  if (!is_whole_job && !segment.is_only_node_on_host()) return;
+  const int rank_count =
+      is_whole_job ? segment.get_configuration().placement.get_rank_count() : segment.get_local_rank_count();
   const int rank_index = local_index + (is_whole_job ? segment.get_first_rank() : 0);
   is_assigned_ = rank_count >= core_count;
   if (is_assigned_) publish_core(select_core(allowed, 0, rank_index * core_count / rank_count));

@@ -15,7 +15,7 @@ namespace libra {
 namespace {
 
 // Changes with the layout of the segment, the mailboxes or the packets.
-constexpr std::uint64_t kLayoutVersion = 0x4c69'6272'6100'0001;
+constexpr std::uint64_t kLayoutVersion = 0x4c69'6272'6100'0002;
 constexpr std::size_t kPageAlignment = 64 * kKiB;
 // The first slots of all ranks are adjacent, so a receiver of many ranks' messages maps few pages.
 constexpr std::uint32_t kSlotsPerCacheLine = kCacheLineSize / sizeof(std::uint64_t);
@@ -98,7 +98,7 @@ NodeSegment::NodeSegment(FileDescriptor memory, FileDescriptor agent_doorbell, N
 
 bool NodeSegment::is_oversubscribed() const {
   // The agent of a one-node job has no data thread.
-  const int idle_process_count = configuration_.placement.get_node_count() == 1 ? 1 : 0;
+  const int idle_process_count = is_only_node_in_job() ? 1 : 0;
   return configuration_.host_process_count - idle_process_count > header_->usable_core_count;
 }
 

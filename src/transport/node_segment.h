@@ -23,14 +23,15 @@ struct NodeConfiguration {
   int node_index = 0;
   // Ranks and agents of this job that share this machine's cores, those of other virtual nodes included.
   int host_process_count = 1;
+  int host_rank_count = 1;  // host_process_count without the agents
   bool is_strict_send = false;
   bool has_checkpoint_directory = false;
   bool is_profiled = false;
   NetworkMode network_mode = NetworkMode::kAuto;
   int heartbeat_interval_ms = 200;
 
-  LIBRA_FIELDS(placement, node_index, host_process_count, is_strict_send, has_checkpoint_directory, is_profiled,
-               network_mode, heartbeat_interval_ms)
+  LIBRA_FIELDS(placement, node_index, host_process_count, host_rank_count, is_strict_send, has_checkpoint_directory,
+               is_profiled, network_mode, heartbeat_interval_ms)
 };
 
 inline constexpr std::size_t kMaxErrorTextLength = 511;
@@ -88,10 +89,15 @@ class NodeSegment {
   const NodeConfiguration& get_configuration() const { return configuration_; }
   int get_first_rank() const { return first_rank_; }
   int get_local_rank_count() const { return local_rank_count_; }
+  // `rank` is a world rank; the result is a valid endpoint only if the rank is on this node.
+  int get_local_index(int rank) const { return rank - first_rank_; }
   int get_agent_endpoint() const { return local_rank_count_; }
   // Whether more of the job's processes may want to run on this machine than it has usable cores.
   bool is_oversubscribed() const;
   int get_usable_core_count() const;
+  bool is_heavily_oversubscribed_by(int process_count) const { return process_count >= 2 * get_usable_core_count(); }
+  bool is_only_node_in_job() const { return configuration_.placement.get_node_count() == 1; }
+  bool is_only_node_on_host() const { return configuration_.host_process_count == local_rank_count_ + 1; }
   bool has_other_hosts() const {
     const Placement& placement = configuration_.placement;
     return configuration_.host_process_count < placement.get_rank_count() + placement.get_node_count();

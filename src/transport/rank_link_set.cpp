@@ -17,8 +17,7 @@ constexpr std::size_t kReadWindowSize = get_frame_size(sizeof(PacketHeader) + kM
 
 RankLinkSet::RankLinkSet(AgentConnection& connection, LinkSet::MessageHandler handler)
     : status_(connection.get_status()),
-      doorbell_(
-          connection.get_segment().get_doorbell(connection.get_rank() - connection.get_segment().get_first_rank())),
+      doorbell_(connection.get_segment().get_doorbell(connection.get_local_index())),
       broker_(connection, loop_,
               [this](int peer_rank) { return links_.contains(peer_rank) ? &links_.at(peer_rank) : nullptr; }),
       context_{loop_, std::bind_front(&BrokerClient::create_connector, &broker_), std::move(handler), kReadWindowSize} {

@@ -58,10 +58,8 @@ int CoreProbe::count_runnable_threads() const {
 
 RankPairing::RankPairing(const NodeSegment& segment, int local_index, HomeCore& home_core, const CoreProbe& probe)
     : segment_(segment), local_index_(local_index), home_core_(home_core), probe_(probe) {
-  const int rank_count = segment.get_local_rank_count();
-  const bool is_only_node_on_host = segment.get_configuration().host_process_count == rank_count + 1;
-  const bool has_partner = (local_index ^ 1) < rank_count;
-  if (home_core.is_enabled() && is_only_node_on_host && !segment.is_oversubscribed() && has_partner) {
+  const bool has_partner = (local_index ^ 1) < segment.get_local_rank_count();
+  if (home_core.is_enabled() && segment.is_only_node_on_host() && !segment.is_oversubscribed() && has_partner) {
     next_check_time_ = TimePoint();
   }
 }

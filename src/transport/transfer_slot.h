@@ -15,7 +15,7 @@ class TransferSlot {
  public:
   TransferSlot(const NodeSegment& segment, int sender_rank, std::uint32_t slot_index)
       : segment_(segment),
-        local_index_(sender_rank - segment.get_first_rank()),
+        local_index_(segment.get_local_index(sender_rank)),
         word_(segment.get_transfer_slot(local_index_, slot_index)) {}
 
   // `source` is for a receiver in the same process, and may be null.
