@@ -46,7 +46,7 @@ void RequestBatch::make_progress(Progress progress) {
   const CallGuard timing_guard(is_timing_enabled() ? find_pending_activity(requests_) : Activity::kComputing);
   try {
     if (progress == Progress::kPoll) {
-      engine.poll(requests_);
+      engine.poll_requests(requests_);
     } else if (progress == Progress::kWaitAny && has_active_request()) {
       engine.wait_any(requests_);
     } else {

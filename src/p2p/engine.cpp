@@ -8,7 +8,7 @@
 #include "p2p/wake_condition.h"
 #include "transport/agent_connection.h"
 #include "transport/backoff.h"
-#include "transport/rank_pairing.h"
+#include "transport/core_placement.h"
 
 namespace libra {
 
@@ -19,7 +19,7 @@ class Engine::Implementation {
         segment(connection.get_segment()),
         status(connection.get_status()),
         is_oversubscribed(segment.is_oversubscribed()),
-        port(segment, connection.get_rank() - segment.get_first_rank()),
+        port(segment, connection.get_local_index()),
         peers(segment, compute_initial_allowance(segment.get_configuration().placement.get_rank_count())),
         router(DirectRouter::create(connection, port, [this](Packet& packet) { dispatch_packet(packet); })),
         outbox(port, router.get(), connection.get_rank()),
@@ -62,7 +62,7 @@ class Engine::Implementation {
   void wait_until(const Predicate& is_done, const Wait& wait) {
     begin_operation();
     wake_other_threads();
-    count_wait();
+    core_placement.count_wait();
     while (!is_done()) {
       if (make_wait_progress()) {
         backoff.reset();
@@ -88,12 +88,7 @@ class Engine::Implementation {
     };
     if (std::ranges::any_of(wait.requests, needs_report)) report_stall(wait.requests, Clock::now());
     if (connection.has_agent() && has_observer_work()) observer->handle_idle_wait(wait);
-    is_oversubscribed ? void(::sched_yield()) : count_wait();
-  }
-
-  // Tests and short waits never reach the check in try_yield.
-  void count_wait() {
-    if (++wait_count % kWaitsPerPlacementCheck == 0) check_placement(Clock::now());
+    is_oversubscribed ? void(::sched_yield()) : core_placement.count_wait();
   }
 
   static void report_stall(std::span<Request* const> requests, TimePoint now) {
@@ -107,10 +102,7 @@ class Engine::Implementation {
   RankStatus& status;
   const bool is_oversubscribed;
   Backoff backoff{segment};
-  HomeCore home_core{segment, connection.get_rank() - segment.get_first_rank()};
-  const CoreProbe core_probe{};
-  RankPairing pairing{segment, connection.get_rank() - segment.get_first_rank(), home_core, core_probe};
-  std::uint32_t wait_count = 0;
+  CorePlacement core_placement{segment, connection.get_local_index()};
   Port port;
   PeerTable peers;
   std::unique_ptr<DirectRouter> router;  // null if all packets for other nodes go through the agent
@@ -124,12 +116,10 @@ class Engine::Implementation {
   bool has_raised_failure = false;
 
  private:
-  static constexpr std::uint32_t kWaitsPerPlacementCheck = 32;
-
   [[noreturn, gnu::noinline]] void raise_failure() {
     has_raised_failure = true;
     if (router) router->stop_links();
-    throw segment.get_rank_error(connection.get_rank() - segment.get_first_rank());
+    throw segment.get_rank_error(connection.get_local_index());
   }
 
   bool has_observer_work() const {
@@ -180,13 +170,8 @@ class Engine::Implementation {
     thread_lock == nullptr ? block() : thread_lock->sleep_on_doorbell(block);
   }
 
-  void check_placement(TimePoint now) {
-    home_core.move_if_displaced(now);
-    pairing.check_if_due(now);
-  }
-
   bool try_yield(TimePoint now) {
-    check_placement(now);
+    core_placement.check_if_due(now);
     port.set_yielding(true);
     const bool has_yielded = backoff.try_yield(now);
     port.set_yielding(false);
@@ -198,8 +183,8 @@ class Engine::Implementation {
     if (thread_lock != nullptr && thread_lock->has_doorbell_sleeper()) {
       return thread_lock->sleep_until_woken(backoff.take_sleep_timeout());
     }
-    const bool may_sleep_deeply = port.has_reliable_wakeups() && thread_lock == nullptr && !outbox.has_backlog();
-    const WakeCondition condition = may_sleep_deeply ? compute_wake_condition(wait, tasks) : WakeCondition();
+    const bool may_defer_wakeup = port.has_reliable_wakeups() && thread_lock == nullptr && !outbox.has_backlog();
+    const WakeCondition condition = may_defer_wakeup ? compute_wake_condition(wait, tasks) : WakeCondition();
     port.announce_sleep(condition.message_count);
     if (make_progress()) {
       backoff.reset();
@@ -227,7 +212,7 @@ bool Engine::is_multithreaded() const { return implementation_->thread_lock != n
 void Engine::enable_threads(ThreadLock& lock) {
   const NodeSegment& segment = implementation_->segment;
   lock.set_doorbell_waker(
-      [&segment, endpoint = get_rank() - segment.get_first_rank()] { segment.wake_endpoint(endpoint); });
+      [&segment, endpoint = segment.get_local_index(get_rank())] { segment.wake_endpoint(endpoint); });
   implementation_->thread_lock = &lock;
 }
 
@@ -281,9 +266,12 @@ MatchedMessage Engine::take_message(const Envelope& envelope) {
   return implementation_->receiver.take_message(envelope);
 }
 
-void Engine::poll(std::span<Request* const> requests) {
-  // A collective that polls shared memory by itself calls this in place of a wait.
-  if (requests.empty() && !implementation_->is_oversubscribed) implementation_->count_wait();
+void Engine::poll() {
+  if (!implementation_->is_oversubscribed) implementation_->core_placement.count_wait();
+  implementation_->make_progress();
+}
+
+void Engine::poll_requests(std::span<Request* const> requests) {
   if (implementation_->make_progress()) return;
   const auto is_pending = [](const Request* request) { return request != nullptr && !request->is_complete(); };
   if (std::none_of(requests.begin(), requests.end(), is_pending)) return;

@@ -60,8 +60,11 @@ class Engine {
   // Removes the oldest unexpected message that matches, which a probe has just found.
   MatchedMessage take_message(const Envelope& envelope);
 
+  // One round of progress for a caller that waits outside the engine, such as a collective that polls shared memory.
+  // It counts as a wait for CorePlacement.
+  void poll();
   // One round of progress on behalf of a Test call on `requests`. Null entries are skipped here and in the waits.
-  void poll(std::span<Request* const> requests = {});
+  void poll_requests(std::span<Request* const> requests);
   void wait(Request& request);
   void wait_all(std::span<Request* const> requests);
   // Returns once at least one request is complete; at least one must be non-null.

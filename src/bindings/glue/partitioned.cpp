@@ -153,7 +153,7 @@ bool test_partition_arrival(MPI_Request handle, int index) {
   if (!entry.request) return true;
   run_on_communicator(entry.communicator.get(), [&] {
     Request* const transfer = &get_transfer(entry, false, index);
-    get_runtime().get_engine().poll({&transfer, 1});
+    get_runtime().get_engine().poll_requests({&transfer, 1});
   });
   return entry.request->is_complete();
 }
