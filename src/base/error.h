@@ -27,7 +27,6 @@ enum class ErrorClass : int {
   kTruncate = 15,
   kOther = 16,
   kInternal = 17,
-  kInStatus = 19,
   kBase = 24,
   kInfoKey = 31,
   kInfoNoKey = 32,

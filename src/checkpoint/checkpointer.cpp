@@ -55,11 +55,10 @@ auto run_initial_query(Engine& engine, const Query& query) -> decltype(query(eng
   }
 }
 
-// The checkpoint calls have a communicator of their own, so they never match a collective of the program. It uses
-// contexts of the world's allocation that only an intercommunicator would need.
+// The checkpoint calls have a communicator of their own, so they never match a collective of the program.
 Ref<Communicator> create_private_communicator(Communicator& world) {
   auto communicator =
-      make_ref<Communicator>(world.get_engine(), world.get_context() + kLocalContextOffset, &world.get_group());
+      make_ref<Communicator>(world.get_engine(), world.get_context() + kCheckpointContextOffset, &world.get_group());
   communicator->set_name("MPI_COMM_WORLD (checkpoint)");
   return communicator;
 }

@@ -29,12 +29,10 @@ Communicator::Communicator(Engine& engine, ContextId context, Ref<const Group> g
       context_(context),
       group_(std::move(group)),
       peer_group_(group_),
-      rank_(group_->find_rank(engine.get_rank())) {
+      rank_(group_->find_rank(engine.get_rank())),
+      is_intercommunicator_(remote_group) {
   LIBRA_ASSERT(rank_ != kUndefined);
-  if (remote_group) {
-    peer_group_ = std::move(remote_group);
-    local_communicator_ = make_ref<Communicator>(engine, context + kLocalContextOffset, group_);
-  }
+  if (remote_group) peer_group_ = std::move(remote_group);
   const std::lock_guard lock(get_registry().mutex);
   get_registry().communicators[{&engine_, context_}] = this;
 }
@@ -45,7 +43,6 @@ Communicator::~Communicator() {
 }
 
 void Communicator::finish_construction(ContextId context) {
-  if (local_communicator_) local_communicator_->finish_construction(context + kLocalContextOffset);
   if (union_communicator_) union_communicator_->finish_construction(context + kUnionContextOffset);
   const std::lock_guard lock(get_registry().mutex);
   get_registry().communicators.erase({&engine_, context_});

@@ -46,11 +46,9 @@ class Communicator : public RefCounted {
   // Returns kUndefined if `world_rank` is not a peer.
   int find_peer_rank(int world_rank) const { return peer_group_->find_rank(world_rank); }
 
-  bool is_intercommunicator() const { return static_cast<bool>(local_communicator_); }
-  // Returns an intracommunicator of get_group() for the library's use: a private one for an intercommunicator, and
-  // this communicator otherwise.
-  Communicator& get_local_communicator() { return local_communicator_ ? *local_communicator_ : *this; }
-  // The same for the members of both groups. The group whose rank 0 has the lower world rank comes first.
+  bool is_intercommunicator() const { return is_intercommunicator_; }
+  // Returns an intracommunicator of all members for the library's use: a private one for an intercommunicator, and
+  // this communicator otherwise. The group whose rank 0 has the lower world rank comes first.
   Communicator& get_union_communicator();
 
   const std::string& get_name() const { return name_; }
@@ -77,9 +75,9 @@ class Communicator : public RefCounted {
   Ref<const Group> group_;
   Ref<const Group> peer_group_;
   int rank_;
+  bool is_intercommunicator_;
   bool is_under_construction_ = false;
   std::uint64_t collective_count_ = 0;
-  Ref<Communicator> local_communicator_;
   Ref<Communicator> union_communicator_;
   Ref<const Topology> topology_;
   std::string name_;

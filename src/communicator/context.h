@@ -10,8 +10,8 @@
 namespace libra {
 
 // The contexts of one allocation, as offsets from the first. Offsets 0 and 1 are the communicator's own.
-inline constexpr ContextId kLocalContextOffset = 2;            // the local intracommunicator of an intercommunicator
-inline constexpr ContextId kUnionContextOffset = 4;            // its intracommunicator of both groups
+inline constexpr ContextId kCheckpointContextOffset = 2;       // the checkpoint calls, in the allocation of the world
+inline constexpr ContextId kUnionContextOffset = 4;            // both groups of an intercommunicator
 inline constexpr ContextId kGroupBroadcastContextOffset = 7;   // constructions by a subgroup, with the program's tag
 inline constexpr ContextId kExchangeContextOffset = 9;         // pairwise exchanges of constructions
 inline constexpr ContextId kPartitionDataContextOffset = 6;    // partitioned messages

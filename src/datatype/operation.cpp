@@ -74,10 +74,6 @@ ReductionKernel Operation::get_kernel(const Datatype& type) const {
               get_predefined_type(element_id).get_name());
 }
 
-void Operation::check_type(const Datatype& type) const {
-  if (is_predefined() && type.get_size() > 0) get_kernel(type);
-}
-
 bool Operation::is_order_independent(const Datatype& type) const {
   if (id_ != kSum && id_ != kProduct) return is_predefined();
   const BasicType* element = find_basic_type(type.get_element_id());

@@ -27,18 +27,15 @@ class Operation : public RefCounted {
   bool is_predefined() const { return id_ != OperationId::kUser; }
   bool is_commutative() const { return is_commutative_; }
 
-  // Throws kOperation if the operation is not defined for `type`.
-  void check_type(const Datatype& type) const;
-
   // Whether every order of evaluation gives the same bits, as for predefined operations on integers.
   bool is_order_independent(const Datatype& type) const;
 
   // Computes inout[i] = input[i] op inout[i] for `count` instances of `type`. Both arguments are base addresses of
   // buffers with the layout of `type` (not packed) that do not overlap. For a predefined operation they need no
-  // alignment, and a result depends only on its two operands. Throws as check_type does.
+  // alignment, and a result depends only on its two operands. Throws as get_kernel does.
   void apply(const void* input, void* inout, std::int64_t count, const Datatype& type) const;
 
-  // For a predefined operation and a nonempty type. Throws as check_type does.
+  // For a predefined operation and a nonempty type. Throws kOperation if the operation is not defined for `type`.
   ReductionKernel get_kernel(const Datatype& type) const;
 
  private:

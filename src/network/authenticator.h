@@ -25,7 +25,6 @@ class Authenticator {
     std::optional<ResponderHandshake> handshake;
     std::unique_ptr<HandshakeSocket> socket;
   };
-  using PendingIterator = std::list<Pending>::iterator;
 
   void accept_connections();
   void add_pending(FileDescriptor socket);

@@ -48,12 +48,12 @@ void Link::handle_events(std::uint32_t events) {
     protocol_.drop_connection();
     close_connection();
   }
-  advance_from_loop(now);
+  advance(now);
 }
 
 void Link::handle_timer() {
   is_backing_off_ = socket_ && is_backing_off(socket_);
-  advance_from_loop(Clock::now());
+  advance(Clock::now());
 }
 
 bool Link::read_input(TimePoint now) {
@@ -103,12 +103,6 @@ void Link::advance(TimePoint now) {
   update_connector(now);
   if (const auto deadline = protocol_.get_acknowledgement_deadline()) timer_.start_no_later_than(*deadline);
   if (const auto deadline = protocol_.get_stall_check_time(now)) timer_.start_no_later_than(*deadline);
-}
-
-void Link::advance_from_loop(TimePoint now) {
-  const std::size_t old_byte_count = queued_byte_count_;
-  advance(now);
-  if (queued_byte_count_ < old_byte_count && context_.drain_handler) context_.drain_handler(peer_index_);
 }
 
 }  // namespace libra

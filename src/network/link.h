@@ -16,7 +16,6 @@ struct LinkContext {
   ConnectorFactory create_connector;
   LinkSet::MessageHandler message_handler;
   std::size_t read_window_size = FrameReader::kDefaultWindowSize;
-  LinkSet::DrainHandler drain_handler;
   BufferPool pool;
   LinkCounters counters;
   std::size_t queued_byte_count = 0;
@@ -49,7 +48,6 @@ class Link {
   void update_connector(TimePoint now);
   void update_queued_byte_count();
   void advance(TimePoint now);
-  void advance_from_loop(TimePoint now);
 
   LinkContext& context_;
   int peer_index_;

@@ -108,10 +108,6 @@ std::size_t LinkSet::get_queued_byte_count(int node_index) const {
 
 std::size_t LinkSet::get_queued_byte_count() const { return implementation_->get_context().queued_byte_count; }
 
-void LinkSet::set_drain_handler(DrainHandler handler) {
-  implementation_->get_context().drain_handler = std::move(handler);
-}
-
 bool LinkSet::is_acknowledged() const { return implementation_->is_acknowledged(); }
 
 std::vector<int> LinkSet::list_linked_nodes() const { return implementation_->list_linked_nodes(); }

@@ -32,7 +32,6 @@ class LinkSet {
   // `message` is an 8-byte aligned view into the read buffer, valid during the call. The handler may call any member
   // function, but must not destroy the set.
   using MessageHandler = std::function<void(int node_index, ByteView message)>;
-  using DrainHandler = std::function<void(int node_index)>;
 
   LinkSet(EventLoop& loop, LinkSetConfig config, MessageHandler handler);
   // Discards unacknowledged messages; see is_acknowledged().
@@ -51,9 +50,6 @@ class LinkSet {
   // Bytes that the kernel has not accepted yet. The set does not bound them: the caller stops sending above its limit.
   std::size_t get_queued_byte_count(int node_index) const;
   std::size_t get_queued_byte_count() const;
-
-  // `handler` runs when the loop, as opposed to flush(), has reduced the queued byte count of a link.
-  void set_drain_handler(DrainHandler handler);
 
   // Returns whether every message has reached its peer's handler. Acknowledgements lag by up to 200 ms.
   bool is_acknowledged() const;

@@ -34,14 +34,13 @@ TEST_F(LinkSetTest, EmptyAndLargestMessagesArriveAligned) {
 }
 
 TEST_F(LinkSetTest, MessagesWaitForAPeerThatStartsLater) {
-  std::size_t drained_byte_count = SIZE_MAX;
-  create_link_set(0).set_drain_handler([&](int node) { drained_byte_count = links_[0]->get_queued_byte_count(node); });
+  create_link_set(0);
   send_messages(0, 100);
   run_for(200ms);
   EXPECT_GT(links_[0]->get_queued_byte_count(1), 0);
   create_link_set(1);
   expect_delivery();
-  EXPECT_EQ(drained_byte_count, 0);
+  EXPECT_EQ(links_[0]->get_queued_byte_count(1), 0);
 }
 
 TEST_F(LinkSetTest, OneFlushIsOneWriteWithNoAcknowledgementFrame) {
