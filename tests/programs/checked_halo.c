@@ -6,6 +6,8 @@
 #include <stdlib.h>
 #include <unistd.h>
 
+#include "support/error_description.h"
+
 enum { kHaloLength = 2048, kSaveInterval = 50, kStepPauseUs = 2000, kMaxFailedRanks = 64 };
 
 static int rank;
@@ -14,17 +16,13 @@ static int64_t halo_sum;  // of the first value of every halo that this rank has
 
 static void check_result(int code) {
   if (code == MPI_SUCCESS) return;
-  char text[MPI_MAX_ERROR_STRING];
-  int length = 0;
-  int error_class = 0;
+  const struct ErrorDescription error = describe_error_code(code);
   int failed_ranks[kMaxFailedRanks];
   int failed_count = 0;
-  MPI_Error_string(code, text, &length);
-  MPI_Error_class(code, &error_class);
   MPIX_Get_failed_ranks(kMaxFailedRanks, failed_ranks, &failed_count);
-  printf("error: rank=%d aborted=%d failed=", rank, error_class == MPI_ERR_PROC_ABORTED);
+  printf("error: rank=%d aborted=%d failed=", rank, error.error_class == MPI_ERR_PROC_ABORTED);
   for (int index = 0; index < failed_count && index < kMaxFailedRanks; ++index) printf("%d,", failed_ranks[index]);
-  printf(" text=%s\n", text);
+  printf(" text=%s\n", error.text);
   exit(3);
 }
 

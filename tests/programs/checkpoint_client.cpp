@@ -14,6 +14,8 @@
 #include <string>
 #include <vector>
 
+#include "support/error_description.h"
+
 namespace {
 
 int rank = 0;
@@ -36,13 +38,9 @@ void print_line(const std::string& text) {
 }
 
 bool report_result(const std::string& command, int code, const std::string& success_text = "ok") {
-  char text[MPI_MAX_ERROR_STRING];
-  int length = 0;
-  int error_class = 0;
-  MPI_Error_string(code, text, &length);
-  MPI_Error_class(code, &error_class);
+  const ErrorDescription error = describe_error_code(code);
   print_line(command + ' ' +
-             (code == MPI_SUCCESS ? success_text : "error " + std::to_string(error_class) + ": " + text));
+             (code == MPI_SUCCESS ? success_text : "error " + std::to_string(error.error_class) + ": " + error.text));
   return code == MPI_SUCCESS;
 }
 

@@ -7,6 +7,8 @@
 #include <string.h>
 #include <unistd.h>
 
+#include "support/error_description.h"
+
 enum { kMiB = 1 << 20, kTag = 7, kSuspicionSeconds = 25 };
 
 static int rank;
@@ -202,13 +204,9 @@ static int run_scenario(const char* name) {
 }
 
 static void print_error(int code, double start_time) {
-  char text[MPI_MAX_ERROR_STRING];
-  int length = 0;
-  int error_class = 0;
-  MPI_Error_string(code, text, &length);
-  MPI_Error_class(code, &error_class);
-  printf("error rank=%d is_deadlock=%d elapsed_s=%.1f text=%s\n", rank, error_class == MPIX_ERR_DEADLOCK,
-         MPI_Wtime() - start_time, text);
+  const struct ErrorDescription error = describe_error_code(code);
+  printf("error rank=%d is_deadlock=%d elapsed_s=%.1f text=%s\n", rank, error.error_class == MPIX_ERR_DEADLOCK,
+         MPI_Wtime() - start_time, error.text);
 }
 
 int main(int argc, char** argv) {

@@ -5,6 +5,8 @@
 #include <stdlib.h>
 #include <string.h>
 
+#include "support/error_description.h"
+
 static const char* scenario;
 
 static int is_scenario(const char* name) { return strcmp(scenario, name) == 0; }
@@ -36,12 +38,8 @@ static void finalize_at_exit(void) {
 }
 
 static void print_error(const char* label, int code) {
-  char text[MPI_MAX_ERROR_STRING];
-  int length = 0;
-  int error_class = 0;
-  MPI_Error_string(code, text, &length);
-  MPI_Error_class(code, &error_class);
-  printf("%s: class %d: %s\n", label, error_class, text);
+  const struct ErrorDescription error = describe_error_code(code);
+  printf("%s: class %d: %s\n", label, error.error_class, error.text);
 }
 
 // Rank 1 dies while rank 0 waits for it on a communicator whose handler is the only one that returns.

@@ -16,6 +16,8 @@
 #include <string.h>
 #include <unistd.h>
 
+#include "support/error_description.h"
+
 enum { kErrorStatus = 5, kLateStatus = 7, kAbortCode = 42, kStepDelayUs = 5000 };
 
 static const char* scenario;
@@ -29,12 +31,8 @@ static int read_variable(const char* name) { return getenv(name) != NULL ? atoi(
 
 static void check_result(int code) {
   if (code == MPI_SUCCESS) return;
-  char text[MPI_MAX_ERROR_STRING];
-  int length = 0;
-  int error_class = 0;
-  MPI_Error_string(code, text, &length);
-  MPI_Error_class(code, &error_class);
-  printf("error on %d: %s: %s\n", rank, error_class == MPI_ERR_PROC_ABORTED ? "aborted" : "other", text);
+  const struct ErrorDescription error = describe_error_code(code);
+  printf("error on %d: %s: %s\n", rank, error.error_class == MPI_ERR_PROC_ABORTED ? "aborted" : "other", error.text);
   while (is_scenario("linger")) pause();
   exit(kErrorStatus);
 }

@@ -1,115 +1,10 @@
 // One test per behavior of the contract, with the default timeouts and the exact texts.
-#include <gmock/gmock.h>
-
-#include "simulation/membership/cluster.h"
+#include "simulation/membership/scenario_fixture.h"
 
 namespace libra::simulation {
 namespace {
 
 using testing::HasSubstr;
-using testing::MatchesRegex;
-
-class Scenario : public testing::Test {
- protected:
-  Cluster& create_cluster(const ClusterConfig& config) { return cluster_.emplace(config, 1); }
-
-  Cluster& start_job(const ClusterConfig& config) {
-    create_cluster(config).start_job();
-    cluster_->scheduler.run_for(2s);
-    fault_time_ = cluster_->scheduler.get_time();
-    return *cluster_;
-  }
-
-  // In `pattern`, SECONDS stands for a duration from 10.0 to 14.9 s.
-  void expect_error(int host, std::string pattern, Duration time_limit = 15s) {
-    const AttemptRecord& attempt = cluster_->get_agent(host).attempts.front();
-    ASSERT_TRUE(attempt.cause) << "host " << host;
-    if (const auto start = pattern.find("SECONDS"); start != std::string::npos) pattern.replace(start, 7, "1[0-4].. s");
-    EXPECT_THAT(attempt.cause->text, MatchesRegex(pattern));
-    EXPECT_LE(attempt.cause->text.size(), 511);
-    EXPECT_LT(convert_to_seconds(attempt.stop_time - fault_time_), convert_to_seconds(time_limit));
-  }
-
-  void expect_outcome(int host, int exit_status, const std::string& text) {
-    const std::optional<JobOutcome>& outcome = cluster_->get_agent(host).outcome;
-    ASSERT_TRUE(outcome) << "host " << host;
-    EXPECT_EQ(outcome->exit_status, exit_status) << "host " << host << ": " << outcome->text;
-    EXPECT_THAT(outcome->text, HasSubstr(text));
-  }
-
-  void expect_success(int attempt_count) {
-    cluster_->run_to_end();
-    EXPECT_EQ(cluster_->count_attempts(), attempt_count);
-    for (const SimulatedAgent& agent : cluster_->agents) {
-      if (agent.outcome) expect_outcome(agent.host, 0, "");
-    }
-  }
-
-  void report_cause(int host, const StopCause& cause) {
-    cluster_->get_agent(host).post_event([=](Membership& membership) { membership.report_cause(cause); });
-  }
-
-  std::optional<Cluster> cluster_;
-  TimePoint fault_time_;
-};
-
-TEST_F(Scenario, AJobStartsAndEndsWithoutWaitingForATimer) {
-  for (const int node_count : {1, 2, 8, 512}) {
-    Cluster& cluster = create_cluster({.node_count = node_count, .work_time = 0s});
-    cluster.start_job();
-    cluster.run_to_end(10ms);
-    expect_success(1);
-    EXPECT_EQ(std::ranges::count_if(cluster.agents, &SimulatedAgent::is_reporter), 1);
-  }
-}
-
-TEST_F(Scenario, AnyAgentCanBeTheRendezvous) {
-  Cluster& cluster = create_cluster({.node_count = 3, .work_time = 0s});
-  for (int host = 0; host < 3; ++host) cluster.start_agent(host, 2 - host);
-  cluster.run_to_end(20ms);
-  expect_success(1);
-}
-
-TEST_F(Scenario, TheJoinTimeoutNamesTheMissingNodes) {
-  Cluster& cluster = create_cluster({.node_count = 5});
-  for (const int host : {0, 1, 4}) cluster.start_agent(host, host);
-  cluster.run_to_end(121s);
-  for (const int host : {0, 1, 4}) expect_outcome(host, 1, "--join-timeout of 120 s expired: nodes 2-3 did not join");
-}
-
-TEST_F(Scenario, TheJoinTimeoutNamesASilentRendezvous) {
-  create_cluster({}).start_agent(1, 1);
-  cluster_->run_to_end(121s);
-  expect_outcome(1, 1, "node 0 did not answer through --rendezvous 0:0");
-}
-
-TEST_F(Scenario, AMissingSpareDoesNotPreventTheStart) {
-  Cluster& cluster = create_cluster({.node_count = 2, .spare_count = 1});
-  for (const int host : {0, 1}) cluster.start_agent(host, host);
-  expect_success(1);
-}
-
-TEST_F(Scenario, DuplicateIndicesAndOtherParametersAreRejected) {
-  Cluster& cluster = create_cluster({.node_count = 3});
-  const auto start_wrong_agents = [&] {
-    cluster.scheduler.run_for(1s);
-    cluster.start_agent(10, 0);
-    cluster.start_agent(11, 1);
-    JobOptions options = cluster.create_options(12, 2);
-    ++options.parameter_digest;
-    cluster.start_agent(12, options);
-    cluster.scheduler.run_for(1s);
-    expect_outcome(10, 1, "--node-index 0 is already in use by the agent at 0:0 (host0)");
-    expect_outcome(11, 1, "--node-index 1 is already in use");
-    expect_outcome(12, 1, "the job parameters of --node-index 2 differ");
-  };
-  for (const int host : {0, 1}) cluster.start_agent(host, host);
-  start_wrong_agents();
-  cluster.start_agent(2, 2);
-  start_wrong_agents();
-  cluster.run_to_end();
-  for (const int host : {0, 1, 2}) expect_outcome(host, 0, "");
-}
 
 TEST_F(Scenario, TheMajorityNamesTheMinorityWhichNamesItself) {
   start_job({.max_restarts = 0}).isolate_hosts({2}, kForever);
@@ -313,56 +208,6 @@ TEST_F(Scenario, MalformedMessagesAreIgnored) {
     for (std::byte& value : message) value = std::byte(cluster.scheduler.draw_chance(0.1) ? count : 0);
     cluster.get_agent(1).post_event([&](Membership& membership) { membership.handle_message(message); });
   }
-  expect_success(1);
-}
-
-// A host needs 12 s to reach all others over new routes. The fault comes after the routes of the join have expired.
-class IdleRouteScenario : public Scenario {
- protected:
-  static constexpr int kNodeCount = 512;
-
-  Cluster& start_idle_job() {
-    Cluster& cluster = start_job({.node_count = kNodeCount,
-                                  .spare_count = 4,
-                                  .work_time = 90s,
-                                  .conditions = {.route_delay = 2s, .route_interval = 20ms}});
-    cluster.scheduler.run_for(50s);
-    fault_time_ = cluster.scheduler.get_time();
-    return cluster;
-  }
-
-  double measure_restart_s() {
-    const auto has_restarted = [](const SimulatedAgent& agent) {
-      return !agent.attempts.empty() && agent.attempts.back().roster.epoch == 2;
-    };
-    while (std::ranges::count_if(cluster_->agents, has_restarted) < kNodeCount &&
-           cluster_->scheduler.get_time() < fault_time_ + 40s) {
-      cluster_->scheduler.run_for(10ms);
-    }
-    return convert_to_seconds(cluster_->scheduler.get_time() - fault_time_);
-  }
-};
-
-TEST_F(IdleRouteScenario, ARestartAfterACrashUsesNoNewRoute) {
-  start_idle_job().crash_rank(300);
-  EXPECT_LT(measure_restart_s(), 0.5);
-}
-
-TEST_F(IdleRouteScenario, ARestartWithoutNode0UsesNoNewRoute) {
-  start_idle_job().cut_power(0);
-  EXPECT_LT(measure_restart_s(), 12);
-  expect_error(300, "ranks 0-7 failed: node 0 .host0. unreachable for SECONDS");
-}
-
-TEST_F(IdleRouteScenario, ACoordinatorWithoutRoutesNamesOnlyTheLostNodes) {
-  start_idle_job().cut_power(0);
-  cluster_->cut_power(1);
-  EXPECT_LT(measure_restart_s(), 25);
-  expect_error(300, "ranks 0-15 failed: nodes 0-1 .host0, host1. unreachable for .* s", 21s);
-}
-
-TEST_F(IdleRouteScenario, AShortCutIsNoFailure) {
-  start_idle_job().isolate_hosts({0, 1, 300}, 8s);
   expect_success(1);
 }
 
