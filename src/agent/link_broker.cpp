@@ -12,7 +12,7 @@ LinkBroker::LinkBroker(EventLoop& loop, const NodeSegment& segment, const LinkSe
       max_request_count_(get_max_pending_connection_count() / Connector::kMaxAttemptCount),
       subscription_(*links_.listener, links_.channel, loop, [this](Connection connection) {
         const int rank = connection.identity.destination_node;
-        hand_over(rank, std::move(connection));
+        deliver_connection(rank, std::move(connection));
       }) {}
 
 void LinkBroker::add_rank(int local_index, FileDescriptor socket) {
@@ -34,7 +34,7 @@ void LinkBroker::handle_request(int rank, const ControlMessage& message) {
   if (std::exchange(request.generation, generation) == generation) return;
   const auto complete_request = [this, key](Connection connection) {
     requests_.erase(key);
-    hand_over(key.first, std::move(connection));
+    deliver_connection(key.first, std::move(connection));
   };
   const int node_index = segment_.get_configuration().placement.get_node_index(peer_rank);
   request.connector.emplace(loop_, links_.listener->get_key(), links_.node_addresses.at(node_index),
@@ -43,7 +43,7 @@ void LinkBroker::handle_request(int rank, const ControlMessage& message) {
 }
 
 // If the rank cannot take the connection, it closes, and the end that needs one asks again.
-void LinkBroker::hand_over(int rank, Connection connection) const {
+void LinkBroker::deliver_connection(int rank, Connection connection) const {
   const auto channel = channels_.find(rank);
   if (channel == channels_.end()) return;
   try {

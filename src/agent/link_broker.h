@@ -25,7 +25,7 @@ class LinkBroker {
   };
 
   void handle_request(int rank, const ControlMessage& message);
-  void hand_over(int rank, Connection connection) const;
+  void deliver_connection(int rank, Connection connection) const;
 
   EventLoop& loop_;
   const NodeSegment& segment_;

@@ -10,7 +10,7 @@
 namespace libra {
 namespace {
 
-// Ranks that got the same error as the aborting one need a moment to flush their output and to report it.
+// Ranks that got the same error as the aborting one need time to flush their output and to report it.
 constexpr Duration kAbortDelay = std::chrono::milliseconds(100);
 // A process in a frozen cgroup or an uninterruptible system call outlives SIGKILL.
 constexpr Duration kKillTimeout = std::chrono::seconds(5);

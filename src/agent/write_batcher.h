@@ -15,7 +15,7 @@ class WriteBatcher {
   explicit WriteBatcher(const NodeSegment& segment)
       : segment_(segment), resume_time_(segment.is_oversubscribed() ? TimePoint::min() : TimePoint::max()) {}
 
-  // `collect_packets()` queues the ranks' new packets and returns whether the queues have room for more.
+  // `collect_packets()` queues the ranks' new packets and returns whether the queues have capacity for more.
   template <typename Collect>
   void complete_batch(const Collect& collect_packets) {
     const TimePoint start = Clock::now();

@@ -16,10 +16,10 @@ constexpr std::int64_t kTreeRadix = 8;
 ByteView view_ranges(const Group& group) { return std::as_bytes(group.get_ranges()); }
 
 void check_subset(const Communicator& parent, const Group& group) {
-  const Ref<const Group> outsiders = subtract_groups(group, parent.get_group());
-  if (outsiders->get_size() == 0) return;
+  const Ref<const Group> nonmembers = subtract_groups(group, parent.get_group());
+  if (nonmembers->get_size() == 0) return;
   throw_error(ErrorClass::kGroup, "group contains world rank {}, which is not in the group of comm",
-              outsiders->get_world_rank(0));
+              nonmembers->get_world_rank(0));
 }
 
 int hash_string_tag(std::string_view string_tag) {

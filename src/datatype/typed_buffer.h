@@ -47,7 +47,7 @@ struct TypedBuffer {
     std::memcpy(offset_address(base, type->get_layout().offset + byte_offset), source.data(), source.size());
   }
 
-  // Like unpack, for a buffer that will have left the cache when it is read: long blocks go straight to memory.
+  // Like unpack, for a buffer that will have left the cache when it is read: long blocks bypass the cache.
   void unpack_non_temporal(std::int64_t byte_offset, ByteView source) const;
 
  private:

@@ -1,5 +1,5 @@
 // Watches the ranks of one node. A rank does no work for this while it runs: the monitor samples its activity count,
-// and queries it only after that count has stood still.
+// and queries it only after that count has stopped changing.
 #pragma once
 
 #include <functional>

@@ -110,7 +110,7 @@ void AgentGroup::check_for_end() {
 }
 
 // A node that the job went on without has an outcome of its own. Success is the outcome of a whole last attempt;
-// otherwise the largest set of agents that agree speaks for the job.
+// otherwise the largest set of agents that agree determines the job's outcome.
 std::optional<JobOutcome> AgentGroup::select_outcome() const {
   std::optional<JobOutcome> selected;
   std::map<Bytes, int> agent_counts;

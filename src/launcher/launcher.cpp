@@ -136,7 +136,7 @@ void Launcher::handle_job_end(const JobOutcome& outcome) {
   outcome_ = outcome;
   exit_timer_.cancel();
   if (on_job_end_) on_job_end_();
-  // srun needs a moment to complete its job step.
+  // srun needs time to complete its job step.
   finish_timer_.start_after(helpers_.empty() ? Duration::zero() : kExitTimeout);
 }
 

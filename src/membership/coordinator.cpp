@@ -22,22 +22,22 @@ std::string explain_restart_timeout(const RestartPlanner& planner, Duration time
 
 }  // namespace
 
-Coordinator::Coordinator(Context& context, const View& view, const Gossip& gossip, const ApplicantTable& applicants)
-    : context_(context), view_(view), gossip_(gossip), applicants_(applicants), proposer_(context) {}
+Coordinator::Coordinator(Context& context, const View& view, const Gossip& gossip, const RequesterTable& requesters)
+    : context_(context), view_(view), gossip_(gossip), requesters_(requesters), proposer_(context) {}
 
 void Coordinator::begin_term() {
-  census_.emplace(context_, view_.get_member_count());
+  statuses_.emplace(context_, view_.get_member_count());
   link_cut_tick_count_ = 0;
   send_polls();
 }
 
 void Coordinator::end_term() {
-  census_.reset();
+  statuses_.reset();
   proposer_.cancel_ballot();
 }
 
 void Coordinator::handle_tick() {
-  if (!census_) return;
+  if (!statuses_) return;
   if (!is_needed()) return end_term();
   check_for_failure();
   send_polls();
@@ -46,7 +46,7 @@ void Coordinator::handle_tick() {
 }
 
 void Coordinator::handle_status(int sender_index, Status status) {
-  if (census_ && census_->record_status(sender_index, std::move(status))) decide_next_step();
+  if (statuses_ && statuses_->record_status(sender_index, std::move(status))) decide_next_step();
 }
 
 void Coordinator::handle_vote(const Member& sender, const Vote& vote) {
@@ -71,34 +71,35 @@ void Coordinator::announce_plan(const RestartPlan& plan) {
 }
 
 void Coordinator::handle_refusal(int member_index) {
-  if (census_) census_->record_refusal(member_index);
+  if (statuses_) statuses_->record_refusal(member_index);
 }
 
 void Coordinator::send_polls() {
-  if (!census_) return;
+  if (!statuses_) return;
   const StopState& stop_state = gossip_.get_stop_state();
   for (int index = 0; index < view_.get_member_count(); ++index) {
     if (stop_state.exited_members.contains(index)) continue;
-    context_.send(view_.get_member(index), Poll{census_->get_silence(index) < census_->get_reply_window(), stop_state});
+    context_.send(view_.get_member(index),
+                  Poll{statuses_->get_silence(index) < statuses_->get_reply_window(), stop_state});
   }
 }
 
 void Coordinator::decide_next_step() {
-  if (!census_) return;
+  if (!statuses_) return;
   if (const std::optional<Cause>& cause = gossip_.get_stop_state().cause) {
     decide_after_stop(describe_cause(*cause, view_, context_.options.placement, context_.get_header().sender_index));
     return;
   }
   for (int index = 0; index < view_.get_node_count(); ++index) {
-    if (census_->find_result(index) == nullptr) return;
+    if (statuses_->find_result(index) == nullptr) return;
   }
   end_job(summarize_attempt(view_, std::nullopt, list_results()));
 }
 
 bool Coordinator::is_needed() const {
-  if (census_->get_age() < census_->get_reply_window()) return true;
+  if (statuses_->get_age() < statuses_->get_reply_window()) return true;
   for (int index = 0; index < view_.get_member_count(); ++index) {
-    if (census_->is_responsive(index) && census_->get_status(index).needs_coordinator) return true;
+    if (statuses_->is_responsive(index) && statuses_->get_status(index).needs_coordinator) return true;
   }
   return false;
 }
@@ -106,7 +107,7 @@ bool Coordinator::is_needed() const {
 void Coordinator::check_for_failure() {
   const StopState& stop_state = gossip_.get_stop_state();
   if (stop_state.cause || context_.options.failure_timeout == Duration::zero()) return;
-  std::optional<Verdict> verdict = diagnose_failure(context_, view_, *census_, stop_state.exited_members);
+  std::optional<Verdict> verdict = diagnose_failure(context_, view_, *statuses_, stop_state.exited_members);
   const bool is_link_cut = verdict && verdict->kind == VerdictKind::kLinkCut;
   link_cut_tick_count_ = is_link_cut ? link_cut_tick_count_ + 1 : 0;
   if (verdict && (!is_link_cut || link_cut_tick_count_ >= kLinkCutConfirmationTicks)) {
@@ -116,7 +117,7 @@ void Coordinator::check_for_failure() {
 
 void Coordinator::decide_after_stop(const StopCause& cause) {
   const JobOptions& options = context_.options;
-  const RestartPlanner planner(context_, view_, *census_, gossip_.get_stop_state(), applicants_);
+  const RestartPlanner planner(context_, view_, *statuses_, gossip_.get_stop_state(), requesters_);
   const bool has_ended = planner.has_attempt_ended();
   // The restart timeout starts when the ranks have ended, or when they should have.
   const Duration stop_time = has_ended ? Duration::zero() : options.grace_period + context_.get_silence_limit();
@@ -162,7 +163,7 @@ void Coordinator::restart_or_time_out(const RestartPlanner& planner, const JobOu
 std::vector<AttemptResult> Coordinator::list_results() const {
   std::vector<AttemptResult> results;
   for (int index = 0; index < view_.get_node_count(); ++index) {
-    if (const AttemptResult* result = census_->find_result(index)) results.push_back(*result);
+    if (const AttemptResult* result = statuses_->find_result(index)) results.push_back(*result);
   }
   return results;
 }

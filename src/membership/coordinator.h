@@ -11,9 +11,9 @@ namespace libra::membership {
 
 class Coordinator {
  public:
-  Coordinator(Context& context, const View& view, const Gossip& gossip, const ApplicantTable& applicants);
+  Coordinator(Context& context, const View& view, const Gossip& gossip, const RequesterTable& requesters);
 
-  bool is_active() const { return census_.has_value(); }
+  bool is_active() const { return statuses_.has_value(); }
   void begin_term();
   void end_term();
 
@@ -37,8 +37,8 @@ class Coordinator {
   Context& context_;
   const View& view_;
   const Gossip& gossip_;
-  const ApplicantTable& applicants_;
-  std::optional<Census> census_;
+  const RequesterTable& requesters_;
+  std::optional<StatusTable> statuses_;
   Proposer proposer_;
   int link_cut_tick_count_ = 0;
   std::optional<TimePoint> restart_deadline_;

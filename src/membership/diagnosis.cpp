@@ -24,15 +24,15 @@ struct Evidence {
   }
 };
 
-Evidence collect_evidence(const View& view, const Census& census, int coordinator_index, double timeout_s) {
+Evidence collect_evidence(const View& view, const StatusTable& statuses, int coordinator_index, double timeout_s) {
   Evidence evidence;
   for (int index = 0; index < view.get_member_count(); ++index) {
-    if (!census.is_responsive(index)) {
-      const double silence_s = convert_to_seconds(census.get_silence(index));
+    if (!statuses.is_responsive(index)) {
+      const double silence_s = convert_to_seconds(statuses.get_silence(index));
       if (view.is_node(index) && silence_s >= timeout_s) evidence.add_cut_link(coordinator_index, index, silence_s);
       continue;
     }
-    for (const auto& [peer_index, silence_s] : census.get_status(index).silences_s) {
+    for (const auto& [peer_index, silence_s] : statuses.get_status(index).silences_s) {
       if (silence_s < timeout_s) {
         evidence.has_undecided_link = true;
       } else if (view.is_node(index) && view.is_node(peer_index)) {
@@ -43,20 +43,20 @@ Evidence collect_evidence(const View& view, const Census& census, int coordinato
   return evidence;
 }
 
-bool is_reachable(int index, const View& view, const Census& census, double timeout_s) {
-  if (census.is_responsive(index)) return true;
+bool is_reachable(int index, const View& view, const StatusTable& statuses, double timeout_s) {
+  if (statuses.is_responsive(index)) return true;
   const std::vector<int> neighbors = list_overlay_neighbors(index, view.get_node_count(), view.get_member_count());
   return std::ranges::any_of(neighbors, [&](int neighbor) {
-    if (!census.is_responsive(neighbor)) return false;
-    const std::map<int, double>& silences_s = census.get_status(neighbor).silences_s;
+    if (!statuses.is_responsive(neighbor)) return false;
+    const std::map<int, double>& silences_s = statuses.get_status(neighbor).silences_s;
     const auto entry = silences_s.find(index);
     return entry == silences_s.end() || entry->second < timeout_s;
   });
 }
 
-bool has_responsive_neighbor(int index, const View& view, const Census& census) {
+bool has_responsive_neighbor(int index, const View& view, const StatusTable& statuses) {
   return std::ranges::any_of(list_overlay_neighbors(index, view.get_node_count(), view.get_member_count()),
-                             [&](int neighbor) { return census.is_responsive(neighbor); });
+                             [&](int neighbor) { return statuses.is_responsive(neighbor); });
 }
 
 Verdict name_cut_links(Evidence evidence) {
@@ -67,11 +67,11 @@ Verdict name_cut_links(Evidence evidence) {
 
 }  // namespace
 
-std::optional<Verdict> diagnose_failure(const Context& context, const View& view, const Census& census,
+std::optional<Verdict> diagnose_failure(const Context& context, const View& view, const StatusTable& statuses,
                                         const std::set<int>& exited_members) {
-  if (census.get_age() < census.get_reply_window()) return std::nullopt;
+  if (statuses.get_age() < statuses.get_reply_window()) return std::nullopt;
   const double timeout_s = convert_to_seconds(context.get_silence_limit());
-  Evidence evidence = collect_evidence(view, census, context.get_header().sender_index, timeout_s);
+  Evidence evidence = collect_evidence(view, statuses, context.get_header().sender_index, timeout_s);
   if (evidence.cut_links.empty()) return std::nullopt;
   if (evidence.has_undecided_link && evidence.longest_silence_s < kMaxDelayFactor * timeout_s) return std::nullopt;
 
@@ -82,9 +82,9 @@ std::optional<Verdict> diagnose_failure(const Context& context, const View& view
   bool has_unobserved_member = false;
   for (int index = 0; index < view.get_member_count(); ++index) {
     if (exited_members.contains(index)) continue;
-    const bool is_on_this_side = is_reachable(index, view, census, timeout_s);
-    has_pending_answer |= is_on_this_side && !census.is_responsive(index);
-    has_unobserved_member |= !is_on_this_side && !has_responsive_neighbor(index, view, census);
+    const bool is_on_this_side = is_reachable(index, view, statuses, timeout_s);
+    has_pending_answer |= is_on_this_side && !statuses.is_responsive(index);
+    has_unobserved_member |= !is_on_this_side && !has_responsive_neighbor(index, view, statuses);
     majority_margin += is_on_this_side ? 1 : -1;
     if (view.is_node(index)) (is_on_this_side ? reachable_nodes : lost_nodes).insert(index);
   }

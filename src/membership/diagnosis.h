@@ -1,4 +1,4 @@
-// Decides from a coordinator's census which nodes have failed. O(members * overlay degree), and only if a link
+// Decides from a coordinator's StatusTable which nodes have failed. O(members * overlay degree), and only if a link
 // between two nodes has been silent for the failure timeout.
 //
 // A member is on the coordinator's side if it answers polls, or if an overlay neighbor that answers still hears it.
@@ -6,11 +6,11 @@
 // A member of which nothing is known is not named while others on this side have yet to answer: they may hear it.
 #pragma once
 
-#include "membership/census.h"
+#include "membership/status_table.h"
 
 namespace libra::membership {
 
-std::optional<Verdict> diagnose_failure(const Context& context, const View& view, const Census& census,
+std::optional<Verdict> diagnose_failure(const Context& context, const View& view, const StatusTable& statuses,
                                         const std::set<int>& exited_members);
 
 }  // namespace libra::membership

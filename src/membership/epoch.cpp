@@ -15,17 +15,17 @@ constexpr double kUnattendedSilence = 1.5;
 
 }  // namespace
 
-Epoch::Epoch(Context& context, View view, int member_index, LocalAttempt& attempt, ApplicantTable& applicants)
+Epoch::Epoch(Context& context, View view, int member_index, LocalAttempt& attempt, RequesterTable& requesters)
     : context_(context),
       view_(std::move(view)),
       index_(member_index),
       neighbors_(list_overlay_neighbors(index_, view_.get_node_count(), view_.get_member_count())),
       attempt_(attempt),
-      applicants_(applicants),
+      requesters_(requesters),
       monitor_(context, view_, neighbors_),
       gossip_(context, view_, neighbors_),
       election_(context, view_.get_member_count()),
-      coordinator_(context, view_, gossip_, applicants),
+      coordinator_(context, view_, gossip_, requesters),
       invitation_time_(context.get_time()) {}
 
 void Epoch::handle_tick() {
@@ -38,7 +38,7 @@ void Epoch::handle_tick() {
   } else if (lacks_coordinator) {
     send_status(choose_coordinator());
   }
-  if (choose_coordinator() == index_) invite_applicants();
+  if (choose_coordinator() == index_) invite_requesters();
 }
 
 void Epoch::handle_member_message(Message message) {
@@ -64,7 +64,7 @@ void Epoch::handle_join_request(const Member& sender, const JoinRequest& request
     context_.send(holder, SlotConflict{sender});
   }
   context_.send(sender, create_join_reply());
-  if (applicants_.record_request(sender, request)) coordinator_.decide_next_step();
+  if (requesters_.record_request(sender, request)) coordinator_.decide_next_step();
 }
 
 void Epoch::handle_member_exit(int member_index) {
@@ -156,7 +156,7 @@ JoinReply Epoch::create_join_reply() const {
 }
 
 // A host that rejoins at the only rendezvous address has no other agent to ask.
-void Epoch::invite_applicants() {
+void Epoch::invite_requesters() {
   if (context_.get_elapsed(invitation_time_) < kInvitationInterval) return;
   invitation_time_ = context_.get_time();
   for (const std::string& address : context_.options.rendezvous_addresses) {

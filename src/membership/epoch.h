@@ -10,7 +10,7 @@ namespace libra::membership {
 
 class Epoch {
  public:
-  Epoch(Context& context, View view, int member_index, LocalAttempt& attempt, ApplicantTable& applicants);
+  Epoch(Context& context, View view, int member_index, LocalAttempt& attempt, RequesterTable& requesters);
 
   void handle_tick();
   // The sender of `message` is a member of this epoch.
@@ -39,14 +39,14 @@ class Epoch {
   int choose_coordinator() const;
   void send_status(int recipient_index);
   JoinReply create_join_reply() const;
-  void invite_applicants();
+  void invite_requesters();
 
   Context& context_;
   const View view_;
   const int index_;
   const std::vector<int> neighbors_;
   LocalAttempt& attempt_;
-  ApplicantTable& applicants_;
+  RequesterTable& requesters_;
   LinkMonitor monitor_;
   Gossip gossip_;
   Election election_;

@@ -18,9 +18,9 @@ constexpr std::size_t kMaxReferralCount = 8;
 
 }  // namespace
 
-Joiner::Joiner(Context& context, ApplicantTable& applicants, const VoterId& voter)
+Joiner::Joiner(Context& context, RequesterTable& requesters, const VoterId& voter)
     : context_(context),
-      applicants_(applicants),
+      requesters_(requesters),
       request_{voter, context.options.stored_checkpoints.value_or(StoredCheckpoints())},
       timeout_start_(context.get_time()) {}
 
@@ -41,22 +41,22 @@ void Joiner::handle_tick() {
 }
 
 void Joiner::handle_request(const Member& sender, const JoinRequest& request) {
-  const bool is_new = applicants_.record_request(sender, request);
+  const bool is_new = requesters_.record_request(sender, request);
   if (is_new && sender.slot == 0) {
     add_referral(sender.address);
-    for (const auto& [slot, applicant] : applicants_.get_applicants()) send_reply(applicant.member);
+    for (const auto& [slot, requester] : requesters_.get_requesters()) send_reply(requester.member);
   } else {
     send_reply(sender);
   }
-  if (std::ssize(applicants_.get_applicants()) + 1 == count_slots()) create_job_if_complete();
+  if (std::ssize(requesters_.get_requesters()) + 1 == count_slots()) create_job_if_complete();
 }
 
 void Joiner::handle_reply(const Member& sender, const JoinReply& reply) {
   if (reply.is_job_running) {
     has_seen_job_ = true;
     timeout_start_ = context_.get_time();
-  } else if (sender.slot == 0 || !has_founder_replied_) {
-    has_founder_replied_ = sender.slot == 0;
+  } else if (sender.slot == 0 || !has_slot_zero_replied_) {
+    has_slot_zero_replied_ = sender.slot == 0;
     reported_missing_nodes_ = reply.missing_nodes;
   }
   for (const std::string& address : reply.referrals) add_referral(address);
@@ -77,8 +77,8 @@ std::optional<JobOutcome> Joiner::check_timeout() const {
   const JobOptions& options = context_.options;
   if (context_.get_elapsed(timeout_start_) < options.join_timeout) return std::nullopt;
   if (has_seen_job_) return describe_lost_contact(options, options.join_timeout);
-  const bool has_own_list = !applicants_.get_applicants().empty() || options.slot == 0;
-  const bool prefers_report = options.slot != 0 && (has_founder_replied_ || !has_own_list);
+  const bool has_own_list = !requesters_.get_requesters().empty() || options.slot == 0;
+  const bool prefers_report = options.slot != 0 && (has_slot_zero_replied_ || !has_own_list);
   return describe_join_timeout(options, prefers_report ? reported_missing_nodes_ : missing_nodes_);
 }
 
@@ -92,8 +92,8 @@ void Joiner::send_reply(const Member& recipient) {
   JoinReply reply{.missing_nodes = missing_nodes_};
   if (has_seen_job_) {
     reply.referrals.assign(referrals_.begin(), referrals_.end());
-  } else if (const Applicant* founder = applicants_.find_applicant(0)) {
-    reply.referrals.push_back(founder->member.address);
+  } else if (const Requester* slot_zero = requesters_.find_requester(0)) {
+    reply.referrals.push_back(slot_zero->member.address);
   }
   context_.send(recipient, reply);
 }
@@ -102,9 +102,9 @@ void Joiner::create_job_if_complete() {
   const JobOptions& options = context_.options;
   if (options.slot != 0 || context_.get_header().job_id != 0 || !list_missing_nodes().empty()) return;
   std::vector<Candidate> candidates{{context_.get_self(), request_.stored_checkpoints}};
-  for (const auto& [slot, applicant] : applicants_.get_applicants()) {
-    if (applicant.is_contested) return;
-    candidates.push_back({applicant.member, applicant.stored_checkpoints});
+  for (const auto& [slot, requester] : requesters_.get_requesters()) {
+    if (requester.is_contested) return;
+    candidates.push_back({requester.member, requester.stored_checkpoints});
   }
   const int node_count = options.placement.get_node_count();
   if (!spare_wait_start_) spare_wait_start_ = context_.get_time();
@@ -129,7 +129,7 @@ bool Joiner::should_wait_for_spares() const {
 std::vector<int> Joiner::list_missing_nodes() const {
   std::vector<int> missing_nodes;
   for (int slot = 0; slot < context_.options.placement.get_node_count(); ++slot) {
-    if (slot != context_.options.slot && applicants_.find_applicant(slot) == nullptr) missing_nodes.push_back(slot);
+    if (slot != context_.options.slot && requesters_.find_requester(slot) == nullptr) missing_nodes.push_back(slot);
   }
   return missing_nodes;
 }

@@ -1,16 +1,16 @@
 // The role of an agent that is not a member: a new process, or a former member that was replaced.
 //
 // It sends JoinRequests to the rendezvous addresses and to the addresses that they refer it to. The agent of slot 0
-// creates the first view once every slot has applied. In a running job the coordinator of a restart admits applicants.
+// creates the first view once every slot has applied. In a running job the coordinator of a restart admits requesters.
 #pragma once
 
-#include "membership/applicant_table.h"
+#include "membership/requester_table.h"
 
 namespace libra::membership {
 
 class Joiner {
  public:
-  Joiner(Context& context, ApplicantTable& applicants, const VoterId& voter);
+  Joiner(Context& context, RequesterTable& requesters, const VoterId& voter);
 
   // `referrals` are the addresses of former peers.
   void start(const std::vector<std::string>& referrals);
@@ -31,7 +31,7 @@ class Joiner {
   std::vector<int> list_missing_nodes() const;
 
   Context& context_;
-  ApplicantTable& applicants_;
+  RequesterTable& requesters_;
   JoinRequest request_;
   std::deque<std::string> referrals_;
   TimePoint timeout_start_;
@@ -39,7 +39,7 @@ class Joiner {
   std::optional<TimePoint> spare_wait_start_;
   std::string missing_nodes_;           // according to this agent's own table
   std::string reported_missing_nodes_;  // according to the agents that it asks
-  bool has_founder_replied_ = false;
+  bool has_slot_zero_replied_ = false;
   bool has_seen_job_ = false;
 };
 

@@ -27,7 +27,7 @@ void Lifecycle::start(ByteView record) {
 }
 
 void Lifecycle::handle_tick() {
-  applicants_.remove_expired();
+  requesters_.remove_expired();
   if (shutdown_) {
     shutdown_->handle_tick();
   } else if (epoch_) {
@@ -36,7 +36,7 @@ void Lifecycle::handle_tick() {
   } else if (joiner_) {
     joiner_->handle_tick();
     if (const auto outcome = joiner_->check_timeout()) {
-      if (context_.options.slot == 0) applicants_.reject_all(*outcome);
+      if (context_.options.slot == 0) requesters_.reject_all(*outcome);
       shut_down(*outcome, true);
     }
   }
@@ -60,7 +60,7 @@ void Lifecycle::handle_message(Message message) {
   } else if (!has_same_parameters) {
     return;
   } else if (const auto* conflict = std::get_if<SlotConflict>(&message.payload)) {
-    context_.send(conflict->applicant, Rejection{describe_duplicate_slot(self)});
+    context_.send(conflict->requester, Rejection{describe_duplicate_slot(self)});
   } else if (auto* view = std::get_if<View>(&message.payload)) {
     handle_view(std::move(*view));
   } else if (const auto* vote_request = std::get_if<VoteRequest>(&message.payload)) {
@@ -183,7 +183,7 @@ void Lifecycle::handle_job_end(const Header& header, const JobOutcome& outcome) 
   const Header& own_header = context_.get_header();
   if (own_header.job_id != 0 && (header.job_id != own_header.job_id || header.epoch < own_header.epoch)) return;
   const bool is_decider = header.sender == context_.get_self();
-  applicants_.reject_all(outcome);
+  requesters_.reject_all(outcome);
   if (!epoch_) {
     context_.send(header.sender, JobEnd{outcome});
     return shut_down(outcome, false);
@@ -198,7 +198,7 @@ void Lifecycle::handle_job_end(const Header& header, const JobOutcome& outcome) 
 
 void Lifecycle::enter_epoch(View view, int member_index) {
   joiner_.reset();
-  applicants_.clear();
+  requesters_.clear();
   context_.set_epoch(view.roster, member_index);
   if (view.roster.epoch == 1) {
     for (const int child : list_tree_children(member_index, view.get_member_count())) {
@@ -206,7 +206,7 @@ void Lifecycle::enter_epoch(View view, int member_index) {
     }
   }
   acceptor_.begin_epoch({view.roster.job_id, view.roster.epoch, member_index}, peer_addresses_);
-  epoch_.emplace(context_, std::move(view), member_index, attempt_, applicants_);
+  epoch_.emplace(context_, std::move(view), member_index, attempt_, requesters_);
   if (epoch_->get_view().is_node(member_index)) attempt_.start(epoch_->get_view().roster, member_index);
 }
 
@@ -223,7 +223,7 @@ void Lifecycle::leave_epoch(const View& next_view) {
 }
 
 void Lifecycle::start_joining(const std::vector<std::string>& referrals) {
-  joiner_.emplace(context_, applicants_, acceptor_.get_record().vote.voter);
+  joiner_.emplace(context_, requesters_, acceptor_.get_record().vote.voter);
   joiner_->start(referrals);
 }
 

@@ -11,7 +11,7 @@ namespace libra::membership {
 class Lifecycle {
  public:
   explicit Lifecycle(Context& context)
-      : context_(context), attempt_(context.host), applicants_(context), acceptor_(context) {}
+      : context_(context), attempt_(context.host), requesters_(context), acceptor_(context) {}
 
   void start(ByteView record);
   void handle_tick();
@@ -39,7 +39,7 @@ class Lifecycle {
 
   Context& context_;
   LocalAttempt attempt_;
-  ApplicantTable applicants_;
+  RequesterTable requesters_;
   Acceptor acceptor_;
   std::optional<Joiner> joiner_;
   std::optional<Epoch> epoch_;

@@ -68,11 +68,11 @@ struct JoinReply {
   LIBRA_FIELDS(is_job_running, referrals, missing_nodes)
 };
 
-// Tells the holder of a slot that `applicant` claims it too. Only a live holder rejects the applicant.
+// Tells the holder of a slot that `requester` claims it too. Only a live holder rejects the requester.
 struct SlotConflict {
-  Member applicant;
+  Member requester;
 
-  LIBRA_FIELDS(applicant)
+  LIBRA_FIELDS(requester)
 };
 
 // Ends a process that is not a member.

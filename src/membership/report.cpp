@@ -142,10 +142,10 @@ JobOutcome describe_duplicate_slot(const Member& holder) {
                          holder.host_name)};
 }
 
-JobOutcome describe_parameter_mismatch(const Member& applicant, const Member& receiver) {
+JobOutcome describe_parameter_mismatch(const Member& requester, const Member& receiver) {
   return {1, format_text("the job parameters of --node-index {} differ from those of --node-index {} ({}); run the "
                          "same command on every host",
-                         applicant.slot, receiver.slot, receiver.host_name)};
+                         requester.slot, receiver.slot, receiver.host_name)};
 }
 
 }  // namespace libra::membership

@@ -22,6 +22,6 @@ JobOutcome add_restart_refusal(JobOutcome outcome, const std::string& reason, co
 JobOutcome describe_join_timeout(const JobOptions& options, const std::string& missing_nodes);
 JobOutcome describe_lost_contact(const JobOptions& options, Duration timeout);
 JobOutcome describe_duplicate_slot(const Member& holder);
-JobOutcome describe_parameter_mismatch(const Member& applicant, const Member& receiver);
+JobOutcome describe_parameter_mismatch(const Member& requester, const Member& receiver);
 
 }  // namespace libra::membership

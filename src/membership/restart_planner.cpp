@@ -6,7 +6,7 @@ namespace libra::membership {
 
 bool RestartPlanner::has_attempt_ended() const {
   for (int index = 0; index < view_.get_node_count(); ++index) {
-    if (census_.find_result(index) == nullptr && !is_lost(index)) return false;
+    if (statuses_.find_result(index) == nullptr && !is_lost(index)) return false;
   }
   return true;
 }
@@ -25,11 +25,11 @@ Electorate RestartPlanner::find_electorate() const {
     const Member& member = view_.get_member(index);
     if (has_exited(index)) {
       electorate.has_exited_member = true;
-      const Applicant* successor = applicants_.find_applicant(member.slot);
+      const Requester* successor = requesters_.find_requester(member.slot);
       if (successor != nullptr && successor->voter == VoterId{view_.roster.job_id, view_.roster.epoch, index}) {
         electorate.voters[index] = {successor->member, false};
       }
-    } else if (census_.is_responsive(index)) {
+    } else if (statuses_.is_responsive(index)) {
       electorate.voters[index] = {member};
     }
   }
@@ -43,7 +43,7 @@ std::optional<RestartPlan> RestartPlanner::assign_members() const {
     if (!is_available(index) && !is_lost(index)) return std::nullopt;
   }
   // A replacement copies the node's shards, which takes longer than waiting for the remaining links.
-  if (!vacancies.empty() && census_.is_reconnecting()) return std::nullopt;
+  if (!vacancies.empty() && statuses_.is_reconnecting()) return std::nullopt;
   std::deque<Member> candidates = list_candidates();
   if (candidates.size() < vacancies.size()) return std::nullopt;
 
@@ -79,7 +79,7 @@ bool RestartPlanner::loses_shards(const RestartPlan& plan) const {
 // A refusal alone may come from a firewall. Together with a new process for the same slot it shows an exit.
 bool RestartPlanner::has_exited(int index) const {
   return stop_state_.exited_members.contains(index) ||
-         (census_.has_refused(index) && applicants_.find_applicant(view_.get_member(index).slot) != nullptr);
+         (statuses_.has_refused(index) && requesters_.find_requester(view_.get_member(index).slot) != nullptr);
 }
 
 bool RestartPlanner::is_lost(int index) const {
@@ -88,18 +88,19 @@ bool RestartPlanner::is_lost(int index) const {
   const bool is_separated = verdict != nullptr && (verdict->nodes.contains(index) ||
                                                    verdict->nodes.contains(context_.get_header().sender_index));
   const bool needs_full_timeout = view_.is_node(index) && !is_separated;
-  return census_.get_silence(index) >= (needs_full_timeout ? context_.get_silence_limit() : census_.get_reply_window());
+  return statuses_.get_silence(index) >=
+         (needs_full_timeout ? context_.get_silence_limit() : statuses_.get_reply_window());
 }
 
 bool RestartPlanner::is_available(int index) const {
-  return census_.is_responsive(index) && !has_exited(index) &&
-         (!view_.is_node(index) || census_.find_result(index) != nullptr);
+  return statuses_.is_responsive(index) && !has_exited(index) &&
+         (!view_.is_node(index) || statuses_.find_result(index) != nullptr);
 }
 
 // Spares alone must not restart an attempt whose nodes may all be running on the other side of a partition.
 bool RestartPlanner::is_attempt_fenced() const {
   for (int index = 0; index < view_.get_node_count(); ++index) {
-    if (census_.find_result(index) != nullptr || has_exited(index)) return true;
+    if (statuses_.find_result(index) != nullptr || has_exited(index)) return true;
   }
   return false;
 }
@@ -112,8 +113,8 @@ std::deque<Member> RestartPlanner::list_candidates() const {
     used_slots.insert(view_.get_member(index).slot);
     if (!view_.is_node(index)) candidates.push_back(view_.get_member(index));
   }
-  for (const auto& [slot, applicant] : applicants_.get_applicants()) {
-    if (!used_slots.contains(slot)) candidates.push_back(applicant.member);
+  for (const auto& [slot, requester] : requesters_.get_requesters()) {
+    if (!used_slots.contains(slot)) candidates.push_back(requester.member);
   }
   return candidates;
 }

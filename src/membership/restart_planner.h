@@ -1,18 +1,18 @@
-// Derives from a coordinator's census who can vote and who runs the next attempt. Each query is O(members).
+// Derives from a coordinator's StatusTable who can vote and who runs the next attempt. Each query is O(members).
 #pragma once
 
-#include "membership/applicant_table.h"
-#include "membership/census.h"
 #include "membership/proposer.h"
+#include "membership/requester_table.h"
+#include "membership/status_table.h"
 
 namespace libra::membership {
 
 class RestartPlanner {
  public:
   // `stop_state` has a cause.
-  RestartPlanner(const Context& context, const View& view, const Census& census, const StopState& stop_state,
-                 const ApplicantTable& applicants)
-      : context_(context), view_(view), census_(census), stop_state_(stop_state), applicants_(applicants) {}
+  RestartPlanner(const Context& context, const View& view, const StatusTable& statuses, const StopState& stop_state,
+                 const RequesterTable& requesters)
+      : context_(context), view_(view), statuses_(statuses), stop_state_(stop_state), requesters_(requesters) {}
 
   // Whether every node has ended its ranks or is lost.
   bool has_attempt_ended() const;
@@ -34,9 +34,9 @@ class RestartPlanner {
 
   const Context& context_;
   const View& view_;
-  const Census& census_;
+  const StatusTable& statuses_;
   const StopState& stop_state_;
-  const ApplicantTable& applicants_;
+  const RequesterTable& requesters_;
 };
 
 }  // namespace libra::membership

@@ -30,7 +30,7 @@ class Link {
   void flush() { advance(Clock::now()); }
   void adopt_connection(Connection connection);
   void release_reserved_descriptor() { reserved_descriptor_.reset(); }
-  // For references and acknowledgements. Connections, input and output are this object's business.
+  // For references and acknowledgements. Only this object handles connections, input and output.
   LinkProtocol& get_protocol() { return protocol_; }
 
   // Whether the link is in its set's list of links to flush.

@@ -1,4 +1,4 @@
-// Credit flow control: it bounds the memory of messages whose sends have completed but that nobody has received.
+// Credit flow control: it bounds the memory of messages whose sends have completed but that are still unreceived.
 //
 // A receiver gives each sender an allowance, and the sum of all allowances is at most kInitialCreditBudget (or
 // kMinInitialAllowance per rank) plus kGrowthCreditBudget. An eager message takes its size plus kEnvelopeCost from the

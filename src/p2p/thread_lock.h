@@ -2,7 +2,7 @@
 //
 // A waiting thread releases it when another thread asks for it, and while it sleeps. In the first case it becomes a
 // follower: it spins outside the lock while the holders test its condition, so that the lock moves only to threads that
-// have work. It stops after a bounded time, or when it sees that nobody holds the lock.
+// have work. It stops after a bounded time, or when it sees that no thread holds the lock.
 //
 // At most one sleeper waits on the rank's doorbell; the others wait on a condition variable. No wake-up is lost,
 // because a thread goes to sleep only with the lock held since it last tested its condition, and every holder wakes all

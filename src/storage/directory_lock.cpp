@@ -15,7 +15,7 @@ namespace libra::storage {
 namespace {
 
 constexpr const char* kLockPrefix = "lock-";
-// The agents of a job that has just been killed take a moment to exit.
+// The agents of a job that has just been killed do not exit immediately.
 constexpr int kRetryCount = 60;
 constexpr std::chrono::milliseconds kRetryInterval{50};
 

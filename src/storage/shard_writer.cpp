@@ -23,7 +23,7 @@ Outcome ShardWriter::finish_batch(int source, const BatchEnd& end) {
   return batch.failure;
 }
 
-// A replica can arrive before this node's ranks save, and the discarded files must make room for it.
+// A replica can arrive before this node's ranks save, and the space of the discarded files must be free for it.
 void ShardWriter::open_shard(Batch& batch, int rank) {
   if (batch.file_names.empty()) {
     store_.repair_attempt_directory();

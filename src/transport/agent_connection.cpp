@@ -6,9 +6,9 @@
 #include <csignal>
 #include <cstdlib>
 
-#include "transport/crowded_host.h"
 #include "transport/foreign_launcher.h"
 #include "transport/library_thread.h"
+#include "transport/overloaded_host.h"
 
 namespace libra {
 namespace {
@@ -61,7 +61,7 @@ AgentConnection::AgentConnection() : segment_(open_segment()) {
   }
   start_library_thread(std::bind_front(run_heartbeat, &get_status(), socket_->get_descriptor(),
                                        segment_.get_configuration().heartbeat_interval_ms));
-  give_priority_to_agent(segment_);  // The heartbeat thread keeps its priority.
+  lower_rank_priority(segment_);  // The heartbeat thread keeps its priority.
 }
 
 void AgentConnection::send_message(ControlService service, ByteView body, int attachment) const {

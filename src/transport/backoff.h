@@ -7,7 +7,7 @@
 
 #include "base/clock.h"
 #include "base/pause.h"
-#include "transport/crowded_host.h"
+#include "transport/overloaded_host.h"
 
 namespace libra {
 
@@ -71,7 +71,7 @@ class Backoff {
     if (!segment.is_oversubscribed() && segment.is_only_node_in_job()) {
       return kDedicatedYieldDuration;
     }
-    return is_crowded_cluster_host(segment) ? Duration() : kYieldDuration;
+    return is_overloaded_cluster_host(segment) ? Duration() : kYieldDuration;
   }
 
   const int spin_count_;

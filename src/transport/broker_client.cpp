@@ -61,7 +61,7 @@ void BrokerClient::request_connection(int peer_rank, std::uint64_t generation) c
                         /*should_block=*/false);
 }
 
-// Adoption closes the link's previous descriptor or the new socket, which makes room for the next spare.
+// Adoption closes the link's previous descriptor or the new socket, which frees a descriptor for the next spare.
 void BrokerClient::receive_connection() {
   spare_descriptor_.reset();
   if (auto message = socket_->receive_message()) adopt_connection(std::move(*message));

@@ -92,7 +92,7 @@ class NodeSegment {
   // `rank` is a world rank; the result is a valid endpoint only if the rank is on this node.
   int get_local_index(int rank) const { return rank - first_rank_; }
   int get_agent_endpoint() const { return local_rank_count_; }
-  // Whether more of the job's processes may want to run on this machine than it has usable cores.
+  // Whether more of the job's processes may be runnable on this machine than it has usable cores.
   bool is_oversubscribed() const;
   int get_usable_core_count() const;
   bool is_heavily_oversubscribed_by(int process_count) const { return process_count >= 2 * get_usable_core_count(); }

@@ -1,4 +1,4 @@
-"""Rehearses a large forecast on virtual nodes, and the programs that measure one."""
+"""Runs a large forecast on virtual nodes, and the programs that measure one."""
 
 import json
 import os

@@ -45,7 +45,7 @@ def test_constants_have_the_standard_values(runner, tmp_path):
     assert compute_digest(runner.run_command(tmp_path / "values").stdout) == CONSTANTS_DIGEST
 
 
-def test_library_exports_every_function_with_its_twin_and_nothing_else(runner):
+def test_library_exports_every_function_with_its_pmpi_name_and_nothing_else(runner):
     symbols = list_exported_symbols(runner)
     names = {symbol for symbol in symbols if symbol.startswith(("MPI_", "MPIX_"))}
     fortran_symbols = {symbol for symbol in symbols if re.fullmatch(r"p?mpix?_\w+_|P?MPIX?_\w+_f(08)?ts", symbol)}

@@ -37,9 +37,9 @@ def test_agent_with_another_key_cannot_join(runner, rendezvous, key_file, tmp_pa
     first = runner.start_mpiexec(*create_join_options(2, 0, rendezvous, key_file), "echo", "ran")
     wait_until(lambda: is_listening(int(rendezvous.rpartition(":")[2])), "the first agent to listen")
     other_key_file = create_key_file(tmp_path, "other.key")
-    intruder = runner.run_mpiexec(*create_join_options(2, 1, rendezvous, other_key_file), "echo", "ran")
-    assert (intruder.exit_status, intruder.stdout) == (1, "")
-    assert "another key than --key-file" in intruder.stderr
+    rejected = runner.run_mpiexec(*create_join_options(2, 1, rendezvous, other_key_file), "echo", "ran")
+    assert (rejected.exit_status, rejected.stdout) == (1, "")
+    assert "another key than --key-file" in rejected.stderr
     assert runner.run_mpiexec(*create_join_options(2, 1, rendezvous, key_file), "true").exit_status == 0
     assert first.wait().stdout == "ran\n"
 

@@ -47,7 +47,7 @@ int draw_write_number(int limit) {
   return static_cast<int>(random() % limit);
 }
 
-// Sends the first half of `part`, or pretends to send it.
+// Sends the first half of `part`, or discards it and reports success.
 ssize_t write_with_fault(int descriptor, const iovec& part, int flags) {
   ++fault_count;
   std::string bytes(static_cast<const char*>(part.iov_base), (part.iov_len + 1) / 2);

@@ -42,7 +42,7 @@ static void print_error(const char* label, int code) {
   printf("%s: class %d: %s\n", label, error.error_class, error.text);
 }
 
-// Rank 1 dies while rank 0 waits for it on a communicator whose handler is the only one that returns.
+// Rank 1 crashes while rank 0 waits for it on a communicator whose handler is the only one that returns.
 static void report_failure(int rank) {
   MPI_Comm communicator;
   MPI_Comm_dup(MPI_COMM_WORLD, &communicator);

@@ -5,7 +5,7 @@
 //   run_fatal      the same under MPI_ERRORS_ARE_FATAL
 //   linger         like run, but sleeps after an error
 //   crash, crash_once, exit, abort, early_exit, early_stop
-//                  like run, but RANK misbehaves; crash_once does so in the first attempt only, and the job then ends
+//                  like run, but RANK fails; crash_once does so in the first attempt only, and the job then ends
 //   compute        RANK makes no MPI call until STOP_FILE exists, and the others wait for it
 //   late_status    RANK returns 7 after MPI_Finalize
 #include <mpi.h>
@@ -51,7 +51,7 @@ static void print_identity(void) {
   printf("rank=%d size=%d program=%d sum=%d local=%d\n", rank, rank_count, *program_index, sum, local_count);
 }
 
-static void misbehave(void) {
+static void inject_fault(void) {
   if (is_scenario("crash") || (is_scenario("crash_once") && read_variable("LIBRA_RESTART_COUNT") == 0)) raise(SIGKILL);
   if (is_scenario("exit")) exit(0);
   if (is_scenario("abort")) MPI_Abort(MPI_COMM_WORLD, kAbortCode);
@@ -85,7 +85,7 @@ int main(int argument_count, char** arguments) {
   if (!is_scenario("run_fatal")) MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
   check_result(MPI_Barrier(MPI_COMM_WORLD));
   printf("ready %d\n", rank);
-  if (rank == selected_rank) misbehave();
+  if (rank == selected_rank) inject_fault();
   exchange_messages();
   printf("done %d\n", rank);
   MPI_Finalize();

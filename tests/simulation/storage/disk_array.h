@@ -10,7 +10,7 @@ namespace libra::storage {
 // Thrown through the protocol code to stop a node in the middle of a sequence of disk operations.
 struct Interruption {};
 
-// The disks of all nodes, or their one shared disk, and the faults that strike them.
+// The disks of all nodes, or their one shared disk, and the faults injected into them.
 class DiskArray {
  public:
   DiskArray(Random& random, Coverage& coverage, bool is_shared, SeededBug bug)

@@ -28,11 +28,11 @@ TEST(OversubscriptionTest, IsDetectedFromTheAffinityMask) {
   EXPECT_TRUE(is_oversubscribed_on_one_core(2));
 }
 
-constexpr int kCrowdedRankCount = 4096;
+constexpr int kOverloadedRankCount = 4096;
 
 TEST(OversubscriptionTest, WaitSpinsOnlyWithASpareCore) {
   EXPECT_TRUE(Backoff(NodeSegment::create({Placement::create_even(1, 1)})).try_spin());
-  Backoff backoff(NodeSegment::create({Placement::create_even(kCrowdedRankCount, 1), 0, kCrowdedRankCount + 1}));
+  Backoff backoff(NodeSegment::create({Placement::create_even(kOverloadedRankCount, 1), 0, kOverloadedRankCount + 1}));
   EXPECT_FALSE(backoff.try_spin());
   const TimePoint start;
   EXPECT_TRUE(backoff.try_yield(start));
@@ -48,8 +48,9 @@ TEST(OversubscriptionTest, RankWithItsOwnCoreYieldsLonger) {
   EXPECT_FALSE(backoff.try_yield(start + std::chrono::milliseconds(20)));
 }
 
-TEST(OversubscriptionTest, CrowdedHostSleepsAtOnceIfThereAreOtherHosts) {
-  Backoff backoff(NodeSegment::create({Placement::create_even(2 * kCrowdedRankCount, 2), 0, kCrowdedRankCount + 1}));
+TEST(OversubscriptionTest, OverloadedHostSleepsAtOnceIfThereAreOtherHosts) {
+  Backoff backoff(
+      NodeSegment::create({Placement::create_even(2 * kOverloadedRankCount, 2), 0, kOverloadedRankCount + 1}));
   EXPECT_FALSE(backoff.try_spin());
   EXPECT_FALSE(backoff.try_yield_untimed());
   EXPECT_FALSE(backoff.try_yield(TimePoint()));

@@ -38,7 +38,7 @@ class FakeProbe final : public CoreProbe {
   const RankStatus& own_status_;
 };
 
-// One thread plays all ranks of a node.
+// One thread simulates all ranks of a node.
 class RankPairingTest : public testing::Test {
  protected:
   struct Rank {

@@ -5,20 +5,20 @@
 
 namespace libra::membership {
 
-class Census {
+class StatusTable {
  public:
-  Census(const Context& context, int member_count)
+  StatusTable(const Context& context, int member_count)
       : context_(context), start_time_(context.get_time()), entries_(member_count, Entry{start_time_}) {}
 
   // Returns whether `status` is the member's first one or the first with its result.
   bool record_status(int member_index, Status status) {
     Entry& entry = entries_[member_index];
     const bool had_result = entry.status && entry.status->result;
-    const bool is_news = !entry.status || (status.result && !had_result);
+    const bool is_new = !entry.status || (status.result && !had_result);
     if (had_result) status.result = std::move(entry.status->result);  // a reordered status must not withdraw it
     if (!entry.status && get_age() >= get_reply_window()) late_reply_time_ = context_.get_time();
     entry = {context_.get_time(), std::move(status)};
-    return is_news;
+    return is_new;
   }
 
   // The firewall or the kernel at the member's address has refused a connection since its last status.

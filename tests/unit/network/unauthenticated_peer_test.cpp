@@ -8,7 +8,7 @@
 namespace libra {
 namespace {
 
-class IntruderTest : public NetworkTest {
+class UnauthenticatedPeerTest : public NetworkTest {
  protected:
   FileDescriptor connect_and_send(ByteView bytes) {
     FileDescriptor socket = start_connect(listeners_[1].get_address());
@@ -30,7 +30,7 @@ class IntruderTest : public NetworkTest {
       loop_.run_once(0s);
       if (index == count / 2) send_messages(0, 50);
     }
-    // The timeout is below that of a handshake, so the link does not owe its success to their expiry.
+    // The timeout is below that of a handshake, so the link must succeed before they expire.
     expect_delivery(8s);
     const std::size_t open_count = count - std::ranges::count_if(sockets, is_closed);
     EXPECT_LE(open_count, 2 * get_max_pending_connection_count());
@@ -54,23 +54,23 @@ class DescriptorLimit {
 };
 
 // The limit is set first, so that each listener admits 128 pending connections.
-class IdleConnectionTest : public DescriptorLimit, public IntruderTest {
+class IdleConnectionTest : public DescriptorLimit, public UnauthenticatedPeerTest {
  protected:
   IdleConnectionTest() : DescriptorLimit(1024) { create_link_sets(); }
 };
 
-TEST_F(IntruderTest, LinkWithAnotherKeyNeverConnects) {
+TEST_F(UnauthenticatedPeerTest, LinkWithAnotherKeyNeverConnects) {
   create_link_set(1);
   Listener listener(loop_, generate_job_key(), open_loopback_socket());
-  LinkSet intruder(loop_, {&listener, {}, 0, addresses_}, nullptr);
-  intruder.send(1, Bytes(8));
-  intruder.flush();
+  LinkSet foreign_links(loop_, {&listener, {}, 0, addresses_}, nullptr);
+  foreign_links.send(1, Bytes(8));
+  foreign_links.flush();
   run_for(300ms);
-  EXPECT_EQ(intruder.get_counters().connection_count + links_[1]->get_counters().connection_count, 0);
+  EXPECT_EQ(foreign_links.get_counters().connection_count + links_[1]->get_counters().connection_count, 0);
   EXPECT_TRUE(links_[1]->list_linked_nodes().empty());
 }
 
-TEST_F(IntruderTest, ReplayedForgedAndForeignStreamsAreClosedWithoutEffect) {
+TEST_F(UnauthenticatedPeerTest, ReplayedForgedAndForeignStreamsAreClosedWithoutEffect) {
   const FaultProxy proxy(loop_, addresses_[1]);
   addresses_[1] = proxy.get_address();
   create_link_sets();

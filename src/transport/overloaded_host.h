@@ -10,7 +10,7 @@
 
 namespace libra {
 
-inline bool is_crowded_cluster_host(const NodeSegment& segment) {
+inline bool is_overloaded_cluster_host(const NodeSegment& segment) {
   return segment.has_other_hosts() &&
          segment.is_heavily_oversubscribed_by(segment.get_configuration().host_process_count);
 }
@@ -18,9 +18,9 @@ inline bool is_crowded_cluster_host(const NodeSegment& segment) {
 // The agent forwards the packets of all ranks. With the scheduling weight of one rank, it would wait for the core until
 // every rank has computed, and so would the other hosts. Raising its priority needs a privilege; lowering that of the
 // calling thread does not.
-inline void give_priority_to_agent(const NodeSegment& segment) {
+inline void lower_rank_priority(const NodeSegment& segment) {
   constexpr int kNiceIncrement = 5;
-  if (is_crowded_cluster_host(segment)) std::ignore = ::nice(kNiceIncrement);
+  if (is_overloaded_cluster_host(segment)) std::ignore = ::nice(kNiceIncrement);
 }
 
 }  // namespace libra

@@ -5,7 +5,7 @@
 
 namespace libra::membership {
 
-struct Applicant {
+struct Requester {
   Member member;
   VoterId voter;
   StoredCheckpoints stored_checkpoints;
@@ -13,22 +13,22 @@ struct Applicant {
   bool is_contested = false;  // another process claimed the slot after this one's last request
 };
 
-class ApplicantTable {
+class RequesterTable {
  public:
-  explicit ApplicantTable(Context& context) : context_(context) {}
+  explicit RequesterTable(Context& context) : context_(context) {}
 
   // The first process keeps a slot until its requests stop. Returns whether `member` is new in the table.
   bool record_request(const Member& member, const JoinRequest& request);
   void remove_expired();
-  void clear() { applicants_.clear(); }
+  void clear() { requesters_.clear(); }
   void reject_all(const JobOutcome& outcome);
 
-  const Applicant* find_applicant(int slot) const;
-  const std::map<int, Applicant>& get_applicants() const { return applicants_; }
+  const Requester* find_requester(int slot) const;
+  const std::map<int, Requester>& get_requesters() const { return requesters_; }
 
  private:
   Context& context_;
-  std::map<int, Applicant> applicants_;
+  std::map<int, Requester> requesters_;
 };
 
 }  // namespace libra::membership

@@ -1,4 +1,4 @@
-#include "transport/crowded_host.h"
+#include "transport/overloaded_host.h"
 
 #include <gtest/gtest.h>
 #include <sys/resource.h>
@@ -17,25 +17,25 @@ int compute_rank_nice_value(int ranks_per_node, int host_process_count) {
   const NodeSegment segment = NodeSegment::create(
       {.placement = Placement::create_even(2 * ranks_per_node, 2), .host_process_count = host_process_count});
   const auto run_rank = [&] {
-    give_priority_to_agent(segment);
+    lower_rank_priority(segment);
     return get_nice_value();
   };
   return std::async(std::launch::async, run_rank).get();
 }
 
-TEST(CrowdedHostTest, OnlyTheRankThreadLosesPriority) {
+TEST(OverloadedHostTest, OnlyTheRankThreadLosesPriority) {
   const int initial_value = get_nice_value();
   const int rank_count = 2 * count_usable_cores();
   EXPECT_EQ(compute_rank_nice_value(rank_count, rank_count + 1), std::min(initial_value + 5, 19));
   EXPECT_EQ(get_nice_value(), initial_value);
 }
 
-TEST(CrowdedHostTest, PriorityStaysWithoutOtherHosts) {
+TEST(OverloadedHostTest, PriorityStaysWithoutOtherHosts) {
   const int rank_count = 2 * count_usable_cores();
   EXPECT_EQ(compute_rank_nice_value(rank_count, 2 * (rank_count + 1)), get_nice_value());
 }
 
-TEST(CrowdedHostTest, PriorityStaysWithEnoughCores) {
+TEST(OverloadedHostTest, PriorityStaysWithEnoughCores) {
   EXPECT_EQ(compute_rank_nice_value(1, std::min(2, count_usable_cores())), get_nice_value());
 }
 

@@ -1,0 +1,36 @@
+#include "membership/requester_table.h"
+
+namespace libra::membership {
+namespace {
+
+constexpr Duration kExpiry = std::chrono::seconds(4);
+
+}  // namespace
+
+bool RequesterTable::record_request(const Member& member, const JoinRequest& request) {
+  const Requester* holder = find_requester(member.slot);
+  if (holder != nullptr && holder->member != member && holder->member.address != member.address) {
+    requesters_[member.slot].is_contested = true;
+    context_.send(holder->member, SlotConflict{member});
+    return false;
+  }
+  const bool is_new = holder == nullptr || holder->member != member;
+  requesters_[member.slot] = {member, request.voter, request.stored_checkpoints, context_.get_time()};
+  return is_new;
+}
+
+void RequesterTable::remove_expired() {
+  std::erase_if(requesters_,
+                [&](const auto& entry) { return context_.get_elapsed(entry.second.request_time) > kExpiry; });
+}
+
+void RequesterTable::reject_all(const JobOutcome& outcome) {
+  for (const auto& [slot, requester] : requesters_) context_.send(requester.member, Rejection{outcome});
+}
+
+const Requester* RequesterTable::find_requester(int slot) const {
+  const auto entry = requesters_.find(slot);
+  return entry == requesters_.end() ? nullptr : &entry->second;
+}
+
+}  // namespace libra::membership
