@@ -101,13 +101,6 @@ const BasicType* find_basic_type(TypeId id) {
   return nullptr;
 }
 
-const PairType* find_pair_type(TypeId id) {
-  for (const PairType& type : kPairTypes) {
-    if (type.id == id) return &type;
-  }
-  return nullptr;
-}
-
 const PairType* find_pair_type(TypeId value_id, TypeId index_id) {
   for (const PairType& type : kPairTypes) {
     if (type.value_id == value_id && type.index_id == index_id) return &type;

@@ -46,7 +46,6 @@ std::span<const PairType> list_pair_types();
 
 // Each returns null if there is no such type.
 const BasicType* find_basic_type(TypeId id);
-const PairType* find_pair_type(TypeId id);
 const PairType* find_pair_type(TypeId value_id, TypeId index_id);
 
 }  // namespace libra

@@ -6,8 +6,6 @@ namespace libra {
 
 // Totals over the links of a LinkSet.
 struct LinkCounters {
-  std::uint64_t sent_message_count = 0;
-  std::uint64_t received_message_count = 0;
   std::uint64_t acknowledgement_frame_count = 0;  // Sent frames without a message.
   std::uint64_t write_call_count = 0;
   std::uint64_t connection_count = 0;

@@ -15,7 +15,6 @@ constexpr std::size_t kMaxSealedByteCount = 2 * kMiB;
 
 MutableByteView LinkProtocol::append_message(std::size_t byte_count) {
   LIBRA_ASSERT(byte_count <= kMaxMessageSize);
-  ++counters_.sent_message_count;
   return initialize_frame(queue_.append(get_frame_size(byte_count)), byte_count);
 }
 
@@ -55,7 +54,6 @@ bool LinkProtocol::handle_frame(const Frame& frame, TimePoint now) {
   if (frame.header.sequence_number == 0) return true;
   if (frame.header.sequence_number != received_message_count_ + 1) return false;
   ++received_message_count_;
-  ++counters_.received_message_count;
   session_->unreported_byte_count += get_frame_size(frame.payload.size());
   schedule_acknowledgement(now);
   handler_(frame.payload);
