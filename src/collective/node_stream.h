@@ -72,6 +72,13 @@ class NodeStream final {
     reserved_chunk_ = kInline;
     return get_record(position, own_member_).data;
   }
+  // The same for a buffer in this member's ring that any member may write up to `last_position`. Until it has passed
+  // that position, this member must publish only inline payloads.
+  std::byte* try_reserve_relay_buffer(std::uint64_t last_position, std::int64_t byte_count) {
+    return try_reserve_chunks(last_position, byte_count);
+  }
+  // The members map the rings at different addresses, so they exchange offsets from this one.
+  std::byte* get_rings() const { return rings_; }
   // `destination` is aligned to a cache line unless it is shorter than one.
   void write(const TypedBuffer& buffer, std::int64_t byte_offset, MutableByteView destination);
   void publish(std::uint64_t position, std::uint64_t call_id, std::int64_t total_byte_count) {

@@ -17,6 +17,28 @@ bool StreamCall::advance() {
   return true;
 }
 
+bool StreamCall::try_relay(const TypedBuffer& buffer, ByteRange range, std::int64_t max_byte_count,
+                           std::int64_t end_round) {
+  LIBRA_ASSERT(range.size <= max_byte_count && get_round() < end_round);
+  if (end_round != relay_end_round_) {
+    if (end_round > std::int64_t{kRoundMask}) throw_round_overflow();
+    const std::uint64_t last_position = (position_ & ~kRoundMask) + end_round - 1;
+    const std::byte* relay_buffer = stream_.try_reserve_relay_buffer(last_position, max_byte_count);
+    if (relay_buffer == nullptr) return false;
+    relay_offset_ = relay_buffer - stream_.get_rings();
+    relay_end_round_ = end_round;
+  }
+  return try_publish(sizeof(relay_offset_), range.size, [&](std::byte* payload) {
+    buffer.pack(range.offset, MutableByteView(stream_.get_rings() + relay_offset_, range.size));
+    std::memcpy(payload, &relay_offset_, sizeof(relay_offset_));
+  });
+}
+
+const std::byte* StreamCall::take_relayed_payload(int rank) {
+  std::memcpy(&relay_offset_, get_payload(rank), sizeof(relay_offset_));
+  return stream_.get_rings() + relay_offset_;
+}
+
 void StreamCall::throw_different_call(int rank) const {
   throw collective_.create_different_call_error(collective_.get_communicator().get_group().get_world_rank(rank));
 }

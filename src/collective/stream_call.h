@@ -70,6 +70,17 @@ class StreamCall final : public Condition {
       stream_.write(buffer, range.offset, MutableByteView(payload, range.size));
     });
   }
+
+  // A relay is a sequence of rounds in which a member publishes for one reader and reads from one writer. The reader
+  // takes over the payload's buffer and writes its next payload there: the read has moved the cache lines to its core,
+  // so the write needs no second transfer (journal/shared-memory-collectives.md).
+  //
+  // Publishes `range` of `buffer` like try_publish, in a relay that ends before `end_round`. All members must pass the
+  // same `end_round` and `max_byte_count`, and must call take_relayed_payload before their next try_relay round.
+  bool try_relay(const TypedBuffer& buffer, ByteRange range, std::int64_t max_byte_count, std::int64_t end_round);
+  // Only after has_record(rank). The payload is valid until the end of the round.
+  const std::byte* take_relayed_payload(int rank);
+
   void copy_record_to_readers() { stream_.copy_record_to_readers(position_); }
   bool has_published() const { return has_published_; }
 
@@ -122,6 +133,8 @@ class StreamCall final : public Condition {
   bool has_published_ = false;
   std::uint64_t read_position_ = 0;
   bool has_finished_ = false;
+  std::int64_t relay_end_round_ = 0;
+  std::ptrdiff_t relay_offset_ = 0;  // in the rings, of the buffer that this member holds
 };
 
 // Divides `byte_count` bytes into segments of `segment_size`, and returns one. Those past the end are empty.

@@ -74,6 +74,8 @@ class Slices {
     rank_stride_ = static_cast<int>(std::bit_floor<unsigned>(member_count / ((segment.size - 1) / size_ + 1)));
   }
 
+  std::int64_t get_max_size() const { return size_; }
+
   // Empty if `rank` has none.
   ByteRange locate_own(int rank) const {
     if (!may_own(rank)) return {};
@@ -113,22 +115,24 @@ const std::byte* reduce_slice_at_once(StreamCall& call, Reducer& reducer, const 
   return call.get_stream().get_scratch(0);
 }
 
-// In each round a member publishes one slice and reads one, which keeps the ring's lines in the caches of both.
+// In each round of a relay, a member passes one slice to its owner and receives one for its own.
 const std::byte* reduce_slice_by_rotation(StreamCall& call, Reducer& reducer, const TypedBuffer& input,
                                           const Slices& slices, int step) {
   const ArrivalProgram& program = get_cached_plan(call.get_collective().get_communicator()).get_arrival_program();
   const ByteRange own_slice = slices.locate_own(call.get_rank());
   const std::int64_t stride = round_up(own_slice.size, kLineSize);
   std::byte* const slots = call.get_stream().get_scratch(program.slot_count * stride);
+  const std::int64_t end_round = call.get_round() - step + call.get_size() - 1;
   for (int distance = step + 1; distance < call.get_size(); ++distance, call.start_next_round()) {
     const int source = (call.get_rank() - distance + call.get_size()) % call.get_size();
-    if (!call.try_publish(input, slices.locate_own((call.get_rank() + distance) % call.get_size()))) return nullptr;
-    if (!call.has_record(source)) return nullptr;
+    const ByteRange sent_slice = slices.locate_own((call.get_rank() + distance) % call.get_size());
+    if (!call.try_relay(input, sent_slice, slices.get_max_size(), end_round) || !call.has_record(source))
+      return nullptr;
+    const std::byte* arrival = call.take_relayed_payload(source);
     // The program starts by copying this member's value to the first slot.
     if (distance == 1) input.pack(own_slice.offset, MutableByteView(slots, own_slice.size));
     for (const auto& [left_slot, right_slot, is_copy] : program.steps[distance]) {
-      const std::byte* left =
-          left_slot == ArrivalProgram::kArrival ? call.get_payload(source) : slots + left_slot * stride;
+      const std::byte* left = left_slot == ArrivalProgram::kArrival ? arrival : slots + left_slot * stride;
       if (is_copy) {
         copy_bytes(left, slots + right_slot * stride, own_slice.size);
       } else {

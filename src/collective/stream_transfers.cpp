@@ -172,8 +172,9 @@ bool advance_paired_alltoall(StreamCall& call, const BlockBuffer& input, const B
   for (; call.get_round() < cycle_length; call.start_next_round()) {
     const int peer = find_partner(call.get_rank(), static_cast<int>(call.get_round()), cycle_length);
     if (peer == call.get_size()) continue;
-    if (!call.try_publish(input.get_block(peer), {0, byte_count}) || !call.has_record(peer)) return false;
-    output.get_block(peer).unpack(0, ByteView(call.get_payload(peer), byte_count));
+    if (!call.try_relay(input.get_block(peer), {0, byte_count}, byte_count, cycle_length) || !call.has_record(peer))
+      return false;
+    output.get_block(peer).unpack(0, ByteView(call.take_relayed_payload(peer), byte_count));
   }
   if (&input != &output) copy_own_block(call, input.get_block(call.get_rank()), output.get_block(call.get_rank()));
   return true;
