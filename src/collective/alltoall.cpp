@@ -23,7 +23,7 @@ struct Alltoall {
   Routine create_routine(Call& call) const { return start_alltoall(call, input, output); }
 
   bool advance_in_stream(StreamCall& call) const {
-    if (output.is_uniform() && output.get_byte_count(0) > compute_max_short_block_size(call.get_size()))
+    if (output.is_uniform() && should_swap_in_pairs(call, output.get_byte_count(0)))
       return advance_paired_alltoall(call, input ? *input : output, output);
     return advance_short_alltoall(call, input ? *input : output, output);
   }

@@ -10,6 +10,9 @@
 
 namespace libra {
 
+// For shorter payloads, the latency of a relay's rounds outweighs the cache-line transfers that it saves.
+inline constexpr std::int64_t kMinRelayedSize = 2 * kKiB;
+
 class StreamCall final : public Condition {
  public:
   StreamCall(NodeStream& stream, const Collective& collective, std::uint64_t sequence, std::uint64_t id)

@@ -11,8 +11,7 @@ constexpr std::int64_t kMinGapSize = 4 * kKiB;
 // Members that share cores gain less from dividing the work.
 constexpr std::int64_t kMinOversubscribedSliceSize = 512;
 constexpr std::int64_t kMinRepeatedSliceSize = 1 * kKiB;
-// The rotation needs slices that outlast a round's latency, and a few of them must fit the second-level cache.
-constexpr std::int64_t kMinRotatedSliceSize = 16 * kKiB;
+// A few slices of the rotation must fit the second-level cache.
 constexpr std::int64_t kMaxRotatedSliceSize = 32 * kKiB;
 // A second round costs about as much as reading this many bytes.
 constexpr std::int64_t kRoundCostBytes = 4 * kKiB;
@@ -145,8 +144,8 @@ const std::byte* reduce_slice_by_rotation(StreamCall& call, Reducer& reducer, co
 
 // Returns 0 if the rotation is unsuitable. The segments are about equal, because each takes a round per member.
 std::int64_t select_rotation_segment_size(const StreamCall& call, const Reducer& reducer) {
-  if (call.get_stream().is_oversubscribed() || reducer.get_byte_count() < call.get_size() * kMinRotatedSliceSize ||
-      reducer.get_element_size() > kMinRotatedSliceSize)
+  if (call.get_stream().is_oversubscribed() || reducer.get_byte_count() < call.get_size() * kMinRelayedSize ||
+      reducer.get_element_size() > kMinRelayedSize)
     return 0;
   const std::int64_t segment_count = (reducer.get_byte_count() - 1) / (call.get_size() * kMaxRotatedSliceSize) + 1;
   return ((reducer.get_count() - 1) / segment_count + 1) * reducer.get_element_size();

@@ -165,6 +165,11 @@ bool advance_short_alltoall(StreamCall& call, const BlockBuffer& input, const Bl
       first_offset);
 }
 
+bool should_swap_in_pairs(const StreamCall& call, std::int64_t block_size) {
+  return block_size > get_max_short_block_size(call) ||
+         (block_size >= kMinRelayedSize && !call.get_stream().is_oversubscribed());
+}
+
 bool advance_paired_alltoall(StreamCall& call, const BlockBuffer& input, const BlockBuffer& output) {
   const std::int64_t byte_count = output.get_byte_count(0);
   call.check_byte_count(call.get_rank(), input.get_byte_count(0), byte_count);

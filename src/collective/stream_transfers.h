@@ -26,6 +26,7 @@ bool advance_short_alltoall(StreamCall& call, const BlockBuffer& input, const Bl
 
 // Alltoall of the plain form. In each round the members swap a block in pairs. `input` may be `output`.
 inline constexpr std::int64_t kMaxSwappedBlockSize = 64 * kKiB;
+bool should_swap_in_pairs(const StreamCall& call, std::int64_t block_size);
 bool advance_paired_alltoall(StreamCall& call, const BlockBuffer& input, const BlockBuffer& output);
 
 }  // namespace libra
