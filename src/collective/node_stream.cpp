@@ -59,9 +59,9 @@ NodeStream::NodeStream(const Communicator& communicator, std::byte* memory)
   for (int& endpoint : endpoints_) endpoint -= segment_.get_first_rank();
 }
 
-// memcpy writes whole lines without first fetching them from their readers, but the loops of a strided pack do not.
+// With more ranks than cores, non-temporal stores gain nothing over memcpy (journal/shared-memory-collectives.md).
 void NodeStream::write(const TypedBuffer& buffer, std::int64_t byte_offset, MutableByteView destination) {
-  if (buffer.get_contiguous_data() != nullptr) return buffer.pack(byte_offset, destination);
+  if (is_oversubscribed_ && buffer.get_contiguous_data() != nullptr) return buffer.pack(byte_offset, destination);
   writer_.write(buffer, byte_offset, destination);
 }
 

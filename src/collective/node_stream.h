@@ -3,8 +3,9 @@
 // is written once and no member waits for one whose data it does not need. A member is a rank of the communicator.
 //
 // A position is a call's sequence number and a round. Each member publishes its own, and has finished all before it.
-// Invariant: a record and its payload are overwritten only after all members have passed their position. A member that
-// finds a mismatch skips to the next call, so later calls still match.
+// Invariant: a record and its payload are overwritten only after all members have passed their position. A relay buffer
+// is not a payload: it belongs to one member at a time (StreamCall::try_relay). A member that finds a mismatch skips to
+// the next call, so later calls still match.
 // Cost: one cache line per record and reader, and its payload. A writer reads the others' positions only when the
 // horizon, a lower bound of them that records pass on, is too old for the space that it needs.
 #pragma once
