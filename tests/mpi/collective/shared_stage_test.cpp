@@ -60,6 +60,34 @@ TEST(SharedStageTest, WritersWaitForALateReader) {
   }
 }
 
+void compute_maximum_with_delay_on_rank_1(void* input, void* inout, int* count, MPI_Datatype* /*type*/) {
+  if (get_rank() == 1) std::this_thread::sleep_for(std::chrono::milliseconds(2));
+  const auto* left = static_cast<const std::uint64_t*>(input);
+  auto* right = static_cast<std::uint64_t*>(inout);
+  for (int index = 0; index < *count; ++index) right[index] = std::max(left[index], right[index]);
+}
+
+// In its last round, rank 1 reads a relay buffer in the ring of a rank that has already started the gathers.
+TEST(SharedStageTest, RelayBufferIsNotReusedBeforeItsLastRead) {
+  enable_shared_memory_stage(MPI_COMM_WORLD);
+  constexpr int kSliceCount = 512;
+  const int count = kSliceCount * get_size();
+  MPI_Op operation = MPI_OP_NULL;
+  MPI_Op_create(compute_maximum_with_delay_on_rank_1, 0, &operation);
+  for (int step = 0; step < 3; ++step) {
+    Buffer input(create_values(get_rank(), step, count), 1);
+    Buffer output(count, 1);
+    MPI_Reduce(input.get_base(), output.get_base(), count, MPI_UINT64_T, operation, 1, MPI_COMM_WORLD);
+    EXPECT_TRUE(get_rank() != 1 || output.matches(create_values(get_size() - 1, step, count)));
+    Buffer block(Values(kSliceCount, UINT64_MAX), 1);
+    for (int index = 0; index < 20; ++index) {
+      MPI_Gather(block.get_base(), kSliceCount, MPI_UINT64_T, output.get_base(), kSliceCount, MPI_UINT64_T, 1,
+                 MPI_COMM_WORLD);
+    }
+  }
+  MPI_Op_free(&operation);
+}
+
 TEST(SharedStageTest, NonblockingCallsCompleteInAnyOrderAroundABlockingOne) {
   enable_shared_memory_stage(MPI_COMM_WORLD);
   const auto get_count = [](int index) { return index % 10 == 0 ? 40'000 : index % 7; };
