@@ -60,11 +60,14 @@ TEST(SharedStageTest, WritersWaitForALateReader) {
   }
 }
 
-void compute_maximum_with_delay_on_rank_1(void* input, void* inout, int* count, MPI_Datatype* /*type*/) {
+void compute_maximum_with_delay_on_rank_1(void* input, void* inout, int* count, MPI_Datatype* type) {
   if (get_rank() == 1) std::this_thread::sleep_for(std::chrono::milliseconds(2));
+  int element_size = 0;
+  MPI_Type_size(*type, &element_size);
+  const std::size_t word_count = *count * (element_size / sizeof(std::uint64_t));
   const auto* left = static_cast<const std::uint64_t*>(input);
   auto* right = static_cast<std::uint64_t*>(inout);
-  for (int index = 0; index < *count; ++index) right[index] = std::max(left[index], right[index]);
+  for (std::size_t index = 0; index < word_count; ++index) right[index] = std::max(left[index], right[index]);
 }
 
 // In its last round, rank 1 reads a relay buffer in the ring of a rank that has already started the gathers.
@@ -86,6 +89,23 @@ TEST(SharedStageTest, RelayBufferIsNotReusedBeforeItsLastRead) {
     }
   }
   MPI_Op_free(&operation);
+}
+
+// With one element more than ranks, a slice has two elements and about half of the ranks have none.
+TEST(SharedStageTest, RelayPassesEmptySlices) {
+  enable_shared_memory_stage(MPI_COMM_WORLD);
+  constexpr int kWordsPerElement = 256;
+  const int count = get_size() + 1;
+  MPI_Datatype type = MPI_DATATYPE_NULL;
+  MPI_Type_contiguous(kWordsPerElement, MPI_UINT64_T, &type);
+  MPI_Type_commit(&type);
+  MPI_Op operation = MPI_OP_NULL;
+  MPI_Op_create(compute_maximum_with_delay_on_rank_1, 0, &operation);
+  Buffer buffer(create_values(get_rank(), 0, count * kWordsPerElement), 1);
+  MPI_Allreduce(MPI_IN_PLACE, buffer.get_base(), count, type, operation, MPI_COMM_WORLD);
+  EXPECT_TRUE(buffer.matches(create_values(get_size() - 1, 0, count * kWordsPerElement)));
+  MPI_Op_free(&operation);
+  MPI_Type_free(&type);
 }
 
 TEST(SharedStageTest, NonblockingCallsCompleteInAnyOrderAroundABlockingOne) {
