@@ -70,25 +70,32 @@ void compute_maximum_with_delay_on_rank_1(void* input, void* inout, int* count, 
   for (std::size_t index = 0; index < word_count; ++index) right[index] = std::max(left[index], right[index]);
 }
 
-// In its last round, rank 1 reads a relay buffer in the ring of a rank that has already started the gathers.
+// In its last round, rank 1 reads a relay buffer in the ring of a rank that has already started the gathers. With an
+// odd member count, that buffer would be its own.
 TEST(SharedStageTest, RelayBufferIsNotReusedBeforeItsLastRead) {
-  enable_shared_memory_stage(MPI_COMM_WORLD);
+  constexpr int kMemberCount = 4;
+  if (get_size() < kMemberCount) GTEST_SKIP() << "needs " << kMemberCount << " ranks";
+  MPI_Comm communicator = MPI_COMM_NULL;
+  MPI_Comm_split(MPI_COMM_WORLD, get_rank() < kMemberCount ? 0 : MPI_UNDEFINED, 0, &communicator);
+  if (communicator == MPI_COMM_NULL) return;
+  enable_shared_memory_stage(communicator);
   constexpr int kSliceCount = 512;
-  const int count = kSliceCount * get_size();
+  const int count = kSliceCount * kMemberCount;
   MPI_Op operation = MPI_OP_NULL;
   MPI_Op_create(compute_maximum_with_delay_on_rank_1, 0, &operation);
   for (int step = 0; step < 3; ++step) {
     Buffer input(create_values(get_rank(), step, count), 1);
     Buffer output(count, 1);
-    MPI_Reduce(input.get_base(), output.get_base(), count, MPI_UINT64_T, operation, 1, MPI_COMM_WORLD);
-    EXPECT_TRUE(get_rank() != 1 || output.matches(create_values(get_size() - 1, step, count)));
+    MPI_Reduce(input.get_base(), output.get_base(), count, MPI_UINT64_T, operation, 1, communicator);
+    EXPECT_TRUE(get_rank() != 1 || output.matches(create_values(kMemberCount - 1, step, count)));
     Buffer block(Values(kSliceCount, UINT64_MAX), 1);
     for (int index = 0; index < 20; ++index) {
       MPI_Gather(block.get_base(), kSliceCount, MPI_UINT64_T, output.get_base(), kSliceCount, MPI_UINT64_T, 1,
-                 MPI_COMM_WORLD);
+                 communicator);
     }
   }
   MPI_Op_free(&operation);
+  MPI_Comm_free(&communicator);
 }
 
 // With one element more than ranks, a slice has two elements and about half of the ranks have none.
