@@ -98,6 +98,46 @@ def test_clock_is_correct_with_promoted_reals(runner, prefix, tmp_path, declarat
     assert run_checked(runner, tmp_path / "clock") == "8\n"
 
 
+@requires_fortran
+@pytest.mark.parametrize("option", ["-fdefault-integer-8", "-finteger-4-integer-8"])
+def test_promoted_integers_are_refused(runner, prefix, tmp_path, option):
+    for argument in (option, f"-fc=gfortran {option}"):
+        result = runner.run_command(prefix / "bin" / "mpif90", argument, "-c", "program.f90", cwd=tmp_path)
+        assert result.exit_status == 1
+        assert option in result.stderr and "integer(int64)" in result.stderr
+        assert not (tmp_path / "program.o").exists()
+
+
+@requires_fortran
+@pytest.mark.parametrize("option", ["-fdefault-real-8", "-freal-4-real-8"])
+def test_promoted_reals_compile_with_one_warning(runner, prefix, tmp_path, option):
+    mpifort = prefix / "bin" / "mpifort"
+    (tmp_path / "empty.f90").write_text("end\n")
+    result = runner.run_command(mpifort, option, "empty.f90", cwd=tmp_path)
+    assert (result.exit_status, result.stdout, result.stderr.count("\n")) == (0, "", 1)
+    assert option in result.stderr and "MPI_REAL8" in result.stderr
+    for query in ("-show", "-showme:compile", "-dumpversion"):
+        result = runner.run_command(mpifort, option, query)
+        assert (result.exit_status, result.stderr) == (0, "")
+
+
+@requires_fortran
+def test_cmake_accepts_promoted_reals(runner, prefix, tmp_path):
+    probe = """
+include(CheckFortranCompilerFlag)
+check_fortran_compiler_flag(-fdefault-real-8 HAS_OPTION)
+if(NOT HAS_OPTION)
+  message(FATAL_ERROR "the warning was taken for a rejection")
+endif()
+"""
+    (tmp_path / "CMakeLists.txt").write_text(CMAKE_PROJECT + probe)
+    environment = {"FC": str(prefix / "bin" / "mpifort"), "FFLAGS": "-fdefault-real-8 -fdefault-double-8"}
+    options = ("-G", "Ninja", "-DEXAMPLE_LANGUAGE=Fortran", "-DEXAMPLE_SOURCE=program.f90")
+    run_checked(runner, "cmake", "-S", tmp_path, "-B", tmp_path / "build", *options, environment=environment)
+    run_checked(runner, "cmake", "--build", tmp_path / "build")
+    assert run_checked(runner, tmp_path / "build" / "program") == "intercepted size=1\n"
+
+
 def test_show_prints_the_command(runner, prefix):
     mpicc = prefix / "bin" / "mpicc"
     words = split_words(
