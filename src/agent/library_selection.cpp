@@ -14,7 +14,7 @@
 namespace libra {
 namespace {
 
-constexpr std::string_view kLibraryPrefix = "libmpi_abi";
+constexpr std::size_t kMaxLibraryPrefixLength = 16;
 constexpr std::size_t kMaxDynamicEntryCount = 4096;
 #ifdef __SANITIZE_THREAD__
 // This build's library loads ThreadSanitizer's run time.
@@ -38,11 +38,11 @@ class DynamicSection {
 
   bool has_tag(int tag) const { return std::ranges::find(entries_, tag, &ElfW(Dyn)::d_tag) != entries_.end(); }
 
-  bool needs_mpi_library() const {
-    return std::ranges::any_of(entries_, [this](const ElfW(Dyn) & entry) {
+  bool needs_library(std::string_view name_prefix) const {
+    return std::ranges::any_of(entries_, [&](const ElfW(Dyn) & entry) {
       if (entry.d_tag != DT_NEEDED) return false;
-      const auto name = read_value<std::array<char, kLibraryPrefix.size()>>(locate_string(entry.d_un.d_val));
-      return std::ranges::equal(name, kLibraryPrefix);
+      const auto name = read_value<std::array<char, kMaxLibraryPrefixLength>>(locate_string(entry.d_un.d_val));
+      return std::string_view(name.data(), name.size()).starts_with(name_prefix);
     });
   }
 
@@ -85,7 +85,9 @@ void select_mpi_library(const std::string& executable_path, Environment& environ
   static const std::string kLibraryDirectory =
       (std::filesystem::path(get_own_executable_path()).parent_path() / LIBRA_RELATIVE_LIBRARY_DIR).lexically_normal();
   const DynamicSection section(executable_path);
-  if (section.needs_mpi_library() && !section.has_tag(DT_RPATH)) {
+  // Such a library may provide MPI_Init, so that only the audit library can refuse it.
+  const bool needs_foreign_library = section.needs_library("libmpi.so.") || section.needs_library("libmpich.so.");
+  if (section.needs_library("libmpi_abi") && !needs_foreign_library && !section.has_tag(DT_RPATH)) {
     return prepend_element(environment["LD_LIBRARY_PATH"], kLibraryDirectory);
   }
   environment["LIBRA_LIBRARY_DIR"] = kLibraryDirectory;

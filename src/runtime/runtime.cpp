@@ -4,6 +4,7 @@
 #include <exception>
 
 #include "collective/collectives.h"
+#include "runtime/foreign_library.h"
 #include "runtime/output_flush.h"
 #include "transport/foreign_launcher.h"
 
@@ -60,7 +61,10 @@ Runtime::Runtime()
       self_(Communicator::create_self(engine_)),
       checkpointer_(engine_, *world_) {}
 
-void initialize_runtime() { runtime_instance = new Runtime; }
+void initialize_runtime() {
+  reject_foreign_mpi_library();
+  runtime_instance = new Runtime;
+}
 
 void finalize_runtime() {
   Runtime& runtime = get_runtime();
