@@ -197,6 +197,8 @@ contains
     call check_error_class(ierror, MPI_ERR_BUFFER, 'MPI_Recv: count = 4 reaches outside buf, an array section of 12')
     call MPIX_Checkpoint_register('values', values(::2), 12_MPI_COUNT_KIND, ierror)
     call check_error_class(ierror, MPI_ERR_BUFFER, 'MPIX_Checkpoint_register: buffer is a noncontiguous')
+    call MPIX_Checkpoint_register('values', values(::2), 12, ierror)
+    call check_error_class(ierror, MPI_ERR_BUFFER, 'MPIX_Checkpoint_register: buffer is a noncontiguous')
     call MPI_Psend_init(values(::2), 1, 3_MPI_COUNT_KIND, MPI_INTEGER, right, 0, MPI_COMM_WORLD, MPI_INFO_NULL, &
                         requests(1), ierror)
     call check_error_class(ierror, MPI_ERR_BUFFER, 'MPI_Psend_init: buf is a noncontiguous')
