@@ -72,6 +72,10 @@ class Agent : public MembershipHost {
 
   bool has_node_local_checkpoint() override { return has_checkpoint_ && !is_directory_shared_; }
 
+  std::string format_resume_hint() override {
+    return job_.format_resume_hint(has_checkpoint_ || has_checkpoint_notice_);
+  }
+
   void start_attempt(const Roster& roster, int node_index) override {
     if (roster.restart_count > 0) {
       const std::string text =
@@ -112,6 +116,7 @@ class Agent : public MembershipHost {
     if (const auto* cause = std::get_if<StopCause>(&notice)) {
       if (attempt_) attempt_->handle_remote_exit(*cause);
     } else if (checkpoint_service_) {
+      has_checkpoint_notice_ = true;
       checkpoint_service_->record_confirmed_version(std::get<ConfirmedVersion>(notice));
     }
   }
@@ -126,7 +131,7 @@ class Agent : public MembershipHost {
                        roster, node_index);
     } catch (const Error& error) {
       membership_.report_cause(
-          {StopKind::kInterrupt, 1, format_text("{} on node {} ({})", error.what(), node_index, get_host_name())});
+          {StopKind::kInterrupt, 1, format_text("node {} ({}): {}", node_index, get_host_name(), error.what())});
       membership_.handle_attempt_ended({.exit_status = 1});
     }
   }
@@ -197,6 +202,7 @@ class Agent : public MembershipHost {
   std::optional<VoteFile> vote_file_;
   std::optional<CheckpointService> checkpoint_service_;
   bool has_checkpoint_ = false;
+  bool has_checkpoint_notice_ = false;  // a spare learns of checkpoints only this way
   bool is_directory_shared_ = false;
   TimePoint first_attempt_time_ = TimePoint::max();
   std::optional<Attempt> attempt_;

@@ -37,7 +37,8 @@ struct JobDescription {
   double restart_timeout_s = 120;
   bool is_strict_send = false;
   NetworkMode network_mode = NetworkMode::kAuto;
-  std::string resume_command;
+  std::string resume_command;  // empty if mpiexec cannot resume the job
+  std::string resume_or_start_command;
   BindingPolicy binding;
   bool should_print_bindings = false;
   bool should_print_report = false;
@@ -47,9 +48,21 @@ struct JobDescription {
   int get_slot_count() const { return placement.get_node_count() + spare_count; }
   std::string get_node_directory(int slot) const { return format_text("{}/node-{}", checkpoint_directory, slot); }
 
+  // Returns the last line of a job that has failed, or nothing. A save may have been confirmed without the caller's
+  // knowledge, so the absence of a checkpoint is never certain.
+  std::string format_resume_hint(bool is_checkpoint_known) const {
+    if (resume_command.empty()) return "";
+    if (is_checkpoint_known || start_mode == StartMode::kResume) return "to resume, run: " + resume_command;
+    // --resume-or-start would continue from the checkpoint that this job was to discard.
+    if (start_mode == StartMode::kDiscard) {
+      return "this job may have saved no checkpoint; in that case repeat its command, otherwise run: " + resume_command;
+    }
+    return "this job may have saved no checkpoint; to resume or else start afresh, run: " + resume_or_start_command;
+  }
+
   LIBRA_FIELDS(placement, spare_count, programs, checkpoint_directory, start_mode, max_restarts, failure_timeout_s,
-               grace_period_s, join_timeout_s, restart_timeout_s, is_strict_send, network_mode, resume_command, binding,
-               should_print_bindings, should_print_report, report_path)
+               grace_period_s, join_timeout_s, restart_timeout_s, is_strict_send, network_mode, resume_command,
+               resume_or_start_command, binding, should_print_bindings, should_print_report, report_path)
 };
 
 inline Duration convert_to_duration(double seconds) {

@@ -61,12 +61,12 @@ JobOptions create_membership_options(const JobDescription& job, const AgentOptio
                      .grace_period = convert_to_duration(job.grace_period_s),
                      .join_timeout = convert_to_duration(job.join_timeout_s),
                      .restart_timeout = convert_to_duration(job.restart_timeout_s),
-                     .resume_command = job.resume_command,
                      .random_seed = std::uniform_int_distribution<std::uint64_t>()(entropy)};
   for (const Address& address : agent.rendezvous_addresses) {
     options.rendezvous_addresses.push_back(format_address(address));
   }
-  if (job.start_mode == StartMode::kResume && job.spare_count > 0) {
+  const bool may_resume = job.start_mode == StartMode::kResume || job.start_mode == StartMode::kResumeOrStart;
+  if (may_resume && job.spare_count > 0) {
     options.stored_checkpoints = list_stored_checkpoints(job, agent.slot);
   }
   return options;

@@ -93,7 +93,8 @@ void AgentGroup::observe_agents(Duration observed_time) {
 void AgentGroup::record_loss(const AgentState& agent, int exit_status, const std::string& reason) {
   if (fallback_outcome_) return;
   fallback_outcome_ = {exit_status, format_text("node {} ({}) failed: agent {}", agent.slot, agent.host_name, reason)};
-  if (!job_.resume_command.empty()) fallback_outcome_->text += "\nto resume, run: " + job_.resume_command;
+  const std::string resume_hint = job_.format_resume_hint(/*is_checkpoint_known=*/false);
+  if (!resume_hint.empty()) fallback_outcome_->text += '\n' + resume_hint;
 }
 
 void AgentGroup::kill_agent(AgentState& agent) {

@@ -15,18 +15,26 @@ namespace {
 class CommandLineParser {
  public:
   explicit CommandLineParser(const std::vector<std::string>& arguments)
-      : arguments_(arguments), resume_arguments_{arguments.front(), "--resume"} {}
+      : arguments_(arguments), resume_arguments_{arguments.front()} {}
 
   CommandLine parse() {
     for (parse_section(); has_argument() && !command_.information; parse_section()) take_argument();
     for (Program& program : command_.job.programs) program.environment.insert(environment_.begin(), environment_.end());
-    if (!command_.job.checkpoint_directory.empty())
-      command_.job.resume_command = format_shell_command(resume_arguments_);
+    if (!command_.job.checkpoint_directory.empty()) {
+      command_.job.resume_command = format_resume_command(StartMode::kResume);
+      command_.job.resume_or_start_command = format_resume_command(StartMode::kResumeOrStart);
+    }
     return std::move(command_);
   }
 
  private:
   bool has_argument() const { return position_ < arguments_.size(); }
+
+  std::string format_resume_command(StartMode mode) const {
+    std::vector<std::string> arguments = resume_arguments_;
+    arguments.emplace(arguments.begin() + 1, get_option_name(mode));
+    return format_shell_command(arguments);
+  }
 
   void parse_section() {
     Program& program = command_.job.programs.emplace_back();
@@ -59,7 +67,8 @@ class CommandLineParser {
     const std::string& name = options.emplace_back((word.size() == 1 ? "-" : "--") + word);
     const CLI::Option* option = parser.get_option_no_throw(name);
     if (option == nullptr) throw_error(ErrorClass::kArgument, "unknown option {}; see mpiexec --help", spelling);
-    if (name == "--resume" || name == "--discard-checkpoints") resume_arguments_.pop_back();
+    if (name == "--resume" || name == "--resume-or-start" || name == "--discard-checkpoints")
+      resume_arguments_.pop_back();
     if (option->get_items_expected_max() == 0) {
       if (separator != std::string::npos) throw_error(ErrorClass::kArgument, "{} takes no value", argument);
       return true;

@@ -36,8 +36,7 @@ void check_mode_options(const CommandLine& command) {
 void check_recovery_options(const CommandLine& command) {
   const JobDescription& job = command.job;
   if (job.start_mode != StartMode::kFresh && job.checkpoint_directory.empty()) {
-    throw_error(ErrorClass::kArgument, "{} needs --checkpoint-dir",
-                job.start_mode == StartMode::kResume ? "--resume" : "--discard-checkpoints");
+    throw_error(ErrorClass::kArgument, "{} needs --checkpoint-dir", get_option_name(job.start_mode));
   }
   if (command.node_index && *command.node_index >= *command.node_count + job.spare_count) {
     throw_error(ErrorClass::kArgument, "--node-index={} is not below --nodes={} plus --spare-nodes={}",

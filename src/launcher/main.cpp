@@ -1,4 +1,5 @@
 #include <cstdio>
+#include <filesystem>
 
 #include "agent/child_ranks.h"
 #include "launcher/attached_launch.h"
@@ -16,12 +17,20 @@ namespace {
 
 constexpr int kUsageStatus = 2;
 
+// Only for a job on one machine: elsewhere a host that replaces a lost one has no such directory.
+void check_resumed_directory(const JobDescription& job) {
+  if (job.start_mode != StartMode::kResume || std::filesystem::exists(job.checkpoint_directory)) return;
+  throw_error(ErrorClass::kArgument, "--resume: --checkpoint-dir {} does not exist, so it holds no checkpoint",
+              job.checkpoint_directory);
+}
+
 int run_job(const CommandLine& command, rlim_t rank_descriptor_limit) {
   const JobPlan plan = plan_job(command, list_slurm_hosts());
   const bool is_remote = plan.mode == LaunchMode::kSsh || plan.mode == LaunchMode::kSlurm;
   if (is_remote) return run_remote_job(plan, command.ssh_command);
   for (const Program& program : plan.job.programs) locate_program(program);
   if (plan.mode == LaunchMode::kJoin) return run_join_node(plan.job, command, rank_descriptor_limit);
+  check_resumed_directory(plan.job);
   return run_local_job(plan.job, rank_descriptor_limit);
 }
 

@@ -2,6 +2,7 @@
 
 #include <CLI/Config.hpp>
 #include <CLI/Formatter.hpp>
+#include <algorithm>
 #include <filesystem>
 
 #include "launcher/binding_syntax.h"
@@ -31,6 +32,19 @@ CLI::Option* add_text(CLI::App& parser, const std::string& names, const std::str
   };
   CLI::Option* option = parser.add_option(names, handle_values, description)->type_name(value_name);
   return description.empty() ? option->group("") : option;
+}
+
+// Shells do not expand a tilde after "--option=" or in quotes.
+void add_path(CLI::App& parser, const std::string& names, const std::string& value_name, const std::string& description,
+              const TextHandler& handler) {
+  add_text(parser, names, value_name, description, [handler, name = get_first_name(names)](const std::string& path) {
+    if (path.starts_with('~')) {
+      throw_error(ErrorClass::kArgument,
+                  "{}={} starts with a ~ that the shell has not expanded; use $HOME, or ./~ for a literal name", name,
+                  path);
+    }
+    handler(path);
+  });
 }
 
 template <typename Value>
@@ -91,34 +105,36 @@ void define_placement_options(CLI::App& parser, CommandLine& command, Program& p
            [&command](const std::string& text) { apply_mapping_policy(parse_mapping_policy(text), command); });
   add_count(parser, "--virtual-nodes", "Run N nodes on this machine", 1, command.virtual_node_count);
   add_string(parser, "--hosts,-H,--host", "A,B:SLOTS", "Start the nodes through ssh", command.hosts);
-  add_string(parser, "--hostfile,-f,--machinefile", "FILE", "Read the hosts from a file", command.host_file);
+  add_path(parser, "--hostfile,-f,--machinefile", "FILE", "Read the hosts from a file",
+           [&command](const std::string& path) { command.host_file = path; });
   add_string(parser, "--ssh-command,--launcher-exec", "COMMAND", "The remote shell and its options [ssh]",
              command.ssh_command);
   add_count(parser, "--nodes", "Join mode: number of nodes", 1, command.node_count);
   add_count(parser, "--node-index", "Join mode: index of this host", 0, command.node_index);
   add_string(parser, "--rendezvous", "HOST:PORT[,...]", "Join mode: where the hosts meet", command.rendezvous);
-  add_string(parser, "--key-file", "FILE", "Join mode: the secret that the hosts share", command.key_file);
+  add_path(parser, "--key-file", "FILE", "Join mode: the secret that the hosts share",
+           [&command](const std::string& path) { command.key_file = path; });
   add_count(parser, "--spare-nodes", "Further nodes that replace lost ones", 0, command.job.spare_count);
 }
 
-void add_start_mode(CLI::App& parser, const std::string& name, const std::string& description, StartMode mode,
-                    JobDescription& job) {
+void add_start_mode(CLI::App& parser, StartMode mode, const std::string& description, JobDescription& job) {
   const auto set_mode = [&job, mode] {
     if (job.start_mode != StartMode::kFresh && job.start_mode != mode) {
-      throw_error(ErrorClass::kArgument, "--resume contradicts --discard-checkpoints");
+      throw_error(ErrorClass::kArgument, "{} contradicts {}", get_option_name(std::min(job.start_mode, mode)),
+                  get_option_name(std::max(job.start_mode, mode)));
     }
     job.start_mode = mode;
   };
-  parser.add_flag_callback(name, set_mode, description);
+  parser.add_flag_callback(get_option_name(mode), set_mode, description);
 }
 
 void define_recovery_options(CLI::App& parser, CommandLine& command) {
   JobDescription& job = command.job;
-  add_text(parser, "--checkpoint-dir", "DIRECTORY", "Node I stores checkpoints under DIRECTORY/node-I",
+  add_path(parser, "--checkpoint-dir", "DIRECTORY", "Node I stores checkpoints under DIRECTORY/node-I",
            [&job](const std::string& path) { job.checkpoint_directory = std::filesystem::absolute(path); });
-  add_start_mode(parser, "--resume", "Continue from the last checkpoint", StartMode::kResume, job);
-  add_start_mode(parser, "--discard-checkpoints", "Start afresh although a checkpoint exists", StartMode::kDiscard,
-                 job);
+  add_start_mode(parser, StartMode::kResume, "Continue from the last checkpoint", job);
+  add_start_mode(parser, StartMode::kResumeOrStart, "The same, or start afresh if there is no checkpoint", job);
+  add_start_mode(parser, StartMode::kDiscard, "Start afresh although a checkpoint exists", job);
   add_count(parser, "--max-restarts", "Restarts in a row without a new checkpoint [3 with --checkpoint-dir, else 0]", 0,
             command.max_restarts);
   add_seconds(parser, "--failure-timeout", "Silence after which a rank or node has failed; 0 for debuggers",
@@ -131,7 +147,7 @@ void define_recovery_options(CLI::App& parser, CommandLine& command) {
 void define_report_options(CLI::App& parser, JobDescription& job) {
   parser.add_flag_callback(
       "--report", [&job] { job.should_print_report = true; }, "Print where the time went");
-  add_text(parser, "--report-json", "FILE", "Write that report as JSON", [&job](const std::string& path) {
+  add_path(parser, "--report-json", "FILE", "Write that report as JSON", [&job](const std::string& path) {
     job.report_path = std::filesystem::absolute(path);
     check_report_path(job.report_path);
   });
@@ -165,7 +181,7 @@ void define_options(CLI::App& parser, CommandLine& command, Environment& job_env
   define_network_option(parser, command.job);
   parser.add_flag_callback(
       "--strict-send", [&command] { command.job.is_strict_send = true; }, "Make every standard send synchronous");
-  add_text(parser, "--wdir,--wd", "DIRECTORY", "Working directory of this program",
+  add_path(parser, "--wdir,--wd", "DIRECTORY", "Working directory of this program",
            [&program](const std::string& path) { program.working_directory = std::filesystem::absolute(path); });
   add_variable(parser, "-x", "Set a variable for all programs", job_environment);
   add_variable(parser, "--genv", "The same, also as -genv NAME VALUE", job_environment);

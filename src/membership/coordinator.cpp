@@ -131,10 +131,10 @@ void Coordinator::decide_after_stop(const StopCause& cause) {
   if (cause.kind != StopKind::kFailure || gossip_.get_stop_state().has_deadlock) {
     end_job(outcome);
   } else if (options.max_restarts == 0) {
-    end_job(add_restart_refusal(outcome, "", options));
+    end_job(add_restart_refusal(outcome, "", context_.host.format_resume_hint()));
   } else if (retry_count >= options.max_restarts) {
     const std::string reason = format_text("--max-restarts {} reached without a new checkpoint", options.max_restarts);
-    end_job(add_restart_refusal(outcome, reason, options));
+    end_job(add_restart_refusal(outcome, reason, context_.host.format_resume_hint()));
   } else {
     restart_or_time_out(planner, outcome, retry_count + 1);
   }
@@ -150,7 +150,8 @@ void Coordinator::restart_or_time_out(const RestartPlanner& planner, const JobOu
   // The timeout limits the wait for hosts, and does not interrupt a ballot among those that are present.
   const Duration ballot_allowance = can_restart ? 3 * context_.get_silence_limit() : Duration::zero();
   if (context_.get_time() > *restart_deadline_ + ballot_allowance) {
-    end_job(add_restart_refusal(outcome, explain_restart_timeout(planner, options.restart_timeout), options));
+    end_job(add_restart_refusal(outcome, explain_restart_timeout(planner, options.restart_timeout),
+                                context_.host.format_resume_hint()));
   } else if (can_restart && proposer_.is_idle()) {
     plan->attempt_id = context_.draw_id();
     plan->retry_count = retry_count;

@@ -40,7 +40,6 @@ struct JobOptions {
   Duration grace_period = std::chrono::seconds(30);
   Duration join_timeout = std::chrono::seconds(120);
   Duration restart_timeout = std::chrono::seconds(120);
-  std::string resume_command;     // printed when a job gives up restarting; may be empty
   std::uint64_t random_seed = 0;  // from the system's entropy: it must differ between any two processes
   std::optional<StoredCheckpoints> stored_checkpoints;  // set if the job is resumed and has spares
 };

@@ -26,6 +26,8 @@ class MembershipHost {
   virtual std::vector<int> list_linked_nodes() = 0;
   // Whether the job has a checkpoint whose shards only their own node and the next one can read.
   virtual bool has_node_local_checkpoint() = 0;
+  // The line that is printed when a job gives up restarting; may be empty.
+  virtual std::string format_resume_hint() = 0;
 
   // Prepare storage, start the ranks of `node_index`, and call handle_attempt_ended() exactly once. The ranks of the
   // previous attempt have ended on every node of `roster`. A spare gets no call until it takes over a node index.

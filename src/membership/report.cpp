@@ -118,9 +118,9 @@ JobOutcome summarize_attempt(const View& view, const std::optional<StopCause>& c
   return outcome;
 }
 
-JobOutcome add_restart_refusal(JobOutcome outcome, const std::string& reason, const JobOptions& options) {
+JobOutcome add_restart_refusal(JobOutcome outcome, const std::string& reason, const std::string& resume_hint) {
   append_item(outcome.text, "\n", reason);
-  if (!options.resume_command.empty()) append_item(outcome.text, "\n", "to resume, run: " + options.resume_command);
+  append_item(outcome.text, "\n", resume_hint);
   return outcome;
 }
 

@@ -16,7 +16,7 @@ JobOutcome summarize_attempt(const View& view, const std::optional<StopCause>& c
                              const std::vector<AttemptResult>& results);
 
 // Appends to `outcome` why the job is not restarted, and the command that resumes it.
-JobOutcome add_restart_refusal(JobOutcome outcome, const std::string& reason, const JobOptions& options);
+JobOutcome add_restart_refusal(JobOutcome outcome, const std::string& reason, const std::string& resume_hint);
 
 // `missing_nodes` is empty if no agent has answered.
 JobOutcome describe_join_timeout(const JobOptions& options, const std::string& missing_nodes);

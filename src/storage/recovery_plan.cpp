@@ -29,17 +29,29 @@ SeriesId select_series_to_resume(const Inventory& inventory, const std::set<Seri
   if (candidates.size() > 1) {
     throw_error(
         ErrorClass::kIo,
-        "--resume: conflicting job ids in --checkpoint-dir {}: {} and {}; remove one of the two from every node",
+        "cannot resume: conflicting job ids in --checkpoint-dir {}: {} and {}; remove one of the two from every node",
         directory, describe_series(inventory.series.at(*candidates.begin())),
         describe_series(inventory.series.at(*candidates.rbegin())));
   }
   return *candidates.begin();
 }
 
+// Shards without a commit record come from an interrupted first save or from a checkpoint that has lost its records.
+// Only a void range tells the two apart. Its base is a checkpoint that an attempt has resumed from.
+void check_has_no_incomplete_checkpoint(const SeriesInventory& series) {
+  const auto may_be_confirmed = [&](Version version) { return !series.void_range.contains(version); };
+  if (series.void_range.base == 0 && std::ranges::none_of(series.uncommitted_versions, may_be_confirmed)) return;
+  throw_error(ErrorClass::kIo,
+              "--resume-or-start: {} holds an incomplete checkpoint: restore its files, or pass --discard-checkpoints "
+              "to start from the beginning",
+              series.example_path);
+}
+
 // Applies the start mode. Directories of other series that hold no checkpoint are obsolete.
 void plan_new_job(const Survey& survey, const NodeOptions& options, RecoveryPlan& plan) {
   if (survey.modes.size() != 1) {
-    throw_error(ErrorClass::kArgument, "the nodes of a new job differ in --resume or --discard-checkpoints");
+    throw_error(ErrorClass::kArgument,
+                "the nodes of a new job differ in --resume, --resume-or-start or --discard-checkpoints");
   }
   std::set<SeriesId> live_series;
   for (const auto& [id, series] : survey.inventory.series) {
@@ -47,7 +59,11 @@ void plan_new_job(const Survey& survey, const NodeOptions& options, RecoveryPlan
     (is_live ? live_series : plan.obsolete_series).insert(id);
   }
   plan.attempt.series = options.job_id;
-  if (options.mode == StartMode::kResume) {
+  if (options.mode == StartMode::kResumeOrStart && live_series.empty()) {
+    for (const auto& [id, series] : survey.inventory.series) {
+      if (!plan.attempt.discarded_series.contains(id)) check_has_no_incomplete_checkpoint(series);
+    }
+  } else if (options.mode == StartMode::kResume || options.mode == StartMode::kResumeOrStart) {
     plan.attempt.series = select_series_to_resume(survey.inventory, live_series, options.directory);
   } else if (options.mode == StartMode::kDiscard) {
     plan.attempt.pending_discards = live_series;

@@ -13,11 +13,20 @@ namespace {
 
 using storage::join_path;
 
+bool is_name_below_node(const std::string& name) {
+  return storage::parse_series_name(name) || storage::parse_checkpoint_name(name) || storage::parse_shard_name(name);
+}
+
 class CheckpointVerifier {
  public:
   CheckpointVerifier(const std::string& directory, std::ostream& output) : output_(output) {
     for (const std::string& name : disk_.list_directory(directory)) {
       if (storage::parse_node_name(name)) node_directories_.push_back(join_path(directory, name));
+    }
+    if (node_directories_.empty() && std::ranges::any_of(disk_.list_directory(directory), is_name_below_node)) {
+      throw_error(ErrorClass::kArgument,
+                  "D={} is inside a checkpoint directory; pass the job's --checkpoint-dir, which holds node-I",
+                  directory);
     }
   }
 

@@ -12,8 +12,10 @@ int run_tool(int argument_count, char** arguments) {
   CLI::App parser("Inspects Libra jobs and their checkpoints.", "libra");
   parser.set_version_flag("-V,--version", "libra (Libra) " LIBRA_VERSION);
   parser.require_subcommand(1);
-  parser.failure_message([](const CLI::App*, const CLI::Error& error) {
-    return std::string("libra: ") + error.what() + " (see libra --help)\n";
+  parser.failure_message([](const CLI::App* command, const CLI::Error& error) {
+    const bool is_unknown = command->get_subcommands().empty() && command->remaining_size() > 0;
+    const std::string cause = is_unknown ? "unknown subcommand " + command->remaining().front() : error.what();
+    return "libra: " + cause + " (see libra --help)\n";
   });
   int exit_status = 0;
 

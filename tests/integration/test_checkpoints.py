@@ -1,12 +1,16 @@
 """The checkpoint calls, the start modes and `libra checkpoints`, without faults."""
 
+import shlex
 import shutil
 import stat
 from dataclasses import replace
+from pathlib import Path
 
 import pytest
 
+from support.checkpoint_client import corrupt_file
 from support.paths import SOURCE_DIRECTORY, get_tool_path
+from support.toolchain import requires_fortran, run_checked
 
 ERR_BUFFER, ERR_COUNT, ERR_ARG, ERR_OTHER, ERR_IO, ERR_NO_MEM, ERR_NOT_SAME = 1, 2, 13, 16, 35, 39, 40
 
@@ -157,11 +161,98 @@ def test_resumes_on_another_node_count_with_the_recorded_mapping(client, node_co
 
 
 def test_refuses_a_used_directory_and_an_empty_one(client):
-    assert "holds no checkpoint" in client.get_refusal("--resume")
+    assert "does not exist" in client.get_refusal("--resume")
+    assert not client.directory.exists()
     client.collect_results("restore")
+    assert "holds no checkpoint" in client.get_refusal("--resume")
     client.collect_results("save=7")
     assert "already holds a checkpoint (step 7 in" in client.get_refusal()
     assert client.collect_results("restore", "--resume") == ["restore 7 intact"]
+
+
+def test_resume_or_start_needs_no_checkpoint(client):
+    assert client.collect_results("restore", "--resume-or-start") == ["restore none"]
+    assert client.collect_results("restore save=7", "--resume-or-start") == ["restore none", "save 7 ok"]
+    assert client.collect_results("restore", "--resume-or-start") == ["restore 7 intact"]
+
+
+@pytest.mark.parametrize(
+    ("pattern", "damage_file", "expected"),
+    [
+        ("commit", corrupt_file, "no node has an intact commit record"),
+        ("commit", Path.unlink, "holds an incomplete checkpoint"),
+        ("rank-2", corrupt_file, "missing rank 2"),
+        ("rank-2", Path.unlink, "missing rank 2"),
+    ],
+)
+def test_resume_or_start_refuses_a_damaged_checkpoint(client, pattern, damage_file, expected):
+    client.collect_results("save=7")
+    for path in client.directory.glob(f"*/*/checkpoint-*/{pattern}"):
+        damage_file(path)
+    for _ in range(2):
+        assert expected in client.get_refusal("--resume-or-start")
+    assert client.collect_results("restore", "--discard-checkpoints") == ["restore none"]
+    assert client.collect_results("restore", "--resume-or-start") == ["restore none"]
+
+
+@pytest.mark.parametrize(
+    ("first_script", "option", "expected"),
+    [("restore", "--resume-or-start", "restore none"), ("save=7", "--resume", "restore 7 intact")],
+)
+def test_the_printed_resume_command_works(client, runner, tmp_path, first_script, option, expected):
+    client = replace(client, rank_count=1, node_count=1)
+    first_run, second_run = (
+        shlex.join(map(str, client.create_program_arguments(s))) for s in (first_script, "restore")
+    )
+    script = f"test -e crashed && exec {second_run}; {first_run}; touch crashed; kill -KILL $$"
+    options = ["--checkpoint-dir", client.directory, "--max-restarts", 0]
+    result = runner.run_mpiexec(*options, "sh", "-c", script, cwd=tmp_path)
+    command = shlex.split(result.stderr.partition(" run: ")[2])
+    assert command[1:2] == [option], result
+    assert client.get_results(runner.run_command(*command, cwd=tmp_path)) == [expected]
+
+
+@requires_fortran
+def test_fortran_registers_with_a_default_integer_count(client, runner, tmp_path):
+    (tmp_path / "model.f90").write_text("""
+use iso_fortran_env
+use mpi_f08
+use mpix
+real(real64), asynchronous :: field(3, 2) = 0
+integer(int64) :: step
+logical :: found
+call MPI_Init()
+call MPIX_Checkpoint_register('field', field, 8 * size(field))
+call MPIX_Checkpoint_restore(step, found)
+field = field + 1
+call MPIX_Checkpoint_save(step + 1)
+print '(i0)', nint(sum(field))
+call MPI_Finalize()
+end
+""")
+    run_checked(runner, get_tool_path("mpifort"), "model.f90", "-o", "model", cwd=tmp_path)
+    command = [get_tool_path("mpiexec"), "--checkpoint-dir", client.directory, "--resume-or-start", tmp_path / "model"]
+    assert [run_checked(runner, *command) for _ in range(2)] == ["6\n", "12\n"]
+
+
+@requires_fortran
+def test_fortran_accepts_an_overflowed_count_of_the_whole_buffer(runner, tmp_path):
+    (tmp_path / "model.f90").write_text("""
+use mpi_f08
+use mpix
+real(8), allocatable :: field(:)
+integer :: whole_error, partial_error
+allocate(field(2**28 + 1))
+call MPI_Init()
+call MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN)
+call MPIX_Checkpoint_register('field', field, -huge(0) + 7, whole_error)
+call MPIX_Checkpoint_register('field', field, -8, partial_error)
+print '(2l1)', whole_error == MPI_SUCCESS, partial_error == MPI_SUCCESS
+call MPI_Finalize()
+end
+""")
+    run_checked(runner, get_tool_path("mpifort"), "model.f90", "-o", "model", cwd=tmp_path)
+    assert run_checked(runner, tmp_path / "model") == "TF\n"
 
 
 def test_discards_only_once_the_program_runs(client, runner):
@@ -207,3 +298,15 @@ def test_opens_format_version_1(client):
 def test_libra_reports_usage_errors_in_one_line(runner, arguments):
     result = runner.run_command(get_tool_path("libra"), *arguments)
     assert (result.exit_status, result.stderr.count("\n")) == (2, 1)
+
+
+def test_libra_names_an_unknown_subcommand(runner):
+    assert "unknown subcommand stat " in runner.run_command(get_tool_path("libra"), "stat").stderr
+
+
+def test_libra_refuses_a_directory_inside_the_checkpoint_directory(client):
+    client.collect_results("save=7")
+    for directory in client.find_files(0, "checkpoint-*/commit")[0].parents[:3]:
+        result = replace(client, directory=directory).list_checkpoints()
+        assert (result.exit_status, result.stdout) == (1, "")
+        assert "pass the job's --checkpoint-dir" in result.stderr

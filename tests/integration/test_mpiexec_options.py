@@ -77,6 +77,13 @@ def test_environment_and_working_directory(runner, tmp_path):
         ("--nodes 2 --node-index 2 --rendezvous 127.0.0.1:1 --key-file k true", "--node-index=2 is not below"),
         ("--nodes 2 --node-index 0 --rendezvous 127.0.0.1:1 --key-file /missing true", "/missing"),
         ("--nodes 2 --node-index 0 --rendezvous 127.0.0.1 --key-file /etc/passwd true", "'127.0.0.1'"),
+        ("--checkpoint-dir=~/x true", "--checkpoint-dir=~/x starts with a ~ that the shell has not expanded"),
+        ("--report-json=~/x true", "--report-json=~/x starts with a ~"),
+        ("--hostfile=~/x true", "--hostfile=~/x starts with a ~"),
+        ("--key-file=~/x true", "--key-file=~/x starts with a ~"),
+        ("-wdir ~ true", "--wdir=~ starts with a ~"),
+        ("--resume-or-start true", "--resume-or-start needs --checkpoint-dir"),
+        ("--resume-or-start --resume true", "--resume contradicts --resume-or-start"),
         ("--resume true", "--resume needs --checkpoint-dir"),
         ("--checkpoint-dir d --resume --discard-checkpoints true", "--resume contradicts --discard-checkpoints"),
         ("--checkpoint-dir /dev/null/d true", "/dev/null"),
@@ -173,6 +180,23 @@ def test_program_of_an_incompatible_library_does_not_run(runner, tmp_path):
     result = runner.run_mpiexec("-n", 2, build_linked_program(runner, tmp_path, "libmpi.so.40"))
     assert result.exit_status == 127
     assert "rebuild it with Libra's mpicc" in result.stderr
+
+
+@pytest.mark.parametrize("library_name", ["libmpi.so.40", "libmpich.so.12"])
+@pytest.mark.parametrize("is_direct", [False, True])
+def test_program_with_a_second_mpi_library_does_not_run(runner, tmp_path, library_name, is_direct):
+    build_linked_program(runner, tmp_path, library_name)
+    (tmp_path / "io.c").write_text("int write_output(void) { return 0; }")
+    link_options = ["-Wl,--no-as-needed", f"-Wl,-rpath,{tmp_path}"]
+    for command in (
+        ["cc", "-shared", "-fPIC", "io.c", *link_options, library_name, "-o", "libio.so"],
+        [get_tool_path("mpicc"), "main.c", *link_options, library_name if is_direct else "libio.so", "-o", "program"],
+    ):
+        assert runner.run_command(*command, cwd=tmp_path).exit_status == 0
+    result = runner.run_mpiexec("-n", 2, tmp_path / "program")
+    assert result.exit_status != 0
+    assert "another MPI library" in result.stderr and "with Libra's mpicc" in result.stderr
+    assert is_direct or str(tmp_path / library_name) in result.stderr
 
 
 @pytest.mark.parametrize("variable", ["OMPI_COMM_WORLD_SIZE", "SLURM_STEP_NUM_TASKS", "PMI_SIZE", "PMIX_RANK"])

@@ -33,7 +33,8 @@ def test_job_needs_no_space_in_dev_shm(runner, node_count):
 def test_file_size_limit_below_the_shared_memory_is_a_message(runner):
     result = run_ring(runner, 1, "prlimit", f"--fsize={1 << 20}")
     assert result.exit_status == 1
-    assert "shared memory" in result.stderr and "ulimit -f" in result.stderr
+    assert result.stderr.startswith("mpiexec: node 0 (") and "shared memory" in result.stderr
+    assert result.stderr.endswith("; raise it with ulimit -f\n")
 
 
 @pytest.mark.skipif(is_sanitized_build(), reason="sanitizers reserve terabytes of address space")

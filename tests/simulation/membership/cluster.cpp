@@ -25,7 +25,6 @@ JobOptions Cluster::create_options(int host, int slot) {
                      .max_restarts = config.max_restarts,
                      .failure_timeout = config.failure_timeout,
                      .restart_timeout = config.restart_timeout,
-                     .resume_command = "mpiexec --resume",
                      .random_seed = scheduler.draw_bits()};
   for (int index = 0; index < config.rendezvous_count; ++index) {
     options.rendezvous_addresses.push_back(format_text("{}:0", index));

@@ -39,6 +39,7 @@ class SimulatedAgent : public MembershipHost {
   void persist_record(Bytes record) override;
   std::vector<int> list_linked_nodes() override;
   bool has_node_local_checkpoint() override;
+  std::string format_resume_hint() override { return "to resume, run: mpiexec --resume"; }
   void start_attempt(const Roster& roster, int node_index) override;
   void stop_attempt(const StopCause& cause) override;
   void deliver_notice(ByteView notice) override;

@@ -53,6 +53,17 @@ TEST_F(RecoveryPlanTest, SkipsADamagedCommitOnlyIfItWasNeverConfirmed) {
   EXPECT_EQ(create_plan(StartMode::kResume).checkpoint->step, 4);
 }
 
+TEST_F(RecoveryPlanTest, ResumeOrStartStartsOnlyIfNoSaveCanHaveBeenConfirmed) {
+  SeriesInventory& series = survey.inventory.series[kOldSeries];
+  series.uncommitted_versions.insert(compose_version(1, 1));
+  expect_refusal(StartMode::kResumeOrStart, "incomplete checkpoint");
+  series.void_range = {0, compose_version(2, 0)};
+  EXPECT_EQ(create_plan(StartMode::kResumeOrStart).attempt.series, kJobId);
+  series.uncommitted_versions.clear();
+  series.void_range.base = compose_version(1, 1);
+  expect_refusal(StartMode::kResumeOrStart, "incomplete checkpoint");
+}
+
 TEST_F(RecoveryPlanTest, RefusesACheckpointBelowTheConfirmedOne) {
   add_commit(kJobId, 1, 4);
   survey.confirmed_version = compose_version(1, 5);
@@ -85,7 +96,8 @@ TEST_F(RecoveryPlanTest, RefusesTwoRecordsOfOneVersion) {
 
 TEST_F(RecoveryPlanTest, RefusesDifferentModesInANewJob) {
   survey.modes.insert(StartMode::kResume);
-  expect_refusal(StartMode::kDiscard, "differ in --resume or --discard-checkpoints", ErrorClass::kArgument);
+  expect_refusal(StartMode::kDiscard, "differ in --resume, --resume-or-start or --discard-checkpoints",
+                 ErrorClass::kArgument);
 }
 
 }  // namespace
