@@ -135,6 +135,35 @@ On idle cores direct links are slower for this pattern, probably because rank 0 
 
 Not repeated: `coll_large`, the directory `errors`, mpi4py, both sets with expected verdicts, HPCG, IMB-NBC and OSU.
 
+## Repeat at 8138309
+
+No wrong result, crash or hang was caused by Libra. Each case with several ranks ran on one node, and on two or three virtual nodes
+with `--network direct` and with `--network agent`. Other work kept all 14 cores busy, so no time here is a measurement.
+
+| Programs | Result in all three layouts |
+|---|---|
+| mpi4py, 3 ranks on one node and 4 across nodes | 1,755 tests without a failure, of which 114 skip themselves; exclusions as above |
+| MPI Bugs Initiative | no report for the 679 correct programs; none of the 968 incorrect ones hangs |
+| CorrBench without threads | no report for 129 correct programs (`large_type_sendrec` needs over 1 GB); none of the 254 incorrect ones hangs |
+| CorrBench with OpenMP | as above, except for the race below |
+| OSU 7.5 with `-c`, up to 256 KiB | 64 of 65 validate, all but `osu_allreduce_persistent`. `osu_latency_mt` ran with one thread, and the two `fan` programs were not built |
+| IMB-MPI1 and the default set of IMB-NBC with `-DCHECK`, 5 ranks, up to 1 MiB | no defect |
+| HPCG | valid on 4 and 12 ranks |
+| MPICH `test/mpi`, cases under 1 GB | 726 of 741 pass in the directories of the first table, `part`, `threads` and `errors`; each failure is named above |
+
+- The call-matching set has 24 more programs than above. They are wildcard races that end without a report.
+- CorrBench's `dependant/deadlock_probe` deadlocks whenever the thread that probes for tag 2 takes the program's lock first, and so does
+  its "correct" version. Each did so in some runs, and got the warning that lists the cycle.
+- Left out of `errors`: the five `too_many_*` programs expect a limit on the number of communicators, and the three `*comm_abort*`
+  programs need an option of MPICH's launcher. `configure` disables the `coll/*length` programs and `reduceop`.
+- `sendflood` and `ctxsplit` across nodes, and `threads/pt2pt/threads` with `agent`, exceeded a 150 s timeout at a load average
+  of 60 to 80. All passed at a lower load, in 12 to 112 s. This is the time slice per round trip described above.
+- ROMS shows the same cost in a model: on one node its 288 steps took 24 to 123 s depending on the load, and 12 s in the one run
+  under MPICH. The runs were not side by side, so the size of the difference is not established.
+
+At 7698cd7 the same binaries gave the same results, apart from programs with a race or a buffer overrun of their own. That run
+left out the 26 slowest runs of MPICH's tests.
+
 ## What users report against other libraries
 
 | Report | Test |

@@ -44,6 +44,18 @@ All were rebuilt. Across nodes each ran with `--network direct` and with `--netw
 
 Not repeated: ROMS and MITgcm's `global_ocean.90x40x15`.
 
+## Repeat at 8138309
+
+All were rebuilt, and each ran on one node and across virtual nodes with `--network direct` and with `--network agent`.
+
+- ROMS upwelling, 4 ranks, 288 of its 1,440 steps: the data of all four NetCDF files equal those under MPICH 5.0.2, at full precision.
+- MITgcm: `tutorial_barotropic_gyre` matches 13 digits of `cg2d_init_res`, and `global_ocean.90x40x15`, `dwnslp` and `idemix` match
+  16, 16 and 12. The monitor output is identical in the three layouts.
+- NAS 3.4, class W and DT class S: 33 of 33 runs verify.
+- MPICH's tests: 230 of 237 pass. The failures are the seven named above.
+
+The same binaries gave the same results with the library of 7698cd7.
+
 ## Faults that they found
 
 | Found by | Fault | Test |
