@@ -3,6 +3,8 @@
 #include "halo.h"
 
 #include <array>
+#include <ctime>
+#include <numeric>
 
 #include "cases.h"
 #include "common/buffer.h"
@@ -127,12 +129,23 @@ struct Grid {
   std::array<int, kFaceCount> neighbors;
 };
 
-Grid create_grid(int rank_count, bool allows_reorder) {
-  std::array dimensions = {0, 0, 0};
+// If all nodes have the same rank count, this layer count gives each of them one column of ranks.
+int count_column_layers(int rank_count) {
+  MPI_Comm node = MPI_COMM_NULL;
+  int layer_count = 0;
+  MPI_Comm_split_type(MPI_COMM_WORLD, MPI_COMM_TYPE_SHARED, 0, MPI_INFO_NULL, &node);
+  MPI_Comm_size(node, &layer_count);
+  MPI_Comm_free(&node);
+  MPI_Allreduce(MPI_IN_PLACE, &layer_count, 1, MPI_INT, MPI_MIN, MPI_COMM_WORLD);
+  return std::gcd(layer_count, rank_count);
+}
+
+Grid create_grid(int rank_count, std::string_view layout) {
+  std::array dimensions = {0, 0, layout == "columns" ? count_column_layers(rank_count) : 0};
   const std::array periods = {1, 1, 1};
   Grid grid{.rank_count = rank_count};
   MPI_Dims_create(rank_count, 3, dimensions.data());
-  MPI_Cart_create(MPI_COMM_WORLD, 3, dimensions.data(), periods.data(), allows_reorder, &grid.communicator);
+  MPI_Cart_create(MPI_COMM_WORLD, 3, dimensions.data(), periods.data(), layout == "reorder", &grid.communicator);
   MPI_Comm_rank(grid.communicator, &grid.rank);
   for (int axis = 0; axis < 3; ++axis) {
     MPI_Cart_shift(grid.communicator, axis, 1, &grid.neighbors[2 * axis], &grid.neighbors[2 * axis + 1]);
@@ -163,11 +176,28 @@ std::int64_t exchange_faces(const Grid& grid, const Faces& faces, const Step& st
   return mismatch_count;
 }
 
+double get_thread_time_us() {
+  timespec time{};
+  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return 1e6 * static_cast<double>(time.tv_sec) + 1e-3 * static_cast<double>(time.tv_nsec);
+}
+
+// Stands for a model's arithmetic. It takes the same processor time on every host, whatever the host's speed.
+void use_processor_time(int duration_us) {
+  constexpr double kPollIntervalS = 20e-6;
+  if (duration_us == 0) return;
+  for (const double end_us = get_thread_time_us() + duration_us; get_thread_time_us() < end_us;) {
+    for (const double poll_s = get_time_s() + kPollIntervalS; get_time_s() < poll_s;) continue;
+  }
+}
+
 template <typename Faces>
 void use_faces(Trial& trial, const Faces& faces, const HaloUser& use_step) {
-  Grid grid = create_grid(trial.get_rank_count(), trial.parse_choice({"fixed", "reorder"}) == "reorder");
+  Grid grid = create_grid(trial.get_rank_count(), trial.parse_choice({"fixed", "reorder", "columns"}));
   const std::int64_t rank_sum = std::int64_t{grid.rank_count} * (grid.rank_count - 1) / 2;
+  const int compute_us = trial.has_parameter() ? trial.parse_count() : 0;
   use_step([&](const Step& step) {
+    use_processor_time(compute_us);
     trial.add_errors(exchange_faces(grid, faces, step));
     const double term = Payload(step, grid.rank).get_word(0);
     double sum = 0;
@@ -181,6 +211,11 @@ void run_halo(Trial& trial) {
   use_halo_step(trial, [&](const StepFunction& run_step) { trial.record_step_times(run_step); });
 }
 
+void run_compute(Trial& trial) {
+  const int compute_us = trial.parse_positive_count();
+  trial.record_metric("mean_us", trial.measure_mean_us([&](const Step&) { use_processor_time(compute_us); }));
+}
+
 }  // namespace
 
 void use_halo_step(Trial& trial, const HaloUser& use_step) {
@@ -189,6 +224,6 @@ void use_halo_step(Trial& trial, const HaloUser& use_step) {
   use_faces(trial, ContiguousFaces(variant == "small"), use_step);
 }
 
-CaseTable get_halo_cases() { return {{"halo", run_halo}}; }
+CaseTable get_halo_cases() { return {{"halo", run_halo}, {"compute", run_compute}}; }
 
 }  // namespace benchmarks

@@ -70,7 +70,7 @@ void Trial::require_rank_count(int minimum) const {
 }
 
 void Trial::require_no_more_parameters() const {
-  if (!remaining_parameters_.empty()) throw std::invalid_argument("unused parameter '" + remaining_parameters_ + "'");
+  if (has_parameter()) throw std::invalid_argument("unused parameter '" + remaining_parameters_ + "'");
 }
 
 void Trial::run_exhaustive_step(const StepFunction& run_step) {

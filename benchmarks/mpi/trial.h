@@ -29,6 +29,7 @@ class Trial {
   std::uint64_t get_seed() const { return seed_; }
   const std::string& get_name() const { return name_; }
 
+  bool has_parameter() const { return !remaining_parameters_.empty(); }
   // Each of these consumes the next parameter. An omitted choice is the first one.
   int parse_count();
   int parse_positive_count();
