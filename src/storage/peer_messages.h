@@ -1,6 +1,7 @@
 // The messages between nodes on the storage plane. Each is an encoded PeerHeader and a payload.
 #pragma once
 
+#include "storage/block_compression.h"
 #include "storage/environment.h"
 #include "storage/failure.h"
 
@@ -17,12 +18,13 @@ struct ReductionFragment {
 // The payload is the next block of a shard. The sender's shards do not interleave.
 struct ShardBlock {
   std::int32_t rank = 0;
+  std::optional<BlockEncoding> encoding;
 
-  LIBRA_FIELDS(rank)
+  LIBRA_FIELDS(rank, encoding)
 };
 
 struct BlockAcknowledgement {
-  std::uint64_t byte_count = 0;
+  std::uint64_t byte_count = 0;  // before compression
 
   LIBRA_FIELDS(byte_count)
 };

@@ -39,10 +39,11 @@ void ShardSender::copy_block() {
   for (const int destination : transfer.destinations) {
     open_destinations_.insert(destination);
     if (destination == environment_.options.node_index) {
-      local_writer_.write_block(destination, transfer.rank, block);
+      local_writer_.write_block(destination, transfer.rank, {std::nullopt, block});
     } else {
+      const auto [encoding, payload] = compress_block(block, compression_buffer_);
       unacknowledged_byte_count_ += block.size();
-      send_to_peer(environment_.network, destination, ShardBlock{transfer.rank}, block);
+      send_to_peer(environment_.network, destination, ShardBlock{transfer.rank, encoding}, payload);
     }
   }
   if (!reader_->is_at_end()) return;

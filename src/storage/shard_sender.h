@@ -48,6 +48,7 @@ class ShardSender {
   Version version_ = 0;
   std::deque<ShardTransfer> transfers_;
   std::optional<BlockReader> reader_;  // of the first transfer
+  Bytes compression_buffer_;
   std::set<int> open_destinations_;
   std::uint64_t unacknowledged_byte_count_ = 0;
   bool is_window_full_ = false;

@@ -2,12 +2,12 @@
 
 namespace libra::storage {
 
-void ShardWriter::write_block(int source, int rank, ByteView block) {
+void ShardWriter::write_block(int source, int rank, const EncodedBlock& block) {
   Batch& batch = batches_[source];
   if (batch.failure) return;
   batch.failure = capture_failure([&] {
     if (rank != batch.current_rank) open_shard(batch, rank);
-    batch.current_file->append_bytes(block);
+    batch.current_file->append_bytes(decompress_block(block, decompression_buffer_));
   });
 }
 

@@ -13,7 +13,7 @@ class ShardWriter {
  public:
   explicit ShardWriter(NodeStore& store) : store_(store) {}
 
-  void write_block(int source, int rank, ByteView block);
+  void write_block(int source, int rank, const EncodedBlock& block);
   Outcome finish_batch(int source, const BatchEnd& end);
 
  private:
@@ -27,6 +27,7 @@ class ShardWriter {
   void open_shard(Batch& batch, int rank);
 
   NodeStore& store_;
+  Bytes decompression_buffer_;
   std::map<int, Batch> batches_;  // by source
 };
 

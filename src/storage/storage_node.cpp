@@ -8,8 +8,9 @@ void StorageNode::handle_peer_message(int source, ByteView message) {
   if (const auto* fragment = std::get_if<ReductionFragment>(&header)) {
     context_.reducer.handle_fragment(source, *fragment, message);
   } else if (const auto* block = std::get_if<ShardBlock>(&header)) {
-    context_.writer.write_block(source, block->rank, message);
-    send_to_peer(network, source, BlockAcknowledgement{message.size()});
+    const EncodedBlock encoded{block->encoding, message};
+    context_.writer.write_block(source, block->rank, encoded);
+    send_to_peer(network, source, BlockAcknowledgement{encoded.get_original_size()});
   } else if (const auto* acknowledgement = std::get_if<BlockAcknowledgement>(&header)) {
     context_.sender.handle_acknowledgement(*acknowledgement);
   } else if (const auto* end = std::get_if<BatchEnd>(&header)) {
