@@ -5,7 +5,7 @@ endif()
 
 set(sources ${LIBRA_FORTRAN_MODULES})
 set_source_files_properties(${sources} PROPERTIES GENERATED ON)
-# The archive holds only the comparison operators, the type information of the handles and two overloads in mpix.
+# The archive holds only the comparison operators and the type information of the handles.
 add_library(mpi_fortran STATIC ${sources})
 add_dependencies(mpi_fortran generated_bindings)
 # The standard's default INTEGER and LOGICAL arguments are interoperable in gfortran, though not by definition.

@@ -255,6 +255,27 @@ end
     assert run_checked(runner, tmp_path / "model") == "TF\n"
 
 
+@requires_fortran
+def test_fortran_refuses_a_count_that_may_have_overflowed(runner, tmp_path):
+    (tmp_path / "model.f90").write_text("""
+use mpi_f08
+use mpix
+real(8), allocatable :: field(:)
+integer :: whole_error, partial_error, error_class
+allocate(field(2**29 + 2))
+call MPI_Init()
+call MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN)
+call MPIX_Checkpoint_register('field', field, 8, partial_error)
+call MPI_Error_class(partial_error, error_class)
+call MPIX_Checkpoint_register('field', field, 16, whole_error)
+print '(2l1)', error_class == MPI_ERR_COUNT, whole_error == MPI_SUCCESS
+call MPI_Finalize()
+end
+""")
+    run_checked(runner, get_tool_path("mpifort"), "model.f90", "-o", "model", cwd=tmp_path)
+    assert run_checked(runner, tmp_path / "model") == "TT\n"
+
+
 def test_discards_only_once_the_program_runs(client, runner):
     client.collect_results("save=7")
     options = ["-n", 5, "--virtual-nodes", 3, "--checkpoint-dir", client.directory, "--discard-checkpoints"]

@@ -5,9 +5,40 @@
 [[gnu::aligned(64)]] MPI_ABI_Special_arguments mpi_special_arguments_;
 
 namespace libra::bindings::fortran {
+namespace {
+
+// An expression such as 8 * size(buffer) overflows from 2 GiB, and the wrapped value would save a part of the buffer.
+// `buffer_size` is negative for an assumed-size array.
+MPI_Count widen_byte_count(int byte_count, std::int64_t buffer_size) {
+  constexpr std::int64_t kModulus = std::int64_t{1} << 32;
+  const std::int64_t omitted_size = buffer_size - byte_count;
+  if (buffer_size <= 0 || omitted_size < kModulus) return byte_count;
+  if (omitted_size % kModulus == 0) return buffer_size;
+  throw_error(ErrorClass::kCount,
+              "byte_count={} may have overflowed, since buffer has {} bytes; pass an integer(MPI_COUNT_KIND)",
+              byte_count, buffer_size);
+}
+
+}  // namespace
 
 #pragma GCC visibility push(default)
 extern "C" {
+
+void PMPIX_Checkpoint_register_f08ts(const InteroperableDescriptor* name, const InteroperableDescriptor* buffer,
+                                     MPI_Count* byte_count, int* ierror);
+
+// The form for a default integer `byte_count`.
+void PMPIX_Checkpoint_register_int_f08ts(const InteroperableDescriptor* name, const InteroperableDescriptor* buffer,
+                                         const int* byte_count, int* ierror) {
+  try {
+    MPI_Count wide_byte_count = widen_byte_count(*byte_count, count_bytes(*buffer));
+    PMPIX_Checkpoint_register_f08ts(name, buffer, &wide_byte_count, ierror);
+  } catch (...) {
+    store_error(ierror, raise_binding_exception("MPIX_Checkpoint_register", MPI_COMM_WORLD));
+  }
+}
+[[gnu::weak, gnu::alias("PMPIX_Checkpoint_register_int_f08ts")]] decltype(PMPIX_Checkpoint_register_int_f08ts)
+    MPIX_Checkpoint_register_int_f08ts;
 
 void pmpi_sizeof_(const NativeDescriptor* array, int* size, int* ierror) {
   *size = static_cast<int>(array->element_size);

@@ -191,13 +191,24 @@ contains
   end subroutine
 
   subroutine test_rejected_sections()
+    type :: cell
+      integer :: depth, height
+    end type
     integer, asynchronous :: values(6)
+    type(cell), target, asynchronous :: cells(3)
+    integer, pointer, asynchronous :: heights(:)
     values = 0
+    cells = cell(0, 0)
+    heights => cells%height
     call MPI_Recv(values(::2), 4, MPI_INTEGER, left, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE, ierror)
     call check_error_class(ierror, MPI_ERR_BUFFER, 'MPI_Recv: count = 4 reaches outside buf, an array section of 12')
     call MPIX_Checkpoint_register('values', values(::2), 12_MPI_COUNT_KIND, ierror)
     call check_error_class(ierror, MPI_ERR_BUFFER, 'MPIX_Checkpoint_register: buffer is a noncontiguous')
     call MPIX_Checkpoint_register('values', values(::2), 12, ierror)
+    call check_error_class(ierror, MPI_ERR_BUFFER, 'MPIX_Checkpoint_register: buffer is a noncontiguous')
+    call MPIX_Checkpoint_register('depths', cells%depth, 12, ierror)
+    call check_error_class(ierror, MPI_ERR_BUFFER, 'MPIX_Checkpoint_register: buffer is a noncontiguous')
+    call MPIX_Checkpoint_register('heights', heights, 12, ierror)
     call check_error_class(ierror, MPI_ERR_BUFFER, 'MPIX_Checkpoint_register: buffer is a noncontiguous')
     call MPI_Psend_init(values(::2), 1, 3_MPI_COUNT_KIND, MPI_INTEGER, right, 0, MPI_COMM_WORLD, MPI_INFO_NULL, &
                         requests(1), ierror)
