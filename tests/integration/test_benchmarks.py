@@ -101,6 +101,17 @@ def test_wrong_data_is_detected(runner, specification):
     assert json.loads(result.stdout)["error_count"] > 0
 
 
+def test_steps_that_compute_run_through_saves(runner, tmp_path):
+    options = ["-n", 4, "--virtual-nodes", 2, "--checkpoint-dir", tmp_path / "checkpoints"]
+    cases = ["compute:500", "save:80000:small:columns:500"]
+    result = runner.run_mpiexec(*options, PROGRAM_DIRECTORY / "mpi_benchmark", *cases, "--seconds", "0.01")
+    assert result.exit_status == 0, result.stderr
+    compute, save = map(json.loads, result.stdout.splitlines())
+    assert compute["error_count"] == save["error_count"] == 0
+    assert min(compute["mean_us"], save["mean_us"], save["saving_mean_us"]) >= 500
+    assert "step_delay_ms" in save
+
+
 @pytest.fixture
 def start_floor(runner):
     """Starts the given hosts of a grid on reserved loopback ports."""
