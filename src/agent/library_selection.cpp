@@ -9,6 +9,7 @@
 #include <filesystem>
 
 #include "base/file_descriptor.h"
+#include "base/foreign_library_names.h"
 #include "process/spawn.h"
 
 namespace libra {
@@ -86,7 +87,8 @@ void select_mpi_library(const std::string& executable_path, Environment& environ
       (std::filesystem::path(get_own_executable_path()).parent_path() / LIBRA_RELATIVE_LIBRARY_DIR).lexically_normal();
   const DynamicSection section(executable_path);
   // Such a library may provide MPI_Init, so that only the audit library can refuse it.
-  const bool needs_foreign_library = section.needs_library("libmpi.so.") || section.needs_library("libmpich.so.");
+  const bool needs_foreign_library =
+      std::ranges::any_of(kForeignLibraryPrefixes, [&](const char* prefix) { return section.needs_library(prefix); });
   if (section.needs_library("libmpi_abi") && !needs_foreign_library && !section.has_tag(DT_RPATH)) {
     return prepend_element(environment["LD_LIBRARY_PATH"], kLibraryDirectory);
   }

@@ -62,7 +62,6 @@ class Hierarchy {
   // `is_pairwise` is the same for all ranks, and makes the nodes exchange by recursive doubling.
   Hierarchy(const RankOrder& order, int rank, bool is_oversubscribed, bool is_pairwise = false);
 
-  const RankOrder& get_order() const { return order_; }
   int get_position() const { return position_; }
   Interval get_node_positions() const { return order_.get_node_positions(node_); }
   const Level& get_level(std::size_t index) const { return levels_[index]; }

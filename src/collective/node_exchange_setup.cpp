@@ -74,7 +74,7 @@ std::size_t reserve_region(const Call& call) {
   const NodeSegment& segment = engine.get_agent_connection().get_segment();
   const int member_count = call.get_hierarchy().get_node_positions().get_size();
   if (member_count == 1) return kNoRegion;
-  return SharedRegion::try_reserve(segment, engine.get_rank() - segment.get_first_rank(), member_count)
+  return SharedRegion::try_reserve(segment, segment.get_local_index(engine.get_rank()), member_count)
       .value_or(kNoRegion);
 }
 

@@ -4,6 +4,8 @@
 #include <link.h>
 #include <linux/limits.h>
 
+#include "base/foreign_library_names.h"
+
 namespace {
 
 bool has_prefix(const char* text, const char* prefix) {
@@ -58,8 +60,10 @@ extern "C" {
     copy_text(library_file_name, file_name);
     return library_path;
   }
-  const bool is_foreign = has_prefix(file_name, "libmpi.so.") || has_prefix(file_name, "libmpich.so.");
-  return const_cast<char*>(is_foreign ? kForeignLibraryMessage : name);
+  for (const char* prefix : libra::kForeignLibraryPrefixes) {
+    if (has_prefix(file_name, prefix)) return const_cast<char*>(kForeignLibraryMessage);
+  }
+  return const_cast<char*>(name);
 }
 
 }  // extern "C"

@@ -2,9 +2,11 @@
 
 #include <link.h>
 
+#include <algorithm>
 #include <string_view>
 
 #include "base/error.h"
+#include "base/foreign_library_names.h"
 
 namespace libra {
 
@@ -12,7 +14,8 @@ void reject_foreign_mpi_library() {
   const auto match_library = [](dl_phdr_info* library, std::size_t /*size*/, void* result) {
     const std::string_view path = library->dlpi_name;
     const std::string_view file_name = path.substr(path.rfind('/') + 1);
-    if (!file_name.starts_with("libmpi.so.") && !file_name.starts_with("libmpich.so.")) return 0;
+    const auto has_prefix = [&](const char* prefix) { return file_name.starts_with(prefix); };
+    if (std::ranges::none_of(kForeignLibraryPrefixes, has_prefix)) return 0;
     *static_cast<const char**>(result) = library->dlpi_name;
     return 1;
   };
