@@ -39,6 +39,7 @@ class CheckpointAttempt final : private storage::Network, private storage::Sched
 
   void send_message(int node_index, ByteView header, ByteView payload) override;
   void post_task(std::function<void()> task) override;
+  TimePoint get_time() const override { return Clock::now(); }
 
   void answer_query(int local_index, std::uint64_t request_id, const storage::CheckpointQuery& query);
   FileDescriptor locate_shard(int rank, storage::QueryResult& result);

@@ -9,6 +9,7 @@
 
 #include <optional>
 
+#include "base/clock.h"
 #include "base/codec.h"
 
 namespace libra::storage {
@@ -28,6 +29,13 @@ struct EncodedBlock {
 
   std::size_t get_original_size() const { return encoding ? encoding->byte_count : payload.size(); }
 };
+
+// Whether a transfer that has delivered `byte_count` original bytes in `elapsed` is slow enough to gain from
+// compression.
+inline bool is_compression_worthwhile(std::uint64_t byte_count, Duration elapsed) {
+  constexpr double kMaxBytesPerSecond = 250e6;
+  return static_cast<double>(byte_count) <= kMaxBytesPerSecond * convert_to_seconds(elapsed);
+}
 
 // The results refer to the argument or to `buffer`.
 

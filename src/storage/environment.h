@@ -1,9 +1,10 @@
-// What the protocols of one node need for one attempt. They use no clock: membership decides failures, and then
+// What the protocols of one node need for one attempt. They have no timeouts: membership decides failures, and then
 // destroys them.
 #pragma once
 
 #include <functional>
 
+#include "base/clock.h"
 #include "base/placement.h"
 #include "storage/disk.h"
 #include "storage/records.h"
@@ -25,6 +26,8 @@ class Scheduler {
 
   // Runs `task` later, unless the attempt ends first. Long work is a chain of tasks, so messages are handled meanwhile.
   virtual void post_task(std::function<void()> task) = 0;
+  // Only to measure the speed of a transfer.
+  virtual TimePoint get_time() const = 0;
 };
 
 struct NodeOptions {

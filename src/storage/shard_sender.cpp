@@ -6,11 +6,14 @@ void ShardSender::start_batch(Version version, std::deque<ShardTransfer> transfe
   version_ = version;
   transfers_ = std::move(transfers);
   handler_ = std::move(handler);
+  start_time_ = environment_.scheduler.get_time();
+  acknowledged_byte_count_ = 0;
   post_next_block();
 }
 
 void ShardSender::handle_acknowledgement(const BlockAcknowledgement& acknowledgement) {
   unacknowledged_byte_count_ -= acknowledgement.byte_count;
+  acknowledged_byte_count_ += acknowledgement.byte_count;
   if (std::exchange(is_window_full_, false)) post_next_block();
 }
 
@@ -41,7 +44,7 @@ void ShardSender::copy_block() {
     if (destination == environment_.options.node_index) {
       local_writer_.write_block(destination, transfer.rank, {std::nullopt, block});
     } else {
-      const auto [encoding, payload] = compress_block(block, compression_buffer_);
+      const auto [encoding, payload] = encode_block(block);
       unacknowledged_byte_count_ += block.size();
       send_to_peer(environment_.network, destination, ShardBlock{transfer.rank, encoding}, payload);
     }
@@ -50,6 +53,12 @@ void ShardSender::copy_block() {
   result_.digests[transfer.rank] = reader_->get_digest();
   reader_.reset();
   transfers_.pop_front();
+}
+
+EncodedBlock ShardSender::encode_block(ByteView block) {
+  const Duration elapsed = environment_.scheduler.get_time() - start_time_;
+  if (!is_compression_worthwhile(acknowledged_byte_count_, elapsed)) return {std::nullopt, block};
+  return compress_block(block, compression_buffer_);
 }
 
 // The other destinations are told first, so that they sync while this node does.

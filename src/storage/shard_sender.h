@@ -39,6 +39,7 @@ class ShardSender {
   void post_next_block();
   void send_next_block();
   void copy_block();
+  EncodedBlock encode_block(ByteView block);
   void end_batch();
   void add_failure(int node_index, Outcome failure);
   void finish_if_complete();
@@ -50,6 +51,8 @@ class ShardSender {
   std::optional<BlockReader> reader_;  // of the first transfer
   Bytes compression_buffer_;
   std::set<int> open_destinations_;
+  TimePoint start_time_;
+  std::uint64_t acknowledged_byte_count_ = 0;  // in this batch
   std::uint64_t unacknowledged_byte_count_ = 0;
   bool is_window_full_ = false;
   TransferResult result_;

@@ -31,6 +31,7 @@ class SimulatedAttempt {
     Host(SimulatedAttempt& owner, int index) : attempt(owner), node_index(index) {}
     void send_message(int destination, ByteView header, ByteView payload) override;
     void post_task(std::function<void()> task) override { attempt.post_task(node_index, std::move(task)); }
+    TimePoint get_time() const override { return {}; }
 
     SimulatedAttempt& attempt;
     int node_index;

@@ -74,6 +74,12 @@ TEST(BlockCompressionTest, RandomBytesAreSentAsTheyAre) {
   EXPECT_EQ(encoded.payload.data(), block.data());
 }
 
+TEST(BlockCompressionTest, OnlyNewAndSlowTransfersAreCompressed) {
+  EXPECT_TRUE(is_compression_worthwhile(0, Duration::zero()));
+  EXPECT_TRUE(is_compression_worthwhile(100 * kMiB, std::chrono::seconds(1)));
+  EXPECT_FALSE(is_compression_worthwhile(1000 * kMiB, std::chrono::seconds(1)));
+}
+
 TEST(BlockCompressionTest, EveryBlockIsRestoredAndNoneGrows) {
   check_property(3000, [] {
     const Bytes block = draw_block(0, 64);
