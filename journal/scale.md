@@ -3,7 +3,7 @@
 **Problem.** A forecast runs on 512 one-core machines with 8 ranks each. There the first packet to a peer that has been
 idle for 30 s can take seconds. Nothing on a typical node may grow with the job, and a slow route must not look like a failure.
 
-All figures before the last section come from virtual nodes on one 32-core machine or from simulation. They are single runs, and the machine's
+All figures before "On real machines" come from virtual nodes on one 32-core machine or from simulation. They are single runs, and the machine's
 speed varied by up to 2x between runs.
 
 ## What grows
@@ -90,8 +90,9 @@ job does not use, and the handling of empty collectives and of a region that can
 total packet loss on one machine was added for that reason. The step was 141 to 150 ms without faults, although the median machine computes
 for 27 ms and the slowest for 48: each step waits for whichever machine is late in that step.
 
-**The fault-free run at full size is missing.** Its cost was measured with 30 steps, for which every layout printed
-`checksum=47b8807223562d2b`:
+## The fault-free checksum at full size
+
+The cost of a second run of the model was measured with 30 steps, for which every layout printed `checksum=47b8807223562d2b`:
 
 | Machines | `--dims` | ms per step | Core-hours for 20,000 steps |
 |---|---|---|---|
@@ -101,5 +102,48 @@ for 27 ms and the slowest for 48: each step waits for whichever machine is late 
 
 I had expected 190 ms on 192 machines. Fewer and larger machines are cheaper, because less of the step is spent waiting for the slowest.
 
-**Steps during a save** take 3.5 times as long with 105 MB per rank, for 41 s, because the replicas and the halos share a link and a core
-that are both the limit. A model that computes for a second per step leaves the link idle most of the time; that case was not measured.
+Such a run would have left no machine time for anything else. On one 32-core machine the model needs 1.08 s per step (from a quarter
+of the grid), because it streams 107 GB. So I wrote a program that advances 8 steps per pass over its memory, in 512 tiles with wide halos:
+`benchmarks/scale/reference_forecast.cpp` in commit 9aae478. It shares the geometry, the initial state, the time step rule and the hash with the
+model. Its kernel, data layout and decomposition are its own, and it uses no MPI, so a fault of Libra cannot cancel out. It agreed with the
+model after 30 steps of this grid and 48 of a smaller one. `reference_forecast 8192 4096 200 20000 256 8 32` printed
+**`checksum=48c14db14727b783`, the forecast's**, after 6,042 s.
+
+While it was tuned it took 240 ms per step, against 145 for its arithmetic at the peak rate measured then; later the same machine needed as little as 125. Software pipelining of the kernel,
+running additions on the multipliers, 12 or 16 steps per pass and narrower strips gained nothing; prefetching gained 10%.
+
+## Headroom
+
+**16,000 ranks ran on 800 machines, not on 1,000**: the remaining machine budget did not cover the start of 1,000 or of 900. At 7698cd7,
+`-ppn 20 --grid 2560x1600x64 --dims 32x25x20 --steps 300 --checkpoint-interval 50` printed `checksum=e4b852491ca323ff`, as did 8 ranks on one
+machine. Node 700 lost its processes and its directory at step 128. All 15,980 survivors named ranks 14000-14019 within 0.6 s. Steps took 67 to 74 ms.
+
+`MPI_Init` took 5.5 s from the last launch, against 0.27 s on 512 machines. Node 0 was that last host, so 799 others were already retrying, over
+routes that had never carried a packet. I think that the routes explain it, but there was no budget to separate the causes.
+
+**128 ranks on each of 4 one-core machines** printed `checksum=f87f7736d7365e6c` through a crash (`--grid 1024x512x40 --steps 300`), as did
+16 ranks on 16 machines.
+
+## Steps at Juno's pace
+
+The first account scaled the benchmark's step to Juno's, and assumed that replicas mostly use a link that is idle while the model computes: 0.3% for the
+stalls, and 7.8% at the worst. **That was wrong.** With 1.08 s of work per step a save delays the steps by 17 s on 16 machines and 24 s on 512, which
+is 14 to 20% of two minutes. `replica-compression.md` has the roofline and the remedy. The first two saves of a job cost more (25 and 18 s on 16
+machines), because the page cache first has to get its memory from the host.
+
+I also expected that halos could hide behind computation if a machine's ranks finished in turn instead of together. A scratch program changed the
+ranks' nice values between steps, on 16 machines with 8 x 60 ms of work; mean ms of 30 interleaved steps each:
+
+| Step | ms |
+|---|---|
+| the work alone; with the sum | 539; 547 |
+| with Juno's faces too | 584 |
+| nice values rising by 1 per rank; by 2 | 597; 597 |
+| falling by 1; by 2 | 593; 600 |
+| equal nice values, and the program works between `MPI_Isend` and `MPI_Waitall` | 585 |
+
+Even perfect overlap gains nothing: the exchange costs processor time on the slowest machine, not waiting. That also bounds the ratio to the floor. By the
+roofline in `network-path.md` the floor uses 12.7 ms of a core per step. The benchmark's own writing and checking adds 1.7, which is 1.13 times the
+floor before a library has copied one of the 8 MiB of vertical faces.
+
+One of the 16 machines stopped answering during a save, for a reason that I could not see. Libra named its ranks after 10.3 s.
