@@ -12,6 +12,7 @@ def check_restarts(evidence: Evidence, report: Report) -> None:
         check_unique_ranks(attempt, report)
         check_saves(evidence, attempt, report)
         check_restores(evidence, evidence.attempts[:index], attempt, report)
+        check_model_data(attempt, report)
         check_states(evidence, attempt, report)
         check_recovery_time(evidence, attempt, evidence.attempts[index + 1 :], report)
     check_final_checksum(evidence, report)
@@ -74,6 +75,16 @@ def check_restored_bytes(sources: list[Attempt], rank: Rank, step: int, report: 
     if restored and expected and (rank.log.get_block(), restored) not in expected:
         text = f"{rank} restored {(rank.log.get_block(), restored)} at step {step}, expected {expected[-1]}"
         report.add_violation("P6", f"{text} (block, found, digest)")
+
+
+def check_model_data(attempt: Attempt, report: Report) -> None:
+    for rank in attempt.ranks:
+        for record in rank.log.records["restored_model_data"]:
+            step, equal_byte_count, byte_count = map(int, record.get_fields())
+            report.counts["restored bytes of model data"] += byte_count
+            if equal_byte_count != byte_count:
+                text = f"{rank} restored a wrong byte at offset {equal_byte_count} of {byte_count}"
+                report.add_violation("P6", f"{text} in the model data of step {step}")
 
 
 def check_states(evidence: Evidence, attempt: Attempt, report: Report) -> None:

@@ -17,6 +17,8 @@ def check_traffic(evidence: Evidence, report: Report) -> None:
         check_truncations(attempt, report)
         check_broadcasts(evidence, attempt, blocks, report)
         check_reductions(attempt, blocks, report)
+    for attempt in [*evidence.attempts, evidence.reference]:
+        check_node_collectives(attempt, report)
 
 
 def check_messages(evidence: Evidence, blocks: dict[int, Rank], report: Report) -> None:
@@ -93,3 +95,13 @@ def check_reductions(attempt: Attempt, blocks: dict[int, Rank], report: Report) 
             report.add_violation("P2", f"{call} gave different bits: {results}")
         elif len(operands) == member_counts[name] and total != sum_along_tree(operands):
             report.add_violation("P2", f"{call} gave {total!r}, expected {sum_along_tree(operands)!r}")
+
+
+def check_node_collectives(attempt: Attempt, report: Report) -> None:
+    for rank in attempt.ranks:
+        for record in rank.log.records["node_collective"]:
+            step, name, member_count, byte_count, result, expected = record.get_fields()
+            report.counts["results of collectives within a node"] += int(member_count) > 1
+            if result != expected:
+                call = f"the {name} of {byte_count} bytes among the {member_count} ranks of a node in step {step}"
+                report.add_violation("P2", f"{call} gave {rank} the hash {result}, expected {expected}")

@@ -1,5 +1,6 @@
 """Checks a directory of logs, whoever injected the faults."""
 
+import os
 import subprocess
 import tempfile
 from pathlib import Path
@@ -26,6 +27,9 @@ def run_reference(attempts: list[Attempt]) -> Attempt:
         command = [get_tool_path("mpiexec"), "-n", rank.rank_count, WORKLOAD_PATH, "--log-directory", directory]
         command += ["--seed", rank.seed, "--field-bytes", rank.field_byte_count, "--steps", step_count]
         command += ["--save-interval", 0, "--sleep-ms", 0]
+        if rank.rank_count > len(os.sched_getaffinity(0)):
+            # Their cost is quadratic in the ranks of a node, and the state does not depend on them.
+            command += ["--node-calls", 0]
         subprocess.run(list(map(str, command)), stdin=subprocess.DEVNULL, check=True, timeout=REFERENCE_TIMEOUT_S)
         return LogDirectory(Path(directory)).read_attempts()[0]
 

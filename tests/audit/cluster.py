@@ -41,6 +41,7 @@ class Cluster:
         self.workload_options = ["--seed", seed, "--sleep-ms", generator.choice([1, 10, 20])]
         self.workload_options += ["--field-bytes", generator.choice([100_000, 1_000_000, 4_000_000])]
         self.workload_options += ["--log-directory", directory / "logs", "--stop-file", directory / "stop"]
+        self.uses_resume_or_start = generator.random() < 0.5
         self.hosts = list(range(self.node_count + self.spare_count))
         self.run_index = 0
         self.logs = LogDirectory(directory / "logs")
@@ -49,6 +50,11 @@ class Cluster:
         self.disks = Disks(self.network, directory / "disks")
         self.jobs: dict[int, Job] = {}
         self.started_jobs: list[tuple[int, Job]] = []
+
+    def list_resume_options(self) -> list[str]:
+        if self.uses_resume_or_start:
+            return ["--resume-or-start"]
+        return ["--resume"] if self.run_index else []
 
     def start_hosts(self, hosts: Iterable[int]) -> None:
         rendezvous = ",".join(f"{get_host_address(host)}:7000" for host in (0, 1))
@@ -60,7 +66,7 @@ class Cluster:
                 *create_join_options(self.node_count, host, rendezvous, self.key_file),
                 *("-n", self.rank_count, "--spare-nodes", self.spare_count),
                 *("--checkpoint-dir", self.disks.get_checkpoint_directory(host)),
-                *(["--resume"] if self.run_index else []),
+                *self.list_resume_options(),
                 *(WORKLOAD_PATH, *self.workload_options, "--run-index", self.run_index),
             )
             self.started_jobs.append((host, self.jobs[host]))

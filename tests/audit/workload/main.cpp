@@ -25,6 +25,7 @@ struct Options {
   unsigned save_interval = 20;
   unsigned sleep_ms = 10;
   unsigned run_index = 0;
+  int node_call_count = 3;
   std::size_t field_byte_count = 1'000'000;
 };
 
@@ -39,8 +40,9 @@ void declare_options(CLI::App& parser, Options& options) {
   parser.add_option("--steps", options.step_count, "The last step");
   parser.add_option("--save-interval", options.save_interval, "Steps between saves; 0 for none");
   parser.add_option("--sleep-ms", options.sleep_ms, "Sleep per step; 0 for peak traffic");
-  parser.add_option("--run-index", options.run_index, "Increase it for each mpiexec --resume");
-  parser.add_option("--field-bytes", options.field_byte_count, "Mean checkpoint size per rank");
+  parser.add_option("--run-index", options.run_index, "Increase it for each resumed job");
+  parser.add_option("--field-bytes", options.field_byte_count, "Mean size of a rank's random state");
+  parser.add_option("--node-calls", options.node_call_count, "Long collectives per step among a node's ranks");
 }
 
 std::string get_variable(const char* name) { return std::getenv(name) != nullptr ? std::getenv(name) : "0"; }
@@ -93,6 +95,7 @@ void run_steps(const Options& options, Model& model) {
     ++model.step;
     exchange_messages(model);
     run_collectives(model);
+    run_node_collectives(model, options.node_call_count);
     model.finish_step();
     if (checkpoints && model.step % options.save_interval == 0) checkpoints->start_save();
     std::this_thread::sleep_for(std::chrono::milliseconds(options.sleep_ms));

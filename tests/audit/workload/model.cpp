@@ -46,6 +46,7 @@ Model::Model(std::uint64_t seed, std::size_t field_byte_count)
       first_duplicate(duplicate_grid("first", grid)),
       second_duplicate(duplicate_grid("second", grid)),
       parity_group(split_grid(grid)) {
+  CALL_MPI(MPI_Comm_split_type, grid.handle, MPI_COMM_TYPE_SHARED, 0, MPI_INFO_NULL, &node);
   write_record("block", grid.rank);
   state = draw_number(grid.rank);
   field.resize(1 + field_byte_count / sizeof(state) * (2 + state % 5) / 4);

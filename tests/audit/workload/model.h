@@ -45,6 +45,8 @@ struct Model {
   Communicator second_duplicate;
   // The blocks with the same parity as this one.
   Communicator parity_group;
+  // The ranks of this node.
+  MPI_Comm node = MPI_COMM_NULL;
 };
 
 }  // namespace audit

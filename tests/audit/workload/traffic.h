@@ -7,5 +7,6 @@ namespace audit {
 
 void exchange_messages(Model& model);
 void run_collectives(Model& model);
+void run_node_collectives(const Model& model, int call_count);
 
 }  // namespace audit
