@@ -88,3 +88,43 @@ The unchanged audit ran twice at 3c9001d, once with the default network, which o
 `LIBRA_NETWORK=agent`. Neither found a violation. Each had 40 jobs, 253 faults and about 4,060,000 messages; 35 jobs ended with the
 fault-free checksum and 5 refused after both copies of a shard were destroyed. In each, two pauses between 10 and 11 s went unreported.
 The slowest report took 0.08 s for a crash, 11.3 s for a pause, power loss or cut, 12.7 s for a two-node cut and 1.8 s for a deadlock.
+
+## With compressed replicas
+
+The workload saved only random bytes, which are not compressed, and had no communicator within a node. Three additions, with no
+limit changed:
+
+| Addition | Decision | Evidence that it works |
+|---|---|---|
+| A region of model data | It is a function of the state, so a restore compares every byte without the log of the save | 123 MB of shards took 55 MB on the loopback interface at ec0fae7 and 59 MB at cb7d77c. The checker rejects an edited record |
+| Long collectives within a node | Their members depend on the placement, so they cannot enter the state. Each rank logs the hashes of its result and of the expected one | The checker rejects an edited record. The fault-free run adds up to 14 ranks on one node |
+| `--resume-or-start` | 20 of the 40 seeds use it. The choice is drawn last, so layouts and faults are unchanged | Those include two jobs that must refuse after losing both copies of a shard |
+
+Each run had 40 jobs and 253 faults from all 49 scenarios, on 14 cores at a load average of 25 to 80. In each, 35 jobs ended with the
+fault-free checksum, 5 refused as required, and one pause between 10 and 11 s went unreported.
+
+| Commit | Network | Messages | Results within a node | Restores | Slowest report: crash; pause or cut; deadlock | Verdict |
+|---|---|---|---|---|---|---|
+| ec0fae7 | direct | 2,278,498 | 991,513 | 139 | 0.09; 12.5; 1.6 s | passed |
+| ec0fae7 | agent | 2,269,007 | 981,947 | 139 | 0.11; 12.5; 1.8 s | passed |
+| cb7d77c | direct | 3,464,857 | 1,522,001 | 140 | 0.07; 38.3; 2.0 s | **failed**: late reports in seeds 17, 20 and 23 |
+| cb7d77c | agent | 3,180,106 | 1,397,930 | 140 | 0.06; 34.4; 1.9 s | **failed**: late reports in seeds 1, 5, 9 and 11 |
+
+The cause of all 48 late reports is that the whole virtual machine stood still, for 17.3 s in the third run and for 3.7 and 23.5 s
+in the fourth, while the audit measures Unix time.
+
+- The audit's own sleeps overran. A seed fixes each fault's duration, so the seven seeds ran once more to read it. Three independent
+  driver processes had overslept by 17.26, 17.26 and 17.29 s at the same moment. The other two figures come from one driver each.
+- The kept logs have no record in the two long intervals, and Libra's monotonic clock did not count them: the report that came
+  29.2 s after a cut says `unreachable for 11.8 s`.
+- With those intervals subtracted from the timestamps, the seven original records pass the unchanged checker, with reports within 12.0 s.
+
+The repeats of the seven seeds passed. The full runs were not repeated, and the checker was not taught to excuse a suspended machine.
+`real-machine-faults.md` has the runs of the same commit on real machines.
+
+## Review of the tests without free descriptors
+
+Commit 3c9001d skips four cases of `test_direct_links.py` in sanitized builds. That is justified. A six-line program without Libra gets a
+false `invalid vptr` from UBSan once it has no free descriptor, and none with `-fno-sanitize=vptr`. The commit names only one of two
+obstacles: without that check, LeakSanitizer still fails two cases because it cannot open `/proc/PID/task`. With ASan, UBSan's main other
+checks and `detect_leaks=0`, all four pass, so the skip hides no report from those. The plain build runs all four with unchanged assertions.

@@ -89,3 +89,37 @@ core. A plain TCP copy to a file reaches 92 MB/s between these machines, so dete
 
 Each forked agent listed `/proc/self/fd`, which is quadratic in the node count. With `close_range`,
 `mpiexec -n 512 --virtual-nodes 512 true` takes 0.45 to 0.52 s instead of 2.3 to 2.4 s (three runs each, not alternated).
+
+## Repeat with compressed replicas
+
+Three jobs of `audit_workload --sleep-ms 0 --save-interval 4` with its model data and collectives within a node, in join mode with default
+timeouts. All starts but one used `--resume-or-start`. Commit cb7d77c, which compresses only while a transfer is slow, arrived during
+the first job, hence the second. All three pass the audit with a clock tolerance of 0.1 s, and left no process and no file in `/dev/shm`.
+
+| | First job | Second job | Direct links |
+|---|---|---|---|
+| Commit | 0f7d26f | cb7d77c | cb7d77c |
+| Machines, 8 ranks each | 32 and 2 spares, one core | the same | 3, eight cores |
+| Minutes; steps | 19; 860 | 6; 271 | 6; 1,814 |
+| Crashes of a rank; of an agent or `mpiexec` | 6; 3 | 1; 1 | 1; 1 |
+| Pauses of 7 to 7.7 s; of 12 to 16 s | 3; 3 | 1; 1 | 1; 1 |
+| Cuts of 7 s; of 17 s | 3; 4 | 1; 2 | 1; 2 |
+| Power loss of one machine; of three; of all | 3; 1; 3 | 1; 0; 2 | 1; 0; 2 |
+| Machine of node 0 replaced by an empty one | 1 | 1 | 0 |
+| 5% packet loss; slow disk; 20 s without an MPI call; deadlock | 1; 2; 1; 1 | 1; 0; 0; 0 | 1; 0; 0; 0 |
+| Faults in all; those that also emptied a disk | 35; 5 | 12; 5 | 11; 4 |
+| Messages | 2,387,446 | 753,580 | 441,453 |
+| Results of collectives within a node | 550,199 | 164,854 | 103,989 |
+| Confirmed saves; restores | 214; 25 | 65; 9 | 451; 8 |
+| Restored model data, compared byte for byte | 7.0 GB | 2.5 GB | 0.2 GB |
+| Report of a crash: median; maximum | 0.05; 0.18 s | 0.04; 0.09 s | 0.01; 0.03 s |
+| Slowest report of a pause; a cut; a power loss | 10.7; 12.1; 10.3 s | 9.8; 11.1; 10.3 s | 10.1; 11.0; 9.5 s |
+| Report of the deadlock | 1.6 s | | |
+| Slowest first step after a lost node, with a spare | 12.7 s | 12.4 s | |
+
+The first job had minority, half and one-way cuts of both durations and a long two-node cut; the others had minority and one-way cuts. All
+power losses but one were triggered by a save: its step, its first shards or its commit record. Before a power loss of all machines their
+programs were frozen, so that it took effect everywhere at once. A step of 256 ranks takes about 1 s, at a median CPU use of 30%.
+
+One oddity, which breaks no promise about errors: after a minority cut that healed before the restart, `mpiexec` on the majority's hosts
+printed the minority's text, with `cut off from the majority`. The ranks' own errors had that suffix only on the minority's side.
