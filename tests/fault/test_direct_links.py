@@ -10,7 +10,7 @@ from support.paths import get_program_path, get_tool_path, is_sanitized_build
 
 MAX_LINK_COUNT = 32
 WRITE_FAULTS = ["short_write", "reset", "corruption"]
-exhausts_descriptors = pytest.mark.skipif(is_sanitized_build(), reason="UBSan opens a pipe to check a virtual call")
+exhausts_descriptors = pytest.mark.skipif(is_sanitized_build(), reason="UBSan and LeakSanitizer open descriptors")
 
 
 def run_scenario(runner, *arguments, layout=(2, 2), network="direct", wrapper=(), **options):
