@@ -35,3 +35,13 @@ The protocol (`LinkProtocol`) does no I/O and takes the time as a parameter, so 
 A proxy that stops forwarding does not make TCP back off, since its kernel still acknowledges. `netem` was not in the
 test machine's kernel. A socket filter that returns 0, attached to the proxy's own sockets, makes the kernel discard
 their packets before TCP sees them, SYNs included, and works for any user.
+
+## Two short cuts in a row
+
+Seed 28 of the audit once ended in a false report: a one-way cut of 3.9 s and, 2.5 s later, a cut of 7.9 s. The data flowed again at once, but two
+nodes heard no heartbeat from each other for 4 s more. The mesh replaced a connection only after TCP had backed off twice, which I had taken to mean
+0.6 s. It means three retransmission timeouts, and a round trip that spans a cut inflates that timeout: after 12 such first cuts `ss` showed 2.3 to
+2.8 s on some connection every time, and once 7.9 s. The failed run's own sockets were not observed.
+
+The mesh now also replaces a connection that has waited 2 s for an acknowledgement. A test sets the timeout to 20 s through the route. Before the change
+one of its two cases gave a false report of a 7 s cut; new segments can also trigger the retransmission, which may be why the other did not.

@@ -33,6 +33,8 @@ class MeshSender {
     TimePoint send_time;
   };
 
+  // Called before each message is written.
+  bool detect_stall();
   void start_connector(Duration delay);
   void adopt_connection(Connection connection);
   void handle_connect_error(ConnectError error);
@@ -53,6 +55,7 @@ class MeshSender {
   FileDescriptor socket_;
   std::optional<Watch> watch_;
   FrameKey key_;
+  TimePoint wait_start_time_;  // Of the last message that found all earlier bytes acknowledged.
   std::uint64_t written_frame_count_ = 0;
   std::size_t written_byte_count_ = 0;  // Of the first queued frame.
 };

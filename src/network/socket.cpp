@@ -123,6 +123,12 @@ bool is_backing_off(const FileDescriptor& socket) {
   return info.tcpi_backoff >= 2 || info.tcpi_retransmits >= 2;
 }
 
+std::optional<Duration> find_acknowledgement_age(const FileDescriptor& socket) {
+  const tcp_info info = get_tcp_info(socket);
+  if (info.tcpi_unacked == 0) return std::nullopt;
+  return std::chrono::milliseconds(info.tcpi_last_ack_recv);
+}
+
 void abort_connection(FileDescriptor& socket) {
   if (socket) enable_reset_on_close(socket);
   socket.reset();

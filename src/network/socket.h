@@ -5,6 +5,7 @@
 #include <span>
 
 #include "base/bytes.h"
+#include "base/clock.h"
 #include "base/file_descriptor.h"
 #include "network/address.h"
 
@@ -36,6 +37,8 @@ bool is_closed_by_peer(const FileDescriptor& socket);
 
 // Returns whether TCP has doubled its retransmission timeout at least twice since the last acknowledgement.
 bool is_backing_off(const FileDescriptor& socket);
+// Returns the time since TCP last received an acknowledgement, or nothing if it awaits none.
+std::optional<Duration> find_acknowledgement_age(const FileDescriptor& socket);
 
 // Closes `socket` with a reset, which discards its unsent data.
 void abort_connection(FileDescriptor& socket);

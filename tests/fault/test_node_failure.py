@@ -7,7 +7,7 @@ import time
 import pytest
 
 from support.halo_cluster import RANKS_PER_NODE, HaloCluster
-from support.namespaces import find_namespace_obstacle
+from support.namespaces import NamespaceNetwork, find_namespace_obstacle
 
 OBSTACLE = find_namespace_obstacle()
 pytestmark = [pytest.mark.skipif(OBSTACLE is not None, reason=str(OBSTACLE)), pytest.mark.usefixtures("each_network")]
@@ -187,4 +187,23 @@ def test_packet_loss_of_5_percent_is_no_failure(runner, tmp_path):
     time.sleep(15)
     cluster.wait_for_save()
     cluster.network.heal()
+    finish_without_report(cluster)
+
+
+def test_short_cut_is_not_reported_when_tcp_has_a_long_retransmission_timeout(runner, tmp_path, monkeypatch):
+    """A round trip that spans an earlier cut raises the timeout by chance; here the route sets it."""
+    create_host = NamespaceNetwork.create_host
+
+    def create_slow_host(network, host):
+        pid = create_host(network, host)
+        network.run_script(pid, "ip route change 192.168.77.0/24 dev eth0 rto_min 20s")
+        return pid
+
+    monkeypatch.setattr(NamespaceNetwork, "create_host", create_slow_host)
+    cluster = HaloCluster(runner, tmp_path, 3, 0)
+    time.sleep(2)  # Agents connect to their overlay neighbors with the first heartbeat.
+    cluster.network.isolate_hosts([0])
+    time.sleep(7)
+    cluster.network.heal()
+    time.sleep(8)  # Any report is due within 15 s of the cut.
     finish_without_report(cluster)
