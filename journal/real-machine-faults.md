@@ -123,3 +123,14 @@ programs were frozen, so that it took effect everywhere at once. A step of 256 r
 
 One oddity, which breaks no promise about errors: after a minority cut that healed before the restart, `mpiexec` on the majority's hosts
 printed the minority's text, with `cut off from the majority`. The ranks' own errors had that suffix only on the minority's side.
+
+## Repeat after the fix for two short cuts
+
+Commit 56272a3 passes the audit with a clock tolerance of 0.1 s and complete logs: one job on 32 one-core machines of 8 ranks and 2 spares, with
+the options above, 8.5 minutes and 421 steps. The record has 1,116,593 messages, 104 confirmed saves and 5 restores. No process or file in `/dev/shm` was left.
+
+- Eight pairs of cuts on different hosts caused no error or restart. Each was a one-way cut of 4 s and, 2.5 s later, a cut of 6.7 s. Steps ran between the two
+  cuts, and again within 0.7 s of the second one's end. The same pairs were not run on the commit before the fix, so they do not show that it fails here.
+- A pause of 7.5 s and 25 s of 5% packet loss caused none either.
+- The slowest reports took 0.15 s for the crashes of a rank and an agent, 10.6 s for a minority cut of 17 s, 10.8 s for an agent's pause of 16 s, and 10.5 s for a
+  power loss during a save, before which the host's programs were frozen. The job stepped again 12.0 s after that power loss.
