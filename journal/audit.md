@@ -122,6 +122,13 @@ in the fourth, while the audit measures Unix time.
 The repeats of the seven seeds passed. The full runs were not repeated, and the checker was not taught to excuse a suspended machine.
 `real-machine-faults.md` has the runs of the same commit on real machines.
 
+Two more full runs of that source, beside the whole test suite, had no suspension. The one with direct links passed. The one with agents gave a **real false
+report** in seed 28, after two short cuts in a row; `link-protocol.md` has the cause and the fix. At 56272a3, under the same load, both passed with 253 faults each:
+crashes were reported within 0.4 s, and pauses and cuts within 12.6 s.
+
+One run of `test_audit_passes` also failed, with a report after 34 s. The kernel's log shows that the virtual machine was snapshotted then, no file on it changed
+for 21 s, and the test's own sleep overran by 23 s.
+
 ## Review of the tests without free descriptors
 
 Commit 3c9001d skips four cases of `test_direct_links.py` in sanitized builds. That is justified. A six-line program without Libra gets a

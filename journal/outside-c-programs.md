@@ -164,7 +164,7 @@ with `--network direct` and with `--network agent`. Other work kept all 14 cores
 At 7698cd7 the same binaries gave the same results, apart from programs with a race or a buffer overrun of their own. That run
 left out the 26 slowest runs of MPICH's tests.
 
-The same binaries gave the same results at 0dd975b, after the change to large collectives: 8,801 runs, without the 186 slowest.
+The same binaries gave the same results at 0dd975b, after the change to large collectives, and at 56272a3: 8,801 runs, without the 186 slowest.
 
 ## What users report against other libraries
 
