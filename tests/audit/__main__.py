@@ -11,7 +11,7 @@ from audit.checker import WORKLOAD_PATH, check_evidence, read_evidence
 from audit.driver import SCENARIOS, JobOptions, audit_job
 from audit.records import parse_ranks
 from audit.report import Report
-from support.namespaces import find_namespace_obstacle
+from support.namespaces import find_namespace_error
 from support.paths import BUILD_DIRECTORY
 
 
@@ -42,8 +42,8 @@ def create_parser() -> argparse.ArgumentParser:
 
 
 def run_jobs(options: argparse.Namespace) -> Report:
-    if obstacle := find_namespace_obstacle():
-        raise ValueError(obstacle)
+    if namespace_error := find_namespace_error():
+        raise ValueError(namespace_error)
     total = Report()
     job_options = JobOptions(
         options.output_directory, options.scenarios, options.scenario_count, options.node_count, options.keep_logs

@@ -8,11 +8,11 @@ import pytest
 from audit.checker import check_evidence, read_evidence
 from audit.driver import JobOptions, audit_job
 from audit.faults import FAULT_FILE_NAME, Fault, read_faults, write_faults
-from support.namespaces import find_namespace_obstacle
+from support.namespaces import find_namespace_error
 
 SEED = 3
 
-pytestmark = pytest.mark.skipif(find_namespace_obstacle() is not None, reason="network namespaces are unavailable")
+pytestmark = pytest.mark.skipif(find_namespace_error() is not None, reason="network namespaces are unavailable")
 
 
 def edit_log(name, pattern, replacement):

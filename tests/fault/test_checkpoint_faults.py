@@ -15,7 +15,7 @@ import pytest
 
 from support.checkpoint_client import corrupt_file
 from support.join_mode import create_join_options, reserve_port
-from support.namespaces import NamespaceNetwork, find_namespace_obstacle, get_host_address
+from support.namespaces import NamespaceNetwork, find_namespace_error, get_host_address
 from support.paths import get_tool_path
 from support.waiting import wait_until
 
@@ -237,8 +237,8 @@ def test_resume_finds_the_checkpoint_on_the_disks_of_spares(client, runner, key_
 
 def test_a_cut_of_a_link_that_only_storage_uses_is_a_failure(client, runner, key_file):
     """Of 12 nodes, 0 and 5 are adjacent in the storage tree but not in the overlay, and these ranks send nothing."""
-    if obstacle := find_namespace_obstacle():
-        pytest.skip(obstacle)
+    if namespace_error := find_namespace_error():
+        pytest.skip(namespace_error)
     network = NamespaceNetwork(runner, 12)
     jobs = [
         runner.start_command(

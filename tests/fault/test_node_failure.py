@@ -7,10 +7,13 @@ import time
 import pytest
 
 from support.halo_cluster import RANKS_PER_NODE, HaloCluster
-from support.namespaces import NamespaceNetwork, find_namespace_obstacle
+from support.namespaces import NamespaceNetwork, find_namespace_error
 
-OBSTACLE = find_namespace_obstacle()
-pytestmark = [pytest.mark.skipif(OBSTACLE is not None, reason=str(OBSTACLE)), pytest.mark.usefixtures("each_network")]
+NAMESPACE_ERROR = find_namespace_error()
+pytestmark = [
+    pytest.mark.skipif(NAMESPACE_ERROR is not None, reason=str(NAMESPACE_ERROR)),
+    pytest.mark.usefixtures("each_network"),
+]
 
 SHORT_TIMEOUT = ("--failure-timeout", 3)
 REPORT_TIMEOUT_S = 30  # the promise; the simulation checks the tighter limit of 15 s

@@ -3,12 +3,12 @@
 import pytest
 
 from support.join_mode import create_join_options
-from support.namespaces import NamespaceNetwork, find_namespace_obstacle, get_host_address
+from support.namespaces import NamespaceNetwork, find_namespace_error, get_host_address
 from support.paths import get_tool_path
 from support.supervised import SUPERVISED
 
-OBSTACLE = find_namespace_obstacle()
-pytestmark = pytest.mark.skipif(OBSTACLE is not None, reason=str(OBSTACLE))
+NAMESPACE_ERROR = find_namespace_error()
+pytestmark = pytest.mark.skipif(NAMESPACE_ERROR is not None, reason=str(NAMESPACE_ERROR))
 
 HOST_COUNT = 3
 RENDEZVOUS = f"{get_host_address(0)}:7000"

@@ -17,7 +17,7 @@ def format_address_set(hosts: Iterable[int]) -> str:
     return "{ " + ", ".join(map(get_host_address, hosts)) + " }"
 
 
-def find_namespace_obstacle() -> str | None:
+def find_namespace_error() -> str | None:
     """Returns why this machine cannot create the hosts, if it cannot."""
     for tool in ("unshare", "nsenter", "ip", "nft"):
         if shutil.which(tool, path=ADMINISTRATION_PATH) is None:
