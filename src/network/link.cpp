@@ -52,7 +52,7 @@ void Link::handle_events(std::uint32_t events) {
 }
 
 void Link::handle_timer() {
-  is_backing_off_ = socket_ && is_backing_off(socket_);
+  is_backing_off_ = socket_ && get_send_state(socket_).is_backing_off;
   advance(Clock::now());
 }
 

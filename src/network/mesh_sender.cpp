@@ -32,10 +32,9 @@ void MeshSender::send(ByteView message) {
 // TCP's back-off alone is not enough. A round trip that spanned an earlier cut can raise its retransmission timeout to
 // many seconds, and it then neither backs off during the next cut nor retransmits after it.
 bool MeshSender::detect_stall() {
-  const std::optional<Duration> age = find_acknowledgement_age(socket_);
+  const auto [is_backing_off, age] = get_send_state(socket_);
   if (!age) wait_start_time_ = last_send_time_;
-  return is_backing_off(socket_) ||
-         (age && std::min(*age, last_send_time_ - wait_start_time_) >= kAcknowledgementTimeout);
+  return is_backing_off || (age && std::min(*age, last_send_time_ - wait_start_time_) >= kAcknowledgementTimeout);
 }
 
 bool MeshSender::is_expired(TimePoint now) const {

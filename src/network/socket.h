@@ -35,10 +35,13 @@ std::optional<std::size_t> read_socket(const FileDescriptor& socket, MutableByte
 // Returns whether the peer has ended the connection in order, with FIN rather than a reset.
 bool is_closed_by_peer(const FileDescriptor& socket);
 
-// Returns whether TCP has doubled its retransmission timeout at least twice since the last acknowledgement.
-bool is_backing_off(const FileDescriptor& socket);
-// Returns the time since TCP last received an acknowledgement, or nothing if it awaits none.
-std::optional<Duration> find_acknowledgement_age(const FileDescriptor& socket);
+struct TcpSendState {
+  // Whether TCP has doubled its retransmission timeout at least twice since the last acknowledgement.
+  bool is_backing_off = false;
+  // The time since TCP last received an acknowledgement, or nothing if it awaits none.
+  std::optional<Duration> acknowledgement_age;
+};
+TcpSendState get_send_state(const FileDescriptor& socket);
 
 // Closes `socket` with a reset, which discards its unsent data.
 void abort_connection(FileDescriptor& socket);

@@ -1,4 +1,5 @@
 libra_add_test(network_test libra_network external::rapidcheck)
+target_link_options(network_test PRIVATE LINKER:--wrap=getsockopt)  # for socket_query_test.cpp
 
 # One test needs CAP_NET_ADMIN, which any user has in a private network namespace.
 set(cut_test LinkFaultTest.LinkAndMeshRecoverFromAnEightSecondCutBeforeTcpDoes)
