@@ -45,3 +45,19 @@ nodes heard no heartbeat from each other for 4 s more. The mesh replaced a conne
 
 The mesh now also replaces a connection that has waited 2 s for an acknowledgement. A test sets the timeout to 20 s through the route. Before the change
 one of its two cases gave a false report of a 7 s cut; new segments can also trigger the retransmission, which may be why the other did not.
+
+### The same on a link
+
+A link that receives input counted as stalled only if TCP backed off. With a timeout of 20 s, a cut of 4 s and a peer that starts to send at its end,
+that input cancelled the link's connection attempts. The harm was small, because the peer then gets no acknowledgement and reconnects itself.
+Mesh and links now share `TcpStallDetector`. Times from the end of the cut to delivery, five runs each, on a shared machine:
+
+| | Before | After |
+|---|---|---|
+| both ends can connect | 1.01 to 1.02 s | 0.02 s |
+| only the sender can connect | over 3 s, while input arrived | 0.04 to 0.05 s |
+
+The mesh's rule could not be reused: it read `tcpi_last_ack_recv`, which every segment of the opposite direction resets. The detector compares
+`tcpi_bytes_acked` between calls instead. A link calls it from its timer, in place of the earlier query, so no system call is added. The link's own
+acknowledgements would not do either, since on a slow network one frame can take longer than any timeout. In six jobs of three nodes with 60 s of 5% packet
+loss, the hosts made 23 connection attempts before the change and 20 after it.

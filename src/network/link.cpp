@@ -52,8 +52,9 @@ void Link::handle_events(std::uint32_t events) {
 }
 
 void Link::handle_timer() {
-  is_backing_off_ = socket_ && get_send_state(socket_).is_backing_off;
-  advance(Clock::now());
+  const TimePoint now = Clock::now();
+  is_tcp_stalled_ = socket_ && tcp_stall_detector_.detect_stall(socket_, now);
+  advance(now);
 }
 
 bool Link::read_input(TimePoint now) {
@@ -84,11 +85,12 @@ void Link::write_output(TimePoint now) {
 void Link::close_connection() {
   watch_.reset();
   if (socket_) reserved_descriptor_ = abort_and_replace_socket(std::move(socket_), context_.loop.get_descriptor());
-  is_write_blocked_ = is_backing_off_ = false;
+  is_write_blocked_ = is_tcp_stalled_ = false;
+  tcp_stall_detector_ = {};
 }
 
 void Link::update_connector(TimePoint now) {
-  if (!protocol_.needs_connection(now, is_backing_off_)) return connector_.reset();
+  if (!protocol_.needs_connection(now, is_tcp_stalled_)) return connector_.reset();
   if (!connector_) connector_ = context_.create_connector(peer_index_, protocol_.get_next_generation());
 }
 

@@ -4,6 +4,7 @@
 #include "network/connection.h"
 #include "network/link_protocol.h"
 #include "network/link_set.h"
+#include "network/tcp_stall_detector.h"
 
 namespace libra {
 
@@ -57,7 +58,8 @@ class Link {
   FileDescriptor reserved_descriptor_;  // Empty while there is a socket.
   std::optional<Watch> watch_;
   bool is_write_blocked_ = false;
-  bool is_backing_off_ = false;  // Sampled by the timer.
+  TcpStallDetector tcp_stall_detector_;
+  bool is_tcp_stalled_ = false;  // Sampled by the timer.
   std::shared_ptr<void> connector_;
   Timer timer_;
 };

@@ -29,8 +29,8 @@ bool LinkProtocol::adopt_connection(const ConnectionIdentity& identity, const Se
   return true;
 }
 
-bool LinkProtocol::needs_connection(TimePoint now, bool is_backing_off) const {
-  return session_ ? stall_detector_.is_stalled(now, is_backing_off) : !is_acknowledged();
+bool LinkProtocol::needs_connection(TimePoint now, bool is_tcp_stalled) const {
+  return session_ ? stall_detector_.is_stalled(now, is_tcp_stalled) : !is_acknowledged();
 }
 
 bool LinkProtocol::handle_input(std::size_t byte_count, TimePoint now) {

@@ -49,8 +49,8 @@ class LinkProtocol {
   void drop_connection() { session_.reset(); }
   std::uint64_t get_next_generation() const { return generation_ + 1; }
 
-  // Returns whether the owner should be making a new connection. `is_backing_off` tells whether TCP is.
-  bool needs_connection(TimePoint now, bool is_backing_off) const;
+  // Returns whether the owner should be making a new connection. `is_tcp_stalled` is from a TcpStallDetector.
+  bool needs_connection(TimePoint now, bool is_tcp_stalled) const;
 
   // The next five functions require a connection.
   MutableByteView get_input_buffer() { return session_->reader.get_input_buffer(); }

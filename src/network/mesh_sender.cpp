@@ -8,7 +8,6 @@ namespace {
 constexpr std::size_t kMaxQueuedByteCount = 8 * kMiB;
 constexpr Duration kQueueTimeout = std::chrono::seconds(5);
 constexpr Duration kIdleTimeout = std::chrono::seconds(60);
-constexpr Duration kAcknowledgementTimeout = std::chrono::seconds(2);
 
 }  // namespace
 
@@ -21,20 +20,9 @@ void MeshSender::send(ByteView message) {
     queued_byte_count_ += frame_size;
     std::copy(message.begin(), message.end(), initialize_frame(queue_.back().bytes, message.size()).begin());
   }
-  if (socket_) {
-    const bool is_stalled = detect_stall();
-    write_frames();
-    if (!is_stalled) return connector_.reset();
-  }
+  if (socket_) write_frames();
+  if (socket_ && !tcp_stall_detector_.detect_stall(socket_, last_send_time_)) return connector_.reset();
   if (!connector_) start_connector(Duration::zero());
-}
-
-// TCP's back-off alone is not enough. A round trip that spanned an earlier cut can raise its retransmission timeout to
-// many seconds, and it then neither backs off during the next cut nor retransmits after it.
-bool MeshSender::detect_stall() {
-  const auto [is_backing_off, age] = get_send_state(socket_);
-  if (!age) wait_start_time_ = last_send_time_;
-  return is_backing_off || (age && std::min(*age, last_send_time_ - wait_start_time_) >= kAcknowledgementTimeout);
 }
 
 bool MeshSender::is_expired(TimePoint now) const {
@@ -55,7 +43,7 @@ void MeshSender::adopt_connection(Connection connection) {
   has_failed_ = false;
   socket_ = std::move(connection.socket);
   key_ = connection.keys.send;
-  wait_start_time_ = Clock::now();
+  tcp_stall_detector_ = {};
   watch_.emplace(context_.loop, socket_.get(), EPOLLIN, [this](std::uint32_t events) { handle_events(events); });
   write_frames();
 }

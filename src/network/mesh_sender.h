@@ -5,6 +5,7 @@
 
 #include "network/connector.h"
 #include "network/mesh.h"
+#include "network/tcp_stall_detector.h"
 
 namespace libra {
 
@@ -33,8 +34,6 @@ class MeshSender {
     TimePoint send_time;
   };
 
-  // Called before each message is written.
-  bool detect_stall();
   void start_connector(Duration delay);
   void adopt_connection(Connection connection);
   void handle_connect_error(ConnectError error);
@@ -55,7 +54,7 @@ class MeshSender {
   FileDescriptor socket_;
   std::optional<Watch> watch_;
   FrameKey key_;
-  TimePoint wait_start_time_;  // Of the last message that found all earlier bytes acknowledged.
+  TcpStallDetector tcp_stall_detector_;
   std::uint64_t written_frame_count_ = 0;
   std::size_t written_byte_count_ = 0;  // Of the first queued frame.
 };

@@ -118,13 +118,6 @@ std::optional<std::size_t> read_socket(const FileDescriptor& socket, MutableByte
 
 bool is_closed_by_peer(const FileDescriptor& socket) { return get_tcp_info(socket).tcpi_state == TCP_CLOSE_WAIT; }
 
-TcpSendState get_send_state(const FileDescriptor& socket) {
-  const tcp_info info = get_tcp_info(socket);
-  TcpSendState state{.is_backing_off = info.tcpi_backoff >= 2 || info.tcpi_retransmits >= 2};
-  if (info.tcpi_unacked > 0) state.acknowledgement_age = std::chrono::milliseconds(info.tcpi_last_ack_recv);
-  return state;
-}
-
 void abort_connection(FileDescriptor& socket) {
   if (socket) enable_reset_on_close(socket);
   socket.reset();

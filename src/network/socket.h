@@ -5,7 +5,6 @@
 #include <span>
 
 #include "base/bytes.h"
-#include "base/clock.h"
 #include "base/file_descriptor.h"
 #include "network/address.h"
 
@@ -34,14 +33,6 @@ std::optional<std::size_t> read_socket(const FileDescriptor& socket, MutableByte
 
 // Returns whether the peer has ended the connection in order, with FIN rather than a reset.
 bool is_closed_by_peer(const FileDescriptor& socket);
-
-struct TcpSendState {
-  // Whether TCP has doubled its retransmission timeout at least twice since the last acknowledgement.
-  bool is_backing_off = false;
-  // The time since TCP last received an acknowledgement, or nothing if it awaits none.
-  std::optional<Duration> acknowledgement_age;
-};
-TcpSendState get_send_state(const FileDescriptor& socket);
 
 // Closes `socket` with a reset, which discards its unsent data.
 void abort_connection(FileDescriptor& socket);

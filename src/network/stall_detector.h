@@ -32,9 +32,9 @@ class StallDetector {
     if (replaces_silent_connection) timeout_ = std::min(2 * timeout_, kMaxTimeout);
   }
 
-  // Input does not count while TCP backs off, because the two directions recover independently.
-  bool is_stalled(TimePoint now, bool is_backing_off) const {
-    return wait_start_ && now - *wait_start_ >= timeout_ && (is_backing_off || now - last_input_time_ >= timeout_);
+  // Input does not count while TCP's output is stalled, because the two directions recover independently.
+  bool is_stalled(TimePoint now, bool is_tcp_stalled) const {
+    return wait_start_ && now - *wait_start_ >= timeout_ && (is_tcp_stalled || now - last_input_time_ >= timeout_);
   }
 
   std::optional<TimePoint> get_check_time(TimePoint now) const {

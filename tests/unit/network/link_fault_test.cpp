@@ -1,6 +1,7 @@
 // Links and the mesh over real sockets, through proxies that inject faults (P3).
 #include "fault_proxy.h"
 #include "network/mesh.h"
+#include "network/tcp_stall_detector.h"
 #include "network_fixture.h"
 
 namespace libra {
@@ -69,6 +70,55 @@ TEST_F(LinkFaultTest, LinkAndMeshRecoverFromAnEightSecondCutBeforeTcpDoes) {
       kRecoveryTimeout));
   RecordProperty("recovery_s", std::to_string(convert_to_seconds(Clock::now() - heal_time)));
   expect_delivery();
+}
+
+// A round trip that spans an earlier cut raises TCP's retransmission timeout by chance; here the route sets it.
+class LongRetransmissionTimeoutTest : public LinkFaultTest {
+ protected:
+  void SetUp() override {
+    if (std::getenv("RTO_MIN") == nullptr) GTEST_SKIP() << "needs run_in_network_namespace.sh with RTO_MIN=20s";
+  }
+};
+
+TEST_F(LongRetransmissionTimeoutTest, LinkRecoversFromACutWhileInputArrives) {
+  proxies_[0].set_cut(true);  // Node 1 cannot connect, so only node 0 can replace the connection.
+  send_messages(0, 1);
+  expect_delivery();
+
+  proxies_[1].set_cut(true);
+  send_messages(0, 500);
+  run_for(4s);
+  ASSERT_EQ(streams_[0].received_count, 1);
+  proxies_[1].set_cut(false);
+
+  const TimePoint heal_time = Clock::now();
+  Timer input_timer(loop_, [&] {
+    send_messages(1, 1);
+    input_timer.start_after(50ms);
+  });
+  input_timer.start_after(0s);
+  EXPECT_TRUE(run_until([&] { return streams_[0].is_complete(); }, 3s));
+  RecordProperty("recovery_s", std::to_string(convert_to_seconds(Clock::now() - heal_time)));
+  input_timer.cancel();
+  expect_delivery();
+}
+
+TEST_F(LongRetransmissionTimeoutTest, NeitherAFullReceiveWindowNorASlowReaderIsAStall) {
+  const FileDescriptor listening_socket = open_loopback_socket();
+  const FileDescriptor sender = start_connect(get_socket_address(listening_socket));
+  FileDescriptor receiver;
+  ASSERT_TRUE(run_until([&] { return bool(receiver = accept_connection(listening_socket)); }));
+  Bytes block(kMiB);
+  const ByteView view = block;
+  TcpStallDetector detector;
+  for (const std::size_t read_size : {std::size_t{0}, 4 * kKiB}) {
+    const auto detect_stall = [&] {
+      EXPECT_TRUE(read_size == 0 || read_socket(receiver, std::span(block).first(read_size)));
+      EXPECT_TRUE(write_socket(sender, {&view, 1}));
+      return detector.detect_stall(sender, Clock::now());
+    };
+    EXPECT_FALSE(run_until(detect_stall, 3s)) << "read_size=" << read_size;
+  }
 }
 
 }  // namespace
