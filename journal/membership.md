@@ -49,6 +49,10 @@ The first version passed the outcome on for at most 2 s. An 8 s cut in the last 
 side without it. An exiting agent now waits up to the failure timeout for a silent neighbor; without faults the exit still takes
 one round trip.
 
+The coordinator writes the text that every launcher prints, and at first described the cause as its own ranks saw it. After a cut of node 0 had healed, the
+majority's hosts printed `cut off from the majority` in 8 of 12 runs. The text now always has the majority's wording. Keeping the suffix while the coordinator
+has no quorum would not do: its outcome can cross a one-way cut.
+
 ## Measurements
 
 Real processes, 8 nodes and a spare in network namespaces on one loaded machine, default timeouts, three runs each:

@@ -123,6 +123,7 @@ programs were frozen, so that it took effect everywhere at once. A step of 256 r
 
 One oddity, which breaks no promise about errors: after a minority cut that healed before the restart, `mpiexec` on the majority's hosts
 printed the minority's text, with `cut off from the majority`. The ranks' own errors had that suffix only on the minority's side.
+This has since been [fixed](membership.md#the-end-of-a-job).
 
 ## Repeat after the fix for two short cuts
 

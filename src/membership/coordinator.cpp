@@ -87,7 +87,8 @@ void Coordinator::send_polls() {
 void Coordinator::decide_next_step() {
   if (!statuses_) return;
   if (const std::optional<Cause>& cause = gossip_.get_stop_state().cause) {
-    decide_after_stop(describe_cause(*cause, view_, context_.options.placement, context_.get_header().sender_index));
+    decide_after_stop(
+        describe_cause_for_job(*cause, view_, context_.options.placement, context_.get_header().sender_index));
     return;
   }
   for (int index = 0; index < view_.get_node_count(); ++index) {

@@ -103,6 +103,13 @@ StopCause describe_cause(const Cause& cause, const View& view, const Placement& 
   return described;
 }
 
+StopCause describe_cause_for_job(const Cause& cause, const View& view, const Placement& placement, int member_index) {
+  constexpr int kMajorityMemberIndex = -1;  // No verdict contains it.
+  const auto* verdict = std::get_if<Verdict>(&cause);
+  const bool has_majority = verdict != nullptr && verdict->kind == VerdictKind::kMinority;
+  return describe_cause(cause, view, placement, has_majority ? kMajorityMemberIndex : member_index);
+}
+
 JobOutcome summarize_attempt(const View& view, const std::optional<StopCause>& cause,
                              const std::vector<AttemptResult>& results) {
   const std::string error_text = format_fatal_errors(merge_fatal_errors(results));

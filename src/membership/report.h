@@ -11,6 +11,9 @@ std::string format_node_list(const std::vector<int>& node_indices);
 // The error that member `member_index` raises for `cause`.
 StopCause describe_cause(const Cause& cause, const View& view, const Placement& placement, int member_index);
 
+// The same for a text that the launchers of both sides may print, so it never says "cut off from the majority".
+StopCause describe_cause_for_job(const Cause& cause, const View& view, const Placement& placement, int member_index);
+
 // The cause, if any, and each distinct fatal error once with all of its ranks.
 JobOutcome summarize_attempt(const View& view, const std::optional<StopCause>& cause,
                              const std::vector<AttemptResult>& results);

@@ -107,6 +107,20 @@ def test_minority_names_itself_and_only_the_majority_continues(runner, tmp_path)
     cluster.finish([1, 3, 4, 5, 6])
 
 
+def test_launchers_of_the_majority_do_not_report_being_cut_off(runner, tmp_path):
+    """Once the cut heals, node 0 usually plans the restart and so writes the text that every launcher prints."""
+    cluster = HaloCluster(runner, tmp_path, 3, 0, *SHORT_TIMEOUT)
+    cluster.network.isolate_hosts([0])
+    check_node_is_named(cluster, [1, 2], 0, UNREACHABLE)
+    check_node_is_named(cluster, [0], 0, CUT_OFF)
+    cluster.network.heal()
+    cluster.wait_for_restart(1)
+    cluster.finish([0, 1, 2])
+    for host in (1, 2):
+        stderr = cluster.jobs[host].read_stderr()
+        assert re.search(rf"ranks 0-1 failed: node 0 \(host0\) {UNREACHABLE}\n", stderr), stderr
+
+
 def test_halves_name_each_other_and_restart_once_the_cut_heals(runner, tmp_path):
     cluster = HaloCluster(runner, tmp_path, 4, 0, *SHORT_TIMEOUT)
     cluster.network.isolate_hosts([0, 1])
