@@ -24,6 +24,8 @@ However a job ends, `kill -9` included, no process may stay behind, and a blocke
   kills all its processes would then end the whole job whenever the launcher happened to die first.
 - A closed stdout (EPIPE) ends the job. The first version discarded the output, so `mpiexec yes | head` never ended.
   Other write errors, such as a full disk, still only discard output.
+- An agent tells its launcher once that the job has a checkpoint. Before that, the launcher of a killed agent always printed
+  `this job may have saved no checkpoint`. Reading the checkpoint directory instead would not work for a spare or a remote node.
 - stdin is pulled by offset. A pushed stream cannot give the same input to a restarted rank 0, least of all on a spare.
 - An exit with status 0 before `MPI_Init` is a failure only if another rank calls `MPI_Init`. Treating it as one at once
   breaks `mpiexec hostname`; never doing so hangs the other ranks.

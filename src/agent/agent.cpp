@@ -72,9 +72,7 @@ class Agent : public MembershipHost {
 
   bool has_node_local_checkpoint() override { return has_checkpoint_ && !is_directory_shared_; }
 
-  std::string format_resume_hint() override {
-    return job_.format_resume_hint(has_checkpoint_ || has_checkpoint_notice_);
-  }
+  std::string format_resume_hint() override { return job_.format_resume_hint(is_checkpoint_known_); }
 
   void start_attempt(const Roster& roster, int node_index) override {
     if (roster.restart_count > 0) {
@@ -116,9 +114,13 @@ class Agent : public MembershipHost {
     if (const auto* cause = std::get_if<StopCause>(&notice)) {
       if (attempt_) attempt_->handle_remote_exit(*cause);
     } else if (checkpoint_service_) {
-      has_checkpoint_notice_ = true;
+      record_known_checkpoint();
       checkpoint_service_->record_confirmed_version(std::get<ConfirmedVersion>(notice));
     }
+  }
+
+  void record_known_checkpoint() {
+    if (!std::exchange(is_checkpoint_known_, true)) send_to_launcher(CheckpointNotice());
   }
 
   void create_attempt(const Roster& roster, int node_index) {
@@ -139,12 +141,14 @@ class Agent : public MembershipHost {
   CheckpointService::Handlers create_checkpoint_handlers() {
     return {[this](const AttemptPreparation& preparation) {
               has_checkpoint_ |= preparation.checkpoint.has_value();
+              if (has_checkpoint_) record_known_checkpoint();
               is_directory_shared_ = preparation.is_directory_shared;
               attempt_->handle_storage_prepared(preparation);
             },
             [this](int index, const ControlMessage& message) { attempt_->get_ranks().send_message(index, message); },
             [this](const CheckpointSummary& checkpoint) {
               has_checkpoint_ = true;
+              record_known_checkpoint();
               attempt_->handle_checkpoint_confirmed(checkpoint);
             }};
   }
@@ -202,7 +206,7 @@ class Agent : public MembershipHost {
   std::optional<VoteFile> vote_file_;
   std::optional<CheckpointService> checkpoint_service_;
   bool has_checkpoint_ = false;
-  bool has_checkpoint_notice_ = false;  // a spare learns of checkpoints only this way
+  bool is_checkpoint_known_ = false;  // also through a notice, which is all that a spare gets
   bool is_directory_shared_ = false;
   TimePoint first_attempt_time_ = TimePoint::max();
   std::optional<Attempt> attempt_;

@@ -39,8 +39,13 @@ struct InputRequest {
   LIBRA_FIELDS(epoch, offset)
 };
 
+// The job has a checkpoint. Sent once, for the resume hint that the launcher prints if it loses its agents.
+struct CheckpointNotice {
+  LIBRA_FIELDS()
+};
+
 // Only heartbeats follow the JobOutcome. The agent exits once its output is written.
-using AgentMessage = std::variant<AgentHeartbeat, Diagnostic, InputRequest, JobOutcome>;
+using AgentMessage = std::variant<AgentHeartbeat, Diagnostic, InputRequest, JobOutcome, CheckpointNotice>;
 
 struct InputReply {
   std::uint64_t epoch = 0;

@@ -67,6 +67,7 @@ void AgentGroup::handle_message(int agent_index, const AgentMessage& message) {
   agent.silence = {};
   if (const auto* report = std::get_if<Diagnostic>(&message)) handlers_.on_diagnostic(*report);
   if (const auto* request = std::get_if<InputRequest>(&message)) handlers_.on_input_request(agent_index, *request);
+  is_checkpoint_known_ |= std::holds_alternative<CheckpointNotice>(message);
   if (const auto* outcome = std::get_if<JobOutcome>(&message)) {
     agent.outcome = *outcome;
     has_outcome_ = true;
@@ -91,10 +92,8 @@ void AgentGroup::observe_agents(Duration observed_time) {
 }
 
 void AgentGroup::record_loss(const AgentState& agent, int exit_status, const std::string& reason) {
-  if (fallback_outcome_) return;
-  fallback_outcome_ = {exit_status, format_text("node {} ({}) failed: agent {}", agent.slot, agent.host_name, reason)};
-  const std::string resume_hint = job_.format_resume_hint(/*is_checkpoint_known=*/false);
-  if (!resume_hint.empty()) fallback_outcome_->text += '\n' + resume_hint;
+  if (loss_outcome_) return;
+  loss_outcome_ = {exit_status, format_text("node {} ({}) failed: agent {}", agent.slot, agent.host_name, reason)};
 }
 
 void AgentGroup::kill_agent(AgentState& agent) {
@@ -107,7 +106,10 @@ void AgentGroup::check_for_end() {
   if (has_ended_ || !std::ranges::all_of(agents_, has_exited)) return;
   has_ended_ = true;
   record_loss(agents_.front(), 1, "exited without a result");
-  handlers_.on_ended(select_outcome().value_or(*fallback_outcome_));
+  // An agent's exit can be reaped before its CheckpointNotice is read, so the hint is added only now.
+  const std::string resume_hint = job_.format_resume_hint(is_checkpoint_known_);
+  if (!resume_hint.empty()) loss_outcome_->text += '\n' + resume_hint;
+  handlers_.on_ended(select_outcome().value_or(fallback_outcome_.value_or(*loss_outcome_)));
 }
 
 // A node that the job went on without has an outcome of its own. Success is the outcome of a whole last attempt;

@@ -62,7 +62,9 @@ class AgentGroup {
   Handlers handlers_;
   std::deque<AgentState> agents_;
   bool has_outcome_ = false;
-  std::optional<JobOutcome> fallback_outcome_;
+  bool is_checkpoint_known_ = false;
+  std::optional<JobOutcome> fallback_outcome_;  // from kill_agents
+  std::optional<JobOutcome> loss_outcome_;      // of the first lost agent
   bool has_ended_ = false;
   ObserverTimer silence_timer_;
 };

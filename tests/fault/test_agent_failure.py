@@ -2,6 +2,7 @@
 
 import os
 import signal
+from dataclasses import replace
 
 import pytest
 
@@ -38,6 +39,21 @@ def test_killed_agent_of_the_only_node_is_reported(runner, tmp_path):
     result = job.wait()
     assert result.exit_status == 137
     assert "failed: agent killed by signal 9" in result.stderr
+
+
+@pytest.mark.parametrize(
+    ("script", "expected"),
+    [
+        ("restore sleep", "mpiexec: this job may have saved no checkpoint; to resume or else start afresh, run: "),
+        ("save=7 sleep", "mpiexec: to resume, run: "),
+    ],
+    ids=["without_save", "after_save"],
+)
+def test_resume_hint_after_a_killed_agent_reflects_a_confirmed_save(checkpoint_client, script, expected):
+    job = replace(checkpoint_client, rank_count=1, node_count=1).start_script(script)
+    job.wait_for_output("rank 0: ")
+    os.kill(job.find_rank(0).parent_pid, signal.SIGKILL)
+    assert expected in job.wait().stderr
 
 
 @pytest.mark.parametrize("node_index", [0, 2])

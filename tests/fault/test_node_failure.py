@@ -1,5 +1,6 @@
 """Node faults and network cuts between real processes under halo load (P3, P4, P6)."""
 
+import os
 import re
 import signal
 import time
@@ -7,6 +8,7 @@ import time
 import pytest
 
 from support.halo_cluster import RANKS_PER_NODE, HaloCluster
+from support.job import AGENT_PROCESS_NAME
 from support.namespaces import NamespaceNetwork, find_namespace_error
 
 NAMESPACE_ERROR = find_namespace_error()
@@ -80,6 +82,15 @@ def test_crashed_agent_is_named_without_a_timeout_and_a_spare_replaces_it(runner
     check_node_is_named(cluster, list_other_hosts(host, 3), host, "unreachable, agent exited")
     cluster.wait_for_restart(saved_step)
     cluster.finish(list_other_hosts(host, 4))
+
+
+@pytest.mark.parametrize("host", [1, 3], ids=["node", "spare"])
+def test_launcher_of_a_killed_agent_knows_of_the_checkpoint(runner, tmp_path, host):
+    cluster = HaloCluster(runner, tmp_path, 3, 1)
+    time.sleep(2)  # A spare learns of the checkpoint from its overlay neighbors.
+    (agent,) = (process for process in cluster.jobs[host].list_processes() if process.name == AGENT_PROCESS_NAME)
+    os.kill(agent.pid, signal.SIGKILL)
+    assert "agent killed by signal 9\nmpiexec: to resume, run: " in cluster.jobs[host].wait().stderr
 
 
 def test_node_that_wakes_after_its_verdict_is_fenced(runner, tmp_path):
