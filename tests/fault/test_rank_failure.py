@@ -114,6 +114,13 @@ def test_computing_rank_is_no_failure(runner, tmp_path):
     assert_job_completes(job, tmp_path)
 
 
+@pytest.mark.large
+def test_10_minutes_without_an_mpi_call_are_no_failure(runner, tmp_path):
+    job = start_running_job(runner, tmp_path, scenario="compute")
+    time.sleep(600)
+    assert_job_completes(job, tmp_path)
+
+
 def test_suspension_of_the_whole_job_is_no_failure(runner, tmp_path):
     job = start_running_job(runner, tmp_path, "--failure-timeout", 2)
     pids = [process.pid for process in job.list_processes()]
