@@ -4,7 +4,7 @@ import pytest
 
 from audit.driver import JobOptions, audit_job
 from audit.injector import Injector
-from support.namespaces import find_namespace_obstacle
+from support.namespaces import find_namespace_error
 
 SEED = 1
 NODE_COUNT = 5
@@ -14,7 +14,7 @@ SCENARIOS = [
     *("cut_host_long", "cut_minority_long", "cut_half_long", "cut_one_way_long", "cut_pair_long"),
 ]
 
-pytestmark = pytest.mark.skipif(find_namespace_obstacle() is not None, reason="network namespaces are unavailable")
+pytestmark = pytest.mark.skipif(find_namespace_error() is not None, reason="network namespaces are unavailable")
 
 
 def check_scenario(directory, scenario):
