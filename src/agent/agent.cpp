@@ -115,7 +115,8 @@ class Agent : public MembershipHost {
       if (attempt_) attempt_->handle_remote_exit(*cause);
     } else if (checkpoint_service_) {
       record_known_checkpoint();
-      checkpoint_service_->record_confirmed_version(std::get<ConfirmedVersion>(notice));
+      checkpoint_service_->record_confirmed_checkpoint(
+          std::get<CheckpointSummary>(notice), job_.placement.get_rank_count() / job_.placement.get_node_count());
     }
   }
 

@@ -97,7 +97,7 @@ void Attempt::handle_checkpoint_confirmed(const CheckpointSummary& checkpoint) {
 // Spares can outlive every node that knows the checkpoint, and must not then start from an older one or from none.
 void Attempt::announce_checkpoint(const CheckpointSummary& checkpoint) const {
   if (links_.node_index != 0 || agent_.job.spare_count == 0) return;
-  agent_.membership.broadcast_notice(encode(Notice(checkpoint.version)));
+  agent_.membership.broadcast_notice(encode(Notice(checkpoint)));
 }
 
 void Attempt::handle_rank_message(int local_index, ControlMessage message) {

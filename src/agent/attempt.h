@@ -28,10 +28,9 @@ struct AgentContext {
   TimePoint first_attempt_time;
 };
 
-// The version of a checkpoint that was confirmed or resumed from.
-using ConfirmedVersion = std::uint64_t;
-// What an attempt broadcasts to all agents, spares included. The cause is that of a rank that has exited early.
-using Notice = std::variant<StopCause, ConfirmedVersion>;
+// What an attempt broadcasts to all agents, spares included: the cause of a rank's early exit, or a checkpoint that was
+// confirmed or resumed from.
+using Notice = std::variant<StopCause, CheckpointSummary>;
 
 class Attempt {
  public:

@@ -1,8 +1,19 @@
 #include "agent/checkpoint_attempt.h"
 
+#include <algorithm>
+
 #include "storage/space_reserve.h"
 
 namespace libra {
+namespace {
+
+std::uint64_t compute_median_size(std::vector<storage::ShardDigest> shards) {
+  const auto median = shards.begin() + (std::ssize(shards) - 1) / 2;
+  std::ranges::nth_element(shards, median, {}, &storage::ShardDigest::byte_count);
+  return median->byte_count;
+}
+
+}  // namespace
 
 CheckpointAttempt::CheckpointAttempt(EventLoop& loop, LinkSetConfig links, storage::NodeOptions options,
                                      storage::JobMemory& memory, StagingFiles& staging_files,
@@ -109,7 +120,7 @@ void CheckpointAttempt::send_reply(int local_index, const storage::RankReply& re
 std::optional<CheckpointSummary> CheckpointAttempt::summarize_checkpoint() const {
   const std::optional<storage::CommitRecord>& checkpoint = node_.get_checkpoint();
   if (!checkpoint) return std::nullopt;
-  return CheckpointSummary{checkpoint->version, checkpoint->step};
+  return CheckpointSummary{checkpoint->version, checkpoint->step, compute_median_size(checkpoint->shards)};
 }
 
 }  // namespace libra

@@ -40,13 +40,15 @@ class CheckpointService::Implementation {
     linked_nodes_.clear();
     storage_loop_.post([this, links = std::move(links), options, handlers = create_attempt_handlers()] {
       attempt_.reset();
-
       attempt_.emplace(storage_loop_, links, options, memory_, staging_files_, lock_directory(options), handlers);
     });
   }
 
-  void record_confirmed_version(std::uint64_t version) {
-    storage_loop_.post([this, version] { memory_.confirmed_version = std::max(memory_.confirmed_version, version); });
+  void record_confirmed_checkpoint(const CheckpointSummary& checkpoint, int local_rank_count) {
+    storage_loop_.post([this, checkpoint, local_rank_count] {
+      memory_.confirmed_version = std::max(memory_.confirmed_version, checkpoint.version);
+      allocate_staging_files(local_rank_count, checkpoint.median_shard_size);
+    });
   }
 
   void end_attempt() {
@@ -74,6 +76,12 @@ class CheckpointService::Implementation {
       control_loop_.post([exception = std::current_exception()] { std::rethrow_exception(exception); });
     }
     attempt_.reset();
+  }
+
+  // One chunk per task, so that it delays neither an attempt nor the agent's exit.
+  void allocate_staging_files(int file_count, std::uint64_t byte_count) {
+    if (attempt_ || !staging_files_.allocate_next_chunk(file_count, byte_count)) return;
+    storage_loop_.post([this, file_count, byte_count] { allocate_staging_files(file_count, byte_count); });
   }
 
   storage::Outcome lock_directory(const storage::NodeOptions& options) {
@@ -137,8 +145,8 @@ void CheckpointService::prepare_attempt(LinkSetConfig links, const Placement& pl
   implementation_->prepare_attempt(std::move(links), placement);
 }
 
-void CheckpointService::record_confirmed_version(std::uint64_t version) {
-  implementation_->record_confirmed_version(version);
+void CheckpointService::record_confirmed_checkpoint(const CheckpointSummary& checkpoint, int local_rank_count) {
+  implementation_->record_confirmed_checkpoint(checkpoint, local_rank_count);
 }
 
 void CheckpointService::handle_rank_message(int local_index, ControlMessage message) {

@@ -10,6 +10,7 @@
 #include <set>
 #include <string>
 
+#include "base/codec.h"
 #include "base/placement.h"
 #include "network/event_loop.h"
 #include "network/link_set.h"
@@ -22,6 +23,9 @@ struct CheckpointSummary {
   // Positive, and higher for each later checkpoint of a job, across attempts too.
   std::uint64_t version = 0;
   std::int64_t step = 0;
+  std::uint64_t median_shard_size = 0;
+
+  LIBRA_FIELDS(version, step, median_shard_size)
 };
 
 // The outcome of prepare_attempt. Every node of the attempt gets the same one.
@@ -57,8 +61,9 @@ class CheckpointService {
   // attempt therefore also makes the job-wide decision to refuse the directory. The plane is set here.
   void prepare_attempt(LinkSetConfig links, const Placement& placement);
 
-  // Takes a version that another agent has confirmed. Later attempts refuse to start from an older checkpoint.
-  void record_confirmed_version(std::uint64_t version);
+  // Takes a checkpoint that another agent has confirmed. Later attempts refuse to start from an older one. Until its
+  // first attempt, this agent allocates the staging files of `local_rank_count` ranks in the background.
+  void record_confirmed_checkpoint(const CheckpointSummary& checkpoint, int local_rank_count);
 
   // Takes a ControlService::kCheckpoint message from a rank of the current attempt.
   void handle_rank_message(int local_index, ControlMessage message);

@@ -16,7 +16,7 @@ class ReadableFile {
 
   virtual const std::string& get_path() const = 0;
   virtual std::uint64_t get_byte_count() const = 0;
-  // Fills all of `destination`.
+  // Fills all of `destination`. Where the system allows, it adds nothing to the page cache.
   virtual void read_bytes(std::uint64_t offset, MutableByteView destination) const = 0;
 };
 
@@ -25,6 +25,8 @@ class WritableFile {
   virtual ~WritableFile() = default;
 
   virtual void append_bytes(ByteView bytes) = 0;
+  // A hint: bytes that are appended from now on leave the page cache once they are on the disk.
+  virtual void disable_caching() {}
 };
 
 // A power loss may undo any change that sync_path has not made durable.

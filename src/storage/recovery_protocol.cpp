@@ -117,6 +117,7 @@ void RecoveryProtocol::write_decision(Outcome repair_failure) {
 void RecoveryProtocol::finish_recovery(const Outcome& failure) {
   if (failure) return handler_(add_prefix(failure, "cannot repair --checkpoint-dir " + options_.directory));
   context_.checkpoint = plan_.checkpoint;
+  context_.writer.enable_caching();
   if (plan_.checkpoint) context_.store.get_memory().confirmed_version = plan_.checkpoint->version;
   handler_(std::nullopt);
   context_.store.remove_obsolete_files(get_horizon(), plan_.kept_versions);

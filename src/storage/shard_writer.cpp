@@ -32,6 +32,7 @@ void ShardWriter::open_shard(Batch& batch, int rank) {
   batch.current_rank = rank;
   batch.file_names.push_back(format_shard_name(rank));
   batch.current_file = store_.create_temporary_file(batch.file_names.back());
+  if (!is_caching_) batch.current_file->disable_caching();
 }
 
 }  // namespace libra::storage

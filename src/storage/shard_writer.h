@@ -15,6 +15,9 @@ class ShardWriter {
 
   void write_block(int source, int rank, const EncodedBlock& block);
   Outcome finish_batch(int source, const BatchEnd& end);
+  // Call it when the recovery has ended. The shards of a save stay in the page cache for the restart after a crash.
+  // Those of a repair do not, since a new host would have to allocate all of their pages while the job waits.
+  void enable_caching() { is_caching_ = true; }
 
  private:
   struct Batch {
@@ -27,6 +30,7 @@ class ShardWriter {
   void open_shard(Batch& batch, int rank);
 
   NodeStore& store_;
+  bool is_caching_ = false;
   Bytes decompression_buffer_;
   std::map<int, Batch> batches_;  // by source
 };

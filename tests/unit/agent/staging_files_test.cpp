@@ -28,5 +28,26 @@ TEST(StagingFiles, AFileThatIsStillMappedIsReplaced) {
   ::munmap(address, kFileSize);
 }
 
+TEST(StagingFiles, ASpareAllocatesEveryPageOfEachFile) {
+  constexpr off_t kShardSize = 2'500'001;
+  StagingFiles files;
+  int chunk_count = 0;
+  while (files.allocate_next_chunk(2, kShardSize)) ++chunk_count;
+  EXPECT_EQ(chunk_count, 6);
+  for (const int local_index : {0, 1}) {
+    const FileDescriptor file = files.open_file(local_index);
+    EXPECT_EQ(get_size(file), kShardSize);
+    EXPECT_EQ(::lseek(file.get(), 0, SEEK_HOLE), kShardSize);
+  }
+  EXPECT_EQ(get_size(files.open_file(2)), 0);
+}
+
+TEST(StagingFiles, AllocationLeavesTheFileOfARankAlone) {
+  StagingFiles files;
+  const FileDescriptor file = files.open_file(0);
+  EXPECT_FALSE(files.allocate_next_chunk(1, kFileSize));
+  EXPECT_EQ(get_size(file), 0);
+}
+
 }  // namespace
 }  // namespace libra
