@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "agent/checkpoint_attempt.h"
+#include "agent/memory_reserve.h"
 #include "storage/directory_lock.h"
 
 namespace libra {
@@ -40,6 +41,7 @@ class CheckpointService::Implementation {
     linked_nodes_.clear();
     storage_loop_.post([this, links = std::move(links), options, handlers = create_attempt_handlers()] {
       attempt_.reset();
+      reserve_memory(options.placement.get_local_rank_count(options.node_index));
       attempt_.emplace(storage_loop_, links, options, memory_, staging_files_, lock_directory(options), handlers);
     });
   }
@@ -47,7 +49,10 @@ class CheckpointService::Implementation {
   void record_confirmed_checkpoint(const CheckpointSummary& checkpoint, int local_rank_count) {
     storage_loop_.post([this, checkpoint, local_rank_count] {
       memory_.confirmed_version = std::max(memory_.confirmed_version, checkpoint.version);
-      allocate_staging_files(local_rank_count, checkpoint.median_shard_size);
+      if (attempt_) return;
+      median_shard_size_ = checkpoint.median_shard_size;
+      reserve_memory(local_rank_count);
+      allocate_staging_files(local_rank_count);
     });
   }
 
@@ -78,10 +83,14 @@ class CheckpointService::Implementation {
     attempt_.reset();
   }
 
+  void reserve_memory(int local_rank_count) {
+    if (!memory_reserve_ && median_shard_size_ > 0) memory_reserve_.emplace(local_rank_count * median_shard_size_);
+  }
+
   // One chunk per task, so that it delays neither an attempt nor the agent's exit.
-  void allocate_staging_files(int file_count, std::uint64_t byte_count) {
-    if (attempt_ || !staging_files_.allocate_next_chunk(file_count, byte_count)) return;
-    storage_loop_.post([this, file_count, byte_count] { allocate_staging_files(file_count, byte_count); });
+  void allocate_staging_files(int file_count) {
+    if (attempt_ || !staging_files_.allocate_next_chunk(file_count, median_shard_size_)) return;
+    storage_loop_.post([this, file_count] { allocate_staging_files(file_count); });
   }
 
   storage::Outcome lock_directory(const storage::NodeOptions& options) {
@@ -101,6 +110,8 @@ class CheckpointService::Implementation {
     return {
         .on_prepared =
             [this, post](const AttemptPreparation& preparation) {
+              memory_reserve_.reset();
+              if (preparation.checkpoint) median_shard_size_ = preparation.checkpoint->median_shard_size;
               post([this, preparation] { handlers_.on_prepared(preparation); });
             },
         .on_reply =
@@ -111,6 +122,7 @@ class CheckpointService::Implementation {
             },
         .on_confirmed =
             [this, post](const CheckpointSummary& summary) {
+              median_shard_size_ = summary.median_shard_size;
               post([this, summary] { handlers_.on_confirmed(summary); });
             },
         .on_linked = [this, post](int node_index) { post([this, node_index] { linked_nodes_.insert(node_index); }); }};
@@ -128,7 +140,9 @@ class CheckpointService::Implementation {
 
   // Used by the storage thread only.
   storage::JobMemory memory_;
+  std::uint64_t median_shard_size_ = 0;  // of the last checkpoint that this agent knows
   StagingFiles staging_files_;
+  std::optional<MemoryReserve> memory_reserve_;
   std::optional<storage::DirectoryLock> lock_;
   std::optional<CheckpointAttempt> attempt_;
 

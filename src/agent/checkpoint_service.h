@@ -62,7 +62,7 @@ class CheckpointService {
   void prepare_attempt(LinkSetConfig links, const Placement& placement);
 
   // Takes a checkpoint that another agent has confirmed. Later attempts refuse to start from an older one. Until its
-  // first attempt, this agent allocates the staging files of `local_rank_count` ranks in the background.
+  // first attempt, this agent allocates the memory for the state of `local_rank_count` ranks in the background.
   void record_confirmed_checkpoint(const CheckpointSummary& checkpoint, int local_rank_count);
 
   // Takes a ControlService::kCheckpoint message from a rank of the current attempt.

@@ -16,7 +16,7 @@ class ReadableFile {
 
   virtual const std::string& get_path() const = 0;
   virtual std::uint64_t get_byte_count() const = 0;
-  // Fills all of `destination`. Where the system allows, it adds nothing to the page cache.
+  // Fills all of `destination`.
   virtual void read_bytes(std::uint64_t offset, MutableByteView destination) const = 0;
 };
 

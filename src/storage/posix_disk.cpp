@@ -11,26 +11,16 @@
 #include <utility>
 
 #include "base/error.h"
+#include "storage/direct_reader.h"
 
 namespace libra::storage {
 namespace {
 
 // Starting writeback early overlaps it with the copy, and leaves little for the final fsync.
 constexpr std::uint64_t kWritebackByteCount = 8 * kMiB;
-// RWF_DONTCACHE of Linux 6.14: the pages that a call adds to the page cache are freed as soon as possible. A long
-// transfer then reuses a few pages instead of allocating its whole size (journal/recovery-time.md).
+// RWF_DONTCACHE of Linux 6.14: the pages of a write are freed once they are on the disk. A long transfer then reuses a
+// few pages instead of allocating its whole size (journal/recovery-time.md).
 constexpr int kUncachedFlag = 0x80;
-
-// Returns the result of `transfer(flags)`. Older kernels and some file systems refuse kUncachedFlag, so an error clears
-// `flags` and repeats the call.
-template <typename Transfer>
-ssize_t run_transfer(int& flags, const Transfer& transfer) {
-  ssize_t count = 0;
-  do {
-    count = transfer(flags);
-  } while (count < 0 && (errno == EINTR || std::exchange(flags, 0) != 0));
-  return count;
-}
 
 void check_error_code(const std::error_code& code, const char* verb, const std::string& path) {
   if (!code) return;
@@ -60,10 +50,9 @@ class PosixReadableFile final : public ReadableFile {
 
   void read_bytes(std::uint64_t offset, MutableByteView destination) const override {
     while (!destination.empty()) {
-      const iovec buffer{destination.data(), destination.size()};
-      const ssize_t count = run_transfer(flags_, [&](int flags) {
-        return ::preadv2(descriptor_.get(), &buffer, 1, static_cast<off_t>(offset), flags);
-      });
+      auto count = static_cast<ssize_t>(direct_reader_.read_prefix(offset, destination));
+      if (count == 0)
+        count = TEMP_FAILURE_RETRY(::pread(descriptor_.get(), destination.data(), destination.size(), offset));
       if (count < 0) throw_file_error("read", path_);
       if (count == 0) throw_error(ErrorClass::kIo, "cannot read {}: it ends at byte {}", path_, offset);
       offset += count;
@@ -74,7 +63,7 @@ class PosixReadableFile final : public ReadableFile {
  private:
   FileDescriptor descriptor_;
   std::string path_;
-  mutable int flags_ = kUncachedFlag;
+  mutable DirectReader direct_reader_{descriptor_.get()};
 };
 
 class PosixWritableFile final : public WritableFile {
@@ -86,8 +75,9 @@ class PosixWritableFile final : public WritableFile {
   void append_bytes(ByteView bytes) override {
     while (!bytes.empty()) {
       const iovec buffer{const_cast<std::byte*>(bytes.data()), bytes.size()};
-      const ssize_t count =
-          run_transfer(flags_, [&](int flags) { return ::pwritev2(descriptor_.get(), &buffer, 1, -1, flags); });
+      const ssize_t count = TEMP_FAILURE_RETRY(::pwritev2(descriptor_.get(), &buffer, 1, -1, flags_));
+      // Older kernels and some file systems refuse kUncachedFlag.
+      if (count < 0 && std::exchange(flags_, 0) != 0) continue;
       if (count < 0) throw_file_error("write", path_);
       byte_count_ += count;
       bytes = bytes.subspan(count);

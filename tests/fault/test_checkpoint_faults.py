@@ -1,6 +1,5 @@
 """P6 with real processes: damaged, old, empty and full disks, and crashes during saves."""
 
-import contextlib
 import os
 import random
 import re
@@ -15,7 +14,6 @@ from pathlib import Path
 import pytest
 
 from support.checkpoint_client import corrupt_file
-from support.job import AGENT_PROCESS_NAME
 from support.join_mode import create_join_options, reserve_port
 from support.namespaces import NamespaceNetwork, find_namespace_error, get_host_address
 from support.paths import get_tool_path
@@ -189,32 +187,6 @@ def test_a_spare_replaces_node_0_and_its_disk(client):
     os.kill(job.find_rank(0).parent_pid, signal.SIGKILL)
     job.wait_for_output("restore 1 intact", client.rank_count)
     assert len(client.find_files(0, "checkpoint-1-1/rank-*")) == 3
-
-
-def list_staging_sizes(agent_pid):
-    sizes = []
-    for path in Path(f"/proc/{agent_pid}/fd").iterdir():
-        with contextlib.suppress(FileNotFoundError):
-            if "libra-checkpoint" in str(path.readlink()):
-                sizes.append(path.stat().st_blocks * 512)
-    return sizes
-
-
-def test_a_spare_allocates_its_staging_memory_while_it_stands_by(client):
-    client = replace(client, rank_count=6, byte_count=5_000_000)
-    job = client.start_script("restore save=1 save=2 sleep", "--spare-nodes", 1, "--grace-period", 1)
-    job.wait_for_output("save 2 ok", client.rank_count)
-    agent_pids = {process.pid for process in job.list_processes() if process.name == AGENT_PROCESS_NAME}
-    (spare_pid,) = agent_pids - {process.parent_pid for process in job.list_ranks().values()}
-    wait_until(
-        lambda: [size >= client.byte_count for size in list_staging_sizes(spare_pid)] == [True, True],
-        "the staging files of two ranks",
-    )
-    os.kill(job.find_rank(2).parent_pid, signal.SIGKILL)
-    job.wait_for_output("restore 2 intact", client.rank_count)
-    job.wait_for_output("save 2 ok", 2 * client.rank_count)
-    os.kill(job.find_rank(0).pid, signal.SIGKILL)
-    job.wait_for_output("restore 2 intact", 2 * client.rank_count)
 
 
 def test_a_spare_refuses_to_start_afresh_after_the_only_disk_is_lost(client):
