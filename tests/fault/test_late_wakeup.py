@@ -1,0 +1,20 @@
+"""A replaced agent wakes between the job's end and the launcher's next check for silent agents."""
+
+import os
+import signal
+
+from support.processes import send_signal_if_alive
+from support.supervised import SUPERVISED
+
+
+def test_replaced_node_that_wakes_as_the_job_ends_does_not_delay_the_exit(runner, tmp_path):
+    options = ["-n", 6, "--virtual-nodes", 3, "--spare-nodes", 1, "--max-restarts", 1]
+    job = runner.start_mpiexec(*options, SUPERVISED, "run", 0, tmp_path / "stop")
+    job.wait_for_output("ready", 6)
+    agent_pid = job.find_rank(4).parent_pid
+    os.kill(agent_pid, signal.SIGSTOP)
+    job.wait_for_output("ready", 12)
+    (tmp_path / "stop").touch()
+    job.wait_for_output("done", 6)
+    send_signal_if_alive(agent_pid, signal.SIGCONT)
+    assert job.wait(timeout_s=30).exit_status == 0
