@@ -29,6 +29,10 @@ However a job ends, `kill -9` included, no process may stay behind, and a blocke
 - stdin is pulled by offset. A pushed stream cannot give the same input to a restarted rank 0, least of all on a spare.
 - An exit with status 0 before `MPI_Init` is a failure only if another rank calls `MPI_Init`. Treating it as one at once
   breaks `mpiexec hostname`; never doing so hangs the other ranks.
+- A rank has no heartbeat before `MPI_Init`, so the agent reads its process state. At first only state T counted, and a rank in a
+  frozen cgroup hung the job: it shows as D (v1) or S (v2), like one that waits for I/O or sleeps. The agent now also reads
+  `freezer.state` or `cgroup.events` of the rank's cgroup. A limit on time without CPU use would have reported a sleeping rank.
+  A job that is frozen as a whole is not reported, since an agent does not count its own pauses.
 
 ## Loading Libra into a binary built for MPICH
 `mpicc_abi` writes a `DT_RPATH`, which beats `LD_LIBRARY_PATH`: every rank would run as a one-rank MPICH job. `LD_PRELOAD`

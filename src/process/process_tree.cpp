@@ -15,6 +15,7 @@
 
 #include "base/clock.h"
 #include "base/error.h"
+#include "process/cgroup_freezer.h"
 
 namespace libra {
 namespace {
@@ -77,6 +78,7 @@ std::optional<ChildEvent> poll_child_event() {
 
 bool is_process_stopped(pid_t pid) {
   const char state = read_process_status(pid).state;
+  if ((state == 'S' || state == 'D') && is_process_frozen(pid)) return true;
   if (state != 'S') return state == 'T';
   const auto children = read_children_file(pid);
   return children && !children->empty() && std::ranges::all_of(*children, is_process_stopped);

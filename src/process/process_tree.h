@@ -21,8 +21,8 @@ void become_subreaper();
 // Never blocks. Returns the next child that has exited, and reaps it.
 std::optional<ChildEvent> poll_child_event();
 
-// Returns whether a signal has stopped the process or, as under a wrapper script, all of its children. A process that
-// a debugger holds does not count.
+// Returns whether a signal or a frozen cgroup has stopped the process or, as under a wrapper script, all of its
+// children. A process that a debugger holds does not count.
 bool is_process_stopped(pid_t pid);
 
 // Kills and reaps the children for which `should_keep` is false, and their descendants. Gives up after a timeout

@@ -7,10 +7,10 @@ import pytest
 from support.freezer import Freezer
 from support.supervised import SUPERVISED, assert_survivor_errors, format_node
 
-NODE_COUNT = 3
+HOST_COUNT = 3
 RANKS_PER_NODE = 2
-RANK_COUNT = NODE_COUNT * RANKS_PER_NODE
-PLACEMENT = ("-n", RANK_COUNT, "--virtual-nodes", NODE_COUNT)
+RANK_COUNT = HOST_COUNT * RANKS_PER_NODE
+PLACEMENT = ("-n", RANK_COUNT, "--virtual-nodes", HOST_COUNT)
 REPORT_LIMIT_S = 15
 
 
@@ -95,3 +95,32 @@ def test_rank_that_is_frozen_before_mpi_init_is_named(runner, tmp_path, freezer)
     start_file.touch()
     job.wait_for_output("error on", RANK_COUNT - 1, 30)
     assert_survivor_errors(job.read_stdout(), [0, 1, 2, 4, 5], "rank 3 failed: no heartbeat")
+
+
+def start_job_before_mpi_init(runner, start_file):
+    """Returns the job and the pids of its ranks, which sleep until `start_file` exists."""
+    script = f"echo waiting; until [ -e {start_file} ]; do sleep 0.1; done; exec {SUPERVISED} identity"
+    job = runner.start_mpiexec(*PLACEMENT, "--failure-timeout", 2, "sh", "-c", script)
+    job.wait_for_output("waiting", RANK_COUNT)
+    return job, [job.find_rank(rank).pid for rank in range(RANK_COUNT)]
+
+
+def test_sleep_in_a_thawed_cgroup_before_mpi_init_is_no_failure(runner, tmp_path, freezer):
+    job, rank_pids = start_job_before_mpi_init(runner, tmp_path / "start")
+    freezer.freeze_processes(rank_pids)
+    freezer.thaw_processes()
+    time.sleep(5)
+    (tmp_path / "start").touch()
+    result = job.wait()
+    assert (result.exit_status, result.stderr) == (0, "")
+
+
+def test_whole_job_that_is_frozen_before_mpi_init_is_no_failure(runner, tmp_path, freezer):
+    job, rank_pids = start_job_before_mpi_init(runner, tmp_path / "start")
+    agent_pids = {job.find_rank(rank).parent_pid for rank in range(RANK_COUNT)}
+    freezer.freeze_processes([job.process.pid, *agent_pids, *rank_pids])
+    time.sleep(5)
+    freezer.thaw_processes()
+    (tmp_path / "start").touch()
+    result = job.wait()
+    assert (result.exit_status, result.stderr) == (0, "")
