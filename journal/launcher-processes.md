@@ -33,6 +33,11 @@ However a job ends, `kill -9` included, no process may stay behind, and a blocke
   frozen cgroup hung the job: it shows as D (v1) or S (v2), like one that waits for I/O or sleeps. The agent now also reads
   `freezer.state` or `cgroup.events` of the rank's cgroup. A limit on time without CPU use would have reported a sleeping rank.
   A job that is frozen as a whole is not reported, since an agent does not count its own pauses.
+- A replaced agent that resumed just after the others had exited kept the launcher waiting for 120 s: it was no longer silent,
+  and had nobody to learn the outcome from. The launcher now interrupts agents without an outcome one failure timeout after the
+  job is over. Any outcome is not enough for that, since a minority can give up while the majority continues; it takes a success,
+  or remaining agents that are fewer than both the nodes and the agents with an outcome. SIGKILL would be simpler, but
+  could lose the output of a healthy agent that is still waiting for a silent neighbor.
 
 ## Loading Libra into a binary built for MPICH
 `mpicc_abi` writes a `DT_RPATH`, which beats `LD_LIBRARY_PATH`: every rank would run as a one-rank MPICH job. `LD_PRELOAD`

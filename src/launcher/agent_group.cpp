@@ -80,6 +80,7 @@ void AgentGroup::observe_agents(Duration observed_time) {
     agent.silence += observed_time;
     if (has_outcome_ && agent.silence > timeout && !agent.is_closed) kill_agent(agent);
   }
+  if (is_job_over()) interrupt_late_agents(observed_time);
   const Duration remote_timeout = timeout + convert_to_duration(job_.restart_timeout_s);
   const auto is_lost = [&](const AgentState& agent) {
     return agent.pid == 0 && (agent.is_closed || agent.silence > remote_timeout);
@@ -89,6 +90,30 @@ void AgentGroup::observe_agents(Duration observed_time) {
         {1, format_text("every remaining node has been unreachable for {:.0f} s", convert_to_seconds(remote_timeout))});
   }
   check_for_end();
+}
+
+// A replaced agent that resumes after the others have exited would wait for them until the restart timeout. Unlike
+// SIGKILL, the request lets an agent write its pending output, and one that knows the outcome ignores it.
+void AgentGroup::interrupt_late_agents(Duration observed_time) {
+  const Duration timeout = get_launcher_silence_timeout(job_);
+  const Duration previous_time = std::exchange(time_since_job_end_, time_since_job_end_ + observed_time);
+  if (previous_time > timeout || time_since_job_end_ <= timeout) return;
+  for (int index = 0; index < get_agent_count(); ++index) {
+    if (!agents_[index].outcome) send_message(index, InterruptRequest{1, "the job has ended on the other nodes"});
+  }
+}
+
+// An outcome other than success can come from agents that the job went on without. It is final once the remaining
+// agents are too few for an attempt, and fewer than those with an outcome.
+bool AgentGroup::is_job_over() const {
+  int outcome_count = 0;
+  int remaining_count = 0;
+  for (const AgentState& agent : agents_) {
+    if (agent.outcome && agent.outcome->exit_status == 0) return true;
+    if (agent.outcome) ++outcome_count;
+    if (!agent.outcome && !agent.is_closed) ++remaining_count;
+  }
+  return remaining_count < std::min(outcome_count, job_.placement.get_node_count());
 }
 
 void AgentGroup::record_loss(const AgentState& agent, int exit_status, const std::string& reason) {

@@ -1,8 +1,9 @@
 // The launcher's view of its agents: their control streams, their exits and their outcomes.
 //
 // The group ends when every agent has exited. Once any agent has reported an outcome, one that has been silent for the
-// failure timeout is killed, so that a paused or lost node does not keep the launcher waiting. A launcher that
-// hears no remote agent gives up after the restart timeout.
+// failure timeout is killed, so that a paused or lost node does not keep the launcher waiting. An agent that runs but
+// has missed the end of the job is interrupted after the same timeout. A launcher that hears no remote agent gives up
+// after the restart timeout.
 #pragma once
 
 #include <deque>
@@ -52,6 +53,8 @@ class AgentGroup {
 
   void handle_message(int agent_index, const AgentMessage& message);
   void observe_agents(Duration observed_time);
+  void interrupt_late_agents(Duration observed_time);
+  bool is_job_over() const;
   void record_loss(const AgentState& agent, int exit_status, const std::string& reason);
   static void kill_agent(AgentState& agent);
   void check_for_end();
@@ -62,6 +65,7 @@ class AgentGroup {
   Handlers handlers_;
   std::deque<AgentState> agents_;
   bool has_outcome_ = false;
+  Duration time_since_job_end_{};
   bool is_checkpoint_known_ = false;
   std::optional<JobOutcome> fallback_outcome_;  // from kill_agents
   std::optional<JobOutcome> loss_outcome_;      // of the first lost agent
