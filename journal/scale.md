@@ -61,6 +61,25 @@ Three changes, measured together:
 The keepalives cost something: node 0's idle agent had 2.4 times the mean CPU use without them, 5.0 times with answered ones,
 and 3.0 times with unanswered ones, which were kept. At 512 nodes it is above 1% of a core.
 
+### The order of the polls
+
+The 21.2 s above are until the restart, for which the coordinator needs a route to every member. The error came earlier, but on
+1,000 nodes still too late. A verdict needs an answer from each member or one of its overlay neighbors, and polls in index order
+spend the first routes on nodes that observe each other. Time until the last survivor's error, with 4 spares:
+
+| Order of the polls | 512 nodes, 0-1 lost (30 seeds) | 1,000 nodes, 0-1 lost (30 seeds) | 700 nodes, 0-2 lost (2 to 4 seeds) |
+|---|---|---|---|
+| by index | 12.1 to 13.4 s | 18.1 to 19.4 s | 14.3 s |
+| every seventh member first, upwards from 0 | 12.6 to 13.9 s | 13.1 to 14.4 s | 15.2 to 15.4 s |
+| the spares, then every seventh node downwards (chosen) | 10.4 to 10.9 s | 11.1 to 12.4 s | 11.3 s |
+
+With the first 4 or 8 of 1,000 nodes lost, the chosen order took at most 12.4 s. The restart is unchanged: up to 22.0 s on 512 nodes and 31.5 s on
+1,000. Keepalives to a third node would shorten it for this fault only, at the idle cost above.
+
+Jobs of up to 64 members keep the index order, since they gain nothing. With the new order at every size, seeds 1 to 100,000 passed, but the
+changed random draws moved the first detection of the seeded defect `without_plan_adoption` to seed 593, outside its quick set of 400. Seeds 1 to 100,000
+also pass with the limit; they have at most 27 members, so only the fixed scenarios run the new order.
+
 ## Two lost neighbors
 
 Found by reading: if two consecutive nodes lose power, spares replaced both after 10 s, storage found no copy of the first

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "membership/diagnosis.h"
+#include "membership/overlay.h"
 #include "membership/report.h"
 
 namespace libra::membership {
@@ -77,7 +78,7 @@ void Coordinator::handle_refusal(int member_index) {
 void Coordinator::send_polls() {
   if (!statuses_) return;
   const StopState& stop_state = gossip_.get_stop_state();
-  for (int index = 0; index < view_.get_member_count(); ++index) {
+  for (const int index : list_poll_order(view_.get_node_count(), view_.get_member_count())) {
     if (stop_state.exited_members.contains(index)) continue;
     context_.send(view_.get_member(index),
                   Poll{statuses_->get_silence(index) < statuses_->get_reply_window(), stop_state});

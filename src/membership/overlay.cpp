@@ -7,6 +7,10 @@ namespace {
 
 constexpr int kNodesPerSpare = 3;
 constexpr int kTreeRadix = 32;
+// The distances 1, 2 and 4 in both directions cover every nonzero residue modulo 7.
+constexpr int kPollStride = 7;
+// Up to this size a coordinator reaches all members before a verdict is due, in any order.
+constexpr int kMaxSequentialPollCount = 64;
 
 void add_ring_neighbors(int node_index, int node_count, std::vector<int>& neighbors) {
   for (int distance = 1; distance < node_count; distance *= distance < 4 ? 2 : 4) {
@@ -30,6 +34,18 @@ std::vector<int> list_overlay_neighbors(int member_index, int node_count, int me
   std::sort(neighbors.begin(), neighbors.end());
   neighbors.erase(std::unique(neighbors.begin(), neighbors.end()), neighbors.end());
   return neighbors;
+}
+
+std::vector<int> list_poll_order(int node_count, int member_count) {
+  const int sampled_count = member_count > kMaxSequentialPollCount ? node_count : 0;
+  std::vector<int> indices;
+  indices.reserve(member_count);
+  for (int index = sampled_count; index < member_count; ++index) indices.push_back(index);
+  // Descending, because a coordinator has a low index and already hears the nodes around it.
+  for (int offset = 1; offset <= kPollStride; ++offset) {
+    for (int index = sampled_count - offset; index >= 0; index -= kPollStride) indices.push_back(index);
+  }
+  return indices;
 }
 
 std::vector<int> list_tree_children(int member_index, int member_count) {

@@ -9,6 +9,10 @@ namespace libra::membership {
 // O(log nodes). Each spare is attached to three nodes. The relation is symmetric and the result is sorted.
 std::vector<int> list_overlay_neighbors(int member_index, int node_count, int member_count);
 
+// Every member index once. A verdict needs an answer from each member or from one of its neighbors, so in a large job
+// the list starts with the spares and every seventh node, which give that. This matters if new connections are slow.
+std::vector<int> list_poll_order(int node_count, int member_count);
+
 // The children in a tree of radix 32 whose root is member 0.
 std::vector<int> list_tree_children(int member_index, int member_count);
 

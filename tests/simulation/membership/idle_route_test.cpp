@@ -9,8 +9,8 @@ class IdleRouteScenario : public Scenario {
  protected:
   static constexpr int kNodeCount = 512;
 
-  Cluster& start_idle_job() {
-    Cluster& cluster = start_job({.node_count = kNodeCount,
+  Cluster& start_idle_job(int node_count = kNodeCount) {
+    Cluster& cluster = start_job({.node_count = node_count,
                                   .spare_count = 4,
                                   .work_time = 90s,
                                   .conditions = {.route_delay = 2s, .route_interval = 20ms}});
@@ -46,7 +46,17 @@ TEST_F(IdleRouteScenario, ACoordinatorWithoutRoutesNamesOnlyTheLostNodes) {
   start_idle_job().cut_power(0);
   cluster_->cut_power(1);
   EXPECT_LT(measure_restart_s(), 25);
-  expect_error(300, "ranks 0-15 failed: nodes 0-1 .host0, host1. unreachable for .* s", 21s);
+  expect_error(300, "ranks 0-15 failed: nodes 0-1 .host0, host1. unreachable for SECONDS");
+}
+
+TEST_F(IdleRouteScenario, ACoordinatorWithoutRoutesReportsWithin15SecondsOn1000Nodes) {
+  constexpr int kLargeNodeCount = 1000;
+  start_idle_job(kLargeNodeCount).cut_power(0);
+  cluster_->cut_power(1);
+  cluster_->scheduler.run_for(15s);
+  for (int host = 2; host < kLargeNodeCount; ++host) {
+    expect_error(host, "ranks 0-15 failed: nodes 0-1 .host0, host1. unreachable for SECONDS");
+  }
 }
 
 TEST_F(IdleRouteScenario, AShortCutIsNoFailure) {
