@@ -7,7 +7,7 @@ from audit.injector import Injector
 from support.namespaces import find_namespace_error
 
 SEED = 1
-NODE_COUNT = 5
+HOST_COUNT = 5
 SCENARIOS = [
     *("kill_rank", "exit_rank", "kill_agent", "kill_mpiexec", "kill_host", "lose_host_empty_disk"),
     *("pause_rank_long", "pause_agent_long", "pause_host_long"),
@@ -18,7 +18,7 @@ pytestmark = pytest.mark.skipif(find_namespace_error() is not None, reason="netw
 
 
 def check_scenario(directory, scenario):
-    report = audit_job(JobOptions(directory, [scenario], node_count=NODE_COUNT), SEED)
+    report = audit_job(JobOptions(directory, [scenario], node_count=HOST_COUNT), SEED)
     assert report.violations == []
     assert report.counts["errors"] > 0 and report.counts["final checksums"] == 1
 
