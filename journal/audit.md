@@ -135,3 +135,16 @@ Commit 3c9001d skips four cases of `test_direct_links.py` in sanitized builds. T
 false `invalid vptr` from UBSan once it has no free descriptor, and none with `-fno-sanitize=vptr`. The commit names only one of two
 obstacles: without that check, LeakSanitizer still fails two cases because it cannot open `/proc/PID/task`. With ASan, UBSan's main other
 checks and `detect_leaks=0`, all four pass, so the skip hides no report from those. The plain build runs all four with unchanged assertions.
+
+## Checks repeated at 75f8efa
+
+All of these passed at that commit:
+
+| Check | Extent |
+|---|---|
+| the four simulations | 100,000 seeds each, and the seeded defects were caught; link and membership again at 24bda0a |
+| no false report | a rank that computed for 604 s; the job suspended for 60 s; stdout blocked for 45 s; clock steps from -400 to +30 days (libfaketime); a disk limited to 20 operations a second, with a restart |
+| deadlock reports | the ring of 4,096 ranks, and 7 other shapes on 16 ranks, each within 2.7 s |
+| restart | with 4,500 idle connections held open |
+| `tests/fault/test_random_deadlocks.py` | 300 seeds |
+| `tests/fault/test_fault_matrix.py` | 57 cases |
