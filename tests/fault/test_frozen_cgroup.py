@@ -6,6 +6,7 @@ import pytest
 
 from support.freezer import Freezer
 from support.supervised import SUPERVISED, assert_survivor_errors, format_node
+from support.waiting import wait_until
 
 HOST_COUNT = 3
 RANKS_PER_NODE = 2
@@ -50,6 +51,7 @@ def test_frozen_target_is_named_and_the_job_restarts_before_the_thaw(runner, tmp
         failed_ranks = [first_rank, first_rank + 1]
         pattern = rf"ranks {first_rank}-{first_rank + 1} failed: {format_node(node_index)} unreachable for"
     survivors = [rank for rank in range(RANK_COUNT) if rank not in failed_ranks]
+    failed_pids = {job.find_rank(rank).pid for rank in failed_ranks}
 
     freezer.freeze_processes(list_target_pids(job, target, node_index))
     job.wait_for_output("error on", len(survivors), REPORT_LIMIT_S)
@@ -57,6 +59,8 @@ def test_frozen_target_is_named_and_the_job_restarts_before_the_thaw(runner, tmp
     assert_survivor_errors(job.read_stdout(), survivors, pattern)
 
     freezer.thaw_processes()
+    # The failed ranks may finish one step with messages that were sent before the freeze, and would see the stop file.
+    wait_until(lambda: failed_pids.isdisjoint(process.pid for process in job.list_processes()), "failed ranks to exit")
     (tmp_path / "stop").touch()
     result = job.wait()
     assert (result.exit_status, result.stdout.count("done")) == (0, RANK_COUNT), result.stderr
