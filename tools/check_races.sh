@@ -22,7 +22,7 @@ status=0
   --tests-regex 'threads|^(agent|launcher|network|network_cut)_test$|^(point_to_point|communicator_mpi)_test_.*x3' || status=1
 LIBRA_BUILD_DIR=$build_directory "${prefix[@]}" pytest-3 -q --numprocesses "$job_count" \
   tests/integration/test_{checkpoints,join_mode,life_cycle,mpiexec_streams,report}.py \
-  tests/fault/test_{agent_failure,checkpoint_faults,deadlock,node_failure,rank_failure}.py || status=1
+  tests/fault/test_{agent_failure,checkpoint_faults,deadlock,node_failure,rank_failure,restart_memory}.py || status=1
 if compgen -G "$report_directory/*" >/dev/null; then
   cat "$report_directory"/*
   status=1

@@ -120,7 +120,9 @@ void CheckpointAttempt::send_reply(int local_index, const storage::RankReply& re
 std::optional<CheckpointSummary> CheckpointAttempt::summarize_checkpoint() const {
   const std::optional<storage::CommitRecord>& checkpoint = node_.get_checkpoint();
   if (!checkpoint) return std::nullopt;
-  return CheckpointSummary{checkpoint->version, checkpoint->step, compute_median_size(checkpoint->shards)};
+  const bool is_usable = checkpoint->get_rank_count() == node_.get_options().placement.get_rank_count();
+  return CheckpointSummary{checkpoint->version, checkpoint->step,
+                           is_usable ? compute_median_size(checkpoint->shards) : 0};
 }
 
 }  // namespace libra

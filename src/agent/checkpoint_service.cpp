@@ -41,8 +41,10 @@ class CheckpointService::Implementation {
     linked_nodes_.clear();
     storage_loop_.post([this, links = std::move(links), options, handlers = create_attempt_handlers()] {
       attempt_.reset();
-      reserve_memory(options.placement.get_local_rank_count(options.node_index));
+      is_recovering_ = true;
       attempt_.emplace(storage_loop_, links, options, memory_, staging_files_, lock_directory(options), handlers);
+      // Only now, so that the reserve gets the pages of an interrupted save's files. The ranks would get those first.
+      if (is_recovering_) reserve_memory(options.placement.get_local_rank_count(options.node_index));
     });
   }
 
@@ -110,6 +112,7 @@ class CheckpointService::Implementation {
     return {
         .on_prepared =
             [this, post](const AttemptPreparation& preparation) {
+              is_recovering_ = false;
               memory_reserve_.reset();
               if (preparation.checkpoint) median_shard_size_ = preparation.checkpoint->median_shard_size;
               post([this, preparation] { handlers_.on_prepared(preparation); });
@@ -141,6 +144,7 @@ class CheckpointService::Implementation {
   // Used by the storage thread only.
   storage::JobMemory memory_;
   std::uint64_t median_shard_size_ = 0;  // of the last checkpoint that this agent knows
+  bool is_recovering_ = false;
   StagingFiles staging_files_;
   std::optional<MemoryReserve> memory_reserve_;
   std::optional<storage::DirectoryLock> lock_;

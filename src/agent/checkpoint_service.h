@@ -23,7 +23,7 @@ struct CheckpointSummary {
   // Positive, and higher for each later checkpoint of a job, across attempts too.
   std::uint64_t version = 0;
   std::int64_t step = 0;
-  std::uint64_t median_shard_size = 0;
+  std::uint64_t median_shard_size = 0;  // 0 if this job has another rank count
 
   LIBRA_FIELDS(version, step, median_shard_size)
 };

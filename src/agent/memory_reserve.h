@@ -11,14 +11,15 @@ namespace libra {
 
 class MemoryReserve {
  public:
-  // Allocates the pages on a thread of its own, which the destructor interrupts. After an error it holds nothing.
+  // Allocates the pages on a thread of its own, which the destructor interrupts. It stops when memory gets scarce, and
+  // holds nothing after an error or under a limit on the address space, which the agent needs for the attempt.
   explicit MemoryReserve(std::size_t byte_count);
   MemoryReserve(const MemoryReserve&) = delete;
   MemoryReserve& operator=(const MemoryReserve&) = delete;
   ~MemoryReserve();
 
  private:
-  void touch_pages(const std::stop_token& stop) const;
+  void touch_pages(const std::stop_token& stop_token) const;
 
   MutableByteView mapping_;
   std::jthread thread_;

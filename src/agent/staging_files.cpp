@@ -5,13 +5,12 @@
 
 #include <algorithm>
 
+#include "agent/memory_headroom.h"
 #include "base/memory_mapping.h"
 #include "storage/failure.h"
 
 namespace libra {
 namespace {
-
-constexpr std::uint64_t kChunkSize = kMiB;
 
 void replace_file(FileDescriptor& file) {
   file.reset();
@@ -44,8 +43,9 @@ bool StagingFiles::allocate_next_chunk(int file_count, std::uint64_t byte_count)
     const off_t file_size = ::lseek(file.get(), 0, SEEK_END);
     if (file_size < 0) return false;
     if (static_cast<std::uint64_t>(file_size) >= byte_count) continue;
+    if (!has_memory_headroom()) return false;
     const FileDescriptor descriptor = open_exclusively(file);
-    const Bytes zeros(std::min(kChunkSize, byte_count - file_size));
+    const Bytes zeros(std::min<std::uint64_t>(kOptionalAllocationChunkSize, byte_count - file_size));
     return descriptor && ::pwrite(descriptor.get(), zeros.data(), zeros.size(), file_size) > 0;
   }
   return false;

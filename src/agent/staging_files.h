@@ -14,8 +14,8 @@ class StagingFiles {
   // Returns an empty descriptor on an error; the rank then creates its own file.
   FileDescriptor open_file(int local_index);
 
-  // Appends up to 1 MiB to the first of `file_count` files that has fewer than `byte_count` bytes. Returns false if
-  // there is none, if a rank has opened it, or on an error.
+  // Appends a chunk to the first of `file_count` files that has fewer than `byte_count` bytes. Returns false if there
+  // is none, if a rank has opened it, if memory is scarce, or on an error.
   bool allocate_next_chunk(int file_count, std::uint64_t byte_count);
 
  private:

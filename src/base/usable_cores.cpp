@@ -7,7 +7,8 @@
 #include <climits>
 #include <filesystem>
 #include <fstream>
-#include <string>
+
+#include "base/cgroups.h"
 
 namespace libra {
 namespace {
@@ -25,16 +26,8 @@ long read_quota_core_count(const std::filesystem::path& directory) {
 
 long find_smallest_quota_core_count() {
   long core_count = LONG_MAX;
-  std::ifstream memberships("/proc/self/cgroup");
-  for (std::string line; std::getline(memberships, line);) {
-    const bool is_unified = line.starts_with("0::");
-    if (!is_unified && line.find(":cpu,") == std::string::npos && line.find(":cpu:") == std::string::npos) continue;
-    std::filesystem::path directory = is_unified ? "/sys/fs/cgroup" : "/sys/fs/cgroup/cpu";
+  for (const auto& directory : list_cgroup_directories("cpu"))
     core_count = std::min(core_count, read_quota_core_count(directory));
-    for (const auto& component : std::filesystem::path(line.substr(line.find('/') + 1))) {
-      core_count = std::min(core_count, read_quota_core_count(directory /= component));
-    }
-  }
   return core_count;
 }
 

@@ -1,11 +1,12 @@
 #include "storage/direct_reader.h"
 
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
-
-#include "storage/failure.h"
+#include <cerrno>
 
 namespace libra::storage {
 namespace {
@@ -17,17 +18,14 @@ constexpr std::size_t kWindowSize = 2 * kMiB;
 
 DirectReader::DirectReader(int descriptor) : descriptor_(descriptor) {
   struct stat status {};
-  if (::fstat(descriptor, &status) < 0 || static_cast<std::size_t>(status.st_size) < kWindowSize) return;
-  capture_failure([&] { mapping_ = MemoryMapping(descriptor, 0, status.st_size, PROT_READ); });
+  is_enabled_ = ::fstat(descriptor, &status) == 0 && static_cast<std::size_t>(status.st_size) >= kWindowSize;
 }
 
 std::size_t DirectReader::read_prefix(std::uint64_t offset, MutableByteView destination) {
   if (offset < window_offset_ || offset - window_offset_ >= window_.size()) {
-    if (offset >= mapping_.get_bytes().size() || is_cached(offset)) return 0;
-    if (!fill_window(offset)) {
-      mapping_ = {};
-      return 0;
-    }
+    if (!is_enabled_ || is_cached(offset)) return 0;
+    is_enabled_ = fill_window(offset);
+    if (!is_enabled_) return 0;
   }
   const ByteView available = window_.subspan(offset - window_offset_);
   const std::size_t byte_count = std::min(available.size(), destination.size());
@@ -35,10 +33,16 @@ std::size_t DirectReader::read_prefix(std::uint64_t offset, MutableByteView dest
   return byte_count;
 }
 
+// Also true after an error.
 bool DirectReader::is_cached(std::uint64_t offset) const {
   const std::size_t page_size = ::sysconf(_SC_PAGESIZE);
-  unsigned char status = 0;
-  return ::mincore(&mapping_.get_bytes()[offset - offset % page_size], 1, &status) < 0 || (status & 1) != 0;
+  void* page =
+      ::mmap(nullptr, page_size, PROT_READ, MAP_SHARED, descriptor_, static_cast<off_t>(offset - offset % page_size));
+  if (page == MAP_FAILED) return true;
+  unsigned char residency = 1;
+  ::mincore(page, page_size, &residency);
+  ::munmap(page, page_size);
+  return (residency & 1) != 0;
 }
 
 // Returns whether the window now contains `offset`.

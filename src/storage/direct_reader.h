@@ -2,10 +2,11 @@
 // filling the page cache, and takes no memory from the program (journal/recovery-time.md).
 #pragma once
 
+#include <cstdint>
 #include <cstdlib>
 #include <memory>
 
-#include "base/memory_mapping.h"
+#include "base/bytes.h"
 
 namespace libra::storage {
 
@@ -23,7 +24,7 @@ class DirectReader {
   bool fill_window(std::uint64_t offset);
 
   int descriptor_;
-  MemoryMapping mapping_;  // only for mincore; empty once direct reads are given up
+  bool is_enabled_ = false;
   std::unique_ptr<std::byte, decltype(&std::free)> buffer_{nullptr, &std::free};
   std::uint64_t window_offset_ = 0;
   ByteView window_;  // the bytes of the file from window_offset_, in buffer_

@@ -18,9 +18,6 @@ namespace {
 
 // Starting writeback early overlaps it with the copy, and leaves little for the final fsync.
 constexpr std::uint64_t kWritebackByteCount = 8 * kMiB;
-// RWF_DONTCACHE of Linux 6.14: the pages of a write are freed once they are on the disk. A long transfer then reuses a
-// few pages instead of allocating its whole size (journal/recovery-time.md).
-constexpr int kUncachedFlag = 0x80;
 
 void check_error_code(const std::error_code& code, const char* verb, const std::string& path) {
   if (!code) return;

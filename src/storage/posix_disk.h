@@ -9,6 +9,9 @@ namespace libra::storage {
 
 inline constexpr mode_t kPrivateFileMode = 0600;
 inline constexpr mode_t kPrivateDirectoryMode = 0700;
+// RWF_DONTCACHE of Linux 6.14: the pages of a write are freed once they are on the disk. A long transfer then reuses a
+// few pages instead of allocating its whole size (journal/recovery-time.md).
+inline constexpr int kUncachedFlag = 0x80;
 
 // Throws "cannot <verb> <path>: <text of errno>", with ErrorClass::kNoSpace if the disk or a quota is full.
 [[noreturn]] void throw_file_error(const char* verb, const std::string& path);

@@ -29,7 +29,7 @@ TEST(StagingFiles, AFileThatIsStillMappedIsReplaced) {
 }
 
 TEST(StagingFiles, ASpareAllocatesEveryPageOfEachFile) {
-  constexpr off_t kShardSize = 2'500'001;
+  constexpr off_t kShardSize = 20'000'001;
   StagingFiles files;
   int chunk_count = 0;
   while (files.allocate_next_chunk(2, kShardSize)) ++chunk_count;
@@ -42,7 +42,7 @@ TEST(StagingFiles, ASpareAllocatesEveryPageOfEachFile) {
   EXPECT_EQ(get_size(files.open_file(2)), 0);
 }
 
-TEST(StagingFiles, AllocationLeavesTheFileOfARankAlone) {
+TEST(StagingFiles, AllocationDoesNotModifyAFileThatARankHasOpened) {
   StagingFiles files;
   const FileDescriptor file = files.open_file(0);
   EXPECT_FALSE(files.allocate_next_chunk(1, kFileSize));

@@ -16,7 +16,8 @@ namespace {
 
 constexpr std::size_t kFileSize = 24 * kMiB + 1001;
 constexpr std::size_t kBlockSize = 256 * kKiB;
-constexpr int kUncachedFlag = 0x80;
+
+enum class Caching { kEnabled, kDisabled };
 
 Bytes create_contents() {
   std::mt19937 random(1);
@@ -33,9 +34,9 @@ class PosixDiskTest : public testing::Test {
     return ByteView(contents_).subspan(offset, std::min(block_size, kFileSize - offset));
   }
 
-  void write_file(bool is_cached) {
+  void write_file(Caching caching = Caching::kEnabled) {
     const auto file = disk_.create_file(path_);
-    if (!is_cached) file->disable_caching();
+    if (caching == Caching::kDisabled) file->disable_caching();
     for (std::size_t offset = 0; offset < kFileSize; offset += kBlockSize)
       file->append_bytes(get_expected_block(offset, kBlockSize));
     disk_.sync_path(path_);
@@ -71,7 +72,7 @@ class PosixDiskTest : public testing::Test {
 };
 
 TEST_F(PosixDiskTest, AnUncachedWriteStaysOutOfThePageCache) {
-  write_file(false);
+  write_file(Caching::kDisabled);
   const std::size_t cached_byte_count = count_cached_bytes();
   check_file(kBlockSize);
   std::byte byte{};
@@ -81,7 +82,7 @@ TEST_F(PosixDiskTest, AnUncachedWriteStaysOutOfThePageCache) {
 }
 
 TEST_F(PosixDiskTest, ReadingAnUncachedFileDoesNotCacheIt) {
-  write_file(true);
+  write_file();
   evict_bytes();
   const bool is_evicted = count_cached_bytes() == 0;
   for (const std::size_t block_size : {kBlockSize, std::size_t{100'003}, 5 * kMiB + 7}) check_file(block_size);
@@ -90,14 +91,14 @@ TEST_F(PosixDiskTest, ReadingAnUncachedFileDoesNotCacheIt) {
 }
 
 TEST_F(PosixDiskTest, ReadsAPartlyCachedFile) {
-  write_file(true);
+  write_file();
   evict_bytes(3 * kMiB, 7 * kMiB);
   evict_bytes(20 * kMiB);
   check_file(100'003);
 }
 
 TEST_F(PosixDiskTest, ReportsAnUncachedFileThatIsTruncatedWhileItIsOpen) {
-  write_file(true);
+  write_file();
   const auto file = disk_.open_file(path_);
   std::filesystem::resize_file(path_, 3'000'000);
   disk_.sync_path(path_);
@@ -108,7 +109,7 @@ TEST_F(PosixDiskTest, ReportsAnUncachedFileThatIsTruncatedWhileItIsOpen) {
 
 TEST_F(PosixDiskTest, WorksOnAFileSystemThatRefusesUncachedWrites) {
   path_ = "/dev/shm/libra-disk-" + std::to_string(::getpid());
-  write_file(false);
+  write_file(Caching::kDisabled);
   check_file(kBlockSize);
 }
 

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "base/bytes.h"
+
+namespace libra {
+
+// An optional allocation calls has_memory_headroom() before each chunk of this size.
+inline constexpr std::size_t kOptionalAllocationChunkSize = 8 * kMiB;
+
+// Returns whether over a quarter of the memory of the host, and of each cgroup of this process, is free or reclaimable.
+bool has_memory_headroom();
+
+}  // namespace libra
