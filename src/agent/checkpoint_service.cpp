@@ -86,6 +86,7 @@ class CheckpointService::Implementation {
   }
 
   void reserve_memory(int local_rank_count) {
+    if (memory_reserve_ && memory_reserve_->is_release_started()) memory_reserve_.reset();
     if (!memory_reserve_ && median_shard_size_ > 0) memory_reserve_.emplace(local_rank_count * median_shard_size_);
   }
 
@@ -113,7 +114,7 @@ class CheckpointService::Implementation {
         .on_prepared =
             [this, post](const AttemptPreparation& preparation) {
               is_recovering_ = false;
-              memory_reserve_.reset();
+              if (memory_reserve_) memory_reserve_->start_release();
               if (preparation.checkpoint) median_shard_size_ = preparation.checkpoint->median_shard_size;
               post([this, preparation] { handlers_.on_prepared(preparation); });
             },

@@ -1,5 +1,5 @@
-// Memory that an agent holds for the ranks of its next attempt, and frees just before they start. A virtual machine
-// returns free memory to its host within seconds, and the next access to it costs over 4 s per GB
+// Memory that an agent holds for the ranks of its next attempt, and frees as they allocate theirs. A virtual machine
+// returns free memory to its host within 2 s, and the next access to it costs over 4 s per GB
 // (journal/recovery-time.md).
 #pragma once
 
@@ -11,17 +11,26 @@ namespace libra {
 
 class MemoryReserve {
  public:
-  // Allocates the pages on a thread of its own, which the destructor interrupts. It stops when memory gets scarce, and
-  // holds nothing after an error or under a limit on the address space, which the agent needs for the attempt.
+  // Allocates the pages in the background. It stops when memory gets scarce, and holds nothing after an error or under
+  // a limit on the address space, which the agent needs for the attempt.
   explicit MemoryReserve(std::size_t byte_count);
   MemoryReserve(const MemoryReserve&) = delete;
   MemoryReserve& operator=(const MemoryReserve&) = delete;
   ~MemoryReserve();
 
- private:
-  void touch_pages(const std::stop_token& stop_token) const;
+  // Frees the pages in the background at the pace at which the host's free memory is used, and all within 3 s.
+  // On return the kernel can already take any of them, so they never cause a shortage.
+  void start_release();
+  bool is_release_started() const { return is_release_started_; }
 
-  MutableByteView mapping_;
+ private:
+  void start_thread(void (MemoryReserve::*function)(const std::stop_token&));
+  void touch_pages(const std::stop_token& stop_token);
+  void release_gradually(const std::stop_token& stop_token);
+  void unmap_prefix(std::size_t byte_count);
+
+  MutableByteView mapping_;  // belongs to the thread while there is one
+  bool is_release_started_ = false;
   std::jthread thread_;
 };
 

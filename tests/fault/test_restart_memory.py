@@ -50,7 +50,9 @@ def test_a_spare_holds_the_memory_of_its_ranks_until_they_start(checkpoint_clien
     job.wait_for_output("save 2 ok", 2 * client.rank_count)
     ranks = job.list_ranks()
     assert ranks[2].parent_pid == spare_pid
-    assert all(read_reserve_size(rank.parent_pid) == 0 for rank in ranks.values())
+    wait_until(
+        lambda: all(read_reserve_size(rank.parent_pid) == 0 for rank in ranks.values()), "the reserves to be freed"
+    )
 
     # This checkpoint has passed through the staging files that the spare allocated.
     os.kill(ranks[0].pid, signal.SIGKILL)

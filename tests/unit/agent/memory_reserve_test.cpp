@@ -6,6 +6,8 @@
 
 #include <fstream>
 
+#include "base/clock.h"
+
 namespace libra {
 namespace {
 
@@ -24,6 +26,18 @@ TEST(MemoryReserve, ReturnsItsMemoryWhenItIsInterrupted) {
     EXPECT_GE(read_address_space_size(), initial_size + kReserveSize);
   }
   EXPECT_LT(read_address_space_size(), initial_size + kReserveSize);
+}
+
+TEST(MemoryReserve, ReturnsItsMemoryAfterTheReleaseEvenIfNothingAllocates) {
+  const std::size_t initial_size = read_address_space_size();
+  MemoryReserve reserve(kReserveSize);
+  reserve.start_release();
+  const TimePoint deadline = Clock::now() + std::chrono::seconds(60);
+  // The margin is for the stack and the heap of a thread.
+  while (read_address_space_size() > initial_size + kReserveSize / 4) {
+    ASSERT_LT(Clock::now(), deadline);
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
 }
 
 TEST(MemoryReserve, TakesNothingFromALimitedAddressSpace) {
