@@ -18,7 +18,7 @@ namespace {
 
 constexpr std::size_t kHugePageSize = 2 * kMiB;
 // Covers what the ranks allocate between two polls.
-constexpr std::size_t kInitialReleaseSize = 64 * kMiB;
+constexpr std::size_t kReleaseLeadSize = 64 * kMiB;
 constexpr Duration kReleasePollInterval = std::chrono::milliseconds(2);
 constexpr Duration kReleaseTimeout = std::chrono::seconds(3);
 
@@ -81,15 +81,16 @@ void MemoryReserve::touch_pages(const std::stop_token& stop_token) {
   }
 }
 
+// Keeps the host's free memory at a constant level. The kernel allocates the pages that were freed last.
 void MemoryReserve::release_gradually(const std::stop_token& stop_token) {
   const TimePoint deadline = Clock::now() + kReleaseTimeout;
-  std::size_t due_size = kInitialReleaseSize;
+  std::size_t target_free_size = read_free_memory_size() + kReleaseLeadSize;
   while (!mapping_.empty() && !stop_token.stop_requested() && Clock::now() < deadline) {
-    unmap_prefix(due_size - due_size % kHugePageSize);
-    due_size %= kHugePageSize;
     const std::size_t free_size = read_free_memory_size();
+    // Deleted files raise the level, since the hypervisor may take their pages before the ranks do.
+    target_free_size = std::max(target_free_size, free_size - std::min(free_size, kHugePageSize));
+    if (free_size < target_free_size) unmap_prefix(round_up(target_free_size - free_size, kHugePageSize));
     std::this_thread::sleep_for(kReleasePollInterval);
-    due_size += free_size - std::min(free_size, read_free_memory_size());
   }
   unmap_prefix(mapping_.size());
 }
