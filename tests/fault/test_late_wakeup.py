@@ -7,28 +7,24 @@ from support.processes import send_signal_if_alive
 from support.supervised import SUPERVISED
 
 
-def test_replaced_node_that_wakes_as_the_job_ends_does_not_delay_the_exit(runner, tmp_path):
-    options = ["-n", 6, "--virtual-nodes", 3, "--spare-nodes", 1, "--max-restarts", 1]
-    job = runner.start_mpiexec(*options, SUPERVISED, "run", 0, tmp_path / "stop")
+def run_job_with_late_wakeup(runner, stop_path, *command):
+    """Returns the exit status."""
+    job = runner.start_mpiexec("-n", 6, "--virtual-nodes", 3, "--spare-nodes", 1, "--max-restarts", 1, *command)
     job.wait_for_output("ready", 6)
     agent_pid = job.find_rank(4).parent_pid
     os.kill(agent_pid, signal.SIGSTOP)
     job.wait_for_output("ready", 12)
-    (tmp_path / "stop").touch()
+    stop_path.touch()
     job.wait_for_output("done", 6)
     send_signal_if_alive(agent_pid, signal.SIGCONT)
-    assert job.wait(timeout_s=30).exit_status == 0
+    return job.wait(timeout_s=30).exit_status
+
+
+def test_replaced_node_that_wakes_as_the_job_ends_does_not_delay_the_exit(runner, tmp_path):
+    stop_path = tmp_path / "stop"
+    assert run_job_with_late_wakeup(runner, stop_path, SUPERVISED, "run", 0, stop_path) == 0
 
 
 def test_replaced_node_that_wakes_as_the_job_fails_changes_neither_exit_time_nor_status(runner, tmp_path):
-    options = ["-n", 6, "--virtual-nodes", 3, "--spare-nodes", 1, "--max-restarts", 1]
-    script = f"{SUPERVISED} run 0 {tmp_path / 'stop'} && exit 7"
-    job = runner.start_mpiexec(*options, "sh", "-c", script)
-    job.wait_for_output("ready", 6)
-    agent_pid = job.find_rank(4).parent_pid
-    os.kill(agent_pid, signal.SIGSTOP)
-    job.wait_for_output("ready", 12)
-    (tmp_path / "stop").touch()
-    job.wait_for_output("done", 6)
-    send_signal_if_alive(agent_pid, signal.SIGCONT)
-    assert job.wait(timeout_s=30).exit_status == 7
+    stop_path = tmp_path / "stop"
+    assert run_job_with_late_wakeup(runner, stop_path, "sh", "-c", f"{SUPERVISED} run 0 {stop_path} && exit 7") == 7
