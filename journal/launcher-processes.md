@@ -49,3 +49,9 @@ Using the audit library for every rank was wrong too. Under `LD_AUDIT`, glibc 2.
 it loads the program's libraries: `libtsan` and a test library with a 100 KB initial-exec block failed to load, and
 LeakSanitizer crashed on the dynamic blocks. The agent now reads the executable's dynamic section and uses
 `LD_LIBRARY_PATH` where that suffices. Other programs get the audit library and 8 KiB of spare static storage.
+
+## The outcome after replaced nodes resume
+
+With 2 nodes and 2 spares, both original nodes replaced, and a program that exits with 7, a review resumed the old agents as the job ended. Counting agents
+gave a tie: `mpiexec` waited for `--join-timeout` in 12 of 12 runs, and returned the old agents' status 1 in 3. The restart message that every node already sends
+carries its epoch, so the launcher now knows the nodes of the last attempt, ends when they have all reported, and prefers their outcome. Then 8 of 8 runs returned 7 within 4 s.

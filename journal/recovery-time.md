@@ -68,7 +68,10 @@ What the steps taught:
 - **Freeing the reserve at once is a race.** The ranks' exit starts the kernel's 2 s timer, which then expires just after the verification. I first blamed the
   memory zones; taking the reserve later, for that reason, gained nothing measurable.
 - **A review found three hazards:** under `ulimit -v` the reserve, and a mapping of whole files for `mincore`, exhausted the agent's address space, and spares had no bound.
-  Now there is no reserve under such a limit, one page is mapped at a time, and allocation stops when a quarter of the memory is left. The cgroup branch of that check has not run under a real limit.
+  Now there is no reserve under such a limit, one page is mapped at a time, and allocation stops when a quarter of the memory is left. A held reserve is
+  freed if memory gets scarce later. The cgroup branch of that check has run only against mock files.
+- **Application files must stay cached.** Read with `O_DIRECT`, an evicted file of 105 MB stalled every save for 86 to 170 ms, against 16 to 39 ms for a copy. They are read through the
+  page cache again. A cached file costs 0.7 to 1.1 copies, except in the first save, which allocates its staging pages: 5 to 7 copies. These runs were on a loaded machine.
 
 The costs:
 

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <condition_variable>
 #include <fstream>
 #include <functional>
 #include <system_error>
@@ -19,6 +20,7 @@ namespace {
 constexpr std::size_t kHugePageSize = 2 * kMiB;
 // Covers what the ranks allocate between two polls.
 constexpr std::size_t kReleaseLeadSize = 64 * kMiB;
+constexpr Duration kHeadroomCheckInterval = std::chrono::seconds(1);
 constexpr Duration kReleasePollInterval = std::chrono::milliseconds(2);
 constexpr Duration kReleaseTimeout = std::chrono::seconds(3);
 
@@ -49,7 +51,7 @@ MemoryReserve::MemoryReserve(std::size_t byte_count) {
   if (address == MAP_FAILED) return;
   mapping_ = {static_cast<std::byte*>(address), byte_count};
   for (const int advice : {MADV_HUGEPAGE, MADV_DONTDUMP, MADV_DONTFORK}) ::madvise(address, byte_count, advice);
-  start_thread(&MemoryReserve::touch_pages);
+  start_thread(&MemoryReserve::hold_pages);
 }
 
 MemoryReserve::~MemoryReserve() {
@@ -73,12 +75,20 @@ void MemoryReserve::start_thread(void (MemoryReserve::*function)(const std::stop
   }
 }
 
-void MemoryReserve::touch_pages(const std::stop_token& stop_token) {
+void MemoryReserve::hold_pages(const std::stop_token& stop_token) {
   const std::size_t page_size = ::sysconf(_SC_PAGESIZE);
   for (std::size_t offset = 0; offset < mapping_.size() && !stop_token.stop_requested(); offset += page_size) {
-    if (offset % kOptionalAllocationChunkSize == 0 && !has_memory_headroom()) return;
+    if (offset % kOptionalAllocationChunkSize == 0 && !has_memory_headroom()) break;
     mapping_[offset] = std::byte{1};
   }
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any condition;
+  while (has_memory_headroom()) {
+    if (condition.wait_for(lock, stop_token, kHeadroomCheckInterval, [&] { return stop_token.stop_requested(); }))
+      return;
+  }
+  unmap_prefix(mapping_.size());
 }
 
 // Keeps the host's free memory at a constant level. The kernel allocates the pages that were freed last.

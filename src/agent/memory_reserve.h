@@ -11,8 +11,8 @@ namespace libra {
 
 class MemoryReserve {
  public:
-  // Allocates the pages in the background. It stops when memory gets scarce, and holds nothing after an error or under
-  // a limit on the address space, which the agent needs for the attempt.
+  // Allocates the pages in the background. It frees them when memory gets scarce, and holds nothing after an error or
+  // under a limit on the address space, which the agent needs for the attempt.
   explicit MemoryReserve(std::size_t byte_count);
   MemoryReserve(const MemoryReserve&) = delete;
   MemoryReserve& operator=(const MemoryReserve&) = delete;
@@ -25,7 +25,7 @@ class MemoryReserve {
 
  private:
   void start_thread(void (MemoryReserve::*function)(const std::stop_token&));
-  void touch_pages(const std::stop_token& stop_token);
+  void hold_pages(const std::stop_token& stop_token);
   void release_gradually(const std::stop_token& stop_token);
   void unmap_prefix(std::size_t byte_count);
 

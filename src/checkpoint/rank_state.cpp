@@ -59,8 +59,9 @@ std::uint64_t RankState::capture_shard(std::int64_t step) {
   for (const auto& [name, bytes] : regions_) append_bytes(output, bytes);
   for (const auto& [path, entry] : manifest.files) {
     if (entry.is_directory) continue;
-    storage::PosixDisk()
-        .open_file(storage::join_path(directory_, path))
+    // The next save reads the file again, while the program waits.
+    const std::string full_path = storage::join_path(directory_, path);
+    storage::adopt_file(storage::open_regular_file(full_path), full_path, storage::ReadMode::kCached)
         ->read_bytes(0, take_prefix(output, entry.byte_count));
   }
   return shard_size;

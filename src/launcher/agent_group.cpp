@@ -65,7 +65,11 @@ void AgentGroup::handle_message(int agent_index, const AgentMessage& message) {
   AgentState& agent = agents_[agent_index];
   agent.has_sent_message = true;
   agent.silence = {};
-  if (const auto* report = std::get_if<Diagnostic>(&message)) handlers_.on_diagnostic(*report);
+  if (const auto* report = std::get_if<Diagnostic>(&message)) {
+    agent.restart_epoch = std::max(agent.restart_epoch, report->epoch.value_or(0));
+    last_restart_epoch_ = std::max(last_restart_epoch_, report->epoch.value_or(0));
+    handlers_.on_diagnostic(*report);
+  }
   if (const auto* request = std::get_if<InputRequest>(&message)) handlers_.on_input_request(agent_index, *request);
   is_checkpoint_known_ |= std::holds_alternative<CheckpointNotice>(message);
   if (const auto* outcome = std::get_if<JobOutcome>(&message)) {
@@ -103,9 +107,11 @@ void AgentGroup::interrupt_late_agents(Duration observed_time) {
   }
 }
 
-// An outcome other than success can come from agents that the job went on without. It is final once the remaining
-// agents are too few for an attempt, and fewer than those with an outcome.
+// An outcome other than success can come from agents that the job went on without. It is final once every node of the
+// last attempt has one, or once the remaining agents are too few for an attempt and fewer than those with an outcome.
 bool AgentGroup::is_job_over() const {
+  const auto is_finished = [this](const AgentState& agent) { return agent.outcome || !is_in_last_attempt(agent); };
+  if (std::ranges::all_of(agents_, is_finished)) return true;
   int outcome_count = 0;
   int remaining_count = 0;
   for (const AgentState& agent : agents_) {
@@ -138,16 +144,19 @@ void AgentGroup::check_for_end() {
 }
 
 // A node that the job went on without has an outcome of its own. Success is the outcome of a whole last attempt;
-// otherwise the largest set of agents that agree determines the job's outcome.
+// otherwise the largest set of agents that agree determines the job's outcome, and that attempt's nodes come first.
 std::optional<JobOutcome> AgentGroup::select_outcome() const {
   std::optional<JobOutcome> selected;
   std::map<Bytes, int> agent_counts;
-  int highest_count = 0;
+  for (const AgentState& agent : agents_) {
+    if (agent.outcome) ++agent_counts[encode(*agent.outcome)];
+  }
+  std::pair highest_priority(false, 0);
   for (const AgentState& agent : agents_) {
     if (!agent.outcome) continue;
     if (agent.outcome->exit_status == 0) return agent.outcome;
-    const int count = ++agent_counts[encode(*agent.outcome)];
-    if (count > highest_count) std::tie(highest_count, selected) = std::tie(count, agent.outcome);
+    const std::pair priority(is_in_last_attempt(agent), agent_counts[encode(*agent.outcome)]);
+    if (priority > highest_priority) std::tie(highest_priority, selected) = std::tie(priority, agent.outcome);
   }
   return selected;
 }

@@ -48,12 +48,15 @@ class AgentGroup {
     bool has_sent_message = false;
     bool is_closed = false;
     Duration silence{};
+    std::uint64_t restart_epoch = 0;  // of the last restart in which it was a node
     std::optional<JobOutcome> outcome;
   };
 
   void handle_message(int agent_index, const AgentMessage& message);
   void observe_agents(Duration observed_time);
   void interrupt_late_agents(Duration observed_time);
+  // Before the first restart, spares count too.
+  bool is_in_last_attempt(const AgentState& agent) const { return agent.restart_epoch == last_restart_epoch_; }
   bool is_job_over() const;
   void record_loss(const AgentState& agent, int exit_status, const std::string& reason);
   static void kill_agent(AgentState& agent);
@@ -65,6 +68,7 @@ class AgentGroup {
   Handlers handlers_;
   std::deque<AgentState> agents_;
   bool has_outcome_ = false;
+  std::uint64_t last_restart_epoch_ = 0;
   Duration time_since_job_end_{};
   bool is_checkpoint_known_ = false;
   std::optional<JobOutcome> fallback_outcome_;  // from kill_agents

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <filesystem>
+#include <optional>
 #include <system_error>
 #include <utility>
 
@@ -39,15 +40,17 @@ struct stat read_status(const FileDescriptor& descriptor, const std::string& pat
 
 class PosixReadableFile final : public ReadableFile {
  public:
-  PosixReadableFile(FileDescriptor descriptor, std::string path)
-      : descriptor_(std::move(descriptor)), path_(std::move(path)) {}
+  PosixReadableFile(FileDescriptor descriptor, std::string path, ReadMode mode)
+      : descriptor_(std::move(descriptor)), path_(std::move(path)) {
+    if (mode == ReadMode::kDirect) direct_reader_.emplace(descriptor_.get());
+  }
 
   const std::string& get_path() const override { return path_; }
   std::uint64_t get_byte_count() const override { return read_status(descriptor_, path_).st_size; }
 
   void read_bytes(std::uint64_t offset, MutableByteView destination) const override {
     while (!destination.empty()) {
-      auto count = static_cast<ssize_t>(direct_reader_.read_prefix(offset, destination));
+      ssize_t count = direct_reader_ ? static_cast<ssize_t>(direct_reader_->read_prefix(offset, destination)) : 0;
       if (count == 0)
         count = TEMP_FAILURE_RETRY(::pread(descriptor_.get(), destination.data(), destination.size(), offset));
       if (count < 0) throw_file_error("read", path_);
@@ -60,7 +63,7 @@ class PosixReadableFile final : public ReadableFile {
  private:
   FileDescriptor descriptor_;
   std::string path_;
-  mutable DirectReader direct_reader_{descriptor_.get()};
+  mutable std::optional<DirectReader> direct_reader_;
 };
 
 class PosixWritableFile final : public WritableFile {
@@ -109,8 +112,8 @@ FileDescriptor open_regular_file(const std::string& path) {
   return descriptor;
 }
 
-std::unique_ptr<ReadableFile> adopt_file(FileDescriptor descriptor, std::string path) {
-  return std::make_unique<PosixReadableFile>(std::move(descriptor), std::move(path));
+std::unique_ptr<ReadableFile> adopt_file(FileDescriptor descriptor, std::string path, ReadMode mode) {
+  return std::make_unique<PosixReadableFile>(std::move(descriptor), std::move(path), mode);
 }
 
 std::vector<std::string> PosixDisk::list_directory(const std::string& path) {

@@ -19,8 +19,12 @@ inline constexpr int kUncachedFlag = 0x80;
 // Throws unless `path` is a regular file, so that a FIFO or a device in its place cannot block the caller.
 FileDescriptor open_regular_file(const std::string& path);
 
+// With kDirect, reading a large file adds nothing to the page cache.
+enum class ReadMode { kDirect, kCached };
+
 // `path` names the file in errors.
-std::unique_ptr<ReadableFile> adopt_file(FileDescriptor descriptor, std::string path);
+std::unique_ptr<ReadableFile> adopt_file(FileDescriptor descriptor, std::string path,
+                                         ReadMode mode = ReadMode::kDirect);
 
 // The real file system. Only the user can access what it creates.
 class PosixDisk final : public Disk {

@@ -51,7 +51,7 @@ def test_a_spare_holds_the_memory_of_its_ranks_until_they_start(checkpoint_clien
     ranks = job.list_ranks()
     assert ranks[2].parent_pid == spare_pid
     wait_until(
-        lambda: all(read_reserve_size(rank.parent_pid) == 0 for rank in ranks.values()), "the reserves to be freed"
+        lambda: all(read_reserve_size(rank.parent_pid) == 0 for rank in ranks.values()), "the reserves to be freed", 10
     )
 
     # This checkpoint has passed through the staging files that the spare allocated.

@@ -32,7 +32,7 @@ TEST(MemoryReserve, ReturnsItsMemoryAfterTheReleaseEvenIfNothingAllocates) {
   const std::size_t initial_size = read_address_space_size();
   MemoryReserve reserve(kReserveSize);
   reserve.start_release();
-  const TimePoint deadline = Clock::now() + std::chrono::seconds(60);
+  const TimePoint deadline = Clock::now() + std::chrono::seconds(10);
   // The margin is for the stack and the heap of a thread.
   while (read_address_space_size() > initial_size + kReserveSize / 4) {
     ASSERT_LT(Clock::now(), deadline);
