@@ -148,3 +148,66 @@ All of these passed at that commit:
 | restart | with 4,500 idle connections held open |
 | `tests/fault/test_random_deadlocks.py` | 300 seeds |
 | `tests/fault/test_fault_matrix.py` | 57 cases |
+
+## After the changes to restart memory, shard reads and stalled connections
+
+Commit 4900160. The checker is unchanged and passes all three records, but the run on real machines found **one violation** that it does not test for.
+
+### Violation: an empty host ends the job before its partner returns
+
+Nodes 0 and 1 lost power together, and node 0's disk was emptied. The empty host reran the join command 15.6 s after the fault, and the intact one 2.6 s
+after that. The job did not wait for the second: it restarted at once with the empty host and a spare, and all 71 `mpiexec` exited with status 1 within 0.4 s.
+Only one disk was lost, and `docs/failures.md` says that the restart waits for one of two consecutive nodes until `--restart-timeout` (120 s).
+No data was lost: a resume on all hosts continued from the last confirmed save.
+
+It reproduces on one machine with 4 nodes and a spare in join mode: kill nodes 1 and 2, restart node 1 with an empty directory, and node 2 three seconds later.
+The job prints `cannot resume: the checkpoint of step 220 is missing rank 1, of which no node has an intact copy`, although node 2 has one. Without the
+spare, the same job waits and finishes.
+
+The audit's scenarios miss it, since `lose_several_hosts` keeps every disk and restarts the hosts together. `audit check` misses it too: without a
+`recovery_limit_s` it accepts a job that ends and is resumed.
+
+### One machine
+
+Each run had 40 jobs and 253 faults, at a load average of up to 73. In each, 35 jobs ended with the fault-free checksum and 5 refused as required.
+
+| Network | Messages | Restores | Slowest report: crash; pause, power loss or cut; deadlock | Slowest first step: crash; lost node | Unreported pauses of 10 to 11 s |
+|---|---|---|---|---|---|
+| direct | 3,164,135 | 138 | 0.08; 12.6; 1.8 s | 0.36; 10.9 s | 2 |
+| agent | 3,228,845 | 139 | 0.08; 12.4; 1.6 s | 0.28; 11.0 s | 1 |
+
+### Real machines
+
+66 one-core machines of 4 ranks and 6 spares ran `audit_workload --sleep-ms 0 --save-interval 4 --field-bytes 3600000` in join mode with default timeouts,
+so every shard had 2.4 to 11.5 MB. Traffic passed through tunnels that use the node's core. The 19 minutes had 560 steps, 39 attempts, 1,640,954 messages,
+132 confirmed saves, 38 restores and 7,042 errors. The logs are complete, and the clock tolerance was 0.1 s. The job ended with the fault-free checksum and
+left no process and no file in `/dev/shm`.
+
+| Fault | Count |
+|---|---|
+| Cuts of 4 to 7 s: five pairs, 1 to 3 s apart; one of nodes 0 and 1; one under 5% packet loss | 12 |
+| Cuts of 17 s: node 0 with a spare, nodes 0 and 1, half, one-way, two-node, full | 6 |
+| Crashes of a rank; of an agent or `mpiexec` | 5; 3 |
+| Pauses: a host for 7.5 s; a rank, an agent, nodes 0 and 1, and two spares for 12 to 16 s | 1; 4 |
+| Power loss of one machine, in five phases of a save. One was a spare, and one held node 0 and was replaced by an empty machine | 8 |
+| Power loss of nodes 0 and 1; of six nodes, which used every spare | 2; 1 |
+| Power loss of all machines: in four phases of a save; right after a repair; after the violation had ended the job | 4; 6; 1 |
+| 5% packet loss for 39 s, connection resets, a slow disk, a full disk, 20 s without an MPI call, a suspended job, a deadlock | 7 |
+| Total | 60 |
+
+Three of those six repairs replaced lost disks and three rebuilt damaged shards. Each time a host was frozen once its ranks had restored, so that no save was
+confirmed. All machines then lost power, and the disk with the other copy was emptied, so the resumed job depended on the repaired shards.
+
+| Fault | Slowest report to a survivor | Slowest first step |
+|---|---|---|
+| crash | 0.14 s | 2.1 s |
+| pause | 11.0 s | 12.7 s |
+| power loss of one node | 11.0 s | 12.8 s |
+| power loss of nodes 0 and 1, which stayed away for 17 s | 11.2 s | 19.3 s |
+| cut | 12.2 s | 19.6 s, about 2 s after it healed |
+| two-node cut | 12.6 s | 14.2 s |
+| deadlock | 1.7 s | |
+
+These times count from the start of the injection, which took up to 1.2 s for a cut. The first step after the 16 s pause of nodes 0 and 1 came at 17.4 s,
+since the restart waits for one of them. Recoveries that a further fault interrupted are left out. Two figures in the checker's summary come from faults that hit only
+spares: its one unreported pause, and a recovery of 22.5 s, which is the time to the restart after the next fault.
