@@ -25,10 +25,8 @@ Electorate RestartPlanner::find_electorate() const {
     const Member& member = view_.get_member(index);
     if (has_exited(index)) {
       electorate.has_exited_member = true;
-      const Requester* successor = requesters_.find_requester(member.slot);
-      if (successor != nullptr && successor->voter == VoterId{view_.roster.job_id, view_.roster.epoch, index}) {
+      if (const Requester* successor = find_intact_successor(index))
         electorate.voters[index] = {successor->member, false};
-      }
     } else if (statuses_.is_responsive(index)) {
       electorate.voters[index] = {member};
     }
@@ -71,9 +69,21 @@ bool RestartPlanner::loses_shards(const RestartPlan& plan) const {
     const auto replacement = plan.replacements.find(index);
     return replacement != plan.replacements.end() && replacement->second.slot != view_.get_member(index).slot;
   };
+  const auto lacks_shards = [&](int index) {
+    return changes_host(index) || (plan.replacements.contains(index) && find_intact_successor(index) == nullptr);
+  };
   return std::ranges::any_of(plan.replacements, [&](const auto& entry) {
-    return changes_host(entry.first) && changes_host((entry.first + 1) % view_.get_node_count());
+    const int index = entry.first;
+    const int partner_index = (index + 1) % view_.get_node_count();
+    return lacks_shards(index) && lacks_shards(partner_index) && (changes_host(index) || changes_host(partner_index));
   });
+}
+
+// The process that has rerun a member's join command, if its disk has that member's vote record of this epoch.
+const Requester* RestartPlanner::find_intact_successor(int index) const {
+  const Requester* successor = requesters_.find_requester(view_.get_member(index).slot);
+  const VoterId voter{view_.roster.job_id, view_.roster.epoch, index};
+  return successor != nullptr && successor->voter == voter ? successor : nullptr;
 }
 
 // A refusal alone may come from a firewall. Together with a new process for the same slot it shows an exit.

@@ -21,10 +21,12 @@ class RestartPlanner {
   Electorate find_electorate() const;
   // Returns the replacements and spares, or nothing while a node is undecided or cannot be replaced.
   std::optional<RestartPlan> assign_members() const;
-  // Whether `plan` gives two consecutive node indices to other hosts, so that no node can read some shards.
+  // Whether `plan` leaves two consecutive node indices without their disks, so that no node can read some shards,
+  // although one of their hosts may still return.
   bool loses_shards(const RestartPlan& plan) const;
 
  private:
+  const Requester* find_intact_successor(int index) const;
   bool has_exited(int index) const;
   bool is_lost(int index) const;
   bool is_available(int index) const;

@@ -1,14 +1,18 @@
 """A restart on hosts that share no file system."""
 
 import os
+import shutil
 import signal
 import time
+
+import pytest
 
 from support.join_mode import create_join_options
 from support.waiting import wait_until
 
 
-def test_spares_do_not_replace_both_holders_of_a_shard(checkpoint_client, runner, key_file, rendezvous):
+@pytest.mark.parametrize("has_empty_host", [False, True])
+def test_spares_do_not_replace_both_holders_of_a_shard(has_empty_host, checkpoint_client, runner, key_file, rendezvous):
     def start_host(host):
         return runner.start_mpiexec(
             *create_join_options(4, host, rendezvous, key_file),
@@ -24,6 +28,10 @@ def test_spares_do_not_replace_both_holders_of_a_shard(checkpoint_client, runner
         job.wait_for_output("save 1 ok")
     for agent_pid in [jobs[host].find_rank(host).parent_pid for host in (1, 2)]:
         os.kill(agent_pid, signal.SIGKILL)
+    if has_empty_host:
+        jobs[1].wait()
+        shutil.rmtree(checkpoint_client.directory / "host-1")
+        jobs.append(start_host(1))
     time.sleep(5)  # Longer than a restart with both spares would take.
     jobs.append(start_host(2))
     wait_until(lambda: sum("restore 1 intact" in job.read_stdout() for job in jobs) == 4, "a restore on all nodes")
