@@ -211,3 +211,46 @@ confirmed. All machines then lost power, and the disk with the other copy was em
 These times count from the start of the injection, which took up to 1.2 s for a cut. The first step after the 16 s pause of nodes 0 and 1 came at 17.4 s,
 since the restart waits for one of them. Recoveries that a further fault interrupted are left out. Two figures in the checker's summary come from faults that hit only
 spares: its one unreported pause, and a recovery of 22.5 s, which is the time to the restart after the next fault.
+
+## After the fix for the empty host
+
+Commit a890c22, which also changes the exit status when replaced nodes resume at the job's end, and how a save reads a rank's own files. The checker is
+unchanged and passes all three records on the first run. There was **no violation**. No fault was timed to the job's end, so the first of those two changes was not tested.
+
+### One machine
+
+Each run had 40 jobs and 253 faults; the load average was 317 between the two. In each, 35 jobs ended with the fault-free checksum and 5 refused as required.
+
+| Network | Messages | Restores | Slowest report: crash; pause, power loss or cut; deadlock | Slowest first step: crash; lost node | Unreported pauses of 10 to 11 s |
+|---|---|---|---|---|---|
+| direct | 2,401,289 | 140 | 0.13; 12.6; 1.9 s | 0.43; 11.2 s | 1 |
+| agent | 2,209,336 | 140 | 0.13; 12.6; 1.9 s | 0.54; 11.2 s | 1 |
+
+### Real machines
+
+32 one-core machines of 4 ranks and 2 spares ran the workload of the previous section. The 6 minutes had 15 faults, 15 attempts, 412,166 messages,
+68 confirmed saves, 14 restores and 1,609 errors. The logs are complete, and the clock tolerance was 0.1 s. The job ended with the fault-free checksum
+and status 0 on all 34 hosts, and left no process and no file in `/dev/shm`.
+
+Five faults repeated the violation: two consecutive nodes lost power during a save while both spares stood by, and the host with the emptied disk
+rejoined first. Each time the job waited for the intact host and continued by itself, within 1.8 s of its return. The checker would also accept a job
+that ends and is resumed, so this was read from the attempt numbers and from `mpiexec`'s exits. Times count from the fault.
+
+| Emptied node | Intact node | Empty host rejoins | Intact host rejoins | First step |
+|---|---|---|---|---|
+| 0 | 1 | 14.5 s | 20.7 s | 22.5 s |
+| 11 | 10 | 1.3 s | 17.7 s | 19.4 s |
+| 20 | 21 | 14.6 s | 26.9 s | 28.5 s |
+| 31 | 0 | 13.5 s | 21.0 s | 22.6 s |
+| 16 | 17, on a former spare | 13.3 s | 20.6 s | 22.3 s |
+
+The slowest report of these faults and of the single power loss took 11.2 s. The other ten faults:
+
+| Fault | Slowest report to a survivor | Slowest first step |
+|---|---|---|
+| crash of a rank, of a rank on a damaged disk, of an agent, of node 0's `mpiexec` | 0.20 s | 1.8 s |
+| pause of a rank for 13 s, of a host for 14 s | 10.7 s | 12.1 s |
+| power loss of one node, which returned empty | at most 11.2 s | 12.0 s |
+| power loss of all machines, one of which returned empty | | 3.6 s, with the resume |
+| cut of one node for 18 s | 11.0 s | 13.0 s |
+| cut of node 0 for 5 s | no error | no restart |
