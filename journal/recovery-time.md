@@ -60,6 +60,9 @@ A program with random, incompressible state needed 21.9, 30.1 and 28.0 s per los
 two minutes after the save, when the machines had evicted the checkpoint, took 8.2 s before and 3.6 s now (one run each). The old version's 3 to 4 s in the table
 thus depended on recent faults, which had kept the checkpoint in the page cache. I had published 2.4 s from one such run.
 
+On 32 other machines, which nothing had been tuned on, the independent audit measured a890c22: crashes took 4.8, 3.0 and 3.2 s, and lost machines 20.9 and 26.9 s.
+The margin for a crash is thin, and 105 MB per rank has not been restarted on 512 machines.
+
 What the steps taught:
 
 - **The first fix broke the other target.** It made crashes two to three times slower, and only a plan with both kinds of fault showed that.
