@@ -41,8 +41,8 @@ void CheckpointAttempt::handle_rank_message(int local_index, ControlMessage mess
   if (std::holds_alternative<storage::StagingQuery>(request.body))
     return send_reply(local_index, {request.id, storage::StagingQuery()}, staging_files_.open_file(local_index));
   auto& submission = std::get<storage::SaveSubmission>(request.body);
-  auto file =
-      storage::adopt_file(std::move(message.attachment), format_text("the state of local rank {}", local_index));
+  auto file = storage::adopt_file(std::move(message.attachment), format_text("the state of local rank {}", local_index),
+                                  storage::ReadMode::kCached);
   add_submission(local_index, {request.id, {std::move(submission.vote), std::move(file), submission.shard_size}});
 }
 
