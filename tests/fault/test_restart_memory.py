@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from support.job import AGENT_PROCESS_NAME
+from support.paths import is_sanitized_build
 from support.waiting import wait_until
 
 BYTE_COUNT = 20_000_000
@@ -30,6 +31,10 @@ def read_reserve_size(agent_pid):
         r"^Rss: +(\d+) kB.*?^VmFlags: (.*?)$", Path(f"/proc/{agent_pid}/smaps").read_text(), re.M | re.S
     )
     return sum(1024 * int(size) for size, flags in mappings if {"hg", "dd"} <= set(flags.split()))
+
+
+def read_private_byte_count(pid):
+    return 1024 * int(re.search(r"RssAnon:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[1])
 
 
 @pytest.mark.skipif(not Path("/sys/kernel/mm/transparent_hugepage").exists(), reason="the reserve has no hg flag")
@@ -53,6 +58,8 @@ def test_a_spare_holds_the_memory_of_its_ranks_until_they_start(checkpoint_clien
     wait_until(
         lambda: all(read_reserve_size(rank.parent_pid) == 0 for rank in ranks.values()), "the reserves to be freed", 10
     )
+    if not is_sanitized_build():  # A sanitizer's own memory reaches this bound.
+        assert all(read_private_byte_count(rank.parent_pid) < 2 * BYTE_COUNT for rank in ranks.values())
 
     # This checkpoint has passed through the staging files that the spare allocated.
     os.kill(ranks[0].pid, signal.SIGKILL)
