@@ -1,76 +1,140 @@
 #include "launcher/host_list.h"
 
+#include <CLI/StringTools.hpp>
 #include <algorithm>
 #include <fstream>
+#include <map>
 #include <set>
 #include <sstream>
 
 #include "base/bytes.h"
+#include "base/text_encoding.h"
 #include "launcher/parse_number.h"
 
 namespace libra {
 namespace {
 
 constexpr std::size_t kMaxHostFileSize = 16 * kMiB;
-constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 
-// A leading dash would make ssh take the name for an option.
+// A host name and the words that follow it.
+struct HostEntry {
+  std::string name;
+  std::optional<int> slot_count;
+  std::optional<int> max_slot_count;
+};
+
+bool is_number(const std::string& word) { return parse_number<int>(word).has_value(); }
+
+// A leading dash would make ssh take the name for an option, and a number would resolve to an IPv4 address.
 bool is_valid_host_name(const std::string& name) {
-  return !name.empty() && name.front() != '-' && std::ranges::all_of(name, [](unsigned char character) {
-    return std::isalnum(character) != 0 || std::string_view("._-@:%").find(character) != std::string_view::npos;
-  });
+  return !name.empty() && !is_number(name) && name.front() != '-' &&
+         std::ranges::all_of(name, [](unsigned char character) {
+           return std::isalnum(character) != 0 || std::string_view("._-@:%").find(character) != std::string_view::npos;
+         });
+}
+
+void set_slot_count(HostEntry& entry, const std::string& text, const std::string& source) {
+  const int slot_count = parse_count(source + ": slots", text, 1);
+  if (entry.slot_count.value_or(slot_count) != slot_count) {
+    throw_error(ErrorClass::kArgument, "{}: {} has two slot counts, {} and {}", source, entry.name, *entry.slot_count,
+                slot_count);
+  }
+  entry.slot_count = slot_count;
 }
 
 // An IPv6 address has several colons, and needs brackets to take a count.
-Host parse_host(const std::string& entry, const std::string& source) {
-  const std::size_t colon = entry.rfind(':');
-  const bool has_count = colon != std::string::npos && (entry.find(':') == colon || entry[colon - 1] == ']');
-  Host host{entry.substr(0, has_count ? colon : std::string::npos)};
-  if (host.name.starts_with('[') && host.name.ends_with(']')) host.name = host.name.substr(1, host.name.size() - 2);
-  if (!is_valid_host_name(host.name)) throw_error(ErrorClass::kArgument, "{}: {} is not a host name", source, entry);
-  if (has_count) host.slot_count = parse_count(source + ": slots", entry.substr(colon + 1), 1);
-  return host;
+HostEntry parse_host(const std::string& word, const std::string& source) {
+  const std::size_t colon = word.rfind(':');
+  const bool has_count = colon != std::string::npos && (word.find(':') == colon || word[colon - 1] == ']');
+  HostEntry entry{word.substr(0, has_count ? colon : std::string::npos)};
+  if (entry.name.starts_with('[') && entry.name.ends_with(']'))
+    entry.name = entry.name.substr(1, entry.name.size() - 2);
+  if (!is_valid_host_name(entry.name)) throw_error(ErrorClass::kArgument, "{}: {} is not a host name", source, word);
+  if (has_count) set_slot_count(entry, word.substr(colon + 1), source);
+  return entry;
 }
 
-void apply_attribute(Host& host, const std::string& name, const std::string& value, const std::string& source) {
-  static const std::set<std::string> kIgnoredNames{"max_slots", "max-slots", "slots-max", "ifhn", "binding"};
-  if (name == "slots" || name == "cpu" || name == "count") {
-    host.slot_count = parse_count(source + ": " + name, value, 1);
-  } else if (!kIgnoredNames.contains(name)) {
-    throw_error(ErrorClass::kArgument, "{}: unknown attribute {}", source, name);
+bool is_attribute(const std::string& word) { return is_number(word) || word.find('=') != std::string::npos; }
+
+// Takes a slot count or NAME=VALUE, with the names of Open MPI, MPICH and Torque.
+void apply_attribute(HostEntry& entry, const std::string& word, const std::string& source) {
+  static const std::set<std::string> kSlotNames{"slots", "slot", "cpu", "cpus", "count", "np"};
+  static const std::set<std::string> kMaxSlotNames{"maxslots", "slotsmax", "maxcpu", "cpumax", "maxcount", "countmax"};
+  if (is_number(word)) return set_slot_count(entry, word, source);
+  const std::string spelling = word.substr(0, word.find('='));
+  const std::string value = word.substr(spelling.size() + 1);
+  std::string name = CLI::detail::to_lower(spelling);
+  std::erase_if(name, [](char character) { return character == '-' || character == '_'; });
+  if (kSlotNames.contains(name)) {
+    set_slot_count(entry, value, source);
+  } else if (kMaxSlotNames.contains(name)) {
+    entry.max_slot_count = parse_count(source + ": " + spelling, value, 0);
+  } else if (name == "user" || name == "username") {
+    if (!is_valid_host_name(value)) throw_error(ErrorClass::kArgument, "{}: {} is not a user name", source, word);
+    entry.name = value + '@' + entry.name;
+  } else if (name != "ifhn" && name != "binding") {
+    throw_error(ErrorClass::kArgument, "{}: unknown attribute {}", source, spelling);
   }
 }
 
-// Removes the comment and the white space around each "=".
-std::vector<std::string> split_line(const std::string& line) {
+// Removes the white space around each "=", and around the colon of "a : 2".
+std::vector<std::string> split_words(const std::string& text, const std::string& source) {
+  if (const auto position = std::ranges::find_if(text, [](unsigned char byte) { return byte > 0x7F; });
+      position != text.end()) {
+    throw_error(ErrorClass::kArgument, "{}: column {} has a character that is not ASCII, such as a no-break space",
+                source, position - text.begin() + 1);
+  }
   std::vector<std::string> words;
-  for (const std::string& word : split_text(line.substr(0, line.find('#')), " \t")) {
-    const bool is_continuation = !words.empty() && (word.starts_with('=') || words.back().ends_with('='));
-    is_continuation ? void(words.back() += word) : words.push_back(word);
+  for (const std::string& word : split_text(text, " \t\r\n")) {
+    const auto is_continuation = [&word](const std::string& previous) {
+      if (word.starts_with('=') || previous.ends_with('=')) return true;
+      return (word.starts_with(':') && !word.starts_with("::")) ||
+             (previous.ends_with(':') && !previous.ends_with("::") && is_number(word));
+    };
+    !words.empty() && is_continuation(words.back()) ? void(words.back() += word) : words.push_back(word);
   }
   return words;
 }
 
-Host parse_host_line(const std::vector<std::string>& words, const std::string& source) {
-  Host host = parse_host(words.front(), source);
-  for (const std::string& word : std::span(words).subspan(1)) {
-    const std::size_t separator = word.find('=');
-    if (separator == std::string::npos) throw_error(ErrorClass::kArgument, "{}: {} is not NAME=VALUE", source, word);
-    apply_attribute(host, word.substr(0, separator), word.substr(separator + 1), source);
+// Parses "a b:2 c 2 d slots=2".
+std::vector<HostEntry> parse_entries(const std::string& text, const std::string& source) {
+  std::vector<HostEntry> entries;
+  for (const std::string& word : split_words(text, source)) {
+    if (!entries.empty() && is_attribute(word)) {
+      apply_attribute(entries.back(), word, source);
+    } else {
+      entries.push_back(parse_host(word, source));
+    }
   }
-  return host;
+  return entries;
+}
+
+// A second name is refused, since a line such as "compute nodes" is more likely a title than two hosts.
+std::vector<HostEntry> parse_host_line(const std::string& line, const std::string& source) {
+  std::string text(remove_byte_order_mark(line.substr(0, line.find('#'))));
+  std::ranges::replace(text, ',', ' ');
+  std::vector<HostEntry> entries = parse_entries(text, source);
+  if (entries.size() <= 1) return entries;
+  throw_error(ErrorClass::kArgument, "{}: {} is neither a slot count nor NAME=VALUE; a line has one host", source,
+              entries[1].name);
+}
+
+// As in Open MPI, max_slots is the slot count of an entry that has no other.
+void add_hosts(const std::vector<HostEntry>& entries, std::vector<Host>& hosts) {
+  for (const HostEntry& entry : entries) {
+    hosts.push_back({entry.name, entry.slot_count.value_or(std::max(entry.max_slot_count.value_or(1), 1))});
+  }
 }
 
 std::vector<Host> merge_entries(const std::vector<Host>& entries, const std::string& source) {
   if (entries.empty()) throw_error(ErrorClass::kArgument, "{} lists no host", source);
   std::vector<Host> hosts;
+  std::map<std::string, std::size_t> host_indices;
   for (const Host& entry : entries) {
-    const auto host = std::ranges::find(hosts, entry.name, &Host::name);
-    if (host == hosts.end()) {
-      hosts.push_back(entry);
-    } else {
-      host->slot_count = std::min(host->slot_count + entry.slot_count, kMaxRankCount);
-    }
+    const auto [position, is_new] = host_indices.emplace(normalize_host_name(entry.name), hosts.size());
+    if (is_new) hosts.push_back({entry.name, 0});
+    int& slot_count = hosts[position->second].slot_count;
+    slot_count = std::min(slot_count + entry.slot_count, kMaxRankCount);
   }
   return hosts;
 }
@@ -101,20 +165,27 @@ std::vector<std::string> split_text(const std::string& text, const std::string& 
   return parts;
 }
 
+std::string normalize_host_name(const std::string& name) {
+  const std::size_t start = name.find('@') + 1;
+  return name.substr(0, start) + CLI::detail::to_lower(name.substr(start));
+}
+
 std::vector<Host> parse_host_list(const std::string& text) {
   std::vector<Host> entries;
-  for (const std::string& entry : split_text(text, ", \t\r\n")) entries.push_back(parse_host(entry, "--hosts"));
+  for (const std::string& entry : split_text(text, ",")) add_hosts(parse_entries(entry, "--hosts"), entries);
   return merge_entries(entries, "--hosts=" + text);
 }
 
 std::vector<Host> parse_host_file(const std::string& content, const std::string& path) {
+  if (is_utf16_text(content) || content.find('\0') != std::string::npos) {
+    throw_error(ErrorClass::kArgument, "--hostfile={} is UTF-16 text or binary data; save it as UTF-8", path);
+  }
   std::vector<Host> entries;
-  std::istringstream lines(content.substr(content.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0));
+  std::istringstream lines(content);
   int line_number = 1;
   for (std::string line; std::getline(lines, line); ++line_number) {
     for (const std::string& part : split_text(line, "\r")) {
-      const std::vector<std::string> words = split_line(part);
-      if (!words.empty()) entries.push_back(parse_host_line(words, format_text("{}:{}", path, line_number)));
+      add_hosts(parse_host_line(part, format_text("{}:{}", path, line_number)), entries);
     }
   }
   return merge_entries(entries, "--hostfile=" + path);

@@ -147,7 +147,8 @@ JobPlan plan_job(const CommandLine& command, const std::vector<Host>& slurm_host
 }
 
 bool is_own_host_name(const std::string& name) {
-  return name == "localhost" || name == "127.0.0.1" || name == get_host_name();
+  const std::string host = normalize_host_name(name);
+  return host == "localhost" || host == "127.0.0.1" || host == normalize_host_name(get_host_name());
 }
 
 }  // namespace libra

@@ -17,8 +17,8 @@ struct JobKey {
 
 JobKey generate_job_key();
 
-// Hashes the file's content, without trailing white space, to a key. Throws an Error that names `path` if the file
-// is unreadable, empty or larger than 1 MiB.
+// Hashes the file's content to a key, without white space and byte order mark, in which copies of a text differ. Throws
+// an Error that names `path` if the file is unreadable, empty, UTF-16 text or larger than 1 MiB.
 JobKey read_job_key(const std::string& path);
 
 }  // namespace libra

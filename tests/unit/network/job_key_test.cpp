@@ -21,8 +21,10 @@ class JobKeyTest : public testing::Test {
   const std::string path_ = testing::TempDir() + "libra-key-" + std::to_string(::getpid());
 };
 
-TEST_F(JobKeyTest, DependsOnTheContentButNotOnTrailingWhiteSpace) {
+TEST_F(JobKeyTest, DependsOnTheContentButNotOnWhiteSpaceOrAByteOrderMark) {
   EXPECT_EQ(read_key_with_content("secret").bytes, read_key_with_content("secret\r\n").bytes);
+  EXPECT_EQ(read_key_with_content("one\ntwo\n").bytes, read_key_with_content("\xEF\xBB\xBF one\r\ntwo").bytes);
+  EXPECT_NE(read_key_with_content("\xFF\xFEsecret").bytes, read_key_with_content("secret").bytes);
   EXPECT_NE(read_key_with_content("secret").bytes, read_key_with_content("secreu").bytes);
   EXPECT_NE(generate_job_key().bytes, generate_job_key().bytes);
 }
@@ -30,6 +32,8 @@ TEST_F(JobKeyTest, DependsOnTheContentButNotOnTrailingWhiteSpace) {
 TEST_F(JobKeyTest, ErrorsNameTheFile) {
   EXPECT_THAT([&] { read_job_key(path_); }, testing::ThrowsMessage<Error>(testing::HasSubstr(path_)));
   EXPECT_THAT([&] { read_key_with_content(" \n"); }, throws_error(ErrorClass::kArgument, path_ + "' is empty"));
+  EXPECT_THAT([&] { read_key_with_content("\xEF\xBB\xBF\r\n"); }, throws_error(ErrorClass::kArgument, "' is empty"));
+  EXPECT_THAT([&] { read_key_with_content({"\xFF\xFEk\0", 4}); }, throws_error(ErrorClass::kArgument, "' is UTF-16"));
   EXPECT_THAT([&] { read_key_with_content(std::string(kMiB + 1, 'k')); },
               throws_error(ErrorClass::kArgument, path_ + "' is larger than"));
 }
