@@ -53,6 +53,24 @@ void add_integer_option(CLI::App& app, const std::string& name, Integer& value, 
       ->default_str(std::to_string(value));
 }
 
+// An unset shell variable leaves an option without its value. CLI11 would take the next option for it, also after
+// "--option=", and would treat an empty value as an absent option.
+void check_option_values(const CLI::App& app, const std::vector<std::string>& arguments) {
+  for (std::size_t index = 0; index < arguments.size(); ++index) {
+    const std::size_t separator = arguments[index].find('=');
+    const std::string name = arguments[index].substr(0, separator);
+    const CLI::Option* option = name.starts_with("--") ? app.get_option_no_throw(name) : nullptr;
+    if (option == nullptr || option->get_items_expected_max() == 0) continue;
+    const bool is_separate = separator == std::string::npos;
+    if (is_separate &&
+        (++index == arguments.size() || arguments[index].starts_with("--") || arguments[index] == "-h")) {
+      throw UsageError(name + " needs a value");
+    }
+    const std::string value = is_separate ? arguments[index] : arguments[index].substr(separator + 1);
+    if (CLI::detail::trim_copy(value).empty()) throw UsageError(name + " has an empty value");
+  }
+}
+
 Triple select_dims(const Triple& grid, const std::optional<std::string>& text, int rank_count) {
   const std::string ranks = std::to_string(rank_count) + " ranks";
   if (!text) {
@@ -107,6 +125,7 @@ std::optional<Options> parse_options(int argument_count, char** arguments, int r
   app.add_option("--image", options.image_path, "Write a PNG map of the first tracer")->type_name("FILE");
   app.add_flag("--timeline", options.should_print_timeline, "Print the times of saves, errors and restarts");
   app.set_version_flag("--version", describe_version);
+  check_option_values(app, {arguments + 1, arguments + argument_count});
   try {
     app.parse(argument_count, arguments);
   } catch (const CLI::CallForHelp&) {

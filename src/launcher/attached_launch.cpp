@@ -17,10 +17,8 @@ namespace {
 int read_count_variable(const std::string& name) { return parse_count(name, find_variable(name).value_or(""), 0); }
 
 JobDescription read_job_options() {
-  std::vector<std::string> arguments = split_text("mpiexec " + find_variable("LIBRA_OPTIONS").value_or(""), " \t\n");
-  arguments.emplace_back("program");
   try {
-    JobDescription job = plan_job(parse_command_line(arguments), {}).job;
+    JobDescription job = plan_job(parse_option_text(find_variable("LIBRA_OPTIONS").value_or("")), {}).job;
     if (job.binding.unit != BindingUnit::kNone) {
       throw_error(ErrorClass::kArgument, "--bind-to={} needs Libra's mpiexec; use srun --cpu-bind",
                   job.binding.get_unit_name());

@@ -26,6 +26,7 @@ BindingPolicy parse_binding_policy(const std::string& text) {
     throw_error(ErrorClass::kArgument, "--bind-to={} is not one of {}", text,
                 CLI::detail::join(kBindingUnitNames, ", "));
   }
+  if (text.ends_with(':')) throw_error(ErrorClass::kArgument, "--bind-to={} has an empty count", text);
   BindingPolicy policy{*unit};
   for (const std::string& field : std::span(fields).subspan(1)) {
     if (field == "overload-allowed") continue;

@@ -7,15 +7,28 @@
 #include <algorithm>
 
 #include "launcher/option_table.h"
+#include "launcher/option_value.h"
 #include "launcher/shell_quoting.h"
 
 namespace libra {
 namespace {
 
+// Returns the spelling under which CLI11 knows the option in `argument`.
+std::string normalize_option_name(const std::string& argument) {
+  const std::string word = argument.substr(0, argument.find('=')).substr(argument.starts_with("--") ? 2 : 1);
+  return (word.size() == 1 ? "-" : "--") + word;
+}
+
+[[noreturn]] void throw_missing_value(const std::string& name, const char* kind, const std::string& argument) {
+  throw_error(ErrorClass::kArgument,
+              "{0} needs a value, but is followed by the {1} {2}; if that is its value, write {0}={2}", name, kind,
+              argument);
+}
+
 class CommandLineParser {
  public:
-  explicit CommandLineParser(const std::vector<std::string>& arguments)
-      : arguments_(arguments), resume_arguments_{arguments.front()} {}
+  CommandLineParser(const std::vector<std::string>& arguments, bool has_programs)
+      : arguments_(arguments), has_programs_(has_programs), resume_arguments_{arguments.front()} {}
 
   CommandLine parse() {
     for (parse_section(); has_argument() && !command_.information; parse_section()) take_argument();
@@ -44,10 +57,15 @@ class CommandLineParser {
     while (has_argument() && arguments_[position_].starts_with('-') && read_option(parser, options)) {
     }
     apply_options(parser, std::move(options));
+    if (has_programs_) return read_program(program);
+    if (has_argument()) throw_error(ErrorClass::kArgument, "'{}' is not an option", arguments_[position_]);
+  }
+
+  void read_program(Program& program) {
     while (has_argument() && arguments_[position_] != ":") program.arguments.push_back(take_argument());
-    if (program.arguments.empty() && !command_.information) {
-      throw_error(ErrorClass::kArgument, "no program is given; see mpiexec --help");
-    }
+    if (command_.information) return;
+    if (program.arguments.empty()) throw_error(ErrorClass::kArgument, "no program is given; see mpiexec --help");
+    if (program.arguments.front().empty()) throw_error(ErrorClass::kArgument, "the program's name is empty");
   }
 
   std::string take_argument() { return resume_arguments_.emplace_back(arguments_[position_++]); }
@@ -57,14 +75,29 @@ class CommandLineParser {
     return take_argument();
   }
 
+  std::string take_option_value(const CLI::Option& option, const std::string& spelling) {
+    std::string value = take_value(spelling);
+    if (is_option_or_separator(value)) throw_missing_value(spelling, "option", value);
+    if (accepts_any_name(option) && is_program_name(value)) throw_missing_value(spelling, "program", value);
+    return value;
+  }
+
+  // The VALUE of "-genv NAME VALUE" may well be empty, or "-O2", or "true", which is also a program in PATH.
+  std::string take_variable_value(const CLI::App& parser, const std::string& name) {
+    std::string value = take_value(name);
+    const bool is_known_option = value.starts_with('-') && parser.get_option_no_throw(normalize_option_name(value));
+    if (is_known_option || value == "--" || value == ":") throw_missing_value(name, "option", value);
+    if (value.find('/') != std::string::npos && is_program_name(value)) throw_missing_value(name, "program", value);
+    return value;
+  }
+
   // Appends the next option and its value to `options`. Returns false after "--".
   bool read_option(const CLI::App& parser, std::vector<std::string>& options) {
     const std::string argument = take_argument();
     if (argument == "--") return false;
     const std::size_t separator = argument.find('=');
     const std::string spelling = argument.substr(0, separator);
-    const std::string word = spelling.substr(spelling.starts_with("--") ? 2 : 1);
-    const std::string& name = options.emplace_back((word.size() == 1 ? "-" : "--") + word);
+    const std::string& name = options.emplace_back(normalize_option_name(argument));
     const CLI::Option* option = parser.get_option_no_throw(name);
     if (option == nullptr) throw_error(ErrorClass::kArgument, "unknown option {}; see mpiexec --help", spelling);
     if (name == "--resume" || name == "--resume-or-start" || name == "--discard-checkpoints")
@@ -74,9 +107,12 @@ class CommandLineParser {
       return true;
     }
     check_unique_host_option(*option, spelling);
-    std::string value = separator == std::string::npos ? take_value(spelling) : argument.substr(separator + 1);
-    const bool takes_pair = word == "env" || word == "genv" || word == "mca";
-    if (takes_pair && value.find('=') == std::string::npos) value += '=' + take_value(spelling);
+    std::string value =
+        separator == std::string::npos ? take_option_value(*option, spelling) : argument.substr(separator + 1);
+    if (CLI::detail::trim_copy(value).empty()) throw_error(ErrorClass::kArgument, "{} has an empty value", spelling);
+    const bool takes_pair = name == "--env" || name == "--genv" || name == "--mca";
+    if (takes_pair && value.find('=') == std::string::npos)
+      value += '=' + take_variable_value(parser, spelling + ' ' + value);
     options.push_back(std::move(value));
     return true;
   }
@@ -101,6 +137,7 @@ class CommandLineParser {
   }
 
   const std::vector<std::string>& arguments_;
+  bool has_programs_;
   std::size_t position_ = 1;
   std::vector<std::string> resume_arguments_;
   Environment environment_;
@@ -110,7 +147,15 @@ class CommandLineParser {
 }  // namespace
 
 CommandLine parse_command_line(const std::vector<std::string>& arguments) {
-  return CommandLineParser(arguments).parse();
+  return CommandLineParser(arguments, true).parse();
+}
+
+CommandLine parse_option_text(const std::string& text) {
+  std::vector<std::string> arguments = split_shell_words(text);
+  arguments.emplace(arguments.begin(), "mpiexec");
+  CommandLine command = CommandLineParser(arguments, false).parse();
+  if (command.information) throw_error(ErrorClass::kArgument, "--help and --version need mpiexec's command line");
+  return command;
 }
 
 }  // namespace libra

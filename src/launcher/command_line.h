@@ -31,4 +31,7 @@ struct CommandLine {
 // `arguments` starts with the name of the command. Throws an Error that names the offending option.
 CommandLine parse_command_line(const std::vector<std::string>& arguments);
 
+// The same for options without a program, quoted as for a shell. The job gets one program without arguments.
+CommandLine parse_option_text(const std::string& text);
+
 }  // namespace libra

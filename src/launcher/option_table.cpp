@@ -23,11 +23,8 @@ std::string get_first_name(const std::string& names) { return names.substr(0, na
 // An empty description hides the option from --help.
 CLI::Option* add_text(CLI::App& parser, const std::string& names, const std::string& value_name,
                       const std::string& description, const TextHandler& handler) {
-  const auto handle_values = [handler, name = get_first_name(names)](const CLI::results_t& values) {
-    for (const std::string& value : values) {
-      if (value.empty()) throw_error(ErrorClass::kArgument, "{} has an empty value", name);
-      handler(value);
-    }
+  const auto handle_values = [handler](const CLI::results_t& values) {
+    std::ranges::for_each(values, handler);
     return true;
   };
   CLI::Option* option = parser.add_option(names, handle_values, description)->type_name(value_name);
@@ -168,7 +165,7 @@ void define_network_option(CLI::App& parser, JobDescription& job) {
 // These ask for what Libra does anyway, or tune another library.
 void define_ignored_options(CLI::App& parser) {
   parser.add_flag("--oversubscribe,--allow-run-as-root,--use-hwthread-cpus,--genvall,--envall")->group("");
-  add_text(parser, "--mca,--genvlist,--envlist", "TEXT", "", [](const std::string&) {})->take_all();
+  add_text(parser, "--mca,--genvlist,--envlist", "NAME", "", [](const std::string&) {})->take_all();
 }
 
 }  // namespace
@@ -188,6 +185,11 @@ void define_options(CLI::App& parser, CommandLine& command, Environment& job_env
   add_variable(parser, "--env", "Set a variable for this program", program.environment);
   define_ignored_options(parser);
   parser.set_version_flag("-V,--version", "mpiexec (Libra) " LIBRA_VERSION);
+}
+
+bool accepts_any_name(const CLI::Option& option) {
+  const std::string value_name = option.get_type_name();
+  return value_name == "FILE" || value_name == "DIRECTORY" || value_name.starts_with("NAME");
 }
 
 }  // namespace libra

@@ -11,4 +11,8 @@ namespace libra {
 // section in `program`.
 void define_options(CLI::App& parser, CommandLine& command, Environment& job_environment, Program& program);
 
+// Whether the option's handler would take a program's name for its value without an error. That holds for the values
+// that --help calls FILE, DIRECTORY or NAME.
+bool accepts_any_name(const CLI::Option& option);
+
 }  // namespace libra

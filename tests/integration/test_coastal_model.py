@@ -77,10 +77,15 @@ def test_image_is_independent_of_the_decomposition(runner, tmp_path):
         (("--fields", "0"), "--fields '0' is not an integer from 1"),
         (("--checkpoint-interval", "1.5"), "--checkpoint-interval '1.5' is not an integer"),
         (("--image", "/dev/null/map.png"), "cannot write --image '/dev/null/map.png'"),
+        (("--image", "--timeline"), "--image needs a value"),
+        (("--image=", "--timeline"), "--image has an empty value"),
+        (("--image", ""), "--image has an empty value"),
+        (("--dims", ""), "--dims has an empty value"),
+        (("--checkpoint-interval", "--steps", 1), "--checkpoint-interval needs a value"),
         (("--depth",), "--depth"),
     ],
 )
-def test_bad_option_is_reported_once(runner, options, expected_text):
-    result = runner.run_mpiexec("-n", 3, MODEL_PATH, *options)
+def test_bad_option_is_reported_once(runner, tmp_path, options, expected_text):
+    result = runner.run_mpiexec("-n", 3, MODEL_PATH, *options, cwd=tmp_path)
     assert result.exit_status == 2 and result.stdout == ""
     assert result.stderr.count(expected_text) == 1, result.stderr

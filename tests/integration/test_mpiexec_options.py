@@ -1,8 +1,11 @@
 """The command line of mpiexec: placement, spellings and errors."""
 
 import os
+import re
 import resource
+import shlex
 import shutil
+import socket
 import subprocess
 
 import pytest
@@ -22,12 +25,19 @@ from support.supervised import SUPERVISED, assert_identities
         ("-ppn 2 --virtual-nodes 3 --spare-nodes 2", [2, 2, 2]),
         ("--map-by ppr:2:node --mca btl self --mca pml ob1 --virtual-nodes 2", [2, 2]),
         ("-hosts localhost:2,localhost", [3]),
+        ("--ssh-command false -hosts LOCALHOST:2,LocalHost", [3]),
     ],
 )
 def test_placement(runner, options, local_counts):
     result = runner.run_mpiexec(*options.split(), SUPERVISED, "identity")
     assert_identities(result, local_counts)
     assert result.stderr == ""
+
+
+def test_own_host_name_in_another_letter_case_needs_no_ssh(runner, tmp_path):
+    (tmp_path / "hosts").write_text(f"{socket.gethostname().upper()} 2\n{socket.gethostname().lower()} SLOTS=1\n")
+    result = runner.run_mpiexec("--ssh-command", "false", "-f", tmp_path / "hosts", SUPERVISED, "identity")
+    assert_identities(result, [3])
 
 
 def test_mpirun_runs_a_program_without_mpi(runner):
@@ -62,6 +72,11 @@ def test_environment_and_working_directory(runner, tmp_path):
         ("--bogus true", "unknown option --bogus"),
         ("--map-by node true", "--map-by=node is not supported"),
         ("-n", "-n needs a value"),
+        ("-genv A --report true", "-genv A needs a value, but is followed by the option --report"),
+        ("-env A /bin/sh true", "-env A needs a value, but is followed by the program /bin/sh"),
+        ("--mca a -n 2 true", "--mca a needs a value, but is followed by the option -n"),
+        ("--bind-to core: true", "--bind-to=core: has an empty count"),
+        ("--nodes 2 --node-index 0 --rendezvous :7000 --key-file /etc/passwd true", "':7000'"),
         ("-n 0 true", "-n=0 is not an integer"),
         ("-n 4x true", "-n=4x is not an integer"),
         ("-n 99999999999 true", "-n=99999999999 is not an integer"),
@@ -99,6 +114,60 @@ def test_invalid_command_line_gets_one_line(runner, tmp_path, arguments, expecte
     assert result.stderr.startswith("mpiexec: ")
     assert result.stderr.count("\n") == 1
     assert expected in result.stderr
+
+
+def list_options_with_values(runner):
+    documented = re.findall(r"^  (-[-\w,]+) [A-Z]", runner.run_mpiexec("--help").stdout, re.MULTILINE)
+    assert len(documented) > 20
+    return [names.split(",")[0] for names in documented] + ["--map-by", "--mca", "-genvlist", "-envlist"]
+
+
+@pytest.mark.parametrize(
+    ("ending", "expected"),
+    [
+        (" --report", "needs a value, but is followed by the option --report"),
+        (" --", "needs a value, but is followed by the option --"),
+        (" ''", "has an empty value"),
+        (" ' '", "has an empty value"),
+        ("=", "has an empty value"),
+    ],
+)
+def test_option_without_its_value_is_refused(runner, tmp_path, ending, expected):
+    for option in list_options_with_values(runner):
+        result = runner.run_mpiexec(*shlex.split(option + ending), "echo", "started", cwd=tmp_path)
+        assert (result.exit_status, result.stdout) == (2, ""), option
+        assert result.stderr.startswith(f"mpiexec: {option} {expected}")
+    assert not list(tmp_path.glob("-*"))
+
+
+@pytest.mark.parametrize("program", ["./wrapper", "env"])
+@pytest.mark.parametrize("option", ["--checkpoint-dir", "--report-json", "--key-file", "-f", "-wdir", "-x", "-envlist"])
+def test_option_without_its_value_does_not_take_the_program(runner, tmp_path, option, program):
+    (tmp_path / "wrapper").write_text('#!/bin/sh\nexec "$@"\n')
+    (tmp_path / "wrapper").chmod(0o700)
+    result = runner.run_mpiexec(option, program, "echo", "started", cwd=tmp_path)
+    assert (result.exit_status, result.stdout) == (2, "")
+    assert f"{option} needs a value, but is followed by the program {program}" in result.stderr
+
+
+@pytest.mark.parametrize(
+    ("options", "expected"),
+    [
+        ("--checkpoint-dir=env", ""),
+        ("--checkpoint-dir=--resume", ""),
+        ("-wdir test", ""),
+        ("--hostfile hosts", ""),
+        ("-genv A true", "true"),
+        ("-genv A=/bin/sh", "/bin/sh"),
+        ("-genv A ''", ""),
+    ],
+)
+def test_unambiguous_value_may_resemble_an_option_or_a_program(runner, tmp_path, options, expected):
+    (tmp_path / "test").mkdir()
+    (tmp_path / "hosts").write_text("localhost\n")
+    (tmp_path / "hosts").chmod(0o700)
+    result = runner.run_mpiexec(*shlex.split(options), "sh", "-c", 'echo "started $A"', cwd=tmp_path)
+    assert (result.exit_status, result.stdout) == (0, f"started {expected}\n"), result.stderr
 
 
 @pytest.mark.parametrize(("option", "expected"), [("--help", "--virtual-nodes"), ("-version", "mpiexec (Libra) ")])
