@@ -98,8 +98,10 @@ class CheckpointService::Implementation {
 
   storage::Outcome lock_directory(const storage::NodeOptions& options) {
     const std::string node_directory = storage::join_path(directory_, storage::format_node_name(options.node_index));
-    return storage::capture_failure(
-        [&] { lock_ = storage::DirectoryLock(node_directory, options.job_id, options.epoch <= 1); });
+    return storage::capture_failure([&] {
+      lock_.emplace(node_directory, options.job_id);
+      if (options.epoch <= 1) lock_->check_is_exclusive();
+    });
   }
 
   // The handlers run on the storage thread and forward to the control thread, where they are dropped if the attempt

@@ -13,7 +13,7 @@ constexpr storage::Magic kMagic{'L', 'I', 'B', 'R', 'A', 'V', 'O', 'T'};
 
 Bytes VoteFile::read_record() const {
   try {
-    return storage::read_frame_body(*storage::PosixDisk().open_file(path_), kMagic);
+    return storage::read_frame_body(*storage::PosixDisk().open_file(path_), kMagic).bytes;
   } catch (const Error&) {
     return {};
   }
@@ -34,10 +34,9 @@ void VoteFile::replace_file(const Bytes& record) const {
   storage::PosixDisk disk;
   const std::string temporary_path = path_ + ".new";
   disk.create_directory(directory_);
-  disk.create_file(temporary_path)->append_bytes(storage::frame_body(kMagic, record));
-  disk.sync_path(temporary_path);
+  disk.write_file(temporary_path, storage::frame_body(kMagic, record), storage::Durability::kDurable);
   disk.rename_file(temporary_path, path_);
-  disk.sync_path(directory_);
+  disk.sync_directory(directory_);
 }
 
 }  // namespace libra

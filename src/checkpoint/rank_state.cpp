@@ -110,6 +110,7 @@ void RankState::write_files(StoredShard& shard) const {
     }
     const auto file = disk.create_file(path);
     shard.read_data(entry.byte_count, [&](ByteView part) { file->append_bytes(part); });
+    file->close(storage::Durability::kVolatile);
     if (::chmod(path.c_str(), entry.permissions) < 0) storage::throw_file_error("set the permissions of", path);
   }
 }

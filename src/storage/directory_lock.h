@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <string>
+#include <thread>
 
 #include "base/file_descriptor.h"
 
@@ -9,14 +10,20 @@ namespace libra::storage {
 
 // Keeps a new job out of a node directory that a running job uses, which may hold no checkpoint yet.
 // Each job locks a file of its own, since a paused agent keeps its lock while a spare takes over its directory.
-// A file system without locks has no such protection.
+// Where flock fails, as on a file system without locks, the holder keeps rewriting its file, and a new job watches it.
 class DirectoryLock {
  public:
-  // Creates the directory if necessary. With `is_exclusive`, throws if another job holds a lock there.
-  DirectoryLock(const std::string& node_directory, std::uint64_t job_id, bool is_exclusive);
+  // Creates the directory if necessary.
+  DirectoryLock(std::string node_directory, std::uint64_t job_id);
+
+  // Removes the lock files of jobs that have ended. Throws if another job is running, or if that cannot be determined.
+  void check_is_exclusive() const;
 
  private:
+  std::string directory_;
+  std::string name_;
   FileDescriptor file_;
+  std::jthread refresher_;  // runs only if file_ is not locked
 };
 
 }  // namespace libra::storage

@@ -20,16 +20,22 @@ class ReadableFile {
   virtual void read_bytes(std::uint64_t offset, MutableByteView destination) const = 0;
 };
 
+enum class Durability { kVolatile, kDurable };
+
+// A file system may report the error of a write as late as the sync or the close of the same descriptor, so the
+// contents count only once close() has returned.
 class WritableFile {
  public:
   virtual ~WritableFile() = default;
 
   virtual void append_bytes(ByteView bytes) = 0;
+  // Call it once, last. With kDurable the contents survive a power loss.
+  virtual void close(Durability durability) = 0;
   // A hint: bytes that are appended from now on leave the page cache once they are on the disk.
   virtual void disable_caching() {}
 };
 
-// A power loss may undo any change that sync_path has not made durable.
+// A power loss may undo any change that has not been made durable.
 class Disk {
  public:
   virtual ~Disk() = default;
@@ -41,12 +47,18 @@ class Disk {
   virtual std::unique_ptr<ReadableFile> open_file(const std::string& path) = 0;
   // Replaces an existing file.
   virtual std::unique_ptr<WritableFile> create_file(const std::string& path) = 0;
-  // Makes the contents of a file, or the entries of a directory, durable.
-  virtual void sync_path(const std::string& path) = 0;
+  // Makes the entries of a directory durable.
+  virtual void sync_directory(const std::string& path) = 0;
   // Atomically replaces `destination`.
   virtual void rename_file(const std::string& source, const std::string& destination) = 0;
   // Removes a file or a directory tree, if it exists.
   virtual void remove_path(const std::string& path) = 0;
+
+  void write_file(const std::string& path, ByteView contents, Durability durability) {
+    const std::unique_ptr<WritableFile> file = create_file(path);
+    file->append_bytes(contents);
+    file->close(durability);
+  }
 };
 
 }  // namespace libra::storage

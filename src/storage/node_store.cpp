@@ -38,7 +38,7 @@ void NodeStore::claim_directory() {
   create_subdirectory(options_.directory, format_node_name(options_.node_index));
   const std::string path = join_path(directories_.front(), kOwnerFileName);
   disk_.remove_path(path);
-  disk_.create_file(path)->append_bytes(encode_owner());
+  disk_.write_file(path, encode_owner(), Durability::kVolatile);
 }
 
 // Of the nodes that share a file system the one with the lowest index adopts, so that each directory is read once.
@@ -63,7 +63,7 @@ void NodeStore::write_attempt_record(AttemptRecord record) {
   memory_.attempt = std::move(record);
   create_subdirectory(directories_.front(), format_series_name(get_attempt().series));
   create_subdirectory(get_series_path(directories_.front()), format_attempt_name(get_attempt().generation));
-  create_temporary_file(kAttemptFileName)->append_bytes(encode_record(get_attempt()));
+  disk_.write_file(get_temporary_path(kAttemptFileName), encode_record(get_attempt()), Durability::kDurable);
   move_temporary_files({kAttemptFileName}, get_attempt_path());
 }
 
@@ -110,14 +110,14 @@ void NodeStore::publish_files(Version version, const std::vector<std::string>& n
 }
 
 void NodeStore::write_commit_record(const CommitRecord& record) {
-  create_temporary_file(kCommitFileName)->append_bytes(encode_record(record));
+  disk_.write_file(get_temporary_path(kCommitFileName), encode_record(record), Durability::kDurable);
   publish_files(record.version, {kCommitFileName});
 }
 
 void NodeStore::remove_commit_record(Version version) {
   remove_temporary_file(kCommitFileName);
   disk_.remove_path(join_path(get_version_path(version), kCommitFileName));
-  disk_.sync_path(get_version_path(version));
+  disk_.sync_directory(get_version_path(version));
 }
 
 void NodeStore::remove_temporary_file(const std::string& name) {
@@ -170,14 +170,12 @@ bool NodeStore::is_claimed(const std::string& directory) const {
 
 void NodeStore::create_subdirectory(const std::string& parent, const std::string& name) {
   disk_.create_directory(join_path(parent, name));
-  disk_.sync_path(parent);
+  disk_.sync_directory(parent);
 }
 
-// All contents are durable before the first name, so a published file is never partial.
 void NodeStore::move_temporary_files(const std::vector<std::string>& names, const std::string& destination) {
-  for (const std::string& name : names) disk_.sync_path(get_temporary_path(name));
   for (const std::string& name : names) disk_.rename_file(get_temporary_path(name), join_path(destination, name));
-  disk_.sync_path(destination);
+  disk_.sync_directory(destination);
 }
 
 // The commit record goes first, so that an interrupted removal does not look like a damaged checkpoint.

@@ -36,7 +36,7 @@ class NodeStore {
   std::string get_attempt_path() const;
   std::string get_shard_path(Version version, int rank) const;
   std::unique_ptr<WritableFile> create_temporary_file(const std::string& name);
-  // Moves the named temporary files to the directory of the checkpoint.
+  // Moves the named temporary files, whose contents are durable, to the directory of the checkpoint.
   void publish_files(Version version, const std::vector<std::string>& names);
   void write_commit_record(const CommitRecord& record);
   void remove_commit_record(Version version);

@@ -20,6 +20,10 @@ namespace {
 // Starting writeback early overlaps it with the copy, and leaves little for the final fsync.
 constexpr std::uint64_t kWritebackByteCount = 8 * kMiB;
 
+bool is_unsupported(int error_number) {
+  return error_number == EOPNOTSUPP || error_number == EINVAL || error_number == ENOSYS;
+}
+
 void check_error_code(const std::error_code& code, const char* verb, const std::string& path) {
   if (!code) return;
   errno = code.value();
@@ -77,14 +81,22 @@ class PosixWritableFile final : public WritableFile {
       const iovec buffer{const_cast<std::byte*>(bytes.data()), bytes.size()};
       const ssize_t count = TEMP_FAILURE_RETRY(::pwritev2(descriptor_.get(), &buffer, 1, -1, flags_));
       // Older kernels and some file systems refuse kUncachedFlag.
-      if (count < 0 && std::exchange(flags_, 0) != 0) continue;
+      if (count < 0 && is_unsupported(errno) && std::exchange(flags_, 0) != 0) continue;
       if (count < 0) throw_file_error("write", path_);
       byte_count_ += count;
       bytes = bytes.subspan(count);
     }
     if (byte_count_ - writeback_offset_ < kWritebackByteCount) return;
-    ::sync_file_range(descriptor_.get(), writeback_offset_, byte_count_ - writeback_offset_, SYNC_FILE_RANGE_WRITE);
-    writeback_offset_ = byte_count_;
+    const off_t offset = std::exchange(writeback_offset_, byte_count_);
+    const int result = ::sync_file_range(descriptor_.get(), offset, byte_count_ - offset, SYNC_FILE_RANGE_WRITE);
+    // A sandbox may deny this hint with EPERM.
+    if (result < 0 && !is_unsupported(errno) && errno != EPERM) throw_file_error("write", path_);
+  }
+
+  void close(Durability durability) override {
+    if (durability == Durability::kDurable && TEMP_FAILURE_RETRY(::fsync(descriptor_.get())) < 0)
+      throw_file_error("sync", path_);
+    close_written_file(std::move(descriptor_), path_);
   }
 
   void disable_caching() override { flags_ = kUncachedFlag; }
@@ -112,6 +124,10 @@ FileDescriptor open_regular_file(const std::string& path) {
   return descriptor;
 }
 
+void close_written_file(FileDescriptor descriptor, const std::string& path) {
+  if (::close(descriptor.release()) < 0) throw_file_error("close", path);
+}
+
 std::unique_ptr<ReadableFile> adopt_file(FileDescriptor descriptor, std::string path, ReadMode mode) {
   return std::make_unique<PosixReadableFile>(std::move(descriptor), std::move(path), mode);
 }
@@ -133,7 +149,7 @@ void PosixDisk::create_directory(const std::string& path) {
   const std::filesystem::path parent = std::filesystem::path(path).parent_path();
   if (errno != ENOENT || !parent.has_relative_path()) throw_file_error("create", path);
   create_directory(parent);
-  sync_path(parent / "..");
+  sync_directory(parent / "..");
   if (!try_create()) throw_file_error("create", path);
 }
 
@@ -145,9 +161,9 @@ std::unique_ptr<WritableFile> PosixDisk::create_file(const std::string& path) {
   return std::make_unique<PosixWritableFile>(path);
 }
 
-void PosixDisk::sync_path(const std::string& path) {
-  const FileDescriptor descriptor = open_descriptor(path, O_RDONLY, "sync");
-  // EINVAL: the file system has no fsync for this kind of file, as some network file systems for directories.
+void PosixDisk::sync_directory(const std::string& path) {
+  const FileDescriptor descriptor = open_descriptor(path, O_RDONLY | O_DIRECTORY, "sync");
+  // EINVAL: the file system has no fsync for directories, as some network file systems.
   if (TEMP_FAILURE_RETRY(::fsync(descriptor.get())) < 0 && errno != EINVAL) throw_file_error("sync", path);
 }
 

@@ -19,6 +19,9 @@ inline constexpr int kUncachedFlag = 0x80;
 // Throws unless `path` is a regular file, so that a FIFO or a device in its place cannot block the caller.
 FileDescriptor open_regular_file(const std::string& path);
 
+// Closes a descriptor that was open for writing, and throws the write error that this may report.
+void close_written_file(FileDescriptor descriptor, const std::string& path);
+
 // With kDirect, reading a large file adds nothing to the page cache.
 enum class ReadMode { kDirect, kCached };
 
@@ -34,7 +37,7 @@ class PosixDisk final : public Disk {
   void create_directory(const std::string& path) override;
   std::unique_ptr<ReadableFile> open_file(const std::string& path) override;
   std::unique_ptr<WritableFile> create_file(const std::string& path) override;
-  void sync_path(const std::string& path) override;
+  void sync_directory(const std::string& path) override;
   void rename_file(const std::string& source, const std::string& destination) override;
   void remove_path(const std::string& path) override;
 };

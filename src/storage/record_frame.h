@@ -8,7 +8,7 @@
 
 namespace libra::storage {
 
-inline constexpr std::uint32_t kFormatVersion = 1;
+inline constexpr std::uint32_t kFormatVersion = 2;
 inline constexpr std::size_t kFrameHeaderSize = 24;
 inline constexpr std::size_t kMaxRecordSize = 64 * kMiB;
 
@@ -17,26 +17,36 @@ using Magic = std::array<char, 8>;
 // Throws "<path> is damaged: <reason>".
 [[noreturn]] void throw_damage(const std::string& path, const std::string& reason);
 
+struct FrameBody {
+  std::uint32_t format_version = 0;
+  Bytes bytes;
+};
+
 Bytes frame_body(const Magic& magic, ByteView body);
 // Returns the verified body of the frame at the start of `file`.
-Bytes read_frame_body(const ReadableFile& file, const Magic& magic);
+FrameBody read_frame_body(const ReadableFile& file, const Magic& magic);
 
 // A Record has LIBRA_FIELDS, a constant kMagic, and check_fields(), which throws Error for a value out of range.
+// Its static function decode_version_1(ByteView) converts a body of format version 1.
 template <typename Record>
 Bytes encode_record(const Record& record) {
   return frame_body(Record::kMagic, encode(record));
 }
 
 template <typename Record>
-Record read_record(const ReadableFile& file) {
-  const Bytes body = read_frame_body(file, Record::kMagic);
+Record decode_record(const FrameBody& body, const std::string& path) {
   try {
-    auto record = decode<Record>(body);
+    Record record = body.format_version == 1 ? Record::decode_version_1(body.bytes) : decode<Record>(body.bytes);
     record.check_fields();
     return record;
   } catch (const Error& error) {
-    throw_damage(file.get_path(), error.what());
+    throw_damage(path, error.what());
   }
+}
+
+template <typename Record>
+Record read_record(const ReadableFile& file) {
+  return decode_record<Record>(read_frame_body(file, Record::kMagic), file.get_path());
 }
 
 }  // namespace libra::storage

@@ -33,6 +33,7 @@ struct CommitRecord {
   std::vector<int> mapping_rank_counts;  // the ranks of each node in the placement that `reorder` optimises for
   std::vector<ShardDigest> shards;       // by rank
 
+  static CommitRecord decode_version_1(ByteView body) { return decode<CommitRecord>(body); }
   int get_rank_count() const { return static_cast<int>(shards.size()); }
   void check_fields() const;
   bool operator==(const CommitRecord& other) const = default;
@@ -59,6 +60,7 @@ struct AttemptRecord {
   std::set<SeriesId> discarded_series;
   std::set<SeriesId> pending_discards;  // become discarded at the program's first save or restore
 
+  static AttemptRecord decode_version_1(ByteView body) { return decode<AttemptRecord>(body); }
   void check_fields() const;
   LIBRA_FIELDS(series, generation, job_id, void_range, discarded_series, pending_discards)
 };

@@ -30,6 +30,7 @@ struct ShardManifest {
   RegionSizes regions;
   FileEntries files;
 
+  static ShardManifest decode_version_1(ByteView body) { return decode<ShardManifest>(body); }
   // The bytes that follow the manifest.
   std::uint64_t compute_data_size() const;
   void check_fields() const;

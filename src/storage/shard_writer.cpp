@@ -7,16 +7,18 @@ void ShardWriter::write_block(int source, int rank, const EncodedBlock& block) {
   if (batch.failure) return;
   batch.failure = capture_failure([&] {
     if (rank != batch.current_rank) open_shard(batch, rank);
-    batch.current_file->append_bytes(decompress_block(block, decompression_buffer_));
+    batch.files.back()->append_bytes(decompress_block(block, decompression_buffer_));
   });
 }
 
 Outcome ShardWriter::finish_batch(int source, const BatchEnd& end) {
   Batch batch = std::move(batches_[source]);
   batches_.erase(source);
-  batch.current_file.reset();
   if (end.is_complete && !batch.failure) {
-    batch.failure = capture_failure([&] { store_.publish_files(end.version, batch.file_names); });
+    batch.failure = capture_failure([&] {
+      for (const auto& file : batch.files) file->close(Durability::kDurable);
+      store_.publish_files(end.version, batch.file_names);
+    });
     if (!batch.failure) return std::nullopt;
   }
   for (const std::string& name : batch.file_names) store_.remove_temporary_file(name);
@@ -31,8 +33,8 @@ void ShardWriter::open_shard(Batch& batch, int rank) {
   }
   batch.current_rank = rank;
   batch.file_names.push_back(format_shard_name(rank));
-  batch.current_file = store_.create_temporary_file(batch.file_names.back());
-  if (!is_caching_) batch.current_file->disable_caching();
+  batch.files.push_back(store_.create_temporary_file(batch.file_names.back()));
+  if (!is_caching_) batch.files.back()->disable_caching();
 }
 
 }  // namespace libra::storage

@@ -22,7 +22,7 @@ class ShardWriter {
  private:
   struct Batch {
     int current_rank = -1;
-    std::unique_ptr<WritableFile> current_file;
+    std::vector<std::unique_ptr<WritableFile>> files;
     std::vector<std::string> file_names;
     Outcome failure;
   };

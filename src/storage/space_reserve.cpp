@@ -18,7 +18,7 @@ std::string get_reserve_path(const NodeOptions& options) {
 
 void create_space_reserve(Disk& disk, const NodeOptions& options) {
   const Bytes contents(kFixedByteCount + kByteCountPerRank * options.placement.get_rank_count());
-  capture_failure([&] { disk.create_file(get_reserve_path(options))->append_bytes(contents); });
+  capture_failure([&] { disk.write_file(get_reserve_path(options), contents, Durability::kVolatile); });
 }
 
 void release_space_reserve(Disk& disk, const NodeOptions& options) {

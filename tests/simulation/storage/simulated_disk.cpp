@@ -26,12 +26,17 @@ class MemoryReader final : public ReadableFile {
 
 class MemoryWriter final : public WritableFile {
  public:
-  explicit MemoryWriter(std::function<void(ByteView)> append) : append_(std::move(append)) {}
+  MemoryWriter(std::function<void(ByteView)> append, std::function<void()> sync)
+      : append_(std::move(append)), sync_(std::move(sync)) {}
 
   void append_bytes(ByteView bytes) override { append_(bytes); }
+  void close(Durability durability) override {
+    if (durability == Durability::kDurable) sync_();
+  }
 
  private:
   std::function<void(ByteView)> append_;
+  std::function<void()> sync_;
 };
 
 std::string get_base_name(const std::string& path) { return path.substr(path.rfind('/') + 1); }
@@ -94,15 +99,18 @@ std::unique_ptr<ReadableFile> SimulatedDisk::open_file(const std::string& path) 
 std::unique_ptr<WritableFile> SimulatedDisk::create_file(const std::string& path) {
   const auto inode = std::make_shared<Inode>();
   if (interceptor_(DiskOperation::kCreate, path)) get_parent_entries(path)[get_base_name(path)] = inode;
-  return std::make_unique<MemoryWriter>([this, inode, path](ByteView bytes) {
-    if (interceptor_(DiskOperation::kWrite, path)) codec::write_bytes(inode->data, bytes);
-  });
+  return std::make_unique<MemoryWriter>(
+      [this, inode, path](ByteView bytes) {
+        if (interceptor_(DiskOperation::kWrite, path)) codec::write_bytes(inode->data, bytes);
+      },
+      [this, inode, path] {
+        if (interceptor_(DiskOperation::kSyncFile, path)) mark_durable(*inode);
+      });
 }
 
-void SimulatedDisk::sync_path(const std::string& path) {
+void SimulatedDisk::sync_directory(const std::string& path) {
   const auto inode = get_inode(path);
-  if (interceptor_(inode->is_directory ? DiskOperation::kSyncDirectory : DiskOperation::kSyncFile, path))
-    mark_durable(*inode);
+  if (interceptor_(DiskOperation::kSyncDirectory, path)) mark_durable(*inode);
 }
 
 void SimulatedDisk::rename_file(const std::string& source, const std::string& destination) {

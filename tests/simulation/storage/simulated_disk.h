@@ -40,7 +40,7 @@ class SimulatedDisk final : public Disk {
   void create_directory(const std::string& path) override;
   std::unique_ptr<ReadableFile> open_file(const std::string& path) override;
   std::unique_ptr<WritableFile> create_file(const std::string& path) override;
-  void sync_path(const std::string& path) override;
+  void sync_directory(const std::string& path) override;
   void rename_file(const std::string& source, const std::string& destination) override;
   void remove_path(const std::string& path) override;
 

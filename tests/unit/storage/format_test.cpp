@@ -93,9 +93,9 @@ TYPED_TEST(RecordTest, BoundsEveryLengthOfAMutatedBody) {
 
 TYPED_TEST(RecordTest, NamesAnUnknownFormatVersion) {
   Bytes bytes = encode_record(create_example<TypeParam>());
-  bytes[sizeof(Magic)] = std::byte{2};
+  bytes[sizeof(Magic)] = std::byte{3};
   EXPECT_THAT([&] { read_record<TypeParam>(*create_file(bytes)); },
-              throws_error(ErrorClass::kIo, "has format version 2"));
+              throws_error(ErrorClass::kIo, "has format version 3"));
 }
 
 TEST(ShardManifest, RejectsPathsOutsideTheDirectory) {

@@ -39,7 +39,7 @@ class PosixDiskTest : public testing::Test {
     if (caching == Caching::kDisabled) file->disable_caching();
     for (std::size_t offset = 0; offset < kFileSize; offset += kBlockSize)
       file->append_bytes(get_expected_block(offset, kBlockSize));
-    disk_.sync_path(path_);
+    file->close(Durability::kDurable);
   }
 
   void check_file(std::size_t block_size) {
@@ -101,7 +101,7 @@ TEST_F(PosixDiskTest, ReportsAnUncachedFileThatIsTruncatedWhileItIsOpen) {
   write_file();
   const auto file = disk_.open_file(path_);
   std::filesystem::resize_file(path_, 3'000'000);
-  disk_.sync_path(path_);
+  ASSERT_EQ(::fsync(open_regular_file(path_).get()), 0);
   evict_bytes();
   Bytes block(4 * kMiB);
   EXPECT_THAT([&] { file->read_bytes(0, block); }, throws_error(ErrorClass::kIo, "it ends at byte 3000000"));
