@@ -168,7 +168,9 @@ class Checkpointer::Implementation {
     const storage::Outcome outcome = storage::capture_failure([&] {
       check_save_boundary(engine_, boundary, open_requests);
       restore_initial_files();
-      submission.shard_size = state_.capture_shard(step);
+      const CapturedShard shard = state_.capture_shard(step);
+      submission.shard_size = shard.byte_count;
+      submission.vote.has_state = shard.has_state;
     });
     submission.vote.failure = storage::add_prefix(outcome, format_text("rank {}", engine_.get_rank()));
     return submission;

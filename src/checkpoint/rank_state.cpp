@@ -48,7 +48,7 @@ void RankState::register_region(const std::string& name, MutableByteView bytes) 
   regions_[name] = bytes;
 }
 
-std::uint64_t RankState::capture_shard(std::int64_t step) {
+CapturedShard RankState::capture_shard(std::int64_t step) {
   storage::ShardManifest manifest{rank_, step};
   for (const auto& [name, bytes] : regions_) manifest.regions[name] = bytes.size();
   collect_files(directory_, "", manifest.files);
@@ -64,7 +64,7 @@ std::uint64_t RankState::capture_shard(std::int64_t step) {
     storage::adopt_file(storage::open_regular_file(full_path), full_path, storage::ReadMode::kCached)
         ->read_bytes(0, take_prefix(output, entry.byte_count));
   }
-  return shard_size;
+  return {shard_size, !manifest.regions.empty() || !manifest.files.empty()};
 }
 
 void RankState::check_regions(const StoredShard& shard) const {

@@ -7,6 +7,11 @@
 
 namespace libra {
 
+struct CapturedShard {
+  std::uint64_t byte_count = 0;
+  bool has_state = false;  // a region or a file
+};
+
 // What one rank saves and restores: its registered regions and the files in its directory.
 class RankState {
  public:
@@ -17,8 +22,8 @@ class RankState {
   const std::string& get_directory() const { return directory_; }
   void register_region(const std::string& name, MutableByteView bytes);
 
-  // Writes a shard to the start of the staging buffer and returns its size.
-  std::uint64_t capture_shard(std::int64_t step);
+  // Writes a shard to the start of the staging buffer.
+  CapturedShard capture_shard(std::int64_t step);
   int get_staging_descriptor() const { return staging_.get_descriptor(); }
 
   // Throws unless `shard` has exactly the registered regions.

@@ -9,6 +9,7 @@ void merge(SaveVote& vote, SaveVote other) {
   vote.step_ranks.merge(other.step_ranks);
   while (vote.step_ranks.size() > 2) vote.step_ranks.erase(std::next(vote.step_ranks.begin()));
   vote.message_balance += other.message_balance;
+  vote.has_state = vote.has_state || other.has_state;
   vote.call_digest.resize(std::max(vote.call_digest.size(), other.call_digest.size()));
   for (std::size_t index = 0; index < other.call_digest.size(); ++index)
     vote.call_digest[index] += other.call_digest[index];

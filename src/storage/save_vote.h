@@ -14,8 +14,9 @@ struct SaveVote {
   std::map<std::int64_t, int> step_ranks;
   std::int64_t message_balance = 0;        // messages sent minus messages received
   std::vector<std::uint64_t> call_digest;  // of the collective calls; sums to zero if the ranks agree
+  bool has_state = false;                  // whether any shard holds a region or a file
 
-  LIBRA_FIELDS(failure, step_ranks, message_balance, call_digest)
+  LIBRA_FIELDS(failure, step_ranks, message_balance, call_digest, has_state)
 };
 
 void merge(SaveVote& vote, SaveVote other);
