@@ -24,3 +24,12 @@ if(LIBRA_SANITIZERS)
   add_compile_options($<$<COMPILE_LANG_AND_ID:CXX,GNU>:-Wno-maybe-uninitialized>)
   add_link_options(-fsanitize=${LIBRA_SANITIZERS})
 endif()
+
+# Under -march=native or a compiler that defaults to AVX, any MPI call could return with the upper halves of the YMM
+# registers in use. Only the functions behind src/base/avx_call.h may use them.
+include(CheckCXXSymbolExists)
+unset(LIBRA_DEFAULTS_TO_AVX CACHE)
+check_cxx_symbol_exists(__AVX__ "" LIBRA_DEFAULTS_TO_AVX)
+if(LIBRA_DEFAULTS_TO_AVX)
+  add_compile_options($<$<COMPILE_LANGUAGE:C,CXX>:-mno-avx>)
+endif()

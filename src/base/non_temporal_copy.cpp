@@ -8,6 +8,8 @@
 #include <immintrin.h>
 #endif
 
+#include "base/avx_call.h"
+
 namespace libra {
 namespace {
 
@@ -31,7 +33,9 @@ void copy_non_temporal_unfenced(ByteView source, std::byte* destination) {
   std::size_t offset = std::min(source.size(), -reinterpret_cast<std::uintptr_t>(destination) % kCacheLineSize);
   if (offset > 0) std::memcpy(destination, source.data(), offset);
 #if defined(__x86_64__)
-  if (__builtin_cpu_supports("avx2")) offset += stream_cache_lines(source.subspan(offset), destination + offset);
+  if (__builtin_cpu_supports("avx2")) {
+    offset += call_avx_function(stream_cache_lines, source.subspan(offset), destination + offset);
+  }
 #endif
   if (offset < source.size()) std::memcpy(destination + offset, source.data() + offset, source.size() - offset);
 }
