@@ -79,10 +79,13 @@ bool add_through_bins(State& state, std::span<const double> values) {
   return is_finite;
 }
 
+// It compares bits, since comparing a signaling NaN or a subnormal number raises a floating-point exception.
 void flag_special_values(State& state, std::span<const double> values) {
   for (const double value : values) {
-    if (std::isnan(value)) state[kNanFlag] = 1;
-    if (std::isinf(value)) state[value > 0 ? kPositiveInfinityFlag : kNegativeInfinityFlag] = 1;
+    const std::size_t bin = get_bin(value);
+    if ((bin & kSpecialExponent) != kSpecialExponent) continue;
+    const std::size_t infinity_flag = bin > kSpecialExponent ? kNegativeInfinityFlag : kPositiveInfinityFlag;
+    state[get_significand(value) == kImplicitBit ? infinity_flag : kNanFlag] = 1;
   }
 }
 

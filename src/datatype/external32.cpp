@@ -4,6 +4,7 @@
 #include <array>
 #include <bit>
 
+#include "base/floating_point_scope.h"
 #include "datatype/basic_type.h"
 #include "datatype/checked_size.h"
 #include "datatype/number_types.h"
@@ -60,8 +61,11 @@ bool is_extended(const BasicType& type) {
 }
 
 template <typename From, typename To>
-void convert_in_place(std::byte* number) {
-  store_number(number, static_cast<To>(load_number<From>(number)));
+void convert_in_place(MutableByteView numbers) {
+  const FloatingPointScope scope;
+  for (std::size_t offset = 0; offset < numbers.size(); offset += sizeof(long double)) {
+    store_number(&numbers[offset], static_cast<To>(load_number<From>(&numbers[offset])));
+  }
 }
 
 // The byte that extends the low `size` bytes of an integer without changing its value.
@@ -78,9 +82,9 @@ void check_value_fits(const NumberChunk& chunk, const std::byte* number) {
 }
 
 std::byte* encode_chunk(const NumberChunk& chunk, std::byte* external) {
+  if (is_extended(chunk.type)) convert_in_place<long double, Binary128>(chunk.native);
   for (std::size_t offset = 0; offset < chunk.native.size(); offset += chunk.get_native_size()) {
     std::byte* const number = &chunk.native[offset];
-    if (is_extended(chunk.type)) convert_in_place<long double, Binary128>(number);
     check_value_fits(chunk, number);
     external = std::reverse_copy(number, number + chunk.get_external_size(), external);
   }
@@ -93,8 +97,8 @@ const std::byte* decode_chunk(const std::byte* external, const NumberChunk& chun
     std::byte* const number = &chunk.native[offset];
     std::reverse_copy(external, external + size, number);
     std::fill(number + size, number + chunk.get_native_size(), get_extension_byte(chunk.type, number, size));
-    if (is_extended(chunk.type)) convert_in_place<Binary128, long double>(number);
   }
+  if (is_extended(chunk.type)) convert_in_place<Binary128, long double>(chunk.native);
   return external;
 }
 

@@ -1,5 +1,7 @@
 #include "datatype/reduction_kernel.h"
 
+#include "base/avx_call.h"
+#include "base/floating_point_scope.h"
 #include "datatype/basic_type.h"
 #include "datatype/element_operations.h"
 
@@ -9,39 +11,62 @@ namespace {
 using enum OperationId;
 
 template <typename Reducer>
-[[gnu::flatten]] void reduce_elements(const std::byte* __restrict input, std::byte* __restrict inout,
-                                      std::int64_t byte_count) {
+void run_loop(const std::byte* __restrict input, std::byte* __restrict inout, std::int64_t byte_count) {
   const std::size_t count = static_cast<std::size_t>(byte_count) / Reducer::kSize;
   for (std::size_t index = 0; index < count; ++index) {
     Reducer::reduce(input + index * Reducer::kSize, inout + index * Reducer::kSize);
   }
 }
 
+// Not inlined, so that its arithmetic stays within the caller's floating-point scope.
+template <typename Reducer>
+[[gnu::flatten, gnu::noinline]] void reduce_elements(const std::byte* __restrict input, std::byte* __restrict inout,
+                                                     std::int64_t byte_count) {
+  run_loop<Reducer>(input, inout, byte_count);
+}
+
 #ifdef __x86_64__
 template <typename Reducer>
-[[gnu::flatten, gnu::target("avx2")]] void reduce_elements_with_avx2(const std::byte* __restrict input,
-                                                                     std::byte* __restrict inout,
-                                                                     std::int64_t byte_count) {
-  reduce_elements<Reducer>(input, inout, byte_count);
+[[gnu::flatten, gnu::target("avx2")]] void run_loop_with_avx2(const std::byte* __restrict input,
+                                                              std::byte* __restrict inout, std::int64_t byte_count) {
+  run_loop<Reducer>(input, inout, byte_count);
+}
+
+template <typename Reducer>
+void reduce_elements_with_avx2(const std::byte* input, std::byte* inout, std::int64_t byte_count) {
+  call_avx_function(run_loop_with_avx2<Reducer>, input, inout, byte_count);
 }
 #endif
+
+template <typename Scope, ReductionKernel kKernel>
+void reduce_in_scope(const std::byte* input, std::byte* inout, std::int64_t byte_count) {
+  const Scope scope;
+  kKernel(input, inout, byte_count);
+}
+
+// Several members compute the same result, so it must not depend on one's rounding or flush-to-zero mode. Arithmetic on
+// the other real types uses the x87 unit, or raises its exceptions there.
+template <typename Stored, ReductionKernel kKernel>
+ReductionKernel add_floating_point_scope() {
+  if constexpr (std::is_same_v<Stored, float> || std::is_same_v<Stored, double>) {
+    return reduce_in_scope<FastFloatingPointScope, kKernel>;
+  } else if constexpr (kIsReal<ComputedType<Stored>>) {
+    return reduce_in_scope<FloatingPointScope, kKernel>;
+  } else {
+    return kKernel;
+  }
+}
 
 // Both instruction sets give the same bits, so hosts with different processors agree.
-template <typename Reducer>
-ReductionKernel select_instruction_set() {
-#ifdef __x86_64__
-  if (__builtin_cpu_supports("avx2")) return reduce_elements_with_avx2<Reducer>;
-#endif
-  return reduce_elements<Reducer>;
-}
-
 template <typename Operator, typename Stored>
 ReductionKernel select_scalar_kernel() {
-  if constexpr (sizeof(Stored) > sizeof(double) || std::is_same_v<Stored, Binary16>) {
-    return reduce_elements<ScalarReducer<Operator, Stored>>;
-  } else {
-    return select_instruction_set<ScalarReducer<Operator, Stored>>();
+  using Reducer = ScalarReducer<Operator, Stored>;
+#ifdef __x86_64__
+  if constexpr (sizeof(Stored) <= sizeof(double) && !std::is_same_v<Stored, Binary16>) {
+    if (__builtin_cpu_supports("avx2")) return add_floating_point_scope<Stored, reduce_elements_with_avx2<Reducer>>();
   }
+#endif
+  return add_floating_point_scope<Stored, reduce_elements<Reducer>>();
 }
 
 ReductionKernel select_bitwise_kernel(OperationId operation) {
@@ -89,7 +114,9 @@ template <typename Component>
 ReductionKernel select_floating_kernel(OperationId operation, const BasicType& type) {
   if (type.get_component_count() == 1) return select_arithmetic_kernel<Component>(operation);
   if (operation == kSum) return select_scalar_kernel<Sum, Component>();
-  if (operation == kProduct) return reduce_elements<ComplexProductReducer<Component>>;
+  if (operation == kProduct) {
+    return add_floating_point_scope<Component, reduce_elements<ComplexProductReducer<Component>>>();
+  }
   return nullptr;
 }
 
@@ -122,8 +149,12 @@ ReductionKernel select_basic_kernel(OperationId operation, const BasicType& type
 
 template <typename Value, typename Index>
 ReductionKernel select_location_kernel(OperationId operation) {
-  if (operation == kMinLocation) return reduce_elements<LocationReducer<Minimum, Value, Index>>;
-  if (operation == kMaxLocation) return reduce_elements<LocationReducer<Maximum, Value, Index>>;
+  if (operation == kMinLocation) {
+    return add_floating_point_scope<Value, reduce_elements<LocationReducer<Minimum, Value, Index>>>();
+  }
+  if (operation == kMaxLocation) {
+    return add_floating_point_scope<Value, reduce_elements<LocationReducer<Maximum, Value, Index>>>();
+  }
   return nullptr;
 }
 

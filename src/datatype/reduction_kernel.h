@@ -27,6 +27,7 @@ enum class OperationId : std::uint8_t {
 };
 
 // Reduces `byte_count` bytes of packed elements into `inout`. The buffers do not overlap and need no alignment.
+// A kernel neither depends on the caller's floating-point environment nor changes it.
 using ReductionKernel = void (*)(const std::byte* input, std::byte* inout, std::int64_t byte_count);
 
 // Returns null if the operation is not defined for the type.
