@@ -32,7 +32,7 @@ void HomeCore::check_core(TimePoint now) {
   const int current_core = ::sched_getcpu();
   if (is_assigned_) {
     core_ = get_published_core();
-    if (core_ != current_core) move_to_core(core_, read_allowed_cores());
+    if (core_ != current_core) move_to_core(core_);
   } else if (current_core >= 0 && current_core < CPU_SETSIZE) {
     publish_core(core_ = current_core);
     if (has_lower_rank(core_)) try_move_to_spare_core([](int /*core*/) { return true; });
@@ -47,8 +47,7 @@ bool HomeCore::has_lower_rank(int core) const {
 }
 
 bool HomeCore::try_move_to_spare_core(const std::function<bool(int)>& is_acceptable) {
-  const cpu_set_t allowed = read_allowed_cores();
-  cpu_set_t spare_cores = allowed;
+  cpu_set_t spare_cores = read_allowed_cores();
   for (int index = 0; index < segment_.get_local_rank_count(); ++index) {
     const int core = segment_.get_rank_status(index).core_number.load(std::memory_order_relaxed) - 1;
     if (core >= 0) CPU_CLR(core, &spare_cores);
@@ -57,7 +56,7 @@ bool HomeCore::try_move_to_spare_core(const std::function<bool(int)>& is_accepta
     const int core = select_core(spare_cores, core_, 0);
     if (is_acceptable(core)) {
       publish_core(core_ = core);
-      move_to_core(core, allowed);
+      move_to_core(core);
       return true;
     }
     CPU_CLR(core, &spare_cores);

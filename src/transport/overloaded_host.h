@@ -2,10 +2,6 @@
 // competes with the ranks for processor time. journal/network-path.md has the measurements.
 #pragma once
 
-#include <unistd.h>
-
-#include <tuple>
-
 #include "transport/node_segment.h"
 
 namespace libra {
@@ -17,10 +13,7 @@ inline bool is_overloaded_cluster_host(const NodeSegment& segment) {
 
 // The agent forwards the packets of all ranks. With the scheduling weight of one rank, it would wait for the core until
 // every rank has computed, and so would the other hosts. Raising its priority needs a privilege; lowering that of the
-// calling thread does not.
-inline void lower_rank_priority(const NodeSegment& segment) {
-  constexpr int kNiceIncrement = 5;
-  if (is_overloaded_cluster_host(segment)) std::ignore = ::nice(kNiceIncrement);
-}
+// program's threads does not. The library's threads keep theirs.
+void lower_rank_priority(const NodeSegment& segment);
 
 }  // namespace libra
