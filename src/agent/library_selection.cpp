@@ -10,6 +10,7 @@
 
 #include "base/file_descriptor.h"
 #include "base/foreign_library_names.h"
+#include "base/loader_variables.h"
 #include "process/spawn.h"
 
 namespace libra {
@@ -76,10 +77,6 @@ class DynamicSection {
   std::uint64_t string_table_address_ = 0;
 };
 
-void prepend_element(std::string& list, const std::string& element) {
-  if (!(list + ':').starts_with(element + ':')) list = list.empty() ? element : element + ':' + list;
-}
-
 }  // namespace
 
 void select_mpi_library(const std::string& executable_path, Environment& environment) {
@@ -90,11 +87,11 @@ void select_mpi_library(const std::string& executable_path, Environment& environ
   const bool needs_foreign_library =
       std::ranges::any_of(kForeignLibraryPrefixes, [&](const char* prefix) { return section.needs_library(prefix); });
   if (section.needs_library("libmpi_abi") && !needs_foreign_library && !section.has_tag(DT_RPATH)) {
-    return prepend_element(environment["LD_LIBRARY_PATH"], kLibraryDirectory);
+    return add_loader_element(environment, "LD_LIBRARY_PATH", kLibraryDirectory + "/libra");
   }
   environment["LIBRA_LIBRARY_DIR"] = kLibraryDirectory;
-  prepend_element(environment["LD_AUDIT"], kLibraryDirectory + "/libra_loader_audit.so");
-  prepend_element(environment["GLIBC_TUNABLES"], kStaticStorageTunable);
+  add_loader_element(environment, "LD_AUDIT", kLibraryDirectory + "/libra_loader_audit.so");
+  add_loader_element(environment, "GLIBC_TUNABLES", kStaticStorageTunable);
 }
 
 }  // namespace libra

@@ -1,0 +1,40 @@
+#include "base/loader_variables.h"
+
+#include <cstdlib>
+
+namespace libra {
+namespace {
+
+std::string get_record_name(const std::string& name) { return "LIBRA_ADDED_" + name; }
+
+void remove_element(const char* name, const std::string& element) {
+  const char* value = std::getenv(name);
+  if (value == nullptr) return;
+  std::string list = std::string(":").append(value).append(":");
+  const std::size_t position = list.find(':' + element + ':');
+  if (position == std::string::npos) return;
+  list.erase(position, element.size() + 1);
+  list == ":" ? ::unsetenv(name) : ::setenv(name, list.substr(1, list.size() - 2).c_str(), 1);
+}
+
+}  // namespace
+
+void add_loader_element(std::map<std::string, std::string>& environment, const std::string& name,
+                        const std::string& element) {
+  std::string& list = environment[name];
+  if ((list + ':').starts_with(element + ':')) return;
+  list = list.empty() ? element : element + ':' + list;
+  environment[get_record_name(name)] = element;
+}
+
+void remove_loader_elements() {
+  for (const char* name : {"LD_LIBRARY_PATH", "LD_AUDIT", "GLIBC_TUNABLES"}) {
+    const std::string record_name = get_record_name(name);
+    const char* element = std::getenv(record_name.c_str());
+    if (element == nullptr) continue;
+    remove_element(name, element);
+    ::unsetenv(record_name.c_str());
+  }
+}
+
+}  // namespace libra
