@@ -94,6 +94,14 @@ def list_tcp_cases(scale: Scale) -> Iterator[Case]:
         yield from (Case(f"halo:{variant}", rank_count, transport=Transport.TCP) for variant in ("small", "juno"))
 
 
+def list_interference_cases(scale: Scale) -> Iterator[Case]:
+    for rank_count in scale.rank_counts or (8,):
+        for transport in Transport:
+            yield from (
+                Case(f"interference:{name}", rank_count, "work_percent", transport) for name in ("small", "juno")
+            )
+
+
 def list_operation_cases(scale: Scale) -> Iterator[Case]:
     yield from (Case(f"pingpong:{byte_count}", 2) for byte_count in (8, 32 * KIB, MIB))
     yield Case("rate", 2, "message_ns")
@@ -198,6 +206,7 @@ SUITES = {
     "halo": list_halo_cases,
     "workloads": list_workload_cases,
     "tcp": list_tcp_cases,
+    "interference": list_interference_cases,
     "operations": list_operation_cases,
     "resources": list_resource_cases,
     "sweep": list_sweep_cases,

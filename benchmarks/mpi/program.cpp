@@ -47,9 +47,13 @@ int run_command(const CaseTable& cases, int argument_count, char** arguments, st
 
 }  // namespace
 
+bool has_case(std::string_view name_prefix, int argument_count, char** arguments) {
+  return std::any_of(arguments + 1, arguments + argument_count,
+                     [&](std::string_view argument) { return argument.starts_with(name_prefix); });
+}
+
 int run_program(const CaseTable& cases, int argument_count, char** arguments) {
-  const auto is_threaded = [](std::string_view argument) { return argument.starts_with(kThreadedCasePrefix); };
-  if (std::any_of(arguments + 1, arguments + argument_count, is_threaded)) {
+  if (has_case(kThreadedCasePrefix, argument_count, arguments)) {
     int provided_level = 0;
     MPI_Init_thread(&argument_count, &arguments, MPI_THREAD_MULTIPLE, &provided_level);
   } else {

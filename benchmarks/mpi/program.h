@@ -10,6 +10,8 @@ using CaseTable = std::map<std::string, std::function<void(Trial&)>>;
 // A job with a case whose name starts with this runs at MPI_THREAD_MULTIPLE.
 inline constexpr std::string_view kThreadedCasePrefix = "threads";
 
+bool has_case(std::string_view name_prefix, int argument_count, char** arguments);
+
 // Initializes and finalizes MPI, and returns the exit status.
 int run_program(const CaseTable& cases, int argument_count, char** arguments);
 
