@@ -1,7 +1,9 @@
 #include "transport/overloaded_host.h"
 
 #include <sys/resource.h>
+#include <unistd.h>
 
+#include <csignal>
 #include <cstdlib>
 #include <filesystem>
 
@@ -17,7 +19,8 @@ void lower_rank_priority(const NodeSegment& segment) {
   std::error_code error;
   for (std::filesystem::directory_iterator entry("/proc/self/task", error), end; entry != end; entry.increment(error)) {
     const pid_t thread_id = std::atoi(entry->path().filename().c_str());
-    if (is_library_thread(thread_id)) continue;
+    // If /proc belongs to another PID namespace, the number may be that of another process.
+    if (is_library_thread(thread_id) || ::tgkill(::getpid(), thread_id, 0) < 0) continue;
     ::setpriority(PRIO_PROCESS, thread_id, ::getpriority(PRIO_PROCESS, thread_id) + kNiceIncrement);
   }
 }
