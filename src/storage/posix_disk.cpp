@@ -42,6 +42,14 @@ struct stat read_status(const FileDescriptor& descriptor, const std::string& pat
   return status;
 }
 
+// A program may leave read-only directories, whose entries cannot be removed.
+void grant_directory_access(const std::string& path) {
+  struct stat status {};
+  if (::lstat(path.c_str(), &status) < 0 || !S_ISDIR(status.st_mode)) return;
+  if ((status.st_mode & S_IRWXU) != S_IRWXU && ::chmod(path.c_str(), status.st_mode | S_IRWXU) < 0) return;
+  for (const std::string& name : PosixDisk().list_directory(path)) grant_directory_access(path + '/' + name);
+}
+
 class PosixReadableFile final : public ReadableFile {
  public:
   PosixReadableFile(FileDescriptor descriptor, std::string path, ReadMode mode)
@@ -177,6 +185,10 @@ void PosixDisk::rename_file(const std::string& source, const std::string& destin
 void PosixDisk::remove_path(const std::string& path) {
   std::error_code code;
   std::filesystem::remove_all(path, code);
+  if (code.value() == EACCES) {
+    grant_directory_access(path);
+    std::filesystem::remove_all(path, code);
+  }
   if (code.value() != ENOTDIR) check_error_code(code, "remove", path);
 }
 
