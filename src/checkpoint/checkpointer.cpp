@@ -19,10 +19,11 @@ struct LatestCheckpoint {
   FileDescriptor descriptor;
 
   // Can be called once. Returns nothing if there is no checkpoint.
-  std::optional<StoredShard> open_shard() {
+  std::optional<storage::ShardReader> open_shard() {
     if (result.failure) throw result.failure->convert_to_error();
     if (!result.shard) return std::nullopt;
-    return std::make_optional<StoredShard>(std::move(descriptor), *result.shard);
+    return std::make_optional<storage::ShardReader>(storage::adopt_file(std::move(descriptor), result.shard->path),
+                                                    result.shard->digest, result.shard->block_size);
   }
 };
 
@@ -100,8 +101,7 @@ class Checkpointer::Implementation {
   std::string get_directory() {
     check_has_directory();
     restore_initial_files();
-    storage::PosixDisk().create_directory(state_.get_directory());
-    return state_.get_directory();
+    return state_.get_directory().publish_path();
   }
 
   Ref<Request> start_save(std::int64_t step, OpenRequestCounts open_requests) {
@@ -120,7 +120,7 @@ class Checkpointer::Implementation {
   std::optional<std::int64_t> restore() {
     wait_for_pending_save();
     LatestCheckpoint checkpoint = query_latest_checkpoint(engine_, true);
-    std::optional<StoredShard> shard;
+    std::optional<storage::ShardReader> shard;
     run_restore_phase([&] {
       shard = checkpoint.open_shard();
       if (shard) state_.check_regions(*shard);
@@ -138,8 +138,8 @@ class Checkpointer::Implementation {
   }
 
  private:
-  void check_has_directory() const {
-    if (state_.get_directory().empty()) {
+  void check_has_directory() {
+    if (state_.get_directory().get_path().empty()) {
       engine_.throw_if_failed();
       throw_error(ErrorClass::kOther, "the job has no checkpoint directory: start it with mpiexec --checkpoint-dir D");
     }
@@ -151,8 +151,8 @@ class Checkpointer::Implementation {
     if (!initial_checkpoint_) return;
     storage::Outcome& failure = initial_checkpoint_->result.failure;
     failure = storage::capture_failure([&] {
-      std::optional<StoredShard> shard = initial_checkpoint_->open_shard();
-      if (shard && !shard->get_manifest().files.empty()) state_.restore_files(*shard);
+      std::optional<storage::ShardReader> shard = initial_checkpoint_->open_shard();
+      if (shard) state_.get_directory().restore_files(*shard);
     });
     if (failure) throw failure->convert_to_error();
     initial_checkpoint_.reset();

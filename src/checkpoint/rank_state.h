@@ -2,8 +2,9 @@
 
 #include <map>
 
+#include "checkpoint/address_space.h"
+#include "checkpoint/rank_directory.h"
 #include "checkpoint/staging_buffer.h"
-#include "checkpoint/stored_shard.h"
 
 namespace libra {
 
@@ -19,24 +20,23 @@ class RankState {
   RankState(int rank, std::string directory, FileDescriptor staging_file)
       : rank_(rank), directory_(std::move(directory)), staging_(std::move(staging_file)) {}
 
-  const std::string& get_directory() const { return directory_; }
+  RankDirectory& get_directory() { return directory_; }
   void register_region(const std::string& name, MutableByteView bytes);
 
   // Writes a shard to the start of the staging buffer.
   CapturedShard capture_shard(std::int64_t step);
   int get_staging_descriptor() const { return staging_.get_descriptor(); }
 
-  // Throws unless `shard` has exactly the registered regions.
-  void check_regions(const StoredShard& shard) const;
-  // Each reads `shard` to its end and verifies it. The files replace the contents of the directory.
-  void restore_files(StoredShard& shard) const;
-  void restore_regions_and_files(StoredShard& shard) const;
+  // Throws unless `shard` has exactly the registered regions, and those can be written.
+  void check_regions(const storage::ShardReader& shard) const;
+  // Reads `shard` to its end and verifies it. The files replace the contents of the directory.
+  void restore_regions_and_files(storage::ShardReader& shard);
 
  private:
-  void write_files(StoredShard& shard) const;
+  void check_region_memory(MemoryAccess access) const;
 
   int rank_;
-  std::string directory_;
+  RankDirectory directory_;
   std::map<std::string, MutableByteView> regions_;
   std::uint64_t estimated_shard_size_ = 0;
   StagingBuffer staging_;

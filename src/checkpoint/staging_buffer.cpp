@@ -2,7 +2,9 @@
 
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <cerrno>
+#include <cstdint>
 
 #include "base/memory_mapping.h"
 
@@ -24,6 +26,13 @@ StagingBuffer::~StagingBuffer() {
 MutableByteView StagingBuffer::reserve_bytes(std::size_t byte_count) {
   if (byte_count > mapping_.size()) grow_mapping(round_up(byte_count, kGrowthUnit));
   return mapping_.first(byte_count);
+}
+
+std::size_t StagingBuffer::count_bytes_outside(ByteView bytes) const {
+  const auto address = reinterpret_cast<std::uintptr_t>(bytes.data());
+  const auto begin = reinterpret_cast<std::uintptr_t>(mapping_.data());
+  if (address >= begin + mapping_.size()) return bytes.size();
+  return address >= begin ? 0 : std::min(bytes.size(), begin - address);
 }
 
 void StagingBuffer::grow_mapping(std::size_t capacity) {

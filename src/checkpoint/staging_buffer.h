@@ -17,6 +17,8 @@ class StagingBuffer {
 
   // Returns the first `byte_count` bytes, after growing to that size if necessary. The contents are kept.
   MutableByteView reserve_bytes(std::size_t byte_count);
+  // Returns how many bytes at the start of `bytes` are not part of this buffer.
+  std::size_t count_bytes_outside(ByteView bytes) const;
   int get_descriptor() const { return file_.get(); }
 
  private:

@@ -1,0 +1,174 @@
+#include "checkpoint/file_capture.h"
+
+#include <algorithm>
+#include <climits>
+#include <filesystem>
+
+#include "checkpoint/file_holes.h"
+#include "storage/failure.h"
+#include "storage/posix_disk.h"
+
+namespace libra {
+namespace {
+
+using storage::FileEntry;
+using storage::FileTime;
+using storage::FileType;
+
+std::string read_link(const std::string& path) {
+  std::string target(PATH_MAX, '\0');
+  const ssize_t length = ::readlink(path.c_str(), target.data(), target.size());
+  if (length < 0) storage::throw_file_error("read", path);
+  return target.substr(0, length);
+}
+
+// Removes the first component other than "." from an absolute path, and returns it. It is empty at the end.
+std::string_view take_component(std::string_view& path) {
+  while (!path.empty()) {
+    const std::string_view component = path.substr(1, path.find('/', 1) - 1);
+    path.remove_prefix(1 + component.size());
+    if (!component.empty() && component != ".") return component;
+  }
+  return {};
+}
+
+// Returns what follows `directory` in `target`. It compares text, since a target may be on a server that hangs.
+std::optional<std::string_view> strip_directory(std::string_view target, std::string_view directory) {
+  if (!target.starts_with('/')) return std::nullopt;
+  for (std::string_view component; !(component = take_component(directory)).empty();) {
+    if (take_component(target) != component) return std::nullopt;
+  }
+  return target;
+}
+
+class FileTreeLister {
+ public:
+  FileTreeLister(const std::string& directory, std::vector<std::string> aliases)
+      : directory_(directory), absolute_paths_(std::move(aliases)) {
+    absolute_paths_.push_back(directory);
+    std::error_code code;
+    const std::filesystem::path canonical_path = std::filesystem::canonical(directory, code);
+    if (!code) absolute_paths_.push_back(canonical_path);
+  }
+
+  // In the manifest's order, so that a hard link follows its target.
+  storage::FileEntries list_entries() {
+    collect_statuses("");
+    storage::FileEntries files;
+    for (const auto& [path, status] : statuses_) files[path] = create_entry(path, status);
+    return files;
+  }
+
+ private:
+  // `prefix` is the relative path of a subdirectory with a final slash, or empty.
+  void collect_statuses(const std::string& prefix) {
+    for (const std::string& name : storage::PosixDisk().list_directory(storage::join_path(directory_, prefix))) {
+      const std::string full_path = storage::join_path(directory_, prefix + name);
+      struct stat& status = statuses_[prefix + name];
+      if (::lstat(full_path.c_str(), &status) < 0) storage::throw_file_error("read", full_path);
+      if (S_ISDIR(status.st_mode)) collect_statuses(prefix + name + '/');
+    }
+  }
+
+  FileEntry create_entry(const std::string& path, const struct stat& status) {
+    const mode_t permissions = status.st_mode & 0777;
+    const FileTime time = FileTime::from_timespec(status.st_mtim);
+    if (S_ISDIR(status.st_mode)) return {FileType::kDirectory, permissions, 0, time};
+    if (status.st_nlink > 1) {
+      const auto [first, is_first] = first_paths_.try_emplace({status.st_dev, status.st_ino}, path);
+      if (!is_first) return {.type = FileType::kHardLink, .link_target = first->second};
+    }
+    const std::string full_path = storage::join_path(directory_, path);
+    if (S_ISLNK(status.st_mode)) return create_link_entry(read_link(full_path), time);
+    if (!S_ISREG(status.st_mode))
+      throw_error(ErrorClass::kIo, "{} is not a regular file, a directory or a symbolic link", full_path);
+    return {FileType::kRegular, permissions, static_cast<std::uint64_t>(status.st_size), time,
+            find_holes(full_path, status)};
+  }
+
+  FileEntry create_link_entry(const std::string& target, FileTime time) const {
+    for (const std::string& directory : absolute_paths_) {
+      if (const std::optional<std::string_view> suffix = strip_directory(target, directory))
+        return {.type = FileType::kRebasedLink, .modification_time = time, .link_target = std::string(*suffix)};
+    }
+    return {.type = FileType::kSymbolicLink, .modification_time = time, .link_target = target};
+  }
+
+  const std::string& directory_;
+  std::vector<std::string> absolute_paths_;
+  std::map<std::string, struct stat> statuses_;
+  std::map<std::pair<dev_t, ino_t>, std::string> first_paths_;  // of the inodes with several names
+};
+
+struct stat read_status(int descriptor, const std::string& path) {
+  struct stat status {};
+  if (::fstat(descriptor, &status) < 0) storage::throw_file_error("read", path);
+  return status;
+}
+
+// The reads are cached because the next save reads the file again, while the program waits.
+void copy_regular_file(const std::string& path, const FileEntry& entry, MutableByteView& output) {
+  FileDescriptor descriptor = storage::open_regular_file(path);
+  const int descriptor_number = descriptor.get();
+  const auto file = storage::adopt_file(std::move(descriptor), path, storage::ReadMode::kCached);
+  const FileTime initial_time = FileTime::from_timespec(read_status(descriptor_number, path).st_mtim);
+  const storage::Outcome failure = storage::capture_failure([&] {
+    for (const auto& [offset, byte_count] : entry.list_data_ranges())
+      file->read_bytes(offset, std::exchange(output, output.subspan(byte_count)).first(byte_count));
+  });
+  const struct stat status = read_status(descriptor_number, path);
+  if (static_cast<std::uint64_t>(status.st_size) != entry.byte_count) {
+    throw_error(ErrorClass::kIo, "{} changed its size from {} to {} bytes during the save", path, entry.byte_count,
+                status.st_size);
+  }
+  if (FileTime::from_timespec(status.st_mtim) != initial_time)
+    throw_error(ErrorClass::kIo, "{} was written during the save", path);
+  if (failure) throw failure->convert_to_error();
+}
+
+bool has_identical_data(const std::string& path, const FileEntry& entry, storage::ShardReader& shard) {
+  const auto file = storage::adopt_file(storage::open_regular_file(path), path, storage::ReadMode::kCached);
+  bool is_identical = true;
+  Bytes buffer;
+  shard.read_file(entry, [&](std::uint64_t offset, ByteView expected) {
+    buffer.resize(expected.size());
+    file->read_bytes(offset, buffer);
+    is_identical = is_identical && std::memcmp(buffer.data(), expected.data(), expected.size()) == 0;
+  });
+  return is_identical;
+}
+
+}  // namespace
+
+void list_file_tree(const std::string& directory, const std::vector<std::string>& aliases,
+                    storage::ShardManifest& manifest) {
+  manifest.files = FileTreeLister(directory, aliases).list_entries();
+  // Last, because the listing of a deleted directory is empty.
+  struct stat status {};
+  if (::stat(storage::join_path(directory, ".").c_str(), &status) < 0) storage::throw_file_error("read", directory);
+  manifest.directory_time = FileTime::from_timespec(status.st_mtim);
+}
+
+void copy_file_data(const std::string& directory, const storage::FileEntries& files, MutableByteView output) {
+  for (const auto& [path, entry] : files) {
+    if (entry.type == FileType::kRegular) copy_regular_file(storage::join_path(directory, path), entry, output);
+  }
+}
+
+// A file that cannot be read counts as different. An error of the shard recurs when the caller writes the files.
+bool has_identical_files(const std::string& directory, storage::ShardReader& shard) {
+  const storage::ShardManifest& expected = shard.get_manifest();
+  storage::ShardManifest actual;
+  if (storage::capture_failure([&] { list_file_tree(directory, {}, actual); })) return false;
+  if (actual.files != expected.files || actual.directory_time != expected.directory_time) return false;
+  shard.seek_to_files();
+  return std::ranges::all_of(expected.files, [&](const auto& file) {
+    if (file.second.type != FileType::kRegular) return true;
+    bool is_identical = false;
+    const std::string path = storage::join_path(directory, file.first);
+    storage::capture_failure([&] { is_identical = has_identical_data(path, file.second, shard); });
+    return is_identical;
+  });
+}
+
+}  // namespace libra

@@ -1,0 +1,1 @@
+libra_add_test(checkpoint_test libra_checkpoint external::rapidcheck)
