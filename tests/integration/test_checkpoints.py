@@ -100,9 +100,8 @@ def test_mismatched_collectives_fail_the_save(client):
     assert result.stdout.count("restore none") == 2
 
 
-def test_a_symbolic_link_fails_the_save(client):
-    (result,) = client.collect_results("symlink@3 save=1")
-    assert f"error {ERR_IO}" in result and "rank 3: " in result and "link is neither a regular file" in result
+def test_a_symbolic_link_is_saved(client):
+    assert client.collect_results("symlink@3 save=1 restore") == ["save 1 ok", "restore 1 intact"]
 
 
 def test_a_missing_save_call_is_a_deadlock(client):

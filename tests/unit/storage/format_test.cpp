@@ -2,6 +2,7 @@
 #include "storage/block_reader.h"
 #include "storage/posix_disk.h"
 #include "storage/shard_manifest.h"
+#include "support/byte_mutation.h"
 #include "support/error_matcher.h"
 #include "support/property.h"
 
@@ -28,26 +29,10 @@ AttemptRecord create_example() {
 }
 template <>
 ShardManifest create_example() {
-  return {1, 400, {{"salinity", 16}, {"temperature", 8}}, {{"a", {true, 0700, 0}}, {"a/b", {false, 0600, 5}}}};
-}
-
-// Flips a bit, sets a run of bytes to 0xff as in a huge length, truncates or extends.
-Bytes mutate_bytes(Bytes bytes) {
-  const std::int64_t offset = draw_integer(0, std::ssize(bytes) - 1);
-  switch (draw_integer(0, 3)) {
-    case 0:
-      bytes[offset] ^= std::byte{1} << draw_integer(0, 7);
-      break;
-    case 1:
-      std::fill_n(bytes.begin() + offset, std::min(draw_integer(1, 8), std::ssize(bytes) - offset), std::byte{0xff});
-      break;
-    case 2:
-      bytes.resize(offset);
-      break;
-    default:
-      bytes.insert(bytes.begin() + offset, draw_integer(1, 8), static_cast<std::byte>(draw_integer(0, 255)));
-  }
-  return bytes;
+  return {1,
+          400,
+          {{"salinity", 16}, {"temperature", 8}},
+          {{"a", {FileType::kDirectory, 0700, 0}}, {"a/b", {FileType::kRegular, 0600, 5}}}};
 }
 
 // Returns nothing if the parser rejects `bytes` with an error that names the file.
