@@ -6,6 +6,7 @@
 #include <cstdio>
 
 #include "process/descriptors.h"
+#include "storage/overflow_directory.h"
 
 namespace libra {
 namespace {
@@ -43,6 +44,7 @@ void set_up_agent_descriptors(const JobDescription& job, const AgentOptions& opt
     ::prctl(PR_SET_PDEATHSIG, SIGCONT);
     set_up_agent_descriptors(job, options, control, output);
     run_agent(job, std::move(options), std::move(control));
+    if (!job.checkpoint_directory.empty()) storage::remove_unused_overflow_directories();
     std::_Exit(0);
   } catch (const std::exception& error) {
     std::fprintf(stderr, "mpiexec: agent on %s: %s\n", get_host_name().c_str(), error.what());

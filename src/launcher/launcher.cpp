@@ -4,6 +4,7 @@
 
 #include "launcher/report_file.h"
 #include "process/process_tree.h"
+#include "storage/overflow_directory.h"
 
 namespace libra {
 namespace {
@@ -142,6 +143,7 @@ void Launcher::handle_job_end(const JobOutcome& outcome) {
 
 void Launcher::finish_job() {
   kill_descendants();
+  if (!job_.checkpoint_directory.empty()) storage::remove_unused_overflow_directories();
   try {
     write_report_file(job_, *outcome_);
   } catch (const Error& error) {

@@ -11,6 +11,7 @@
 #include "network/socket.h"
 #include "process/observer_timer.h"
 #include "process/process_tree.h"
+#include "storage/overflow_directory.h"
 
 namespace libra {
 namespace {
@@ -137,6 +138,7 @@ int run_relay(rlim_t rank_descriptor_limit) {
   Relay(bootstrap, open_endpoint(host))
       .run({.key = bootstrap.key, .endpoint = open_endpoint(host), .rank_descriptor_limit = rank_descriptor_limit});
   kill_descendants();
+  if (!bootstrap.job.checkpoint_directory.empty()) storage::remove_unused_overflow_directories();
   return 0;
 }
 
