@@ -92,6 +92,7 @@ void RequestBatch::finish_failed(std::size_t index, RequestEntry& entry, MPI_Sta
     write_status(status, request->get_completion(), *communicator);
     release(index, entry);
   }
+  request->mark_error_reported();
   if (!has_job_failure_) throw CallError(*request->get_completion().error, communicator);
   run_on_communicator(communicator.get(), throw_job_failure);
 }

@@ -104,16 +104,20 @@ class Checkpointer::Implementation {
     return state_.get_directory().publish_path();
   }
 
+  // The unreported error of the last save fails this one too, so that it has the same outcome on every rank.
   Ref<Request> start_save(std::int64_t step, OpenRequestCounts open_requests) {
     check_has_directory();
     wait_for_pending_save();
-    storage::SaveSubmission submission = prepare_submission(step, open_requests);
+    const storage::Outcome earlier_failure = storage::capture_failure([&] { throw_unreported_error(); });
+    storage::SaveSubmission submission = prepare_submission(step, open_requests, earlier_failure);
     const int attachment = submission.vote.failure ? -1 : state_.get_staging_descriptor();
     Ref<AgentCall> call = AgentCall::start(engine_, std::move(submission), attachment);
-    pending_save_ =
+    last_save_ =
         make_ref<SaveRequest>(engine_, step, std::move(call), start_collective(create_barrier(*communicator_)));
-    engine_.start_task(pending_save_);
-    return pending_save_;
+    engine_.start_task(last_save_);
+    if (!earlier_failure) return last_save_;
+    last_save_->mark_error_reported();
+    throw earlier_failure->convert_to_error();
   }
 
   // No buffer changes on any rank unless the regions match on all.
@@ -133,8 +137,11 @@ class Checkpointer::Implementation {
 
   void wait_for_pending_save() {
     engine_.throw_if_failed();
-    if (pending_save_) engine_.wait(*pending_save_);
-    pending_save_ = {};
+    if (last_save_ && !last_save_->is_complete()) engine_.wait(*last_save_);
+  }
+
+  void throw_unreported_error() {
+    if (last_save_) last_save_->throw_unreported_error();
   }
 
  private:
@@ -159,13 +166,15 @@ class Checkpointer::Implementation {
   }
 
   // A local error becomes part of the vote, so that the save fails on every rank.
-  storage::SaveSubmission prepare_submission(std::int64_t step, OpenRequestCounts open_requests) {
+  storage::SaveSubmission prepare_submission(std::int64_t step, OpenRequestCounts open_requests,
+                                             const storage::Outcome& earlier_failure) {
     const SaveBoundary boundary = engine_.pass_save_boundary();
     storage::SaveSubmission submission;
     submission.vote.step_ranks[step] = engine_.get_rank();
     submission.vote.message_balance = boundary.message_balance;
     submission.vote.call_digest.assign(get_call_digest().begin(), get_call_digest().end());
     const storage::Outcome outcome = storage::capture_failure([&] {
+      if (earlier_failure) throw earlier_failure->convert_to_error();
       check_save_boundary(engine_, boundary, open_requests);
       restore_initial_files();
       const CapturedShard shard = state_.capture_shard(step);
@@ -187,7 +196,7 @@ class Checkpointer::Implementation {
   // The checkpoint that this attempt started from, until its files are in the rank's directory.
   std::optional<LatestCheckpoint> initial_checkpoint_;
   RankState state_;
-  Ref<SaveRequest> pending_save_;
+  Ref<SaveRequest> last_save_;
 };
 
 Checkpointer::Checkpointer(Engine& engine, Communicator& world)
@@ -212,6 +221,7 @@ std::string Checkpointer::get_directory() { return implementation_->get_director
 void Checkpointer::save(std::int64_t step, OpenRequestCounts open_requests) {
   const Ref<Request> request = start_save(step, open_requests);
   wait_for_pending_save();
+  request->mark_error_reported();
   if (request->get_completion().error) throw Error(*request->get_completion().error);
 }
 
@@ -220,5 +230,10 @@ Ref<Request> Checkpointer::start_save(std::int64_t step, OpenRequestCounts open_
 }
 std::optional<std::int64_t> Checkpointer::restore() { return implementation_->restore(); }
 void Checkpointer::wait_for_pending_save() { implementation_->wait_for_pending_save(); }
+
+void Checkpointer::finish_saves() {
+  wait_for_pending_save();
+  implementation_->throw_unreported_error();
+}
 
 }  // namespace libra

@@ -34,12 +34,15 @@ class Checkpointer {
   // Returns once the save is confirmed.
   void save(std::int64_t step, OpenRequestCounts open_requests);
   // Returns once the regions and files are copied. The request completes with the confirmation or with an error.
+  // If the program does not get that error from the request, the next save, start_save or finish_saves throws it.
   Ref<Request> start_save(std::int64_t step, OpenRequestCounts open_requests);
   // Returns the step of the latest confirmed checkpoint, or nothing if there is none.
   std::optional<std::int64_t> restore();
 
-  // Waits until no save is pending. MPI_Finalize calls it first; save, start_save and restore call it themselves.
+  // Waits until no save is pending. The collective calls do so themselves.
   void wait_for_pending_save();
+  // MPI_Finalize calls it first.
+  void finish_saves();
 
  private:
   class Implementation;

@@ -26,6 +26,12 @@ void SaveRequest::handle_stall(TimePoint now) {
   if (!barrier_->is_complete()) barrier_->handle_stall(now);
 }
 
+void SaveRequest::throw_unreported_error() {
+  const std::optional<Error>& error = get_completion().error;
+  if (!error || std::exchange(is_error_reported_, true)) return;
+  throw_error(error->get_class(), "no Wait or Test call has reported that {}", error->what());
+}
+
 void SaveRequest::complete_with_verdict(const storage::SaveVerdict& verdict) {
   mark_complete();
   if (!verdict.failure) return;

@@ -15,6 +15,10 @@ class SaveRequest final : public Task {
   bool advance() override;
   void collect_pending_operations(std::vector<PendingOperation>& operations) const override;
   void handle_stall(TimePoint now) override;
+  void mark_error_reported() override { is_error_reported_ = true; }
+
+  // Throws the error of the completed save, unless the program has seen it.
+  void throw_unreported_error();
 
  private:
   void complete_with_verdict(const storage::SaveVerdict& verdict);
@@ -23,6 +27,7 @@ class SaveRequest final : public Task {
   std::int64_t step_;
   Ref<AgentCall> call_;
   Ref<Request> barrier_;
+  bool is_error_reported_ = false;
 };
 
 }  // namespace libra

@@ -64,6 +64,8 @@ class Request : public RefCounted {
   virtual void handle_stall(TimePoint /*now*/) {}
   // If false, a test saves the clock reading for handle_stall.
   virtual bool needs_stall_reports() const { return true; }
+  // Called when the error of the completion is raised in the program.
+  virtual void mark_error_reported() {}
 
  protected:
   Completion& get_mutable_completion() { return completion_; }

@@ -78,7 +78,7 @@ void finalize_runtime() {
       if (!first_error) first_error = std::current_exception();
     }
   };
-  run_step([&] { runtime.get_checkpointer().wait_for_pending_save(); });
+  run_step([&] { runtime.get_checkpointer().finish_saves(); });
   run_step([&] { check_collectives_agree(runtime.get_world()); });
   run_step([&] { drain_messages(runtime.get_world()); });
   engine.get_agent_connection().get_status().phase.store(RankPhase::kFinalized);
