@@ -19,7 +19,7 @@ function(libra_add_rank_thread_test directory thread_level)
   target_compile_definitions(${module} PRIVATE THREAD_LEVEL=${thread_level})
   set_target_properties(${module} PROPERTIES CXX_VISIBILITY_PRESET default LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
   target_link_libraries(${module} PRIVATE $<TARGET_PROPERTY:mpi_abi,LINK_LIBRARIES> GTest::gmock)
-  target_link_options(${module} PRIVATE LINKER:--wrap=mmap,--wrap=munmap,--wrap=getenv
+  target_link_options(${module} PRIVATE LINKER:--wrap=mmap,--wrap=munmap,--wrap=getenv,--wrap=setenv
                                         LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
   foreach(rank_count IN LISTS ARGN)
     foreach(policy spare oversubscribed)

@@ -1,8 +1,8 @@
 // Runs a one-node job in a single process: run_rank_threads RANK_COUNT spare|oversubscribed MODULE [ARGUMENT]...
 //
 // MODULE contains an MPI program and the library. Each thread runs its own copy, which has its own global variables.
-// The module's calls of getenv, mmap and munmap come here, so that each rank gets the variables that an agent would
-// set, and all ranks see the node's memory file at one address.
+// The module's calls of getenv, setenv, mmap and munmap come here, so that each rank gets the variables that an agent
+// would set, and all ranks see the node's memory file at one address.
 #include <dlfcn.h>
 #include <sys/stat.h>
 
@@ -76,6 +76,13 @@ extern "C" {
 char* __wrap_getenv(const char* name) {
   libra::Variables* variables = libra::rank_variables;
   return variables != nullptr && variables->contains(name) ? variables->at(name).data() : std::getenv(name);
+}
+
+int __wrap_setenv(const char* name, const char* value, int should_overwrite) {
+  libra::Variables* variables = libra::rank_variables;
+  if (variables == nullptr || !variables->contains(name)) return ::setenv(name, value, should_overwrite);
+  variables->at(name) = value;
+  return 0;
 }
 
 void* __wrap_mmap(void* address, std::size_t size, int protection, int flags, int descriptor, off_t offset) {
