@@ -7,6 +7,7 @@
 
 #include "process/descriptors.h"
 #include "storage/overflow_directory.h"
+#include "transport/rank_inheritance.h"
 
 namespace libra {
 namespace {
@@ -39,7 +40,7 @@ void set_up_agent_descriptors(const JobDescription& job, const AgentOptions& opt
                                     const OutputDescriptors& output) {
   try {
     ::setpgid(0, 0);
-    ::prctl(PR_SET_NAME, "libra-agent");
+    ::prctl(PR_SET_NAME, kAgentProcessName);
     // A stopped agent must notice the exit of its launcher too.
     ::prctl(PR_SET_PDEATHSIG, SIGCONT);
     set_up_agent_descriptors(job, options, control, output);

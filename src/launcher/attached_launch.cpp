@@ -90,7 +90,9 @@ int run_task_helper(FileDescriptor task_socket) {
   ::setpgid(0, 0);
   const ControlSocket socket(std::move(task_socket));
   try {
-    return attach_task(socket.get_descriptor());
+    const int exit_status = attach_task(socket.get_descriptor());
+    if (exit_status != 0) socket.send_message(ControlService::kAttachment, encode(std::string("the job has failed")));
+    return exit_status;
   } catch (const Error& error) {
     socket.send_message(ControlService::kAttachment, encode(std::string(error.what())));
     return 1;

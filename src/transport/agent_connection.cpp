@@ -6,9 +6,11 @@
 #include <csignal>
 #include <cstdlib>
 
+#include "base/output_descriptors.h"
 #include "transport/foreign_launcher.h"
 #include "transport/library_thread.h"
 #include "transport/overloaded_host.h"
+#include "transport/rank_inheritance.h"
 
 namespace libra {
 namespace {
@@ -19,20 +21,24 @@ int read_integer_variable(const char* name) {
   return std::atoi(value);
 }
 
-// Programs that the rank starts inherit neither the descriptor nor the variable.
+// Programs that the rank starts inherit neither the descriptor nor its number.
 FileDescriptor take_inherited_descriptor(const char* variable) {
   const int descriptor = read_integer_variable(variable);
-  if (::fcntl(descriptor, F_SETFD, FD_CLOEXEC) < 0) {
-    throw_error(ErrorClass::kOther, "{}={} is not an open descriptor: a program between mpiexec and this one closed it",
-                variable, descriptor);
-  }
-  ::unsetenv(variable);
+  check_inherited_descriptor(variable, descriptor);
+  ::fcntl(descriptor, F_SETFD, FD_CLOEXEC);
+  ::setenv(variable, "", 1);
   return FileDescriptor(descriptor);
 }
 
-NodeSegment open_segment() {
+std::optional<ControlSocket> open_control_socket() {
+  reserve_standard_descriptors();
   attach_to_foreign_launcher();
-  if (std::getenv(kSegmentDescriptorVariable) == nullptr) return NodeSegment::create({Placement::create_even(1, 1)});
+  if (!has_inherited_segment()) return std::nullopt;
+  return ControlSocket(take_inherited_descriptor(kControlDescriptorVariable));
+}
+
+NodeSegment open_segment(bool has_agent) {
+  if (!has_agent) return NodeSegment::create({Placement::create_even(1, 1)});
   FileDescriptor memory = take_inherited_descriptor(kSegmentDescriptorVariable);
   return NodeSegment::attach(std::move(memory), take_inherited_descriptor(kDoorbellDescriptorVariable));
 }
@@ -48,9 +54,8 @@ NodeSegment open_segment() {
 
 }  // namespace
 
-AgentConnection::AgentConnection() : segment_(open_segment()) {
-  if (std::getenv(kControlDescriptorVariable) == nullptr) return;
-  socket_.emplace(take_inherited_descriptor(kControlDescriptorVariable));
+AgentConnection::AgentConnection() : socket_(open_control_socket()), segment_(open_segment(has_agent())) {
+  if (!has_agent()) return;
   rank_ = read_integer_variable("LIBRA_RANK");
   if (rank_ < segment_.get_first_rank() || rank_ >= segment_.get_first_rank() + segment_.get_local_rank_count()) {
     throw_error(ErrorClass::kOther, "LIBRA_RANK={} is not a rank of this node", rank_);

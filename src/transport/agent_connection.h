@@ -35,9 +35,9 @@ class AgentConnection {
   std::optional<ControlMessage> receive_message(ControlService service);
 
  private:
+  std::optional<ControlSocket> socket_;
   NodeSegment segment_;
   int rank_ = 0;
-  std::optional<ControlSocket> socket_;
   std::uint32_t seen_notification_count_ = 0;
   std::deque<ControlMessage> received_messages_;
 };

@@ -14,6 +14,7 @@
 #include <filesystem>
 
 #include "transport/control_socket.h"
+#include "transport/rank_inheritance.h"
 
 namespace libra {
 namespace {
@@ -84,6 +85,12 @@ ControlSocket connect_to_helper() {
   return std::move(rank_end);
 }
 
+void replace_success_status(int exit_status, void* /*argument*/) {
+  if (exit_status != 0) return;
+  std::fflush(nullptr);
+  std::_Exit(EXIT_FAILURE);
+}
+
 // It runs after the program's exit handlers and static destructors, which may call MPI_Finalize.
 [[gnu::destructor]] void handle_process_exit() { wait_for_foreign_job_end(); }
 
@@ -92,7 +99,9 @@ ControlSocket connect_to_helper() {
 void attach_to_foreign_launcher() {
   // An agent has started this process, or the rank that is its ancestor.
   if (std::getenv("LIBRA_RANK") != nullptr) return;
-  if (std::getenv("PMI_FD") == nullptr || read_number("PMI_SIZE") <= 1) return reject_unsupported_launcher();
+  const bool needs_agent = read_number("PMI_SIZE") > 1 || std::getenv("LIBRA_OPTIONS") != nullptr;
+  if (std::getenv("PMI_FD") == nullptr || !needs_agent) return reject_unsupported_launcher();
+  check_inherited_descriptor("PMI_FD", read_number("PMI_FD"));
   ControlSocket socket = connect_to_helper();
   for (const char* variable : {kSegmentDescriptorVariable, kDoorbellDescriptorVariable, kControlDescriptorVariable}) {
     receive_descriptor(socket, variable);
@@ -107,7 +116,8 @@ void wait_for_foreign_job_end() {
   std::fflush(nullptr);
   ::shutdown(attached_descriptor, SHUT_WR);
   ControlSocket socket{FileDescriptor(attached_descriptor)};
-  wait_for_message(socket);
+  // Unlike atexit, on_exit defers the handler until the destructors of the other libraries have flushed their files.
+  if (wait_for_message(socket)) ::on_exit(replace_success_status, nullptr);
 }
 
 bool is_waiting_for_foreign_job_end() { return is_waiting; }

@@ -6,10 +6,11 @@ namespace libra {
 
 // The helper's command line is "mpiexec --attach-task DESCRIPTOR". Over that ControlSocket the rank receives three
 // kAttachment messages, with the segment, the doorbell and its control socket, or one whose body is an error text.
+// An error text at the end of the job keeps the rank from exiting with status 0.
 inline constexpr const char* kAttachTaskOption = "--attach-task";
 
 // Sets the environment variables that an agent would have set, if a foreign launcher started this process as one of
-// several ranks. Throws Error if that launcher is not supported.
+// several ranks, or with LIBRA_OPTIONS. Throws Error if that launcher is not supported.
 void attach_to_foreign_launcher();
 
 // A foreign launcher kills the agent once the ranks of its node have exited, so each rank waits here for the end of the

@@ -7,10 +7,11 @@ import shlex
 import shutil
 import socket
 import subprocess
+import sys
 
 import pytest
 
-from support.paths import BUILD_DIRECTORY, get_tool_path
+from support.paths import BUILD_DIRECTORY, get_program_path, get_tool_path
 from support.supervised import SUPERVISED, assert_identities
 
 
@@ -189,6 +190,27 @@ def test_wrapper_script_may_redirect_descriptors_3_to_9(runner):
     script = f"exec {' '.join(f'{number}</dev/null' for number in range(3, 10))}; {SUPERVISED} identity"
     result = runner.run_mpiexec("--virtual-nodes", 4, "sh", "-c", script, stderr=subprocess.STDOUT)
     assert_identities(result, [1] * 4)
+
+
+@pytest.mark.parametrize(
+    ("settings", "expected"),
+    [
+        ("close_fds=True", "is not an open descriptor"),
+        ("close_fds=True, env={}", "LIBRA_SEGMENT_FD is missing"),
+        ("close_fds=False, env={'LIBRA_RANK': os.environ['LIBRA_RANK']}", "LIBRA_SEGMENT_FD is missing"),
+    ],
+)
+def test_wrapper_that_drops_the_inheritance_starts_no_one_rank_jobs(runner, settings, expected):
+    script = f"import os, subprocess, sys; sys.exit(subprocess.call(sys.argv[1:], {settings}))"
+    result = runner.run_mpiexec("-n", 2, sys.executable, "-c", script, SUPERVISED, "identity")
+    assert (result.exit_status, result.stdout) == (1, "")
+    assert expected in result.stderr
+
+
+def test_mpi_program_that_a_rank_starts_is_a_one_rank_job(runner):
+    arguments = ["-n", 2, get_program_path("child_processes"), f"{SUPERVISED} identity && exit 3"]
+    result = runner.run_mpiexec(*arguments, environment={"LSAN_OPTIONS": "detect_leaks=0"})
+    assert (result.exit_status, result.stdout.count("rank=0 size=1")) == (0, 6), result.stderr
 
 
 def test_copied_tree_runs_programs_on_its_own_library(runner, tmp_path):
