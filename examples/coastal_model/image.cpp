@@ -76,8 +76,13 @@ bool write_png(const std::string& path, const Pixels& pixels) {
   image.height = kImageHeight;
   image.format = PNG_FORMAT_RGB_COLORMAP;
   image.colormap_entries = palette.size();
-  return png_image_write_to_file(&image, path.c_str(), 0, pixels.data(), 0, palette.data()) != 0 ||
-         report_failure(path, image.message);
+  // png_image_write_to_file would remove `path` after an error, even if it is a link or a device.
+  std::FILE* file = std::fopen(path.c_str(), "wb");
+  if (file == nullptr) return report_failure(path, std::strerror(errno));
+  const bool is_written = png_image_write_to_stdio(&image, file, 0, pixels.data(), 0, palette.data()) != 0;
+  if (!is_written) report_failure(path, std::ferror(file) != 0 ? std::strerror(errno) : image.message);
+  const bool is_closed = std::fclose(file) == 0;
+  return is_written && (is_closed || report_failure(path, std::strerror(errno)));
 }
 
 bool probe_file(const std::string& path) {

@@ -1,4 +1,7 @@
 // Libra's reference application; see docs/coastal-model.md. MPI errors are fatal, so return codes are not checked.
+#include <unistd.h>
+
+#include <csignal>
 #include <cstdlib>
 
 #include "image.h"
@@ -38,13 +41,24 @@ int run_command(int argument_count, char** arguments) {
   }
 }
 
+// Network file systems report an exceeded quota only at a close.
+bool check_output() {
+  const bool is_written = std::fflush(stdout) == 0 && std::ferror(stdout) == 0 && ::close(::dup(STDOUT_FILENO)) == 0;
+  if (!is_written) std::perror("coastal_model: cannot write to stdout");
+  if (std::ferror(stderr) == 0 && ::close(::dup(STDERR_FILENO)) == 0) return is_written;
+  std::puts("coastal_model: cannot write to stderr");
+  return false;
+}
+
 }  // namespace
 }  // namespace coastal
 
 int main(int argument_count, char** arguments) {
   MPI_Init(&argument_count, &arguments);
+  std::signal(SIGXFSZ, SIG_IGN);
   std::set_new_handler(coastal::abort_on_allocation_failure);
   const int exit_status = coastal::run_command(argument_count, arguments);
+  const bool is_output_written = coastal::check_output();
   MPI_Finalize();
-  return exit_status;
+  return exit_status == EXIT_SUCCESS && !is_output_written ? EXIT_FAILURE : exit_status;
 }

@@ -44,8 +44,18 @@ struct CheckpointNotice {
   LIBRA_FIELDS()
 };
 
-// Only heartbeats follow the JobOutcome. The agent exits once its output is written.
-using AgentMessage = std::variant<AgentHeartbeat, Diagnostic, InputRequest, JobOutcome, CheckpointNotice>;
+// The exit status of a job that has succeeded, but lost output.
+inline constexpr int kOutputLossStatus = 1;
+
+// From the relay of a remote agent: output that reached neither the launcher nor a log.
+struct OutputLoss {
+  std::string text;
+
+  LIBRA_FIELDS(text)
+};
+
+// Only heartbeats and an OutputLoss follow the JobOutcome. The agent exits once its output is written.
+using AgentMessage = std::variant<AgentHeartbeat, Diagnostic, InputRequest, JobOutcome, CheckpointNotice, OutputLoss>;
 
 struct InputReply {
   std::uint64_t epoch = 0;

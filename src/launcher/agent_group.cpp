@@ -71,6 +71,7 @@ void AgentGroup::handle_message(int agent_index, const AgentMessage& message) {
     handlers_.on_diagnostic(*report);
   }
   if (const auto* request = std::get_if<InputRequest>(&message)) handlers_.on_input_request(agent_index, *request);
+  if (const auto* loss = std::get_if<OutputLoss>(&message)) handlers_.on_output_loss(*loss);
   is_checkpoint_known_ |= std::holds_alternative<CheckpointNotice>(message);
   if (const auto* outcome = std::get_if<JobOutcome>(&message)) {
     agent.outcome = *outcome;
@@ -82,7 +83,7 @@ void AgentGroup::observe_agents(Duration observed_time) {
   const Duration timeout = get_launcher_silence_timeout(job_);
   for (AgentState& agent : agents_) {
     agent.silence += observed_time;
-    if (has_outcome_ && agent.silence > timeout && !agent.is_closed) kill_agent(agent);
+    if (has_outcome_ && agent.silence > timeout && !agent.is_closed) abandon_agent(agent);
   }
   if (is_job_over()) interrupt_late_agents(observed_time);
   const Duration remote_timeout = timeout + convert_to_duration(job_.restart_timeout_s);
@@ -94,6 +95,18 @@ void AgentGroup::observe_agents(Duration observed_time) {
         {1, format_text("every remaining node has been unreachable for {:.0f} s", convert_to_seconds(remote_timeout))});
   }
   check_for_end();
+}
+
+void AgentGroup::abandon_agent(AgentState& agent) {
+  const bool has_ranks =
+      is_in_last_attempt(agent) && (last_restart_epoch_ > 0 || agent.slot < job_.placement.get_node_count());
+  const bool is_remote = agent.pid == 0;
+  if (has_ranks && is_remote && select_outcome()->exit_status == 0) {
+    handlers_.on_output_loss(
+        {format_text("node {} ({}) is unreachable, so its last output is missing; see the log on that host", agent.slot,
+                     agent.host_name)});
+  }
+  kill_agent(agent);
 }
 
 // A replaced agent that resumes after the others have exited would wait for them until the restart timeout. Unlike

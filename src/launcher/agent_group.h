@@ -21,6 +21,7 @@ class AgentGroup {
   struct Handlers {
     std::function<void(const Diagnostic&)> on_diagnostic;
     std::function<void(int agent_index, const InputRequest&)> on_input_request;
+    std::function<void(const OutputLoss&)> on_output_loss;
     // Runs once.
     std::function<void(const JobOutcome&)> on_ended;
   };
@@ -54,6 +55,8 @@ class AgentGroup {
 
   void handle_message(int agent_index, const AgentMessage& message);
   void observe_agents(Duration observed_time);
+  // Requires an outcome from some agent.
+  void abandon_agent(AgentState& agent);
   void interrupt_late_agents(Duration observed_time);
   // Before the first restart, spares count too.
   bool is_in_last_attempt(const AgentState& agent) const { return agent.restart_epoch == last_restart_epoch_; }

@@ -1,18 +1,22 @@
 #include "launcher/agent_relay.h"
 
-#include <fcntl.h>
+#include <syslog.h>
 
-#include "agent/launcher_protocol.h"
-#include "launcher/host_list.h"
+#include "launcher/report_file.h"
 
 namespace libra {
 
-AgentRelay::AgentRelay(EventLoop& loop, AgentHandle agent, std::string log_path, const RelaySender& send)
-    : AgentRelay(loop, std::move(agent), std::move(log_path), send, create_pipe()) {}
+AgentRelay::AgentRelay(EventLoop& loop, const JobDescription& job, AgentHandle agent, const RelaySender& send)
+    : AgentRelay(loop, job, std::move(agent), send, create_pipe()) {}
 
-AgentRelay::AgentRelay(EventLoop& loop, AgentHandle agent, std::string log_path, const RelaySender& send,
+AgentRelay::AgentRelay(EventLoop& loop, const JobDescription& job, AgentHandle agent, const RelaySender& send,
                        Pipe control_pipe)
-    : log_path_(std::move(log_path)),
+    : job_(job),
+      log_(job, agent.slot,
+           [this, slot = agent.slot](const std::string& cause) {
+             report_output_loss(format_text("node {} ({}) lost output while the launcher was unreachable: {}", slot,
+                                            get_host_name(), cause));
+           }),
       control_receiver_(loop, StreamId::kControl, std::move(agent.control.write_end), send),
       control_writer_(loop, std::move(control_pipe.write_end)),
       agent_messages_(
@@ -35,16 +39,24 @@ void AgentRelay::handle_message(const RelayMessage& message) {
   }
 }
 
-void AgentRelay::retransmit_chunks() {
+void AgentRelay::handle_tick() {
   for (StreamSender* sender : {&control_sender_, &output_sender_, &error_sender_}) sender->retransmit_chunk();
+  // A slow reader can hold up the output of an agent that has exited, and the launcher does not wait for a silent node.
+  if (has_agent_exited_ && control_writer_.is_open() && control_writer_.is_flushed())
+    send_to_launcher(AgentHeartbeat());
+}
+
+void AgentRelay::send_to_launcher(const AgentMessage& message) {
+  control_writer_.write_bytes(frame_message(encode(message)));
 }
 
 void AgentRelay::set_launcher_reachable(bool is_reachable) {
   if (std::exchange(is_launcher_reachable_, is_reachable) == is_reachable) return;
-  if (!log_) log_.reset(::open(log_path_.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
-  if (!log_) log_ = open_null_device();
-  for (StreamSender* sender : {&output_sender_, &error_sender_}) sender->divert_stream(is_reachable ? -1 : log_.get());
-  write_log_text();
+  if (!is_reachable) log_.append_message("the launcher is unreachable, so the output of this node continues here");
+  for (StreamSender* sender : {&output_sender_, &error_sender_}) {
+    is_reachable ? sender->stop_diversion() : sender->start_diversion(log_);
+  }
+  log_diagnostic();
 }
 
 bool AgentRelay::is_finished() const {
@@ -56,19 +68,33 @@ bool AgentRelay::is_finished() const {
 void AgentRelay::handle_agent_message(ByteView bytes) {
   const auto message = decode<AgentMessage>(bytes);
   if (std::holds_alternative<AgentHeartbeat>(message) && !is_launcher_reachable_) return;
-  control_writer_.write_bytes(frame_message(bytes));
+  send_to_launcher(message);
   if (const auto* diagnostic = std::get_if<Diagnostic>(&message)) unlogged_text_ = diagnostic->text;
-  if (const auto* outcome = std::get_if<JobOutcome>(&message)) {
-    unlogged_text_ = format_text("{}\nthe job ended with exit status {}", outcome->text, outcome->exit_status);
-  }
-  write_log_text();
+  if (const auto* outcome = std::get_if<JobOutcome>(&message)) outcome_ = *outcome;
+  log_diagnostic();
 }
 
-void AgentRelay::write_log_text() {
-  if (is_launcher_reachable_) return;
-  for (const std::string& line : split_text(std::exchange(unlogged_text_, {}), "\n")) {
-    write_blocking(log_.get(), "mpiexec: " + line + '\n');
+void AgentRelay::log_diagnostic() {
+  if (!is_launcher_reachable_) log_.append_message(std::exchange(unlogged_text_, {}));
+}
+
+void AgentRelay::log_outcome() {
+  if (is_launcher_reachable_ || !outcome_) return;
+  const JobOutcome& outcome = *outcome_;
+  std::string loss_text = log_.has_lost_bytes() ? "a part of this node's output is lost\n" : "";
+  try {
+    write_report_file(job_, outcome);
+  } catch (const Error& error) {
+    loss_text += format_text("{}\n", error.what());
   }
+  const int exit_status = outcome.exit_status == 0 && !loss_text.empty() ? kOutputLossStatus : outcome.exit_status;
+  log_.append_message(format_text("{}{}\nthe job ended with exit status {}", loss_text, outcome.text, exit_status));
+}
+
+// The launcher may never return, and then the system log is all that remains.
+void AgentRelay::report_output_loss(const std::string& text) {
+  ::syslog(LOG_USER | LOG_ERR, "%s", text.c_str());
+  send_to_launcher(OutputLoss{text});
 }
 
 // The end of the control stream tells the launcher that it has all output.

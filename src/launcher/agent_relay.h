@@ -1,7 +1,8 @@
 // Carries the streams of a remote agent to and from the launcher. While the launcher is unreachable, the job goes on
-// and its output goes to a file.
+// and its output goes to a FallbackLog.
 #pragma once
 
+#include "agent/launcher_protocol.h"
 #include "launcher/agent_process.h"
 #include "launcher/relay_stream.h"
 #include "process/descriptors.h"
@@ -10,25 +11,31 @@ namespace libra {
 
 class AgentRelay {
  public:
-  AgentRelay(EventLoop& loop, AgentHandle agent, std::string log_path, const RelaySender& send);
+  AgentRelay(EventLoop& loop, const JobDescription& job, AgentHandle agent, const RelaySender& send);
 
   void handle_message(const RelayMessage& message);
-  void retransmit_chunks();
+  // Runs every kRelayRetryInterval.
+  void handle_tick();
   void set_launcher_reachable(bool is_reachable);
-  // Returns whether the agent has exited and all that it wrote is with the launcher or in the file.
+  // Returns whether the agent has exited and all that it wrote is with the launcher or in the log.
   bool is_finished() const;
+  // Does what an unreachable launcher would have done last: writes the report file, and the outcome to the log.
+  void log_outcome();
 
  private:
-  AgentRelay(EventLoop& loop, AgentHandle agent, std::string log_path, const RelaySender& send, Pipe control_pipe);
+  AgentRelay(EventLoop& loop, const JobDescription& job, AgentHandle agent, const RelaySender& send, Pipe control_pipe);
 
   void handle_agent_message(ByteView bytes);
-  void write_log_text();
+  void send_to_launcher(const AgentMessage& message);
+  void log_diagnostic();
+  void report_output_loss(const std::string& text);
   void close_control_stream();
 
-  std::string log_path_;
-  FileDescriptor log_;
+  const JobDescription& job_;
+  FallbackLog log_;
   bool is_launcher_reachable_ = true;
-  std::string unlogged_text_;  // the agent's last diagnostic or outcome
+  std::string unlogged_text_;  // the agent's last diagnostic
+  std::optional<JobOutcome> outcome_;
   bool has_agent_exited_ = false;
   StreamReceiver control_receiver_;
   StreamWriter control_writer_;

@@ -1,9 +1,14 @@
 #include "launcher/input_reader.h"
 
+#include <fcntl.h>
 #include <poll.h>
 #include <sys/stat.h>
 
 #include <cerrno>
+
+#include "base/bytes.h"
+#include "base/error.h"
+#include "launcher/file_access.h"
 
 namespace libra {
 namespace {
@@ -11,35 +16,51 @@ namespace {
 constexpr std::size_t kReadSize = 60 * kKiB;
 constexpr Duration kForegroundPollInterval = std::chrono::milliseconds(200);
 
-}  // namespace
-
-InputReader::InputReader(EventLoop& loop, std::size_t replay_limit)
-    : loop_(loop), replay_limit_(replay_limit), foreground_timer_(loop, [this] { read_stream(); }) {
+bool is_readable_file(int descriptor) {
   struct stat status {};
-  if (::fstat(STDIN_FILENO, &status) == 0 && S_ISREG(status.st_mode)) file_offset_ = ::lseek(STDIN_FILENO, 0, SEEK_CUR);
+  return ::fstat(descriptor, &status) == 0 && S_ISREG(status.st_mode) &&
+         (::fcntl(descriptor, F_GETFL) & O_ACCMODE) != O_WRONLY;
 }
 
-bool InputReader::request_input(std::uint64_t offset, Handler handler) {
+}  // namespace
+
+InputReader::InputReader(EventLoop& loop, bool can_restart, ErrorHandlers error_handlers)
+    : loop_(loop), error_handlers_(std::move(error_handlers)), foreground_timer_(loop, [this] { read_stream(); }) {
+  if (is_readable_file(STDIN_FILENO)) file_offset_ = ::lseek(STDIN_FILENO, 0, SEEK_CUR);
+  if (can_restart) spool_.emplace();
+}
+
+void InputReader::request_input(std::uint64_t offset, Handler handler) {
   watch_.reset();
   foreground_timer_.cancel();
-  if (file_offset_) {
-    handler(read_file(offset));
-  } else if (offset < stream_byte_count_) {
-    if (replay_buffer_.size() < stream_byte_count_) return false;
-    handler(replay_buffer_.substr(offset, kReadSize));
+  if (file_offset_ || offset < stream_byte_count_) {
+    try {
+      handler(read_stored_input(offset));
+    } catch (const Error& error) {
+      error_handlers_.on_error(error.what());
+    }
   } else if (has_stream_ended_) {
     handler({});
   } else {
     handler_ = std::move(handler);
     read_stream();
   }
-  return true;
 }
 
-std::string InputReader::read_file(std::uint64_t offset) const {
-  std::string bytes(kReadSize, '\0');
-  bytes.resize(std::max<ssize_t>(::pread(STDIN_FILENO, bytes.data(), bytes.size(), *file_offset_ + offset), 0));
-  return bytes;
+std::string InputReader::read_stored_input(std::uint64_t offset) const {
+  if (file_offset_) return read_range(STDIN_FILENO, *file_offset_ + offset, kReadSize, "stdin");
+  if (!spool_) throw_error(ErrorClass::kIo, "cannot restart: {}; redirect stdin from a file", spool_error_);
+  return spool_->read_bytes(offset, kReadSize);
+}
+
+void InputReader::spool_bytes(const std::string& bytes) {
+  try {
+    if (spool_) spool_->append_bytes(bytes);
+  } catch (const Error& error) {
+    spool_.reset();
+    spool_error_ = error.what();
+    error_handlers_.on_warning(format_text("warning: {}; a failure will end the job", spool_error_));
+  }
 }
 
 // Other processes share stdin, so it stays in blocking mode.
@@ -58,7 +79,7 @@ void InputReader::read_stream() {
   bytes.resize(std::max<ssize_t>(byte_count, 0));
   has_stream_ended_ = bytes.empty();
   stream_byte_count_ += bytes.size();
-  if (stream_byte_count_ <= replay_limit_) replay_buffer_ += bytes;
+  spool_bytes(bytes);
   handler_(std::move(bytes));
 }
 

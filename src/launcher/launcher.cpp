@@ -28,11 +28,16 @@ Launcher::Launcher(EventLoop& loop, const JobDescription& job, std::vector<Agent
     : loop_(loop),
       job_(job),
       signal_reader_(loop, list_handled_signals(), [this](int signal_number) { handle_signal(signal_number); }),
-      output_([this](int error_number) { loop_.post([this, error_number] { handle_output_error(error_number); }); }),
-      input_(loop, job.max_restarts > 0 ? InputReader::kMaxReplaySize : 0),
+      output_([this](int descriptor, int error_number) {
+        loop_.post([=, this] { handle_output_error(descriptor, error_number); });
+      }),
+      input_(loop, job.max_restarts > 0,
+             {[this](const std::string& text) { output_.print_message(text); },
+              [this](const std::string& text) { interrupt_job(1, text); }}),
       agents_(
           loop, job,
           {std::bind_front(&Launcher::handle_diagnostic, this), std::bind_front(&Launcher::handle_input_request, this),
+           [this](const OutputLoss& loss) { report_output_loss(loss.text); },
            std::bind_front(&Launcher::handle_job_end, this)}),
       finish_timer_(loop, [this] { finish_job(); }),
       interrupt_timer_(loop,
@@ -58,7 +63,7 @@ int Launcher::run(std::function<void()> on_job_end) {
   on_job_end_ = std::move(on_job_end);
   reap_children();
   loop_.run();
-  return outcome_->exit_status;
+  return get_exit_status();
 }
 
 void Launcher::handle_signal(int signal_number) {
@@ -116,21 +121,27 @@ void Launcher::handle_diagnostic(const Diagnostic& report) {
 void Launcher::handle_input_request(int agent_index, const InputRequest& request) {
   if (request.epoch < input_epoch_) return;
   input_epoch_ = request.epoch;
-  const bool is_available = input_.request_input(request.offset, [this, agent_index](std::string bytes) {
+  input_.request_input(request.offset, [this, agent_index](std::string bytes) {
     agents_.send_message(agent_index, InputReply{input_epoch_, std::move(bytes)});
   });
-  if (is_available) return;
-  interrupt_job(1, format_text("cannot restart: rank 0 has read more than {} MiB from stdin; redirect it from a file",
-                               InputReader::kMaxReplaySize / kMiB));
 }
 
-// As in any pipeline, a reader that exits ends the writer. A full disk or a lost terminal is not worth the job.
-void Launcher::handle_output_error(int error_number) {
-  if (error_number != EPIPE) {
-    output_.print_message(format_text("cannot write to stdout: {}; output is discarded", std::strerror(error_number)));
-  } else if (!interrupt_ && !outcome_) {
-    interrupt_job(get_signal_exit_status(SIGPIPE), "");
+// As in any pipeline, a reader of stdout that exits ends the writer. No other error is worth the job.
+void Launcher::handle_output_error(int descriptor, int error_number) {
+  const bool is_stdout = descriptor == STDOUT_FILENO;
+  if (is_stdout && error_number == EPIPE) {
+    output_status_ = get_signal_exit_status(SIGPIPE);
+    if (!interrupt_ && !outcome_) interrupt_job(output_status_, "");
+    return;
   }
+  report_output_loss(
+      format_text("cannot write to {}: {}", is_stdout ? "stdout" : "stderr", std::strerror(error_number)),
+      is_stdout ? STDERR_FILENO : STDOUT_FILENO);
+}
+
+void Launcher::report_output_loss(const std::string& text, int descriptor) {
+  if (output_status_ == 0) output_status_ = kOutputLossStatus;
+  output_.print_message(text, descriptor);
 }
 
 void Launcher::handle_job_end(const JobOutcome& outcome) {
@@ -147,18 +158,30 @@ void Launcher::finish_job() {
   try {
     write_report_file(job_, *outcome_);
   } catch (const Error& error) {
-    output_.print_message(error.what());
+    report_output_loss(error.what());
   }
-  output_.flush([this] {
-    output_.print_message(outcome_->text);
-    output_.flush([this] { loop_.stop(); });
+  flush_output([this] {
+    print_outcome();
+    flush_output([this] { loop_.stop(); });
   });
   if (interrupt_) exit_timer_.start_after(kExitTimeout);
 }
 
+// Going through the event loop puts `on_flushed` after the handlers of the flush's errors.
+void Launcher::flush_output(std::function<void()> on_flushed) {
+  output_.flush([this, on_flushed = std::move(on_flushed)] { loop_.post(on_flushed); });
+}
+
+void Launcher::print_outcome() {
+  output_.print_message(outcome_->text);
+  if (outcome_->exit_status == 0 && output_status_ == kOutputLossStatus) {
+    output_.print_message("the job succeeded, but a part of its output is lost");
+  }
+}
+
 void Launcher::handle_exit_timeout() {
   // A forwarder thread that is blocked in a write cannot be joined.
-  if (outcome_) std::_Exit(outcome_->exit_status);
+  if (outcome_) std::_Exit(get_exit_status());
   abort_job(*interrupt_);
 }
 

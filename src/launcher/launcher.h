@@ -19,7 +19,8 @@ class Launcher {
   void add_helper(pid_t pid, OutputDescriptors output, std::function<void(int wait_status)> on_exit);
   // Kills the agents and ends with `outcome`.
   void abort_job(const JobOutcome& outcome) { agents_.kill_agents(outcome); }
-  // Returns the exit status of the job once its output is written. `on_job_end` runs before the helpers are killed.
+  // Returns the exit status of the job once its output is written, but never 0 if output is lost.
+  // `on_job_end` runs before the helpers are killed.
   int run(std::function<void()> on_job_end = {});
 
  private:
@@ -30,9 +31,13 @@ class Launcher {
   void reap_children();
   void handle_diagnostic(const Diagnostic& report);
   void handle_input_request(int agent_index, const InputRequest& request);
-  void handle_output_error(int error_number);
+  void handle_output_error(int descriptor, int error_number);
+  void report_output_loss(const std::string& text, int descriptor = STDERR_FILENO);
+  int get_exit_status() const { return outcome_->exit_status != 0 ? outcome_->exit_status : output_status_; }
   void handle_job_end(const JobOutcome& outcome);
   void finish_job();
+  void flush_output(std::function<void()> on_flushed);
+  void print_outcome();
   void handle_exit_timeout();
 
   EventLoop& loop_;
@@ -46,6 +51,7 @@ class Launcher {
   std::uint64_t input_epoch_ = 0;
   std::optional<JobOutcome> interrupt_;
   std::optional<JobOutcome> outcome_;
+  int output_status_ = 0;  // not 0 once output is lost
   std::function<void()> on_job_end_;
   Timer finish_timer_;
   Timer interrupt_timer_;

@@ -2,6 +2,7 @@
 #include <filesystem>
 
 #include "agent/child_ranks.h"
+#include "base/output_descriptors.h"
 #include "launcher/attached_launch.h"
 #include "launcher/job_plan.h"
 #include "launcher/local_launch.h"
@@ -34,10 +35,16 @@ int run_job(const CommandLine& command, rlim_t rank_descriptor_limit) {
   return run_local_job(plan.job, rank_descriptor_limit);
 }
 
+int print_information(const std::string& text) {
+  if (write_blocking(STDOUT_FILENO, text) && confirm_writes(STDOUT_FILENO)) return 0;
+  std::perror("mpiexec: cannot write to stdout");
+  return 1;
+}
+
 int run_mpiexec(const std::vector<std::string>& arguments) {
-  ensure_standard_descriptors();
+  reserve_standard_descriptors();
   const rlim_t rank_descriptor_limit = raise_descriptor_limit().rlim_cur;
-  for (const int signal_number : {SIGPIPE, SIGUSR1, SIGUSR2}) ::signal(signal_number, SIG_IGN);
+  for (const int signal_number : {SIGPIPE, SIGXFSZ, SIGUSR1, SIGUSR2}) ::signal(signal_number, SIG_IGN);
   // At the time limit Slurm signals every process, and the ranks need their agent for the grace period.
   if (find_variable("SLURM_JOB_ID")) ::signal(SIGTERM, SIG_IGN);
   ::signal(SIGCHLD, SIG_DFL);
@@ -46,8 +53,7 @@ int run_mpiexec(const std::vector<std::string>& arguments) {
     return run_task_helper(FileDescriptor(parse_count(kAttachTaskOption, arguments[2], 0)));
   }
   const CommandLine command = parse_command_line(arguments);
-  if (!command.information) return run_job(command, rank_descriptor_limit);
-  return std::fputs(command.information->c_str(), stdout) < 0 ? 1 : 0;
+  return command.information ? print_information(*command.information) : run_job(command, rank_descriptor_limit);
 }
 
 }  // namespace

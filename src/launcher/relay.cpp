@@ -39,9 +39,11 @@ class Relay {
     ::prctl(PR_SET_NAME, "libra-relay");
     become_subreaper();
     agent.rendezvous_addresses = {*rendezvous_address_};
-    agent_relay_.emplace(loop_, fork_agent(bootstrap_.job, std::move(agent), bootstrap_.has_merged_output),
-                         get_log_path(), [this](const RelayMessage& message) { send_message(message); });
+    agent_relay_.emplace(loop_, bootstrap_.job,
+                         fork_agent(bootstrap_.job, std::move(agent), bootstrap_.has_merged_output),
+                         [this](const RelayMessage& message) { send_message(message); });
     while (!is_job_over_ && !agent_relay_->is_finished()) loop_.run_once();
+    agent_relay_->log_outcome();
   }
 
  private:
@@ -74,11 +76,6 @@ class Relay {
     request_.reset();
   }
 
-  std::string get_log_path() const {
-    if (bootstrap_.job.checkpoint_directory.empty()) return format_text("libra-node-{}.log", slot_);
-    return bootstrap_.job.get_node_directory(slot_) + "/output.log";
-  }
-
   void send_message(const RelayMessage& message) {
     mesh_.send(bootstrap_.launcher_address, encode(RelayPacket{slot_, message}));
   }
@@ -104,7 +101,7 @@ class Relay {
     silence_ += observed_time;
     if (request_) send_message(*request_);
     if (agent_relay_) {
-      agent_relay_->retransmit_chunks();
+      agent_relay_->handle_tick();
       // A launcher whose stdout is blocked acknowledges no chunk, but it answers this.
       if (silence_ > 2 * kLauncherHeartbeatInterval) send_message(RelayHello());
     }

@@ -1,7 +1,5 @@
 #include "launcher/relay_stream.h"
 
-#include "process/descriptors.h"
-
 namespace libra {
 namespace {
 
@@ -24,9 +22,15 @@ void StreamSender::retransmit_chunk() {
   if (chunk_ && std::exchange(is_chunk_overdue_, true)) send_(*chunk_);
 }
 
-void StreamSender::divert_stream(int descriptor) {
-  if (std::exchange(diversion_, descriptor) == descriptor) return;
-  if (descriptor >= 0 && chunk_) write_blocking(descriptor, chunk_->bytes);
+void StreamSender::start_diversion(FallbackLog& log) {
+  log_ = &log;
+  is_diverted_ = true;
+  if (chunk_) log.append_bytes(chunk_->bytes);
+  advance_stream();
+}
+
+void StreamSender::stop_diversion() {
+  is_diverted_ = false;
   advance_stream();
 }
 
@@ -36,8 +40,8 @@ void StreamSender::read_pipe() {
   if (bytes.empty()) {
     watch_.reset();
     pipe_.reset();
-  } else if (diversion_ >= 0) {
-    write_blocking(diversion_, bytes);
+  } else if (is_diverted_) {
+    if (const auto extent = log_->append_bytes(bytes)) unsent_extents_.push_back(*extent);
   } else {
     send_chunk(std::move(bytes));
   }
@@ -45,13 +49,20 @@ void StreamSender::read_pipe() {
 }
 
 void StreamSender::advance_stream() {
+  while (!chunk_ && !unsent_extents_.empty()) send_logged_chunk();
   if (!pipe_) {
     if (!chunk_ && !std::exchange(has_sent_end_, true)) send_chunk({});
-  } else if (chunk_ && diversion_ < 0) {
+  } else if (chunk_ && !is_diverted_) {
     watch_.reset();
   } else if (!watch_) {
     watch_.emplace(loop_, pipe_.get(), EPOLLIN, [this](std::uint32_t) { read_pipe(); });
   }
+}
+
+void StreamSender::send_logged_chunk() {
+  std::optional<std::string> bytes = log_->read_extent(unsent_extents_.front());
+  unsent_extents_.pop_front();
+  if (bytes) send_chunk(std::move(*bytes));
 }
 
 void StreamSender::send_chunk(std::string bytes) {

@@ -2,9 +2,11 @@
 // once its own pipe has taken it, so each end holds one chunk and a slow reader throttles the writer.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <optional>
 
+#include "launcher/fallback_log.h"
 #include "launcher/relay_protocol.h"
 #include "process/stream_writer.h"
 
@@ -19,8 +21,10 @@ class StreamSender {
   void handle_acknowledgement(const StreamAcknowledgement& acknowledgement);
   // Repeats the chunk in flight if the previous call already found it there.
   void retransmit_chunk();
-  // While `descriptor` is not -1, the pipe is copied to it instead, after a copy of the chunk in flight.
-  void divert_stream(int descriptor);
+  // Copies the chunk in flight and then the pipe to `log`, without waiting for the receiver. A receiver that answers
+  // again gets those bytes from the log.
+  void start_diversion(FallbackLog& log);
+  void stop_diversion();
 
   // Whether the receiver has acknowledged the end of the stream.
   bool is_finished() const { return !pipe_ && !chunk_ && has_sent_end_; }
@@ -29,6 +33,7 @@ class StreamSender {
  private:
   void read_pipe();
   void advance_stream();
+  void send_logged_chunk();
   void send_chunk(std::string bytes);
 
   EventLoop& loop_;
@@ -39,7 +44,9 @@ class StreamSender {
   std::optional<StreamChunk> chunk_;
   bool is_chunk_overdue_ = false;
   bool has_sent_end_ = false;
-  int diversion_ = -1;
+  bool is_diverted_ = false;
+  FallbackLog* log_ = nullptr;
+  std::deque<FallbackLog::Extent> unsent_extents_;
   std::optional<Watch> watch_;
 };
 

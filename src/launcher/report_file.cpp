@@ -28,7 +28,11 @@ void check_report_path(const std::string& path) {
 
 // In join mode several launchers may write one shared file. They write the same bytes, so any order is correct.
 void write_report_file(const JobDescription& job, const JobOutcome& outcome) {
-  if (job.report_path.empty() || !outcome.profile) return;
+  if (job.report_path.empty()) return;
+  if (!outcome.profile) {
+    if (outcome.text.empty()) return;  // Under srun, one node reports for all.
+    throw_error(ErrorClass::kOther, "no node has measured the job, so --report-json={} is unchanged", job.report_path);
+  }
   std::ofstream file(job.report_path);
   file << format_profile_json(*outcome.profile, job.placement, outcome.exit_status);
   file.close();

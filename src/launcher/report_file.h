@@ -1,4 +1,5 @@
-// The file of --report-json. The launcher writes it, so its path belongs to the launcher's host.
+// The file of --report-json. The launcher writes it, so its path belongs to the launcher's host. Once that is lost,
+// each relay writes it on its own host.
 #pragma once
 
 #include "agent/job_description.h"
@@ -9,7 +10,7 @@ namespace libra {
 // Throws Error unless the file can be written, so that a wrong path shows before a long run.
 void check_report_path(const std::string& path);
 
-// Does nothing without --report-json or without a profile. Throws Error if the file cannot be written.
+// Does nothing without --report-json. Throws Error if there is no profile or the file cannot be written.
 void write_report_file(const JobDescription& job, const JobOutcome& outcome);
 
 }  // namespace libra

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "base/bytes.h"
+#include "base/output_descriptors.h"
 #include "process/descriptors.h"
 
 namespace libra {
@@ -70,6 +71,7 @@ void OutputForwarder::flush(std::function<void()> on_flushed) {
     // A program can enlarge its pipe to 1 MiB. The bound ends the flush if a source is still writing.
     for (std::size_t byte_count = 0; byte_count < kMiB; byte_count += kReadSize) read_all_sources();
     for (const auto& entry : sources_) write_partial_line(*entry.second);
+    if (!confirm_writes(destination_)) report_error();
     on_flushed();
   });
 }
@@ -116,10 +118,13 @@ void OutputForwarder::write_partial_line(Source& source) {
 }
 
 void OutputForwarder::write_bytes(std::string_view bytes) {
-  if (bytes.empty() || has_failed_) return;
+  if (bytes.empty()) return;
   is_at_line_start_ = bytes.back() == '\n';
-  has_failed_ = !write_blocking(destination_, bytes);
-  if (has_failed_ && on_error_) on_error_(errno);
+  if (!write_blocking(destination_, bytes)) report_error();
+}
+
+void OutputForwarder::report_error() {
+  if (!std::exchange(has_failed_, true) && on_error_) on_error_(errno);
 }
 
 }  // namespace libra

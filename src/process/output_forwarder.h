@@ -2,7 +2,8 @@
 //
 // Bytes are never changed, dropped or reordered within a source. An incomplete line is written when its source has
 // been silent for a short time, has ended, or exceeds the memory limit. Writes block, so a slow reader throttles the
-// sources through their pipes and never the caller. After a write error the remaining output is discarded.
+// sources through their pipes and never the caller. A write that fails loses its bytes, but later ones are tried,
+// since a full disk may have space again.
 #pragma once
 
 #include <functional>
@@ -19,7 +20,7 @@ namespace libra {
 
 class OutputForwarder {
  public:
-  // Runs once, on the forwarder's thread, with the errno of the failed write.
+  // Runs once, on the forwarder's thread, with the errno of the first failed write.
   using ErrorHandler = std::function<void(int error_number)>;
 
   explicit OutputForwarder(int destination, ErrorHandler on_error = {});
@@ -29,7 +30,8 @@ class OutputForwarder {
   void add_source(FileDescriptor pipe);
   // Writes `line` on a line of its own, after the output that the sources hold now.
   void write_line(std::string line);
-  // Writes all that the sources hold now, then runs `on_flushed` on the forwarder's thread.
+  // Writes all that the sources hold now and checks for deferred errors, then runs `on_flushed` on the forwarder's
+  // thread.
   void flush(std::function<void()> on_flushed);
 
  private:
@@ -40,6 +42,7 @@ class OutputForwarder {
   void append_bytes(Source& source, std::string_view bytes);
   void write_partial_line(Source& source);
   void write_bytes(std::string_view bytes);
+  void report_error();
 
   int destination_;
   ErrorHandler on_error_;

@@ -15,19 +15,23 @@ OutputPipes create_output_pipes(bool is_merged) {
           {std::move(output.write_end), std::move(error.write_end)}};
 }
 
-StandardOutput::StandardOutput(const OutputForwarder::ErrorHandler& on_error)
-    : error_forwarder_(STDERR_FILENO, is_output_merged() ? on_error : nullptr) {
-  if (!is_output_merged()) output_forwarder_.emplace(STDOUT_FILENO, on_error);
+StandardOutput::StandardOutput(const ErrorHandler& on_error)
+    : error_forwarder_(STDERR_FILENO, std::bind_front(on_error, is_output_merged() ? STDOUT_FILENO : STDERR_FILENO)) {
+  if (!is_output_merged()) output_forwarder_.emplace(STDOUT_FILENO, std::bind_front(on_error, STDOUT_FILENO));
+}
+
+OutputForwarder& StandardOutput::get_forwarder(int descriptor) {
+  return descriptor == STDOUT_FILENO && output_forwarder_ ? *output_forwarder_ : error_forwarder_;
 }
 
 void StandardOutput::add_child(OutputDescriptors read_ends) {
-  (output_forwarder_ ? *output_forwarder_ : error_forwarder_).add_source(std::move(read_ends.output));
+  get_forwarder(STDOUT_FILENO).add_source(std::move(read_ends.output));
   if (read_ends.error) error_forwarder_.add_source(std::move(read_ends.error));
 }
 
-void StandardOutput::print_message(const std::string& text) {
+void StandardOutput::print_message(const std::string& text, int descriptor) {
   std::istringstream lines(text);
-  for (std::string line; std::getline(lines, line);) error_forwarder_.write_line("mpiexec: " + line);
+  for (std::string line; std::getline(lines, line);) get_forwarder(descriptor).write_line("mpiexec: " + line);
 }
 
 void StandardOutput::flush(std::function<void()> on_flushed) {

@@ -31,16 +31,21 @@ OutputPipes create_output_pipes(bool is_merged = is_output_merged());
 // Forwards the stdout and stderr of children to those of this process. No method blocks.
 class StandardOutput {
  public:
-  // `on_error` runs on another thread if stdout cannot be written.
-  explicit StandardOutput(const OutputForwarder::ErrorHandler& on_error = {});
+  // Runs on another thread, once for each of STDOUT_FILENO and STDERR_FILENO that cannot be written. Merged streams
+  // count as stdout.
+  using ErrorHandler = std::function<void(int descriptor, int error_number)>;
+
+  explicit StandardOutput(const ErrorHandler& on_error = [](int, int) {});
 
   void add_child(OutputDescriptors read_ends);
-  // Writes each line of `text` to stderr as "mpiexec: LINE".
-  void print_message(const std::string& text);
+  // Writes each line of `text` as "mpiexec: LINE".
+  void print_message(const std::string& text, int descriptor = STDERR_FILENO);
   // Runs `on_flushed` on another thread once the output that children have produced so far is written.
   void flush(std::function<void()> on_flushed);
 
  private:
+  OutputForwarder& get_forwarder(int descriptor);
+
   OutputForwarder error_forwarder_;
   std::optional<OutputForwarder> output_forwarder_;
 };

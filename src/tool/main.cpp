@@ -1,6 +1,9 @@
 #include <CLI/CLI.hpp>
+#include <csignal>
 #include <iostream>
 
+#include "base/error.h"
+#include "base/output_descriptors.h"
 #include "tool/checkpoints_command.h"
 #include "tool/status_command.h"
 
@@ -36,11 +39,26 @@ int run_tool(int argument_count, char** arguments) {
   return exit_status;
 }
 
+// The stream throws at the first failed write, while errno still has the cause.
+int run_with_checked_output(int argument_count, char** arguments) {
+  libra::reserve_standard_descriptors();
+  ::signal(SIGXFSZ, SIG_IGN);
+  std::cerr.tie(nullptr);
+  std::cout.exceptions(std::ios::badbit);
+  try {
+    const int exit_status = run_tool(argument_count, arguments);
+    if (std::cout.flush() && libra::confirm_writes(STDOUT_FILENO)) return exit_status;
+  } catch (const std::ios::failure&) {
+    if (std::cout.good()) throw;
+  }
+  libra::throw_system_error("cannot write to stdout");
+}
+
 }  // namespace
 
 int main(int argument_count, char** arguments) {
   try {
-    return run_tool(argument_count, arguments);
+    return run_with_checked_output(argument_count, arguments);
   } catch (const std::exception& error) {
     std::cerr << "libra: " << error.what() << '\n';
     return 1;

@@ -6,7 +6,8 @@ import struct
 import pytest
 
 from support.coastal_model import MODEL_PATH, compute_reference_checksum, parse_checksum
-from support.paths import get_program_path
+from support.failing_output import ERROR_FAULTS, OUTPUT_FAULTS, assert_reported_fault
+from support.paths import get_program_path, get_tool_path
 
 # No extent is a multiple of 2, 3 or 4.
 UNEVEN_RUN = ("--grid", "67x37x11", "--fields", 2, "--steps", 30)
@@ -89,3 +90,25 @@ def test_bad_option_is_reported_once(runner, tmp_path, options, expected_text):
     result = runner.run_mpiexec("-n", 3, MODEL_PATH, *options, cwd=tmp_path)
     assert result.exit_status == 2 and result.stdout == ""
     assert result.stderr.count(expected_text) == 1, result.stderr
+
+
+@pytest.mark.parametrize("fault", OUTPUT_FAULTS + ERROR_FAULTS)
+def test_lost_output_is_an_error(runner, tmp_path, fault):
+    assert_reported_fault(runner, tmp_path, fault, MODEL_PATH, *UNEVEN_RUN)
+
+
+def test_forecast_with_lost_output_keeps_its_checkpoints(runner, tmp_path):
+    options = ("-n", 2, "--virtual-nodes", 2, "--checkpoint-dir", tmp_path / "checkpoints")
+    model = (MODEL_PATH, *UNEVEN_RUN, "--checkpoint-interval", 10)
+    assert_reported_fault(runner, tmp_path, ERROR_FAULTS[0], get_tool_path("mpiexec"), *options, *model)
+    result = runner.run_mpiexec(*options, "--resume", *model)
+    assert "restored the checkpoint of step 30" in result.stderr
+    assert parse_checksum(result) == compute_reference_checksum(runner, *UNEVEN_RUN)
+
+
+def test_image_on_a_full_disk_is_an_error_and_removes_nothing(runner, tmp_path):
+    (tmp_path / "map.png").symlink_to("/dev/full")
+    result = runner.run_mpiexec("-n", 2, MODEL_PATH, *UNEVEN_RUN, "--image", "map.png", cwd=tmp_path)
+    assert (result.exit_status, result.stdout.count("checksum=")) == (1, 1)
+    assert "cannot write --image 'map.png': No space left on device" in result.stderr
+    assert (tmp_path / "map.png").is_symlink()

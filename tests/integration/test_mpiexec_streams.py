@@ -3,12 +3,16 @@
 import hashlib
 import os
 import random
+import resource
 import signal
 import subprocess
 import time
 
 import pytest
 
+from support.failing_output import ERROR_FAULTS, OUTPUT_FAULTS, assert_reported_fault
+from support.join_mode import create_join_options
+from support.paths import get_tool_path
 from support.processes import read_process_info
 from support.supervised import SUPERVISED
 from support.waiting import wait_until
@@ -55,6 +59,36 @@ def test_each_attempt_reads_the_whole_input(runner, tmp_path, is_file):
     assert (result.exit_status, result.stdout) == (0, f"{hashlib.sha256(INPUT).hexdigest()}  -\n" * 2)
 
 
+def run_with_large_piped_input(runner, temporary_directory):
+    arguments = ["--max-restarts", 1, "sh", "-c", "cksum; test $LIBRA_RESTART_COUNT = 1"]
+    job = runner.start_mpiexec(*arguments, stdin=subprocess.PIPE, environment={"TMPDIR": str(temporary_directory)})
+    job.process.communicate(INPUT * 25)
+    return job.wait()
+
+
+def test_each_attempt_reads_piped_input_that_exceeds_the_memory_limit(runner, tmp_path):
+    result = run_with_large_piped_input(runner, tmp_path)
+    expected = subprocess.run("cksum", input=INPUT * 25, capture_output=True, check=True).stdout.decode()
+    assert (result.exit_status, result.stdout) == (0, expected * 2)
+    assert not list(tmp_path.iterdir())
+
+
+def test_piped_input_that_cannot_be_kept_prevents_only_the_restart(runner, tmp_path):
+    result = run_with_large_piped_input(runner, tmp_path / "missing")
+    assert result.exit_status == 1
+    assert result.stdout.splitlines()[0].endswith(f" {len(INPUT) * 25}")
+    for prefix in ("warning", "cannot restart"):
+        assert f"{prefix}: cannot keep a copy of stdin in TMPDIR={tmp_path}/missing" in result.stderr
+
+
+def test_read_error_is_not_the_end_of_the_input(runner):
+    # A regular file whose first page cannot be read.
+    with open("/proc/self/mem", "rb") as file:
+        result = runner.run_mpiexec("cat", stdin=file)
+    assert result.exit_status == 1
+    assert "cannot read stdin: Input/output error" in result.stderr
+
+
 def test_open_input_does_not_delay_the_exit(runner):
     job = runner.start_mpiexec("true", stdin=subprocess.PIPE)
     assert job.wait().exit_status == 0
@@ -67,12 +101,67 @@ def test_closed_output_ends_the_job(runner):
     assert job.wait().exit_status == 128 + signal.SIGPIPE
 
 
-def test_full_output_device_does_not_end_the_job(runner):
+@pytest.mark.parametrize("fault", OUTPUT_FAULTS + ERROR_FAULTS)
+@pytest.mark.parametrize("node_count", [1, 2])
+def test_lost_output_fails_the_job_but_does_not_end_it(runner, tmp_path, fault, node_count):
+    script = "echo a; echo b >&2; sleep 0.3; echo c; touch finished-$LIBRA_RANK"
+    command = [get_tool_path("mpiexec"), "-n", 2, "--virtual-nodes", node_count, "sh", "-c", script]
+    assert_reported_fault(runner, tmp_path, fault, *command)
+    assert len(list(tmp_path.glob("finished-*"))) == 2
+
+
+@pytest.mark.parametrize("fault", OUTPUT_FAULTS)
+@pytest.mark.parametrize("command", ["mpiexec --version", "libra --help", "libra checkpoints ."])
+def test_lost_output_fails_a_command(runner, tmp_path, fault, command):
+    name, *arguments = command.split()
+    assert_reported_fault(runner, tmp_path, fault, get_tool_path(name), *arguments)
+
+
+@pytest.mark.parametrize(("script", "expected"), [("true", 0), ("echo a", 1), ("echo a; exit 7", 7)])
+def test_exit_status_when_no_stream_can_be_written(runner, script, expected):
     with open("/dev/full", "wb") as device:
-        result = runner.run_mpiexec("sh", "-c", "echo a; sleep 0.3; echo finished >&2", stdout=device)
-    assert result.exit_status == 0
-    assert "cannot write to stdout: No space left on device" in result.stderr
-    assert "finished" in result.stderr
+        assert runner.run_mpiexec("sh", "-c", script, stdout=device, stderr=device).exit_status == expected
+
+
+def test_reader_of_stderr_that_exits_does_not_end_the_job(runner):
+    job = runner.start_mpiexec(
+        "sh", "-c", "read line; echo a >&2; sleep 0.3; echo finished", stdin=subprocess.PIPE, stderr=subprocess.PIPE
+    )
+    job.process.stderr.close()
+    job.process.stdin.close()
+    result = job.wait()
+    assert result.exit_status == 1
+    assert "cannot write to stderr: Broken pipe" in result.stdout
+    assert "finished" in result.stdout
+
+
+def test_output_continues_when_the_file_has_space_again(runner, tmp_path):
+    size_limit = 1 << 32
+    with (tmp_path / "out").open("ab") as file:
+        file.truncate(size_limit)
+        job = runner.start_mpiexec(
+            "sh",
+            "-c",
+            "echo first; read line; echo second",
+            stdin=subprocess.PIPE,
+            stdout=file,
+            preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_FSIZE, (size_limit, size_limit)),
+        )
+        job.wait_for_output("cannot write to stdout")
+        file.truncate(0)
+    job.process.stdin.close()
+    assert (job.wait().exit_status, (tmp_path / "out").read_text()) == (1, "second\n")
+
+
+def test_lost_output_fails_only_its_host_in_join_mode(runner, rendezvous, key_file):
+    with open("/dev/full", "wb") as device:
+        jobs = [
+            runner.start_mpiexec(
+                *create_join_options(2, index, rendezvous, key_file), SUPERVISED, "identity", **options
+            )
+            for index, options in enumerate([{"stdout": device}, {}])
+        ]
+    assert [job.wait().exit_status for job in jobs] == [1, 0]
 
 
 def test_status_after_finalize_is_the_job_status_and_no_failure(runner):

@@ -112,10 +112,21 @@ def test_invalid_path_is_refused_before_the_job_starts(runner, tmp_path, name):
     assert f"--report-json={tmp_path}" in result.stderr
 
 
-def test_write_error_keeps_the_exit_status(runner):
+def test_write_error_fails_the_job(runner):
     result = runner.run_mpiexec("--report-json", "/dev/full", "true")
-    assert result.exit_status == 0
+    assert result.exit_status == 1
     assert "cannot write --report-json=/dev/full" in result.stderr
+
+
+def test_unwritten_report_text_fails_the_job(runner):
+    with open("/dev/full", "wb") as device:
+        assert runner.run_mpiexec("--report", "true", stderr=device).exit_status == 1
+
+
+def test_file_of_an_earlier_job_is_named(runner, report_path):
+    result = runner.run_mpiexec("--report-json", report_path, "sh", "-c", "kill -9 $PPID")
+    assert result.exit_status != 0
+    assert f"--report-json={report_path} is unchanged" in result.stderr
 
 
 @pytest.mark.large

@@ -55,9 +55,10 @@ def test_srun_prints_one_report(runner, slurm):
     assert result.stderr.count("report: 4 ranks on 2 nodes") == result.stderr.count("  rank 3 ") == 1
 
 
-def test_srun_takes_options_from_the_environment(runner, slurm, tmp_path):
+@pytest.mark.parametrize("rank_count", [1, 2])
+def test_srun_takes_options_from_the_environment(runner, slurm, tmp_path, rank_count):
     environment = {**slurm, "LIBRA_OPTIONS": f"--checkpoint-dir {tmp_path} --resume"}
-    result = runner.run_command("srun", "--mpi=pmi2", "-n", 2, SUPERVISED, "identity", environment=environment)
+    result = runner.run_command("srun", "--mpi=pmi2", "-n", rank_count, SUPERVISED, "identity", environment=environment)
     assert result.exit_status != 0
     assert f"{tmp_path}" in result.stderr
 
@@ -71,3 +72,25 @@ def test_unsupported_srun_options_are_refused(runner, slurm, options, expected):
     assert result.exit_status != 0
     assert result.stdout == ""
     assert expected in result.stderr
+
+
+@pytest.mark.parametrize(
+    ("options", "expected"),
+    [
+        ("--checkpoint-dir --resume", "LIBRA_OPTIONS: --checkpoint-dir needs a value"),
+        ("--report-json /dev/full", "cannot write --report-json=/dev/full"),
+    ],
+)
+def test_srun_fails_with_its_options(runner, slurm, tmp_path, options, expected):
+    command = ["srun", "--mpi=pmi2", "-N", 2, "-n", 2, SUPERVISED, "identity"]
+    result = runner.run_command(*command, environment={**slurm, "LIBRA_OPTIONS": options}, cwd=tmp_path)
+    assert result.exit_status == 1
+    assert expected in result.stderr
+
+
+def test_lost_output_fails_a_job_inside_an_allocation(runner, slurm):
+    command = ["salloc", "-Q", "-N", 2, get_tool_path("mpiexec"), SUPERVISED, "identity"]
+    with open("/dev/full", "wb") as device:
+        result = runner.run_command(*command, environment=slurm, stdout=device)
+    assert result.exit_status == 1
+    assert "cannot write to stdout" in result.stderr

@@ -4,6 +4,7 @@ import os
 import random
 import signal
 import subprocess
+import time
 
 import pytest
 
@@ -26,6 +27,11 @@ def list_relays(job):
     agent_pids = {process.parent_pid for process in job.list_processes()}
     agents = [read_process_info(pid) for pid in agent_pids]
     return [agent.parent_pid for agent in agents if agent and agent.name == "libra-agent"]
+
+
+def find_agent_pid(job, rank):
+    processes = job.list_processes()
+    return next(process.parent_pid for process in processes if process.environment.get("LIBRA_RANK") == str(rank))
 
 
 def start_running_job(runner, tmp_path, *options):
@@ -94,10 +100,7 @@ def test_launcher_that_exits_ends_the_job(runner, ssh_options, tmp_path, signal_
 
 def test_killed_relay_is_a_lost_node(runner, ssh_options, tmp_path):
     job = start_running_job(runner, tmp_path, *ssh_options, "--failure-timeout", 4)
-    agent_pid = next(
-        process.parent_pid for process in job.list_processes() if process.environment.get("LIBRA_RANK") == "0"
-    )
-    os.kill(read_process_info(agent_pid).parent_pid, signal.SIGKILL)
+    os.kill(read_process_info(find_agent_pid(job, 0)).parent_pid, signal.SIGKILL)
     result = job.wait()
     assert_survivor_errors(result.stdout, range(2, 6), "ranks 0-1 failed: node 0")
     assert result.exit_status != 0
@@ -111,3 +114,78 @@ def test_job_outlives_a_silent_launcher(runner, ssh_options, tmp_path):
     (tmp_path / "stop").touch()
     wait_until(lambda: all("ended with exit status 0" in log.read_text() for log in logs), "the job to end")
     wait_until(lambda: "done 5" in logs[2].read_text(), "the output of rank 5")
+
+
+def test_lost_output_fails_the_job(runner, ssh_options):
+    with open("/dev/full", "wb") as device:
+        result = runner.run_mpiexec(*ssh_options, *THREE_HOSTS, SUPERVISED, "identity", stdout=device)
+    assert result.exit_status == 1
+    assert "cannot write to stdout" in result.stderr
+
+
+def test_slow_reader_gets_the_output_that_remains_at_the_end(runner, ssh_options):
+    arguments = [*ssh_options, *THREE_HOSTS, "--failure-timeout", 1, "seq", 30000]
+    job = runner.start_mpiexec(*arguments, stdout=subprocess.PIPE)
+    time.sleep(8)
+    assert len(job.process.communicate()[0].splitlines()) == 90000
+    assert job.wait().exit_status == 0
+
+
+def start_without_launcher(runner, ssh_options, tmp_path, *options):
+    """Returns a job whose launcher is stopped. Its rank has written more than its pipes hold, and waits for `stop`."""
+    script = """
+        wait_for_file() { until [ -e $1 ]; do sleep 0.05; done; }
+        echo ready; wait_for_file start; seq 300000; touch written; wait_for_file stop; echo done"""
+    arguments = [*ssh_options, "--hosts", "127.0.0.2", "--failure-timeout", 4, *options, "sh", "-c", script]
+    job = runner.start_mpiexec(*arguments, cwd=tmp_path, environment={"TMPDIR": str(tmp_path / "temporary")})
+    job.wait_for_output("ready")
+    job.process.send_signal(signal.SIGSTOP)
+    (tmp_path / "start").touch()
+    wait_until((tmp_path / "written").exists, "the relay to give up on the launcher")
+    return job
+
+
+def test_launcher_that_returns_gets_the_logged_output(runner, ssh_options, tmp_path):
+    job = start_without_launcher(runner, ssh_options, tmp_path)
+    job.process.send_signal(signal.SIGCONT)
+    job.wait_for_output("\n300000\n", timeout_s=20)
+    (tmp_path / "stop").touch()
+    result = job.wait()
+    assert result.exit_status == 0
+    assert result.stdout.split() == ["ready", *map(str, range(1, 300001)), "done"]
+
+
+def test_log_continues_in_the_next_file_and_the_relay_writes_the_report(runner, ssh_options, tmp_path):
+    for name in ("checkpoints/node-0", "temporary", "libra-node-0.log"):
+        (tmp_path / name).mkdir(parents=True)
+    (tmp_path / "checkpoints/node-0/output.log").symlink_to("/dev/full")
+    start_without_launcher(runner, ssh_options, tmp_path, "--checkpoint-dir", "checkpoints", "--report-json", "a.json")
+    (tmp_path / "stop").touch()
+    (log,) = tmp_path.glob("temporary/libra-node-0-*.log")
+    wait_until(lambda: log.read_text().endswith("ended with exit status 0\n"), "the job to end")
+    assert "\n".join([*map(str, range(1, 300001)), "done"]) in log.read_text()
+    assert '"exit_status": 0' in (tmp_path / "a.json").read_text()
+
+
+def test_output_that_no_log_takes_fails_the_job(runner, ssh_options, tmp_path):
+    (tmp_path / "libra-node-0.log").symlink_to("/dev/full")
+    job = start_without_launcher(runner, ssh_options, tmp_path)
+    job.process.send_signal(signal.SIGCONT)
+    job.wait_for_output("cannot write libra-node-0.log: No space left on device", timeout_s=20)
+    (tmp_path / "stop").touch()
+    result = job.wait()
+    assert (result.exit_status, result.stdout.endswith("done\n")) == (1, True)
+
+
+def test_node_whose_output_does_not_arrive_fails_the_job(runner, ssh_options, tmp_path):
+    job = start_running_job(runner, tmp_path, *ssh_options, "--failure-timeout", 4)
+    relay_pid = read_process_info(find_agent_pid(job, 5)).parent_pid
+    os.kill(relay_pid, signal.SIGSTOP)
+    try:
+        (tmp_path / "stop").touch()
+        job.process.wait(60)
+    finally:
+        os.kill(relay_pid, signal.SIGCONT)
+    result = job.wait()
+    assert result.exit_status == 1
+    assert "node 2 (127.0.0.4) is unreachable, so its last output is missing" in result.stderr
