@@ -1,5 +1,6 @@
 #include "transport/library_thread.h"
 
+#include <pthread.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -19,10 +20,12 @@ struct ThreadList {
   std::vector<std::shared_future<pid_t>> ids;  // A thread sets its entry when it first runs.
 };
 
-// Never destroyed, since exit handlers may call MPI.
+// Never destroyed, since exit handlers may call MPI. A program may fork between loading the library and MPI_Init, and
+// the child has none of the threads.
 ThreadList& get_thread_list() {
-  static ThreadList& list = *new ThreadList;
-  return list;
+  static ThreadList* list = new ThreadList;
+  [[maybe_unused]] static const int status = ::pthread_atfork(nullptr, nullptr, [] { new (list) ThreadList; });
+  return *list;
 }
 
 }  // namespace
