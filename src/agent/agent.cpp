@@ -56,6 +56,7 @@ class Agent : public MembershipHost {
   }
 
   TimePoint get_time() override { return Clock::now(); }
+  double get_lease_time_s() override { return read_lease_clock_s(); }
   void set_timer(TimePoint deadline) override { membership_timer_.start_at(deadline); }
   void send_message(const std::string& address, ByteView message) override {
     mesh_.send(resolve_address(address), message);
@@ -82,6 +83,14 @@ class Agent : public MembershipHost {
     }
     // The previous attempt may be on the call stack, so the event loop replaces it.
     post_attempt_command([this, roster, node_index] { create_attempt(roster, node_index); });
+  }
+
+  void renew_lease(const Lease& lease) override {
+    post_attempt_command([this, lease] { attempt_ ? attempt_->get_ranks().renew_lease(lease) : void(); });
+  }
+
+  void end_lease() override {
+    post_attempt_command([this] { attempt_ ? attempt_->get_ranks().end_lease() : void(); });
   }
 
   void stop_attempt(const StopCause& cause) override {

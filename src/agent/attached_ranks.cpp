@@ -34,11 +34,16 @@ void AttachedRanks::send_signal(int local_index, int signal_number) {
 
 bool AttachedRanks::is_stopped(int local_index) const { return is_process_stopped(tasks_[local_index].pid); }
 
-void AttachedRanks::kill_remaining_processes() {
+// The foreign launcher owns the descendants.
+void AttachedRanks::signal_all_processes(int signal_number) {
   for (int local_index = 0; local_index < std::ssize(tasks_); ++local_index) {
-    if (tasks_[local_index].exit_watch) send_signal(local_index, SIGKILL);
-    tasks_[local_index].exit_watch.reset();
+    if (tasks_[local_index].exit_watch) send_signal(local_index, signal_number);
   }
+}
+
+void AttachedRanks::kill_remaining_processes() {
+  signal_all_processes(SIGKILL);
+  for (Task& task : tasks_) task.exit_watch.reset();
 }
 
 }  // namespace libra

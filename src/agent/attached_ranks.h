@@ -19,6 +19,7 @@ class AttachedRanks : public RankProcesses {
   void start_rank(const RankStart& start, ExitHandler on_exit) override;
   void send_signal(int local_index, int signal_number) override;
   bool is_stopped(int local_index) const override;
+  void signal_all_processes(int signal_number) override;
   void kill_remaining_processes() override;
 
  private:

@@ -9,6 +9,7 @@
 #include "process/descriptors.h"
 #include "process/process_tree.h"
 #include "transport/control_socket.h"
+#include "transport/lease_page.h"
 
 namespace libra {
 namespace {
@@ -78,6 +79,12 @@ SpawnOptions ChildRanks::create_spawn_options(const RankStart& start) const {
                                     {kControlDescriptorVariable, options.inherited_descriptors[2]}}) {
     environment[name] = std::to_string(value);
   }
+  if (start.lease_descriptor >= 0) {
+    options.inherited_descriptors.push_back(start.lease_descriptor);
+    environment[kLeaseDescriptorVariable] = std::to_string(start.lease_descriptor);
+  } else {
+    environment.erase(kLeaseDescriptorVariable);
+  }
   select_mpi_library(options.executable_path, environment);
   options.environment = list_environment_entries(environment);
   return options;
@@ -114,6 +121,12 @@ void ChildRanks::send_signal(int local_index, int signal_number) {
 }
 
 bool ChildRanks::is_stopped(int local_index) const { return is_process_stopped(pids_.at(local_index)); }
+
+// A signal to a group also reaches a process that is being forked.
+void ChildRanks::signal_all_processes(int signal_number) {
+  for (const auto& [pid, child] : children_) send_signal(child.local_index, signal_number);
+  for (const pid_t pid : list_descendants(::getpid())) ::kill(pid, signal_number);
+}
 
 void ChildRanks::kill_remaining_processes() {
   children_.clear();

@@ -14,8 +14,8 @@ int select_heartbeat_interval_ms(double failure_timeout_s) {
 }
 
 HeartbeatMonitor::HeartbeatMonitor(EventLoop& loop, const NodeSegment& segment, const RankProcesses& processes,
-                                   Duration timeout, SilenceHandler on_silence)
-    : segment_(segment), processes_(processes), timeout_(timeout), on_silence_(std::move(on_silence)) {
+                                   const NodeLease& lease, Duration timeout, SilenceHandler on_silence)
+    : segment_(segment), processes_(processes), lease_(lease), timeout_(timeout), on_silence_(std::move(on_silence)) {
   if (timeout == Duration::zero()) return;
   timer_.emplace(loop, timeout / kObservationsPerTimeout, [this](Duration time) { observe_ranks(time); });
 }
@@ -23,7 +23,7 @@ HeartbeatMonitor::HeartbeatMonitor(EventLoop& loop, const NodeSegment& segment, 
 void HeartbeatMonitor::observe_ranks(Duration observed_time) {
   Duration longest_silence{};
   for (auto& [local_index, observation] : ranks_) {
-    const bool is_active = observe_activity(local_index, observation) || is_suspended_;
+    const bool is_active = observe_activity(local_index, observation) || is_suspended_ || !lease_.is_valid();
     observation.silence = is_active ? Duration::zero() : observation.silence + observed_time;
     longest_silence = std::max(longest_silence, observation.silence);
   }

@@ -1,11 +1,13 @@
 // Finds paused ranks. Between MPI_Init and MPI_Finalize a rank is alive while its heartbeat count advances; outside
-// that range, while its process is not stopped. Only time during which the agent itself ran counts as silence.
+// that range, while its process is not stopped. Only time during which the agent itself ran, and the
+// node had a lease, counts as silence.
 #pragma once
 
 #include <functional>
 #include <map>
 #include <vector>
 
+#include "agent/node_lease.h"
 #include "agent/rank_processes.h"
 #include "process/observer_timer.h"
 
@@ -18,8 +20,8 @@ class HeartbeatMonitor {
   using SilenceHandler = std::function<void(const std::vector<int>& local_indices, Duration silence)>;
 
   // A zero `timeout` disables the monitor. A rank is no longer watched once `on_silence` has named it.
-  HeartbeatMonitor(EventLoop& loop, const NodeSegment& segment, const RankProcesses& processes, Duration timeout,
-                   SilenceHandler on_silence);
+  HeartbeatMonitor(EventLoop& loop, const NodeSegment& segment, const RankProcesses& processes, const NodeLease& lease,
+                   Duration timeout, SilenceHandler on_silence);
 
   void add_rank(int local_index) { ranks_[local_index] = {}; }
   void remove_rank(int local_index) { ranks_.erase(local_index); }
@@ -37,6 +39,7 @@ class HeartbeatMonitor {
 
   const NodeSegment& segment_;
   const RankProcesses& processes_;
+  const NodeLease& lease_;
   Duration timeout_;
   SilenceHandler on_silence_;
   std::map<int, Observation> ranks_;

@@ -13,6 +13,7 @@ struct RankStart {
   const NodeSegment& segment;
   int local_index;
   int control_descriptor;
+  int lease_descriptor;  // -1 in a job without leases
 };
 
 // The processes behind the ranks of this node, by local index. One object serves all attempts of a job.
@@ -28,6 +29,8 @@ class RankProcesses {
   // These two are valid until the rank's exit handler runs.
   virtual void send_signal(int local_index, int signal_number) = 0;
   virtual bool is_stopped(int local_index) const = 0;
+  // Signals the ranks and all of their descendants.
+  virtual void signal_all_processes(int signal_number) = 0;
   // Kills what remains of the ranks and their descendants. No exit handler runs afterwards.
   virtual void kill_remaining_processes() = 0;
   // Only ranks whose stdin comes from the launcher request input.

@@ -32,7 +32,8 @@ RankSupervisor::RankSupervisor(EventLoop& loop, const JobDescription& job, const
       segment_(segment),
       processes_(processes),
       handlers_(std::move(handlers)),
-      heartbeat_monitor_(loop, segment, processes, convert_to_duration(job.failure_timeout_s),
+      lease_(loop, processes, [this] { continue_start(); }),
+      heartbeat_monitor_(loop, segment, processes, lease_, convert_to_duration(job.failure_timeout_s),
                          std::bind_front(&RankSupervisor::handle_silence, this)),
       start_timer_(loop, [this] { start_next_rank(); }),
       kill_timer_(loop, [this] { kill_ranks(); }),
@@ -46,12 +47,21 @@ void RankSupervisor::start_ranks() {
   if (!is_stopping_) start_timer_.start_after({});
 }
 
+void RankSupervisor::end_lease() { kill_timer_.start_no_later_than(Clock::now() + lease_.get_remaining_time()); }
+
+void RankSupervisor::continue_start() {
+  if (std::exchange(is_start_pending_, false) && !is_killing_) start_ranks();
+}
+
 // One rank per iteration of the event loop, so that heartbeats continue during a slow start.
 void RankSupervisor::start_next_rank() {
+  is_start_pending_ = !lease_.is_valid();
+  if (is_start_pending_) return check_for_end();
   const int local_index = static_cast<int>(channels_.size());
   try {
     auto [agent_end, rank_end] = ControlSocket::create_pair();
-    processes_.start_rank({roster_, segment_, local_index, rank_end.get_descriptor()},
+    const FileDescriptor lease_file = lease_.add_rank(local_index);
+    processes_.start_rank({roster_, segment_, local_index, rank_end.get_descriptor(), lease_file.get()},
                           std::bind_front(&RankSupervisor::handle_exit, this));
     channels_.push_back(std::make_unique<RankChannel>(
         loop_, std::move(agent_end), std::bind_front(&RankSupervisor::handle_message, this, local_index)));
@@ -85,7 +95,9 @@ void RankSupervisor::stop_ranks(const StopCause& cause) {
 void RankSupervisor::send_signal(int signal_number, bool is_job_wide) {
   if (is_job_wide && (signal_number == SIGSTOP || signal_number == SIGCONT)) {
     heartbeat_monitor_.set_suspended(signal_number == SIGSTOP);
+    lease_.set_suspended(signal_number == SIGSTOP);
   }
+  if (signal_number == SIGCONT && !lease_.is_valid()) return lease_.continue_after_renewal();
   for (const int local_index : running_ranks_) processes_.send_signal(local_index, signal_number);
 }
 
@@ -111,6 +123,7 @@ void RankSupervisor::handle_termination(int local_index, const TerminationNotice
 void RankSupervisor::handle_exit(int local_index, std::optional<int> wait_status) {
   running_ranks_.erase(local_index);
   heartbeat_monitor_.remove_rank(local_index);
+  lease_.remove_rank(local_index);
   channels_[local_index]->read_messages();
   segment_.get_rank_status(local_index).meter.stop(Clock::now());
   const RankPhase phase = segment_.get_rank_status(local_index).phase.load();
@@ -171,6 +184,7 @@ void RankSupervisor::check_for_end() {
 void RankSupervisor::end_attempt() {
   has_ended_ = true;
   for (const int local_index : std::exchange(running_ranks_, {})) heartbeat_monitor_.remove_rank(local_index);
+  lease_.remove_all_ranks();
   processes_.kill_remaining_processes();
   handlers_.on_ended(std::move(result_));
 }

@@ -29,7 +29,11 @@ class RankSupervisor {
                  RankProcesses& processes, Handlers handlers);
   ~RankSupervisor();
 
+  // The ranks start once the node has a valid lease too.
   void start_ranks();
+  void renew_lease(const Lease& lease) { lease_.renew(lease); }
+  // Ends the ranks when the current lease expires.
+  void end_lease();
   // Valid before start_ranks() too.
   void stop_ranks(const StopCause& cause);
   // With `is_job_wide`, ranks that the signal stops do not count as paused.
@@ -38,6 +42,7 @@ class RankSupervisor {
   void send_message(int local_index, const ControlMessage& message);
 
  private:
+  void continue_start();
   void start_next_rank();
   void handle_message(int local_index, ControlMessage message);
   void handle_termination(int local_index, const TerminationNotice& notice);
@@ -55,12 +60,14 @@ class RankSupervisor {
   const NodeSegment& segment_;
   RankProcesses& processes_;
   Handlers handlers_;
+  NodeLease lease_;
   HeartbeatMonitor heartbeat_monitor_;
   std::vector<std::unique_ptr<RankChannel>> channels_;  // of the ranks that have started
   std::set<int> running_ranks_;
   std::set<int> silent_ranks_;
   std::set<int> terminated_ranks_;  // those that sent a TerminationNotice
   AttemptResult result_;
+  bool is_start_pending_ = false;  // the next rank waits for a lease
   bool is_stopping_ = false;
   bool is_killing_ = false;
   bool has_ended_ = false;

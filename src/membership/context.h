@@ -9,6 +9,9 @@
 
 namespace libra::membership {
 
+// Below the idle timeouts of the mesh, and of common overlay networks and neighbor caches.
+inline constexpr Duration kKeepaliveInterval = std::chrono::seconds(20);
+
 class Context {
  public:
   Context(JobOptions job_options, MembershipHost& membership_host);
@@ -18,6 +21,9 @@ class Context {
   TimePoint get_time() const { return time_; }
   Duration get_elapsed(TimePoint start) const { return time_ - start; }
   void advance_time();
+  // Lease time includes every pause.
+  double get_lease_time_s() const { return host.get_lease_time_s(); }
+  double get_creation_time_s() const { return creation_time_s_; }  // in lease time
 
   // The failure timeout, or its default if verdicts are disabled.
   Duration get_silence_limit() const;
@@ -43,6 +49,7 @@ class Context {
   std::mt19937_64 random_;
   Duration tick_;
   Header header_;
+  double creation_time_s_ = get_lease_time_s();
   TimePoint time_;
   TimePoint host_time_;
   std::deque<Message> local_messages_;

@@ -23,8 +23,9 @@ std::string explain_restart_timeout(const RestartPlanner& planner, Duration time
 
 }  // namespace
 
-Coordinator::Coordinator(Context& context, const View& view, const Gossip& gossip, const RequesterTable& requesters)
-    : context_(context), view_(view), gossip_(gossip), requesters_(requesters), proposer_(context) {}
+Coordinator::Coordinator(Context& context, const View& view, const Gossip& gossip, const RequesterTable& requesters,
+                         Leases& leases)
+    : context_(context), view_(view), gossip_(gossip), requesters_(requesters), leases_(leases), proposer_(context) {}
 
 void Coordinator::begin_term() {
   statuses_.emplace(context_, view_.get_member_count());
@@ -47,7 +48,9 @@ void Coordinator::handle_tick() {
 }
 
 void Coordinator::handle_status(int sender_index, Status status) {
-  if (statuses_ && statuses_->record_status(sender_index, std::move(status))) decide_next_step();
+  if (!statuses_) return;
+  const bool has_sealed = status.lease_reply && leases_.handle_reply(sender_index, *status.lease_reply);
+  if (statuses_->record_status(sender_index, std::move(status)) || has_sealed) decide_next_step();
 }
 
 void Coordinator::handle_vote(const Member& sender, const Vote& vote) {
@@ -78,10 +81,11 @@ void Coordinator::handle_refusal(int member_index) {
 void Coordinator::send_polls() {
   if (!statuses_) return;
   const StopState& stop_state = gossip_.get_stop_state();
+  leases_.prepare_offers();
   for (const int index : list_poll_order(view_.get_node_count(), view_.get_member_count())) {
     if (stop_state.exited_members.contains(index)) continue;
-    context_.send(view_.get_member(index),
-                  Poll{statuses_->get_silence(index) < statuses_->get_reply_window(), stop_state});
+    context_.send(view_.get_member(index), Poll{statuses_->get_silence(index) < statuses_->get_reply_window(),
+                                                stop_state, leases_.create_offer(index)});
   }
 }
 
@@ -155,12 +159,26 @@ void Coordinator::restart_or_time_out(const RestartPlanner& planner, const JobOu
     end_job(add_restart_refusal(outcome, explain_restart_timeout(planner, options.restart_timeout),
                                 context_.host.format_resume_hint()));
   } else if (can_restart && proposer_.is_idle()) {
+    const std::optional<double> start_delay_s = fence_lost_nodes(planner, electorate);
+    if (!start_delay_s) return;
+    plan->start_delay_s = *start_delay_s;
     plan->attempt_id = context_.draw_id();
     plan->retry_count = retry_count;
     plan->restart_text = outcome.text;
     plan->profile = outcome.profile;
     proposer_.start_ballot(std::move(electorate), std::move(*plan));
   }
+}
+
+// Returns the time until the leases of the nodes that may still have ranks expire, once the voters have sealed.
+std::optional<double> Coordinator::fence_lost_nodes(const RestartPlanner& planner, const Electorate& electorate) {
+  std::vector<int> lost_nodes = planner.list_unavailable_nodes();
+  std::erase_if(lost_nodes, [&](int index) {
+    return gossip_.get_stop_state().exited_members.contains(index) || statuses_->find_result(index) != nullptr;
+  });
+  const std::optional<double> start_delay_s = leases_.find_start_delay_s(lost_nodes, electorate);
+  if (!start_delay_s && leases_.request_seals()) send_polls();
+  return start_delay_s;
 }
 
 std::vector<AttemptResult> Coordinator::list_results() const {

@@ -5,13 +5,15 @@
 #pragma once
 
 #include "membership/gossip.h"
+#include "membership/leases.h"
 #include "membership/restart_planner.h"
 
 namespace libra::membership {
 
 class Coordinator {
  public:
-  Coordinator(Context& context, const View& view, const Gossip& gossip, const RequesterTable& requesters);
+  Coordinator(Context& context, const View& view, const Gossip& gossip, const RequesterTable& requesters,
+              Leases& leases);
 
   bool is_active() const { return statuses_.has_value(); }
   void begin_term();
@@ -31,6 +33,7 @@ class Coordinator {
   void check_for_failure();
   void decide_after_stop(const StopCause& cause);
   void restart_or_time_out(const RestartPlanner& planner, const JobOutcome& outcome, int retry_count);
+  std::optional<double> fence_lost_nodes(const RestartPlanner& planner, const Electorate& electorate);
   std::vector<AttemptResult> list_results() const;
   void end_job(JobOutcome outcome);
 
@@ -38,6 +41,7 @@ class Coordinator {
   const View& view_;
   const Gossip& gossip_;
   const RequesterTable& requesters_;
+  Leases& leases_;
   std::optional<StatusTable> statuses_;
   Proposer proposer_;
   int link_cut_tick_count_ = 0;

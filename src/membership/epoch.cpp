@@ -22,11 +22,17 @@ Epoch::Epoch(Context& context, View view, int member_index, LocalAttempt& attemp
       neighbors_(list_overlay_neighbors(index_, view_.get_node_count(), view_.get_member_count())),
       attempt_(attempt),
       requesters_(requesters),
-      monitor_(context, view_, neighbors_),
       gossip_(context, view_, neighbors_),
+      leases_(context, view_, gossip_.get_stop_state(), attempt),
+      monitor_(context, view_, neighbors_, leases_),
       election_(context, view_.get_member_count()),
-      coordinator_(context, view_, gossip_, requesters),
+      coordinator_(context, view_, gossip_, requesters, leases_),
       invitation_time_(context.get_time()) {}
+
+void Epoch::start_attempt() {
+  attempt_.start(view_.roster, index_);
+  send_heartbeats(leases_.start());
+}
 
 void Epoch::handle_tick() {
   monitor_.set_linked_nodes(attempt_.is_running() ? context_.host.list_linked_nodes() : std::vector<int>());
@@ -46,6 +52,7 @@ void Epoch::handle_member_message(Message message) {
   if (const auto* heartbeat = std::get_if<Heartbeat>(&message.payload)) {
     const std::uint64_t digest = gossip_.compute_digest();
     monitor_.handle_heartbeat(sender_index, *heartbeat, digest);
+    send_heartbeats(leases_.handle_heartbeat(sender_index, *heartbeat));
     if (heartbeat->gossip_digest != digest) gossip_.send_state(sender_index);
   } else if (const auto* update = std::get_if<GossipUpdate>(&message.payload)) {
     gossip_.merge_notices(update->notices);
@@ -95,6 +102,14 @@ std::vector<Member> Epoch::list_live_neighbors() const {
   return members;
 }
 
+std::vector<Member> Epoch::list_neighbors() const {
+  std::vector<Member> members;
+  for (const int neighbor : neighbors_) {
+    if (!get_stop_state().exited_members.contains(neighbor)) members.push_back(view_.get_member(neighbor));
+  }
+  return members;
+}
+
 std::optional<JobOutcome> Epoch::check_spare_timeout() const {
   const Duration timeout = context_.get_silence_limit() + context_.options.restart_timeout;
   if (view_.is_node(index_) || needs_coordinator() || monitor_.get_isolation() < timeout) return std::nullopt;
@@ -105,7 +120,7 @@ void Epoch::handle_poll(int sender_index, const Poll& poll) {
   if (poll.hears_recipient && sender_index < index_) coordinator_.end_term();
   if (poll.hears_recipient && !coordinator_.is_active() && sender_index != index_) election_.record_poll(sender_index);
   merge_stop_state(poll.stop_state);
-  send_status(sender_index);
+  send_status(sender_index, leases_.answer_poll(sender_index, poll));
 }
 
 void Epoch::handle_status(int sender_index, Status status) {
@@ -146,9 +161,13 @@ int Epoch::choose_coordinator() const {
   return candidate_index;
 }
 
-void Epoch::send_status(int recipient_index) {
-  context_.send(view_.get_member(recipient_index),
-                Status{needs_coordinator(), get_stop_state(), result_, monitor_.list_silences_s()});
+void Epoch::send_heartbeats(const std::vector<int>& neighbors) {
+  for (const int neighbor : neighbors) monitor_.send_heartbeat(neighbor, gossip_.compute_digest());
+}
+
+void Epoch::send_status(int recipient_index, std::optional<LeaseReply> lease_reply) {
+  context_.send(view_.get_member(recipient_index), Status{needs_coordinator(), get_stop_state(), result_,
+                                                          monitor_.list_silences_s(), std::move(lease_reply)});
 }
 
 JoinReply Epoch::create_join_reply() const {

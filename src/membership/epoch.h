@@ -12,6 +12,8 @@ class Epoch {
  public:
   Epoch(Context& context, View view, int member_index, LocalAttempt& attempt, RequesterTable& requesters);
 
+  // Starts the ranks of a node.
+  void start_attempt();
   void handle_tick();
   // The sender of `message` is a member of this epoch.
   void handle_member_message(Message message);
@@ -27,6 +29,8 @@ class Epoch {
   const StopState& get_stop_state() const { return gossip_.get_stop_state(); }
   // The overlay neighbors that have neither exited nor timed out.
   std::vector<Member> list_live_neighbors() const;
+  // The overlay neighbors that have not exited.
+  std::vector<Member> list_neighbors() const;
   // A spare's silence stops no attempt, so a spare that has lost its job must notice that by itself.
   std::optional<JobOutcome> check_spare_timeout() const;
 
@@ -37,7 +41,8 @@ class Epoch {
   bool may_take_over() const;
   bool is_neighbor_silent(int neighbor, double relative_silence) const;
   int choose_coordinator() const;
-  void send_status(int recipient_index);
+  void send_heartbeats(const std::vector<int>& neighbors);
+  void send_status(int recipient_index, std::optional<LeaseReply> lease_reply = std::nullopt);
   JoinReply create_join_reply() const;
   void invite_requesters();
 
@@ -47,8 +52,9 @@ class Epoch {
   const std::vector<int> neighbors_;
   LocalAttempt& attempt_;
   RequesterTable& requesters_;
-  LinkMonitor monitor_;
   Gossip gossip_;
+  Leases leases_;
+  LinkMonitor monitor_;
   Election election_;
   Coordinator coordinator_;
   std::optional<AttemptResult> result_;

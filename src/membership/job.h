@@ -68,6 +68,12 @@ struct Roster {
   LIBRA_FIELDS(job_id, epoch, attempt_id, restart_count, nodes, restart_text)
 };
 
+// The period in which a node's ranks may run, on the clock of MembershipHost::get_lease_time_s.
+struct Lease {
+  double start_time_s = 0;   // when the leases of all earlier attempts have expired
+  double expiry_time_s = 0;  // infinite if the job needs no leases
+};
+
 // Of two concurrent causes the one that is listed first decides.
 enum class StopKind : std::uint8_t {
   kInterrupt,  // a signal, an exiting launcher or a refusal by storage: ends the job even after a failure

@@ -32,6 +32,7 @@ void Lifecycle::handle_tick() {
     shutdown_->handle_tick();
   } else if (epoch_) {
     epoch_->handle_tick();
+    replaced_neighbors_.handle_tick();
     if (const auto outcome = epoch_->check_spare_timeout()) shut_down(*outcome, true);
   } else if (joiner_) {
     joiner_->handle_tick();
@@ -76,6 +77,7 @@ void Lifecycle::handle_message(Message message) {
 
 void Lifecycle::handle_connection_refused(const std::string& address, bool proves_exit) {
   if (shutdown_) return shutdown_->remove_neighbor(address);
+  if (proves_exit) replaced_neighbors_.remove_member(address);
   const auto index = epoch_ ? epoch_->get_view().find_member(&Member::address, address) : std::nullopt;
   if (!index || *index == context_.get_header().sender_index) return;
   if (proves_exit) {
@@ -170,6 +172,7 @@ void Lifecycle::handle_view(View view) {
   if (!is_newer || view.get_node_count() != context_.options.placement.get_node_count()) return;
   const std::optional<Cause> cause = epoch_ ? epoch_->get_stop_state().cause : std::nullopt;
   peer_addresses_ = sample_addresses(view, index.value_or(header.sender.slot) + 1);
+  replaced_neighbors_.update_members(epoch_ ? epoch_->list_neighbors() : std::vector<Member>(), view);
   if (index && !attempt_.is_running()) {
     enter_epoch(std::move(view), *index);
   } else {
@@ -192,6 +195,7 @@ void Lifecycle::handle_job_end(const Header& header, const JobOutcome& outcome) 
   for (int index = 0; is_decider && index < view.get_member_count(); ++index) {
     if (index != own_header.sender_index) context_.send(view.get_member(index), JobEnd{outcome});
   }
+  replaced_neighbors_.send_to_all(JobEnd{outcome});
   shut_down(outcome, is_decider, epoch_->list_live_neighbors());
   shutdown_->remove_neighbor(header.sender.address);
 }
@@ -207,7 +211,7 @@ void Lifecycle::enter_epoch(View view, int member_index) {
   }
   acceptor_.begin_epoch({view.roster.job_id, view.roster.epoch, member_index}, peer_addresses_);
   epoch_.emplace(context_, std::move(view), member_index, attempt_, requesters_);
-  if (epoch_->get_view().is_node(member_index)) attempt_.start(epoch_->get_view().roster, member_index);
+  if (epoch_->get_view().is_node(member_index)) epoch_->start_attempt();
 }
 
 // The job has continued without this agent. It ends its ranks and then applies again as a standby.
@@ -216,6 +220,7 @@ void Lifecycle::leave_epoch(const View& next_view) {
     const int index = context_.get_header().sender_index;
     const Verdict verdict{VerdictKind::kMinority, {index}, {}, convert_to_seconds(context_.get_silence_limit())};
     attempt_.stop(describe_cause(verdict, epoch_->get_view(), context_.options.placement, index));
+    attempt_.end_lease();
   }
   epoch_.reset();
   context_.set_epoch(next_view.roster, -1);

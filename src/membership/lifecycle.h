@@ -4,6 +4,7 @@
 #include "membership/acceptor.h"
 #include "membership/epoch.h"
 #include "membership/joiner.h"
+#include "membership/replaced_neighbors.h"
 #include "membership/shutdown.h"
 
 namespace libra::membership {
@@ -11,7 +12,11 @@ namespace libra::membership {
 class Lifecycle {
  public:
   explicit Lifecycle(Context& context)
-      : context_(context), attempt_(context.host), requesters_(context), acceptor_(context) {}
+      : context_(context),
+        attempt_(context.host),
+        requesters_(context),
+        acceptor_(context),
+        replaced_neighbors_(context) {}
 
   void start(ByteView record);
   void handle_tick();
@@ -41,6 +46,7 @@ class Lifecycle {
   LocalAttempt attempt_;
   RequesterTable requesters_;
   Acceptor acceptor_;
+  ReplacedNeighbors replaced_neighbors_;
   std::optional<Joiner> joiner_;
   std::optional<Epoch> epoch_;
   std::optional<Shutdown> shutdown_;

@@ -6,14 +6,16 @@
 namespace libra::membership {
 namespace {
 
-// Below the idle timeouts of the mesh, and of common overlay networks and neighbor caches.
-constexpr Duration kKeepaliveInterval = std::chrono::seconds(20);
 constexpr int kLikelyCoordinatorCount = 2;
 
 }  // namespace
 
-LinkMonitor::LinkMonitor(Context& context, const View& view, const std::vector<int>& neighbors)
-    : context_(context), view_(view), heard_time_(context.get_time()), keepalive_period_(get_keepalive_period()) {
+LinkMonitor::LinkMonitor(Context& context, const View& view, const std::vector<int>& neighbors, const Leases& leases)
+    : context_(context),
+      view_(view),
+      leases_(leases),
+      heard_time_(context.get_time()),
+      keepalive_period_(get_keepalive_period()) {
   for (const int neighbor : neighbors) links_[neighbor] = {.heard_time = heard_time_, .is_overlay = true};
 }
 
@@ -28,11 +30,14 @@ void LinkMonitor::set_linked_nodes(const std::vector<int>& node_indices) {
 }
 
 void LinkMonitor::send_heartbeats(std::uint64_t gossip_digest) {
-  for (const auto& [index, link] : links_) {
-    const double silence_s = convert_to_seconds(context_.get_elapsed(link.heard_time));
-    context_.send(view_.get_member(index), Heartbeat{false, silence_s, gossip_digest});
-  }
+  for (const auto& [index, link] : links_) send_heartbeat(index, gossip_digest);
   send_keepalives(gossip_digest);
+}
+
+void LinkMonitor::send_heartbeat(int member_index, std::uint64_t gossip_digest) {
+  const double silence_s = convert_to_seconds(context_.get_elapsed(links_.at(member_index).heard_time));
+  context_.send(view_.get_member(member_index),
+                Heartbeat{false, silence_s, gossip_digest, leases_.create_renewal(member_index)});
 }
 
 void LinkMonitor::send_keepalives(std::uint64_t gossip_digest) {

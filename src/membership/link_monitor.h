@@ -6,16 +6,18 @@
 // The silence of a link is the longer of its two directions, so both ends notice a one-way cut.
 #pragma once
 
-#include "membership/context.h"
+#include "membership/leases.h"
 
 namespace libra::membership {
 
 class LinkMonitor {
  public:
-  LinkMonitor(Context& context, const View& view, const std::vector<int>& neighbors);
+  LinkMonitor(Context& context, const View& view, const std::vector<int>& neighbors, const Leases& leases);
 
   void set_linked_nodes(const std::vector<int>& node_indices);
   void send_heartbeats(std::uint64_t gossip_digest);
+  // `member_index` is an overlay neighbor or a linked node.
+  void send_heartbeat(int member_index, std::uint64_t gossip_digest);
   void handle_heartbeat(int sender_index, const Heartbeat& heartbeat, std::uint64_t gossip_digest);
 
   // The links that have been silent for a quarter of the failure timeout or longer, by member index.
@@ -39,6 +41,7 @@ class LinkMonitor {
 
   Context& context_;
   const View& view_;
+  const Leases& leases_;
   std::map<int, Link> links_;
   TimePoint heard_time_;
   std::int64_t keepalive_period_;

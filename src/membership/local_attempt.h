@@ -21,6 +21,14 @@ class LocalAttempt {
     host_.stop_attempt(cause);
   }
 
+  void renew_lease(const Lease& lease) {
+    if (is_running_) host_.renew_lease(lease);
+  }
+
+  void end_lease() {
+    if (is_running_) host_.end_lease();
+  }
+
   void mark_ended() { is_running_ = false; }
   bool is_running() const { return is_running_; }
 

@@ -14,6 +14,8 @@ class MembershipHost {
   virtual ~MembershipHost() = default;
 
   virtual TimePoint get_time() = 0;
+  // A monotonic clock that also advances while the machine is suspended.
+  virtual double get_lease_time_s() = 0;
   // Requests one call of handle_timer() at `deadline`. It replaces the previous request.
   virtual void set_timer(TimePoint deadline) = 0;
   // Best effort: the message may be lost, delayed, duplicated or reordered. Its size is about 100 bytes per agent at
@@ -32,6 +34,11 @@ class MembershipHost {
   // Prepare storage, start the ranks of `node_index`, and call handle_attempt_ended() exactly once. The ranks of the
   // previous attempt have ended on every node of `roster`. A spare gets no call until it takes over a node index.
   virtual void start_attempt(const Roster& roster, int node_index) = 0;
+  // These two come only between start_attempt() and handle_attempt_ended(). Ranks start and run only within the newest
+  // lease, so there are none before the first call. An expired lease can be renewed until end_lease(), after which the
+  // ranks are ended when it expires.
+  virtual void renew_lease(const Lease& lease) = 0;
+  virtual void end_lease() = 0;
   // Only between start_attempt() and handle_attempt_ended(), and also for causes that this agent reported. Cancel the
   // preparation or, for kFailure, raise the error in the ranks and end them after the grace period; for the other
   // kinds end them. It is called again if a cause of an earlier-listed kind follows.

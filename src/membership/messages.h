@@ -5,6 +5,7 @@
 #include <set>
 #include <variant>
 
+#include "membership/lease_messages.h"
 #include "membership/view.h"
 
 namespace libra::membership {
@@ -93,8 +94,9 @@ struct Heartbeat {
   bool is_reply = false;
   double silence_s = 0;  // since the sender last heard the recipient
   std::uint64_t gossip_digest = 0;
+  std::optional<NeighborRenewal> renewal;
 
-  LIBRA_FIELDS(is_reply, silence_s, gossip_digest)
+  LIBRA_FIELDS(is_reply, silence_s, gossip_digest, renewal)
 };
 
 struct GossipUpdate {
@@ -108,8 +110,9 @@ struct GossipUpdate {
 struct Poll {
   bool hears_recipient = false;
   StopState stop_state;
+  std::optional<LeaseOffer> offer;
 
-  LIBRA_FIELDS(hears_recipient, stop_state)
+  LIBRA_FIELDS(hears_recipient, stop_state, offer)
 };
 
 // Answers a Poll, or asks a member to become coordinator.
@@ -118,8 +121,9 @@ struct Status {
   StopState stop_state;
   std::optional<AttemptResult> result;
   std::map<int, double> silences_s;  // of the suspected links, by member index
+  std::optional<LeaseReply> lease_reply;
 
-  LIBRA_FIELDS(needs_coordinator, stop_state, result, silences_s)
+  LIBRA_FIELDS(needs_coordinator, stop_state, result, silences_s, lease_reply)
 };
 
 // Phase 1 of Paxos without a plan, phase 2 with one.

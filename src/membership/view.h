@@ -16,8 +16,9 @@ struct RestartPlan {
   std::map<int, Member> replacements;  // by node index
   std::vector<Member> spares;
   std::optional<JobProfile> profile;
+  double start_delay_s = 0;  // as in View
 
-  LIBRA_FIELDS(attempt_id, retry_count, restart_text, replacements, spares, profile)
+  LIBRA_FIELDS(attempt_id, retry_count, restart_text, replacements, spares, profile, start_delay_s)
 };
 
 struct View {
@@ -25,6 +26,7 @@ struct View {
   std::vector<Member> spares;
   int retry_count = 0;                // restarts in a row without a new confirmed checkpoint
   std::optional<JobProfile> profile;  // of the earlier attempts
+  double start_delay_s = 0;           // from the receipt of this view until the earlier attempts' leases have expired
 
   int get_node_count() const { return static_cast<int>(roster.nodes.size()); }
   int get_member_count() const { return get_node_count() + static_cast<int>(spares.size()); }
@@ -44,7 +46,7 @@ struct View {
   }
 
   View apply_plan(const RestartPlan& plan) const {
-    View next{roster, plan.spares, plan.retry_count, plan.profile};
+    View next{roster, plan.spares, plan.retry_count, plan.profile, plan.start_delay_s};
     ++next.roster.epoch;
     ++next.roster.restart_count;
     next.roster.attempt_id = plan.attempt_id;
@@ -55,7 +57,7 @@ struct View {
     return next;
   }
 
-  LIBRA_FIELDS(roster, spares, retry_count, profile)
+  LIBRA_FIELDS(roster, spares, retry_count, profile, start_delay_s)
 };
 
 }  // namespace libra::membership

@@ -37,11 +37,26 @@ ProcessStatus read_process_status(pid_t pid) {
   return status;
 }
 
-// The children of the main thread, or nothing if the kernel does not list them.
-std::optional<std::vector<pid_t>> read_children_file(pid_t pid) {
-  std::ifstream file(format_text("/proc/{0}/task/{0}/children", pid));
-  if (!file) return std::nullopt;
-  return std::vector<pid_t>(std::istream_iterator<pid_t>(file), {});
+// Returns the numbers that name entries of `directory`, which may vanish meanwhile.
+std::vector<pid_t> list_ids(const std::string& directory) {
+  std::vector<pid_t> ids;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error), end; entry != end; entry.increment(error)) {
+    if (const pid_t id = std::atoi(entry->path().filename().c_str()); id > 0) ids.push_back(id);
+  }
+  return ids;
+}
+
+std::vector<pid_t> list_threads(pid_t pid) { return list_ids(format_text("/proc/{}/task", pid)); }
+
+// Returns none if the kernel does not list them.
+std::vector<pid_t> read_children_files(pid_t pid) {
+  std::vector<pid_t> children;
+  for (const pid_t thread_id : list_threads(pid)) {
+    std::ifstream file(format_text("/proc/{}/task/{}/children", pid, thread_id));
+    children.insert(children.end(), std::istream_iterator<pid_t>(file), {});
+  }
+  return children;
 }
 
 // Costs one file read per process of the machine, unless there is no child.
@@ -49,10 +64,8 @@ std::vector<pid_t> list_children() {
   std::vector<pid_t> children;
   if (siginfo_t information{}; ::waitid(P_ALL, 0, &information, WEXITED | WNOHANG | WNOWAIT) < 0) return children;
   const pid_t own_pid = ::getpid();
-  std::error_code error;
-  for (const auto& entry : std::filesystem::directory_iterator("/proc", error)) {
-    const pid_t pid = std::atoi(entry.path().filename().c_str());
-    if (pid > 0 && read_process_status(pid).parent_pid == own_pid) children.push_back(pid);
+  for (const pid_t pid : list_ids("/proc")) {
+    if (read_process_status(pid).parent_pid == own_pid) children.push_back(pid);
   }
   return children;
 }
@@ -76,12 +89,20 @@ std::optional<ChildEvent> poll_child_event() {
   return ChildEvent{pid, wait_status};
 }
 
+std::vector<pid_t> list_descendants(pid_t pid) {
+  std::vector<pid_t> descendants = read_children_files(pid);
+  for (std::size_t index = 0; index < descendants.size(); ++index) {
+    std::ranges::copy(read_children_files(descendants[index]), std::back_inserter(descendants));
+  }
+  return descendants;
+}
+
 bool is_process_stopped(pid_t pid) {
   const char state = read_process_status(pid).state;
   if ((state == 'S' || state == 'D') && is_process_frozen(pid)) return true;
   if (state != 'S') return state == 'T';
-  const auto children = read_children_file(pid);
-  return children && !children->empty() && std::ranges::all_of(*children, is_process_stopped);
+  const std::vector<pid_t> children = read_children_files(pid);
+  return !children.empty() && std::ranges::all_of(children, is_process_stopped);
 }
 
 void kill_descendants(const std::function<bool(pid_t)>& should_keep) {
@@ -89,7 +110,10 @@ void kill_descendants(const std::function<bool(pid_t)>& should_keep) {
   for (bool should_continue = true; should_continue;) {
     std::vector<pid_t> children = list_children();
     if (should_keep) std::erase_if(children, should_keep);
-    for (const pid_t pid : children) ::kill(pid, SIGKILL);
+    // A child that cannot exit would otherwise keep its descendants running.
+    std::vector<pid_t> pids = children;
+    for (const pid_t pid : children) std::ranges::copy(list_descendants(pid), std::back_inserter(pids));
+    for (const pid_t pid : pids) ::kill(pid, SIGKILL);
     should_continue = !children.empty();
     for (const pid_t pid : children) should_continue &= reap_until(pid, deadline);
   }

@@ -8,6 +8,7 @@
 #include <functional>
 #include <optional>
 #include <string>
+#include <vector>
 
 namespace libra {
 
@@ -20,6 +21,9 @@ void become_subreaper();
 
 // Never blocks. Returns the next child that has exited, and reaps it.
 std::optional<ChildEvent> poll_child_event();
+
+// Parents come before their children. Returns none if the kernel does not list the children of a process.
+std::vector<pid_t> list_descendants(pid_t pid);
 
 // Returns whether a signal or a frozen cgroup has stopped the process or, as under a wrapper script, all of its
 // children. A process that a debugger holds does not count.

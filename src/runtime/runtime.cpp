@@ -5,6 +5,7 @@
 
 #include "collective/collectives.h"
 #include "runtime/foreign_library.h"
+#include "runtime/lease_guard.h"
 #include "runtime/output_flush.h"
 #include "transport/foreign_launcher.h"
 
@@ -64,6 +65,7 @@ Runtime::Runtime()
 void initialize_runtime() {
   reject_foreign_mpi_library();
   runtime_instance = new Runtime;
+  adopt_lease();
 }
 
 void finalize_runtime() {

@@ -10,6 +10,7 @@ import pytest
 from support.halo_cluster import RANKS_PER_NODE, HaloCluster
 from support.job import AGENT_PROCESS_NAME
 from support.namespaces import NamespaceNetwork, find_namespace_error
+from support.waiting import wait_until
 
 NAMESPACE_ERROR = find_namespace_error()
 pytestmark = [
@@ -97,9 +98,12 @@ def test_node_that_wakes_after_its_verdict_is_fenced(runner, tmp_path):
     cluster = HaloCluster(runner, tmp_path, 3, 1, *SHORT_TIMEOUT)
     cluster.signal_host(0, signal.SIGSTOP)
     cluster.wait_for_restart(1)
+    old_output = cluster.jobs[0].read_stdout()
     cluster.signal_host(0, signal.SIGCONT)
-    check_node_is_named(cluster, [0], 0, CUT_OFF)
-    cluster.finish([1, 2, 3])
+    wait_until(lambda: not cluster.jobs[0].list_ranks(), "the old ranks to end", REPORT_TIMEOUT_S)
+    cluster.finish([0, 1, 2, 3])
+    # The agent may still forward a line that was written before the pause.
+    assert re.fullmatch(r"(saved: .*\n)*", cluster.jobs[0].read_stdout().removeprefix(old_output))
     assert cluster.jobs[0].read_stdout().count("started: ") == RANKS_PER_NODE
 
 

@@ -1,4 +1,4 @@
-add_library(membership_simulation_objects OBJECT cluster.cpp seeded_faults_test.cpp simulated_agent.cpp)
+add_library(membership_simulation_objects OBJECT cluster.cpp fencing_test.cpp seeded_faults_test.cpp simulated_agent.cpp)
 target_include_directories(membership_simulation_objects PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(membership_simulation_objects PUBLIC GTest::gmock_main libra_membership)
 
@@ -15,3 +15,9 @@ libra_add_membership_defect(without_plan_adoption Invariants proposer.cpp "!is_s
                             "false && vote.accepted_plan" "two rosters for one epoch")
 libra_add_membership_defect(with_early_verdict ShortFaults diagnosis.cpp "silence_s < timeout_s"
                             "silence_s < timeout_s / 2" "false report")
+libra_add_membership_defect(without_start_delay SeededFencing coordinator.cpp "= *start_delay_s" "= 0"
+                            "host .* runs epoch")
+libra_add_membership_defect(without_distant_evidence SeededFencing neighbor_lease.cpp "level < std::ssize(evidence_s_)" "false"
+                            "host .* runs epoch")
+libra_add_membership_defect(without_lease_quorum SeededFencing quorum_lease.cpp "member_count_ / 2 + 1" "1"
+                            "host .* runs epoch")

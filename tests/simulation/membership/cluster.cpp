@@ -110,7 +110,26 @@ void Cluster::handle_attempt_start(SimulatedAgent& agent) {
     require(id.first != roster.job_id || &other == &attempt || !is_running(other),
             format_text("epochs {} and {} of {} nodes run at once", id.second, roster.epoch, config.node_count));
   }
-  scheduler.schedule(TimePoint(config.work_time) - scheduler.get_time(), [&] { complete_when_connected(attempt); });
+}
+
+void Cluster::handle_rank_start(const SimulatedAgent& agent) {
+  const Roster& roster = agent.attempts.back().roster;
+  Attempt& attempt = attempts_.at({roster.job_id, roster.epoch});
+  if (++attempt.started_node_count == config.node_count) {
+    scheduler.schedule(TimePoint(config.work_time) - scheduler.get_time(), [&] { complete_when_connected(attempt); });
+  }
+  if (started_epochs_[roster.job_id] >= roster.epoch) return;
+  started_epochs_[roster.job_id] = roster.epoch;
+  for (const SimulatedAgent& other : agents) {
+    if (other.can_ranks_run()) handle_running_ranks(other);
+  }
+}
+
+void Cluster::handle_running_ranks(const SimulatedAgent& agent) {
+  const Roster& roster = agent.attempts.back().roster;
+  const std::uint64_t started_epoch = started_epochs_[roster.job_id];
+  if (roster.epoch == started_epoch || config.failure_timeout == 0s) return;
+  require(false, format_text("host {} runs epoch {} after epoch {} started", agent.host, roster.epoch, started_epoch));
 }
 
 bool Cluster::is_running(const Attempt& attempt) {
@@ -125,7 +144,8 @@ void Cluster::complete_when_connected(const Attempt& attempt) {
   if (!is_running(attempt)) return;
   const bool is_blocked = std::ranges::any_of(attempt.agents, [&](SimulatedAgent* agent) {
     const int peer = parse_host(attempt.roster.nodes[agent->list_linked_nodes().front()].address);
-    return agent->is_paused() || network.is_cut(agent->host, peer) || network.is_cut(peer, agent->host);
+    return agent->is_paused() || !agent->can_ranks_run() || network.is_cut(agent->host, peer) ||
+           network.is_cut(peer, agent->host);
   });
   if (is_blocked) return scheduler.schedule(1s, [&] { complete_when_connected(attempt); });
   has_completed_attempt_ = true;

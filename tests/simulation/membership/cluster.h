@@ -1,7 +1,8 @@
 // Hosts with simulated agents, and a model of the program that they run.
 //
 // The program completes once all nodes of one attempt run together after `work_time`. The cluster checks the safety
-// invariants on every command: one roster per epoch, and never two attempts of a job that both have all their nodes.
+// invariants on every command: one roster per epoch, never two attempts of a job that both have all their nodes, and
+// no rank that can run once a rank of a later attempt has started (P8).
 #pragma once
 
 #include <deque>
@@ -64,6 +65,8 @@ class Cluster {
 
   void route_message(SimulatedAgent& sender, const std::string& address, Bytes message);
   void handle_attempt_start(SimulatedAgent& agent);
+  void handle_rank_start(const SimulatedAgent& agent);
+  void handle_running_ranks(const SimulatedAgent& agent);
   void handle_agent_exit() { --live_agent_count_; }
 
   const ClusterConfig config;
@@ -82,6 +85,7 @@ class Cluster {
   struct Attempt {
     Roster roster;
     std::vector<SimulatedAgent*> agents;
+    int started_node_count = 0;
   };
 
   static bool is_running(const Attempt& attempt);
@@ -90,6 +94,7 @@ class Cluster {
 
   std::map<int, Host> hosts_;
   std::map<std::pair<std::uint64_t, std::uint64_t>, Attempt> attempts_;  // by job id and epoch
+  std::map<std::uint64_t, std::uint64_t> started_epochs_;                // the newest with a started rank, by job id
   int live_agent_count_ = 0;
   bool has_completed_attempt_ = false;
 };

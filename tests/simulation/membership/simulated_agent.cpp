@@ -5,6 +5,13 @@
 #include "simulation/membership/cluster.h"
 
 namespace libra::simulation {
+namespace {
+
+// No two hosts agree on the lease time, and the rates of their clocks differ by up to 0.2%.
+double get_clock_offset_s(int host) { return host % 2 == 0 ? 1000.0 * host : -1000.0 * host; }
+double get_clock_rate(int host) { return 1 + 0.001 * (host % 3 - 1); }
+
+}  // namespace
 
 SimulatedAgent::SimulatedAgent(Cluster& cluster, int host_index, JobOptions job_options)
     : host(host_index),
@@ -39,7 +46,18 @@ void SimulatedAgent::end_ranks(AttemptResult result) {
   });
 }
 
+bool SimulatedAgent::can_ranks_run() const {
+  return has_ranks() && attempts.back().rank_start_time && read_lease_clock_s() < attempts.back().lease->expiry_time_s;
+}
+
+TimePoint SimulatedAgent::convert_lease_time(double time_s) const {
+  const std::chrono::duration<double> elapsed((time_s - get_clock_offset_s(host)) / get_clock_rate(host));
+  return TimePoint(std::chrono::ceil<Duration>(elapsed) + 1ns);
+}
+
 TimePoint SimulatedAgent::get_time() { return scheduler_.get_time(); }
+
+double SimulatedAgent::get_lease_time_s() { return read_lease_clock_s(); }
 
 void SimulatedAgent::set_timer(TimePoint deadline) {
   scheduler_.schedule(deadline - get_time(), [this, version = ++timer_version_] {
@@ -77,6 +95,20 @@ void SimulatedAgent::start_attempt(const Roster& roster, int node_index) {
   cluster_.handle_attempt_start(*this);
 }
 
+void SimulatedAgent::renew_lease(const Lease& lease) {
+  require(has_ranks() && !attempts.back().is_lease_final, "renew_lease is called without ranks or after end_lease");
+  if (!std::exchange(attempts.back().lease, lease)) {
+    schedule_for_attempt(convert_lease_time(lease.start_time_s), [this] { start_ranks_within_lease(); });
+  }
+  start_ranks_within_lease();
+  if (can_ranks_run()) cluster_.handle_running_ranks(*this);
+}
+
+void SimulatedAgent::end_lease() {
+  require(has_ranks(), "end_lease is called without ranks");
+  attempts.back().is_lease_final = true;
+}
+
 void SimulatedAgent::stop_attempt(const StopCause& cause) {
   require(has_ranks(), "stop_attempt is called without ranks");
   AttemptRecord& attempt = attempts.back();
@@ -87,10 +119,9 @@ void SimulatedAgent::stop_attempt(const StopCause& cause) {
   if (cause.kind == StopKind::kFailure) {
     result.fatal_errors = {{ErrorClass::kProcessAborted, cause.text, {attempt.node_index * kRanksPerNode}}};
   }
-  const Duration delay = scheduler_.draw_duration(Duration::zero(), cluster_.config.max_stop_time);
-  scheduler_.schedule(delay, [this, result, attempt_count = attempts.size()] {
-    if (attempts.size() == attempt_count) end_ranks(result);
-  });
+  const Duration delay =
+      ignores_errors ? options.grace_period : scheduler_.draw_duration(Duration::zero(), cluster_.config.max_stop_time);
+  schedule_for_attempt(get_time() + delay, [this, result] { end_ranks(result); });
 }
 
 void SimulatedAgent::deliver_notice(ByteView notice) {
@@ -103,6 +134,27 @@ void SimulatedAgent::end_job(const JobOutcome& job_outcome, bool is_job_reporter
   outcome = job_outcome;
   is_reporter = is_job_reporter;
   kill();
+}
+
+double SimulatedAgent::read_lease_clock_s() const {
+  return get_clock_offset_s(host) + get_clock_rate(host) * convert_to_seconds(scheduler_.get_time().time_since_epoch());
+}
+
+void SimulatedAgent::start_ranks_within_lease() {
+  AttemptRecord& attempt = attempts.back();
+  const double now_s = read_lease_clock_s();
+  if (attempt.rank_start_time || attempt.cause) return;
+  if (now_s < attempt.lease->start_time_s || now_s >= attempt.lease->expiry_time_s) return;
+  attempt.rank_start_time = get_time();
+  cluster_.handle_rank_start(*this);
+}
+
+// `action` runs unless the attempt has ended by then.
+void SimulatedAgent::schedule_for_attempt(TimePoint time, std::function<void()> action) {
+  const auto run_action = [this, attempt_count = attempts.size(), action = std::move(action)](Membership&) {
+    if (attempts.size() == attempt_count && has_ranks()) action();
+  };
+  scheduler_.schedule(std::max(time - get_time(), Duration::zero()), [this, run_action] { post_event(run_action); });
 }
 
 }  // namespace libra::simulation

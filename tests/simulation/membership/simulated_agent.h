@@ -17,6 +17,9 @@ struct AttemptRecord {
   std::optional<StopCause> cause;  // the first one
   TimePoint stop_time;
   bool has_ended = false;
+  std::optional<Lease> lease;
+  bool is_lease_final = false;
+  std::optional<TimePoint> rank_start_time;
 };
 
 class SimulatedAgent : public MembershipHost {
@@ -32,8 +35,13 @@ class SimulatedAgent : public MembershipHost {
   bool is_alive() const { return is_alive_; }
   bool is_paused() const { return pause_count_ > 0; }
   bool has_ranks() const { return is_alive_ && !attempts.empty() && !attempts.back().has_ended; }
+  // Whether the ranks would run program code now. A pause of the agent does not prevent that.
+  bool can_ranks_run() const;
+  // The simulated time at which the lease clock shows `time_s`.
+  TimePoint convert_lease_time(double time_s) const;
 
   TimePoint get_time() override;
+  double get_lease_time_s() override;
   void set_timer(TimePoint deadline) override;
   void send_message(const std::string& address, ByteView message) override;
   void persist_record(Bytes record) override;
@@ -41,6 +49,8 @@ class SimulatedAgent : public MembershipHost {
   bool has_node_local_checkpoint() override;
   std::string format_resume_hint() override { return "to resume, run: mpiexec --resume"; }
   void start_attempt(const Roster& roster, int node_index) override;
+  void renew_lease(const Lease& lease) override;
+  void end_lease() override;
   void stop_attempt(const StopCause& cause) override;
   void deliver_notice(ByteView notice) override;
   void end_job(const JobOutcome& job_outcome, bool is_job_reporter) override;
@@ -51,9 +61,14 @@ class SimulatedAgent : public MembershipHost {
   std::set<Bytes> notices;
   std::optional<JobOutcome> outcome;
   bool is_reporter = false;
+  bool ignores_errors = false;  // the ranks then use their whole grace period
   std::int64_t sent_message_count = 0;
 
  private:
+  double read_lease_clock_s() const;
+  void start_ranks_within_lease();
+  void schedule_for_attempt(TimePoint time, std::function<void()> action);
+
   Cluster& cluster_;
   Scheduler& scheduler_;
   Membership membership_;

@@ -1,0 +1,98 @@
+#include "runtime/lease_guard.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <csignal>
+#include <cstdlib>
+#include <optional>
+#include <thread>
+
+#include "base/floating_point_scope.h"
+#include "runtime/thread_timers.h"
+#include "transport/lease_page.h"
+#include "transport/library_thread.h"
+
+namespace libra {
+namespace {
+
+// The timers thus lag the lease by a small part of its duration.
+constexpr double kUpdatesPerLease = 30;
+constexpr double kMinUpdateIntervalS = 0.05;
+constexpr double kMaxUpdateIntervalS = 1;
+// Limits the retries under a tracer that suppresses SIGSTOP.
+constexpr timespec kRetryInterval{.tv_nsec = 1'000'000};
+
+LeasePage* lease_page = nullptr;
+pid_t guarded_pid = 0;
+
+bool has_lease_expired() { return read_lease_clock_s() >= lease_page->expiry_time_s.load(); }
+
+// SIGSTOP also reaches a wrapper script, the rank's children, and threads that have no timer yet. Async-signal-safe.
+void wait_for_lease() {
+  if (!has_lease_expired()) return;
+  ++lease_page->blocked_thread_count;
+  do {
+    ::kill(0, SIGSTOP);
+    ::nanosleep(&kRetryInterval, nullptr);
+  } while (has_lease_expired());
+  ::kill(0, SIGCONT);
+  --lease_page->blocked_thread_count;
+}
+
+[[noreturn]] void update_timers(ThreadTimers& timers) {
+  for (;;) {
+    const double expiry_time_s = lease_page->expiry_time_s.load();
+    timers.start_all_at(expiry_time_s);
+    const double interval_s = (expiry_time_s - read_lease_clock_s()) / kUpdatesPerLease;
+    std::this_thread::sleep_for(
+        std::chrono::duration<double>(std::clamp(interval_s, kMinUpdateIntervalS, kMaxUpdateIntervalS)));
+    wait_for_lease();
+  }
+}
+
+// A program between mpiexec and this one may have closed the descriptor, and its number may be in use again.
+std::optional<int> find_lease_descriptor() {
+  const char* value = std::getenv(kLeaseDescriptorVariable);
+  if (value == nullptr) return std::nullopt;
+  const int descriptor = std::atoi(value);
+  struct stat status {};
+  const bool is_memory_file = ::fstat(descriptor, &status) == 0 && ::fcntl(descriptor, F_GET_SEALS) >= 0;
+  if (is_memory_file && status.st_nlink == 0 && status.st_size == sizeof(LeasePage)) return descriptor;
+  throw_error(ErrorClass::kOther, "{}={} is not an open descriptor: a program between mpiexec and this one closed it",
+              kLeaseDescriptorVariable, descriptor);
+}
+
+// The mapping and the timers last until the process exits.
+void start_guard(int descriptor) {
+  if (guarded_pid == ::getpid()) return;
+  const FloatingPointScope scope;
+  static const auto* const mapping = new LeaseMapping(descriptor);
+  lease_page = &mapping->get_page();
+  const auto timers = std::make_shared<ThreadTimers>(kLeaseClock, wait_for_lease);
+  timers->start_all_at(lease_page->expiry_time_s.load());
+  start_library_thread([timers] { update_timers(*timers); });
+  guarded_pid = ::getpid();
+  wait_for_lease();
+}
+
+[[gnu::constructor]] void start_guard_at_load() {
+  try {
+    if (const std::optional<int> descriptor = find_lease_descriptor()) start_guard(*descriptor);
+  } catch (const std::exception&) {
+    return;  // MPI_Init tries again and reports the error.
+  }
+}
+
+}  // namespace
+
+void adopt_lease() {
+  const std::optional<int> descriptor = find_lease_descriptor();
+  if (!descriptor) return;
+  start_guard(*descriptor);
+  ::close(*descriptor);
+  ::unsetenv(kLeaseDescriptorVariable);
+}
+
+}  // namespace libra

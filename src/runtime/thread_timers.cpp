@@ -1,0 +1,99 @@
+#include "runtime/thread_timers.h"
+
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cmath>
+#include <csignal>
+#include <cstdint>
+#include <cstdlib>
+#include <thread>
+
+#include "base/error.h"
+
+namespace libra {
+namespace {
+
+constexpr int kSetxidSignal = __SIGRTMIN + 1;
+
+// The argument of the rt_sigaction system call. glibc's wrapper refuses kSetxidSignal.
+struct KernelSignalAction {
+  void (*handler)(int, siginfo_t*, void*) = nullptr;
+  unsigned long flags = 0;
+  void (*restorer)() = nullptr;
+  std::uint64_t mask = 0;
+};
+
+KernelSignalAction glibc_action;
+void (*timer_handler)() = nullptr;
+
+void handle_signal(int signal_number, siginfo_t* information, void* context) {
+  if (information->si_code != SI_TIMER) return glibc_action.handler(signal_number, information, context);
+  const int error_number = errno;
+  timer_handler();
+  errno = error_number;
+}
+
+void exchange_action(const KernelSignalAction* action, KernelSignalAction* previous_action) {
+  check_system_call(::syscall(SYS_rt_sigaction, kSetxidSignal, action, previous_action, sizeof action->mask),
+                    "rt_sigaction");
+}
+
+void install_handler(void (*handler)()) {
+  if (timer_handler != nullptr) return;
+  std::thread([] {}).join();  // glibc installs its own handler with the first thread.
+  exchange_action(nullptr, &glibc_action);
+  if ((glibc_action.flags & SA_SIGINFO) == 0) {
+    throw_error(ErrorClass::kOther, "the C library has no handler for signal {}; use --failure-timeout 0",
+                kSetxidSignal);
+  }
+  timer_handler = handler;
+  const KernelSignalAction action{handle_signal, glibc_action.flags, glibc_action.restorer, UINT64_MAX};
+  exchange_action(&action, nullptr);
+}
+
+// Returns -1 if the thread has exited or RLIMIT_SIGPENDING is reached.
+int create_timer(clockid_t clock, pid_t thread_id) {
+  sigevent event{};
+  event.sigev_notify = SIGEV_THREAD_ID;
+  event.sigev_signo = kSetxidSignal;
+  event._sigev_un._tid = thread_id;
+  int timer_id = -1;
+  return ::syscall(SYS_timer_create, clock, &event, &timer_id) == 0 ? timer_id : -1;
+}
+
+}  // namespace
+
+ThreadTimers::ThreadTimers(clockid_t clock, void (*handler)())
+    : clock_(clock), thread_directory_(::opendir("/proc/self/task"), ::closedir) {
+  install_handler(handler);
+}
+
+void ThreadTimers::start_all_at(double time_s) {
+  const std::set<pid_t> thread_ids = list_threads();
+  std::erase_if(timer_ids_, [&](const auto& entry) {
+    return !thread_ids.contains(entry.first) && ::syscall(SYS_timer_delete, entry.second) == 0;
+  });
+  for (const pid_t thread_id : thread_ids) {
+    if (timer_ids_.contains(thread_id)) continue;
+    if (const int timer_id = create_timer(clock_, thread_id); timer_id >= 0) timer_ids_[thread_id] = timer_id;
+  }
+  const double seconds = std::floor(time_s);
+  const itimerspec setting{.it_value = {static_cast<time_t>(seconds), static_cast<long>(1e9 * (time_s - seconds))}};
+  for (const auto& [thread_id, timer_id] : timer_ids_) {
+    ::syscall(SYS_timer_settime, timer_id, TIMER_ABSTIME, &setting, nullptr);
+  }
+}
+
+std::set<pid_t> ThreadTimers::list_threads() const {
+  std::set<pid_t> thread_ids{::getpid()};
+  if (!thread_directory_) return thread_ids;
+  ::rewinddir(thread_directory_.get());
+  while (const dirent* entry = ::readdir(thread_directory_.get())) {
+    if (const pid_t thread_id = std::atoi(entry->d_name); thread_id > 0) thread_ids.insert(thread_id);
+  }
+  return thread_ids;
+}
+
+}  // namespace libra

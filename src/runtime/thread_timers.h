@@ -1,0 +1,34 @@
+// A one-shot timer for each thread of the process, whose handler runs on that thread whatever its signal mask.
+//
+// The timers use the signal with which glibc applies setuid() to all threads. glibc lets no program block it, wait for
+// it or replace its handler, and passes on no mask with it. glibc's own uses of the signal still reach its handler.
+#pragma once
+
+#include <dirent.h>
+#include <sys/types.h>
+
+#include <ctime>
+#include <map>
+#include <memory>
+#include <set>
+
+namespace libra {
+
+class ThreadTimers {
+ public:
+  // All signals are blocked while `handler` runs. It is the same for every object of a process.
+  ThreadTimers(clockid_t clock, void (*handler)());
+
+  // Covers the threads that exist now. Without /proc that is only the main thread.
+  void start_all_at(double time_s);
+
+ private:
+  std::set<pid_t> list_threads() const;
+
+  clockid_t clock_;
+  // It stays open, so that the program's descriptors keep their numbers and may run out.
+  std::unique_ptr<DIR, int (*)(DIR*)> thread_directory_;
+  std::map<pid_t, int> timer_ids_;  // by thread id
+};
+
+}  // namespace libra
