@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <cerrno>
 #include <chrono>
-#include <ranges>
 #include <thread>
 
 #include "storage/posix_disk.h"
@@ -38,7 +37,8 @@ class FileTreeWriter {
     for (const auto& [path, entry] : files_) create_entry(path, entry);
     set_file_times();
     // A directory's permissions can deny access to its entries, so it follows them.
-    for (const auto& [path, entry] : std::views::reverse(files_)) {
+    for (auto file = files_.end(); file != files_.begin();) {
+      const auto& [path, entry] = *--file;
       if (entry.type != FileType::kDirectory) continue;
       set_time(path, entry.modification_time);
       set_permissions(path, entry.permissions);

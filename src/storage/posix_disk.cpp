@@ -13,6 +13,7 @@
 
 #include "base/error.h"
 #include "storage/direct_reader.h"
+#include "storage/layout.h"
 
 namespace libra::storage {
 namespace {
@@ -47,7 +48,7 @@ void grant_directory_access(const std::string& path) {
   struct stat status {};
   if (::lstat(path.c_str(), &status) < 0 || !S_ISDIR(status.st_mode)) return;
   if ((status.st_mode & S_IRWXU) != S_IRWXU && ::chmod(path.c_str(), status.st_mode | S_IRWXU) < 0) return;
-  for (const std::string& name : PosixDisk().list_directory(path)) grant_directory_access(path + '/' + name);
+  for (const std::string& name : PosixDisk().list_directory(path)) grant_directory_access(join_path(path, name));
 }
 
 class PosixReadableFile final : public ReadableFile {

@@ -18,7 +18,7 @@ struct FileTime {
   static FileTime from_timespec(const timespec& time) {
     return {time.tv_sec, static_cast<std::uint32_t>(time.tv_nsec)};
   }
-  auto operator<=>(const FileTime& other) const = default;
+  auto operator<=>(const FileTime& other) const = default;  // NOLINT(modernize-use-nullptr)
   LIBRA_FIELDS(seconds, nanoseconds)
 };
 
