@@ -18,18 +18,21 @@ std::string RankDirectory::publish_path() {
 }
 
 void RankDirectory::list_files(storage::ShardManifest& manifest) const {
-  if (!is_created_) return;
+  if (!is_in_use()) return;
   flush_open_files(path_);
   list_file_tree(path_, former_paths_, manifest);
 }
 
 void RankDirectory::restore_files(storage::ShardReader& shard) {
-  if (!is_created_ && shard.get_manifest().files.empty()) return;
+  if (!is_in_use() && shard.get_manifest().files.empty()) return;
   // Buffered data would otherwise be written after the restore.
   const std::set<std::string> open_paths = flush_open_files(path_);
-  if (is_created_ && has_identical_files(path_, shard)) return;
+  if (is_in_use() && has_identical_files(path_, shard)) return;
   write_with_overflow([&](const std::string& directory) { storage::write_file_tree(shard, directory, open_paths); });
 }
+
+// A directory that was created and has vanished counts, so that a save fails instead of confirming that it is empty.
+bool RankDirectory::is_in_use() const { return is_created_ || ::access(path_.c_str(), F_OK) == 0; }
 
 void RankDirectory::write_with_overflow(const std::function<void(const std::string&)>& write_files) {
   const storage::Outcome failure = storage::capture_failure([&] {

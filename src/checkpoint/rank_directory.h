@@ -21,6 +21,7 @@ class RankDirectory {
   void restore_files(storage::ShardReader& shard);
 
  private:
+  bool is_in_use() const;
   void write_with_overflow(const std::function<void(const std::string& directory)>& write_files);
   void move_to(storage::OverflowDirectory overflow);
 
