@@ -159,7 +159,7 @@ class Checkpointer::Implementation {
     storage::Outcome& failure = initial_checkpoint_->result.failure;
     failure = storage::capture_failure([&] {
       std::optional<storage::ShardReader> shard = initial_checkpoint_->open_shard();
-      if (shard) state_.get_directory().restore_files(*shard);
+      if (shard) state_.restore_files(*shard);
     });
     if (failure) throw failure->convert_to_error();
     initial_checkpoint_.reset();

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "checkpoint/file_capture.h"
+#include "storage/failure.h"
 
 namespace libra {
 namespace {
@@ -64,7 +65,13 @@ void RankState::restore_regions_and_files(storage::ShardReader& shard) {
     MutableByteView output = bytes;
     shard.read_data(bytes.size(), [&](ByteView part) { append_bytes(output, part); });
   }
+  restore_files(shard);
+}
+
+// If the reservation fails, the next save repeats it and reports the error.
+void RankState::restore_files(storage::ShardReader& shard) {
   directory_.restore_files(shard);
+  storage::capture_failure([&] { staging_.reserve_bytes(shard.get_byte_count()); });
 }
 
 // The staging buffer may have been mapped where a region was.

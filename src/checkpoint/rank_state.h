@@ -29,7 +29,9 @@ class RankState {
 
   // Throws unless `shard` has exactly the registered regions, and those can be written.
   void check_regions(const storage::ShardReader& shard) const;
-  // Reads `shard` to its end and verifies it. The files replace the contents of the directory.
+  // Each verifies what it restores. The files replace the contents of the directory, and the staging buffer grows to
+  // the size of `shard`, so that the next save allocates no pages.
+  void restore_files(storage::ShardReader& shard);
   void restore_regions_and_files(storage::ShardReader& shard);
 
  private:

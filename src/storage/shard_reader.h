@@ -13,6 +13,7 @@ class ShardReader final : private ReadableFile {
   ShardReader(std::shared_ptr<const ReadableFile> file, const ShardDigest& digest, std::uint32_t block_size);
 
   const ShardManifest& get_manifest() const { return manifest_; }
+  std::uint64_t get_byte_count() const override { return digest_.byte_count; }
   // Passes the next `byte_count` bytes after the manifest to `consumer`, in parts.
   void read_data(std::uint64_t byte_count, const std::function<void(ByteView)>& consumer);
   // Passes the next bytes, which are those of `entry`, to `consumer` with their offsets in that file.
@@ -31,7 +32,6 @@ class ShardReader final : private ReadableFile {
 
   // The manifest's parser reads through these, so that no byte of file_ is read twice.
   const std::string& get_path() const override { return file_->get_path(); }
-  std::uint64_t get_byte_count() const override { return digest_.byte_count; }
   void read_bytes(std::uint64_t offset, MutableByteView destination) const override;
 
   std::shared_ptr<const ReadableFile> file_;
