@@ -1,0 +1,4 @@
+add_executable(checkpoint_commands checkpoint_commands.cpp)
+target_include_directories(checkpoint_commands PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(checkpoint_commands PRIVATE mpi_abi Threads::Threads)
+set_target_properties(checkpoint_commands PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)
