@@ -47,7 +47,10 @@ void DeadlockService::record_deadlock(int rank, const std::string& text) {
 
 void DeadlockService::collect_status(const StatusServer::ReplyHandler& reply) {
   detector_.collect_status([this, reply](std::vector<WaitReport> reports) {
-    reply(format_job_status(std::move(reports), segment_.get_configuration().placement));
+    try {
+      reply(format_job_status(std::move(reports), segment_.get_configuration().placement));
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): a long text needs a descriptor; the client gets no reply.
+    }
   });
 }
 

@@ -1,5 +1,6 @@
-// A message is one datagram: a DatagramHeader, the body, and up to two descriptors. A body that would not fit travels
-// in a memory file, which is then the last descriptor.
+// A datagram is a DatagramHeader, a body or a fragment of one, and up to two descriptors. A sender that blocks splits a
+// long body into fragments. Any other must succeed or fail as a whole, so a body that would not fit into one datagram
+// travels in a memory file, which is then the last descriptor.
 #include "transport/control_socket.h"
 
 #include <sys/socket.h>
@@ -14,12 +15,15 @@
 namespace libra {
 namespace {
 
-constexpr std::size_t kMaxInlineBodySize = 4 * kKiB;
+constexpr std::size_t kMaxFragmentSize = 4 * kKiB;
+// It holds a deadlock query that lists 32,000 ranks, and fits into a socket buffer of the default size.
+constexpr std::size_t kMaxInlineBodySize = 128 * kKiB;
 constexpr std::size_t kMaxDescriptorCount = 2;
 
 struct DatagramHeader {
   ControlService service;
   bool has_body_file;
+  bool has_next_fragment;
 };
 
 struct Datagram {
@@ -71,6 +75,38 @@ Bytes read_body_file(const FileDescriptor& file) {
   return {mapping.get_bytes().begin(), mapping.get_bytes().end()};
 }
 
+// Returns false and leaves errno set on a failure.
+bool send_datagram(int socket, const DatagramHeader& header, ByteView body, std::vector<int> descriptors, int flags) {
+  Datagram datagram(header, body);
+  std::erase(descriptors, -1);
+  datagram.set_descriptors(descriptors);
+  return TEMP_FAILURE_RETRY(::sendmsg(socket, &datagram.message, MSG_NOSIGNAL | flags)) >= 0;
+}
+
+bool send_fragments(int socket, ControlService service, ByteView body, int attachment) {
+  for (; body.size() > kMaxFragmentSize; body = body.subspan(kMaxFragmentSize)) {
+    if (!send_datagram(socket, {service, false, true}, body.first(kMaxFragmentSize), {}, 0)) return false;
+  }
+  return send_datagram(socket, {service}, body, {attachment}, 0);
+}
+
+bool send_without_blocking(int socket, ControlService service, ByteView body, int attachment) {
+  if (body.size() <= kMaxInlineBodySize) {
+    if (send_datagram(socket, {service}, body, {attachment}, MSG_DONTWAIT)) return true;
+    if (errno != EMSGSIZE && errno != ENOBUFS) return false;
+  }
+  return send_datagram(socket, {service, true}, {}, {attachment, write_body_file(body).get()}, MSG_DONTWAIT);
+}
+
+// ECONNRESET only means that the other end closed with unread messages; those that it sent are still queued.
+ssize_t receive_datagram(int socket, msghdr& message, int flags) {
+  ssize_t size = 0;
+  do {
+    size = ::recvmsg(socket, &message, MSG_DONTWAIT | flags);
+  } while (size < 0 && (errno == EINTR || errno == ECONNRESET));
+  return size;
+}
+
 }  // namespace
 
 std::pair<ControlSocket, ControlSocket> ControlSocket::create_pair() {
@@ -80,38 +116,37 @@ std::pair<ControlSocket, ControlSocket> ControlSocket::create_pair() {
 }
 
 bool ControlSocket::send_message(ControlService service, ByteView body, int attachment, bool should_block) const {
-  const FileDescriptor body_file = body.size() > kMaxInlineBodySize ? write_body_file(body) : FileDescriptor();
-  Datagram datagram({service, static_cast<bool>(body_file)}, body_file ? ByteView() : body);
-  std::vector<int> descriptors{attachment, body_file.get()};
-  std::erase(descriptors, -1);
-  datagram.set_descriptors(descriptors);
-  const int flags = MSG_NOSIGNAL | (should_block ? 0 : MSG_DONTWAIT);
-  if (TEMP_FAILURE_RETRY(::sendmsg(socket_.get(), &datagram.message, flags)) >= 0) return true;
+  const bool is_sent = should_block ? send_fragments(socket_.get(), service, body, attachment)
+                                    : send_without_blocking(socket_.get(), service, body, attachment);
+  if (is_sent) return true;
   if (errno != EAGAIN && errno != EPIPE && errno != ECONNRESET) throw_system_error("send a control message");
   return false;
 }
 
 std::optional<ControlMessage> ControlSocket::receive_message() {
-  std::array<std::byte, kMaxInlineBodySize> body;
-  Datagram datagram({}, body);
-  datagram.message.msg_controllen = sizeof datagram.ancillary_data;
-  ssize_t size = 0;
-  // ECONNRESET only means that the other end closed with unread messages; those that it sent are still queued.
-  do {
-    size = ::recvmsg(socket_.get(), &datagram.message, MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
-  } while (size < 0 && (errno == EINTR || errno == ECONNRESET));
-  if (size < static_cast<ssize_t>(sizeof(DatagramHeader))) {
-    is_closed_ = size >= 0 || errno != EAGAIN;
-    return std::nullopt;
+  for (;;) {
+    msghdr empty_message{};
+    const ssize_t size = receive_datagram(socket_.get(), empty_message, MSG_PEEK | MSG_TRUNC);
+    if (size < static_cast<ssize_t>(sizeof(DatagramHeader))) {
+      is_closed_ = size >= 0 || errno != EAGAIN;
+      return std::nullopt;
+    }
+    Bytes fragment(size - sizeof(DatagramHeader));
+    Datagram datagram({}, fragment);
+    datagram.message.msg_controllen = sizeof datagram.ancillary_data;
+    if (receive_datagram(socket_.get(), datagram.message, MSG_CMSG_CLOEXEC) != size) return std::nullopt;
+    std::vector<FileDescriptor> descriptors = datagram.take_descriptors();
+    Bytes& body = partial_bodies_[datagram.header.service];
+    body.insert(body.end(), fragment.begin(), fragment.end());
+    if (datagram.header.has_next_fragment) continue;
+    ControlMessage message{datagram.header.service, std::exchange(body, {}), {}};
+    if (datagram.header.has_body_file && !descriptors.empty()) {
+      message.body = read_body_file(descriptors.back());
+      descriptors.pop_back();
+    }
+    if (!descriptors.empty()) message.attachment = std::move(descriptors.front());
+    return message;
   }
-  std::vector<FileDescriptor> descriptors = datagram.take_descriptors();
-  ControlMessage message{datagram.header.service, Bytes(body.data(), body.data() + size - sizeof(DatagramHeader)), {}};
-  if (datagram.header.has_body_file && !descriptors.empty()) {
-    message.body = read_body_file(descriptors.back());
-    descriptors.pop_back();
-  }
-  if (!descriptors.empty()) message.attachment = std::move(descriptors.front());
-  return message;
 }
 
 }  // namespace libra

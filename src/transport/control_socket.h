@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <utility>
@@ -34,7 +35,8 @@ struct TerminationNotice {
   LIBRA_FIELDS(is_abort, exit_status, error_class, text)
 };
 
-// One end of the socket pair between a rank and its agent. Bodies can have any size.
+// One end of the socket pair between a rank and its agent. Bodies can have any size. Neither end needs a free
+// descriptor for a body, unless it is above 128 KiB and sent without `should_block`.
 class ControlSocket {
  public:
   static std::pair<ControlSocket, ControlSocket> create_pair();
@@ -50,6 +52,7 @@ class ControlSocket {
 
  private:
   FileDescriptor socket_;
+  std::map<ControlService, Bytes> partial_bodies_;
   bool is_closed_ = false;
 };
 
