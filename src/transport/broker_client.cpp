@@ -1,5 +1,7 @@
 #include "transport/broker_client.h"
 
+#include <sys/resource.h>
+
 #include <cstdio>
 #include <cstdlib>
 
@@ -13,6 +15,20 @@ constexpr Duration kRequestInterval = std::chrono::seconds(1);
 // While an end needs a connection, sockets arrive at shorter intervals than this.
 constexpr Duration kMaxDiscardInterval = std::chrono::seconds(5);
 constexpr Duration kDiscardTimeout = std::chrono::seconds(10);
+
+// Raises the soft limit on descriptors to the hard one while it exists.
+class RaisedDescriptorLimit {
+ public:
+  RaisedDescriptorLimit() {
+    ::getrlimit(RLIMIT_NOFILE, &original_limit_);
+    const rlimit raised_limit{original_limit_.rlim_max, original_limit_.rlim_max};
+    ::setrlimit(RLIMIT_NOFILE, &raised_limit);
+  }
+  ~RaisedDescriptorLimit() { ::setrlimit(RLIMIT_NOFILE, &original_limit_); }
+
+ private:
+  rlimit original_limit_{};
+};
 
 }  // namespace
 
@@ -63,6 +79,8 @@ void BrokerClient::request_connection(int peer_rank, std::uint64_t generation) c
 
 // Adoption closes the link's previous descriptor or the new socket, which frees a descriptor for the next spare.
 void BrokerClient::receive_connection() {
+  std::optional<RaisedDescriptorLimit> raised_limit;
+  if (Clock::now() - last_discard_time_ <= kMaxDiscardInterval) raised_limit.emplace();
   spare_descriptor_.reset();
   if (auto message = socket_->receive_message()) adopt_connection(std::move(*message));
   spare_descriptor_ = loop_.reserve_descriptor();
@@ -79,8 +97,9 @@ void BrokerClient::adopt_connection(ControlMessage message) {
   record_discarded_socket(peer_rank);
 }
 
-// Another thread has taken the spare descriptor, or the program has lowered its limit. If that lasts, the link's
-// messages cannot be delivered, so the rank fails. The program may be computing, which rules out an error handler.
+// Another thread has taken the spare descriptor, or the program has lowered its limit. If that lasts even at the hard
+// limit, the link's messages cannot be delivered, so the rank fails. The program may be computing, which rules out an
+// error handler.
 void BrokerClient::record_discarded_socket(int peer_rank) {
   const TimePoint now = Clock::now();
   if (now - std::exchange(last_discard_time_, now) > kMaxDiscardInterval) first_discard_time_ = now;

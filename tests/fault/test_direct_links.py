@@ -86,6 +86,12 @@ def test_link_without_a_descriptor_is_an_error(runner):
     assert "no free file descriptor for the connection to rank 0" in result.stderr
 
 
+@exhausts_descriptors
+def test_link_reconnects_after_the_program_lowers_its_soft_limit(runner):
+    figures = read_figures(run_scenario(runner, "lowered_soft_limit", "reset"))
+    assert (figures["fault_count"], figures["soft_limit"]) == (1, 3)
+
+
 def test_link_reconnects_while_a_child_process_holds_its_socket(runner):
     assert read_figures(run_scenario(runner, "forked_child", "corruption"))["fault_count"] > 0
 

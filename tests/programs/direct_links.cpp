@@ -202,13 +202,30 @@ void run_exhausted_descriptors() {
   }
 }
 
+void exchange_with_fault() {
+  MPI_Barrier(MPI_COMM_WORLD);
+  is_fault_pending = rank == 0;
+  exchange_on_ring(1, 0);
+}
+
 // The limit of rank 1 falls below the descriptors that the library has reserved.
 void run_lowered_descriptor_limit() {
   establish_link();
   if (rank == 1) set_descriptor_limit(3);
+  exchange_with_fault();
+}
+
+// The same for the soft limit alone, which keeps the program's value.
+void run_lowered_soft_limit() {
+  establish_link();
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = 3;
+  ::setrlimit(RLIMIT_NOFILE, &limit);
+  exchange_with_fault();
   MPI_Barrier(MPI_COMM_WORLD);
-  is_fault_pending = rank == 0;
-  exchange_on_ring(1, 0);
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  print_maximum("soft_limit", static_cast<int>(limit.rlim_cur));
 }
 
 // A child process holds copies of the sockets, so closing them resets no connection.
@@ -298,6 +315,7 @@ int main(int argc, char** argv) {
                                                     {"stopped_receiver", run_stopped_receiver},
                                                     {"exhausted_descriptors", run_exhausted_descriptors},
                                                     {"lowered_descriptor_limit", run_lowered_descriptor_limit},
+                                                    {"lowered_soft_limit", run_lowered_soft_limit},
                                                     {"forked_child", run_forked_child},
                                                     {"threads", run_threads},
                                                     {"all_pairs", run_all_pairs},
