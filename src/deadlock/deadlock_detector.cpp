@@ -37,8 +37,9 @@ void DeadlockDetector::collect_status(ReportHandler handler) {
   tree_.start_survey({SurveyCommand::Kind::kCollectAllRanks}, std::move(handler));
 }
 
-void DeadlockDetector::survey_waits(const std::vector<int>& candidates, const ReportHandler& handler) {
-  const WaitQuery query{candidates, {stopped_ranks_.begin(), stopped_ranks_.end()}};
+void DeadlockDetector::survey_waits(const std::vector<int>& candidates, const ReportHandler& handler,
+                                    Relaxation relaxation) {
+  const WaitQuery query{candidates, {stopped_ranks_.begin(), stopped_ranks_.end()}, relaxation};
   tree_.start_survey({SurveyCommand::Kind::kCollectLongWaits, query}, [handler](Reports reports) {
     std::ranges::sort(reports, {}, &WaitReport::rank);
     handler(std::move(reports));
@@ -50,10 +51,7 @@ void DeadlockDetector::select_candidates(Reports reports) {
   for (const auto& entry : find_blocked_waits(reports, rank_count_, stopped_ranks_, WaitCriterion::kCertain)) {
     candidates.push_back(entry.first);
   }
-  if (candidates.empty()) {
-    warn_of_suspected_cycles(std::move(reports));
-    return end_round();
-  }
+  if (candidates.empty()) return warn_of_suspected_cycles(std::move(reports));
   survey_waits(candidates, [this, candidates](Reports first) {
     survey_waits(candidates, [this, candidates, earlier = std::move(first)](const Reports& later) {
       confirm_deadlock(candidates, earlier, later);
@@ -68,7 +66,8 @@ bool DeadlockDetector::is_quiescent(const Reports& earlier, const Reports& later
     packet_balance += counts.sent_to_candidates - counts.received_from_candidates;
     const auto missing_count =
         static_cast<std::int32_t>(sent_by_stopped_ranks_[first.rank] - counts.received_from_stopped_ranks);
-    return first.rank == second.rank && first.activity_count == second.activity_count && missing_count <= 0 &&
+    return first.is_conclusive && second.is_conclusive && first.rank == second.rank &&
+           first.activity_count == second.activity_count && missing_count <= 0 &&
            counts.sent_to_candidates == second.packet_counts.sent_to_candidates &&
            counts.received_from_candidates == second.packet_counts.received_from_candidates &&
            !counts.has_backlog_for_candidates;
@@ -79,7 +78,20 @@ bool DeadlockDetector::is_quiescent(const Reports& earlier, const Reports& later
 void DeadlockDetector::confirm_deadlock(const std::vector<int>& candidates, const Reports& earlier,
                                         const Reports& later) {
   if (later.size() != candidates.size() || !is_quiescent(earlier, later)) return end_round();
-  announce_deadlock(find_blocked_waits(later, rank_count_, stopped_ranks_, WaitCriterion::kCertain));
+  const BlockedWaits waits = find_blocked_waits(later, rank_count_, stopped_ranks_, WaitCriterion::kCertain);
+  if (!try_relax_limits(waits, Relaxation::kCertain)) announce_deadlock(waits);
+}
+
+// Ends the round if it returns true.
+bool DeadlockDetector::try_relax_limits(const BlockedWaits& waits, Relaxation relaxation) {
+  std::vector<int> ranks;
+  for (const auto& [rank, wait] : waits) {
+    if (wait.report->is_at_envelope_limit) ranks.push_back(rank);
+  }
+  if (ranks.empty()) return false;
+  const auto handler = [this](const Reports&) { end_round(); };
+  survey_waits(ranks, handler, relaxation);
+  return true;
 }
 
 // A rank that waits for a stopped rank gets the error of that rank.
@@ -105,13 +117,17 @@ void DeadlockDetector::mark_stopped(const WaitReport& report, const std::string&
 }
 
 void DeadlockDetector::warn_of_suspected_cycles(Reports reports) {
-  std::erase_if(reports, [](const WaitReport& report) { return report.duration_ms < kSuspicionDurationMs; });
+  std::erase_if(reports, [](const WaitReport& report) {
+    return std::min(report.duration_ms, report.stall_ms) < kSuspicionDurationMs;
+  });
   const BlockedWaits waits = find_blocked_waits(reports, rank_count_, {}, WaitCriterion::kSuspected);
+  if (try_relax_limits(waits, Relaxation::kSuspected)) return;
   for (const WaitCycle& entry : group_by_cycle(waits)) {
     if (!suspected_cycles_.insert(entry.cycle).second) continue;
     host_.print_diagnostic("warning: suspected " + format_deadlock_error(entry.cycle, waits) +
                            format_cycle_details(entry.cycle, waits));
   }
+  end_round();
 }
 
 void DeadlockDetector::end_round() {

@@ -3,6 +3,7 @@
 // After an alert, node 0 surveys the long waits. If some ranks cannot be released, it surveys those candidates twice
 // more. If each is still in the same wait with the same packet counts, and the packets sent among them equal those
 // received, then between the two surveys all were blocked with nothing in flight, and they stay blocked.
+// Ranks that only their receivers' limits for unexpected messages block are told to relax those, instead of a verdict.
 // The loss of node 0 needs no handling here: it fails the attempt.
 #pragma once
 
@@ -28,10 +29,12 @@ class DeadlockDetector {
  private:
   using Reports = std::vector<WaitReport>;
 
-  void survey_waits(const std::vector<int>& candidates, const ReportHandler& handler);
+  void survey_waits(const std::vector<int>& candidates, const ReportHandler& handler,
+                    Relaxation relaxation = Relaxation::kNone);
   void select_candidates(Reports reports);
   bool is_quiescent(const Reports& earlier, const Reports& later);
   void confirm_deadlock(const std::vector<int>& candidates, const Reports& earlier, const Reports& later);
+  bool try_relax_limits(const BlockedWaits& waits, Relaxation relaxation);
   void announce_deadlock(const BlockedWaits& waits);
   void mark_stopped(const WaitReport& report, const std::string& text);
   void warn_of_suspected_cycles(Reports reports);

@@ -1,6 +1,7 @@
 #include "deadlock/rank_monitor.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace libra {
 namespace {
@@ -8,6 +9,7 @@ namespace {
 constexpr Duration kMinIdleDuration = std::chrono::seconds(1);
 constexpr Duration kAnswerTimeout = std::chrono::milliseconds(1500);
 constexpr Duration kStatusAnswerTimeout = std::chrono::milliseconds(300);
+constexpr Duration kMaxReportAge = std::chrono::seconds(8);
 
 }  // namespace
 
@@ -20,6 +22,8 @@ void RankMonitor::sample_activity(Rank& rank, std::uint64_t activity_count) {
   rank.activity_count = activity_count;
   rank.activity_time = host_.get_time();
   rank.has_answered = false;
+  rank.relaxation = Relaxation::kNone;
+  rank.inconclusive_report.reset();
 }
 
 // A rank that has never communicated may not be an MPI program.
@@ -31,9 +35,10 @@ std::int64_t RankMonitor::get_idle_ms(const Rank& rank) const {
   return std::chrono::duration_cast<std::chrono::milliseconds>(host_.get_time() - rank.activity_time).count();
 }
 
-void RankMonitor::query(Rank& rank, const WaitQuery& query) {
+void RankMonitor::query(Rank& rank, WaitQuery query) {
   if (rank.has_open_query) return;
   rank.has_open_query = true;
+  query.relaxation = std::exchange(rank.relaxation, Relaxation::kNone);
   host_.query_rank(rank.rank, query);
 }
 
@@ -51,6 +56,8 @@ void RankMonitor::handle_report(WaitReport report) {
   rank.has_open_query = false;
   rank.has_answered = report.activity_count == rank.activity_count;
   report.duration_ms = get_idle_ms(rank);
+  rank.inconclusive_report = rank.has_answered && !report.is_conclusive ? std::optional(report) : std::nullopt;
+  rank.report_time = host_.get_time();
   for (Collection& collection : collections_) {
     if (collection.missing_ranks.erase(report.rank) > 0) collection.reports.push_back(report);
   }
@@ -62,16 +69,21 @@ bool RankMonitor::has_long_wait() const {
                      [&](const Rank& rank) { return rank.has_answered && !rank.has_open_query && is_idle(rank); });
 }
 
-// A rank with an open query counts as running, because its next answer could predate this call.
+// The next answer of a rank with an open query could predate this call, so it is not awaited.
 void RankMonitor::collect_long_waits(const WaitQuery& wait_query, ReportHandler handler) {
   Collection collection{.deadline = host_.get_time() + kAnswerTimeout, .handler = std::move(handler)};
   const std::vector<int>& candidates = wait_query.candidates;
   for (Rank& rank : ranks_) {
     sample_activity(rank, host_.read_activity_count(rank.rank));
-    if (!is_idle(rank) || rank.has_open_query) continue;
+    if (!is_idle(rank)) continue;
     if (!candidates.empty() && !std::binary_search(candidates.begin(), candidates.end(), rank.rank)) continue;
-    collection.missing_ranks.insert(rank.rank);
-    query(rank, wait_query);
+    if (wait_query.relaxation != Relaxation::kNone) rank.relaxation = wait_query.relaxation;
+    if (rank.has_open_query) {
+      add_substitute_report(collection, rank);
+    } else {
+      collection.missing_ranks.insert(rank.rank);
+      query(rank, wait_query);
+    }
   }
   collections_.push_back(std::move(collection));
   finish_collections();
@@ -86,6 +98,14 @@ void RankMonitor::collect_all_ranks(ReportHandler handler) {
   collections_.push_back(std::move(collection));
 }
 
+void RankMonitor::add_substitute_report(Collection& collection, const Rank& rank) const {
+  if (collection.includes_silent_ranks) {
+    collection.reports.push_back({.rank = rank.rank, .duration_ms = get_idle_ms(rank)});
+  } else if (rank.inconclusive_report && host_.get_time() - rank.report_time <= kMaxReportAge) {
+    collection.reports.push_back(*rank.inconclusive_report);
+  }
+}
+
 // A handler may start another collection.
 void RankMonitor::finish_collections() {
   const auto is_finished = [&](const Collection& collection) {
@@ -96,10 +116,7 @@ void RankMonitor::finish_collections() {
     if (position == collections_.end()) return;
     Collection collection = std::move(*position);
     collections_.erase(position);
-    for (const int rank : collection.missing_ranks) {
-      if (!collection.includes_silent_ranks) break;
-      collection.reports.push_back({.rank = rank, .duration_ms = get_idle_ms(ranks_[rank - first_rank_])});
-    }
+    for (const int rank : collection.missing_ranks) add_substitute_report(collection, ranks_[rank - first_rank_]);
     collection.handler(std::move(collection.reports));
   }
 }

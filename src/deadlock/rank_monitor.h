@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <list>
+#include <optional>
 #include <set>
 
 #include "deadlock/deadlock_host.h"
@@ -38,6 +39,11 @@ class RankMonitor {
     bool has_open_query = false;  // at most one, so queries do not accumulate while the rank computes
     bool has_answered = false;    // since activity_time
     bool is_deadlocked = false;
+    // A rank that sleeps between its tests answers late. It gets a relaxation with its next query, and its latest
+    // report since activity_time stands in for a missing one, if that report can only lead to a warning.
+    Relaxation relaxation = Relaxation::kNone;
+    std::optional<WaitReport> inconclusive_report;
+    TimePoint report_time;
   };
 
   struct Collection {
@@ -51,7 +57,8 @@ class RankMonitor {
   void sample_activity(Rank& rank, std::uint64_t activity_count);
   bool is_idle(const Rank& rank) const;
   std::int64_t get_idle_ms(const Rank& rank) const;
-  void query(Rank& rank, const WaitQuery& query);
+  void query(Rank& rank, WaitQuery query);
+  void add_substitute_report(Collection& collection, const Rank& rank) const;
   void finish_collections();
 
   DeadlockHost& host_;

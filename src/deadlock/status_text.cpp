@@ -41,11 +41,13 @@ std::string format_summary(const std::vector<WaitReport>& reports) {
 }
 
 std::string format_rank_line(const WaitReport& report, int node_index) {
-  std::string line = format_text("{:>6} {:>5} {:>9.1f}  {}", report.rank, node_index, report.duration_ms / 1e3,
-                                 report.call.empty() ? "outside MPI" : report.call);
   const std::vector<const WaitEdge*> edges = list_edges(report);
-  if (!edges.empty()) line += ": " + describe_edge(*edges[0]);
-  if (edges.size() > 1) line += format_text(" (and {} more)", edges.size() - 1);
+  const std::string call = edges.empty() ? report.call : describe_wait(report, *edges[0]);
+  std::string line = format_text("{:>6} {:>5} {:>9.1f}  {}", report.rank, node_index, report.duration_ms / 1e3,
+                                 call.empty() ? "outside MPI" : call);
+  int edge_count = 0;
+  for (const WaitEdge* edge : edges) edge_count += edge->group == EdgeGroup::kNone ? 1 : edge->count_alternatives();
+  if (edge_count > 1) line += format_text(" (and {} more)", edge_count - 1);
   return line + "\n";
 }
 

@@ -7,6 +7,7 @@ namespace libra {
 namespace {
 
 constexpr int kRadix = 8;
+constexpr std::size_t kMaxFragmentSize = 512 * kKiB;
 
 }  // namespace
 
@@ -16,9 +17,10 @@ struct SurveyTree::Message {
   Kind kind = Kind::kAlert;
   SurveyId id;
   SurveyCommand command;
-  std::vector<WaitReport> reports;
+  int source_node = 0;
+  Bytes fragment;  // of the encoded reports of the source's subtree
 
-  LIBRA_FIELDS(kind, id, command, reports)
+  LIBRA_FIELDS(kind, id, command, source_node, fragment)
 };
 
 int SurveyTree::get_parent(int root) const {
@@ -34,13 +36,11 @@ void SurveyTree::raise_alert() {
 }
 
 void SurveyTree::handle_message(ByteView bytes) {
-  auto message = decode<Message>(bytes);
+  const auto message = decode<Message>(bytes);
   if (message.kind == Message::Kind::kAlert) return raise_alert();
-  if (message.kind != Message::Kind::kCommand) {
-    return add_reports(message.id, std::move(message.reports), message.kind == Message::Kind::kLastReports);
-  }
+  if (message.kind != Message::Kind::kCommand) return add_fragment(message);
   run_survey(message.id, message.command,
-             [this, id = message.id](std::vector<WaitReport> reports) { send_reports(id, std::move(reports)); });
+             [this, id = message.id](const std::vector<WaitReport>& reports) { send_reports(id, reports); });
 }
 
 void SurveyTree::run_survey(SurveyId id, const SurveyCommand& command, ReportHandler handler) {
@@ -52,8 +52,7 @@ void SurveyTree::run_survey(SurveyId id, const SurveyCommand& command, ReportHan
   for (int index = 0; index < child_count; ++index) {
     host_.send_message((first_child + index + root) % node_count_, message);
   }
-  run_local_command(command,
-                    [this, id](std::vector<WaitReport> reports) { add_reports(id, std::move(reports), true); });
+  run_local_command(command, [this, id](std::vector<WaitReport> reports) { add_reports(id, std::move(reports)); });
 }
 
 void SurveyTree::run_local_command(const SurveyCommand& command, ReportHandler handler) {
@@ -74,28 +73,31 @@ void SurveyTree::run_local_command(const SurveyCommand& command, ReportHandler h
   }
 }
 
-void SurveyTree::add_reports(SurveyId id, std::vector<WaitReport> reports, bool is_last) {
+void SurveyTree::add_fragment(const Message& message) {
+  Bytes& bytes = surveys_.at(message.id).encoded_reports[message.source_node];
+  bytes.insert(bytes.end(), message.fragment.begin(), message.fragment.end());
+  if (message.kind != Message::Kind::kLastReports) return;
+  auto reports = decode<std::vector<WaitReport>>(std::exchange(bytes, {}));
+  add_reports(message.id, std::move(reports));
+}
+
+void SurveyTree::add_reports(SurveyId id, std::vector<WaitReport> reports) {
   Survey& survey = surveys_.at(id);
   std::move(reports.begin(), reports.end(), std::back_inserter(survey.reports));
-  if (!is_last || --survey.missing_part_count > 0) return;
+  if (--survey.missing_part_count > 0) return;
   Survey finished = std::move(surveys_.extract(id).mapped());
   finished.handler(std::move(finished.reports));
 }
 
-// A message holds less than twice kMaxWaitReportSize.
-void SurveyTree::send_reports(SurveyId id, std::vector<WaitReport> reports) {
-  Message message{Message::Kind::kReports, id};
-  std::size_t byte_count = 0;
-  for (WaitReport& report : reports) {
-    byte_count += encode(report).size();
-    message.reports.push_back(std::move(report));
-    if (byte_count < kMaxWaitReportSize) continue;
-    host_.send_message(get_parent(id.first), encode(message));
-    message.reports.clear();
-    byte_count = 0;
+void SurveyTree::send_reports(SurveyId id, const std::vector<WaitReport>& reports) {
+  const Bytes bytes = encode(reports);
+  for (ByteView rest = bytes; !rest.empty();) {
+    const ByteView fragment = rest.first(std::min(rest.size(), kMaxFragmentSize));
+    rest = rest.subspan(fragment.size());
+    const auto kind = rest.empty() ? Message::Kind::kLastReports : Message::Kind::kReports;
+    host_.send_message(get_parent(id.first),
+                       encode(Message{kind, id, {}, node_index_, {fragment.begin(), fragment.end()}}));
   }
-  message.kind = Message::Kind::kLastReports;
-  host_.send_message(get_parent(id.first), encode(message));
 }
 
 }  // namespace libra

@@ -46,13 +46,15 @@ class SurveyTree {
     int missing_part_count;  // this node's ranks and each child
     std::vector<WaitReport> reports;
     ReportHandler handler;
+    std::map<int, Bytes> encoded_reports;  // by child: the fragments so far
   };
 
   int get_parent(int root) const;
   void run_survey(SurveyId id, const SurveyCommand& command, ReportHandler handler);
   void run_local_command(const SurveyCommand& command, ReportHandler handler);
-  void add_reports(SurveyId id, std::vector<WaitReport> reports, bool is_last);
-  void send_reports(SurveyId id, std::vector<WaitReport> reports);
+  void add_fragment(const Message& message);
+  void add_reports(SurveyId id, std::vector<WaitReport> reports);
+  void send_reports(SurveyId id, const std::vector<WaitReport>& reports);
 
   DeadlockHost& host_;
   RankMonitor& monitor_;

@@ -76,17 +76,10 @@ class WaitGraph {
     int node;
   };
 
-  // Empty for a message of the program.
-  using CallKey = std::optional<std::pair<std::uint64_t, int>>;
-
-  static CallKey get_call_key(const WaitEdge& edge) {
-    return edge.is_library ? CallKey({edge.context, edge.tag}) : std::nullopt;
-  }
-
   // Returns the node through which `rank` can complete `edge`.
   int get_source_node(int rank, const WaitEdge& edge) {
     if (!edge.is_library) return rank;
-    const auto [entry, is_new] = call_nodes_.try_emplace({rank, get_call_key(edge)});
+    const auto [entry, is_new] = call_nodes_.try_emplace({rank, edge.get_call_key()});
     if (is_new) {
       entry->second = graph_.add_node(ranks_with_ready_task_.contains(rank) ? 0 : 1);
       graph_.add_input(entry->second, rank);
@@ -124,7 +117,9 @@ class WaitGraph {
   // A suspected wait is released by all candidates but the waiting rank itself.
   int add_group(int rank, const WaitEdge& edge) {
     std::size_t threshold = 1;
-    if (!is_certain_) {
+    if (edge.group == EdgeGroup::kAll) {
+      threshold = edge.count_alternatives();
+    } else if (!is_certain_) {
       threshold = 0;
       for (const RankRange& range : edge.alternatives) {
         const int index = (rank - range.first) / range.stride;
@@ -132,7 +127,7 @@ class WaitGraph {
         threshold += range.count - (contains_rank ? 1 : 0);
       }
     }
-    const auto [entry, is_new] = group_nodes_.try_emplace({edge.alternatives, get_call_key(edge), threshold});
+    const auto [entry, is_new] = group_nodes_.try_emplace({edge.alternatives, edge.get_call_key(), threshold});
     if (!is_new) return entry->second;
     const int node = entry->second = graph_.add_node(threshold);
     visit_ranks(edge.alternatives, [&](int member) { graph_.add_input(node, get_source_node(member, edge)); });

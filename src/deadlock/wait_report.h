@@ -3,6 +3,8 @@
 
 #include <algorithm>
 #include <compare>
+#include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -27,33 +29,53 @@ void visit_ranks(const Ranges& ranges, const Visitor& visitor) {
   }
 }
 
-// One incomplete send, receive or probe.
+// An edge that stands for the operations with several ranks needs any one of them, or all.
+enum class EdgeGroup : std::uint8_t { kNone, kAny, kAll };
+
+// The context and the tag of a collective call; empty for a message of the program.
+using CallKey = std::optional<std::pair<std::uint64_t, int>>;
+
+// One incomplete send, receive or probe, or a group of them.
 struct WaitEdge {
   bool is_send = false;
-  bool is_library = false;         // part of a collective call
-  bool is_matched = false;         // needs only a peer that still communicates, and no further call of its program
-  bool exceeds_buffering = false;  // a standard send that the send buffer or the receiver's credit cannot take
-  int peer = 0;                    // negative for MPI_ANY_SOURCE
-  int tag = 0;                     // negative for MPI_ANY_TAG
-  std::uint64_t context = 0;       // with the tag, it identifies a collective call
+  bool is_library = false;  // part of a collective call
+  bool is_matched = false;  // needs only a peer that still communicates, and no further call of its program
+  EdgeGroup group = EdgeGroup::kNone;
+  int peer = 0;  // negative for MPI_ANY_SOURCE and for a group
+  int tag = 0;   // negative for MPI_ANY_TAG
+  std::uint64_t context = 0;
   std::int64_t byte_count = 0;
   std::string communicator_name;
-  // Other ranks of which any one can complete it: the candidates of a wildcard, or those that can free the send buffer.
+  // The peers of a group, or else other ranks of which any one can complete it: the candidates of a wildcard, or those
+  // that can free the send buffer.
   std::vector<RankRange> alternatives;
+  std::string other_call;  // set if the edge belongs to another thread than the report's call
 
-  LIBRA_FIELDS(is_send, is_library, is_matched, exceeds_buffering, peer, tag, context, byte_count, communicator_name,
-               alternatives)
+  bool is_wildcard() const { return peer < 0 && group == EdgeGroup::kNone; }
+  CallKey get_call_key() const { return is_library ? CallKey({context, tag}) : std::nullopt; }
+  int count_alternatives() const {
+    int count = 0;
+    for (const RankRange& range : alternatives) count += range.count;
+    return count;
+  }
+
+  LIBRA_FIELDS(is_send, is_library, is_matched, group, peer, tag, context, byte_count, communicator_name, alternatives,
+               other_call)
 };
 
 // Edges that must all complete. An empty clause can complete without other ranks.
 using WaitClause = std::vector<WaitEdge>;
 
+// Tells a rank at its envelope limit that it is in a deadlock, or in a suspected one, and may relax that limit.
+enum class Relaxation : std::uint8_t { kNone, kCertain, kSuspected };
+
 // The body of ControlService::kDeadlock from the agent. The rank answers with a WaitReport once it waits.
 struct WaitQuery {
-  std::vector<int> candidates;     // ascending; without any, the report has no packet counts
-  std::vector<int> stopped_ranks;  // ascending
+  std::vector<int> candidates;                // ascending; without any, the report has no packet counts
+  std::vector<int> stopped_ranks;             // ascending
+  Relaxation relaxation = Relaxation::kNone;  // for the candidates
 
-  LIBRA_FIELDS(candidates, stopped_ranks)
+  LIBRA_FIELDS(candidates, stopped_ranks, relaxation)
 };
 
 // A rank's packets, modulo 2^32, by the role of the other end in a query.
@@ -91,10 +113,18 @@ struct WaitReport {
   std::vector<WaitClause> call_clauses;  // the call returns once any one completes
   std::vector<WaitClause> task_clauses;  // each lets the collective call of its edges continue
   PacketCounts packet_counts;
+  std::int64_t stall_ms = 0;               // see StallTimer
+  bool is_at_envelope_limit = false;       // a Relaxation would let it continue
+  std::map<int, std::string> limit_texts;  // by peer: the limit that holds back a message to it, and the remedy
 
-  LIBRA_FIELDS(rank, activity_count, duration_ms, call, is_conclusive, call_clauses, task_clauses, packet_counts)
+  // The first text for a peer stays.
+  void add_limit_text(int peer, std::string text) {
+    constexpr std::size_t kMaxTextCount = 64;
+    if (limit_texts.size() < kMaxTextCount) limit_texts.emplace(peer, std::move(text));
+  }
+
+  LIBRA_FIELDS(rank, activity_count, duration_ms, call, is_conclusive, call_clauses, task_clauses, packet_counts,
+               stall_ms, is_at_envelope_limit, limit_texts)
 };
-
-inline constexpr std::size_t kMaxWaitReportSize = 400 * kKiB;
 
 }  // namespace libra

@@ -1,14 +1,26 @@
 #include "deadlock/wait_text.h"
 
-#include <algorithm>
+#include "deadlock/clause_compaction.h"
 
 namespace libra {
 namespace {
 
+// The longest limit text then fits into an error string.
 constexpr std::size_t kMaxCycleTextLength = 280;
-constexpr const char* kBufferingRemedy =
-    "; a standard send is blocked at the send buffer limit (64 MiB per rank) or the receiver's limit for unexpected "
-    "messages: post the receive first with MPI_Irecv, or use MPI_Sendrecv";
+
+// Prefers a send that is blocked by a limit to a receive whose message is held back by one.
+std::string find_limit_text(const std::vector<int>& cycle, const BlockedWaits& waits) {
+  for (const bool is_send : {true, false}) {
+    for (const int rank : cycle) {
+      const BlockedWait& wait = waits.at(rank);
+      if (wait.edge->is_send != is_send) continue;
+      const auto& texts = is_send ? wait.report->limit_texts : waits.at(wait.next_rank).report->limit_texts;
+      const auto entry = texts.find(is_send ? wait.next_rank : rank);
+      if (entry != texts.end()) return "; " + entry->second;
+    }
+  }
+  return "";
+}
 
 }  // namespace
 
@@ -19,25 +31,29 @@ std::string format_deadlock_error(const std::vector<int>& cycle, const BlockedWa
     text += format_text("rank {} -> ", cycle[listed_count++]);
   }
   text += listed_count == cycle.size() ? format_text("rank {}", cycle[0]) : format_text("... ({} ranks)", cycle.size());
-  const auto needs_buffering = [&](int rank) { return waits.at(rank).edge->exceeds_buffering; };
-  return std::any_of(cycle.begin(), cycle.end(), needs_buffering) ? text + kBufferingRemedy : text;
+  return text + find_limit_text(cycle, waits);
 }
 
 std::string format_cycle_details(const std::vector<int>& cycle, const BlockedWaits& waits) {
   std::string text;
   for (const int rank : cycle) {
     const BlockedWait& wait = waits.at(rank);
-    text += format_text("\n  rank {} in {}: {}", rank, wait.report->call, describe_edge(*wait.edge));
+    text += format_text("\n  rank {} in {}", rank, describe_wait(*wait.report, *wait.edge));
   }
   return text;
 }
 
-std::string describe_edge(const WaitEdge& edge) {
+std::string describe_wait(const WaitReport& report, const WaitEdge& edge) {
+  const std::string& call = edge.other_call.empty() ? report.call : edge.other_call;
+  if (edge.group != EdgeGroup::kNone) {
+    return format_text("{}: operations with {} ranks beyond the first {}", call, edge.count_alternatives(),
+                       kMaxListedEdgeCount);
+  }
   const std::string peer = edge.peer < 0 ? "MPI_ANY_SOURCE" : format_text("rank {}", edge.peer);
   const std::string tag = edge.is_library ? "collective"
                           : edge.tag < 0  ? "MPI_ANY_TAG"
                                           : format_text("tag {}", edge.tag);
-  return format_text("{} {}, {}, {} bytes, on {}", edge.is_send ? "send to" : "receive from", peer, tag,
+  return format_text("{}: {} {}, {}, {} bytes, on {}", call, edge.is_send ? "send to" : "receive from", peer, tag,
                      edge.byte_count, edge.communicator_name);
 }
 

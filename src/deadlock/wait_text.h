@@ -6,13 +6,13 @@
 
 namespace libra {
 
-// Returns "deadlock: rank 0 -> rank 1 -> rank 0", in at most 511 bytes, with the remedy if the cycle needs buffering.
+// Returns "deadlock: rank 0 -> rank 1 -> rank 0", in at most 511 bytes, with any limit that blocks the cycle.
 std::string format_deadlock_error(const std::vector<int>& cycle, const BlockedWaits& waits);
 
 // Returns one indented line for each rank of `cycle`, with its call, peer, tag, communicator and byte count.
 std::string format_cycle_details(const std::vector<int>& cycle, const BlockedWaits& waits);
 
-// Returns a phrase such as "receive from rank 1, tag 7, 64 bytes, on MPI_COMM_WORLD".
-std::string describe_edge(const WaitEdge& edge);
+// Returns a phrase such as "MPI_Recv: receive from rank 1, tag 7, 64 bytes, on MPI_COMM_WORLD".
+std::string describe_wait(const WaitReport& report, const WaitEdge& edge);
 
 }  // namespace libra

@@ -4,6 +4,7 @@
 // kMinInitialAllowance per rank) plus kGrowthCreditBudget. An eager message takes its size plus kEnvelopeCost from the
 // sender's credit until it is received. A staged message takes kEnvelopeCost, except the first, which is free. A send
 // without credit is a rendezvous that stays open, so credit never decides whether a safe program progresses.
+// Only a sender that would otherwise deadlock overdraws its credit, and then holds its later envelopes back.
 // Allowances grow with the traffic that arrives; when the budget runs short, those of idle senders are recalled.
 #pragma once
 

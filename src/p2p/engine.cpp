@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "p2p/polling_meter.h"
 #include "p2p/receiver.h"
 #include "p2p/sender.h"
 #include "p2p/thread_lock.h"
@@ -11,6 +12,28 @@
 #include "transport/core_placement.h"
 
 namespace libra {
+namespace {
+
+// A wait for more requests does not visit them all each time it stalls, which would make its cost quadratic.
+constexpr std::int64_t kMaxShortWaitSize = 1024;
+constexpr Duration kStallReportIntervalPerRequest = std::chrono::nanoseconds(200);
+
+bool is_pending(const Request* request) { return request != nullptr && !request->is_complete(); }
+
+// Lists a wait for as long as it exists.
+class WaitRegistration {
+ public:
+  WaitRegistration(std::vector<const Wait*>& waits, const Wait& wait) : waits_(waits), wait_(wait) {
+    waits.push_back(&wait);
+  }
+  ~WaitRegistration() { std::erase(waits_, &wait_); }
+
+ private:
+  std::vector<const Wait*>& waits_;
+  const Wait& wait_;
+};
+
+}  // namespace
 
 class Engine::Implementation {
  public:
@@ -25,7 +48,7 @@ class Engine::Implementation {
         outbox(port, router.get(), connection.get_rank()),
         credits(peers, outbox),
         sender(segment, connection.get_rank(), outbox),
-        receiver(segment, port, peers, outbox, credits, status.meter) {}
+        receiver(segment, port, peers, outbox, credits, sender, status.meter) {}
 
   void throw_if_failed() {
     if (status.has_error.load(std::memory_order_acquire)) [[unlikely]] {
@@ -51,6 +74,16 @@ class Engine::Implementation {
     return (!tasks.empty() && advance_tasks()) || has_packet_progress;
   }
 
+  bool make_test_progress(std::size_t request_count) {
+    if (!polling_meter.is_enabled()) [[likely]] {
+      return make_progress();
+    }
+    const TimePoint start_time = Clock::now();
+    const bool has_progress = make_progress();
+    polling_meter.record_test(start_time, request_count);
+    return has_progress;
+  }
+
   // A task that ends the wait leaves the packets of the program's next step in the mailbox. Their receives are not
   // posted yet, so each would cost another copy.
   bool make_wait_progress() {
@@ -63,13 +96,20 @@ class Engine::Implementation {
     begin_operation();
     wake_other_threads();
     core_placement.count_wait();
+    std::optional<WaitRegistration> registration;
+    TimePoint next_stall_report_time;
     while (!is_done()) {
       if (make_wait_progress()) {
         backoff.reset();
         wake_other_threads();
       } else if (!backoff.try_spin() && !backoff.try_yield_untimed()) {
         const TimePoint now = Clock::now();
-        report_stall(wait.requests, now);
+        polling_meter.record_yield();
+        if (thread_lock != nullptr && !registration) registration.emplace(thread_waits, wait);
+        if (now >= next_stall_report_time) {
+          report_stall(wait.requests, now);
+          if (is_long(wait)) next_stall_report_time = now + kStallReportIntervalPerRequest * std::ssize(wait.requests);
+        }
         // A send that only waits for its staging delay must not be reported as blocked.
         const bool is_observed = has_observer_work();
         if (is_observed) report_stall(wait.requests, TimePoint::max());
@@ -84,16 +124,18 @@ class Engine::Implementation {
 
   void handle_idle_test(const Wait& wait) {
     const auto needs_report = [](const Request* request) {
-      return request != nullptr && !request->is_complete() && request->needs_stall_reports();
+      return is_pending(request) && request->needs_stall_reports();
     };
     if (std::ranges::any_of(wait.requests, needs_report)) report_stall(wait.requests, Clock::now());
-    if (connection.has_agent() && has_observer_work()) observer->handle_idle_wait(wait);
+    if (has_observer_work()) connection.has_agent() ? observer->handle_idle_wait(wait) : relax_own_limit(wait);
     is_oversubscribed ? void(::sched_yield()) : core_placement.count_wait();
   }
 
+  static bool is_long(const Wait& wait) { return std::ssize(wait.requests) > kMaxShortWaitSize; }
+
   static void report_stall(std::span<Request* const> requests, TimePoint now) {
     for (Request* request : requests) {
-      if (request != nullptr && !request->is_complete()) request->handle_stall(now);
+      if (is_pending(request)) request->handle_stall(now);
     }
   }
 
@@ -111,6 +153,8 @@ class Engine::Implementation {
   Sender sender;
   Receiver receiver;
   std::vector<Ref<Task>> tasks;
+  PollingMeter polling_meter{status.activity_count};
+  std::vector<const Wait*> thread_waits;
   WaitObserver* observer = nullptr;
   ThreadLock* thread_lock = nullptr;
   bool has_raised_failure = false;
@@ -120,6 +164,12 @@ class Engine::Implementation {
     has_raised_failure = true;
     if (router) router->stop_links();
     throw segment.get_rank_error(connection.get_local_index());
+  }
+
+  // No agent suspects the loop of tests of a single rank, and nothing else can return its credit.
+  void relax_own_limit(const Wait& wait) {
+    const bool has_failed = wait.probe != nullptr || std::ranges::any_of(wait.requests, is_pending);
+    if (has_failed && sender.take_envelope_limit_notice()) sender.relax_envelope_limit(false);
   }
 
   bool has_observer_work() const {
@@ -134,6 +184,14 @@ class Engine::Implementation {
     Peer& peer = peers.get_peer(header.source);
     peer.send_credit += static_cast<std::int32_t>(header.returned_credit);
     peer.received_packet_count += header.kind != PacketKind::kData ? 1 : 0;
+    handle_peer_packet(peer, packet);
+    if (peer.has_held_envelopes) [[unlikely]] {
+      sender.release_held_envelopes(peer);
+    }
+  }
+
+  void handle_peer_packet(Peer& peer, Packet& packet) {
+    const PacketHeader& header = packet.header;
     switch (header.kind) {
       case PacketKind::kEager:
       case PacketKind::kEagerData:
@@ -183,7 +241,8 @@ class Engine::Implementation {
     if (thread_lock != nullptr && thread_lock->has_doorbell_sleeper()) {
       return thread_lock->sleep_until_woken(backoff.take_sleep_timeout());
     }
-    const bool may_defer_wakeup = port.has_reliable_wakeups() && thread_lock == nullptr && !outbox.has_backlog();
+    const bool may_defer_wakeup =
+        port.has_reliable_wakeups() && thread_lock == nullptr && !outbox.has_backlog() && !is_long(wait);
     const WakeCondition condition = may_defer_wakeup ? compute_wake_condition(wait, tasks) : WakeCondition();
     port.announce_sleep(condition.message_count);
     if (make_progress()) {
@@ -227,8 +286,9 @@ void Engine::throw_failure() const { implementation_->throw_if_failed(); }
   if (mode == SendMode::kStandard || mode == SendMode::kOverlapped || mode == SendMode::kLibrary) {
     if (Request* request = state.sender.try_send_small(peer, buffer, envelope)) return request;
   }
-  // A burst of sends makes no other call that would collect returned credit.
+  // A burst of sends makes no other call that would collect returned credit, or complete earlier sends.
   if (!Credits::can_send_eager(peer, buffer.get_byte_count(), envelope.context)) state.poll_packets();
+  while (state.sender.is_near_open_send_limit() && state.poll_packets()) continue;
   return state.sender.start_send(peer, buffer, envelope, mode);
 }
 
@@ -249,7 +309,7 @@ void Engine::start_task(Ref<Task> task) {
 }
 
 std::optional<Completion> Engine::test_probe(const Envelope& envelope) {
-  const bool has_progress = implementation_->make_progress();
+  const bool has_progress = implementation_->make_test_progress(0);
   std::optional<Completion> completion = implementation_->receiver.probe(envelope);
   if (!completion && !has_progress) implementation_->handle_idle_test({current_call_, WaitKind::kTest, {}, &envelope});
   return completion;
@@ -272,8 +332,7 @@ void Engine::poll() {
 }
 
 void Engine::poll_requests(std::span<Request* const> requests) {
-  if (implementation_->make_progress()) return;
-  const auto is_pending = [](const Request* request) { return request != nullptr && !request->is_complete(); };
+  if (implementation_->make_test_progress(requests.size())) return;
   if (std::none_of(requests.begin(), requests.end(), is_pending)) return;
   implementation_->handle_idle_test({current_call_, WaitKind::kTest, requests});
 }
@@ -313,10 +372,10 @@ std::vector<std::vector<PendingOperation>> Engine::list_task_operations() const 
   return lists;
 }
 
-std::vector<int> Engine::list_staged_destinations() const {
-  std::vector<int> ranks;
+std::set<int> Engine::list_staged_destinations() const {
+  std::set<int> ranks;
   implementation_->peers.visit_peers([&](const Peer& peer) {
-    if (peer.staged_message_count > 0) ranks.push_back(peer.rank);
+    if (peer.staged_message_count > 0) ranks.insert(peer.rank);
   });
   return ranks;
 }
@@ -329,6 +388,36 @@ std::vector<PeerTraffic> Engine::list_peer_traffic() const {
   });
   return traffic;
 }
+
+std::span<const Wait* const> Engine::get_thread_waits() const { return implementation_->thread_waits; }
+
+std::uint64_t Engine::count_operation_events() const {
+  const Implementation& state = *implementation_;
+  return state.status.activity_count.load(std::memory_order_relaxed) + state.sender.get_completed_user_send_count() +
+         state.receiver.get_received_user_message_count();
+}
+
+void Engine::enable_polling_meter() { implementation_->polling_meter.enable(); }
+
+Duration Engine::get_polling_time() const {
+  const ThreadLock* lock = implementation_->thread_lock;
+  return implementation_->polling_meter.get_polling_time(lock != nullptr ? lock->get_yield_count() : 0);
+}
+
+std::string Engine::describe_buffering_limit(const PendingOperation& send) const {
+  const Peer& peer = implementation_->peers.get_peer(send.envelope.peer);
+  return implementation_->sender.describe_buffering_limit(peer, send.byte_count);
+}
+
+std::map<int, std::string> Engine::describe_held_envelopes() const {
+  return implementation_->sender.describe_held_envelopes(implementation_->peers);
+}
+
+bool Engine::take_envelope_limit_notice() { return implementation_->sender.take_envelope_limit_notice(); }
+
+void Engine::relax_envelope_limit(bool is_certain) { implementation_->sender.relax_envelope_limit(is_certain); }
+
+void Engine::release_held_envelopes() { implementation_->sender.release_held_envelopes(); }
 
 SaveBoundary Engine::pass_save_boundary() {
   Implementation& state = *implementation_;

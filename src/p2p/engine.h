@@ -1,9 +1,12 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
+#include <string>
 
 #include "base/placement.h"
 #include "datatype/typed_buffer.h"
@@ -76,8 +79,27 @@ class Engine {
   // For the observer: the pending operations of each collective task, the destinations of the messages in the send
   // buffer, and the packet counts.
   std::vector<std::vector<PendingOperation>> list_task_operations() const;
-  std::vector<int> list_staged_destinations() const;
+  std::set<int> list_staged_destinations() const;
   std::vector<PeerTraffic> list_peer_traffic() const;
+  // The stalled blocking calls of all threads; empty unless is_multithreaded.
+  std::span<const Wait* const> get_thread_waits() const;
+  // Changes whenever an operation starts, or a send or a receive of the program completes.
+  std::uint64_t count_operation_events() const;
+  // The CPU time of polling; see PollingMeter.
+  void enable_polling_meter();
+  Duration get_polling_time() const;
+
+  // Names the limit that keeps a standard send from completing, and the remedy.
+  std::string describe_buffering_limit(const PendingOperation& send) const;
+  // The same for each destination for which this rank holds envelopes.
+  std::map<int, std::string> describe_held_envelopes() const;
+  // Whether relax_envelope_limit would let this rank continue, judging by the stalls since the previous call.
+  bool take_envelope_limit_notice();
+  // For a rank in a deadlock, or without `is_certain` in a suspected one, that the receivers' limits for unexpected
+  // messages cause. Its standard sends then use the whole send buffer, and their envelopes wait at this rank.
+  void relax_envelope_limit(bool is_certain);
+  // Sends the held envelopes beyond the receivers' limits, for a program that will not receive any more.
+  void release_held_envelopes();
 
   // Starts the next save interval: later sends carry a higher save count.
   SaveBoundary pass_save_boundary();

@@ -17,9 +17,10 @@ struct Peer {
   bool is_local;
 
   // Messages to the peer.
+  bool has_held_envelopes;
   std::int32_t send_allowance;
   std::int32_t send_credit;
-  std::uint32_t staged_message_count;
+  std::uint32_t staged_message_count;  // without those whose envelopes are held
   FragmentWriter fragment_writer;
   std::uint16_t pacing_delay;  // the number of large messages to send before the next paced one
 

@@ -2,6 +2,7 @@
 
 #include "base/opaque_value.h"
 #include "p2p/fragment_reader.h"
+#include "p2p/sender.h"
 #include "transport/transfer_slot.h"
 
 namespace libra {
@@ -103,8 +104,14 @@ class Receiver::Receive final : public PostedReceive, public Recycled<Receive> {
 };
 
 Receiver::Receiver(const NodeSegment& segment, Port& port, PeerTable& peers, Outbox& outbox, Credits& credits,
-                   RankMeter& meter)
-    : segment_(segment), peers_(peers), outbox_(outbox), credits_(credits), meter_(meter), payloads_(port) {}
+                   const Sender& sender, RankMeter& meter)
+    : segment_(segment),
+      peers_(peers),
+      outbox_(outbox),
+      credits_(credits),
+      sender_(sender),
+      meter_(meter),
+      payloads_(port) {}
 
 Receiver::~Receiver() {
   for (const std::uint32_t index : unexpected_.list_in_arrival_order()) {
@@ -287,7 +294,7 @@ bool Receiver::try_read_payload(Receive& receive) {
   TransferSlot slot(segment_, receive.source->rank, receive.slot_index);
   const std::int64_t byte_count = receive.get_accepted_byte_count();
   if (!slot.claim_unless_staged()) {
-    const auto* source = static_cast<const TypedBuffer*>(slot.get_source());
+    const TypedBuffer* source = sender_.find_source_buffer(*receive.source, receive.slot_index);
     if (source != nullptr && byte_count > 0) copy_typed_buffer(*source, receive.buffer);
     return source != nullptr;
   }

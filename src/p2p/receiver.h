@@ -18,10 +18,12 @@
 
 namespace libra {
 
+class Sender;
+
 class Receiver {
  public:
   Receiver(const NodeSegment& segment, Port& port, PeerTable& peers, Outbox& outbox, Credits& credits,
-           RankMeter& meter);
+           const Sender& sender, RankMeter& meter);
   ~Receiver();
 
   Ref<Request> start_receive(const TypedBuffer& buffer, const Envelope& envelope);
@@ -83,6 +85,7 @@ class Receiver {
   PeerTable& peers_;
   Outbox& outbox_;
   Credits& credits_;
+  const Sender& sender_;
   RankMeter& meter_;
   PayloadStore payloads_;
   PostedQueue posted_;

@@ -31,7 +31,7 @@ bool SendBuffer::try_map_range() {
 }
 
 std::optional<std::size_t> SendBuffer::allocate(std::int64_t byte_count) {
-  if (used_byte_count_ + byte_count > kSendBufferLimit || !try_map_range()) return std::nullopt;
+  if (!has_space(byte_count) || message_count_ == kMaxStagedMessageCount || !try_map_range()) return std::nullopt;
   const std::size_t size = compute_range_size(byte_count);
   const auto range = std::find_if(free_ranges_.begin(), free_ranges_.end(),
                                   [&](const auto& candidate) { return candidate.second - candidate.first >= size; });
@@ -40,11 +40,13 @@ std::optional<std::size_t> SendBuffer::allocate(std::int64_t byte_count) {
   free_ranges_.erase(range);
   if (begin + size < end) free_ranges_.emplace(begin + size, end);
   used_byte_count_ += byte_count;
+  ++message_count_;
   return begin;
 }
 
 void SendBuffer::free(std::size_t offset, std::int64_t byte_count) {
   used_byte_count_ -= byte_count;
+  --message_count_;
   std::size_t end = offset + compute_range_size(byte_count);
   auto next = free_ranges_.lower_bound(offset);
   if (next != free_ranges_.end() && next->first == end) {
@@ -56,6 +58,21 @@ void SendBuffer::free(std::size_t offset, std::int64_t byte_count) {
   } else {
     free_ranges_.emplace(offset, end);
   }
+}
+
+std::string SendBuffer::describe_shortage(std::int64_t byte_count) const {
+  if (!has_space(byte_count)) {
+    return format_text("cannot add {} bytes to {} bytes within the send buffer limit ({} MiB per rank)", byte_count,
+                       used_byte_count_, kSendBufferLimit / kMiB);
+  }
+  if (message_count_ == kMaxStagedMessageCount) {
+    return format_text("is at the send buffer limit ({} messages per rank)", message_count_);
+  }
+  if (get_bytes().empty()) {
+    return format_text("cannot map {} bytes for its send buffer (see ulimit -v)", kSendBufferRangeSize);
+  }
+  return format_text("has no contiguous {} bytes between the {} messages in its send buffer", byte_count,
+                     message_count_);
 }
 
 }  // namespace libra

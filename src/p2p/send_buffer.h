@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <string>
 
 #include "transport/node_segment.h"
 
@@ -15,12 +16,16 @@ class SendBuffer {
  public:
   SendBuffer(const NodeSegment& segment, int local_index) : segment_(segment), local_index_(local_index) {}
 
-  // Returns an offset, or nothing if the contents would exceed kSendBufferLimit or the range cannot be mapped.
+  // Returns an offset, or nothing if the contents would exceed kSendBufferLimit or kMaxStagedMessageCount, or there is
+  // no address range for the message.
   std::optional<std::size_t> allocate(std::int64_t byte_count);
   void free(std::size_t offset, std::int64_t byte_count);
+  // Says why allocate has failed, as a predicate of the rank.
+  std::string describe_shortage(std::int64_t byte_count) const;
   MutableByteView get_bytes() const { return mapping_.get_bytes(); }
 
  private:
+  bool has_space(std::int64_t byte_count) const { return used_byte_count_ + byte_count <= kSendBufferLimit; }
   bool try_map_range();
 
   const NodeSegment& segment_;
@@ -28,6 +33,7 @@ class SendBuffer {
   MemoryMapping mapping_;
   bool has_reported_failure_ = false;
   std::int64_t used_byte_count_ = 0;
+  std::uint32_t message_count_ = 0;
   std::map<std::size_t, std::size_t> free_ranges_{{0, kSendBufferRangeSize}};  // begin to end; never adjacent
 };
 

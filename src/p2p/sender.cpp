@@ -49,6 +49,7 @@ class Sender::Send final : public Request, public Recycled<Send> {
   void complete() {
     link_router = nullptr;
     --sender.open_send_count_;
+    sender.open_user_send_count_ -= is_library_context(header.message.context) ? 0 : 1;
     mark_complete();
   }
   void mark_cancelled() { get_mutable_completion().is_cancelled = true; }
@@ -66,16 +67,18 @@ class Sender::Send final : public Request, public Recycled<Send> {
   // Such a message needs no copy to advance while this rank computes, so it stays in the program's attached buffer.
   bool is_buffered_to_self() const { return mode == SendMode::kBuffered && peer.rank == sender.rank_; }
 
+  bool is_held() const { return state == State::kAnnounced && sender.transfers_[slot_index].is_held; }
+
   Buffering classify_buffering() const {
     if (!is_stageable()) return Buffering::kNotAllowed;
-    const bool is_over_limit = get_byte_count() > kSendBufferLimit || !Credits::can_stage(peer);
+    const bool is_over_limit = get_byte_count() > kSendBufferLimit || !sender.has_staging_credit(*this, true);
     return is_over_limit ? Buffering::kOverLimit : Buffering::kWaitingForSpace;
   }
 
   void handle_stall(TimePoint now) override {
     if (stall_start == TimePoint()) stall_start = now;
     const Duration copy_time = estimate_copy_time(get_byte_count());
-    if (now - stall_start >= copy_time) sender.try_stage(*this);
+    if (now - stall_start >= copy_time || is_held()) sender.try_stage(*this, true);
     if (link_router != nullptr && now - stall_start >= kInPlaceCopyDelayFactor * copy_time) {
       link_router->copy_payloads(peer.rank, get_contiguous_bytes());
       complete();
@@ -105,18 +108,17 @@ Sender::Sender(const NodeSegment& segment, int rank, Outbox& outbox)
       cache_pressure_(segment),
       outbox_(outbox),
       send_buffer_(segment, segment.get_local_index(rank)),
+      held_envelopes_(outbox, std::bind_front(&Sender::write_held_envelope, this)),
       completed_request_(make_ref<CompletedRequest>()) {}
 
 Sender::~Sender() = default;
 
 Ref<Request> Sender::start_send(Peer& peer, const TypedBuffer& buffer, const Envelope& envelope, SendMode mode) {
-  if (open_send_count_ + transfers_.get_size() >= kTransferSlotCount) {
-    throw_error(ErrorClass::kNoMemory, "{} sends are waiting for their receives, which is the limit for one rank",
-                transfers_.get_size());
-  }
+  if (is_near_open_send_limit()) check_open_send_limit(envelope.context);
   const std::int64_t byte_count = buffer.get_byte_count();
   const PacketHeader header = create_header(envelope, byte_count);
-  user_message_count_ += is_library_context(envelope.context) ? 0 : 1;
+  const int user_send_count = is_library_context(envelope.context) ? 0 : 1;
+  user_message_count_ += user_send_count;
   const bool is_rendezvous =
       mode == SendMode::kSynchronous || prefers_single_copy(peer.rank == rank_, byte_count, mode);
   const bool is_paced = should_pace(peer, buffer, mode);
@@ -129,8 +131,24 @@ Ref<Request> Sender::start_send(Peer& peer, const TypedBuffer& buffer, const Env
   send->is_rendezvous = is_rendezvous;
   send->is_paced = is_paced;
   ++open_send_count_;
+  open_user_send_count_ += user_send_count;
   outbox_.submit(peer, [this, send] { return write_message(*send); });
   return send;
+}
+
+void Sender::check_open_send_limit(ContextId context) const {
+  if (!is_library_context(context) && open_user_send_count_ == kMaxOpenUserSendCount) {
+    throw_error(ErrorClass::kNoMemory,
+                "rank {} has {} incomplete sends, which is the limit for one rank: wait for some before starting more",
+                rank_, open_user_send_count_);
+  }
+  if (open_send_count_ == kMaxOpenSendCount) {
+    throw_error(
+        ErrorClass::kNoMemory,
+        "rank {} has {} incomplete sends, {} of them in collective calls, which is the limit for one rank: wait "
+        "for some before starting more",
+        rank_, open_send_count_, open_send_count_ - open_user_send_count_);
+  }
 }
 
 bool Sender::should_pace(Peer& peer, const TypedBuffer& buffer, SendMode mode) {
@@ -161,8 +179,9 @@ bool Sender::write_message(Send& send) {
   if (send.is_complete()) return true;  // cancelled while queued
   if (send.state == Send::State::kQueued) {
     if (send.is_paced && should_pause(send)) return false;
-    if (send.is_rendezvous || send.is_buffered_to_self() ||
-        !Credits::can_send_eager(send.peer, send.get_byte_count(), send.header.message.context)) {
+    const ContextId context = send.header.message.context;
+    if (send.is_rendezvous || send.is_buffered_to_self() || HeldEnvelopes::should_hold(send.peer, context) ||
+        !Credits::can_send_eager(send.peer, send.get_byte_count(), context)) {
       return write_rendezvous(send);
     }
     if (!try_write_eager(send.peer, send.header, send.buffer)) return false;
@@ -186,24 +205,38 @@ bool Sender::write_message(Send& send) {
 
 bool Sender::write_rendezvous(Send& send) {
   const std::uint32_t slot_index = transfers_.allocate();
-  TransferSlot(segment_, rank_, slot_index).open(send.peer.rank == rank_ ? &send.buffer : nullptr);
-  if (!write_slot_packet(send, PacketKind::kRendezvous, slot_index)) {
+  TransferSlot(segment_, rank_, slot_index).open();
+  const bool is_held = HeldEnvelopes::should_hold(send.peer, send.header.message.context);
+  if (is_held) {
+    held_envelopes_.hold(send.peer, send.header, slot_index);
+  } else if (!write_slot_packet(send.peer, send.header, PacketKind::kRendezvous, slot_index)) {
     transfers_.free(slot_index);
     return false;
   }
-  transfers_[slot_index].send = &send;
+  transfers_[slot_index] = {&send, is_held};
   send.slot_index = slot_index;
   send.state = Send::State::kAnnounced;
-  if (!send.peer.is_local || (send.mode == SendMode::kBuffered && !send.is_buffered_to_self())) try_stage(send);
+  if (is_held) {
+    if (send.mode == SendMode::kStandard) try_stage(send, true);
+  } else if (!send.peer.is_local || (send.mode == SendMode::kBuffered && !send.is_buffered_to_self())) {
+    try_stage(send, false);
+  }
   return true;
 }
 
-bool Sender::write_slot_packet(Send& send, PacketKind kind, std::uint32_t slot_index) {
-  PacketHeader header = send.header;
+bool Sender::write_slot_packet(Peer& peer, PacketHeader header, PacketKind kind, std::uint32_t slot_index) {
   header.kind = kind;
-  return outbox_.try_write(send.peer, header, sizeof slot_index, [&](MutableByteView payload) {
+  return outbox_.try_write(peer, header, sizeof slot_index, [&](MutableByteView payload) {
     std::memcpy(payload.data(), &slot_index, sizeof slot_index);
   });
+}
+
+bool Sender::write_held_envelope(Peer& peer, const PacketHeader& header, std::uint32_t slot_index) {
+  if (!write_slot_packet(peer, header, PacketKind::kRendezvous, slot_index)) return false;
+  Transfer& transfer = transfers_[slot_index];
+  transfer.is_held = false;
+  if (!transfer.send) Credits::charge_staged_send(peer);
+  return true;
 }
 
 bool Sender::write_fragments(Send& send, PacketHeader header, std::int64_t end_offset) {
@@ -236,13 +269,21 @@ void Sender::stream_range(Peer& peer, const PacketHeader& clearance) {
   });
 }
 
+bool Sender::has_staging_credit(const Send& send, bool is_awaited) const {
+  return (is_awaited && overdraft_ != Overdraft::kForbidden) || (!send.is_held() && Credits::can_stage(send.peer));
+}
+
 // The copy stops as soon as a clearance claims the slot.
-void Sender::try_stage(Send& send) {
+void Sender::try_stage(Send& send, bool is_awaited) {
   if (!send.is_stageable() || send.is_complete() || send.state != Send::State::kAnnounced || send.is_cancel_requested)
     return;
   TransferSlot slot(segment_, rank_, send.slot_index);
   const std::int64_t byte_count = send.get_byte_count();
-  if (!slot.is_open() || !Credits::can_stage(send.peer)) return;
+  if (!slot.is_open()) return;
+  if (!has_staging_credit(send, is_awaited)) {
+    has_waited_for_credit_ |= is_awaited;
+    return;
+  }
   const std::optional<std::size_t> offset = send_buffer_.allocate(byte_count);
   if (!offset) return;
   for (std::int64_t position = 0; position < byte_count && slot.is_open(); position += kStagingChunkSize) {
@@ -250,9 +291,10 @@ void Sender::try_stage(Send& send) {
     send.buffer.pack(position, send_buffer_.get_bytes().subspan(*offset + position, size));
   }
   if (!slot.try_mark_staged(*offset)) return send_buffer_.free(*offset, byte_count);
-  Credits::charge_staged_send(send.peer);
+  const bool is_held = send.is_held();
+  if (!is_held) Credits::charge_staged_send(send.peer);
   send.complete();
-  transfers_[send.slot_index] = {nullptr, *offset, byte_count};
+  transfers_[send.slot_index] = {nullptr, is_held, static_cast<std::uint32_t>(*offset), byte_count};
 }
 
 // If a receive has matched the envelope, kCancel has no effect and the clearance completes the send.
@@ -260,9 +302,13 @@ void Sender::cancel(Send& send) {
   if (send.is_complete() || std::exchange(send.is_cancel_requested, true)) return;
   if (send.state == Send::State::kQueued) {
     complete_cancellation(send);
+  } else if (send.is_held()) {
+    held_envelopes_.withdraw(send.peer, send.slot_index);
+    complete_cancellation(send);
+    transfers_.free(send.slot_index);
   } else if (send.state == Send::State::kAnnounced) {
     outbox_.submit(send.peer, [this, send = Ref(&send)] {
-      return write_slot_packet(*send, PacketKind::kCancel, send->slot_index);
+      return write_slot_packet(send->peer, send->header, PacketKind::kCancel, send->slot_index);
     });
   }
 }
@@ -287,6 +333,46 @@ void Sender::handle_packet(Peer& peer, const PacketHeader& header) {
     return;
   }
   transfers_.free(header.transfer.slot_index);
+}
+
+const TypedBuffer* Sender::find_source_buffer(const Peer& peer, std::uint32_t slot_index) const {
+  return peer.rank == rank_ ? &transfers_[slot_index].send->buffer : nullptr;
+}
+
+bool Sender::take_envelope_limit_notice() {
+  const bool has_waited_for_credit = std::exchange(has_waited_for_credit_, false);
+  if (overdraft_ == Overdraft::kForbidden) return has_waited_for_credit;
+  return overdraft_ == Overdraft::kAfterSuspicion && !held_envelopes_.count_envelopes().empty();
+}
+
+// A program that was only suspected may be safe, so envelopes that were held on suspicion must not stall it.
+void Sender::relax_envelope_limit(bool is_certain) {
+  if (overdraft_ == Overdraft::kForbidden) {
+    overdraft_ = is_certain ? Overdraft::kAfterDeadlock : Overdraft::kAfterSuspicion;
+  } else if (overdraft_ == Overdraft::kAfterSuspicion) {
+    overdraft_ = Overdraft::kForbidden;
+    held_envelopes_.release_all();
+  }
+}
+
+std::string Sender::describe_buffering_limit(const Peer& peer, std::int64_t byte_count) const {
+  const bool lacks_credit = overdraft_ == Overdraft::kForbidden && !Credits::can_stage(peer);
+  const std::string cause =
+      lacks_credit && byte_count <= kSendBufferLimit
+          ? format_text("is at the limit of rank {} for unexpected messages ({} bytes)", peer.rank, peer.send_allowance)
+          : send_buffer_.describe_shortage(byte_count);
+  return format_text("rank {} {}: post the receive first with MPI_Irecv, or use MPI_Sendrecv", rank_, cause);
+}
+
+std::map<int, std::string> Sender::describe_held_envelopes(PeerTable& peers) const {
+  std::map<int, std::string> texts;
+  for (const auto& [rank, count] : held_envelopes_.count_envelopes()) {
+    texts[rank] = format_text(
+        "rank {} holds back {} messages at the limit of rank {} for unexpected messages ({} bytes): receive the "
+        "earlier messages first, or post the receives before the sends",
+        rank_, count, rank, peers.get_peer(rank).send_allowance);
+  }
+  return texts;
 }
 
 }  // namespace libra

@@ -14,6 +14,7 @@
 #include "datatype/typed_buffer.h"
 #include "p2p/cache_pressure.h"
 #include "p2p/credits.h"
+#include "p2p/held_envelopes.h"
 #include "p2p/request.h"
 #include "p2p/send_buffer.h"
 #include "p2p/send_mode.h"
@@ -43,17 +44,34 @@ class Sender {
   // Handles kClearance, kServed and kCancelled.
   void handle_packet(Peer& peer, const PacketHeader& header);
 
+  void release_held_envelopes(Peer& peer) { held_envelopes_.release(peer); }
+  void release_held_envelopes() { held_envelopes_.release_all(); }
+  // The program's buffer of a claimed transfer to this rank itself; null for another peer.
+  const TypedBuffer* find_source_buffer(const Peer& peer, std::uint32_t slot_index) const;
+  bool is_near_open_send_limit() const { return open_send_count_ >= kMaxOpenUserSendCount; }
+
+  // See the methods of Engine with these names.
+  bool take_envelope_limit_notice();
+  void relax_envelope_limit(bool is_certain);
+  std::string describe_buffering_limit(const Peer& peer, std::int64_t byte_count) const;
+  std::map<int, std::string> describe_held_envelopes(PeerTable& peers) const;
+
   void increment_save_count() { ++save_count_; }
   // The program's messages that were started and not cancelled.
   std::int64_t get_user_message_count() const { return user_message_count_; }
+  std::int64_t get_completed_user_send_count() const { return user_message_count_ - open_user_send_count_; }
 
  private:
   class Send;
 
-  // A rendezvous send whose envelope is written. Its index is that of its TransferSlot.
+  // Whether a send that the program waits for may be staged without credit, and on what evidence.
+  enum class Overdraft { kForbidden, kAfterDeadlock, kAfterSuspicion };
+
+  // A rendezvous send whose envelope is written or held. Its index is that of its TransferSlot.
   struct Transfer {
     Ref<Send> send;  // null once staged
-    std::size_t staged_offset;
+    bool is_held;
+    std::uint32_t staged_offset;
     std::int64_t staged_byte_count;
   };
 
@@ -81,12 +99,15 @@ class Sender {
 
   bool should_pace(Peer& peer, const TypedBuffer& buffer, SendMode mode);
   bool should_pause(Send& send);
-  bool write_slot_packet(Send& send, PacketKind kind, std::uint32_t slot_index);
+  void check_open_send_limit(ContextId context) const;
+  bool write_slot_packet(Peer& peer, PacketHeader header, PacketKind kind, std::uint32_t slot_index);
+  bool write_held_envelope(Peer& peer, const PacketHeader& header, std::uint32_t slot_index);
   bool write_message(Send& send);
   bool write_rendezvous(Send& send);
   bool write_fragments(Send& send, PacketHeader header, std::int64_t end_offset);
   void stream_range(Peer& peer, const PacketHeader& clearance);
-  void try_stage(Send& send);
+  bool has_staging_credit(const Send& send, bool is_awaited) const;
+  void try_stage(Send& send, bool is_awaited);
   void cancel(Send& send);
   void complete_cancellation(Send& send);
 
@@ -96,10 +117,14 @@ class Sender {
   Outbox& outbox_;
   SendBuffer send_buffer_;
   IndexPool<Transfer> transfers_;
+  HeldEnvelopes held_envelopes_;
+  Overdraft overdraft_ = Overdraft::kForbidden;
+  bool has_waited_for_credit_ = false;  // since take_envelope_limit_notice
   Ref<Request> completed_request_;
   std::uint16_t save_count_ = 0;
   std::int64_t user_message_count_ = 0;
   std::uint32_t open_send_count_ = 0;
+  std::uint32_t open_user_send_count_ = 0;
   int pacing_delay_ = 0;  // grows with each pacing timeout and shrinks with each paced message
 };
 

@@ -13,18 +13,19 @@ namespace {
 constexpr int kSpinsPerRound = 32;
 constexpr int kMaxRoundCount = 32;
 
+}  // namespace
+
 // Runs one round. A round that fails ends with a yield, because the threads may share a core.
 template <typename Condition>
-bool spin_until(const Condition& is_met) {
+bool ThreadLock::spin_until(const Condition& is_met) {
   for (int index = 0; index < kSpinsPerRound; ++index) {
     if (is_met()) return true;
     pause_processor();
   }
+  yield_count_.fetch_add(1, std::memory_order_relaxed);
   ::sched_yield();
   return is_met();
 }
-
-}  // namespace
 
 void ThreadLock::lock() {
   if (lock_depth++ == 0) acquire_mutex();

@@ -36,6 +36,9 @@ class ThreadLock {
     if (contender_count_.load(std::memory_order_relaxed) > 0) follow(std::cref(is_done));
   }
 
+  // How often threads have yielded while they waited for the lock or for their conditions.
+  std::int64_t get_yield_count() const { return yield_count_.load(std::memory_order_relaxed); }
+
   bool has_doorbell_sleeper() const { return has_doorbell_sleeper_; }
   // Calls `sleep` without the lock. There must be no other doorbell sleeper.
   void sleep_on_doorbell(const std::function<void()>& sleep);
@@ -47,6 +50,8 @@ class ThreadLock {
     alignas(kCacheLineSize) std::atomic<bool> is_released{false};
   };
 
+  template <typename Condition>
+  bool spin_until(const Condition& is_met);
   void acquire_mutex();
   bool try_acquire_mutex();
   void release_mutex();
@@ -56,6 +61,7 @@ class ThreadLock {
   alignas(kCacheLineSize) std::atomic<bool> is_held_{false};
   alignas(kCacheLineSize) std::atomic<int> contender_count_{0};
   std::atomic<int> blocked_contender_count_{0};
+  alignas(kCacheLineSize) std::atomic<std::int64_t> yield_count_{0};
   alignas(kCacheLineSize) std::mutex mutex_;
   std::vector<Follower*> followers_;
   std::condition_variable_any wake_condition_;

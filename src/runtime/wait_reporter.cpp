@@ -1,91 +1,33 @@
 #include "runtime/wait_reporter.h"
 
-#include <algorithm>
-#include <cstdio>
-#include <filesystem>
-#include <tuple>
+#include <sys/resource.h>
+#include <sys/stat.h>
 
-#include "communicator/communicator.h"
+#include <cstdio>
+#include <ctime>
+
 #include "deadlock/wait_text.h"
+#include "runtime/wait_clauses.h"
 #include "transport/agent_connection.h"
 #include "transport/library_thread.h"
 
 namespace libra {
 namespace {
 
-using Operations = std::vector<PendingOperation>;
+constexpr std::size_t kReservedRangeSize = 2 * kMiB;
 
-// Leaving out edges of a clause can delay a verdict until other edges have completed, but never causes one.
-constexpr std::size_t kMaxClauseSize = 1024;
-
-// Operations with equal keys are the same edge of the graph.
-auto create_edge_key(const PendingOperation& operation) {
-  const Envelope& envelope = operation.envelope;
-  const int call_tag = is_library_context(envelope.context) ? envelope.tag : 0;
-  return std::tuple(envelope.context, call_tag, envelope.peer, operation.is_send, operation.is_matched,
-                    operation.buffering);
+Duration read_cpu_time(clockid_t clock) {
+  timespec time{};
+  ::clock_gettime(clock, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
 
-std::vector<RankRange> list_wildcard_candidates(const Engine& engine, ContextId context) {
-  const Communicator* communicator = find_communicator(engine, context);
-  if (communicator == nullptr) return {{0, 1, engine.get_placement().get_rank_count()}};
-  std::vector<RankRange> ranges;
-  for (const RangeMap::Run& run : communicator->get_peer_group().get_ranges()) {
-    ranges.push_back({run.first_value, run.count > 1 ? run.value_stride : 1, run.count});
-  }
-  return ranges;
-}
-
-WaitEdge create_edge(const Engine& engine, const PendingOperation& operation) {
-  const Envelope& envelope = operation.envelope;
-  WaitEdge edge{.is_send = operation.is_send,
-                .is_library = is_library_context(envelope.context),
-                .is_matched = operation.is_matched,
-                .exceeds_buffering = operation.buffering != Buffering::kNotAllowed,
-                .peer = envelope.peer,
-                .tag = envelope.tag,
-                .context = envelope.context,
-                .byte_count = operation.byte_count,
-                .communicator_name = describe_context(engine, envelope.context)};
-  if (envelope.peer == kAnySource) edge.alternatives = list_wildcard_candidates(engine, envelope.context);
-  if (operation.buffering == Buffering::kWaitingForSpace) {
-    for (const int rank : engine.list_staged_destinations()) edge.alternatives.push_back({rank});
-  }
-  return edge;
-}
-
-// Leaves out repeated edges and repeated clauses.
-std::vector<WaitClause> create_clauses(const Engine& engine, const std::vector<Operations>& operation_lists) {
-  using EdgeKeys = std::set<decltype(create_edge_key({}))>;
-  std::set<EdgeKeys> seen_clauses;
-  std::vector<WaitClause> clauses;
-  for (const Operations& operations : operation_lists) {
-    EdgeKeys keys;
-    WaitClause clause;
-    for (const PendingOperation& operation : operations) {
-      if (clause.size() == kMaxClauseSize) break;
-      if (keys.insert(create_edge_key(operation)).second) clause.push_back(create_edge(engine, operation));
-    }
-    if (seen_clauses.insert(std::move(keys)).second) clauses.push_back(std::move(clause));
-  }
-  return clauses;
-}
-
-std::vector<Operations> list_call_operations(const Wait& wait) {
-  if (wait.probe != nullptr) return {{{.envelope = *wait.probe}}};
-  std::vector<Operations> lists(wait.kind == WaitKind::kAll ? 1 : 0);
-  for (const Request* request : wait.requests) {
-    if (request == nullptr || request->is_complete()) continue;
-    request->collect_pending_operations(wait.kind == WaitKind::kAll ? lists[0] : lists.emplace_back());
-  }
-  return lists;
-}
-
+// The directory has two links and one for each thread. Listing it would need a descriptor.
 bool has_other_program_threads(const Engine& engine) {
   if (!engine.is_multithreaded()) return false;
-  std::error_code error;
-  const auto thread_count = std::distance(std::filesystem::directory_iterator("/proc/self/task", error), {});
-  return error || thread_count > 1 + get_library_thread_count();
+  struct stat status {};
+  if (::stat("/proc/self/task", &status) < 0) return true;
+  return static_cast<int>(status.st_nlink) - 2 != 1 + get_library_thread_count();
 }
 
 PacketCounts count_packets(const Engine& engine, const WaitQuery& query) {
@@ -96,38 +38,89 @@ PacketCounts count_packets(const Engine& engine, const WaitQuery& query) {
   return counts;
 }
 
-WaitReport create_report(const Engine& engine, const Wait& wait, const WaitQuery& query) {
+// Without clauses the rank counts as running.
+WaitReport create_empty_report(const Engine& engine) {
   return {.rank = engine.get_rank(),
-          .activity_count = engine.get_agent_connection().get_status().activity_count.load(),
-          .call = wait.call,
-          .is_conclusive = wait.kind != WaitKind::kTest && !has_other_program_threads(engine),
-          .call_clauses = create_clauses(engine, list_call_operations(wait)),
-          .task_clauses = create_clauses(engine, engine.list_task_operations()),
-          .packet_counts = count_packets(engine, query)};
+          .activity_count = engine.get_agent_connection().get_status().activity_count.load()};
 }
 
-// The engine has just found its mailbox empty, so a single rank has nothing in flight.
-void detect_own_deadlock(const Engine& engine, const Wait& wait) {
-  const WaitReport report = create_report(engine, wait, {});
-  const BlockedWaits waits = find_blocked_waits({&report, 1}, 1, {}, WaitCriterion::kCertain);
-  if (waits.empty()) return;
-  const std::string text = format_deadlock_error({0}, waits);
-  std::fprintf(stderr, "libra: %s%s\n", text.c_str(), format_cycle_details({0}, waits).c_str());
-  const NodeSegment& segment = engine.get_agent_connection().get_segment();
-  segment.record_deadlock(0, text);
-  segment.raise_error(0);
+WaitReport create_report(Engine& engine, const Wait& wait, const WaitQuery& query) {
+  WaitReport report = create_empty_report(engine);
+  report.call = wait.call;
+  report.is_conclusive = wait.kind != WaitKind::kTest && !has_other_program_threads(engine);
+  report.packet_counts = count_packets(engine, query);
+  report.is_at_envelope_limit = engine.take_envelope_limit_notice();
+  add_wait_clauses(engine, wait, report);
+  return report;
 }
 
 }  // namespace
 
+WaitReporter::WaitReporter(Engine& engine) : engine_(engine) {
+  engine.set_wait_observer(*this);
+  reserve_address_space();
+}
+
 void WaitReporter::handle_idle_wait(const Wait& wait) {
   AgentConnection& connection = engine_.get_agent_connection();
-  if (!connection.has_agent()) return detect_own_deadlock(engine_, wait);
+  if (!connection.has_agent()) return detect_own_deadlock(wait);
+  const Duration start_time = read_cpu_time(CLOCK_THREAD_CPUTIME_ID);
+  reserved_range_.reset();
+  answer_query(wait);
+  reserve_address_space();
+  reporting_time_ += read_cpu_time(CLOCK_THREAD_CPUTIME_ID) - start_time;
+}
+
+// The engine has just found its mailbox empty, so a single rank has nothing in flight.
+void WaitReporter::detect_own_deadlock(const Wait& wait) {
+  const WaitReport report = create_report(engine_, wait, {});
+  if (report.is_at_envelope_limit) return engine_.relax_envelope_limit(report.is_conclusive);
+  const BlockedWaits waits = find_blocked_waits({&report, 1}, 1, {}, WaitCriterion::kCertain);
+  if (waits.empty()) return;
+  const std::string text = format_deadlock_error({0}, waits);
+  std::fprintf(stderr, "libra: %s%s\n", text.c_str(), format_cycle_details({0}, waits).c_str());
+  const NodeSegment& segment = engine_.get_agent_connection().get_segment();
+  segment.record_deadlock(0, text);
+  segment.raise_error(0);
+}
+
+// The agent asks again only after an answer, so a report that does not fit into memory is replaced by an empty one.
+void WaitReporter::answer_query(const Wait& wait) {
+  AgentConnection& connection = engine_.get_agent_connection();
   const std::optional<ControlMessage> message = connection.receive_message(ControlService::kDeadlock);
   if (!message) return;
-  WaitReport report = create_report(engine_, wait, decode<WaitQuery>(message->body));
-  if (encode(report).size() > kMaxWaitReportSize) report.call_clauses = report.task_clauses = {};
-  connection.send_message(ControlService::kDeadlock, encode(report));
+  engine_.enable_polling_meter();
+  const Duration stall_duration = stall_timer_.add_sample(sample_usage());
+  Bytes body;
+  try {
+    const auto query = decode<WaitQuery>(message->body);
+    WaitReport report = create_report(engine_, wait, query);
+    report.stall_ms = std::chrono::duration_cast<std::chrono::milliseconds>(stall_duration).count();
+    body = encode(report);
+    if (query.relaxation != Relaxation::kNone) engine_.relax_envelope_limit(query.relaxation == Relaxation::kCertain);
+  } catch (const std::exception&) {
+    body = encode(create_empty_report(engine_));
+  }
+  connection.send_message(ControlService::kDeadlock, body);
+}
+
+UsageSample WaitReporter::sample_usage() const {
+  rusage usage{};
+  ::getrusage(RUSAGE_SELF, &usage);
+  return {.time = Clock::now(),
+          .operation_count = engine_.count_operation_events(),
+          .cpu_time = read_cpu_time(CLOCK_PROCESS_CPUTIME_ID),
+          .polling_time = engine_.get_polling_time() + reporting_time_,
+          .sleep_count = usage.ru_nvcsw,
+          .preemption_count = usage.ru_nivcsw};
+}
+
+void WaitReporter::reserve_address_space() {
+  const int descriptor = engine_.get_agent_connection().get_segment().get_memory_descriptor();
+  try {
+    reserved_range_.emplace(descriptor, 0, kReservedRangeSize, PROT_NONE);
+  } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the allocator has kept the range.
+  }
 }
 
 }  // namespace libra

@@ -1,18 +1,33 @@
 #pragma once
 
+#include <optional>
+
+#include "base/memory_mapping.h"
+#include "deadlock/stall_timer.h"
+#include "deadlock/wait_report.h"
 #include "p2p/engine.h"
 
 namespace libra {
 
 // Answers the agent's queries about what this rank waits for. Without an agent it detects the rank's deadlock itself.
+// An answer needs no free descriptor, and never makes the program's call fail.
 class WaitReporter final : public WaitObserver {
  public:
-  explicit WaitReporter(Engine& engine) : engine_(engine) { engine.set_wait_observer(*this); }
+  explicit WaitReporter(Engine& engine);
 
   void handle_idle_wait(const Wait& wait) override;
 
  private:
+  void detect_own_deadlock(const Wait& wait);
+  void answer_query(const Wait& wait);
+  UsageSample sample_usage() const;
+  void reserve_address_space();
+
   Engine& engine_;
+  StallTimer stall_timer_;
+  Duration reporting_time_{};  // CPU time
+  // Released for the duration of an answer, so that one can be allocated at the limit of ulimit -v.
+  std::optional<MemoryMapping> reserved_range_;
 };
 
 }  // namespace libra

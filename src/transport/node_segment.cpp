@@ -15,10 +15,10 @@ namespace libra {
 namespace {
 
 // Changes with the layout of the segment, the mailboxes or the packets.
-constexpr std::uint64_t kLayoutVersion = 0x4c69'6272'6100'0002;
+constexpr std::uint64_t kLayoutVersion = 0x4c69'6272'6100'0003;
 constexpr std::size_t kPageAlignment = 64 * kKiB;
 // The first slots of all ranks are adjacent, so a receiver of many ranks' messages maps few pages.
-constexpr std::uint32_t kSlotsPerCacheLine = kCacheLineSize / sizeof(std::uint64_t);
+constexpr std::uint32_t kSlotsPerCacheLine = kCacheLineSize / sizeof(std::uint32_t);
 
 // The start of the memory file. The encoded configuration follows it.
 struct Preamble {
@@ -44,7 +44,7 @@ struct NodeSegment::Layout {
     doorbells = round_up(failed_rank_bits + configuration.placement.get_rank_count() / 8 + 8, kCacheLineSize);
     rank_statuses = doorbells + (rank_count + 1) * sizeof(Doorbell);
     transfer_slots = rank_statuses + rank_count * sizeof(RankStatus);
-    mailboxes = round_up(transfer_slots + rank_count * kTransferSlotCount * sizeof(std::uint64_t), kPageAlignment);
+    mailboxes = round_up(transfer_slots + rank_count * kTransferSlotCount * sizeof(std::uint32_t), kPageAlignment);
     send_buffers = round_up(mailboxes + (rank_count + 1) * sizeof(Mailbox), kPageAlignment);
     end = send_buffers + rank_count * (kSendBufferRangeSize + kCollectiveRegionCount * kCollectiveRegionSize);
   }
@@ -92,7 +92,7 @@ NodeSegment::NodeSegment(FileDescriptor memory, FileDescriptor agent_doorbell, N
   failed_rank_bits_ = reinterpret_cast<std::atomic<std::uint64_t>*>(start + layout.failed_rank_bits);
   doorbells_ = reinterpret_cast<Doorbell*>(start + layout.doorbells);
   rank_statuses_ = reinterpret_cast<RankStatus*>(start + layout.rank_statuses);
-  transfer_slots_ = reinterpret_cast<std::atomic<std::uint64_t>*>(start + layout.transfer_slots);
+  transfer_slots_ = reinterpret_cast<std::atomic<std::uint32_t>*>(start + layout.transfer_slots);
   mailboxes_ = reinterpret_cast<Mailbox*>(start + layout.mailboxes);
 }
 
@@ -166,7 +166,7 @@ void NodeSegment::wake_endpoint(int endpoint) const {
   }
 }
 
-std::atomic<std::uint64_t>& NodeSegment::get_transfer_slot(int local_index, std::uint32_t slot_index) const {
+std::atomic<std::uint32_t>& NodeSegment::get_transfer_slot(int local_index, std::uint32_t slot_index) const {
   LIBRA_ASSERT(slot_index < kTransferSlotCount);
   const std::size_t line_index = std::size_t{slot_index} / kSlotsPerCacheLine * local_rank_count_ + local_index;
   return transfer_slots_[line_index * kSlotsPerCacheLine + slot_index % kSlotsPerCacheLine];

@@ -71,8 +71,12 @@ struct alignas(kCacheLineSize) Doorbell {
   alignas(kCacheLineSize) std::atomic<bool> is_yielding;
 };
 
-// The limit on a rank's rendezvous sends in progress.
-inline constexpr std::uint32_t kTransferSlotCount = 1 << 20;
+// A rank's limits on the program's incomplete sends, on all incomplete sends, and on the messages in its send buffer.
+// The difference of the first two keeps collectives working while the program is at its limit.
+inline constexpr std::uint32_t kMaxOpenUserSendCount = 1 << 20;
+inline constexpr std::uint32_t kMaxOpenSendCount = kMaxOpenUserSendCount + (1 << 18);
+inline constexpr std::uint32_t kMaxStagedMessageCount = 1 << 20;
+inline constexpr std::uint32_t kTransferSlotCount = kMaxOpenSendCount + kMaxStagedMessageCount;
 // The address range of a rank's send buffer. It exceeds the limit on its contents to absorb fragmentation.
 inline constexpr std::size_t kSendBufferRangeSize = 256 * kMiB;
 // The address ranges that each rank can give to communicators for their shared-memory collectives.
@@ -125,7 +129,7 @@ class NodeSegment {
   Doorbell& get_doorbell(int endpoint) const { return doorbells_[endpoint]; }
   // Wakes the endpoint if it sleeps.
   void wake_endpoint(int endpoint) const;
-  std::atomic<std::uint64_t>& get_transfer_slot(int local_index, std::uint32_t slot_index) const;
+  std::atomic<std::uint32_t>& get_transfer_slot(int local_index, std::uint32_t slot_index) const;
   // The position of a rank's send buffer in the memory file.
   std::size_t get_send_buffer_offset(int local_index) const;
   std::size_t get_collective_region_offset(int local_index, int region_index) const;
@@ -147,7 +151,7 @@ class NodeSegment {
   std::atomic<std::uint64_t>* failed_rank_bits_;
   Doorbell* doorbells_;
   RankStatus* rank_statuses_;
-  std::atomic<std::uint64_t>* transfer_slots_;
+  std::atomic<std::uint32_t>* transfer_slots_;
   Mailbox* mailboxes_;
 };
 

@@ -18,42 +18,39 @@ class TransferSlot {
         local_index_(segment.get_local_index(sender_rank)),
         word_(segment.get_transfer_slot(local_index_, slot_index)) {}
 
-  // `source` is for a receiver in the same process, and may be null.
-  void open(const void* source) {
-    word_.store(reinterpret_cast<std::uintptr_t>(source) << kStateBitCount | kOpen, std::memory_order_relaxed);
-  }
+  void open() { word_.store(kOpen, std::memory_order_relaxed); }
   bool is_open() const { return get_state(word_.load(std::memory_order_relaxed)) == kOpen; }
-  bool is_staged() const { return get_state(word_.load()) == kStaged; }
-  bool try_mark_staged(std::size_t buffer_offset) { return try_leave_open_state(buffer_offset, kStaged); }
+  // `buffer_offset` is a multiple of kCacheLineSize.
+  bool try_mark_staged(std::size_t buffer_offset) {
+    return try_leave_open_state(static_cast<std::uint32_t>(buffer_offset) | kStaged);
+  }
   // Returns true if the payload is staged, and otherwise claims the slot.
-  bool claim_unless_staged() { return !try_leave_open_state(get_value(), kClaimed) && is_staged(); }
-  // The argument of open. It is valid once the slot is claimed.
-  const void* get_source() const { return reinterpret_cast<const void*>(get_value()); }
+  bool claim_unless_staged() { return !try_leave_open_state(kClaimed) && get_state(word_.load()) == kStaged; }
 
   // Copies staged bytes. It reads through the descriptor, so the sender's pages do not join the caller's resident set.
   void read_staged_bytes(std::int64_t message_offset, MutableByteView output) const {
-    const std::size_t position = segment_.get_send_buffer_offset(local_index_) + get_value();
+    const std::size_t position = segment_.get_send_buffer_offset(local_index_) + get_buffer_offset();
     const ssize_t byte_count = ::pread(segment_.get_memory_descriptor(), output.data(), output.size(),
                                        static_cast<off_t>(position) + message_offset);
     LIBRA_ASSERT(byte_count == static_cast<ssize_t>(output.size()));
   }
 
  private:
-  // The bits above the state hold the source or, once staged, the offset in the send buffer.
-  enum State : std::uint64_t { kOpen, kClaimed, kStaged };
-  static constexpr int kStateBitCount = 2;
+  // Once staged, the word is the sum of the state and the offset in the send buffer.
+  enum State : std::uint32_t { kOpen, kClaimed, kStaged };
+  static_assert(kSendBufferRangeSize <= UINT32_MAX);
 
-  static State get_state(std::uint64_t word) { return static_cast<State>(word % (1 << kStateBitCount)); }
-  std::uint64_t get_value() const { return word_.load() >> kStateBitCount; }
+  static State get_state(std::uint32_t word) { return static_cast<State>(word % kCacheLineSize); }
+  std::size_t get_buffer_offset() const { return word_.load() - kStaged; }
 
-  bool try_leave_open_state(std::uint64_t value, State state) {
-    std::uint64_t word = word_.load();
-    return get_state(word) == kOpen && word_.compare_exchange_strong(word, value << kStateBitCount | state);
+  bool try_leave_open_state(std::uint32_t next_word) {
+    std::uint32_t word = word_.load();
+    return word == kOpen && word_.compare_exchange_strong(word, next_word);
   }
 
   const NodeSegment& segment_;
   int local_index_;
-  std::atomic<std::uint64_t>& word_;
+  std::atomic<std::uint32_t>& word_;
 };
 
 }  // namespace libra

@@ -37,6 +37,7 @@ class Simulation final : public DeadlockHost {
   std::set<int> get_true_deadlock() const { return find_true_deadlock(ranks_); }
 
   bool hides_packet_counts = false;  // the seeded defect
+  std::size_t call_name_length = 8;
   bool has_false_verdict = false;
   std::set<int> raised_ranks;
   std::map<int, std::string> errors;
@@ -44,6 +45,7 @@ class Simulation final : public DeadlockHost {
  private:
   TimePoint get_time() override { return now_; }
   void send_message(int node_index, const Bytes& message) override {
+    EXPECT_LE(message.size(), kMiB) << "the payload of a frame";
     TimePoint& arrival = last_arrival_times_[node_index];
     arrival = std::max(arrival, now_ + draw_delay(5ms));
     events_.emplace(arrival, [this, node_index, message] { detectors_[node_index]->handle_message(message); });
@@ -143,7 +145,7 @@ class Simulation final : public DeadlockHost {
   void answer_query(int rank) {
     const ModelRank& state = ranks_[rank];
     if (state.is_computing || errors.contains(rank) || !queries_.contains(rank)) return;
-    WaitReport report{rank, state.activity_count, 0, "MPI_Wait", true, create_clauses(state)};
+    WaitReport report{rank, state.activity_count, 0, std::string(call_name_length, 'W'), true, create_clauses(state)};
     const WaitQuery query = queries_.extract(rank).mapped();
     for (const auto& [peer, counts] : state.packet_counts) {
       if (!hides_packet_counts) report.packet_counts.add_peer(query, peer, counts.first, counts.second, false);
@@ -207,6 +209,15 @@ TEST(DeadlockSimulation, ReportsARingOnAThousandNodes) {
   const std::string& text = simulation.errors[4095];
   EXPECT_TRUE(text.starts_with("deadlock: rank 0 -> rank 1 -> rank 2 -> ")) << text;
   EXPECT_TRUE(text.ends_with(" -> ... (4096 ranks)") && text.size() <= 511) << text;
+}
+
+TEST(DeadlockSimulation, CarriesReportsThatExceedAFrame) {
+  std::vector<ModelRank> ranks(12);
+  for (int rank = 0; rank < 12; ++rank) ranks[rank].program.push_back({Kind::kWaitAll, {(rank + 1) % 12}});
+  Simulation simulation(std::move(ranks), 12, 1);
+  simulation.call_name_length = kMiB + 1;
+  simulation.run();
+  EXPECT_EQ(simulation.raised_ranks.size(), 12);
 }
 
 }  // namespace

@@ -1,0 +1,57 @@
+// The envelopes that wait at their sender, because the receiver's memory for unexpected messages is used up.
+//
+// Only a sender that has overdrawn its credit holds envelopes; see Sender::relax_envelope_limit. Each message of the
+// program then joins its destination's queue, which drains in order while the credit is not negative. Library messages
+// never wait here: they match in other contexts.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+
+#include "p2p/outbox.h"
+
+namespace libra {
+
+class HeldEnvelopes {
+ public:
+  // Writes a rendezvous envelope now or returns false. It runs as a job of the outbox.
+  using Writer = std::function<bool(Peer& peer, const PacketHeader& header, std::uint32_t slot_index)>;
+
+  HeldEnvelopes(Outbox& outbox, Writer try_write) : outbox_(outbox), try_write_(std::move(try_write)) {}
+
+  static bool should_hold(const Peer& peer, ContextId context) {
+    return (peer.has_held_envelopes || peer.send_credit < 0) && !is_library_context(context);
+  }
+
+  void hold(Peer& peer, const PacketHeader& header, std::uint32_t slot_index);
+  void withdraw(const Peer& peer, std::uint32_t slot_index);
+  // Writes as many of the peer's envelopes as its credit allows.
+  void release(Peer& peer);
+  // Writes all envelopes, whatever the credit.
+  void release_all();
+
+  // By destination rank.
+  std::map<int, std::size_t> count_envelopes() const;
+
+ private:
+  struct HeldEnvelope {
+    PacketHeader header;
+    std::uint32_t slot_index;
+  };
+
+  struct Queue {
+    Peer* peer;
+    std::deque<HeldEnvelope> envelopes;
+    bool ignores_credit = false;
+    bool has_job = false;
+  };
+
+  bool write_envelopes(Queue& queue);
+
+  Outbox& outbox_;
+  const Writer try_write_;
+  std::map<int, Queue> queues_;  // by destination rank; only a queue's job erases it
+};
+
+}  // namespace libra

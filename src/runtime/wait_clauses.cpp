@@ -1,0 +1,137 @@
+#include "runtime/wait_clauses.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "communicator/communicator.h"
+#include "deadlock/clause_compaction.h"
+
+namespace libra {
+namespace {
+
+using Operations = std::vector<PendingOperation>;
+
+// Operations with equal keys are the same edge of the graph.
+auto create_edge_key(const PendingOperation& operation) {
+  const Envelope& envelope = operation.envelope;
+  const int call_tag = is_library_context(envelope.context) ? envelope.tag : 0;
+  return std::tuple(envelope.context, call_tag, envelope.peer, operation.is_send, operation.is_matched,
+                    operation.buffering);
+}
+
+std::vector<RankRange> list_wildcard_candidates(const Engine& engine, ContextId context) {
+  const Communicator* communicator = find_communicator(engine, context);
+  if (communicator == nullptr) return {{0, 1, engine.get_placement().get_rank_count()}};
+  std::vector<RankRange> ranges;
+  for (const RangeMap::Run& run : communicator->get_peer_group().get_ranges()) {
+    ranges.push_back({run.first_value, run.count > 1 ? run.value_stride : 1, run.count});
+  }
+  return ranges;
+}
+
+// Leaves out repeated edges and repeated clauses, so its memory does not grow with the number of requests.
+class ClauseBuilder {
+ public:
+  ClauseBuilder(const Engine& engine, WaitReport& report)
+      : engine_(engine), report_(report), staged_destinations_(create_rank_ranges(engine.list_staged_destinations())) {}
+
+  void add_operations(const Operations& operations) {
+    for (const PendingOperation& operation : operations) {
+      if (keys_.insert(create_edge_key(operation)).second) operations_.push_back(operation);
+    }
+  }
+
+  void end_clause() {
+    if (seen_clauses_.insert(std::exchange(keys_, {})).second) {
+      WaitClause& clause = clauses_.emplace_back();
+      for (const PendingOperation& operation : operations_) clause.push_back(create_edge(operation));
+      compact_clause(clause);
+    }
+    operations_.clear();
+  }
+
+  std::vector<WaitClause> take_clauses() { return std::move(clauses_); }
+
+ private:
+  using EdgeKeys = std::set<decltype(create_edge_key({}))>;
+
+  WaitEdge create_edge(const PendingOperation& operation) {
+    const Envelope& envelope = operation.envelope;
+    WaitEdge edge{.is_send = operation.is_send,
+                  .is_library = is_library_context(envelope.context),
+                  .is_matched = operation.is_matched,
+                  .peer = envelope.peer,
+                  .tag = envelope.tag,
+                  .context = envelope.context,
+                  .byte_count = operation.byte_count,
+                  .communicator_name = describe_context(engine_, envelope.context)};
+    if (envelope.peer == kAnySource) edge.alternatives = list_wildcard_candidates(engine_, envelope.context);
+    if (operation.buffering == Buffering::kWaitingForSpace) edge.alternatives = staged_destinations_;
+    if (operation.buffering != Buffering::kNotAllowed && !operation.is_matched) {
+      report_.add_limit_text(envelope.peer, engine_.describe_buffering_limit(operation));
+    }
+    return edge;
+  }
+
+  const Engine& engine_;
+  WaitReport& report_;
+  const std::vector<RankRange> staged_destinations_;
+  EdgeKeys keys_;  // this and the next: of the open clause
+  Operations operations_;
+  std::set<EdgeKeys> seen_clauses_;
+  std::vector<WaitClause> clauses_;
+};
+
+std::vector<WaitClause> create_call_clauses(const Engine& engine, const Wait& wait, WaitReport& report) {
+  ClauseBuilder builder(engine, report);
+  const bool has_one_clause = wait.kind == WaitKind::kAll || wait.probe != nullptr;
+  if (wait.probe != nullptr) builder.add_operations({{.envelope = *wait.probe}});
+  Operations operations;
+  for (const Request* request : wait.requests) {
+    if (request == nullptr || request->is_complete()) continue;
+    operations.clear();
+    request->collect_pending_operations(operations);
+    builder.add_operations(operations);
+    if (!has_one_clause) builder.end_clause();
+  }
+  if (has_one_clause) builder.end_clause();
+  std::vector<WaitClause> clauses = builder.take_clauses();
+  compact_call_clauses(clauses);
+  return clauses;
+}
+
+// A thread that waits only for MPI_ANY_SOURCE is a listener. It says nothing about a rank with another wait.
+void add_other_threads(const Engine& engine, const Wait& own_wait, WaitReport& report) {
+  std::vector<WaitClause>& clauses = report.call_clauses;
+  const auto is_listening = [](const WaitClause& clause) {
+    return std::ranges::all_of(clause, [](const WaitEdge& edge) { return edge.is_wildcard(); });
+  };
+  std::vector<WaitClause> listener_clauses;
+  if (std::ranges::all_of(clauses, is_listening)) listener_clauses.swap(clauses);
+  for (const Wait* wait : engine.get_thread_waits()) {
+    if (wait == &own_wait) continue;
+    std::vector<WaitClause> thread_clauses = create_call_clauses(engine, *wait, report);
+    auto& output = std::ranges::all_of(thread_clauses, is_listening) ? listener_clauses : clauses;
+    for (WaitClause& clause : thread_clauses) {
+      for (WaitEdge& edge : clause) edge.other_call = wait->call;
+      output.push_back(std::move(clause));
+    }
+  }
+  if (clauses.empty()) clauses = std::move(listener_clauses);
+}
+
+}  // namespace
+
+void add_wait_clauses(const Engine& engine, const Wait& wait, WaitReport& report) {
+  report.call_clauses = create_call_clauses(engine, wait, report);
+  if (!report.is_conclusive) add_other_threads(engine, wait, report);
+  ClauseBuilder builder(engine, report);
+  for (const Operations& operations : engine.list_task_operations()) {
+    builder.add_operations(operations);
+    builder.end_clause();
+  }
+  report.task_clauses = builder.take_clauses();
+  for (auto& [peer, text] : engine.describe_held_envelopes()) report.add_limit_text(peer, std::move(text));
+}
+
+}  // namespace libra
