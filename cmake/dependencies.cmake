@@ -1,4 +1,4 @@
-# Libraries are header-only or static, so that a compute node needs only libc and libstdc++.
+# Libraries are header-only, static or copied into the build tree, so that a compute node needs only libc and libstdc++.
 find_package(Threads REQUIRED)
 
 # The first python3 in PATH may belong to pyenv, conda or a virtual environment, which lack the system's modules.
@@ -26,6 +26,19 @@ endfunction()
 libra_import_static_libraries(external::sodium sodium)
 libra_import_static_libraries(external::xxhash xxhash)
 libra_import_static_libraries(external::png png z)
+
+# Debian has no archive of ISA-L. Programs find the copy through their run path.
+find_library(LIBRA_ISAL_LIBRARY NAMES libisal.so.2 REQUIRED)
+find_path(LIBRA_ISAL_INCLUDE_DIR isa-l/erasure_code.h REQUIRED)
+set(isal_directory ${PROJECT_BINARY_DIR}/lib/libra-private)
+configure_file(${LIBRA_ISAL_LIBRARY} ${isal_directory}/libisal.so.2 COPYONLY)
+get_filename_component(isal_prefix ${LIBRA_ISAL_INCLUDE_DIR} DIRECTORY)
+if(EXISTS ${isal_prefix}/share/doc/libisal-dev/copyright)
+  configure_file(${isal_prefix}/share/doc/libisal-dev/copyright ${isal_directory}/libisal.copyright COPYONLY)
+endif()
+add_library(external::isal SHARED IMPORTED GLOBAL)
+set_target_properties(external::isal PROPERTIES IMPORTED_LOCATION ${isal_directory}/libisal.so.2
+                      INTERFACE_INCLUDE_DIRECTORIES ${LIBRA_ISAL_INCLUDE_DIR})
 
 # Only the header: --bind-to loads the library at run time.
 find_path(LIBRA_HWLOC_INCLUDE_DIR hwloc.h REQUIRED)

@@ -4,7 +4,7 @@ set(executable_permissions OWNER_READ OWNER_WRITE OWNER_EXECUTE GROUP_READ GROUP
 install(DIRECTORY ${PROJECT_BINARY_DIR}/bin/ DESTINATION bin FILE_PERMISSIONS ${executable_permissions})
 install(DIRECTORY ${PROJECT_BINARY_DIR}/include/ DESTINATION include)
 install(DIRECTORY ${PROJECT_BINARY_DIR}/lib/ DESTINATION lib
-        FILES_MATCHING PATTERN "libmpi_*" PATTERN libra_loader_audit.so PATTERN "*.pc")
+        FILES_MATCHING PATTERN "libmpi_*" PATTERN libra_loader_audit.so PATTERN "libisal.*" PATTERN "*.pc")
 install(DIRECTORY docs/ DESTINATION share/doc/libra)
 install(FILES LICENSE DESTINATION share/doc/libra)
 

@@ -7,7 +7,7 @@ set -eu
 list_packages() {
   case $1 in
     build) echo g++ gfortran cmake ninja-build python3 python3-jinja2 libcli11-dev libfmt-dev libxxhash-dev libsodium-dev nlohmann-json3-dev \
-      libhwloc-dev libpng-dev zlib1g-dev robin-map-dev ;;
+      libhwloc-dev libisal-dev libpng-dev zlib1g-dev robin-map-dev ;;
     package) echo dpkg-dev file ;;
     test) echo libgtest-dev libgmock-dev librapidcheck-dev libbenchmark-dev python3-pytest \
       python3-pytest-xdist iproute2 nftables pkg-config ;;

@@ -38,22 +38,25 @@ class Agent : public MembershipHost {
         membership_timer_(loop_, [this] { membership_.handle_timer(); }) {
     if (job.checkpoint_directory.empty()) return;
     vote_file_.emplace(loop_, job.get_node_directory(options.slot));
-    checkpoint_service_.emplace(loop_, job.checkpoint_directory, job.start_mode, create_checkpoint_handlers());
+    checkpoint_service_.emplace(loop_, job);
   }
 
   void run() {
     send_heartbeat();
     membership_.start(vote_file_ ? vote_file_->read_record() : Bytes());
-    while (!outcome_ && !is_launcher_closed_) loop_.run_once();
+    while (!outcome_ && !is_launcher_closed_ && !has_disk_failed_) loop_.run_once();
     attempt_.reset();
-    if (!outcome_) return;
-    if (checkpoint_service_ && outcome_->exit_status == 0) checkpoint_service_->handle_job_success();
-    send_to_launcher(*outcome_);
+    if (is_launcher_closed_ && !outcome_) return;
+    if (outcome_ && outcome_->exit_status == 0 && checkpoint_service_) checkpoint_service_->handle_job_success();
+    if (outcome_) send_to_launcher(*outcome_);
     const TimePoint deadline = Clock::now() + kFlushTimeout;
     while (!launcher_.is_flushed() || (!mesh_.is_flushed() && Clock::now() < deadline)) {
       loop_.run_once(kFlushPollInterval);
     }
   }
+
+  void wait_for_output() { processes_.reset(); }
+  bool has_left_job() const { return has_disk_failed_ && !outcome_; }
 
   TimePoint get_time() override { return Clock::now(); }
   double get_lease_time_s() override { return read_lease_clock_s(); }
@@ -64,18 +67,21 @@ class Agent : public MembershipHost {
 
   void persist_record(Bytes record) override {
     if (!vote_file_) return membership_.handle_record_persisted();
-    vote_file_->write_record(std::move(record), [this] { membership_.handle_record_persisted(); });
+    vote_file_->write_record(std::move(record), [this](const storage::Outcome& failure) {
+      if (failure && failure->error_class == ErrorClass::kIo && is_standing_by_)
+        leave_job(format_text("the disk of a spare ({}) returns errors: {}", get_host_name(), failure->text));
+      membership_.handle_record_persisted();
+    });
   }
 
   std::vector<int> list_linked_nodes() override {
     return attempt_ ? attempt_->list_linked_nodes() : std::vector<int>();
   }
 
-  bool has_node_local_checkpoint() override { return has_checkpoint_ && !is_directory_shared_; }
-
   std::string format_resume_hint() override { return job_.format_resume_hint(is_checkpoint_known_); }
 
   void start_attempt(const Roster& roster, int node_index) override {
+    is_standing_by_ = false;
     if (roster.restart_count > 0) {
       const std::string text =
           format_text("{}\nrestarting the job (restart {})", roster.restart_text, roster.restart_count);
@@ -98,7 +104,13 @@ class Agent : public MembershipHost {
   }
 
   void deliver_notice(ByteView notice) override {
-    post_attempt_command([this, value = decode<Notice>(notice)] { handle_notice(value); });
+    post_attempt_command(
+        [this, cause = decode<StopCause>(notice)] { attempt_ ? attempt_->handle_remote_exit(cause) : void(); });
+  }
+
+  void handle_checkpoint(const CheckpointSummary& checkpoint) override {
+    if (!std::exchange(is_checkpoint_known_, true)) send_to_launcher(CheckpointNotice());
+    if (checkpoint_service_) checkpoint_service_->prepare_for_checkpoint(checkpoint);
   }
 
   void end_job(const JobOutcome& outcome, bool is_reporter) override {
@@ -116,21 +128,12 @@ class Agent : public MembershipHost {
   }
 
   void post_attempt_command(std::function<void()> command) {
-    loop_.post([this, command = std::move(command)] { outcome_ ? void() : command(); });
+    loop_.post([this, command = std::move(command)] { outcome_ || has_disk_failed_ ? void() : command(); });
   }
 
-  void handle_notice(const Notice& notice) {
-    if (const auto* cause = std::get_if<StopCause>(&notice)) {
-      if (attempt_) attempt_->handle_remote_exit(*cause);
-    } else if (checkpoint_service_) {
-      record_known_checkpoint();
-      checkpoint_service_->record_confirmed_checkpoint(
-          std::get<CheckpointSummary>(notice), job_.placement.get_rank_count() / job_.placement.get_node_count());
-    }
-  }
-
-  void record_known_checkpoint() {
-    if (!std::exchange(is_checkpoint_known_, true)) send_to_launcher(CheckpointNotice());
+  // The other agents take the exit for the loss of this host, so it gets no node index and no vote again.
+  void leave_job(const std::string& reason) {
+    if (!std::exchange(has_disk_failed_, true)) send_to_launcher(Diagnostic{reason + "; its agent exits"});
   }
 
   void create_attempt(const Roster& roster, int node_index) {
@@ -139,28 +142,14 @@ class Agent : public MembershipHost {
     first_attempt_time_ = std::min(first_attempt_time_, Clock::now());
     try {
       attempt_.emplace(AgentContext{loop_, job_, listener_, membership_, *processes_, storage, print_diagnostic,
-                                    first_attempt_time_},
+                                    std::bind_front(&Agent::leave_job, this), first_attempt_time_},
                        roster, node_index);
     } catch (const Error& error) {
       membership_.report_cause(
-          {StopKind::kInterrupt, 1, format_text("node {} ({}): {}", node_index, get_host_name(), error.what())});
+          {StopKind::kInterrupt, 1,
+           format_text("node {} ({}): {}", roster.node_numbers[node_index], get_host_name(), error.what())});
       membership_.handle_attempt_ended({.exit_status = 1});
     }
-  }
-
-  CheckpointService::Handlers create_checkpoint_handlers() {
-    return {[this](const AttemptPreparation& preparation) {
-              has_checkpoint_ |= preparation.checkpoint.has_value();
-              if (has_checkpoint_) record_known_checkpoint();
-              is_directory_shared_ = preparation.is_directory_shared;
-              attempt_->handle_storage_prepared(preparation);
-            },
-            [this](int index, const ControlMessage& message) { attempt_->get_ranks().send_message(index, message); },
-            [this](const CheckpointSummary& checkpoint) {
-              has_checkpoint_ = true;
-              record_known_checkpoint();
-              attempt_->handle_checkpoint_confirmed(checkpoint);
-            }};
   }
 
   void handle_mesh_message(ByteView message) {
@@ -215,9 +204,9 @@ class Agent : public MembershipHost {
   Timer membership_timer_;
   std::optional<VoteFile> vote_file_;
   std::optional<CheckpointService> checkpoint_service_;
-  bool has_checkpoint_ = false;
-  bool is_checkpoint_known_ = false;  // also through a notice, which is all that a spare gets
-  bool is_directory_shared_ = false;
+  bool is_checkpoint_known_ = false;
+  bool is_standing_by_ = true;  // until the first attempt
+  bool has_disk_failed_ = false;
   TimePoint first_attempt_time_ = TimePoint::max();
   std::optional<Attempt> attempt_;
   std::optional<JobOutcome> outcome_;
@@ -233,15 +222,28 @@ void send_heartbeats(const std::stop_token& stop, int pipe) {
   }
 }
 
+// A thread that waits for a stalled disk cannot be joined.
+void exit_after_timeout(const std::stop_token& stop, Duration timeout) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  if (!std::condition_variable_any().wait_for(lock, stop, timeout, [&] { return stop.stop_requested(); }))
+    std::_Exit(0);
+}
+
 }  // namespace
 
 void run_agent(const JobDescription& job, AgentOptions options, DuplexDescriptors launcher) {
   const FileDescriptor heartbeat_pipe(::fcntl(launcher.write_end.get(), F_DUPFD_CLOEXEC, 0));
   std::jthread heartbeat_thread;
+  std::jthread exit_thread;
   Agent agent(job, std::move(options), std::move(launcher));
   agent.run();
-  // The agent's destructor waits for a blocked stdout and for a slow disk.
+  // Stdout may be blocked, and the agent's destructor waits for a slow disk.
   heartbeat_thread = std::jthread(send_heartbeats, heartbeat_pipe.get());
+  agent.wait_for_output();
+  if (agent.has_left_job()) std::_Exit(1);
+  if (!job.checkpoint_directory.empty() && job.storage_timeout_s > 0)
+    exit_thread = std::jthread(exit_after_timeout, convert_to_duration(job.storage_timeout_s));
 }
 
 }  // namespace libra

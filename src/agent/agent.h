@@ -28,6 +28,7 @@ struct AgentOptions {
 };
 
 // Returns when the job has ended or the launcher has closed `launcher`. The process must have no other thread.
+// If the disk has failed or stalls, it ends the process instead.
 void run_agent(const JobDescription& job, AgentOptions options, DuplexDescriptors launcher);
 
 }  // namespace libra

@@ -1,8 +1,13 @@
 #include "agent/attempt.h"
 
+#include <sys/resource.h>
+
 #include <algorithm>
+#include <numeric>
 
 #include "agent/host_sharing.h"
+#include "agent/memory_headroom.h"
+#include "base/rank_list.h"
 
 namespace libra {
 namespace {
@@ -14,8 +19,8 @@ LinkSetConfig create_link_config(Listener& listener, const Roster& roster, int n
 }
 
 NodeConfiguration create_node_configuration(const JobDescription& job, const Roster& roster, int node_index) {
-  const HostSharing host = compute_host_sharing(roster, job.placement, node_index);
-  return {.placement = job.placement,
+  const HostSharing host = compute_host_sharing(roster, roster.placement, node_index);
+  return {.placement = roster.placement,
           .node_index = node_index,
           .host_process_count = host.rank_count + host.node_count,
           .host_rank_count = host.rank_count,
@@ -24,6 +29,13 @@ NodeConfiguration create_node_configuration(const JobDescription& job, const Ros
           .is_profiled = job.is_profiled(),
           .network_mode = job.network_mode,
           .heartbeat_interval_ms = select_heartbeat_interval_ms(job.failure_timeout_s)};
+}
+
+// The agent keeps `staging_size` bytes for the ranks of the next attempt, whose resident size includes them.
+MemoryUsage measure_memory_usage(std::uint64_t staging_size) {
+  rusage usage{};
+  ::getrusage(RUSAGE_CHILDREN, &usage);
+  return {usage.ru_maxrss * kKiB, measure_available_memory() + staging_size};
 }
 
 }  // namespace
@@ -36,8 +48,7 @@ Attempt::Attempt(const AgentContext& agent, Roster roster, int node_index)
       segment_(NodeSegment::create(create_node_configuration(agent.job, roster_, node_index))),
       link_broker_(agent.loop, segment_, links_),
       early_exit_detector_(
-          agent.loop, segment_,
-          [this](const StopCause& cause) { agent_.membership.broadcast_notice(encode(Notice(cause))); },
+          agent.loop, segment_, [this](const StopCause& cause) { agent_.membership.broadcast_notice(encode(cause)); },
           [this](const StopCause& cause) { agent_.membership.report_cause(cause); }),
       ranks_(agent.loop, agent.job, roster_, segment_, agent.processes, create_rank_handlers()),
       deadlock_service_(agent.loop, segment_, links_, create_deadlock_handlers()) {
@@ -45,7 +56,14 @@ Attempt::Attempt(const AgentContext& agent, Roster roster, int node_index)
   if (agent_.checkpoint_service == nullptr) {
     ranks_.start_ranks();
   } else {
-    agent_.checkpoint_service->prepare_attempt(links_, agent_.job.placement);
+    agent_.checkpoint_service->prepare_attempt(roster_, links_, create_storage_handlers());
+    disk_watchdog_.emplace(agent.loop, links_, *agent_.checkpoint_service,
+                           convert_to_duration(agent.job.storage_timeout_s),
+                           DiskWatchdog::Handlers{[this](Duration stall) {
+                                                    handle_disk_failure(format_text("has stalled for {:.1f} s",
+                                                                                    convert_to_seconds(stall)));
+                                                  },
+                                                  std::bind_front(&Attempt::print_job_message, this)});
   }
 }
 
@@ -67,37 +85,67 @@ DeadlockService::Handlers Attempt::create_deadlock_handlers() {
           .on_diagnostic = agent_.print_diagnostic};
 }
 
+StorageHandlers Attempt::create_storage_handlers() {
+  return {
+      .on_prepared = std::bind_front(&Attempt::handle_storage_prepared, this),
+      .on_reply = [this](int local_index, const ControlMessage& message) { ranks_.send_message(local_index, message); },
+      .on_confirmed =
+          [this](const CheckpointSummary& checkpoint) {
+            profiler_.handle_checkpoint_confirmed();
+            handle_checkpoint(checkpoint);
+          },
+      .on_redundancy_changed =
+          [this](const RedundancyStatus& status) {
+            redundancy_ = status;
+            report_result_if_complete();
+          },
+      .on_disk_failed = [this](const std::string& text) { handle_disk_failure("returns errors: " + text); },
+      .on_message = std::bind_front(&Attempt::print_job_message, this),
+      .on_linked = [this](int node_index) { storage_peers_.insert(node_index); }};
+}
+
 // After an interrupt the program may still save a checkpoint within the grace period.
 void Attempt::stop(const StopCause& cause) {
   if (cause.kind == StopKind::kFailure) end_storage_attempt();
+  is_stopping_ = true;
   ranks_.stop_ranks(cause);
+  report_result_if_complete();
 }
 
 std::vector<int> Attempt::list_linked_nodes() const {
   if (!router_) return {};
-  std::set<int> nodes;
-  if (agent_.checkpoint_service != nullptr) nodes = agent_.checkpoint_service->get_linked_nodes();
+  std::set<int> nodes = storage_peers_;
   std::ranges::copy(router_->list_linked_nodes(), std::inserter(nodes, nodes.end()));
   std::ranges::copy(deadlock_service_.list_linked_nodes(), std::inserter(nodes, nodes.end()));
   return {nodes.begin(), nodes.end()};
 }
 
 void Attempt::handle_storage_prepared(const AttemptPreparation& preparation) {
-  if (preparation.checkpoint) announce_checkpoint(*preparation.checkpoint);
+  if (preparation.checkpoint) handle_checkpoint(*preparation.checkpoint);
   if (preparation.error.empty()) return ranks_.start_ranks();
-  agent_.membership.report_cause({StopKind::kInterrupt, 1, preparation.error});
+  const StopKind kind = preparation.incomplete_nodes ? StopKind::kFailure : StopKind::kInterrupt;
+  agent_.membership.report_cause({kind, 1, preparation.error, {}, preparation.incomplete_nodes});
 }
 
-void Attempt::handle_checkpoint_confirmed(const CheckpointSummary& checkpoint) {
-  has_new_checkpoint_ = true;
-  profiler_.handle_checkpoint_confirmed();
-  announce_checkpoint(checkpoint);
+void Attempt::handle_checkpoint(const CheckpointSummary& checkpoint) {
+  checkpoint_ = checkpoint;
+  agent_.membership.report_checkpoint(checkpoint);
 }
 
-// Spares can outlive every node that knows the checkpoint, and must not then start from an older one or from none.
-void Attempt::announce_checkpoint(const CheckpointSummary& checkpoint) const {
-  if (links_.node_index != 0 || agent_.job.spare_count == 0) return;
-  agent_.membership.broadcast_notice(encode(Notice(checkpoint)));
+void Attempt::handle_disk_failure(const std::string& finding) {
+  if (disk_failure_) return;
+  disk_failure_ =
+      format_text("the disk of node {} ({}) {}", roster_.node_numbers[links_.node_index], get_host_name(), finding);
+  std::vector<int> ranks(segment_.get_local_rank_count());
+  std::iota(ranks.begin(), ranks.end(), segment_.get_first_rank());
+  agent_.membership.report_cause(
+      {StopKind::kFailure, 1, format_text("{} failed: {}", format_rank_list(ranks), *disk_failure_), ranks});
+  report_result_if_complete();
+}
+
+// Once for each launcher.
+void Attempt::print_job_message(const std::string& text) const {
+  if (links_.node_index == 0 || agent_.job.is_join_mode) agent_.print_diagnostic(text);
 }
 
 void Attempt::handle_rank_message(int local_index, ControlMessage message) {
@@ -111,9 +159,18 @@ void Attempt::handle_rank_message(int local_index, ControlMessage message) {
 }
 
 void Attempt::handle_ranks_ended(AttemptResult result) {
-  result.has_new_checkpoint = has_new_checkpoint_;
+  result.memory = measure_memory_usage(segment_.get_local_rank_count() * checkpoint_.median_shard_size);
   if (agent_.job.is_profiled()) result.profile = profiler_.create_profile(segment_, get_host_name());
-  agent_.membership.handle_attempt_ended(std::move(result));
+  result_ = std::move(result);
+  report_result_if_complete();
+}
+
+// A job that ends by itself leaves a checkpoint with its full redundancy.
+void Attempt::report_result_if_complete() {
+  if (!result_) return;
+  if (disk_failure_) return agent_.leave_job(*disk_failure_);
+  if (redundancy_ && redundancy_->is_repairing && !is_stopping_) return;
+  agent_.membership.handle_attempt_ended(*std::exchange(result_, std::nullopt));
 }
 
 void Attempt::end_storage_attempt() const {

@@ -3,12 +3,12 @@
 #pragma once
 
 #include <optional>
-#include <variant>
 
 #include "agent/attempt_profiler.h"
 #include "agent/checkpoint_service.h"
 #include "agent/data_router.h"
 #include "agent/deadlock_service.h"
+#include "agent/disk_watchdog.h"
 #include "agent/early_exit_detector.h"
 #include "agent/link_broker.h"
 #include "agent/rank_supervisor.h"
@@ -25,12 +25,10 @@ struct AgentContext {
   RankProcesses& processes;
   CheckpointService* checkpoint_service;  // null without --checkpoint-dir
   std::function<void(const std::string&)> print_diagnostic;
+  // Ends the agent, whose disk has failed, once its ranks have ended.
+  std::function<void(const std::string& reason)> leave_job;
   TimePoint first_attempt_time;
 };
-
-// What an attempt broadcasts to all agents, spares included: the cause of a rank's early exit, or a checkpoint that was
-// confirmed or resumed from.
-using Notice = std::variant<StopCause, CheckpointSummary>;
 
 class Attempt {
  public:
@@ -43,15 +41,17 @@ class Attempt {
   std::vector<int> list_linked_nodes() const;
   RankSupervisor& get_ranks() { return ranks_; }
 
-  void handle_storage_prepared(const AttemptPreparation& preparation);
-  void handle_checkpoint_confirmed(const CheckpointSummary& checkpoint);
-
  private:
   RankSupervisor::Handlers create_rank_handlers();
   DeadlockService::Handlers create_deadlock_handlers();
+  StorageHandlers create_storage_handlers();
   void handle_rank_message(int local_index, ControlMessage message);
-  void announce_checkpoint(const CheckpointSummary& checkpoint) const;
+  void handle_storage_prepared(const AttemptPreparation& preparation);
+  void handle_checkpoint(const CheckpointSummary& checkpoint);
+  void handle_disk_failure(const std::string& finding);
+  void print_job_message(const std::string& text) const;
   void handle_ranks_ended(AttemptResult result);
+  void report_result_if_complete();
   void end_storage_attempt() const;
 
   AgentContext agent_;
@@ -64,7 +64,13 @@ class Attempt {
   EarlyExitDetector early_exit_detector_;
   RankSupervisor ranks_;
   DeadlockService deadlock_service_;
-  bool has_new_checkpoint_ = false;
+  std::optional<DiskWatchdog> disk_watchdog_;
+  std::set<int> storage_peers_;
+  CheckpointSummary checkpoint_;
+  std::optional<RedundancyStatus> redundancy_;  // of checkpoint_
+  std::optional<std::string> disk_failure_;
+  bool is_stopping_ = false;
+  std::optional<AttemptResult> result_;  // from the end of the ranks until it is reported
 };
 
 }  // namespace libra

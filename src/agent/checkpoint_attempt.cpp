@@ -1,6 +1,7 @@
 #include "agent/checkpoint_attempt.h"
 
 #include <algorithm>
+#include <ctime>
 
 #include "storage/space_reserve.h"
 
@@ -13,22 +14,33 @@ std::uint64_t compute_median_size(std::vector<storage::ShardDigest> shards) {
   return median->byte_count;
 }
 
+std::string describe_resume(const storage::CommitRecord& checkpoint) {
+  std::string text = format_text("resuming from step {}", checkpoint.step);
+  if (!checkpoint.unix_time_s) return text + "; this checkpoint does not record its time, its job's command or whether that job finished";
+  const std::time_t time = *checkpoint.unix_time_s;
+  std::tm fields{};
+  std::array<char, 64> time_text{};
+  if (::gmtime_r(&time, &fields) != nullptr) std::strftime(time_text.data(), time_text.size(), "%F %T UTC", &fields);
+  text += format_text(", saved at {}", time_text.data());
+  return checkpoint.command.empty() ? text + "; this checkpoint does not record its job's command" : text;
+}
+
 }  // namespace
 
-CheckpointAttempt::CheckpointAttempt(EventLoop& loop, LinkSetConfig links, storage::NodeOptions options,
-                                     storage::JobMemory& memory, StagingFiles& staging_files,
-                                     storage::Outcome local_failure, Handlers handlers)
+CheckpointAttempt::CheckpointAttempt(EventLoop& loop, storage::Disk& disk, Options options, storage::JobMemory& memory,
+                                     StagingFiles& staging_files, storage::Outcome local_failure, StorageHandlers handlers)
     : loop_(loop),
       staging_files_(staging_files),
       handlers_(std::move(handlers)),
-      node_({disk_, *this, *this, std::move(options)}, memory),
-      links_(std::in_place, loop, std::move(links),
+      disk_(disk),
+      recovery_disk_limit_(options.recovery_disk_limit),
+      save_disk_limit_(options.save_disk_limit),
+      node_({disk, *this, *this, std::move(options.node)}, memory),
+      links_(std::in_place, loop, std::move(options.links),
              [this](int source, ByteView message) { node_.handle_peer_message(source, message); }) {
   storage::release_space_reserve(disk_, node_.get_options());
-  node_.start_recovery(std::move(local_failure), [this](const storage::Outcome& failure) {
-    storage::create_space_reserve(disk_, node_.get_options());
-    handlers_.on_prepared({failure ? failure->text : "", summarize_checkpoint(), node_.get_store().is_shared()});
-  });
+  node_.start_recovery(std::move(local_failure), {std::bind_front(&CheckpointAttempt::handle_recovery, this),
+                                                  std::bind_front(&CheckpointAttempt::handle_repair, this)});
 }
 
 void CheckpointAttempt::handle_rank_message(int local_index, ControlMessage message) {
@@ -52,6 +64,59 @@ void CheckpointAttempt::stop() {
   submissions_.clear();
 }
 
+// A job with another command that has saved nothing has not finished the job of the checkpoint.
+void CheckpointAttempt::record_job_success() {
+  apply_pending_discards();
+  const std::optional<storage::CommitRecord>& checkpoint = node_.get_checkpoint();
+  if (checkpoint && (checkpoint->command.empty() || checkpoint->command == node_.get_options().command))
+    storage::capture_failure([&] { node_.get_store().record_job_finish(checkpoint->version); });
+}
+
+bool CheckpointAttempt::probe_disk() {
+  const std::string path = storage::join_path(node_.get_options().get_node_directory(), "probe");
+  return !storage::capture_failure([&] {
+    disk_.write_file(path, encode(get_unix_time_s()), storage::Durability::kDurable);
+    disk_.remove_path(path);
+  });
+}
+
+std::int64_t CheckpointAttempt::get_unix_time_s() const { return std::time(nullptr); }
+
+void CheckpointAttempt::handle_recovery(const std::optional<storage::Refusal>& refusal) {
+  if (refusal && handle_disk_errors(refusal->failure, true)) return;
+  storage::create_space_reserve(disk_, node_.get_options());
+  if (refusal) return handlers_.on_prepared({refusal->failure.text, refusal->incomplete_nodes});
+  if (node_.get_checkpoint()) {
+    handlers_.on_message(describe_resume(*node_.get_checkpoint()));
+    report_redundancy();
+  }
+  handlers_.on_prepared({.checkpoint = summarize_checkpoint()});
+}
+
+void CheckpointAttempt::handle_repair(const storage::Outcome& failure) {
+  if (failure && !handle_disk_errors(*failure, false)) {
+    handlers_.on_message(format_text("warning: cannot restore the redundancy of the checkpoint ({}): {}",
+                                     storage::describe_redundancy(node_.get_tolerated_loss_count()), failure->text));
+  }
+  report_redundancy();
+}
+
+// Returns whether the errors are failures of their nodes. Every node gets the same answer. A full disk only fails a
+// save, but keeps its node from getting its shards in a recovery.
+bool CheckpointAttempt::handle_disk_errors(const storage::Failure& failure, bool is_recovery) const {
+  std::map<int, storage::DiskError> errors = failure.disk_errors;
+  std::erase_if(errors, [&](const auto& entry) { return entry.second.is_full && !is_recovery; });
+  if (errors.empty() || std::ssize(errors) > (is_recovery ? recovery_disk_limit_ : save_disk_limit_)) return false;
+  const auto own_error = errors.find(node_.get_options().get_node_number());
+  if (own_error != errors.end()) handlers_.on_disk_failed(own_error->second.text);
+  return true;
+}
+
+void CheckpointAttempt::report_redundancy() const {
+  handlers_.on_redundancy_changed({node_.get_tolerated_loss_count(), node_.is_repairing()});
+}
+
+// If the discard fails, the next save repeats it and reports the error.
 void CheckpointAttempt::apply_pending_discards() {
   storage::NodeStore& store = node_.get_store();
   if (store.get_memory().attempt) storage::capture_failure([&] { store.apply_pending_discards(); });
@@ -108,9 +173,17 @@ void CheckpointAttempt::add_submission(int local_index, Submission submission) {
 }
 
 void CheckpointAttempt::send_verdict(const storage::SaveVerdict& verdict) {
-  if (!verdict.failure) handlers_.on_confirmed(*summarize_checkpoint());
+  if (verdict.failure && handle_disk_errors(*verdict.failure, false)) return;
+  if (!verdict.failure) handle_confirmation();
   for (const auto& [local_index, submission] : submissions_) send_reply(local_index, {submission.request_id, verdict});
   submissions_.clear();
+}
+
+void CheckpointAttempt::handle_confirmation() {
+  handlers_.on_confirmed(*summarize_checkpoint());
+  report_redundancy();
+  if (node_.has_saved_state() || std::exchange(has_warned_of_empty_save_, true)) return;
+  handlers_.on_message(format_text("warning: the save of step {} holds no region and no file, so a restart restores only its step number; call MPIX_Checkpoint_register first", node_.get_checkpoint()->step));
 }
 
 void CheckpointAttempt::send_reply(int local_index, const storage::RankReply& reply, FileDescriptor attachment) const {

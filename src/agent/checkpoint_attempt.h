@@ -2,8 +2,9 @@
 
 #include <map>
 
-#include "agent/checkpoint_service.h"
 #include "agent/staging_files.h"
+#include "agent/storage_events.h"
+#include "network/link_set.h"
 #include "storage/posix_disk.h"
 #include "storage/rank_messages.h"
 #include "storage/storage_node.h"
@@ -14,22 +15,24 @@ namespace libra {
 // Create, use and destroy it on the storage thread, where the handlers run too.
 class CheckpointAttempt final : private storage::Network, private storage::Scheduler {
  public:
-  struct Handlers {
-    std::function<void(const AttemptPreparation&)> on_prepared;
-    std::function<void(int local_index, ControlMessage message)> on_reply;
-    std::function<void(const CheckpointSummary&)> on_confirmed;
-    std::function<void(int node_index)> on_linked;  // at the first message to that node
+  struct Options {
+    storage::NodeOptions node;
+    LinkSetConfig links;
+    // Errors of up to this many disks are failures of their nodes. Those of more are errors of the recovery or save.
+    int recovery_disk_limit = 0;
+    int save_disk_limit = 0;
   };
 
   // Starts the recovery. `local_failure` refuses the attempt on every node.
-  CheckpointAttempt(EventLoop& loop, LinkSetConfig links, storage::NodeOptions options, storage::JobMemory& memory,
-                    StagingFiles& staging_files, storage::Outcome local_failure, Handlers handlers);
+  CheckpointAttempt(EventLoop& loop, storage::Disk& disk, Options options, storage::JobMemory& memory,
+                    StagingFiles& staging_files, storage::Outcome local_failure, StorageHandlers handlers);
 
   void handle_rank_message(int local_index, ControlMessage message);
   // Closes the links and stops the protocols. Later messages from ranks are dropped.
   void stop();
-  // If the discard fails, the next save repeats it and reports the error.
-  void apply_pending_discards();
+  void record_job_success();
+  // Returns whether a small file can be made durable.
+  bool probe_disk();
 
  private:
   struct Submission {
@@ -40,20 +43,30 @@ class CheckpointAttempt final : private storage::Network, private storage::Sched
   void send_message(int node_index, ByteView header, ByteView payload) override;
   void post_task(std::function<void()> task) override;
   TimePoint get_time() const override { return Clock::now(); }
+  std::int64_t get_unix_time_s() const override;
 
+  void handle_recovery(const std::optional<storage::Refusal>& refusal);
+  void handle_repair(const storage::Outcome& failure);
+  bool handle_disk_errors(const storage::Failure& failure, bool is_recovery) const;
+  void report_redundancy() const;
+  void apply_pending_discards();
   void answer_query(int local_index, std::uint64_t request_id, const storage::CheckpointQuery& query);
   FileDescriptor locate_shard(int rank, storage::QueryResult& result);
   void add_submission(int local_index, Submission submission);
   void send_verdict(const storage::SaveVerdict& verdict);
+  void handle_confirmation();
   void send_reply(int local_index, const storage::RankReply& reply, FileDescriptor attachment = {}) const;
   std::optional<CheckpointSummary> summarize_checkpoint() const;
 
   EventLoop& loop_;
   StagingFiles& staging_files_;
-  Handlers handlers_;
+  StorageHandlers handlers_;
+  storage::Disk& disk_;
+  int recovery_disk_limit_;
+  int save_disk_limit_;
+  bool has_warned_of_empty_save_ = false;
   // Posted tasks hold a weak reference, and do not run after stop().
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
-  storage::PosixDisk disk_;
   storage::StorageNode node_;
   std::optional<LinkSet> links_;
   std::set<int> linked_nodes_;

@@ -6,10 +6,13 @@
 
 #include "agent/checkpoint_attempt.h"
 #include "agent/memory_reserve.h"
+#include "agent/stall_meter.h"
 #include "storage/directory_lock.h"
 
 namespace libra {
 namespace {
+
+constexpr int kStallObservationsPerTimeout = 32;
 
 // Ranks may change their working directory, and get paths below this one.
 std::string make_absolute_path(const std::string& directory) {
@@ -17,15 +20,29 @@ std::string make_absolute_path(const std::string& directory) {
   return path.has_filename() ? path : path.parent_path();
 }
 
+Duration select_observation_interval(const JobDescription& job) {
+  if (job.storage_timeout_s == 0) return std::chrono::hours(1);
+  return convert_to_duration(job.storage_timeout_s) / kStallObservationsPerTimeout;
+}
+
+// The number of disks whose errors are failures of their nodes. More are a fault of the file system or of the options,
+// as are those of a new job that has no spare.
+int count_replaceable_disks(const JobDescription& job, const Roster& roster, bool is_recovery) {
+  if (job.max_restarts == 0) return 0;
+  if (is_recovery && roster.restart_count == 0) return job.spare_count;
+  return std::max(job.spare_count, roster.placement.get_node_count() / 2);
+}
+
 }  // namespace
 
 class CheckpointService::Implementation {
  public:
-  Implementation(EventLoop& control_loop, const std::string& directory, StartMode mode, Handlers handlers)
+  Implementation(EventLoop& control_loop, const JobDescription& job)
       : control_loop_(control_loop),
-        directory_(make_absolute_path(directory)),
-        mode_(mode),
-        handlers_(std::move(handlers)),
+        job_(job),
+        directory_(make_absolute_path(job.checkpoint_directory)),
+        stall_meter_(control_loop, storage_loop_, select_observation_interval(job)),
+        disk_([this] { stall_meter_.record_progress(); }),
         thread_([this] { run_storage_thread(); }) {}
 
   ~Implementation() {
@@ -33,26 +50,37 @@ class CheckpointService::Implementation {
     thread_.join();
   }
 
-  void prepare_attempt(LinkSetConfig links, const Placement& placement) {
+  void prepare_attempt(const Roster& roster, LinkSetConfig links, StorageHandlers handlers) {
     links.channel.plane = Plane::kStorage;
-    const storage::NodeOptions options{directory_,       mode_,    links.channel.job_id, links.channel.epoch,
-                                       links.node_index, placement};
+    CheckpointAttempt::Options options{{.directory = directory_,
+                                        .mode = job_.start_mode,
+                                        .job_id = roster.job_id,
+                                        .epoch = roster.epoch,
+                                        .node_index = links.node_index,
+                                        .placement = roster.placement,
+                                        .redundancy = job_.checkpoint_redundancy,
+                                        .command = job_.command,
+                                        .node_number = roster.node_numbers[links.node_index]},
+                                       std::move(links),
+                                       count_replaceable_disks(job_, roster, true),
+                                       count_replaceable_disks(job_, roster, false)};
     attempt_lifetime_ = std::make_shared<bool>();
-    linked_nodes_.clear();
-    storage_loop_.post([this, links = std::move(links), options, handlers = create_attempt_handlers()] {
+    storage_loop_.post([this, options = std::move(options), version = roster.checkpoint.version,
+                        handlers = forward_handlers(std::move(handlers))] {
       attempt_.reset();
       is_recovering_ = true;
-      attempt_.emplace(storage_loop_, links, options, memory_, staging_files_, lock_directory(options), handlers);
+      memory_.confirmed_version = std::max(memory_.confirmed_version, version);
+      attempt_.emplace(storage_loop_, disk_, options, memory_, staging_files_, lock_directory(options.node), handlers);
       // Only now, so that the reserve gets the pages of an interrupted save's files. The ranks would get those first.
-      if (is_recovering_) reserve_memory(options.placement.get_local_rank_count(options.node_index));
+      if (is_recovering_) reserve_memory(options.node.placement.get_local_rank_count(options.node.node_index));
     });
   }
 
-  void record_confirmed_checkpoint(const CheckpointSummary& checkpoint, int local_rank_count) {
-    storage_loop_.post([this, checkpoint, local_rank_count] {
-      memory_.confirmed_version = std::max(memory_.confirmed_version, checkpoint.version);
-      if (attempt_) return;
+  void prepare_for_checkpoint(const CheckpointSummary& checkpoint) {
+    storage_loop_.post([this, checkpoint] {
       median_shard_size_ = checkpoint.median_shard_size;
+      if (attempt_) return;
+      const int local_rank_count = job_.placement.get_rank_count() / job_.placement.get_node_count();
       reserve_memory(local_rank_count);
       allocate_staging_files(local_rank_count);
     });
@@ -69,7 +97,13 @@ class CheckpointService::Implementation {
     });
   }
 
-  const std::set<int>& get_linked_nodes() const { return linked_nodes_; }
+  void probe_disk(std::function<void()> on_success) {
+    post_to_attempt([this, on_success = std::move(on_success)](CheckpointAttempt& attempt) {
+      if (attempt.probe_disk()) control_loop_.post(on_success);
+    });
+  }
+
+  Duration get_stall_duration() const { return stall_meter_.get_stall_duration(); }
 
  private:
   // With SIGXFSZ blocked, a file size limit fails the write instead of killing the agent.
@@ -97,54 +131,48 @@ class CheckpointService::Implementation {
   }
 
   storage::Outcome lock_directory(const storage::NodeOptions& options) {
-    const std::string node_directory = storage::join_path(directory_, storage::format_node_name(options.node_index));
     return storage::capture_failure([&] {
-      lock_.emplace(node_directory, options.job_id);
+      lock_.emplace(options.get_node_directory(), options.job_id);
       if (options.epoch <= 1) lock_->check_is_exclusive();
     });
   }
 
-  // The handlers run on the storage thread and forward to the control thread, where they are dropped if the attempt
-  // has ended by then.
-  CheckpointAttempt::Handlers create_attempt_handlers() {
-    const auto post = [this, lifetime = std::weak_ptr(attempt_lifetime_)](std::function<void()> task) {
-      control_loop_.post([lifetime, task = std::move(task)] {
-        if (!lifetime.expired()) task();
+  // Returns a handler for the storage thread that runs `handler` on the control thread, unless the attempt has ended.
+  template <typename... Arguments>
+  std::function<void(Arguments...)> forward_handler(std::function<void(Arguments...)> handler) {
+    return [this, lifetime = std::weak_ptr(attempt_lifetime_), handler = std::move(handler)](Arguments... arguments) {
+      auto values = std::make_shared<std::tuple<std::decay_t<Arguments>...>>(std::forward<Arguments>(arguments)...);
+      control_loop_.post([lifetime, handler, values] {
+        if (!lifetime.expired()) std::apply(handler, std::move(*values));
       });
     };
-    return {
-        .on_prepared =
-            [this, post](const AttemptPreparation& preparation) {
+  }
+
+  StorageHandlers forward_handlers(StorageHandlers handlers) {
+    return {[this, on_prepared = forward_handler(handlers.on_prepared)](const AttemptPreparation& preparation) {
               is_recovering_ = false;
               if (memory_reserve_) memory_reserve_->start_release();
-              if (preparation.checkpoint) median_shard_size_ = preparation.checkpoint->median_shard_size;
-              post([this, preparation] { handlers_.on_prepared(preparation); });
+              on_prepared(preparation);
             },
-        .on_reply =
-            [this, post](int local_index, ControlMessage message) {
-              post([this, local_index, reply = std::make_shared<ControlMessage>(std::move(message))] {
-                handlers_.on_reply(local_index, *reply);
-              });
-            },
-        .on_confirmed =
-            [this, post](const CheckpointSummary& summary) {
-              median_shard_size_ = summary.median_shard_size;
-              post([this, summary] { handlers_.on_confirmed(summary); });
-            },
-        .on_linked = [this, post](int node_index) { post([this, node_index] { linked_nodes_.insert(node_index); }); }};
+            forward_handler(handlers.on_reply),
+            forward_handler(handlers.on_confirmed),
+            forward_handler(handlers.on_redundancy_changed),
+            forward_handler(handlers.on_disk_failed),
+            forward_handler(handlers.on_message),
+            forward_handler(handlers.on_linked)};
   }
 
   EventLoop& control_loop_;
+  const JobDescription& job_;
   const std::string directory_;
-  const StartMode mode_;
   EventLoop storage_loop_;
+  StallMeter stall_meter_;
 
   // Used by the control thread only.
-  Handlers handlers_;
   std::shared_ptr<bool> attempt_lifetime_;
-  std::set<int> linked_nodes_;
 
   // Used by the storage thread only.
+  storage::PosixDisk disk_;
   storage::JobMemory memory_;
   std::uint64_t median_shard_size_ = 0;  // of the last checkpoint that this agent knows
   bool is_recovering_ = false;
@@ -156,18 +184,17 @@ class CheckpointService::Implementation {
   std::thread thread_;
 };
 
-CheckpointService::CheckpointService(EventLoop& control_loop, const std::string& directory, StartMode mode,
-                                     Handlers handlers)
-    : implementation_(std::make_unique<Implementation>(control_loop, directory, mode, std::move(handlers))) {}
+CheckpointService::CheckpointService(EventLoop& control_loop, const JobDescription& job)
+    : implementation_(std::make_unique<Implementation>(control_loop, job)) {}
 
 CheckpointService::~CheckpointService() = default;
 
-void CheckpointService::prepare_attempt(LinkSetConfig links, const Placement& placement) {
-  implementation_->prepare_attempt(std::move(links), placement);
+void CheckpointService::prepare_attempt(const Roster& roster, LinkSetConfig links, StorageHandlers handlers) {
+  implementation_->prepare_attempt(roster, std::move(links), std::move(handlers));
 }
 
-void CheckpointService::record_confirmed_checkpoint(const CheckpointSummary& checkpoint, int local_rank_count) {
-  implementation_->record_confirmed_checkpoint(checkpoint, local_rank_count);
+void CheckpointService::prepare_for_checkpoint(const CheckpointSummary& checkpoint) {
+  implementation_->prepare_for_checkpoint(checkpoint);
 }
 
 void CheckpointService::handle_rank_message(int local_index, ControlMessage message) {
@@ -180,9 +207,13 @@ void CheckpointService::handle_rank_message(int local_index, ControlMessage mess
 void CheckpointService::end_attempt() { implementation_->end_attempt(); }
 
 void CheckpointService::handle_job_success() {
-  implementation_->post_to_attempt([](CheckpointAttempt& attempt) { attempt.apply_pending_discards(); });
+  implementation_->post_to_attempt([](CheckpointAttempt& attempt) { attempt.record_job_success(); });
 }
 
-const std::set<int>& CheckpointService::get_linked_nodes() const { return implementation_->get_linked_nodes(); }
+Duration CheckpointService::get_stall_duration() const { return implementation_->get_stall_duration(); }
+
+void CheckpointService::probe_disk(std::function<void()> on_success) {
+  implementation_->probe_disk(std::move(on_success));
+}
 
 }  // namespace libra

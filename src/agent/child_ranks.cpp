@@ -70,13 +70,14 @@ SpawnOptions ChildRanks::create_spawn_options(const RankStart& start) const {
       .working_directory = program.working_directory};
   Environment environment = environment_;
   for (const auto& [name, value] : program.environment) environment[name] = value;
-  for (const auto& [name, value] : {std::pair{"LIBRA_RANK", rank},
-                                    {"LIBRA_NODE_INDEX", start.segment.get_configuration().node_index},
-                                    {"LIBRA_RESTART_COUNT", start.roster.restart_count},
-                                    {"LIBRA_APPNUM", program_index},
-                                    {kSegmentDescriptorVariable, options.inherited_descriptors[0]},
-                                    {kDoorbellDescriptorVariable, options.inherited_descriptors[1]},
-                                    {kControlDescriptorVariable, options.inherited_descriptors[2]}}) {
+  for (const auto& [name, value] :
+       {std::pair{"LIBRA_RANK", rank},
+        {"LIBRA_NODE_INDEX", start.roster.node_numbers[start.segment.get_configuration().node_index]},
+        {"LIBRA_RESTART_COUNT", start.roster.restart_count},
+        {"LIBRA_APPNUM", program_index},
+        {kSegmentDescriptorVariable, options.inherited_descriptors[0]},
+        {kDoorbellDescriptorVariable, options.inherited_descriptors[1]},
+        {kControlDescriptorVariable, options.inherited_descriptors[2]}}) {
     environment[name] = std::to_string(value);
   }
   if (start.lease_descriptor >= 0) {
@@ -97,7 +98,7 @@ std::optional<CpuMask> ChildRanks::select_affinity(const RankStart& start, int e
     cpu_assignment_.emplace(job_.binding, list_hardware_units(job_.binding, CpuMask::list_allowed_cpus()));
   }
   const HostSharing host =
-      compute_host_sharing(start.roster, job_.placement, start.segment.get_configuration().node_index);
+      compute_host_sharing(start.roster, start.roster.placement, start.segment.get_configuration().node_index);
   const CpuList& cpus = cpu_assignment_->select_cpus(host.preceding_rank_count + start.local_index, host.rank_count);
   if (job_.should_print_bindings) {
     write_blocking(error_descriptor, format_text("mpiexec: rank {} is bound to {} of {}\n",

@@ -9,6 +9,7 @@
 #include "base/codec.h"
 #include "base/placement.h"
 #include "process/environment.h"
+#include "storage/redundancy_layout.h"
 #include "storage/start_mode.h"
 #include "transport/network_mode.h"
 
@@ -30,13 +31,19 @@ struct JobDescription {
   std::vector<Program> programs;     // in rank order
   std::string checkpoint_directory;  // may be empty
   StartMode start_mode = StartMode::kFresh;
+  int checkpoint_redundancy = storage::RedundancyLayout::kDefaultLossCount;
   int max_restarts = 0;
+  bool should_restart_on_survivors = true;
+  bool is_join_mode = false;
   double failure_timeout_s = 10;
   double grace_period_s = 30;
   double join_timeout_s = 120;
   double restart_timeout_s = 120;
+  double storage_timeout_s = 60;
   bool is_strict_send = false;
   NetworkMode network_mode = NetworkMode::kAuto;
+  // What a checkpoint records: the path and arguments of each program. Empty if they are unknown.
+  std::vector<std::string> command;
   std::string resume_command;  // empty if mpiexec cannot resume the job
   std::string resume_or_start_command;
   BindingPolicy binding;
@@ -60,9 +67,10 @@ struct JobDescription {
     return "this job may have saved no checkpoint; to resume or else start afresh, run: " + resume_or_start_command;
   }
 
-  LIBRA_FIELDS(placement, spare_count, programs, checkpoint_directory, start_mode, max_restarts, failure_timeout_s,
-               grace_period_s, join_timeout_s, restart_timeout_s, is_strict_send, network_mode, resume_command,
-               resume_or_start_command, binding, should_print_bindings, should_print_report, report_path)
+  LIBRA_FIELDS(placement, spare_count, programs, checkpoint_directory, start_mode, checkpoint_redundancy, max_restarts,
+               should_restart_on_survivors, is_join_mode, storage_timeout_s, command, failure_timeout_s, grace_period_s,
+               join_timeout_s, restart_timeout_s, is_strict_send, network_mode, resume_command, resume_or_start_command,
+               binding, should_print_bindings, should_print_report, report_path)
 };
 
 inline Duration convert_to_duration(double seconds) {

@@ -6,6 +6,7 @@
 #include "storage/failure.h"
 #include "storage/layout.h"
 #include "storage/posix_disk.h"
+#include "transport/mailbox.h"
 
 namespace libra {
 namespace {
@@ -13,7 +14,8 @@ namespace {
 // The program is not covered: in join mode each agent runs the one on its own command line.
 std::uint64_t compute_parameter_digest(const JobDescription& job) {
   const Bytes bytes = encode(std::tuple(job.placement, job.spare_count, job.checkpoint_directory.empty(),
-                                        job.max_restarts, job.failure_timeout_s, job.is_strict_send, job.network_mode));
+                                        job.max_restarts, job.failure_timeout_s, job.is_strict_send, job.network_mode,
+                                        job.checkpoint_redundancy, job.should_restart_on_survivors));
   return compute_checksum(bytes);
 }
 
@@ -57,6 +59,9 @@ JobOptions create_membership_options(const JobDescription& job, const AgentOptio
                      .host_name = get_host_name(),
                      .parameter_digest = compute_parameter_digest(job),
                      .max_restarts = job.max_restarts,
+                     .should_restart_on_survivors = job.should_restart_on_survivors,
+                     .max_local_rank_count = kMaxLocalRankCount,
+                     .can_hosts_rejoin = job.is_join_mode,
                      .failure_timeout = convert_to_duration(job.failure_timeout_s),
                      .grace_period = convert_to_duration(job.grace_period_s),
                      .join_timeout = convert_to_duration(job.join_timeout_s),

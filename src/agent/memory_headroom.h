@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cstdint>
+
 #include "base/bytes.h"
 
 namespace libra {
@@ -9,5 +11,8 @@ inline constexpr std::size_t kOptionalAllocationChunkSize = 8 * kMiB;
 
 // Returns whether over a quarter of the memory of the host, and of each cgroup of this process, is free or reclaimable.
 bool has_memory_headroom();
+
+// The bytes that are free or reclaimable on the host and within each cgroup of this process.
+std::uint64_t measure_available_memory();
 
 }  // namespace libra

@@ -163,7 +163,9 @@ StopCause RankSupervisor::create_failure(const std::vector<int>& local_indices, 
   const int node_index = segment_.get_configuration().node_index;
   const std::string& host_name = roster_.nodes[node_index].host_name;
   return {StopKind::kFailure, exit_status,
-          format_text("{} failed: {} on node {} ({})", format_rank_list(ranks), reason, node_index, host_name), ranks};
+          format_text("{} failed: {} on node {} ({})", format_rank_list(ranks), reason,
+                      roster_.node_numbers[node_index], host_name),
+          ranks};
 }
 
 void RankSupervisor::kill_ranks() {

@@ -19,14 +19,11 @@ Bytes VoteFile::read_record() const {
   }
 }
 
-void VoteFile::write_record(Bytes record, std::function<void()> on_done) {
+void VoteFile::write_record(Bytes record, std::function<void(const storage::Outcome&)> on_done) {
   writer_ = std::jthread([this, record = std::move(record), on_done = std::move(on_done)] {
-    try {
-      replace_file(record);
-    } catch (const Error&) {
-      ::unlink(path_.c_str());
-    }
-    loop_.post(on_done);
+    const storage::Outcome failure = storage::capture_failure([&] { replace_file(record); });
+    if (failure) ::unlink(path_.c_str());
+    loop_.post([on_done, failure] { on_done(failure); });
   });
 }
 

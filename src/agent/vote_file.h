@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "network/event_loop.h"
+#include "storage/failure.h"
 
 namespace libra {
 
@@ -17,8 +18,8 @@ class VoteFile {
 
   // Returns an empty record if the file is missing, unreadable or damaged.
   Bytes read_record() const;
-  // Replaces the record or, on an error, removes it. Then runs `on_done` on the loop.
-  void write_record(Bytes record, std::function<void()> on_done);
+  // Replaces the record or, on an error, removes it. Then runs `on_done` on the loop, with that error.
+  void write_record(Bytes record, std::function<void(const storage::Outcome&)> on_done);
 
  private:
   void replace_file(const Bytes& record) const;

@@ -2,6 +2,9 @@
 
 #include <sodium.h>
 
+#include <filesystem>
+#include <fstream>
+
 #include "launcher/agent_endpoint.h"
 #include "launcher/job_plan.h"
 #include "launcher/local_launch.h"
@@ -66,8 +69,19 @@ int run_node(PmiClient& pmi, const JobDescription& job, int node_index, int task
   return run_single_agent(job, std::move(agent));
 }
 
-int attach_task(int task_socket) {
+std::vector<std::string> read_command(pid_t pid) {
+  std::error_code error;
+  std::vector<std::string> words{std::filesystem::read_symlink(format_text("/proc/{}/exe", pid), error)};
+  if (error) return {};
+  std::ifstream arguments(format_text("/proc/{}/cmdline", pid));
+  arguments.ignore(std::numeric_limits<std::streamsize>::max(), '\0');
+  for (std::string word; std::getline(arguments, word, '\0');) words.push_back(word);
+  return words;
+}
+
+int attach_task(int task_socket, pid_t task_pid) {
   JobDescription job = read_job_options();
+  job.command = read_command(task_pid);
   const TimePoint deadline = Clock::now() + convert_to_duration(job.join_timeout_s);
   PmiClient pmi(FileDescriptor(read_count_variable("PMI_FD")), deadline);
   job.placement = parse_process_mapping(pmi.get_value("PMI_process_mapping"), read_count_variable("PMI_SIZE"));
@@ -86,11 +100,12 @@ int attach_task(int task_socket) {
 }  // namespace
 
 int run_task_helper(FileDescriptor task_socket) {
+  const pid_t task_pid = ::getppid();
   if (check_system_call(::fork(), "create the helper process") > 0) return 0;
   ::setpgid(0, 0);
   const ControlSocket socket(std::move(task_socket));
   try {
-    const int exit_status = attach_task(socket.get_descriptor());
+    const int exit_status = attach_task(socket.get_descriptor(), task_pid);
     if (exit_status != 0) socket.send_message(ControlService::kAttachment, encode(std::string("the job has failed")));
     return exit_status;
   } catch (const Error& error) {

@@ -10,13 +10,15 @@
 namespace libra {
 
 struct CommandLine {
-  // Its placement, binding and max_restarts are not set. A program without -n has a rank_count of 0.
+  // Its placement, binding, redundancy, command and max_restarts are not set. A program without -n has a rank_count of
+  // 0.
   JobDescription job;
   std::optional<int> ranks_per_node;
   std::optional<BindingPolicy> binding;
   std::optional<int> cores_per_rank;
   std::optional<int> virtual_node_count;
   std::optional<int> max_restarts;
+  std::optional<int> checkpoint_redundancy;
   std::optional<std::string> hosts;
   std::optional<std::string> host_file;
   std::string ssh_command = "ssh";

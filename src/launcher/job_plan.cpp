@@ -1,8 +1,10 @@
 #include "launcher/job_plan.h"
 
 #include <algorithm>
+#include <filesystem>
 #include <numeric>
 
+#include "agent/child_ranks.h"
 #include "launcher/parse_number.h"
 #include "transport/mailbox.h"
 
@@ -110,6 +112,42 @@ BindingPolicy select_binding(const CommandLine& command) {
               policy.get_unit_name());
 }
 
+// Under another launcher the job has no program, and its nodes are not known yet.
+void set_redundancy(JobDescription& job, int loss_count) {
+  if (job.checkpoint_directory.empty())
+    throw_error(ErrorClass::kArgument, "--checkpoint-redundancy needs --checkpoint-dir");
+  const int node_count = job.placement.get_node_count();
+  if (loss_count > storage::RedundancyLayout::kMaxLossCount) {
+    throw_error(ErrorClass::kArgument, "--checkpoint-redundancy={} exceeds {}", loss_count,
+                storage::RedundancyLayout::kMaxLossCount);
+  }
+  if (loss_count >= node_count && !job.programs.front().arguments.empty()) {
+    throw_error(ErrorClass::kArgument, "--checkpoint-redundancy={} is not below the job's {} node{}", loss_count,
+                node_count, node_count == 1 ? "" : "s");
+  }
+  job.checkpoint_redundancy = loss_count;
+}
+
+// One name can mean different programs in different directories. A missing program is reported later.
+std::string resolve_program_path(const Program& program) {
+  try {
+    return std::filesystem::canonical(locate_program(program));
+  } catch (const std::runtime_error&) {
+    return program.arguments.front();
+  }
+}
+
+std::vector<std::string> list_command_words(const std::vector<Program>& programs) {
+  std::vector<std::string> words;
+  for (const Program& program : programs) {
+    if (program.arguments.empty()) continue;
+    if (!words.empty()) words.emplace_back(":");
+    words.push_back(resolve_program_path(program));
+    words.insert(words.end(), program.arguments.begin() + 1, program.arguments.end());
+  }
+  return words;
+}
+
 std::pair<LaunchMode, std::vector<Host>> select_hosts(const CommandLine& command,
                                                       const std::vector<Host>& slurm_hosts) {
   if (command.node_count) return {LaunchMode::kJoin, {}};
@@ -135,11 +173,14 @@ JobPlan plan_job(const CommandLine& command, const std::vector<Host>& slurm_host
   JobDescription& job = plan.job;
   job.max_restarts = command.max_restarts.value_or(job.checkpoint_directory.empty() ? 0 : kDefaultMaxRestarts);
   job.binding = select_binding(command);
+  job.is_join_mode = mode == LaunchMode::kJoin;
+  if (!job.checkpoint_directory.empty()) job.command = list_command_words(job.programs);
   job.placement = hosts.empty() ? place_on_nodes(command, job.programs) : place_on_hosts(command, hosts, job.programs);
   if (job.placement.get_local_rank_count(0) > kMaxLocalRankCount) {
     throw_error(ErrorClass::kArgument, "-n={} exceeds the limit of {} ranks per node", job.placement.get_rank_count(),
                 kMaxLocalRankCount);
   }
+  if (command.checkpoint_redundancy) set_redundancy(job, *command.checkpoint_redundancy);
   if (hosts.empty()) return plan;
   for (const Host& host : std::span(hosts).first(job.get_slot_count())) plan.host_names.push_back(host.name);
   if (std::ranges::all_of(plan.host_names, is_own_host_name)) plan.mode = LaunchMode::kLocal;

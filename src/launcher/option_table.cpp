@@ -15,6 +15,7 @@ namespace {
 constexpr double kMaxTimeoutS = 1e7;
 // Several heartbeats must fit into the timeout.
 constexpr double kMinFailureTimeoutS = 0.5;
+constexpr double kMinStorageTimeoutS = 0.5;
 
 using TextHandler = std::function<void(const std::string&)>;
 
@@ -130,10 +131,22 @@ void define_recovery_options(CLI::App& parser, CommandLine& command) {
   add_path(parser, "--checkpoint-dir", "DIRECTORY", "Node I stores checkpoints under DIRECTORY/node-I",
            [&job](const std::string& path) { job.checkpoint_directory = std::filesystem::absolute(path); });
   add_start_mode(parser, StartMode::kResume, "Continue from the last checkpoint", job);
-  add_start_mode(parser, StartMode::kResumeOrStart, "The same, or start afresh if there is no checkpoint", job);
+  add_start_mode(parser, StartMode::kResumeOrStart,
+                 "Continue an unfinished job with this command, or start if there is no checkpoint", job);
   add_start_mode(parser, StartMode::kDiscard, "Start afresh although a checkpoint exists", job);
-  add_count(parser, "--max-restarts", "Restarts in a row without a new checkpoint [3 with --checkpoint-dir, else 0]", 0,
+  add_count(parser, "--max-restarts",
+            "Restarts in a row without a checkpoint of a later step [3 with --checkpoint-dir, else 0]", 0,
             command.max_restarts);
+  add_count(parser, "--checkpoint-redundancy", "Node disks that a checkpoint can lose [2, or 1 on two nodes]", 0,
+            command.checkpoint_redundancy);
+  add_text(parser, "--restart-on-survivors", "yes|no", "Without a spare, run a lost node's ranks on the others [yes]",
+           [&job](const std::string& text) {
+             if (text != "yes" && text != "no")
+               throw_error(ErrorClass::kArgument, "--restart-on-survivors={} is not yes or no", text);
+             job.should_restart_on_survivors = text == "yes";
+           });
+  add_seconds(parser, "--storage-timeout", "Stall after which a node's disk has failed; 0 for never",
+              kMinStorageTimeoutS, job.storage_timeout_s);
   add_seconds(parser, "--failure-timeout", "Silence after which a rank or node has failed; 0 for debuggers",
               kMinFailureTimeoutS, job.failure_timeout_s);
   add_seconds(parser, "--grace-period", "Time for survivors to exit", 0, job.grace_period_s);

@@ -35,6 +35,7 @@ class Context {
 
   const Header& get_header() const { return header_; }
   const Member& get_self() const { return header_.sender; }
+  void take_standby_slot() { header_.sender.slot += options.get_slot_count(); }
   void set_epoch(const Roster& roster, int member_index);
 
   void send(const Member& recipient, Payload payload);

@@ -12,10 +12,10 @@ namespace {
 // A node that has just resumed looks like a set of cut links until its peers have reported again.
 constexpr int kLinkCutConfirmationTicks = 4;
 
-std::string explain_restart_timeout(const RestartPlanner& planner, Duration timeout) {
+std::string explain_restart_timeout(const RestartPlanner& planner, const View& view, Duration timeout) {
   std::string text = format_text("--restart-timeout of {:g} s expired", convert_to_seconds(timeout));
   const std::vector<int> missing_nodes = planner.list_unavailable_nodes();
-  if (!missing_nodes.empty()) text += format_text(": {} missing", format_node_list(missing_nodes));
+  if (!missing_nodes.empty()) text += format_text(": {} missing", format_node_list(view, missing_nodes));
   const Electorate electorate = planner.find_electorate();
   if (electorate.can_form_quorum()) return text;
   return text + format_text("; only {} of {} agents can vote", electorate.voters.size(), electorate.member_count);
@@ -67,7 +67,7 @@ void Coordinator::announce_plan(const RestartPlan& plan) {
     incarnations.insert(member.incarnation);
     if (!gossip_.get_stop_state().exited_members.contains(index)) context_.send(member, ChosenPlan{plan});
   }
-  const View next_view = view_.apply_plan(plan);
+  const View next_view = view_.apply_plan(plan, context_.options.placement);
   for (int index = 0; index < next_view.get_member_count(); ++index) {
     const Member& member = next_view.get_member(index);
     if (!incarnations.contains(member.incarnation)) context_.send(member, next_view);
@@ -92,8 +92,7 @@ void Coordinator::send_polls() {
 void Coordinator::decide_next_step() {
   if (!statuses_) return;
   if (const std::optional<Cause>& cause = gossip_.get_stop_state().cause) {
-    decide_after_stop(
-        describe_cause_for_job(*cause, view_, context_.options.placement, context_.get_header().sender_index));
+    decide_after_stop(describe_cause_for_job(*cause, view_, context_.get_header().sender_index));
     return;
   }
   for (int index = 0; index < view_.get_node_count(); ++index) {
@@ -131,43 +130,68 @@ void Coordinator::decide_after_stop(const StopCause& cause) {
   restart_deadline_ = std::min(restart_deadline_.value_or(deadline), deadline);
   if (!has_ended && context_.get_time() < *restart_deadline_) return;
 
-  const std::vector<AttemptResult> results = list_results();
-  const JobOutcome outcome = summarize_attempt(view_, cause, results);
-  const int retry_count = std::ranges::any_of(results, &AttemptResult::has_new_checkpoint) ? 0 : view_.retry_count;
+  const JobOutcome outcome = summarize_attempt(view_, cause, list_results());
   if (cause.kind != StopKind::kFailure || gossip_.get_stop_state().has_deadlock) {
+    // Status 1 is that of an agent or a launcher which could not start the next attempt.
+    const bool has_given_up = cause.kind == StopKind::kInterrupt && cause.exit_status == 1 && view_.roster.epoch > 1;
+    return end_job(has_given_up ? add_restart_refusal(outcome, "") : outcome);
+  }
+  RestartHistory history = planner.update_history(cause);
+  if (cause.incomplete_nodes && view_.roster.epoch == 1) {
     end_job(outcome);
   } else if (options.max_restarts == 0) {
-    end_job(add_restart_refusal(outcome, "", context_.host.format_resume_hint()));
-  } else if (retry_count >= options.max_restarts) {
-    const std::string reason = format_text("--max-restarts {} reached without a new checkpoint", options.max_restarts);
-    end_job(add_restart_refusal(outcome, reason, context_.host.format_resume_hint()));
+    end_job(add_restart_refusal(outcome, ""));
+  } else if (history.retry_count > options.max_restarts) {
+    end_job(add_restart_refusal(
+        outcome,
+        format_text("--max-restarts {} reached without a new checkpoint of a later step", options.max_restarts)));
   } else {
-    restart_or_time_out(planner, outcome, retry_count + 1);
+    restart_or_time_out(planner, cause, outcome, std::move(history));
   }
 }
 
-void Coordinator::restart_or_time_out(const RestartPlanner& planner, const JobOutcome& outcome, int retry_count) {
+void Coordinator::restart_or_time_out(const RestartPlanner& planner, const StopCause& cause, const JobOutcome& outcome,
+                                      RestartHistory history) {
   const JobOptions& options = context_.options;
-  std::optional<RestartPlan> plan = planner.assign_members();
-  // Storage would refuse that attempt and end the job, so the lost hosts get time to return.
-  if (plan && context_.get_time() < *restart_deadline_ && planner.loses_shards(*plan)) return;
-  Electorate electorate = plan ? planner.find_electorate() : Electorate{view_.get_member_count()};
-  const bool can_restart = plan && electorate.can_form_quorum();
+  const bool has_timed_out = context_.get_time() > *restart_deadline_;
+  std::optional<MemberAssignment> assignment = planner.assign_members(std::move(history));
+  if (assignment && cause.incomplete_nodes && !assignment->recall_former_hosts(*cause.incomplete_nodes)) {
+    if (!planner.may_former_host_return()) return end_job(add_restart_refusal(outcome, ""));
+    assignment.reset();
+  }
+  if (assignment && assignment->has_new_vacancy()) {
+    if (!options.should_restart_on_survivors || (planner.may_lost_node_return() && !has_timed_out)) assignment.reset();
+  }
+  Electorate electorate = assignment ? planner.find_electorate() : Electorate{view_.get_member_count()};
+  const bool can_restart = assignment && electorate.can_form_quorum();
   // The timeout limits the wait for hosts, and does not interrupt a ballot among those that are present.
   const Duration ballot_allowance = can_restart ? 3 * context_.get_silence_limit() : Duration::zero();
   if (context_.get_time() > *restart_deadline_ + ballot_allowance) {
-    end_job(add_restart_refusal(outcome, explain_restart_timeout(planner, options.restart_timeout),
-                                context_.host.format_resume_hint()));
+    end_job(add_restart_refusal(outcome, explain_restart_timeout(planner, view_, options.restart_timeout)));
   } else if (can_restart && proposer_.is_idle()) {
-    const std::optional<double> start_delay_s = fence_lost_nodes(planner, electorate);
-    if (!start_delay_s) return;
-    plan->start_delay_s = *start_delay_s;
-    plan->attempt_id = context_.draw_id();
-    plan->retry_count = retry_count;
-    plan->restart_text = outcome.text;
-    plan->profile = outcome.profile;
-    proposer_.start_ballot(std::move(electorate), std::move(*plan));
+    propose_plan(planner, assignment->create_plan(), std::move(electorate), outcome);
   }
+}
+
+void Coordinator::propose_plan(const RestartPlanner& planner, RestartPlan plan, Electorate electorate,
+                               const JobOutcome& outcome) {
+  plan.restart_text = outcome.text;
+  if (!plan.vacant_numbers.empty()) {
+    plan.placement = planner.place_ranks(plan);
+    if (!plan.placement) {
+      return end_job(add_restart_refusal(
+          outcome, format_text("no spare is left, and the remaining nodes lack the memory for the ranks of {}",
+                               format_node_list({plan.vacant_numbers.begin(), plan.vacant_numbers.end()}))));
+    }
+    append_line(plan.restart_text, describe_survivor_placement(plan, context_.options.placement));
+  }
+  const std::optional<double> start_delay_s = fence_lost_nodes(planner, electorate);
+  if (!start_delay_s) return;
+  plan.start_delay_s = *start_delay_s;
+  plan.attempt_id = context_.draw_id();
+  plan.checkpoint = gossip_.get_stop_state().checkpoint;
+  plan.profile = outcome.profile;
+  proposer_.start_ballot(std::move(electorate), std::move(plan));
 }
 
 // Returns the time until the leases of the nodes that may still have ranks expire, once the voters have sealed.

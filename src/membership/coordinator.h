@@ -32,7 +32,9 @@ class Coordinator {
   void announce_plan(const RestartPlan& plan);
   void check_for_failure();
   void decide_after_stop(const StopCause& cause);
-  void restart_or_time_out(const RestartPlanner& planner, const JobOutcome& outcome, int retry_count);
+  void restart_or_time_out(const RestartPlanner& planner, const StopCause& cause, const JobOutcome& outcome,
+                           RestartHistory history);
+  void propose_plan(const RestartPlanner& planner, RestartPlan plan, Electorate electorate, const JobOutcome& outcome);
   std::optional<double> fence_lost_nodes(const RestartPlanner& planner, const Electorate& electorate);
   std::vector<AttemptResult> list_results() const;
   void end_job(JobOutcome outcome);

@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration kInvitationInterval = std::chrono::seconds(1);
 // In units of the failure timeout.
+constexpr double kInvitationSilence = 0.2;
 constexpr double kSuspicionSilence = 0.5;
 constexpr double kUnattendedSilence = 1.5;
 
@@ -44,7 +45,7 @@ void Epoch::handle_tick() {
   } else if (lacks_coordinator) {
     send_status(choose_coordinator());
   }
-  if (choose_coordinator() == index_) invite_requesters();
+  if (choose_coordinator() == index_ || is_spare_without_nodes()) invite_requesters();
 }
 
 void Epoch::handle_member_message(Message message) {
@@ -74,6 +75,14 @@ void Epoch::handle_join_request(const Member& sender, const JoinRequest& request
   if (requesters_.record_request(sender, request)) coordinator_.decide_next_step();
 }
 
+// Spares do not detect silence. If every node has died, a refusal together with a rerun of that node shows it.
+void Epoch::handle_refusal(int member_index) {
+  coordinator_.handle_refusal(member_index);
+  const bool has_successor = requesters_.find_requester(view_.get_member(member_index).slot) != nullptr;
+  if (view_.is_node(member_index) && has_successor && is_spare_without_nodes())
+    merge_stop_state({Verdict{VerdictKind::kExited, {member_index}}});
+}
+
 void Epoch::handle_member_exit(int member_index) {
   StopState stop_state{.exited_members = {member_index}};
   if (view_.is_node(member_index)) stop_state.cause = Verdict{VerdictKind::kExited, {member_index}};
@@ -88,7 +97,7 @@ void Epoch::handle_attempt_ended(AttemptResult result) {
 void Epoch::merge_stop_state(const StopState& stop_state) {
   const bool had_cause = get_stop_state().cause.has_value();
   if (!gossip_.merge_stop_state(stop_state) || !get_stop_state().cause) return;
-  attempt_.stop(describe_cause(*get_stop_state().cause, view_, context_.options.placement, index_));
+  attempt_.stop(describe_cause(*get_stop_state().cause, view_, index_));
   // A partition can disconnect the overlay within one side, but polls reach all of that side.
   if (!had_cause) coordinator_.send_polls();
   coordinator_.decide_next_step();
@@ -148,6 +157,12 @@ bool Epoch::may_take_over() const {
          monitor_.get_longest_relative_node_silence() >= kUnattendedSilence;
 }
 
+bool Epoch::is_spare_without_nodes() const {
+  return !view_.is_node(index_) && std::ranges::all_of(neighbors_, [this](int neighbor) {
+    return !view_.is_node(neighbor) || is_neighbor_silent(neighbor, kInvitationSilence);
+  });
+}
+
 bool Epoch::is_neighbor_silent(int neighbor, double relative_silence) const {
   return get_stop_state().exited_members.contains(neighbor) ||
          monitor_.get_relative_silence(neighbor) >= relative_silence;
@@ -179,7 +194,7 @@ void Epoch::invite_requesters() {
   if (context_.get_elapsed(invitation_time_) < kInvitationInterval) return;
   invitation_time_ = context_.get_time();
   for (const std::string& address : context_.options.rendezvous_addresses) {
-    if (get_stop_state().cause || !view_.find_member(&Member::address, address)) {
+    if (get_stop_state().cause || is_spare_without_nodes() || !view_.find_member(&Member::address, address)) {
       context_.send_to_address(address, create_join_reply());
     }
   }

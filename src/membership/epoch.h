@@ -19,7 +19,7 @@ class Epoch {
   void handle_member_message(Message message);
   void handle_join_request(const Member& sender, const JoinRequest& request);
   void handle_vote(const Member& sender, const Vote& vote) { coordinator_.handle_vote(sender, vote); }
-  void handle_refusal(int member_index) { coordinator_.handle_refusal(member_index); }
+  void handle_refusal(int member_index);
   void handle_member_exit(int member_index);
   void handle_attempt_ended(AttemptResult result);
   void merge_stop_state(const StopState& stop_state);
@@ -39,6 +39,7 @@ class Epoch {
   void handle_status(int sender_index, Status status);
   bool needs_coordinator() const;
   bool may_take_over() const;
+  bool is_spare_without_nodes() const;
   bool is_neighbor_silent(int neighbor, double relative_silence) const;
   int choose_coordinator() const;
   void send_heartbeats(const std::vector<int>& neighbors);

@@ -15,7 +15,7 @@ StopKind get_stop_kind(const Cause& cause) {
 }
 
 Gossip::Gossip(Context& context, const View& view, const std::vector<int>& neighbors)
-    : context_(context), view_(view), neighbors_(neighbors) {}
+    : context_(context), view_(view), neighbors_(neighbors), stop_state_{.checkpoint = view.roster.checkpoint} {}
 
 bool Gossip::merge_stop_state(const StopState& other) {
   bool has_changed = other.has_deadlock && !stop_state_.has_deadlock;
@@ -25,6 +25,11 @@ bool Gossip::merge_stop_state(const StopState& other) {
     has_changed = true;
   }
   for (const int index : other.exited_members) has_changed |= stop_state_.exited_members.insert(index).second;
+  if (other.checkpoint.version > stop_state_.checkpoint.version) {
+    stop_state_.checkpoint = other.checkpoint;
+    context_.host.handle_checkpoint(other.checkpoint);
+    has_changed = true;
+  }
   if (has_changed) flood_update({stop_state_});
   return has_changed;
 }
@@ -55,7 +60,7 @@ void Gossip::send_state(int member_index) {
 // Concurrent causes of one kind are equivalent, so the digest covers only the kind.
 std::uint64_t Gossip::compute_digest() const {
   const int kind = stop_state_.cause ? static_cast<int>(get_stop_kind(*stop_state_.cause)) : -1;
-  Bytes summary = encode(std::tie(kind, stop_state_.has_deadlock, stop_state_.exited_members));
+  Bytes summary = encode(std::tie(kind, stop_state_.has_deadlock, stop_state_.exited_members, stop_state_.checkpoint));
   for (const auto& [id, notice] : notices_) codec::write_value(summary, id);
   return std::hash<std::string_view>()({reinterpret_cast<const char*>(summary.data()), summary.size()});
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <limits>
 #include <map>
 #include <optional>
 #include <string>
@@ -10,6 +11,7 @@
 #include "base/clock.h"
 #include "base/codec.h"
 #include "base/placement.h"
+#include "membership/checkpoint_summary.h"
 #include "profile/job_profile.h"
 
 namespace libra {
@@ -36,17 +38,22 @@ struct JobOptions {
   // change, such as --resume.
   std::uint64_t parameter_digest = 0;
   int max_restarts = 0;
+  bool should_restart_on_survivors = true;
+  int max_local_rank_count = std::numeric_limits<int>::max();
+  bool can_hosts_rejoin = true;                         // by rerunning the join command
   Duration failure_timeout = std::chrono::seconds(10);  // zero disables verdicts on silent nodes
   Duration grace_period = std::chrono::seconds(30);
   Duration join_timeout = std::chrono::seconds(120);
   Duration restart_timeout = std::chrono::seconds(120);
   std::uint64_t random_seed = 0;  // from the system's entropy: it must differ between any two processes
   std::optional<StoredCheckpoints> stored_checkpoints;  // set if the job is resumed and has spares
+
+  int get_slot_count() const { return placement.get_node_count() + spare_count; }
 };
 
 // One agent process.
 struct Member {
-  int slot = 0;
+  int slot = 0;  // raised by a multiple of the slot count if the agent stands by after a rerun has taken its slot
   std::uint64_t incarnation = 0;  // random; a host that reruns the join command has a new one
   std::string address;
   std::string host_name;
@@ -63,9 +70,14 @@ struct Roster {
   int restart_count = 0;
   std::vector<Member> nodes;  // by node index
   std::string restart_text;   // why the previous attempt ended, as in JobOutcome::text; empty for the first attempt
+  Placement placement;
+  // By node index, ascending: the index in the first attempt, which users see. They differ once a lost node's ranks run
+  // on the others.
+  std::vector<int> node_numbers;
+  CheckpointSummary checkpoint;  // the last one that any agent knew at the restart; storage refuses an earlier one
 
   bool operator==(const Roster& other) const = default;
-  LIBRA_FIELDS(job_id, epoch, attempt_id, restart_count, nodes, restart_text)
+  LIBRA_FIELDS(job_id, epoch, attempt_id, restart_count, nodes, restart_text, placement, node_numbers, checkpoint)
 };
 
 // The period in which a node's ranks may run, on the clock of MembershipHost::get_lease_time_s.
@@ -87,8 +99,11 @@ struct StopCause {
   int exit_status = 1;  // of the job, if this cause ends it
   std::string text;     // such as "rank 17 failed: killed by signal 9 on node 2 (HOST)"; may be empty for kAbort
   std::vector<int> failed_ranks;
+  // Set for a kFailure if the nodes lack files of the checkpoint, which the hosts that they replaced may have. It has
+  // the node indices that lack any of their files, each with the number of those that it has.
+  std::optional<std::map<int, int>> incomplete_nodes;
 
-  LIBRA_FIELDS(kind, exit_status, text, failed_ranks)
+  LIBRA_FIELDS(kind, exit_status, text, failed_ranks, incomplete_nodes)
 };
 
 // An error that ended `ranks` through the fatal error handler.
@@ -100,23 +115,31 @@ struct FatalError {
   LIBRA_FIELDS(error_class, text, ranks)
 };
 
+struct MemoryUsage {
+  std::uint64_t rank_size = 0;       // the peak of one rank so far, or 0 if none has run
+  std::uint64_t available_size = 0;  // for all ranks of the next attempt
+
+  LIBRA_FIELDS(rank_size, available_size)
+};
+
 // How the ranks of one node ended.
 struct AttemptResult {
   int exit_status = 0;                   // the first non-zero status of a rank
   std::vector<FatalError> fatal_errors;  // membership merges entries with equal texts
-  bool has_new_checkpoint = false;       // a save was confirmed during this attempt
   std::optional<AttemptProfile> profile;
+  MemoryUsage memory;
 
-  LIBRA_FIELDS(exit_status, fatal_errors, has_new_checkpoint, profile)
+  LIBRA_FIELDS(exit_status, fatal_errors, profile, memory)
 };
 
 struct JobOutcome {
   int exit_status = 0;
   std::string text;  // lines for stderr, without a prefix or a final newline; empty if there is nothing to report
   std::optional<JobProfile> profile;  // if any node measured one
+  bool needs_resume_hint = false;     // each agent appends its own to the text
 
   bool operator==(const JobOutcome& other) const = default;
-  LIBRA_FIELDS(exit_status, text, profile)
+  LIBRA_FIELDS(exit_status, text, profile, needs_resume_hint)
 };
 
 }  // namespace libra

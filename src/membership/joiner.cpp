@@ -27,7 +27,7 @@ Joiner::Joiner(Context& context, RequesterTable& requesters, const VoterId& vote
 void Joiner::start(const std::vector<std::string>& referrals) {
   has_seen_job_ = context_.get_header().job_id != 0;
   create_job_if_complete();
-  if (count_slots() == 1) return;
+  if (context_.options.get_slot_count() == 1) return;
   referrals_.assign(referrals.begin(), referrals.end());
   send_requests();
 }
@@ -35,7 +35,7 @@ void Joiner::start(const std::vector<std::string>& referrals) {
 void Joiner::handle_tick() {
   missing_nodes_ = format_node_list(list_missing_nodes());
   const Duration interval =
-      std::clamp(kRequestIntervalPerSlot * count_slots(), kMinRequestInterval, kMaxRequestInterval);
+      std::clamp(kRequestIntervalPerSlot * context_.options.get_slot_count(), kMinRequestInterval, kMaxRequestInterval);
   if (context_.get_elapsed(request_time_) >= interval) send_requests();
   create_job_if_complete();
 }
@@ -48,7 +48,7 @@ void Joiner::handle_request(const Member& sender, const JoinRequest& request) {
   } else {
     send_reply(sender);
   }
-  if (std::ssize(requesters_.get_requesters()) + 1 == count_slots()) create_job_if_complete();
+  if (std::ssize(requesters_.get_requesters()) + 1 == context_.options.get_slot_count()) create_job_if_complete();
 }
 
 void Joiner::handle_reply(const Member& sender, const JoinReply& reply) {
@@ -98,9 +98,10 @@ void Joiner::send_reply(const Member& recipient) {
   context_.send(recipient, reply);
 }
 
+// The spares of a running job may know a later checkpoint than these hosts have.
 void Joiner::create_job_if_complete() {
   const JobOptions& options = context_.options;
-  if (options.slot != 0 || context_.get_header().job_id != 0 || !list_missing_nodes().empty()) return;
+  if (options.slot != 0 || has_seen_job_ || !list_missing_nodes().empty()) return;
   std::vector<Candidate> candidates{{context_.get_self(), request_.stored_checkpoints}};
   for (const auto& [slot, requester] : requesters_.get_requesters()) {
     if (requester.is_contested) return;
@@ -108,10 +109,12 @@ void Joiner::create_job_if_complete() {
   }
   const int node_count = options.placement.get_node_count();
   if (!spare_wait_start_) spare_wait_start_ = context_.get_time();
-  if (std::ssize(candidates) < count_slots() && should_wait_for_spares()) return;
+  if (std::ssize(candidates) < context_.options.get_slot_count() && should_wait_for_spares()) return;
   View view = place_candidates(std::move(candidates), node_count);
   view.roster.job_id = context_.draw_id();
   view.roster.epoch = 1;
+  view.roster.placement = options.placement;
+  for (int number = 0; number < node_count; ++number) view.roster.node_numbers.push_back(number);
   view.roster.attempt_id = context_.draw_id();
   // A view spreads over a tree whose root is node 0.
   if (view.get_member(0) != context_.get_self()) context_.send(view.get_member(0), view);

@@ -23,7 +23,6 @@ class Joiner {
   std::optional<JobOutcome> check_timeout() const;
 
  private:
-  int count_slots() const { return context_.options.placement.get_node_count() + context_.options.spare_count; }
   void send_requests();
   void send_reply(const Member& recipient);
   void create_job_if_complete();

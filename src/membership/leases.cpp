@@ -28,7 +28,7 @@ Leases::Leases(Context& context, const View& view, const StopState& stop_state, 
       view_(view),
       stop_state_(stop_state),
       attempt_(attempt),
-      duration_s_(convert_to_seconds(compute_lease_duration(context.options))),
+      duration_s_(view.get_node_count() == 1 ? 0 : convert_to_seconds(compute_lease_duration(context.options))),
       entry_time_s_(context.get_lease_time_s()),
       lease_{.start_time_s = entry_time_s_ + view.start_delay_s, .expiry_time_s = kNoEvidence},
       quorum_lease_(context, view.get_member_count()) {

@@ -33,7 +33,10 @@ void Lifecycle::handle_tick() {
   } else if (epoch_) {
     epoch_->handle_tick();
     replaced_neighbors_.handle_tick();
-    if (const auto outcome = epoch_->check_spare_timeout()) shut_down(*outcome, true);
+    if (const auto outcome = epoch_->check_spare_timeout()) {
+      requesters_.reject_all(*outcome);
+      shut_down(*outcome, true);
+    }
   } else if (joiner_) {
     joiner_->handle_tick();
     if (const auto outcome = joiner_->check_timeout()) {
@@ -54,14 +57,14 @@ void Lifecycle::handle_message(Message message) {
   } else if (const auto* request = std::get_if<JoinRequest>(&message.payload)) {
     handle_join_request(header, *request);
   } else if (const auto* rejection = std::get_if<Rejection>(&message.payload)) {
-    if (joiner_) shut_down(rejection->outcome, !has_same_parameters || header.sender.slot == self.slot);
+    if (joiner_) handle_rejection(header, *rejection);
   } else if (const auto* reuse = std::get_if<AddressReused>(&message.payload)) {
     const auto index = epoch_ ? epoch_->get_view().find_member(&Member::incarnation, reuse->incarnation) : std::nullopt;
     if (index) epoch_->handle_member_exit(*index);
   } else if (!has_same_parameters) {
     return;
   } else if (const auto* conflict = std::get_if<SlotConflict>(&message.payload)) {
-    context_.send(conflict->requester, Rejection{describe_duplicate_slot(self)});
+    context_.send(conflict->requester, Rejection{describe_duplicate_slot(self), true});
   } else if (auto* view = std::get_if<View>(&message.payload)) {
     handle_view(std::move(*view));
   } else if (const auto* vote_request = std::get_if<VoteRequest>(&message.payload)) {
@@ -97,6 +100,10 @@ void Lifecycle::report_cause(StopCause cause) {
   }
 }
 
+void Lifecycle::report_checkpoint(const CheckpointSummary& checkpoint) {
+  if (epoch_) epoch_->merge_stop_state({.checkpoint = checkpoint});
+}
+
 void Lifecycle::report_deadlock() {
   if (epoch_ && !epoch_->get_stop_state().cause) epoch_->merge_stop_state({.has_deadlock = true});
 }
@@ -125,14 +132,23 @@ void Lifecycle::handle_join_request(const Header& header, const JoinRequest& req
   const Member& sender = header.sender;
   if (sender == context_.get_self()) return;
   if (header.parameter_digest != options.parameter_digest || sender.slot < 0 ||
-      sender.slot >= options.placement.get_node_count() + options.spare_count) {
+      (sender.slot >= options.get_slot_count() && header.job_id == 0)) {
     context_.send(sender, Rejection{describe_parameter_mismatch(sender, context_.get_self())});
-  } else if (sender.slot == options.slot) {
-    context_.send(sender, Rejection{describe_duplicate_slot(context_.get_self())});
+  } else if (sender.slot == context_.get_self().slot) {
+    context_.send(sender, Rejection{describe_duplicate_slot(context_.get_self()), true});
   } else if (epoch_) {
     epoch_->handle_join_request(sender, request);
   } else if (joiner_) {
     joiner_->handle_request(sender, request);
+  }
+}
+
+void Lifecycle::handle_rejection(const Header& header, const Rejection& rejection) {
+  const bool has_same_slot = header.sender.slot == context_.get_self().slot;
+  if (!rejection.is_slot_taken || context_.get_header().job_id == 0) {
+    shut_down(rejection.outcome, header.parameter_digest != context_.options.parameter_digest || has_same_slot);
+  } else if (has_same_slot) {
+    context_.take_standby_slot();
   }
 }
 
@@ -158,7 +174,7 @@ void Lifecycle::handle_epoch_message(Message message) {
     // The sender answers a heartbeat of an older epoch with its view.
     if (is_periodic) context_.send(header.sender, Heartbeat{});
   } else if (const auto* chosen = std::get_if<ChosenPlan>(&message.payload)) {
-    handle_view(view.apply_plan(chosen->plan));
+    handle_view(view.apply_plan(chosen->plan, context_.options.placement));
   } else if (view.is_member(header.sender_index) && view.get_member(header.sender_index) == header.sender) {
     epoch_->handle_member_message(std::move(message));
   }
@@ -169,7 +185,7 @@ void Lifecycle::handle_view(View view) {
   const std::optional<int> index = view.find_member(&Member::incarnation, header.sender.incarnation);
   const bool is_newer =
       header.job_id == 0 ? index.has_value() : view.roster.job_id == header.job_id && view.roster.epoch > header.epoch;
-  if (!is_newer || view.get_node_count() != context_.options.placement.get_node_count()) return;
+  if (!is_newer || view.get_node_count() != view.roster.placement.get_node_count()) return;
   const std::optional<Cause> cause = epoch_ ? epoch_->get_stop_state().cause : std::nullopt;
   peer_addresses_ = sample_addresses(view, index.value_or(header.sender.slot) + 1);
   replaced_neighbors_.update_members(epoch_ ? epoch_->list_neighbors() : std::vector<Member>(), view);
@@ -203,6 +219,7 @@ void Lifecycle::handle_job_end(const Header& header, const JobOutcome& outcome) 
 void Lifecycle::enter_epoch(View view, int member_index) {
   joiner_.reset();
   requesters_.clear();
+  if (view.roster.checkpoint.version != 0) context_.host.handle_checkpoint(view.roster.checkpoint);
   context_.set_epoch(view.roster, member_index);
   if (view.roster.epoch == 1) {
     for (const int child : list_tree_children(member_index, view.get_member_count())) {
@@ -219,7 +236,7 @@ void Lifecycle::leave_epoch(const View& next_view) {
   if (epoch_ && attempt_.is_running()) {
     const int index = context_.get_header().sender_index;
     const Verdict verdict{VerdictKind::kMinority, {index}, {}, convert_to_seconds(context_.get_silence_limit())};
-    attempt_.stop(describe_cause(verdict, epoch_->get_view(), context_.options.placement, index));
+    attempt_.stop(describe_cause(verdict, epoch_->get_view(), index));
     attempt_.end_lease();
   }
   epoch_.reset();

@@ -24,6 +24,7 @@ class Lifecycle {
   void handle_connection_refused(const std::string& address, bool proves_exit);
   void handle_record_persisted() { acceptor_.handle_record_persisted(); }
   void report_cause(StopCause cause);
+  void report_checkpoint(const CheckpointSummary& checkpoint);
   void report_deadlock();
   void handle_attempt_ended(AttemptResult result);
   void broadcast_notice(Bytes notice);
@@ -33,6 +34,7 @@ class Lifecycle {
 
  private:
   void handle_join_request(const Header& header, const JoinRequest& request);
+  void handle_rejection(const Header& header, const Rejection& rejection);
   void handle_misaddressed_message(const Message& message);
   void handle_epoch_message(Message message);
   void handle_view(View view);

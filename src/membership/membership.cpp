@@ -89,6 +89,10 @@ void Membership::report_cause(StopCause cause) {
   implementation_->post_event([cause = std::move(cause)](auto& lifecycle) { lifecycle.report_cause(cause); });
 }
 
+void Membership::report_checkpoint(const CheckpointSummary& checkpoint) {
+  implementation_->post_event([checkpoint](auto& lifecycle) { lifecycle.report_checkpoint(checkpoint); });
+}
+
 void Membership::report_deadlock() {
   implementation_->post_event([](auto& lifecycle) { lifecycle.report_deadlock(); });
 }

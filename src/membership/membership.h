@@ -26,9 +26,7 @@ class MembershipHost {
   virtual void persist_record(Bytes record) = 0;
   // The node indices that the current attempt has data or storage links to. Polled about twice a second.
   virtual std::vector<int> list_linked_nodes() = 0;
-  // Whether the job has a checkpoint whose shards only their own node and the next one can read.
-  virtual bool has_node_local_checkpoint() = 0;
-  // The line that is printed when a job gives up restarting; may be empty.
+  // The line that this host prints when a job gives up restarting; may be empty.
   virtual std::string format_resume_hint() = 0;
 
   // Prepare storage, start the ranks of `node_index`, and call handle_attempt_ended() exactly once. The ranks of the
@@ -43,6 +41,8 @@ class MembershipHost {
   // preparation or, for kFailure, raise the error in the ranks and end them after the grace period; for the other
   // kinds end them. It is called again if a cause of an earlier-listed kind follows.
   virtual void stop_attempt(const StopCause& cause) = 0;
+  // Any agent has confirmed this checkpoint or resumed from it. It may be repeated.
+  virtual void handle_checkpoint(const CheckpointSummary& checkpoint) = 0;
   // A notice from broadcast_notice(), once on every agent, the sender included.
   virtual void deliver_notice(ByteView notice) = 0;
   // The last command. End any remaining ranks, flush the messages already sent, and exit. `is_reporter` is true on
@@ -69,6 +69,8 @@ class Membership {
   // Stops the attempt on all nodes. Report every local event: a kFailure or kAbort that follows another cause is
   // ignored. kInterrupt is valid at any time, also on a spare and before the first attempt.
   void report_cause(StopCause cause);
+  // This node has confirmed a save, or resumes from `checkpoint`.
+  void report_checkpoint(const CheckpointSummary& checkpoint);
   // A deadlock error was raised. The attempt goes on, but a later failure does not restart it.
   void report_deadlock();
   // All ranks of this node have ended, or the preparation was cancelled. Keep running until end_job().

@@ -34,8 +34,9 @@ struct StopState {
   std::optional<Cause> cause;
   bool has_deadlock = false;
   std::set<int> exited_members;
+  CheckpointSummary checkpoint;  // the one with the highest version
 
-  LIBRA_FIELDS(cause, has_deadlock, exited_members)
+  LIBRA_FIELDS(cause, has_deadlock, exited_members, checkpoint)
 };
 
 using NoticeId = std::pair<std::uint64_t, int>;  // Lamport time and member index of the sender
@@ -79,8 +80,9 @@ struct SlotConflict {
 // Ends a process that is not a member.
 struct Rejection {
   JobOutcome outcome;
+  bool is_slot_taken = false;  // a former member then stands by under another slot
 
-  LIBRA_FIELDS(outcome)
+  LIBRA_FIELDS(outcome, is_slot_taken)
 };
 
 // The sender received a message for `incarnation`, so that process no longer holds its address.

@@ -83,14 +83,22 @@ std::optional<JobProfile> extend_profile(const View& view, const std::vector<Att
 
 }  // namespace
 
-std::string format_node_list(const std::vector<int>& node_indices) {
-  return node_indices.empty() ? "" : format_rank_list(node_indices, kMaxNodeListLength, "node");
+std::string format_node_list(const std::vector<int>& node_numbers) {
+  return node_numbers.empty() ? "" : format_rank_list(node_numbers, kMaxNodeListLength, "node");
 }
 
-StopCause describe_cause(const Cause& cause, const View& view, const Placement& placement, int member_index) {
+std::string format_node_list(const View& view, std::vector<int> node_indices) {
+  for (int& index : node_indices) index = view.roster.node_numbers[index];
+  return format_node_list(node_indices);
+}
+
+void append_line(std::string& text, const std::string& line) { append_item(text, "\n", line); }
+
+StopCause describe_cause(const Cause& cause, const View& view, int member_index) {
   if (const auto* reported_cause = std::get_if<StopCause>(&cause)) return *reported_cause;
   const auto& verdict = std::get<Verdict>(cause);
   const std::vector<int> node_indices = list_named_nodes(verdict, view, member_index);
+  const Placement& placement = view.roster.placement;
   StopCause described;
   for (const int node_index : node_indices) {
     for (int rank = placement.get_first_rank(node_index); rank < placement.get_first_rank(node_index + 1); ++rank) {
@@ -98,16 +106,16 @@ StopCause describe_cause(const Cause& cause, const View& view, const Placement& 
     }
   }
   described.text = format_text("{} failed: {} ({}) {}", format_rank_list(described.failed_ranks, kMaxRankListLength),
-                               format_node_list(node_indices), format_host_list(node_indices, view),
+                               format_node_list(view, node_indices), format_host_list(node_indices, view),
                                describe_finding(verdict, member_index));
   return described;
 }
 
-StopCause describe_cause_for_job(const Cause& cause, const View& view, const Placement& placement, int member_index) {
+StopCause describe_cause_for_job(const Cause& cause, const View& view, int member_index) {
   constexpr int kMajorityMemberIndex = -1;  // No verdict contains it.
   const auto* verdict = std::get_if<Verdict>(&cause);
   const bool has_majority = verdict != nullptr && verdict->kind == VerdictKind::kMinority;
-  return describe_cause(cause, view, placement, has_majority ? kMajorityMemberIndex : member_index);
+  return describe_cause(cause, view, has_majority ? kMajorityMemberIndex : member_index);
 }
 
 JobOutcome summarize_attempt(const View& view, const std::optional<StopCause>& cause,
@@ -125,10 +133,22 @@ JobOutcome summarize_attempt(const View& view, const std::optional<StopCause>& c
   return outcome;
 }
 
-JobOutcome add_restart_refusal(JobOutcome outcome, const std::string& reason, const std::string& resume_hint) {
+JobOutcome add_restart_refusal(JobOutcome outcome, const std::string& reason) {
   append_item(outcome.text, "\n", reason);
-  append_item(outcome.text, "\n", resume_hint);
+  outcome.needs_resume_hint = true;
   return outcome;
+}
+
+std::string describe_survivor_placement(const RestartPlan& plan, const Placement& first_placement) {
+  double max_load = 1;
+  for (int number = 0, index = 0; number < first_placement.get_node_count(); ++number) {
+    if (plan.vacant_numbers.contains(number)) continue;
+    max_load = std::max(max_load, static_cast<double>(plan.placement->get_local_rank_count(index++)) /
+                                      first_placement.get_local_rank_count(number));
+  }
+  return format_text(
+      "warning: no spare is left, so the ranks of {} run on the remaining nodes; a step may take {:.2g} times as long",
+      format_node_list({plan.vacant_numbers.begin(), plan.vacant_numbers.end()}), max_load);
 }
 
 JobOutcome describe_join_timeout(const JobOptions& options, const std::string& missing_nodes) {
@@ -140,8 +160,9 @@ JobOutcome describe_join_timeout(const JobOptions& options, const std::string& m
 }
 
 JobOutcome describe_lost_contact(const JobOptions& options, Duration timeout) {
-  return {1, format_text("the standby agent with --node-index {} has had no contact with its job for {:g} s",
-                         options.slot, convert_to_seconds(timeout))};
+  return add_restart_refusal(
+      {1}, format_text("the standby agent with --node-index {} has had no contact with its job for {:g} s",
+                       options.slot, convert_to_seconds(timeout)));
 }
 
 JobOutcome describe_duplicate_slot(const Member& holder) {

@@ -6,20 +6,26 @@
 namespace libra::membership {
 
 // Returns "node 2" or "nodes 0,4-7", or an empty string for no nodes.
-std::string format_node_list(const std::vector<int>& node_indices);
+std::string format_node_list(const std::vector<int>& node_numbers);
+std::string format_node_list(const View& view, std::vector<int> node_indices);
+
+void append_line(std::string& text, const std::string& line);
 
 // The error that member `member_index` raises for `cause`.
-StopCause describe_cause(const Cause& cause, const View& view, const Placement& placement, int member_index);
+StopCause describe_cause(const Cause& cause, const View& view, int member_index);
 
 // The same for a text that the launchers of both sides may print, so it never says "cut off from the majority".
-StopCause describe_cause_for_job(const Cause& cause, const View& view, const Placement& placement, int member_index);
+StopCause describe_cause_for_job(const Cause& cause, const View& view, int member_index);
 
 // The cause, if any, and each distinct fatal error once with all of its ranks.
 JobOutcome summarize_attempt(const View& view, const std::optional<StopCause>& cause,
                              const std::vector<AttemptResult>& results);
 
-// Appends to `outcome` why the job is not restarted, and the command that resumes it.
-JobOutcome add_restart_refusal(JobOutcome outcome, const std::string& reason, const std::string& resume_hint);
+// Appends to `outcome` why the job is not restarted, and asks for the command that resumes it.
+JobOutcome add_restart_refusal(JobOutcome outcome, const std::string& reason);
+
+// The warning for a plan that has a placement of its own.
+std::string describe_survivor_placement(const RestartPlan& plan, const Placement& first_placement);
 
 // `missing_nodes` is empty if no agent has answered.
 JobOutcome describe_join_timeout(const JobOptions& options, const std::string& missing_nodes);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "membership/survivor_placement.h"
+
 namespace libra::membership {
 
 bool RestartPlanner::has_attempt_ended() const {
@@ -34,7 +36,27 @@ Electorate RestartPlanner::find_electorate() const {
   return electorate;
 }
 
-std::optional<RestartPlan> RestartPlanner::assign_members() const {
+RestartHistory RestartPlanner::update_history(const StopCause& cause) const {
+  RestartHistory history = view_.history;
+  if (const CheckpointSummary& checkpoint = stop_state_.checkpoint;
+      checkpoint.version != 0 && checkpoint.step > history.highest_step) {
+    history.highest_step = checkpoint.step;
+    history.retry_count = 0;
+    history.lost_slots.clear();
+  }
+  const std::size_t lost_slot_count = history.lost_slots.size();
+  history.lost_slots.merge(list_lost_slots());
+  if (!cause.incomplete_nodes) {
+    history.file_counts.clear();
+    if (history.lost_slots.size() == lost_slot_count) ++history.retry_count;
+  }
+  for (const int index : list_unavailable_nodes()) {
+    if (!has_exited(index)) history.silent_incarnations.insert(view_.get_member(index).incarnation);
+  }
+  return history;
+}
+
+std::optional<MemberAssignment> RestartPlanner::assign_members(RestartHistory history) const {
   const std::vector<int> vacancies = list_unavailable_nodes();
   if (!std::ranges::all_of(vacancies, [&](int index) { return is_lost(index); }) || !is_attempt_fenced()) return {};
   for (int index = view_.get_node_count(); index < view_.get_member_count(); ++index) {
@@ -42,41 +64,50 @@ std::optional<RestartPlan> RestartPlanner::assign_members() const {
   }
   // A replacement copies the node's shards, which takes longer than waiting for the remaining links.
   if (!vacancies.empty() && statuses_.is_reconnecting()) return std::nullopt;
-  std::deque<Member> candidates = list_candidates();
-  if (candidates.size() < vacancies.size()) return std::nullopt;
-
-  RestartPlan plan;
-  for (const int index : vacancies) {
-    // A host that rejoins with the lost node's slot probably has its shards.
-    const auto successor = std::ranges::find(candidates, view_.get_member(index).slot, &Member::slot);
-    if (successor == candidates.end()) continue;
-    plan.replacements[index] = *successor;
-    candidates.erase(successor);
-  }
-  for (const int index : vacancies) {
-    if (plan.replacements.contains(index)) continue;
-    plan.replacements[index] = candidates.front();
-    candidates.pop_front();
-  }
-  replace_cut_nodes(plan, candidates);
-  plan.spares.assign(candidates.begin(), candidates.end());
-  return plan;
+  MemberAssignment assignment(context_.options, view_, std::move(history), vacancies, list_candidates());
+  if (const auto* verdict = std::get_if<Verdict>(&*stop_state_.cause)) assignment.replace_cut_nodes(verdict->cut_links);
+  return assignment;
 }
 
-bool RestartPlanner::loses_shards(const RestartPlan& plan) const {
-  if (!context_.host.has_node_local_checkpoint()) return false;
-  const auto changes_host = [&](int index) {
-    const auto replacement = plan.replacements.find(index);
-    return replacement != plan.replacements.end() && replacement->second.slot != view_.get_member(index).slot;
-  };
-  const auto lacks_shards = [&](int index) {
-    return changes_host(index) || (plan.replacements.contains(index) && find_intact_successor(index) == nullptr);
-  };
-  return std::ranges::any_of(plan.replacements, [&](const auto& entry) {
-    const int index = entry.first;
-    const int partner_index = (index + 1) % view_.get_node_count();
-    return lacks_shards(index) && lacks_shards(partner_index) && (changes_host(index) || changes_host(partner_index));
-  });
+bool RestartPlanner::may_lost_node_return() const {
+  return std::ranges::any_of(list_unavailable_nodes(),
+                             [this](int index) { return context_.options.can_hosts_rejoin || !has_exited(index); });
+}
+
+bool RestartPlanner::may_former_host_return() const {
+  const auto is_absent = [this](const auto& entry) { return !view_.find_member(&Member::slot, entry.first); };
+  return may_lost_node_return() || !view_.history.silent_incarnations.empty() ||
+         (context_.options.can_hosts_rejoin && std::ranges::any_of(view_.history.former_node_numbers, is_absent));
+}
+
+// Any rank may be as large as the largest so far. A new host may have as little memory as the smallest known one,
+// and a node has room for the ranks that it has just run.
+std::optional<Placement> RestartPlanner::place_ranks(const RestartPlan& plan) const {
+  const Placement& first_placement = context_.options.placement;
+  std::uint64_t rank_size = 1;
+  std::uint64_t min_available_size = UINT64_MAX;
+  std::map<int, std::uint64_t> available_sizes;  // by node number
+  for (int index = 0; index < view_.get_node_count(); ++index) {
+    const AttemptResult* result = statuses_.find_result(index);
+    if (result == nullptr) continue;
+    rank_size = std::max(rank_size, result->memory.rank_size);
+    min_available_size = std::min(min_available_size, result->memory.available_size);
+    available_sizes[view_.roster.node_numbers[index]] = result->memory.available_size;
+  }
+  std::map<int, int> capacities;
+  for (int number = 0; number < first_placement.get_node_count(); ++number) {
+    if (plan.vacant_numbers.contains(number)) continue;
+    const bool is_known = available_sizes.contains(number) && !plan.replacements.contains(number);
+    const std::uint64_t available_size = is_known ? available_sizes[number] : min_available_size;
+    capacities[number] =
+        static_cast<int>(std::min<std::uint64_t>(available_size / rank_size, context_.options.max_local_rank_count));
+  }
+  for (int index = 0; index < view_.get_node_count(); ++index) {
+    const auto capacity = capacities.find(view_.roster.node_numbers[index]);
+    if (capacity != capacities.end())
+      capacity->second = std::max(capacity->second, view_.roster.placement.get_local_rank_count(index));
+  }
+  return place_on_survivors(first_placement, capacities);
 }
 
 // The process that has rerun a member's join command, if its disk has that member's vote record of this epoch.
@@ -129,26 +160,15 @@ std::deque<Member> RestartPlanner::list_candidates() const {
   return candidates;
 }
 
-// Without a candidate the same nodes try again, since the cut may have healed.
-void RestartPlanner::replace_cut_nodes(RestartPlan& plan, std::deque<Member>& candidates) const {
+// A node that a verdict names counts although it has returned.
+std::set<int> RestartPlanner::list_lost_slots() const {
   const auto* verdict = std::get_if<Verdict>(&*stop_state_.cause);
-  if (verdict == nullptr) return;
-  std::map<int, int> cut_counts;
-  for (const auto& [first_index, second_index] : verdict->cut_links) {
-    ++cut_counts[first_index];
-    ++cut_counts[second_index];
+  std::set<int> slots;
+  for (int index = 0; index < view_.get_node_count(); ++index) {
+    if (!is_available(index) || (verdict != nullptr && verdict->nodes.contains(index)))
+      slots.insert(view_.get_member(index).slot % context_.options.get_slot_count());
   }
-  for (const auto& [first_index, second_index] : verdict->cut_links) {
-    if (candidates.empty()) return;
-    if (plan.replacements.contains(first_index) || plan.replacements.contains(second_index)) continue;
-    const int index = cut_counts[first_index] > cut_counts[second_index] ? first_index : second_index;
-    plan.replacements[index] = candidates.front();
-    if (loses_shards(plan)) {
-      plan.replacements.erase(index);
-    } else {
-      candidates.pop_front();
-    }
-  }
+  return slots;
 }
 
 }  // namespace libra::membership

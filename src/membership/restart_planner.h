@@ -1,6 +1,7 @@
 // Derives from a coordinator's StatusTable who can vote and who runs the next attempt. Each query is O(members).
 #pragma once
 
+#include "membership/member_assignment.h"
 #include "membership/proposer.h"
 #include "membership/requester_table.h"
 #include "membership/status_table.h"
@@ -19,11 +20,16 @@ class RestartPlanner {
   // The nodes that cannot run the next attempt now.
   std::vector<int> list_unavailable_nodes() const;
   Electorate find_electorate() const;
-  // Returns the replacements and spares, or nothing while a node is undecided or cannot be replaced.
-  std::optional<RestartPlan> assign_members() const;
-  // Whether `plan` leaves two consecutive node indices without their disks, so that no node can read some shards,
-  // although one of their hosts may still return.
-  bool loses_shards(const RestartPlan& plan) const;
+  // The history once this attempt is restarted. The first loss of a host since the last progress is no retry.
+  RestartHistory update_history(const StopCause& cause) const;
+  // Returns nothing while a member is undecided.
+  std::optional<MemberAssignment> assign_members(RestartHistory history) const;
+  // Whether a node of this attempt may answer again or be rerun.
+  bool may_lost_node_return() const;
+  // The same for any host that has been a node.
+  bool may_former_host_return() const;
+  // Places the ranks of the plan's vacant numbers. Returns nothing if the remaining hosts lack the memory.
+  std::optional<Placement> place_ranks(const RestartPlan& plan) const;
 
  private:
   const Requester* find_intact_successor(int index) const;
@@ -32,7 +38,7 @@ class RestartPlanner {
   bool is_available(int index) const;
   bool is_attempt_fenced() const;
   std::deque<Member> list_candidates() const;
-  void replace_cut_nodes(RestartPlan& plan, std::deque<Member>& candidates) const;
+  std::set<int> list_lost_slots() const;
 
   const Context& context_;
   const View& view_;

@@ -5,6 +5,7 @@
 #pragma once
 
 #include "membership/context.h"
+#include "membership/report.h"
 
 namespace libra::membership {
 
@@ -34,7 +35,11 @@ class Shutdown {
   }
 
   bool is_complete() const { return neighbors_.empty(); }
-  void end_job() { context_.host.end_job(end_.outcome, is_reporter_); }
+  void end_job() {
+    JobOutcome outcome = end_.outcome;
+    if (outcome.needs_resume_hint) append_line(outcome.text, context_.host.format_resume_hint());
+    context_.host.end_job(outcome, is_reporter_);
+  }
 
  private:
   void send_outcome() {

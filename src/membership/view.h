@@ -2,29 +2,49 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "membership/job.h"
 
 namespace libra::membership {
 
+// What the restarts so far mean for the next one.
+struct RestartHistory {
+  int retry_count = 0;                       // the restarts since the last progress that count against --max-restarts
+  std::optional<std::int64_t> highest_step;  // of any checkpoint; only a later one is progress
+  std::set<int> lost_slots;                  // since that progress
+
+  std::map<int, int> former_node_numbers;       // by the slot of a host that was replaced, and may have files
+  std::set<std::uint64_t> silent_incarnations;  // replaced agents that may still answer again
+  // By incarnation, how many of its files an agent had when storage refused the checkpoint. Kept until the next
+  // failure of another kind.
+  std::map<std::uint64_t, int> file_counts;
+
+  LIBRA_FIELDS(retry_count, highest_step, lost_slots, former_node_numbers, silent_incarnations, file_counts)
+};
+
 // The value of a consensus round: how the next view differs from the current one. It is sent to every voter, so it
 // does not repeat the nodes that stay.
 struct RestartPlan {
   std::uint64_t attempt_id = 0;
-  int retry_count = 0;
+  RestartHistory history;
+  CheckpointSummary checkpoint;
   std::string restart_text;
-  std::map<int, Member> replacements;  // by node index
+  std::map<int, Member> replacements;  // by node number
+  std::set<int> vacant_numbers;        // of the nodes whose ranks run on the others
+  std::optional<Placement> placement;  // if it is not the job's first one
   std::vector<Member> spares;
   std::optional<JobProfile> profile;
   double start_delay_s = 0;  // as in View
 
-  LIBRA_FIELDS(attempt_id, retry_count, restart_text, replacements, spares, profile, start_delay_s)
+  LIBRA_FIELDS(attempt_id, history, checkpoint, restart_text, replacements, vacant_numbers, placement, spares, profile,
+               start_delay_s)
 };
 
 struct View {
   Roster roster;
   std::vector<Member> spares;
-  int retry_count = 0;                // restarts in a row without a new confirmed checkpoint
+  RestartHistory history;
   std::optional<JobProfile> profile;  // of the earlier attempts
   double start_delay_s = 0;           // from the receipt of this view until the earlier attempts' leases have expired
 
@@ -45,19 +65,30 @@ struct View {
     return std::nullopt;
   }
 
-  View apply_plan(const RestartPlan& plan) const {
-    View next{roster, plan.spares, plan.retry_count, plan.profile, plan.start_delay_s};
-    ++next.roster.epoch;
-    ++next.roster.restart_count;
-    next.roster.attempt_id = plan.attempt_id;
-    next.roster.restart_text = plan.restart_text;
-    for (const auto& [node_index, member] : plan.replacements) {
-      if (is_node(node_index)) next.roster.nodes[node_index] = member;
+  View apply_plan(const RestartPlan& plan, const Placement& first_placement) const {
+    std::map<int, Member> nodes = plan.replacements;
+    for (int index = 0; index < get_node_count(); ++index)
+      nodes.emplace(roster.node_numbers[index], roster.nodes[index]);
+    View next{{.job_id = roster.job_id,
+               .epoch = roster.epoch + 1,
+               .attempt_id = plan.attempt_id,
+               .restart_count = roster.restart_count + 1,
+               .restart_text = plan.restart_text,
+               .placement = plan.placement.value_or(first_placement),
+               .checkpoint = plan.checkpoint},
+              plan.spares,
+              plan.history,
+              plan.profile,
+              plan.start_delay_s};
+    for (auto& [number, member] : nodes) {
+      if (plan.vacant_numbers.contains(number)) continue;
+      next.roster.node_numbers.push_back(number);
+      next.roster.nodes.push_back(std::move(member));
     }
     return next;
   }
 
-  LIBRA_FIELDS(roster, spares, retry_count, profile, start_delay_s)
+  LIBRA_FIELDS(roster, spares, history, profile, start_delay_s)
 };
 
 }  // namespace libra::membership

@@ -15,9 +15,10 @@ inline constexpr std::size_t kMaxMessageSize = kMiB;
 enum class Plane : std::uint8_t {
   kMembership,  // The Mesh.
   kData,        // Messages between ranks.
-  kStorage,     // Checkpoint replicas and commits.
+  kStorage,     // Checkpoint fragments and commits.
   kControl,     // Other reliable traffic between agents.
   kDirect,      // Messages between two ranks, which hold the connection themselves.
+  kDiskCheck,  // Whether other nodes' disks work.
 };
 
 // Both ends of a connection have the same channel.

@@ -1,4 +1,4 @@
-// Lossless compression of a replica on its way to another node; files are not compressed. Model state is mostly arrays
+// Lossless compression of a shard's blocks for other nodes; a node's own shards are not compressed. Model state is mostly arrays
 // of doubles, whose neighbouring values share their high bytes or, on land, are equal. So a block is read as 64-bit
 // words, and a word is sent as the nonzero low bytes of its difference from a prediction.
 // journal/replica-compression.md has the measurements.
@@ -30,7 +30,7 @@ struct EncodedBlock {
   std::size_t get_original_size() const { return encoding ? encoding->byte_count : payload.size(); }
 };
 
-// Whether a transfer that has delivered `byte_count` original bytes in `elapsed` is slow enough to gain from
+// Whether a transfer that has read `byte_count` original bytes in `elapsed` is slow enough to gain from
 // compression.
 inline bool is_compression_worthwhile(std::uint64_t byte_count, Duration elapsed) {
   constexpr double kMaxBytesPerSecond = 250e6;

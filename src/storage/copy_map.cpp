@@ -1,46 +1,73 @@
 #include "storage/copy_map.h"
 
 #include "base/rank_list.h"
-#include "storage/layout.h"
 
 namespace libra::storage {
 
-void CopyMap::add_copies(int rank, ShardCopies copies) {
-  ShardCopies& merged = shards[rank];
+void CopyMap::add_copies(const FileId& file, FileCopies copies) {
+  FileCopies& merged = files[file];
   if (!merged.source) merged.source = copies.source;
-  merged.has_primary |= copies.has_primary;
-  merged.has_replica |= copies.has_replica;
+  merged.count += copies.count;
+  merged.is_in_place |= copies.is_in_place;
   merge(merged.damage, std::move(copies.damage));
   if (merged.source) merged.damage.reset();
 }
 
-void CopyMap::check_is_complete(int rank_count, std::int64_t step) const {
-  if (failure) throw failure->convert_to_error();
+std::vector<FileId> CopyMap::select_sources(const CommitRecord& checkpoint, int rank) const {
+  if (count_copies({rank}) > 0) return {{rank}};
+  std::vector<FileId> fragments = list_intact_fragments(checkpoint, rank);
+  if (!fragments.empty()) fragments.resize(checkpoint.fragment_sets.at(fragments.front().rank).data_count);
+  return fragments;
+}
+
+int CopyMap::count_tolerated_losses(const CommitRecord& checkpoint, int rank) const {
+  const std::vector<FileId> fragments = list_intact_fragments(checkpoint, rank);
+  if (fragments.empty()) return count_copies({rank}) - 1;
+  return count_copies({rank}) + std::ssize(fragments) - checkpoint.fragment_sets.at(fragments.front().rank).data_count;
+}
+
+void CopyMap::check_is_complete(const CommitRecord& checkpoint) const {
   std::vector<int> missing_ranks;
   Outcome damage;
-  for (int rank = 0; rank < rank_count; ++rank) {
-    const auto copies = shards.find(rank);
-    if (copies == shards.end() || !copies->second.source) missing_ranks.push_back(rank);
-    if (copies != shards.end()) merge(damage, copies->second.damage);
+  for (int rank = 0; rank < checkpoint.get_rank_count(); ++rank) {
+    if (!select_sources(checkpoint, rank).empty()) continue;
+    missing_ranks.push_back(rank);
+    merge(damage, find_damage(checkpoint, rank));
   }
   if (missing_ranks.empty()) return;
-  throw_error(ErrorClass::kIo,
-              "cannot resume: the checkpoint of step {} is missing {}, of which no node has an intact copy{}", step,
-              format_rank_list(missing_ranks), damage ? "; " + damage->text : "");
+  throw_error(ErrorClass::kIo, "the checkpoint of step {} is missing {}, of which no node has an intact copy{}{}",
+              checkpoint.step, format_rank_list(missing_ranks),
+              checkpoint.fragment_sets.empty() ? "" : " and too few have a fragment", damage ? "; " + damage->text : "");
+}
+
+// Returns none if they are too few to decode.
+std::vector<FileId> CopyMap::list_intact_fragments(const CommitRecord& checkpoint, int rank) const {
+  std::vector<FileId> fragments = checkpoint.list_fragments(rank);
+  std::erase_if(fragments, [this](const FileId& file) { return count_copies(file) == 0; });
+  if (!fragments.empty() && fragments.size() < checkpoint.fragment_sets.at(fragments.front().rank).data_count) return {};
+  return fragments;
+}
+
+Outcome CopyMap::find_damage(const CommitRecord& checkpoint, int rank) const {
+  std::vector<FileId> candidates = checkpoint.list_fragments(rank);
+  candidates.insert(candidates.begin(), FileId{rank});
+  for (const FileId& file : candidates) {
+    if (files.contains(file) && files.at(file).damage) return files.at(file).damage;
+  }
+  return std::nullopt;
 }
 
 void merge(CopyMap& map, CopyMap other) {
   merge(map.failure, std::move(other.failure));
-  for (auto& [rank, copies] : other.shards) map.add_copies(rank, std::move(copies));
+  for (auto& [file, copies] : other.files) map.add_copies(file, std::move(copies));
 }
 
-std::vector<int> list_stored_ranks(Disk& disk, const std::string& checkpoint_path, int rank_count) {
-  std::vector<int> ranks;
+std::vector<FileId> list_stored_files(Disk& disk, const std::string& checkpoint_path, const CommitRecord& checkpoint) {
+  std::vector<FileId> files;
   for (const std::string& name : disk.list_directory(checkpoint_path)) {
-    const std::optional<int> rank = parse_shard_name(name);
-    if (rank && *rank < rank_count) ranks.push_back(*rank);
+    if (const std::optional<FileId> file = checkpoint.find_file(name)) files.push_back(*file);
   }
-  return ranks;
+  return files;
 }
 
 }  // namespace libra::storage

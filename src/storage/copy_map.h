@@ -1,36 +1,46 @@
-// Where the intact copies of the shards of one checkpoint are.
+// Where the intact shards and fragments of one checkpoint are.
 #pragma once
 
 #include <map>
 
-#include "storage/disk.h"
-#include "storage/failure.h"
+#include "storage/environment.h"
 
 namespace libra::storage {
 
-struct ShardCopies {
+struct FileCopies {
   std::optional<int> source;  // a node that can read an intact copy
-  bool has_primary = false;   // in the directory of the rank's node
-  bool has_replica = false;   // in the directory of that node's partner
+  int count = 0;              // of the intact copies
+  bool is_in_place = false;   // one is in the own directory of the node to which the current layout assigns the file
   Outcome damage;             // the error of one copy, kept only while there is no source
 
-  LIBRA_FIELDS(source, has_primary, has_replica, damage)
+  LIBRA_FIELDS(source, count, is_in_place, damage)
 };
 
 struct CopyMap {
   Outcome failure;
-  std::map<int, ShardCopies> shards;  // by rank
+  std::map<FileId, FileCopies> files;
 
-  void add_copies(int rank, ShardCopies copies);
-  // Throws the failure, or an error that names the ranks below `rank_count` that have no intact copy.
-  void check_is_complete(int rank_count, std::int64_t step) const;
+  void add_copies(const FileId& file, FileCopies copies);
+  bool is_in_place(const FileId& file) const { return files.contains(file) && files.at(file).is_in_place; }
 
-  LIBRA_FIELDS(failure, shards)
+  // Returns intact files from which a ShardAssembler rebuilds the shard, or none if it is lost.
+  std::vector<FileId> select_sources(const CommitRecord& checkpoint, int rank) const;
+  // The number of further files that the shard can lose, or -1 if it is lost.
+  int count_tolerated_losses(const CommitRecord& checkpoint, int rank) const;
+  // Throws an error that names the ranks whose shards are lost, if there are any.
+  void check_is_complete(const CommitRecord& checkpoint) const;
+
+  LIBRA_FIELDS(failure, files)
+
+ private:
+  int count_copies(const FileId& file) const { return files.contains(file) ? files.at(file).count : 0; }
+  std::vector<FileId> list_intact_fragments(const CommitRecord& checkpoint, int rank) const;
+  Outcome find_damage(const CommitRecord& checkpoint, int rank) const;
 };
 
 void merge(CopyMap& map, CopyMap other);
 
-// The ranks below `rank_count` that have a file in the directory of a checkpoint.
-std::vector<int> list_stored_ranks(Disk& disk, const std::string& checkpoint_path, int rank_count);
+// The files of `checkpoint` that the directory `checkpoint_path` has.
+std::vector<FileId> list_stored_files(Disk& disk, const std::string& checkpoint_path, const CommitRecord& checkpoint);
 
 }  // namespace libra::storage

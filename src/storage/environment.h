@@ -7,7 +7,9 @@
 #include "base/clock.h"
 #include "base/placement.h"
 #include "storage/disk.h"
+#include "storage/failure.h"
 #include "storage/records.h"
+#include "storage/redundancy_layout.h"
 #include "storage/start_mode.h"
 
 namespace libra::storage {
@@ -28,6 +30,8 @@ class Scheduler {
   virtual void post_task(std::function<void()> task) = 0;
   // Only to measure the speed of a transfer.
   virtual TimePoint get_time() const = 0;
+  // Only to record the time of a save.
+  virtual std::int64_t get_unix_time_s() const = 0;
 };
 
 struct NodeOptions {
@@ -38,12 +42,18 @@ struct NodeOptions {
   int node_index = 0;
   Placement placement;
   std::uint32_t block_size = 256 * kKiB;
-  // The limit on the replica bytes that a node has sent and their receivers have not written. A smaller one slows
-  // the steps during a save less, but limits repairs on links with a long round trip (journal/recovery-time.md).
-  std::uint64_t window_size = 4 * kMiB;
+  // The limit on the bytes that are on their way from one node to the disk of another. A smaller one slows the steps
+  // during a save less, but limits links with a long round trip (journal/erasure-coding.md).
+  std::uint64_t window_size = 2 * kMiB;
+  int redundancy = RedundancyLayout::kDefaultLossCount;  // --checkpoint-redundancy
+  Command command;                                       // empty if it is unknown
 
-  // The node that holds the replicas of the shards of `index`; with one node, that node itself.
-  int get_partner(int index) const { return (index + 1) % placement.get_node_count(); }
+  // The node's index in the first attempt, if lost nodes have shifted it since. Directories and messages use it.
+  std::optional<int> node_number;
+
+  int get_node_number() const { return node_number.value_or(node_index); }
+  std::string get_node_directory() const { return join_path(directory, format_node_name(get_node_number())); }
+  RedundancyLayout get_layout() const { return {placement.get_node_count(), redundancy}; }
 };
 
 struct Environment {
@@ -51,6 +61,12 @@ struct Environment {
   Network& network;
   Scheduler& scheduler;
   NodeOptions options;
+
+  // Runs `operation` and returns its failure, attributed to this node.
+  template <typename Operation>
+  Outcome run_locally(const Operation& operation) const {
+    return name_node(capture_failure(operation), options.get_node_number());
+  }
 };
 
 // What an agent remembers from one attempt of its job to the next, whatever happens to its disk.

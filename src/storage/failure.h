@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <new>
 #include <optional>
 #include <string>
@@ -10,19 +11,28 @@
 
 namespace libra::storage {
 
+struct DiskError {
+  bool is_full = false;
+  std::string text;
+
+  LIBRA_FIELDS(is_full, text)
+};
+
 // An Error as a value that messages can carry.
 struct Failure {
   ErrorClass error_class = ErrorClass::kIo;
   std::string text;
+  std::map<int, DiskError> disk_errors;  // by node number, of this failure and of those merged into it
 
   Error convert_to_error() const { return {error_class, text}; }
-  LIBRA_FIELDS(error_class, text)
+  LIBRA_FIELDS(error_class, text, disk_errors)
 };
 
 using Outcome = std::optional<Failure>;
 
 // Keeps the earlier of two failures.
 inline void merge(Outcome& outcome, Outcome other) {
+  if (outcome && other) outcome->disk_errors.merge(other->disk_errors);
   if (!outcome) outcome = std::move(other);
 }
 
@@ -43,8 +53,12 @@ inline Outcome add_prefix(Outcome outcome, const std::string& prefix) {
   return outcome;
 }
 
-inline Outcome name_node(Outcome outcome, int node_index) {
-  return outcome ? add_prefix(std::move(outcome), format_text("node {}", node_index)) : std::nullopt;
+// Attributes the failure of a local operation to its node.
+inline Outcome name_node(Outcome outcome, int node_number) {
+  if (!outcome) return std::nullopt;
+  const bool is_full = outcome->error_class == ErrorClass::kNoSpace;
+  if (is_full || outcome->error_class == ErrorClass::kIo) outcome->disk_errors[node_number] = {is_full, outcome->text};
+  return add_prefix(std::move(outcome), format_text("node {}", node_number));
 }
 
 }  // namespace libra::storage

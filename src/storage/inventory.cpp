@@ -42,6 +42,8 @@ void merge_series(SeriesInventory& series, SeriesInventory other) {
   merge_void_range(series.void_range, other.void_range);
   series.discarded_series.merge(other.discarded_series);
   series.pending_discards.merge(other.pending_discards);
+  series.finished_version = std::max(series.finished_version, other.finished_version);
+  for (const auto& [generation, is_set] : other.may_have_confirmed) series.may_have_confirmed[generation] |= is_set;
   for (auto& [version, record] : other.commits) series.add_commit(std::move(record));
   series.damaged_commits.merge(other.damaged_commits);
   series.uncommitted_versions.merge(other.uncommitted_versions);
@@ -56,6 +58,8 @@ void SeriesInventory::add_attempt(const AttemptRecord& record) {
   merge_void_range(void_range, record.void_range);
   discarded_series.insert(record.discarded_series.begin(), record.discarded_series.end());
   pending_discards.insert(record.pending_discards.begin(), record.pending_discards.end());
+  finished_version = std::max(finished_version, record.finished_version);
+  may_have_confirmed[record.generation] |= record.may_have_confirmed;
 }
 
 void SeriesInventory::add_commit(CommitRecord record) {
@@ -63,11 +67,18 @@ void SeriesInventory::add_commit(CommitRecord record) {
   const auto existing = commits.find(record.version);
   if (existing == commits.end()) {
     commits.emplace(record.version, std::move(record));
-  } else if (existing->second != record) {
+  } else if (!existing->second.has_same_contents(record)) {
     conflict = Failure{ErrorClass::kIo,
                        format_text("conflicting job ids: jobs {:016x} and {:016x} have each written a {}",
                                    existing->second.job_id, record.job_id, format_checkpoint_name(record.version))};
+  } else if (record.revision > existing->second.revision) {
+    existing->second = std::move(record);
   }
+}
+
+bool SeriesInventory::may_be_confirmed(Version version) const {
+  const auto entry = may_have_confirmed.find(get_generation(version));
+  return !void_range.contains(version) && (entry == may_have_confirmed.end() || entry->second);
 }
 
 std::vector<Version> SeriesInventory::list_valid_versions() const {

@@ -15,7 +15,9 @@ struct SeriesInventory {
   VoidRange void_range;
   std::set<SeriesId> discarded_series;
   std::set<SeriesId> pending_discards;
-  std::map<Version, CommitRecord> commits;
+  Version finished_version = 0;
+  std::map<Generation, bool> may_have_confirmed;  // for the generations that have an intact attempt record
+  std::map<Version, CommitRecord> commits;  // the highest revision of each
   std::map<Version, std::string> damaged_commits;  // the error of one damaged copy
   std::set<Version> uncommitted_versions;          // some node has the checkpoint's directory without a commit record
   Outcome conflict;                                // two jobs have committed the same version
@@ -23,13 +25,15 @@ struct SeriesInventory {
   void add_attempt(const AttemptRecord& record);
   void add_commit(CommitRecord record);
 
+  // Whether a save with this version, for which no commit record was found, can have been confirmed.
+  bool may_be_confirmed(Version version) const;
   // The versions with an intact commit record that is not void, highest first.
   std::vector<Version> list_valid_versions() const;
   // The error of a commit record above all valid versions that may have been confirmed and has no intact copy.
   std::optional<std::string> find_lost_commit() const;
   bool has_checkpoint() const { return !list_valid_versions().empty() || find_lost_commit(); }
 
-  LIBRA_FIELDS(example_path, job_ids, max_generation, void_range, discarded_series, pending_discards, commits,
+  LIBRA_FIELDS(example_path, job_ids, max_generation, void_range, discarded_series, pending_discards, finished_version, may_have_confirmed, commits,
                damaged_commits, uncommitted_versions, conflict)
 };
 

@@ -30,6 +30,11 @@ std::string format_series_name(SeriesId series) { return format_text("job-{:016x
 std::string format_attempt_name(Generation generation) { return format_text("attempt-{}", generation); }
 std::string format_shard_name(int rank) { return format_text("rank-{}", rank); }
 
+std::string format_file_name(const FileId& file, Generation generation) {
+  if (file.is_shard()) return format_shard_name(file.rank);
+  return format_text("fragment-{}-{}-{}", file.rank, file.fragment_index, generation);
+}
+
 std::string format_checkpoint_name(Version version) {
   return format_text("checkpoint-{}-{}", get_generation(version), static_cast<std::uint32_t>(version));
 }
@@ -43,6 +48,14 @@ std::optional<Version> parse_checkpoint_name(const std::string& name) {
   const Version version =
       compose_version(read_number<Generation>(name, name.find('-')), read_number<std::uint32_t>(name, name.rfind('-')));
   return version != 0 && format_checkpoint_name(version) == name ? std::optional(version) : std::nullopt;
+}
+
+std::optional<std::pair<FileId, Generation>> parse_fragment_name(const std::string& name) {
+  const std::size_t separator_index = name.find('-');
+  const FileId file{read_number<int>(name, separator_index), read_number<int>(name, name.find('-', separator_index + 1))};
+  const auto generation = read_number<Generation>(name, name.rfind('-'));
+  if (file.rank < 0 || file.is_shard() || format_file_name(file, generation) != name) return std::nullopt;
+  return std::pair(file, generation);
 }
 
 std::string get_checkpoint_path(const std::string& node_directory, SeriesId series, Version version) {

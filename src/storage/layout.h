@@ -4,11 +4,15 @@
 //   D/node-I/job-ID/attempt-G/record            AttemptRecord; temporary files are beside it
 //   D/node-I/job-ID/checkpoint-G-S/commit       CommitRecord
 //   D/node-I/job-ID/checkpoint-G-S/rank-R       a shard
+//   D/node-I/job-ID/checkpoint-G-S/fragment-R-J-H   fragment J of the shards from rank R on, written in generation H
 #pragma once
 
+#include <compare>
 #include <cstdint>
 #include <optional>
 #include <string>
+
+#include "base/codec.h"
 
 namespace libra::storage {
 
@@ -24,6 +28,16 @@ constexpr Version compose_version(Generation generation, std::uint32_t sequence)
 }
 constexpr Generation get_generation(Version version) { return static_cast<Generation>(version >> 32); }
 
+// A shard, or a fragment of the shards from `rank` on.
+struct FileId {
+  std::int32_t rank = 0;
+  std::int32_t fragment_index = -1;
+
+  bool is_shard() const { return fragment_index < 0; }
+  auto operator<=>(const FileId& other) const = default;  // NOLINT(modernize-use-nullptr)
+  LIBRA_FIELDS(rank, fragment_index)
+};
+
 inline constexpr const char* kOwnerFileName = "owner";
 inline constexpr const char* kAttemptFileName = "record";
 inline constexpr const char* kCommitFileName = "commit";
@@ -35,6 +49,8 @@ std::string format_series_name(SeriesId series);
 std::string format_attempt_name(Generation generation);
 std::string format_checkpoint_name(Version version);
 std::string format_shard_name(int rank);
+// The name of a shard does not depend on `generation`.
+std::string format_file_name(const FileId& file, Generation generation);
 
 // Each accepts exactly the names that the matching function above returns.
 std::optional<int> parse_node_name(const std::string& name);
@@ -42,6 +58,7 @@ std::optional<SeriesId> parse_series_name(const std::string& name);
 std::optional<Generation> parse_attempt_name(const std::string& name);
 std::optional<Version> parse_checkpoint_name(const std::string& name);
 std::optional<int> parse_shard_name(const std::string& name);
+std::optional<std::pair<FileId, Generation>> parse_fragment_name(const std::string& name);
 
 std::string get_checkpoint_path(const std::string& node_directory, SeriesId series, Version version);
 

@@ -24,7 +24,7 @@ NodeStore::NodeStore(const Environment& environment, JobMemory& memory)
     : disk_(environment.disk),
       options_(environment.options),
       memory_(memory),
-      directories_{join_path(options_.directory, format_node_name(options_.node_index))} {}
+      directories_{options_.get_node_directory()} {}
 
 void NodeStore::remove_stale_temporary_files() {
   for (const std::string& series_path : list_paths(disk_, directories_.front(), parse_series_name)) {
@@ -34,8 +34,20 @@ void NodeStore::remove_stale_temporary_files() {
   }
 }
 
+void NodeStore::remove_stale_rank_files() {
+  const auto is_earlier_attempt = [&](const std::string& name) {
+    return parse_attempt_name(name).value_or(get_attempt().generation) < get_attempt().generation;
+  };
+  const auto is_rank_directory = [](const std::string& name) { return name != kAttemptFileName; };
+  for (const std::string& directory : directories_) {
+    for (const std::string& attempt_path : list_paths(disk_, get_series_path(directory), is_earlier_attempt)) {
+      for (const std::string& path : list_paths(disk_, attempt_path, is_rank_directory)) remove_directory(path);
+    }
+  }
+}
+
 void NodeStore::claim_directory() {
-  create_subdirectory(options_.directory, format_node_name(options_.node_index));
+  create_subdirectory(options_.directory, format_node_name(options_.get_node_number()));
   const std::string path = join_path(directories_.front(), kOwnerFileName);
   disk_.remove_path(path);
   disk_.write_file(path, encode_owner(), Durability::kVolatile);
@@ -47,15 +59,14 @@ void NodeStore::adopt_unclaimed_directories() {
   for (const std::string& name : disk_.list_directory(options_.directory)) {
     if (const std::optional<int> node_index = parse_node_name(name)) node_indices.insert(*node_index);
   }
-  node_indices.erase(options_.node_index);
+  node_indices.erase(options_.get_node_number());
   for (const int node_index : node_indices) {
     const std::string directory = join_path(options_.directory, format_node_name(node_index));
     if (!is_claimed(directory)) {
       directories_.push_back(directory);
       continue;
     }
-    is_shared_ = true;
-    if (node_index < options_.node_index) return directories_.resize(1);
+    if (node_index < options_.get_node_number()) return directories_.resize(1);
   }
 }
 
@@ -73,23 +84,27 @@ void NodeStore::write_void_range(const VoidRange& range) {
   write_attempt_record(std::move(record));
 }
 
+void NodeStore::record_possible_confirmation() {
+  if (get_attempt().may_have_confirmed) return;
+  update_attempt_record([](AttemptRecord& record) { record.may_have_confirmed = true; });
+}
+
+void NodeStore::record_job_finish(Version last_version) {
+  update_attempt_record([&](AttemptRecord& record) { record.finished_version = last_version; });
+}
+
 void NodeStore::repair_attempt_directory() {
   if (!disk_.list_directory(get_attempt_path()).empty()) return;
   claim_directory();
   write_attempt_record(get_attempt());
 }
 
-// The discards stay pending until the record is durable, so a failure here is repeated by the next save.
 void NodeStore::apply_pending_discards() {
-  const AttemptRecord previous = get_attempt();
-  if (previous.pending_discards.empty()) return;
-  AttemptRecord record = previous;
-  record.discarded_series.merge(std::exchange(record.pending_discards, {}));
-  if (const Outcome failure = capture_failure([&] { write_attempt_record(std::move(record)); })) {
-    memory_.attempt = previous;
-    throw failure->convert_to_error();
-  }
-  remove_series(previous.pending_discards);
+  const std::set<SeriesId> series_ids = get_attempt().pending_discards;
+  if (series_ids.empty()) return;
+  update_attempt_record(
+      [](AttemptRecord& record) { record.discarded_series.merge(std::exchange(record.pending_discards, {})); });
+  remove_series(series_ids);
 }
 
 std::string NodeStore::get_attempt_path() const {
@@ -126,6 +141,12 @@ void NodeStore::remove_temporary_file(const std::string& name) {
 
 void NodeStore::remove_checkpoint(Version version) { remove_directory(get_version_path(version)); }
 
+void NodeStore::remove_checkpoint_files(Version version, const std::function<bool(const std::string& name)>& is_obsolete) {
+  capture_failure([&] {
+    for (const std::string& path : list_paths(disk_, get_version_path(version), is_obsolete)) disk_.remove_path(path);
+  });
+}
+
 void NodeStore::remove_series(const std::set<SeriesId>& series_ids) {
   for (const std::string& directory : directories_) {
     for (const SeriesId series : series_ids) remove_directory(join_path(directory, format_series_name(series)));
@@ -156,6 +177,17 @@ std::string NodeStore::get_version_path(Version version) const {
 
 std::string NodeStore::get_temporary_path(const std::string& name) const {
   return join_path(get_attempt_path(), name + kTemporarySuffix);
+}
+
+// After a failure the record in memory is the previous one, so that the change is repeated.
+void NodeStore::update_attempt_record(const std::function<void(AttemptRecord&)>& change) {
+  const AttemptRecord previous = get_attempt();
+  AttemptRecord record = previous;
+  change(record);
+  if (const Outcome failure = capture_failure([&] { write_attempt_record(std::move(record)); })) {
+    memory_.attempt = previous;
+    throw failure->convert_to_error();
+  }
 }
 
 Bytes NodeStore::encode_owner() const { return encode(std::pair(options_.job_id, options_.epoch)); }

@@ -21,19 +21,23 @@ class NodeStore {
   // This node's directory, then the adopted ones.
   const std::vector<std::string>& get_directories() const { return directories_; }
 
-  // Whether adopt_unclaimed_directories() has seen the directory of another node of this attempt.
-  bool is_shared() const { return is_shared_; }
   JobMemory& get_memory() const { return memory_; }
   // The remaining methods need an attempt record.
   const AttemptRecord& get_attempt() const { return *memory_.attempt; }
   void write_attempt_record(AttemptRecord record);
   void write_void_range(const VoidRange& range);
+  // Call it after the commit record of a save, before the save is confirmed.
+  void record_possible_confirmation();
+  void record_job_finish(Version last_version);
   // Rewrites the attempt record if the directory has been emptied since.
   void repair_attempt_directory();
+  // Frees the space of the own files of earlier attempts' ranks, which this attempt's ranks need for theirs.
+  void remove_stale_rank_files();
   // Makes the pending discards permanent and deletes their files.
   void apply_pending_discards();
 
   std::string get_attempt_path() const;
+  std::string get_version_path(Version version) const;
   std::string get_shard_path(Version version, int rank) const;
   std::unique_ptr<WritableFile> create_temporary_file(const std::string& name);
   // Moves the named temporary files, whose contents are durable, to the directory of the checkpoint.
@@ -44,14 +48,15 @@ class NodeStore {
   // Deletions ignore errors: the files stay until the next deletion.
   void remove_temporary_file(const std::string& name);
   void remove_checkpoint(Version version);
+  void remove_checkpoint_files(Version version, const std::function<bool(const std::string& name)>& is_obsolete);
   void remove_series(const std::set<SeriesId>& series_ids);
   // Removes the earlier attempts, and the checkpoints below `horizon` that are not in `kept_versions`.
   void remove_obsolete_files(Version horizon, const std::set<Version>& kept_versions);
 
  private:
   std::string get_series_path(const std::string& directory) const;
-  std::string get_version_path(Version version) const;
   std::string get_temporary_path(const std::string& name) const;
+  void update_attempt_record(const std::function<void(AttemptRecord&)>& change);
   Bytes encode_owner() const;
   bool is_claimed(const std::string& directory) const;
   void create_subdirectory(const std::string& parent, const std::string& name);
@@ -62,7 +67,6 @@ class NodeStore {
   const NodeOptions& options_;
   JobMemory& memory_;
   std::vector<std::string> directories_;
-  bool is_shared_ = false;
 };
 
 }  // namespace libra::storage

@@ -3,33 +3,32 @@
 
 #include "storage/block_compression.h"
 #include "storage/environment.h"
-#include "storage/failure.h"
+#include "storage/shard_assembler.h"
 
 namespace libra::storage {
 
 // The payload is a part of the value of a TreeReducer round.
-struct ReductionFragment {
+struct ReductionPart {
   std::uint64_t round = 0;
   bool is_last = false;
 
   LIBRA_FIELDS(round, is_last)
 };
 
-// The payload is the next block of a shard. The sender's shards do not interleave.
-struct ShardBlock {
-  std::int32_t rank = 0;
-  std::optional<BlockEncoding> encoding;
+// The payload is the next piece of a fragment.
+struct FragmentPiece {
+  FileId file;
 
-  LIBRA_FIELDS(rank, encoding)
+  LIBRA_FIELDS(file)
 };
 
-struct BlockAcknowledgement {
-  std::uint64_t byte_count = 0;  // before compression
+struct PieceAcknowledgement {
+  std::uint64_t byte_count = 0;
 
   LIBRA_FIELDS(byte_count)
 };
 
-// Ends a batch of shards. The receiver makes them durable in the directory of `version`, or else drops them.
+// Ends a batch of files. The receiver makes them durable in the directory of `version`, or else drops them.
 struct BatchEnd {
   Version version = 0;
   bool is_complete = false;
@@ -43,7 +42,27 @@ struct BatchResult {
   LIBRA_FIELDS(failure)
 };
 
-using PeerHeader = std::variant<ReductionFragment, ShardBlock, BlockAcknowledgement, BatchEnd, BatchResult>;
+// Asks for one piece of a stripe, from a file that the receiver has verified.
+struct ReadRequest {
+  std::uint64_t stripe_id = 0;
+  std::uint32_t piece_index = 0;
+  FileId file;
+  ByteRange range;
+
+  LIBRA_FIELDS(stripe_id, piece_index, file, range)
+};
+
+// Without a failure, the payload is the piece.
+struct ReadReply {
+  std::uint64_t stripe_id = 0;
+  std::uint32_t piece_index = 0;
+  Outcome failure;
+  std::optional<BlockEncoding> encoding;
+
+  LIBRA_FIELDS(stripe_id, piece_index, failure, encoding)
+};
+
+using PeerHeader = std::variant<ReductionPart, FragmentPiece, PieceAcknowledgement, BatchEnd, BatchResult, ReadRequest, ReadReply>;
 
 inline void send_to_peer(Network& network, int node_index, const PeerHeader& header, ByteView payload = {}) {
   network.send_message(node_index, encode(header), payload);

@@ -20,6 +20,8 @@ namespace {
 
 // Starting writeback early overlaps it with the copy, and leaves little for the final fsync.
 constexpr std::uint64_t kWritebackByteCount = 8 * kMiB;
+// Older bytes are awaited, so that no single call takes long enough on a slow disk to look like a stall.
+constexpr std::uint64_t kMaxUnwrittenByteCount = 128 * kMiB;
 
 bool is_unsupported(int error_number) {
   return error_number == EOPNOTSUPP || error_number == EINVAL || error_number == ENOSYS;
@@ -81,9 +83,9 @@ class PosixReadableFile final : public ReadableFile {
 
 class PosixWritableFile final : public WritableFile {
  public:
-  explicit PosixWritableFile(const std::string& path)
+  PosixWritableFile(const std::string& path, std::function<void()> on_close)
       : descriptor_(open_descriptor(path, O_WRONLY | O_CREAT | O_TRUNC | O_NOFOLLOW | O_NONBLOCK, "create")),
-        path_(path) {}
+        path_(path), on_close_(std::move(on_close)) {}
 
   void append_bytes(ByteView bytes) override {
     while (!bytes.empty()) {
@@ -97,22 +99,29 @@ class PosixWritableFile final : public WritableFile {
     }
     if (byte_count_ - writeback_offset_ < kWritebackByteCount) return;
     const off_t offset = std::exchange(writeback_offset_, byte_count_);
-    const int result = ::sync_file_range(descriptor_.get(), offset, byte_count_ - offset, SYNC_FILE_RANGE_WRITE);
-    // A sandbox may deny this hint with EPERM.
-    if (result < 0 && !is_unsupported(errno) && errno != EPERM) throw_file_error("write", path_);
+    sync_range(offset, byte_count_ - offset, SYNC_FILE_RANGE_WRITE);
+    if (byte_count_ > kMaxUnwrittenByteCount) sync_range(0, byte_count_ - kMaxUnwrittenByteCount, SYNC_FILE_RANGE_WAIT_BEFORE);
   }
 
   void close(Durability durability) override {
     if (durability == Durability::kDurable && TEMP_FAILURE_RETRY(::fsync(descriptor_.get())) < 0)
       throw_file_error("sync", path_);
     close_written_file(std::move(descriptor_), path_);
+    on_close_();
   }
 
   void disable_caching() override { flags_ = kUncachedFlag; }
 
  private:
+  // A sandbox may deny the call with EPERM.
+  void sync_range(off_t offset, off_t byte_count, unsigned flags) const {
+    if (::sync_file_range(descriptor_.get(), offset, byte_count, flags) < 0 && !is_unsupported(errno) && errno != EPERM)
+      throw_file_error("write", path_);
+  }
+
   FileDescriptor descriptor_;
   std::string path_;
+  std::function<void()> on_close_;
   int flags_ = 0;
   std::uint64_t byte_count_ = 0;
   std::uint64_t writeback_offset_ = 0;
@@ -167,13 +176,14 @@ std::unique_ptr<ReadableFile> PosixDisk::open_file(const std::string& path) {
 }
 
 std::unique_ptr<WritableFile> PosixDisk::create_file(const std::string& path) {
-  return std::make_unique<PosixWritableFile>(path);
+  return std::make_unique<PosixWritableFile>(path, on_progress_);
 }
 
 void PosixDisk::sync_directory(const std::string& path) {
   const FileDescriptor descriptor = open_descriptor(path, O_RDONLY | O_DIRECTORY, "sync");
   // EINVAL: the file system has no fsync for directories, as some network file systems.
   if (TEMP_FAILURE_RETRY(::fsync(descriptor.get())) < 0 && errno != EINVAL) throw_file_error("sync", path);
+  on_progress_();
 }
 
 void PosixDisk::rename_file(const std::string& source, const std::string& destination) {
@@ -191,6 +201,7 @@ void PosixDisk::remove_path(const std::string& path) {
     std::filesystem::remove_all(path, code);
   }
   if (code.value() != ENOTDIR) check_error_code(code, "remove", path);
+  on_progress_();
 }
 
 }  // namespace libra::storage

@@ -2,6 +2,8 @@
 
 #include <sys/types.h>
 
+#include <functional>
+
 #include "base/file_descriptor.h"
 #include "storage/disk.h"
 
@@ -32,6 +34,10 @@ std::unique_ptr<ReadableFile> adopt_file(FileDescriptor descriptor, std::string 
 // The real file system. Only the user can access what it creates.
 class PosixDisk final : public Disk {
  public:
+  PosixDisk() = default;
+  // `on_progress` runs after each operation that may wait long for the disk.
+  explicit PosixDisk(std::function<void()> on_progress) : on_progress_(std::move(on_progress)) {}
+
   std::vector<std::string> list_directory(const std::string& path) override;
   // Also creates missing parents, durably.
   void create_directory(const std::string& path) override;
@@ -40,6 +46,9 @@ class PosixDisk final : public Disk {
   void sync_directory(const std::string& path) override;
   void rename_file(const std::string& source, const std::string& destination) override;
   void remove_path(const std::string& path) override;
+
+ private:
+  std::function<void()> on_progress_ = [] {};
 };
 
 }  // namespace libra::storage

@@ -1,33 +1,40 @@
 #pragma once
 
-#include "storage/shard_sender.h"
+#include "storage/fragment_sender.h"
+#include "storage/retention.h"
+#include "storage/shard_fetcher.h"
 #include "storage/tree_reducer.h"
 
 namespace libra::storage {
 
-// The parts of a node that the recovery and save protocols share.
+// The parts of a node that the recovery, repair and save protocols share.
 struct ProtocolContext {
   ProtocolContext(Environment node_environment, JobMemory& memory)
       : environment(std::move(node_environment)),
         store(environment, memory),
         reducer(environment),
-        writer(store),
-        sender(environment, writer) {}
+        writer(environment, store),
+        sender(environment, store, writer),
+        server(environment),
+        fetcher(environment, server, writer) {}
   ProtocolContext(const ProtocolContext&) = delete;
   ProtocolContext& operator=(const ProtocolContext&) = delete;
 
-  // Runs `operation` and returns its failure, with the name of this node.
   template <typename Operation>
   Outcome run_locally(const Operation& operation) const {
-    return name_node(capture_failure(operation), environment.options.node_index);
+    return environment.run_locally(operation);
   }
 
   Environment environment;
   NodeStore store;
   TreeReducer reducer;
-  ShardWriter writer;
-  ShardSender sender;
+  BatchWriter writer;
+  FragmentSender sender;
+  FileServer server;
+  ShardFetcher fetcher;
   std::optional<CommitRecord> checkpoint;  // the latest one that is confirmed or resumed from
+  int tolerated_loss_count = 0;            // the number of disks that it can lose now
+  std::optional<KeptCheckpoint> previous_checkpoint;
 };
 
 }  // namespace libra::storage

@@ -1,12 +1,46 @@
 #include "storage/records.h"
 
+#include <algorithm>
+#include <numeric>
+#include <utility>
+
 #include "base/checksum.h"
+#include "storage/erasure_code.h"
 
 namespace libra::storage {
+namespace {
+
+// Keeps the sum over a set far below 2^64.
+constexpr std::uint64_t kMaxEncodedSize = std::uint64_t{1} << 46;
+constexpr std::size_t kMaxSetRankCount = std::size_t{1} << 16;
+
+bool is_valid_set(const FragmentSet& set) {
+  return 0 < set.data_count && set.data_count <= set.checksums.size() && set.checksums.size() <= kMaxFragmentCount &&
+         !set.encoded_sizes.empty() && set.encoded_sizes.size() <= kMaxSetRankCount &&
+         std::ranges::min(set.encoded_sizes) > 0 && std::ranges::max(set.encoded_sizes) <= kMaxEncodedSize;
+}
+
+template <typename... Fields>
+void decode_fields(ByteView body, Fields&... fields) {
+  std::tie(fields...) = decode<std::tuple<Fields...>>(body);
+}
+
+}  // namespace
 
 void ShardDigest::append_block(ByteView block) {
   byte_count += block.size();
   checksum = compute_checksum(block, checksum);
+}
+
+std::uint64_t FragmentSet::compute_fragment_size() const {
+  return (std::accumulate(encoded_sizes.begin(), encoded_sizes.end(), std::uint64_t{0}) + data_count - 1) / data_count;
+}
+
+CommitRecord CommitRecord::decode_version_1(ByteView body) {
+  CommitRecord record;
+  decode_fields(body, record.series, record.version, record.job_id, record.step, record.block_size,
+                record.mapping_rank_counts, record.shards);
+  return record;
 }
 
 void CommitRecord::check_fields() const {
@@ -21,6 +55,54 @@ void CommitRecord::check_fields() const {
   if (shards.empty() || mapped_rank_count != shards.size()) {
     throw_error(ErrorClass::kIo, "it has {} shards and maps {} ranks", shards.size(), mapped_rank_count);
   }
+  std::int64_t end_rank = 0;
+  for (const auto& [first_rank, set] : fragment_sets) {
+    const bool is_disjoint = first_rank >= std::exchange(end_rank, first_rank + std::ssize(set.encoded_sizes));
+    if (!is_disjoint || end_rank > get_rank_count() || !is_valid_set(set))
+      throw_error(ErrorClass::kIo, "its fragment set at rank {} is invalid", first_rank);
+  }
+}
+
+bool CommitRecord::has_same_contents(const CommitRecord& other) const {
+  return job_id == other.job_id && step == other.step && block_size == other.block_size && shards == other.shards;
+}
+
+std::vector<FileId> CommitRecord::list_fragments(int rank) const {
+  const auto next_entry = fragment_sets.upper_bound(rank);
+  if (next_entry == fragment_sets.begin()) return {};
+  const auto& [first_rank, set] = *std::prev(next_entry);
+  std::vector<FileId> fragments;
+  for (int index = 0; rank - first_rank < std::ssize(set.encoded_sizes) && index < std::ssize(set.checksums); ++index)
+    fragments.push_back({first_rank, index});
+  return fragments;
+}
+
+std::optional<FileId> CommitRecord::find_file(const std::string& name) const {
+  if (const std::optional<int> rank = parse_shard_name(name))
+    return *rank < get_rank_count() ? std::optional(FileId{*rank}) : std::nullopt;
+  const auto fragment = parse_fragment_name(name);
+  const auto entry = fragment ? fragment_sets.find(fragment->first.rank) : fragment_sets.end();
+  if (entry == fragment_sets.end() || entry->second.generation != fragment->second ||
+      fragment->first.fragment_index >= std::ssize(entry->second.checksums))
+    return std::nullopt;
+  return fragment->first;
+}
+
+std::string CommitRecord::get_file_name(const FileId& file) const {
+  return format_file_name(file, file.is_shard() ? 0 : fragment_sets.at(file.rank).generation);
+}
+
+ShardDigest CommitRecord::get_digest(const FileId& file) const {
+  if (file.is_shard()) return shards[file.rank];
+  const FragmentSet& set = fragment_sets.at(file.rank);
+  return {set.compute_fragment_size(), set.checksums[file.fragment_index]};
+}
+
+AttemptRecord AttemptRecord::decode_version_1(ByteView body) {
+  AttemptRecord record{.may_have_confirmed = true};
+  decode_fields(body, record.series, record.generation, record.job_id, record.void_range, record.discarded_series,
+                record.pending_discards);
+  return record;
 }
 
 void AttemptRecord::check_fields() const {

@@ -1,6 +1,7 @@
-// The records on disk. Their encodings are format version 1: a change needs a new version and a reader for this one.
+// The records on disk. Their encodings are format version 2: a change needs a new version and a reader for this one.
 #pragma once
 
+#include <map>
 #include <set>
 #include <vector>
 
@@ -11,7 +12,7 @@ namespace libra::storage {
 
 inline constexpr std::uint32_t kMaxBlockSize = 512 * kKiB;
 
-// Identifies the contents of a shard. The checksum is XXH3-64 of each block in turn, seeded with the result so far.
+// Identifies the contents of a file. The checksum is XXH3-64 of each block in turn, seeded with the result so far.
 struct ShardDigest {
   std::uint64_t byte_count = 0;
   std::uint64_t checksum = 0;
@@ -21,7 +22,21 @@ struct ShardDigest {
   LIBRA_FIELDS(byte_count, checksum)
 };
 
-// It exists only if the save was valid and every shard was durable on its node and on that node's partner.
+// The fragments of the shards of consecutive ranks. fragment_encoder.h describes their contents.
+struct FragmentSet {
+  Generation generation = 0;                 // of the attempt that wrote them
+  std::uint32_t data_count = 0;              // of the fragments that suffice
+  std::vector<std::uint64_t> encoded_sizes;  // of the shards' block streams
+  std::vector<std::uint64_t> checksums;      // by fragment index
+
+  std::uint64_t compute_fragment_size() const;
+  LIBRA_FIELDS(generation, data_count, encoded_sizes, checksums)
+};
+
+// The programs of a job with their arguments.
+using Command = std::vector<std::string>;
+
+// It exists only if the save was valid and every shard and fragment that it names was durable.
 struct CommitRecord {
   static constexpr Magic kMagic{'L', 'I', 'B', 'R', 'A', 'C', 'M', 'T'};
 
@@ -32,12 +47,27 @@ struct CommitRecord {
   std::uint32_t block_size = 0;
   std::vector<int> mapping_rank_counts;  // the ranks of each node in the placement that `reorder` optimises for
   std::vector<ShardDigest> shards;       // by rank
+  // Format version 1 lacks the remaining fields. Its redundancy is a second whole copy of each shard.
+  std::optional<std::int64_t> unix_time_s;
+  Command command;
+  Generation revision = 0;                   // of the last repair; the highest one of a version counts
+  std::map<int, FragmentSet> fragment_sets;  // by first rank
 
-  static CommitRecord decode_version_1(ByteView body) { return decode<CommitRecord>(body); }
-  int get_rank_count() const { return static_cast<int>(shards.size()); }
+  static CommitRecord decode_version_1(ByteView body);
   void check_fields() const;
-  bool operator==(const CommitRecord& other) const = default;
-  LIBRA_FIELDS(series, version, job_id, step, block_size, mapping_rank_counts, shards)
+
+  int get_rank_count() const { return static_cast<int>(shards.size()); }
+  // Whether both are revisions of one checkpoint.
+  bool has_same_contents(const CommitRecord& other) const;
+  // The fragments that cover the shard of `rank`, in ascending order.
+  std::vector<FileId> list_fragments(int rank) const;
+  // Returns nothing unless `name` is that of a shard or fragment of this revision.
+  std::optional<FileId> find_file(const std::string& name) const;
+  std::string get_file_name(const FileId& file) const;
+  ShardDigest get_digest(const FileId& file) const;
+
+  LIBRA_FIELDS(series, version, job_id, step, block_size, mapping_rank_counts, shards, unix_time_s, command, revision,
+               fragment_sets)
 };
 
 // The versions above `base` and below `horizon` were never confirmed, and their shards may have been deleted.
@@ -59,10 +89,14 @@ struct AttemptRecord {
   VoidRange void_range;
   std::set<SeriesId> discarded_series;
   std::set<SeriesId> pending_discards;  // become discarded at the program's first save or restore
+  // Format version 1 lacks the remaining fields.
+  bool may_have_confirmed = false;  // set on every node before the first save of this generation is confirmed
+  Version finished_version = 0;     // the last checkpoint of a job that has ended with status 0
 
-  static AttemptRecord decode_version_1(ByteView body) { return decode<AttemptRecord>(body); }
+  static AttemptRecord decode_version_1(ByteView body);
   void check_fields() const;
-  LIBRA_FIELDS(series, generation, job_id, void_range, discarded_series, pending_discards)
+  LIBRA_FIELDS(series, generation, job_id, void_range, discarded_series, pending_discards, may_have_confirmed,
+               finished_version)
 };
 
 // Each also checks that the record belongs in the directory that holds it.

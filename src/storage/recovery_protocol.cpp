@@ -1,10 +1,12 @@
 #include "storage/recovery_protocol.h"
 
+#include "storage/redundancy_state.h"
+
 namespace libra::storage {
 
-void RecoveryProtocol::start(Outcome local_failure, OutcomeHandler handler) {
+void RecoveryProtocol::start(Outcome local_failure, ResultHandler handler) {
   handler_ = std::move(handler);
-  Outcome failure = name_node(std::move(local_failure), options_.node_index);
+  Outcome failure = name_node(std::move(local_failure), options_.get_node_number());
   if (!failure) {
     capture_failure([this] { context_.store.remove_stale_temporary_files(); });
     failure = context_.run_locally([this] { context_.store.claim_directory(); });
@@ -13,9 +15,11 @@ void RecoveryProtocol::start(Outcome local_failure, OutcomeHandler handler) {
 }
 
 void RecoveryProtocol::survey_directories(const Outcome& claim_failure) {
-  if (claim_failure) return handler_(add_prefix(claim_failure, "cannot use --checkpoint-dir " + options_.directory));
+  if (claim_failure)
+    return refuse_attempt(add_prefix(claim_failure, "cannot use --checkpoint-dir " + options_.directory));
   const JobMemory& memory = context_.store.get_memory();
-  Survey survey{.modes = {options_.mode}, .confirmed_version = memory.confirmed_version};
+  Survey survey{
+      .modes = {options_.mode}, .commands = {options_.command}, .confirmed_version = memory.confirmed_version};
   survey.failure = context_.run_locally([&] {
     context_.store.adopt_unclaimed_directories();
     for (const std::string& directory : context_.store.get_directories()) {
@@ -27,8 +31,14 @@ void RecoveryProtocol::survey_directories(const Outcome& claim_failure) {
 }
 
 void RecoveryProtocol::apply_survey(const Survey& survey) {
+  if (survey.failure) return refuse_attempt(survey.failure);
+  if (is_confirmed_checkpoint_missing(survey, options_)) {
+    std::map<int, int> empty_nodes;
+    for (int index = 0; index < options_.placement.get_node_count(); ++index) empty_nodes[index] = 0;
+    return refuse_attempt(describe_missing_checkpoint(options_), std::move(empty_nodes));
+  }
   if (const Outcome refusal = capture_failure([&] { plan_ = create_recovery_plan(survey, options_); }))
-    return handler_(refusal);
+    return refuse_attempt(refusal);
   local_copies_.failure = context_.run_locally([this] {
     context_.store.write_attempt_record(plan_.attempt);
     if (plan_.checkpoint) list_stored_copies();
@@ -40,24 +50,24 @@ void RecoveryProtocol::list_stored_copies() {
   const std::vector<std::string>& directories = context_.store.get_directories();
   for (const std::string& directory : directories) {
     const std::string path = get_checkpoint_path(directory, plan_.attempt.series, plan_.checkpoint->version);
-    for (const int rank : list_stored_ranks(context_.environment.disk, path, plan_.checkpoint->get_rank_count())) {
-      unverified_copies_.push_back({rank, join_path(path, format_shard_name(rank)), directory == directories.front()});
-    }
+    for (const FileId& file : list_stored_files(context_.environment.disk, path, *plan_.checkpoint))
+      unverified_copies_.push_back({file, path, directory == directories.front()});
   }
 }
 
 void RecoveryProtocol::verify_next_block() {
   if (unverified_copies_.empty()) {
     return context_.reducer.start_round(std::move(local_copies_),
-                                        [this](const CopyMap& result) { repair_shards(result); });
+                                        [this](const CopyMap& result) { rebuild_shards(result); });
   }
   const StoredCopy& copy = unverified_copies_.front();
-  Outcome damage = context_.run_locally([&] {
-    if (!reader_) reader_ = open_copy(copy.rank, copy.path);
-    reader_->read_block();
+  const Outcome damage = capture_failure([&] {
+    if (!reader_)
+      reader_ = open_stored_file(context_.environment.disk, copy.checkpoint_path, *plan_.checkpoint, copy.file);
+    if (!reader_->is_at_end()) reader_->read_block();
   });
   if (damage || reader_->is_at_end()) {
-    record_copy(copy, std::move(damage));
+    record_copy(copy, add_prefix(damage, format_text("node {}", options_.get_node_number())));
     reader_.reset();
     unverified_copies_.pop_front();
   }
@@ -65,67 +75,55 @@ void RecoveryProtocol::verify_next_block() {
 }
 
 void RecoveryProtocol::record_copy(const StoredCopy& copy, Outcome damage) {
-  if (damage) return local_copies_.add_copies(copy.rank, {.damage = std::move(damage)});
-  intact_paths_.emplace(copy.rank, copy.path);
-  const int rank_node = options_.placement.get_node_index(copy.rank);
+  if (damage) return local_copies_.add_copies(copy.file, {.damage = std::move(damage)});
+  context_.server.add_file(copy.file, join_path(copy.checkpoint_path, plan_.checkpoint->get_file_name(copy.file)));
+  const bool is_assigned = find_assigned_node(*plan_.checkpoint, options_, copy.file) == options_.node_index;
   local_copies_.add_copies(
-      copy.rank, {.source = options_.node_index,
-                  .has_primary = copy.is_in_own_directory && options_.node_index == rank_node,
-                  .has_replica = copy.is_in_own_directory && options_.node_index == options_.get_partner(rank_node)});
+      copy.file, {.source = options_.node_index, .count = 1, .is_in_place = copy.is_in_own_directory && is_assigned});
 }
 
-void RecoveryProtocol::repair_shards(const CopyMap& copies) {
-  const CommitRecord no_checkpoint;
-  const CommitRecord& checkpoint = plan_.checkpoint ? *plan_.checkpoint : no_checkpoint;
-  if (const Outcome refusal =
-          capture_failure([&] { copies.check_is_complete(checkpoint.get_rank_count(), checkpoint.step); })) {
-    return handler_(refusal);
-  }
+void RecoveryProtocol::rebuild_shards(const CopyMap& copies) {
+  if (copies.failure) return refuse_attempt(copies.failure);
+  if (!plan_.checkpoint) return write_decision(std::nullopt);
+  const CommitRecord& checkpoint = *plan_.checkpoint;
+  RedundancyState state = assess_redundancy(options_, copies);
+  if (const Outcome loss = capture_failure([&] { copies.check_is_complete(checkpoint); }))
+    return refuse_attempt(add_prefix(loss, "cannot resume"), std::move(state.incomplete_nodes));
   // With another rank count the program gets an error from every checkpoint call, so the directory stays as it is.
-  if (plan_.checkpoint && checkpoint.get_rank_count() != options_.placement.get_rank_count()) {
+  if (checkpoint.get_rank_count() != options_.placement.get_rank_count()) {
     context_.checkpoint = checkpoint;
-    return handler_(std::nullopt);
+    return handler_({});
   }
-  std::deque<ShardTransfer> transfers;
-  for (const auto& [rank, shard] : copies.shards) {
-    if (shard.source != options_.node_index || (shard.has_primary && shard.has_replica)) continue;
-    transfers.push_back({rank, [this, rank = rank] { return open_copy(rank, intact_paths_.at(rank)); },
-                         list_destinations(rank, shard)});
-  }
-  context_.sender.start_batch(checkpoint.version, std::move(transfers),
-                              [this](TransferResult result) { write_decision(std::move(result.failure)); });
+  capture_failure([this] { context_.store.remove_stale_rank_files(); });
+  context_.tolerated_loss_count = state.tolerated_loss_count;
+  unprotected_nodes_ = std::move(state.unprotected_nodes);
+  context_.fetcher.start(checkpoint, copies, std::bind_front(&RecoveryProtocol::write_decision, this));
 }
 
-std::set<int> RecoveryProtocol::list_destinations(int rank, const ShardCopies& copies) const {
-  const int rank_node = options_.placement.get_node_index(rank);
-  std::set<int> destinations;
-  if (!copies.has_primary) destinations.insert(rank_node);
-  if (!copies.has_replica) destinations.insert(options_.get_partner(rank_node));
-  return destinations;
-}
-
-void RecoveryProtocol::write_decision(Outcome repair_failure) {
-  Outcome failure = context_.run_locally([this] {
+void RecoveryProtocol::write_decision(Outcome rebuild_failure) {
+  merge(rebuild_failure, context_.run_locally([this] {
     if (plan_.checkpoint) context_.store.write_commit_record(*plan_.checkpoint);
     context_.store.write_void_range({plan_.checkpoint ? plan_.checkpoint->version : 0, get_horizon()});
-  });
-  merge(failure, std::move(repair_failure));
-  context_.reducer.start_round(std::move(failure), [this](const Outcome& result) { finish_recovery(result); });
+  }));
+  context_.reducer.start_round(std::move(rebuild_failure), [this](const Outcome& result) { finish_recovery(result); });
 }
 
 // The decision is reported as soon as it binds later attempts, and the ranks start during the deletions.
 void RecoveryProtocol::finish_recovery(const Outcome& failure) {
-  if (failure) return handler_(add_prefix(failure, "cannot repair --checkpoint-dir " + options_.directory));
+  if (failure) return refuse_attempt(add_prefix(failure, "cannot repair --checkpoint-dir " + options_.directory));
+  context_.server.clear();
   context_.checkpoint = plan_.checkpoint;
-  context_.writer.enable_caching();
+  context_.previous_checkpoint = plan_.previous_checkpoint;
+  context_.writer.enable_shard_caching();
   if (plan_.checkpoint) context_.store.get_memory().confirmed_version = plan_.checkpoint->version;
-  handler_(std::nullopt);
-  context_.store.remove_obsolete_files(get_horizon(), plan_.kept_versions);
+  handler_({.unprotected_nodes = unprotected_nodes_});
+  context_.store.remove_obsolete_files(get_horizon(), plan_.list_kept_versions());
   context_.store.remove_series(plan_.obsolete_series);
 }
 
-BlockReader RecoveryProtocol::open_copy(int rank, const std::string& path) const {
-  return {context_.environment.disk.open_file(path), plan_.checkpoint->shards[rank], plan_.checkpoint->block_size};
+void RecoveryProtocol::refuse_attempt(const Outcome& failure, std::optional<std::map<int, int>> incomplete_nodes) {
+  context_.server.clear();
+  handler_({Refusal{*failure, std::move(incomplete_nodes)}});
 }
 
 }  // namespace libra::storage

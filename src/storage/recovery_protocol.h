@@ -2,34 +2,46 @@
 //
 //   1. Claim: each node marks its directory, so that directories without a node can be told apart.
 //   2. Survey: the records of all directories are merged, and give the plan.
-//   3. Verify: each node makes the new generation durable and checks its shards of the chosen checkpoint.
-//   4. Repair: missing copies and the commit record are written, and versions above the chosen one are voided.
+//   3. Verify: each node makes the new generation durable and checks its files of the chosen checkpoint.
+//   4. Rebuild: each node gets its missing shards and the commit record, and voids the versions above the chosen one.
 //
 // Invariants: no checkpoint is deleted before round 4 has ended, so an interruption or a refusal loses nothing. A void
 // range is written only once every node has its generation, so a later attempt that sees any of those disks saves above
-// it. Cost: one read of the node's shards, and O(ranks) bytes per tree edge.
+// it. Cost: one read of the node's files, and O(ranks) bytes per tree edge.
 #pragma once
 
-#include "storage/copy_map.h"
 #include "storage/protocol_context.h"
 #include "storage/recovery_plan.h"
 
 namespace libra::storage {
 
+// Why an attempt must not start.
+struct Refusal {
+  Failure failure;
+  // Set if the nodes lack files of the last checkpoint, which other hosts may have. It has the nodes that lack any of
+  // their files, each with the number of those that it has.
+  std::optional<std::map<int, int>> incomplete_nodes;
+};
+
+struct RecoveryResult {
+  std::optional<Refusal> refusal;
+  std::set<int> unprotected_nodes;  // those whose fragments need a repair
+};
+
 class RecoveryProtocol {
  public:
-  // Gets the same outcome on every node. Without a failure, context.checkpoint is set if there is one to resume from.
-  using OutcomeHandler = std::function<void(const Outcome&)>;
+  // Gets the same result on every node. Without a refusal, context.checkpoint is set if there is one to resume from.
+  using ResultHandler = std::function<void(const RecoveryResult&)>;
 
   explicit RecoveryProtocol(ProtocolContext& context) : context_(context), options_(context.environment.options) {}
 
   // `local_failure` refuses the attempt on all nodes.
-  void start(Outcome local_failure, OutcomeHandler handler);
+  void start(Outcome local_failure, ResultHandler handler);
 
  private:
   struct StoredCopy {
-    int rank;
-    std::string path;
+    FileId file;
+    std::string checkpoint_path;
     bool is_in_own_directory;
   };
 
@@ -38,21 +50,20 @@ class RecoveryProtocol {
   void list_stored_copies();
   void verify_next_block();
   void record_copy(const StoredCopy& copy, Outcome damage);
-  void repair_shards(const CopyMap& copies);
-  std::set<int> list_destinations(int rank, const ShardCopies& copies) const;
-  void write_decision(Outcome repair_failure);
+  void rebuild_shards(const CopyMap& copies);
+  void write_decision(Outcome rebuild_failure);
   void finish_recovery(const Outcome& failure);
-  BlockReader open_copy(int rank, const std::string& path) const;
+  void refuse_attempt(const Outcome& failure, std::optional<std::map<int, int>> incomplete_nodes = std::nullopt);
   Version get_horizon() const { return compose_version(plan_.attempt.generation, 0); }
 
   ProtocolContext& context_;
   const NodeOptions& options_;
-  OutcomeHandler handler_;
+  ResultHandler handler_;
   RecoveryPlan plan_;
   std::deque<StoredCopy> unverified_copies_;
   std::optional<BlockReader> reader_;  // of the first unverified copy
   CopyMap local_copies_;
-  std::map<int, std::string> intact_paths_;  // by rank
+  std::set<int> unprotected_nodes_;
 };
 
 }  // namespace libra::storage

@@ -14,59 +14,69 @@ std::vector<int> list_rank_counts(const Placement& placement) {
 
 void merge(StoreReport& report, StoreReport other) {
   merge(report.vote, std::move(other.vote));
-  merge(report.failure, std::move(other.failure));
-  report.digests.merge(other.digests);
+  merge(report.files, std::move(other.files));
 }
 
 void SaveProtocol::start(std::vector<RankShard> shards, VerdictHandler handler) {
   handler_ = std::move(handler);
   ++sequence_;
   SaveVote vote;
-  std::deque<ShardTransfer> transfers;
-  int rank = options_.placement.get_first_rank(options_.node_index);
+  ShardBatch batch{get_version(), options_.block_size, true};
   for (RankShard& shard : shards) {
     merge(vote, std::move(shard.vote));
-    const auto open_reader = [this, shard] { return BlockReader(shard.file, shard.byte_count, options_.block_size); };
-    transfers.push_back({rank++, open_reader, {options_.node_index, options_.get_partner(options_.node_index)}});
+    batch.shards.emplace_back([this, shard] { return BlockReader(shard.file, shard.byte_count, options_.block_size); });
   }
-  if (vote.failure) transfers.clear();
-  context_.sender.start_batch(get_version(), std::move(transfers), [this, vote](TransferResult result) {
-    context_.reducer.start_round(StoreReport{vote, std::move(result.failure), std::move(result.digests)},
-                                 [this](const StoreReport& report) { commit_shards(report); });
+  if (vote.failure) batch.shards.clear();
+  const StoreReport report{vote, {}, context_.environment.scheduler.get_unix_time_s(), options_.command};
+  context_.sender.start_batch(std::move(batch), [this, report](BatchReport files) {
+    StoreReport own_report = report;
+    own_report.files = std::move(files);
+    context_.reducer.start_round(std::move(own_report), [this](const StoreReport& result) { commit_shards(result); });
   });
 }
 
 void SaveProtocol::commit_shards(const StoreReport& report) {
   SaveVerdict verdict = evaluate_vote(report.vote);
-  merge(verdict.failure, report.failure);
+  merge(verdict.failure, report.files.failure);
   if (verdict.failure) return abort_save(verdict);
+  has_state_ = report.vote.has_state;
   record_ = create_commit_record(report);
-  context_.reducer.start_round(context_.run_locally([this] { context_.store.write_commit_record(record_); }),
+  context_.reducer.start_round(context_.run_locally([this] { write_commit_record(); }),
                                [this](const Outcome& failure) { failure ? revoke_commit(*failure) : confirm_save(); });
+}
+
+void SaveProtocol::write_commit_record() {
+  context_.store.write_commit_record(record_);
+  context_.store.record_possible_confirmation();
 }
 
 // The mapping is that of the series' first checkpoint, since every rank has kept its block since then.
 CommitRecord SaveProtocol::create_commit_record(const StoreReport& report) const {
-  LIBRA_ASSERT(static_cast<int>(report.digests.size()) == options_.placement.get_rank_count());
+  LIBRA_ASSERT(static_cast<int>(report.files.digests.size()) == options_.placement.get_rank_count());
   CommitRecord record{.series = context_.store.get_attempt().series,
                       .version = get_version(),
                       .job_id = options_.job_id,
                       .step = report.vote.step_ranks.begin()->first,
-                      .block_size = options_.block_size};
+                      .block_size = options_.block_size,
+.unix_time_s = report.unix_time_s, .command = report.command, .fragment_sets = report.files.fragment_sets};
   record.mapping_rank_counts =
       context_.checkpoint ? context_.checkpoint->mapping_rank_counts : list_rank_counts(options_.placement);
-  for (const auto& [rank, digest] : report.digests) record.shards.push_back(digest);
+  for (const auto& [rank, digest] : report.files.digests) record.shards.push_back(digest);
   return record;
 }
 
 // The ranks get the verdict first, so they do not wait for the deletions.
 void SaveProtocol::confirm_save() {
   const Version version = get_version();
-  const Version previous_version = get_confirmed_version();
+  std::vector<KeptCheckpoint> earlier_checkpoints;
+  if (context_.checkpoint) earlier_checkpoints.push_back({context_.checkpoint->version, context_.checkpoint->step});
+  if (context_.previous_checkpoint) earlier_checkpoints.push_back(*context_.previous_checkpoint);
+  context_.previous_checkpoint = select_previous_checkpoint(record_.step, earlier_checkpoints);
   context_.checkpoint = std::move(record_);
+  context_.tolerated_loss_count = options_.get_layout().get_loss_count();
   context_.store.get_memory().confirmed_version = version;
   std::exchange(handler_, nullptr)({});
-  context_.store.remove_obsolete_files(version, {previous_version});
+  context_.store.remove_obsolete_files(version, {context_.previous_checkpoint.value_or(KeptCheckpoint()).version});
 }
 
 // The range also covers a record that returns on an old disk, but a full disk may have no space for it. If a faulty

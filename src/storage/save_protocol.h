@@ -1,11 +1,12 @@
 // Decides one save at a time, in two rounds.
 //
-//   1. Store: each node makes its ranks' shards durable on itself and on its partner, and adds the ranks' votes.
+//   1. Store: each node makes its shards durable, and their fragments on the holders, and adds the ranks' votes.
 //   2. Commit: if the save is valid, each node makes the commit record durable. The result confirms the save.
 //   3. Revoke, only if round 2 failed on some node: each node removes its commit record and voids the version.
 //
-// Invariants: a commit record exists only while all its shards do, twice; an earlier checkpoint is deleted only after
-// a later one is confirmed. Cost per node: two writes of its ranks' state, and 20 bytes per rank on each tree edge.
+// Invariants: a commit record exists only while all its shards and fragments do; an earlier checkpoint is deleted only
+// after a later one is confirmed. Cost per node: writes of its ranks' state and of as many fragments as it sends, and
+// about 30 bytes per rank and 100 per node on each tree edge.
 #pragma once
 
 #include "storage/protocol_context.h"
@@ -23,10 +24,11 @@ struct RankShard {
 // The value of round 1.
 struct StoreReport {
   SaveVote vote;
-  Outcome failure;
-  std::map<int, ShardDigest> digests;  // by rank
+  BatchReport files;
+  std::int64_t unix_time_s = 0;  // of node 0, like the command
+  Command command;
 
-  LIBRA_FIELDS(vote, failure, digests)
+  LIBRA_FIELDS(vote, files, unix_time_s, command)
 };
 
 void merge(StoreReport& report, StoreReport other);
@@ -40,10 +42,13 @@ class SaveProtocol {
 
   // `shards` has this node's ranks in order. Every node calls it, after the recovery or the previous verdict.
   void start(std::vector<RankShard> shards, VerdictHandler handler);
+  // Whether any shard of the last save held a region or a file.
+  bool has_saved_state() const { return has_state_; }
 
  private:
   void commit_shards(const StoreReport& report);
   CommitRecord create_commit_record(const StoreReport& report) const;
+  void write_commit_record();
   void confirm_save();
   void revoke_commit(const Failure& failure);
   void abort_save(const SaveVerdict& verdict);
@@ -55,6 +60,7 @@ class SaveProtocol {
   std::uint32_t sequence_ = 0;
   VerdictHandler handler_;
   CommitRecord record_;
+  bool has_state_ = false;
 };
 
 }  // namespace libra::storage

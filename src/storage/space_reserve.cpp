@@ -8,16 +8,18 @@ namespace {
 
 // For directories and attempt records, and for the commit record.
 constexpr std::size_t kFixedByteCount = 128 * kKiB;
-constexpr std::size_t kByteCountPerRank = 20;
+constexpr std::size_t kByteCountPerRank = 28;
+constexpr std::size_t kByteCountPerNode = 96;
+constexpr std::size_t kByteCountPerParityFragment = 8;
 
 std::string get_reserve_path(const NodeOptions& options) {
-  return join_path(join_path(options.directory, format_node_name(options.node_index)), "reserve");
+  return join_path(options.get_node_directory(), "reserve");
 }
 
 }  // namespace
 
 void create_space_reserve(Disk& disk, const NodeOptions& options) {
-  const Bytes contents(kFixedByteCount + kByteCountPerRank * options.placement.get_rank_count());
+  const Bytes contents(kFixedByteCount + encode(options.command).size() + kByteCountPerRank * options.placement.get_rank_count() + (kByteCountPerNode + kByteCountPerParityFragment * options.redundancy) * options.placement.get_node_count());
   capture_failure([&] { disk.write_file(get_reserve_path(options), contents, Durability::kVolatile); });
 }
 

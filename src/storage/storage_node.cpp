@@ -2,22 +2,53 @@
 
 namespace libra::storage {
 
+void StorageNode::start_recovery(Outcome local_failure, RecoveryHandlers handlers) {
+  handlers_ = std::move(handlers);
+  recovery_.start(std::move(local_failure), std::bind_front(&StorageNode::handle_recovery, this));
+}
+
+void StorageNode::start_save(std::vector<RankShard> shards, SaveProtocol::VerdictHandler handler) {
+  if (!is_repairing_) return save_.start(std::move(shards), std::move(handler));
+  delayed_save_ = [this, shards = std::move(shards), handler = std::move(handler)] { save_.start(shards, handler); };
+}
+
 void StorageNode::handle_peer_message(int source, ByteView message) {
   Network& network = context_.environment.network;
   const auto header = codec::read_new_value<PeerHeader>(message);
-  if (const auto* fragment = std::get_if<ReductionFragment>(&header)) {
-    context_.reducer.handle_fragment(source, *fragment, message);
-  } else if (const auto* block = std::get_if<ShardBlock>(&header)) {
-    const EncodedBlock encoded{block->encoding, message};
-    context_.writer.write_block(source, block->rank, encoded);
-    send_to_peer(network, source, BlockAcknowledgement{encoded.get_original_size()});
-  } else if (const auto* acknowledgement = std::get_if<BlockAcknowledgement>(&header)) {
-    context_.sender.handle_acknowledgement(*acknowledgement);
+  if (const auto* part = std::get_if<ReductionPart>(&header)) {
+    context_.reducer.handle_part(source, *part, message);
+  } else if (const auto* piece = std::get_if<FragmentPiece>(&header)) {
+    context_.writer.append_bytes(source, piece->file, message);
+    send_to_peer(network, source, PieceAcknowledgement{message.size()});
+  } else if (const auto* acknowledgement = std::get_if<PieceAcknowledgement>(&header)) {
+    context_.sender.handle_acknowledgement(source, *acknowledgement);
   } else if (const auto* end = std::get_if<BatchEnd>(&header)) {
     send_to_peer(network, source, BatchResult{context_.writer.finish_batch(source, *end)});
+  } else if (const auto* result = std::get_if<BatchResult>(&header)) {
+    context_.sender.handle_batch_result(source, result->failure);
+  } else if (const auto* request = std::get_if<ReadRequest>(&header)) {
+    const auto [reply, payload] = context_.server.read_range(source, *request);
+    send_to_peer(network, source, reply, payload);
   } else {
-    context_.sender.handle_batch_result(source, std::get<BatchResult>(header).failure);
+    context_.fetcher.handle_reply(std::get<ReadReply>(header), message);
   }
+}
+
+void StorageNode::handle_recovery(const RecoveryResult& result) {
+  is_repairing_ = !result.refusal && !result.unprotected_nodes.empty();
+  const bool is_start_delayed = is_repairing_ && context_.tolerated_loss_count == 0;
+  if (is_repairing_) {
+    repair_.start(result.unprotected_nodes,
+                  [this, is_start_delayed](const Outcome& failure) { handle_repair(failure, is_start_delayed); });
+  }
+  if (!is_start_delayed) handlers_.on_recovered(result.refusal);
+}
+
+void StorageNode::handle_repair(const Outcome& failure, bool is_start_delayed) {
+  is_repairing_ = false;
+  handlers_.on_repaired(failure);
+  if (is_start_delayed) handlers_.on_recovered(std::nullopt);
+  if (delayed_save_) std::exchange(delayed_save_, nullptr)();
 }
 
 }  // namespace libra::storage

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "storage/recovery_protocol.h"
+#include "storage/repair_protocol.h"
 #include "storage/save_protocol.h"
 
 namespace libra::storage {
@@ -8,26 +9,43 @@ namespace libra::storage {
 // The storage protocols of one node for one attempt. Destroying it abandons them at any point.
 class StorageNode {
  public:
-  StorageNode(Environment environment, JobMemory& memory)
-      : context_(std::move(environment), memory), recovery_(context_), save_(context_) {}
+  // Each gets the same arguments on every node.
+  struct RecoveryHandlers {
+    // The ranks may start, unless there is a refusal. They have their shards, and the checkpoint survives the loss of
+    // one more disk unless its repair has failed or the layout has no redundancy.
+    std::function<void(const std::optional<Refusal>&)> on_recovered;
+    // Ends a repair, which may begin before on_recovered() and continue behind the ranks.
+    std::function<void(const Outcome&)> on_repaired;
+  };
 
-  void start_recovery(Outcome local_failure, RecoveryProtocol::OutcomeHandler handler) {
-    recovery_.start(std::move(local_failure), std::move(handler));
-  }
-  void start_save(std::vector<RankShard> shards, SaveProtocol::VerdictHandler handler) {
-    save_.start(std::move(shards), std::move(handler));
-  }
+  StorageNode(Environment environment, JobMemory& memory)
+      : context_(std::move(environment), memory), recovery_(context_), repair_(context_), save_(context_) {}
+
+  // `local_failure` refuses the attempt on all nodes.
+  void start_recovery(Outcome local_failure, RecoveryHandlers handlers);
+  // The save begins after the repair.
+  void start_save(std::vector<RankShard> shards, SaveProtocol::VerdictHandler handler);
   // Throws Error for a malformed message.
   void handle_peer_message(int source, ByteView message);
 
   const NodeOptions& get_options() const { return context_.environment.options; }
   const std::optional<CommitRecord>& get_checkpoint() const { return context_.checkpoint; }
+  int get_tolerated_loss_count() const { return context_.tolerated_loss_count; }
+  bool has_saved_state() const { return save_.has_saved_state(); }
+  bool is_repairing() const { return is_repairing_; }
   NodeStore& get_store() { return context_.store; }
 
  private:
+  void handle_recovery(const RecoveryResult& result);
+  void handle_repair(const Outcome& failure, bool is_start_delayed);
+
   ProtocolContext context_;
   RecoveryProtocol recovery_;
+  RepairProtocol repair_;
   SaveProtocol save_;
+  RecoveryHandlers handlers_;
+  bool is_repairing_ = false;
+  std::function<void()> delayed_save_;
 };
 
 }  // namespace libra::storage

@@ -17,14 +17,14 @@ TreeReducer::TreeReducer(const Environment& environment)
 }
 
 // A child contributes to a round only after this node has sent it the previous result, so its round is the current one.
-void TreeReducer::handle_fragment(int source, const ReductionFragment& fragment, ByteView payload) {
+void TreeReducer::handle_part(int source, const ReductionPart& part, ByteView payload) {
   Bytes& partial_value = partial_values_[source];
-  if (fragment.round != round_ || partial_value.size() > kMaxValueSize) {
+  if (part.round != round_ || partial_value.size() > kMaxValueSize) {
     throw_error(ErrorClass::kInternal, "node {} sent {} bytes for storage round {} during round {}", source,
-                partial_value.size() + payload.size(), fragment.round, round_);
+                partial_value.size() + payload.size(), part.round, round_);
   }
   codec::write_bytes(partial_value, payload);
-  if (!fragment.is_last) return;
+  if (!part.is_last) return;
   Bytes value = std::exchange(partial_value, {});
   if (source == parent_) return finish_round(value);
   child_values_.push_back(std::move(value));
@@ -47,7 +47,7 @@ void TreeReducer::finish_round(const Bytes& result) {
 void TreeReducer::send_value(int destination, ByteView value) const {
   do {
     const ByteView payload = codec::read_bytes(value, std::min<std::size_t>(value.size(), kMaxBlockSize));
-    send_to_peer(environment_.network, destination, ReductionFragment{round_, value.empty()}, payload);
+    send_to_peer(environment_.network, destination, ReductionPart{round_, value.empty()}, payload);
   } while (!value.empty());
 }
 

@@ -28,7 +28,7 @@ class TreeReducer {
     environment_.scheduler.post_task([this] { forward_if_complete(); });
   }
 
-  void handle_fragment(int source, const ReductionFragment& fragment, ByteView payload);
+  void handle_part(int source, const ReductionPart& part, ByteView payload);
 
  private:
   void forward_if_complete();

@@ -55,7 +55,8 @@ def test_repairs_any_one_disk_before_ranks_run(client, tmp_path, node_index, dam
 
 def test_names_the_missing_ranks_instead_of_falling_back(client):
     client.collect_results("save=1 save=2")
-    damaged_paths = [path for index in (1, 2) for path in client.find_files(index, "checkpoint-1-2/rank-[23]")]
+    damaged_paths = client.find_files(1, "checkpoint-1-2/rank-[23]")
+    damaged_paths += [path for index in (0, 2) for path in client.find_files(index, "checkpoint-1-2/fragment-2-*")]
     for path in damaged_paths:
         corrupt_file(path)
     refusal = client.get_refusal("--resume")
@@ -186,7 +187,8 @@ def test_a_spare_replaces_node_0_and_its_disk(client):
     shutil.rmtree(client.directory / "node-0")
     os.kill(job.find_rank(0).parent_pid, signal.SIGKILL)
     job.wait_for_output("restore 1 intact", client.rank_count)
-    assert len(client.find_files(0, "checkpoint-1-1/rank-*")) == 3
+    assert len(client.find_files(0, "checkpoint-1-1/rank-*")) == 2
+    wait_until(lambda: "survives the loss of 2 disks" in client.list_checkpoints().stdout, "the repair")
 
 
 def test_a_spare_refuses_to_start_afresh_after_the_only_disk_is_lost(client):

@@ -57,7 +57,7 @@ def test_keeps_two_private_checkpoints(client):
         "  checkpoint-1-3: step 30",
         "  checkpoint-1-2: step 20",
     ]
-    assert listing.stdout.count("complete, two copies of every rank") == 2
+    assert listing.stdout.count("complete, survives the loss of 2 disks") == 2
 
 
 @pytest.mark.parametrize(
@@ -171,8 +171,9 @@ def test_refuses_a_used_directory_and_an_empty_one(client):
 
 def test_resume_or_start_needs_no_checkpoint(client):
     assert client.collect_results("restore", "--resume-or-start") == ["restore none"]
-    assert client.collect_results("restore save=7", "--resume-or-start") == ["restore none", "save 7 ok"]
-    assert client.collect_results("restore", "--resume-or-start") == ["restore 7 intact"]
+    script = "restore save=7 barrier crash@0 barrier"
+    client.run_script(script, "--resume-or-start", "--max-restarts", 0)
+    assert client.run_script(script, "--resume-or-start", "--max-restarts", 0).stdout.count("restore 7 intact") == 5
 
 
 @pytest.mark.parametrize(
@@ -180,16 +181,17 @@ def test_resume_or_start_needs_no_checkpoint(client):
     [
         ("commit", corrupt_file, "no node has an intact commit record"),
         ("commit", Path.unlink, "holds an incomplete checkpoint"),
-        ("rank-2", corrupt_file, "missing rank 2"),
-        ("rank-2", Path.unlink, "missing rank 2"),
+        ("[rf]*-2*", corrupt_file, "missing rank 2"),
+        ("[rf]*-2*", Path.unlink, "missing rank 2"),
     ],
 )
 def test_resume_or_start_refuses_a_damaged_checkpoint(client, pattern, damage_file, expected):
-    client.collect_results("save=7")
+    script = "save=7 barrier crash@0 barrier"
+    client.run_script(script, "--max-restarts", 0)
     for path in client.directory.glob(f"*/*/checkpoint-*/{pattern}"):
         damage_file(path)
     for _ in range(2):
-        assert expected in client.get_refusal("--resume-or-start")
+        assert expected in client.get_refusal("--resume-or-start", script=script)
     assert client.collect_results("restore", "--discard-checkpoints") == ["restore none"]
     assert client.collect_results("restore", "--resume-or-start") == ["restore none"]
 
@@ -230,8 +232,9 @@ call MPI_Finalize()
 end
 """)
     run_checked(runner, get_tool_path("mpifort"), "model.f90", "-o", "model", cwd=tmp_path)
-    command = [get_tool_path("mpiexec"), "--checkpoint-dir", client.directory, "--resume-or-start", tmp_path / "model"]
-    assert [run_checked(runner, *command) for _ in range(2)] == ["6\n", "12\n"]
+    command = [get_tool_path("mpiexec"), "--checkpoint-dir", client.directory]
+    outputs = [run_checked(runner, *command, option, tmp_path / "model") for option in ("--resume-or-start", "--resume")]
+    assert outputs == ["6\n", "12\n"]
 
 
 @requires_fortran

@@ -62,7 +62,7 @@ def test_bound_ranks_communicate_and_are_listed(runner):
     ("options", "expected"),
     [
         ("--bind-to rack", "--bind-to=rack is not one of none, hwthread, core"),
-        ("--bind-to :", "--bind-to=: is not one of"),
+        ("--bind-to=:", "--bind-to=: is not one of"),
         ("--bind-to core:0", "--bind-to=core:0: count=0"),
         ("--bind-to core:3", "--bind-to=core needs 3 per rank, but the host's affinity mask has 2"),
         ("--bind-to l2cache", "--bind-to=l2cache needs 1 per rank, but the host's affinity mask has 0"),

@@ -100,8 +100,14 @@ def test_installed_tree_needs_only_the_c_and_cxx_runtimes(prefix):
         section = run_checked("readelf", "--dynamic", prefix / path)
         libraries = set(re.findall(r"Shared library: \[(lib[^.]+)", section))
         assert "libc" in libraries
+        run_paths = re.findall(r"Library r\w+path: \[(.*)\]", section)
+        if path in ("bin/mpiexec", "bin/libra"):
+            assert run_paths == ["$ORIGIN/../lib/libra-private"]
+            assert f"libisal.so.2 => {prefix}/" in run_checked("ldd", prefix / path)
+            libraries.remove("libisal")
+        else:
+            assert run_paths in ([], ["$ORIGIN/../lib"])
         assert libraries <= {"libc", "libm", "libgcc_s", "libstdc++", "libmpi_abi"}
-        assert re.findall(r"Library r\w+path: \[(.*)\]", section) in ([], ["$ORIGIN/../lib"])
 
 
 def test_every_command_has_help_and_version(run_as_user, prefix):

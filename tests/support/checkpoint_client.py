@@ -39,9 +39,9 @@ class CheckpointClient:
     def collect_results(self, script: str, *options: object) -> list[str]:
         return self.get_results(self.run_script(script, *options))
 
-    def get_refusal(self, *options: object) -> str:
+    def get_refusal(self, *options: object, script: str = "restore") -> str:
         """Checks that the job ends with a one-line error before any rank runs, and returns that line."""
-        result = self.run_script("restore", *options)
+        result = self.run_script(script, *options)
         assert (result.exit_status != 0, result.stdout, result.stderr.count("\n")) == (True, "", 1), result
         return result.stderr
 

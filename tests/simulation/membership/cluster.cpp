@@ -23,6 +23,7 @@ JobOptions Cluster::create_options(int host, int slot) {
                      .host_name = format_text("host{}", host),
                      .parameter_digest = 1,
                      .max_restarts = config.max_restarts,
+                     .should_restart_on_survivors = config.should_restart_on_survivors,
                      .failure_timeout = config.failure_timeout,
                      .restart_timeout = config.restart_timeout,
                      .random_seed = scheduler.draw_bits()};
@@ -115,7 +116,7 @@ void Cluster::handle_attempt_start(SimulatedAgent& agent) {
 void Cluster::handle_rank_start(const SimulatedAgent& agent) {
   const Roster& roster = agent.attempts.back().roster;
   Attempt& attempt = attempts_.at({roster.job_id, roster.epoch});
-  if (++attempt.started_node_count == config.node_count) {
+  if (++attempt.started_node_count == std::ssize(roster.nodes)) {
     scheduler.schedule(TimePoint(config.work_time) - scheduler.get_time(), [&] { complete_when_connected(attempt); });
   }
   if (started_epochs_[roster.job_id] >= roster.epoch) return;

@@ -29,7 +29,7 @@ struct ClusterConfig {
   int rendezvous_count = 1;
   bool is_exit_provable = false;  // by a refused connection
   bool has_checkpoints = false;
-  bool has_node_local_disks = false;
+  bool should_restart_on_survivors = false;
   Duration failure_timeout = 10s;
   Duration restart_timeout = 120s;
   Duration work_time = 30s;

@@ -50,33 +50,6 @@ TEST_F(Scenario, ACutBetweenTwoNodesNamesBothAndASpareReplacesOne) {
   }
 }
 
-TEST_F(Scenario, ARestartWaitsForOneOfTwoHostsThatHoldTheSameShards) {
-  Cluster& cluster = start_job({.node_count = 8, .spare_count = 3, .has_node_local_disks = true});
-  for (const int host : {3, 4, 6}) cluster.cut_power(host);
-  cluster.scheduler.run_for(60s);
-  EXPECT_EQ(cluster.count_attempts(), 1);
-  const SimulatedAgent& successor = cluster.start_agent(4, 4);
-  expect_success(2);
-  EXPECT_EQ(successor.attempts.at(0).node_index, 4);
-}
-
-TEST_F(Scenario, SparesReplaceHostsThatHoldTheSameShardsAtTheRestartTimeout) {
-  Cluster& cluster = start_job({.node_count = 8, .spare_count = 2, .has_node_local_disks = true});
-  for (const int host : {0, 7}) cluster.cut_power(host);
-  cluster.scheduler.run_for(120s);
-  EXPECT_EQ(cluster.count_attempts(), 1);
-  expect_success(2);
-}
-
-TEST_F(Scenario, CutLinksDoNotCostBothHostsThatHoldTheSameShards) {
-  Cluster& cluster = start_job({.node_count = 8, .spare_count = 2, .has_node_local_disks = true});
-  cluster.cut_between({1}, {5}, 14s);
-  cluster.cut_between({2}, {6}, 14s);
-  expect_success(2);
-  const Roster& roster = cluster.get_agent(0).attempts.back().roster;
-  EXPECT_EQ(std::pair(roster.nodes[5].slot, roster.nodes[6].slot), std::pair(8, 6));
-}
-
 TEST_F(Scenario, AnAgentCrashIsReportedWithinASecond) {
   start_job({.spare_count = 1, .is_exit_provable = true}).get_agent(0).kill();
   expect_success(2);

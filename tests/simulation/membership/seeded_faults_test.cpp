@@ -160,6 +160,7 @@ TEST(SeededFaults, InvariantsHoldUnderAnyFaults) {
     ClusterConfig config = draw_config(random, 1);
     config.spare_count = random.draw_integer(0, config.node_count < 4 ? 4 : 2);
     config.has_checkpoints = random.draw_chance(0.7);
+    config.should_restart_on_survivors = random.draw_chance(0.5);
     config.restart_timeout = 40s;
     config.work_time = 70s;
     config.conditions.loss_probability = random.draw_chance(0.3) ? 0.1 : 0;

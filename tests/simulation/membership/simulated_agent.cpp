@@ -82,10 +82,8 @@ void SimulatedAgent::persist_record(Bytes record) {
 
 // One link per node, known only to one end, and for most node counts outside the overlay.
 std::vector<int> SimulatedAgent::list_linked_nodes() {
-  return {(attempts.back().node_index + kLinkDistance) % options.placement.get_node_count()};
+  return {(attempts.back().node_index + kLinkDistance) % attempts.back().roster.placement.get_node_count()};
 }
-
-bool SimulatedAgent::has_node_local_checkpoint() { return cluster_.config.has_node_local_disks; }
 
 void SimulatedAgent::start_attempt(const Roster& roster, int node_index) {
   require(!has_ranks(), "an attempt starts before the previous one has ended");
@@ -115,7 +113,9 @@ void SimulatedAgent::stop_attempt(const StopCause& cause) {
   if (attempt.cause) return require(cause.kind < attempt.cause->kind, "a later cause has no earlier kind");
   attempt.cause = cause;
   attempt.stop_time = get_time();
-  AttemptResult result{.exit_status = 1, .has_new_checkpoint = cluster_.config.has_checkpoints};
+  AttemptResult result{.exit_status = 1};
+  const std::uint64_t epoch = attempt.roster.epoch;
+  if (cluster_.config.has_checkpoints) membership_.report_checkpoint({epoch, static_cast<std::int64_t>(epoch)});
   if (cause.kind == StopKind::kFailure) {
     result.fatal_errors = {{ErrorClass::kProcessAborted, cause.text, {attempt.node_index * kRanksPerNode}}};
   }

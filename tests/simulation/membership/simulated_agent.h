@@ -46,7 +46,7 @@ class SimulatedAgent : public MembershipHost {
   void send_message(const std::string& address, ByteView message) override;
   void persist_record(Bytes record) override;
   std::vector<int> list_linked_nodes() override;
-  bool has_node_local_checkpoint() override;
+  void handle_checkpoint(const CheckpointSummary&) override {}
   std::string format_resume_hint() override { return "to resume, run: mpiexec --resume"; }
   void start_attempt(const Roster& roster, int node_index) override;
   void renew_lease(const Lease& lease) override;

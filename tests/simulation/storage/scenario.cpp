@@ -12,8 +12,9 @@ constexpr std::size_t kWindowBlockCount = 2;
 // About the number of events and disk operations of one node in one save.
 constexpr int kOperationsPerSave = 80;
 
-// Whole blocks, then a partial one; the size and the bytes differ between steps and ranks.
+// Whole blocks, then a partial one; the size and the bytes differ between steps and ranks. Some shards are empty.
 Bytes create_shard(std::int64_t step, int rank) {
+  if ((step + rank) % 11 == 0) return {};
   Bytes shard = encode(std::pair(step, rank));
   shard.resize(shard.size() + 20 * ((step + rank) % 7), static_cast<std::byte>(step * 31 + rank));
   return shard;
@@ -23,6 +24,7 @@ class Scenario {
  public:
   Scenario(const ScenarioOptions& options, Coverage& coverage)
       : random_(options.seed), coverage_(coverage), disks_(random_, coverage, draw(3) == 0, options.bug) {
+    redundancy_ = draw(4) == 0 ? draw(5) : RedundancyLayout::kDefaultLossCount;
     const int node_count = options.node_count > 0 ? options.node_count : 1 + draw(draw(8) == 0 ? 20 : 4);
     start_job(StartMode::kFresh, Placement::create_even(node_count + draw(node_count + 2), node_count));
   }
@@ -44,12 +46,14 @@ class Scenario {
   int get_node_count() const { return options_.placement.get_node_count(); }
 
   void start_job(StartMode mode, const Placement& placement) {
-    options_ = {"", mode, random_(), 0, 0, placement, kBlockSize, kWindowBlockCount * kBlockSize};
+    options_ = {"", mode, random_(), 0, 0, placement, kBlockSize, kWindowBlockCount * kBlockSize, redundancy_};
+    tolerated_loss_count_ = std::min(tolerated_loss_count_, options_.get_layout().get_loss_count());
     memories_.assign(get_node_count(), {});
   }
 
   // Without a shared disk, fewer nodes would mean the loss of several disks.
   void start_next_job() {
+    if (draw(8) == 0) redundancy_ = draw(4);
     if (draw(8) == 0 && damaged_nodes_.empty()) {
       ++coverage_["discard"];
       checker_.record_discard();
@@ -62,15 +66,20 @@ class Scenario {
     start_job(StartMode::kResume, Placement::create_even(rank_count, node_count));
   }
 
-  // Several directories are damaged only rarely, and one that has every confirmed commit record always stays intact.
+  // More directories than the checkpoint tolerates are damaged only rarely, and one that has every confirmed commit
+  // record always stays intact.
   void inject_faults() {
     disks_.lose_power(50 * draw(3));
     for (JobMemory& memory : memories_) {
       if (draw(3) == 0) memory = {};
     }
-    if (prepared_node_count_ < 2 || draw(2) == 0) return;
-    const int node_index =
-        damaged_nodes_.empty() || draw(5) == 0 ? draw(prepared_node_count_) : *damaged_nodes_.begin();
+    while (prepared_node_count_ >= 2 && draw(2) == 0) damage_directory();
+  }
+
+  void damage_directory() {
+    const bool is_new_node = std::ssize(damaged_nodes_) < tolerated_loss_count_ || draw(8) == 0;
+    if (!is_new_node && damaged_nodes_.empty()) return;
+    const int node_index = is_new_node ? draw(prepared_node_count_) : *damaged_nodes_.begin();
     if (!damaged_nodes_.contains(node_index) && std::ssize(damaged_nodes_) + 1 == prepared_node_count_) return;
     damaged_nodes_.insert(node_index);
     disks_.damage_directory(node_index);
@@ -105,30 +114,46 @@ class Scenario {
       options_.node_index = index;
       attempt_->add_node(disks_.get_disk(index), options_, memories_[index]);
       attempt_->post_task(index, [this, index] {
-        attempt_->get_node(index).start_recovery(
-            {}, [this, index](const Outcome& failure) { handle_recovery(index, failure); });
+        attempt_->get_node(index).start_recovery({}, {std::bind_front(&Scenario::handle_recovery, this, index),
+                                                      std::bind_front(&Scenario::handle_repair, this, index)});
       });
     }
   }
 
-  void handle_recovery(int node_index, const Outcome& failure) {
-    if (failure) return handle_refusal(*failure);
+  void handle_recovery(int node_index, const std::optional<Refusal>& refusal) {
+    if (refusal) return handle_refusal(*refusal);
     const std::optional<CommitRecord>& checkpoint = attempt_->get_node(node_index).get_checkpoint();
     checker_.record_checkpoint(checkpoint ? checkpoint->step : 0);
     if (checkpoint) check_shards(node_index);
-    if (!std::exchange(has_started_ranks_, true)) handle_first_recovery();
+    if (!std::exchange(has_started_ranks_, true)) handle_first_recovery(attempt_->get_node(node_index));
     post_save(node_index, first_step_);
   }
 
-  void handle_first_recovery() {
+  // Ranks start only if the checkpoint survives one more loss.
+  void handle_first_recovery(const StorageNode& node) {
     ++coverage_[damaged_nodes_.empty() ? "recovery" : "recovery with repair"];
+    if (node.is_repairing()) ++coverage_["repair behind the ranks"];
+    if (damaged_nodes_.size() > 1 && node.get_checkpoint()) ++coverage_["recovery from several lost disks"];
     damaged_nodes_.clear();
     prepared_node_count_ = get_node_count();
+    const int loss_count = options_.get_layout().get_loss_count();
+    tolerated_loss_count_ = node.get_checkpoint() ? node.get_tolerated_loss_count() : loss_count;
+    check_promise(tolerated_loss_count_ >= (node.is_repairing() ? 1 : loss_count),
+                  "ranks start with redundancy {} of {}", tolerated_loss_count_, loss_count);
   }
 
-  void handle_refusal(const Failure& failure) {
-    check_promise(damaged_nodes_.size() > 1 && failure.text.find("is missing rank") != std::string::npos,
-                  "a refusal with {} damaged disks: {}", damaged_nodes_.size(), failure.text);
+  void handle_repair(int node_index, const Outcome& failure) {
+    check_promise(!failure || disks_.has_reported_error(), "a repair failed: {}", failure ? failure->text : "");
+    if (node_index == 0) ++coverage_[failure ? "failed repair" : "repair"];
+    if (!failure && has_started_ranks_) tolerated_loss_count_ = options_.get_layout().get_loss_count();
+  }
+
+  void handle_refusal(const Refusal& refusal) {
+    const std::string& text = refusal.failure.text;
+    check_promise(std::ssize(damaged_nodes_) > tolerated_loss_count_ && refusal.incomplete_nodes &&
+                      text.find("is missing rank") != std::string::npos,
+                  "a refusal with {} damaged disks of {} tolerated: {}", damaged_nodes_.size(), tolerated_loss_count_,
+                  text);
     if (!std::exchange(is_refused_, true)) ++coverage_["refusal"];
     ++finished_node_count_;
   }
@@ -169,32 +194,33 @@ class Scenario {
     } else {
       checker_.record_checkpoint(step);
       check_shards(node_index);
+      tolerated_loss_count_ = options_.get_layout().get_loss_count();
     }
     post_save(node_index, step + 1);
   }
 
-  // The node must hold the exact bytes of its own ranks, and of those of the node whose partner it is.
+  // The node must hold the exact bytes of its own ranks.
   void check_shards(int node_index) {
     StorageNode& node = attempt_->get_node(node_index);
     const CommitRecord& checkpoint = *node.get_checkpoint();
     const Placement& placement = options_.placement;
-    for (const int owner : {node_index, (node_index + get_node_count() - 1) % get_node_count()}) {
-      for (int rank = placement.get_first_rank(owner); rank < placement.get_first_rank(owner + 1); ++rank) {
-        const auto file =
-            disks_.get_disk(node_index).open_file(node.get_store().get_shard_path(checkpoint.version, rank));
-        Bytes shard(file->get_byte_count());
-        file->read_bytes(0, shard);
-        check_promise(shard == create_shard(checkpoint.step, rank), "{} has wrong bytes", file->get_path());
-      }
+    for (int rank = placement.get_first_rank(node_index); rank < placement.get_first_rank(node_index + 1); ++rank) {
+      const auto file =
+          disks_.get_disk(node_index).open_file(node.get_store().get_shard_path(checkpoint.version, rank));
+      Bytes shard(file->get_byte_count());
+      file->read_bytes(0, shard);
+      check_promise(shard == create_shard(checkpoint.step, rank), "{} has wrong bytes", file->get_path());
     }
   }
 
-  // A node sends to its parent, its children and its two ring neighbours. Moving shards to other nodes adds links.
+  // A node sends to its parent, its children, its holders and the nodes whose holder it is. Moving shards to other
+  // nodes adds links.
   void check_bounds() const {
-    const std::size_t block_count = attempt_->get_max_unwritten_block_count();
-    check_promise(block_count <= 4 * kWindowBlockCount + 4, "a node has {} blocks in flight", block_count);
+    const std::size_t byte_count = attempt_->get_max_unwritten_byte_count();
+    check_promise(byte_count <= (kWindowBlockCount + 3) * kBlockSize, "a holder has {} bytes in flight", byte_count);
     const std::size_t peer_count = attempt_->get_max_peer_count();
-    check_promise(options_.mode == StartMode::kResume || peer_count <= TreeReducer::kRadix + 3,
+    const std::size_t holder_count = RedundancyLayout::kMaxDataCount + redundancy_ - 1;
+    check_promise(options_.mode != StartMode::kFresh || peer_count <= TreeReducer::kRadix + 1 + 2 * holder_count,
                   "a node sends to {} peers", peer_count);
   }
 
@@ -204,8 +230,10 @@ class Scenario {
   PromiseChecker checker_;
   NodeOptions options_;
   std::vector<JobMemory> memories_;
-  int prepared_node_count_ = 0;  // in the last attempt that finished its recovery
-  std::set<int> damaged_nodes_;  // since that recovery
+  int prepared_node_count_ = 0;   // in the last attempt that finished its recovery
+  std::set<int> damaged_nodes_;   // since that recovery
+  int tolerated_loss_count_ = 0;  // of such nodes
+  int redundancy_ = 0;
   bool is_refused_ = false;
 
   std::optional<SimulatedAttempt> attempt_;

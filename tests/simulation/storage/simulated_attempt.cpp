@@ -35,13 +35,13 @@ void SimulatedAttempt::post_event(const Link& link, std::function<void()> event)
 void SimulatedAttempt::Host::send_message(int destination, ByteView header, ByteView payload) {
   LIBRA_ASSERT(destination != node_index);
   peers.insert(destination);
-  const std::size_t block_count = std::holds_alternative<ShardBlock>(decode<PeerHeader>(header)) ? 1 : 0;
-  unwritten_block_count += block_count;
-  attempt.max_unwritten_block_count_ = std::max(attempt.max_unwritten_block_count_, unwritten_block_count);
+  const std::size_t byte_count = std::holds_alternative<FragmentPiece>(decode<PeerHeader>(header)) ? payload.size() : 0;
+  unwritten_byte_counts[destination] += byte_count;
+  attempt.max_unwritten_byte_count_ = std::max(attempt.max_unwritten_byte_count_, unwritten_byte_counts[destination]);
   Bytes message(header.begin(), header.end());
   codec::write_bytes(message, payload);
-  attempt.post_event({node_index, destination}, [this, destination, block_count, message = std::move(message)] {
-    unwritten_block_count -= block_count;
+  attempt.post_event({node_index, destination}, [this, destination, byte_count, message = std::move(message)] {
+    unwritten_byte_counts[destination] -= byte_count;
     attempt.get_node(destination).handle_peer_message(node_index, message);
   });
 }

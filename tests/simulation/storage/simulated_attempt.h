@@ -21,7 +21,7 @@ class SimulatedAttempt {
   bool run_next_event();
 
   std::size_t get_max_peer_count() const;
-  std::size_t get_max_unwritten_block_count() const { return max_unwritten_block_count_; }
+  std::size_t get_max_unwritten_byte_count() const { return max_unwritten_byte_count_; }
 
  private:
   using Link = std::pair<int, int>;  // source and destination
@@ -32,11 +32,12 @@ class SimulatedAttempt {
     void send_message(int destination, ByteView header, ByteView payload) override;
     void post_task(std::function<void()> task) override { attempt.post_task(node_index, std::move(task)); }
     TimePoint get_time() const override { return {}; }
+    std::int64_t get_unix_time_s() const override { return 0; }
 
     SimulatedAttempt& attempt;
     int node_index;
     std::set<int> peers;
-    std::size_t unwritten_block_count = 0;
+    std::map<int, std::size_t> unwritten_byte_counts;  // of fragments, by holder
     std::optional<StorageNode> node;
   };
 
@@ -46,7 +47,7 @@ class SimulatedAttempt {
   std::deque<Host> nodes_;
   std::map<Link, EventQueue> queues_;
   std::vector<EventQueue*> nonempty_queues_;
-  std::size_t max_unwritten_block_count_ = 0;
+  std::size_t max_unwritten_byte_count_ = 0;
 };
 
 }  // namespace libra::storage

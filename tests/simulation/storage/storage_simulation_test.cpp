@@ -19,9 +19,10 @@ TEST(StorageSimulation, KeepsThePromisesUnderRandomFaults) {
   simulation::run_seeds(kDefaultSeedCount, [&](std::uint64_t seed) { run_scenario({.seed = seed}, coverage); });
   for (const auto& [event, count] : coverage) std::cout << event << ": " << count << '\n';
   if (read_seed_count() < kDefaultSeedCount) return;
-  for (const char* event : {"confirmed save", "failed save", "interrupted save", "interrupted recovery",
-                            "recovery with repair", "empty disk", "old disk", "corrupted disk",
-                            "disk error on a commit record", "discard", "resume on another node count"}) {
+  for (const char* event :
+       {"confirmed save", "failed save", "interrupted save", "interrupted recovery", "recovery with repair",
+        "repair behind the ranks", "recovery from several lost disks", "refusal", "empty disk", "old disk",
+        "corrupted disk", "disk error on a commit record", "discard", "resume on another node count"}) {
     EXPECT_GT(coverage[event], 0) << event;
   }
 }

@@ -22,7 +22,7 @@ TEST(VoteFile, IgnoresARecordWithAnyDamagedByte) {
   const Bytes record = encode(std::string("192.168.0.1:7000"));
   EventLoop loop;
   VoteFile file(loop, directory);
-  file.write_record(record, [&] { loop.stop(); });
+  file.write_record(record, [&](const storage::Outcome&) { loop.stop(); });
   loop.run();
   for (std::uintmax_t offset = 0; offset < std::filesystem::file_size(path); ++offset) {
     EXPECT_EQ(file.read_record(), record);

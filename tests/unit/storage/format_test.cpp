@@ -21,11 +21,21 @@ template <typename Record>
 Record create_example();
 template <>
 CommitRecord create_example() {
-  return {7, compose_version(2, 3), 9, 400, 64, {2, 1}, {{10, 1}, {20, 2}, {30, 3}}};
+  return {7,
+          compose_version(2, 3),
+          9,
+          400,
+          64,
+          {2, 1},
+          {{10, 1}, {20, 2}, {30, 3}},
+          1'700'000'000,
+          {"/bin/model", "-v"},
+          2,
+          {{0, {2, 1, {28, 38}, {4}}}, {2, {1, 2, {48}, {5, 6, 7}}}}};
 }
 template <>
 AttemptRecord create_example() {
-  return {7, 2, 9, {compose_version(1, 4), compose_version(2, 0)}, {1, 2}, {3}};
+  return {7, 2, 9, {compose_version(1, 4), compose_version(2, 0)}, {1, 2}, {3}, true, compose_version(1, 4)};
 }
 template <>
 ShardManifest create_example() {
@@ -131,6 +141,10 @@ TEST(Layout, ParsesOnlyCanonicalNames) {
   EXPECT_EQ(parse_node_name("node-12"), 12);
   for (const char* name : {"", "-", "node-", "node--1", "node-01", "node-1x", "node-99999999999", "rank-1"}) {
     EXPECT_EQ(parse_node_name(name), std::nullopt) << name;
+  }
+  EXPECT_EQ(parse_fragment_name("fragment-8-0-3"), std::pair(FileId{8, 0}, Generation{3}));
+  for (const char* name : {"fragment-8-0", "fragment--8-0-3", "fragment-8--1-3", "fragment-8-0-3.tmp", "rank-8"}) {
+    EXPECT_EQ(parse_fragment_name(name), std::nullopt) << name;
   }
   for (const char* name : {"checkpoint-2", "checkpoint-0-0", "checkpoint-1-2-3", "checkpoint-1-4294967296"}) {
     EXPECT_EQ(parse_checkpoint_name(name), std::nullopt) << name;

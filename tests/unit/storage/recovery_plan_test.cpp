@@ -13,7 +13,7 @@ class RecoveryPlanTest : public testing::Test {
  protected:
   SeriesInventory& add_commit(SeriesId id, Generation generation, std::uint32_t sequence) {
     SeriesInventory& series = survey.inventory.series[id];
-    series.add_attempt({id, generation, id});
+    series.add_attempt({.series = id, .generation = generation, .job_id = id, .may_have_confirmed = true});
     series.add_commit({id, compose_version(generation, sequence), id, sequence});
     return series;
   }
@@ -35,8 +35,34 @@ TEST_F(RecoveryPlanTest, ResumesFromTheHighestCommitAndKeepsTwo) {
   add_commit(kOldSeries, 2, 1);
   const RecoveryPlan plan = create_plan(StartMode::kResume);
   EXPECT_EQ(plan.checkpoint->version, compose_version(2, 1));
-  EXPECT_EQ(plan.kept_versions, (std::set{compose_version(1, 9), compose_version(2, 1)}));
+  EXPECT_EQ(plan.list_kept_versions(), (std::set{compose_version(1, 9), compose_version(2, 1)}));
   EXPECT_EQ(plan.attempt.generation, 3U);
+}
+
+TEST_F(RecoveryPlanTest, RepeatedSavesOfOneStepDoNotEvictTheStepBefore) {
+  add_commit(kOldSeries, 1, 1);
+  for (const Generation generation : {1, 2, 3}) add_commit(kOldSeries, generation, 2);
+  EXPECT_EQ(create_plan(StartMode::kResume).list_kept_versions(),
+            (std::set{compose_version(1, 1), compose_version(3, 2)}));
+}
+
+TEST_F(RecoveryPlanTest, TakesTheHighestRevisionOfACheckpoint) {
+  SeriesInventory& series = add_commit(kOldSeries, 1, 4);
+  CommitRecord record = series.commits.begin()->second;
+  for (const Generation revision : {3, 2}) {
+    record.revision = revision;
+    series.add_commit(record);
+  }
+  EXPECT_EQ(create_plan(StartMode::kResume).checkpoint->revision, 3U);
+}
+
+TEST_F(RecoveryPlanTest, ResumeOrStartStartsAfterAnInterruptedFirstSave) {
+  SeriesInventory& series = survey.inventory.series[kOldSeries];
+  series.uncommitted_versions.insert(compose_version(1, 1));
+  series.add_attempt({kOldSeries, 1, kOldSeries});
+  EXPECT_EQ(create_plan(StartMode::kResumeOrStart).attempt.series, kJobId);
+  series.add_attempt({.series = kOldSeries, .generation = 1, .job_id = kOldSeries, .may_have_confirmed = true});
+  expect_refusal(StartMode::kResumeOrStart, "incomplete checkpoint");
 }
 
 TEST_F(RecoveryPlanTest, IgnoresAVoidCommit) {

@@ -1,0 +1,43 @@
+// What the storage of one attempt reports to the rest of the agent.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "membership/checkpoint_summary.h"
+#include "transport/control_socket.h"
+
+namespace libra {
+
+// Every node of the attempt gets the same one.
+struct AttemptPreparation {
+  // One line. If it is not empty, no rank may start.
+  std::string error;
+  // Set with an error that other hosts' files may cure; see storage::Refusal. Any other error ends the job.
+  std::optional<std::map<int, int>> incomplete_nodes;
+  // The checkpoint that the ranks resume from; nothing on a fresh start.
+  std::optional<CheckpointSummary> checkpoint;
+};
+
+struct RedundancyStatus {
+  int tolerated_loss_count = 0;  // of disks, by the last checkpoint
+  bool is_repairing = false;
+};
+
+struct StorageHandlers {
+  std::function<void(const AttemptPreparation&)> on_prepared;
+  // Send `message` to the rank with this local index, with its attachment if it has one, then notify that rank.
+  std::function<void(int local_index, ControlMessage message)> on_reply;
+  // Runs before the replies that confirm the save.
+  std::function<void(const CheckpointSummary&)> on_confirmed;
+  std::function<void(const RedundancyStatus&)> on_redundancy_changed;
+  // This node's disk returns errors while others work. The preparation or save then never ends, on any node.
+  std::function<void(const std::string& error_text)> on_disk_failed;
+  // A line for stderr, which every node gets.
+  std::function<void(const std::string& text)> on_message;
+  std::function<void(int node_index)> on_linked;  // at the first message to that node
+};
+
+}  // namespace libra

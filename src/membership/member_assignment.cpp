@@ -1,0 +1,106 @@
+#include "membership/member_assignment.h"
+
+#include <algorithm>
+
+namespace libra::membership {
+
+MemberAssignment::MemberAssignment(const JobOptions& options, const View& view, RestartHistory history,
+                                   const std::vector<int>& lost_nodes, std::deque<Member> candidates)
+    : options_(options), view_(view), candidates_(std::move(candidates)), plan_{.history = std::move(history)} {
+  for (int number = 0; number < options.placement.get_node_count(); ++number) {
+    if (!std::ranges::binary_search(view.roster.node_numbers, number)) plan_.vacant_numbers.insert(number);
+  }
+  std::set<int> lost_numbers;
+  for (const int index : lost_nodes) {
+    record_former_host(index);
+    lost_numbers.insert(view.roster.node_numbers[index]);
+  }
+  plan_.vacant_numbers.insert(lost_numbers.begin(), lost_numbers.end());
+  const auto is_any_host = [](const Member&, int) { return true; };
+  fill_vacancies(plan_.vacant_numbers,
+                 [this](const Member& member, int number) { return find_former_number(member) == number; });
+  fill_vacancies(lost_numbers, is_any_host);
+  fill_vacancies(plan_.vacant_numbers, is_any_host);
+  has_new_vacancy_ =
+      std::ranges::any_of(lost_numbers, [this](int number) { return plan_.vacant_numbers.contains(number); });
+}
+
+bool MemberAssignment::recall_former_hosts(const std::map<int, int>& incomplete_nodes) {
+  for (const auto& [index, file_count] : incomplete_nodes) {
+    if (!view_.is_node(index)) continue;
+    const int number = view_.roster.node_numbers[index];
+    plan_.history.file_counts[view_.get_member(index).incarnation] = file_count;
+    if (plan_.replacements.contains(number) || plan_.vacant_numbers.contains(number)) continue;
+    const std::optional<Member> former_host = take_candidate([&, count = file_count](const Member& member) {
+      return find_former_number(member) == number && has_untried_files(member, count);
+    });
+    if (!former_host) continue;
+    plan_.replacements[number] = *former_host;
+    if (file_count > 0) record_former_host(index);
+    candidates_.push_back(view_.get_member(index));
+  }
+  return std::ranges::any_of(plan_.replacements, [this](const auto& entry) {
+    return find_former_number(entry.second) && has_untried_files(entry.second, 0);
+  });
+}
+
+void MemberAssignment::replace_cut_nodes(const std::set<std::pair<int, int>>& cut_links) {
+  std::map<int, int> cut_counts;
+  for (const auto& [first_index, second_index] : cut_links) {
+    ++cut_counts[first_index];
+    ++cut_counts[second_index];
+  }
+  const auto is_replaced = [this](int index) { return plan_.replacements.contains(view_.roster.node_numbers[index]); };
+  for (const auto& [first_index, second_index] : cut_links) {
+    if (candidates_.empty()) return;
+    if (is_replaced(first_index) || is_replaced(second_index)) continue;
+    const int index = cut_counts[first_index] > cut_counts[second_index] ? first_index : second_index;
+    record_former_host(index);
+    plan_.replacements[view_.roster.node_numbers[index]] = candidates_.front();
+    candidates_.pop_front();
+  }
+}
+
+RestartPlan MemberAssignment::create_plan() const {
+  RestartPlan plan = plan_;
+  plan.spares.assign(candidates_.begin(), candidates_.end());
+  for (const Member& spare : plan.spares) plan.history.silent_incarnations.erase(spare.incarnation);
+  for (const auto& [number, member] : plan.replacements) plan.history.silent_incarnations.erase(member.incarnation);
+  return plan;
+}
+
+std::optional<int> MemberAssignment::find_former_number(const Member& member) const {
+  const auto entry = plan_.history.former_node_numbers.find(member.slot % options_.get_slot_count());
+  return entry == plan_.history.former_node_numbers.end() ? std::nullopt : std::optional(entry->second);
+}
+
+bool MemberAssignment::has_untried_files(const Member& member, int file_count) const {
+  const auto entry = plan_.history.file_counts.find(member.incarnation);
+  return entry == plan_.history.file_counts.end() || entry->second > file_count;
+}
+
+std::optional<Member> MemberAssignment::take_candidate(const std::function<bool(const Member&)>& is_suitable) {
+  const auto candidate = std::ranges::find_if(candidates_, is_suitable);
+  if (candidate == candidates_.end()) return std::nullopt;
+  const Member member = *candidate;
+  candidates_.erase(candidate);
+  return member;
+}
+
+void MemberAssignment::fill_vacancies(const std::set<int>& numbers,
+                                      const std::function<bool(const Member&, int number)>& is_suitable) {
+  for (const int number : std::set(numbers)) {
+    if (!plan_.vacant_numbers.contains(number)) continue;
+    const auto candidate = take_candidate([&](const Member& member) { return is_suitable(member, number); });
+    if (!candidate) continue;
+    plan_.replacements[number] = *candidate;
+    plan_.vacant_numbers.erase(number);
+  }
+}
+
+void MemberAssignment::record_former_host(int node_index) {
+  const int slot = view_.get_member(node_index).slot % options_.get_slot_count();
+  plan_.history.former_node_numbers[slot] = view_.roster.node_numbers[node_index];
+}
+
+}  // namespace libra::membership

@@ -1,0 +1,45 @@
+// Chooses the hosts of the next attempt from those that are present.
+//
+// A lost node's number goes to a host that has had it, since that may have its files, and otherwise to any standby.
+// Membership does not know which files a host has: storage tries them, and if they do not suffice, names the nodes that
+// lack some. A former host of such a node then replaces it, unless it has already shown to have no more.
+#pragma once
+
+#include <deque>
+#include <functional>
+
+#include "membership/context.h"
+
+namespace libra::membership {
+
+class MemberAssignment {
+ public:
+  // `lost_nodes` are node indices. `candidates` stand by, or ask for admission.
+  MemberAssignment(const JobOptions& options, const View& view, RestartHistory history,
+                   const std::vector<int>& lost_nodes, std::deque<Member> candidates);
+
+  // Whether no candidate was left for one of `lost_nodes`.
+  bool has_new_vacancy() const { return has_new_vacancy_; }
+  // `incomplete_nodes` is that of StopCause. Returns whether the plan has a host whose files storage has not tried.
+  bool recall_former_hosts(const std::map<int, int>& incomplete_nodes);
+  // Replaces one end of each link. Without a candidate the same nodes try again, since the cut may have healed.
+  void replace_cut_nodes(const std::set<std::pair<int, int>>& cut_links);
+
+  // It has no placement yet.
+  RestartPlan create_plan() const;
+
+ private:
+  std::optional<int> find_former_number(const Member& member) const;
+  bool has_untried_files(const Member& member, int file_count) const;
+  std::optional<Member> take_candidate(const std::function<bool(const Member&)>& is_suitable);
+  void fill_vacancies(const std::set<int>& numbers, const std::function<bool(const Member&, int number)>& is_suitable);
+  void record_former_host(int node_index);
+
+  const JobOptions& options_;
+  const View& view_;
+  std::deque<Member> candidates_;
+  RestartPlan plan_;
+  bool has_new_vacancy_ = false;
+};
+
+}  // namespace libra::membership

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <map>
+
+#include "storage/node_store.h"
+#include "storage/peer_messages.h"
+
+namespace libra::storage {
+
+// Writes the batches of files that nodes, this one included, send to this node. The files of one source do not
+// interleave. A batch costs one fsync per file and two of directories. After an error the rest of it is dropped.
+class BatchWriter {
+ public:
+  BatchWriter(const Environment& environment, NodeStore& store) : environment_(environment), store_(store) {}
+
+  void append_bytes(int source, const FileId& file, ByteView bytes);
+  Outcome finish_batch(int source, const BatchEnd& end);
+  // Call it when the shards of the recovery are rebuilt. Those of a save stay in the page cache for the restart after
+  // a crash. Rebuilt ones do not, since a new host would have to allocate all of their pages while the job waits.
+  void enable_shard_caching() { is_caching_shards_ = true; }
+
+ private:
+  struct Batch {
+    std::optional<FileId> current_file;
+    std::vector<std::unique_ptr<WritableFile>> files;
+    std::vector<std::string> file_names;
+    Outcome failure;
+  };
+
+  void open_file(Batch& batch, const FileId& file);
+
+  const Environment& environment_;
+  NodeStore& store_;
+  bool is_caching_shards_ = false;
+  std::map<int, Batch> batches_;  // by source
+};
+
+}  // namespace libra::storage

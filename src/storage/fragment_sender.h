@@ -1,0 +1,73 @@
+// Sends the fragments of this node's shards to their holders and, in a save, writes the shards to this node's disk. It
+// reads each shard once.
+//
+// Invariant: no holder has more than options.window_size bytes and two pieces that are sent and not yet written, so a
+// batch advances at the pace of the slowest holder and takes constant memory.
+#pragma once
+
+#include <deque>
+
+#include "storage/batch_writer.h"
+#include "storage/block_reader.h"
+#include "storage/fragment_encoder.h"
+
+namespace libra::storage {
+
+struct ShardBatch {
+  Version version = 0;
+  std::uint32_t block_size = 0;
+  bool should_write_shards = false;
+  std::deque<std::function<BlockReader()>> shards;  // opens each rank of this node in turn; may be empty
+};
+
+// What one node, or after merging a set of nodes, has made durable.
+struct BatchReport {
+  Outcome failure;
+  std::map<int, ShardDigest> digests;        // by rank
+  std::map<int, FragmentSet> fragment_sets;  // by first rank
+
+  LIBRA_FIELDS(failure, digests, fragment_sets)
+};
+
+void merge(BatchReport& report, BatchReport other);
+
+class FragmentSender {
+ public:
+  using ReportHandler = std::function<void(BatchReport)>;
+
+  FragmentSender(const Environment& environment, const NodeStore& store, BatchWriter& local_writer);
+
+  // `handler` runs, never from this call, once every destination has made the batch durable or dropped it.
+  void start_batch(ShardBatch batch, ReportHandler handler);
+
+  void handle_acknowledgement(int holder, const PieceAcknowledgement& acknowledgement);
+  void handle_batch_result(int holder, Outcome failure);
+
+ private:
+  void post_next_block();
+  void send_next_block();
+  void copy_block();
+  void send_piece(int fragment_index, ByteView piece);
+  bool is_window_full() const;
+  void end_batch();
+  void finish_if_complete();
+
+  const Environment& environment_;
+  const NodeStore& store_;
+  BatchWriter& local_writer_;
+  const int first_rank_;
+  const std::vector<int> holders_;
+
+  ShardBatch batch_;
+  int rank_ = 0;
+  std::optional<BlockReader> reader_;  // of rank_
+  std::optional<FragmentEncoder> encoder_;
+  TimePoint start_time_;
+  std::uint64_t read_byte_count_ = 0;
+  std::map<int, std::uint64_t> unwritten_byte_counts_;  // by holder, from its first piece until its result
+  bool is_waiting_for_window_ = false;
+  BatchReport report_;
+  ReportHandler handler_;
+};
+
+}  // namespace libra::storage

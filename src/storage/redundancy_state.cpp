@@ -1,0 +1,51 @@
+#include "storage/redundancy_state.h"
+
+namespace libra::storage {
+namespace {
+
+bool has_current_fragments(const CommitRecord& checkpoint, const NodeOptions& options, int node_index) {
+  const auto entry = checkpoint.fragment_sets.find(options.placement.get_first_rank(node_index));
+  if (entry == checkpoint.fragment_sets.end()) return false;
+  const FragmentSet& set = entry->second;
+  const RedundancyLayout layout = options.get_layout();
+  return std::ssize(set.encoded_sizes) == options.placement.get_local_rank_count(node_index) &&
+         set.checksums.size() == layout.list_holders(node_index).size() &&
+         static_cast<int>(set.data_count) == layout.get_data_count(node_index);
+}
+
+}  // namespace
+
+std::optional<int> find_assigned_node(const CommitRecord& checkpoint, const NodeOptions& options, const FileId& file) {
+  if (file.rank >= options.placement.get_rank_count()) return std::nullopt;
+  const int owner = options.placement.get_node_index(file.rank);
+  if (file.is_shard()) return owner;
+  if (file.rank != options.placement.get_first_rank(owner) || !has_current_fragments(checkpoint, options, owner))
+    return std::nullopt;
+  return options.get_layout().list_holders(owner)[file.fragment_index];
+}
+
+RedundancyState assess_redundancy(const NodeOptions& options, const CopyMap& copies) {
+  const Placement& placement = options.placement;
+  const RedundancyLayout layout = options.get_layout();
+  RedundancyState state{layout.get_loss_count()};
+  std::vector<int> file_counts(placement.get_node_count());
+  const auto check_file = [&](const FileId& file, int node_index) {
+    const bool is_in_place = copies.is_in_place(file);
+    if (is_in_place) ++file_counts[node_index];
+    if (!is_in_place) state.incomplete_nodes.try_emplace(node_index);
+    return is_in_place;
+  };
+  for (int rank = 0; rank < placement.get_rank_count(); ++rank) check_file({rank}, placement.get_node_index(rank));
+  for (int owner = 0; owner < placement.get_node_count(); ++owner) {
+    int missing_count = 0;
+    int fragment_index = 0;
+    for (const int holder : layout.list_holders(owner))
+      missing_count += check_file({placement.get_first_rank(owner), fragment_index++}, holder) ? 0 : 1;
+    if (missing_count > 0) state.unprotected_nodes.insert(owner);
+    state.tolerated_loss_count = std::clamp(layout.get_loss_count() - missing_count, 0, state.tolerated_loss_count);
+  }
+  for (auto& [node_index, file_count] : state.incomplete_nodes) file_count = file_counts[node_index];
+  return state;
+}
+
+}  // namespace libra::storage

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <algorithm>
+#include <optional>
+#include <vector>
+
+#include "storage/layout.h"
+
+namespace libra::storage {
+
+struct KeptCheckpoint {
+  Version version = 0;
+  std::int64_t step = 0;
+};
+
+// Selects the checkpoint that is kept beside the last one, which has `step`, from the earlier ones, newest first. A
+// program that saves one step again after each restart must not evict the step before it.
+inline std::optional<KeptCheckpoint> select_previous_checkpoint(std::int64_t step,
+                                                                const std::vector<KeptCheckpoint>& earlier) {
+  if (earlier.empty()) return std::nullopt;
+  const auto other = std::ranges::find_if(earlier, [&](const KeptCheckpoint& kept) { return kept.step != step; });
+  return other == earlier.end() ? earlier.front() : *other;
+}
+
+}  // namespace libra::storage

@@ -1,0 +1,52 @@
+#include "tool/checkpoint_directory.h"
+
+#include <algorithm>
+
+#include "storage/block_reader.h"
+
+namespace libra {
+namespace {
+
+bool is_name_below_node(const std::string& name) {
+  return storage::parse_series_name(name) || storage::parse_checkpoint_name(name) || storage::parse_shard_name(name);
+}
+
+}  // namespace
+
+CheckpointDirectory::CheckpointDirectory(const std::string& directory) {
+  for (const std::string& name : disk_.list_directory(directory)) {
+    if (storage::parse_node_name(name)) node_directories_.push_back(storage::join_path(directory, name));
+  }
+  if (node_directories_.empty() && std::ranges::any_of(disk_.list_directory(directory), is_name_below_node)) {
+    throw_error(ErrorClass::kArgument,
+                "D={} is inside a checkpoint directory; pass the job's --checkpoint-dir, which holds node-I", directory);
+  }
+  for (const std::string& node_directory : node_directories_) inventory_.scan_node_directory(disk_, node_directory);
+  for (const storage::SeriesId id : inventory_.list_discarded_series()) inventory_.series.erase(id);
+  std::erase_if(inventory_.series, [](const auto& entry) { return !entry.second.has_checkpoint(); });
+}
+
+VerifiedCheckpoint CheckpointDirectory::verify_checkpoint(const storage::CommitRecord& commit) {
+  VerifiedCheckpoint result;
+  const auto verify_file = [&](const auto& read_file) {
+    storage::Outcome damage = storage::capture_failure(read_file);
+    if (damage) result.damage_texts.push_back(damage->text);
+    return damage;
+  };
+  for (const std::string& directory : node_directories_) {
+    const std::string path = storage::get_checkpoint_path(directory, commit.series, commit.version);
+    if (std::ranges::count(disk_.list_directory(path), storage::kCommitFileName) > 0)
+      verify_file([&] { storage::read_commit_record(disk_, path, commit.series, commit.version); });
+    for (const storage::FileId& file : storage::list_stored_files(disk_, path, commit)) {
+      storage::Outcome damage = verify_file([&] {
+        storage::BlockReader reader = storage::open_stored_file(disk_, path, commit, file);
+        while (!reader.is_at_end()) reader.read_block();
+        result.paths.emplace(file, storage::join_path(path, commit.get_file_name(file)));
+      });
+      result.copies.add_copies(file, {.count = damage ? 0 : 1, .damage = damage});
+    }
+  }
+  return result;
+}
+
+}  // namespace libra

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "storage/copy_map.h"
+#include "storage/inventory.h"
+#include "storage/posix_disk.h"
+
+namespace libra {
+
+struct VerifiedCheckpoint {
+  storage::CopyMap copies;
+  std::map<storage::FileId, std::string> paths;  // of one intact copy
+  std::vector<std::string> damage_texts;
+};
+
+// The node directories of a checkpoint directory that this host can see. It only reads.
+class CheckpointDirectory {
+ public:
+  explicit CheckpointDirectory(const std::string& directory);
+
+  // The series that have a checkpoint and are not discarded.
+  const std::map<storage::SeriesId, storage::SeriesInventory>& get_series() const { return inventory_.series; }
+  // Reads every copy of the checkpoint's files.
+  VerifiedCheckpoint verify_checkpoint(const storage::CommitRecord& commit);
+
+ private:
+  storage::PosixDisk disk_;
+  std::vector<std::string> node_directories_;
+  storage::Inventory inventory_;
+};
+
+}  // namespace libra
