@@ -83,12 +83,6 @@ void close_other_descriptors(std::set<int> kept_descriptors) {
   }
 }
 
-void ensure_standard_descriptors() {
-  for (int descriptor = 0; descriptor <= STDERR_FILENO; ++descriptor) {
-    if (::fcntl(descriptor, F_GETFD) < 0) open_null_device().release();
-  }
-}
-
 bool write_blocking(int descriptor, std::string_view bytes) {
   while (!bytes.empty()) {
     const ssize_t byte_count = ::write(descriptor, bytes.data(), bytes.size());

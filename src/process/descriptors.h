@@ -33,9 +33,6 @@ std::vector<int> list_inheritable_descriptors();
 // In a forked child, closes every descriptor except `kept_descriptors`, with one system call per gap between them.
 void close_other_descriptors(std::set<int> kept_descriptors);
 
-// Opens /dev/null on each of descriptors 0, 1 and 2 that is closed, so that no other file receives those numbers.
-void ensure_standard_descriptors();
-
 // Blocks until all bytes are written, also on a non-blocking descriptor. Returns false and sets errno on an error.
 bool write_blocking(int descriptor, std::string_view bytes);
 
