@@ -67,7 +67,8 @@ class Cluster:
                 *("-n", self.rank_count, "--spare-nodes", self.spare_count),
                 *("--checkpoint-dir", self.disks.get_checkpoint_directory(host)),
                 *self.list_resume_options(),
-                *(WORKLOAD_PATH, *self.workload_options, "--run-index", self.run_index),
+                *(WORKLOAD_PATH, *self.workload_options),
+                environment={"AUDIT_RUN_INDEX": str(self.run_index)},
             )
             self.started_jobs.append((host, self.jobs[host]))
 

@@ -122,19 +122,14 @@ def lose_all_hosts(injector: Injector) -> None:
     resume_job(injector)
 
 
-def choose_partner_hosts(injector: Injector) -> list[int]:
-    """Returns the two hosts that store one node's shards."""
-    hosts = injector.cluster.list_active_hosts()
-    index = injector.generator.randrange(len(hosts))
-    return injector.generator.sample([hosts[index - 1], hosts[index]], 2)
-
-
 def lose_disks_in_turn(injector: Injector) -> None:
-    """The second disk is lost before the next save, so the first must have been repaired before the ranks ran."""
-    for host, kind in zip(choose_partner_hosts(injector), ("block", "step"), strict=True):
-        damage = injector.choose_detail("empty", "corrupt")
-        cut_all_power(injector, host, waits_for_save=kind == "block")
-        injector.cluster.disks.damage_disk(host, damage, injector.generator)
+    """Two disks are lost, and a third before the next save, so a repair must have come before the ranks ran."""
+    *first_hosts, last_host = injector.choose_hosts(3)
+    for hosts, kind in ((first_hosts, "block"), ([last_host], "step")):
+        damages = [injector.choose_detail("empty", "corrupt") for _ in hosts]
+        cut_all_power(injector, hosts[0], waits_for_save=kind == "block")
+        for host, damage in zip(hosts, damages, strict=True):
+            injector.cluster.disks.damage_disk(host, damage, injector.generator)
         resume_job(injector, kind)
 
 
@@ -163,8 +158,9 @@ def fill_disk(injector: Injector, next_event: str) -> None:
 
 
 def lose_checkpoint(injector: Injector) -> None:
-    """Destroys both copies of some shards, which ends the job."""
-    cluster, hosts = injector.cluster, choose_partner_hosts(injector)
+    """Only one disk keeps the last checkpoint, without its fragments. Old disks have a decodable earlier one."""
+    cluster = injector.cluster
+    intact_host, *hosts = injector.choose_hosts(cluster.node_count)
     for host in hosts:
         cluster.disks.take_snapshot(host)
     cluster.wait_for_save()
@@ -174,6 +170,8 @@ def lose_checkpoint(injector: Injector) -> None:
     with injector.record_injection(injector.create_fault("checkpoint_loss", hosts)):
         for host in hosts:
             cluster.disks.damage_disk(host, damage, injector.generator)
+        for path in cluster.disks.list_paths(intact_host, "checkpoint-*/fragment-*"):
+            path.unlink()
     cluster.resume_job()
     results = cluster.wait_for_exit(cluster.hosts)
     assert all(result.exit_status > 0 for result in results), f"expected a refusal, got {results}"

@@ -24,7 +24,6 @@ struct Options {
   std::int64_t step_count = INT64_MAX;
   unsigned save_interval = 20;
   unsigned sleep_ms = 10;
-  unsigned run_index = 0;
   int node_call_count = 3;
   std::size_t field_byte_count = 1'000'000;
 };
@@ -40,7 +39,6 @@ void declare_options(CLI::App& parser, Options& options) {
   parser.add_option("--steps", options.step_count, "The last step");
   parser.add_option("--save-interval", options.save_interval, "Steps between saves; 0 for none");
   parser.add_option("--sleep-ms", options.sleep_ms, "Sleep per step; 0 for peak traffic");
-  parser.add_option("--run-index", options.run_index, "Increase it for each resumed job");
   parser.add_option("--field-bytes", options.field_byte_count, "Mean size of a rank's random state");
   parser.add_option("--node-calls", options.node_call_count, "Long collectives per step among a node's ranks");
 }
@@ -65,14 +63,16 @@ void start_log(const Options& options) {
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Comm_size(MPI_COMM_WORLD, &rank_count);
   MPI_Get_processor_name(host.data(), &length);
+  // A variable, since --resume-or-start resumes only a job with the same arguments.
+  const std::string run_index = get_variable("AUDIT_RUN_INDEX");
   const std::string restart_count = get_variable("LIBRA_RESTART_COUNT");
   std::ostringstream name;
-  name << "attempt-" << options.run_index << '-' << restart_count << "-rank-" << rank << '-' << getpid() << ".log";
+  name << "attempt-" << run_index << '-' << restart_count << "-rank-" << rank << '-' << getpid() << ".log";
   std::error_code ignored;
   std::filesystem::create_directories(options.log_directory, ignored);
   open_log(options.log_directory / name.str());
   start_error_recording(hash_values(options.seed, rank) % 4 == 0);
-  write_record("start", options.run_index, restart_count, rank, rank_count, get_variable("LIBRA_NODE_INDEX"),
+  write_record("start", run_index, restart_count, rank, rank_count, get_variable("LIBRA_NODE_INDEX"),
                host.data(), getpid(), options.seed, options.field_byte_count);
   record_hosts(host, rank_count);
 }
