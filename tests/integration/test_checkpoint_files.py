@@ -7,6 +7,8 @@ from pathlib import Path
 import pytest
 
 from support.checkpoint_commands import CommandJob, list_results
+from support.paths import get_tool_path
+from support.toolchain import requires_fortran, run_checked
 
 ERR_IO = 35
 # Name, type, permissions, link count, modification time, link target; then the size of each regular file.
@@ -117,3 +119,26 @@ def test_a_file_that_is_open_during_a_restore_stays_in_the_directory(job):
     job.collect_output("directory", "shell=mkdir d; printf first > d/log", "save=1")
     job.collect_output("directory", "open=d/log", "print=undone", "restore", "print=,second", "save=2", resume=True)
     assert job.collect_output("directory", "shell=cat d/log", resume=True) == "first,second"
+
+
+@requires_fortran
+def test_a_save_flushes_fortran_units(job, runner, tmp_path):
+    (tmp_path / "model.f90").write_text("""
+use mpi_f08
+use mpix
+character(len=4096) :: directory, path
+integer :: unit
+call MPI_Init()
+call MPIX_Checkpoint_get_directory(directory, len(directory))
+open(newunit=unit, file=trim(directory) // '/a', access='stream')
+write(path, '(2a)') trim(directory), '/b'
+open(20, file=path)
+write(unit) 'first,'
+write(20, '(a)') 'second'
+call MPIX_Checkpoint_save(1_8)
+call MPI_Finalize()
+end
+""")
+    run_checked(runner, get_tool_path("mpifort"), "model.f90", "-o", "model", cwd=tmp_path)
+    run_checked(runner, get_tool_path("mpiexec"), "--checkpoint-dir", job.directory, tmp_path / "model")
+    assert job.collect_output("directory", "shell=cat a b", resume=True) == "first,second\n"
