@@ -29,4 +29,6 @@ target_compile_options(mpi_abi PRIVATE -fno-tree-slp-vectorize) # See src/p2p/CM
 target_link_libraries(mpi_abi PRIVATE libra_construction libra_runtime)
 target_link_options(mpi_abi PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map LINKER:-z,defs
                                     LINKER:-z,nodelete LINKER:-Bsymbolic-functions)
+# See static_destructors.cpp.
+target_link_options(mpi_abi PRIVATE LINKER:--wrap=__cxa_atexit,--wrap=atexit,--wrap=__cxa_thread_atexit)
 set_target_properties(mpi_abi PROPERTIES SOVERSION 1 LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)

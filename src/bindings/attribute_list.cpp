@@ -7,7 +7,6 @@
 #include <map>
 
 #include "bindings/error_dispatch.h"
-#include "bindings/permanent.h"
 
 namespace libra::bindings {
 namespace {
@@ -15,7 +14,7 @@ namespace {
 int last_key_id = 1023;  // above the predefined keys
 
 template <typename Handle>
-Permanent<std::map<int, AttributeKey<Handle>*>> keys_by_id;
+std::map<int, AttributeKey<Handle>*> keys_by_id;
 
 }  // namespace
 
@@ -47,7 +46,7 @@ int AttributeKey<Handle>::register_callbacks(CopyCallback copy_callback, DeleteC
   key->id_ = ++last_key_id;
   key->copy_callback_ = std::move(copy_callback);
   key->delete_callback_ = std::move(delete_callback);
-  (*keys_by_id<Handle>)[key->id_] = key.get();
+  keys_by_id<Handle>[key->id_] = key.get();
   return key.release()->id_;
 }
 
@@ -60,8 +59,8 @@ int AttributeKey<Handle>::free_id(int id) {
 
 template <typename Handle>
 AttributeKey<Handle>& AttributeKey<Handle>::get_by_id(int id) {
-  const auto entry = keys_by_id<Handle>->find(id);
-  if (entry == keys_by_id<Handle>->end()) {
+  const auto entry = keys_by_id<Handle>.find(id);
+  if (entry == keys_by_id<Handle>.end()) {
     throw_error(ErrorClass::kKeyval, "keyval = {} is not a key that the program created for this kind of object", id);
   }
   return *entry->second;
@@ -69,7 +68,7 @@ AttributeKey<Handle>& AttributeKey<Handle>::get_by_id(int id) {
 
 template <typename Handle>
 AttributeKey<Handle>::~AttributeKey() {
-  keys_by_id<Handle>->erase(id_);
+  keys_by_id<Handle>.erase(id_);
 }
 
 template <typename Handle>

@@ -3,7 +3,6 @@
 
 #include <atomic>
 
-#include "bindings/permanent.h"
 #include "p2p/thread_lock.h"
 #include "profile/rank_meter.h"
 
@@ -19,8 +18,8 @@ inline bool is_lock_enabled() { return (call_flags.load(std::memory_order_relaxe
 inline bool is_timing_enabled() { return (call_flags.load(std::memory_order_relaxed) & kTimingFlag) != 0; }
 
 inline ThreadLock& get_library_lock() {
-  static Permanent<ThreadLock> lock;
-  return *lock;
+  static ThreadLock lock;
+  return lock;
 }
 
 // Valid from MPI_Init on.

@@ -24,14 +24,14 @@ void write_communicator(MPI_Comm* output, const Ref<Communicator>& communicator,
   *output = MPI_COMM_NULL;
   if (!communicator) return;
   CommunicatorState& state = get_state(*communicator);
-  state.handle = communicator_table->insert(Ref(communicator));
+  state.handle = communicator_table.insert(Ref(communicator));
   state.error_handler = std::move(handler);
   try {
     if (original != nullptr) {
       state.attributes.copy_from(state.handle, get_state(*original).attributes, get_state(*original).handle);
     }
   } catch (...) {
-    communicator_table->erase(state.handle);
+    communicator_table.erase(state.handle);
     throw;
   }
   *output = state.handle;
@@ -48,22 +48,22 @@ void free_communicator(MPI_Comm& handle) {
     state.attributes.delete_all(value);
     state.bsend_buffer.flush();
   });
-  if (communicator_table->find(value) != nullptr) communicator_table->erase(value);
+  if (communicator_table.find(value) != nullptr) communicator_table.erase(value);
   handle = MPI_COMM_NULL;
 }
 
 const Group& read_group(MPI_Group handle, const char* parameter) {
   static const Group* const kEmptyGroup = make_ref<Group>().release();
-  return handle == MPI_GROUP_EMPTY ? *kEmptyGroup : *group_table->get(handle, ErrorClass::kGroup, parameter);
+  return handle == MPI_GROUP_EMPTY ? *kEmptyGroup : *group_table.get(handle, ErrorClass::kGroup, parameter);
 }
 
 void write_group(MPI_Group* output, Ref<const Group> group) {
-  *output = group->get_size() == 0 ? MPI_GROUP_EMPTY : group_table->insert(std::move(group));
+  *output = group->get_size() == 0 ? MPI_GROUP_EMPTY : group_table.insert(std::move(group));
 }
 
 void free_group(MPI_Group& handle) {
   read_group(handle, "group");
-  if (handle != MPI_GROUP_EMPTY) group_table->erase(handle);
+  if (handle != MPI_GROUP_EMPTY) group_table.erase(handle);
   handle = MPI_GROUP_NULL;
 }
 

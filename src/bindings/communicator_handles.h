@@ -17,8 +17,8 @@ struct CommunicatorState final : RefCounted {
   BsendBuffer bsend_buffer;
 };
 
-inline Permanent<HandleTable<MPI_Comm, Ref<Communicator>, HandleKind::kCommunicator>> communicator_table;
-inline Permanent<HandleTable<MPI_Group, Ref<const Group>, HandleKind::kGroup>> group_table;
+inline HandleTable<MPI_Comm, Ref<Communicator>, HandleKind::kCommunicator> communicator_table;
+inline HandleTable<MPI_Group, Ref<const Group>, HandleKind::kGroup> group_table;
 
 CommunicatorState& get_state(Communicator& communicator);
 Ref<ErrorHandler> get_error_handler(Communicator& communicator);
@@ -27,7 +27,7 @@ void set_error_handler(Communicator& communicator, Ref<ErrorHandler> handler);
 // Returns null for an invalid handle.
 inline Communicator* find_communicator_object(MPI_Comm handle) {
   if (handle == MPI_COMM_WORLD) return &get_runtime().get_world();
-  if (const Ref<Communicator>* entry = communicator_table->find(handle)) return entry->get();
+  if (const Ref<Communicator>* entry = communicator_table.find(handle)) return entry->get();
   return handle == MPI_COMM_SELF ? &get_runtime().get_self() : nullptr;
 }
 

@@ -18,21 +18,21 @@ bool is_permanent(const Datatype& type) {
 void add_program_reference(const Datatype& type) {
   DatatypeState& state = get_state(type);
   if (state.reserved_handle == nullptr) {
-    state.reserved_handle = datatype_table->insert({});
+    state.reserved_handle = datatype_table.insert({});
     type.set_handle(state.reserved_handle);
   }
-  if (state.program_reference_count++ == 0) *datatype_table->find(state.reserved_handle) = const_cast<Datatype*>(&type);
+  if (state.program_reference_count++ == 0) *datatype_table.find(state.reserved_handle) = const_cast<Datatype*>(&type);
 }
 
 // The caller holds a reference to the type of `state`.
 void remove_program_reference(DatatypeState& state) {
-  if (--state.program_reference_count == 0) *datatype_table->find(state.reserved_handle) = {};
+  if (--state.program_reference_count == 0) *datatype_table.find(state.reserved_handle) = {};
 }
 
 }  // namespace
 
 DatatypeState::~DatatypeState() {
-  if (reserved_handle != nullptr) datatype_table->erase(reserved_handle);
+  if (reserved_handle != nullptr) datatype_table.erase(reserved_handle);
 }
 
 DatatypeState& get_state(const Datatype& type) {
@@ -74,18 +74,18 @@ void free_datatype(MPI_Datatype& handle) {
 
 const Operation& read_operation(MPI_Op handle, const char* parameter) {
   if (const Operation* operation = find_predefined_operation(get_handle_value(handle))) return *operation;
-  return *operation_table->get(handle, ErrorClass::kOperation, parameter);
+  return *operation_table.get(handle, ErrorClass::kOperation, parameter);
 }
 
 void write_operation(MPI_Op* output, Ref<const Operation> operation) {
-  *output = operation_table->insert(std::move(operation));
+  *output = operation_table.insert(std::move(operation));
 }
 
 void free_operation(MPI_Op& handle) {
   if (read_operation(handle, "op").is_predefined()) {
     throw_error(ErrorClass::kOperation, "op is predefined and cannot be freed");
   }
-  operation_table->erase(std::exchange(handle, MPI_OP_NULL));
+  operation_table.erase(std::exchange(handle, MPI_OP_NULL));
 }
 
 }  // namespace libra::bindings

@@ -5,7 +5,6 @@
 
 #include "bindings/attribute_list.h"
 #include "bindings/handle_table.h"
-#include "bindings/permanent.h"
 #include "datatype/operation.h"
 
 namespace libra::bindings {
@@ -21,8 +20,8 @@ struct DatatypeState final : RefCounted, Recycled<DatatypeState> {
   AttributeList<MPI_Datatype> attributes;
 };
 
-inline Permanent<HandleTable<MPI_Datatype, Ref<Datatype>, HandleKind::kDatatype>> datatype_table;
-inline Permanent<HandleTable<MPI_Op, Ref<const Operation>, HandleKind::kOperation>> operation_table;
+inline HandleTable<MPI_Datatype, Ref<Datatype>, HandleKind::kDatatype> datatype_table;
+inline HandleTable<MPI_Op, Ref<const Operation>, HandleKind::kOperation> operation_table;
 
 DatatypeState& get_state(const Datatype& type);
 
@@ -45,7 +44,7 @@ class ReductionScope {
 
 inline Datatype& read_datatype(MPI_Datatype handle, const char* parameter) {
   if (Datatype* type = find_predefined_type(get_handle_value(handle))) return *type;
-  const Ref<Datatype>* entry = datatype_table->find(handle);
+  const Ref<Datatype>* entry = datatype_table.find(handle);
   return entry != nullptr && *entry ? **entry : ReductionScope::get_type(handle, parameter);
 }
 

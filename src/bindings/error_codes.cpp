@@ -8,7 +8,6 @@
 #include <vector>
 
 #include "bindings/error_class_texts.h"
-#include "bindings/permanent.h"
 
 namespace libra::bindings {
 namespace {
@@ -28,21 +27,21 @@ struct UserCode {
   std::string text;
 };
 
-Permanent<std::array<TextRing, kClassIndexCount>> raised_texts;
-Permanent<std::string> in_status_text;
-Permanent<std::map<int, UserCode>> user_codes;
+std::array<TextRing, kClassIndexCount> raised_texts;
+std::string in_status_text;
+std::map<int, UserCode> user_codes;
 int last_used_code = MPIX_ERR_DEADLOCK;
 
 const std::string* find_raised_text(int code) {
   if (code < kFirstRaisedCode || code > MPI_ERR_LASTCODE) return nullptr;
-  const std::vector<std::string>& texts = (*raised_texts)[code % kClassIndexCount].texts;
+  const std::vector<std::string>& texts = raised_texts[code % kClassIndexCount].texts;
   const std::size_t slot = (code - kFirstRaisedCode) / kClassIndexCount;
   return slot < texts.size() ? &texts[slot] : nullptr;
 }
 
 UserCode& get_user_code(int code, const char* parameter) {
-  const auto entry = user_codes->find(code);
-  if (entry == user_codes->end()) {
+  const auto entry = user_codes.find(code);
+  if (entry == user_codes.end()) {
     throw_error(ErrorClass::kArgument, "{} = {} is not a code or class that the program added", parameter, code);
   }
   return entry->second;
@@ -54,18 +53,18 @@ void erase_user_code(int code, const char* parameter, bool is_class) {
     throw_error(ErrorClass::kArgument, "{} = {} is an error {}", parameter, code, is_class ? "code" : "class");
   }
   const auto is_member = [&](const auto& item) { return item.first != code && item.second.error_class == code; };
-  if (!entry.text.empty() || std::ranges::any_of(*user_codes, is_member)) {
+  if (!entry.text.empty() || std::ranges::any_of(user_codes, is_member)) {
     throw_error(ErrorClass::kOther, "{} = {} still has an error string or error codes", parameter, code);
   }
-  user_codes->erase(code);
-  last_used_code = user_codes->empty() ? MPIX_ERR_DEADLOCK : user_codes->rbegin()->first;
+  user_codes.erase(code);
+  last_used_code = user_codes.empty() ? MPIX_ERR_DEADLOCK : user_codes.rbegin()->first;
 }
 
 }  // namespace
 
 int create_error_code(ErrorClass error_class, const std::string& text) {
   const int class_index = error_class == ErrorClass::kDeadlock ? kDeadlockIndex : static_cast<int>(error_class);
-  TextRing& ring = raised_texts->at(class_index);
+  TextRing& ring = raised_texts.at(class_index);
   std::size_t slot = std::ranges::find(ring.texts, text) - ring.texts.begin();
   if (slot == ring.texts.size()) {
     slot = ring.insertion_count++ % kTextSlotCount;
@@ -75,29 +74,29 @@ int create_error_code(ErrorClass error_class, const std::string& text) {
   return kFirstRaisedCode + static_cast<int>(slot) * kClassIndexCount + class_index;
 }
 
-void set_in_status_text(std::string text) { *in_status_text = std::move(text); }
+void set_in_status_text(std::string text) { in_status_text = std::move(text); }
 
 bool is_error_code(int code) {
-  return find_class_text(code) != nullptr || find_raised_text(code) != nullptr || user_codes->contains(code);
+  return find_class_text(code) != nullptr || find_raised_text(code) != nullptr || user_codes.contains(code);
 }
 
 int get_error_class(int code) {
   if (!is_error_code(code)) throw_error(ErrorClass::kArgument, "errorcode = {} is not an error code", code);
   if (find_class_text(code) != nullptr) return code;
-  if (code > MPI_ERR_LASTCODE) return user_codes->at(code).error_class;
+  if (code > MPI_ERR_LASTCODE) return user_codes.at(code).error_class;
   return code % kClassIndexCount == kDeadlockIndex ? MPIX_ERR_DEADLOCK : code % kClassIndexCount;
 }
 
 std::string get_error_string(int code) {
   const int error_class = get_error_class(code);
-  if (code == MPI_ERR_IN_STATUS && !in_status_text->empty()) return *in_status_text;
-  if (code > MPIX_ERR_DEADLOCK) return user_codes->at(code).text;
+  if (code == MPI_ERR_IN_STATUS && !in_status_text.empty()) return in_status_text;
+  if (code > MPIX_ERR_DEADLOCK) return user_codes.at(code).text;
   return code == error_class ? find_class_text(code) : *find_raised_text(code);
 }
 
 int add_error_class() {
   const int error_class = ++last_used_code;
-  (*user_codes)[error_class] = {error_class};
+  user_codes[error_class] = {error_class};
   return error_class;
 }
 
@@ -105,7 +104,7 @@ int add_error_code(int error_class) {
   if (error_class == MPI_SUCCESS || !is_error_code(error_class) || get_error_class(error_class) != error_class) {
     throw_error(ErrorClass::kArgument, "errorclass = {} is not an error class", error_class);
   }
-  (*user_codes)[++last_used_code] = {error_class};
+  user_codes[++last_used_code] = {error_class};
   return last_used_code;
 }
 

@@ -5,10 +5,10 @@
 namespace libra::bindings {
 
 ErrorHandler::ErrorHandler(MPI_Comm_errhandler_function* function)
-    : handle_(error_handler_table->insert(this)), function_(function) {}
+    : handle_(error_handler_table.insert(this)), function_(function) {}
 
 ErrorHandler::~ErrorHandler() {
-  if (function_ != nullptr) error_handler_table->erase(handle_);
+  if (function_ != nullptr) error_handler_table.erase(handle_);
 }
 
 void ErrorHandler::add_program_reference() {
@@ -25,7 +25,7 @@ Ref<ErrorHandler> find_error_handler(MPI_Errhandler handle) {
   if (handle == MPI_ERRORS_ARE_FATAL || handle == MPI_ERRORS_ABORT || handle == MPI_ERRORS_RETURN) {
     return make_ref<ErrorHandler>(handle);
   }
-  ErrorHandler* const* entry = error_handler_table->find(handle);
+  ErrorHandler* const* entry = error_handler_table.find(handle);
   return entry != nullptr ? *entry : nullptr;
 }
 

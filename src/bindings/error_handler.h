@@ -4,7 +4,6 @@
 
 #include "base/ref.h"
 #include "bindings/handle_table.h"
-#include "bindings/permanent.h"
 
 namespace libra::bindings {
 
@@ -29,7 +28,7 @@ class ErrorHandler final : public RefCounted {
   std::int64_t program_reference_count_ = 0;
 };
 
-inline Permanent<HandleTable<MPI_Errhandler, ErrorHandler*, HandleKind::kErrorHandler>> error_handler_table;
+inline HandleTable<MPI_Errhandler, ErrorHandler*, HandleKind::kErrorHandler> error_handler_table;
 
 // Returns null for an invalid handle.
 Ref<ErrorHandler> find_error_handler(MPI_Errhandler handle);

@@ -105,7 +105,7 @@ void RequestBatch::throw_job_failure() {
 void RequestBatch::finish_generalized(std::size_t index, MPI_Status* status) {
   const Ref request(static_cast<GeneralizedRequest*>(requests_[index]));
   if (releasable_handles_ == nullptr) return request->query_status(status);
-  request_table->erase(std::exchange(releasable_handles_[index], MPI_REQUEST_NULL));
+  request_table.erase(std::exchange(releasable_handles_[index], MPI_REQUEST_NULL));
   try {
     request->query_status(status);
   } catch (const CallError&) {
@@ -120,7 +120,7 @@ inline void RequestBatch::release(std::size_t index, RequestEntry& entry) {
   if (entry.persistent_operation) {
     entry.request = {};
   } else {
-    request_table->erase(std::exchange(releasable_handles_[index], MPI_REQUEST_NULL));
+    request_table.erase(std::exchange(releasable_handles_[index], MPI_REQUEST_NULL));
   }
 }
 

@@ -3,7 +3,6 @@
 #include <mpi.h>
 
 #include "bindings/handle_table.h"
-#include "bindings/permanent.h"
 #include "communicator/communicator.h"
 #include "p2p/engine.h"
 
@@ -39,20 +38,20 @@ struct MessageEntry {
   Ref<Communicator> communicator;
 };
 
-inline Permanent<HandleTable<MPI_Request, RequestEntry, HandleKind::kRequest>> request_table;
-inline Permanent<HandleTable<MPI_Message, MessageEntry, HandleKind::kMessage>> message_table;
+inline HandleTable<MPI_Request, RequestEntry, HandleKind::kRequest> request_table;
+inline HandleTable<MPI_Message, MessageEntry, HandleKind::kMessage> message_table;
 
 inline RequestEntry& read_request(MPI_Request handle, const char* parameter) {
-  return request_table->get(handle, ErrorClass::kRequest, parameter);
+  return request_table.get(handle, ErrorClass::kRequest, parameter);
 }
 
 [[gnu::always_inline]] inline void write_request(MPI_Request* output, Ref<Request>&& request,
                                                  Communicator& communicator) {
-  *output = request_table->insert({std::move(request), &communicator, {}});
+  *output = request_table.insert({std::move(request), &communicator, {}});
 }
 
 inline void write_request(MPI_Request* output, Ref<PersistentOperation> operation, Communicator& communicator) {
-  *output = request_table->insert({{}, &communicator, std::move(operation)});
+  *output = request_table.insert({{}, &communicator, std::move(operation)});
 }
 
 }  // namespace libra::bindings

@@ -33,7 +33,7 @@ void look_up_in_table(const Table& /*table_of_another_kind*/, int /*value*/, voi
 template <typename Handle>
 [[gnu::always_inline]] inline Handle look_up_handle(int value) {
   auto handle = reinterpret_cast<Handle>(static_cast<std::uintptr_t>(value));
-  const auto look_up_in = [&](auto&... tables) { (look_up_in_table(*tables, value, &handle), ...); };
+  const auto look_up_in = [&](auto&... tables) { (look_up_in_table(tables, value, &handle), ...); };
   look_up_in(communicator_table, datatype_table, error_handler_table, group_table, info_table, message_table,
              operation_table, request_table);
   return handle;

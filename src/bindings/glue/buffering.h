@@ -4,12 +4,12 @@
 
 namespace libra::bindings {
 
-inline Permanent<BsendBuffer> process_bsend_buffer;
+inline BsendBuffer process_bsend_buffer;
 
-inline void attach_process_buffer(void* address, std::int64_t size) { process_bsend_buffer->attach(address, size); }
-inline auto detach_process_buffer() { return process_bsend_buffer->detach(); }
-inline void flush_process_buffer() { process_bsend_buffer->flush(); }
-inline Ref<Request> start_process_buffer_flush() { return process_bsend_buffer->start_flush(); }
+inline void attach_process_buffer(void* address, std::int64_t size) { process_bsend_buffer.attach(address, size); }
+inline auto detach_process_buffer() { return process_bsend_buffer.detach(); }
+inline void flush_process_buffer() { process_bsend_buffer.flush(); }
+inline Ref<Request> start_process_buffer_flush() { return process_bsend_buffer.start_flush(); }
 
 inline BsendBuffer& get_own_buffer(Communicator& communicator) { return get_state(communicator).bsend_buffer; }
 
@@ -24,7 +24,7 @@ inline Ref<Request> start_communicator_buffer_flush(Communicator& communicator) 
 
 // Returns the buffer that a buffered send on `communicator` uses.
 inline BsendBuffer& select_bsend_buffer(Communicator& communicator) {
-  return get_own_buffer(communicator).is_attached() ? get_own_buffer(communicator) : *process_bsend_buffer;
+  return get_own_buffer(communicator).is_attached() ? get_own_buffer(communicator) : process_bsend_buffer;
 }
 
 }  // namespace libra::bindings

@@ -26,7 +26,7 @@ inline std::string get_checkpoint_directory(int max_length) {
 inline OpenRequestCounts count_open_requests() {
   get_runtime().get_checkpointer().wait_for_pending_save();
   OpenRequestCounts counts;
-  request_table->visit_entries([&](const RequestEntry& entry) {
+  request_table.visit_entries([&](const RequestEntry& entry) {
     if (!entry.request) return;
     if (entry.request->get_activity() == Activity::kCollective) {
       ++counts.collective_count;

@@ -50,7 +50,7 @@ Ref<Communicator> create_communicator_from_group(const Group& group, std::string
 
 Ref<Communicator> split_communicator_by_type(Communicator& parent, int split_type, int key, MPI_Info info) {
   Ref<Communicator> result = split_by_type(parent, static_cast<SplitType>(split_type), key, read_info(info, "info"));
-  if (result && split_type == MPI_COMM_TYPE_HW_UNGUIDED && info_table->find(info) != nullptr) {
+  if (result && split_type == MPI_COMM_TYPE_HW_UNGUIDED && info_table.find(info) != nullptr) {
     set_info_value(info, kResourceTypeKey, result->get_hints().at(kResourceTypeKey));
   }
   return result;

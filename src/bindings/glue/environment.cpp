@@ -8,13 +8,12 @@
 #include <set>
 
 #include "bindings/arguments.h"
-#include "bindings/permanent.h"
 #include "runtime/runtime.h"
 
 namespace libra::bindings {
 namespace {
 
-Permanent<std::set<void*>> allocations;
+std::set<void*> allocations;
 
 double convert_to_seconds(const timespec& time) {
   return static_cast<double>(time.tv_sec) + 1e-9 * static_cast<double>(time.tv_nsec);
@@ -61,12 +60,12 @@ void* allocate_memory(MPI_Aint byte_count, const Hints& info) {
   if (::posix_memalign(&address, alignment, std::max<MPI_Aint>(byte_count, 1)) != 0) {
     throw_invalid_value(ErrorClass::kNoMemory, "size", byte_count, "cannot be allocated");
   }
-  allocations->insert(address);
+  allocations.insert(address);
   return address;
 }
 
 void free_memory(void* address) {
-  if (address != nullptr && allocations->erase(address) == 0) {
+  if (address != nullptr && allocations.erase(address) == 0) {
     throw_error(ErrorClass::kBase, "base = {} is not a live allocation of MPI_Alloc_mem", address);
   }
   std::free(address);

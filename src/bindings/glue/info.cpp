@@ -9,7 +9,7 @@
 namespace libra::bindings {
 namespace {
 
-InfoEntries& read_mutable_info(MPI_Info handle) { return info_table->get(handle, ErrorClass::kInfo, "info"); }
+InfoEntries& read_mutable_info(MPI_Info handle) { return info_table.get(handle, ErrorClass::kInfo, "info"); }
 
 template <typename Entries>
 auto find_entry(Entries& info, std::string_view key) {
@@ -43,7 +43,7 @@ Hints create_environment_info() {
 
 void free_info(MPI_Info& handle) {
   read_mutable_info(handle);
-  info_table->erase(std::exchange(handle, MPI_INFO_NULL));
+  info_table.erase(std::exchange(handle, MPI_INFO_NULL));
 }
 
 void set_info_value(MPI_Info handle, std::string_view key, std::string_view value) {

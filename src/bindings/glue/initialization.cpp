@@ -54,9 +54,9 @@ int initialize_library(int required_thread_level) {
   Runtime& runtime = get_runtime();
   get_state(runtime.get_world()).handle = MPI_COMM_WORLD;
   get_state(runtime.get_self()).handle = MPI_COMM_SELF;
-  std::ranges::copy(create_environment_info(), std::back_inserter(*environment_info));
-  environment_info->emplace_back("maxprocs", std::to_string(runtime.get_world().get_size()));
-  environment_info->emplace_back("thread_level", level_name);
+  std::ranges::copy(create_environment_info(), std::back_inserter(environment_info));
+  environment_info.emplace_back("maxprocs", std::to_string(runtime.get_world().get_size()));
+  environment_info.emplace_back("thread_level", level_name);
   thread_level = required_thread_level;
   main_thread_id = std::this_thread::get_id();
   enable_call_guards(runtime.get_engine());

@@ -11,7 +11,7 @@ namespace {
 MPI_Message take_probed_message(int source, int tag, Communicator& communicator) {
   if (source == MPI_PROC_NULL) return MPI_MESSAGE_NO_PROC;
   const Envelope envelope = create_envelope(source, tag, communicator);
-  return message_table->insert({communicator.get_engine().take_message(envelope), &communicator});
+  return message_table.insert({communicator.get_engine().take_message(envelope), &communicator});
 }
 
 }  // namespace
@@ -50,12 +50,12 @@ void start_matched_receive(const TypedBuffer& buffer, MPI_Message& message, MPI_
   if (message == MPI_MESSAGE_NO_PROC) {
     write_request(&request, create_completed_request(create_null_peer_completion()), get_runtime().get_world());
   } else {
-    const MessageEntry& entry = message_table->get(message, ErrorClass::kRequest, "message");
+    const MessageEntry& entry = message_table.get(message, ErrorClass::kRequest, "message");
     Communicator& communicator = *entry.communicator;
     run_on_communicator(&communicator, [&] {
       write_request(&request, communicator.get_engine().start_matched_receive(buffer, entry.message), communicator);
     });
-    message_table->erase(message);
+    message_table.erase(message);
   }
   message = MPI_MESSAGE_NULL;
 }

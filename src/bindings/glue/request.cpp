@@ -36,14 +36,14 @@ void free_request(MPI_Request& handle) {
   const Ref<GeneralizedRequest> generalized = entry.is_generalized() ? get_generalized_request(entry) : nullptr;
   const MPI_Request value = std::exchange(handle, MPI_REQUEST_NULL);
   if (generalized && !generalized->is_complete()) return generalized->abandon();
-  request_table->erase(value);
+  request_table.erase(value);
   if (generalized) generalized->free_state();
 }
 
 void start_generalized_request(MPI_Grequest_query_function* query_function, MPI_Grequest_free_function* free_function,
                                MPI_Grequest_cancel_function* cancel_function, void* extra_state, MPI_Request& handle) {
   const GeneralizedRequest::Callbacks callbacks{query_function, free_function, cancel_function, extra_state};
-  handle = request_table->insert({make_ref<GeneralizedRequest>(callbacks)});
+  handle = request_table.insert({make_ref<GeneralizedRequest>(callbacks)});
 }
 
 void complete_generalized_request(MPI_Request handle) {
