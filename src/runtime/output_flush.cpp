@@ -1,38 +1,94 @@
 #include "runtime/output_flush.h"
 
 #include <pthread.h>
+#include <unistd.h>
 
+#include <array>
+#include <atomic>
+#include <csignal>
 #include <cstdio>
-#include <ctime>
+#include <cstdlib>
+#include <functional>
+#include <future>
+#include <thread>
 
-// gfortran's FLUSH. It is null in a program without Fortran.
-// NOLINTNEXTLINE(bugprone-reserved-identifier)
-extern "C" [[gnu::weak, gnu::visibility("default")]] void _gfortran_flush_i4(const int* unit);
+#include "runtime/fortran_runtime.h"
 
 namespace libra {
 namespace {
 
-void* flush_fortran_units(void* /*argument*/) {
-  // A null unit means all units except those of OPEN(NEWUNIT=), which count down from -10 and are reused.
-  constexpr int kFirstNewUnit = -10;
-  constexpr int kLastNewUnit = -4096;
-  for (int unit = kFirstNewUnit; unit >= kLastNewUnit; --unit) _gfortran_flush_i4(&unit);
-  _gfortran_flush_i4(nullptr);
-  return nullptr;
+constexpr std::array kCrashSignals{SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGABRT, SIGTRAP, SIGSYS};
+constexpr std::chrono::seconds kStepTimeout(1);
+
+std::atomic<pid_t> terminating_thread_id{0};
+
+void suspend_other_thread() {
+  while (::gettid() != terminating_thread_id) ::pause();
+}
+
+void handle_crash(int signal_number) {
+  suspend_other_thread();
+  std::signal(signal_number, SIG_DFL);
+  std::raise(signal_number);
+}
+
+// A crash or an exit would count as a failure of the rank, which loses the message and restarts the job.
+void suspend_failing_threads() {
+  for (const int signal_number : kCrashSignals) std::signal(signal_number, handle_crash);
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
+  ::on_exit([](int /*status*/, void* /*argument*/) { suspend_other_thread(); }, nullptr);
+}
+
+// Without a free thread, the caller runs `function`.
+std::future<void> start_thread(const std::function<void()>& function) {
+  const auto task = std::make_shared<std::packaged_task<void()>>(function);
+  std::future<void> completion = task->get_future();
+  try {
+    std::thread([task] {
+      // The kernel ends the process for a crash whose signal is blocked, as it is inside a signal handler.
+      sigset_t signals;
+      ::sigfillset(&signals);
+      for (const int signal_number : kCrashSignals) ::sigdelset(&signals, signal_number);
+      ::pthread_sigmask(SIG_SETMASK, &signals, nullptr);
+      (*task)();
+    }).detach();
+  } catch (const std::system_error&) {
+    (*task)();
+  }
+  return completion;
+}
+
+// Runs the functions concurrently. Returns the indices of those that exceed kStepTimeout.
+std::vector<std::size_t> run_with_timeout(const std::vector<std::function<void()>>& functions) {
+  std::vector<std::future<void>> completions;
+  completions.reserve(functions.size());
+  for (const auto& function : functions) completions.push_back(start_thread(function));
+  const auto deadline = std::chrono::steady_clock::now() + kStepTimeout;
+  std::vector<std::size_t> late_indices;
+  for (std::size_t index = 0; index < completions.size(); ++index) {
+    if (completions[index].wait_until(deadline) != std::future_status::ready) late_indices.push_back(index);
+  }
+  return late_indices;
 }
 
 }  // namespace
 
 void flush_program_output() {
-  std::fflush(nullptr);
-  // An MPI call inside an I/O statement holds the lock of that unit, so another thread flushes, with a timeout.
-  pthread_t thread{};
-  if (_gfortran_flush_i4 == nullptr || ::pthread_create(&thread, nullptr, flush_fortran_units, nullptr) != 0) return;
-  constexpr int kTimeoutSeconds = 2;
-  timespec deadline{};
-  ::clock_gettime(CLOCK_REALTIME, &deadline);
-  deadline.tv_sec += kTimeoutSeconds;
-  ::pthread_timedjoin_np(thread, nullptr, &deadline);
+  if (pid_t no_thread = 0; !terminating_thread_id.compare_exchange_strong(no_thread, ::gettid())) {
+    return suspend_other_thread();
+  }
+  suspend_failing_threads();
+  // A flush waits for the lock of each stream or unit, which an unfinished I/O call holds. Its fallback takes none.
+  std::vector<std::function<void()>> flushes{[] { std::fflush(nullptr); }};
+  std::vector<std::function<void()>> fallbacks{[] { ::fflush_unlocked(stdout); }};
+  for (const FortranRuntime& runtime : FortranRuntime::list_runtimes()) {
+    flushes.emplace_back([runtime] { runtime.flush_units(); });
+    fallbacks.emplace_back([runtime] { runtime.close_units(); });
+  }
+  std::vector<std::function<void()>> needed_fallbacks;
+  for (const std::size_t index : run_with_timeout(flushes)) needed_fallbacks.push_back(fallbacks[index]);
+  run_with_timeout(needed_fallbacks);
 }
 
 }  // namespace libra

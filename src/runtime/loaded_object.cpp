@@ -1,0 +1,182 @@
+#include "runtime/loaded_object.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <cstdlib>
+#include <fstream>
+
+#include "base/memory_mapping.h"
+
+namespace libra {
+namespace {
+
+// Stops when `visit` returns true. No object is unloaded meanwhile.
+template <typename Visitor>
+void visit_objects(Visitor visit) {
+  const auto call_visitor = [](dl_phdr_info* info, std::size_t /*size*/, void* visitor) -> int {
+    return (*static_cast<Visitor*>(visitor))(*info);
+  };
+  ::dl_iterate_phdr(call_visitor, &visit);
+}
+
+const ElfSegment* find_load_segment(std::span<const ElfSegment> segments, std::uintptr_t offset) {
+  for (const ElfSegment& segment : segments) {
+    if (segment.p_type == PT_LOAD && offset - segment.p_vaddr < segment.p_memsz) return &segment;
+  }
+  return nullptr;
+}
+
+// Unlike the name under which an object was loaded, this path does not depend on the working directory.
+std::string find_mapped_path(std::uintptr_t address) {
+  std::ifstream maps("/proc/self/maps");
+  for (std::string line; std::getline(maps, line);) {
+    char* separator = nullptr;
+    const std::uintptr_t begin = std::strtoull(line.c_str(), &separator, 16);
+    const std::uintptr_t end = std::strtoull(separator + 1, nullptr, 16);
+    if (address >= begin && address < end) return line.substr(std::min(line.find('/'), line.size()));
+  }
+  return {};
+}
+
+// Returns an empty mapping if the file cannot be opened.
+MemoryMapping map_file(const std::string& path) {
+  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  struct stat status {};
+  if (!file || ::fstat(file.get(), &status) != 0) return {};
+  return {file.get(), 0, static_cast<std::size_t>(status.st_size), PROT_READ};
+}
+
+// Returns an empty span if the file is too short.
+template <typename T>
+std::span<const T> get_table(ByteView file, std::size_t offset, std::size_t byte_count) {
+  if (offset > file.size() || byte_count > file.size() - offset) return {};
+  return {reinterpret_cast<const T*>(file.data() + offset), byte_count / sizeof(T)};
+}
+
+// The table has no symbol count. The last chain ends at the last symbol, with its lowest bit set.
+std::size_t count_hashed_symbols(const std::uint32_t* gnu_hash_table) {
+  const std::uint32_t bucket_count = gnu_hash_table[0], first_index = gnu_hash_table[1];
+  const std::size_t filter_length = gnu_hash_table[2] * (sizeof(ElfW(Addr)) / sizeof(std::uint32_t));
+  const std::span buckets(gnu_hash_table + 4 + filter_length, bucket_count);
+  std::uint32_t index = buckets.empty() ? 0 : std::ranges::max(buckets);
+  if (index < first_index) return first_index;
+  const std::uint32_t* chains = buckets.data() + buckets.size();
+  while ((chains[index - first_index] & 1) == 0) ++index;
+  return index + 1;
+}
+
+}  // namespace
+
+LoadedObject::LoadedObject(const dl_phdr_info& info)
+    : path_(info.dlpi_name), base_(info.dlpi_addr), segments_(info.dlpi_phdr, info.dlpi_phnum) {}
+
+const ElfSegment* LoadedObject::find_segment(std::uintptr_t address) const {
+  return find_load_segment(segments_, address - base_);
+}
+
+bool LoadedObject::is_zero_initialized(std::uintptr_t address, std::size_t byte_count) const {
+  const ElfSegment* segment = find_segment(address);
+  if (segment == nullptr) return false;
+  const std::uintptr_t offset = address - base_ - segment->p_vaddr;
+  return offset >= segment->p_filesz && offset + byte_count <= segment->p_memsz;
+}
+
+std::uintptr_t LoadedObject::find_dynamic_value(int tag) const {
+  const auto segment = std::ranges::find(segments_, ElfW(Word){PT_DYNAMIC}, &ElfSegment::p_type);
+  if (segment == segments_.end()) return 0;
+  for (auto* entry = reinterpret_cast<const ElfW(Dyn)*>(base_ + segment->p_vaddr); entry->d_tag != DT_NULL; ++entry) {
+    if (entry->d_tag == tag) return entry->d_un.d_val;
+  }
+  return 0;
+}
+
+// The loader relocates only some entries of the dynamic section.
+template <typename T>
+const T* LoadedObject::find_dynamic_table(int tag) const {
+  const std::uintptr_t value = find_dynamic_value(tag);
+  return reinterpret_cast<const T*>(value == 0 || find_segment(value) != nullptr ? value : base_ + value);
+}
+
+std::span<const ElfSymbol> LoadedObject::get_dynamic_symbols() const {
+  const auto* symbols = find_dynamic_table<ElfSymbol>(DT_SYMTAB);
+  if (const auto* table = find_dynamic_table<std::uint32_t>(DT_HASH)) return {symbols, table[1]};
+  if (const auto* table = find_dynamic_table<std::uint32_t>(DT_GNU_HASH)) return {symbols, count_hashed_symbols(table)};
+  return {};
+}
+
+std::uintptr_t LoadedObject::find_definition(std::span<const ElfSymbol> symbols, const char* strings,
+                                             std::string_view name) const {
+  for (const ElfSymbol& symbol : symbols) {
+    if (symbol.st_shndx != SHN_UNDEF && strings + symbol.st_name == name) return base_ + symbol.st_value;
+  }
+  return 0;
+}
+
+std::uintptr_t LoadedObject::find_exported_symbol(std::string_view name) const {
+  return find_definition(get_dynamic_symbols(), find_dynamic_table<char>(DT_STRTAB), name);
+}
+
+std::uintptr_t LoadedObject::find_local_symbol(std::string_view name) const {
+  const auto first_segment = std::ranges::find(segments_, ElfW(Word){PT_LOAD}, &ElfSegment::p_type);
+  // The kernel appends " (deleted)" to the path of a replaced file, so that none is found.
+  const MemoryMapping mapping = map_file(find_mapped_path(base_ + first_segment->p_vaddr));
+  const ByteView file = mapping.get_bytes();
+  const std::span header = get_table<ElfW(Ehdr)>(file, 0, sizeof(ElfW(Ehdr)));
+  if (header.empty()) return 0;
+  const std::span sections = get_table<ElfSection>(file, header[0].e_shoff, header[0].e_shnum * sizeof(ElfSection));
+  const auto symbols = std::ranges::find(sections, ElfW(Word){SHT_SYMTAB}, &ElfSection::sh_type);
+  if (symbols == sections.end() || symbols->sh_link >= sections.size()) return 0;
+  const std::span strings =
+      get_table<char>(file, sections[symbols->sh_link].sh_offset, sections[symbols->sh_link].sh_size);
+  if (strings.empty()) return 0;
+  return find_definition(get_table<ElfSymbol>(file, symbols->sh_offset, symbols->sh_size), strings.data(), name);
+}
+
+std::vector<std::string_view> LoadedObject::list_imported_symbols() const {
+  const char* strings = find_dynamic_table<char>(DT_STRTAB);
+  std::vector<std::string_view> names;
+  for (const ElfSymbol& symbol : get_dynamic_symbols()) {
+    if (symbol.st_shndx == SHN_UNDEF) names.emplace_back(strings + symbol.st_name);
+  }
+  return names;
+}
+
+void LoadedObject::run_destructors() const {
+  using Destructor = void (*)();
+  const auto* destructors = find_dynamic_table<Destructor>(DT_FINI_ARRAY);
+  for (std::size_t index = find_dynamic_value(DT_FINI_ARRAYSZ) / sizeof(Destructor); index > 0; --index) {
+    destructors[index - 1]();
+  }
+}
+
+std::vector<LoadedObject> list_loaded_objects() {
+  std::vector<LoadedObject> objects;
+  visit_objects([&](const dl_phdr_info& info) {
+    objects.emplace_back(info);
+    return false;
+  });
+  return objects;
+}
+
+std::optional<LoadedObject> find_loaded_object(const void* address) {
+  std::optional<LoadedObject> object;
+  visit_objects([&](const dl_phdr_info& info) {
+    const std::span segments(info.dlpi_phdr, info.dlpi_phnum);
+    if (find_load_segment(segments, reinterpret_cast<std::uintptr_t>(address) - info.dlpi_addr)) object.emplace(info);
+    return object.has_value();
+  });
+  return object;
+}
+
+std::uint64_t count_unloaded_objects() {
+  std::uint64_t count = 0;
+  visit_objects([&](const dl_phdr_info& info) {
+    count = info.dlpi_subs;
+    return true;
+  });
+  return count;
+}
+
+}  // namespace libra
