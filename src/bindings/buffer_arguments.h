@@ -32,7 +32,7 @@ TypedBuffer read_any_buffer(const void* base, const char* base_name, std::int64_
 }
 
 // The buffer of a v call, with one type and displacements in its extent, or of a w call, with an array of types and
-// displacements in bytes. An empty block of a w call may have any type handle.
+// displacements in bytes. An empty block may have any type handle in a w call, and MPI_DATATYPE_NULL in a v call.
 template <typename Count, typename Displacement, typename Types>
 BlockBuffer read_blocks(const void* base, const char* base_name, const Count* counts, const char* counts_name,
                         const Displacement* displacements, const char* displacements_name, Types types,
@@ -46,7 +46,7 @@ BlockBuffer read_blocks(const void* base, const char* base_name, const Count* co
     std::uint64_t unit = 1;
     if constexpr (kHasTypeArray) {
       if (counts[index] != 0) type_handle = read_array(types, types_name, block_count)[index];
-    } else {
+    } else if (counts[index] != 0 || types != MPI_DATATYPE_NULL) {
       type_handle = types;
       unit = read_datatype(types, types_name).get_extent();
     }

@@ -13,3 +13,14 @@ target_compile_options(mpi_fortran PRIVATE -Wno-c-binding-type INTERFACE $<$<COM
 target_link_libraries(mpi_fortran PUBLIC mpi_abi)
 set_target_properties(mpi_fortran PROPERTIES Fortran_MODULE_DIRECTORY ${PROJECT_BINARY_DIR}/include
                                              ARCHIVE_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib)
+
+# The module mpi for programs with promoted real kinds, in which every buffer is checked. Only the .mod file is used.
+set(source ${PROJECT_BINARY_DIR}/generated/all_buffers/mpi.f90)
+set(directory ${PROJECT_BINARY_DIR}/include/libra/all_buffers)
+add_custom_command(
+  OUTPUT ${directory}/mpi.mod
+  COMMAND ${CMAKE_COMMAND} -E make_directory ${directory}
+  COMMAND ${CMAKE_Fortran_COMPILER} -fsyntax-only -I${PROJECT_BINARY_DIR}/include -J${directory} ${source}
+  COMMAND ${CMAKE_COMMAND} -E touch ${directory}/mpi.mod
+  DEPENDS ${source} mpi_fortran)
+add_custom_target(all_buffers_module ALL DEPENDS ${directory}/mpi.mod)

@@ -33,7 +33,7 @@ program main
   implicit none
   include 'mpif.h'
   integer :: size, ierror
-  real :: depth = 0
+  real(4) :: depth = 0
   call MPI_Init(ierror)
   call MPI_Comm_size(MPI_COMM_WORLD, size, ierror)
   call MPI_Bcast(size, 1, MPI_INTEGER, 0, MPI_COMM_WORLD, ierror)

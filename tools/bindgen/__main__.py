@@ -3,11 +3,12 @@
 import argparse
 import sys
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 
 import jinja2
 
-from bindgen import fortran_entry_point, fortran_interface, fortran_model
+from bindgen import fortran_entry_point, fortran_interface, fortran_model, fortran_sections
 from bindgen.c_signature import format_signature
 from bindgen.entry_point import plan_entry_point
 from bindgen.model import Chapter
@@ -26,6 +27,7 @@ def create_environment() -> jinja2.Environment:
     )
     environment.filters.update(format_signature=format_signature, plan_entry_point=plan_entry_point)
     environment.globals.update(model=fortran_model, interface=fortran_interface, conversion=fortran_entry_point)
+    environment.globals.update(sections=fortran_sections)
     return environment
 
 
@@ -53,8 +55,20 @@ def generate_files(api_directory: Path, output_directory: Path) -> None:
     for path in "include/mpi.h", "include/mpix.h", "generated/functions.md":
         render_file(path, chapters=c_chapters, constant_groups=constant_groups)
     procedures = [procedure for chapter in chapters for procedure in fortran_model.list_procedures(chapter)]
-    for path in "include/mpif.h", *(f"generated/{name}.f90" for name in FORTRAN_MODULES):
-        render_file(path, procedures=procedures, constant_groups=fortran_model.list_constant_groups(constant_groups))
+    nonblocking_procedures = fortran_model.select_adapted_procedures(procedures, includes_blocking=False)
+    buffer_procedures = fortran_model.select_adapted_procedures(procedures, includes_blocking=True)
+    render_fortran_file = partial(
+        render_file, procedures=procedures, constant_groups=fortran_model.list_constant_groups(constant_groups)
+    )
+    render_fortran_file("include/mpif.h", adapted_procedures=[])
+    for name in FORTRAN_MODULES:
+        render_fortran_file(f"generated/{name}.f90", adapted_procedures=nonblocking_procedures)
+    # mpifort selects among these variants by the compiler's options.
+    render_fortran_file("generated/all_buffers/mpi.f90", adapted_procedures=buffer_procedures)
+    for name, selection in ("nonblocking", nonblocking_procedures), ("all_buffers", buffer_procedures):
+        for line_length in 72, 132:
+            path = f"include/libra/{name}_{line_length}/mpif.h"
+            render_fortran_file(path, adapted_procedures=selection, line_length=line_length)
     for chapter, c_chapter in zip(chapters, c_chapters, strict=True):
         render_file(f"generated/{chapter.name}.cpp", "entry_points.cpp.j2", chapter=c_chapter)
         render_file(f"generated/{chapter.name}_fortran.cpp", "fortran_entry_points.cpp.j2", chapter=chapter)

@@ -5,10 +5,10 @@ from dataclasses import dataclass, field
 
 from bindgen.kinds import KINDS
 from bindgen.model import Function, Parameter
+from bindgen.significance import NULL_PEERS, format_role_test, list_peers
 
 BUFFER_KINDS = ("buffer", "blocks")
 UNCHECKED_KINDS = ("address", "attribute", "callback")
-SIGNIFICANCE_TESTS = {"at_root": "is_root", "at_leaf": "is_leaf", "at_participant": "is_participant"}
 # How mpiexec --report counts the communicating calls of each .api file. Those of other files are point-to-point.
 CHAPTER_ACTIVITIES = {
     "checkpoint": "kCheckpoint",
@@ -86,16 +86,18 @@ def convert_buffer(function: Function, parameter: Parameter) -> str:
         counts = next(item for item in function.parameters if item.name == parameter.arguments[0])
         arguments.append(format_length(function, counts))
         insignificant_value = "BlockBuffer(BlockForm::kVaryingCounts)"
-    reader = "read_nullable_buffer" if "nullable" in parameter.modifiers else f"read_{parameter.kind}"
+    reader = "read_nullable_buffer" if "after_first" in parameter.modifiers else f"read_{parameter.kind}"
     value = f"{reader}({', '.join(arguments)})"
     if "in_place" in parameter.modifiers:
         is_allowed = f"!{get_communicator_value(function)}.is_intercommunicator()"
         if function.find_input("root"):
             is_allowed += f" && is_root({get_communicator_value(function)}, root)"
         value = f"is_in_place({quote_argument(parameter.name)}, {is_allowed}) ? std::nullopt : std::optional({value})"
-    for modifier in parameter.modifiers & SIGNIFICANCE_TESTS.keys():
-        is_significant = f"{SIGNIFICANCE_TESTS[modifier]}({get_communicator_value(function)}, root)"
+    if is_significant := format_role_test(parameter, get_communicator_value(function), "root"):
         value = f"{is_significant} ? ({value}) : {insignificant_value}"
+    if peers := list_peers(function, parameter):
+        null_tests = [f"{'*' * (item.kind == 'message')}{item.name} == {NULL_PEERS[item.kind]}" for item in peers]
+        value = f"{parameter.name} == nullptr && {' && '.join(null_tests)} ? {insignificant_value} : {value}"
     return value
 
 
@@ -115,6 +117,8 @@ def convert_input(function: Function, parameter: Parameter) -> str:
     value = name if parameter.direction == "in" or kind.is_address else f"dereference({quote_argument(name)})"
     if is_raw or kind.reader is None:
         return value
+    if parameter.kind == "op" and (role_test := format_role_test(parameter, get_communicator_value(function), "root")):
+        value = f"{role_test} ? {value} : MPI_SUM"
     if parameter.kind == "comm" and "local" in function.attributes:
         return f"read_local_communicator({quote_argument(name)})"
     communicator = f", {get_communicator_value(function)}" if kind.needs_communicator else ""

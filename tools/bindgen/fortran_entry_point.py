@@ -6,8 +6,13 @@ The helpers named here are in src/bindings/fortran. One that writes back does so
 import re
 
 from bindgen.fortran_model import Procedure, is_choice, is_command_line
+from bindgen.fortran_sections import format_section
 from bindgen.kinds import KINDS
 from bindgen.model import Function, Parameter
+
+# The forms with arrays of any rank: that of mpi_f08, and the one that passes its arguments on to the form "integers".
+DESCRIPTOR_FORMS = ("descriptors", "adapter")
+SPECIAL_BUFFERS = {"in_place": "SpecialArgument::kInPlace", "automatic": "SpecialArgument::kBufferAutomatic"}
 
 
 def is_string(parameter: Parameter) -> bool:
@@ -29,28 +34,16 @@ def format_return_type(function: Function) -> str:
 
 
 def list_entry_parameters(procedure: Procedure, form: str) -> list[str]:
-    """`form` is "integers" (mpif.h), "f08", "descriptors" (mpi_f08 with arrays of any rank) or "conversion"."""
-    is_interoperable = form == "descriptors" and procedure.is_interoperable
+    """`form` is "integers" (mpif.h), "f08", "conversion" or one of DESCRIPTOR_FORMS."""
+    is_interoperable = form == "adapter" or (form == "descriptors" and procedure.is_interoperable)
     declarations, string_lengths = [], []
     for item in procedure.parameters:
-        if (form == "descriptors" and is_choice(item)) or (is_interoperable and is_string(item)):
+        if (form in DESCRIPTOR_FORMS and is_choice(item)) or (is_interoperable and is_string(item)):
             declarations.append(f"const {'Interoperable' if is_interoperable else 'Native'}Descriptor* {item.name}")
         else:
             declarations.append(f"{format_address_type(procedure.function, item)} {item.name}")
             string_lengths += [f"std::size_t {item.name}_length"] * is_string(item)
     return declarations + ["int* ierror"] * (procedure.has_error_argument and form != "conversion") + string_lengths
-
-
-def format_section(procedure: Procedure, parameter: Parameter) -> str:
-    name = parameter.name
-    if "location" in parameter.modifiers:
-        return f"{name}->base"
-    if "retained" in parameter.modifiers:
-        return f'get_contiguous_address(*{name}, "{name}")'
-    address = f"sections.stage(*{name}, {str(parameter.direction != 'in').lower()})"
-    if parameter in list_described_sections(procedure):
-        return f"{name}_type.is_base_usable() ? {name}->base : {address}"
-    return f"static_cast<double*>({address})" if parameter.kind == "double" else address
 
 
 def list_forwarded_arguments(procedure: Procedure, form: str) -> list[str]:
@@ -64,21 +57,10 @@ def list_forwarded_arguments(procedure: Procedure, form: str) -> list[str]:
             arguments.append("DiscardedPointer()")
         else:
             arguments.append(
-                format_section(procedure, item) if form == "descriptors" and is_choice(item) else item.name
+                format_section(procedure, item) if form in DESCRIPTOR_FORMS and is_choice(item) else item.name
             )
             string_lengths += [f"{item.name}_length"] * is_string(item)
     return arguments + string_lengths
-
-
-def list_bounded_sections(procedure: Procedure) -> list[Parameter]:
-    """Returns the buffers that must hold at least their count on every rank."""
-    return [item for item in procedure.parameters if item.kind == "buffer" and item.modifiers <= {"in_place"}]
-
-
-def list_described_sections(procedure: Procedure) -> list[Parameter]:
-    """Returns the buffers of a send or receive, whose datatype may be replaced by one with the same signature."""
-    is_point_to_point = any(item.kind in ("destination", "source") for item in procedure.parameters)
-    return list_bounded_sections(procedure) if is_point_to_point else []
 
 
 def format_array_length(function: Function, parameter: Parameter) -> str:
@@ -107,13 +89,19 @@ def convert_string(function: Function, parameter: Parameter) -> str:
     return f"StringOutput({', '.join([*arguments, *parameter.arguments, *lengths])})"
 
 
+def convert_buffer(parameter: Parameter) -> str:
+    special_buffers = ", ".join(value for key, value in SPECIAL_BUFFERS.items() if key in parameter.modifiers)
+    datatype = f", *{parameter.arguments[1]}" if parameter.kind == "buffer" else ""
+    return f"to_buffer({parameter.name}, {{{special_buffers}}}{datatype})"
+
+
 def convert_argument(parameter: Parameter, function: Function) -> str:
     """Returns the expression of the C argument."""
     name, kind = parameter.name, parameter.kind
     if is_command_line(parameter):
         return "{}"
     if is_choice(parameter):
-        return name if kind == "double" else f"to_buffer({name})"
+        return name if kind == "double" else convert_buffer(parameter)
     if KINDS[kind].is_handle:
         return convert_handle(function, parameter)
     if is_string(parameter):

@@ -45,9 +45,21 @@ def format_intent(parameter: Parameter) -> str:
     return f", intent({parameter.direction})"
 
 
-def declare_integer_form(parameter: Parameter, procedure: Procedure) -> list[str]:
+def format_adapter_attributes(parameter: Parameter, procedure: Procedure) -> str:
+    """Returns the attributes of a buffer that mpif.h or the module mpi passes as a descriptor.
+
+    TARGET tells the optimizer that later calls may access the buffer. gfortran needs INTENT(IN) for vector subscripts.
+    """
+    if procedure.is_interoperable:
+        return "type(*), dimension(..), asynchronous, target"
+    return "type(*), dimension(..)" + ", intent(in)" * (parameter.direction == "in")
+
+
+def declare_integer_form(parameter: Parameter, procedure: Procedure, uses_adapter: bool = False) -> list[str]:
     """Returns the lines that declare `parameter` in the module mpi."""
     name = parameter.name
+    if is_choice(parameter) and uses_adapter:
+        return [f"{format_adapter_attributes(parameter, procedure)} :: {name}"]
     if is_choice(parameter) or parameter.kind == "pointer":
         return [f"!GCC$ ATTRIBUTES NO_ARG_CHECK :: {name}", f"type(*), dimension(*) :: {name}"]
     if parameter.kind == "callback":

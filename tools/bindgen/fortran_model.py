@@ -73,6 +73,17 @@ class Procedure:
         retains_address = self.request or any(item.modifiers & {"retained", "location"} for item in choices)
         return bool(self.function.glue and choices and retains_address)
 
+    @property
+    def has_adapter(self) -> bool:
+        """Whether mpif.h and the module mpi can pass descriptors to a procedure that then calls the integer form."""
+        is_standard = self.has_integer_form and self.has_f08_form and not self.function.is_extension
+        has_string = any(item.kind == "string" for item in self.parameters)
+        return bool(self.function.glue and is_standard and self.has_descriptors and not has_string)
+
+    @property
+    def adapter_symbol(self) -> str:
+        return f"{self.function.name.lower()}_cfi_"
+
 
 def is_command_line(parameter: Parameter) -> bool:
     return parameter.name in ("argc", "argv") and "unused" in parameter.modifiers
@@ -89,6 +100,10 @@ def list_procedures(chapter: Chapter) -> list[Procedure]:
         for function in chapter.functions
         if "c_only" not in function.attributes and not function.name.startswith("MPI_T_")
     ]
+
+
+def select_adapted_procedures(procedures: list[Procedure], includes_blocking: bool) -> list[Procedure]:
+    return [item for item in procedures if item.has_adapter and (includes_blocking or item.is_interoperable)]
 
 
 def convert_constant(name: str, value: str) -> str:

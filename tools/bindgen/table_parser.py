@@ -24,15 +24,19 @@ ATTRIBUTES = frozenset(
 )
 MODIFIERS = frozenset(
     [
+        "after_first",
         "at_leaf",
         "at_participant",
         "at_root",
+        "automatic",
         "f08_only",
+        "from_sources",
         "in_place",
         "location",
-        "nullable",
         "raw",
         "retained",
+        "scattered",
+        "to_destinations",
         "unused",
     ]
 )

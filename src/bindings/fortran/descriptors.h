@@ -33,7 +33,14 @@ struct NativeDescriptor {
 
   Dimension get_dimension(int index) const {
     const auto& [stride, lower_bound, upper_bound] = dimensions[index];
-    return {upper_bound - lower_bound + 1, stride * std::max(span, static_cast<std::ptrdiff_t>(element_size))};
+    const std::ptrdiff_t unit = is_polymorphic() ? span : std::max(span, static_cast<std::ptrdiff_t>(element_size));
+    return {upper_bound - lower_bound + 1, stride * unit};
+  }
+
+  // Whether `element_size` is wrong, as it is for CLASS(*).
+  bool is_polymorphic() const {
+    constexpr int kPointerType = 10;
+    return type == kPointerType && rank > 0 && span != static_cast<std::ptrdiff_t>(element_size);
   }
 };
 
@@ -52,8 +59,20 @@ struct InteroperableDescriptor {
   } dimensions[kMaxArrayRank];
 
   Dimension get_dimension(int index) const { return {dimensions[index].extent, dimensions[index].byte_stride}; }
+
+  // Whether `element_size` is wrong, as it is for CLASS(*). So is then the `base` of a scalar.
+  bool is_polymorphic() const { return type < 0; }
 };
 
+// Returns the size of a REAL element or of each part of a COMPLEX one, and 0 for other types.
+template <typename Descriptor>
+std::size_t get_real_size(const Descriptor& array) {
+  constexpr int kCategoryMask = 0xff, kReal = 3, kComplex = 4;
+  const int category = array.type & kCategoryMask;
+  return category == kReal ? array.element_size : category == kComplex ? array.element_size / 2 : 0;
+}
+
+// The result is negative for an assumed-size array.
 template <typename Descriptor>
 [[gnu::noinline]] std::int64_t count_bytes(const Descriptor& array) {
   auto byte_count = static_cast<std::int64_t>(array.element_size);
@@ -63,9 +82,9 @@ template <typename Descriptor>
 
 // An empty or assumed-size array counts as contiguous.
 template <typename Descriptor>
-[[gnu::noinline]] bool has_dense_layout(const Descriptor& array) {
+[[gnu::noinline]] bool has_dense_layout(const Descriptor& array, std::int64_t element_size) {
   bool has_gaps = false;
-  auto dense_stride = static_cast<std::int64_t>(array.element_size);
+  std::int64_t dense_stride = element_size;
   for (int index = 0; index < array.rank; ++index) {
     const auto [extent, byte_stride] = array.get_dimension(index);
     if (extent <= 0) return true;
@@ -81,7 +100,7 @@ template <typename Descriptor>
   if (array.rank == 0) return true;
   const bool is_dense_vector =
       array.rank == 1 && array.get_dimension(0).byte_stride == static_cast<std::int64_t>(array.element_size);
-  return is_dense_vector || has_dense_layout(array);
+  return is_dense_vector || has_dense_layout(array, array.element_size);
 }
 
 }  // namespace libra::bindings::fortran

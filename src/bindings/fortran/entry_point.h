@@ -2,6 +2,7 @@
 #pragma once
 
 #include "bindings/entry_point.h"
+#include "bindings/fortran/array_arguments.h"
 #include "bindings/fortran/attributes.h"
 #include "bindings/fortran/generalized_request.h"
 #include "bindings/fortran/handles.h"
@@ -20,6 +21,14 @@ inline void store_error(int* ierror, int code) {
 [[gnu::cold]] inline int raise_binding_exception(const char* call_name, MPI_Comm communicator) noexcept {
   const CallGuard call_guard;
   return raise_current_exception(call_name, communicator);
+}
+
+// Returns the error code of a procedure of mpif.h, which a profiling library may have replaced.
+template <typename Procedure, typename... Arguments>
+int call_integer_form(Procedure* procedure, Arguments*... arguments) {
+  int code = MPI_SUCCESS;
+  procedure(arguments..., &code);
+  return code;
 }
 
 inline auto to_rank_range(int* ranges) { return reinterpret_cast<int(*)[3]>(ranges); }

@@ -1,8 +1,5 @@
-// The common block and the procedures that have no C function.
+// The procedures that have no C function.
 #include "bindings/fortran/entry_point.h"
-
-// gfortran may align a common block for the widest vector, and the linker warns if the definition has less.
-[[gnu::aligned(64)]] MPI_ABI_Special_arguments mpi_special_arguments_;
 
 namespace libra::bindings::fortran {
 namespace {

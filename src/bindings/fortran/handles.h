@@ -8,6 +8,7 @@
 #include <span>
 #include <type_traits>
 
+#include "bindings/fortran/special_arguments.h"
 #include "bindings/glue/abi.h"
 #include "communicator/communicator.h"
 
@@ -83,8 +84,21 @@ class HandleArray {
   Handle* handles_ = inline_handles_.data();
 };
 
-// Returns the length of the datatype array that belongs to `buffer`: 0 for MPI_IN_PLACE, and 0 if the C call is going
-// to reject the communicator.
-int count_blocks(int (*count_neighbours)(const Communicator&), int communicator, void* buffer);
+// Returns `query(communicator)`, or 0 if the C call is going to reject the communicator.
+template <typename Query>
+auto query_communicator(int communicator, const Query& query) -> std::invoke_result_t<Query, const Communicator&> {
+  const CallGuard call_guard;
+  if (!is_library_running()) return {};
+  try {
+    return query(read_communicator(to_handle<MPI_Comm>(communicator), "comm"));
+  } catch (const Error&) {
+    return {};
+  }
+}
+
+// Returns the length of the datatype array that belongs to `buffer`: 0 for MPI_IN_PLACE.
+inline int count_blocks(int (*count_neighbours)(const Communicator&), int communicator, void* buffer) {
+  return is_in_place_argument(buffer) ? 0 : query_communicator(communicator, count_neighbours);
+}
 
 }  // namespace libra::bindings::fortran

@@ -38,7 +38,9 @@ Ref<Collective> describe_scan(const std::optional<TypedBuffer>& input, const Typ
 
 Ref<Collective> describe_exscan(const std::optional<TypedBuffer>& input, const TypedBuffer& output,
                                 const Operation& operation, Communicator& communicator) {
-  if (!input || communicator.get_rank() > 0) check_vector(output.base, "recvbuf", output.count, *output.type);
+  if (input && communicator.get_rank() == 0)
+    return create_exscan(communicator, input->base, {nullptr, output.count, output.type}, operation);
+  check_vector(output.base, "recvbuf", output.count, *output.type);
   return create_exscan(communicator, select_input(input, output), output, operation);
 }
 

@@ -14,3 +14,5 @@ foreach(source IN LISTS sources)
 endforeach()
 # Its mismatched argument types are the point of the test.
 set_source_files_properties(include_file_test.f PROPERTIES COMPILE_OPTIONS -w)
+# It includes mpif.h, and passes unallocated arrays.
+set_source_files_properties(ignored_argument_test.f90 PROPERTIES COMPILE_OPTIONS "-w;-fno-sanitize=null")

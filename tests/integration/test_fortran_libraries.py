@@ -1,0 +1,71 @@
+"""MPI_IN_PLACE and the other special arguments in Fortran libraries that are loaded with dlopen."""
+
+import shutil
+
+import pytest
+
+from support.library_loader import build_library_loader
+from support.paths import SOURCE_DIRECTORY, get_tool_path
+from support.toolchain import requires_fortran, run_checked
+
+pytestmark = requires_fortran
+
+BINDINGS = {"mpif.h": 1, "mpi": 2, "mpi_f08": 3}
+HIDING_OPTION = "-Wl,--version-script=exports.map"
+# A library gets its own copy of the common block from other linkers than GNU ld, and from an earlier version of Libra.
+COPY_SOURCE = "__attribute__((aligned(32))) int mpi_special_arguments_[22] = {0};\n"
+LINK_OPTIONS = {
+    "default": [],
+    "symbolic": ["-Wl,-Bsymbolic"],
+    "hidden_and_stripped": [HIDING_OPTION, "-s"],
+    "link_time_optimization": [HIDING_OPTION, "-s", "-O2", "-flto"],
+    "copy": ["copy.c"],
+    "symbolic_copy": ["copy.c", "-Wl,-Bsymbolic", "-s", "-Wl,--hash-style=sysv"],
+    "hidden_copy": ["copy.c", HIDING_OPTION],
+}
+
+
+@pytest.fixture
+def build_library(runner, tmp_path):
+    (tmp_path / "exports.map").write_text("{ global: run_checks; local: *; };\n")
+    (tmp_path / "copy.c").write_text(COPY_SOURCE)
+
+    def build(name, binding, options, padding=1):
+        source = SOURCE_DIRECTORY / "tests" / "programs" / "special_arguments.F90"
+        definitions = f"-DBINDING={BINDINGS[binding]}", f"-DPADDING={padding}"
+        command = get_tool_path("mpifort"), "-w", "-shared", "-fPIC", *definitions, source, *options, "-o", name
+        run_checked(runner, *command, cwd=tmp_path)
+
+    return build
+
+
+@pytest.fixture
+def run_loader(runner, tmp_path):
+    loader = build_library_loader(runner, tmp_path)
+    return lambda steps: runner.run_mpiexec("-n", 2, loader, *steps.split(), cwd=tmp_path)
+
+
+@pytest.mark.parametrize("linking", LINK_OPTIONS)
+@pytest.mark.parametrize("binding", BINDINGS)
+def test_special_arguments_are_recognized_in_every_loading_order(build_library, run_loader, tmp_path, binding, linking):
+    build_library("a.so", binding, LINK_OPTIONS[linking])
+    build_library("shifted.so", binding, LINK_OPTIONS[linking], padding=64)
+    shutil.copy(tmp_path / "a.so", tmp_path / "b.so")
+    call_a, call_b, call_shifted = (f"call:./{name}.so:run_checks" for name in ("a", "b", "shifted"))
+    for steps in (
+        f"init load:./a.so {call_a} load:./b.so {call_b} {call_a}",
+        f"load:./a.so load:./b.so init chdir:/ {call_b} {call_a}",
+        f"init load:./a.so {call_a} close:./a.so load:./shifted.so {call_shifted} close:./shifted.so "
+        f"load:./a.so {call_a}",
+    ):
+        result = run_loader(steps)
+        assert (result.exit_status, result.stdout) == (0, ""), steps + "\n" + result.stderr
+
+
+@pytest.mark.parametrize("binding", BINDINGS)
+def test_copy_without_any_symbol_is_an_error(build_library, run_loader, binding):
+    build_library("a.so", binding, ["copy.c", HIDING_OPTION, "-s"])
+    result = run_loader("init load:./a.so call:./a.so:run_checks")
+    assert (result.exit_status, result.stdout) == (1, "")
+    assert "MPI_Allreduce: an argument may be a constant such as MPI_IN_PLACE" in result.stderr
+    assert "./a.so hides and strips the symbol mpi_special_arguments_" in result.stderr
