@@ -16,7 +16,8 @@ class BatchWriter {
   void append_bytes(int source, const FileId& file, ByteView bytes);
   Outcome finish_batch(int source, const BatchEnd& end);
   // Call it when the shards of the recovery are rebuilt. Those of a save stay in the page cache for the restart after
-  // a crash. Rebuilt ones do not, since a new host would have to allocate all of their pages while the job waits.
+  // a crash, if that is cheap. Rebuilt ones do not, since a new host would have to allocate all of their pages while
+  // the job waits.
   void enable_shard_caching() { is_caching_shards_ = true; }
 
  private:
@@ -25,6 +26,9 @@ class BatchWriter {
     std::vector<std::unique_ptr<WritableFile>> files;
     std::vector<std::string> file_names;
     Outcome failure;
+    std::uint64_t byte_count = 0;
+    Duration write_duration{};
+    bool is_slow = false;
   };
 
   void open_file(Batch& batch, const FileId& file);

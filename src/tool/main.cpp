@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "base/output_descriptors.h"
 #include "tool/checkpoints_command.h"
+#include "tool/extract_command.h"
 #include "tool/status_command.h"
 
 namespace {
@@ -29,7 +30,22 @@ int run_tool(int argument_count, char** arguments) {
   std::string directory;
   CLI::App* checkpoints = parser.add_subcommand("checkpoints", "List and verify the checkpoints in a directory");
   checkpoints->add_option("D", directory, "The job's --checkpoint-dir")->required()->check(CLI::ExistingDirectory);
-  checkpoints->callback([&] { exit_status = libra::run_checkpoints_command(directory, std::cout); });
+  std::optional<std::string> output_directory;
+  std::optional<std::int64_t> step;
+  const auto check_directory = [](const std::string& path) {
+    return path.empty() || path.starts_with('-') ? "needs a directory, but got '" + path + "'" : "";
+  };
+  CLI::Option* extract =
+      checkpoints->add_option("--extract", output_directory, "Write out the last checkpoint's regions and files")
+          ->type_name("DIRECTORY")
+          ->check(check_directory);
+  checkpoints->add_option("--step", step, "Extract the checkpoint of this step instead")
+      ->check(CLI::Number)
+      ->needs(extract);
+  checkpoints->callback([&] {
+    if (output_directory) return libra::run_extract_command(directory, step, *output_directory, std::cout);
+    exit_status = libra::run_checkpoints_command(directory, std::cout);
+  });
 
   try {
     parser.parse(argument_count, arguments);
