@@ -28,3 +28,9 @@ the directory's link count needs no descriptor. 2 MiB of address space are reser
 were dropped from an `MPI_Waitall`, which hid a deadlock for as long as one of the first peers computed. Lifting both limits would bring
 14 GB per survey to node 0 at 16,000 ranks. Instead the further edges become one with ranges of ranks, and whatever is still long
 crosses the tree in fragments.
+
+**`libra status` prevented verdicts.** A deadlock of 1,100 ranks once hung while other tests asked for the status. A rank with an open
+query counted as running, so continual status queries starved the surveys. That was real, but my first guess: with it fixed, the job still
+hung. A status query during start-up was dropped for ranks that did not run yet, stayed open, and excluded them from detection for
+good. Only ranks that have called `MPI_Init` are queried now. Counting that call as activity also covers a loop of `MPI_Iprobe` that
+no other operation precedes.

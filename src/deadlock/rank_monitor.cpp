@@ -26,7 +26,7 @@ void RankMonitor::sample_activity(Rank& rank, std::uint64_t activity_count) {
   rank.inconclusive_report.reset();
 }
 
-// A rank that has never communicated may not be an MPI program.
+// A rank without activity has not called MPI_Init, and may not be an MPI program.
 bool RankMonitor::is_idle(const Rank& rank) const {
   return rank.activity_count > 0 && !rank.is_deadlocked && host_.get_time() - rank.activity_time >= kMinIdleDuration;
 }
@@ -38,6 +38,7 @@ std::int64_t RankMonitor::get_idle_ms(const Rank& rank) const {
 void RankMonitor::query(Rank& rank, WaitQuery query) {
   if (rank.has_open_query) return;
   rank.has_open_query = true;
+  rank.query_time = host_.get_time();
   query.relaxation = std::exchange(rank.relaxation, Relaxation::kNone);
   host_.query_rank(rank.rank, query);
 }
@@ -59,7 +60,11 @@ void RankMonitor::handle_report(WaitReport report) {
   rank.inconclusive_report = rank.has_answered && !report.is_conclusive ? std::optional(report) : std::nullopt;
   rank.report_time = host_.get_time();
   for (Collection& collection : collections_) {
-    if (collection.missing_ranks.erase(report.rank) > 0) collection.reports.push_back(report);
+    if (collection.unqueried_ranks.erase(report.rank) > 0) {
+      query(rank, collection.query);
+    } else if (collection.missing_ranks.erase(report.rank) > 0) {
+      collection.reports.push_back(report);
+    }
   }
   finish_collections();
 }
@@ -69,33 +74,43 @@ bool RankMonitor::has_long_wait() const {
                      [&](const Rank& rank) { return rank.has_answered && !rank.has_open_query && is_idle(rank); });
 }
 
-// The next answer of a rank with an open query could predate this call, so it is not awaited.
+// The next answer of a rank with an open query could predate this call, so it is queried again after that answer.
+// Otherwise frequent status queries would prevent every verdict.
 void RankMonitor::collect_long_waits(const WaitQuery& wait_query, ReportHandler handler) {
-  Collection collection{.deadline = host_.get_time() + kAnswerTimeout, .handler = std::move(handler)};
+  Collection collection{
+      .deadline = host_.get_time() + kAnswerTimeout, .handler = std::move(handler), .query = wait_query};
   const std::vector<int>& candidates = wait_query.candidates;
   for (Rank& rank : ranks_) {
     sample_activity(rank, host_.read_activity_count(rank.rank));
     if (!is_idle(rank)) continue;
     if (!candidates.empty() && !std::binary_search(candidates.begin(), candidates.end(), rank.rank)) continue;
     if (wait_query.relaxation != Relaxation::kNone) rank.relaxation = wait_query.relaxation;
-    if (rank.has_open_query) {
+    if (rank.has_open_query && host_.get_time() - rank.query_time >= kAnswerTimeout) {
       add_substitute_report(collection, rank);
-    } else {
-      collection.missing_ranks.insert(rank.rank);
-      query(rank, wait_query);
+      continue;
     }
+    collection.missing_ranks.insert(rank.rank);
+    if (rank.has_open_query) collection.unqueried_ranks.insert(rank.rank);
+    query(rank, wait_query);
   }
   collections_.push_back(std::move(collection));
   finish_collections();
 }
 
+// A query to a rank that has not started would be lost, and stay open for ever.
 void RankMonitor::collect_all_ranks(ReportHandler handler) {
   Collection collection{{}, {}, host_.get_time() + kStatusAnswerTimeout, true, std::move(handler)};
   for (Rank& rank : ranks_) {
+    sample_activity(rank, host_.read_activity_count(rank.rank));
+    if (rank.activity_count == 0) {
+      add_substitute_report(collection, rank);
+      continue;
+    }
     collection.missing_ranks.insert(rank.rank);
     query(rank, {});
   }
   collections_.push_back(std::move(collection));
+  finish_collections();
 }
 
 void RankMonitor::add_substitute_report(Collection& collection, const Rank& rank) const {

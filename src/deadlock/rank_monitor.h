@@ -36,6 +36,7 @@ class RankMonitor {
     int rank;
     std::uint64_t activity_count = 0;
     TimePoint activity_time;
+    TimePoint query_time;
     bool has_open_query = false;  // at most one, so queries do not accumulate while the rank computes
     bool has_answered = false;    // since activity_time
     bool is_deadlocked = false;
@@ -52,6 +53,8 @@ class RankMonitor {
     TimePoint deadline;
     bool includes_silent_ranks;
     ReportHandler handler;
+    WaitQuery query;
+    std::set<int> unqueried_ranks;  // missing ranks that first have to answer an earlier query
   };
 
   void sample_activity(Rank& rank, std::uint64_t activity_count);

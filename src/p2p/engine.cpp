@@ -48,7 +48,9 @@ class Engine::Implementation {
         outbox(port, router.get(), connection.get_rank()),
         credits(peers, outbox),
         sender(segment, connection.get_rank(), outbox),
-        receiver(segment, port, peers, outbox, credits, sender, status.meter) {}
+        receiver(segment, port, peers, outbox, credits, sender, status.meter) {
+    ++status.activity_count;
+  }
 
   void throw_if_failed() {
     if (status.has_error.load(std::memory_order_acquire)) [[unlikely]] {

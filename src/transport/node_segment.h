@@ -48,7 +48,7 @@ struct alignas(kCacheLineSize) RankStatus {
   // Set by the agent, like deadlock_text: every communication call raises NodeSegment::get_rank_error.
   std::atomic<bool> has_error;
   std::atomic<bool> is_deadlocked;
-  // Increases with each send, receive and blocking wait that the rank starts.
+  // Increases in MPI_Init and with each send, receive and blocking wait that the rank starts.
   std::atomic<std::uint64_t> activity_count;
   std::atomic<std::uint32_t> probe_count;  // Other ranks time its increment; see rank_pairing.h.
   char deadlock_text[kMaxErrorTextLength + 1];

@@ -15,7 +15,7 @@ namespace {
 
 constexpr int kReleaseTag = 7;
 
-MPI_Comm pair = MPI_COMM_NULL;
+MPI_Comm pair = MPI_COMM_WORLD;
 int peer = 0;
 double end_time = 0;
 int work_us = 0;
@@ -119,12 +119,13 @@ int main(int argc, char** argv) {
   MPI_Init_thread(&argc, &argv, MPI_THREAD_MULTIPLE, &thread_level);
   int rank = 0;
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
-  MPI_Comm_split(MPI_COMM_WORLD, rank / 2, 0, &pair);
+  const bool is_only_pair = argc == 3;  // It starts no operation before its scenario.
+  if (!is_only_pair) MPI_Comm_split(MPI_COMM_WORLD, rank / 2, 0, &pair);
   peer = 1 - rank % 2;
   std::array<char, 32> name{};
   if (std::sscanf(argv[2 + rank / 2], "%31[^:]:%d:%d", name.data(), &work_us, &sleep_us) != 3) return 2;
   end_time = MPI_Wtime() + std::stod(argv[1]);
   scenarios.at(name.data())();
-  MPI_Comm_free(&pair);
+  if (!is_only_pair) MPI_Comm_free(&pair);
   MPI_Finalize();
 }

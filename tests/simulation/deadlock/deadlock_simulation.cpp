@@ -34,6 +34,12 @@ class Simulation final : public DeadlockHost {
     }
   }
 
+  // Asks for the status again as soon as it has arrived.
+  void poll_status() {
+    detectors_.back()->collect_status(
+        [this](const std::vector<WaitReport>&) { schedule(1ms, [this] { poll_status(); }); });
+  }
+
   std::set<int> get_true_deadlock() const { return find_true_deadlock(ranks_); }
 
   bool hides_packet_counts = false;  // the seeded defect
@@ -52,6 +58,7 @@ class Simulation final : public DeadlockHost {
   }
   std::uint64_t read_activity_count(int rank) override { return ranks_[rank].activity_count; }
   void query_rank(int rank, const WaitQuery& query) override {
+    if (ranks_[rank].activity_count == 0) return;  // The rank has not started.
     queries_[rank] = query;
     schedule(draw_delay(20ms), [this, rank] { answer_query(rank); });
   }
@@ -173,6 +180,14 @@ Simulation create_simulation(int seed) {
   return {create_random_programs(random, rank_count, seed % 3), node_count, random()};
 }
 
+// Each rank waits for the next one.
+std::vector<ModelRank> create_ring(int rank_count) {
+  std::vector<ModelRank> ranks(rank_count);
+  for (int rank = 0; rank < rank_count; ++rank)
+    ranks[rank].program.push_back({Kind::kWaitAll, {(rank + 1) % rank_count}});
+  return ranks;
+}
+
 using simulation::read_setting;
 
 TEST(DeadlockSimulation, AgreesWithTheReferenceModel) {
@@ -201,9 +216,7 @@ TEST(DeadlockSimulation, CatchesADetectorThatIgnoresPacketsInFlight) {
 }
 
 TEST(DeadlockSimulation, ReportsARingOnAThousandNodes) {
-  std::vector<ModelRank> ranks(4096);
-  for (int rank = 0; rank < 4096; ++rank) ranks[rank].program.push_back({Kind::kWaitAll, {(rank + 1) % 4096}});
-  Simulation simulation(std::move(ranks), 1000, 1);
+  Simulation simulation(create_ring(4096), 1000, 1);
   simulation.run();
   ASSERT_EQ(simulation.raised_ranks.size(), 4096);
   const std::string& text = simulation.errors[4095];
@@ -211,10 +224,25 @@ TEST(DeadlockSimulation, ReportsARingOnAThousandNodes) {
   EXPECT_TRUE(text.ends_with(" -> ... (4096 ranks)") && text.size() <= 511) << text;
 }
 
+TEST(DeadlockSimulation, ReportsARingDuringContinualStatusQueries) {
+  Simulation simulation(create_ring(64), 8, 1);
+  simulation.poll_status();
+  simulation.run();
+  EXPECT_EQ(simulation.raised_ranks.size(), 64);
+}
+
+TEST(DeadlockSimulation, ReportsARingAfterAStatusQueryBeforeItsStart) {
+  std::vector<ModelRank> ranks = create_ring(2);
+  ranks[1].activity_count = 0;
+  ranks[1].program.push_front({Kind::kCompute, {}, 2s});
+  Simulation simulation(std::move(ranks), 1, 1);
+  simulation.poll_status();
+  simulation.run();
+  EXPECT_EQ(simulation.raised_ranks.size(), 2);
+}
+
 TEST(DeadlockSimulation, CarriesReportsThatExceedAFrame) {
-  std::vector<ModelRank> ranks(12);
-  for (int rank = 0; rank < 12; ++rank) ranks[rank].program.push_back({Kind::kWaitAll, {(rank + 1) % 12}});
-  Simulation simulation(std::move(ranks), 12, 1);
+  Simulation simulation(create_ring(12), 12, 1);
   simulation.call_name_length = kMiB + 1;
   simulation.run();
   EXPECT_EQ(simulation.raised_ranks.size(), 12);
