@@ -36,4 +36,5 @@ target_link_options(mpi_abi PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOUR
 target_link_options(mpi_abi PRIVATE LINKER:--export-dynamic-symbol=mpi_*_)
 # See static_destructors.cpp.
 target_link_options(mpi_abi PRIVATE LINKER:--wrap=__cxa_atexit,--wrap=atexit,--wrap=__cxa_thread_atexit)
-set_target_properties(mpi_abi PROPERTIES SOVERSION 1 LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
+set_target_properties(mpi_abi PROPERTIES SOVERSION 1 SKIP_BUILD_RPATH ON
+                                         LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
