@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/codec.h"
+#include "base/floating_point_scope.h"
 #include "communicator/cartesian_mapping.h"
 #include "communicator/cartesian_topology.h"
 #include "communicator/mapping_placement.h"
@@ -57,6 +58,7 @@ Ref<Communicator> create_cartesian(Communicator& parent, const CartesianGrid& gr
 }
 
 Ref<const Group> map_cartesian_group(const Communicator& parent, const CartesianGrid& grid) {
+  const FloatingPointScope scope;  // Every rank computes the mapping, whatever its rounding mode.
   const Placement& placement = get_mapping_placement(parent.get_engine());
   std::vector<int> nodes(grid.get_size());
   for (int rank = 0; rank < grid.get_size(); ++rank) {

@@ -124,7 +124,12 @@ static void create_communicators(void) {
   const int periods[] = {1, 0};
   MPI_Comm communicators[3];
   CHECK_CALL(MPI_Dims_create(rank_count, 2, dimensions));
-  CHECK_CALL(MPI_Cart_create(MPI_COMM_WORLD, 2, dimensions, periods, 0, &communicators[0]));
+  MPI_Info info;
+  CHECK_CALL(MPI_Info_create(&info));
+  CHECK_CALL(MPI_Info_set(info, "libra_grid_extents", "700x300"));
+  CHECK_CALL(MPI_Comm_set_info(MPI_COMM_WORLD, info));
+  CHECK_CALL(MPI_Info_free(&info));
+  CHECK_CALL(MPI_Cart_create(MPI_COMM_WORLD, 2, dimensions, periods, 1, &communicators[0]));
   CHECK_CALL(MPI_Neighbor_alltoall(input, 500, MPI_DOUBLE, output, 500, MPI_DOUBLE, communicators[0]));
   CHECK_CALL(MPI_Comm_split(MPI_COMM_WORLD, rank % 2, 0, &communicators[1]));
   CHECK_CALL(MPI_Comm_dup(MPI_COMM_WORLD, &communicators[2]));
