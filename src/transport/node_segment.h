@@ -43,6 +43,7 @@ struct alignas(kCacheLineSize) RankStatus {
   std::atomic<RankPhase> phase;
   // A thread of the rank increments it every heartbeat_interval_ms from MPI_Init until the process exits.
   std::atomic<std::uint64_t> heartbeat_count;
+  std::atomic<int> pid;  // of the process that has called MPI_Init, in its own namespace
   // The agent increments it after each control message to the rank.
   std::atomic<std::uint32_t> notification_count;
   // Set by the agent, like deadlock_text: every communication call raises NodeSegment::get_rank_error.
