@@ -16,10 +16,11 @@ class AttachedRanks : public RankProcesses {
   // Takes ownership of `sockets`, which is ordered by local index.
   AttachedRanks(EventLoop& loop, const std::vector<int>& sockets);
 
-  void start_rank(const RankStart& start, ExitHandler on_exit) override;
+  void start_rank(RankStart start, RankHandlers handlers) override;
   void send_signal(int local_index, int signal_number) override;
-  bool is_stopped(int local_index) const override;
+  pid_t get_pid(int local_index) const override { return tasks_[local_index].pid; }
   void signal_all_processes(int signal_number) override;
+  bool has_active_process() const override;
   void kill_remaining_processes() override;
 
  private:
@@ -30,6 +31,8 @@ class AttachedRanks : public RankProcesses {
     pid_t pid;
     std::optional<Watch> exit_watch;  // while the rank runs
   };
+
+  static bool is_active(const Task& task);
 
   EventLoop& loop_;
   std::deque<Task> tasks_;

@@ -1,18 +1,23 @@
 #include "agent/child_ranks.h"
 
+#include <algorithm>
 #include <filesystem>
 
 #include "affinity/hardware_topology.h"
 #include "agent/host_sharing.h"
 #include "agent/library_selection.h"
 #include "base/rank_list.h"
+#include "process/cgroup_freezer.h"
 #include "process/descriptors.h"
+#include "process/process_files.h"
 #include "process/process_tree.h"
 #include "transport/control_socket.h"
 #include "transport/lease_page.h"
 
 namespace libra {
 namespace {
+
+constexpr Duration kCoreDumpPollInterval = std::chrono::milliseconds(50);
 
 int find_program_index(const std::vector<Program>& programs, int rank) {
   int index = 0;
@@ -41,54 +46,86 @@ ChildRanks::ChildRanks(EventLoop& loop, const JobDescription& job, rlim_t descri
       descriptor_limit_(descriptor_limit),
       send_input_request_(std::move(send_input_request)),
       environment_(copy_environment()),
-      child_signal_reader_(loop, {SIGCHLD}, [this](int) { reap_children(); }) {
+      child_signal_reader_(loop, {SIGCHLD}, [this](int) { reap_children(); }),
+      spawner_(loop) {
   become_subreaper();
 }
 
-void ChildRanks::start_rank(const RankStart& start, ExitHandler on_exit) {
-  SpawnOptions options = create_spawn_options(start);
-  const FileDescriptor input = open_input(start);
-  OutputPipes pipes = create_output_pipes();
-  options.standard_descriptors = {input.get(), pipes.write_ends.output.get(), pipes.write_ends.get_error_descriptor()};
-  options.affinity = select_affinity(start, pipes.write_ends.get_error_descriptor());
-  const pid_t pid = spawn_process(options);
-  output_.add_child(std::move(pipes.read_ends));
-  children_[pid] = {start.local_index, std::move(on_exit)};
-  pids_[start.local_index] = pid;
+ChildRanks::~ChildRanks() {
+  for (const pid_t pid : list_processes()) {
+    if (!is_process_dumping_core(pid)) continue;
+    output_.print_message(format_text("waiting for the core dump of process {} on {}", pid, get_host_name()));
+    while (is_process_dumping_core(pid)) std::this_thread::sleep_for(kCoreDumpPollInterval);
+  }
 }
 
-SpawnOptions ChildRanks::create_spawn_options(const RankStart& start) const {
-  const int rank = start.segment.get_first_rank() + start.local_index;
-  const int program_index = find_program_index(job_.programs, rank);
+void ChildRanks::start_rank(RankStart start, RankHandlers handlers) {
+  const int program_index = find_program_index(job_.programs, start.segment.get_first_rank() + start.local_index);
   const Program& program = job_.programs[program_index];
+  Environment environment = create_environment(start, program_index);
+  FileDescriptor input = open_input(start);
+  auto launch =
+      std::make_shared<Launch>(Launch{std::move(start), std::move(handlers), std::move(input), create_output_pipes()});
+  // A restart follows this agent's exit at once.
+  if (job_.max_restarts > 0) launch->group_killer.emplace();
+  // The capture of `launch` keeps the descriptors open after a cancellation.
+  spawner_.spawn(
+      [launch, &program, options = create_spawn_options(*launch, program),
+       environment = std::move(environment)]() mutable {
+        options.executable_path = locate_program(program);
+        select_mpi_library(options.executable_path, environment);
+        options.environment = list_environment_entries(environment);
+        return std::move(options);
+      },
+      std::bind_front(&ChildRanks::finish_launch, this));
+  launch_ = std::move(launch);
+}
+
+// Leaves out what depends on the executable.
+SpawnOptions ChildRanks::create_spawn_options(const Launch& launch, const Program& program) {
+  const RankStart& start = launch.start;
+  const OutputDescriptors& output = launch.pipes.write_ends;
   SpawnOptions options{
-      .executable_path = locate_program(program),
       .arguments = program.arguments,
+      .standard_descriptors = {launch.input.get(), output.output.get(), output.get_error_descriptor()},
       .inherited_descriptors = {start.segment.get_memory_descriptor(), start.segment.get_agent_doorbell_descriptor(),
-                                start.control_descriptor},
+                                start.control_socket.get_descriptor()},
       .descriptor_limit = descriptor_limit_,
-      .working_directory = program.working_directory};
+      .working_directory = program.working_directory,
+      .affinity = select_affinity(start, output.get_error_descriptor())};
+  if (start.lease_file) options.inherited_descriptors.push_back(start.lease_file.get());
+  if (launch.group_killer) options.inherited_descriptors.push_back(launch.group_killer->get_child_descriptor());
+  return options;
+}
+
+Environment ChildRanks::create_environment(const RankStart& start, int program_index) const {
   Environment environment = environment_;
-  for (const auto& [name, value] : program.environment) environment[name] = value;
+  for (const auto& [name, value] : job_.programs[program_index].environment) environment[name] = value;
   for (const auto& [name, value] :
-       {std::pair{"LIBRA_RANK", rank},
+       {std::pair{"LIBRA_RANK", start.segment.get_first_rank() + start.local_index},
         {"LIBRA_NODE_INDEX", start.roster.node_numbers[start.segment.get_configuration().node_index]},
         {"LIBRA_RESTART_COUNT", start.roster.restart_count},
         {"LIBRA_APPNUM", program_index},
-        {kSegmentDescriptorVariable, options.inherited_descriptors[0]},
-        {kDoorbellDescriptorVariable, options.inherited_descriptors[1]},
-        {kControlDescriptorVariable, options.inherited_descriptors[2]}}) {
+        {kSegmentDescriptorVariable, start.segment.get_memory_descriptor()},
+        {kDoorbellDescriptorVariable, start.segment.get_agent_doorbell_descriptor()},
+        {kControlDescriptorVariable, start.control_socket.get_descriptor()},
+        {kLeaseDescriptorVariable, start.lease_file.get()}}) {
     environment[name] = std::to_string(value);
   }
-  if (start.lease_descriptor >= 0) {
-    options.inherited_descriptors.push_back(start.lease_descriptor);
-    environment[kLeaseDescriptorVariable] = std::to_string(start.lease_descriptor);
-  } else {
-    environment.erase(kLeaseDescriptorVariable);
-  }
-  select_mpi_library(options.executable_path, environment);
-  options.environment = list_environment_entries(environment);
-  return options;
+  if (!start.lease_file) environment.erase(kLeaseDescriptorVariable);
+  return environment;
+}
+
+void ChildRanks::finish_launch(pid_t pid, const std::string& error) {
+  const std::shared_ptr<Launch> launch = std::move(launch_);
+  const std::map<pid_t, int> wait_statuses = std::exchange(unclaimed_wait_statuses_, {});
+  if (pid == 0) return launch->handlers.on_start_error(error);
+  if (launch->group_killer) group_killers_.emplace_back(std::move(*launch->group_killer)).watch_group(pid);
+  output_.add_child(std::move(launch->pipes.read_ends));
+  children_[pid] = {launch->start.local_index, std::move(launch->handlers.on_exit)};
+  pids_[launch->start.local_index] = pid;
+  launch->handlers.on_start();
+  if (wait_statuses.contains(pid)) handle_child_exit(pid, wait_statuses.at(pid));
 }
 
 // The agent itself stays unbound, so the node segment counts all usable cores of the host.
@@ -121,30 +158,56 @@ void ChildRanks::send_signal(int local_index, int signal_number) {
   if (::killpg(pid, signal_number) < 0) ::kill(pid, signal_number);
 }
 
-bool ChildRanks::is_stopped(int local_index) const { return is_process_stopped(pids_.at(local_index)); }
-
-// A signal to a group also reaches a process that is being forked.
 void ChildRanks::signal_all_processes(int signal_number) {
-  for (const auto& [pid, child] : children_) send_signal(child.local_index, signal_number);
-  for (const pid_t pid : list_descendants(::getpid())) ::kill(pid, signal_number);
+  if (signal_number == SIGKILL) {
+    spawner_.cancel_request();
+    launch_.reset();
+  }
+  std::set<pid_t> pids = list_processes();
+  // A signal to a group also reaches a process that is being forked, but it cannot spare one.
+  if (std::erase_if(pids, is_process_dumping_core) == 0) {
+    for (const auto& [pid, child] : children_) send_signal(child.local_index, signal_number);
+  }
+  for (const pid_t pid : pids) ::kill(pid, signal_number);
+}
+
+// A zombie counts until this process has reaped it, since some of its threads may still run.
+bool ChildRanks::has_active_process() const {
+  return std::ranges::any_of(list_processes(), [](pid_t pid) {
+    const TaskStatus status = read_process_status(pid);
+    if (status.state == 'Z') return status.parent_pid == ::getpid();
+    return !is_process_dumping_core(pid) && !is_process_frozen(pid);
+  });
 }
 
 void ChildRanks::kill_remaining_processes() {
+  signal_all_processes(SIGKILL);
   children_.clear();
   pids_.clear();
+  unclaimed_wait_statuses_.clear();
   input_.reset();
-  kill_descendants();
+  kill_descendants(is_process_dumping_core);
+  if (std::ranges::none_of(list_processes(), is_process_dumping_core)) group_killers_.clear();
 }
 
 void ChildRanks::handle_input_reply(const InputReply& reply) {
   if (input_) input_->handle_reply(reply);
 }
 
+std::set<pid_t> ChildRanks::list_processes() const {
+  const std::vector<pid_t> descendants = list_descendants(::getpid());
+  std::set<pid_t> pids(descendants.begin(), descendants.end());
+  for (const auto& [pid, child] : children_) pids.insert(pid);
+  return pids;
+}
+
 void ChildRanks::reap_children() {
-  while (const auto event = poll_child_event()) {
-    const auto entry = children_.extract(event->pid);
-    if (entry) entry.mapped().on_exit(entry.mapped().local_index, event->wait_status);
-  }
+  while (const auto event = poll_child_event()) handle_child_exit(event->pid, event->wait_status);
+}
+
+void ChildRanks::handle_child_exit(pid_t pid, int wait_status) {
+  if (const auto entry = children_.extract(pid)) return entry.mapped().on_exit(wait_status);
+  if (launch_) unclaimed_wait_statuses_[pid] = wait_status;
 }
 
 }  // namespace libra

@@ -1,11 +1,14 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "affinity/cpu_assignment.h"
 #include "agent/job_description.h"
 #include "agent/rank_input.h"
 #include "agent/rank_processes.h"
+#include "process/background_spawner.h"
+#include "process/group_killer.h"
 #include "process/signal_reader.h"
 #include "process/spawn.h"
 #include "process/standard_output.h"
@@ -16,30 +19,46 @@ namespace libra {
 std::string locate_program(const Program& program);
 
 // Runs ranks as children of this process, each in a process group of its own, and forwards their standard streams.
-// Create it before any thread starts. The destructor waits until the output is written.
+// Create it before any thread starts. The destructor waits until the output and any core dump are written.
 class ChildRanks : public RankProcesses {
  public:
   ChildRanks(EventLoop& loop, const JobDescription& job, rlim_t descriptor_limit,
              RankInput::RequestSender send_input_request);
 
-  void start_rank(const RankStart& start, ExitHandler on_exit) override;
+  ~ChildRanks() override;
+
+  void start_rank(RankStart start, RankHandlers handlers) override;
   void send_signal(int local_index, int signal_number) override;
-  bool is_stopped(int local_index) const override;
+  pid_t get_pid(int local_index) const override { return pids_.at(local_index); }
   void signal_all_processes(int signal_number) override;
+  bool has_active_process() const override;
   void kill_remaining_processes() override;
   void handle_input_reply(const InputReply& reply) override;
 
  private:
-  struct Child {
-    int local_index;
-    ExitHandler on_exit;
+  // A rank whose process is being created, with the descriptors that it inherits.
+  struct Launch {
+    RankStart start;
+    RankHandlers handlers;
+    FileDescriptor input;
+    OutputPipes pipes;
+    std::optional<GroupKiller> group_killer;
   };
 
-  SpawnOptions create_spawn_options(const RankStart& start) const;
+  struct Child {
+    int local_index;
+    std::function<void(std::optional<int>)> on_exit;
+  };
+
+  SpawnOptions create_spawn_options(const Launch& launch, const Program& program);
+  Environment create_environment(const RankStart& start, int program_index) const;
+  void finish_launch(pid_t pid, const std::string& error);
   // Prints the binding to `error_descriptor` under --report-bindings.
   std::optional<CpuMask> select_affinity(const RankStart& start, int error_descriptor);
   FileDescriptor open_input(const RankStart& start);
+  std::set<pid_t> list_processes() const;
   void reap_children();
+  void handle_child_exit(pid_t pid, int wait_status);
 
   EventLoop& loop_;
   const JobDescription& job_;
@@ -52,6 +71,10 @@ class ChildRanks : public RankProcesses {
   std::optional<RankInput> input_;
   std::map<pid_t, Child> children_;
   std::map<int, pid_t> pids_;
+  std::vector<GroupKiller> group_killers_;
+  std::shared_ptr<Launch> launch_;
+  std::map<pid_t, int> unclaimed_wait_statuses_;  // of the unknown children that have exited during the launch
+  BackgroundSpawner spawner_;
 };
 
 }  // namespace libra

@@ -1,9 +1,17 @@
 #include "agent/heartbeat_monitor.h"
 
+#include "process/process_tree.h"
+
 namespace libra {
 namespace {
 
 constexpr int kObservationsPerTimeout = 25;
+constexpr Duration kMaxObservationInterval = std::chrono::milliseconds(400);
+constexpr Duration kNoTimeout = Duration::max();
+
+Duration get_observation_interval(Duration timeout) {
+  return std::min(timeout / kObservationsPerTimeout, kMaxObservationInterval);
+}
 
 }  // namespace
 
@@ -14,39 +22,68 @@ int select_heartbeat_interval_ms(double failure_timeout_s) {
 }
 
 HeartbeatMonitor::HeartbeatMonitor(EventLoop& loop, const NodeSegment& segment, const RankProcesses& processes,
-                                   const NodeLease& lease, Duration timeout, SilenceHandler on_silence)
-    : segment_(segment), processes_(processes), lease_(lease), timeout_(timeout), on_silence_(std::move(on_silence)) {
-  if (timeout == Duration::zero()) return;
-  timer_.emplace(loop, timeout / kObservationsPerTimeout, [this](Duration time) { observe_ranks(time); });
-}
+                                   const NodeLease& lease, Duration timeout, Handlers handlers)
+    : segment_(segment),
+      processes_(processes),
+      lease_(lease),
+      timeout_(timeout == Duration::zero() ? kNoTimeout : timeout),
+      handlers_(std::move(handlers)),
+      timer_(loop, get_observation_interval(timeout_), [this](Duration time) { observe_ranks(time); }) {}
 
 void HeartbeatMonitor::observe_ranks(Duration observed_time) {
   Duration longest_silence{};
+  std::map<int, RankExit> slow_exits;
   for (auto& [local_index, observation] : ranks_) {
-    const bool is_active = observe_activity(local_index, observation) || is_suspended_ || !lease_.is_valid();
-    observation.silence = is_active ? Duration::zero() : observation.silence + observed_time;
-    longest_silence = std::max(longest_silence, observation.silence);
+    observe_rank(local_index, observation, observed_time);
+    if (const std::optional<RankExit> rank_exit = find_slow_exit(local_index, observation)) {
+      slow_exits[local_index] = *rank_exit;
+    } else {
+      longest_silence = std::max(longest_silence, observation.silence);
+    }
+  }
+  for (const auto& [local_index, rank_exit] : slow_exits) {
+    remove_rank(local_index);
+    handlers_.on_slow_exit(local_index, rank_exit);
   }
   if (longest_silence > timeout_) report_silent_ranks(longest_silence);
 }
 
-bool HeartbeatMonitor::observe_activity(int local_index, Observation& observation) const {
+void HeartbeatMonitor::observe_rank(int local_index, Observation& observation, Duration observed_time) const {
   const RankStatus& status = segment_.get_rank_status(local_index);
-  const std::uint64_t heartbeat_count = status.heartbeat_count.load();
-  if (std::exchange(observation.heartbeat_count, heartbeat_count) != heartbeat_count) return true;
-  return status.phase.load() != RankPhase::kRunning && !processes_.is_stopped(local_index);
+  if (const std::uint64_t count = status.heartbeat_count.load(); count != observation.heartbeat_count) {
+    observation = {count};
+    return;
+  }
+  observation.time_without_heartbeat += observed_time;
+  const bool is_silent =
+      !is_suspended_ && lease_.is_valid() &&
+      (status.phase.load() == RankPhase::kRunning || is_process_stopped(processes_.get_pid(local_index)));
+  observation.silence = is_silent ? observation.silence + observed_time : Duration::zero();
+}
+
+// A wrapper script whose program has ended gets the timeout to exit with that program's status.
+std::optional<RankExit> HeartbeatMonitor::find_slow_exit(int local_index, const Observation& observation) const {
+  if (observation.time_without_heartbeat < 2 * get_heartbeat_interval()) return std::nullopt;
+  const RankStatus& status = segment_.get_rank_status(local_index);
+  const pid_t pid = processes_.get_pid(local_index);
+  const std::optional<RankExit> rank_exit = find_exit_in_progress(pid, status);
+  if (!rank_exit && observation.silence > timeout_ && has_mpi_process_ended(pid, status)) return RankExit();
+  return rank_exit;
+}
+
+Duration HeartbeatMonitor::get_heartbeat_interval() const {
+  return std::chrono::milliseconds(segment_.get_configuration().heartbeat_interval_ms);
 }
 
 // Ranks that were paused at the same moment differ by the phase of their heartbeats and by one observation.
 void HeartbeatMonitor::report_silent_ranks(Duration silence) {
-  const std::chrono::milliseconds interval(segment_.get_configuration().heartbeat_interval_ms);
-  const Duration tolerance = std::min(interval + 2 * timeout_ / kObservationsPerTimeout, timeout_ / 2);
+  const Duration tolerance = std::min(get_heartbeat_interval() + 2 * get_observation_interval(timeout_), timeout_ / 2);
   std::vector<int> local_indices;
   for (const auto& [local_index, observation] : ranks_) {
     if (observation.silence > timeout_ - tolerance) local_indices.push_back(local_index);
   }
   for (const int local_index : local_indices) remove_rank(local_index);
-  on_silence_(local_indices, silence);
+  handlers_.on_silence(local_indices, silence);
 }
 
 }  // namespace libra

@@ -1,6 +1,6 @@
-// Finds paused ranks. Between MPI_Init and MPI_Finalize a rank is alive while its heartbeat count advances; outside
-// that range, while its process is not stopped. Only time during which the agent itself ran, and the
-// node had a lease, counts as silence.
+// Finds paused ranks, and tells them from those that are slow to exit. Between MPI_Init and MPI_Finalize a rank is
+// alive while its heartbeat count advances; outside that range, while its process is not stopped. Only time during
+// which the agent itself ran, and the node had a lease, counts as silence.
 #pragma once
 
 #include <functional>
@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "agent/node_lease.h"
+#include "agent/rank_exit.h"
 #include "agent/rank_processes.h"
 #include "process/observer_timer.h"
 
@@ -17,11 +18,15 @@ int select_heartbeat_interval_ms(double failure_timeout_s);
 
 class HeartbeatMonitor {
  public:
-  using SilenceHandler = std::function<void(const std::vector<int>& local_indices, Duration silence)>;
+  // A rank is no longer watched once a handler has named it.
+  struct Handlers {
+    std::function<void(const std::vector<int>& local_indices, Duration silence)> on_silence;
+    std::function<void(int local_index, const RankExit& rank_exit)> on_slow_exit;
+  };
 
-  // A zero `timeout` disables the monitor. A rank is no longer watched once `on_silence` has named it.
+  // A zero `timeout` disables `on_silence`.
   HeartbeatMonitor(EventLoop& loop, const NodeSegment& segment, const RankProcesses& processes, const NodeLease& lease,
-                   Duration timeout, SilenceHandler on_silence);
+                   Duration timeout, Handlers handlers);
 
   void add_rank(int local_index) { ranks_[local_index] = {}; }
   void remove_rank(int local_index) { ranks_.erase(local_index); }
@@ -31,20 +36,23 @@ class HeartbeatMonitor {
   struct Observation {
     std::uint64_t heartbeat_count = 0;
     Duration silence{};
+    Duration time_without_heartbeat{};  // also where that is no silence
   };
 
   void observe_ranks(Duration observed_time);
-  bool observe_activity(int local_index, Observation& observation) const;
+  void observe_rank(int local_index, Observation& observation, Duration observed_time) const;
+  std::optional<RankExit> find_slow_exit(int local_index, const Observation& observation) const;
+  Duration get_heartbeat_interval() const;
   void report_silent_ranks(Duration silence);
 
   const NodeSegment& segment_;
   const RankProcesses& processes_;
   const NodeLease& lease_;
   Duration timeout_;
-  SilenceHandler on_silence_;
+  Handlers handlers_;
   std::map<int, Observation> ranks_;
   bool is_suspended_ = false;
-  std::optional<ObserverTimer> timer_;
+  ObserverTimer timer_;
 };
 
 }  // namespace libra

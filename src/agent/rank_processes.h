@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "agent/launcher_protocol.h"
+#include "transport/control_socket.h"
 #include "transport/node_segment.h"
 
 namespace libra {
@@ -12,26 +13,33 @@ struct RankStart {
   const Roster& roster;
   const NodeSegment& segment;
   int local_index;
-  int control_descriptor;
-  int lease_descriptor;  // -1 in a job without leases
+  ControlSocket control_socket;  // the rank's end
+  FileDescriptor lease_file;     // empty in a job without leases
 };
 
 // The processes behind the ranks of this node, by local index. One object serves all attempts of a job.
 class RankProcesses {
  public:
-  // `wait_status` is unknown if another launcher reaps the process.
-  using ExitHandler = std::function<void(int local_index, std::optional<int> wait_status)>;
+  // Each runs at most once, from the event loop.
+  struct RankHandlers {
+    std::function<void()> on_start;
+    std::function<void(const std::string& error)> on_start_error;
+    // `wait_status` is unknown if another launcher reaps the process.
+    std::function<void(std::optional<int> wait_status)> on_exit;
+  };
 
   virtual ~RankProcesses() = default;
 
-  // `on_exit` runs once, from the event loop. Throws Error if the rank cannot start.
-  virtual void start_rank(const RankStart& start, ExitHandler on_exit) = 0;
-  // These two are valid until the rank's exit handler runs.
+  // One start is in progress at a time. Throws Error if this process lacks a resource.
+  virtual void start_rank(RankStart start, RankHandlers handlers) = 0;
+  // These two are valid between the rank's on_start and on_exit. The pid is 0 if it is unknown.
   virtual void send_signal(int local_index, int signal_number) = 0;
-  virtual bool is_stopped(int local_index) const = 0;
-  // Signals the ranks and all of their descendants.
+  virtual pid_t get_pid(int local_index) const = 0;
+  // Signals the ranks and all of their descendants. SIGKILL cancels a start, and spares a process that dumps core.
   virtual void signal_all_processes(int signal_number) = 0;
-  // Kills what remains of the ranks and their descendants. No exit handler runs afterwards.
+  // After SIGKILL: whether a process may still be in a system call. Those that are frozen or dump core do not count.
+  virtual bool has_active_process() const = 0;
+  // Kills what remains of the ranks and their descendants, like signal_all_processes. No handler runs afterwards.
   virtual void kill_remaining_processes() = 0;
   // Only ranks whose stdin comes from the launcher request input.
   virtual void handle_input_reply(const InputReply& /*reply*/) {}

@@ -1,8 +1,7 @@
 #include "agent/rank_supervisor.h"
 
-#include <sys/wait.h>
-
 #include <algorithm>
+#include <csignal>
 
 #include "base/rank_list.h"
 #include "process/process_tree.h"
@@ -12,15 +11,10 @@ namespace {
 
 // Ranks that got the same error as the aborting one need time to flush their output and to report it.
 constexpr Duration kAbortDelay = std::chrono::milliseconds(100);
-// A process in a frozen cgroup or an uninterruptible system call outlives SIGKILL.
-constexpr Duration kKillTimeout = std::chrono::seconds(5);
+// A process in an uninterruptible system call, such as a write to a file server, outlives SIGKILL.
+constexpr Duration kMinKillTimeout = std::chrono::seconds(5);
+constexpr Duration kKillPollInterval = std::chrono::milliseconds(20);
 constexpr int kStartFailureStatus = 127;
-
-std::string describe_rank_exit(std::optional<int> wait_status, RankPhase phase) {
-  if (!wait_status) return "ended without MPI_Finalize";
-  if (WIFSIGNALED(*wait_status)) return describe_exit(*wait_status);
-  return describe_exit(*wait_status) + (phase == RankPhase::kRunning ? " without MPI_Finalize" : "");
-}
 
 }  // namespace
 
@@ -34,45 +28,67 @@ RankSupervisor::RankSupervisor(EventLoop& loop, const JobDescription& job, const
       handlers_(std::move(handlers)),
       lease_(loop, processes, [this] { continue_start(); }),
       heartbeat_monitor_(loop, segment, processes, lease_, convert_to_duration(job.failure_timeout_s),
-                         std::bind_front(&RankSupervisor::handle_silence, this)),
+                         {std::bind_front(&RankSupervisor::handle_silence, this),
+                          std::bind_front(&RankSupervisor::handle_slow_exit, this)}),
       start_timer_(loop, [this] { start_next_rank(); }),
       kill_timer_(loop, [this] { kill_ranks(); }),
-      end_timer_(loop, [this] { end_attempt(); }) {}
+      end_timer_(loop, [this] { end_attempt_once_inactive(); }) {}
 
 RankSupervisor::~RankSupervisor() {
   if (!has_ended_) processes_.kill_remaining_processes();
 }
 
 void RankSupervisor::start_ranks() {
-  if (!is_stopping_) start_timer_.start_after({});
+  if (is_stopping_) return;
+  start_state_ = StartState::kInProgress;
+  start_timer_.start_after({});
 }
 
 void RankSupervisor::end_lease() { kill_timer_.start_no_later_than(Clock::now() + lease_.get_remaining_time()); }
 
 void RankSupervisor::continue_start() {
-  if (std::exchange(is_start_pending_, false) && !is_killing_) start_ranks();
+  if (start_state_ == StartState::kWaitingForLease) start_ranks();
 }
 
-// One rank per iteration of the event loop, so that heartbeats continue during a slow start.
 void RankSupervisor::start_next_rank() {
-  is_start_pending_ = !lease_.is_valid();
-  if (is_start_pending_) return check_for_end();
+  if (!lease_.is_valid()) {
+    start_state_ = StartState::kWaitingForLease;
+    return check_for_end();
+  }
   const int local_index = static_cast<int>(channels_.size());
   try {
     auto [agent_end, rank_end] = ControlSocket::create_pair();
-    const FileDescriptor lease_file = lease_.add_rank(local_index);
-    processes_.start_rank({roster_, segment_, local_index, rank_end.get_descriptor(), lease_file.get()},
-                          std::bind_front(&RankSupervisor::handle_exit, this));
     channels_.push_back(std::make_unique<RankChannel>(
         loop_, std::move(agent_end), std::bind_front(&RankSupervisor::handle_message, this, local_index)));
+    processes_.start_rank({roster_, segment_, local_index, std::move(rank_end), lease_.add_rank(local_index)},
+                          {std::bind_front(&RankSupervisor::handle_start, this, local_index),
+                           std::bind_front(&RankSupervisor::handle_start_error, this, local_index),
+                           std::bind_front(&RankSupervisor::handle_exit, this, local_index)});
   } catch (const Error& error) {
-    StopCause cause = create_failure({local_index}, kStartFailureStatus, error.what());
-    cause.kind = StopKind::kAbort;
-    return handlers_.on_cause(std::move(cause));
+    handle_start_error(local_index, error.what());
   }
+}
+
+void RankSupervisor::handle_start(int local_index) {
   running_ranks_.insert(local_index);
   heartbeat_monitor_.add_rank(local_index);
-  if (local_index + 1 < segment_.get_local_rank_count()) start_timer_.start_after({});
+  // A rank whose start was cancelled has missed the signal that ends the others.
+  if (start_state_ == StartState::kOver) return processes_.send_signal(local_index, SIGKILL);
+  if (local_index + 1 < segment_.get_local_rank_count()) return start_timer_.start_after({});
+  start_state_ = StartState::kOver;
+}
+
+void RankSupervisor::handle_start_error(int local_index, const std::string& error) {
+  cancel_start();
+  StopCause cause = create_failure({local_index}, kStartFailureStatus, error);
+  cause.kind = StopKind::kAbort;
+  handlers_.on_cause(std::move(cause));
+  check_for_end();
+}
+
+void RankSupervisor::cancel_start() {
+  start_state_ = StartState::kOver;
+  start_timer_.cancel();
 }
 
 void RankSupervisor::stop_ranks(const StopCause& cause) {
@@ -82,7 +98,7 @@ void RankSupervisor::stop_ranks(const StopCause& cause) {
   if (cause.kind == StopKind::kFailure) {
     // A start in progress continues: each survivor is due an error that names the failed rank.
     segment_.publish_failure(Error(ErrorClass::kProcessAborted, cause.text), cause.failed_ranks);
-  } else if (start_timer_.cancel(); cause.kind == StopKind::kInterrupt && signal_number > 0) {
+  } else if (cancel_start(); cause.kind == StopKind::kInterrupt && signal_number > 0) {
     send_signal(signal_number);
     send_signal(SIGCONT, true);
   } else {
@@ -97,6 +113,7 @@ void RankSupervisor::send_signal(int signal_number, bool is_job_wide) {
     heartbeat_monitor_.set_suspended(signal_number == SIGSTOP);
     lease_.set_suspended(signal_number == SIGSTOP);
   }
+  if (signal_number == SIGKILL) return processes_.signal_all_processes(SIGKILL);
   if (signal_number == SIGCONT && !lease_.is_valid()) return lease_.continue_after_renewal();
   for (const int local_index : running_ranks_) processes_.send_signal(local_index, signal_number);
 }
@@ -124,18 +141,26 @@ void RankSupervisor::handle_exit(int local_index, std::optional<int> wait_status
   running_ranks_.erase(local_index);
   heartbeat_monitor_.remove_rank(local_index);
   lease_.remove_rank(local_index);
+  report_exit(local_index, {wait_status});
+}
+
+void RankSupervisor::handle_slow_exit(int local_index, const RankExit& rank_exit) {
+  silent_ranks_.insert(local_index);
+  report_exit(local_index, rank_exit);
+}
+
+void RankSupervisor::report_exit(int local_index, const RankExit& rank_exit) {
   channels_[local_index]->read_messages();
   segment_.get_rank_status(local_index).meter.stop(Clock::now());
   const RankPhase phase = segment_.get_rank_status(local_index).phase.load();
-  const int exit_status = wait_status ? convert_to_exit_status(*wait_status) : 0;
+  const int exit_status = rank_exit.get_exit_status();
   if (result_.exit_status == 0) result_.exit_status = exit_status;
-  const bool has_crashed = wait_status && WIFSIGNALED(*wait_status);
-  if (!is_killing_ && !terminated_ranks_.contains(local_index) && (has_crashed || phase != RankPhase::kFinalized)) {
-    StopCause cause = create_failure({local_index}, std::max(exit_status, 1), describe_rank_exit(wait_status, phase));
-    if (phase == RankPhase::kBeforeInit && wait_status == 0) {
+  const bool is_expected = kill_deadline_ || terminated_ranks_.contains(local_index);
+  if (!is_expected && (rank_exit.is_crash() || phase != RankPhase::kFinalized)) {
+    if (phase == RankPhase::kBeforeInit && rank_exit.wait_status == 0) {
       handlers_.on_early_exit(create_failure({local_index}, 1, "exited with status 0 before MPI_Init"));
     } else {
-      report_failure(cause);
+      report_failure(create_failure({local_index}, std::max(exit_status, 1), rank_exit.describe(phase)));
     }
   }
   check_for_end();
@@ -168,25 +193,31 @@ StopCause RankSupervisor::create_failure(const std::vector<int>& local_indices, 
           ranks};
 }
 
+// The next attempt should not overlap a system call of this one, so a job that can restart waits longer.
 void RankSupervisor::kill_ranks() {
-  if (has_ended_ || std::exchange(is_killing_, true)) return;
-  start_timer_.cancel();
-  send_signal(SIGKILL);
-  end_timer_.start_after(running_ranks_.empty() ? Duration::zero() : kKillTimeout);
+  if (kill_deadline_) return;
+  const Duration timeout = job_.max_restarts > 0 ? convert_to_duration(job_.grace_period_s) : Duration::zero();
+  kill_deadline_ = Clock::now() + std::max(timeout, kMinKillTimeout);
+  cancel_start();
+  lease_.remove_all_ranks();
+  end_timer_.start_after({});
 }
 
 // The grace period is for survivors, so paused ranks do not delay the restart.
 void RankSupervisor::check_for_end() {
-  const bool has_started_all = static_cast<int>(channels_.size()) == segment_.get_local_rank_count();
-  if (has_ended_ || start_timer_.is_running() || !(is_stopping_ || has_started_all)) return;
-  if (running_ranks_.empty()) return end_timer_.start_after({});
-  if (is_stopping_ && std::ranges::includes(silent_ranks_, running_ranks_)) kill_ranks();
+  if (has_ended_ || start_state_ == StartState::kInProgress) return;
+  if (kill_deadline_ && running_ranks_.empty()) return end_timer_.start_after({});
+  const bool has_survivor = !std::ranges::includes(silent_ranks_, running_ranks_);
+  if (is_stopping_ ? !has_survivor : start_state_ == StartState::kOver && running_ranks_.empty()) kill_ranks();
 }
 
-void RankSupervisor::end_attempt() {
+void RankSupervisor::end_attempt_once_inactive() {
+  processes_.signal_all_processes(SIGKILL);
+  if (processes_.has_active_process() && Clock::now() < *kill_deadline_) {
+    return end_timer_.start_after(kKillPollInterval);
+  }
   has_ended_ = true;
   for (const int local_index : std::exchange(running_ranks_, {})) heartbeat_monitor_.remove_rank(local_index);
-  lease_.remove_all_ranks();
   processes_.kill_remaining_processes();
   handlers_.on_ended(std::move(result_));
 }

@@ -42,17 +42,24 @@ class RankSupervisor {
   void send_message(int local_index, const ControlMessage& message);
 
  private:
+  enum class StartState : std::uint8_t { kNotRequested, kWaitingForLease, kInProgress, kOver };
+
   void continue_start();
   void start_next_rank();
+  void handle_start(int local_index);
+  void handle_start_error(int local_index, const std::string& error);
+  void cancel_start();
   void handle_message(int local_index, ControlMessage message);
   void handle_termination(int local_index, const TerminationNotice& notice);
   void handle_exit(int local_index, std::optional<int> wait_status);
+  void handle_slow_exit(int local_index, const RankExit& rank_exit);
+  void report_exit(int local_index, const RankExit& rank_exit);
   void handle_silence(const std::vector<int>& local_indices, Duration silence);
   void report_failure(const StopCause& cause);
   StopCause create_failure(const std::vector<int>& local_indices, int exit_status, const std::string& reason) const;
   void kill_ranks();
   void check_for_end();
-  void end_attempt();
+  void end_attempt_once_inactive();
 
   EventLoop& loop_;
   const JobDescription& job_;
@@ -62,14 +69,14 @@ class RankSupervisor {
   Handlers handlers_;
   NodeLease lease_;
   HeartbeatMonitor heartbeat_monitor_;
-  std::vector<std::unique_ptr<RankChannel>> channels_;  // of the ranks that have started
+  std::vector<std::unique_ptr<RankChannel>> channels_;  // of the ranks whose start has begun
   std::set<int> running_ranks_;
-  std::set<int> silent_ranks_;
+  std::set<int> silent_ranks_;      // those that are paused or slow to exit
   std::set<int> terminated_ranks_;  // those that sent a TerminationNotice
   AttemptResult result_;
-  bool is_start_pending_ = false;  // the next rank waits for a lease
+  StartState start_state_ = StartState::kNotRequested;
   bool is_stopping_ = false;
-  bool is_killing_ = false;
+  std::optional<TimePoint> kill_deadline_;  // set once the ranks have been killed
   bool has_ended_ = false;
   Timer start_timer_;
   Timer kill_timer_;

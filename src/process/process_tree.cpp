@@ -6,16 +6,14 @@
 
 #include <algorithm>
 #include <csignal>
-#include <filesystem>
-#include <fstream>
 #include <iterator>
-#include <sstream>
 #include <thread>
 #include <vector>
 
 #include "base/clock.h"
 #include "base/error.h"
 #include "process/cgroup_freezer.h"
+#include "process/process_files.h"
 
 namespace libra {
 namespace {
@@ -23,48 +21,12 @@ namespace {
 constexpr auto kKillTimeout = std::chrono::seconds(2);
 constexpr auto kReapInterval = std::chrono::microseconds(500);
 
-struct ProcessStatus {
-  char state = 0;
-  pid_t parent_pid = 0;
-};
-
-// The format is "pid (name) state parent ...", and the name can contain any character.
-ProcessStatus read_process_status(pid_t pid) {
-  std::string text;
-  std::getline(std::ifstream(format_text("/proc/{}/stat", pid)), text, '\0');
-  ProcessStatus status;
-  std::istringstream(text.substr(text.rfind(')') + 1)) >> status.state >> status.parent_pid;
-  return status;
-}
-
-// Returns the numbers that name entries of `directory`, which may vanish meanwhile.
-std::vector<pid_t> list_ids(const std::string& directory) {
-  std::vector<pid_t> ids;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(directory, error), end; entry != end; entry.increment(error)) {
-    if (const pid_t id = std::atoi(entry->path().filename().c_str()); id > 0) ids.push_back(id);
-  }
-  return ids;
-}
-
-std::vector<pid_t> list_threads(pid_t pid) { return list_ids(format_text("/proc/{}/task", pid)); }
-
-// Returns none if the kernel does not list them.
-std::vector<pid_t> read_children_files(pid_t pid) {
-  std::vector<pid_t> children;
-  for (const pid_t thread_id : list_threads(pid)) {
-    std::ifstream file(format_text("/proc/{}/task/{}/children", pid, thread_id));
-    children.insert(children.end(), std::istream_iterator<pid_t>(file), {});
-  }
-  return children;
-}
-
 // Costs one file read per process of the machine, unless there is no child.
 std::vector<pid_t> list_children() {
   std::vector<pid_t> children;
   if (siginfo_t information{}; ::waitid(P_ALL, 0, &information, WEXITED | WNOHANG | WNOWAIT) < 0) return children;
   const pid_t own_pid = ::getpid();
-  for (const pid_t pid : list_ids("/proc")) {
+  for (const pid_t pid : list_all_processes()) {
     if (read_process_status(pid).parent_pid == own_pid) children.push_back(pid);
   }
   return children;
@@ -105,6 +67,15 @@ bool is_process_stopped(pid_t pid) {
   return !children.empty() && std::ranges::all_of(children, is_process_stopped);
 }
 
+bool is_process_dumping_core(pid_t pid) {
+  return std::ranges::any_of(read_thread_statuses(pid), &TaskStatus::is_dumping_core);
+}
+
+bool is_process_exiting(pid_t pid) {
+  const std::vector<TaskStatus> threads = read_thread_statuses(pid);
+  return !threads.empty() && std::ranges::all_of(threads, &TaskStatus::is_exiting);
+}
+
 void kill_descendants(const std::function<bool(pid_t)>& should_keep) {
   const TimePoint deadline = Clock::now() + kKillTimeout;
   for (bool should_continue = true; should_continue;) {
@@ -113,6 +84,7 @@ void kill_descendants(const std::function<bool(pid_t)>& should_keep) {
     // A child that cannot exit would otherwise keep its descendants running.
     std::vector<pid_t> pids = children;
     for (const pid_t pid : children) std::ranges::copy(list_descendants(pid), std::back_inserter(pids));
+    if (should_keep) std::erase_if(pids, should_keep);
     for (const pid_t pid : pids) ::kill(pid, SIGKILL);
     should_continue = !children.empty();
     for (const pid_t pid : children) should_continue &= reap_until(pid, deadline);

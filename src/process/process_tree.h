@@ -29,8 +29,14 @@ std::vector<pid_t> list_descendants(pid_t pid);
 // children. A process that a debugger holds does not count.
 bool is_process_stopped(pid_t pid);
 
-// Kills and reaps the children for which `should_keep` is false, and their descendants. Gives up after a timeout
-// on processes that cannot exit, such as those of a frozen cgroup.
+// SIGKILL would truncate the core.
+bool is_process_dumping_core(pid_t pid);
+
+// Returns whether all threads of the process have begun to exit.
+bool is_process_exiting(pid_t pid);
+
+// Kills and reaps the children and their descendants, except those for which `should_keep` is true. Gives up after a
+// timeout on processes that cannot exit, such as those of a frozen cgroup.
 void kill_descendants(const std::function<bool(pid_t)>& should_keep = {});
 
 // Returns "killed by signal 9" or "exited with status 1".

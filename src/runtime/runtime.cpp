@@ -61,7 +61,9 @@ Runtime::Runtime()
       wait_reporter_(engine_),
       world_(Communicator::create_world(engine_)),
       self_(Communicator::create_self(engine_)),
-      checkpointer_(engine_, *world_) {}
+      checkpointer_(engine_, *world_) {
+  connection_.get_status().pid.store(::getpid());
+}
 
 void initialize_runtime() {
   reject_foreign_mpi_library();

@@ -4,7 +4,6 @@ import time
 
 import pytest
 
-from support.freezer import Freezer
 from support.supervised import SUPERVISED, assert_survivor_errors, format_node
 from support.waiting import wait_until
 
@@ -13,18 +12,6 @@ RANKS_PER_NODE = 2
 RANK_COUNT = HOST_COUNT * RANKS_PER_NODE
 PLACEMENT = ("-n", RANK_COUNT, "--virtual-nodes", HOST_COUNT)
 REPORT_LIMIT_S = 15
-
-
-@pytest.fixture(params=[1, 2], ids=["cgroup_v1", "cgroup_v2"])
-def freezer(request, runner):
-    try:
-        freezer = Freezer(request.param)
-    except OSError as error:
-        pytest.skip(f"cannot create a cgroup: {error}")
-    yield freezer
-    freezer.thaw_processes()
-    runner.kill_jobs()
-    freezer.remove_cgroup()
 
 
 def start_running_job(runner, stop_file, *options):

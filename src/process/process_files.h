@@ -1,0 +1,29 @@
+// Reads the state of other processes from /proc. A process that has vanished reads as empty.
+#pragma once
+
+#include <sys/types.h>
+
+#include <vector>
+
+namespace libra {
+
+struct TaskStatus {
+  char state = 0;
+  pid_t parent_pid = 0;
+  bool is_exiting = false;       // also as a zombie
+  bool is_dumping_core = false;  // only the thread that writes the core
+  // Of a process that is exiting or dumping core. Before Linux 5.17 it is 0 until the core is written.
+  int wait_status = 0;
+};
+
+// The state and the flags are those of the main thread.
+TaskStatus read_process_status(pid_t pid);
+std::vector<TaskStatus> read_thread_statuses(pid_t pid);
+
+std::vector<pid_t> list_all_processes();
+// Returns none if the kernel does not list them.
+std::vector<pid_t> read_children_files(pid_t pid);
+// Returns the pid that the process has in its own namespace, or 0.
+pid_t read_innermost_pid(pid_t pid);
+
+}  // namespace libra
