@@ -4,11 +4,10 @@
 #include <stdio_ext.h>
 #include <sys/stat.h>
 
-#include <cerrno>
 #include <filesystem>
 #include <map>
 
-#include "base/fortran_inquiry.h"
+#include "base/fortran_runtime.h"
 #include "storage/failure.h"
 #include "storage/layout.h"
 #include "storage/posix_disk.h"
@@ -61,24 +60,13 @@ void flush_c_streams(const std::string& directory, const DescriptorPaths& paths)
   if (failure) throw failure->convert_to_error();
 }
 
-// INQUIRE(FILE=path, NUMBER=unit) locks that unit only.
-void flush_fortran_unit(const std::string& path) {
-  if (_gfortran_st_inquire == nullptr || _gfortran_flush_i4 == nullptr) return;
-  constexpr int kNoUnit = -1;
-  int status = 0;
-  int unit = kNoUnit;
-  InquireParameters parameters{
-      .flags = InquireParameters::kHasStatus | InquireParameters::kHasNumber | InquireParameters::kHasFile,
-      .status = &status,
-      .number = &unit,
-      .file = path.data(),
-      .file_length = path.size()};
-  _gfortran_st_inquire(&parameters);
-  if (status != 0 || unit == kNoUnit) return;
-  // The function has no result.
-  errno = 0;
-  _gfortran_flush_i4(&unit);
-  if (errno != 0 && errno != EINTR) storage::throw_file_error("write", path);
+void flush_fortran_units(const std::string& directory, const std::set<std::string>& relative_paths) {
+  for (const FortranRuntime& runtime : FortranRuntime::list_runtimes()) {
+    for (const std::string& relative_path : relative_paths) {
+      const std::string path = storage::join_path(directory, relative_path);
+      if (!runtime.flush_file(path)) storage::throw_file_error("write", path);
+    }
+  }
 }
 
 }  // namespace
@@ -89,7 +77,7 @@ std::set<std::string> flush_open_files(const std::string& directory) {
   flush_c_streams(directory, paths);
   std::set<std::string> result;
   for (const auto& [descriptor, path] : paths) result.insert(path);
-  for (const std::string& path : result) flush_fortran_unit(storage::join_path(directory, path));
+  flush_fortran_units(directory, result);
   return result;
 }
 

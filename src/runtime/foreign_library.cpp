@@ -4,7 +4,7 @@
 
 #include "base/error.h"
 #include "base/foreign_library_names.h"
-#include "runtime/loaded_object.h"
+#include "base/loaded_object.h"
 
 namespace libra {
 

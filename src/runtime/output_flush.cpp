@@ -12,7 +12,7 @@
 #include <future>
 #include <thread>
 
-#include "runtime/fortran_runtime.h"
+#include "base/fortran_runtime.h"
 
 namespace libra {
 namespace {

@@ -1,9 +1,10 @@
-"""MPI_IN_PLACE and the other special arguments in Fortran libraries that are loaded with dlopen."""
+"""Special arguments such as MPI_IN_PLACE, and open units, in Fortran libraries that are loaded with dlopen."""
 
 import shutil
 
 import pytest
 
+from support.checkpoint_commands import CommandJob
 from support.library_loader import build_library_loader
 from support.paths import SOURCE_DIRECTORY, get_tool_path
 from support.toolchain import requires_fortran, run_checked
@@ -69,3 +70,22 @@ def test_copy_without_any_symbol_is_an_error(build_library, run_loader, binding)
     assert (result.exit_status, result.stdout) == (1, "")
     assert "MPI_Allreduce: an argument may be a constant such as MPI_IN_PLACE" in result.stderr
     assert "./a.so hides and strips the symbol mpi_special_arguments_" in result.stderr
+
+
+def test_a_save_flushes_the_units_of_a_loaded_library(runner, tmp_path):
+    (tmp_path / "model.f90").write_text("""
+integer function save_model() bind(C)
+  use mpix
+  character(len=4096) :: directory
+  integer :: unit
+  call MPIX_Checkpoint_get_directory(directory, len(directory))
+  open(newunit=unit, file=trim(directory) // '/state', access='stream')
+  write(unit) 'buffered'
+  call MPIX_Checkpoint_save(1_8, save_model)
+end function
+""")
+    run_checked(runner, get_tool_path("mpifort"), "-shared", "-fPIC", "model.f90", "-o", "model.so", cwd=tmp_path)
+    job = CommandJob(runner, tmp_path / "checkpoints")
+    command = build_library_loader(runner, tmp_path), "init", "load:./model.so", "call:./model.so:save_model"
+    run_checked(runner, get_tool_path("mpiexec"), "--checkpoint-dir", job.directory, *command, cwd=tmp_path)
+    assert job.collect_output("directory", "shell=cat state", resume=True) == "buffered"

@@ -7,7 +7,7 @@
 #include <utility>
 
 #include "base/error.h"
-#include "runtime/loaded_object.h"
+#include "base/loaded_object.h"
 
 // For a definition in .data, unlike one in .bss, GNU ld links a program's common block to it instead of making a copy.
 // gfortran may align a common block for the widest vector, and the linker warns if the definition has less.

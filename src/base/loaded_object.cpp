@@ -1,4 +1,4 @@
-#include "runtime/loaded_object.h"
+#include "base/loaded_object.h"
 
 #include <fcntl.h>
 #include <sys/stat.h>

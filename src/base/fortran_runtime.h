@@ -2,9 +2,10 @@
 #pragma once
 
 #include <optional>
+#include <string>
 #include <vector>
 
-#include "runtime/loaded_object.h"
+#include "base/loaded_object.h"
 
 namespace libra {
 
@@ -15,6 +16,8 @@ class FortranRuntime {
 
   // Blocks at a unit on which an I/O statement is in progress, even in the calling thread.
   void flush_units() const;
+  // Flushes the unit that is connected to `path`, if any, and locks no other. Returns false with errno after an error.
+  bool flush_file(const std::string& path) const;
   // Flushes and closes the units without their locks, as at exit. Does nothing for a statically linked copy.
   void close_units() const;
 

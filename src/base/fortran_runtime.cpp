@@ -1,6 +1,7 @@
-#include "runtime/fortran_runtime.h"
+#include "base/fortran_runtime.h"
 
 #include <array>
+#include <cerrno>
 #include <cstddef>
 
 // The references make an executable with a static libgfortran export these functions.
@@ -15,22 +16,30 @@ namespace {
 [[gnu::used]] const std::array<void*, 2> kExportedFunctions{reinterpret_cast<void*>(_gfortran_flush_i4),
                                                             reinterpret_cast<void*>(_gfortran_st_inquire)};
 
-// What gfortran 8 and later pass for INQUIRE(UNIT=unit, NAME=name, IOSTAT=status) on a 64-bit target.
+// What gfortran 8 and later pass for an INQUIRE statement on a 64-bit target. `flags` selects the specifiers.
 struct InquireParameters {
   static constexpr int kHasStatus = 1 << 5;
+  static constexpr int kHasNumber = 1 << 9;
+  static constexpr int kHasFile = 1 << 14;
   static constexpr int kHasName = 1 << 22;
 
-  int flags = kHasStatus | kHasName;
+  int flags = 0;
   int unit = 0;
   const char* source_file = "";
   std::array<std::byte, 24> unused_common_parameters{};
   int* status = nullptr;
-  std::array<std::byte, 184> unused_parameters{};
+  std::array<std::byte, 16> unused_before_number{};
+  int* number = nullptr;
+  std::array<std::byte, 32> unused_before_file{};
+  const char* file = nullptr;
+  std::size_t file_length = 0;
+  std::array<std::byte, 112> unused_before_name{};
   char* name = nullptr;
   std::size_t name_length = 0;
   std::array<std::byte, 512> unused_trailing_parameters{};
 };
-static_assert(offsetof(InquireParameters, status) == 40 && offsetof(InquireParameters, name) == 232);
+static_assert(offsetof(InquireParameters, status) == 40 && offsetof(InquireParameters, number) == 64 &&
+              offsetof(InquireParameters, file) == 104 && offsetof(InquireParameters, name) == 232);
 
 }  // namespace
 
@@ -50,7 +59,11 @@ std::vector<FortranRuntime> FortranRuntime::list_runtimes() {
 bool FortranRuntime::is_named_unit(int unit) const {
   char name = ' ';
   int status = 0;
-  InquireParameters parameters{.unit = unit, .status = &status, .name = &name, .name_length = 1};
+  InquireParameters parameters{.flags = InquireParameters::kHasStatus | InquireParameters::kHasName,
+                               .unit = unit,
+                               .status = &status,
+                               .name = &name,
+                               .name_length = 1};
   inquire_(&parameters);
   return status == 0 && name != ' ';
 }
@@ -67,6 +80,25 @@ void FortranRuntime::flush_units() const {
     flush_(&unit);
     last_named_unit = unit;
   }
+}
+
+bool FortranRuntime::flush_file(const std::string& path) const {
+  if (inquire_ == nullptr) return true;
+  constexpr int kNoUnit = -1;
+  int status = 0;
+  int unit = kNoUnit;
+  InquireParameters parameters{
+      .flags = InquireParameters::kHasStatus | InquireParameters::kHasNumber | InquireParameters::kHasFile,
+      .status = &status,
+      .number = &unit,
+      .file = path.data(),
+      .file_length = path.size()};
+  inquire_(&parameters);
+  if (status != 0 || unit == kNoUnit) return true;
+  // The function has no result.
+  errno = 0;
+  flush_(&unit);
+  return errno == 0 || errno == EINTR;
 }
 
 void FortranRuntime::close_units() const {
