@@ -8,11 +8,15 @@ from concurrent.futures import ProcessPoolExecutor, as_completed
 from pathlib import Path
 
 from audit.checker import WORKLOAD_PATH, check_evidence, read_evidence
-from audit.driver import SCENARIOS, JobOptions, audit_job
+from audit.driver import JobOptions, audit_job
 from audit.records import parse_ranks
 from audit.report import Report
+from audit.scenarios import LAYOUTS, SCENARIOS
 from support.namespaces import find_namespace_error
 from support.paths import BUILD_DIRECTORY
+
+# Each scenario starts one job.
+DEFAULT_SEEDS = f"1-{len(LAYOUTS)}"
 
 
 def parse_count(text: str) -> int:
@@ -26,7 +30,9 @@ def create_parser() -> argparse.ArgumentParser:
     commands = parser.add_subparsers(required=True)
     run = commands.add_parser("run", help="inject faults into jobs on this machine, and check their records")
     run.set_defaults(command=run_jobs)
-    run.add_argument("--seeds", type=parse_ranks, default="1-40", metavar="LIST", help="one job each (default 1-40)")
+    run.add_argument(
+        "--seeds", type=parse_ranks, default=DEFAULT_SEEDS, metavar="LIST", help="a job each (%(default)s)"
+    )
     run.add_argument("--scenario-count", type=parse_count, default=5, help="random scenarios per job (default 5)")
     run.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=[], metavar="NAME", help="%(choices)s")
     run.add_argument("--node-count", type=int, choices=range(3, 65), metavar="3..64", help="(default 3 to 6, by seed)")

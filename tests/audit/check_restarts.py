@@ -2,6 +2,7 @@
 
 from collections import Counter
 
+from audit.faults import Fault
 from audit.records import Attempt, Rank
 from audit.report import Evidence, Report
 
@@ -49,12 +50,29 @@ def check_saves(evidence: Evidence, attempt: Attempt, report: Report) -> None:
         report.add_violation("P6", f"a save of {attempt.key} failed without a full disk: step {failures[0].text}")
 
 
+def find_rollback(evidence: Evidence, attempt: Attempt) -> Fault | None:
+    """Returns the request to resume from an older checkpoint that followed `attempt`."""
+    return next((fault for fault in evidence.list_faults_in(attempt) if fault.kind == "rollback"), None)
+
+
+def find_min_restore_step(evidence: Evidence, earlier: list[Attempt]) -> int:
+    """A rollback allows any complete save, but no fresh start."""
+    min_step = 0
+    for attempt in earlier:
+        steps = collect_steps([attempt], "save_confirmed") | collect_steps([attempt], "restore")
+        min_step = 1 if find_rollback(evidence, attempt) else max({min_step, *steps})
+    return min_step
+
+
 def check_restores(evidence: Evidence, earlier: list[Attempt], attempt: Attempt, report: Report) -> None:
     steps = collect_steps([attempt], "restore")
     if len(steps) > 1:
         report.add_violation("P6", f"the ranks of {attempt.key} restored different steps: {sorted(steps)}")
-    min_step = max(collect_steps(earlier, "save_confirmed") | collect_steps(earlier, "restore"), default=0)
+    min_step = find_min_restore_step(evidence, earlier)
+    rollback = find_rollback(evidence, earlier[-1]) if earlier else None
     for step in steps:
+        if rollback and rollback.resume_step not in (None, step):
+            report.add_violation("P6", f"{attempt.key} restored step {step}, expected step {rollback.resume_step}")
         if step < min_step:
             report.add_violation("P6", f"{attempt.key} restored step {step}, but step {min_step} was confirmed")
         if step == 0:

@@ -7,9 +7,11 @@ import shutil
 from pathlib import Path
 
 from support.namespaces import NamespaceNetwork
+from support.paths import get_program_path
 
 DISK_SIZE = "320m"
 DAMAGE_KINDS = ("empty", "old", "corrupt")
+DISK_FAULTS = ("sync_error", "sync_stall", "write_error", "write_stall")
 
 
 class Disks:
@@ -40,6 +42,26 @@ class Disks:
 
     def get_snapshot_path(self, host: int) -> Path:
         return self.translate_path(self.mount_path / f"snapshot-{host}")
+
+    def get_fault_path(self, host: int) -> Path:
+        return self.mount_path / f"fault-{host}"
+
+    def create_mock_prefix(self, host: int) -> list[str]:
+        """Returns a prefix for a command whose disk obeys start_fault."""
+        return [
+            "env",
+            f"LD_PRELOAD={get_program_path('libaudit_disk_faults.so')}",
+            f"ASAN_OPTIONS={os.environ.get('ASAN_OPTIONS', '')}:verify_asan_link_order=0",
+            f"AUDIT_DISK_PATH={self.get_checkpoint_directory(host).parent}",
+            f"AUDIT_DISK_FAULT_PATH={self.get_fault_path(host)}",
+        ]
+
+    def start_fault(self, host: int, disk_fault: str) -> None:
+        """`disk_fault` is one of DISK_FAULTS."""
+        self.translate_path(self.get_fault_path(host)).symlink_to(disk_fault)
+
+    def end_fault(self, host: int) -> None:
+        self.translate_path(self.get_fault_path(host)).unlink()
 
     def list_paths(self, host: int, pattern: str) -> set[Path]:
         """Returns the matches of `pattern` in the job's directory, which the agent changes meanwhile."""

@@ -14,8 +14,10 @@ FAILURE_TIMEOUT_S = 10
 PAUSE_RESOLUTION_S = 1
 CRASH_REPORT_LIMIT_S = 1
 SILENCE_REPORT_LIMIT_S = 15
-FAILURE_KINDS = ("crash", "pause", "power_loss", "cut", "pair_cut", "full_cut")
-OTHER_KINDS = ("harmless", "deadlock", "full_disk", "checkpoint_loss")
+SPARE_RECOVERY_LIMIT_S = 30
+STOPPING_KINDS = ("crash", "pause", "power_loss", "disk_failure")
+FAILURE_KINDS = (*STOPPING_KINDS, "cut", "pair_cut", "full_cut")
+OTHER_KINDS = ("harmless", "deadlock", "full_disk", "checkpoint_loss", "rollback")
 
 
 @dataclass
@@ -31,6 +33,10 @@ class Fault:
     hosts: list[str] = field(default_factory=list)
     spare_hosts: list[str] = field(default_factory=list)
     recovery_limit_s: float | None = None
+    # The storage timeout, if a disk stalls.
+    detection_s: float = 0
+    # The step that a rollback asks for, or None for any complete save.
+    resume_step: int | None = None
     description: str = ""
 
     def __post_init__(self) -> None:
@@ -50,7 +56,7 @@ class Fault:
         return self.kind == "pause" and self.get_undo_time() > self.time + self.injection_s + duration_s
 
     def get_report_limit_s(self) -> float:
-        return CRASH_REPORT_LIMIT_S if self.kind == "crash" else SILENCE_REPORT_LIMIT_S
+        return CRASH_REPORT_LIMIT_S if self.kind == "crash" else self.detection_s + SILENCE_REPORT_LIMIT_S
 
     def find_ranks(self, attempt: Attempt) -> set[int]:
         """A rank on an unknown host was lost before its first record."""
@@ -71,7 +77,7 @@ class Fault:
         return (is_due or is_reported) and bool(self.find_ranks(attempt))
 
     def stops_rank(self, attempt: Attempt, rank: Rank) -> bool:
-        return self.kind in ("crash", "pause", "power_loss") and rank.index in self.find_ranks(attempt)
+        return self.kind in STOPPING_KINDS and rank.index in self.find_ranks(attempt)
 
     def is_in_minority(self, attempt: Attempt, observer: Rank) -> bool:
         """Returns whether `observer` reaches fewer than half of the agents."""

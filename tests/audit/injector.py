@@ -58,7 +58,7 @@ class Injector:
         if phase in ("shard", "commit"):
             wait_for_new_item(lambda: self.cluster.disks.list_paths(host, pattern), phase)
             return
-        log = next(rank.log for rank in self.cluster.read_attempt().ranks if [rank.host] == format_hosts([host]))
+        log = self.cluster.list_ranks([host])[0].log
 
         def read_records() -> set[object]:
             log.read_new_records()

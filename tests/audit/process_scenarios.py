@@ -108,4 +108,3 @@ def deadlock_ranks(injector: Injector) -> None:
     statuses = [result.exit_status for result in cluster.wait_for_exit(cluster.hosts)]
     assert 0 not in statuses, f"a deadlocked job exited with statuses {statuses}"
     cluster.resume_job()
-    cluster.wait_for_restart(rank.key)

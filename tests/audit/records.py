@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 LOG_PATTERN = "attempt-*.log"
+OUTPUT_PATTERN = "output-*.txt"
 
 
 class AttemptKey(NamedTuple):
@@ -24,6 +25,11 @@ class Record(NamedTuple):
         return self.text.split(" ")
 
 
+class OutputLine(NamedTuple):
+    key: AttemptKey
+    time: float
+
+
 class RankError(NamedTuple):
     time: float
     function_name: str
@@ -38,6 +44,20 @@ def parse_ranks(text: str) -> list[int]:
     return [rank for pair in bounds for rank in range(int(pair[0]), int(pair[-1]) + 1)]
 
 
+def read_complete_lines(path: Path, offset: int = 0) -> bytes:
+    """Stops before an incomplete line, and before the zeros that a power loss can leave."""
+    with path.open("rb") as file:
+        file.seek(offset)
+        data = file.read().partition(b"\0")[0]
+    return data[: data.rfind(b"\n") + 1]
+
+
+def read_output(path: Path) -> list[OutputLine]:
+    """Reads the file that all attempts of a rank append to."""
+    rows = map(bytes.split, read_complete_lines(path).splitlines())
+    return [OutputLine(AttemptKey(int(run_index), int(count)), float(time)) for run_index, count, time in rows]
+
+
 class RankLog:
     """The records of one process. `sends` and `receives` list `STEP TAG SIZE HASH` by communicator and peer block."""
 
@@ -50,11 +70,7 @@ class RankLog:
         self.read_new_records()
 
     def read_new_records(self) -> None:
-        """Stops before an incomplete line, and before the zeros that a power loss can leave."""
-        with self.path.open("rb") as file:
-            file.seek(self.offset)
-            data = file.read().partition(b"\0")[0]
-        data = data[: data.rfind(b"\n") + 1]
+        data = read_complete_lines(self.path, self.offset)
         self.offset += len(data)
         for line in data.decode(errors="replace").splitlines():
             try:

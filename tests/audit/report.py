@@ -2,9 +2,10 @@
 
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
+from pathlib import Path
 
 from audit.faults import Fault
-from audit.records import Attempt, Rank
+from audit.records import Attempt, OutputLine, Rank
 
 MAX_PRINTED_VIOLATIONS = 12
 
@@ -13,6 +14,7 @@ MAX_PRINTED_VIOLATIONS = 12
 class Evidence:
     attempts: list[Attempt]
     faults: list[Fault]
+    outputs: dict[Path, list[OutputLine]]
     # A run of the same workload on one node, without faults or checkpoints.
     reference: Attempt
     clock_tolerance_s: float = 0

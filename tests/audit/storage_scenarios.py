@@ -1,17 +1,16 @@
 """Power loss, with intact, empty, old, corrupted and full disks."""
 
-import re
+import contextlib
 import signal
 import time
+from collections.abc import Iterator
 
 from audit.cluster import format_hosts
 from audit.disks import DAMAGE_KINDS, corrupt_file
-from audit.faults import SILENCE_REPORT_LIMIT_S, Fault
+from audit.faults import SILENCE_REPORT_LIMIT_S, SPARE_RECOVERY_LIMIT_S, Fault
 from audit.injector import Duration, Injector
 from audit.process_scenarios import admit_spare, kill_rank_now, start_next_attempt
 from audit.records import Attempt
-
-SPARE_RECOVERY_LIMIT_S = 30
 
 
 def cut_power(injector: Injector, hosts: list[int], waits_for_save: bool = True) -> Fault:
@@ -21,7 +20,7 @@ def cut_power(injector: Injector, hosts: list[int], waits_for_save: bool = True)
     if waits_for_save:
         injector.wait_for_save_phase(hosts[0])
     injector.inject_signal(fault, pids, signal.SIGSTOP)
-    if len(hosts) < len(cluster.hosts):
+    if len(hosts) < len(cluster.jobs):
         cluster.network.isolate_hosts(hosts)
     cluster.kill_hosts(hosts)
     return fault
@@ -47,8 +46,7 @@ def lose_host(injector: Injector, damage: str) -> None:
         cluster.wait_for_restart(key)
     else:
         time.sleep(SILENCE_REPORT_LIMIT_S if is_late else injector.generator.uniform(0, 6))
-    cluster.network.heal()
-    cluster.start_hosts(hosts)
+    cluster.reboot_hosts(hosts)
     cluster.wait_for_restart(key)
 
 
@@ -59,8 +57,7 @@ def lose_several_hosts(injector: Injector) -> None:
     hosts = injector.choose_hosts(injector.generator.randint(2, cluster.node_count - 1))
     cut_power(injector, hosts)
     time.sleep(SILENCE_REPORT_LIMIT_S)
-    cluster.network.heal()
-    cluster.start_hosts(hosts)
+    cluster.reboot_hosts(hosts)
     cluster.wait_for_restart(key)
 
 
@@ -98,18 +95,11 @@ def lose_spare(injector: Injector) -> None:
     hosts = injector.cluster.list_spare_hosts()
     cut_power(injector, hosts, waits_for_save=False)
     time.sleep(SILENCE_REPORT_LIMIT_S)
-    injector.cluster.network.heal()
-    injector.cluster.start_hosts(hosts)
+    injector.cluster.reboot_hosts(hosts)
 
 
 def cut_all_power(injector: Injector, first_host: int, waits_for_save: bool = True) -> None:
-    cut_power(injector, sorted(injector.cluster.hosts, key=lambda host: host != first_host), waits_for_save)
-
-
-def resume_job(injector: Injector, kind: str = "step") -> None:
-    key = injector.cluster.read_attempt().key
-    injector.cluster.resume_job()
-    injector.cluster.wait_for_restart(key, kind)
+    cut_power(injector, sorted(injector.cluster.jobs, key=lambda host: host != first_host), waits_for_save)
 
 
 def lose_all_hosts(injector: Injector) -> None:
@@ -119,7 +109,7 @@ def lose_all_hosts(injector: Injector) -> None:
     damage = injector.choose_detail("intact", *DAMAGE_KINDS)
     cut_all_power(injector, host)
     injector.cluster.disks.damage_disk(host, damage, injector.generator)
-    resume_job(injector)
+    injector.cluster.resume_job()
 
 
 def lose_disks_in_turn(injector: Injector) -> None:
@@ -130,12 +120,13 @@ def lose_disks_in_turn(injector: Injector) -> None:
         cut_all_power(injector, hosts[0], waits_for_save=kind == "block")
         for host, damage in zip(hosts, damages, strict=True):
             injector.cluster.disks.damage_disk(host, damage, injector.generator)
-        resume_job(injector, kind)
+        injector.cluster.resume_job(kind)
 
 
-def fill_disk(injector: Injector, next_event: str) -> None:
-    """After two failed saves comes `next_event`: a crash or a power loss on the full disk, or none."""
-    cluster, (host,) = injector.cluster, injector.choose_hosts()
+@contextlib.contextmanager
+def fill_disk_until_saves_fail(injector: Injector, host: int) -> Iterator[None]:
+    """The body runs after two failed saves, and the disk is freed after it."""
+    cluster = injector.cluster
     failure_count = len(cluster.read_attempt().list_records("save_failed"))
 
     def has_failed_save(attempt: Attempt) -> bool:
@@ -145,16 +136,23 @@ def fill_disk(injector: Injector, next_event: str) -> None:
     fault = injector.create_fault("full_disk", [host])
     with injector.record_injection(fault):
         cluster.wait_for_attempt(has_failed_save, f"a failed save on host{host}")
-    if next_event == "crash":
-        rank = injector.choose_rank()
-        kill_rank_now(injector, rank)
-        cluster.wait_for_restart(rank.key)
-    if next_event == "power_loss":
-        cut_all_power(injector, host, waits_for_save=False)
+    yield
     cluster.disks.free_disk(host)
     fault.duration_s = time.time() - fault.time
+
+
+def fill_disk(injector: Injector, next_event: str) -> None:
+    """`next_event` is a crash or a power loss on the full disk, or none."""
+    cluster, (host,) = injector.cluster, injector.choose_hosts()
+    with fill_disk_until_saves_fail(injector, host):
+        if next_event == "crash":
+            rank = injector.choose_rank()
+            kill_rank_now(injector, rank)
+            cluster.wait_for_restart(rank.key)
+        if next_event == "power_loss":
+            cut_all_power(injector, host, waits_for_save=False)
     if next_event == "power_loss":
-        resume_job(injector)
+        cluster.resume_job()
 
 
 def lose_checkpoint(injector: Injector) -> None:
@@ -172,7 +170,5 @@ def lose_checkpoint(injector: Injector) -> None:
             cluster.disks.damage_disk(host, damage, injector.generator)
         for path in cluster.disks.list_paths(intact_host, "checkpoint-*/fragment-*"):
             path.unlink()
-    cluster.resume_job()
-    results = cluster.wait_for_exit(cluster.hosts)
-    assert all(result.exit_status > 0 for result in results), f"expected a refusal, got {results}"
-    assert any(re.search(r"ranks? \d", result.stderr) for result in results), f"the refusal names no rank: {results}"
+    cluster.start_run()
+    cluster.wait_for_refusal(r"ranks? \d")

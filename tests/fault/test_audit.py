@@ -51,6 +51,18 @@ def duplicate_rank(directory):
     shutil.copy(path, path.with_name("attempt-0-1-rank-0-1.log"))
 
 
+def append_old_output(directory):
+    """The line has an early time, as if its rank had been paused just before the write."""
+    path = directory / "logs" / "output-0.txt"
+    text = path.read_text()
+    path.write_text(text + text.splitlines(keepends=True)[0])
+
+
+def add_rollback(directory):
+    faults = read_faults(directory / FAULT_FILE_NAME)
+    write_faults(directory / FAULT_FILE_NAME, [*faults, Fault("rollback", faults[0].time, resume_step=1)])
+
+
 FIRST_RANK = "0-0-rank-0"
 RESTARTED_RANK = "0-1-rank-0"
 RESUMED_RANK = "1-0-rank-0"
@@ -93,6 +105,9 @@ TAMPERINGS = [
     ("P6: .* ranks of .* finished", edit_log("*", r"^(finish .*) \d+$", r"\1 1")),
     ("P6: .* ran 2 times", duplicate_rank),
     ("P6: the first step came", edit_crash(recovery_limit_s=-1)),
+    ("P6: .* expected step 1$", add_rollback),
+    ("P8: attempt 0-0 wrote to output-0", append_old_output),
+    ("P8: a rank of attempt 0-0 ran", edit_log(FIRST_RANK, r"^(block) (\S+)", add_seconds(60))),
 ]
 
 

@@ -8,6 +8,7 @@
 #include <map>
 #include <vector>
 
+#include "program_faults.h"
 #include "record_log.h"
 
 namespace audit {
@@ -78,6 +79,7 @@ void check_result(int error_code, const char* function_name) {
   write_record("error", function_name, get_class_name(error_code), format_ranks(failed_ranks),
                get_error_text(error_code));
   if (!failed_ranks.empty() && unmatched_request != MPI_REQUEST_NULL) record_later_calls();
+  delay_exit_if_requested();
   if (exits_through_abort) MPI_Abort(MPI_COMM_WORLD, error_exit_status);
   _exit(error_exit_status);
 }

@@ -8,6 +8,7 @@
 
 #include "checkpoints.h"
 #include "errors.h"
+#include "output_writer.h"
 #include "program_faults.h"
 #include "record_log.h"
 #include "traffic.h"
@@ -45,6 +46,11 @@ void declare_options(CLI::App& parser, Options& options) {
 
 std::string get_variable(const char* name) { return std::getenv(name) != nullptr ? std::getenv(name) : "0"; }
 
+// The run index is a variable, since --resume-or-start resumes only a job with the same arguments.
+std::string format_attempt(char separator) {
+  return get_variable("AUDIT_RUN_INDEX") + separator + get_variable("LIBRA_RESTART_COUNT");
+}
+
 // Every log names the host of every rank, since a lost host may take its own logs with it.
 void record_hosts(const HostName& own_host, int rank_count) {
   std::vector<HostName> hosts(rank_count);
@@ -63,17 +69,12 @@ void start_log(const Options& options) {
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Comm_size(MPI_COMM_WORLD, &rank_count);
   MPI_Get_processor_name(host.data(), &length);
-  // A variable, since --resume-or-start resumes only a job with the same arguments.
-  const std::string run_index = get_variable("AUDIT_RUN_INDEX");
-  const std::string restart_count = get_variable("LIBRA_RESTART_COUNT");
   std::ostringstream name;
-  name << "attempt-" << run_index << '-' << restart_count << "-rank-" << rank << '-' << getpid() << ".log";
-  std::error_code ignored;
-  std::filesystem::create_directories(options.log_directory, ignored);
+  name << "attempt-" << format_attempt('-') << "-rank-" << rank << '-' << getpid() << ".log";
   open_log(options.log_directory / name.str());
   start_error_recording(hash_values(options.seed, rank) % 4 == 0);
-  write_record("start", run_index, restart_count, rank, rank_count, get_variable("LIBRA_NODE_INDEX"),
-               host.data(), getpid(), options.seed, options.field_byte_count);
+  write_record("start", format_attempt(' '), rank, rank_count, get_variable("LIBRA_NODE_INDEX"), host.data(), getpid(),
+               options.seed, options.field_byte_count);
   record_hosts(host, rank_count);
 }
 
@@ -107,7 +108,12 @@ void run_steps(const Options& options, Model& model) {
 
 void run_workload(const Options& options) {
   install_signal_handlers();
-  MPI_Init(nullptr, nullptr);
+  std::error_code ignored;
+  std::filesystem::create_directories(options.log_directory, ignored);
+  const std::jthread output_writer = start_output_writer(
+      options.log_directory / ("output-" + get_variable("LIBRA_RANK") + ".txt"), format_attempt(' '));
+  int thread_level = 0;
+  MPI_Init_thread(nullptr, nullptr, MPI_THREAD_FUNNELED, &thread_level);
   start_log(options);
   Model model(options.seed, options.field_byte_count);
   run_steps(options, model);

@@ -17,6 +17,7 @@ namespace {
 
 std::atomic<bool> has_compute_request = false;
 std::atomic<bool> has_deadlock_request = false;
+std::atomic<bool> has_delay_request = false;
 
 std::vector<int> draw_cycle(const Model& model) {
   std::vector<int> ranks(model.grid.get_size());
@@ -32,12 +33,17 @@ void install_signal_handlers() {
   std::signal(SIGUSR1, [](int) { has_compute_request = true; });
   std::signal(SIGUSR2, [](int) { _exit(0); });
   std::signal(SIGURG, [](int) { has_deadlock_request = true; });
+  std::signal(SIGWINCH, [](int) { has_delay_request = true; });
 }
 
 void compute_if_requested() {
   if (!has_compute_request.exchange(false)) return;
   std::this_thread::sleep_for(std::chrono::seconds(20));
   write_record("compute_end");
+}
+
+void delay_exit_if_requested() {
+  if (has_delay_request) std::this_thread::sleep_for(std::chrono::seconds(60));
 }
 
 bool is_deadlock_requested() { return has_deadlock_request; }

@@ -5,25 +5,30 @@
 
 #include <chrono>
 #include <cstdio>
+#include <optional>
 
 namespace audit {
 namespace {
 
-std::filesystem::path log_path;
-int log_descriptor = -1;
+std::optional<RecordFile> rank_log;
 
 }  // namespace
 
-void open_log(const std::filesystem::path& path) {
-  log_path = path;
-  log_descriptor = open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0644);
-  if (log_descriptor < 0) exit_with_system_error(path);
+RecordFile::RecordFile(const std::filesystem::path& path)
+    : path_(path), descriptor_(open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0644)) {
+  if (descriptor_ < 0) exit_with_system_error(path);
 }
 
-void append_record(const char* kind, const std::string& fields) {
+void RecordFile::append_record(const std::string& kind, const std::string& fields) const {
   const std::chrono::duration<double> unix_time = std::chrono::system_clock::now().time_since_epoch();
-  const std::string line = kind + (' ' + std::to_string(unix_time.count())) + fields + '\n';
-  if (write(log_descriptor, line.data(), line.size()) != std::ssize(line)) exit_with_system_error(log_path);
+  const std::string line = kind + ' ' + std::to_string(unix_time.count()) + fields + '\n';
+  if (write(descriptor_, line.data(), line.size()) != std::ssize(line)) exit_with_system_error(path_);
+}
+
+void open_log(const std::filesystem::path& path) { rank_log.emplace(path); }
+
+void append_record(const char* kind, const std::string& fields) {
+  if (rank_log) rank_log->append_record(kind, fields);
 }
 
 std::string format_ranks(const std::vector<int>& ranks) {

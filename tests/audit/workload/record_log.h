@@ -8,6 +8,18 @@
 
 namespace audit {
 
+// The file stays open until the process exits.
+class RecordFile {
+ public:
+  explicit RecordFile(const std::filesystem::path& path);
+
+  void append_record(const std::string& kind, const std::string& fields) const;
+
+ private:
+  std::filesystem::path path_;
+  int descriptor_;
+};
+
 void open_log(const std::filesystem::path& path);
 void append_record(const char* kind, const std::string& fields);
 

@@ -1,0 +1,128 @@
+"""The names of all fault scenarios, and their selection by a seed."""
+
+import random
+import signal
+from collections.abc import Callable, Iterable
+from functools import partial
+
+from audit import disk_failure_scenarios as disk_failure
+from audit import fencing_scenarios as fencing
+from audit import layouts
+from audit import network_scenarios as network
+from audit import process_scenarios as process
+from audit import recovery_scenarios as recovery
+from audit import resume_scenarios as resume
+from audit import storage_scenarios as storage
+from audit.disks import DAMAGE_KINDS
+from audit.injector import Duration, Injector
+from support.job import AGENT_PROCESS_NAME
+
+Scenario = Callable[[Injector], None]
+
+DEFINITE_DURATIONS = (Duration.SHORT, Duration.LONG)
+
+
+def vary_duration(
+    name: str, scenario: Callable[..., None], durations: Iterable[Duration] = Duration
+) -> dict[str, Scenario]:
+    return {f"{name}_{duration.value}": partial(scenario, duration=duration) for duration in durations}
+
+
+GENERAL_SCENARIOS: dict[str, Scenario] = {
+    "kill_rank": partial(process.crash_rank, signal_number=signal.SIGKILL),
+    "exit_rank": partial(process.crash_rank, signal_number=signal.SIGUSR2),
+    "kill_rank_twice": process.crash_rank_twice,
+    "kill_agent": partial(process.crash_host, process_name=AGENT_PROCESS_NAME),
+    "kill_mpiexec": partial(process.crash_host, process_name="mpiexec"),
+    "kill_host": partial(process.crash_host, process_name=None),
+    "suspend_job": process.suspend_job,
+    "compute": process.compute_without_calls,
+    "deadlock": process.deadlock_ranks,
+    **vary_duration("pause_rank", process.pause_rank),
+    **vary_duration("pause_agent", partial(process.pause_host, process_name=AGENT_PROCESS_NAME)),
+    **vary_duration("pause_host", partial(process.pause_host, process_name=None)),
+    **vary_duration("cut_host", network.cut_host),
+    **vary_duration("cut_pair", network.cut_pair),
+    # No promise says which ranks to name if one of these cuts ends while it is being detected.
+    **vary_duration("cut_minority", network.cut_minority, DEFINITE_DURATIONS),
+    **vary_duration("cut_half", network.cut_half, DEFINITE_DURATIONS),
+    **vary_duration("cut_one_way", network.cut_one_way, DEFINITE_DURATIONS),
+    **vary_duration("cut_all", network.cut_all, DEFINITE_DURATIONS),
+    "cut_host_repeatedly": network.cut_host_repeatedly,
+    "reset_connections": network.reset_connections,
+    "lose_packets": network.lose_packets,
+    **{f"lose_host_{damage}_disk": partial(storage.lose_host, damage=damage) for damage in ("intact", *DAMAGE_KINDS)},
+    "lose_several_hosts": storage.lose_several_hosts,
+    "lose_host_in_recovery": storage.lose_host_in_recovery,
+    "corrupt_live_disk": storage.corrupt_live_disk,
+    "lose_spare": storage.lose_spare,
+    "lose_all_hosts": storage.lose_all_hosts,
+    "lose_disks_in_turn": storage.lose_disks_in_turn,
+    "fill_disk": partial(storage.fill_disk, next_event="none"),
+    "fill_disk_then_crash": partial(storage.fill_disk, next_event="crash"),
+    "fill_disk_then_lose_power": partial(storage.fill_disk, next_event="power_loss"),
+    "resume_finished_job": resume.resume_finished_job,
+    "resume_other_command": resume.resume_other_command,
+    "resume_from_previous_checkpoint": resume.resume_from_previous_checkpoint,
+    "exhaust_restarts": resume.exhaust_restarts,
+    "kill_rank_with_slow_survivors": fencing.crash_rank_with_slow_survivors,
+}
+
+# A job has one layout, and can run its scenarios and the general ones.
+SCENARIOS_BY_LAYOUT: dict[layouts.Layout, dict[str, Scenario]] = {
+    layouts.DEFAULT: GENERAL_SCENARIOS,
+    layouts.ONE_SPARE: {
+        "replace_paused_host": partial(fencing.replace_paused_host, process_name=None),
+        "replace_paused_agent": partial(fencing.replace_paused_host, process_name=AGENT_PROCESS_NAME),
+        "replace_cut_host": fencing.replace_cut_host,
+    },
+    layouts.FIVE_NODES: {
+        "lose_two_disks": partial(recovery.lose_any_disks, count=2),
+        "lose_two_disks_in_turn": recovery.lose_two_disks_in_turn,
+    },
+    layouts.REDUNDANCY_3: {"lose_three_disks": partial(recovery.lose_any_disks, count=3)},
+    layouts.THIRTY_NODES: {"lose_rack": recovery.lose_rack},
+    layouts.THREE_SPARES: {
+        **{
+            f"lose_{count}_hosts_in_takeover": partial(recovery.lose_hosts_in_takeover, count=count)
+            for count in (2, 3, 4)
+        },
+        "return_lost_hosts_late": recovery.return_lost_hosts_late,
+        "return_lost_hosts_after_exit": recovery.return_lost_hosts_after_exit,
+        **{f"replace_disk_{effect}": partial(disk_failure.fail_disk, effect=effect) for effect in ("error", "stall")},
+        "stall_disk_briefly": disk_failure.stall_disk_briefly,
+        "stall_most_disks": disk_failure.stall_most_disks,
+        "lose_host_with_unusable_spare": disk_failure.lose_host_with_unusable_spare,
+    },
+    layouts.NO_SPARE: {
+        "lose_host_for_good": partial(recovery.lose_host_for_good, count=1),
+        "lose_two_hosts_for_good": partial(recovery.lose_host_for_good, count=2),
+        **{f"survive_disk_{effect}": partial(disk_failure.fail_disk, effect=effect) for effect in ("error", "stall")},
+    },
+    layouts.ARCHIVE: {
+        "resume_from_sealed_archive": resume.resume_from_sealed_archive,
+        "resume_from_unsealed_archive": resume.resume_from_unsealed_archive,
+    },
+}
+LAYOUTS = {name: layout for layout, scenarios in SCENARIOS_BY_LAYOUT.items() for name in scenarios}
+# It ends the job, so it comes last.
+FINAL_SCENARIO = "lose_checkpoint"
+SCENARIOS = {name: SCENARIOS_BY_LAYOUT[layout][name] for name, layout in LAYOUTS.items()}
+SCENARIOS[FINAL_SCENARIO] = storage.lose_checkpoint
+
+
+def find_layout(names: list[str]) -> layouts.Layout:
+    candidates = {LAYOUTS.get(name, layouts.DEFAULT) for name in names} - {layouts.DEFAULT}
+    if len(candidates) > 1:
+        raise ValueError(f"scenarios={names} need different layouts")
+    return candidates.pop() if candidates else layouts.DEFAULT
+
+
+def draw_scenarios(seed: int, scenario_count: int) -> list[str]:
+    """Consecutive seeds start with consecutive scenarios, from the end of LAYOUTS, since the others recur at random."""
+    generator = random.Random(f"scenarios {seed}")
+    first_name = list(LAYOUTS)[-seed % len(LAYOUTS)]
+    layout = LAYOUTS[first_name]
+    name_lists = generator.choices([list(GENERAL_SCENARIOS), list(SCENARIOS_BY_LAYOUT[layout])], k=scenario_count - 1)
+    names = [first_name, *(generator.choice(candidates) for candidates in name_lists)]
+    return [*names, FINAL_SCENARIO] if seed % 8 == 0 and not layout.has_archive else names
