@@ -106,7 +106,10 @@ StorageHandlers Attempt::create_storage_handlers() {
 
 // After an interrupt the program may still save a checkpoint within the grace period.
 void Attempt::stop(const StopCause& cause) {
-  if (cause.kind == StopKind::kFailure) end_storage_attempt();
+  if (cause.kind == StopKind::kFailure && agent_.checkpoint_service != nullptr) {
+    agent_.checkpoint_service->handle_attempt_failure();
+    end_storage_attempt();
+  }
   is_stopping_ = true;
   ranks_.stop_ranks(cause);
   report_result_if_complete();

@@ -8,6 +8,8 @@
 namespace libra {
 namespace {
 
+constexpr Duration kLivenessInterval = std::chrono::milliseconds(100);
+
 std::uint64_t compute_median_size(std::vector<storage::ShardDigest> shards) {
   const auto median = shards.begin() + (std::ssize(shards) - 1) / 2;
   std::ranges::nth_element(shards, median, {}, &storage::ShardDigest::byte_count);
@@ -16,7 +18,8 @@ std::uint64_t compute_median_size(std::vector<storage::ShardDigest> shards) {
 
 std::string describe_resume(const storage::CommitRecord& checkpoint) {
   std::string text = format_text("resuming from step {}", checkpoint.step);
-  if (!checkpoint.unix_time_s) return text + "; this checkpoint does not record its time, its job's command or whether that job finished";
+  if (!checkpoint.unix_time_s)
+    return text + "; this checkpoint does not record its time, its job's command or whether that job finished";
   const std::time_t time = *checkpoint.unix_time_s;
   std::tm fields{};
   std::array<char, 64> time_text{};
@@ -28,23 +31,25 @@ std::string describe_resume(const storage::CommitRecord& checkpoint) {
 }  // namespace
 
 CheckpointAttempt::CheckpointAttempt(EventLoop& loop, storage::Disk& disk, Options options, storage::JobMemory& memory,
-                                     StagingFiles& staging_files, storage::Outcome local_failure, StorageHandlers handlers)
+                                     StagingFiles& staging_files, storage::Outcome local_failure,
+                                     StorageHandlers handlers)
     : loop_(loop),
       staging_files_(staging_files),
       handlers_(std::move(handlers)),
       disk_(disk),
       recovery_disk_limit_(options.recovery_disk_limit),
       save_disk_limit_(options.save_disk_limit),
-      node_({disk, *this, *this, std::move(options.node)}, memory),
+      node_({disk, *this, *this, std::move(options.node), options.archive_executor}, memory),
       links_(std::in_place, loop, std::move(options.links),
              [this](int source, ByteView message) { node_.handle_peer_message(source, message); }) {
   storage::release_space_reserve(disk_, node_.get_options());
-  node_.start_recovery(std::move(local_failure), {std::bind_front(&CheckpointAttempt::handle_recovery, this),
-                                                  std::bind_front(&CheckpointAttempt::handle_repair, this)});
+  node_.start_recovery(std::move(local_failure),
+                       {std::bind_front(&CheckpointAttempt::handle_recovery, this),
+                        std::bind_front(&CheckpointAttempt::handle_repair, this), handlers_.on_message});
 }
 
 void CheckpointAttempt::handle_rank_message(int local_index, ControlMessage message) {
-  if (!links_) return;
+  if (is_stopped_) return;
   storage::RankRequest request;
   // Only memory corruption in the rank can cause a malformed request, and the agent must outlive that.
   if (storage::capture_failure([&] { request = decode<storage::RankRequest>(message.body); })) return;
@@ -59,9 +64,38 @@ void CheckpointAttempt::handle_rank_message(int local_index, ControlMessage mess
 }
 
 void CheckpointAttempt::stop() {
-  lifetime_.reset();
-  links_.reset();
+  is_stopped_ = true;
+  node_.stop_saving();
   submissions_.clear();
+  if (!is_archiving_) links_.reset();
+}
+
+void CheckpointAttempt::start_final_copy(FinalCopyHandlers handlers) {
+  final_copy_handlers_ = std::move(handlers);
+  if (!is_archiving_) {
+    final_copy_handlers_.on_finished("");
+    return final_copy_handlers_.on_released();
+  }
+  node_.get_archive().finish();
+  liveness_timer_.emplace(loop_, kLivenessInterval, [this](Duration) { node_.get_archive().report_liveness(); });
+}
+
+// With another rank count the job saves nothing, and has left the seal in place.
+void CheckpointAttempt::start_archiving() {
+  const storage::NodeOptions& options = node_.get_options();
+  const std::optional<storage::CommitRecord>& checkpoint = node_.get_checkpoint();
+  is_archiving_ = !options.archive_directory.empty() &&
+                  (!checkpoint || checkpoint->get_rank_count() == options.placement.get_rank_count());
+  if (!is_archiving_) return;
+  const auto warn_once = [this](const storage::Failure& failure) {
+    if (std::exchange(has_warned_of_archive_, true)) return;
+    handlers_.on_message(format_text("warning: cannot copy a checkpoint to --archive-dir {}; the job continues: {}",
+                                     node_.get_options().archive_directory, failure.text));
+  };
+  node_.get_archive().start(
+      {warn_once, [this] { final_copy_handlers_.on_round ? final_copy_handlers_.on_round() : void(); },
+       [this](const storage::Outcome& failure) { final_copy_handlers_.on_finished(failure ? failure->text : ""); },
+       [this] { final_copy_handlers_.on_released(); }});
 }
 
 // A job with another command that has saved nothing has not finished the job of the checkpoint.
@@ -91,6 +125,7 @@ void CheckpointAttempt::handle_recovery(const std::optional<storage::Refusal>& r
     report_redundancy();
   }
   handlers_.on_prepared({.checkpoint = summarize_checkpoint()});
+  start_archiving();
 }
 
 void CheckpointAttempt::handle_repair(const storage::Outcome& failure) {
@@ -129,6 +164,12 @@ void CheckpointAttempt::send_message(int node_index, ByteView header, ByteView p
 }
 
 void CheckpointAttempt::post_task(std::function<void()> task) {
+  post_archive_task([this, task = std::move(task)] {
+    if (!is_stopped_) task();
+  });
+}
+
+void CheckpointAttempt::post_archive_task(std::function<void()> task) {
   loop_.post([lifetime = std::weak_ptr(lifetime_), task = std::move(task)] {
     if (!lifetime.expired()) task();
   });
@@ -183,7 +224,10 @@ void CheckpointAttempt::handle_confirmation() {
   handlers_.on_confirmed(*summarize_checkpoint());
   report_redundancy();
   if (node_.has_saved_state() || std::exchange(has_warned_of_empty_save_, true)) return;
-  handlers_.on_message(format_text("warning: the save of step {} holds no region and no file, so a restart restores only its step number; call MPIX_Checkpoint_register first", node_.get_checkpoint()->step));
+  handlers_.on_message(
+      format_text("warning: the save of step {} holds no region and no file, so a restart restores only its step "
+                  "number; call MPIX_Checkpoint_register first",
+                  node_.get_checkpoint()->step));
 }
 
 void CheckpointAttempt::send_reply(int local_index, const storage::RankReply& reply, FileDescriptor attachment) const {

@@ -5,6 +5,7 @@
 #include "agent/staging_files.h"
 #include "agent/storage_events.h"
 #include "network/link_set.h"
+#include "process/observer_timer.h"
 #include "storage/posix_disk.h"
 #include "storage/rank_messages.h"
 #include "storage/storage_node.h"
@@ -21,6 +22,13 @@ class CheckpointAttempt final : private storage::Network, private storage::Sched
     // Errors of up to this many disks are failures of their nodes. Those of more are errors of the recovery or save.
     int recovery_disk_limit = 0;
     int save_disk_limit = 0;
+    storage::ArchiveExecutor* archive_executor = nullptr;
+  };
+
+  struct FinalCopyHandlers {
+    std::function<void()> on_round;
+    std::function<void(const std::string& error_text)> on_finished;  // the text is empty after a success
+    std::function<void()> on_released;
   };
 
   // Starts the recovery. `local_failure` refuses the attempt on every node.
@@ -28,11 +36,14 @@ class CheckpointAttempt final : private storage::Network, private storage::Sched
                     StagingFiles& staging_files, storage::Outcome local_failure, StorageHandlers handlers);
 
   void handle_rank_message(int local_index, ControlMessage message);
-  // Closes the links and stops the protocols. Later messages from ranks are dropped.
+  // Stops the protocols, and closes the links unless the archive needs them. Later messages from ranks are dropped.
   void stop();
   void record_job_success();
+  // Archives and seals the last checkpoint. Call it after stop(), once the job has ended.
+  void start_final_copy(FinalCopyHandlers handlers);
   // Returns whether a small file can be made durable.
   bool probe_disk();
+  bool is_archiving() const { return is_archiving_; }
 
  private:
   struct Submission {
@@ -42,11 +53,13 @@ class CheckpointAttempt final : private storage::Network, private storage::Sched
 
   void send_message(int node_index, ByteView header, ByteView payload) override;
   void post_task(std::function<void()> task) override;
+  void post_archive_task(std::function<void()> task) override;
   TimePoint get_time() const override { return Clock::now(); }
   std::int64_t get_unix_time_s() const override;
 
   void handle_recovery(const std::optional<storage::Refusal>& refusal);
   void handle_repair(const storage::Outcome& failure);
+  void start_archiving();
   bool handle_disk_errors(const storage::Failure& failure, bool is_recovery) const;
   void report_redundancy() const;
   void apply_pending_discards();
@@ -65,7 +78,12 @@ class CheckpointAttempt final : private storage::Network, private storage::Sched
   int recovery_disk_limit_;
   int save_disk_limit_;
   bool has_warned_of_empty_save_ = false;
-  // Posted tasks hold a weak reference, and do not run after stop().
+  bool is_stopped_ = false;
+  bool is_archiving_ = false;
+  bool has_warned_of_archive_ = false;
+  FinalCopyHandlers final_copy_handlers_;
+  std::optional<ObserverTimer> liveness_timer_;
+  // Posted tasks hold a weak reference, and do not run after the destruction.
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
   storage::StorageNode node_;
   std::optional<LinkSet> links_;

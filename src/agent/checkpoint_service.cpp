@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <thread>
 
+#include "agent/archive_thread.h"
 #include "agent/checkpoint_attempt.h"
 #include "agent/memory_reserve.h"
 #include "agent/stall_meter.h"
@@ -13,6 +14,9 @@ namespace libra {
 namespace {
 
 constexpr int kStallObservationsPerTimeout = 32;
+constexpr Duration kFinalCopyObservationInterval = std::chrono::milliseconds(100);
+// For the messages that tell the other nodes the result of the final copy.
+constexpr Duration kReleaseTimeout = std::chrono::seconds(2);
 
 // Ranks may change their working directory, and get paths below this one.
 std::string make_absolute_path(const std::string& directory) {
@@ -33,6 +37,15 @@ int count_replaceable_disks(const JobDescription& job, const Roster& roster, boo
   return std::max(job.spare_count, roster.placement.get_node_count() / 2);
 }
 
+// The time in which the nodes must complete a round of the final copy. After a failure one of them is probably gone.
+Duration select_round_timeout(const JobDescription& job, bool has_attempt_failed) {
+  const double failure_timeout_s = std::max(job.failure_timeout_s, JobDescription().failure_timeout_s);
+  if (has_attempt_failed)
+    return convert_to_duration(job.failure_timeout_s > 0 ? job.failure_timeout_s : failure_timeout_s);
+  return job.storage_timeout_s > 0 ? convert_to_duration(std::max(job.storage_timeout_s, failure_timeout_s))
+                                   : Duration::max();
+}
+
 }  // namespace
 
 class CheckpointService::Implementation {
@@ -43,6 +56,7 @@ class CheckpointService::Implementation {
         directory_(make_absolute_path(job.checkpoint_directory)),
         stall_meter_(control_loop, storage_loop_, select_observation_interval(job)),
         disk_([this] { stall_meter_.record_progress(); }),
+        archive_thread_(storage_loop_, convert_to_duration(job.storage_timeout_s)),
         thread_([this] { run_storage_thread(); }) {}
 
   ~Implementation() {
@@ -60,13 +74,18 @@ class CheckpointService::Implementation {
                                         .placement = roster.placement,
                                         .redundancy = job_.checkpoint_redundancy,
                                         .command = job_.command,
-                                        .node_number = roster.node_numbers[links.node_index]},
+                                        .node_number = roster.node_numbers[links.node_index],
+                                        .archive_directory = job_.archive_directory,
+                                        .rollback = job_.rollback},
                                        std::move(links),
                                        count_replaceable_disks(job_, roster, true),
-                                       count_replaceable_disks(job_, roster, false)};
+                                       count_replaceable_disks(job_, roster, false),
+                                       &archive_thread_};
+    has_attempt_failed_ = false;
     attempt_lifetime_ = std::make_shared<bool>();
     storage_loop_.post([this, options = std::move(options), version = roster.checkpoint.version,
                         handlers = forward_handlers(std::move(handlers))] {
+      archive_thread_.cancel_tasks();
       attempt_.reset();
       is_recovering_ = true;
       memory_.confirmed_version = std::max(memory_.confirmed_version, version);
@@ -88,7 +107,41 @@ class CheckpointService::Implementation {
 
   void end_attempt() {
     attempt_lifetime_.reset();
-    post_to_attempt([](CheckpointAttempt& attempt) { attempt.stop(); });
+    post_to_attempt([this](CheckpointAttempt& attempt) {
+      attempt.stop();
+      if (!attempt.is_archiving()) archive_thread_.cancel_tasks();
+    });
+  }
+
+  void handle_attempt_failure() { has_attempt_failed_ = true; }
+
+  std::optional<std::string> archive_last_checkpoint(bool has_job_succeeded,
+                                                     const std::function<bool()>& is_cancelled) {
+    // A job that has succeeded after the failure of this node's attempt has gone on without this node.
+    if (job_.archive_directory.empty() || (has_job_succeeded && has_attempt_failed_)) return std::nullopt;
+    Duration timeout = select_round_timeout(job_, has_attempt_failed_);
+    Duration silence{};
+    std::string error_text = format_text("not every node has answered for {:g} s", convert_to_seconds(timeout));
+    bool is_released = false;
+    attempt_lifetime_ = std::make_shared<bool>();
+    const CheckpointAttempt::FinalCopyHandlers handlers{forward_handler(std::function([&] { silence = {}; })),
+                                                        forward_handler(std::function([&](const std::string& text) {
+                                                          error_text = text;
+                                                          timeout = kReleaseTimeout;
+                                                        })),
+                                                        forward_handler(std::function([&] { is_released = true; }))};
+    storage_loop_.post([this, handlers] {
+      if (attempt_) return attempt_->start_final_copy(handlers);
+      handlers.on_finished("");
+      handlers.on_released();
+    });
+    const ObserverTimer timer(control_loop_, kFinalCopyObservationInterval,
+                              [&](Duration observed_time) { silence += observed_time; });
+    while (!is_released && silence < timeout && !is_cancelled()) control_loop_.run_once();
+    attempt_lifetime_.reset();
+    if (error_text.empty()) return std::nullopt;
+    return format_text("cannot copy the last checkpoint to --archive-dir {}, so only --checkpoint-dir {} has it: {}",
+                       job_.archive_directory, directory_, error_text);
   }
 
   void post_to_attempt(std::function<void(CheckpointAttempt&)> task) {
@@ -117,6 +170,7 @@ class CheckpointService::Implementation {
       control_loop_.post([exception = std::current_exception()] { std::rethrow_exception(exception); });
     }
     attempt_.reset();
+    archive_thread_.cancel_tasks();
   }
 
   void reserve_memory(int local_rank_count) {
@@ -170,6 +224,7 @@ class CheckpointService::Implementation {
 
   // Used by the control thread only.
   std::shared_ptr<bool> attempt_lifetime_;
+  bool has_attempt_failed_ = false;
 
   // Used by the storage thread only.
   storage::PosixDisk disk_;
@@ -179,6 +234,7 @@ class CheckpointService::Implementation {
   StagingFiles staging_files_;
   std::optional<MemoryReserve> memory_reserve_;
   std::optional<storage::DirectoryLock> lock_;
+  ArchiveThread archive_thread_;
   std::optional<CheckpointAttempt> attempt_;
 
   std::thread thread_;
@@ -205,6 +261,13 @@ void CheckpointService::handle_rank_message(int local_index, ControlMessage mess
 }
 
 void CheckpointService::end_attempt() { implementation_->end_attempt(); }
+
+void CheckpointService::handle_attempt_failure() { implementation_->handle_attempt_failure(); }
+
+std::optional<std::string> CheckpointService::archive_last_checkpoint(bool has_job_succeeded,
+                                                                      const std::function<bool()>& is_cancelled) {
+  return implementation_->archive_last_checkpoint(has_job_succeeded, is_cancelled);
+}
 
 void CheckpointService::handle_job_success() {
   implementation_->post_to_attempt([](CheckpointAttempt& attempt) { attempt.record_job_success(); });

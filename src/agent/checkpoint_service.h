@@ -38,9 +38,17 @@ class CheckpointService {
   // Abandons the current attempt, if any, with its preparation, repair or save in progress.
   void end_attempt();
 
+  // Call it if the current attempt stops for a failure, after which some of its nodes may be gone.
+  void handle_attempt_failure();
+
   // Call it when the job has ended with exit status 0, to record that. --discard-checkpoints takes effect at the
   // program's first save or restore, or else here, so that a program that fails to start loses no checkpoint.
   void handle_job_success();
+
+  // Call it when the job has ended, after end_attempt() and handle_job_success(), to archive and seal the last
+  // checkpoint together with the other nodes of the last attempt. It runs the control loop until that is done or
+  // `is_cancelled` returns true. Returns an error for stderr, or nothing.
+  std::optional<std::string> archive_last_checkpoint(bool has_job_succeeded, const std::function<bool()>& is_cancelled);
 
   // How long the storage thread has been in one operation. Pauses of the whole agent do not count.
   Duration get_stall_duration() const;

@@ -30,7 +30,9 @@ struct JobDescription {
   int spare_count = 0;
   std::vector<Program> programs;     // in rank order
   std::string checkpoint_directory;  // may be empty
+  std::string archive_directory;     // may be empty
   StartMode start_mode = StartMode::kFresh;
+  RollbackRequest rollback;
   int checkpoint_redundancy = storage::RedundancyLayout::kDefaultLossCount;
   int max_restarts = 0;
   bool should_restart_on_survivors = true;
@@ -67,10 +69,11 @@ struct JobDescription {
     return "this job may have saved no checkpoint; to resume or else start afresh, run: " + resume_or_start_command;
   }
 
-  LIBRA_FIELDS(placement, spare_count, programs, checkpoint_directory, start_mode, checkpoint_redundancy, max_restarts,
-               should_restart_on_survivors, is_join_mode, storage_timeout_s, command, failure_timeout_s, grace_period_s,
-               join_timeout_s, restart_timeout_s, is_strict_send, network_mode, resume_command, resume_or_start_command,
-               binding, should_print_bindings, should_print_report, report_path)
+  LIBRA_FIELDS(placement, spare_count, programs, checkpoint_directory, archive_directory, start_mode, rollback,
+               checkpoint_redundancy, max_restarts, should_restart_on_survivors, is_join_mode, storage_timeout_s,
+               command, failure_timeout_s, grace_period_s, join_timeout_s, restart_timeout_s, is_strict_send,
+               network_mode, resume_command, resume_or_start_command, binding, should_print_bindings,
+               should_print_report, report_path)
 };
 
 inline Duration convert_to_duration(double seconds) {

@@ -19,6 +19,12 @@ std::string normalize_option_name(const std::string& argument) {
   return (word.size() == 1 ? "-" : "--") + word;
 }
 
+// These apply only to the creation of a job, so the command that resumes it omits them.
+bool is_start_option(const std::string& name) {
+  return name == "--resume" || name == "--resume-or-start" || name == "--discard-checkpoints" ||
+         name == "--resume-from" || name == "--allow-older-checkpoint";
+}
+
 [[noreturn]] void throw_missing_value(const std::string& name, const char* kind, const std::string& argument) {
   throw_error(ErrorClass::kArgument,
               "{0} needs a value, but is followed by the {1} {2}; if that is its value, write {0}={2}", name, kind,
@@ -100,8 +106,7 @@ class CommandLineParser {
     const std::string& name = options.emplace_back(normalize_option_name(argument));
     const CLI::Option* option = parser.get_option_no_throw(name);
     if (option == nullptr) throw_error(ErrorClass::kArgument, "unknown option {}; see mpiexec --help", spelling);
-    if (name == "--resume" || name == "--resume-or-start" || name == "--discard-checkpoints")
-      resume_arguments_.pop_back();
+    if (is_start_option(name)) resume_arguments_.pop_back();
     if (option->get_items_expected_max() == 0) {
       if (separator != std::string::npos) throw_error(ErrorClass::kArgument, "{} takes no value", argument);
       return true;
@@ -109,6 +114,7 @@ class CommandLineParser {
     check_unique_host_option(*option, spelling);
     std::string value =
         separator == std::string::npos ? take_option_value(*option, spelling) : argument.substr(separator + 1);
+    if (is_start_option(name) && separator == std::string::npos) resume_arguments_.pop_back();
     if (CLI::detail::trim_copy(value).empty()) throw_error(ErrorClass::kArgument, "{} has an empty value", spelling);
     const bool takes_pair = name == "--env" || name == "--genv" || name == "--mca";
     if (takes_pair && value.find('=') == std::string::npos)

@@ -2,9 +2,12 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <future>
 #include <numeric>
+#include <thread>
 
 #include "agent/child_ranks.h"
+#include "base/signal_blocker.h"
 #include "launcher/parse_number.h"
 #include "transport/mailbox.h"
 
@@ -12,6 +15,7 @@ namespace libra {
 namespace {
 
 constexpr int kDefaultMaxRestarts = 3;
+constexpr Duration kPathResolutionTimeout = std::chrono::seconds(2);
 
 using NamedFlags = std::initializer_list<std::pair<const char*, bool>>;
 
@@ -44,6 +48,42 @@ void check_recovery_options(const CommandLine& command) {
     throw_error(ErrorClass::kArgument, "--node-index={} is not below --nodes={} plus --spare-nodes={}",
                 *command.node_index, *command.node_count, job.spare_count);
   }
+}
+
+// Returns the path with a final slash. Its links stay unresolved if the file system fails or hangs.
+std::string resolve_directory(const std::filesystem::path& path) {
+  std::packaged_task task([path] {
+    std::error_code code;
+    const std::filesystem::path resolved_path = std::filesystem::weakly_canonical(path, code);
+    return code ? path : resolved_path;
+  });
+  auto result = task.get_future();
+  const SignalBlocker signal_blocker;
+  std::thread thread(std::move(task));
+  const bool is_resolved = result.wait_for(kPathResolutionTimeout) == std::future_status::ready;
+  is_resolved ? thread.join() : thread.detach();
+  return ((is_resolved ? result.get() : path) / "").lexically_normal();
+}
+
+void check_archive_directory(const JobDescription& job) {
+  if (job.checkpoint_directory.empty()) throw_error(ErrorClass::kArgument, "--archive-dir needs --checkpoint-dir");
+  const std::string archive_path = resolve_directory(job.archive_directory);
+  const std::string checkpoint_path = resolve_directory(job.checkpoint_directory);
+  if (archive_path.starts_with(checkpoint_path) || checkpoint_path.starts_with(archive_path)) {
+    throw_error(ErrorClass::kArgument, "--archive-dir={} overlaps --checkpoint-dir={}; neither may contain the other",
+                job.archive_directory, job.checkpoint_directory);
+  }
+}
+
+// Either option implies --resume. A script that is submitted repeatedly must not go back to one step each time.
+StartMode select_rollback_mode(const JobDescription& job) {
+  const char* name = job.rollback.step ? "--resume-from" : "--allow-older-checkpoint";
+  if (job.checkpoint_directory.empty()) throw_error(ErrorClass::kArgument, "{} needs --checkpoint-dir", name);
+  if (job.rollback.step && job.rollback.allows_older)
+    throw_error(ErrorClass::kArgument, "--resume-from contradicts --allow-older-checkpoint");
+  if (job.start_mode == StartMode::kDiscard || (job.start_mode == StartMode::kResumeOrStart && job.rollback.step))
+    throw_error(ErrorClass::kArgument, "{} contradicts {}", name, get_option_name(job.start_mode));
+  return job.start_mode == StartMode::kFresh ? StartMode::kResume : job.start_mode;
 }
 
 // A single program without -n gets `default_count` ranks; one of several gets one.
@@ -172,6 +212,8 @@ JobPlan plan_job(const CommandLine& command, const std::vector<Host>& slurm_host
   JobPlan plan{mode, command.job};
   JobDescription& job = plan.job;
   job.max_restarts = command.max_restarts.value_or(job.checkpoint_directory.empty() ? 0 : kDefaultMaxRestarts);
+  if (!job.archive_directory.empty()) check_archive_directory(job);
+  if (job.rollback.is_set()) job.start_mode = select_rollback_mode(job);
   job.binding = select_binding(command);
   job.is_join_mode = mode == LaunchMode::kJoin;
   if (!job.checkpoint_directory.empty()) job.command = list_command_words(job.programs);

@@ -20,7 +20,9 @@ constexpr int kUsageStatus = 2;
 
 // Only for a job on one machine: elsewhere a host that replaces a lost one has no such directory.
 void check_resumed_directory(const JobDescription& job) {
-  if (job.start_mode != StartMode::kResume || std::filesystem::exists(job.checkpoint_directory)) return;
+  if (job.start_mode != StartMode::kResume || !job.archive_directory.empty() ||
+      std::filesystem::exists(job.checkpoint_directory))
+    return;
   throw_error(ErrorClass::kArgument, "--resume: --checkpoint-dir {} does not exist, so it holds no checkpoint",
               job.checkpoint_directory);
 }

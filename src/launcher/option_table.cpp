@@ -130,10 +130,20 @@ void define_recovery_options(CLI::App& parser, CommandLine& command) {
   JobDescription& job = command.job;
   add_path(parser, "--checkpoint-dir", "DIRECTORY", "Node I stores checkpoints under DIRECTORY/node-I",
            [&job](const std::string& path) { job.checkpoint_directory = std::filesystem::absolute(path); });
+  add_path(parser, "--archive-dir", "DIRECTORY", "Also copy checkpoints to DIRECTORY, on shared storage",
+           [&job](const std::string& path) { job.archive_directory = std::filesystem::absolute(path); });
   add_start_mode(parser, StartMode::kResume, "Continue from the last checkpoint", job);
   add_start_mode(parser, StartMode::kResumeOrStart,
                  "Continue an unfinished job with this command, or start if there is no checkpoint", job);
   add_start_mode(parser, StartMode::kDiscard, "Start afresh although a checkpoint exists", job);
+  add_text(parser, "--resume-from", "STEP", "Continue from the kept checkpoint of this step",
+           [&job](const std::string& text) {
+             job.rollback.step = parse_number<std::int64_t>(text);
+             if (!job.rollback.step) throw_error(ErrorClass::kArgument, "--resume-from={} is not a step number", text);
+           });
+  parser.add_flag_callback(
+      "--allow-older-checkpoint", [&job] { job.rollback.allows_older = true; },
+      "Continue from the newest complete checkpoint if a later one may be lost");
   add_count(parser, "--max-restarts",
             "Restarts in a row without a checkpoint of a later step [3 with --checkpoint-dir, else 0]", 0,
             command.max_restarts);

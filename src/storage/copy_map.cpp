@@ -26,25 +26,31 @@ int CopyMap::count_tolerated_losses(const CommitRecord& checkpoint, int rank) co
   return count_copies({rank}) + std::ssize(fragments) - checkpoint.fragment_sets.at(fragments.front().rank).data_count;
 }
 
-void CopyMap::check_is_complete(const CommitRecord& checkpoint) const {
-  std::vector<int> missing_ranks;
-  Outcome damage;
+std::vector<int> CopyMap::list_lost_ranks(const CommitRecord& checkpoint) const {
+  std::vector<int> ranks;
   for (int rank = 0; rank < checkpoint.get_rank_count(); ++rank) {
-    if (!select_sources(checkpoint, rank).empty()) continue;
-    missing_ranks.push_back(rank);
-    merge(damage, find_damage(checkpoint, rank));
+    if (select_sources(checkpoint, rank).empty()) ranks.push_back(rank);
   }
+  return ranks;
+}
+
+void CopyMap::check_is_complete(const CommitRecord& checkpoint) const {
+  const std::vector<int> missing_ranks = list_lost_ranks(checkpoint);
+  Outcome damage;
+  for (const int rank : missing_ranks) merge(damage, find_damage(checkpoint, rank));
   if (missing_ranks.empty()) return;
   throw_error(ErrorClass::kIo, "the checkpoint of step {} is missing {}, of which no node has an intact copy{}{}",
               checkpoint.step, format_rank_list(missing_ranks),
-              checkpoint.fragment_sets.empty() ? "" : " and too few have a fragment", damage ? "; " + damage->text : "");
+              checkpoint.fragment_sets.empty() ? "" : " and too few have a fragment",
+              damage ? "; " + damage->text : "");
 }
 
 // Returns none if they are too few to decode.
 std::vector<FileId> CopyMap::list_intact_fragments(const CommitRecord& checkpoint, int rank) const {
   std::vector<FileId> fragments = checkpoint.list_fragments(rank);
   std::erase_if(fragments, [this](const FileId& file) { return count_copies(file) == 0; });
-  if (!fragments.empty() && fragments.size() < checkpoint.fragment_sets.at(fragments.front().rank).data_count) return {};
+  if (!fragments.empty() && fragments.size() < checkpoint.fragment_sets.at(fragments.front().rank).data_count)
+    return {};
   return fragments;
 }
 

@@ -27,6 +27,7 @@ struct CopyMap {
   std::vector<FileId> select_sources(const CommitRecord& checkpoint, int rank) const;
   // The number of further files that the shard can lose, or -1 if it is lost.
   int count_tolerated_losses(const CommitRecord& checkpoint, int rank) const;
+  std::vector<int> list_lost_ranks(const CommitRecord& checkpoint) const;
   // Throws an error that names the ranks whose shards are lost, if there are any.
   void check_is_complete(const CommitRecord& checkpoint) const;
 

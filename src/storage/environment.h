@@ -28,10 +28,26 @@ class Scheduler {
 
   // Runs `task` later, unless the attempt ends first. Long work is a chain of tasks, so messages are handled meanwhile.
   virtual void post_task(std::function<void()> task) = 0;
+  // The same for the archive's protocol, which continues after the others have stopped.
+  virtual void post_archive_task(std::function<void()> task) { post_task(std::move(task)); }
   // Only to measure the speed of a transfer.
   virtual TimePoint get_time() const = 0;
   // Only to record the time of a save.
   virtual std::int64_t get_unix_time_s() const = 0;
+};
+
+class ArchiveStore;
+// It may outlive the protocols, so it owns all that it uses.
+using ArchiveTask = std::function<void(ArchiveStore&)>;
+
+// Keeps an archive that is slow or hung away from the thread of the protocols.
+class ArchiveExecutor {
+ public:
+  virtual ~ArchiveExecutor() = default;
+
+  // Runs `task` on the archive in `directory` after the earlier tasks, and then `handler`, never from this call and
+  // unless the attempt ends first. A task that stalls has failed, although it may still continue.
+  virtual void run_task(const std::string& directory, ArchiveTask task, std::function<void(Outcome)> handler) = 0;
 };
 
 struct NodeOptions {
@@ -50,6 +66,8 @@ struct NodeOptions {
 
   // The node's index in the first attempt, if lost nodes have shifted it since. Directories and messages use it.
   std::optional<int> node_number;
+  std::string archive_directory;  // A; may be empty
+  RollbackRequest rollback;
 
   int get_node_number() const { return node_number.value_or(node_index); }
   std::string get_node_directory() const { return join_path(directory, format_node_name(get_node_number())); }
@@ -61,6 +79,7 @@ struct Environment {
   Network& network;
   Scheduler& scheduler;
   NodeOptions options;
+  ArchiveExecutor* archive_executor = nullptr;  // needed if any job of the series has an archive
 
   // Runs `operation` and returns its failure, attributed to this node.
   template <typename Operation>

@@ -9,8 +9,15 @@ void merge_void_range(VoidRange& range, const VoidRange& other) {
   if (std::pair(other.horizon, other.base) > std::pair(range.horizon, range.base)) range = other;
 }
 
+void merge_rollbacks(RollbackHistory& history, const RollbackHistory& other) {
+  if (other.get_horizon() > history.get_horizon()) history = other;
+}
+
 void scan_checkpoint(Disk& disk, const std::string& path, SeriesId id, Version version, SeriesInventory& series) {
   const std::vector<std::string> names = disk.list_directory(path);
+  for (const std::string& name : names) {
+    if (const std::optional<Generation> generation = parse_seal_name(name)) series.seals.emplace(version, *generation);
+  }
   if (std::find(names.begin(), names.end(), kCommitFileName) == names.end()) {
     series.uncommitted_versions.insert(version);
   } else if (const Outcome failure =
@@ -40,6 +47,10 @@ void merge_series(SeriesInventory& series, SeriesInventory other) {
   series.job_ids.merge(other.job_ids);
   series.max_generation = std::max(series.max_generation, other.max_generation);
   merge_void_range(series.void_range, other.void_range);
+  merge_rollbacks(series.rollbacks, other.rollbacks);
+  series.started_job_ids.merge(other.started_job_ids);
+  series.sealed_archives.merge(other.sealed_archives);
+  series.seals.merge(other.seals);
   series.discarded_series.merge(other.discarded_series);
   series.pending_discards.merge(other.pending_discards);
   series.finished_version = std::max(series.finished_version, other.finished_version);
@@ -56,6 +67,9 @@ void SeriesInventory::add_attempt(const AttemptRecord& record) {
   job_ids.insert(record.job_id);
   max_generation = std::max(max_generation, record.generation);
   merge_void_range(void_range, record.void_range);
+  merge_rollbacks(rollbacks, record.rollbacks);
+  if (get_generation(record.void_range.horizon) == record.generation) started_job_ids.insert(record.job_id);
+  if (!record.sealed_archive.empty()) sealed_archives.insert(record.sealed_archive);
   discarded_series.insert(record.discarded_series.begin(), record.discarded_series.end());
   pending_discards.insert(record.pending_discards.begin(), record.pending_discards.end());
   finished_version = std::max(finished_version, record.finished_version);
@@ -64,6 +78,7 @@ void SeriesInventory::add_attempt(const AttemptRecord& record) {
 
 void SeriesInventory::add_commit(CommitRecord record) {
   job_ids.insert(record.job_id);
+  started_job_ids.insert(record.job_id);
   const auto existing = commits.find(record.version);
   if (existing == commits.end()) {
     commits.emplace(record.version, std::move(record));
@@ -78,16 +93,34 @@ void SeriesInventory::add_commit(CommitRecord record) {
 
 bool SeriesInventory::may_be_confirmed(Version version) const {
   const auto entry = may_have_confirmed.find(get_generation(version));
-  return !void_range.contains(version) && (entry == may_have_confirmed.end() || entry->second);
+  return !is_void(version) && (entry == may_have_confirmed.end() || entry->second);
 }
 
 std::vector<Version> SeriesInventory::list_valid_versions() const {
   std::vector<Version> versions;
   for (const auto& [version, record] : commits) {
-    if (!void_range.contains(version)) versions.push_back(version);
+    if (!is_void(version)) versions.push_back(version);
   }
   std::reverse(versions.begin(), versions.end());
   return versions;
+}
+
+Version SeriesInventory::get_last_version() const {
+  const std::vector<Version> versions = list_valid_versions();
+  return versions.empty() ? 0 : versions.front();
+}
+
+std::set<Version> SeriesInventory::list_retained_versions() const {
+  if (get_last_version() > rollbacks.get_horizon() || void_range.base > rollbacks.get_horizon()) return {};
+  return rollbacks.retained_versions;
+}
+
+std::optional<KeptCheckpoint> SeriesInventory::find_previous_checkpoint(const CommitRecord& checkpoint) const {
+  std::vector<KeptCheckpoint> earlier_checkpoints;
+  for (const Version version : list_valid_versions()) {
+    if (version < checkpoint.version) earlier_checkpoints.push_back({version, commits.at(version).step});
+  }
+  return select_previous_checkpoint(checkpoint.step, earlier_checkpoints);
 }
 
 // A confirmed save has a commit record on every node, so a node that has its shards without one proves it unconfirmed.
@@ -95,7 +128,7 @@ std::optional<std::string> SeriesInventory::find_lost_commit() const {
   const std::vector<Version> valid_versions = list_valid_versions();
   for (const auto& [version, text] : damaged_commits) {
     const bool is_newest = valid_versions.empty() || version > valid_versions.front();
-    if (is_newest && !void_range.contains(version) && !uncommitted_versions.contains(version)) return text;
+    if (is_newest && !is_void(version) && !uncommitted_versions.contains(version)) return text;
   }
   return std::nullopt;
 }

@@ -5,19 +5,24 @@
 
 #include "storage/failure.h"
 #include "storage/records.h"
+#include "storage/retention.h"
 
 namespace libra::storage {
 
 struct SeriesInventory {
   std::string example_path;
   std::set<std::uint64_t> job_ids;
+  std::set<std::uint64_t> started_job_ids;  // of the jobs that have decided what they start from
   Generation max_generation = 0;
   VoidRange void_range;
+  RollbackHistory rollbacks;
+  std::set<std::string> sealed_archives;
+  std::set<std::pair<Version, Generation>> seals;  // only an archive has any
   std::set<SeriesId> discarded_series;
   std::set<SeriesId> pending_discards;
   Version finished_version = 0;
-  std::map<Generation, bool> may_have_confirmed;  // for the generations that have an intact attempt record
-  std::map<Version, CommitRecord> commits;  // the highest revision of each
+  std::map<Generation, bool> may_have_confirmed;   // for the generations that have an intact attempt record
+  std::map<Version, CommitRecord> commits;         // the highest revision of each
   std::map<Version, std::string> damaged_commits;  // the error of one damaged copy
   std::set<Version> uncommitted_versions;          // some node has the checkpoint's directory without a commit record
   Outcome conflict;                                // two jobs have committed the same version
@@ -25,16 +30,25 @@ struct SeriesInventory {
   void add_attempt(const AttemptRecord& record);
   void add_commit(CommitRecord record);
 
+  bool is_void(Version version) const { return void_range.contains(version) || rollbacks.contains(version); }
   // Whether a save with this version, for which no commit record was found, can have been confirmed.
   bool may_be_confirmed(Version version) const;
   // The versions with an intact commit record that is not void, highest first.
   std::vector<Version> list_valid_versions() const;
+  Version get_last_version() const;
+
+  // The versions that the last rollback has given up, while no later save is confirmed.
+  std::set<Version> list_retained_versions() const;
+  std::optional<KeptCheckpoint> find_previous_checkpoint(const CommitRecord& checkpoint) const;
+  // Whether the last job ended with the last valid version. It needs the records of one archive alone.
+  bool is_sealed() const { return seals.contains({get_last_version(), max_generation}); }
   // The error of a commit record above all valid versions that may have been confirmed and has no intact copy.
   std::optional<std::string> find_lost_commit() const;
   bool has_checkpoint() const { return !list_valid_versions().empty() || find_lost_commit(); }
 
-  LIBRA_FIELDS(example_path, job_ids, max_generation, void_range, discarded_series, pending_discards, finished_version, may_have_confirmed, commits,
-               damaged_commits, uncommitted_versions, conflict)
+  LIBRA_FIELDS(example_path, job_ids, started_job_ids, max_generation, void_range, rollbacks, sealed_archives, seals,
+               discarded_series, pending_discards, finished_version, may_have_confirmed, commits, damaged_commits,
+               uncommitted_versions, conflict)
 };
 
 struct Inventory {

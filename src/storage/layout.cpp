@@ -3,6 +3,7 @@
 #include <charconv>
 
 #include "base/format.h"
+#include "storage/failure.h"
 
 namespace libra::storage {
 namespace {
@@ -28,6 +29,7 @@ std::optional<Number> parse_name(const std::string& name, std::string (*format_n
 std::string format_node_name(int node_index) { return format_text("node-{}", node_index); }
 std::string format_series_name(SeriesId series) { return format_text("job-{:016x}", series); }
 std::string format_attempt_name(Generation generation) { return format_text("attempt-{}", generation); }
+std::string format_seal_name(Generation generation) { return format_text("seal-{}", generation); }
 std::string format_shard_name(int rank) { return format_text("rank-{}", rank); }
 
 std::string format_file_name(const FileId& file, Generation generation) {
@@ -42,6 +44,7 @@ std::string format_checkpoint_name(Version version) {
 std::optional<int> parse_node_name(const std::string& name) { return parse_name(name, format_node_name); }
 std::optional<SeriesId> parse_series_name(const std::string& name) { return parse_name(name, format_series_name, 16); }
 std::optional<Generation> parse_attempt_name(const std::string& name) { return parse_name(name, format_attempt_name); }
+std::optional<Generation> parse_seal_name(const std::string& name) { return parse_name(name, format_seal_name); }
 std::optional<int> parse_shard_name(const std::string& name) { return parse_name(name, format_shard_name); }
 
 std::optional<Version> parse_checkpoint_name(const std::string& name) {
@@ -52,7 +55,8 @@ std::optional<Version> parse_checkpoint_name(const std::string& name) {
 
 std::optional<std::pair<FileId, Generation>> parse_fragment_name(const std::string& name) {
   const std::size_t separator_index = name.find('-');
-  const FileId file{read_number<int>(name, separator_index), read_number<int>(name, name.find('-', separator_index + 1))};
+  const FileId file{read_number<int>(name, separator_index),
+                    read_number<int>(name, name.find('-', separator_index + 1))};
   const auto generation = read_number<Generation>(name, name.rfind('-'));
   if (file.rank < 0 || file.is_shard() || format_file_name(file, generation) != name) return std::nullopt;
   return std::pair(file, generation);
@@ -60,6 +64,19 @@ std::optional<std::pair<FileId, Generation>> parse_fragment_name(const std::stri
 
 std::string get_checkpoint_path(const std::string& node_directory, SeriesId series, Version version) {
   return join_path(join_path(node_directory, format_series_name(series)), format_checkpoint_name(version));
+}
+
+bool is_obsolete_name(const std::string& name, Generation generation, Version horizon,
+                      const std::set<Version>& kept_versions) {
+  if (const auto version = parse_checkpoint_name(name)) return *version < horizon && !kept_versions.contains(*version);
+  return parse_attempt_name(name).value_or(generation) < generation;
+}
+
+void remove_committed_directory(Disk& disk, const std::string& path) {
+  capture_failure([&] {
+    disk.remove_path(join_path(path, kCommitFileName));
+    disk.remove_path(path);
+  });
 }
 
 }  // namespace libra::storage

@@ -5,14 +5,18 @@
 //   D/node-I/job-ID/checkpoint-G-S/commit       CommitRecord
 //   D/node-I/job-ID/checkpoint-G-S/rank-R       a shard
 //   D/node-I/job-ID/checkpoint-G-S/fragment-R-J-H   fragment J of the shards from rank R on, written in generation H
+//
+// An archive A has the same names below A/archive, without fragments, and checkpoint-G-S/seal-H.
 #pragma once
 
 #include <compare>
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "base/codec.h"
+#include "storage/disk.h"
 
 namespace libra::storage {
 
@@ -38,6 +42,8 @@ struct FileId {
   LIBRA_FIELDS(rank, fragment_index)
 };
 
+inline constexpr const char* kArchiveName = "archive";
+inline constexpr const char* kTemporarySuffix = ".tmp";
 inline constexpr const char* kOwnerFileName = "owner";
 inline constexpr const char* kAttemptFileName = "record";
 inline constexpr const char* kCommitFileName = "commit";
@@ -49,6 +55,7 @@ std::string format_series_name(SeriesId series);
 std::string format_attempt_name(Generation generation);
 std::string format_checkpoint_name(Version version);
 std::string format_shard_name(int rank);
+std::string format_seal_name(Generation generation);
 // The name of a shard does not depend on `generation`.
 std::string format_file_name(const FileId& file, Generation generation);
 
@@ -58,8 +65,16 @@ std::optional<SeriesId> parse_series_name(const std::string& name);
 std::optional<Generation> parse_attempt_name(const std::string& name);
 std::optional<Version> parse_checkpoint_name(const std::string& name);
 std::optional<int> parse_shard_name(const std::string& name);
+std::optional<Generation> parse_seal_name(const std::string& name);
 std::optional<std::pair<FileId, Generation>> parse_fragment_name(const std::string& name);
 
 std::string get_checkpoint_path(const std::string& node_directory, SeriesId series, Version version);
+
+// Whether an entry of a series' directory is an attempt below `generation`, or a checkpoint below `horizon` that is not
+// in `kept_versions`.
+bool is_obsolete_name(const std::string& name, Generation generation, Version horizon,
+                      const std::set<Version>& kept_versions);
+// The commit record goes first, so that an interrupted removal does not look like a damaged checkpoint. Ignores errors.
+void remove_committed_directory(Disk& disk, const std::string& path);
 
 }  // namespace libra::storage

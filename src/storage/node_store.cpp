@@ -5,8 +5,6 @@
 namespace libra::storage {
 namespace {
 
-constexpr const char* kTemporarySuffix = ".tmp";
-
 bool is_temporary_name(const std::string& name) { return name.ends_with(kTemporarySuffix); }
 
 template <typename Filter>
@@ -41,7 +39,8 @@ void NodeStore::remove_stale_rank_files() {
   const auto is_rank_directory = [](const std::string& name) { return name != kAttemptFileName; };
   for (const std::string& directory : directories_) {
     for (const std::string& attempt_path : list_paths(disk_, get_series_path(directory), is_earlier_attempt)) {
-      for (const std::string& path : list_paths(disk_, attempt_path, is_rank_directory)) remove_directory(path);
+      for (const std::string& path : list_paths(disk_, attempt_path, is_rank_directory))
+        remove_committed_directory(disk_, path);
     }
   }
 }
@@ -93,6 +92,10 @@ void NodeStore::record_job_finish(Version last_version) {
   update_attempt_record([&](AttemptRecord& record) { record.finished_version = last_version; });
 }
 
+void NodeStore::record_possible_seal() {
+  update_attempt_record([this](AttemptRecord& record) { record.sealed_archive = options_.archive_directory; });
+}
+
 void NodeStore::repair_attempt_directory() {
   if (!disk_.list_directory(get_attempt_path()).empty()) return;
   claim_directory();
@@ -139,9 +142,10 @@ void NodeStore::remove_temporary_file(const std::string& name) {
   capture_failure([&] { disk_.remove_path(get_temporary_path(name)); });
 }
 
-void NodeStore::remove_checkpoint(Version version) { remove_directory(get_version_path(version)); }
+void NodeStore::remove_checkpoint(Version version) { remove_committed_directory(disk_, get_version_path(version)); }
 
-void NodeStore::remove_checkpoint_files(Version version, const std::function<bool(const std::string& name)>& is_obsolete) {
+void NodeStore::remove_checkpoint_files(Version version,
+                                        const std::function<bool(const std::string& name)>& is_obsolete) {
   capture_failure([&] {
     for (const std::string& path : list_paths(disk_, get_version_path(version), is_obsolete)) disk_.remove_path(path);
   });
@@ -149,20 +153,19 @@ void NodeStore::remove_checkpoint_files(Version version, const std::function<boo
 
 void NodeStore::remove_series(const std::set<SeriesId>& series_ids) {
   for (const std::string& directory : directories_) {
-    for (const SeriesId series : series_ids) remove_directory(join_path(directory, format_series_name(series)));
+    for (const SeriesId series : series_ids)
+      remove_committed_directory(disk_, join_path(directory, format_series_name(series)));
   }
 }
 
 void NodeStore::remove_obsolete_files(Version horizon, const std::set<Version>& kept_versions) {
   const auto is_obsolete = [&](const std::string& name) {
-    if (const auto version = parse_checkpoint_name(name))
-      return *version < horizon && !kept_versions.contains(*version);
-    const std::optional<Generation> generation = parse_attempt_name(name);
-    return generation && *generation < get_attempt().generation;
+    return is_obsolete_name(name, get_attempt().generation, horizon, kept_versions);
   };
   for (const std::string& directory : directories_) {
     capture_failure([&] {
-      for (const std::string& path : list_paths(disk_, get_series_path(directory), is_obsolete)) remove_directory(path);
+      for (const std::string& path : list_paths(disk_, get_series_path(directory), is_obsolete))
+        remove_committed_directory(disk_, path);
     });
   }
 }
@@ -208,14 +211,6 @@ void NodeStore::create_subdirectory(const std::string& parent, const std::string
 void NodeStore::move_temporary_files(const std::vector<std::string>& names, const std::string& destination) {
   for (const std::string& name : names) disk_.rename_file(get_temporary_path(name), join_path(destination, name));
   disk_.sync_directory(destination);
-}
-
-// The commit record goes first, so that an interrupted removal does not look like a damaged checkpoint.
-void NodeStore::remove_directory(const std::string& path) {
-  capture_failure([&] {
-    disk_.remove_path(join_path(path, kCommitFileName));
-    disk_.remove_path(path);
-  });
 }
 
 }  // namespace libra::storage

@@ -29,6 +29,8 @@ class NodeStore {
   // Call it after the commit record of a save, before the save is confirmed.
   void record_possible_confirmation();
   void record_job_finish(Version last_version);
+  // Call it before the archive is sealed.
+  void record_possible_seal();
   // Rewrites the attempt record if the directory has been emptied since.
   void repair_attempt_directory();
   // Frees the space of the own files of earlier attempts' ranks, which this attempt's ranks need for theirs.
@@ -61,7 +63,6 @@ class NodeStore {
   bool is_claimed(const std::string& directory) const;
   void create_subdirectory(const std::string& parent, const std::string& name);
   void move_temporary_files(const std::vector<std::string>& names, const std::string& destination);
-  void remove_directory(const std::string& path);
 
   Disk& disk_;
   const NodeOptions& options_;

@@ -7,12 +7,16 @@
 
 namespace libra::storage {
 
+// Each has a TreeReducer of its own.
+enum class Channel : std::uint8_t { kCheckpoint, kArchive };
+
 // The payload is a part of the value of a TreeReducer round.
 struct ReductionPart {
   std::uint64_t round = 0;
   bool is_last = false;
+  Channel channel = Channel::kCheckpoint;
 
-  LIBRA_FIELDS(round, is_last)
+  LIBRA_FIELDS(round, is_last, channel)
 };
 
 // The payload is the next piece of a fragment.
@@ -62,7 +66,8 @@ struct ReadReply {
   LIBRA_FIELDS(stripe_id, piece_index, failure, encoding)
 };
 
-using PeerHeader = std::variant<ReductionPart, FragmentPiece, PieceAcknowledgement, BatchEnd, BatchResult, ReadRequest, ReadReply>;
+using PeerHeader =
+    std::variant<ReductionPart, FragmentPiece, PieceAcknowledgement, BatchEnd, BatchResult, ReadRequest, ReadReply>;
 
 inline void send_to_peer(Network& network, int node_index, const PeerHeader& header, ByteView payload = {}) {
   network.send_message(node_index, encode(header), payload);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "storage/archive_store.h"
 #include "storage/fragment_sender.h"
 #include "storage/retention.h"
 #include "storage/shard_fetcher.h"
@@ -23,6 +24,15 @@ struct ProtocolContext {
   template <typename Operation>
   Outcome run_locally(const Operation& operation) const {
     return environment.run_locally(operation);
+  }
+
+  // The failure of an archive is never one of this node's disk.
+  void run_archive_task(const std::string& directory, ArchiveTask task, std::function<void(Outcome)> handler) const {
+    environment.archive_executor->run_task(
+        directory, std::move(task),
+        [node_number = environment.options.get_node_number(), handler = std::move(handler)](Outcome failure) {
+          handler(add_prefix(std::move(failure), format_text("node {}", node_number)));
+        });
   }
 
   Environment environment;

@@ -98,6 +98,16 @@ ShardDigest CommitRecord::get_digest(const FileId& file) const {
   return {set.compute_fragment_size(), set.checksums[file.fragment_index]};
 }
 
+bool RollbackHistory::contains(Version version) const {
+  return std::ranges::any_of(ranges, [version](const VoidRange& range) { return range.contains(version); });
+}
+
+void RollbackHistory::add_range(const VoidRange& range) {
+  std::erase_if(ranges, [&](const VoidRange& earlier) { return earlier.base >= range.base; });
+  for (VoidRange& earlier : ranges) earlier.horizon = std::min(earlier.horizon, range.base);
+  ranges.push_back(range);
+}
+
 AttemptRecord AttemptRecord::decode_version_1(ByteView body) {
   AttemptRecord record{.may_have_confirmed = true};
   decode_fields(body, record.series, record.generation, record.job_id, record.void_range, record.discarded_series,

@@ -80,6 +80,20 @@ struct VoidRange {
   LIBRA_FIELDS(base, horizon)
 };
 
+// The confirmed checkpoints that jobs have given up with --resume-from or --allow-older-checkpoint. Unlike a void
+// range, it is passed on for ever. Only the history with the highest horizon counts.
+struct RollbackHistory {
+  std::vector<VoidRange> ranges;  // ascending
+  // Those of the last range. --resume-from can still select them until a later save is confirmed.
+  std::set<Version> retained_versions;
+
+  bool contains(Version version) const;
+  Version get_horizon() const { return ranges.empty() ? 0 : ranges.back().horizon; }
+  // The base of `range` may be in an earlier range, which then ends there.
+  void add_range(const VoidRange& range);
+  LIBRA_FIELDS(ranges, retained_versions)
+};
+
 struct AttemptRecord {
   static constexpr Magic kMagic{'L', 'I', 'B', 'R', 'A', 'A', 'T', 'T'};
 
@@ -92,11 +106,13 @@ struct AttemptRecord {
   // Format version 1 lacks the remaining fields.
   bool may_have_confirmed = false;  // set on every node before the first save of this generation is confirmed
   Version finished_version = 0;     // the last checkpoint of a job that has ended with status 0
+  RollbackHistory rollbacks;
+  std::string sealed_archive;  // the --archive-dir that this attempt may have sealed
 
   static AttemptRecord decode_version_1(ByteView body);
   void check_fields() const;
   LIBRA_FIELDS(series, generation, job_id, void_range, discarded_series, pending_discards, may_have_confirmed,
-               finished_version)
+               finished_version, rollbacks, sealed_archive)
 };
 
 // Each also checks that the record belongs in the directory that holds it.

@@ -9,12 +9,36 @@ namespace {
 // Above this count, ids whose directories no node has any more are forgotten.
 constexpr std::size_t kMaxDiscardedSeriesCount = 256;
 constexpr std::size_t kMaxCommandTextLength = 200;
+// An unsealed archive does not know the last generation, whose checkpoints may return on an old disk.
+constexpr Generation kUnknownGenerationCount = 100000;
 constexpr const char* kStartOptionHint = "pass --resume to continue from it or --discard-checkpoints to delete it";
 
 std::string describe_series(const SeriesInventory& series) {
   const std::vector<Version> versions = series.list_valid_versions();
   if (versions.empty()) return series.example_path;
   return format_text("step {} in {}", series.commits.at(versions.front()).step, series.example_path);
+}
+
+// Returns the option, with its value, below which the series was found.
+std::string describe_location(const SeriesInventory& series, const NodeOptions& options) {
+  const bool is_archived =
+      !options.archive_directory.empty() && series.example_path.starts_with(options.archive_directory + '/');
+  return is_archived ? "--archive-dir " + options.archive_directory : "--checkpoint-dir " + options.directory;
+}
+
+// Shards without a commit record in the archive say nothing about a save's confirmation.
+Inventory combine_inventories(const Survey& survey) {
+  Inventory inventory = survey.inventory;
+  Inventory archive = survey.archive;
+  for (auto& [id, series] : archive.series) {
+    if (inventory.series.contains(id)) series.uncommitted_versions.clear();
+  }
+  merge(inventory, std::move(archive));
+  return inventory;
+}
+
+std::string format_step_hint(const CommitRecord& checkpoint) {
+  return format_text("; to go back to step {0}, pass --allow-older-checkpoint or --resume-from {0}", checkpoint.step);
 }
 
 std::optional<SeriesId> find_series_of_job(const Inventory& inventory, std::uint64_t job_id) {
@@ -25,7 +49,9 @@ std::optional<SeriesId> find_series_of_job(const Inventory& inventory, std::uint
 }
 
 SeriesId select_series_to_resume(const Inventory& inventory, const std::set<SeriesId>& candidates,
-                                 const std::string& directory) {
+                                 const NodeOptions& options) {
+  const std::string directory =
+      options.directory + (options.archive_directory.empty() ? "" : " with --archive-dir " + options.archive_directory);
   if (candidates.empty()) throw_error(ErrorClass::kIo, "--resume: --checkpoint-dir {} holds no checkpoint", directory);
   if (candidates.size() > 1) {
     throw_error(
@@ -56,74 +82,127 @@ std::string format_command(const Command& command) {
 }
 
 // A checkpoint that records neither its job's command nor its end passes.
-void check_is_same_unfinished_job(const SeriesInventory& series, const Survey& survey, const std::string& directory) {
+void check_is_same_unfinished_job(const SeriesInventory& series, const Survey& survey, const NodeOptions& options) {
   const std::vector<Version> versions = series.list_valid_versions();
   if (versions.empty()) return;
   const Command& command = series.commits.at(versions.front()).command;
   const bool is_same_command = command.empty() || survey.commands.contains(command);
-  if (is_same_command && versions.front() > series.finished_version) return;
-  throw_error(ErrorClass::kIo, "--resume-or-start: --checkpoint-dir {} holds a checkpoint ({}) of {}: {}", directory,
-              describe_series(series),
-              is_same_command ? "a job that has finished" : format_text("another command, '{}'", format_command(command)),
-              kStartOptionHint);
+  if (is_same_command &&
+      (versions.front() > series.finished_version || series.rollbacks.contains(series.finished_version)))
+    return;
+  throw_error(
+      ErrorClass::kIo, "--resume-or-start: {} holds a checkpoint ({}) of {}: {}", describe_location(series, options),
+      describe_series(series),
+      is_same_command ? "a job that has finished" : format_text("another command, '{}'", format_command(command)),
+      kStartOptionHint);
 }
 
 // Applies the start mode. Directories of other series that hold no checkpoint are obsolete.
-void plan_new_job(const Survey& survey, const NodeOptions& options, RecoveryPlan& plan) {
+void plan_new_job(const Survey& survey, const Inventory& inventory, const NodeOptions& options, RecoveryPlan& plan) {
   if (survey.modes.size() != 1) {
     throw_error(ErrorClass::kArgument,
                 "the nodes of a new job differ in --resume, --resume-or-start or --discard-checkpoints");
   }
+  if (survey.rollback_requests.size() > 1)
+    throw_error(ErrorClass::kArgument, "the nodes of a new job differ in --resume-from or --allow-older-checkpoint");
   std::set<SeriesId> live_series;
-  for (const auto& [id, series] : survey.inventory.series) {
+  for (const auto& [id, series] : inventory.series) {
     const bool is_live = series.has_checkpoint() && !plan.attempt.discarded_series.contains(id);
     (is_live ? live_series : plan.obsolete_series).insert(id);
   }
   plan.attempt.series = options.job_id;
   if (options.mode == StartMode::kResumeOrStart && live_series.empty()) {
-    for (const auto& [id, series] : survey.inventory.series) {
+    for (const auto& [id, series] : inventory.series) {
       if (!plan.attempt.discarded_series.contains(id)) check_has_no_incomplete_checkpoint(series);
     }
   } else if (options.mode == StartMode::kResume || options.mode == StartMode::kResumeOrStart) {
-    plan.attempt.series = select_series_to_resume(survey.inventory, live_series, options.directory);
+    plan.attempt.series = select_series_to_resume(inventory, live_series, options);
     if (options.mode == StartMode::kResumeOrStart)
-      check_is_same_unfinished_job(survey.inventory.series.at(plan.attempt.series), survey, options.directory);
+      check_is_same_unfinished_job(inventory.series.at(plan.attempt.series), survey, options);
   } else if (options.mode == StartMode::kDiscard) {
     plan.attempt.pending_discards = live_series;
   } else if (!live_series.empty()) {
-    throw_error(ErrorClass::kIo,
-                "--checkpoint-dir {} already holds a checkpoint ({}): {}",
-                options.directory, describe_series(survey.inventory.series.at(*live_series.begin())), kStartOptionHint);
+    const SeriesInventory& series = inventory.series.at(*live_series.begin());
+    throw_error(ErrorClass::kIo, "{} already holds a checkpoint ({}): {}", describe_location(series, options),
+                describe_series(series), kStartOptionHint);
   }
 }
 
 // A checkpoint of another job, on the disk of a spare for example, is neither used nor deleted.
-void plan_restart(const Survey& survey, SeriesId id, RecoveryPlan& plan) {
+void plan_restart(const Inventory& inventory, SeriesId id, RecoveryPlan& plan) {
   plan.attempt.series = id;
-  plan.attempt.pending_discards = survey.inventory.series.at(id).pending_discards;
+  plan.attempt.pending_discards = inventory.series.at(id).pending_discards;
   std::erase_if(plan.attempt.pending_discards,
                 [&](SeriesId other) { return plan.attempt.discarded_series.contains(other); });
   for (const SeriesId other : plan.attempt.discarded_series) {
-    if (survey.inventory.series.contains(other)) plan.obsolete_series.insert(other);
+    if (inventory.series.contains(other)) plan.obsolete_series.insert(other);
   }
 }
 
-void select_checkpoint(const SeriesInventory& series, RecoveryPlan& plan) {
+Version find_version_of_step(const SeriesInventory& series, std::int64_t step) {
+  std::set<Version> versions = series.list_retained_versions();
+  std::ranges::copy(series.list_valid_versions(), std::inserter(versions, versions.end()));
+  Version selected_version = 0;
+  std::string steps;
+  for (const auto& [version, record] : series.commits) {
+    if (!versions.contains(version)) continue;
+    if (record.step == step) selected_version = version;
+    steps += format_text("{}{}", steps.empty() ? "" : ", ", record.step);
+  }
+  if (selected_version != 0) return selected_version;
+  throw_error(ErrorClass::kArgument, "--resume-from={} is not the step of a kept checkpoint; those are: {}", step,
+              steps.empty() ? "none" : steps);
+}
+
+// Whether only an unsealed archive knows of the series' last attempt or checkpoint.
+bool may_be_stale(const Survey& survey, SeriesId id) {
+  const auto archived = survey.archive.series.find(id);
+  if (archived == survey.archive.series.end() || archived->second.is_sealed()) return false;
+  const auto local = survey.inventory.series.find(id);
+  if (local == survey.inventory.series.end()) return true;
+  const Version version = archived->second.get_last_version();
+  return local->second.max_generation < archived->second.max_generation ||
+         (local->second.get_last_version() < version && !local->second.is_void(version));
+}
+
+void select_checkpoint(const Survey& survey, const NodeOptions& options, RecoveryPlan& plan) {
+  const SeriesInventory& series = plan.series;
   if (series.conflict) throw series.conflict->convert_to_error();
-  if (const std::optional<std::string> damage = series.find_lost_commit()) {
-    throw_error(ErrorClass::kIo, "cannot resume: no node has an intact commit record of the last checkpoint: {}",
-                *damage);
+  const Version version =
+      plan.rollback.step ? find_version_of_step(series, *plan.rollback.step) : series.get_last_version();
+  if (version != 0) plan.select_version(version);
+  const bool may_go_back = plan.rollback.is_set() && plan.checkpoint;
+  if (const std::optional<std::string> damage = series.find_lost_commit(); damage && !may_go_back) {
+    throw_error(ErrorClass::kIo, "cannot resume: no node has an intact commit record of the last checkpoint: {}{}",
+                *damage, plan.checkpoint ? format_step_hint(*plan.checkpoint) : "");
   }
-  std::vector<KeptCheckpoint> earlier_checkpoints;
-  for (const Version version : series.list_valid_versions()) {
-    const CommitRecord& record = series.commits.at(version);
-    if (plan.checkpoint) earlier_checkpoints.push_back({version, record.step});
-    if (!plan.checkpoint) plan.checkpoint = record;
+  // A running job knows its last checkpoint.
+  const bool is_stale = plan.checkpoint && survey.confirmed_version == 0 && may_be_stale(survey, plan.attempt.series);
+  if (is_stale && !may_go_back) {
+    throw_error(ErrorClass::kIo,
+                "cannot resume: --archive-dir {} is not sealed and --checkpoint-dir {} does not hold the end of its "
+                "job, so a later checkpoint may be lost{}",
+                options.archive_directory, options.directory, format_step_hint(*plan.checkpoint));
   }
-  if (plan.checkpoint) plan.previous_checkpoint = select_previous_checkpoint(plan.checkpoint->step, earlier_checkpoints);
   plan.attempt.void_range = series.void_range;
+  plan.attempt.rollbacks = series.rollbacks;
   plan.attempt.generation = series.max_generation;
   plan.attempt.finished_version = series.finished_version;
+  if (is_stale) plan.attempt.generation += std::min(kUnknownGenerationCount, ~series.max_generation);
+}
+
+// A job that names another archive, or none, also makes the earlier one stale.
+std::set<std::string> list_archives_to_unseal(const Survey& survey, const Inventory& inventory,
+                                              const NodeOptions& options, const AttemptRecord& attempt) {
+  std::set<std::string> directories;
+  for (const auto& [id, series] : inventory.series) {
+    if (id != attempt.series && !attempt.pending_discards.contains(id)) continue;
+    if (survey.archive.series.contains(id)) directories.insert(options.archive_directory);
+    if (!survey.inventory.series.contains(id)) continue;
+    const std::set<std::string>& sealed_archives = survey.inventory.series.at(id).sealed_archives;
+    directories.insert(sealed_archives.begin(), sealed_archives.end());
+  }
+  return directories;
 }
 
 }  // namespace
@@ -131,44 +210,96 @@ void select_checkpoint(const SeriesInventory& series, RecoveryPlan& plan) {
 void merge(Survey& survey, Survey other) {
   merge(survey.failure, std::move(other.failure));
   survey.modes.merge(other.modes);
+  survey.rollback_requests.merge(other.rollback_requests);
   survey.commands.merge(other.commands);
   survey.confirmed_version = std::max(survey.confirmed_version, other.confirmed_version);
   merge(survey.inventory, std::move(other.inventory));
+  merge(survey.archive, std::move(other.archive));
 }
 
 std::set<Version> RecoveryPlan::list_kept_versions() const {
-  return {checkpoint ? checkpoint->version : 0, previous_checkpoint ? previous_checkpoint->version : 0};
+  SeriesInventory decided_series = series;
+  decided_series.add_attempt(create_decision());
+  std::set<Version> versions = decided_series.list_retained_versions();
+  versions.insert({checkpoint ? checkpoint->version : 0, previous_checkpoint ? previous_checkpoint->version : 0});
+  return versions;
+}
+
+void RecoveryPlan::select_version(Version version) {
+  checkpoint = series.commits.at(version);
+  previous_checkpoint = series.find_previous_checkpoint(*checkpoint);
+  older_versions = series.list_valid_versions();
+  std::erase_if(older_versions, [version](Version other) { return other >= version; });
+}
+
+AttemptRecord RecoveryPlan::create_decision() const {
+  AttemptRecord record = attempt;
+  record.void_range = {checkpoint ? checkpoint->version : 0, compose_version(attempt.generation, 0)};
+  if (!rollback.is_set() || !checkpoint) return record;
+  std::set<Version> versions = series.list_retained_versions();
+  std::ranges::copy(series.list_valid_versions(), std::inserter(versions, versions.end()));
+  record.rollbacks.add_range(record.void_range);
+  record.rollbacks.retained_versions = {versions.upper_bound(checkpoint->version), versions.end()};
+  return record;
+}
+
+std::string RecoveryPlan::format_rollback_hint() const {
+  return older_versions.empty() ? "" : format_step_hint(series.commits.at(older_versions.front()));
+}
+
+bool is_new_job(const Survey& survey, const NodeOptions& options) {
+  const auto has_started = [&](const auto& entry) { return entry.second.started_job_ids.contains(options.job_id); };
+  return survey.confirmed_version == 0 && std::ranges::none_of(survey.inventory.series, has_started);
+}
+
+RollbackRequest get_rollback_request(const Survey& survey, const NodeOptions& options) {
+  if (survey.rollback_requests.empty() || !is_new_job(survey, options)) return {};
+  return *survey.rollback_requests.rbegin();
+}
+
+bool needs_archive_survey(const Survey& survey, const NodeOptions& options) {
+  if (options.archive_directory.empty()) return false;
+  const std::optional<SeriesId> id = find_series_of_job(survey.inventory, options.job_id);
+  return is_new_job(survey, options) || is_confirmed_checkpoint_missing(survey, options) ||
+         (id && survey.inventory.series.at(*id).find_lost_commit());
 }
 
 bool is_confirmed_checkpoint_missing(const Survey& survey, const NodeOptions& options) {
-  const std::optional<SeriesId> id = find_series_of_job(survey.inventory, options.job_id);
+  const Inventory inventory = combine_inventories(survey);
+  const std::optional<SeriesId> id = find_series_of_job(inventory, options.job_id);
   if (!id) return survey.confirmed_version != 0;
-  const SeriesInventory& series = survey.inventory.series.at(*id);
+  const SeriesInventory& series = inventory.series.at(*id);
   if (series.find_lost_commit()) return false;  // has an error that names the file
   const std::vector<Version> versions = series.list_valid_versions();
   const bool is_resumed_job = *id != options.job_id;
-  return versions.empty() ? survey.confirmed_version != 0 || is_resumed_job : versions.front() < survey.confirmed_version;
+  return versions.empty() ? survey.confirmed_version != 0 || is_resumed_job
+                          : versions.front() < survey.confirmed_version;
 }
 
 Failure describe_missing_checkpoint(const NodeOptions& options) {
-  return {ErrorClass::kIo, format_text("cannot resume: no node has the last confirmed checkpoint in {}; ranks 0-{} are missing",
-              options.directory, options.placement.get_rank_count() - 1)};
+  return {ErrorClass::kIo,
+          format_text("cannot resume: no node has the last confirmed checkpoint in {}; ranks 0-{} are missing",
+                      options.directory, options.placement.get_rank_count() - 1)};
 }
 
 RecoveryPlan create_recovery_plan(const Survey& survey, const NodeOptions& options) {
   if (is_confirmed_checkpoint_missing(survey, options)) throw describe_missing_checkpoint(options).convert_to_error();
-  const Inventory& inventory = survey.inventory;
+  const Inventory inventory = combine_inventories(survey);
   RecoveryPlan plan{{.job_id = options.job_id, .discarded_series = inventory.list_discarded_series()}};
   if (const std::optional<SeriesId> id = find_series_of_job(inventory, options.job_id)) {
-    plan_restart(survey, *id, plan);
+    plan_restart(inventory, *id, plan);
   } else {
-    plan_new_job(survey, options, plan);
+    plan_new_job(survey, inventory, options, plan);
   }
   plan.obsolete_series.erase(plan.attempt.series);
   if (plan.attempt.discarded_series.size() > kMaxDiscardedSeriesCount) {
     std::erase_if(plan.attempt.discarded_series, [&](SeriesId id) { return !inventory.series.contains(id); });
   }
-  if (inventory.series.contains(plan.attempt.series)) select_checkpoint(inventory.series.at(plan.attempt.series), plan);
+  plan.rollback = get_rollback_request(survey, options);
+  if (inventory.series.contains(plan.attempt.series)) plan.series = inventory.series.at(plan.attempt.series);
+  select_checkpoint(survey, options, plan);
+  if (is_new_job(survey, options))
+    plan.archives_to_unseal = list_archives_to_unseal(survey, inventory, options, plan.attempt);
   // The epoch keeps generations distinct even if every disk of the previous attempt is gone.
   const std::uint64_t generation = std::max(std::uint64_t{plan.attempt.generation} + 1, options.epoch);
   if (generation > std::numeric_limits<Generation>::max()) {

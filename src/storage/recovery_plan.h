@@ -11,11 +11,13 @@ namespace libra::storage {
 struct Survey {
   Outcome failure;
   std::set<StartMode> modes;
+  std::set<RollbackRequest> rollback_requests;
   std::set<Command> commands;  // hosts that join by themselves may differ in paths and arguments
   Version confirmed_version = 0;
-  Inventory inventory;
+  Inventory inventory;  // of D
+  Inventory archive;    // empty unless needs_archive_survey()
 
-  LIBRA_FIELDS(failure, modes, commands, confirmed_version, inventory)
+  LIBRA_FIELDS(failure, modes, rollback_requests, commands, confirmed_version, inventory, archive)
 };
 
 void merge(Survey& survey, Survey other);
@@ -26,9 +28,24 @@ struct RecoveryPlan {
   std::optional<KeptCheckpoint> previous_checkpoint;
   std::set<SeriesId> obsolete_series;
 
+  RollbackRequest rollback;  // unset in a restart
+  std::set<std::string> archives_to_unseal;
+  SeriesInventory series;               // in D and A
+  std::vector<Version> older_versions;  // the valid ones below `checkpoint`, highest first
+
   std::set<Version> list_kept_versions() const;
+  void select_version(Version version);
+  // The record that voids all versions above `checkpoint`.
+  AttemptRecord create_decision() const;
+  // Returns what a refusal of `checkpoint` should add about the way back, if there is one.
+  std::string format_rollback_hint() const;
 };
 
+// Whether no attempt of this job has decided yet what it starts from.
+bool is_new_job(const Survey& survey, const NodeOptions& options);
+RollbackRequest get_rollback_request(const Survey& survey, const NodeOptions& options);
+// A restart for which D has the commit record does not read the archive's records.
+bool needs_archive_survey(const Survey& survey, const NodeOptions& options);
 // Whether the job is known to have a later checkpoint than the nodes have a record of.
 bool is_confirmed_checkpoint_missing(const Survey& survey, const NodeOptions& options);
 Failure describe_missing_checkpoint(const NodeOptions& options);

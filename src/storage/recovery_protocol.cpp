@@ -18,8 +18,10 @@ void RecoveryProtocol::survey_directories(const Outcome& claim_failure) {
   if (claim_failure)
     return refuse_attempt(add_prefix(claim_failure, "cannot use --checkpoint-dir " + options_.directory));
   const JobMemory& memory = context_.store.get_memory();
-  Survey survey{
-      .modes = {options_.mode}, .commands = {options_.command}, .confirmed_version = memory.confirmed_version};
+  Survey survey{.modes = {options_.mode},
+                .rollback_requests = {options_.rollback},
+                .commands = {options_.command},
+                .confirmed_version = memory.confirmed_version};
   survey.failure = context_.run_locally([&] {
     context_.store.adopt_unclaimed_directories();
     for (const std::string& directory : context_.store.get_directories()) {
@@ -27,7 +29,38 @@ void RecoveryProtocol::survey_directories(const Outcome& claim_failure) {
     }
   });
   if (memory.attempt) survey.inventory.series[memory.attempt->series].add_attempt(*memory.attempt);
-  context_.reducer.start_round(std::move(survey), [this](const Survey& result) { apply_survey(result); });
+  context_.reducer.start_round(std::move(survey), [this](const Survey& result) { survey_archive(result); });
+}
+
+void RecoveryProtocol::survey_archive(const Survey& survey) {
+  if (survey.failure || !needs_archive_survey(survey, options_)) return apply_survey(survey);
+  const auto handle_result = [this, survey](const Survey& result) {
+    Survey complete_survey = survey;
+    complete_survey.archive = result.archive;
+    const bool is_allowed = get_rollback_request(survey, options_).is_set() || !is_new_job(survey, options_);
+    if (!result.failure || tolerate_archive_failure(options_.archive_directory, *result.failure, is_allowed,
+                                                    "its checkpoints are unknown"))
+      apply_survey(complete_survey);
+  };
+  if (options_.node_index != 0) return context_.reducer.start_round(Survey(), handle_result);
+  const auto archive = std::make_shared<Inventory>();
+  context_.run_archive_task(
+      options_.archive_directory, [archive](ArchiveStore& store) { *archive = store.scan_records(); },
+      [this, archive, handle_result](const Outcome& failure) {
+        context_.reducer.start_round(failure ? Survey{failure} : Survey{.archive = *archive}, handle_result);
+      });
+}
+
+// Refuses the attempt unless `is_allowed`, which it returns.
+bool RecoveryProtocol::tolerate_archive_failure(const std::string& directory, const Failure& failure, bool is_allowed,
+                                                const char* consequence) {
+  const std::string text = format_text("cannot use --archive-dir {}, so {}: {}", directory, consequence, failure.text);
+  if (is_allowed) warnings_.push_back("warning: " + text);
+  const bool may_resume = options_.mode == StartMode::kResume || options_.mode == StartMode::kResumeOrStart;
+  if (!is_allowed)
+    refuse_attempt(
+        Failure{ErrorClass::kIo, text + (may_resume ? "; to resume without it, pass --allow-older-checkpoint" : "")});
+  return is_allowed;
 }
 
 void RecoveryProtocol::apply_survey(const Survey& survey) {
@@ -39,6 +72,13 @@ void RecoveryProtocol::apply_survey(const Survey& survey) {
   }
   if (const Outcome refusal = capture_failure([&] { plan_ = create_recovery_plan(survey, options_); }))
     return refuse_attempt(refusal);
+  verify_checkpoint();
+}
+
+void RecoveryProtocol::verify_checkpoint() {
+  context_.server.clear();
+  local_copies_ = {};
+  has_tried_archive_ = false;
   local_copies_.failure = context_.run_locally([this] {
     context_.store.write_attempt_record(plan_.attempt);
     if (plan_.checkpoint) list_stored_copies();
@@ -56,10 +96,7 @@ void RecoveryProtocol::list_stored_copies() {
 }
 
 void RecoveryProtocol::verify_next_block() {
-  if (unverified_copies_.empty()) {
-    return context_.reducer.start_round(std::move(local_copies_),
-                                        [this](const CopyMap& result) { rebuild_shards(result); });
-  }
+  if (unverified_copies_.empty()) return reduce_copies();
   const StoredCopy& copy = unverified_copies_.front();
   const Outcome damage = capture_failure([&] {
     if (!reader_)
@@ -82,13 +119,49 @@ void RecoveryProtocol::record_copy(const StoredCopy& copy, Outcome damage) {
       copy.file, {.source = options_.node_index, .count = 1, .is_in_place = copy.is_in_own_directory && is_assigned});
 }
 
-void RecoveryProtocol::rebuild_shards(const CopyMap& copies) {
+void RecoveryProtocol::reduce_copies() {
+  context_.reducer.start_round(local_copies_, [this](const CopyMap& result) { check_copies(result); });
+}
+
+void RecoveryProtocol::check_copies(const CopyMap& copies) {
   if (copies.failure) return refuse_attempt(copies.failure);
-  if (!plan_.checkpoint) return write_decision(std::nullopt);
+  if (!plan_.checkpoint) return remove_next_seal();
+  const CommitRecord& checkpoint = *plan_.checkpoint;
+  Outcome loss = capture_failure([&] { copies.check_is_complete(checkpoint); });
+  if (!loss) return rebuild_shards(copies);
+  if (!options_.archive_directory.empty() && !std::exchange(has_tried_archive_, true))
+    return fetch_archived_shards(checkpoint, copies.list_lost_ranks(checkpoint));
+  if (plan_.rollback.allows_older && !plan_.older_versions.empty()) {
+    warnings_.push_back("warning: going back: " + loss->text);
+    plan_.select_version(plan_.older_versions.front());
+    return verify_checkpoint();
+  }
+  loss->text += plan_.format_rollback_hint();
+  refuse_attempt(add_prefix(loss, "cannot resume"), assess_redundancy(options_, copies).incomplete_nodes);
+}
+
+// After one failure the node's other shards are of no use.
+void RecoveryProtocol::fetch_archived_shards(const CommitRecord& checkpoint, const std::vector<int>& lost_ranks) {
+  std::vector<int> ranks = lost_ranks;
+  std::erase_if(ranks, [this](int rank) {
+    return options_.placement.get_node_index(rank % options_.placement.get_rank_count()) != options_.node_index;
+  });
+  if (ranks.empty()) return reduce_copies();
+  const std::string path = context_.store.get_version_path(checkpoint.version);
+  context_.run_archive_task(
+      options_.archive_directory,
+      [checkpoint, ranks, path, attempt_path = context_.store.get_attempt_path()](ArchiveStore& store) {
+        for (const int rank : ranks) store.fetch_shard(checkpoint, rank, attempt_path, path);
+      },
+      [this, ranks, path](const Outcome& failure) {
+        for (const int rank : ranks) record_copy({{rank}, path, true}, failure);
+        reduce_copies();
+      });
+}
+
+void RecoveryProtocol::rebuild_shards(const CopyMap& copies) {
   const CommitRecord& checkpoint = *plan_.checkpoint;
   RedundancyState state = assess_redundancy(options_, copies);
-  if (const Outcome loss = capture_failure([&] { copies.check_is_complete(checkpoint); }))
-    return refuse_attempt(add_prefix(loss, "cannot resume"), std::move(state.incomplete_nodes));
   // With another rank count the program gets an error from every checkpoint call, so the directory stays as it is.
   if (checkpoint.get_rank_count() != options_.placement.get_rank_count()) {
     context_.checkpoint = checkpoint;
@@ -97,15 +170,36 @@ void RecoveryProtocol::rebuild_shards(const CopyMap& copies) {
   capture_failure([this] { context_.store.remove_stale_rank_files(); });
   context_.tolerated_loss_count = state.tolerated_loss_count;
   unprotected_nodes_ = std::move(state.unprotected_nodes);
-  context_.fetcher.start(checkpoint, copies, std::bind_front(&RecoveryProtocol::write_decision, this));
+  context_.fetcher.start(checkpoint, copies, std::bind_front(&RecoveryProtocol::write_commit_record, this));
 }
 
-void RecoveryProtocol::write_decision(Outcome rebuild_failure) {
-  merge(rebuild_failure, context_.run_locally([this] {
-    if (plan_.checkpoint) context_.store.write_commit_record(*plan_.checkpoint);
-    context_.store.write_void_range({plan_.checkpoint ? plan_.checkpoint->version : 0, get_horizon()});
-  }));
-  context_.reducer.start_round(std::move(rebuild_failure), [this](const Outcome& result) { finish_recovery(result); });
+void RecoveryProtocol::write_commit_record(Outcome rebuild_failure) {
+  merge(rebuild_failure, context_.run_locally([this] { context_.store.write_commit_record(*plan_.checkpoint); }));
+  if (plan_.archives_to_unseal.empty()) return write_decision(std::move(rebuild_failure));
+  context_.reducer.start_round(std::move(rebuild_failure), [this](const Outcome& failure) {
+    failure ? finish_recovery(failure) : remove_next_seal();
+  });
+}
+
+void RecoveryProtocol::remove_next_seal() {
+  if (plan_.archives_to_unseal.empty()) return write_decision(std::nullopt);
+  const std::string directory = plan_.archives_to_unseal.extract(plan_.archives_to_unseal.begin()).value();
+  const auto reduce_outcome = [this, directory](Outcome local_failure) {
+    context_.reducer.start_round(std::move(local_failure), [this, directory](const Outcome& failure) {
+      if (!failure || tolerate_archive_failure(directory, *failure, plan_.rollback.is_set(),
+                                               "it may stay sealed although this job continues"))
+        remove_next_seal();
+    });
+  };
+  if (options_.node_index != 0) return reduce_outcome(std::nullopt);
+  context_.run_archive_task(
+      directory, [attempt = plan_.create_decision()](ArchiveStore& store) { store.remove_seals(attempt); },
+      reduce_outcome);
+}
+
+void RecoveryProtocol::write_decision(Outcome failure) {
+  merge(failure, context_.run_locally([this] { context_.store.write_attempt_record(plan_.create_decision()); }));
+  context_.reducer.start_round(std::move(failure), [this](const Outcome& result) { finish_recovery(result); });
 }
 
 // The decision is reported as soon as it binds later attempts, and the ranks start during the deletions.
@@ -116,7 +210,7 @@ void RecoveryProtocol::finish_recovery(const Outcome& failure) {
   context_.previous_checkpoint = plan_.previous_checkpoint;
   context_.writer.enable_shard_caching();
   if (plan_.checkpoint) context_.store.get_memory().confirmed_version = plan_.checkpoint->version;
-  handler_({.unprotected_nodes = unprotected_nodes_});
+  handler_({.unprotected_nodes = unprotected_nodes_, .warnings = warnings_});
   context_.store.remove_obsolete_files(get_horizon(), plan_.list_kept_versions());
   context_.store.remove_series(plan_.obsolete_series);
 }

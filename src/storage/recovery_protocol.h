@@ -5,6 +5,9 @@
 //   3. Verify: each node makes the new generation durable and checks its files of the chosen checkpoint.
 //   4. Rebuild: each node gets its missing shards and the commit record, and voids the versions above the chosen one.
 //
+// An archive adds rounds: node 0 reads its records after the survey of a new job, the nodes fetch from it the shards
+// that they cannot decode, and node 0 removes its seal once D has the checkpoint and before any version is voided.
+//
 // Invariants: no checkpoint is deleted before round 4 has ended, so an interruption or a refusal loses nothing. A void
 // range is written only once every node has its generation, so a later attempt that sees any of those disks saves above
 // it. Cost: one read of the node's files, and O(ranks) bytes per tree edge.
@@ -26,6 +29,7 @@ struct Refusal {
 struct RecoveryResult {
   std::optional<Refusal> refusal;
   std::set<int> unprotected_nodes;  // those whose fragments need a repair
+  std::vector<std::string> warnings;
 };
 
 class RecoveryProtocol {
@@ -46,12 +50,21 @@ class RecoveryProtocol {
   };
 
   void survey_directories(const Outcome& claim_failure);
+  void survey_archive(const Survey& survey);
   void apply_survey(const Survey& survey);
+  void verify_checkpoint();
   void list_stored_copies();
   void verify_next_block();
   void record_copy(const StoredCopy& copy, Outcome damage);
+  void check_copies(const CopyMap& copies);
+  void fetch_archived_shards(const CommitRecord& checkpoint, const std::vector<int>& lost_ranks);
+  void reduce_copies();
   void rebuild_shards(const CopyMap& copies);
-  void write_decision(Outcome rebuild_failure);
+  void write_commit_record(Outcome rebuild_failure);
+  void remove_next_seal();
+  bool tolerate_archive_failure(const std::string& directory, const Failure& failure, bool is_allowed,
+                                const char* consequence);
+  void write_decision(Outcome failure);
   void finish_recovery(const Outcome& failure);
   void refuse_attempt(const Outcome& failure, std::optional<std::map<int, int>> incomplete_nodes = std::nullopt);
   Version get_horizon() const { return compose_version(plan_.attempt.generation, 0); }
@@ -63,6 +76,8 @@ class RecoveryProtocol {
   std::deque<StoredCopy> unverified_copies_;
   std::optional<BlockReader> reader_;  // of the first unverified copy
   CopyMap local_copies_;
+  bool has_tried_archive_ = false;  // for the shards of plan_.checkpoint
+  std::vector<std::string> warnings_;
   std::set<int> unprotected_nodes_;
 };
 

@@ -1,6 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
+
+#include "base/codec.h"
 
 namespace libra {
 
@@ -10,6 +13,16 @@ enum class StartMode : std::uint8_t {
   kResume,         // --resume
   kDiscard,        // --discard-checkpoints
   kResumeOrStart,  // --resume-or-start
+};
+
+// Lets a new job resume from another checkpoint than the last one.
+struct RollbackRequest {
+  std::optional<std::int64_t> step;  // --resume-from
+  bool allows_older = false;         // --allow-older-checkpoint
+
+  bool is_set() const { return step || allows_older; }
+  auto operator<=>(const RollbackRequest& other) const = default;  // NOLINT(modernize-use-nullptr)
+  LIBRA_FIELDS(step, allows_older)
 };
 
 constexpr const char* get_option_name(StartMode mode) {

@@ -8,6 +8,10 @@ void StorageNode::start_recovery(Outcome local_failure, RecoveryHandlers handler
 }
 
 void StorageNode::start_save(std::vector<RankShard> shards, SaveProtocol::VerdictHandler handler) {
+  handler = [this, handler = std::move(handler)](const SaveVerdict& verdict) {
+    handler(verdict);
+    if (!verdict.failure) archive_.handle_confirmation();
+  };
   if (!is_repairing_) return save_.start(std::move(shards), std::move(handler));
   delayed_save_ = [this, shards = std::move(shards), handler = std::move(handler)] { save_.start(shards, handler); };
 }
@@ -15,7 +19,10 @@ void StorageNode::start_save(std::vector<RankShard> shards, SaveProtocol::Verdic
 void StorageNode::handle_peer_message(int source, ByteView message) {
   Network& network = context_.environment.network;
   const auto header = codec::read_new_value<PeerHeader>(message);
-  if (const auto* part = std::get_if<ReductionPart>(&header)) {
+  const auto* part = std::get_if<ReductionPart>(&header);
+  if (part != nullptr && part->channel == Channel::kArchive) return archive_.handle_part(source, *part, message);
+  if (is_stopped_) return;
+  if (part != nullptr) {
     context_.reducer.handle_part(source, *part, message);
   } else if (const auto* piece = std::get_if<FragmentPiece>(&header)) {
     context_.writer.append_bytes(source, piece->file, message);
@@ -35,6 +42,7 @@ void StorageNode::handle_peer_message(int source, ByteView message) {
 }
 
 void StorageNode::handle_recovery(const RecoveryResult& result) {
+  for (const std::string& text : result.warnings) handlers_.on_warning(text);
   is_repairing_ = !result.refusal && !result.unprotected_nodes.empty();
   const bool is_start_delayed = is_repairing_ && context_.tolerated_loss_count == 0;
   if (is_repairing_) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "storage/archive_protocol.h"
 #include "storage/recovery_protocol.h"
 #include "storage/repair_protocol.h"
 #include "storage/save_protocol.h"
@@ -16,10 +17,15 @@ class StorageNode {
     std::function<void(const std::optional<Refusal>&)> on_recovered;
     // Ends a repair, which may begin before on_recovered() and continue behind the ranks.
     std::function<void(const Outcome&)> on_repaired;
+    std::function<void(const std::string&)> on_warning = [](const std::string&) {};
   };
 
   StorageNode(Environment environment, JobMemory& memory)
-      : context_(std::move(environment), memory), recovery_(context_), repair_(context_), save_(context_) {}
+      : context_(std::move(environment), memory),
+        recovery_(context_),
+        repair_(context_),
+        save_(context_),
+        archive_(context_) {}
 
   // `local_failure` refuses the attempt on all nodes.
   void start_recovery(Outcome local_failure, RecoveryHandlers handlers);
@@ -28,12 +34,17 @@ class StorageNode {
   // Throws Error for a malformed message.
   void handle_peer_message(int source, ByteView message);
 
+  // Drops all later messages but those of the archive.
+  void stop_saving() { is_stopped_ = true; }
+
   const NodeOptions& get_options() const { return context_.environment.options; }
   const std::optional<CommitRecord>& get_checkpoint() const { return context_.checkpoint; }
   int get_tolerated_loss_count() const { return context_.tolerated_loss_count; }
   bool has_saved_state() const { return save_.has_saved_state(); }
   bool is_repairing() const { return is_repairing_; }
   NodeStore& get_store() { return context_.store; }
+  // The caller starts it, if the job has an archive and can use its checkpoint.
+  ArchiveProtocol& get_archive() { return archive_; }
 
  private:
   void handle_recovery(const RecoveryResult& result);
@@ -43,8 +54,10 @@ class StorageNode {
   RecoveryProtocol recovery_;
   RepairProtocol repair_;
   SaveProtocol save_;
+  ArchiveProtocol archive_;
   RecoveryHandlers handlers_;
   bool is_repairing_ = false;
+  bool is_stopped_ = false;
   std::function<void()> delayed_save_;
 };
 

@@ -9,8 +9,10 @@ constexpr std::size_t kMaxValueSize = 4 * kMaxRecordSize;
 
 }  // namespace
 
-TreeReducer::TreeReducer(const Environment& environment)
-    : environment_(environment), parent_((environment.options.node_index + kRadix - 1) / kRadix - 1) {
+TreeReducer::TreeReducer(const Environment& environment, Channel channel)
+    : environment_(environment),
+      channel_(channel),
+      parent_((environment.options.node_index + kRadix - 1) / kRadix - 1) {
   const int first_child = environment.options.node_index * kRadix + 1;
   const int end_child = std::min(first_child + kRadix, environment.options.placement.get_node_count());
   for (int child = first_child; child < end_child; ++child) children_.push_back(child);
@@ -31,6 +33,12 @@ void TreeReducer::handle_part(int source, const ReductionPart& part, ByteView pa
   forward_if_complete();
 }
 
+void TreeReducer::post_forwarding() {
+  const auto task = [this] { forward_if_complete(); };
+  channel_ == Channel::kArchive ? environment_.scheduler.post_archive_task(task)
+                                : environment_.scheduler.post_task(task);
+}
+
 void TreeReducer::forward_if_complete() {
   if (!merge_values_ || child_values_.size() < children_.size()) return;
   const Bytes value = std::exchange(merge_values_, nullptr)(std::exchange(child_values_, {}));
@@ -47,7 +55,7 @@ void TreeReducer::finish_round(const Bytes& result) {
 void TreeReducer::send_value(int destination, ByteView value) const {
   do {
     const ByteView payload = codec::read_bytes(value, std::min<std::size_t>(value.size(), kMaxBlockSize));
-    send_to_peer(environment_.network, destination, ReductionPart{round_, value.empty()}, payload);
+    send_to_peer(environment_.network, destination, ReductionPart{round_, value.empty(), channel_}, payload);
   } while (!value.empty());
 }
 

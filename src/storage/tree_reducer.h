@@ -15,7 +15,7 @@ class TreeReducer {
  public:
   static constexpr int kRadix = 8;
 
-  explicit TreeReducer(const Environment& environment);
+  explicit TreeReducer(const Environment& environment, Channel channel = Channel::kCheckpoint);
 
   // `Value` has an overload of merge(Value&, Value). `handler` runs from a task or a message, never from this call.
   template <typename Value, typename Handler>
@@ -25,17 +25,19 @@ class TreeReducer {
       return encode(value);
     };
     result_handler_ = [handler](ByteView result) { handler(decode<Value>(result)); };
-    environment_.scheduler.post_task([this] { forward_if_complete(); });
+    post_forwarding();
   }
 
   void handle_part(int source, const ReductionPart& part, ByteView payload);
 
  private:
+  void post_forwarding();
   void forward_if_complete();
   void finish_round(const Bytes& result);
   void send_value(int destination, ByteView value) const;
 
   const Environment& environment_;
+  Channel channel_;
   int parent_;
   std::vector<int> children_;
   std::uint64_t round_ = 0;

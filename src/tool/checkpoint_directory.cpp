@@ -15,11 +15,14 @@ bool is_name_below_node(const std::string& name) {
 
 CheckpointDirectory::CheckpointDirectory(const std::string& directory) {
   for (const std::string& name : disk_.list_directory(directory)) {
-    if (storage::parse_node_name(name)) node_directories_.push_back(storage::join_path(directory, name));
+    is_archive_ |= name == storage::kArchiveName;
+    if (storage::parse_node_name(name) || name == storage::kArchiveName)
+      node_directories_.push_back(storage::join_path(directory, name));
   }
   if (node_directories_.empty() && std::ranges::any_of(disk_.list_directory(directory), is_name_below_node)) {
     throw_error(ErrorClass::kArgument,
-                "D={} is inside a checkpoint directory; pass the job's --checkpoint-dir, which holds node-I", directory);
+                "D={} is inside a checkpoint directory; pass the job's --checkpoint-dir, which holds node-I",
+                directory);
   }
   for (const std::string& node_directory : node_directories_) inventory_.scan_node_directory(disk_, node_directory);
   for (const storage::SeriesId id : inventory_.list_discarded_series()) inventory_.series.erase(id);

@@ -12,13 +12,14 @@ struct VerifiedCheckpoint {
   std::vector<std::string> damage_texts;
 };
 
-// The node directories of a checkpoint directory that this host can see. It only reads.
+// The node directories of a checkpoint directory that this host can see, or an archive. It only reads.
 class CheckpointDirectory {
  public:
   explicit CheckpointDirectory(const std::string& directory);
 
   // The series that have a checkpoint and are not discarded.
   const std::map<storage::SeriesId, storage::SeriesInventory>& get_series() const { return inventory_.series; }
+  bool is_archive() const { return is_archive_ && node_directories_.size() == 1; }
   // Reads every copy of the checkpoint's files.
   VerifiedCheckpoint verify_checkpoint(const storage::CommitRecord& commit);
 
@@ -26,6 +27,7 @@ class CheckpointDirectory {
   storage::PosixDisk disk_;
   std::vector<std::string> node_directories_;
   storage::Inventory inventory_;
+  bool is_archive_ = false;
 };
 
 }  // namespace libra

@@ -22,7 +22,10 @@ class CheckpointLister {
 
  private:
   void list_series(storage::SeriesId id, const storage::SeriesInventory& series) {
-    output_ << storage::format_series_name(id) << '\n';
+    output_ << storage::format_series_name(id);
+    if (directory_.is_archive())
+      output_ << (series.is_sealed() ? ": sealed archive" : ": unsealed archive, a later checkpoint may exist");
+    output_ << '\n';
     if (series.conflict) report_problem(series.conflict->text);
     if (const std::optional<std::string> damage = series.find_lost_commit()) {
       report_problem("the last checkpoint has no intact commit record: " + *damage);
@@ -31,6 +34,11 @@ class CheckpointLister {
     for (const storage::Version version : versions) {
       const bool is_complete = list_checkpoint(series.commits.at(version));
       has_problem_ |= !is_complete && version == versions.front();
+    }
+    for (const storage::Version version : series.list_retained_versions()) {
+      if (!series.commits.contains(version)) continue;
+      output_ << format_text("  {0}: step {1}, given up; --resume-from {1} returns to it until the next save\n",
+                             storage::format_checkpoint_name(version), series.commits.at(version).step);
     }
   }
 
@@ -46,8 +54,9 @@ class CheckpointLister {
     const auto& [loss_count, ranks] = *ranks_by_loss_count.begin();
     output_ << format_text("  {}: step {}, {} ranks, {} bytes: {}\n", storage::format_checkpoint_name(commit.version),
                            commit.step, commit.get_rank_count(), byte_count,
-                           loss_count < 0 ? "incomplete, missing " + format_rank_list(ranks)
-                                          : "complete, " + storage::describe_redundancy(loss_count));
+                           loss_count < 0            ? "incomplete, missing " + format_rank_list(ranks)
+                           : directory_.is_archive() ? "complete"
+                                                     : "complete, " + storage::describe_redundancy(loss_count));
     for (const std::string& text : checkpoint.damage_texts) report_problem("    " + text);
     return loss_count >= 0;
   }

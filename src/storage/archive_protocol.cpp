@@ -1,0 +1,116 @@
+#include "storage/archive_protocol.h"
+
+namespace libra::storage {
+namespace {
+
+Version get_version(const std::optional<CommitRecord>& checkpoint) { return checkpoint ? checkpoint->version : 0; }
+
+}  // namespace
+
+void merge(ArchiveProtocol::Selection& selection, ArchiveProtocol::Selection other) {
+  if (get_version(other.checkpoint) > get_version(selection.checkpoint))
+    selection.checkpoint = std::move(other.checkpoint);
+  selection.is_final &= other.is_final;
+}
+
+void merge(ArchiveProtocol::StepStatus& status, ArchiveProtocol::StepStatus other) {
+  status.is_running |= other.is_running;
+  merge(status.failure, std::move(other.failure));
+}
+
+void ArchiveProtocol::start(Handlers handlers) {
+  handlers_ = std::move(handlers);
+  is_idle_ = true;
+  select_if_ready();
+}
+
+void ArchiveProtocol::finish() {
+  is_finishing_ = true;
+  capture_failure([this] { context_.store.record_possible_seal(); });
+  select_if_ready();
+}
+
+void ArchiveProtocol::report_liveness() {
+  if (continuation_) send_step_status();
+}
+
+void ArchiveProtocol::select_if_ready() {
+  if (!is_idle_ || (!is_finishing_ && get_version(context_.checkpoint) <= get_version(selection_.checkpoint))) return;
+  is_idle_ = false;
+  Selection selection{context_.checkpoint, is_finishing_};
+  if (selection.checkpoint) {
+    selection.checkpoint->revision = 0;
+    selection.checkpoint->fragment_sets.clear();
+  }
+  reducer_.start_round(std::move(selection), std::bind_front(&ArchiveProtocol::copy_shards, this));
+}
+
+void ArchiveProtocol::copy_shards(const Selection& selection) {
+  handlers_.on_round();
+  selection_ = selection;
+  if (!selection.checkpoint || selection.checkpoint->version == archived_version_) return commit_copy(std::nullopt);
+  const CommitRecord& checkpoint = *selection.checkpoint;
+  std::map<int, std::shared_ptr<const ReadableFile>> shards;
+  const Outcome failure = context_.run_locally([&] {
+    const Placement& placement = options_.placement;
+    for (int rank = placement.get_first_rank(options_.node_index);
+         rank < placement.get_first_rank(options_.node_index + 1); ++rank)
+      shards[rank] = context_.environment.disk.open_file(context_.store.get_shard_path(checkpoint.version, rank));
+  });
+  auto task = [attempt = context_.store.get_attempt(), checkpoint, shards](ArchiveStore& store) mutable {
+    for (auto& [rank, shard] : shards) store.store_shard(attempt, checkpoint, rank, std::move(shard));
+  };
+  run_step(failure ? ArchiveTask() : std::move(task), failure, std::bind_front(&ArchiveProtocol::commit_copy, this));
+}
+
+void ArchiveProtocol::commit_copy(const Outcome& copy_failure) {
+  const AttemptRecord& attempt = context_.store.get_attempt();
+  const Version version = get_version(selection_.checkpoint);
+  ArchiveTask task;
+  if (copy_failure && !selection_.is_final) {
+    task = [attempt, version](ArchiveStore& store) { store.remove_incomplete_copies(attempt, version); };
+  } else if (!copy_failure && (version != 0 || !attempt.discarded_series.empty())) {
+    task = [attempt, selection = selection_](ArchiveStore& store) {
+      store.write_attempt_record(attempt);
+      if (selection.checkpoint) store.write_commit_record(attempt, *selection.checkpoint);
+      capture_failure([&] { store.remove_obsolete_files(attempt, selection.checkpoint); });
+      if (selection.checkpoint && selection.is_final) store.write_seal(attempt, selection.checkpoint->version);
+    };
+  }
+  run_step(options_.node_index == 0 ? task : ArchiveTask(), std::nullopt,
+           [this, copy_failure](const Outcome& failure) { end_copy(copy_failure ? copy_failure : failure); });
+}
+
+void ArchiveProtocol::end_copy(const Outcome& failure) {
+  if (selection_.is_final) {
+    handlers_.on_finished(failure);
+    return reducer_.start_round(Outcome(), [this](const Outcome&) { handlers_.on_released(); });
+  }
+  if (failure) handlers_.on_copy_failed(*failure);
+  archived_version_ = failure ? 0 : get_version(selection_.checkpoint);
+  is_idle_ = true;
+  select_if_ready();
+}
+
+void ArchiveProtocol::run_step(ArchiveTask task, Outcome local_failure, Continuation continuation) {
+  continuation_ = std::move(continuation);
+  step_status_ = {task != nullptr, std::move(local_failure)};
+  if (!task) return send_step_status();
+  context_.run_archive_task(options_.archive_directory, std::move(task), [this](const Outcome& failure) {
+    step_status_ = {false, failure};
+    send_step_status();
+  });
+}
+
+// A node whose task has ended joins each round at once, so the running ones set the pace.
+void ArchiveProtocol::send_step_status() {
+  if (std::exchange(is_in_round_, true)) return;
+  reducer_.start_round(step_status_, [this](const StepStatus& status) {
+    is_in_round_ = false;
+    handlers_.on_round();
+    if (!status.is_running) return std::exchange(continuation_, nullptr)(status.failure);
+    if (!step_status_.is_running) send_step_status();
+  });
+}
+
+}  // namespace libra::storage

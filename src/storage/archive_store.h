@@ -1,0 +1,55 @@
+// The files of an archive. docs/archive.md describes them. Every method blocks, so it runs on the archive's thread.
+//
+// An agent that was replaced while it was paused cannot harm its successor: it publishes only verified shards of
+// confirmed checkpoints, deletes only versions and generations below its own, and its seal names its generation.
+#pragma once
+
+#include <functional>
+
+#include "storage/block_reader.h"
+#include "storage/inventory.h"
+
+namespace libra::storage {
+
+class ArchiveStore {
+ public:
+  // `on_progress` runs for each block and shard, and may throw Error to cancel the operation.
+  ArchiveStore(Disk& disk, const std::string& archive_directory, std::function<void()> on_progress)
+      : disk_(disk), directory_(join_path(archive_directory, kArchiveName)), on_progress_(std::move(on_progress)) {}
+
+  Inventory scan_records() const;
+  // Needs no free space. Where there is some, it also records `attempt`, which overrules a seal that arrives late.
+  void remove_seals(const AttemptRecord& attempt);
+  // Copies a shard to the checkpoint directory `destination`, through a file in `temporary_directory`.
+  void fetch_shard(const CommitRecord& checkpoint, int rank, const std::string& temporary_directory,
+                   const std::string& destination);
+
+  // Does nothing if the archive has an intact copy.
+  void store_shard(const AttemptRecord& attempt, const CommitRecord& checkpoint, int rank,
+                   std::shared_ptr<const ReadableFile> shard);
+
+  // One node calls the remaining methods, while no node stores a shard.
+  void write_attempt_record(const AttemptRecord& attempt);
+  // Throws unless this node sees every shard.
+  void write_commit_record(const AttemptRecord& attempt, const CommitRecord& checkpoint);
+  void write_seal(const AttemptRecord& attempt, Version version);
+  // Frees the space of the copies up to `version` that have no commit record.
+  void remove_incomplete_copies(const AttemptRecord& attempt, Version version);
+  // Keeps `checkpoint` and one before it. Removes the earlier attempts and the discarded series.
+  void remove_obsolete_files(const AttemptRecord& attempt, const std::optional<CommitRecord>& checkpoint);
+
+ private:
+  std::string get_series_path(SeriesId series) const { return join_path(directory_, format_series_name(series)); }
+  std::string create_attempt_directory(const AttemptRecord& attempt);
+  void create_directory(const std::string& path);
+  void copy_shard(BlockReader reader, int rank, const std::string& temporary_directory, const std::string& destination);
+  void write_record(const AttemptRecord& attempt, ByteView record, const std::string& destination,
+                    const std::string& name);
+  void publish_file(const std::string& temporary_path, const std::string& destination, const std::string& name);
+
+  Disk& disk_;
+  std::string directory_;
+  std::function<void()> on_progress_;
+};
+
+}  // namespace libra::storage
