@@ -48,6 +48,7 @@ class Agent : public MembershipHost {
     attempt_.reset();
     if (is_launcher_closed_ && !outcome_) return;
     if (outcome_ && outcome_->exit_status == 0 && checkpoint_service_) checkpoint_service_->handle_job_success();
+    if (outcome_ && checkpoint_service_) archive_last_checkpoint();
     if (outcome_) send_to_launcher(*outcome_);
     const TimePoint deadline = Clock::now() + kFlushTimeout;
     while (!launcher_.is_flushed() || (!mesh_.is_flushed() && Clock::now() < deadline)) {
@@ -125,6 +126,12 @@ class Agent : public MembershipHost {
     if (!options.task_sockets.empty()) return std::make_unique<AttachedRanks>(loop_, options.task_sockets);
     return std::make_unique<ChildRanks>(loop_, job_, options.rank_descriptor_limit,
                                         std::bind_front(&Agent::send_to_launcher, this));
+  }
+
+  void archive_last_checkpoint() {
+    const std::optional<std::string> error_text = checkpoint_service_->archive_last_checkpoint(
+        outcome_->exit_status == 0, [this] { return is_launcher_closed_; });
+    if (error_text) send_to_launcher(ArchiveFailure{*error_text});
   }
 
   void post_attempt_command(std::function<void()> command) {

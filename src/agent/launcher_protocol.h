@@ -54,8 +54,16 @@ struct OutputLoss {
   LIBRA_FIELDS(text)
 };
 
+// The last checkpoint is not archived, so the job fails even if its outcome is a success.
+struct ArchiveFailure {
+  std::string text;
+
+  LIBRA_FIELDS(text)
+};
+
 // Only heartbeats and an OutputLoss follow the JobOutcome. The agent exits once its output is written.
-using AgentMessage = std::variant<AgentHeartbeat, Diagnostic, InputRequest, JobOutcome, CheckpointNotice, OutputLoss>;
+using AgentMessage =
+    std::variant<AgentHeartbeat, Diagnostic, InputRequest, JobOutcome, CheckpointNotice, OutputLoss, ArchiveFailure>;
 
 struct InputReply {
   std::uint64_t epoch = 0;

@@ -72,6 +72,7 @@ void AgentGroup::handle_message(int agent_index, const AgentMessage& message) {
   }
   if (const auto* request = std::get_if<InputRequest>(&message)) handlers_.on_input_request(agent_index, *request);
   if (const auto* loss = std::get_if<OutputLoss>(&message)) handlers_.on_output_loss(*loss);
+  if (const auto* failure = std::get_if<ArchiveFailure>(&message)) archive_error_text_ = failure->text;
   is_checkpoint_known_ |= std::holds_alternative<CheckpointNotice>(message);
   if (const auto* outcome = std::get_if<JobOutcome>(&message)) {
     agent.outcome = *outcome;
@@ -153,7 +154,12 @@ void AgentGroup::check_for_end() {
   // An agent's exit can be reaped before its CheckpointNotice is read, so the hint is added only now.
   const std::string resume_hint = job_.format_resume_hint(is_checkpoint_known_);
   if (!resume_hint.empty()) loss_outcome_->text += '\n' + resume_hint;
-  handlers_.on_ended(select_outcome().value_or(fallback_outcome_.value_or(*loss_outcome_)));
+  JobOutcome outcome = select_outcome().value_or(fallback_outcome_.value_or(*loss_outcome_));
+  if (archive_error_text_) {
+    outcome.text = *archive_error_text_ + (outcome.text.empty() ? "" : "\n") + outcome.text;
+    if (outcome.exit_status == 0) outcome.exit_status = 1;
+  }
+  handlers_.on_ended(outcome);
 }
 
 // A node that the job went on without has an outcome of its own. Success is the outcome of a whole last attempt;
