@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 
+from support.archive import Archive
 from support.checkpoint_client import CheckpointClient
 from support.job import JobRunner
 from support.join_mode import create_key_file, reserve_port
@@ -44,3 +45,10 @@ def rendezvous() -> Iterator[str]:
 @pytest.fixture
 def checkpoint_client(runner: JobRunner, tmp_path: Path) -> CheckpointClient:
     return CheckpointClient(runner, tmp_path / "checkpoints")
+
+
+@pytest.fixture
+def archive(runner: JobRunner, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Archive:
+    result = Archive(runner, tmp_path / "shared")
+    result.enable_faults(monkeypatch)
+    return result

@@ -160,6 +160,7 @@ void run_command(const std::string& name, int value) {
       {"invalid", report_invalid_arguments},
       {"pause", [] { std::raise(SIGSTOP); }},
       {"sleep", ::pause},
+      {"abort", [] { MPI_Abort(MPI_COMM_WORLD, 3); }},
       {"crash", crash_in_first_attempt},
   };
   commands.at(name)();
