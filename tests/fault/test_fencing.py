@@ -1,5 +1,6 @@
 """P8: once an attempt's ranks have started, no rank of an earlier attempt runs program code."""
 
+import os
 import signal
 import struct
 import time
@@ -44,6 +45,12 @@ class StateFile:
         with self.path.open("r+b") as file:
             file.seek(struct.calcsize("3i"))
             file.write(struct.pack("i", 1))
+
+
+@pytest.fixture(autouse=True)
+def allow_threads_after_fork(monkeypatch):
+    """ThreadSanitizer would end the rank that forks before MPI_Init."""
+    monkeypatch.setenv("TSAN_OPTIONS", "die_after_fork=0 " + os.environ.get("TSAN_OPTIONS", ""))
 
 
 @pytest.fixture

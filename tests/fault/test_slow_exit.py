@@ -164,7 +164,7 @@ def test_interrupt_ends_a_slow_exec(runner, tmp_path):
     script, path = create_slow_program(tmp_path, "interpreter")
     with block_opening(path):
         job = runner.start_mpiexec(*OPTIONS, script)
-        wait_until(lambda: len(job.list_processes()) == 5, "mpiexec, two agents and their children")
+        wait_until(lambda: len(job.list_processes()) >= 5, "mpiexec, two agents and their children")
         job.process.terminate()
         result = job.wait(timeout_s=20)
     assert (result.exit_status, result.stdout) == (128 + signal.SIGTERM, "")

@@ -163,6 +163,11 @@ TEST(SeededFencing, ARackCannotRenewItsOwnLeases) {
     cluster.isolate_hosts(rack, 60s);
     cluster.run_to_end();
     require(cluster.count_attempts() == 2, "the spares do not replace the rack");
+    for (const int host : rack) {
+      const SimulatedAgent& agent = cluster.get_agent(host);
+      const AttemptRecord& attempt = agent.attempts.front();
+      require(attempt.stop_time + 2s < agent.convert_lease_time(attempt.lease->expiry_time_s), "no grace period");
+    }
   });
 }
 
