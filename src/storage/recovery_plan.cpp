@@ -113,7 +113,8 @@ void plan_new_job(const Survey& survey, const Inventory& inventory, const NodeOp
   plan.attempt.series = options.job_id;
   if (options.mode == StartMode::kResumeOrStart && live_series.empty()) {
     for (const auto& [id, series] : inventory.series) {
-      if (!plan.attempt.discarded_series.contains(id)) check_has_no_incomplete_checkpoint(series);
+      if (id != options.job_id && !plan.attempt.discarded_series.contains(id))
+        check_has_no_incomplete_checkpoint(series);
     }
   } else if (options.mode == StartMode::kResume || options.mode == StartMode::kResumeOrStart) {
     plan.attempt.series = select_series_to_resume(inventory, live_series, options);

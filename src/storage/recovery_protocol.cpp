@@ -65,13 +65,15 @@ bool RecoveryProtocol::tolerate_archive_failure(const std::string& directory, co
 
 void RecoveryProtocol::apply_survey(const Survey& survey) {
   if (survey.failure) return refuse_attempt(survey.failure);
-  if (is_confirmed_checkpoint_missing(survey, options_)) {
+  if (const Outcome refusal = capture_failure([&] { plan_ = create_recovery_plan(survey, options_); })) {
+    const auto has_lost_commit = [](const auto& entry) { return entry.second.find_lost_commit().has_value(); };
+    if (!is_confirmed_checkpoint_missing(survey, options_) &&
+        std::ranges::none_of(survey.inventory.series, has_lost_commit))
+      return refuse_attempt(refusal);
     std::map<int, int> empty_nodes;
     for (int index = 0; index < options_.placement.get_node_count(); ++index) empty_nodes[index] = 0;
-    return refuse_attempt(describe_missing_checkpoint(options_), std::move(empty_nodes));
+    return refuse_attempt(refusal, std::move(empty_nodes));
   }
-  if (const Outcome refusal = capture_failure([&] { plan_ = create_recovery_plan(survey, options_); }))
-    return refuse_attempt(refusal);
   verify_checkpoint();
 }
 

@@ -44,6 +44,9 @@ RedundancyState assess_redundancy(const NodeOptions& options, const CopyMap& cop
     if (missing_count > 0) state.unprotected_nodes.insert(owner);
     state.tolerated_loss_count = std::clamp(layout.get_loss_count() - missing_count, 0, state.tolerated_loss_count);
   }
+  for (const auto& [file, file_copies] : copies.files) {
+    if (file_copies.source && !file_copies.is_in_place) ++file_counts[*file_copies.source];
+  }
   for (auto& [node_index, file_count] : state.incomplete_nodes) file_count = file_counts[node_index];
   return state;
 }

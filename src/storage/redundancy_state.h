@@ -12,7 +12,8 @@ struct RedundancyState {
   // The number of disks that the checkpoint can lose once every node has its own shards.
   int tolerated_loss_count = 0;
   std::set<int> unprotected_nodes;  // those with a fragment that is not on its holder
-  // For each node that lacks a file that is assigned to it, the number of such files that it has.
+  // For each node that lacks a file that is assigned to it, the number of files that it contributes: those that it
+  // has in place, and those that are in place nowhere and of which it is the source.
   std::map<int, int> incomplete_nodes;
 };
 
