@@ -137,7 +137,7 @@ void Coordinator::decide_after_stop(const StopCause& cause) {
     return end_job(has_given_up ? add_restart_refusal(outcome, "") : outcome);
   }
   RestartHistory history = planner.update_history(cause);
-  if (cause.incomplete_nodes && view_.roster.epoch == 1) {
+  if (cause.incomplete_nodes && view_.roster.epoch == 1 && history.former_node_numbers.empty()) {
     end_job(outcome);
   } else if (options.max_restarts == 0) {
     end_job(add_restart_refusal(outcome, ""));

@@ -57,7 +57,11 @@ View place_candidates(std::vector<Candidate> candidates, int node_count) {
   });
   View view;
   view.roster.nodes = assign_node_indices(std::span(candidates).first(node_count), series);
-  for (const Candidate& spare : std::span(candidates).subspan(node_count)) view.spares.push_back(spare.member);
+  for (const Candidate& spare : std::span(candidates).subspan(node_count)) {
+    view.spares.push_back(spare.member);
+    if (const StoredCheckpoint checkpoint = get_checkpoint(spare, series); checkpoint.version != 0)
+      view.history.former_node_numbers[spare.member.slot] = checkpoint.node_index % node_count;
+  }
   return view;
 }
 

@@ -100,7 +100,7 @@ struct StopCause {
   std::string text;     // such as "rank 17 failed: killed by signal 9 on node 2 (HOST)"; may be empty for kAbort
   std::vector<int> failed_ranks;
   // Set for a kFailure if the nodes lack files of the checkpoint, which the hosts that they replaced may have. It has
-  // the node indices that lack any of their files, each with the number of those that it has.
+  // the node indices that lack any of their files, each with the number of files that it contributes.
   std::optional<std::map<int, int>> incomplete_nodes;
 
   LIBRA_FIELDS(kind, exit_status, text, failed_ranks, incomplete_nodes)

@@ -26,22 +26,17 @@ MemberAssignment::MemberAssignment(const JobOptions& options, const View& view, 
 }
 
 bool MemberAssignment::recall_former_hosts(const std::map<int, int>& incomplete_nodes) {
+  std::set<std::pair<int, int>> nodes_by_file_count;
   for (const auto& [index, file_count] : incomplete_nodes) {
-    if (!view_.is_node(index)) continue;
-    const int number = view_.roster.node_numbers[index];
-    plan_.history.file_counts[view_.get_member(index).incarnation] = file_count;
-    if (plan_.replacements.contains(number) || plan_.vacant_numbers.contains(number)) continue;
-    const std::optional<Member> former_host = take_candidate([&, count = file_count](const Member& member) {
-      return find_former_number(member) == number && has_untried_files(member, count);
-    });
-    if (!former_host) continue;
-    plan_.replacements[number] = *former_host;
-    if (file_count > 0) record_former_host(index);
-    candidates_.push_back(view_.get_member(index));
+    if (view_.is_node(index)) nodes_by_file_count.emplace(file_count, index);
   }
-  return std::ranges::any_of(plan_.replacements, [this](const auto& entry) {
-    return find_former_number(entry.second) && has_untried_files(entry.second, 0);
-  });
+  for (const bool needs_same_number : {true, false}) {
+    for (const auto& [file_count, index] : nodes_by_file_count) {
+      if (!needs_same_number || file_count == 0) replace_incomplete_node(index, file_count, needs_same_number);
+    }
+  }
+  return std::ranges::any_of(plan_.replacements,
+                             [this](const auto& entry) { return may_have_more_files(entry.second, 0); });
 }
 
 void MemberAssignment::replace_cut_nodes(const std::set<std::pair<int, int>>& cut_links) {
@@ -74,9 +69,23 @@ std::optional<int> MemberAssignment::find_former_number(const Member& member) co
   return entry == plan_.history.former_node_numbers.end() ? std::nullopt : std::optional(entry->second);
 }
 
-bool MemberAssignment::has_untried_files(const Member& member, int file_count) const {
+bool MemberAssignment::may_have_more_files(const Member& member, int file_count) const {
   const auto entry = plan_.history.file_counts.find(member.incarnation);
-  return entry == plan_.history.file_counts.end() || entry->second > file_count;
+  return find_former_number(member) && (entry == plan_.history.file_counts.end() || entry->second > file_count);
+}
+
+void MemberAssignment::replace_incomplete_node(int node_index, int file_count, bool needs_same_number) {
+  const int number = view_.roster.node_numbers[node_index];
+  if (plan_.replacements.contains(number) || plan_.vacant_numbers.contains(number)) return;
+  const std::optional<Member> former_host = take_candidate([&](const Member& member) {
+    return may_have_more_files(member, file_count) && (!needs_same_number || find_former_number(member) == number);
+  });
+  if (!former_host) return;
+  const Member& node = view_.get_member(node_index);
+  plan_.replacements[number] = *former_host;
+  plan_.history.former_node_numbers.emplace(node.slot % options_.get_slot_count(), number);
+  plan_.history.file_counts[node.incarnation] = file_count;
+  candidates_.push_back(node);
 }
 
 std::optional<Member> MemberAssignment::take_candidate(const std::function<bool(const Member&)>& is_suitable) {

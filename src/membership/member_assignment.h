@@ -2,7 +2,9 @@
 //
 // A lost node's number goes to a host that has had it, since that may have its files, and otherwise to any standby.
 // Membership does not know which files a host has: storage tries them, and if they do not suffice, names the nodes that
-// lack some. A former host of such a node then replaces it, unless it has already shown to have no more.
+// lack some, each with the number of files that it contributes. Storage reads a host's files under any node number, so
+// each former host that is untried, or has contributed more, then replaces the node that contributes least. Every such
+// exchange lowers the counts of the standbys, so the search ends.
 #pragma once
 
 #include <deque>
@@ -20,7 +22,7 @@ class MemberAssignment {
 
   // Whether no candidate was left for one of `lost_nodes`.
   bool has_new_vacancy() const { return has_new_vacancy_; }
-  // `incomplete_nodes` is that of StopCause. Returns whether the plan has a host whose files storage has not tried.
+  // `incomplete_nodes` is that of StopCause. Returns whether the plan has a host that may contribute files.
   bool recall_former_hosts(const std::map<int, int>& incomplete_nodes);
   // Replaces one end of each link. Without a candidate the same nodes try again, since the cut may have healed.
   void replace_cut_nodes(const std::set<std::pair<int, int>>& cut_links);
@@ -30,7 +32,8 @@ class MemberAssignment {
 
  private:
   std::optional<int> find_former_number(const Member& member) const;
-  bool has_untried_files(const Member& member, int file_count) const;
+  bool may_have_more_files(const Member& member, int file_count) const;
+  void replace_incomplete_node(int node_index, int file_count, bool needs_same_number);
   std::optional<Member> take_candidate(const std::function<bool(const Member&)>& is_suitable);
   void fill_vacancies(const std::set<int>& numbers, const std::function<bool(const Member&, int number)>& is_suitable);
   void record_former_host(int node_index);

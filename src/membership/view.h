@@ -16,8 +16,8 @@ struct RestartHistory {
 
   std::map<int, int> former_node_numbers;       // by the slot of a host that was replaced, and may have files
   std::set<std::uint64_t> silent_incarnations;  // replaced agents that may still answer again
-  // By incarnation, how many of its files an agent had when storage refused the checkpoint. Kept until the next
-  // failure of another kind.
+  // By incarnation, how many files an agent contributed when it was replaced after a refusal by storage. Kept until
+  // the next failure of another kind.
   std::map<std::uint64_t, int> file_counts;
 
   LIBRA_FIELDS(retry_count, highest_step, lost_slots, former_node_numbers, silent_incarnations, file_counts)
