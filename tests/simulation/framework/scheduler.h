@@ -1,12 +1,16 @@
-// The clock and the randomness of a simulation. A run is a function of its seed alone.
+// The clock and the randomness of a simulation. A run is a function of its seed alone. With
+// LIBRA_SIMULATION_TRACE set it prints its main events.
 #pragma once
 
 #include <algorithm>
+#include <cstdlib>
 #include <functional>
+#include <iostream>
 #include <random>
 #include <vector>
 
 #include "base/clock.h"
+#include "base/format.h"
 
 namespace libra::simulation {
 
@@ -43,6 +47,14 @@ class Scheduler {
 
   void run_for(Duration duration) {
     run_until([] { return false; }, duration);
+  }
+
+  template <typename... Arguments>
+  void trace_event(fmt::format_string<const Arguments&...> pattern, const Arguments&... arguments) const {
+    static const bool is_enabled = std::getenv("LIBRA_SIMULATION_TRACE") != nullptr;
+    if (!is_enabled) return;
+    std::cout << format_text("{:8.3f} ", convert_to_seconds(time_.time_since_epoch()))
+              << format_text(pattern, arguments...) << '\n';
   }
 
   // The standard distributions differ between libraries, so they would not replay.

@@ -1,5 +1,5 @@
 // Runs a scenario for a range of seeds. LIBRA_SIMULATION_SEED_COUNT sets their number and LIBRA_SIMULATION_FIRST_SEED
-// the first one, so that a reported seed can be replayed.
+// the first one, so that a reported seed can be replayed. LIBRA_SIMULATION_MAX_VIOLATIONS continues after a violation.
 #pragma once
 
 #include <gtest/gtest.h>
@@ -15,15 +15,17 @@ inline std::uint64_t read_setting(const char* name, std::uint64_t default_value)
   return text != nullptr ? std::stoull(text) : default_value;
 }
 
-// `run_scenario` throws std::logic_error for a violation. The test fails at the first one, with "seed N: VIOLATION".
+// `run_scenario` throws std::logic_error for a violation. The test fails with "seed N: VIOLATION".
 inline void run_seeds(std::uint64_t default_seed_count, const std::function<void(std::uint64_t)>& run_scenario) {
   const std::uint64_t first_seed = read_setting("LIBRA_SIMULATION_FIRST_SEED", 1);
   const std::uint64_t seed_count = read_setting("LIBRA_SIMULATION_SEED_COUNT", default_seed_count);
-  for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
+  std::uint64_t remaining_count = read_setting("LIBRA_SIMULATION_MAX_VIOLATIONS", 1);
+  for (std::uint64_t seed = first_seed; seed < first_seed + seed_count && remaining_count > 0; ++seed) {
     try {
       run_scenario(seed);
     } catch (const std::logic_error& violation) {
-      FAIL() << "seed " << seed << ": " << violation.what();
+      ADD_FAILURE() << "seed " << seed << ": " << violation.what();
+      --remaining_count;
     }
   }
 }

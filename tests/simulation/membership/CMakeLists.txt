@@ -1,6 +1,9 @@
-add_library(membership_simulation_objects OBJECT cluster.cpp fencing_test.cpp seeded_faults_test.cpp simulated_agent.cpp)
-target_include_directories(membership_simulation_objects PUBLIC ${PROJECT_SOURCE_DIR}/tests)
-target_link_libraries(membership_simulation_objects PUBLIC GTest::gmock_main libra_membership)
+add_library(simulated_cluster STATIC cluster.cpp simulated_agent.cpp)
+target_include_directories(simulated_cluster PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(simulated_cluster PUBLIC libra_membership)
+
+add_library(membership_simulation_objects OBJECT fencing_test.cpp seeded_faults_test.cpp)
+target_link_libraries(membership_simulation_objects PUBLIC GTest::gmock_main simulated_cluster)
 
 function(libra_add_membership_defect name test file)
   libra_add_seeded_defect(membership_simulation_${name} membership_simulation_objects membership/${file} ${ARGN})

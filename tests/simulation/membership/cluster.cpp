@@ -1,10 +1,13 @@
 #include "simulation/membership/cluster.h"
 
+#include "base/rank_list.h"
+
 namespace libra::simulation {
 namespace {
 
-// An address is "HOST:PORT". A rendezvous host has port 0; on any other host each process has a new port.
-int parse_host(const std::string& address) { return std::stoi(address); }
+std::string format_hosts(const std::set<int>& hosts) {
+  return format_rank_list({hosts.begin(), hosts.end()}, 80, "host");
+}
 
 }  // namespace
 
@@ -16,7 +19,7 @@ Cluster::Cluster(const ClusterConfig& cluster_config, std::uint64_t seed)
     : config(cluster_config), scheduler(seed), network(scheduler, config.conditions) {}
 
 JobOptions Cluster::create_options(int host, int slot) {
-  JobOptions options{.placement = Placement::create_even(config.node_count * kRanksPerNode, config.node_count),
+  JobOptions options{.placement = Placement::create_even(config.node_count * config.ranks_per_node, config.node_count),
                      .spare_count = config.spare_count,
                      .slot = slot,
                      .address = format_text("{}:{}", host, host < config.rendezvous_count ? 0 : agents.size() + 1),
@@ -24,6 +27,7 @@ JobOptions Cluster::create_options(int host, int slot) {
                      .parameter_digest = 1,
                      .max_restarts = config.max_restarts,
                      .should_restart_on_survivors = config.should_restart_on_survivors,
+                     .can_hosts_rejoin = config.can_hosts_rejoin,
                      .failure_timeout = config.failure_timeout,
                      .restart_timeout = config.restart_timeout,
                      .random_seed = scheduler.draw_bits()};
@@ -34,6 +38,7 @@ JobOptions Cluster::create_options(int host, int slot) {
 }
 
 SimulatedAgent& Cluster::start_agent(int host, JobOptions options) {
+  scheduler.trace_event("host {} starts with slot {}", host, options.slot);
   Host& entry = hosts_.try_emplace(host, Host{Disk(scheduler, config.max_sync_time)}).first->second;
   entry.has_power = true;
   entry.agent = &agents.emplace_back(*this, host, std::move(options));
@@ -61,6 +66,8 @@ void Cluster::cut_power(int host) {
 }
 
 void Cluster::cut_between(const std::set<int>& sources, const std::set<int>& destinations, Duration duration) {
+  scheduler.trace_event("cut from {} to {} for {:.1f} s", format_hosts(sources), format_hosts(destinations),
+                        convert_to_seconds(duration));
   network.add_cut(
       [=](int source, int destination) { return sources.contains(source) && destinations.contains(destination); },
       duration);
@@ -145,8 +152,8 @@ void Cluster::complete_when_connected(const Attempt& attempt) {
   if (!is_running(attempt)) return;
   const bool is_blocked = std::ranges::any_of(attempt.agents, [&](SimulatedAgent* agent) {
     const int peer = parse_host(attempt.roster.nodes[agent->list_linked_nodes().front()].address);
-    return agent->is_paused() || !agent->can_ranks_run() || network.is_cut(agent->host, peer) ||
-           network.is_cut(peer, agent->host);
+    return agent->is_paused() || !agent->can_ranks_run() || !workload->has_finished(*agent) ||
+           network.is_cut(agent->host, peer) || network.is_cut(peer, agent->host);
   });
   if (is_blocked) return scheduler.schedule(1s, [&] { complete_when_connected(attempt); });
   has_completed_attempt_ = true;

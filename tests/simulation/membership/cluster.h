@@ -9,7 +9,7 @@
 
 #include "simulation/framework/disk.h"
 #include "simulation/framework/network.h"
-#include "simulation/membership/simulated_agent.h"
+#include "simulation/membership/workload.h"
 
 namespace libra::simulation {
 
@@ -22,12 +22,18 @@ inline constexpr Duration kForever = 24h;
 // Throws std::logic_error with `violation` unless `condition` holds.
 void require(bool condition, const std::string& violation);
 
+// An address is "HOST:PORT". A rendezvous host has port 0; on any other host each process has a new port.
+inline int parse_host(const std::string& address) { return std::stoi(address); }
+
 struct ClusterConfig {
   int node_count = 4;
   int spare_count = 0;
+  int ranks_per_node = kRanksPerNode;
+  int max_ranks_per_host = 1000;  // that fit its memory
   int max_restarts = 3;
   int rendezvous_count = 1;
   bool is_exit_provable = false;  // by a refused connection
+  bool can_hosts_rejoin = true;
   bool has_checkpoints = false;
   bool should_restart_on_survivors = false;
   Duration failure_timeout = 10s;
@@ -74,6 +80,7 @@ class Cluster {
   Network network;
   std::deque<SimulatedAgent> agents;
   std::function<void(SimulatedAgent&)> on_persist;
+  Workload* workload = &idle_workload_;
 
  private:
   struct Host {
@@ -92,6 +99,7 @@ class Cluster {
   void complete_when_connected(const Attempt& attempt);
   void deliver_message(SimulatedAgent& sender, const std::string& address, const Bytes& message);
 
+  Workload idle_workload_;
   std::map<int, Host> hosts_;
   std::map<std::pair<std::uint64_t, std::uint64_t>, Attempt> attempts_;  // by job id and epoch
   std::map<std::uint64_t, std::uint64_t> started_epochs_;                // the newest with a started rank, by job id

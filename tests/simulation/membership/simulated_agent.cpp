@@ -27,6 +27,7 @@ void SimulatedAgent::post_event(std::function<void(Membership&)> event) {
 }
 
 void SimulatedAgent::pause(Duration duration) {
+  scheduler_.trace_event("host {} pauses for {:.1f} s", host, convert_to_seconds(duration));
   ++pause_count_;
   scheduler_.schedule(duration, [this] {
     --pause_count_;
@@ -35,12 +36,21 @@ void SimulatedAgent::pause(Duration duration) {
 }
 
 void SimulatedAgent::kill() {
-  if (std::exchange(is_alive_, false)) cluster_.handle_agent_exit();
+  if (!std::exchange(is_alive_, false)) return;
+  scheduler_.trace_event("host {} exits: {}", host, outcome ? outcome->text : "killed");
+  cluster_.handle_agent_exit();
+}
+
+void SimulatedAgent::finish_preparation() {
+  attempts.back().is_prepared = true;
+  start_ranks_within_lease();
 }
 
 void SimulatedAgent::end_ranks(AttemptResult result) {
+  result.memory = {1, static_cast<std::uint64_t>(cluster_.config.max_ranks_per_host)};
   post_event([this, attempt_count = attempts.size(), result = std::move(result)](Membership& membership) {
     if (attempts.size() != attempt_count || !has_ranks()) return;
+    if (has_disk_failed) return kill();
     attempts.back().has_ended = true;
     membership.handle_attempt_ended(result);
   });
@@ -85,12 +95,18 @@ std::vector<int> SimulatedAgent::list_linked_nodes() {
   return {(attempts.back().node_index + kLinkDistance) % attempts.back().roster.placement.get_node_count()};
 }
 
+std::string SimulatedAgent::format_resume_hint() {
+  return format_text("to resume, run: mpiexec --resume --node-index {}", options.slot);
+}
+
 void SimulatedAgent::start_attempt(const Roster& roster, int node_index) {
   require(!has_ranks(), "an attempt starts before the previous one has ended");
   require(roster.nodes.at(node_index).address == options.address, "node_index belongs to another agent");
   require(attempts.empty() || attempts.back().roster.epoch < roster.epoch, "the epoch does not increase");
+  scheduler_.trace_event("host {} is node {} in epoch {}", host, roster.node_numbers[node_index], roster.epoch);
   attempts.push_back({roster, node_index, get_time()});
   cluster_.handle_attempt_start(*this);
+  cluster_.workload->prepare_attempt(*this);
 }
 
 void SimulatedAgent::renew_lease(const Lease& lease) {
@@ -111,6 +127,7 @@ void SimulatedAgent::stop_attempt(const StopCause& cause) {
   require(has_ranks(), "stop_attempt is called without ranks");
   AttemptRecord& attempt = attempts.back();
   if (attempt.cause) return require(cause.kind < attempt.cause->kind, "a later cause has no earlier kind");
+  scheduler_.trace_event("host {} stops: {}", host, cause.text);
   attempt.cause = cause;
   attempt.stop_time = get_time();
   AttemptResult result{.exit_status = 1};
@@ -124,6 +141,10 @@ void SimulatedAgent::stop_attempt(const StopCause& cause) {
   schedule_for_attempt(get_time() + delay, [this, result] { end_ranks(result); });
 }
 
+void SimulatedAgent::handle_checkpoint(const CheckpointSummary& checkpoint) {
+  cluster_.workload->handle_checkpoint(*this, checkpoint);
+}
+
 void SimulatedAgent::deliver_notice(ByteView notice) {
   require(notices.emplace(notice.begin(), notice.end()).second, "a notice is delivered twice");
 }
@@ -133,6 +154,7 @@ void SimulatedAgent::end_job(const JobOutcome& job_outcome, bool is_job_reporter
   require(job_outcome.exit_status != 0 || cluster_.has_completed_attempt(), "success without a complete attempt");
   outcome = job_outcome;
   is_reporter = is_job_reporter;
+  cluster_.workload->handle_job_end(*this);
   kill();
 }
 
@@ -143,10 +165,11 @@ double SimulatedAgent::read_lease_clock_s() const {
 void SimulatedAgent::start_ranks_within_lease() {
   AttemptRecord& attempt = attempts.back();
   const double now_s = read_lease_clock_s();
-  if (attempt.rank_start_time || attempt.cause) return;
+  if (attempt.rank_start_time || attempt.cause || !attempt.is_prepared || !attempt.lease) return;
   if (now_s < attempt.lease->start_time_s || now_s >= attempt.lease->expiry_time_s) return;
   attempt.rank_start_time = get_time();
   cluster_.handle_rank_start(*this);
+  cluster_.workload->start_ranks(*this);
 }
 
 // `action` runs unless the attempt has ended by then.

@@ -16,6 +16,7 @@ struct AttemptRecord {
   TimePoint start_time;
   std::optional<StopCause> cause;  // the first one
   TimePoint stop_time;
+  bool is_prepared = false;
   bool has_ended = false;
   std::optional<Lease> lease;
   bool is_lease_final = false;
@@ -30,6 +31,8 @@ class SimulatedAgent : public MembershipHost {
   void post_event(std::function<void(Membership&)> event);
   void pause(Duration duration);
   void kill();
+  // The ranks start once they also have a lease.
+  void finish_preparation();
   void end_ranks(AttemptResult result);
 
   bool is_alive() const { return is_alive_; }
@@ -46,8 +49,8 @@ class SimulatedAgent : public MembershipHost {
   void send_message(const std::string& address, ByteView message) override;
   void persist_record(Bytes record) override;
   std::vector<int> list_linked_nodes() override;
-  void handle_checkpoint(const CheckpointSummary&) override {}
-  std::string format_resume_hint() override { return "to resume, run: mpiexec --resume"; }
+  void handle_checkpoint(const CheckpointSummary& checkpoint) override;
+  std::string format_resume_hint() override;
   void start_attempt(const Roster& roster, int node_index) override;
   void renew_lease(const Lease& lease) override;
   void end_lease() override;
@@ -61,7 +64,8 @@ class SimulatedAgent : public MembershipHost {
   std::set<Bytes> notices;
   std::optional<JobOutcome> outcome;
   bool is_reporter = false;
-  bool ignores_errors = false;  // the ranks then use their whole grace period
+  bool ignores_errors = false;   // the ranks then use their whole grace period
+  bool has_disk_failed = false;  // the agent then exits once its ranks have ended
   std::int64_t sent_message_count = 0;
 
  private:

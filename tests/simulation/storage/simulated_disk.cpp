@@ -58,7 +58,7 @@ void undo_unsynced_changes(Inode& inode, Random& random) {
 }
 
 std::shared_ptr<Inode> copy_tree(const Inode& inode) {
-  auto copy = std::make_shared<Inode>(Inode{inode.is_directory, inode.data});
+  auto copy = std::make_shared<Inode>(Inode{inode.is_directory, inode.data, inode.is_corrupted});
   for (const auto& [name, child] : inode.entries) copy->entries[name] = copy_tree(*child);
   mark_durable(*copy);
   return copy;
@@ -67,6 +67,7 @@ std::shared_ptr<Inode> copy_tree(const Inode& inode) {
 void corrupt_tree(Inode& inode, Random& random) {
   for (const auto& [name, child] : inode.entries) corrupt_tree(*child, random);
   if (inode.data.empty() || draw_below(random, 2) == 0) return;
+  inode.is_corrupted = true;
   const int offset = draw_below(random, inode.data.size());
   inode.data[offset] ^= std::byte{1} << draw_below(random, 8);
   if (draw_below(random, 4) == 0) inode.data.resize(offset);

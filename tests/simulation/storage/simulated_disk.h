@@ -20,6 +20,7 @@ struct Inode {
 
   bool is_directory = false;
   Bytes data;
+  bool is_corrupted = false;
   std::size_t durable_size = 0;
   Entries entries;
   Entries durable_entries;
@@ -43,6 +44,8 @@ class SimulatedDisk final : public Disk {
   void sync_directory(const std::string& path) override;
   void rename_file(const std::string& source, const std::string& destination) override;
   void remove_path(const std::string& path) override;
+
+  bool is_corrupted(const std::string& path) const { return get_inode(path)->is_corrupted; }
 
   void lose_power(Random& random);
   // The next three take an entry of the root directory. A null snapshot stands for an empty disk.

@@ -1,0 +1,162 @@
+// Jobs whose nodes lack files of the checkpoint, with the default timeouts.
+#include "simulation/job/scenario_fixture.h"
+
+namespace libra::simulation {
+namespace {
+
+using testing::ElementsAre;
+
+TEST_F(JobScenario, ANeighborThatDiesDuringARecoveryOrRepairIsAwaited) {
+  for (const int redundancy : {1, 2}) {
+    for (const Phase phase : {Phase::kRecovery, Phase::kRepair}) {
+      for (int index = 0; index < 40; ++index) {
+        SCOPED_TRACE(format_text("redundancy {}, phase {}, operation {}", redundancy, static_cast<int>(phase), index));
+        SimulatedJob& job = start_job(
+            {.cluster = {.node_count = 5, .spare_count = 2, .is_exit_provable = true}, .redundancy = redundancy});
+        job.kill_agent(1);
+        aim_fault(phase, index * 3, [&] {
+          job.kill_agent(2);
+          job.schedule_rerun(2, 2, 5s);
+        });
+        EXPECT_TRUE(job.run_to_end());
+        EXPECT_EQ(job.model.get_start_steps().back(), 1);
+      }
+    }
+  }
+}
+
+TEST_F(JobScenario, ARestartWaitsForOneOfTheHostsWhoseFilesAreNeeded) {
+  for (const int returning_host : {3, 4, 6}) {
+    SimulatedJob& job = start_job({{.node_count = 8, .spare_count = 3}});
+    for (const int host : {3, 4, 6}) job.cut_power(host);
+    job.schedule_rerun(returning_host, returning_host, 60s);
+    run_for(60s);
+    EXPECT_THAT(job.model.get_start_steps(), ElementsAre(0));
+    wait_for_start_count(2, 2s);
+    expect_success({0, 1});
+    EXPECT_EQ(list_node_hosts(0)[returning_host], returning_host);
+    EXPECT_EQ(job.cluster.count_attempts(), 3);
+  }
+}
+
+TEST_F(JobScenario, SparesReplaceAnyTwoHostsWithoutWaitingForThem) {
+  for (int first_host = 0; first_host < 8; ++first_host) {
+    for (int second_host = 0; second_host < first_host; ++second_host) {
+      SimulatedJob& job = start_job({{.node_count = 8, .spare_count = 2}});
+      for (const int host : {first_host, second_host}) job.cut_power(host);
+      wait_for_start_count(2, 20s);
+      expect_success({0, 1});
+      EXPECT_EQ(job.cluster.count_attempts(), 2);
+    }
+  }
+}
+
+TEST_F(JobScenario, MissingFilesAreAwaitedForTheWholeRestartTimeout) {
+  SimulatedJob& job = start_job({{.node_count = 8, .spare_count = 3}});
+  for (const int host : {0, 1, 7}) job.cut_power(host);
+  run_for(130s);
+  EXPECT_FALSE(job.has_given_up());
+  expect_give_up("the checkpoint of step 1 is missing ranks 0-3,14-15");
+  expect_resume(1);
+}
+
+TEST_F(JobScenario, CutLinksNeverCostTheCheckpoint) {
+  for (const int redundancy : {0, 1, 2}) {
+    SimulatedJob& job =
+        start_job({.cluster = {.node_count = 8, .spare_count = 3}, .redundancy = redundancy, .save_count = 10});
+    for (const int host : {1, 2, 3}) job.cut_between({host}, {host + 4}, 14s);
+    wait_until([&] { return job.cluster.count_attempts() == 2; });
+    const std::int64_t step = job.model.get_confirmed_step();
+    wait_for_start_count(2, 10s);
+    expect_success({0, step});
+  }
+}
+
+TEST_F(JobScenario, SparesReplaceOneEndOfEachOfTwoLinksThatStayCut) {
+  SimulatedJob& job = start_job({{.node_count = 8, .spare_count = 2}});
+  for (const int host : {1, 2}) job.cut_between({host}, {host + 4}, kForever);
+  expect_success({0, 1});
+  EXPECT_EQ(job.cluster.count_attempts(), 2);
+  EXPECT_THAT(list_node_hosts(0), ElementsAre(0, 1, 2, 3, 4, 8, 9, 7));
+}
+
+TEST_F(JobScenario, AHostThatHasFilledAnotherVacancyIsRecalledForItsOwnFiles) {
+  start_job({.cluster = {.node_count = 5, .spare_count = 1}, .redundancy = 0});
+  reboot_host(1, 30s);
+  run_for(25s);
+  reboot_host(2, 40s);
+  expect_success({0, 1});
+}
+
+TEST_F(JobScenario, AHostWithACorruptedCommitRecordDoesNotEndTheWaitForAnIntactOne) {
+  for (int count = 0; count < 8; ++count) {
+    SimulatedJob& job = start_job({{.node_count = 2, .spare_count = 3}});
+    for (int index = 0; index < count; ++index) job.disks.lose_power(0, DiskDamage::kCorrupted);
+    reboot_host(0, 1s);
+    reboot_host(1, 40s);
+    expect_success({0, 1});
+  }
+}
+
+TEST_F(JobScenario, AResumeFindsFilesOnTheHostOfASpare) {
+  SimulatedJob& job = start_job({.cluster = {.node_count = 3, .spare_count = 1}, .redundancy = 0});
+  // Host 3 then has the directory of the checkpoint too, so the first placement must choose between four hosts.
+  job.disks.get_disk(3).restore_snapshot("checkpoints", job.disks.get_disk(1).take_snapshot("checkpoints"));
+  const std::string path = job.disks.list_checkpoint_paths(1).front();
+  job.disks.get_disk(1).remove_path(path + "/rank-2");
+  job.disks.get_disk(1).sync_directory(path);
+  for (int host = 0; host < 4; ++host) job.cut_power(host);
+  EXPECT_FALSE(job.run_to_end());
+  expect_resume(1);
+  EXPECT_THAT(list_node_hosts(0), ElementsAre(0, 3, 2));
+}
+
+TEST_F(JobScenario, ASpareCoordinatesTheRestartOfBothNodesFromTheirCheckpoint) {
+  for (const int spare_count : {1, 2, 3}) {
+    for (const DiskDamage damage : {DiskDamage::kNone, DiskDamage::kEmpty}) {
+      for (const int first_host : {0, 1}) {
+        start_job({{.node_count = 2, .spare_count = spare_count}});
+        reboot_host(first_host, 1s, damage);
+        reboot_host(1 - first_host, 40s);
+        expect_success({0, 1});
+      }
+    }
+  }
+}
+
+TEST_F(JobScenario, NodesThatReturnWithEmptyOrOldDisksNeverGoBehindWhatTheSparesKnow) {
+  for (const int spare_count : {1, 2, 3}) {
+    for (const DiskDamage damage : {DiskDamage::kEmpty, DiskDamage::kOld}) {
+      SimulatedJob& job = start_job(
+          {.cluster = {.node_count = 2, .spare_count = spare_count}, .start_mode = StartMode::kResumeOrStart});
+      const std::array snapshots{job.disks.get_disk(0).take_snapshot("checkpoints"),
+                                 job.disks.get_disk(1).take_snapshot("checkpoints")};
+      wait_for_step(2);
+      for (const int host : {0, 1}) {
+        reboot_host(host, 1s, damage);
+        if (damage == DiskDamage::kOld) job.disks.get_disk(host).restore_snapshot("checkpoints", snapshots[host]);
+      }
+      const bool has_quorum = damage == DiskDamage::kOld || spare_count > 1;
+      expect_give_up(has_quorum ? "no node has the last confirmed checkpoint" : "agents can vote");
+      EXPECT_THAT(job.model.get_start_steps(), ElementsAre(0));
+    }
+  }
+}
+
+TEST_F(JobScenario, AFirstSaveThatIsInterruptedAnywhereLeavesAWorkingResumeCommand) {
+  std::set<std::int64_t> start_steps;
+  for (int index = 0; index < 150; ++index) {
+    SimulatedJob& job = start_job({{.node_count = 3}}, 0);
+    run_for(1s);
+    aim_fault(Phase::kSave, index, [&] {
+      for (const int host : {0, 1, 2}) job.cut_power(host);
+    });
+    EXPECT_FALSE(job.run_to_end());
+    EXPECT_TRUE(job.resume());
+    start_steps.insert(job.model.get_start_steps().back());
+  }
+  EXPECT_THAT(start_steps, ElementsAre(0, 1));
+}
+
+}  // namespace
+}  // namespace libra::simulation

@@ -1,0 +1,65 @@
+// Random jobs under random faults.
+#include <gtest/gtest.h>
+
+#include <iostream>
+
+#include "simulation/framework/seeds.h"
+#include "simulation/job/fault_injector.h"
+
+namespace libra::simulation {
+namespace {
+
+constexpr std::uint64_t kDefaultSeedCount = 600;
+
+JobConfig draw_config(Scheduler& random) {
+  JobConfig config{.cluster = {.node_count = random.draw_integer(1, random.draw_chance(0.05) ? 12 : 7),
+                               .spare_count = random.draw_integer(0, 5),
+                               .ranks_per_node = random.draw_integer(1, 2),
+                               .is_exit_provable = random.draw_chance(0.5),
+                               .can_hosts_rejoin = random.draw_chance(0.8),
+                               .should_restart_on_survivors = random.draw_chance(0.7),
+                               .restart_timeout = 70s,
+                               .work_time = 0s,
+                               .max_stop_time = random.draw_chance(0.3) ? 3s : 10ms},
+                   .is_disk_shared = random.draw_chance(0.15),
+                   .start_mode = random.draw_chance(0.3) ? StartMode::kResumeOrStart : StartMode::kFresh,
+                   .max_storage_delay = random.draw_chance(0.3) ? 30ms : 1ms};
+  config.cluster.rendezvous_count = random.draw_integer(1, std::min(config.cluster.node_count, 3));
+  if (random.draw_chance(0.3)) config.redundancy = random.draw_integer(0, 3);
+  if (random.draw_chance(0.2)) config.cluster.conditions = {.loss_probability = 0.02, .duplicate_probability = 0.02};
+  return config;
+}
+
+void run_job(std::uint64_t seed, Coverage& coverage) {
+  Scheduler random(seed);
+  SimulatedJob job(draw_config(random), seed);
+  const FaultInjector injector(job, coverage);
+  if (job.run_to_end()) {
+    ++coverage["success"];
+  } else {
+    ++coverage["obstacle: " + job.get_obstacle().value_or("none")];
+    ++coverage[job.resume() ? "resume" : "refused resume"];
+  }
+  for (const SimulatedAgent& agent : job.cluster.agents) {
+    for (const AttemptRecord& attempt : agent.attempts) {
+      if (attempt.node_index != 0) continue;
+      if (std::ssize(attempt.roster.nodes) < job.config.cluster.node_count) ++coverage["attempt on survivors"];
+      if (attempt.cause && attempt.cause->incomplete_nodes) ++coverage["attempt that lacks files"];
+    }
+  }
+}
+
+TEST(SeededJobs, ContinueWheneverTheyCan) {
+  Coverage coverage;
+  run_seeds(kDefaultSeedCount, [&](std::uint64_t seed) { run_job(seed, coverage); });
+  for (const auto& [event, count] : coverage) std::cout << event << ": " << count << '\n';
+  if (read_setting("LIBRA_SIMULATION_SEED_COUNT", kDefaultSeedCount) < kDefaultSeedCount) return;
+  for (const char* event : {"success", "resume", "refused resume", "attempt on survivors", "attempt that lacks files",
+                            "obstacle: no majority", "obstacle: too few files", "fault during a recovery",
+                            "fault during a repair", "fault during a save", "fault during a vote"}) {
+    EXPECT_GT(coverage[event], 0) << event;
+  }
+}
+
+}  // namespace
+}  // namespace libra::simulation

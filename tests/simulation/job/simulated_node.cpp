@@ -1,0 +1,173 @@
+#include "simulation/job/simulated_node.h"
+
+#include "simulation/job/simulated_job.h"
+
+namespace libra::simulation {
+namespace {
+
+constexpr Duration kRetryInterval = 400ms;
+
+// The size and the bytes differ between steps and ranks, and some shards are empty.
+Bytes create_shard(std::int64_t step, int rank) {
+  Bytes shard((step + rank) % 5 * 25);
+  for (std::size_t index = 0; index < shard.size(); ++index)
+    shard[index] = static_cast<std::byte>(step * 31 + index * (rank + 1));
+  return shard;
+}
+
+}  // namespace
+
+SimulatedNode::SimulatedNode(SimulatedJob& job, SimulatedAgent& agent, storage::NodeOptions options,
+                             storage::JobMemory& memory, const std::map<int, SimulatedNode*>& peers,
+                             std::int64_t first_step)
+    : job_(job),
+      agent_(agent),
+      peers_(peers),
+      node_({job.disks.get_disk(agent.host), *this, *this, std::move(options)}, memory),
+      first_step_(first_step) {
+  post_task([this] {
+    const auto handle_repair = [this](const storage::Outcome& failure) {
+      if (failure) handle_disk_errors(*failure, false);
+    };
+    node_.start_recovery({}, {std::bind_front(&SimulatedNode::handle_recovery, this), handle_repair});
+  });
+}
+
+void SimulatedNode::start_ranks() {
+  job_.model.check_start(agent_, node_.get_checkpoint());
+  if (job_.config.should_repeat_step && node_.get_checkpoint()) first_step_ = node_.get_checkpoint()->step;
+  schedule_event(job_.config.save_interval, [this] { start_save(); });
+}
+
+bool SimulatedNode::has_finished() const { return save_count_ == job_.config.save_count && !node_.is_repairing(); }
+
+Phase SimulatedNode::get_phase() const {
+  if (node_.is_repairing()) return Phase::kRepair;
+  return has_recovered_ ? Phase::kSave : Phase::kRecovery;
+}
+
+void SimulatedNode::send_message(int node_index, ByteView header, ByteView payload) {
+  std::deque<Bytes>& messages = unsent_messages_[node_index];
+  codec::write_bytes(messages.emplace_back(header.begin(), header.end()), payload);
+  if (messages.size() == 1) schedule_event(draw_delay(), [=, this] { deliver_next_message(node_index); });
+}
+
+void SimulatedNode::post_task(std::function<void()> task) {
+  tasks_.push_back(std::move(task));
+  schedule_event(draw_delay(), [this] {
+    const std::function<void()> next_task = std::move(tasks_.front());
+    tasks_.pop_front();
+    next_task();
+  });
+}
+
+bool SimulatedNode::is_active() const {
+  return agent_.has_ranks() && agent_.attempts.size() == attempt_index_ + 1 && !agent_.attempts.back().cause;
+}
+
+Duration SimulatedNode::draw_delay() const {
+  return job_.cluster.scheduler.draw_duration(Duration::zero(), job_.config.max_storage_delay);
+}
+
+void SimulatedNode::schedule_event(Duration delay, std::function<void()> event) {
+  job_.cluster.scheduler.schedule(delay, [this, event = std::move(event)]() mutable { run_event(std::move(event)); });
+}
+
+void SimulatedNode::run_event(std::function<void()> event) {
+  agent_.post_event([this, event = std::move(event)](Membership&) {
+    if (is_active()) job_.run_on_node(*this, event);
+  });
+}
+
+void SimulatedNode::deliver_next_message(int node_index) {
+  const auto deliver_after = [=, this](Duration delay) {
+    schedule_event(delay, [=, this] { deliver_next_message(node_index); });
+  };
+  if (!peers_.contains(node_index)) return deliver_after(10 * draw_delay() + 20ms);
+  SimulatedNode& peer = *peers_.at(node_index);
+  const simulation::Network& network = job_.cluster.network;
+  if (network.is_cut(agent_.host, peer.agent_.host) || network.is_cut(peer.agent_.host, agent_.host))
+    return deliver_after(kRetryInterval);
+  std::deque<Bytes>& messages = unsent_messages_[node_index];
+  Bytes message = std::move(messages.front());
+  messages.pop_front();
+  if (!messages.empty()) deliver_after(draw_delay());
+  peer.run_event([&peer, source = node_.get_options().node_index, message = std::move(message)] {
+    peer.node_.handle_peer_message(source, message);
+  });
+}
+
+void SimulatedNode::handle_recovery(const std::optional<storage::Refusal>& refusal) {
+  if (refusal) {
+    if (handle_disk_errors(refusal->failure, true)) return;
+    const StopKind kind = refusal->incomplete_nodes ? StopKind::kFailure : StopKind::kInterrupt;
+    return report_cause({kind, 1, refusal->failure.text, {}, refusal->incomplete_nodes});
+  }
+  has_recovered_ = true;
+  if (node_.get_checkpoint()) report_checkpoint();
+  if (is_active()) agent_.finish_preparation();
+}
+
+// As CheckpointAttempt::handle_disk_errors, with the limit of count_replaceable_disks.
+bool SimulatedNode::handle_disk_errors(const storage::Failure& failure, bool is_recovery) {
+  std::map<int, storage::DiskError> errors = failure.disk_errors;
+  std::erase_if(errors, [&](const auto& entry) { return entry.second.is_full && !is_recovery; });
+  const Roster& roster = agent_.attempts[attempt_index_].roster;
+  const int node_limit = is_recovery && roster.restart_count == 0 ? 0 : roster.placement.get_node_count() / 2;
+  if (errors.empty() || std::ssize(errors) > std::max(agent_.options.spare_count, node_limit)) return false;
+  if (errors.contains(node_.get_options().get_node_number())) {
+    agent_.has_disk_failed = true;
+    report_cause({StopKind::kFailure, 1, format_text("the disk of host {} returns errors", agent_.host)});
+  }
+  return true;
+}
+
+void SimulatedNode::start_save() {
+  if (!agent_.can_ranks_run()) return schedule_event(kRetryInterval, [this] { start_save(); });
+  const std::int64_t step = first_step_ + save_count_;
+  const storage::NodeOptions& options = node_.get_options();
+  std::vector<storage::RankShard> shards;
+  for (int index = 0; index < options.placement.get_local_rank_count(options.node_index); ++index) {
+    const int rank = options.placement.get_first_rank(options.node_index) + index;
+    const Bytes shard = create_shard(step, rank);
+    shards.push_back({{.step_ranks = {{step, rank}}}, storage::create_memory_reader("state", shard), shard.size()});
+    job_.model.record_submission(step, rank);
+  }
+  node_.start_save(std::move(shards), std::bind_front(&SimulatedNode::handle_verdict, this));
+}
+
+// The program ignores a failed save.
+void SimulatedNode::handle_verdict(const storage::SaveVerdict& verdict) {
+  if (verdict.failure && handle_disk_errors(*verdict.failure, false)) return;
+  if (verdict.failure) {
+    require(!verdict.failure->disk_errors.empty(), "a save fails without a disk error: " + verdict.failure->text);
+  } else {
+    if (agent_.can_ranks_run()) job_.model.record_confirmation(*node_.get_checkpoint());
+    report_checkpoint();
+    job_.disks.take_snapshot(agent_.host);
+  }
+  if (++save_count_ < job_.config.save_count) schedule_event(job_.config.save_interval, [this] { start_save(); });
+}
+
+// The node must hold the exact bytes of its own ranks.
+void SimulatedNode::report_checkpoint() {
+  const storage::CommitRecord& checkpoint = *node_.get_checkpoint();
+  const storage::NodeOptions& options = node_.get_options();
+  for (int index = 0; index < options.placement.get_local_rank_count(options.node_index); ++index) {
+    const int rank = options.placement.get_first_rank(options.node_index) + index;
+    const std::string path = node_.get_store().get_shard_path(checkpoint.version, rank);
+    const auto file = job_.disks.get_disk(agent_.host).open_file(path);
+    Bytes shard(file->get_byte_count());
+    file->read_bytes(0, shard);
+    require(shard == create_shard(checkpoint.step, rank), path + " has wrong bytes");
+  }
+  agent_.post_event([summary = CheckpointSummary{checkpoint.version, checkpoint.step}](Membership& membership) {
+    membership.report_checkpoint(summary);
+  });
+}
+
+void SimulatedNode::report_cause(const StopCause& cause) {
+  agent_.post_event([cause](Membership& membership) { membership.report_cause(cause); });
+}
+
+}  // namespace libra::simulation

@@ -1,0 +1,1 @@
+libra_add_test(membership_test libra_membership)
