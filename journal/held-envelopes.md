@@ -34,4 +34,5 @@ for queued eager sends. Staged messages and the library's own sends counted too,
 also held the buffer's address for a send to the own rank, which the receiver now gets from the sender.
 
 Reaching the limit was not enough. `MPI_Waitall` visited every request each time it stalled, and 200,000 synchronous sends did not
-finish in 25 s on a crowded host. Long waits now do that at intervals in proportion to their length.
+finish in 25 s on a crowded host. Long waits now spend at most an eighth of their time on that. A fixed 200 ns per request
+was no limit under ThreadSanitizer, where a visit takes longer.

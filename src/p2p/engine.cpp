@@ -16,7 +16,7 @@ namespace {
 
 // A wait for more requests does not visit them all each time it stalls, which would make its cost quadratic.
 constexpr std::int64_t kMaxShortWaitSize = 1024;
-constexpr Duration kStallReportIntervalPerRequest = std::chrono::nanoseconds(200);
+constexpr int kStallReportIntervalPerDuration = 8;
 
 bool is_pending(const Request* request) { return request != nullptr && !request->is_complete(); }
 
@@ -110,7 +110,7 @@ class Engine::Implementation {
         if (thread_lock != nullptr && !registration) registration.emplace(thread_waits, wait);
         if (now >= next_stall_report_time) {
           report_stall(wait.requests, now);
-          if (is_long(wait)) next_stall_report_time = now + kStallReportIntervalPerRequest * std::ssize(wait.requests);
+          if (is_long(wait)) next_stall_report_time = now + kStallReportIntervalPerDuration * (Clock::now() - now);
         }
         // A send that only waits for its staging delay must not be reported as blocked.
         const bool is_observed = has_observer_work();
