@@ -40,7 +40,8 @@ class Cluster:
         self.runner = runner
         self.directory = directory
         self.layout = layout
-        self.node_count = max(node_count or generator.randint(3, 6), layout.min_node_count)
+        node_count = max(node_count or generator.randint(3, 6), layout.min_node_count)
+        self.node_count = 2 if layout.has_two_nodes() else node_count
         self.spare_count = generator.randint(0, 1) if layout.spare_count is None else layout.spare_count
         self.rank_count = generator.randint(self.node_count + 1, 3 * self.node_count)
         self.workload_options = ["--seed", seed, "--sleep-ms", generator.choice([1, 10, 20])]
@@ -61,14 +62,16 @@ class Cluster:
             return ["--resume-or-start"]
         return ["--resume"] if self.run_index else []
 
-    def create_command(self, host: int, options: Sequence[object]) -> list[object]:
+    def create_command(self, host: int, options: Sequence[object], node_index: int | None = None) -> list[object]:
         rendezvous = ",".join(f"{get_host_address(host)}:7000" for host in (0, 1))
         return [
             get_tool_path("mpiexec"),
-            *create_join_options(self.node_count, host, rendezvous, self.key_file),
+            *create_join_options(
+                self.node_count, host if node_index is None else node_index, rendezvous, self.key_file
+            ),
             *("-n", self.rank_count, "--spare-nodes", self.spare_count),
             *("--checkpoint-dir", self.disks.get_checkpoint_directory(host)),
-            *(("--archive-dir", self.directory / "archive") if self.layout.has_archive else ()),
+            *(("--archive-dir", self.disks.get_archive_directory()) if self.layout.has_archive else ()),
             *(*self.layout.options, *options, WORKLOAD_PATH, *self.workload_options),
         ]
 
@@ -76,7 +79,7 @@ class Cluster:
         self.jobs[host] = self.runner.start_command(
             *self.network.create_prefix(self.network.host_pids[host]),
             self.disks.get_nsenter_option(),
-            *(self.disks.create_mock_prefix(host) if self.layout.mocks_disks else ()),
+            *(self.disks.create_mock_prefix(host, self.layout.has_archive) if self.layout.mocks_disks else ()),
             *command,
             environment={"AUDIT_RUN_INDEX": str(self.run_index)},
         )
@@ -185,11 +188,15 @@ class Cluster:
         send_signal(self.list_pids(hosts), signal.SIGKILL)
         self.wait_for_exit(hosts)
 
-    def finish_job(self) -> None:
+    def stop_job(self) -> list[JobResult]:
         (self.directory / "stop").touch()
-        for host, result in zip(self.hosts, self.wait_for_exit(self.hosts), strict=True):
-            assert result.exit_status == 0, f"host{host} exited with {result.exit_status}: {result.stderr[-600:]!r}"
+        results = self.wait_for_exit(self.hosts)
         (self.directory / "stop").unlink()
+        return results
+
+    def finish_job(self) -> None:
+        for host, result in zip(self.hosts, self.stop_job(), strict=True):
+            assert result.exit_status == 0, f"host{host} exited with {result.exit_status}: {result.stderr[-600:]!r}"
 
     def read_stderr(self) -> str:
         return "".join(f"--- host{host}\n{job.read_stderr()}" for host, job in self.started_jobs)

@@ -38,12 +38,9 @@ def fail_disk(injector: Injector, effect: str) -> None:
 
 def stall_disks(injector: Injector, hosts: list[int], duration_s: float) -> None:
     disk_fault = injector.choose_detail("sync_stall", "write_stall")
-    with injector.record_injection(injector.create_fault("harmless", hosts)):
-        for host in hosts:
-            injector.cluster.disks.start_fault(host, disk_fault)
-    time.sleep(duration_s)
-    for host in hosts:
-        injector.cluster.disks.end_fault(host)
+    injector.record_fault(injector.create_fault("harmless", hosts))
+    with injector.cluster.disks.hold_fault(hosts, disk_fault):
+        time.sleep(duration_s)
 
 
 def stall_disk_briefly(injector: Injector) -> None:

@@ -4,6 +4,7 @@ import contextlib
 import os
 import random
 import shutil
+from collections.abc import Iterator
 from pathlib import Path
 
 from support.namespaces import NamespaceNetwork
@@ -37,6 +38,9 @@ class Disks:
     def get_checkpoint_directory(self, host: int) -> Path:
         return self.mount_path / str(host) / "checkpoints"
 
+    def get_archive_directory(self) -> Path:
+        return self.mount_path / "archive"
+
     def get_local_path(self, host: int) -> Path:
         return self.translate_path(self.get_checkpoint_directory(host))
 
@@ -46,13 +50,14 @@ class Disks:
     def get_fault_path(self, host: int) -> Path:
         return self.mount_path / f"fault-{host}"
 
-    def create_mock_prefix(self, host: int) -> list[str]:
-        """Returns a prefix for a command whose disk obeys start_fault."""
+    def create_mock_prefix(self, host: int, mocks_archive: bool) -> list[str]:
+        """Returns a prefix for a command whose disk, or else whose archive, obeys start_fault."""
+        directory = self.get_archive_directory() if mocks_archive else self.get_checkpoint_directory(host)
         return [
             "env",
             f"LD_PRELOAD={get_program_path('libaudit_disk_faults.so')}",
             f"ASAN_OPTIONS={os.environ.get('ASAN_OPTIONS', '')}:verify_asan_link_order=0",
-            f"AUDIT_DISK_PATH={self.get_checkpoint_directory(host).parent}",
+            f"AUDIT_DISK_PATH={directory.parent}",
             f"AUDIT_DISK_FAULT_PATH={self.get_fault_path(host)}",
         ]
 
@@ -62,6 +67,14 @@ class Disks:
 
     def end_fault(self, host: int) -> None:
         self.translate_path(self.get_fault_path(host)).unlink()
+
+    @contextlib.contextmanager
+    def hold_fault(self, hosts: list[int], disk_fault: str) -> Iterator[None]:
+        for host in hosts:
+            self.start_fault(host, disk_fault)
+        yield
+        for host in hosts:
+            self.end_fault(host)
 
     def list_paths(self, host: int, pattern: str) -> set[Path]:
         """Returns the matches of `pattern` in the job's directory, which the agent changes meanwhile."""
@@ -90,6 +103,18 @@ class Disks:
             for file_path in sorted(filter(Path.is_file, path.rglob("*"))):
                 if generator.random() < probability:
                     corrupt_file(file_path, generator)
+
+    @contextlib.contextmanager
+    def substitute_disks(self, hosts: list[int], damage: str, generator: random.Random) -> Iterator[None]:
+        """Damages the disks for the duration of the body."""
+        paths = [self.get_local_path(host) for host in hosts]
+        for host, path in zip(hosts, paths, strict=True):
+            shutil.copytree(path, path.with_name("original"))
+            self.damage_disk(host, damage, generator)
+        yield
+        for path in paths:
+            shutil.rmtree(path, ignore_errors=True)
+            path.with_name("original").rename(path)
 
     def fill_disk(self, host: int) -> None:
         with contextlib.suppress(OSError), self.get_local_path(host).with_name("filler").open("ab", 0) as filler:

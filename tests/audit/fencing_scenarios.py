@@ -1,4 +1,4 @@
-"""Hosts that a spare replaces while their ranks still exist."""
+"""Hosts that are replaced while their ranks still exist."""
 
 import signal
 import time
@@ -8,6 +8,8 @@ from audit.faults import SPARE_RECOVERY_LIMIT_S, Fault
 from audit.injector import Duration, Injector
 from audit.process_scenarios import admit_spare
 from audit.records import AttemptKey
+from audit.recovery_scenarios import wait_for_restart_on_survivors
+from audit.storage_scenarios import cut_all_power
 from support.job import AGENT_PROCESS_NAME
 
 # How long the old ranks have to write while the next attempt runs.
@@ -24,8 +26,11 @@ def delay_exits(injector: Injector, hosts: list[int]) -> list[int]:
 
 
 def wait_for_replacement(injector: Injector, fault: Fault, key: AttemptKey) -> None:
-    fault.recovery_limit_s = SPARE_RECOVERY_LIMIT_S
-    injector.cluster.wait_for_restart(key)
+    if injector.cluster.spare_count:
+        fault.recovery_limit_s = SPARE_RECOVERY_LIMIT_S
+        injector.cluster.wait_for_restart(key)
+    else:
+        wait_for_restart_on_survivors(injector, fault, key)
     time.sleep(OVERLAP_S)
 
 
@@ -62,6 +67,36 @@ def replace_cut_host(injector: Injector) -> None:
             cluster.network.cut_one_way(others, hosts)
     wait_for_replacement(injector, fault, key)
     injector.hold_fault(fault, Duration.LONG, cluster.network.heal)
+
+
+def wake_host_after_restart_on_survivors(injector: Injector) -> None:
+    replace_paused_host(injector, None)
+    injector.cluster.wait_for_save()
+    cut_all_power(injector, injector.choose_hosts()[0])
+    injector.cluster.resume_job()
+
+
+def replace_host_by_rerun(injector: Injector) -> None:
+    """Another host claims the index of a paused or cut-off host within seconds. The old host must then stand by."""
+    admit_spare(injector)
+    cluster, (host,), (new_host,) = injector.cluster, injector.choose_hosts(), injector.cluster.list_spare_hosts()
+    key, pids, node_index = (
+        cluster.read_attempt().key,
+        cluster.list_pids([host]),
+        cluster.list_active_hosts().index(host),
+    )
+    fault = injector.create_fault(injector.choose_detail("pause", "cut"), [host])
+    cluster.kill_hosts([new_host])
+    delay_exits(injector, [host])
+    with injector.record_injection(fault):
+        if fault.kind == "pause":
+            send_signal(pids, signal.SIGSTOP)
+        else:
+            cluster.network.isolate_hosts([host])
+    cluster.start_host(new_host, cluster.create_command(new_host, cluster.list_resume_options(), node_index))
+    wait_for_replacement(injector, fault, key)
+    injector.hold_fault(fault, Duration.LONG, cluster.network.heal)
+    send_signal(cluster.list_pids([host]), signal.SIGCONT)
 
 
 def crash_rank_with_slow_survivors(injector: Injector) -> None:

@@ -70,12 +70,15 @@ class Injector:
         spare_hosts = format_hosts(self.cluster.list_spare_hosts())
         return Fault(kind, 0, ranks=list(ranks), hosts=format_hosts(hosts), spare_hosts=spare_hosts)
 
-    @contextlib.contextmanager
-    def record_injection(self, fault: Fault) -> Iterator[None]:
+    def record_fault(self, fault: Fault) -> None:
         fault.description = " ".join([self.scenario_name, *self.details])
         self.details.clear()
         fault.time = time.time()
         self.faults.append(fault)
+
+    @contextlib.contextmanager
+    def record_injection(self, fault: Fault) -> Iterator[None]:
+        self.record_fault(fault)
         yield
         fault.injection_s = time.time() - fault.time
 

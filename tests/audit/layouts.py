@@ -10,13 +10,17 @@ SHORT_TIMEOUTS = ("--restart-timeout", RESTART_TIMEOUT_S, "--storage-timeout", S
 
 @dataclass(frozen=True)
 class Layout:
-    """The seed selects the spare count if it is None."""
+    """The seed selects the spare count if it is None. The general scenarios need three nodes."""
 
     min_node_count: int = 3
     spare_count: int | None = None
     options: tuple[object, ...] = ()
+    # The mock applies to the archive if there is one.
     mocks_disks: bool = False
     has_archive: bool = False
+
+    def has_two_nodes(self) -> bool:
+        return self.min_node_count == 2
 
 
 DEFAULT = Layout()
@@ -26,4 +30,6 @@ THIRTY_NODES = Layout(30)
 NO_SPARE = Layout(5, 0, SHORT_TIMEOUTS, mocks_disks=True)
 THREE_SPARES = Layout(7, 3, SHORT_TIMEOUTS, mocks_disks=True)
 REDUNDANCY_3 = Layout(7, options=("--checkpoint-redundancy", 3))
-ARCHIVE = Layout(has_archive=True)
+NO_SURVIVOR_RESTART = Layout(3, 0, (*SHORT_TIMEOUTS, "--restart-on-survivors", "no"))
+TWO_NODES = Layout(2, 2, SHORT_TIMEOUTS)
+ARCHIVE = Layout(options=SHORT_TIMEOUTS, mocks_disks=True, has_archive=True)

@@ -7,7 +7,7 @@ from audit.cluster import format_hosts
 from audit.faults import SILENCE_REPORT_LIMIT_S, SPARE_RECOVERY_LIMIT_S, Fault
 from audit.injector import Duration, Injector, wait_for_new_item
 from audit.layouts import RESTART_TIMEOUT_S
-from audit.process_scenarios import admit_spare
+from audit.process_scenarios import admit_spare, start_next_attempt
 from audit.records import AttemptKey
 from audit.storage_scenarios import cut_all_power, cut_power
 
@@ -141,3 +141,54 @@ def lose_host_for_good(injector: Injector, count: int) -> None:
     damage_disks(injector, survivors[:2])
     cluster.network.heal()
     cluster.resume_job()
+
+
+def lose_host_without_replacement(injector: Injector) -> None:
+    """--restart-on-survivors is no, so the job gives up."""
+    hosts = injector.choose_hosts()
+    cut_power(injector, hosts)
+    damage_disks(injector, hosts)
+    results = injector.cluster.wait_for_refusal(r"node \d+ missing")
+    injector.cluster.network.heal()
+    injector.cluster.run_resume_commands(results)
+
+
+def change_node_count(injector: Injector) -> None:
+    """The job resumes with one node fewer and then as before, each time without two disks."""
+    cluster = injector.cluster
+    for change in (-1, 1):
+        hosts = injector.choose_hosts(2)
+        cut_all_power(injector, hosts[0])
+        damage_disks(injector, hosts)
+        cluster.node_count += change
+        cluster.spare_count -= change
+        cluster.resume_job()
+        cluster.wait_for_save()
+
+
+def lose_both_nodes(injector: Injector) -> None:
+    """Only the spares of a job of two nodes survive. The host with the lost disk returns first."""
+    admit_spare(injector)
+    cluster, hosts = injector.cluster, injector.choose_hosts(2)
+    key = cluster.read_attempt().key
+    cut_power(injector, hosts)
+    damage_disks(injector, hosts[:1])
+    for host in hosts:
+        time.sleep(injector.generator.uniform(0, 12))
+        cluster.reboot_hosts([host])
+    cluster.wait_for_restart(key)
+
+
+def lose_both_disks(injector: Injector) -> None:
+    """Only the spares know of the last checkpoint. They must stop the job until the real disks are back."""
+    cluster, hosts = injector.cluster, injector.choose_hosts(2)
+    damage = injector.choose_detail("empty", "old")
+    for host in hosts:
+        cluster.disks.take_snapshot(host)
+    start_next_attempt(injector)
+    cut_power(injector, hosts)
+    with cluster.disks.substitute_disks(hosts, damage, injector.generator):
+        time.sleep(injector.generator.uniform(0, SILENCE_REPORT_LIMIT_S))
+        cluster.reboot_hosts(hosts)
+        results = cluster.wait_for_refusal("to resume")
+    cluster.run_resume_commands(results)

@@ -1,7 +1,11 @@
 """Jobs that end, and what the start options and the archive then do."""
 
+import time
+
 from audit.check_restarts import collect_steps
+from audit.disks import DISK_FAULTS
 from audit.injector import Injector
+from audit.layouts import STORAGE_TIMEOUT_S
 from audit.process_scenarios import kill_rank_now, start_next_attempt
 from audit.storage_scenarios import cut_all_power, fill_disk_until_saves_fail
 
@@ -25,8 +29,7 @@ def wipe_disks(injector: Injector) -> None:
 def roll_back(injector: Injector, options: list[object], step: int | None = None) -> None:
     fault = injector.create_fault("rollback")
     fault.resume_step = step
-    with injector.record_injection(fault):
-        pass
+    injector.record_fault(fault)
     injector.cluster.resume_job(options=["--resume", *options])
 
 
@@ -77,8 +80,7 @@ def resume_from_sealed_archive(injector: Injector) -> None:
 def resume_from_unsealed_archive(injector: Injector) -> None:
     """An earlier end of the job has sealed the archive, which must not make it look current."""
     cluster = injector.cluster
-    cluster.finish_job()
-    cluster.resume_job(options=["--resume"])
+    resume_finished_job(injector)
     cluster.wait_for_save()
     if injector.choose_detail("first-attempt", "restarted") == "restarted":
         start_next_attempt(injector)
@@ -86,4 +88,31 @@ def resume_from_unsealed_archive(injector: Injector) -> None:
     wipe_disks(injector)
     for option in ("--resume", "--resume-or-start"):
         expect_refusal(injector, [option], "--allow-older-checkpoint")
+    roll_back(injector, ["--allow-older-checkpoint"])
+
+
+def fail_archive_temporarily(injector: Injector) -> None:
+    """Saves and a restart go on meanwhile, and the last copy is complete all the same."""
+    cluster, disk_fault = injector.cluster, injector.choose_detail(*DISK_FAULTS)
+    injector.record_fault(injector.create_fault("harmless", cluster.hosts))
+    with cluster.disks.hold_fault(cluster.hosts, disk_fault):
+        time.sleep(STORAGE_TIMEOUT_S + 2)
+        cluster.wait_for_save()
+        start_next_attempt(injector)
+    resume_from_sealed_archive(injector)
+
+
+def fail_last_archive_copy(injector: Injector) -> None:
+    """One host cannot write its part. The job must say so, and the stale archive must not count as current."""
+    cluster, hosts = injector.cluster, injector.choose_hosts()
+    disk_fault = injector.choose_detail(*DISK_FAULTS)
+    resume_finished_job(injector)
+    cluster.wait_for_save()
+    injector.record_fault(injector.create_fault("harmless", hosts))
+    with cluster.disks.hold_fault(hosts, disk_fault):
+        cluster.wait_for_save()
+        results = cluster.stop_job()
+    assert any(result.exit_status and "archive" in result.stderr for result in results), f"no error in {results}"
+    wipe_disks(injector)
+    expect_refusal(injector, ["--resume"], "--allow-older-checkpoint")
     roll_back(injector, ["--allow-older-checkpoint"])

@@ -75,10 +75,12 @@ SCENARIOS_BY_LAYOUT: dict[layouts.Layout, dict[str, Scenario]] = {
         "replace_paused_host": partial(fencing.replace_paused_host, process_name=None),
         "replace_paused_agent": partial(fencing.replace_paused_host, process_name=AGENT_PROCESS_NAME),
         "replace_cut_host": fencing.replace_cut_host,
+        "replace_host_by_rerun": fencing.replace_host_by_rerun,
     },
     layouts.FIVE_NODES: {
         "lose_two_disks": partial(recovery.lose_any_disks, count=2),
         "lose_two_disks_in_turn": recovery.lose_two_disks_in_turn,
+        "change_node_count": recovery.change_node_count,
     },
     layouts.REDUNDANCY_3: {"lose_three_disks": partial(recovery.lose_any_disks, count=3)},
     layouts.THIRTY_NODES: {"lose_rack": recovery.lose_rack},
@@ -94,7 +96,10 @@ SCENARIOS_BY_LAYOUT: dict[layouts.Layout, dict[str, Scenario]] = {
         "stall_most_disks": disk_failure.stall_most_disks,
         "lose_host_with_unusable_spare": disk_failure.lose_host_with_unusable_spare,
     },
+    layouts.TWO_NODES: {"lose_both_nodes": recovery.lose_both_nodes, "lose_both_disks": recovery.lose_both_disks},
+    layouts.NO_SURVIVOR_RESTART: {"lose_host_without_replacement": recovery.lose_host_without_replacement},
     layouts.NO_SPARE: {
+        "wake_host_after_restart_on_survivors": fencing.wake_host_after_restart_on_survivors,
         "lose_host_for_good": partial(recovery.lose_host_for_good, count=1),
         "lose_two_hosts_for_good": partial(recovery.lose_host_for_good, count=2),
         **{f"survive_disk_{effect}": partial(disk_failure.fail_disk, effect=effect) for effect in ("error", "stall")},
@@ -102,6 +107,8 @@ SCENARIOS_BY_LAYOUT: dict[layouts.Layout, dict[str, Scenario]] = {
     layouts.ARCHIVE: {
         "resume_from_sealed_archive": resume.resume_from_sealed_archive,
         "resume_from_unsealed_archive": resume.resume_from_unsealed_archive,
+        "fail_archive_temporarily": resume.fail_archive_temporarily,
+        "fail_last_archive_copy": resume.fail_last_archive_copy,
     },
 }
 LAYOUTS = {name: layout for layout, scenarios in SCENARIOS_BY_LAYOUT.items() for name in scenarios}
@@ -123,6 +130,7 @@ def draw_scenarios(seed: int, scenario_count: int) -> list[str]:
     generator = random.Random(f"scenarios {seed}")
     first_name = list(LAYOUTS)[-seed % len(LAYOUTS)]
     layout = LAYOUTS[first_name]
-    name_lists = generator.choices([list(GENERAL_SCENARIOS), list(SCENARIOS_BY_LAYOUT[layout])], k=scenario_count - 1)
+    groups = [layout] if layout.has_two_nodes() else [layouts.DEFAULT, layout]
+    name_lists = generator.choices([list(SCENARIOS_BY_LAYOUT[group]) for group in groups], k=scenario_count - 1)
     names = [first_name, *(generator.choice(candidates) for candidates in name_lists)]
     return [*names, FINAL_SCENARIO] if seed % 8 == 0 and not layout.has_archive else names
