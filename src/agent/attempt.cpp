@@ -8,6 +8,7 @@
 #include "agent/host_sharing.h"
 #include "agent/memory_headroom.h"
 #include "base/rank_list.h"
+#include "deadlock/status_text.h"
 
 namespace libra {
 namespace {
@@ -82,7 +83,8 @@ DeadlockService::Handlers Attempt::create_deadlock_handlers() {
                 ranks_.send_message(local_index, {ControlService::kDeadlock, Bytes(body.begin(), body.end())});
               },
           .on_deadlock = [this] { agent_.membership.report_deadlock(); },
-          .on_diagnostic = agent_.print_diagnostic};
+          .on_diagnostic = agent_.print_diagnostic,
+          .format_status = std::bind_front(&Attempt::format_status, this)};
 }
 
 StorageHandlers Attempt::create_storage_handlers() {
@@ -146,6 +148,14 @@ void Attempt::handle_disk_failure(const std::string& finding) {
   report_result_if_complete();
 }
 
+std::string Attempt::format_status(std::vector<WaitReport> reports) const {
+  std::string text = format_job_status(std::move(reports), roster_.placement, roster_.node_numbers);
+  if (!redundancy_) return text;
+  return text + format_text("  checkpoint of step {}: {}{}\n", checkpoint_.step,
+                            storage::describe_redundancy(redundancy_->tolerated_loss_count),
+                            redundancy_->is_repairing ? ", under repair" : "");
+}
+
 // Once for each launcher.
 void Attempt::print_job_message(const std::string& text) const {
   if (links_.node_index == 0 || agent_.job.is_join_mode) agent_.print_diagnostic(text);
@@ -163,7 +173,8 @@ void Attempt::handle_rank_message(int local_index, ControlMessage message) {
 
 void Attempt::handle_ranks_ended(AttemptResult result) {
   result.memory = measure_memory_usage(segment_.get_local_rank_count() * checkpoint_.median_shard_size);
-  if (agent_.job.is_profiled()) result.profile = profiler_.create_profile(segment_, get_host_name());
+  if (agent_.job.is_profiled())
+    result.profile = profiler_.create_profile(segment_, roster_.node_numbers[links_.node_index], get_host_name());
   result_ = std::move(result);
   report_result_if_complete();
 }

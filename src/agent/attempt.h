@@ -49,6 +49,7 @@ class Attempt {
   void handle_storage_prepared(const AttemptPreparation& preparation);
   void handle_checkpoint(const CheckpointSummary& checkpoint);
   void handle_disk_failure(const std::string& finding);
+  std::string format_status(std::vector<WaitReport> reports) const;
   void print_job_message(const std::string& text) const;
   void handle_ranks_ended(AttemptResult result);
   void report_result_if_complete();

@@ -123,6 +123,10 @@ void CheckpointAttempt::handle_recovery(const std::optional<storage::Refusal>& r
   if (node_.get_checkpoint()) {
     handlers_.on_message(describe_resume(*node_.get_checkpoint()));
     report_redundancy();
+  } else if (const storage::NodeOptions& options = node_.get_options();
+             options.mode == StartMode::kResumeOrStart && options.epoch == 1) {
+    handlers_.on_message(
+        format_text("--checkpoint-dir {} holds no checkpoint; starting from the beginning", options.directory));
   }
   handlers_.on_prepared({.checkpoint = summarize_checkpoint()});
   start_archiving();

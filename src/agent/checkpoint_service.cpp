@@ -9,6 +9,7 @@
 #include "agent/memory_reserve.h"
 #include "agent/stall_meter.h"
 #include "storage/directory_lock.h"
+#include "storage/overflow_directory.h"
 
 namespace libra {
 namespace {
@@ -88,6 +89,7 @@ class CheckpointService::Implementation {
       archive_thread_.cancel_tasks();
       attempt_.reset();
       is_recovering_ = true;
+      storage::remove_unused_overflow_directories();
       memory_.confirmed_version = std::max(memory_.confirmed_version, version);
       attempt_.emplace(storage_loop_, disk_, options, memory_, staging_files_, lock_directory(options.node), handlers);
       // Only now, so that the reserve gets the pages of an interrupted save's files. The ranks would get those first.

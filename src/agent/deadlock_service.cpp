@@ -1,7 +1,5 @@
 #include "agent/deadlock_service.h"
 
-#include "deadlock/status_text.h"
-
 namespace libra {
 
 DeadlockService::DeadlockService(EventLoop& loop, const NodeSegment& segment, const LinkSetConfig& links,
@@ -48,7 +46,7 @@ void DeadlockService::record_deadlock(int rank, const std::string& text) {
 void DeadlockService::collect_status(const StatusServer::ReplyHandler& reply) {
   detector_.collect_status([this, reply](std::vector<WaitReport> reports) {
     try {
-      reply(format_job_status(std::move(reports), segment_.get_configuration().placement));
+      reply(handlers_.format_status(std::move(reports)));
     } catch (const Error&) {  // NOLINT(bugprone-empty-catch): a long text needs a descriptor; the client gets no reply.
     }
   });

@@ -18,6 +18,8 @@ class DeadlockService final : private DeadlockHost {
     std::function<void()> on_deadlock;
     // Lines for stderr, without a prefix or a final newline.
     std::function<void(const std::string& text)> on_diagnostic;
+    // Returns the output of `libra status`.
+    std::function<std::string(std::vector<WaitReport> reports)> format_status;
   };
 
   // The plane of `links` is set here. Other nodes need the service until the attempt has ended on all of them.

@@ -40,10 +40,10 @@ std::string format_summary(const std::vector<WaitReport>& reports) {
   return "waiting for " + format_rank_list({awaited_ranks.begin(), awaited_ranks.end()});
 }
 
-std::string format_rank_line(const WaitReport& report, int node_index) {
+std::string format_rank_line(const WaitReport& report, int node_number) {
   const std::vector<const WaitEdge*> edges = list_edges(report);
   const std::string call = edges.empty() ? report.call : describe_wait(report, *edges[0]);
-  std::string line = format_text("{:>6} {:>5} {:>9.1f}  {}", report.rank, node_index, report.duration_ms / 1e3,
+  std::string line = format_text("{:>6} {:>5} {:>9.1f}  {}", report.rank, node_number, report.duration_ms / 1e3,
                                  call.empty() ? "outside MPI" : call);
   int edge_count = 0;
   for (const WaitEdge* edge : edges) edge_count += edge->group == EdgeGroup::kNone ? 1 : edge->count_alternatives();
@@ -53,11 +53,13 @@ std::string format_rank_line(const WaitReport& report, int node_index) {
 
 }  // namespace
 
-std::string format_job_status(std::vector<WaitReport> reports, const Placement& placement) {
+std::string format_job_status(std::vector<WaitReport> reports, const Placement& placement,
+                              const std::vector<int>& node_numbers) {
   std::ranges::sort(reports, {}, &WaitReport::rank);
   std::string text = format_text("{} ranks on {} nodes: {}\n  rank  node   seconds  call\n", placement.get_rank_count(),
                                  placement.get_node_count(), format_summary(reports));
-  for (const WaitReport& report : reports) text += format_rank_line(report, placement.get_node_index(report.rank));
+  for (const WaitReport& report : reports)
+    text += format_rank_line(report, node_numbers[placement.get_node_index(report.rank)]);
   return text;
 }
 

@@ -8,6 +8,8 @@
 namespace libra {
 
 // Returns the output of `libra status` for one job: whom the job waits for, then one line for each rank.
-std::string format_job_status(std::vector<WaitReport> reports, const Placement& placement);
+// `node_numbers` has the number that users know for each node index.
+std::string format_job_status(std::vector<WaitReport> reports, const Placement& placement,
+                              const std::vector<int>& node_numbers);
 
 }  // namespace libra
