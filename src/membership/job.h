@@ -49,6 +49,8 @@ struct JobOptions {
   std::optional<StoredCheckpoints> stored_checkpoints;  // set if the job is resumed and has spares
 
   int get_slot_count() const { return placement.get_node_count() + spare_count; }
+  // The --node-index of the agent with this Member::slot.
+  int get_original_slot(int member_slot) const { return member_slot % get_slot_count(); }
 };
 
 // One agent process.

@@ -65,7 +65,7 @@ RestartPlan MemberAssignment::create_plan() const {
 }
 
 std::optional<int> MemberAssignment::find_former_number(const Member& member) const {
-  const auto entry = plan_.history.former_node_numbers.find(member.slot % options_.get_slot_count());
+  const auto entry = plan_.history.former_node_numbers.find(options_.get_original_slot(member.slot));
   return entry == plan_.history.former_node_numbers.end() ? std::nullopt : std::optional(entry->second);
 }
 
@@ -83,7 +83,7 @@ void MemberAssignment::replace_incomplete_node(int node_index, int file_count, b
   if (!former_host) return;
   const Member& node = view_.get_member(node_index);
   plan_.replacements[number] = *former_host;
-  plan_.history.former_node_numbers.emplace(node.slot % options_.get_slot_count(), number);
+  plan_.history.former_node_numbers.emplace(options_.get_original_slot(node.slot), number);
   plan_.history.file_counts[node.incarnation] = file_count;
   candidates_.push_back(node);
 }
@@ -108,7 +108,7 @@ void MemberAssignment::fill_vacancies(const std::set<int>& numbers,
 }
 
 void MemberAssignment::record_former_host(int node_index) {
-  const int slot = view_.get_member(node_index).slot % options_.get_slot_count();
+  const int slot = options_.get_original_slot(view_.get_member(node_index).slot);
   plan_.history.former_node_numbers[slot] = view_.roster.node_numbers[node_index];
 }
 

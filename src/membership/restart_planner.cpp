@@ -166,7 +166,7 @@ std::set<int> RestartPlanner::list_lost_slots() const {
   std::set<int> slots;
   for (int index = 0; index < view_.get_node_count(); ++index) {
     if (!is_available(index) || (verdict != nullptr && verdict->nodes.contains(index)))
-      slots.insert(view_.get_member(index).slot % context_.options.get_slot_count());
+      slots.insert(context_.options.get_original_slot(view_.get_member(index).slot));
   }
   return slots;
 }
