@@ -15,7 +15,7 @@ inline std::uint64_t read_setting(const char* name, std::uint64_t default_value)
   return text != nullptr ? std::stoull(text) : default_value;
 }
 
-// `run_scenario` throws std::logic_error for a violation. The test fails with "seed N: VIOLATION".
+// `run_scenario` throws for a violation. The test fails with "seed N: VIOLATION".
 inline void run_seeds(std::uint64_t default_seed_count, const std::function<void(std::uint64_t)>& run_scenario) {
   const std::uint64_t first_seed = read_setting("LIBRA_SIMULATION_FIRST_SEED", 1);
   const std::uint64_t seed_count = read_setting("LIBRA_SIMULATION_SEED_COUNT", default_seed_count);
@@ -23,7 +23,7 @@ inline void run_seeds(std::uint64_t default_seed_count, const std::function<void
   for (std::uint64_t seed = first_seed; seed < first_seed + seed_count && remaining_count > 0; ++seed) {
     try {
       run_scenario(seed);
-    } catch (const std::logic_error& violation) {
+    } catch (const std::exception& violation) {
       ADD_FAILURE() << "seed " << seed << ": " << violation.what();
       --remaining_count;
     }

@@ -17,10 +17,10 @@ FaultInjector::FaultInjector(SimulatedJob& job, Coverage& coverage)
                                                  count == 1 ? attempt_time : Duration(35s));
     random_.schedule(delay, [this] { inject_fault(draw_host()); });
   }
-  for (int count = random_.draw_integer(0, 3); count > 0; --count) {
+  for (int count = random_.draw_integer(0, random_.draw_chance(0.3) ? 8 : 3); count > 0; --count) {
     const int index = random_.draw_integer(0, 3);
-    triggers_.push_back(
-        {Phase(index), random_.draw_integer(1, kOperationCounts[index] * job.config.cluster.node_count)});
+    triggers_.push_back({Phase(index), random_.draw_integer(1, kOperationCounts[index] * (count > 3 ? 3 : 1) *
+                                                                   job.config.cluster.node_count)});
   }
   job.on_disk_operation = std::bind_front(&FaultInjector::handle_disk_operation, this);
 }
@@ -100,7 +100,8 @@ void FaultInjector::schedule_rerun(int host) {
   if (!agent.options.can_hosts_rejoin || job_.get_last_host(slot) != host || !random_.draw_chance(rerun_probability_))
     return;
   const bool is_new_host = agent.is_alive() || random_.draw_chance(0.15);
-  job_.schedule_rerun(is_new_host ? job_.add_host() : host, slot, draw_downtime());
+  job_.schedule_rerun(is_new_host ? job_.add_host() : host, slot,
+                      random_.draw_chance(0.15) ? random_.draw_duration(30s, 150s) : draw_downtime());
 }
 
 }  // namespace libra::simulation

@@ -1,4 +1,4 @@
-// Random faults for a SimulatedJob. Every pause and cut ends, and every rerun starts, well within --restart-timeout.
+// Random faults for a SimulatedJob. Every pause and cut ends well within --restart-timeout, and most reruns start then.
 #pragma once
 
 #include "simulation/job/simulated_job.h"

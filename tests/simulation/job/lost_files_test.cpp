@@ -158,5 +158,22 @@ TEST_F(JobScenario, AFirstSaveThatIsInterruptedAnywhereLeavesAWorkingResumeComma
   EXPECT_THAT(start_steps, ElementsAre(0, 1));
 }
 
+TEST_F(JobScenario, ARestartWithoutAttemptRecordsIgnoresTheShardsOfItsInterruptedFirstSave) {
+  for (int index = 0; index < 80; ++index) {
+    SimulatedJob& job =
+        start_job({.cluster = {.node_count = 2, .spare_count = 3}, .start_mode = StartMode::kResumeOrStart}, 0);
+    run_for(1s);
+    aim_fault(Phase::kSave, index, [&] {
+      for (const int host : {0, 1}) reboot_host(host, 5s);
+    });
+    run_for(2s);
+    for (const int host : {0, 1}) {
+      for (const std::string& path : job.disks.list_checkpoint_paths(host))
+        job.disks.get_disk(host).remove_path(path.substr(0, path.rfind('/')) + "/attempt-1");
+    }
+    EXPECT_TRUE(job.run_to_end()) << "operation " << index;
+  }
+}
+
 }  // namespace
 }  // namespace libra::simulation

@@ -50,8 +50,9 @@ bool ReferenceModel::has_evidence(const Roster& roster) const {
   const auto is_at_rendezvous = [&](const SimulatedAgent& agent) {
     return agent.is_alive() && agent.host < cluster_.config.rendezvous_count;
   };
-  const bool is_connected = disturbance_end_time_ + kSettlingTime < start_time &&
-                            (roster.epoch > 1 || std::ranges::any_of(cluster_.agents, is_at_rendezvous));
+  const bool is_connected =
+      disturbance_end_time_ + kSettlingTime < start_time &&
+      (roster.job_id == last_epoch_.job_id || std::ranges::any_of(cluster_.agents, is_at_rendezvous));
   return std::ranges::any_of(knowledge_times_.at(confirmed_step_), [&](const auto& entry) {
     const auto& [agent, time] = entry;
     return agent->is_alive() && time + kPlanningTime < start_time && (is_connected || hosts.contains(agent->host));
@@ -71,8 +72,14 @@ void ReferenceModel::record_vote(const SimulatedAgent& agent) {
     last_epoch_ = vote.voter;
     epoch_start_time_ = cluster_.scheduler.get_time();
     members_.clear();
+    first_ballot_time_ = TimePoint::max();
   }
-  if (vote.promised_ballot == membership::Ballot()) members_[&agent] = vote.voter.member_index;
+  if (vote.promised_ballot == membership::Ballot()) {
+    members_[&agent] = vote.voter.member_index;
+    admitted_agents_.insert(&agent);
+  } else {
+    first_ballot_time_ = std::min(first_ballot_time_, cluster_.scheduler.get_time());
+  }
   if (vote.accepted_ballot > highest_vote_.accepted_ballot) highest_vote_ = vote;
 }
 
@@ -97,6 +104,7 @@ std::optional<std::string> ReferenceModel::find_obstacle() const {
       was_recently_disturbed() || !returning_slots_.empty() || loss_time_ + 3 * kSettlingTime > now;
   if (is_unsettled && now - epoch_start_time_ >= config.restart_timeout) return "a fault at the restart timeout";
   if (std::ranges::none_of(members_, [](const auto& entry) { return entry.first->is_alive(); })) return "no member";
+  if (highest_vote_.accepted_plan && loss_time_ >= first_ballot_time_) return "no member of the accepted plan";
 
   const std::map<int, int> slots = list_usable_slots();
   if (2 * count_voters(slots) <= member_count_) return "no majority";
@@ -148,12 +156,18 @@ bool ReferenceModel::can_decode_on_node_count(const std::set<CheckpointId>& ids,
   });
 }
 
-// By host. A rerun finds the job only through a rendezvous host.
+// By host. A rerun finds the job only through a rendezvous host, and is rejected while another process has its slot.
 std::map<int, int> ReferenceModel::list_usable_slots() const {
   std::map<int, int> slots = returning_slots_;
   for (const SimulatedAgent& agent : cluster_.agents) {
     if (agent.is_alive()) slots[agent.host] = agent.options.slot;
   }
+  std::map<int, int> process_counts;  // by slot
+  for (const auto& [host, slot] : slots) ++process_counts[slot];
+  std::erase_if(slots, [&](const auto& entry) {
+    const auto& [host, slot] = entry;
+    return process_counts[slot] > 1 && (is_returning(host) || !admitted_agents_.contains(&cluster_.get_agent(host)));
+  });
   if (!slots.empty() && slots.begin()->first < cluster_.config.rendezvous_count) return slots;
   std::erase_if(slots, [this](const auto& entry) {
     return is_returning(entry.first) || !is_member(cluster_.get_agent(entry.first));

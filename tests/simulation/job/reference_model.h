@@ -61,7 +61,9 @@ class ReferenceModel {
 
   membership::VoterId last_epoch_;
   TimePoint epoch_start_time_;
-  std::map<const SimulatedAgent*, int> members_;  // their member indices
+  std::map<const SimulatedAgent*, int> members_;     // their member indices
+  std::set<const SimulatedAgent*> admitted_agents_;  // to any epoch
+  TimePoint first_ballot_time_ = TimePoint::max();
   int node_count_ = cluster_.config.node_count;
   int member_count_ = cluster_.get_slot_count();
   membership::Vote highest_vote_;  // of the last epoch, by its accepted ballot

@@ -25,8 +25,12 @@ JobConfig draw_config(Scheduler& random) {
                    .start_mode = random.draw_chance(0.3) ? StartMode::kResumeOrStart : StartMode::kFresh,
                    .max_storage_delay = random.draw_chance(0.3) ? 30ms : 1ms};
   config.cluster.rendezvous_count = random.draw_integer(1, std::min(config.cluster.node_count, 3));
+  if (random.draw_chance(0.2)) config.cluster.max_ranks_per_host = random.draw_integer(2, 3);
+  if (random.draw_chance(0.2)) config.cluster.max_sync_time = 200ms;
   if (random.draw_chance(0.3)) config.redundancy = random.draw_integer(0, 3);
-  if (random.draw_chance(0.2)) config.cluster.conditions = {.loss_probability = 0.02, .duplicate_probability = 0.02};
+  if (random.draw_chance(0.2))
+    config.cluster.conditions = {
+        .loss_probability = 0.02, .duplicate_probability = 0.02, .long_delay_probability = 0.02};
   return config;
 }
 

@@ -31,7 +31,7 @@ bool SimulatedJob::run_to_end() {
 }
 
 bool SimulatedJob::resume() {
-  cluster.scheduler.run_for(1s);
+  cluster.scheduler.run_for(4s);  // a connection delivers no message of the ended job to a new process
   cluster.scheduler.run_until([this] { return !model.was_recently_disturbed(); }, 10min);
   start_mode_ = is_checkpoint_known_ ? StartMode::kResume : StartMode::kResumeOrStart;
   // A rendezvous host keeps its slot, since the command names it.

@@ -35,6 +35,7 @@ SimulatedNode::SimulatedNode(SimulatedJob& job, SimulatedAgent& agent, storage::
 
 void SimulatedNode::start_ranks() {
   job_.model.check_start(agent_, node_.get_checkpoint());
+  if (node_.get_checkpoint()) check_shards();
   if (job_.config.should_repeat_step && node_.get_checkpoint()) first_step_ = node_.get_checkpoint()->step;
   schedule_event(job_.config.save_interval, [this] { start_save(); });
 }
@@ -142,7 +143,10 @@ void SimulatedNode::handle_verdict(const storage::SaveVerdict& verdict) {
   if (verdict.failure) {
     require(!verdict.failure->disk_errors.empty(), "a save fails without a disk error: " + verdict.failure->text);
   } else {
-    if (agent_.can_ranks_run()) job_.model.record_confirmation(*node_.get_checkpoint());
+    if (agent_.can_ranks_run()) {
+      job_.model.record_confirmation(*node_.get_checkpoint());
+      check_shards();
+    }
     report_checkpoint();
     job_.disks.take_snapshot(agent_.host);
   }
@@ -150,7 +154,7 @@ void SimulatedNode::handle_verdict(const storage::SaveVerdict& verdict) {
 }
 
 // The node must hold the exact bytes of its own ranks.
-void SimulatedNode::report_checkpoint() {
+void SimulatedNode::check_shards() {
   const storage::CommitRecord& checkpoint = *node_.get_checkpoint();
   const storage::NodeOptions& options = node_.get_options();
   for (int index = 0; index < options.placement.get_local_rank_count(options.node_index); ++index) {
@@ -161,6 +165,10 @@ void SimulatedNode::report_checkpoint() {
     file->read_bytes(0, shard);
     require(shard == create_shard(checkpoint.step, rank), path + " has wrong bytes");
   }
+}
+
+void SimulatedNode::report_checkpoint() {
+  const storage::CommitRecord& checkpoint = *node_.get_checkpoint();
   agent_.post_event([summary = CheckpointSummary{checkpoint.version, checkpoint.step}](Membership& membership) {
     membership.report_checkpoint(summary);
   });

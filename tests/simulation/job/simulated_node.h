@@ -41,6 +41,7 @@ class SimulatedNode final : storage::Network, storage::Scheduler {
   bool handle_disk_errors(const storage::Failure& failure, bool is_recovery);
   void start_save();
   void handle_verdict(const storage::SaveVerdict& verdict);
+  void check_shards();
   void report_checkpoint();
   void report_cause(const StopCause& cause);
 
