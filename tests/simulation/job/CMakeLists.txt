@@ -11,13 +11,19 @@ function(libra_add_job_defect name)
                        PROPERTIES ENVIRONMENT "GTEST_FILTER=SeededJobs.*;LIBRA_SIMULATION_SEED_COUNT=5000")
 endfunction()
 
+# Few or no seeds show these defects, so the fixed `scenario` must fail.
+function(libra_add_scenario_defect name file original defect scenario)
+  libra_add_seeded_defect(job_simulation_${name} job_simulation_objects ${file} "${original}" "${defect}" "")
+  set_tests_properties(job_simulation_${name} PROPERTIES ENVIRONMENT "GTEST_FILTER=JobScenario.${scenario}*"
+                                                         PASS_REGULAR_EXPRESSION "1 FAILED TEST")
+endfunction()
+
 libra_add_job_defect(without_waiting_for_files membership/coordinator.cpp "!planner.may_former_host_return()" "true"
                      "the job could continue")
 libra_add_job_defect(without_recall membership/member_assignment.cpp "view_.is_node(index))" "false)"
                      "the job could continue")
 libra_add_job_defect(without_checkpoint_in_plan membership/coordinator.cpp "= gossip_.get_stop_state().checkpoint" "= {}"
                      "ranks start from step")
-libra_add_job_defect(with_new_job_beside_spares membership/joiner.cpp "|| has_seen_job_ ||" "||" "ranks start from step")
 libra_add_job_defect(with_counted_first_losses membership/restart_planner.cpp "== lost_slot_count" ">= lost_slot_count"
                      "the job could continue")
 libra_add_job_defect(without_standby_slot membership/lifecycle.cpp "!rejection.is_slot_taken" "true"
@@ -26,3 +32,9 @@ libra_add_job_defect(without_resume_hint membership/report.cpp "needs_resume_hin
                      "the job ends without a resume command")
 libra_add_job_defect(with_refused_first_save storage/inventory.cpp "|| entry->second)" "|| true)"
                      "the resume command fails")
+libra_add_scenario_defect(with_new_job_beside_spares membership/joiner.cpp "|| has_seen_job_ ||" "||"
+                          NodesThatReturnWithEmptyOrOldDisks)
+libra_add_scenario_defect(with_repeated_step_as_progress membership/restart_planner.cpp "> history.highest_step"
+                          ">= history.highest_step" AProgramThatSavesOneStepAgain)
+libra_add_scenario_defect(with_final_commit_damage storage/recovery_protocol.cpp "find_lost_commit().has_value()"
+                          "find_lost_commit() && false" AHostWithACorruptedCommitRecord)

@@ -89,13 +89,12 @@ TEST_F(JobScenario, AHostThatHasFilledAnotherVacancyIsRecalledForItsOwnFiles) {
 }
 
 TEST_F(JobScenario, AHostWithACorruptedCommitRecordDoesNotEndTheWaitForAnIntactOne) {
-  for (int count = 0; count < 8; ++count) {
-    SimulatedJob& job = start_job({{.node_count = 2, .spare_count = 3}});
-    for (int index = 0; index < count; ++index) job.disks.lose_power(0, DiskDamage::kCorrupted);
-    reboot_host(0, 1s);
-    reboot_host(1, 40s);
-    expect_success({0, 1});
-  }
+  SimulatedJob& job = start_job({{.node_count = 2, .spare_count = 3}});
+  reboot_host(0, 1s);
+  reboot_host(1, 40s);
+  const std::string path = job.disks.list_checkpoint_paths(0).front() + "/commit";
+  job.disks.get_disk(0).write_file(path, Bytes(100), storage::Durability::kDurable);
+  expect_success({0, 1});
 }
 
 TEST_F(JobScenario, AResumeFindsFilesOnTheHostOfASpare) {

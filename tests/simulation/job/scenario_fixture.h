@@ -38,7 +38,7 @@ class JobScenario : public testing::Test {
   }
 
   // Runs `fault` before the disk operation with `index` among those of `phase` from now on.
-  void aim_fault(Phase phase, int index, std::function<void()> fault) {
+  void aim_fault(Phase phase, int index, const std::function<void()>& fault) {
     job_->on_disk_operation = [=](const SimulatedAgent&, Phase current_phase) mutable {
       if (current_phase == phase && index-- == 0) fault();
     };
