@@ -151,10 +151,18 @@ void NodeStore::remove_checkpoint_files(Version version,
   });
 }
 
+// The attempt records go last: without them, the shards of an interrupted save look like a damaged checkpoint.
 void NodeStore::remove_series(const std::set<SeriesId>& series_ids) {
   for (const std::string& directory : directories_) {
-    for (const SeriesId series : series_ids)
-      remove_committed_directory(disk_, join_path(directory, format_series_name(series)));
+    for (const SeriesId series : series_ids) {
+      const std::string series_path = join_path(directory, format_series_name(series));
+      capture_failure([&] {
+        for (const std::string& path : list_paths(disk_, series_path, parse_checkpoint_name))
+          remove_committed_directory(disk_, path);
+        disk_.sync_directory(series_path);
+        disk_.remove_path(series_path);
+      });
+    }
   }
 }
 
