@@ -30,7 +30,10 @@ struct SeriesInventory {
   void add_attempt(const AttemptRecord& record);
   void add_commit(CommitRecord record);
 
-  bool is_void(Version version) const { return void_range.contains(version) || rollbacks.contains(version); }
+  // A later job may have resumed from a version that an interrupted rollback has given up in the archive alone.
+  bool is_void(Version version) const {
+    return void_range.contains(version) || (version != void_range.base && rollbacks.contains(version));
+  }
   // Whether a save with this version, for which no commit record was found, can have been confirmed.
   bool may_be_confirmed(Version version) const;
   // The versions with an intact commit record that is not void, highest first.
