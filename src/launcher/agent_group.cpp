@@ -72,7 +72,7 @@ void AgentGroup::handle_message(int agent_index, const AgentMessage& message) {
   }
   if (const auto* request = std::get_if<InputRequest>(&message)) handlers_.on_input_request(agent_index, *request);
   if (const auto* loss = std::get_if<OutputLoss>(&message)) handlers_.on_output_loss(*loss);
-  if (const auto* failure = std::get_if<ArchiveFailure>(&message)) archive_error_text_ = failure->text;
+  if (const auto* failure = std::get_if<ArchiveFailure>(&message)) agent.archive_error_text = failure->text;
   is_checkpoint_known_ |= std::holds_alternative<CheckpointNotice>(message);
   if (const auto* outcome = std::get_if<JobOutcome>(&message)) {
     agent.outcome = *outcome;
@@ -155,8 +155,13 @@ void AgentGroup::check_for_end() {
   const std::string resume_hint = job_.format_resume_hint(is_checkpoint_known_);
   if (!resume_hint.empty()) loss_outcome_->text += '\n' + resume_hint;
   JobOutcome outcome = select_outcome().value_or(fallback_outcome_.value_or(*loss_outcome_));
-  if (archive_error_text_) {
-    outcome.text = *archive_error_text_ + (outcome.text.empty() ? "" : "\n") + outcome.text;
+  // A node that the job went on without cannot reach the others for its last copy.
+  const auto failed_agent = std::ranges::find_if(agents_, [&](const AgentState& agent) {
+    return !agent.archive_error_text.empty() && is_in_last_attempt(agent) && agent.outcome &&
+           agent.outcome->exit_status == outcome.exit_status;
+  });
+  if (failed_agent != agents_.end()) {
+    outcome.text = failed_agent->archive_error_text + (outcome.text.empty() ? "" : "\n") + outcome.text;
     if (outcome.exit_status == 0) outcome.exit_status = 1;
   }
   handlers_.on_ended(outcome);

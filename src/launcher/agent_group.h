@@ -51,6 +51,7 @@ class AgentGroup {
     Duration silence{};
     std::uint64_t restart_epoch = 0;  // of the last restart in which it was a node
     std::optional<JobOutcome> outcome;
+    std::string archive_error_text;
   };
 
   void handle_message(int agent_index, const AgentMessage& message);
@@ -74,7 +75,7 @@ class AgentGroup {
   std::uint64_t last_restart_epoch_ = 0;
   Duration time_since_job_end_{};
   bool is_checkpoint_known_ = false;
-  std::optional<std::string> archive_error_text_;
+
   std::optional<JobOutcome> fallback_outcome_;  // from kill_agents
   std::optional<JobOutcome> loss_outcome_;      // of the first lost agent
   bool has_ended_ = false;

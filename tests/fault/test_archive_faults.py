@@ -1,11 +1,13 @@
 """--archive-dir on a file system that is full, fails or hangs."""
 
 import os
+import shlex
 import shutil
 import signal
 
 import pytest
 
+from support.processes import send_signal_if_alive
 from support.waiting import wait_until
 
 FAULT_TEXTS = {"full": "No space left on device", "failing": "Input/output error", "hung": "has stalled for"}
@@ -92,3 +94,21 @@ def test_unreadable_archive_needs_an_option(checkpoint_client, archive, fault_na
     assert "pass --allow-older-checkpoint" in refusal
     assert result.stdout.count("restore 1 intact") == 5
     assert "warning: cannot use --archive-dir" in result.stderr
+
+
+def test_replaced_node_does_not_fail_the_last_copy(checkpoint_client, archive, runner):
+    command = shlex.join(map(str, checkpoint_client.create_program_arguments("restore")))
+    script = f'[ "$LIBRA_RESTART_COUNT" = 0 ] && exec {command} save=1 sleep; exec {command} save=2'
+    job = runner.start_mpiexec(
+        *("-n", 5, "--virtual-nodes", 3, "--spare-nodes", 1, "--failure-timeout", 3, "--grace-period", 1),
+        *("--checkpoint-dir", checkpoint_client.directory, *archive.options, "sh", "-c", script),
+    )
+    job.wait_for_output("save 1 ok", 5)
+    agent_pid = job.find_rank(0).parent_pid
+    os.kill(agent_pid, signal.SIGSTOP)
+    job.wait_for_output("restarting the job")
+    send_signal_if_alive(agent_pid, signal.SIGCONT)
+    result = job.wait()
+    assert (result.exit_status, "cannot copy" in result.stderr) == (0, False), result.stderr
+    shutil.rmtree(checkpoint_client.directory)
+    assert checkpoint_client.collect_results("restore", "--resume", *archive.options) == ["restore 2 intact"]
