@@ -16,6 +16,9 @@ constexpr int kObservationsPerTimeout = 16;
 }  // namespace
 
 struct ArchiveThread::Task {
+  Task(std::string archive_directory, storage::ArchiveTask task)
+      : directory(std::move(archive_directory)), operation(std::move(task)) {}
+
   std::string directory;
   storage::ArchiveTask operation;
   FileDescriptor end_event;

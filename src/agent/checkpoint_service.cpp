@@ -65,7 +65,7 @@ class CheckpointService::Implementation {
     thread_.join();
   }
 
-  void prepare_attempt(const Roster& roster, LinkSetConfig links, StorageHandlers handlers) {
+  void prepare_attempt(const Roster& roster, LinkSetConfig links, const StorageHandlers& handlers) {
     links.channel.plane = Plane::kStorage;
     CheckpointAttempt::Options options{{.directory = directory_,
                                         .mode = job_.start_mode,
@@ -85,7 +85,7 @@ class CheckpointService::Implementation {
     has_attempt_failed_ = false;
     attempt_lifetime_ = std::make_shared<bool>();
     storage_loop_.post([this, options = std::move(options), version = roster.checkpoint.version,
-                        handlers = forward_handlers(std::move(handlers))] {
+                        handlers = forward_handlers(handlers)] {
       archive_thread_.cancel_tasks();
       attempt_.reset();
       is_recovering_ = true;
@@ -204,7 +204,7 @@ class CheckpointService::Implementation {
     };
   }
 
-  StorageHandlers forward_handlers(StorageHandlers handlers) {
+  StorageHandlers forward_handlers(const StorageHandlers& handlers) {
     return {[this, on_prepared = forward_handler(handlers.on_prepared)](const AttemptPreparation& preparation) {
               is_recovering_ = false;
               if (memory_reserve_) memory_reserve_->start_release();
@@ -247,8 +247,8 @@ CheckpointService::CheckpointService(EventLoop& control_loop, const JobDescripti
 
 CheckpointService::~CheckpointService() = default;
 
-void CheckpointService::prepare_attempt(const Roster& roster, LinkSetConfig links, StorageHandlers handlers) {
-  implementation_->prepare_attempt(roster, std::move(links), std::move(handlers));
+void CheckpointService::prepare_attempt(const Roster& roster, LinkSetConfig links, const StorageHandlers& handlers) {
+  implementation_->prepare_attempt(roster, std::move(links), handlers);
 }
 
 void CheckpointService::prepare_for_checkpoint(const CheckpointSummary& checkpoint) {

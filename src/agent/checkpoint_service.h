@@ -26,7 +26,7 @@ class CheckpointService {
   //
   // The job id tells a restart, which keeps the shards, from the creation of a job, where the start mode applies. The
   // first attempt therefore also makes the job-wide decision to refuse the directory. The plane of `links` is set here.
-  void prepare_attempt(const Roster& roster, LinkSetConfig links, StorageHandlers handlers);
+  void prepare_attempt(const Roster& roster, LinkSetConfig links, const StorageHandlers& handlers);
 
   // Takes a checkpoint that any agent has confirmed. Until its first attempt, this agent then allocates the memory for
   // the state of a node in the background.

@@ -1,6 +1,5 @@
 // An LD_PRELOAD library that makes the paths below $FAULTY_DIRECTORY behave as a faulty file system, for as long as a
 // file named $FAULTY_DIRECTORY.hung, .failing or .full exists.
-#define _GNU_SOURCE
 #undef _FORTIFY_SOURCE
 #include <errno.h>
 #include <fcntl.h>
