@@ -18,6 +18,7 @@ class AttemptProfiler {
     std::vector<RankMeter> meters(segment.get_local_rank_count());
     for (int index = 0; index < std::ssize(meters); ++index) meters[index] = segment.get_rank_status(index).meter;
     AttemptProfile profile = create_node_profile(node_number, host_name, segment.get_first_rank(), meters);
+    profile.node_count = segment.get_configuration().placement.get_node_count();
     const TimePoint now = Clock::now();
     profile.elapsed_s = convert_to_seconds(now - start_time_);
     profile.job_elapsed_s = convert_to_seconds(now - job_start_time_);

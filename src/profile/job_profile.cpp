@@ -32,6 +32,7 @@ AttemptProfile create_rank_profile(int rank, const std::string& host_name, const
 
 void AttemptProfile::merge(const AttemptProfile& other) {
   rank_count += other.rank_count;
+  node_count = std::max(node_count, other.node_count);
   add_seconds(total_seconds, other.total_seconds);
   merge_slowest_entries(slowest_ranks, other.slowest_ranks);
   merge_slowest_entries(slowest_nodes, other.slowest_nodes);

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/codec.h"
+#include "base/placement.h"
 #include "profile/rank_meter.h"
 
 namespace libra {
@@ -30,6 +31,7 @@ struct ProfileEntry {
 // Some of the nodes during one attempt. Only ranks that called MPI_Init count.
 struct AttemptProfile {
   int rank_count = 0;
+  int node_count = 0;  // of the whole attempt; 0 if no node has measured it
   ActivitySeconds total_seconds{};
   // By descending computing time: the others wait for these.
   std::vector<ProfileEntry> slowest_ranks;
@@ -43,8 +45,8 @@ struct AttemptProfile {
   ActivitySeconds compute_mean_seconds() const;
 
   bool operator==(const AttemptProfile& other) const = default;
-  LIBRA_FIELDS(rank_count, total_seconds, slowest_ranks, slowest_nodes, peak_unexpected, elapsed_s, job_elapsed_s,
-               unsaved_s)
+  LIBRA_FIELDS(rank_count, node_count, total_seconds, slowest_ranks, slowest_nodes, peak_unexpected, elapsed_s,
+               job_elapsed_s, unsaved_s)
 };
 
 // `meters` belong to consecutive ranks. The caller sets the three elapsed times.
@@ -62,6 +64,10 @@ struct JobProfile {
   void append_attempt(int attempt_restart_count, const AttemptProfile& attempt);
   // The time outside MPI_Init and MPI_Finalize: start-up, shutdown and restarts.
   double compute_remaining_seconds() const;
+  // The last attempt may have had fewer nodes than `placement`, which is that of the first.
+  int get_node_count(const Placement& placement) const {
+    return last_attempt.node_count > 0 ? last_attempt.node_count : placement.get_node_count();
+  }
 
   bool operator==(const JobProfile& other) const = default;
   LIBRA_FIELDS(restart_count, elapsed_s, mean_seconds, discarded_s, peak_unexpected, last_attempt)

@@ -41,7 +41,7 @@ std::string format_profile_json(const JobProfile& profile, const Placement& plac
   const Json report{{"format_version", kFormatVersion},
                     {"exit_status", exit_status},
                     {"rank_count", placement.get_rank_count()},
-                    {"node_count", placement.get_node_count()},
+                    {"node_count", profile.get_node_count(placement)},
                     {"elapsed_s", profile.elapsed_s},
                     {"mean", mean},
                     {"restart_count", profile.restart_count},

@@ -52,7 +52,7 @@ std::string format_slowest_entries(const JobProfile& profile) {
 std::string format_profile_text(const JobProfile& profile, const Placement& placement) {
   std::string text =
       format_text("report: {} on {} ran for {:.3f} s\n", format_count(placement.get_rank_count(), "rank"),
-                  format_count(placement.get_node_count(), "node"), profile.elapsed_s);
+                  format_count(profile.get_node_count(placement), "node"), profile.elapsed_s);
   const int measured_count = profile.last_attempt.rank_count;
   if (measured_count == 0 && profile.restart_count == 0) return text + "no rank that called MPI_Init was measured";
   text += format_shares(profile) + format_slowest_entries(profile);
