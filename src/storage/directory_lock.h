@@ -10,11 +10,15 @@ namespace libra::storage {
 
 // Keeps a new job out of a node directory that a running job uses, which may hold no checkpoint yet.
 // Each job locks a file of its own, since a paused agent keeps its lock while a spare takes over its directory.
-// Where flock fails, as on a file system without locks, the holder keeps rewriting its file, and a new job watches it.
+//
+// flock may fail for either job, as on a file system without locks. So the file also names the holder's descriptor,
+// which a new job on the same host finds in /proc, and a holder without the lock keeps rewriting it for other hosts.
 class DirectoryLock {
  public:
   // Creates the directory if necessary.
   DirectoryLock(std::string node_directory, std::uint64_t job_id);
+  // Empties the file, which shows that the job has ended.
+  ~DirectoryLock();
 
   // Removes the lock files of jobs that have ended. Throws if another job is running, or if that cannot be determined.
   void check_is_exclusive() const;
