@@ -18,6 +18,7 @@ namespace libra {
 namespace {
 
 constexpr Duration kFlushTimeout = std::chrono::seconds(1);
+constexpr Duration kSlowVoteDuration = std::chrono::seconds(1);
 constexpr Duration kFlushPollInterval = std::chrono::milliseconds(1);
 
 class Agent : public MembershipHost {
@@ -35,7 +36,8 @@ class Agent : public MembershipHost {
                std::bind_front(&Agent::handle_connect_error, this)}),
         usable_rendezvous_addresses_(options.rendezvous_addresses.begin(), options.rendezvous_addresses.end()),
         membership_(create_membership_options(job, options), *this),
-        membership_timer_(loop_, [this] { membership_.handle_timer(); }) {
+        membership_timer_(loop_, [this] { membership_.handle_timer(); }),
+        slow_vote_timer_(loop_, [this] { checkpoint_service_->probe_disk([] {}); }) {
     if (job.checkpoint_directory.empty()) return;
     vote_file_.emplace(loop_, job.get_node_directory(options.slot));
     checkpoint_service_.emplace(loop_, job);
@@ -68,7 +70,9 @@ class Agent : public MembershipHost {
 
   void persist_record(Bytes record) override {
     if (!vote_file_) return membership_.handle_record_persisted();
+    slow_vote_timer_.start_after(kSlowVoteDuration);
     vote_file_->write_record(std::move(record), [this](const storage::Outcome& failure) {
+      slow_vote_timer_.cancel();
       if (failure && failure->error_class == ErrorClass::kIo && is_standing_by_)
         leave_job(format_text("the disk of a spare ({}) returns errors: {}", get_host_name(), failure->text));
       membership_.handle_record_persisted();
@@ -209,6 +213,8 @@ class Agent : public MembershipHost {
   std::set<Address> usable_rendezvous_addresses_;
   Membership membership_;
   Timer membership_timer_;
+  // The disk watchdog sees only the storage thread, which may be idle during a vote, so that gets a write too.
+  Timer slow_vote_timer_;
   std::optional<VoteFile> vote_file_;
   std::optional<CheckpointService> checkpoint_service_;
   bool is_checkpoint_known_ = false;

@@ -176,13 +176,14 @@ void Attempt::handle_ranks_ended(AttemptResult result) {
   if (agent_.job.is_profiled())
     result.profile = profiler_.create_profile(segment_, roster_.node_numbers[links_.node_index], get_host_name());
   result_ = std::move(result);
+  have_ranks_ended_ = true;
   report_result_if_complete();
 }
 
 // A job that ends by itself leaves a checkpoint with its full redundancy.
 void Attempt::report_result_if_complete() {
+  if (disk_failure_ && have_ranks_ended_) return agent_.leave_job(*disk_failure_);
   if (!result_) return;
-  if (disk_failure_) return agent_.leave_job(*disk_failure_);
   if (redundancy_ && redundancy_->is_repairing && !is_stopping_) return;
   agent_.membership.handle_attempt_ended(*std::exchange(result_, std::nullopt));
 }

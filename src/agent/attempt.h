@@ -71,6 +71,7 @@ class Attempt {
   std::optional<RedundancyStatus> redundancy_;  // of checkpoint_
   std::optional<std::string> disk_failure_;
   bool is_stopping_ = false;
+  bool have_ranks_ended_ = false;
   std::optional<AttemptResult> result_;  // from the end of the ranks until it is reported
 };
 

@@ -35,15 +35,15 @@ void Acceptor::handle_request(const Header& header, const VoteRequest& request) 
 }
 
 void Acceptor::handle_record_persisted() {
-  is_writing_ = false;
+  context_.vote_write_time.reset();
   persist_and_reply();
 }
 
 void Acceptor::persist_and_reply() {
-  if (is_writing_) return;
+  if (context_.vote_write_time) return;
   if (is_dirty_) {
     is_dirty_ = false;
-    is_writing_ = true;
+    context_.vote_write_time = context_.get_time();
     context_.host.persist_record(encode(record_));
     return;
   }

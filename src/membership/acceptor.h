@@ -35,7 +35,6 @@ class Acceptor {
   VoteRecord record_;
   std::map<int, Member> waiting_proposers_;  // by member index
   bool is_dirty_ = false;
-  bool is_writing_ = false;
 };
 
 }  // namespace libra::membership

@@ -30,6 +30,8 @@ class Context {
   // The period of heartbeats, polls and retransmissions.
   Duration get_tick() const { return tick_; }
 
+  bool is_vote_stalled() const { return vote_write_time && get_elapsed(*vote_write_time) >= get_silence_limit(); }
+
   std::uint64_t draw_id();  // never 0
   double draw_fraction();   // in (0, 1]
 
@@ -45,6 +47,7 @@ class Context {
 
   const JobOptions options;
   MembershipHost& host;
+  std::optional<TimePoint> vote_write_time;  // when the pending write of the vote record began
 
  private:
   std::mt19937_64 random_;

@@ -109,6 +109,13 @@ bool Coordinator::is_needed() const {
   return false;
 }
 
+bool Coordinator::has_stalled_node() const {
+  for (int index = 0; index < view_.get_node_count(); ++index) {
+    if (statuses_->is_responsive(index) && statuses_->get_status(index).is_vote_stalled) return true;
+  }
+  return false;
+}
+
 void Coordinator::check_for_failure() {
   const StopState& stop_state = gossip_.get_stop_state();
   if (stop_state.cause || context_.options.failure_timeout == Duration::zero()) return;
@@ -164,6 +171,8 @@ void Coordinator::restart_or_time_out(const RestartPlanner& planner, const StopC
   }
   Electorate electorate = assignment ? planner.find_electorate() : Electorate{view_.get_member_count()};
   const bool can_restart = assignment && electorate.can_form_quorum();
+  // A node whose disk has failed exits. Until then, or if most disks stall, the job waits for the votes.
+  if (can_restart && has_stalled_node()) restart_deadline_ = std::max(*restart_deadline_, context_.get_time());
   // The timeout limits the wait for hosts, and does not interrupt a ballot among those that are present.
   const Duration ballot_allowance = can_restart ? 3 * context_.get_silence_limit() : Duration::zero();
   if (context_.get_time() > *restart_deadline_ + ballot_allowance) {

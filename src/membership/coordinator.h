@@ -29,6 +29,7 @@ class Coordinator {
 
  private:
   bool is_needed() const;
+  bool has_stalled_node() const;
   void announce_plan(const RestartPlan& plan);
   void check_for_failure();
   void decide_after_stop(const StopCause& cause);

@@ -181,8 +181,9 @@ void Epoch::send_heartbeats(const std::vector<int>& neighbors) {
 }
 
 void Epoch::send_status(int recipient_index, std::optional<LeaseReply> lease_reply) {
-  context_.send(view_.get_member(recipient_index), Status{needs_coordinator(), get_stop_state(), result_,
-                                                          monitor_.list_silences_s(), std::move(lease_reply)});
+  context_.send(view_.get_member(recipient_index),
+                Status{needs_coordinator(), get_stop_state(), result_, monitor_.list_silences_s(),
+                       std::move(lease_reply), context_.is_vote_stalled()});
 }
 
 JoinReply Epoch::create_join_reply() const {

@@ -124,8 +124,9 @@ struct Status {
   std::optional<AttemptResult> result;
   std::map<int, double> silences_s;  // of the suspected links, by member index
   std::optional<LeaseReply> lease_reply;
+  bool is_vote_stalled = false;
 
-  LIBRA_FIELDS(needs_coordinator, stop_state, result, silences_s, lease_reply)
+  LIBRA_FIELDS(needs_coordinator, stop_state, result, silences_s, lease_reply, is_vote_stalled)
 };
 
 // Phase 1 of Paxos without a plan, phase 2 with one.
