@@ -8,7 +8,9 @@ import pytest
 
 from support.archive import Archive
 from support.checkpoint_client import CheckpointClient
+from support.disk_faults import DiskFaults
 from support.job import JobRunner
+from support.join_job import JoinJob
 from support.join_mode import create_key_file, reserve_port
 
 
@@ -52,3 +54,17 @@ def archive(runner: JobRunner, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) 
     result = Archive(runner, tmp_path / "shared")
     result.enable_faults(monkeypatch)
     return result
+
+
+@pytest.fixture
+def join_job(runner: JobRunner, tmp_path: Path, rendezvous: str, key_file: Path) -> JoinJob:
+    return JoinJob(runner, tmp_path, rendezvous, key_file)
+
+
+@pytest.fixture
+def disk_faults(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> DiskFaults:
+    """Applies to every process that the test starts."""
+    faults = DiskFaults(tmp_path)
+    for name, value in faults.environment.items():
+        monkeypatch.setenv(name, value)
+    return faults

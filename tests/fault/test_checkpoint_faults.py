@@ -49,7 +49,7 @@ def test_repairs_any_one_disk_before_ranks_run(client, tmp_path, node_index, dam
     if damage == "old":
         shutil.move(tmp_path / "old", node_directory)
     client.collect_results("barrier", "--resume")
-    shutil.rmtree(client.directory / f"node-{(node_index + 1) % 3}")
+    client.erase_disks((node_index + 1) % 3, (node_index + 2) % 3)
     assert client.collect_results("files restore", "--resume") == ["restore 3 intact"]
 
 
@@ -188,7 +188,8 @@ def test_a_spare_replaces_node_0_and_its_disk(client):
     os.kill(job.find_rank(0).parent_pid, signal.SIGKILL)
     job.wait_for_output("restore 1 intact", client.rank_count)
     assert len(client.find_files(0, "checkpoint-1-1/rank-*")) == 2
-    wait_until(lambda: "survives the loss of 2 disks" in client.list_checkpoints().stdout, "the repair")
+    repaired_line = "checkpoint-1-1: .* survives the loss of 2 disks"
+    wait_until(lambda: re.search(repaired_line, client.list_checkpoints().stdout), "the repair")
 
 
 def test_a_spare_refuses_to_start_afresh_after_the_only_disk_is_lost(client):

@@ -13,10 +13,12 @@ from support.waiting import wait_until
 
 @pytest.mark.parametrize("has_empty_host", [False, True])
 def test_spares_do_not_replace_both_holders_of_a_shard(has_empty_host, checkpoint_client, runner, key_file, rendezvous):
+    """With the default redundancy the two spares would suffice."""
+
     def start_host(host):
         return runner.start_mpiexec(
             *create_join_options(4, host, rendezvous, key_file),
-            *("-ppn", 1, "--spare-nodes", 2, "--grace-period", 1),
+            *("-ppn", 1, "--spare-nodes", 2, "--grace-period", 1, "--checkpoint-redundancy", 1),
             *("--checkpoint-dir", checkpoint_client.directory / f"host-{host}"),
             *checkpoint_client.create_program_arguments("restore save=1 sleep"),
         )

@@ -94,3 +94,24 @@ def test_lost_output_fails_a_job_inside_an_allocation(runner, slurm):
         result = runner.run_command(*command, environment=slurm, stdout=device)
     assert result.exit_status == 1
     assert "cannot write to stdout" in result.stderr
+
+
+def test_srun_resumes_only_an_unfinished_job_of_the_same_command(runner, slurm, checkpoint_client, tmp_path):
+    environment = {**slurm, "LIBRA_OPTIONS": f"--checkpoint-dir {checkpoint_client.directory} --resume-or-start"}
+
+    def start_script(script):
+        command = ["srun", "--mpi=pmi2", "-N", 2, "-n", 2, *checkpoint_client.create_program_arguments(script)]
+        return runner.start_command(*command, environment=environment, cwd=tmp_path)
+
+    script = "restore save=7 gate=1"
+    job = start_script(script)
+    job.wait_for_output("save 7 ok", 2)
+    job.process.terminate()
+    job.wait()
+    assert "another command" in start_script("restore").wait().stderr
+    checkpoint_client.open_gate(1)
+    result = start_script(script).wait()
+    assert (result.exit_status, result.stdout.count("restore 7 intact")) == (0, 2), result
+    assert result.stderr.count("resuming from step 7, saved at ") == 1
+    result = start_script(script).wait()
+    assert result.exit_status != 0 and "a job that has finished" in result.stderr

@@ -10,6 +10,7 @@
 #include <functional>
 #include <iostream>
 #include <map>
+#include <random>
 #include <sstream>
 #include <string>
 #include <vector>
@@ -22,13 +23,15 @@ int rank = 0;
 int rank_count = 0;
 std::string state;
 bool has_files = false;
+bool is_incompressible = false;
 int message = 0;
 MPI_Request request = MPI_REQUEST_NULL;
 
 std::string create_pattern(std::size_t byte_count, std::int64_t step) {
   std::string pattern(byte_count, 0);
+  std::mt19937 generator(step * rank_count + rank);
   for (std::size_t index = 0; index < byte_count; ++index) {
-    pattern[index] = static_cast<char>(index % 251 + step * 7 + rank * 31);
+    pattern[index] = static_cast<char>(is_incompressible ? generator() : index % 251 + step * 7 + rank * 31);
   }
   return pattern;
 }
@@ -129,6 +132,20 @@ void crash_in_first_attempt() {
   if (restart_count != nullptr && std::string(restart_count) == "0") std::raise(SIGKILL);
 }
 
+void resize_state(std::size_t byte_count) {
+  state.resize(byte_count);
+  MPIX_Checkpoint_register("state", state.data(), static_cast<MPI_Count>(state.size()));
+}
+
+// Waits for the file gate-NUMBER in the working directory. An MPI error ends the rank.
+void wait_for_gate(int number) {
+  constexpr int kPollIntervalUs = 10000;
+  for (int has_message = 0; !std::filesystem::exists("gate-" + std::to_string(number)); ::usleep(kPollIntervalUs)) {
+    if (MPI_Iprobe(MPI_ANY_SOURCE, MPI_ANY_TAG, MPI_COMM_WORLD, &has_message, MPI_STATUS_IGNORE) != MPI_SUCCESS)
+      std::_Exit(3);
+  }
+}
+
 // Leaves the request active.
 void poll_until_finished() {
   for (int is_finished = 0; is_finished == 0;) MPI_Request_get_status(request, &is_finished, MPI_STATUS_IGNORE);
@@ -142,6 +159,9 @@ void run_command(const std::string& name, int value) {
       {"restore", restore_state},
       {"run", [&] { run_steps(value); }},
       {"files", [] { has_files = true; }},
+      {"random", [] { is_incompressible = true; }},
+      {"resize", [&] { resize_state(value); }},
+      {"gate", [&] { wait_for_gate(value); }},
       {"check-files",
        [&] {
          print_line(std::filesystem::exists(get_directory() / "restart" / std::to_string(value)) ? "has files"
@@ -162,6 +182,7 @@ void run_command(const std::string& name, int value) {
       {"sleep", ::pause},
       {"abort", [] { MPI_Abort(MPI_COMM_WORLD, 3); }},
       {"crash", crash_in_first_attempt},
+      {"kill", [] { std::raise(SIGKILL); }},
   };
   commands.at(name)();
 }
@@ -173,8 +194,7 @@ int main(int argument_count, char** arguments) {
   MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Comm_size(MPI_COMM_WORLD, &rank_count);
-  state.resize(std::stoul(arguments[1]));
-  MPIX_Checkpoint_register("state", state.data(), static_cast<MPI_Count>(state.size()));
+  resize_state(std::stoul(arguments[1]));
   for (const std::string& command : std::vector<std::string>(arguments + 2, arguments + argument_count)) {
     const std::size_t rank_index = command.find('@');
     if (rank_index != std::string::npos && std::stoi(command.substr(rank_index + 1)) != rank) continue;

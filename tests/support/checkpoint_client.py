@@ -1,6 +1,7 @@
 """Drives tests/programs/checkpoint_client.cpp and inspects its checkpoint directory."""
 
 import re
+import shutil
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -22,9 +23,16 @@ class CheckpointClient:
     def create_program_arguments(self, script: str) -> list[object]:
         return [get_program_path("checkpoint_client"), self.byte_count, *script.split()]
 
-    def start_script(self, script: str, *options: object) -> Job:
+    def create_command(self, script: str, *options: object) -> list[object]:
         layout = ["-n", self.rank_count, "--virtual-nodes", self.node_count, "--checkpoint-dir", self.directory]
-        return self.runner.start_mpiexec(*layout, *options, *self.create_program_arguments(script))
+        return [get_tool_path("mpiexec"), *layout, *options, *self.create_program_arguments(script)]
+
+    def start_script(self, script: str, *options: object) -> Job:
+        return self.runner.start_command(*self.create_command(script, *options), cwd=self.directory.parent)
+
+    def open_gate(self, number: int) -> None:
+        """Lets the ranks pass the command gate=`number`."""
+        (self.directory.parent / f"gate-{number}").touch()
 
     def run_script(self, script: str, *options: object) -> JobResult:
         return self.start_script(script, *options).wait()
@@ -47,6 +55,14 @@ class CheckpointClient:
 
     def list_checkpoints(self) -> JobResult:
         return self.runner.run_command(get_tool_path("libra"), "checkpoints", self.directory)
+
+    def list_kept_steps(self) -> list[int]:
+        """Returns the steps of the complete checkpoints, newest first."""
+        return [int(step) for step in re.findall(r"step (\d+), .*: complete", self.list_checkpoints().stdout)]
+
+    def erase_disks(self, *node_indices: int) -> None:
+        for node_index in node_indices:
+            shutil.rmtree(self.directory / f"node-{node_index}")
 
     def find_files(self, node_index: int, pattern: str) -> list[Path]:
         """Returns the node's files that match `pattern`, such as checkpoint-1-2/rank-*, of which there must be some."""

@@ -24,11 +24,20 @@ class RankError:
 
 
 class HaloCluster:
-    def __init__(self, runner: JobRunner, directory: Path, node_count: int, spare_count: int, *options: object) -> None:
+    def __init__(
+        self,
+        runner: JobRunner,
+        directory: Path,
+        node_count: int,
+        spare_count: int,
+        *options: object,
+        rendezvous_host: int = 0,
+    ) -> None:
         self.runner = runner
         self.directory = directory
         self.node_count = node_count
         self.options = ["-n", node_count * RANKS_PER_NODE, "--spare-nodes", spare_count, *options]
+        self.rendezvous = f"{get_host_address(rendezvous_host)}:7000"
         self.key_file = create_key_file(directory)
         self.network = NamespaceNetwork(runner, node_count + spare_count)
         self.jobs: dict[int, Job] = {}
@@ -43,7 +52,7 @@ class HaloCluster:
         self.jobs[host] = self.runner.start_command(
             *self.network.create_prefix(self.network.host_pids[host]),
             get_tool_path("mpiexec"),
-            *create_join_options(self.node_count, host, f"{get_host_address(0)}:7000", self.key_file),
+            *create_join_options(self.node_count, host, self.rendezvous, self.key_file),
             *self.options,
             *("--checkpoint-dir", self.get_disk_path(host), get_program_path("checked_halo"), self.directory / "stop"),
         )
@@ -52,11 +61,13 @@ class HaloCluster:
         for process in self.jobs[host].list_processes():
             send_signal_if_alive(process.pid, signal_number)
 
-    def cut_power(self, host: int) -> None:
-        """The host's peers get no TCP reset. Call network.heal() before the host is started again."""
-        self.network.isolate_hosts([host])
-        self.signal_host(host, signal.SIGKILL)
-        self.jobs[host].wait()
+    def cut_power(self, *hosts: int) -> None:
+        """The other hosts get no TCP reset. Call network.heal() before a host is started again."""
+        for host in hosts:
+            self.network.isolate_hosts([host])
+        for host in hosts:
+            self.signal_host(host, signal.SIGKILL)
+            self.jobs[host].wait()
 
     def erase_disk(self, host: int) -> None:
         shutil.rmtree(self.get_disk_path(host))
