@@ -119,7 +119,7 @@ void RankSupervisor::send_signal(int signal_number, bool is_job_wide) {
 }
 
 void RankSupervisor::send_message(int local_index, const ControlMessage& message) {
-  if (!running_ranks_.contains(local_index)) return;
+  if (local_index >= std::ssize(channels_)) return;
   channels_[local_index]->send_message(message);
   segment_.notify_rank(local_index);
 }
