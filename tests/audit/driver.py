@@ -2,12 +2,13 @@
 
 import random
 import shutil
+import signal
 import time
 from dataclasses import dataclass
 from pathlib import Path
 
 from audit.checker import check_evidence, read_evidence
-from audit.cluster import Cluster
+from audit.cluster import Cluster, send_signal
 from audit.faults import FAULT_FILE_NAME, write_faults
 from audit.injector import Injector
 from audit.report import Report
@@ -62,6 +63,8 @@ def audit_job(options: JobOptions, seed: int) -> Report:
             run_scenarios(injector, names, report)
         except AssertionError as error:
             report.add_violation("job", f"{injector.scenario_name or 'start'}: {error}")
+            # Otherwise the last hosts to be killed would report the first.
+            send_signal(cluster.list_pids(cluster.jobs), signal.SIGSTOP)
         write_faults(directory / FAULT_FILE_NAME, injector.faults)
         (directory / "stderr.txt").write_text(cluster.read_stderr())
     finally:
