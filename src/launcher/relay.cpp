@@ -91,10 +91,12 @@ class Relay {
     agent_relay_->handle_message(message);
   }
 
-  // Firewalls refuse connections too, so a refusal from another host counts only if it outlasts the failure timeout.
+  // Firewalls and rebooted hosts refuse connections too, so a refusal from another host proves the launcher's exit only
+  // after an orderly close.
   void handle_connect_error(ConnectError error) {
     connect_error_ = error;
-    is_job_over_ |= error == ConnectError::kRefused && is_local_address(bootstrap_.launcher_address);
+    is_job_over_ |= error == ConnectError::kRefused && (is_local_address(bootstrap_.launcher_address) ||
+                                                        mesh_.has_peer_closed(bootstrap_.launcher_address));
   }
 
   void handle_tick(Duration observed_time) {
@@ -106,7 +108,7 @@ class Relay {
       if (silence_ > 2 * kLauncherHeartbeatInterval) send_message(RelayHello());
     }
     if (is_launcher_lost_ || silence_ <= get_launcher_silence_timeout(bootstrap_.job)) return;
-    is_job_over_ |= connect_error_ == ConnectError::kRefused;
+    is_job_over_ |= !agent_relay_ && connect_error_ == ConnectError::kRefused;
     if (!agent_relay_ || is_job_over_) return;
     is_launcher_lost_ = true;
     agent_relay_->set_launcher_reachable(false);

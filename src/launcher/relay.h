@@ -1,8 +1,8 @@
 // The process that ssh or srun starts on each host. It starts its subtree, contacts the launcher, leaves the ssh
 // session, and then runs the host's agent as its child.
 //
-// A launcher that has exited refuses connections, and the relay then kills the agent. A launcher that is only silent
-// has lost its host, and the job goes on.
+// A launcher that exits closes its connection in order and refuses new ones, and the relay then kills the agent. Any
+// other launcher that does not answer has lost its host or its network, and the job goes on.
 #pragma once
 
 #include <sys/resource.h>
