@@ -199,6 +199,9 @@ void Coordinator::propose_plan(const RestartPlanner& planner, RestartPlan plan, 
   plan.start_delay_s = *start_delay_s;
   plan.attempt_id = context_.draw_id();
   plan.checkpoint = gossip_.get_stop_state().checkpoint;
+  plan.input = gossip_.get_stop_state().input;
+  // Rank 0 has not started, and the input is still that of its first host.
+  if (plan.input == InputSummary()) plan.input.source_incarnation = view_.roster.nodes.front().incarnation;
   plan.profile = outcome.profile;
   proposer_.start_ballot(std::move(electorate), std::move(plan));
 }

@@ -15,7 +15,10 @@ StopKind get_stop_kind(const Cause& cause) {
 }
 
 Gossip::Gossip(Context& context, const View& view, const std::vector<int>& neighbors)
-    : context_(context), view_(view), neighbors_(neighbors), stop_state_{.checkpoint = view.roster.checkpoint} {}
+    : context_(context),
+      view_(view),
+      neighbors_(neighbors),
+      stop_state_{.checkpoint = view.roster.checkpoint, .input = view.roster.input} {}
 
 bool Gossip::merge_stop_state(const StopState& other) {
   bool has_changed = other.has_deadlock && !stop_state_.has_deadlock;
@@ -30,6 +33,8 @@ bool Gossip::merge_stop_state(const StopState& other) {
     context_.host.handle_checkpoint(other.checkpoint);
     has_changed = true;
   }
+  has_changed |= other.input > stop_state_.input;
+  stop_state_.input = std::max(stop_state_.input, other.input);
   if (has_changed) flood_update({stop_state_});
   return has_changed;
 }
@@ -60,7 +65,8 @@ void Gossip::send_state(int member_index) {
 // Concurrent causes of one kind are equivalent, so the digest covers only the kind.
 std::uint64_t Gossip::compute_digest() const {
   const int kind = stop_state_.cause ? static_cast<int>(get_stop_kind(*stop_state_.cause)) : -1;
-  Bytes summary = encode(std::tie(kind, stop_state_.has_deadlock, stop_state_.exited_members, stop_state_.checkpoint));
+  Bytes summary = encode(
+      std::tie(kind, stop_state_.has_deadlock, stop_state_.exited_members, stop_state_.checkpoint, stop_state_.input));
   for (const auto& [id, notice] : notices_) codec::write_value(summary, id);
   return std::hash<std::string_view>()({reinterpret_cast<const char*>(summary.data()), summary.size()});
 }

@@ -12,6 +12,7 @@
 #include "base/codec.h"
 #include "base/placement.h"
 #include "membership/checkpoint_summary.h"
+#include "membership/input_summary.h"
 #include "profile/job_profile.h"
 
 namespace libra {
@@ -77,9 +78,11 @@ struct Roster {
   // on the others.
   std::vector<int> node_numbers;
   CheckpointSummary checkpoint;  // the last one that any agent knew at the restart; storage refuses an earlier one
+  InputSummary input;            // what the earlier attempts got from stdin
 
   bool operator==(const Roster& other) const = default;
-  LIBRA_FIELDS(job_id, epoch, attempt_id, restart_count, nodes, restart_text, placement, node_numbers, checkpoint)
+  LIBRA_FIELDS(job_id, epoch, attempt_id, restart_count, nodes, restart_text, placement, node_numbers, checkpoint,
+               input)
 };
 
 // The period in which a node's ranks may run, on the clock of MembershipHost::get_lease_time_s.

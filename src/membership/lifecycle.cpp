@@ -104,6 +104,10 @@ void Lifecycle::report_checkpoint(const CheckpointSummary& checkpoint) {
   if (epoch_) epoch_->merge_stop_state({.checkpoint = checkpoint});
 }
 
+void Lifecycle::report_input(const InputSummary& input) {
+  if (epoch_) epoch_->merge_stop_state({.input = input});
+}
+
 void Lifecycle::report_deadlock() {
   if (epoch_ && !epoch_->get_stop_state().cause) epoch_->merge_stop_state({.has_deadlock = true});
 }

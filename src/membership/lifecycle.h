@@ -25,6 +25,7 @@ class Lifecycle {
   void handle_record_persisted() { acceptor_.handle_record_persisted(); }
   void report_cause(StopCause cause);
   void report_checkpoint(const CheckpointSummary& checkpoint);
+  void report_input(const InputSummary& input);
   void report_deadlock();
   void handle_attempt_ended(AttemptResult result);
   void broadcast_notice(Bytes notice);

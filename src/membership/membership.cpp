@@ -93,6 +93,10 @@ void Membership::report_checkpoint(const CheckpointSummary& checkpoint) {
   implementation_->post_event([checkpoint](auto& lifecycle) { lifecycle.report_checkpoint(checkpoint); });
 }
 
+void Membership::report_input(const InputSummary& input) {
+  implementation_->post_event([input](auto& lifecycle) { lifecycle.report_input(input); });
+}
+
 void Membership::report_deadlock() {
   implementation_->post_event([](auto& lifecycle) { lifecycle.report_deadlock(); });
 }

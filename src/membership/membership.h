@@ -71,6 +71,8 @@ class Membership {
   void report_cause(StopCause cause);
   // This node has confirmed a save, or resumes from `checkpoint`.
   void report_checkpoint(const CheckpointSummary& checkpoint);
+  // Rank 0 has been given this part of stdin. The rosters of later attempts have the greatest summary.
+  void report_input(const InputSummary& input);
   // A deadlock error was raised. The attempt goes on, but a later failure does not restart it.
   void report_deadlock();
   // All ranks of this node have ended, or the preparation was cancelled. Keep running until end_job().

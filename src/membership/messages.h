@@ -35,8 +35,9 @@ struct StopState {
   bool has_deadlock = false;
   std::set<int> exited_members;
   CheckpointSummary checkpoint;  // the one with the highest version
+  InputSummary input;            // the greatest
 
-  LIBRA_FIELDS(cause, has_deadlock, exited_members, checkpoint)
+  LIBRA_FIELDS(cause, has_deadlock, exited_members, checkpoint, input)
 };
 
 using NoticeId = std::pair<std::uint64_t, int>;  // Lamport time and member index of the sender

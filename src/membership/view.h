@@ -29,6 +29,7 @@ struct RestartPlan {
   std::uint64_t attempt_id = 0;
   RestartHistory history;
   CheckpointSummary checkpoint;
+  InputSummary input;
   std::string restart_text;
   std::map<int, Member> replacements;  // by node number
   std::set<int> vacant_numbers;        // of the nodes whose ranks run on the others
@@ -37,8 +38,8 @@ struct RestartPlan {
   std::optional<JobProfile> profile;
   double start_delay_s = 0;  // as in View
 
-  LIBRA_FIELDS(attempt_id, history, checkpoint, restart_text, replacements, vacant_numbers, placement, spares, profile,
-               start_delay_s)
+  LIBRA_FIELDS(attempt_id, history, checkpoint, input, restart_text, replacements, vacant_numbers, placement, spares,
+               profile, start_delay_s)
 };
 
 struct View {
@@ -75,7 +76,8 @@ struct View {
                .restart_count = roster.restart_count + 1,
                .restart_text = plan.restart_text,
                .placement = plan.placement.value_or(first_placement),
-               .checkpoint = plan.checkpoint},
+               .checkpoint = plan.checkpoint,
+               .input = plan.input},
               plan.spares,
               plan.history,
               plan.profile,
