@@ -14,7 +14,8 @@ The relay streams use stop and wait over the best-effort mesh. A reliable link s
 would still need acknowledgements so that a blocked stdout throttles the ranks. One 64 KiB chunk per round trip limits a
 node's output to 64 MB/s at 1 ms.
 
-A firewall that rejects packets also produces refusals, so a refusal from another host must last for the failure timeout.
+A firewall that rejects packets also produces refusals, so a refusal from another host counts only
+[after an orderly close](standard-input.md#refused-connections).
 Known limit: a rejecting cut around the launcher that lasts longer than that ends the job.
 
 The fan-out is 32: 1,000 hosts take two levels, and small clusters need no ssh between compute nodes.

@@ -128,8 +128,17 @@ class Agent : public MembershipHost {
  private:
   std::unique_ptr<RankProcesses> create_rank_processes(const AgentOptions& options) {
     if (!options.task_sockets.empty()) return std::make_unique<AttachedRanks>(loop_, options.task_sockets);
-    return std::make_unique<ChildRanks>(loop_, job_, options.rank_descriptor_limit,
-                                        std::bind_front(&Agent::send_to_launcher, this));
+    return std::make_unique<ChildRanks>(loop_, job_, options.rank_descriptor_limit, create_input_handlers());
+  }
+
+  RankInput::Handlers create_input_handlers() {
+    return {std::bind_front(&Agent::send_to_launcher, this),
+            [this](const InputSummary& input) { membership_.report_input(input); },
+            [this](std::uint64_t epoch, std::string text) {
+              // After a restart, membership appends the hint.
+              if (const std::string hint = format_resume_hint(); epoch == 1 && !hint.empty()) text += '\n' + hint;
+              membership_.report_cause({StopKind::kInterrupt, 1, std::move(text)});
+            }};
   }
 
   void archive_last_checkpoint() {

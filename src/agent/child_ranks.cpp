@@ -40,11 +40,11 @@ std::string locate_program(const Program& program) {
 }
 
 ChildRanks::ChildRanks(EventLoop& loop, const JobDescription& job, rlim_t descriptor_limit,
-                       RankInput::RequestSender send_input_request)
+                       RankInput::Handlers input_handlers)
     : loop_(loop),
       job_(job),
       descriptor_limit_(descriptor_limit),
-      send_input_request_(std::move(send_input_request)),
+      input_handlers_(std::move(input_handlers)),
       environment_(copy_environment()),
       child_signal_reader_(loop, {SIGCHLD}, [this](int) { reap_children(); }),
       spawner_(loop) {
@@ -148,7 +148,8 @@ std::optional<CpuMask> ChildRanks::select_affinity(const RankStart& start, int e
 FileDescriptor ChildRanks::open_input(const RankStart& start) {
   if (start.segment.get_first_rank() + start.local_index != 0) return open_null_device();
   Pipe pipe = create_pipe();
-  input_.emplace(loop_, start.roster.epoch, std::move(pipe.write_end), send_input_request_);
+  input_.emplace(loop_, job_, start.roster, start.segment.get_configuration().node_index, std::move(pipe.write_end),
+                 input_handlers_);
   return std::move(pipe.read_end);
 }
 

@@ -22,8 +22,7 @@ std::string locate_program(const Program& program);
 // Create it before any thread starts. The destructor waits until the output and any core dump are written.
 class ChildRanks : public RankProcesses {
  public:
-  ChildRanks(EventLoop& loop, const JobDescription& job, rlim_t descriptor_limit,
-             RankInput::RequestSender send_input_request);
+  ChildRanks(EventLoop& loop, const JobDescription& job, rlim_t descriptor_limit, RankInput::Handlers input_handlers);
 
   ~ChildRanks() override;
 
@@ -63,7 +62,7 @@ class ChildRanks : public RankProcesses {
   EventLoop& loop_;
   const JobDescription& job_;
   rlim_t descriptor_limit_;
-  RankInput::RequestSender send_input_request_;
+  RankInput::Handlers input_handlers_;
   Environment environment_;
   SignalReader child_signal_reader_;
   StandardOutput output_;

@@ -1,6 +1,7 @@
 // What every agent of a job needs to know. The launcher derives it from the command line.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -51,7 +52,8 @@ struct JobDescription {
   BindingPolicy binding;
   bool should_print_bindings = false;
   bool should_print_report = false;
-  std::string report_path;  // for JSON; may be empty
+  std::string report_path;                // for JSON; may be empty
+  std::optional<std::string> input_copy;  // all of stdin, if rank 0 can have it without the launcher
 
   bool is_profiled() const { return should_print_report || !report_path.empty(); }
   int get_slot_count() const { return placement.get_node_count() + spare_count; }
@@ -73,7 +75,7 @@ struct JobDescription {
                checkpoint_redundancy, max_restarts, should_restart_on_survivors, is_join_mode, storage_timeout_s,
                command, failure_timeout_s, grace_period_s, join_timeout_s, restart_timeout_s, is_strict_send,
                network_mode, resume_command, resume_or_start_command, binding, should_print_bindings,
-               should_print_report, report_path)
+               should_print_report, report_path, input_copy)
 };
 
 inline Duration convert_to_duration(double seconds) {

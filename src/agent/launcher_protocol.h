@@ -35,8 +35,10 @@ struct Diagnostic {
 struct InputRequest {
   std::uint64_t epoch = 0;
   std::uint64_t offset = 0;
+  // Asks only for an immediate reply, which shows that the launcher is reachable. The open request stays open.
+  bool is_probe = false;
 
-  LIBRA_FIELDS(epoch, offset)
+  LIBRA_FIELDS(epoch, offset, is_probe)
 };
 
 // The job has a checkpoint. Sent once, for the resume hint that the launcher prints if it loses its agents.
@@ -68,8 +70,9 @@ using AgentMessage =
 struct InputReply {
   std::uint64_t epoch = 0;
   std::string bytes;  // empty at the end of the input
+  bool is_probe = false;
 
-  LIBRA_FIELDS(epoch, bytes)
+  LIBRA_FIELDS(epoch, bytes, is_probe)
 };
 
 // Ends the job. If `exit_status` stands for a signal, the ranks receive that signal.

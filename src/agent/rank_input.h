@@ -3,38 +3,56 @@
 #include <functional>
 
 #include "agent/launcher_protocol.h"
+#include "process/observer_timer.h"
+#include "process/pipe_readers.h"
 #include "process/stream_writer.h"
 
 namespace libra {
 
 // Pulls the launcher's stdin, from its first byte, into the stdin pipe of rank 0. It holds one part at a time, so a
 // rank that does not read stops the transfer.
+//
+// In join mode each host has a stdin of its own, so the rank gets it only if it starts with the bytes that earlier
+// attempts got. Input that is unavailable is never replaced by an end of file: the pipe stays open, and the job ends
+// if the rank blocks on it.
 class RankInput {
  public:
-  using RequestSender = std::function<void(const InputRequest&)>;
+  struct Handlers {
+    std::function<void(const InputRequest&)> send_request;
+    std::function<void(const InputSummary&)> report_summary;
+    std::function<void(std::uint64_t epoch, const std::string& text)> end_job;
+  };
 
-  RankInput(EventLoop& loop, std::uint64_t epoch, FileDescriptor pipe, RequestSender send_request)
-      : next_request_{epoch, 0},
-        send_request_(std::move(send_request)),
-        writer_(loop, std::move(pipe), [this] { request_next_part(); }) {
-    request_next_part();
-  }
+  // `node_index` is that of this agent.
+  RankInput(EventLoop& loop, const JobDescription& job, const Roster& roster, int node_index, FileDescriptor pipe,
+            Handlers handlers);
 
-  void handle_reply(const InputReply& reply) {
-    if (reply.epoch != next_request_.epoch) return;
-    if (reply.bytes.empty()) return writer_.close_destination();
-    next_request_.offset += reply.bytes.size();
-    writer_.write_bytes(reply.bytes);
-  }
+  void handle_reply(const InputReply& reply);
 
  private:
-  void request_next_part() const {
-    if (writer_.is_open()) send_request_(next_request_);
-  }
+  enum class State : std::uint8_t { kVerifying, kDelivering, kMismatched, kEnded };
 
-  InputRequest next_request_;
-  RequestSender send_request_;
+  void start_delivery();
+  void request_next_part();
+  void verify_part(std::string_view bytes);
+  void deliver_part(std::string_view bytes);
+  void report_summary() const;
+  void handle_tick(Duration observed_time);
+  std::string describe_missing_input() const;
+
+  const JobDescription& job_;
+  Handlers handlers_;
+  std::uint64_t epoch_;
+  InputSummary earlier_input_;
+  InputSummary input_;  // the part that has been verified or delivered
+  State state_ = State::kVerifying;
+  bool is_request_open_ = false;
+  bool is_probe_open_ = false;
+  Duration silence_{};       // of the launcher, or of its stdin during the verification
+  Duration blocked_time_{};  // of the rank, while the input is unavailable
+  PipeReaders readers_;
   StreamWriter writer_;
+  ObserverTimer timer_;
 };
 
 }  // namespace libra

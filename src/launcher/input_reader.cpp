@@ -2,9 +2,11 @@
 
 #include <fcntl.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 
 #include <cerrno>
+#include <utility>
 
 #include "base/bytes.h"
 #include "base/error.h"
@@ -14,6 +16,7 @@ namespace libra {
 namespace {
 
 constexpr std::size_t kReadSize = 60 * kKiB;
+constexpr std::size_t kMaxCompleteInputSize = 256 * kKiB;
 constexpr Duration kForegroundPollInterval = std::chrono::milliseconds(200);
 
 bool is_readable_file(int descriptor) {
@@ -22,7 +25,44 @@ bool is_readable_file(int descriptor) {
          (::fcntl(descriptor, F_GETFL) & O_ACCMODE) != O_WRONLY;
 }
 
+bool is_null_device(const struct stat& status) {
+  struct stat null_status {};
+  return S_ISCHR(status.st_mode) && ::stat("/dev/null", &null_status) == 0 && status.st_rdev == null_status.st_rdev;
+}
+
+std::optional<std::string> read_short_file() {
+  try {
+    std::string bytes =
+        read_range(STDIN_FILENO, ::lseek(STDIN_FILENO, 0, SEEK_CUR), kMaxCompleteInputSize + 1, "stdin");
+    if (bytes.size() <= kMaxCompleteInputSize) return bytes;
+  } catch (const Error&) {
+    // InputReader reports the error.
+    return std::nullopt;
+  }
+  return std::nullopt;
+}
+
+std::optional<std::string> drain_closed_pipe() {
+  pollfd request{STDIN_FILENO, POLLIN, 0};
+  int byte_count = 0;
+  if (::poll(&request, 1, 0) <= 0 || (request.revents & POLLHUP) == 0 ||
+      ::ioctl(STDIN_FILENO, FIONREAD, &byte_count) != 0 || std::cmp_greater(byte_count, kMaxCompleteInputSize)) {
+    return std::nullopt;
+  }
+  std::string bytes(byte_count, '\0');
+  bytes.resize(check_system_call(::read(STDIN_FILENO, bytes.data(), bytes.size()), "cannot read stdin"));
+  return bytes;
+}
+
 }  // namespace
+
+std::optional<std::string> read_complete_input() {
+  if (is_readable_file(STDIN_FILENO)) return read_short_file();
+  struct stat status {};
+  if (::fstat(STDIN_FILENO, &status) != 0) return std::nullopt;
+  if (is_null_device(status)) return "";
+  return S_ISFIFO(status.st_mode) ? drain_closed_pipe() : std::nullopt;
+}
 
 InputReader::InputReader(EventLoop& loop, bool can_restart, ErrorHandlers error_handlers)
     : loop_(loop), error_handlers_(std::move(error_handlers)), foreground_timer_(loop, [this] { read_stream(); }) {

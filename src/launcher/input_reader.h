@@ -11,6 +11,10 @@
 
 namespace libra {
 
+// Returns all of stdin if it is short and already complete: a file, /dev/null, or a pipe without writers, which the
+// call drains. Never blocks.
+std::optional<std::string> read_complete_input();
+
 class InputReader {
  public:
   // Receives an empty string at the end of the input.

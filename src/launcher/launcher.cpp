@@ -119,6 +119,7 @@ void Launcher::handle_diagnostic(const Diagnostic& report) {
 }
 
 void Launcher::handle_input_request(int agent_index, const InputRequest& request) {
+  if (request.is_probe) return agents_.send_message(agent_index, InputReply{.epoch = request.epoch, .is_probe = true});
   if (request.epoch < input_epoch_) return;
   input_epoch_ = request.epoch;
   input_.request_input(request.offset, [this, agent_index](std::string bytes) {

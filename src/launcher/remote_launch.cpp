@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "launcher/agent_endpoint.h"
+#include "launcher/input_reader.h"
 #include "launcher/launcher.h"
 #include "launcher/relay_hub.h"
 #include "launcher/ssh_tree.h"
@@ -52,6 +53,7 @@ class RemoteLaunch {
         join_timer_(loop_, [this] { check_for_missing_hosts(); }) {}
 
   int run(const std::string& ssh_command) {
+    bootstrap_.job.input_copy = read_complete_input();
     plan_.mode == LaunchMode::kSlurm ? start_job_step() : start_ssh_tree(ssh_command);
     join_timer_.start_after(convert_to_duration(plan_.job.join_timeout_s));
     return launcher_.run([this] { hub_.shut_down_relays(); });

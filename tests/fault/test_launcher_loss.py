@@ -1,0 +1,89 @@
+"""Jobs that are started by a remote shell and lose their launcher. Each host is a network namespace."""
+
+import signal
+import subprocess
+
+import pytest
+
+from support.namespaces import NamespaceNetwork, find_namespace_error, get_host_address
+from support.paths import get_tool_path
+from support.processes import read_process_info
+from support.waiting import wait_until
+
+pytestmark = pytest.mark.skipif(find_namespace_error() is not None, reason="network namespaces are unavailable")
+
+LAUNCHER_HOST = 0
+WAIT_FOR_START = "echo ready $$; until [ -e start ]; do sleep 0.05; done"
+# The first attempt fails, and the second one reads stdin.
+READ_AFTER_RESTART = f"[ $LIBRA_RESTART_COUNT = 0 ] && {{ {WAIT_FOR_START}; exit 3; }}; cat >copy"
+
+
+class RemoteJob:
+    def __init__(self, runner, directory, script, stdin):
+        self.network = NamespaceNetwork(runner, 2)
+        self.directory = directory
+        self.log_path = directory / "checkpoints/node-0/output.log"
+        launcher_pid, node_pid = self.network.host_pids
+        (directory / "remote_shell").write_text(f'exec nsenter --target {node_pid} --net --uts sh -c "$2"\n')
+        options = ["--ssh-command", "sh remote_shell", "--hosts", get_host_address(1), "--failure-timeout", 4]
+        options += ["--restart-timeout", 2, "--grace-period", 1, "--checkpoint-dir", "checkpoints"]
+        command = *self.network.create_prefix(launcher_pid), get_tool_path("mpiexec"), *options, "sh", "-c", script
+        self.launcher = runner.start_command(*command, cwd=directory, stdin=stdin)
+        self.launcher.wait_for_output("ready")
+
+    def wait_for_log(self, text):
+        wait_until(lambda: self.log_path.exists() and text in self.log_path.read_text(), f"{text!r} in the log")
+        return self.log_path.read_text()
+
+    def finish_without_launcher(self, action="drop"):
+        self.network.isolate_hosts([LAUNCHER_HOST], action)
+        # Unlike under ssh, the node's processes are descendants of the launcher, which kills them when it gives up.
+        self.launcher.process.send_signal(signal.SIGSTOP)
+        self.wait_for_log("the launcher is unreachable")
+        (self.directory / "start").touch()
+        return self.wait_for_log("the job ended with exit status")
+
+
+@pytest.mark.parametrize("action", ["drop", "reject", "meta l4proto tcp reject with tcp reset"])
+def test_job_that_does_not_read_its_open_input_outlives_the_launcher(runner, tmp_path, action):
+    # The command substitution blocks in a read of another pipe, for longer than the timeouts.
+    job = RemoteJob(runner, tmp_path, f"{WAIT_FOR_START}; echo $(sleep 5; echo done)", subprocess.PIPE)
+    log = job.finish_without_launcher(action)
+    assert "done\n" in log and log.endswith("exit status 0\n")
+
+
+def test_killed_launcher_ends_the_job_on_another_host(runner, tmp_path):
+    job = RemoteJob(runner, tmp_path, WAIT_FOR_START, subprocess.DEVNULL)
+    rank_pid = int(job.launcher.read_stdout().split()[1])
+    job.launcher.process.kill()
+    wait_until(lambda: read_process_info(rank_pid) is None, "the rank to be killed")
+
+
+@pytest.mark.parametrize("script", [f"{WAIT_FOR_START}; cat", READ_AFTER_RESTART], ids=["first", "restarted"])
+def test_read_from_a_lost_launcher_ends_the_job(runner, tmp_path, script):
+    log = RemoteJob(runner, tmp_path, script, subprocess.PIPE).finish_without_launcher()
+    assert "rank 0 on host1 reads stdin, but the launcher has been unreachable" in log
+    assert log.count("--resume") == 1 and log.endswith("exit status 1\n")
+
+
+@pytest.mark.parametrize("source", ["file", "closed_pipe", "null_device"])
+def test_restarted_rank_reads_complete_input_without_the_launcher(runner, tmp_path, source):
+    expected = b"" if source == "null_device" else b"steps = 20000\n"
+    (tmp_path / "input").write_bytes(expected)
+    with (
+        (tmp_path / "input").open("rb") as file,
+        subprocess.Popen(["cat", file.name], stdout=subprocess.PIPE) as writer,
+    ):
+        writer.wait()
+        stdin = {"file": file, "closed_pipe": writer.stdout, "null_device": subprocess.DEVNULL}[source]
+        job = RemoteJob(runner, tmp_path, READ_AFTER_RESTART, stdin)
+    assert job.finish_without_launcher().endswith("exit status 0\n")
+    assert (tmp_path / "copy").read_bytes() == expected
+
+
+def test_rank_may_wait_for_the_input_of_a_reachable_launcher(runner, tmp_path):
+    job = RemoteJob(runner, tmp_path, "echo ready; (sleep 9; echo prompt) & cat", subprocess.PIPE)
+    job.launcher.wait_for_output("prompt")
+    job.launcher.process.communicate(b"late\n")
+    result = job.launcher.wait()
+    assert (result.exit_status, result.stdout) == (0, "ready\nprompt\nlate\n")
