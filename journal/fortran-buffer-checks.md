@@ -22,6 +22,7 @@ For `mpif.h`:
 - **Chosen: specific interfaces,** in one file for 72 columns and one for 132. The same warnings remain where a file has two such
   scopes. An inclusion takes 30 ms instead of 10. `-std=f2008` rejects the interfaces, so only `mpifort`, which sees the options,
   selects these files. The library cannot recognize the compiler's temporary at run time.
+  [One file for all source forms](fortran-include-file.md) has since replaced the two, and is the default without `mpifort` too.
 
 A probe showed that gfortran 12 passes a wrong element size for `CLASS(*)` arrays, and for a scalar in a `BIND(C)` call the
 address of its container. `mpi_f08` had trusted both.

@@ -35,6 +35,19 @@ use second, only: other_integer => MPI_INTEGER
 end
 """
 
+SECTION_SOURCE = """
+include 'mpif.h'
+integer :: grid(2, 3) = 0, request, self, ierr
+self = MPI_COMM_SELF
+call MPI_Init(ierr)
+call MPI_Irecv(grid(1,:), 3, MPI_INTEGER, 0,0,self, request, ierr)
+call MPI_Send([7, 8, 9], 3, MPI_INTEGER, 0, 0, self, ierr)
+call MPI_Wait(request, MPI_STATUS_IGNORE, ierr)
+print '(6i2)', grid
+call MPI_Finalize(ierr)
+end
+"""
+
 ADDRESS_SOURCE = """
 include 'mpif.h'
 integer, allocatable :: values(:)
@@ -96,8 +109,56 @@ def test_include_file_compiles_in_several_modules_without_warnings(runner, tmp_p
     run_checked(runner, *command, cwd=tmp_path)
 
 
+@pytest.fixture
+def run_compiler(runner, tmp_path):
+    """Runs gfortran without the wrapper, on the options that build systems get from it."""
+
+    def run(*arguments):
+        mpifort = get_tool_path("mpifort")
+        compiler = run_checked(runner, mpifort, "-show").split()[0]
+        options = [run_checked(runner, mpifort, f"-showme:{step}").split() for step in ("compile", "link")]
+        return runner.run_command(compiler, *arguments, *options[0], *options[1], cwd=tmp_path)
+
+    return run
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        "-ffree-form",
+        "-ffree-form -ffree-line-length-72",
+        "-cpp -fopenmp",
+        *(f"-ffixed-line-length-{length}" for length in (72, 80, 132, "none")),
+    ],
+)
+def test_include_file_passes_sections_without_the_wrapper(runner, run_compiler, tmp_path, options):
+    (tmp_path / "program.f").write_text("".join(f"      {line}\n" for line in SECTION_SOURCE.splitlines()))
+    compilation = run_compiler("-Wall", *options.split(), "program.f", "-o", "program")
+    assert (compilation.exit_status, compilation.stderr) == (0, "")
+    assert run_checked(runner, tmp_path / "program") == " 7 0 8 0 9 0\n"
+
+
+@pytest.mark.parametrize("standard", ["-std=f95", "-std=f2003", "-std=f2008"])
+def test_older_standard_without_the_wrapper_names_the_remedy(run_compiler, tmp_path, standard):
+    (tmp_path / "program.f90").write_text("include 'mpif.h'\nend\n")
+    result = run_compiler(standard, "program.f90")
+    assert result.exit_status == 1
+    assert "use_std_f2018_or_libra_plain" in result.stderr
+    for remedy in ("-std=f2018", f"-I{BUILD_DIRECTORY}/include/libra/plain"):
+        assert run_compiler(standard, remedy, "program.f90").exit_status == 0
+
+
+@pytest.mark.parametrize("options", ["-O2", "-O3 -flto"])
+def test_optimizer_keeps_accesses_to_buffers_without_attributes(runner, tmp_path, options):
+    source = SOURCE_DIRECTORY / "tests" / "programs" / "retained_buffers.f90"
+    run_checked(runner, get_tool_path("mpifort"), *options.split(), source, "-o", "program", cwd=tmp_path)
+    command = get_tool_path("mpiexec"), "--checkpoint-dir", tmp_path / "checkpoints"
+    assert run_checked(runner, *command, tmp_path / "program") == "F 1 1 1 1\n 3 3\n"
+    assert run_checked(runner, *command, "--resume", tmp_path / "program") == "T 5 5 5 5\n 3 3\n"
+
+
 def test_every_interface_of_the_include_file_has_a_symbol(runner):
-    labels = re.findall(r"NAME='(\w+)'", (BUILD_DIRECTORY / "include/libra/all_buffers_72/mpif.h").read_text())
+    labels = re.findall(r"NAME='(\w+)'", (BUILD_DIRECTORY / "include/libra/all_buffers/mpif.h").read_text())
     symbols = run_checked(runner, "nm", "-D", "--format=just-symbols", BUILD_DIRECTORY / "lib/libmpi_abi.so.1").split()
     assert "mpi_isend_cfi_" in labels
     assert {prefix + label for label in labels for prefix in ("", "p")} <= set(symbols)

@@ -60,15 +60,13 @@ def generate_files(api_directory: Path, output_directory: Path) -> None:
     render_fortran_file = partial(
         render_file, procedures=procedures, constant_groups=fortran_model.list_constant_groups(constant_groups)
     )
-    render_fortran_file("include/mpif.h", adapted_procedures=[])
+    render_fortran_file("include/mpif.h", adapted_procedures=nonblocking_procedures)
     for name in FORTRAN_MODULES:
         render_fortran_file(f"generated/{name}.f90", adapted_procedures=nonblocking_procedures)
     # mpifort selects among these variants by the compiler's options.
     render_fortran_file("generated/all_buffers/mpi.f90", adapted_procedures=buffer_procedures)
-    for name, selection in ("nonblocking", nonblocking_procedures), ("all_buffers", buffer_procedures):
-        for line_length in 72, 132:
-            path = f"include/libra/{name}_{line_length}/mpif.h"
-            render_fortran_file(path, adapted_procedures=selection, line_length=line_length)
+    render_fortran_file("include/libra/all_buffers/mpif.h", adapted_procedures=buffer_procedures)
+    render_fortran_file("include/libra/plain/mpif.h", adapted_procedures=[])
     for chapter, c_chapter in zip(chapters, c_chapters, strict=True):
         render_file(f"generated/{chapter.name}.cpp", "entry_points.cpp.j2", chapter=c_chapter)
         render_file(f"generated/{chapter.name}_fortran.cpp", "fortran_entry_points.cpp.j2", chapter=chapter)

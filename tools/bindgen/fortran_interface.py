@@ -4,6 +4,9 @@ from bindgen.fortran_model import Procedure, is_choice
 from bindgen.kinds import KINDS
 from bindgen.model import Function, Parameter
 
+# Of a buffer whose address outlives the call. Only TARGET tells gfortran's optimizer that later calls may access it.
+RETAINED_ATTRIBUTES = ", asynchronous, target"
+
 TYPES = {
     "int": "integer",
     "int64_t": "integer(int64)",
@@ -48,10 +51,10 @@ def format_intent(parameter: Parameter) -> str:
 def format_adapter_attributes(parameter: Parameter, procedure: Procedure) -> str:
     """Returns the attributes of a buffer that mpif.h or the module mpi passes as a descriptor.
 
-    TARGET tells the optimizer that later calls may access the buffer. gfortran needs INTENT(IN) for vector subscripts.
+    gfortran needs INTENT(IN) for vector subscripts.
     """
     if procedure.is_interoperable:
-        return "type(*), dimension(..), asynchronous, target"
+        return "type(*), dimension(..)" + RETAINED_ATTRIBUTES
     return "type(*), dimension(..)" + ", intent(in)" * (parameter.direction == "in")
 
 
@@ -76,7 +79,7 @@ def declare_f08_form(parameter: Parameter, procedure: Procedure, has_typed_handl
         element_type = TYPES["double"] if parameter.kind == "double" else "type(*)"
         # Without an intent, a program may also pass a constant that is insignificant on its rank.
         intent = ", intent(in)" if parameter.direction == "in" and "location" not in parameter.modifiers else ""
-        return f"{element_type}, dimension(..){intent}{', asynchronous' * procedure.is_interoperable} :: {name}"
+        return f"{element_type}, dimension(..){intent}{RETAINED_ATTRIBUTES * procedure.is_interoperable} :: {name}"
     if parameter.kind == "callback":
         return f"procedure({parameter.arguments[0]}) :: {name}"
     if parameter.kind == "pointer":
