@@ -75,3 +75,7 @@ The tests need no privilege: a rank at `SCHED_IDLE` beside two busy loops dumps 
 
 `vfork` suspended the agent's control thread during an exec, so a slow file server made the node unreachable. Ranks now start from a thread. Medians of
 9 alternating runs of `true` under that load, before and after all of these changes: 22 and 27 ms for 1 rank, 353 and 366 ms for 128, and 75 and 81 ms for 64 ranks on 16 nodes.
+
+The first version of that read a rank's control socket before the thread had reported the start. Under load, 2 of 1,024 ranks asked for their checkpoint in between,
+the reply was dropped because the rank did not count as running, and the job hung. I first blamed the machine's load, and then the leases; `libra status` and a run
+without leases showed the cause.

@@ -58,8 +58,7 @@ void RankSupervisor::start_next_rank() {
   const int local_index = static_cast<int>(channels_.size());
   try {
     auto [agent_end, rank_end] = ControlSocket::create_pair();
-    channels_.push_back(std::make_unique<RankChannel>(
-        loop_, std::move(agent_end), std::bind_front(&RankSupervisor::handle_message, this, local_index)));
+    starting_socket_.emplace(std::move(agent_end));
     processes_.start_rank({roster_, segment_, local_index, std::move(rank_end), lease_.add_rank(local_index)},
                           {std::bind_front(&RankSupervisor::handle_start, this, local_index),
                            std::bind_front(&RankSupervisor::handle_start_error, this, local_index),
@@ -69,7 +68,10 @@ void RankSupervisor::start_next_rank() {
   }
 }
 
+// The rank may have sent a request already. It is read only now, since only a running rank gets a reply.
 void RankSupervisor::handle_start(int local_index) {
+  channels_.push_back(std::make_unique<RankChannel>(
+      loop_, std::move(*starting_socket_), std::bind_front(&RankSupervisor::handle_message, this, local_index)));
   running_ranks_.insert(local_index);
   heartbeat_monitor_.add_rank(local_index);
   // A rank whose start was cancelled has missed the signal that ends the others.

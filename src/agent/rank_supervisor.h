@@ -69,7 +69,8 @@ class RankSupervisor {
   Handlers handlers_;
   NodeLease lease_;
   HeartbeatMonitor heartbeat_monitor_;
-  std::vector<std::unique_ptr<RankChannel>> channels_;  // of the ranks whose start has begun
+  std::vector<std::unique_ptr<RankChannel>> channels_;  // of the ranks that have started
+  std::optional<ControlSocket> starting_socket_;        // the agent's end, for the next rank
   std::set<int> running_ranks_;
   std::set<int> silent_ranks_;      // those that are paused or slow to exit
   std::set<int> terminated_ranks_;  // those that sent a TerminationNotice
