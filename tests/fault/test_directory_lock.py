@@ -32,7 +32,7 @@ def get_isolated_refusal(client):
 
 
 @pytest.mark.parametrize("error_number", [errno.ENOSYS, errno.ENOLCK], ids=errno.errorcode.get)
-@pytest.mark.parametrize("failing_jobs", ["holder", "new", "both"])
+@pytest.mark.parametrize("failing_jobs", ["new", "both", pytest.param("holder", marks=pytest.mark.large)])
 def test_refuses_the_directory_of_a_running_job(client, disk_faults, failing_jobs, error_number):
     if failing_jobs != "new":
         disk_faults.fail_calls("flock", "*", error_number)

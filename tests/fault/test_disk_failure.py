@@ -36,7 +36,7 @@ def check_continues_without(join_job, *failed_hosts):
 
 
 @pytest.mark.parametrize("fault", FINDINGS)
-@pytest.mark.parametrize(("host", "spare_count"), [(0, 1), (2, 1), (1, 0)])
+@pytest.mark.parametrize(("host", "spare_count"), [(0, 1), (1, 0), pytest.param(2, 1, marks=pytest.mark.large)])
 def test_the_job_continues_without_the_node(join_job, client, disk_faults, fault, host, spare_count):
     start_until_gate(join_job, client, spare_count, *(() if spare_count else ("--restart-timeout", 1)))
     break_disk(disk_faults, fault, f"disk{host}/*")
@@ -68,7 +68,7 @@ def test_a_disk_fails_in_the_recovery_from_a_crash(join_job, client, disk_faults
 
 
 @pytest.mark.parametrize("fault", FINDINGS)
-@pytest.mark.parametrize("is_broken_at_start", [False, True])
+@pytest.mark.parametrize("is_broken_at_start", [False, pytest.param(True, marks=pytest.mark.large)])
 def test_the_second_spare_replaces_a_first_with_an_unusable_disk(
     join_job, client, disk_faults, fault, is_broken_at_start
 ):
@@ -91,7 +91,9 @@ def test_a_spare_replaces_a_node_whose_disk_is_unusable_at_the_start(join_job, c
     assert FINDINGS[fault] in join_job.jobs[1].wait().stderr
 
 
-@pytest.mark.parametrize("pattern", ["disk?/*", "disk[01]/*"], ids=["all", "most"])
+@pytest.mark.parametrize(
+    "pattern", ["disk?/*", pytest.param("disk[01]/*", marks=pytest.mark.large)], ids=["all", "most"]
+)
 def test_the_job_warns_and_waits_while_most_disks_stall(join_job, client, disk_faults, pattern):
     start_until_gate(join_job, client, 1)
     break_disk(disk_faults, "hang", pattern)
@@ -146,6 +148,7 @@ def test_a_disk_that_fails_after_the_last_save_does_not_keep_the_job(client, dis
     assert disk_faults.list_injections()
 
 
+@pytest.mark.large
 def test_a_slow_disk_is_no_failure(client, disk_faults):
     """The save takes several times --storage-timeout, and no call takes a third of it."""
     job = client.start_script("restore gate=1 save=1", *TIMEOUTS, "--spare-nodes", 1)

@@ -32,7 +32,7 @@ def let_spares_learn_a_later_save(cluster):
 
 @pytest.mark.parametrize(
     ("disks", "options"),
-    [("empty", ()), ("empty", ("--resume-or-start",)), ("old", ("--resume",))],
+    [("empty", ()), pytest.param("empty", ("--resume-or-start",), marks=pytest.mark.large), ("old", ("--resume",))],
     ids=lambda value: "".join(value),
 )
 def test_hosts_without_the_last_checkpoint_start_no_rank(runner, tmp_path, rendezvous_host, disks, options):
@@ -62,7 +62,7 @@ def test_hosts_without_the_last_checkpoint_start_no_rank(runner, tmp_path, rende
     assert all(job.wait().exit_status != 0 for job in cluster.jobs.values())
 
 
-@pytest.mark.parametrize("empty_hosts", [[], [0], [1]], ids=str)
+@pytest.mark.parametrize("empty_hosts", [[], [0], pytest.param([1], marks=pytest.mark.large)], ids=str)
 def test_the_job_continues_from_an_intact_disk(runner, tmp_path, rendezvous_host, empty_hosts):
     """An empty host returns first."""
     cluster = start_cluster(runner, tmp_path, rendezvous_host)

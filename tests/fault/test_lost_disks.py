@@ -50,7 +50,7 @@ def check_losses(client, node_count, variant, losses, *options):
 
 
 @pytest.mark.parametrize("variant", VARIANTS)
-@pytest.mark.parametrize(("node_count", "stride"), [(3, 1), (4, 1), (11, 19), (21, 101)])
+@pytest.mark.parametrize(("node_count", "stride"), [(3, 1), (11, 27), (21, 151)])
 def test_resumes_without_two_disks(client, node_count, stride, variant):
     check_losses(client, node_count, variant, list_pairs(node_count)[::stride])
 

@@ -35,11 +35,13 @@ def test_saves_of_later_steps_renew_the_limit(checkpoint_client, runner):
 def test_the_losses_of_four_hosts_do_not_use_up_the_limit(checkpoint_client, join_job):
     """Each is lost in an attempt of its own, and no save lies between them."""
     checkpoint_client.byte_count = 1000
-    program = checkpoint_client.create_program_arguments("random restore save=1 gate=1")
-    join_job.start_hosts(8, 4, "--grace-period", 1, *program)
+    join_job.start_hosts(8, 4, *checkpoint_client.create_program_arguments("random save=1"))
+    join_job.wait_for_success()
+    program = checkpoint_client.create_program_arguments("random restore gate=1")
+    join_job.start_hosts(8, 4, "--resume", "--grace-period", 1, *program)
     for attempt_count, host in enumerate([1, 3, 5, 7], start=1):
-        join_job.wait_for_output("save 1 ok", 8 * attempt_count)
+        join_job.wait_for_output("restore 1 intact", 8 * attempt_count)
         join_job.kill_hosts(host)
-    join_job.wait_for_output("restore 1 intact", 8 * 4)
+    join_job.wait_for_output("restore 1 intact", 8 * 5)
     checkpoint_client.open_gate(1)
     join_job.wait_for_success([0, 2, 4, 6, 8, 9, 10, 11])
