@@ -3,6 +3,7 @@
 #include <cstdio>
 #include <exception>
 
+#include "base/loader_variables.h"
 #include "collective/collectives.h"
 #include "runtime/foreign_library.h"
 #include "runtime/lease_guard.h"
@@ -67,6 +68,7 @@ Runtime::Runtime()
 
 void initialize_runtime() {
   reject_foreign_mpi_library();
+  remove_loader_elements();
   runtime_instance = new Runtime;
   adopt_lease();
 }

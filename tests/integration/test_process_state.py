@@ -2,6 +2,7 @@
 
 import os
 import platform
+import re
 import shutil
 
 import pytest
@@ -90,3 +91,16 @@ def test_other_libraries_of_the_installation_prefix_are_not_selected(runner, tmp
     ):
         run_checked(runner, *command, cwd=tmp_path)
     assert run_checked(runner, prefix / "bin" / "mpiexec", "-n", 1, tmp_path / "a.out") == "version=2\n"
+
+
+@pytest.mark.parametrize("wrapper", [[], ["env"]], ids=["executable", "wrapper"])
+@pytest.mark.parametrize("environment", [{}, {"LD_LIBRARY_PATH": "/opt/a:/opt/b", "GLIBC_TUNABLES": "glibc.a.b=1"}])
+def test_children_of_a_rank_get_the_users_loader_variables(runner, tmp_path, wrapper, environment):
+    program = [get_program_path("process_settings"), tmp_path / "settings"]
+    run_checked(runner, *program, environment=environment)
+    run_checked(runner, get_tool_path("mpiexec"), "-n", 1, *wrapper, *program, environment=environment)
+    expected, actual = (
+        sorted(re.findall(r"^variable_(?:LD_|GLIBC_|LIBRA_ADDED_).*", (tmp_path / name).read_text(), re.MULTILINE))
+        for name in ("settings.start", "settings0.running")
+    )
+    assert actual == expected
