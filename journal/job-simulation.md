@@ -1,0 +1,91 @@
+# Simulating membership and storage together
+
+**Problem.** An audit on real processes saw recoverable jobs give up in seven ways, and neither simulation had found one of them. The
+membership simulation had no disks and answered "is there a checkpoint?" with a constant; the storage simulation chose its own
+hosts. Both checked only safety, and a job that gives up is safe. The planner that came with erasure coding had no test of its own. Its
+placement on survivors had never run in a simulation either: the simulated agents reported no free memory.
+
+## Design
+
+`tests/simulation/job` runs the real `Membership` and `StorageNode` on the membership simulation's clock, network and agents, over the storage
+simulation's disks. `Cluster` got one seam, `Workload`. A seed takes about 9 ms.
+
+| Part | Job |
+|---|---|
+| `SimulatedNode` | one node in one attempt: storage, ordered links that wait during a cut, ranks that save every 2 s |
+| `HostDisks` | a disk per host or a shared one; empty, old, corrupted, unusable and full disks |
+| `FaultInjector` | faults at random times, and before a chosen disk operation of a recovery, repair, save or vote |
+| `ReferenceModel` | P6, from the processes, disks and faults alone |
+| `SimulatedJob` | connects these, and runs the printed resume command after each give-up |
+
+**Safety.** Ranks start from a save that every rank submitted, with its exact bytes and the same step on all nodes. They start from none
+before the last confirmed one while a node's disk has its record or a reachable agent knows of it. `Cluster` checks one roster per epoch and P8.
+
+**Liveness.** When the first member gives up, the model must name an obstacle. It counts reruns that are scheduled but have not started, so giving up
+early is a violation. It counts the files that the disks have not corrupted, and calls neither the planner nor the recovery. Of 56,000 seeds
+43,693 succeeded, and the rest had these obstacles:
+
+| Obstacle | Seeds | Meaning |
+|---|---|---|
+| no majority | 3,466 | a member votes through its process, or through a rerun on its host with its record |
+| no member | 3,108 | every agent died |
+| too few files | 2,204 | no set of at most K present hosts decodes the checkpoint |
+| a fault at the restart timeout | 1,459 | the job has waited the whole timeout, and a host is still on its way or has just failed |
+| too few hosts | 1,008 | for the ranks, by memory or without `--restart-on-survivors` |
+| too many restarts | 706 | an upper bound: rank crashes, cuts, and second losses of a slot |
+| no node | 212 | spares cannot tell the loss of all nodes from a partition |
+| no member of the accepted plan | 126 | a host was lost during a ballot whose plan nobody entered; see Limits |
+| too many faulty disks | 18 | more than the agent takes for failures of their nodes |
+
+Of those jobs 10,758 then resumed. The other 1,549 got a refusal, which is accepted only if the hosts lack the files, hold two series, or have
+damaged records of a first save.
+
+Options that were rejected: a second cluster class, which would have copied the lease and roster checks; and running `CheckpointAttempt` itself, which
+needs an event loop, sockets and descriptors. So about 35 lines of the agent's policy are repeated: `handle_disk_errors` with
+`count_replaceable_disks`, `list_stored_checkpoints`, and the choice of the resume option. Stalled disks, the directory lock, application files and the
+archive are not simulated.
+
+`LIBRA_SIMULATION_TRACE=1` prints a seed's events, and `LIBRA_SIMULATION_MAX_VIOLATIONS` continues after a violation. Grouping the violations of
+thousands of seeds by text was much faster than fixing one at a time.
+
+## Faults found
+
+The seeds are those of the injector at the time; it has changed since, so each fault has a fixed scenario that fails without its fix.
+
+| Seeds | Fault | Fix |
+|---|---|---|
+| 882, 1805, 4686, 5169, 6308, 7134, 17944 | A former host was recalled only for the last node number that it had filled. One that had stood in for another node was never tried for its own files, and the job timed out with all files present. | Any former host replaces the incomplete node that contributes least. |
+| the same | A refusal counted only files that were in place, so a host with the only copies under another number looked empty and was dropped for good. | It also counts files that are in place nowhere, for their source. |
+| 588 | A resume chose K hosts by their newest directory, and ended at the first refusal although a spare's host had the missing files. | Such spares are former hosts of the first view. |
+| 9043 | A damaged commit record on the only node that had one ended the job at once, although a replaced host had an intact one. | That refusal names incomplete nodes too. |
+| 10279, 18693 | With `--resume-or-start`, a restart that had lost all attempt records took its own unconfirmed first shards for an incomplete checkpoint. | The job's own series is exempt. |
+
+The search for hosts ends: each exchange puts a node with a lower count among the standbys than the host that it takes from them. It is greedy, so it could
+miss a set that suffices; the model tries every set, and has found no such case.
+
+## Wrong guesses
+
+- I took seed 168, a resume that never formed a job, for a fault. The simulation had started the resume in the instant of the last exit, and delivered
+  the old job's invitation to the new process. A connection cannot do that. Letting `has_seen_job_` expire would have weakened the rule that spares block a
+  new job, so the resume now waits 4 s.
+- The first model let a set of hosts avoid a later commit record by leaving its holder out. That is the choice that P6 forbids.
+- Seed 9979: a replaced agent on a shared disk woke up and finished a recovery whose files were gone. Its ranks never start, so bytes are checked only
+  where ranks can run.
+- Seeds 237 and 455 start from step 0 beside spares that know better: the only node is rerun on another host while the only rendezvous host is down. No
+  process can reach another then.
+
+## Seeded defects
+
+Ten defects are compiled in, and each must be detected. By seed: no wait for hosts with files, no recall, no checkpoint in the plan, first losses that count as
+retries, no standby slot, no resume command, a refused first save. By a fixed scenario: a new job beside spares (24 s by seed), a repeated step as progress, a damaged
+commit record as final. The rule that tries the second spare is the agent's, so it has a scenario but no defect.
+
+## Limits
+
+- Seed 31430: hosts that lose power between accepting a plan and entering its epoch return with the record of the previous epoch, and have no vote. If that is half of the
+  members, the job ends with a working resume command although the disks are intact. The window is a few milliseconds per restart. A rerun could take its vote from a record
+  that has accepted the chosen plan, but with no member left, a process outside the view would have to coordinate.
+- Seed 5719: after a first save whose commit failed and a second one that was interrupted, `--resume-or-start` cannot prove that nothing was confirmed. It refuses, and names
+  `--discard-checkpoints`.
+- From reading, since the injector's cuts all end: if links stay cut and replacing one end of each loses more disks than the checkpoint tolerates, the job alternates between the
+  cut hosts and the spares until `--max-restarts`. By default that takes three links.
