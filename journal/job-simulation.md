@@ -56,6 +56,7 @@ The seeds are those of the injector at the time; it has changed since, so each f
 |---|---|---|
 | 882, 1805, 4686, 5169, 6308, 7134, 17944 | A former host was recalled only for the last node number that it had filled. One that had stood in for another node was never tried for its own files, and the job timed out with all files present. | Any former host replaces the incomplete node that contributes least. |
 | the same | A refusal counted only files that were in place, so a host with the only copies under another number looked empty and was dropped for good. | It also counts files that are in place nowhere, for their source. |
+| 64656 of the first 100,000 | A node was lost after a refusal, and an empty standby got its number. The host with the files then returned and was never tried, since that number was already reassigned. | A standby without files gives way too. |
 | 588 | A resume chose K hosts by their newest directory, and ended at the first refusal although a spare's host had the missing files. | Such spares are former hosts of the first view. |
 | 9043 | A damaged commit record on the only node that had one ended the job at once, although a replaced host had an intact one. | That refusal names incomplete nodes too. |
 | 10279, 18693 | With `--resume-or-start`, a restart that had lost all attempt records took its own unconfirmed first shards for an incomplete checkpoint. | The job's own series is exempt. |
@@ -69,6 +70,8 @@ miss a set that suffices; the model tries every set, and has found no such case.
   the old job's invitation to the new process. A connection cannot do that. Letting `has_seen_job_` expire would have weakened the rule that spares block a
   new job, so the resume now waits 4 s.
 - The first model let a set of hosts avoid a later commit record by leaving its holder out. That is the choice that P6 forbids.
+- Seed 96215 gave up at `--max-restarts` one restart before the model expected. Two nodes that had outlived five others had named themselves as cut off, which used their first losses.
+  They cannot tell that from a partition, so the model counts them too.
 - Seed 9979: a replaced agent on a shared disk woke up and finished a recovery whose files were gone. Its ranks never start, so bytes are checked only
   where ranks can run.
 - Seeds 237 and 455 start from step 0 beside spares that know better: the only node is rerun on another host while the only rendezvous host is down. No

@@ -76,12 +76,16 @@ bool MemberAssignment::may_have_more_files(const Member& member, int file_count)
 
 void MemberAssignment::replace_incomplete_node(int node_index, int file_count, bool needs_same_number) {
   const int number = view_.roster.node_numbers[node_index];
-  if (plan_.replacements.contains(number) || plan_.vacant_numbers.contains(number)) return;
+  if (plan_.vacant_numbers.contains(number)) return;
+  // The standby that takes over from a lost node gives way only if it has no files.
+  const bool is_replaced = plan_.replacements.contains(number);
+  const Member node = is_replaced ? plan_.replacements[number] : view_.get_member(node_index);
+  if (is_replaced && may_have_more_files(node, 0)) return;
+  if (is_replaced) file_count = 0;
   const std::optional<Member> former_host = take_candidate([&](const Member& member) {
     return may_have_more_files(member, file_count) && (!needs_same_number || find_former_number(member) == number);
   });
   if (!former_host) return;
-  const Member& node = view_.get_member(node_index);
   plan_.replacements[number] = *former_host;
   plan_.history.former_node_numbers.emplace(options_.get_original_slot(node.slot), number);
   plan_.history.file_counts[node.incarnation] = file_count;

@@ -88,6 +88,17 @@ TEST_F(JobScenario, AHostThatHasFilledAnotherVacancyIsRecalledForItsOwnFiles) {
   expect_success({0, 1});
 }
 
+TEST_F(JobScenario, AReturningHostIsPreferredToAnEmptyStandbyForANodeThatWasLostAfterARefusal) {
+  SimulatedJob& job =
+      start_job({.cluster = {.node_count = 2, .spare_count = 2, .rendezvous_count = 2}, .redundancy = 0});
+  reboot_host(0, 50s);
+  run_for(20s);
+  reboot_host(2, 1s);
+  run_for(10s);
+  job.cut_power(list_node_hosts(1).front());
+  expect_success({0, 1});
+}
+
 TEST_F(JobScenario, AHostWithACorruptedCommitRecordDoesNotEndTheWaitForAnIntactOne) {
   SimulatedJob& job = start_job({{.node_count = 2, .spare_count = 3}});
   reboot_host(0, 1s);

@@ -90,6 +90,14 @@ void ReferenceModel::record_disturbance(Duration duration) {
 void ReferenceModel::record_host_loss(int host) {
   loss_time_ = cluster_.scheduler.get_time();
   if (!lost_hosts_.insert(cluster_.get_agent(host).options.slot).second) ++retry_count_;
+  // The nodes that remain without a majority name themselves as lost.
+  const auto is_remaining_node = [&](const auto& entry) {
+    return entry.second < node_count_ && entry.first->is_alive() && entry.first->host != host;
+  };
+  if (2 * std::ranges::count_if(members_, is_remaining_node) >= node_count_) return;
+  for (const auto& entry : members_) {
+    if (is_remaining_node(entry)) lost_hosts_.insert(entry.first->options.slot);
+  }
 }
 
 bool ReferenceModel::was_recently_disturbed() const {
