@@ -254,3 +254,39 @@ The slowest report of these faults and of the single power loss took 11.2 s. The
 | power loss of all machines, one of which returned empty | | 3.6 s, with the resume |
 | cut of one node for 18 s | 11.0 s | 13.0 s |
 | cut of node 0 for 5 s | no error | no restart |
+
+## Erasure codes, fencing, failing disks and the archive
+
+The audit grew from 49 scenarios to 85, again from the promises and documents alone.
+
+### Three failing tests were the audit's fault
+
+| Expectation | Why it was wrong | Replacement |
+|---|---|---|
+| A refusal after two neighbouring disks are lost | P6 now covers any two | All disks but one are empty or old, and that one has no fragments. Old disks still offer a decodable earlier checkpoint |
+| `--resume-or-start` resumes with another `--run-index` | It must refuse other arguments | The index is in the environment, and a new scenario demands the refusal |
+
+`lose_disks_in_turn` still passed, but two disks in turn no longer need a repair. It now loses two and then a third.
+
+### Decisions
+
+| Question | Choice | Why not the alternative |
+|---|---|---|
+| How to see an old rank run | A thread with all signals blocked appends to a file that all attempts share | The main thread exits at its first error, and a timestamp misses a rank that was paused between the clock and the write |
+| Scenarios that need 30 nodes, three spares or none | A layout per job, chosen by its first scenario | One large layout for all would slow every job and lose the small ones |
+| Timeouts of 120 and 60 s | 30 and 10 s in the layouts that wait for them | The limits are counted from the configured value, so no check is weaker; the defaults themselves are not audited |
+
+### Violations
+
+1. **A job gave up with only two disks lost and every host back** (4cc5ba5, seed 102). Four of seven nodes died within 0.6 s, three spares took over, and
+   the four hosts returned after 18 s. Five restarts each lacked other ranks, until `--restart-timeout`. After 17e7c7a and 03805f1 that seed passed with the
+   other network; the fault depends on timing, so that is evidence, not a replay.
+2. **A rank never returned from `MPI_Init`**, with no fault and no report, in about one attempt in fifteen under load (first seen at 3c8b9c2, fixed by ef5a24e).
+   It waited for its agent's answer about the last checkpoint.
+
+One job ended with SIGHUP because the shell that had started the audit exited during `suspend_job`, which orphans a stopped process group. Start a background audit with `setsid`.
+
+### Results
+
+In all, 88 jobs had 269 faults, three jobs at a time at a load average of 50 to 360. At c6e2d21, after both fixes, 30 jobs with direct links (58 faults) and 8 with
+agents (36 faults) found no violation. They covered the new scenarios; the whole default campaign was not run.
