@@ -92,3 +92,8 @@ commit record as final. The rule that tries the second spare is the agent's, so 
   `--discard-checkpoints`.
 - From reading, since the injector's cuts all end: if links stay cut and replacing one end of each loses more disks than the checkpoint tolerates, the job alternates between the
   cut hosts and the spares until `--max-restarts`. By default that takes three links.
+
+## Results
+
+Seeds 1 to 100,000 of this simulation pass at `57fac30`. The three `SeededFaults` tests of the membership simulation passed seeds 1 to 100,000 before the last fix, which changes only the
+answer to a refusal by storage; they have no storage. The default set takes 9 s.

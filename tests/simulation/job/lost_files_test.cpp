@@ -91,11 +91,13 @@ TEST_F(JobScenario, AHostThatHasFilledAnotherVacancyIsRecalledForItsOwnFiles) {
 TEST_F(JobScenario, AReturningHostIsPreferredToAnEmptyStandbyForANodeThatWasLostAfterARefusal) {
   SimulatedJob& job =
       start_job({.cluster = {.node_count = 2, .spare_count = 2, .rendezvous_count = 2}, .redundancy = 0});
-  reboot_host(0, 50s);
-  run_for(20s);
-  reboot_host(2, 1s);
-  run_for(10s);
-  job.cut_power(list_node_hosts(1).front());
+  reboot_host(0, 70s);
+  wait_until([&] { return !job.cluster.get_agent(2).attempts.empty(); });
+  reboot_host(2, 20s);
+  run_for(30s);
+  EXPECT_THAT(list_node_hosts(1), ElementsAre(2, 1));
+  EXPECT_EQ(job.cluster.get_agent(3).attempts.size(), 1);
+  job.cut_power(2);
   expect_success({0, 1});
 }
 
