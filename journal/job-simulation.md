@@ -57,6 +57,7 @@ The seeds are those of the injector at the time; it has changed since, so each f
 | 882, 1805, 4686, 5169, 6308, 7134, 17944 | A former host was recalled only for the last node number that it had filled. One that had stood in for another node was never tried for its own files, and the job timed out with all files present. | Any former host replaces the incomplete node that contributes least. |
 | the same | A refusal counted only files that were in place, so a host with the only copies under another number looked empty and was dropped for good. | It also counts files that are in place nowhere, for their source. |
 | 64656 of the first 100,000 | A node was lost after a refusal, and an empty standby got its number. The host with the files then returned and was never tried, since that number was already reassigned. | A standby without files gives way too. |
+| one of 55,626 to 56,250 of `NoRankOutlivesItsLease` | The seed never ended. Joiners that knew more than eight addresses evicted and relearned them from each other, and each new address caused a request at once. | With a full table, an address from another joiner is asked at the next interval. |
 | 588 | A resume chose K hosts by their newest directory, and ended at the first refusal although a spare's host had the missing files. | Such spares are former hosts of the first view. |
 | 9043 | A damaged commit record on the only node that had one ended the job at once, although a replaced host had an intact one. | That refusal names incomplete nodes too. |
 | 10279, 18693 | With `--resume-or-start`, a restart that had lost all attempt records took its own unconfirmed first shards for an incomplete checkpoint. | The job's own series is exempt. |
@@ -95,5 +96,5 @@ commit record as final. The rule that tries the second spare is the agent's, so 
 
 ## Results
 
-Seeds 1 to 100,000 of this simulation pass at `57fac30`. The three `SeededFaults` tests of the membership simulation passed seeds 1 to 100,000 before the last fix, which changes only the
-answer to a refusal by storage; they have no storage. The default set takes 9 s.
+Seeds 1 to 100,000 of this simulation pass at `57fac30`. The three `SeededFaults` tests of the membership simulation passed seeds 1 to 100,000 at `ee83553`. Neither run has
+the fix of the referrals. The default set takes 9 s.

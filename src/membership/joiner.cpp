@@ -59,10 +59,12 @@ void Joiner::handle_reply(const Member& sender, const JoinReply& reply) {
     has_slot_zero_replied_ = sender.slot == 0;
     reported_missing_nodes_ = reply.missing_nodes;
   }
-  for (const std::string& address : reply.referrals) add_referral(address);
+  // Joiners that know more addresses than a table holds would otherwise answer each other's requests without end.
+  for (const std::string& address : reply.referrals)
+    add_referral(address, reply.is_job_running || referrals_.size() < kMaxReferralCount);
 }
 
-void Joiner::add_referral(const std::string& address) {
+void Joiner::add_referral(const std::string& address, bool should_ask_now) {
   const auto contains_address = [&](const auto& list) { return std::ranges::find(list, address) != list.end(); };
   if (address == context_.options.address || contains_address(referrals_) ||
       contains_address(context_.options.rendezvous_addresses)) {
@@ -70,7 +72,7 @@ void Joiner::add_referral(const std::string& address) {
   }
   if (referrals_.size() >= kMaxReferralCount) referrals_.pop_front();
   referrals_.push_back(address);
-  context_.send_to_address(address, request_);
+  if (should_ask_now) context_.send_to_address(address, request_);
 }
 
 std::optional<JobOutcome> Joiner::check_timeout() const {

@@ -17,7 +17,7 @@ class Joiner {
   void handle_tick();
   void handle_request(const Member& sender, const JoinRequest& request);
   void handle_reply(const Member& sender, const JoinReply& reply);
-  void add_referral(const std::string& address);
+  void add_referral(const std::string& address, bool should_ask_now = true);
 
   // Returns the outcome once the join timeout has passed without contact to a running job.
   std::optional<JobOutcome> check_timeout() const;
