@@ -84,7 +84,7 @@ void AgentGroup::observe_agents(Duration observed_time) {
   const Duration timeout = get_launcher_silence_timeout(job_);
   for (AgentState& agent : agents_) {
     agent.silence += observed_time;
-    if (has_outcome_ && agent.silence > timeout && !agent.is_closed) abandon_agent(agent);
+    if (has_outcome_ && agent.silence > timeout && !agent.has_exited()) abandon_agent(agent);
   }
   if (is_job_over()) interrupt_late_agents(observed_time);
   const Duration remote_timeout = timeout + convert_to_duration(job_.restart_timeout_s);
@@ -147,8 +147,7 @@ void AgentGroup::kill_agent(AgentState& agent) {
 }
 
 void AgentGroup::check_for_end() {
-  const auto has_exited = [](const AgentState& agent) { return agent.is_closed && agent.pid == 0; };
-  if (has_ended_ || !std::ranges::all_of(agents_, has_exited)) return;
+  if (has_ended_ || !std::ranges::all_of(agents_, &AgentState::has_exited)) return;
   has_ended_ = true;
   record_loss(agents_.front(), 1, "exited without a result");
   // An agent's exit can be reaped before its CheckpointNotice is read, so the hint is added only now.

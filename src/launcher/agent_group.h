@@ -52,6 +52,9 @@ class AgentGroup {
     std::uint64_t restart_epoch = 0;  // of the last restart in which it was a node
     std::optional<JobOutcome> outcome;
     std::string archive_error_text;
+
+    // An agent closes its control stream before its last cleanup, in which it can stall or be paused.
+    bool has_exited() const { return is_closed && pid == 0; }
   };
 
   void handle_message(int agent_index, const AgentMessage& message);
