@@ -8,6 +8,7 @@
 #include "agent/attached_ranks.h"
 #include "agent/attempt.h"
 #include "agent/child_ranks.h"
+#include "agent/exit_timer.h"
 #include "agent/membership_options.h"
 #include "agent/vote_file.h"
 #include "network/mesh.h"
@@ -30,6 +31,10 @@ class Agent : public MembershipHost {
         heartbeat_timer_(loop_, kLauncherHeartbeatInterval, [this](Duration) { send_heartbeat(); }),
         has_shared_stderr_(!options.task_sockets.empty()),
         processes_(create_rank_processes(options)),
+        start_timer_(
+            std::in_place, job, 1,
+            format_text("mpiexec: the disk of --node-index {} ({}) has stalled for {:g} s in {}; its agent exits\n",
+                        options.slot, get_host_name(), job.storage_timeout_s, job.checkpoint_directory)),
         listener_(loop_, options.key, std::move(options.endpoint.socket)),
         mesh_(loop_, listener_, options.endpoint.address,
               {[this](const Address&, ByteView message) { handle_mesh_message(message); },
@@ -46,6 +51,7 @@ class Agent : public MembershipHost {
   void run() {
     send_heartbeat();
     membership_.start(vote_file_ ? vote_file_->read_record() : Bytes());
+    start_timer_.reset();
     while (!outcome_ && !is_launcher_closed_ && !has_disk_failed_) loop_.run_once();
     attempt_.reset();
     if (is_launcher_closed_ && !outcome_) return;
@@ -71,8 +77,9 @@ class Agent : public MembershipHost {
   void persist_record(Bytes record) override {
     if (!vote_file_) return membership_.handle_record_persisted();
     slow_vote_timer_.start_after(kSlowVoteDuration);
-    vote_file_->write_record(std::move(record), [this](const storage::Outcome& failure) {
+    vote_file_->write_record(std::move(record), [this](const storage::Outcome& failure, bool is_stale) {
       slow_vote_timer_.cancel();
+      if (is_stale) return leave_job(format_text("the disk of {} returns errors: {}", get_host_name(), failure->text));
       if (failure && failure->error_class == ErrorClass::kIo && is_standing_by_)
         leave_job(format_text("the disk of a spare ({}) returns errors: {}", get_host_name(), failure->text));
       membership_.handle_record_persisted();
@@ -216,6 +223,7 @@ class Agent : public MembershipHost {
   ObserverTimer heartbeat_timer_;
   bool has_shared_stderr_;  // with the launchers of the other nodes
   std::unique_ptr<RankProcesses> processes_;
+  std::optional<ExitTimer> start_timer_;  // until the first reads of the disk have returned
   Listener listener_;
   Mesh mesh_;
   // Those that have not rejected the job key. Empty once any agent has been heard.
@@ -244,28 +252,19 @@ void send_heartbeats(const std::stop_token& stop, int pipe) {
   }
 }
 
-// A thread that waits for a stalled disk cannot be joined.
-void exit_after_timeout(const std::stop_token& stop, Duration timeout) {
-  std::mutex mutex;
-  std::unique_lock lock(mutex);
-  if (!std::condition_variable_any().wait_for(lock, stop, timeout, [&] { return stop.stop_requested(); }))
-    std::_Exit(0);
-}
-
 }  // namespace
 
 void run_agent(const JobDescription& job, AgentOptions options, DuplexDescriptors launcher) {
   const FileDescriptor heartbeat_pipe(::fcntl(launcher.write_end.get(), F_DUPFD_CLOEXEC, 0));
   std::jthread heartbeat_thread;
-  std::jthread exit_thread;
+  std::optional<ExitTimer> exit_timer;
   Agent agent(job, std::move(options), std::move(launcher));
   agent.run();
   // Stdout may be blocked, and the agent's destructor waits for a slow disk.
   heartbeat_thread = std::jthread(send_heartbeats, heartbeat_pipe.get());
   agent.wait_for_output();
   if (agent.has_left_job()) std::_Exit(1);
-  if (!job.checkpoint_directory.empty() && job.storage_timeout_s > 0)
-    exit_thread = std::jthread(exit_after_timeout, convert_to_duration(job.storage_timeout_s));
+  exit_timer.emplace(job, 0, "");
 }
 
 }  // namespace libra

@@ -108,10 +108,11 @@ void CheckpointAttempt::record_job_success() {
 
 bool CheckpointAttempt::probe_disk() {
   const std::string path = storage::join_path(node_.get_options().get_node_directory(), "probe");
-  return !storage::capture_failure([&] {
+  const storage::Outcome failure = storage::capture_failure([&] {
     disk_.write_file(path, encode(get_unix_time_s()), storage::Durability::kDurable);
     disk_.remove_path(path);
   });
+  return !failure || failure->error_class == ErrorClass::kNoSpace;
 }
 
 std::int64_t CheckpointAttempt::get_unix_time_s() const { return std::time(nullptr); }

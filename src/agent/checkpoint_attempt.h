@@ -41,7 +41,7 @@ class CheckpointAttempt final : private storage::Network, private storage::Sched
   void record_job_success();
   // Archives and seals the last checkpoint. Call it after stop(), once the job has ended.
   void start_final_copy(FinalCopyHandlers handlers);
-  // Returns whether a small file can be made durable.
+  // Returns whether the disk makes a small file durable, or answers that it is full.
   bool probe_disk();
   bool is_archiving() const { return is_archiving_; }
 

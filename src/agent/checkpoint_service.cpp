@@ -188,7 +188,8 @@ class CheckpointService::Implementation {
 
   storage::Outcome lock_directory(const storage::NodeOptions& options) {
     return storage::capture_failure([&] {
-      lock_.emplace(options.get_node_directory(), options.job_id);
+      if (!lock_ || !lock_->is_held_for(options.get_node_directory()))
+        lock_.emplace(options.get_node_directory(), options.job_id);
       if (options.epoch <= 1) lock_->check_is_exclusive();
     });
   }

@@ -19,11 +19,12 @@ Bytes VoteFile::read_record() const {
   }
 }
 
-void VoteFile::write_record(Bytes record, std::function<void(const storage::Outcome&)> on_done) {
+void VoteFile::write_record(Bytes record, WriteHandler on_done) {
   writer_ = std::jthread([this, record = std::move(record), on_done = std::move(on_done)] {
     const storage::Outcome failure = storage::capture_failure([&] { replace_file(record); });
-    if (failure) ::unlink(path_.c_str());
-    loop_.post([on_done, failure] { on_done(failure); });
+    const bool is_stale = failure && ::unlink(path_.c_str()) < 0 && errno != ENOENT && has_written_;
+    has_written_ |= !failure;
+    loop_.post([on_done, failure, is_stale] { on_done(failure, is_stale); });
   });
 }
 

@@ -123,6 +123,10 @@ DirectoryLock::~DirectoryLock() {
   std::ignore = ::ftruncate(file_.get(), 0);
 }
 
+bool DirectoryLock::is_held_for(const std::string& node_directory) const {
+  return node_directory == directory_ && ::access(join_path(directory_, name_).c_str(), F_OK) == 0;
+}
+
 void DirectoryLock::check_is_exclusive() const {
   for (const std::string& name : PosixDisk().list_directory(directory_)) {
     if (name.starts_with(kLockPrefix) && name != name_) remove_released_lock(join_path(directory_, name));

@@ -20,6 +20,8 @@ class DirectoryLock {
   // Empties the file, which shows that the job has ended.
   ~DirectoryLock();
 
+  // False once the lock file has been deleted.
+  bool is_held_for(const std::string& node_directory) const;
   // Removes the lock files of jobs that have ended. Throws if another job is running, or if that cannot be determined.
   void check_is_exclusive() const;
 

@@ -5,10 +5,12 @@
 //   delay MS      the call starts that much later
 //   hang 0        the call blocks until no such rule matches it
 // Each affected call appends "CALL PATH" to the file `injections`.
+#undef _FORTIFY_SOURCE
 #include <errno.h>
 #include <fcntl.h>
 #include <fnmatch.h>
 #include <limits.h>
+#include <stdarg.h>
 #include <stdbool.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -31,7 +33,7 @@ static const char* get_directory(void) { return getenv("DISK_FAULT_DIRECTORY"); 
 static int open_control_file(const char* name, int flags) {
   char path[PATH_MAX];
   snprintf(path, sizeof path, "%s/%s", get_directory(), name);
-  return open(path, flags | O_CLOEXEC, S_IRUSR | S_IWUSR);
+  return (int)syscall(SYS_openat, AT_FDCWD, path, flags | O_CLOEXEC, S_IRUSR | S_IWUSR);
 }
 
 static struct Action find_action(const char* call, const char* path) {
@@ -78,7 +80,31 @@ static bool inject_fault(const char* call, int descriptor) {
   return inject_path_fault(call, path);
 }
 
+// The call is named open_new if it may create the file.
+static int open_path(int directory, const char* path, int flags, va_list arguments) {
+  const bool is_creation = (flags & O_CREAT) != 0;
+  const mode_t mode = is_creation || (flags & O_TMPFILE) == O_TMPFILE ? va_arg(arguments, mode_t) : 0;
+  if (inject_path_fault(is_creation ? "open_new" : "open", path)) return -1;
+  return (int)syscall(SYS_openat, directory, path, flags, mode);
+}
+
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name): libc uses reserved names.
+int open(const char* path, int flags, ...) {
+  va_list arguments;
+  va_start(arguments, flags);
+  const int result = open_path(AT_FDCWD, path, flags, arguments);
+  va_end(arguments);
+  return result;
+}
+
+int openat(int directory, const char* path, int flags, ...) {
+  va_list arguments;
+  va_start(arguments, flags);
+  const int result = open_path(directory, path, flags, arguments);
+  va_end(arguments);
+  return result;
+}
+
 ssize_t write(int descriptor, const void* bytes, size_t byte_count) {
   return inject_fault("write", descriptor) ? -1 : syscall(SYS_write, descriptor, bytes, byte_count);
 }

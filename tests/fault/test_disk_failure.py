@@ -1,5 +1,6 @@
 """A disk that stalls or returns errors is a failure of its node, unless most disks do (--storage-timeout)."""
 
+import errno
 import time
 
 import pytest
@@ -169,3 +170,20 @@ def test_a_disk_that_writes_slowly_is_no_failure(client, disk_faults):
     result = client.run_script("random save=1", *TIMEOUTS, "--spare-nodes", 1)
     assert (client.get_results(result), result.stderr) == (["save 1 ok"], "")
     assert len(disk_faults.list_injections()) * 0.5 > 1.5 * STORAGE_TIMEOUT_S
+
+
+def test_a_disk_that_stalls_in_the_first_read_ends_the_job(client, disk_faults):
+    disk_faults.hang_calls("open", "checkpoints/node-0/vote")
+    client.node_count = 1
+    result = client.run_script("restore", *TIMEOUTS)
+    assert (result.exit_status, result.stdout) == (1, "")
+    assert f"has stalled for {STORAGE_TIMEOUT_S} s in {client.directory}" in result.stderr
+
+
+def test_a_stalled_node_fails_although_the_other_disks_are_full(client, disk_faults):
+    job = client.start_script(SCRIPT, *TIMEOUTS, "--max-restarts", 0)
+    job.wait_for_output("save 1 ok", client.rank_count)
+    disk_faults.hang_calls("fsync", "checkpoints/node-1/*")
+    disk_faults.fail_calls("write", "checkpoints/node-[02]/probe", errno.ENOSPC)
+    client.open_gate(1)
+    assert "ranks 2-3 failed: the disk of node 1 " in job.wait().stderr

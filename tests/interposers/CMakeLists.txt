@@ -7,10 +7,3 @@ endfunction()
 
 libra_add_interposed_model(corrupted_coastal_model corrupt_receives.cpp)
 libra_add_interposed_model(crashing_coastal_model crash_rank.cpp)
-
-# It is also loaded into programs without a sanitizer's runtime.
-add_library(faulty_directory MODULE faulty_directory.c)
-target_compile_definitions(faulty_directory PRIVATE _GNU_SOURCE)
-target_compile_options(faulty_directory PRIVATE -fno-sanitize=all)
-target_link_options(faulty_directory PRIVATE -fno-sanitize=all)
-set_target_properties(faulty_directory PROPERTIES PREFIX "" LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)

@@ -1,15 +1,16 @@
 """An --archive-dir whose file system a test can make faulty."""
 
-import os
+import errno
 from collections.abc import Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 import pytest
 
+from support.disk_faults import DiskFaults
 from support.job import JobRunner
-from support.paths import get_program_path, get_tool_path
+from support.paths import get_tool_path
 from support.waiting import wait_until
 
 
@@ -17,6 +18,7 @@ from support.waiting import wait_until
 class Archive:
     runner: JobRunner
     directory: Path
+    faults: DiskFaults = field(init=False)
 
     @property
     def options(self) -> tuple[object, ...]:
@@ -35,14 +37,19 @@ class Archive:
 
     def enable_faults(self, monkeypatch: pytest.MonkeyPatch) -> None:
         """Applies to the jobs that start afterwards."""
-        monkeypatch.setenv("LD_PRELOAD", str(get_program_path("faulty_directory.so")))
-        monkeypatch.setenv("FAULTY_DIRECTORY", str(self.directory))
-        monkeypatch.setenv("ASAN_OPTIONS", os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0")
+        self.faults = DiskFaults(self.directory.parent)
+        for name, value in self.faults.environment.items():
+            monkeypatch.setenv(name, value)
 
     @contextmanager
     def inject_fault(self, fault_name: str) -> Iterator[None]:
         """`fault_name` is hung, failing or full."""
-        path = self.directory.with_suffix(f".{fault_name}")
-        path.touch()
+        pattern = f"{self.directory.name}*"
+        if fault_name == "hung":
+            self.faults.hang_calls("open*", pattern)
+        elif fault_name == "failing":
+            self.faults.fail_calls("open*", pattern)
+        else:
+            self.faults.fail_calls("open_new", pattern, errno.ENOSPC)
         yield
-        path.unlink()
+        self.faults.clear_rules()
