@@ -22,12 +22,10 @@ void RecoveryProtocol::survey_directories(const Outcome& claim_failure) {
                 .rollback_requests = {options_.rollback},
                 .commands = {options_.command},
                 .confirmed_version = memory.confirmed_version};
-  survey.failure = context_.run_locally([&] {
-    context_.store.adopt_unclaimed_directories();
-    for (const std::string& directory : context_.store.get_directories()) {
-      survey.inventory.scan_node_directory(context_.environment.disk, directory);
-    }
-  });
+  survey.failure = context_.run_locally([this] { context_.store.adopt_unclaimed_directories(); });
+  merge(survey.failure, read_directories([&](const std::string& directory) {
+          survey.inventory.scan_node_directory(context_.environment.disk, directory);
+        }));
   if (memory.attempt) survey.inventory.series[memory.attempt->series].add_attempt(*memory.attempt);
   context_.reducer.start_round(std::move(survey), [this](const Survey& result) { survey_archive(result); });
 }
@@ -81,20 +79,28 @@ void RecoveryProtocol::verify_checkpoint() {
   context_.server.clear();
   local_copies_ = {};
   has_tried_archive_ = false;
-  local_copies_.failure = context_.run_locally([this] {
-    context_.store.write_attempt_record(plan_.attempt);
-    if (plan_.checkpoint) list_stored_copies();
-  });
+  local_copies_.failure = context_.run_locally([this] { context_.store.write_attempt_record(plan_.attempt); });
+  if (plan_.checkpoint)
+    merge(local_copies_.failure, read_directories(std::bind_front(&RecoveryProtocol::list_stored_copies, this)));
   verify_next_block();
 }
 
-void RecoveryProtocol::list_stored_copies() {
+// An error in an adopted directory is not one of this node's disk. A restart, which knows the last checkpoint, takes
+// that directory for lost. A new job refuses, since the directory may hold a later checkpoint than the others.
+Outcome RecoveryProtocol::read_directories(const std::function<void(const std::string&)>& read_directory) const {
   const std::vector<std::string>& directories = context_.store.get_directories();
-  for (const std::string& directory : directories) {
-    const std::string path = get_checkpoint_path(directory, plan_.attempt.series, plan_.checkpoint->version);
-    for (const FileId& file : list_stored_files(context_.environment.disk, path, *plan_.checkpoint))
-      unverified_copies_.push_back({file, path, directory == directories.front()});
+  Outcome failure = context_.run_locally([&] { read_directory(directories.front()); });
+  for (const std::string& directory : std::span(directories).subspan(1)) {
+    const Outcome adopted_failure = capture_failure([&] { read_directory(directory); });
+    if (options_.epoch <= 1) merge(failure, adopted_failure);
   }
+  return failure;
+}
+
+void RecoveryProtocol::list_stored_copies(const std::string& directory) {
+  const std::string path = get_checkpoint_path(directory, plan_.attempt.series, plan_.checkpoint->version);
+  for (const FileId& file : list_stored_files(context_.environment.disk, path, *plan_.checkpoint))
+    unverified_copies_.push_back({file, path, directory == context_.store.get_directories().front()});
 }
 
 void RecoveryProtocol::verify_next_block() {

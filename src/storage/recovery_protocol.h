@@ -53,7 +53,8 @@ class RecoveryProtocol {
   void survey_archive(const Survey& survey);
   void apply_survey(const Survey& survey);
   void verify_checkpoint();
-  void list_stored_copies();
+  Outcome read_directories(const std::function<void(const std::string&)>& read_directory) const;
+  void list_stored_copies(const std::string& directory);
   void verify_next_block();
   void record_copy(const StoredCopy& copy, Outcome damage);
   void check_copies(const CopyMap& copies);
