@@ -18,7 +18,7 @@ enum class Plane : std::uint8_t {
   kStorage,     // Checkpoint fragments and commits.
   kControl,     // Other reliable traffic between agents.
   kDirect,      // Messages between two ranks, which hold the connection themselves.
-  kDiskCheck,  // Whether other nodes' disks work.
+  kDiskCheck,   // Whether other nodes' disks work.
 };
 
 // Both ends of a connection have the same channel.

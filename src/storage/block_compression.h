@@ -1,6 +1,6 @@
-// Lossless compression of a shard's blocks for other nodes; a node's own shards are not compressed. Model state is mostly arrays
-// of doubles, whose neighbouring values share their high bytes or, on land, are equal. So a block is read as 64-bit
-// words, and a word is sent as the nonzero low bytes of its difference from a prediction.
+// Lossless compression of a shard's blocks for other nodes; a node's own shards are not compressed. Model state is
+// mostly arrays of doubles, whose neighbouring values share their high bytes or, on land, are equal. So a block is read
+// as 64-bit words, and a word is sent as the nonzero low bytes of its difference from a prediction.
 // journal/replica-compression.md has the measurements.
 //
 // A payload is the bytes before the first word, those after the last pair of words, one byte per pair with the two

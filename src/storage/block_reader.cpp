@@ -28,8 +28,10 @@ ByteView BlockReader::read_block() {
   return block;
 }
 
-BlockReader open_stored_file(Disk& disk, const std::string& checkpoint_path, const CommitRecord& checkpoint, const FileId& file) {
-  return {disk.open_file(join_path(checkpoint_path, checkpoint.get_file_name(file))), checkpoint.get_digest(file), checkpoint.block_size};
+BlockReader open_stored_file(Disk& disk, const std::string& checkpoint_path, const CommitRecord& checkpoint,
+                             const FileId& file) {
+  return {disk.open_file(join_path(checkpoint_path, checkpoint.get_file_name(file))), checkpoint.get_digest(file),
+          checkpoint.block_size};
 }
 
 }  // namespace libra::storage

@@ -26,6 +26,7 @@ class BlockReader {
 };
 
 // Opens a shard or fragment of `checkpoint` in the directory `checkpoint_path`, to verify it while it is read.
-BlockReader open_stored_file(Disk& disk, const std::string& checkpoint_path, const CommitRecord& checkpoint, const FileId& file);
+BlockReader open_stored_file(Disk& disk, const std::string& checkpoint_path, const CommitRecord& checkpoint,
+                             const FileId& file);
 
 }  // namespace libra::storage

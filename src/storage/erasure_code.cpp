@@ -56,8 +56,9 @@ void ErasureCode::compute_pieces(ByteView input, MutableByteView output) const {
   const std::size_t piece_size = input.size() / input_count_;
   LIBRA_ASSERT(input.size() == piece_size * input_count_ && output.size() == piece_size * output_count_);
   if (output.empty()) return;
-  ::ec_encode_data(static_cast<int>(piece_size), input_count_, output_count_, const_cast<unsigned char*>(tables_.data()),
-                   list_pieces(input, input_count_).data(), list_pieces(output, output_count_).data());
+  ::ec_encode_data(static_cast<int>(piece_size), input_count_, output_count_,
+                   const_cast<unsigned char*>(tables_.data()), list_pieces(input, input_count_).data(),
+                   list_pieces(output, output_count_).data());
 }
 
 }  // namespace libra::storage

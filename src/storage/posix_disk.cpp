@@ -85,7 +85,8 @@ class PosixWritableFile final : public WritableFile {
  public:
   PosixWritableFile(const std::string& path, std::function<void()> on_close)
       : descriptor_(open_descriptor(path, O_WRONLY | O_CREAT | O_TRUNC | O_NOFOLLOW | O_NONBLOCK, "create")),
-        path_(path), on_close_(std::move(on_close)) {}
+        path_(path),
+        on_close_(std::move(on_close)) {}
 
   void append_bytes(ByteView bytes) override {
     while (!bytes.empty()) {
@@ -100,7 +101,8 @@ class PosixWritableFile final : public WritableFile {
     if (byte_count_ - writeback_offset_ < kWritebackByteCount) return;
     const off_t offset = std::exchange(writeback_offset_, byte_count_);
     sync_range(offset, byte_count_ - offset, SYNC_FILE_RANGE_WRITE);
-    if (byte_count_ > kMaxUnwrittenByteCount) sync_range(0, byte_count_ - kMaxUnwrittenByteCount, SYNC_FILE_RANGE_WAIT_BEFORE);
+    if (byte_count_ > kMaxUnwrittenByteCount)
+      sync_range(0, byte_count_ - kMaxUnwrittenByteCount, SYNC_FILE_RANGE_WAIT_BEFORE);
   }
 
   void close(Durability durability) override {

@@ -9,9 +9,8 @@ void RepairProtocol::start(const std::set<int>& unprotected_nodes, OutcomeHandle
   record_ = *context_.checkpoint;
   record_.revision = context_.store.get_attempt().generation;
   const Placement& placement = options_.placement;
-  std::erase_if(record_.fragment_sets, [&](const auto& entry) {
-    return unprotected_nodes.contains(placement.get_node_index(entry.first));
-  });
+  std::erase_if(record_.fragment_sets,
+                [&](const auto& entry) { return unprotected_nodes.contains(placement.get_node_index(entry.first)); });
   ShardBatch batch{record_.version, record_.block_size};
   for (int rank = placement.get_first_rank(options_.node_index);
        unprotected_nodes.contains(options_.node_index) && rank < placement.get_first_rank(options_.node_index + 1);
@@ -23,7 +22,8 @@ void RepairProtocol::start(const std::set<int>& unprotected_nodes, OutcomeHandle
   }
   context_.sender.start_batch(std::move(batch), [this](BatchReport report) {
     report.digests.clear();
-    context_.reducer.start_round(std::move(report), [this](BatchReport result) { commit_fragments(std::move(result)); });
+    context_.reducer.start_round(std::move(report),
+                                 [this](BatchReport result) { commit_fragments(std::move(result)); });
   });
 }
 

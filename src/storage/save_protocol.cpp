@@ -58,7 +58,9 @@ CommitRecord SaveProtocol::create_commit_record(const StoreReport& report) const
                       .job_id = options_.job_id,
                       .step = report.vote.step_ranks.begin()->first,
                       .block_size = options_.block_size,
-.unix_time_s = report.unix_time_s, .command = report.command, .fragment_sets = report.files.fragment_sets};
+                      .unix_time_s = report.unix_time_s,
+                      .command = report.command,
+                      .fragment_sets = report.files.fragment_sets};
   record.mapping_rank_counts =
       context_.checkpoint ? context_.checkpoint->mapping_rank_counts : list_rank_counts(options_.placement);
   for (const auto& [rank, digest] : report.files.digests) record.shards.push_back(digest);

@@ -12,14 +12,14 @@ constexpr std::size_t kByteCountPerRank = 28;
 constexpr std::size_t kByteCountPerNode = 96;
 constexpr std::size_t kByteCountPerParityFragment = 8;
 
-std::string get_reserve_path(const NodeOptions& options) {
-  return join_path(options.get_node_directory(), "reserve");
-}
+std::string get_reserve_path(const NodeOptions& options) { return join_path(options.get_node_directory(), "reserve"); }
 
 }  // namespace
 
 void create_space_reserve(Disk& disk, const NodeOptions& options) {
-  const Bytes contents(kFixedByteCount + encode(options.command).size() + kByteCountPerRank * options.placement.get_rank_count() + (kByteCountPerNode + kByteCountPerParityFragment * options.redundancy) * options.placement.get_node_count());
+  const Bytes contents(
+      kFixedByteCount + encode(options.command).size() + kByteCountPerRank * options.placement.get_rank_count() +
+      (kByteCountPerNode + kByteCountPerParityFragment * options.redundancy) * options.placement.get_node_count());
   capture_failure([&] { disk.write_file(get_reserve_path(options), contents, Durability::kVolatile); });
 }
 

@@ -79,7 +79,8 @@ void run_extract_command(const std::string& directory, std::optional<std::int64_
                            path);
   }
   checkpoint.copies.check_is_complete(commit);
-  output << format_text("extracted step {} of {} ranks to {}\n", commit.step, commit.get_rank_count(), output_directory);
+  output << format_text("extracted step {} of {} ranks to {}\n", commit.step, commit.get_rank_count(),
+                        output_directory);
 }
 
 }  // namespace libra
