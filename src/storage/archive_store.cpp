@@ -18,6 +18,14 @@ Inventory ArchiveStore::scan_records() const {
   return inventory;
 }
 
+void ArchiveStore::check_has_no_later_checkpoint(const AttemptRecord& attempt) const {
+  const SeriesInventory series = scan_records().series[attempt.series];
+  const Version version = series.get_last_version();
+  if (version <= attempt.void_range.base || attempt.rollbacks.contains(version)) return;
+  throw_error(ErrorClass::kIo, "it holds the later checkpoint of step {}, which needs that option",
+              series.commits.at(version).step);
+}
+
 void ArchiveStore::remove_seals(const AttemptRecord& attempt) {
   const Inventory inventory = scan_records();
   for (const auto& [id, series] : inventory.series) {

@@ -18,6 +18,8 @@ class ArchiveStore {
       : disk_(disk), directory_(join_path(archive_directory, kArchiveName)), on_progress_(std::move(on_progress)) {}
 
   Inventory scan_records() const;
+  // Throws if the archive has a checkpoint above the one that `attempt` starts from, unless that was given up.
+  void check_has_no_later_checkpoint(const AttemptRecord& attempt) const;
   // Needs no free space. Where there is some, it also records `attempt`, which overrules a seal that arrives late.
   void remove_seals(const AttemptRecord& attempt);
   // Copies a shard to the checkpoint directory `destination`, through a file in `temporary_directory`.

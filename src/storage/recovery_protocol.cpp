@@ -200,8 +200,14 @@ void RecoveryProtocol::remove_next_seal() {
     });
   };
   if (options_.node_index != 0) return reduce_outcome(std::nullopt);
+  // The plan covers only the archive that this job names. A job on other hosts may have continued from another one.
+  const bool needs_check = directory != options_.archive_directory && !plan_.rollback.is_set();
   context_.run_archive_task(
-      directory, [attempt = plan_.create_decision()](ArchiveStore& store) { store.remove_seals(attempt); },
+      directory,
+      [attempt = plan_.create_decision(), needs_check](ArchiveStore& store) {
+        if (needs_check) store.check_has_no_later_checkpoint(attempt);
+        store.remove_seals(attempt);
+      },
       reduce_outcome);
 }
 

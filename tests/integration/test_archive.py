@@ -83,6 +83,17 @@ def test_resume_without_the_archive_unseals_it(checkpoint_client, archive, tmp_p
     assert "is not sealed" in checkpoint_client.get_refusal("--resume", *archive.options)
 
 
+def test_resume_without_the_archive_does_not_pass_over_its_later_checkpoint(checkpoint_client, archive, tmp_path):
+    checkpoint_client.collect_results("save=1", *archive.options)
+    checkpoint_client.directory.rename(tmp_path / "old")
+    checkpoint_client.collect_results("restore save=2", "--resume", *archive.options)
+    shutil.rmtree(checkpoint_client.directory)
+    (tmp_path / "old").rename(checkpoint_client.directory)
+    for _ in range(2):  # The second job has a higher generation than the archive.
+        assert "later checkpoint of step 2" in checkpoint_client.get_refusal("--resume")
+    assert checkpoint_client.collect_results("restore", "--resume", *archive.options) == ["restore 2 intact"]
+
+
 def test_seal_of_a_replaced_agent_does_not_count(checkpoint_client, archive):
     checkpoint_client.collect_results("save=1", *archive.options)
     (seal,) = archive.directory.glob("archive/job-*/checkpoint-1-1/seal-1")
