@@ -13,6 +13,7 @@
 
 #include "base/error.h"
 #include "storage/direct_reader.h"
+#include "storage/failure.h"
 #include "storage/layout.h"
 
 namespace libra::storage {
@@ -195,7 +196,13 @@ void PosixDisk::rename_file(const std::string& source, const std::string& destin
   if (::rename(source.c_str(), destination.c_str()) < 0) throw_file_error("create", destination);
 }
 
+// Each entry counts as progress, or a large directory would look like a stall. remove_all reports the errors.
 void PosixDisk::remove_path(const std::string& path) {
+  if (struct stat status{}; ::lstat(path.c_str(), &status) == 0 && S_ISDIR(status.st_mode)) {
+    capture_failure([&] {
+      for (const std::string& name : list_directory(path)) remove_path(join_path(path, name));
+    });
+  }
   std::error_code code;
   std::filesystem::remove_all(path, code);
   if (code.value() == EACCES) {

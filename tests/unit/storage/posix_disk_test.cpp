@@ -113,5 +113,16 @@ TEST_F(PosixDiskTest, WorksOnAFileSystemThatRefusesUncachedWrites) {
   check_file(kBlockSize);
 }
 
+TEST_F(PosixDiskTest, ReportsProgressForEachRemovedEntry) {
+  constexpr int kFileCount = 20;
+  disk_.create_directory(path_ + "/inner");
+  for (int index = 0; index < kFileCount; ++index)
+    disk_.write_file(path_ + "/inner/" + std::to_string(index), {}, Durability::kVolatile);
+  int progress_count = 0;
+  PosixDisk([&] { ++progress_count; }).remove_path(path_);
+  EXPECT_FALSE(std::filesystem::exists(path_));
+  EXPECT_GE(progress_count, kFileCount);
+}
+
 }  // namespace
 }  // namespace libra::storage
