@@ -56,7 +56,7 @@ class Agent : public MembershipHost {
     attempt_.reset();
     if (is_launcher_closed_ && !outcome_) return;
     if (outcome_ && outcome_->exit_status == 0 && checkpoint_service_) checkpoint_service_->handle_job_success();
-    if (outcome_ && checkpoint_service_) archive_last_checkpoint();
+    if (outcome_ && checkpoint_service_ && !membership_.is_attempt_superseded()) archive_last_checkpoint();
     if (outcome_) send_to_launcher(*outcome_);
     const TimePoint deadline = Clock::now() + kFlushTimeout;
     while (!launcher_.is_flushed() || (!mesh_.is_flushed() && Clock::now() < deadline)) {

@@ -190,6 +190,7 @@ void Lifecycle::handle_view(View view) {
   const bool is_newer =
       header.job_id == 0 ? index.has_value() : view.roster.job_id == header.job_id && view.roster.epoch > header.epoch;
   if (!is_newer || view.get_node_count() != view.roster.placement.get_node_count()) return;
+  attempt_.mark_superseded();
   const std::optional<Cause> cause = epoch_ ? epoch_->get_stop_state().cause : std::nullopt;
   peer_addresses_ = sample_addresses(view, index.value_or(header.sender.slot) + 1);
   replaced_neighbors_.update_members(epoch_ ? epoch_->list_neighbors() : std::vector<Member>(), view);
@@ -205,6 +206,7 @@ void Lifecycle::handle_view(View view) {
 void Lifecycle::handle_job_end(const Header& header, const JobOutcome& outcome) {
   const Header& own_header = context_.get_header();
   if (own_header.job_id != 0 && (header.job_id != own_header.job_id || header.epoch < own_header.epoch)) return;
+  if (header.epoch > own_header.epoch) attempt_.mark_superseded();
   const bool is_decider = header.sender == context_.get_self();
   requesters_.reject_all(outcome);
   if (!epoch_) {

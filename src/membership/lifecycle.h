@@ -29,6 +29,7 @@ class Lifecycle {
   void report_deadlock();
   void handle_attempt_ended(AttemptResult result);
   void broadcast_notice(Bytes notice);
+  bool is_attempt_superseded() const { return attempt_.is_superseded(); }
 
   // Calls the host's end_job() and returns true if the shutdown is complete.
   bool end_job_if_complete();

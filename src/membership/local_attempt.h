@@ -11,6 +11,7 @@ class LocalAttempt {
 
   void start(const Roster& roster, int node_index) {
     is_running_ = true;
+    is_superseded_ = false;
     stop_kind_.reset();
     host_.start_attempt(roster, node_index);
   }
@@ -31,10 +32,13 @@ class LocalAttempt {
 
   void mark_ended() { is_running_ = false; }
   bool is_running() const { return is_running_; }
+  void mark_superseded() { is_superseded_ = true; }
+  bool is_superseded() const { return is_superseded_; }
 
  private:
   MembershipHost& host_;
   bool is_running_ = false;
+  bool is_superseded_ = false;
   std::optional<StopKind> stop_kind_;
 };
 

@@ -30,6 +30,8 @@ class Membership::Implementation {
     context_.host.set_timer(context_.host.get_time() + delay);
   }
 
+  bool is_attempt_superseded() const { return lifecycle_.is_attempt_superseded(); }
+
  private:
   void dispatch_next_event() {
     const Event event = std::move(events_.front());
@@ -109,5 +111,7 @@ void Membership::handle_attempt_ended(AttemptResult result) {
 void Membership::broadcast_notice(Bytes notice) {
   implementation_->post_event([notice = std::move(notice)](auto& lifecycle) { lifecycle.broadcast_notice(notice); });
 }
+
+bool Membership::is_attempt_superseded() const { return implementation_->is_attempt_superseded(); }
 
 }  // namespace libra

@@ -80,6 +80,8 @@ class Membership {
   // Reliably floods a small notice to all agents within the current attempt, in no particular order. An agent that
   // falls more than 64 notices behind misses the oldest.
   void broadcast_notice(Bytes notice);
+  // Whether the job is known to have had a later attempt than the last one that this agent has started.
+  bool is_attempt_superseded() const;
 
  private:
   class Implementation;

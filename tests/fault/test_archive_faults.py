@@ -7,6 +7,7 @@ import signal
 
 import pytest
 
+from support.join_mode import create_join_options
 from support.processes import send_signal_if_alive
 from support.waiting import wait_until
 
@@ -112,3 +113,27 @@ def test_replaced_node_does_not_fail_the_last_copy(checkpoint_client, archive, r
     assert (result.exit_status, "cannot copy" in result.stderr) == (0, False), result.stderr
     shutil.rmtree(checkpoint_client.directory)
     assert checkpoint_client.collect_results("restore", "--resume", *archive.options) == ["restore 2 intact"]
+
+
+def test_replaced_host_reports_no_failed_copy_after_an_interrupt(
+    checkpoint_client, archive, runner, key_file, rendezvous
+):
+    jobs = [
+        runner.start_mpiexec(
+            *create_join_options(2, host, rendezvous, key_file),
+            *("-ppn", 1, "--spare-nodes", 1, "--failure-timeout", 3, *archive.options),
+            *("--checkpoint-dir", checkpoint_client.directory / f"host-{host}"),
+            *checkpoint_client.create_program_arguments("restore save=1 sleep"),
+        )
+        for host in range(3)
+    ]
+    jobs[1].wait_for_output("save 1 ok")
+    rank = jobs[1].find_rank(1)
+    os.kill(rank.parent_pid, signal.SIGSTOP)
+    jobs[2].wait_for_output("save 1 ok")
+    os.kill(rank.parent_pid, signal.SIGCONT)
+    wait_until(lambda: not os.path.exists(f"/proc/{rank.pid}"), "the replaced agent to end its rank")
+    jobs[0].process.send_signal(signal.SIGINT)
+    for job in jobs:
+        assert "cannot copy" not in job.wait().stderr
+    assert archive.is_sealed()
