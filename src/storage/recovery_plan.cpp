@@ -166,6 +166,19 @@ bool may_be_stale(const Survey& survey, SeriesId id) {
          (local->second.get_last_version() < version && !local->second.is_void(version));
 }
 
+bool is_in_unsealed_archive(const Survey& survey, SeriesId id, Version version) {
+  const auto archived = survey.archive.series.find(id);
+  return archived != survey.archive.series.end() && !archived->second.is_sealed() &&
+         archived->second.commits.contains(version);
+}
+
+Failure describe_unsealed_archive(const CommitRecord& checkpoint, const NodeOptions& options) {
+  return {ErrorClass::kIo,
+          format_text("cannot resume: --archive-dir {} is not sealed and --checkpoint-dir {} does not hold the end of "
+                      "its job, so a later checkpoint may be lost{}",
+                      options.archive_directory, options.directory, format_step_hint(checkpoint))};
+}
+
 void select_checkpoint(const Survey& survey, const NodeOptions& options, RecoveryPlan& plan) {
   const SeriesInventory& series = plan.series;
   if (series.conflict) throw series.conflict->convert_to_error();
@@ -179,12 +192,9 @@ void select_checkpoint(const Survey& survey, const NodeOptions& options, Recover
   }
   // A running job knows its last checkpoint.
   const bool is_stale = plan.checkpoint && survey.confirmed_version == 0 && may_be_stale(survey, plan.attempt.series);
-  if (is_stale && !may_go_back) {
-    throw_error(ErrorClass::kIo,
-                "cannot resume: --archive-dir {} is not sealed and --checkpoint-dir {} does not hold the end of its "
-                "job, so a later checkpoint may be lost{}",
-                options.archive_directory, options.directory, format_step_hint(*plan.checkpoint));
-  }
+  if (is_stale && !may_go_back) throw describe_unsealed_archive(*plan.checkpoint, options).convert_to_error();
+  if (!may_go_back && is_new_job(survey, options) && is_in_unsealed_archive(survey, plan.attempt.series, version))
+    plan.unsealed_archive_refusal = describe_unsealed_archive(*plan.checkpoint, options);
   plan.attempt.void_range = series.void_range;
   plan.attempt.rollbacks = series.rollbacks;
   plan.attempt.generation = series.max_generation;

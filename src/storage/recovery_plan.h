@@ -30,6 +30,8 @@ struct RecoveryPlan {
 
   RollbackRequest rollback;  // unset in a restart
   std::set<std::string> archives_to_unseal;
+  // The refusal that applies if D has too few shards to show that the archive's copy of `checkpoint` is the last.
+  Outcome unsealed_archive_refusal;
   SeriesInventory series;               // in D and A
   std::vector<Version> older_versions;  // the valid ones below `checkpoint`, highest first
 

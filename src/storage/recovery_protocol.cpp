@@ -137,6 +137,11 @@ void RecoveryProtocol::check_copies(const CopyMap& copies) {
   const CommitRecord& checkpoint = *plan_.checkpoint;
   Outcome loss = capture_failure([&] { copies.check_is_complete(checkpoint); });
   if (!loss) return rebuild_shards(copies);
+  // A minority of the disks may be those of nodes that the job went on without. Damaged shards count too.
+  const auto is_shard = [](const auto& entry) { return entry.first.is_shard(); };
+  if (plan_.unsealed_archive_refusal &&
+      2 * std::ranges::count_if(copies.files, is_shard) <= checkpoint.get_rank_count())
+    return refuse_attempt(plan_.unsealed_archive_refusal);
   if (!options_.archive_directory.empty() && !std::exchange(has_tried_archive_, true))
     return fetch_archived_shards(checkpoint, copies.list_lost_ranks(checkpoint));
   if (plan_.rollback.allows_older && !plan_.older_versions.empty()) {

@@ -61,6 +61,20 @@ def test_unsealed_archive_supplies_shards_of_the_last_checkpoint(checkpoint_clie
     assert checkpoint_client.collect_results("restore", "--resume", *archive.options) == ["restore 1 intact"]
 
 
+def test_unsealed_archive_and_a_replaced_disk_need_an_option(checkpoint_client, archive, tmp_path):
+    """The job continues without the disk of node 1, and archives nothing more."""
+    checkpoint_client.node_count = 5
+    leave_unsealed_archive(checkpoint_client, archive)
+    (checkpoint_client.directory / "node-1").rename(tmp_path / "old")
+    checkpoint_client.collect_results("restore save=2", "--resume")
+    checkpoint_client.erase_disks(*range(5))
+    (tmp_path / "old").rename(checkpoint_client.directory / "node-1")
+    for _ in range(2):  # A refusal changes nothing.
+        assert "is not sealed" in checkpoint_client.get_refusal("--resume", *archive.options)
+    results = checkpoint_client.collect_results("restore", "--allow-older-checkpoint", *archive.options)
+    assert results == ["restore 1 intact"]
+
+
 def test_damaged_archive_is_refused_or_passed_over(checkpoint_client, archive):
     checkpoint_client.collect_results("save=1", *archive.options)
     checkpoint_client.collect_results("restore save=2", "--resume", *archive.options)
