@@ -14,7 +14,7 @@ namespace libra {
 class ExitTimer {
  public:
   // `message` goes to stderr as it is.
-  ExitTimer(const JobDescription& job, int exit_status, std::string message) {
+  ExitTimer(const JobDescription& job, int exit_status, const std::string& message) {
     if (job.checkpoint_directory.empty() || job.storage_timeout_s == 0) return;
     thread_ = std::jthread([=, timeout = convert_to_duration(job.storage_timeout_s)](const std::stop_token& stop) {
       std::mutex mutex;

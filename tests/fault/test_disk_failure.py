@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-NODE_COUNT = 3
+JOB_NODE_COUNT = 3
 STORAGE_TIMEOUT_S = 3
 TIMEOUTS = ("--storage-timeout", STORAGE_TIMEOUT_S, "--grace-period", 1)
 SCRIPT = "random restore save=1 gate=1 save=2"
@@ -26,14 +26,14 @@ def break_disk(disk_faults, fault, pattern):
 
 
 def start_until_gate(join_job, client, spare_count, *options, script=SCRIPT):
-    join_job.start_hosts(NODE_COUNT, spare_count, *TIMEOUTS, *options, *client.create_program_arguments(script))
-    join_job.wait_for_output("save 1 ok", NODE_COUNT)
+    join_job.start_hosts(JOB_NODE_COUNT, spare_count, *TIMEOUTS, *options, *client.create_program_arguments(script))
+    join_job.wait_for_output("save 1 ok", JOB_NODE_COUNT)
 
 
 def check_continues_without(join_job, *failed_hosts):
     join_job.wait_for_success(host for host in join_job.jobs if host not in failed_hosts)
-    assert join_job.read_stdout().count("restore 1 intact") >= NODE_COUNT
-    assert join_job.read_stdout().count("save 2 ok") == NODE_COUNT
+    assert join_job.read_stdout().count("restore 1 intact") >= JOB_NODE_COUNT
+    assert join_job.read_stdout().count("save 2 ok") == JOB_NODE_COUNT
 
 
 @pytest.mark.parametrize("fault", FINDINGS)
@@ -45,7 +45,7 @@ def test_the_job_continues_without_the_node(join_job, client, disk_faults, fault
     check_continues_without(join_job, host)
     result = join_job.jobs[host].wait()
     assert result.exit_status != 0 and FINDINGS[fault] in result.stderr
-    assert f"rank {host} failed: the disk of node {host} " in join_job.jobs[(host + 1) % NODE_COUNT].read_stderr()
+    assert f"rank {host} failed: the disk of node {host} " in join_job.jobs[(host + 1) % JOB_NODE_COUNT].read_stderr()
 
 
 @pytest.mark.parametrize("fault", FINDINGS)
@@ -103,7 +103,7 @@ def test_the_job_warns_and_waits_while_most_disks_stall(join_job, client, disk_f
     assert "save 2" not in join_job.read_stdout()
     disk_faults.clear_rules()
     join_job.wait_for_success()
-    assert join_job.read_stdout().count("save 2 ok") == NODE_COUNT and "failed" not in join_job.read_stderr()
+    assert join_job.read_stdout().count("save 2 ok") == JOB_NODE_COUNT and "failed" not in join_job.read_stderr()
 
 
 def test_the_job_warns_and_waits_while_all_disks_stall_in_a_restart(join_job, client, disk_faults):

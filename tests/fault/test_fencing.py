@@ -16,7 +16,7 @@ from support.processes import read_process_info, send_signal_if_alive
 from support.waiting import wait_until
 
 PROBE = get_program_path("attempt_probe")
-NODE_COUNT = 3
+JOB_NODE_COUNT = 3
 TARGET_RANK = 2
 RESTART_OPTIONS = ("--spare-nodes", 1, "--max-restarts", 1)
 SHORT_TIMEOUT = ("--failure-timeout", 3)
@@ -60,9 +60,9 @@ def state(tmp_path):
 
 def start_job(runner, state, *options, wrapper=(), variant=()):
     job = runner.start_mpiexec(
-        "--virtual-nodes", NODE_COUNT, *RESTART_OPTIONS, *options, *wrapper, PROBE, state.path, *variant
+        "--virtual-nodes", JOB_NODE_COUNT, *RESTART_OPTIONS, *options, *wrapper, PROBE, state.path, *variant
     )
-    job.wait_for_output("ready", NODE_COUNT)
+    job.wait_for_output("ready", JOB_NODE_COUNT)
     time.sleep(0.5)  # A new thread gets its timer within that time.
     return job
 
@@ -92,7 +92,7 @@ def wait_for_exit(pids):
 def finish_job(job, state, restart_count):
     state.request_stop()
     result = job.wait()
-    assert (result.exit_status, result.stdout.count("done")) == (0, NODE_COUNT), result.stderr
+    assert (result.exit_status, result.stdout.count("done")) == (0, JOB_NODE_COUNT), result.stderr
     counts = state.read_counts()
     assert (counts.newest_attempt, counts.stale_step_count) == (restart_count, 0)
     return result
@@ -113,7 +113,7 @@ def test_replaced_node_runs_no_code_when_it_is_continued(runner, state, order, w
     job = start_job(runner, state, *SHORT_TIMEOUT, wrapper=wrapper, variant=variant)
     agent_pids, rank_pids = list_target_pids(job)
     signal_processes(agent_pids + rank_pids, signal.SIGSTOP)
-    job.wait_for_output("ready", 2 * NODE_COUNT)
+    job.wait_for_output("ready", 2 * JOB_NODE_COUNT)
     for pids in [rank_pids, rank_pids, agent_pids] if order == "ranks_first" else [agent_pids, rank_pids]:
         signal_processes(pids, signal.SIGCONT)
         time.sleep(0.3)
@@ -125,7 +125,7 @@ def test_replaced_node_runs_no_code_when_it_is_thawed(runner, state, freezer):
     job = start_job(runner, state, *SHORT_TIMEOUT)
     agent_pids, rank_pids = list_target_pids(job)
     freezer.freeze_processes(agent_pids + rank_pids)
-    job.wait_for_output("ready", 2 * NODE_COUNT)
+    job.wait_for_output("ready", 2 * JOB_NODE_COUNT)
     freezer.thaw_processes()
     wait_for_exit(rank_pids)
     finish_job(job, state, 1)
@@ -135,7 +135,7 @@ def test_rank_stops_its_wrapper_and_child_while_only_its_agent_is_paused(runner,
     job = start_job(runner, state, *SHORT_TIMEOUT, wrapper=WRAPPER, variant=("child",))
     agent_pids, rank_pids = list_target_pids(job)
     signal_processes(agent_pids, signal.SIGSTOP)
-    job.wait_for_output("ready", 2 * NODE_COUNT)
+    job.wait_for_output("ready", 2 * JOB_NODE_COUNT)
     assert [read_process_info(pid).state for pid in rank_pids] == ["T"] * 3
     signal_processes(agent_pids, signal.SIGCONT)
     wait_for_exit(rank_pids)
@@ -157,7 +157,7 @@ def test_killed_agent_takes_the_processes_of_a_wrapper_along_without_a_lease_wai
 def test_descendants_of_a_rank_that_cannot_die_are_killed(runner, state, freezer):
     job = start_job(runner, state, *SHORT_TIMEOUT, variant=("daemon",))
     freezer.freeze_processes([job.find_rank(TARGET_RANK).pid])
-    job.wait_for_output("ready", 2 * NODE_COUNT)
+    job.wait_for_output("ready", 2 * JOB_NODE_COUNT)
     time.sleep(0.3)
     freezer.thaw_processes()
     finish_job(job, state, 1)

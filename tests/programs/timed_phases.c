@@ -55,7 +55,7 @@ static void run_scenario(const char* scenario) {
   if (strcmp(scenario, "messages") == 0) exchange_messages();
   if (strcmp(scenario, "barrier") == 0) MPI_Barrier(MPI_COMM_WORLD);
   if (strcmp(scenario, "ibarrier") == 0) MPI_Ibarrier(MPI_COMM_WORLD, &request);
-  MPIX_Checkpoint_register("request", &request, sizeof request);
+  MPIX_Checkpoint_register("rank", &rank, sizeof rank);
   if (strcmp(scenario, "save") == 0) MPIX_Checkpoint_save(1);
   if (strcmp(scenario, "isave") == 0) MPIX_Checkpoint_isave(1, &request);
   if (strcmp(scenario, "unexpected") == 0) accumulate_unexpected_messages();
