@@ -37,8 +37,7 @@ CheckpointAttempt::CheckpointAttempt(EventLoop& loop, storage::Disk& disk, Optio
       staging_files_(staging_files),
       handlers_(std::move(handlers)),
       disk_(disk),
-      recovery_disk_limit_(options.recovery_disk_limit),
-      save_disk_limit_(options.save_disk_limit),
+      disk_error_policy_(options.disk_error_policy),
       node_({disk, *this, *this, std::move(options.node), options.archive_executor}, memory),
       links_(std::in_place, loop, std::move(options.links),
              [this](int source, ByteView message) { node_.handle_peer_message(source, message); }) {
@@ -141,15 +140,12 @@ void CheckpointAttempt::handle_repair(const storage::Outcome& failure) {
   report_redundancy();
 }
 
-// Returns whether the errors are failures of their nodes. Every node gets the same answer. A full disk only fails a
-// save, but keeps its node from getting its shards in a recovery.
+// Returns whether the errors are failures of their nodes.
 bool CheckpointAttempt::handle_disk_errors(const storage::Failure& failure, bool is_recovery) const {
-  std::map<int, storage::DiskError> errors = failure.disk_errors;
-  std::erase_if(errors, [&](const auto& entry) { return entry.second.is_full && !is_recovery; });
-  if (errors.empty() || std::ssize(errors) > (is_recovery ? recovery_disk_limit_ : save_disk_limit_)) return false;
+  const std::map<int, storage::DiskError> errors = disk_error_policy_.list_failed_disks(failure, is_recovery);
   const auto own_error = errors.find(node_.get_options().get_node_number());
   if (own_error != errors.end()) handlers_.on_disk_failed(own_error->second.text);
-  return true;
+  return !errors.empty();
 }
 
 void CheckpointAttempt::report_redundancy() const {

@@ -6,6 +6,7 @@
 #include "agent/storage_events.h"
 #include "network/link_set.h"
 #include "process/observer_timer.h"
+#include "storage/disk_error_policy.h"
 #include "storage/posix_disk.h"
 #include "storage/rank_messages.h"
 #include "storage/storage_node.h"
@@ -19,9 +20,7 @@ class CheckpointAttempt final : private storage::Network, private storage::Sched
   struct Options {
     storage::NodeOptions node;
     LinkSetConfig links;
-    // Errors of up to this many disks are failures of their nodes. Those of more are errors of the recovery or save.
-    int recovery_disk_limit = 0;
-    int save_disk_limit = 0;
+    storage::DiskErrorPolicy disk_error_policy;
     storage::ArchiveExecutor* archive_executor = nullptr;
   };
 
@@ -75,8 +74,7 @@ class CheckpointAttempt final : private storage::Network, private storage::Sched
   StagingFiles& staging_files_;
   StorageHandlers handlers_;
   storage::Disk& disk_;
-  int recovery_disk_limit_;
-  int save_disk_limit_;
+  storage::DiskErrorPolicy disk_error_policy_;
   bool has_warned_of_empty_save_ = false;
   bool is_stopped_ = false;
   bool is_archiving_ = false;

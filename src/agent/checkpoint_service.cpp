@@ -30,14 +30,6 @@ Duration select_observation_interval(const JobDescription& job) {
   return convert_to_duration(job.storage_timeout_s) / kStallObservationsPerTimeout;
 }
 
-// The number of disks whose errors are failures of their nodes. More are a fault of the file system or of the options,
-// as are those of a new job that has no spare.
-int count_replaceable_disks(const JobDescription& job, const Roster& roster, bool is_recovery) {
-  if (job.max_restarts == 0) return 0;
-  if (is_recovery && roster.restart_count == 0) return job.spare_count;
-  return std::max(job.spare_count, roster.placement.get_node_count() / 2);
-}
-
 // The time in which the nodes must complete a round of the final copy. After a failure one of them is probably gone.
 Duration select_round_timeout(const JobDescription& job, bool has_attempt_failed) {
   const double failure_timeout_s = std::max(job.failure_timeout_s, JobDescription().failure_timeout_s);
@@ -67,21 +59,21 @@ class CheckpointService::Implementation {
 
   void prepare_attempt(const Roster& roster, LinkSetConfig links, const StorageHandlers& handlers) {
     links.channel.plane = Plane::kStorage;
-    CheckpointAttempt::Options options{{.directory = directory_,
-                                        .mode = job_.start_mode,
-                                        .job_id = roster.job_id,
-                                        .epoch = roster.epoch,
-                                        .node_index = links.node_index,
-                                        .placement = roster.placement,
-                                        .redundancy = job_.checkpoint_redundancy,
-                                        .command = job_.command,
-                                        .node_number = roster.node_numbers[links.node_index],
-                                        .archive_directory = job_.archive_directory,
-                                        .rollback = job_.rollback},
-                                       std::move(links),
-                                       count_replaceable_disks(job_, roster, true),
-                                       count_replaceable_disks(job_, roster, false),
-                                       &archive_thread_};
+    CheckpointAttempt::Options options{
+        {.directory = directory_,
+         .mode = job_.start_mode,
+         .job_id = roster.job_id,
+         .epoch = roster.epoch,
+         .node_index = links.node_index,
+         .placement = roster.placement,
+         .redundancy = job_.checkpoint_redundancy,
+         .command = job_.command,
+         .node_number = roster.node_numbers[links.node_index],
+         .archive_directory = job_.archive_directory,
+         .rollback = job_.rollback},
+        std::move(links),
+        {job_.max_restarts > 0, roster.restart_count == 0, roster.placement.get_node_count(), job_.spare_count},
+        &archive_thread_};
     has_attempt_failed_ = false;
     attempt_lifetime_ = std::make_shared<bool>();
     storage_loop_.post([this, options = std::move(options), version = roster.checkpoint.version,

@@ -167,14 +167,17 @@ void Coordinator::restart_or_time_out(const RestartPlanner& planner, const StopC
     assignment.reset();
   }
   if (assignment && assignment->has_new_vacancy()) {
+    if (options.should_restart_on_survivors && planner.find_electorate().can_form_quorum()) could_restart_ = true;
     if (!options.should_restart_on_survivors || (planner.may_lost_node_return() && !has_timed_out)) assignment.reset();
   }
   Electorate electorate = assignment ? planner.find_electorate() : Electorate{view_.get_member_count()};
   const bool can_restart = assignment && electorate.can_form_quorum();
   // A node whose disk has failed exits. Until then, or if most disks stall, the job waits for the votes.
   if (can_restart && has_stalled_node()) restart_deadline_ = std::max(*restart_deadline_, context_.get_time());
-  // The timeout limits the wait for hosts, and does not interrupt a ballot among those that are present.
-  const Duration ballot_allowance = can_restart ? 3 * context_.get_silence_limit() : Duration::zero();
+  // The timeout limits the wait for hosts. It interrupts neither a ballot among those that are present, nor the
+  // verdict on one that leaves meanwhile.
+  could_restart_ |= can_restart;
+  const Duration ballot_allowance = could_restart_ ? 3 * context_.get_silence_limit() : Duration::zero();
   if (context_.get_time() > *restart_deadline_ + ballot_allowance) {
     end_job(add_restart_refusal(outcome, explain_restart_timeout(planner, view_, options.restart_timeout)));
   } else if (can_restart && proposer_.is_idle()) {

@@ -49,6 +49,7 @@ class Coordinator {
   Proposer proposer_;
   int link_cut_tick_count_ = 0;
   std::optional<TimePoint> restart_deadline_;
+  bool could_restart_ = false;  // at any time so far, with the hosts that were present
 };
 
 }  // namespace libra::membership

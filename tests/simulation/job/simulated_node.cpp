@@ -1,6 +1,7 @@
 #include "simulation/job/simulated_node.h"
 
 #include "simulation/job/simulated_job.h"
+#include "storage/disk_error_policy.h"
 
 namespace libra::simulation {
 namespace {
@@ -109,13 +110,12 @@ void SimulatedNode::handle_recovery(const std::optional<storage::Refusal>& refus
   if (is_active()) agent_.finish_preparation();
 }
 
-// As CheckpointAttempt::handle_disk_errors, with the limit of count_replaceable_disks.
 bool SimulatedNode::handle_disk_errors(const storage::Failure& failure, bool is_recovery) {
-  std::map<int, storage::DiskError> errors = failure.disk_errors;
-  std::erase_if(errors, [&](const auto& entry) { return entry.second.is_full && !is_recovery; });
   const Roster& roster = agent_.attempts[attempt_index_].roster;
-  const int node_limit = is_recovery && roster.restart_count == 0 ? 0 : roster.placement.get_node_count() / 2;
-  if (errors.empty() || std::ssize(errors) > std::max(agent_.options.spare_count, node_limit)) return false;
+  const storage::DiskErrorPolicy policy{true, roster.restart_count == 0, roster.placement.get_node_count(),
+                                        agent_.options.spare_count};
+  const std::map<int, storage::DiskError> errors = policy.list_failed_disks(failure, is_recovery);
+  if (errors.empty()) return false;
   if (errors.contains(node_.get_options().get_node_number())) {
     agent_.has_disk_failed = true;
     report_cause({StopKind::kFailure, 1, format_text("the disk of host {} returns errors", agent_.host)});
