@@ -88,6 +88,7 @@ void ArchiveStore::write_seal(const AttemptRecord& attempt, Version version) {
 
 void ArchiveStore::remove_incomplete_copies(const AttemptRecord& attempt, Version version) {
   const SeriesInventory series = scan_records().series[attempt.series];
+  if (series.max_generation > attempt.generation) return;  // A later attempt may be copying the same version.
   for (const Version other : series.uncommitted_versions) {
     if (other <= version) remove_committed_directory(disk_, get_checkpoint_path(directory_, attempt.series, other));
   }

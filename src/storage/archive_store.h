@@ -1,7 +1,9 @@
 // The files of an archive. docs/archive.md describes them. Every method blocks, so it runs on the archive's thread.
 //
 // An agent that was replaced while it was paused cannot harm its successor: it publishes only verified shards of
-// confirmed checkpoints, deletes only versions and generations below its own, and its seal names its generation.
+// confirmed checkpoints, deletes only versions and generations below its own, and its seal names its generation. Only
+// if it was paused while it deleted a failed copy can it delete its successor's copy of that version, which is then
+// missing but never wrong.
 #pragma once
 
 #include <functional>
