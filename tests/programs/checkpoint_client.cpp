@@ -184,6 +184,7 @@ void run_command(const std::string& name, int value) {
       {"crash", crash_in_first_attempt},
       {"kill", [] { std::raise(SIGKILL); }},
   };
+  if (!commands.contains(name)) std::cerr << "checkpoint_client has no command " << name << '\n';
   commands.at(name)();
 }
 

@@ -11,7 +11,13 @@ from pathlib import Path
 from typing import Any
 
 from support.paths import get_tool_path
-from support.processes import MARKER_VARIABLE, ProcessInfo, list_marked_processes, send_signal_if_alive
+from support.processes import (
+    MARKER_VARIABLE,
+    ProcessInfo,
+    describe_processes,
+    list_marked_processes,
+    send_signal_if_alive,
+)
 from support.waiting import wait_until
 
 DEFAULT_TIMEOUT_S = 120
@@ -85,8 +91,11 @@ class Job:
         try:
             exit_status = self.process.wait(timeout_s)
         except subprocess.TimeoutExpired:
+            process_text = describe_processes(self.list_processes())
             self.kill_processes()
-            raise AssertionError(f"the job exceeded timeout_s={timeout_s}; stderr:\n{self.read_stderr()}") from None
+            raise AssertionError(
+                f"the job exceeded timeout_s={timeout_s}; processes:\n{process_text}stderr:\n{self.read_stderr()}"
+            ) from None
         elapsed_s = time.monotonic() - self.start_time
         wait_until(lambda: not self.list_processes(), "the job's leftover processes to exit", timeout_s=10)
         return JobResult(exit_status, self.read_stdout(), self.read_stderr(), elapsed_s)

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+from collections import defaultdict
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -39,6 +40,24 @@ def has_marker(pid: int, marker: str) -> bool:
 def list_marked_processes(marker: str) -> list[ProcessInfo]:
     pids = [int(name) for name in os.listdir("/proc") if name.isdigit() and has_marker(int(name), marker)]
     return [process for process in map(read_process_info, pids) if process is not None]
+
+
+def list_wait_channels(pid: int) -> list[str]:
+    """Returns the kernel function in which each thread sleeps, or 0 for a runnable thread."""
+    try:
+        return [path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/wchan")]
+    except OSError:
+        return []
+
+
+def describe_processes(processes: list[ProcessInfo]) -> str:
+    """Returns one line for each set of processes with the same name, state and wait channels."""
+    labels = defaultdict(list)
+    for process in processes:
+        description = f"{process.name}, state {process.state}, threads in {' '.join(list_wait_channels(process.pid))}"
+        rank = process.environment.get("LIBRA_RANK")
+        labels[description].append(f"pid {process.pid}" if rank is None else f"rank {rank}")
+    return "".join(f"{description}: {', '.join(names)}\n" for description, names in labels.items())
 
 
 def send_signal_if_alive(pid: int, signal_number: int) -> None:
