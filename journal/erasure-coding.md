@@ -81,3 +81,30 @@ half a step too long on average. Plain TCP moved the same 840 MB to nine peers i
 
 A lost machine on the same cluster, one run: 16.2 s from the cut until stepping. The verdict took 10.2 s, the verification about 1.5 s, and the 0.84 GB came from eight nodes in 1.7 s.
 The ranks then waited for the old node's lease, which ends after 15 s.
+
+## On 32 machines
+
+The same probe, alternately with f333647 (under `--network agent` on eight cores). The eight-core runs are of ffb8b8d, the one-core runs of 5f73b90.
+
+| Measurement, seconds | Erasure code | f333647 |
+|---|---|---|
+| 8 cores, until confirmed | 6.0, 6.0; 6.2, 6.0; 5.9, 6.3 | 21.2, 21.3; 21.6, 19.4; 17.1, 30.0 |
+| 8 cores, delay of the steps | 0.9, 0.9; 1.1, 1.0; 1.3, 1.3 | 1.9, 2.0; 2.0, 1.7; 1.6, 1.1 |
+| 8 cores, one machine cut off | 16.6, 16.6 | 27.8, 25.3, 22.7 |
+| 8 cores, nodes 10-12; 29-31; 0-2 cut off | 17.0; 16.5; 16.5 | |
+| 1 core, until confirmed | 24.8, 28.6, 29.7 | 50.5, 52.3, 64.4 |
+| 1 core, delay of the steps | 15.9, 17.9, 17.6 | 22.5, 24.5, 30.7 |
+| 1 core, one machine; three machines | 36.4; 33.6 | 29.6 |
+| 1 core, rank crash, from the start of the command that kills it | 6.4, 4.7 | 5.7 |
+
+Plain TCP to nine peers took 6.4, 5.2 and 4.3 s on eight cores and 13.4, 11.7 and 13.0 s on one (the slowest machine of each run).
+
+A third eight-core run with one cut machine has no figure: its first attempt never left the start. ffb8b8d lies between bbee5dc and ef5a24e, where one attempt in about fifteen
+hung in `MPI_Init`; I took no backtrace. I repeated it on a second cluster with ef2217d and destroyed the machine with its disk: 16.2 s, and the fault-free checksum.
+There the median rank computed for 0.630 s per step through the fault, 0.637 s without it, and 0.638 s under `--network agent`. Saves took 6.3 to 8.1 s on that cluster, where f333647 did not run.
+
+**One core is worse after a loss.** The replacement took 7 s longer than with whole copies, and is over the 30 s that those met. The likely cause, not profiled, is that the nine owners
+whose fragments were lost encode and send their state again on the core that their ranks need to start. Delaying the repair would only move that time into the first steps. What would
+help is less work: sending only the lost fragment, which needs a reproducible stream (a record of which blocks were compressed), would cut the repair's traffic to a ninth. It was not built.
+
+The job, storage and membership simulations passed seeds 1 to 100,000 each at e0f47ed.
