@@ -33,10 +33,10 @@ class Evidence:
         return [fault for fault in faults if not end_times or fault.time < end_times[0]]
 
     def list_active_faults(self, attempt: Attempt) -> list[Fault]:
-        """Includes a fault that began before `attempt` and was undone during it."""
+        """Includes a host's fault that began before `attempt` and was undone during it; a rank's ends with the rank."""
         start_time = attempt.get_start_time()
         earlier = [fault for fault in self.faults if fault.time < start_time < fault.time + (fault.duration_s or 0)]
-        return earlier + self.list_faults_in(attempt)
+        return [fault for fault in earlier if not fault.ranks] + self.list_faults_in(attempt)
 
 
 @dataclass
