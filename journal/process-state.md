@@ -80,4 +80,5 @@ for which it spins. Now all of the program's threads change.
 | library threads | 8 wake-ups per second and 0.04% of a core, over 10 s outside MPI with a direct link |
 | allocator | no `mallopt` or hook. The links' thread has an arena of 132 KiB. Freeing a large block raises glibc's mmap threshold, as the program's own blocks do |
 | `errno` | a successful call may change it, as a function of libc may |
+| signals that the caller of `mpiexec` ignores | ranks have the default actions, so that a forwarded SIGINT ends a job that a script started with `&`. The test resets them for both programs |
 | `SIGHUP` under `nohup` | ranks have the default action, but their own process groups, which no terminal signals |

@@ -56,7 +56,8 @@ def read_settings(path):
 def test_ranks_have_the_settings_of_a_directly_started_program(runner, tmp_path, route):
     """With at most two cores the ranks have home cores, to which they move."""
     cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[:2]))
-    prefix = ["sh", "-c", f'ulimit -Sn 500; umask 027; exec taskset -c {cores} "$@"', "sh"]
+    # A shell ignores SIGINT and SIGQUIT in background commands; ranks always start with the default actions.
+    prefix = ["sh", "-c", f'ulimit -Sn 500; umask 027; exec env --default-signal taskset -c {cores} "$@"', "sh"]
     program = [get_program_path("process_settings"), tmp_path / "settings"]
     run_checked(runner, *prefix, *program)
     run_checked(runner, *prefix, get_tool_path("mpiexec"), "-n", RANK_COUNT, *route, *program)
