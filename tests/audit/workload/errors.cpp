@@ -18,8 +18,13 @@ constexpr int unmatched_tag = 9999;
 constexpr int error_exit_status = 3;
 
 bool exits_through_abort = false;
-// A receive that never matches, for an MPI_Test call after a failure.
+bool records_later_calls = false;
+// A receive that never matches, for an MPI_Test call after a failure. Null if the failure preceded its MPI_Irecv.
 MPI_Request unmatched_request = MPI_REQUEST_NULL;
+
+int post_unmatched_receive() {
+  return MPI_Irecv(nullptr, 0, MPI_BYTE, MPI_ANY_SOURCE, unmatched_tag, MPI_COMM_WORLD, &unmatched_request);
+}
 
 std::vector<int> list_failed_ranks() {
   int count = 0;
@@ -35,7 +40,11 @@ void record_later_calls() {
   int flag = 0;
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   const auto record_call = [](const char* name, int code) { write_record("later_call", name, get_class_name(code)); };
-  record_call("MPI_Test", MPI_Test(&unmatched_request, &flag, MPI_STATUS_IGNORE));
+  if (unmatched_request == MPI_REQUEST_NULL) {
+    record_call("MPI_Irecv", post_unmatched_receive());
+  } else {
+    record_call("MPI_Test", MPI_Test(&unmatched_request, &flag, MPI_STATUS_IGNORE));
+  }
   record_call("MPI_Iprobe", MPI_Iprobe(MPI_ANY_SOURCE, MPI_ANY_TAG, MPI_COMM_WORLD, &flag, MPI_STATUS_IGNORE));
   record_call("MPI_Send", MPI_Send(&flag, 1, MPI_INT, rank, 0, MPI_COMM_WORLD));
   record_call("MPI_Barrier", MPI_Barrier(MPI_COMM_WORLD));
@@ -47,10 +56,12 @@ void start_error_recording(bool uses_abort) {
   exits_through_abort = uses_abort;
   MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
   MPI_Comm_set_errhandler(MPI_COMM_SELF, MPI_ERRORS_RETURN);
-  MPI_Irecv(nullptr, 0, MPI_BYTE, MPI_ANY_SOURCE, unmatched_tag, MPI_COMM_WORLD, &unmatched_request);
+  post_unmatched_receive();
+  records_later_calls = true;
 }
 
 void stop_error_recording() {
+  records_later_calls = false;
   CALL_MPI(MPI_Cancel, &unmatched_request);
   CALL_MPI(MPI_Wait, &unmatched_request, MPI_STATUS_IGNORE);
 }
@@ -78,7 +89,7 @@ void check_result(int error_code, const char* function_name) {
   const std::vector<int> failed_ranks = list_failed_ranks();
   write_record("error", function_name, get_class_name(error_code), format_ranks(failed_ranks),
                get_error_text(error_code));
-  if (!failed_ranks.empty() && unmatched_request != MPI_REQUEST_NULL) record_later_calls();
+  if (!failed_ranks.empty() && records_later_calls) record_later_calls();
   delay_exit_if_requested();
   if (exits_through_abort) MPI_Abort(MPI_COMM_WORLD, error_exit_status);
   _exit(error_exit_status);
