@@ -67,6 +67,12 @@ def test_ranks_have_the_settings_of_a_directly_started_program(runner, tmp_path,
             assert read_settings(tmp_path / f"settings{rank}.{phase}") == expected
 
 
+def test_ranks_can_be_interrupted_when_the_caller_ignores_the_signal(runner, tmp_path):
+    launcher = ["env", "--ignore-signal=INT", get_tool_path("mpiexec"), "-n", 1]
+    run_checked(runner, *launcher, get_program_path("process_settings"), tmp_path / "settings")
+    assert read_settings(tmp_path / "settings0.running")["signal_2"] == "default"
+
+
 @pytest.mark.parametrize("core_count", [2, 2 * RANK_COUNT], ids=["home_cores", "spare_cores"])
 def test_affinity_that_the_program_sets_is_kept(runner, tmp_path, core_count):
     cores = sorted(os.sched_getaffinity(0))[:core_count]

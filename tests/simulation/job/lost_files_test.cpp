@@ -72,12 +72,14 @@ TEST_F(JobScenario, CutLinksNeverCostTheCheckpoint) {
   }
 }
 
-TEST_F(JobScenario, SparesReplaceOneEndOfEachOfTwoLinksThatStayCut) {
-  SimulatedJob& job = start_job({{.node_count = 8, .spare_count = 2}});
-  for (const int host : {1, 2}) job.cut_between({host}, {host + 4}, kForever);
-  expect_success({0, 1});
-  EXPECT_EQ(job.cluster.count_attempts(), 2);
-  EXPECT_THAT(list_node_hosts(0), ElementsAre(0, 1, 2, 3, 4, 8, 9, 7));
+TEST_F(JobScenario, SparesReplaceOneEndOfEachOfTwoCutLinks) {
+  for (const Duration duration : {Duration(14s), kForever}) {
+    SimulatedJob& job = start_job({{.node_count = 8, .spare_count = 2}});
+    for (const int host : {1, 2}) job.cut_between({host}, {host + 4}, duration);
+    expect_success({0, 1});
+    EXPECT_EQ(job.cluster.count_attempts(), 2);
+    EXPECT_THAT(list_node_hosts(0), ElementsAre(0, 1, 2, 3, 4, 8, 9, 7));
+  }
 }
 
 TEST_F(JobScenario, AHostThatHasFilledAnotherVacancyIsRecalledForItsOwnFiles) {
