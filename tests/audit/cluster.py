@@ -135,7 +135,9 @@ class Cluster:
         return [rank for rank in self.read_attempt().ranks if rank.host in format_hosts(hosts)]
 
     def list_pids(self, hosts: Iterable[int], name: str | None = None) -> list[int]:
+        """Ranks are last whatever their pids: an agent that outlives a killed rank rightly reports that rank alone."""
         processes = [process for host in hosts for process in self.jobs[host].list_processes()]
+        processes.sort(key=lambda process: "LIBRA_RANK" in process.environment)
         return [process.pid for process in processes if name in (None, process.name)]
 
     def wait_for_attempt(self, condition: Callable[[Attempt], object], description: str) -> None:
