@@ -54,7 +54,7 @@ def crash_host(injector: Injector, process_name: str | None) -> None:
     key, pids = cluster.read_attempt().key, cluster.list_pids(hosts, process_name)
     fault = injector.create_fault("crash", hosts)
     injector.wait_for_save_phase(hosts[0])
-    injector.inject_signal(fault, sorted(pids), signal.SIGKILL)
+    injector.inject_signal(fault, pids, signal.SIGKILL)
     cluster.wait_for_exit(hosts)
     time.sleep(injector.generator.uniform(0, 3))
     cluster.start_hosts(hosts)
