@@ -290,3 +290,26 @@ One job ended with SIGHUP because the shell that had started the audit exited du
 
 In all, 88 jobs had 269 faults, three jobs at a time at a load average of 50 to 360. At c6e2d21, after both fixes, 30 jobs with direct links (58 faults) and 8 with
 agents (36 faults) found no violation. They covered the new scenarios; the whole default campaign was not run.
+
+### The whole campaign after the last fixes
+
+The product is that of aca2bc6 in every run. A campaign has 84 jobs and 612 faults; load averages were 190 to 410.
+
+| Network | Audit | Result |
+|---|---|---|
+| both | aca2bc6 | seed 8 failed with both, seed 19 with direct links |
+| agent | be47358 | no violation in 5,018,079 messages |
+| direct | be47358 | seed 16 failed |
+| direct | 9b087d9 | no violation in 5,618,543 messages |
+
+All three were faults of the audit. A reviewer who had not written the corrections checked each against the records.
+
+| Seed | Report | Cause | Correction |
+|---|---|---|---|
+| 8 | a false deadlock | The pause of a rank counted as active in the next attempt, so its injected deadlock was not expected | A rank's fault ends with its attempt |
+| 19 | a call after an error never returned | The failure preceded the workload's first `MPI_Irecv`, so the workload made no later calls | It makes them, with `MPI_Irecv` for `MPI_Test` |
+| 16 | a crashed host's error named one of its two ranks | The agent outlived a killed rank during an injection of 17 ms. Wrapped pids are the inferred reason | Ranks are signalled last |
+
+Open: the workload does not check the result of its first `MPI_Irecv`, and `check_deadlock` ignores other errors of ranks outside the cycle.
+
+The exhaustive lost-disk tests (79 cases) passed on the same product, with no hang.
