@@ -26,6 +26,9 @@ The library has four AVX functions. Whether XGETBV (ECX = 1) reported the upper 
 That leaves `-march=native`, under which any function may use AVX, so the build then adds `-mno-avx`. The library links only
 SipHash from libsodium, and no compressor; its disassembly has no other YMM instruction.
 
+Alternating runs of f333647 and aca2bc6 on one machine showed no difference in compute time (0.135 and 0.136 s): f333647 had no penalty in that run.
+The halo times of those runs were too noisy to compare.
+
 ## Floating-point environment
 
 I expected only sticky flags. But members compute a reduction redundantly, each in its own mode, so a rank with flush-to-zero (one
