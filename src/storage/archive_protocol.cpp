@@ -26,7 +26,6 @@ void ArchiveProtocol::start(Handlers handlers) {
 
 void ArchiveProtocol::finish() {
   is_finishing_ = true;
-  capture_failure([this] { context_.store.record_possible_seal(); });
   select_if_ready();
 }
 
@@ -42,25 +41,37 @@ void ArchiveProtocol::select_if_ready() {
     selection.checkpoint->revision = 0;
     selection.checkpoint->fragment_sets.clear();
   }
-  reducer_.start_round(std::move(selection), std::bind_front(&ArchiveProtocol::copy_shards, this));
+  reducer_.start_round(std::move(selection), std::bind_front(&ArchiveProtocol::prepare_copy, this));
 }
 
-void ArchiveProtocol::copy_shards(const Selection& selection) {
+void ArchiveProtocol::prepare_copy(const Selection& selection) {
   handlers_.on_round();
   selection_ = selection;
   if (!selection.checkpoint || selection.checkpoint->version == archived_version_) return commit_copy(std::nullopt);
   const CommitRecord& checkpoint = *selection.checkpoint;
-  std::map<int, std::shared_ptr<const ReadableFile>> shards;
+  ShardFiles shards;
   const Outcome failure = context_.run_locally([&] {
     const Placement& placement = options_.placement;
     for (int rank = placement.get_first_rank(options_.node_index);
          rank < placement.get_first_rank(options_.node_index + 1); ++rank)
       shards[rank] = context_.environment.disk.open_file(context_.store.get_shard_path(checkpoint.version, rank));
   });
-  auto task = [attempt = context_.store.get_attempt(), checkpoint, shards](ArchiveStore& store) mutable {
+  const ArchiveTask task = [attempt = context_.store.get_attempt(), version = checkpoint.version](ArchiveStore& store) {
+    store.check_is_current(attempt);
+    capture_failure([&] { store.free_space(attempt, version); });
+  };
+  run_step(options_.node_index == 0 && !failure ? task : ArchiveTask(), failure,
+           [this, shards = std::move(shards)](const Outcome& result) mutable {
+             result ? commit_copy(result) : copy_shards(std::move(shards));
+           });
+}
+
+void ArchiveProtocol::copy_shards(ShardFiles shards) {
+  auto task = [attempt = context_.store.get_attempt(), checkpoint = *selection_.checkpoint,
+               shards = std::move(shards)](ArchiveStore& store) mutable {
     for (auto& [rank, shard] : shards) store.store_shard(attempt, checkpoint, rank, std::move(shard));
   };
-  run_step(failure ? ArchiveTask() : std::move(task), failure, std::bind_front(&ArchiveProtocol::commit_copy, this));
+  run_step(std::move(task), std::nullopt, std::bind_front(&ArchiveProtocol::commit_copy, this));
 }
 
 void ArchiveProtocol::commit_copy(const Outcome& copy_failure) {
@@ -70,15 +81,31 @@ void ArchiveProtocol::commit_copy(const Outcome& copy_failure) {
   if (copy_failure && !selection_.is_final) {
     task = [attempt, version](ArchiveStore& store) { store.remove_incomplete_copies(attempt, version); };
   } else if (!copy_failure && (version != 0 || !attempt.discarded_series.empty())) {
-    task = [attempt, selection = selection_](ArchiveStore& store) {
-      store.write_attempt_record(attempt);
-      if (selection.checkpoint) store.write_commit_record(attempt, *selection.checkpoint);
-      capture_failure([&] { store.remove_obsolete_files(attempt, selection.checkpoint); });
-      if (selection.checkpoint && selection.is_final) store.write_seal(attempt, selection.checkpoint->version);
+    task = [attempt, checkpoint = selection_.checkpoint, mode = options_.mode](ArchiveStore& store) {
+      store.check_is_current(attempt);
+      const AttemptRecord record = mode == StartMode::kDiscard ? attempt : store.remove_foreign_discards(attempt);
+      store.write_attempt_record(record);
+      if (checkpoint) store.write_commit_record(record, *checkpoint);
+      capture_failure([&] { store.remove_obsolete_files(record, checkpoint); });
     };
   }
+  run_step(options_.node_index == 0 ? task : ArchiveTask(), std::nullopt, [this, copy_failure](Outcome failure) {
+    if (copy_failure) failure = copy_failure;
+    if (failure || !selection_.is_final || !selection_.checkpoint) return end_copy(failure);
+    run_step({}, context_.run_locally([this] { context_.store.record_possible_seal(); }),
+             std::bind_front(&ArchiveProtocol::write_seal, this));
+  });
+}
+
+// Only D's record lets a later job without this archive find the seal. A few failing disks do not prevent that.
+void ArchiveProtocol::write_seal(const Outcome& record_failure) {
+  if (record_failure && (record_failure->disk_errors.empty() ||
+                         2 * std::ssize(record_failure->disk_errors) > options_.placement.get_node_count()))
+    return end_copy(add_prefix(record_failure, "cannot record the seal in --checkpoint-dir"));
+  const ArchiveTask task = [attempt = context_.store.get_attempt(), version = selection_.checkpoint->version](
+                               ArchiveStore& store) { store.write_seal(attempt, version); };
   run_step(options_.node_index == 0 ? task : ArchiveTask(), std::nullopt,
-           [this, copy_failure](const Outcome& failure) { end_copy(copy_failure ? copy_failure : failure); });
+           std::bind_front(&ArchiveProtocol::end_copy, this));
 }
 
 void ArchiveProtocol::end_copy(const Outcome& failure) {

@@ -1,8 +1,11 @@
 // Copies confirmed checkpoints to the archive, one at a time, in rounds that are independent of the saves.
 //
 //   1. Select: the nodes agree on the newest confirmed checkpoint. Those in between are skipped.
-//   2. Copy: each node opens its shards, which pins them, and its archive thread copies and verifies them.
-//   3. Commit: node 0 writes the records, and the seal if the job has ended on every node.
+//   2. Prepare: each node opens its shards, which pins them. Node 0 checks that no other job has taken the archive, and
+//      deletes what earlier copies have left.
+//   3. Copy: each node's archive thread copies and verifies its shards.
+//   4. Commit: node 0 writes the records.
+//   5. Seal, if the job has ended on every node: the nodes record the archive in D, and then node 0 writes the seal.
 //
 // Invariants: a commit record exists only while all its shards do. A seal is written only once no attempt can follow.
 // Cost per checkpoint: one read and one write of the node's state, and O(ranks) bytes per tree edge.
@@ -52,10 +55,13 @@ class ArchiveProtocol {
 
  private:
   using Continuation = std::function<void(const Outcome&)>;
+  using ShardFiles = std::map<int, std::shared_ptr<const ReadableFile>>;  // by rank
 
   void select_if_ready();
-  void copy_shards(const Selection& selection);
+  void prepare_copy(const Selection& selection);
+  void copy_shards(ShardFiles shards);
   void commit_copy(const Outcome& copy_failure);
+  void write_seal(const Outcome& record_failure);
   void end_copy(const Outcome& failure);
   // Runs `task`, which may be empty, and then `continuation` with the outcome of all nodes' tasks.
   void run_step(ArchiveTask task, Outcome local_failure, Continuation continuation);

@@ -1,5 +1,7 @@
 #include "storage/archive_store.h"
 
+#include <limits>
+
 #include "storage/retention.h"
 
 namespace libra::storage {
@@ -10,12 +12,21 @@ std::string get_temporary_path(const std::string& directory, const std::string& 
   return join_path(directory, "copy-" + name + kTemporarySuffix);
 }
 
+[[noreturn]] void throw_concurrent_use() {
+  throw_error(ErrorClass::kOther, "another job has resumed from it since this job read it");
+}
+
 }  // namespace
 
 Inventory ArchiveStore::scan_records() const {
   Inventory inventory;
   inventory.scan_node_directory(disk_, directory_);
   return inventory;
+}
+
+void ArchiveStore::check_exists() const {
+  if (!disk_.list_directory(directory_).empty()) return;
+  throw_error(ErrorClass::kIo, "an earlier job has sealed {}, which is now deleted or not mounted", directory_);
 }
 
 void ArchiveStore::check_has_no_later_checkpoint(const AttemptRecord& attempt) const {
@@ -26,25 +37,50 @@ void ArchiveStore::check_has_no_later_checkpoint(const AttemptRecord& attempt) c
               series.commits.at(version).step);
 }
 
-void ArchiveStore::remove_seals(const AttemptRecord& attempt) {
+void ArchiveStore::remove_seals(const AttemptRecord& attempt, bool was_sealed) {
   const Inventory inventory = scan_records();
+  const auto entry = inventory.series.find(attempt.series);
+  const SeriesInventory own_series = entry == inventory.series.end() ? SeriesInventory() : entry->second;
+  if (own_series.max_generation >= attempt.generation || (was_sealed && own_series.seals.empty()))
+    throw_concurrent_use();
+  bool is_affected = false;
+  int seal_count = 0;
   for (const auto& [id, series] : inventory.series) {
-    if (id != attempt.series && !attempt.pending_discards.contains(id)) continue;
-    for (const auto& [version, generation] : series.seals) {
-      const std::string path = get_checkpoint_path(directory_, id, version);
-      on_progress_();
-      disk_.remove_path(join_path(path, format_seal_name(generation)));
-      disk_.sync_directory(path);
+    if (id != attempt.series && !attempt.pending_discards.contains(id) && !attempt.discarded_series.contains(id))
+      continue;
+    is_affected = true;
+    for (const std::string& name : disk_.list_directory(get_series_path(id))) {
+      if (parse_checkpoint_name(name)) seal_count += rename_seals(attempt, join_path(get_series_path(id), name));
     }
   }
-  if (!inventory.series.contains(attempt.series) || !capture_failure([&] { write_attempt_record(attempt); })) return;
+  if (was_sealed && seal_count == 0) throw_concurrent_use();
+  if (!is_affected || !capture_failure([&] { write_attempt_record(attempt); })) return;
   // Without that record, the checkpoints that the job has given up would remain valid.
-  for (const auto& [version, record] : inventory.series.at(attempt.series).commits) {
+  for (const auto& [version, record] : own_series.commits) {
     if (!attempt.rollbacks.contains(version)) continue;
     const std::string path = get_checkpoint_path(directory_, attempt.series, version);
-    disk_.remove_path(join_path(path, kCommitFileName));
+    disk_.rename_file(join_path(path, kCommitFileName), join_path(path, kGivenUpCommitFileName));
     disk_.sync_directory(path);
   }
+}
+
+// Of several jobs that rename one file, exactly one succeeds.
+int ArchiveStore::rename_seals(const AttemptRecord& attempt, const std::string& checkpoint_path) {
+  int seal_count = 0;
+  for (const std::string& name : disk_.list_directory(checkpoint_path)) {
+    if (!parse_unseal_name(name) && !parse_seal_name(name)) continue;
+    on_progress_();
+    const Outcome failure = capture_failure([&] {
+      disk_.rename_file(join_path(checkpoint_path, name),
+                        join_path(checkpoint_path, format_unseal_name(attempt.generation, attempt.job_id)));
+    });
+    if (failure && std::ranges::count(disk_.list_directory(checkpoint_path), name) == 0) throw_concurrent_use();
+    // Some file systems need space for the new name.
+    if (failure) disk_.remove_path(join_path(checkpoint_path, name));
+    disk_.sync_directory(checkpoint_path);
+    if (parse_seal_name(name)) ++seal_count;
+  }
+  return seal_count;
 }
 
 void ArchiveStore::fetch_shard(const CommitRecord& checkpoint, int rank, const std::string& temporary_directory,
@@ -64,6 +100,62 @@ void ArchiveStore::store_shard(const AttemptRecord& attempt, const CommitRecord&
   on_progress_();
   copy_shard({std::move(shard), checkpoint.shards[rank], checkpoint.block_size}, rank,
              create_attempt_directory(attempt), path);
+}
+
+void ArchiveStore::check_is_current(const AttemptRecord& attempt) const {
+  Inventory inventory = scan_records();
+  if (inventory.list_discarded_series().contains(attempt.series))
+    throw_error(ErrorClass::kIo, "another job has taken {} with --discard-checkpoints", directory_);
+  AttemptRecord record = attempt;
+  capture_failure(
+      [&] { record = read_attempt_record(disk_, get_attempt_path(attempt), attempt.series, attempt.generation); });
+  const Generation decided_generation = get_generation(inventory.series[attempt.series].void_range.horizon);
+  if (decided_generation > attempt.generation ||
+      (decided_generation == attempt.generation && record.job_id != attempt.job_id))
+    throw_error(ErrorClass::kIo, "another job has resumed from {}", directory_);
+}
+
+AttemptRecord ArchiveStore::remove_foreign_discards(AttemptRecord attempt) const {
+  const Inventory inventory = scan_records();
+  std::set<SeriesId> recorded_ids = inventory.list_discarded_series();
+  for (const auto& [id, series] : inventory.series)
+    recorded_ids.insert(series.pending_discards.begin(), series.pending_discards.end());
+  std::erase_if(attempt.discarded_series,
+                [&](SeriesId id) { return inventory.has_checkpoint(id) && !recorded_ids.contains(id); });
+  return attempt;
+}
+
+void ArchiveStore::free_space(const AttemptRecord& attempt, Version version) {
+  Inventory inventory = scan_records();
+  SeriesInventory& own_series = inventory.series[attempt.series];
+  own_series.add_attempt(attempt);
+  std::set<Version> kept_versions;
+  for (const auto& [other, text] : own_series.damaged_commits) kept_versions.insert(other);
+  const std::vector<Version> valid_versions = own_series.list_valid_versions();
+  const auto last = std::ranges::find_if(valid_versions, [&](Version other) { return other < version; });
+  if (last != valid_versions.end()) {
+    const auto previous = own_series.find_previous_checkpoint(own_series.commits.at(*last));
+    kept_versions.insert({*last, previous.value_or(KeptCheckpoint()).version});
+  }
+  remove_unneeded_files(attempt.series, attempt.generation, version, kept_versions);
+  for (const auto& [id, series] : inventory.series) {
+    if (id != attempt.series && series.commits.empty() && series.damaged_commits.empty() &&
+        series.given_up_commits.empty())
+      remove_unneeded_files(id, std::numeric_limits<Generation>::max(), std::numeric_limits<Version>::max(), {});
+  }
+}
+
+// The attempt records stay, since they may void checkpoints or discard other series.
+void ArchiveStore::remove_unneeded_files(SeriesId series, Generation generation, Version horizon,
+                                         const std::set<Version>& kept_versions) {
+  for (const std::string& name : disk_.list_directory(get_series_path(series))) {
+    if (!is_obsolete_name(name, generation, horizon, kept_versions)) continue;
+    const std::string path = join_path(get_series_path(series), name);
+    if (parse_checkpoint_name(name)) remove_committed_directory(disk_, path);
+    for (const std::string& entry : disk_.list_directory(path)) {
+      if (entry.ends_with(kTemporarySuffix)) disk_.remove_path(join_path(path, entry));
+    }
+  }
 }
 
 void ArchiveStore::write_attempt_record(const AttemptRecord& attempt) {
@@ -106,8 +198,12 @@ void ArchiveStore::remove_obsolete_files(const AttemptRecord& attempt, const std
   }
 }
 
+std::string ArchiveStore::get_attempt_path(const AttemptRecord& attempt) const {
+  return join_path(get_series_path(attempt.series), format_attempt_name(attempt.generation));
+}
+
 std::string ArchiveStore::create_attempt_directory(const AttemptRecord& attempt) {
-  std::string path = join_path(get_series_path(attempt.series), format_attempt_name(attempt.generation));
+  std::string path = get_attempt_path(attempt);
   for (const std::string& directory : {directory_, get_series_path(attempt.series), path}) create_directory(directory);
   return path;
 }

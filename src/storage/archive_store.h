@@ -20,10 +20,12 @@ class ArchiveStore {
       : disk_(disk), directory_(join_path(archive_directory, kArchiveName)), on_progress_(std::move(on_progress)) {}
 
   Inventory scan_records() const;
+  void check_exists() const;
   // Throws if the archive has a checkpoint above the one that `attempt` starts from, unless that was given up.
   void check_has_no_later_checkpoint(const AttemptRecord& attempt) const;
   // Needs no free space. Where there is some, it also records `attempt`, which overrules a seal that arrives late.
-  void remove_seals(const AttemptRecord& attempt);
+  // Throws ErrorClass::kOther if another job has started on the archive since it was read, with a seal if `was_sealed`.
+  void remove_seals(const AttemptRecord& attempt, bool was_sealed);
   // Copies a shard to the checkpoint directory `destination`, through a file in `temporary_directory`.
   void fetch_shard(const CommitRecord& checkpoint, int rank, const std::string& temporary_directory,
                    const std::string& destination);
@@ -33,6 +35,12 @@ class ArchiveStore {
                    std::shared_ptr<const ReadableFile> shard);
 
   // One node calls the remaining methods, while no node stores a shard.
+  // Throws if another job has discarded or continued the series in this archive.
+  void check_is_current(const AttemptRecord& attempt) const;
+  // Omits the discarded series that have a checkpoint here, unless a job that named this archive has discarded them.
+  AttemptRecord remove_foreign_discards(AttemptRecord attempt) const;
+  // Call it before `version` is copied. It keeps two valid checkpoints below that, and all above.
+  void free_space(const AttemptRecord& attempt, Version version);
   void write_attempt_record(const AttemptRecord& attempt);
   // Throws unless this node sees every shard.
   void write_commit_record(const AttemptRecord& attempt, const CommitRecord& checkpoint);
@@ -44,6 +52,11 @@ class ArchiveStore {
 
  private:
   std::string get_series_path(SeriesId series) const { return join_path(directory_, format_series_name(series)); }
+  std::string get_attempt_path(const AttemptRecord& attempt) const;
+  // Returns the number of seals. The names that earlier jobs have left in place of theirs change too.
+  int rename_seals(const AttemptRecord& attempt, const std::string& checkpoint_path);
+  void remove_unneeded_files(SeriesId series, Generation generation, Version horizon,
+                             const std::set<Version>& kept_versions);
   std::string create_attempt_directory(const AttemptRecord& attempt);
   void create_directory(const std::string& path);
   void copy_shard(BlockReader reader, int rank, const std::string& temporary_directory, const std::string& destination);

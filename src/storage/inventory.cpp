@@ -1,16 +1,18 @@
 #include "storage/inventory.h"
 
 #include <algorithm>
+#include <tuple>
 
 namespace libra::storage {
 namespace {
 
-void merge_void_range(VoidRange& range, const VoidRange& other) {
-  if (std::pair(other.horizon, other.base) > std::pair(range.horizon, range.base)) range = other;
-}
-
-void merge_rollbacks(RollbackHistory& history, const RollbackHistory& other) {
-  if (other.get_horizon() > history.get_horizon()) history = other;
+// The rollbacks count together with the void range: a decision that did not know of an interrupted rollback cancels it.
+void merge_decision(SeriesInventory& series, const VoidRange& range, const RollbackHistory& rollbacks) {
+  if (std::tuple(range.horizon, range.base, rollbacks.get_horizon()) <=
+      std::tuple(series.void_range.horizon, series.void_range.base, series.rollbacks.get_horizon()))
+    return;
+  series.void_range = range;
+  series.rollbacks = rollbacks;
 }
 
 void scan_checkpoint(Disk& disk, const std::string& path, SeriesId id, Version version, SeriesInventory& series) {
@@ -20,6 +22,10 @@ void scan_checkpoint(Disk& disk, const std::string& path, SeriesId id, Version v
   }
   if (std::find(names.begin(), names.end(), kCommitFileName) == names.end()) {
     series.uncommitted_versions.insert(version);
+    if (std::ranges::count(names, kGivenUpCommitFileName) == 0) return;
+    capture_failure([&] {
+      series.given_up_commits.emplace(version, read_commit_record(disk, path, id, version, kGivenUpCommitFileName));
+    });
   } else if (const Outcome failure =
                  capture_failure([&] { series.add_commit(read_commit_record(disk, path, id, version)); })) {
     series.damaged_commits.emplace(version, failure->text);
@@ -46,8 +52,7 @@ void merge_series(SeriesInventory& series, SeriesInventory other) {
   if (series.example_path.empty()) series.example_path = std::move(other.example_path);
   series.job_ids.merge(other.job_ids);
   series.max_generation = std::max(series.max_generation, other.max_generation);
-  merge_void_range(series.void_range, other.void_range);
-  merge_rollbacks(series.rollbacks, other.rollbacks);
+  merge_decision(series, other.void_range, other.rollbacks);
   series.started_job_ids.merge(other.started_job_ids);
   series.sealed_archives.merge(other.sealed_archives);
   series.seals.merge(other.seals);
@@ -57,6 +62,7 @@ void merge_series(SeriesInventory& series, SeriesInventory other) {
   for (const auto& [generation, is_set] : other.may_have_confirmed) series.may_have_confirmed[generation] |= is_set;
   for (auto& [version, record] : other.commits) series.add_commit(std::move(record));
   series.damaged_commits.merge(other.damaged_commits);
+  series.given_up_commits.merge(other.given_up_commits);
   series.uncommitted_versions.merge(other.uncommitted_versions);
   merge(series.conflict, std::move(other.conflict));
 }
@@ -66,8 +72,7 @@ void merge_series(SeriesInventory& series, SeriesInventory other) {
 void SeriesInventory::add_attempt(const AttemptRecord& record) {
   job_ids.insert(record.job_id);
   max_generation = std::max(max_generation, record.generation);
-  merge_void_range(void_range, record.void_range);
-  merge_rollbacks(rollbacks, record.rollbacks);
+  merge_decision(*this, record.void_range, record.rollbacks);
   if (get_generation(record.void_range.horizon) == record.generation) started_job_ids.insert(record.job_id);
   if (!record.sealed_archive.empty()) sealed_archives.insert(record.sealed_archive);
   discarded_series.insert(record.discarded_series.begin(), record.discarded_series.end());
@@ -88,6 +93,12 @@ void SeriesInventory::add_commit(CommitRecord record) {
                                    existing->second.job_id, record.job_id, format_checkpoint_name(record.version))};
   } else if (record.revision > existing->second.revision) {
     existing->second = std::move(record);
+  }
+}
+
+void SeriesInventory::restore_given_up_commits(std::int64_t step) {
+  for (const auto& [version, record] : given_up_commits) {
+    if (record.step == step) add_commit(record);
   }
 }
 

@@ -21,19 +21,19 @@ struct SeriesInventory {
   std::set<SeriesId> discarded_series;
   std::set<SeriesId> pending_discards;
   Version finished_version = 0;
-  std::map<Generation, bool> may_have_confirmed;   // for the generations that have an intact attempt record
-  std::map<Version, CommitRecord> commits;         // the highest revision of each
-  std::map<Version, std::string> damaged_commits;  // the error of one damaged copy
-  std::set<Version> uncommitted_versions;          // some node has the checkpoint's directory without a commit record
-  Outcome conflict;                                // two jobs have committed the same version
+  std::map<Generation, bool> may_have_confirmed;     // for the generations that have an intact attempt record
+  std::map<Version, CommitRecord> commits;           // the highest revision of each
+  std::map<Version, std::string> damaged_commits;    // the error of one damaged copy
+  std::map<Version, CommitRecord> given_up_commits;  // renamed by a rollback on a full archive
+  std::set<Version> uncommitted_versions;            // some node has the checkpoint's directory without a commit record
+  Outcome conflict;                                  // two jobs have committed the same version
 
   void add_attempt(const AttemptRecord& record);
   void add_commit(CommitRecord record);
+  // Makes the given-up commit records of `step` count again, for an option that names this step.
+  void restore_given_up_commits(std::int64_t step);
 
-  // A later job may have resumed from a version that an interrupted rollback has given up in the archive alone.
-  bool is_void(Version version) const {
-    return void_range.contains(version) || (version != void_range.base && rollbacks.contains(version));
-  }
+  bool is_void(Version version) const { return void_range.contains(version) || rollbacks.contains(version); }
   // Whether a save with this version, for which no commit record was found, can have been confirmed.
   bool may_be_confirmed(Version version) const;
   // The versions with an intact commit record that is not void, highest first.
@@ -51,7 +51,7 @@ struct SeriesInventory {
 
   LIBRA_FIELDS(example_path, job_ids, started_job_ids, max_generation, void_range, rollbacks, sealed_archives, seals,
                discarded_series, pending_discards, finished_version, may_have_confirmed, commits, damaged_commits,
-               uncommitted_versions, conflict)
+               given_up_commits, uncommitted_versions, conflict)
 };
 
 struct Inventory {
@@ -60,6 +60,7 @@ struct Inventory {
   // Throws only if a directory cannot be listed.
   void scan_node_directory(Disk& disk, const std::string& directory);
   std::set<SeriesId> list_discarded_series() const;
+  bool has_checkpoint(SeriesId id) const { return series.contains(id) && series.at(id).has_checkpoint(); }
 
   LIBRA_FIELDS(series)
 };

@@ -32,6 +32,10 @@ std::string format_attempt_name(Generation generation) { return format_text("att
 std::string format_seal_name(Generation generation) { return format_text("seal-{}", generation); }
 std::string format_shard_name(int rank) { return format_text("rank-{}", rank); }
 
+std::string format_unseal_name(Generation generation, std::uint64_t job_id) {
+  return format_text("unsealed-{}-{:016x}", generation, job_id);
+}
+
 std::string format_file_name(const FileId& file, Generation generation) {
   if (file.is_shard()) return format_shard_name(file.rank);
   return format_text("fragment-{}-{}-{}", file.rank, file.fragment_index, generation);
@@ -51,6 +55,12 @@ std::optional<Version> parse_checkpoint_name(const std::string& name) {
   const Version version =
       compose_version(read_number<Generation>(name, name.find('-')), read_number<std::uint32_t>(name, name.rfind('-')));
   return version != 0 && format_checkpoint_name(version) == name ? std::optional(version) : std::nullopt;
+}
+
+std::optional<std::pair<Generation, std::uint64_t>> parse_unseal_name(const std::string& name) {
+  const auto generation = read_number<Generation>(name, name.find('-'));
+  const auto job_id = read_number<std::uint64_t>(name, name.rfind('-'), 16);
+  return format_unseal_name(generation, job_id) == name ? std::optional(std::pair(generation, job_id)) : std::nullopt;
 }
 
 std::optional<std::pair<FileId, Generation>> parse_fragment_name(const std::string& name) {

@@ -6,7 +6,8 @@
 //   D/node-I/job-ID/checkpoint-G-S/rank-R       a shard
 //   D/node-I/job-ID/checkpoint-G-S/fragment-R-J-H   fragment J of the shards from rank R on, written in generation H
 //
-// An archive A has the same names below A/archive, without fragments, and checkpoint-G-S/seal-H.
+// An archive A has the same names below A/archive, without fragments, and checkpoint-G-S/seal-H, which the next job
+// renames to unsealed-H-ID.
 #pragma once
 
 #include <compare>
@@ -47,6 +48,7 @@ inline constexpr const char* kTemporarySuffix = ".tmp";
 inline constexpr const char* kOwnerFileName = "owner";
 inline constexpr const char* kAttemptFileName = "record";
 inline constexpr const char* kCommitFileName = "commit";
+inline constexpr const char* kGivenUpCommitFileName = "commit-given-up";
 
 inline std::string join_path(const std::string& directory, const std::string& name) { return directory + '/' + name; }
 
@@ -56,6 +58,7 @@ std::string format_attempt_name(Generation generation);
 std::string format_checkpoint_name(Version version);
 std::string format_shard_name(int rank);
 std::string format_seal_name(Generation generation);
+std::string format_unseal_name(Generation generation, std::uint64_t job_id);
 // The name of a shard does not depend on `generation`.
 std::string format_file_name(const FileId& file, Generation generation);
 
@@ -66,6 +69,7 @@ std::optional<Generation> parse_attempt_name(const std::string& name);
 std::optional<Version> parse_checkpoint_name(const std::string& name);
 std::optional<int> parse_shard_name(const std::string& name);
 std::optional<Generation> parse_seal_name(const std::string& name);
+std::optional<std::pair<Generation, std::uint64_t>> parse_unseal_name(const std::string& name);
 std::optional<std::pair<FileId, Generation>> parse_fragment_name(const std::string& name);
 
 std::string get_checkpoint_path(const std::string& node_directory, SeriesId series, Version version);

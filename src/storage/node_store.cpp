@@ -1,6 +1,9 @@
 #include "storage/node_store.h"
 
+#include "base/checksum.h"
 #include "storage/failure.h"
+#include "storage/inventory.h"
+#include "storage/space_reserve.h"
 
 namespace libra::storage {
 namespace {
@@ -24,12 +27,40 @@ NodeStore::NodeStore(const Environment& environment, JobMemory& memory)
       memory_(memory),
       directories_{options_.get_node_directory()} {}
 
+bool NodeStore::is_replaced() const {
+  const std::optional<Owner> owner = read_owner(directories_.front());
+  return owner && owner->first == options_.job_id && owner->second > options_.epoch;
+}
+
+// An interrupted save may have filled the disk. The second removal covers what a predecessor created before the claim.
+void NodeStore::take_over_directory() {
+  capture_failure([this] { remove_stale_temporary_files(); });
+  claim_directory();
+  capture_failure([this] { remove_stale_temporary_files(); });
+}
+
+// A successor claims the directory before it creates a file, so the listing has none of its files if the check passes.
 void NodeStore::remove_stale_temporary_files() {
+  std::vector<std::string> paths;
   for (const std::string& series_path : list_paths(disk_, directories_.front(), parse_series_name)) {
-    for (const std::string& attempt_path : list_paths(disk_, series_path, parse_attempt_name)) {
-      for (const std::string& path : list_paths(disk_, attempt_path, is_temporary_name)) disk_.remove_path(path);
-    }
+    for (const std::string& attempt_path : list_paths(disk_, series_path, parse_attempt_name))
+      std::ranges::move(list_paths(disk_, attempt_path, is_temporary_name), std::back_inserter(paths));
   }
+  check_has_no_successor();
+  for (const std::string& path : paths) disk_.remove_path(path);
+}
+
+// Another job succeeds this one only if it has taken it for dead, which needs a file system without locks.
+void NodeStore::check_has_no_successor() const {
+  if (is_replaced()) throw_error(ErrorClass::kOther, "a later attempt has taken over {}", directories_.front());
+  const std::optional<Owner> owner = read_owner(directories_.front());
+  if (!owner || owner->first == options_.job_id || !memory_.attempt) return;
+  Inventory inventory;
+  inventory.scan_node_directory(disk_, directories_.front());
+  const SeriesInventory& series = inventory.series[get_attempt().series];
+  if (series.started_job_ids.contains(owner->first) &&
+      get_generation(series.void_range.horizon) > get_attempt().generation)
+    throw_error(ErrorClass::kOther, "another job has resumed in {} while this one was suspended", directories_.front());
 }
 
 void NodeStore::remove_stale_rank_files() {
@@ -46,10 +77,11 @@ void NodeStore::remove_stale_rank_files() {
 }
 
 void NodeStore::claim_directory() {
+  check_has_no_successor();
   create_subdirectory(options_.directory, format_node_name(options_.get_node_number()));
   const std::string path = join_path(directories_.front(), kOwnerFileName);
   disk_.remove_path(path);
-  disk_.write_file(path, encode_owner(), Durability::kVolatile);
+  disk_.write_file(path, encode_owner(get_owner()), Durability::kVolatile);
 }
 
 // Of the nodes that share a file system the one with the lowest index adopts, so that each directory is read once.
@@ -61,7 +93,7 @@ void NodeStore::adopt_unclaimed_directories() {
   node_indices.erase(options_.get_node_number());
   for (const int node_index : node_indices) {
     const std::string directory = join_path(options_.directory, format_node_name(node_index));
-    if (!is_claimed(directory)) {
+    if (read_owner(directory) != get_owner()) {
       directories_.push_back(directory);
       continue;
     }
@@ -70,6 +102,7 @@ void NodeStore::adopt_unclaimed_directories() {
 }
 
 void NodeStore::write_attempt_record(AttemptRecord record) {
+  check_has_no_successor();
   memory_.attempt = std::move(record);
   create_subdirectory(directories_.front(), format_series_name(get_attempt().series));
   create_subdirectory(get_series_path(directories_.front()), format_attempt_name(get_attempt().generation));
@@ -89,11 +122,11 @@ void NodeStore::record_possible_confirmation() {
 }
 
 void NodeStore::record_job_finish(Version last_version) {
-  update_attempt_record([&](AttemptRecord& record) { record.finished_version = last_version; });
+  update_final_record([&](AttemptRecord& record) { record.finished_version = last_version; });
 }
 
 void NodeStore::record_possible_seal() {
-  update_attempt_record([this](AttemptRecord& record) { record.sealed_archive = options_.archive_directory; });
+  update_final_record([this](AttemptRecord& record) { record.sealed_archive = options_.archive_directory; });
 }
 
 void NodeStore::repair_attempt_directory() {
@@ -123,6 +156,7 @@ std::unique_ptr<WritableFile> NodeStore::create_temporary_file(const std::string
 }
 
 void NodeStore::publish_files(Version version, const std::vector<std::string>& names) {
+  check_has_no_successor();
   create_subdirectory(get_series_path(directories_.front()), format_checkpoint_name(version));
   move_temporary_files(names, get_version_path(version));
 }
@@ -134,7 +168,7 @@ void NodeStore::write_commit_record(const CommitRecord& record) {
 
 void NodeStore::remove_commit_record(Version version) {
   remove_temporary_file(kCommitFileName);
-  disk_.remove_path(join_path(get_version_path(version), kCommitFileName));
+  remove_shared_files({join_path(get_version_path(version), kCommitFileName)});
   disk_.sync_directory(get_version_path(version));
 }
 
@@ -142,12 +176,27 @@ void NodeStore::remove_temporary_file(const std::string& name) {
   capture_failure([&] { disk_.remove_path(get_temporary_path(name)); });
 }
 
+// The files leave through a temporary directory, which a successor deletes before it reads or writes any checkpoint. So
+// a pause after the check makes the renames fail.
+void NodeStore::remove_shared_files(const std::vector<std::string>& paths) {
+  const std::string directory = get_temporary_path("removed");
+  const bool has_directory = !capture_failure([&] { disk_.create_directory(directory); });
+  check_has_no_successor();
+  for (const std::string& path : paths) {
+    if (has_directory && !capture_failure([&] { disk_.rename_file(path, join_path(directory, "file")); })) continue;
+    check_has_no_successor();  // The disk may be full instead.
+    disk_.remove_path(path);
+  }
+  capture_failure([&] { disk_.remove_path(directory); });
+}
+
 void NodeStore::remove_checkpoint(Version version) { remove_committed_directory(disk_, get_version_path(version)); }
 
 void NodeStore::remove_checkpoint_files(Version version,
                                         const std::function<bool(const std::string& name)>& is_obsolete) {
   capture_failure([&] {
-    for (const std::string& path : list_paths(disk_, get_version_path(version), is_obsolete)) disk_.remove_path(path);
+    const std::vector<std::string> paths = list_paths(disk_, get_version_path(version), is_obsolete);
+    if (!paths.empty()) remove_shared_files(paths);
   });
 }
 
@@ -201,14 +250,28 @@ void NodeStore::update_attempt_record(const std::function<void(AttemptRecord&)>&
   }
 }
 
-Bytes NodeStore::encode_owner() const { return encode(std::pair(options_.job_id, options_.epoch)); }
+// A program's last output may have filled the disk.
+void NodeStore::update_final_record(const std::function<void(AttemptRecord&)>& change) {
+  Outcome failure = capture_failure([&] { update_attempt_record(change); });
+  if (failure && failure->error_class == ErrorClass::kNoSpace) {
+    release_space_reserve(disk_, options_);
+    failure = capture_failure([&] { update_attempt_record(change); });
+    create_space_reserve(disk_, options_);
+  }
+  if (failure) throw failure->convert_to_error();
+}
 
-bool NodeStore::is_claimed(const std::string& directory) const {
-  const Bytes expected_owner = encode_owner();
-  Bytes owner(expected_owner.size());
-  const Outcome failure =
-      capture_failure([&] { disk_.open_file(join_path(directory, kOwnerFileName))->read_bytes(0, owner); });
-  return !failure && owner == expected_owner;
+// Without the checksum, a damaged epoch could look like a successor's.
+Bytes NodeStore::encode_owner(const Owner& owner) {
+  return encode(std::pair(owner, compute_checksum(encode(owner), 0)));
+}
+
+std::optional<NodeStore::Owner> NodeStore::read_owner(const std::string& directory) const {
+  Bytes contents = encode_owner({});
+  if (capture_failure([&] { disk_.open_file(join_path(directory, kOwnerFileName))->read_bytes(0, contents); }))
+    return std::nullopt;
+  const Owner owner = decode<std::pair<Owner, std::uint64_t>>(contents).first;
+  return contents == encode_owner(owner) ? std::optional(owner) : std::nullopt;
 }
 
 void NodeStore::create_subdirectory(const std::string& parent, const std::string& name) {

@@ -6,16 +6,17 @@ namespace libra::storage {
 
 // The files of one node during one attempt. Its writes are atomic, and durable on return.
 //
-// An agent that was replaced while it was paused can still write to a shared directory. It cannot harm its successor:
-// temporary files belong to one generation, and only versions and generations below the current one are deleted.
+// An agent that was replaced while it was paused may continue in a shared directory. It changes no checkpoint and no
+// record once `owner` names its successor, apart from deleting versions and generations that are obsolete for both.
+// Each change passes through a temporary file, so the successor's removal of those also stops one that has begun.
 class NodeStore {
  public:
   NodeStore(const Environment& environment, JobMemory& memory);
 
-  // Frees the space of an interrupted save, which may have filled the disk. Call it before the first write.
-  void remove_stale_temporary_files();
-  // Marks this node's directory as in use by this attempt.
-  void claim_directory();
+  // Whether a later attempt of this job has claimed this node's directory.
+  bool is_replaced() const;
+  // Marks this node's directory as in use by this attempt, and removes the temporary files of earlier ones.
+  void take_over_directory();
   // Once every node has claimed its own, takes charge of the visible node directories that none has claimed.
   void adopt_unclaimed_directories();
   // This node's directory, then the adopted ones.
@@ -56,11 +57,20 @@ class NodeStore {
   void remove_obsolete_files(Version horizon, const std::set<Version>& kept_versions);
 
  private:
+  using Owner = std::pair<std::uint64_t, std::uint64_t>;  // job id and epoch
+
+  void remove_stale_temporary_files();
+  void claim_directory();
+  void check_has_no_successor() const;
+  // For files whose names a successor may use too.
+  void remove_shared_files(const std::vector<std::string>& paths);
   std::string get_series_path(const std::string& directory) const;
   std::string get_temporary_path(const std::string& name) const;
   void update_attempt_record(const std::function<void(AttemptRecord&)>& change);
-  Bytes encode_owner() const;
-  bool is_claimed(const std::string& directory) const;
+  void update_final_record(const std::function<void(AttemptRecord&)>& change);
+  Owner get_owner() const { return {options_.job_id, options_.epoch}; }
+  static Bytes encode_owner(const Owner& owner);
+  std::optional<Owner> read_owner(const std::string& directory) const;
   void create_subdirectory(const std::string& parent, const std::string& name);
   void move_temporary_files(const std::vector<std::string>& names, const std::string& destination);
 

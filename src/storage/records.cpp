@@ -122,8 +122,9 @@ void AttemptRecord::check_fields() const {
   }
 }
 
-CommitRecord read_commit_record(Disk& disk, const std::string& checkpoint_path, SeriesId series, Version version) {
-  const std::string path = join_path(checkpoint_path, kCommitFileName);
+CommitRecord read_commit_record(Disk& disk, const std::string& checkpoint_path, SeriesId series, Version version,
+                                const char* file_name) {
+  const std::string path = join_path(checkpoint_path, file_name);
   auto record = read_record<CommitRecord>(*disk.open_file(path));
   if (record.series != series || record.version != version) {
     throw_damage(

@@ -81,7 +81,7 @@ struct VoidRange {
 };
 
 // The confirmed checkpoints that jobs have given up with --resume-from or --allow-older-checkpoint. Unlike a void
-// range, it is passed on for ever. Only the history with the highest horizon counts.
+// range, it is passed on for ever. The history beside the void range that counts is the one that counts.
 struct RollbackHistory {
   std::vector<VoidRange> ranges;  // ascending
   // Those of the last range. --resume-from can still select them until a later save is confirmed.
@@ -116,7 +116,8 @@ struct AttemptRecord {
 };
 
 // Each also checks that the record belongs in the directory that holds it.
-CommitRecord read_commit_record(Disk& disk, const std::string& checkpoint_path, SeriesId series, Version version);
+CommitRecord read_commit_record(Disk& disk, const std::string& checkpoint_path, SeriesId series, Version version,
+                                const char* file_name = kCommitFileName);
 AttemptRecord read_attempt_record(Disk& disk, const std::string& attempt_path, SeriesId series, Generation generation);
 
 }  // namespace libra::storage

@@ -37,6 +37,42 @@ Inventory combine_inventories(const Survey& survey) {
   return inventory;
 }
 
+// A job records its discards in the archive as pending when it starts. They count once D shows that they took effect.
+std::set<SeriesId> list_archive_discards(const Survey& survey) {
+  std::set<SeriesId> ids = survey.archive.list_discarded_series();
+  for (const auto& [id, series] : survey.archive.series) {
+    const auto local = survey.inventory.series.find(id);
+    if (local == survey.inventory.series.end()) continue;
+    std::ranges::set_intersection(series.pending_discards, local->second.discarded_series,
+                                  std::inserter(ids, ids.end()));
+  }
+  return ids;
+}
+
+// A discard acts only in the directory that records it: the discarding job may not have named the other one.
+std::set<SeriesId> list_effective_discards(const Survey& survey) {
+  const std::set<SeriesId> local_ids = survey.inventory.list_discarded_series();
+  const std::set<SeriesId> archived_ids = list_archive_discards(survey);
+  std::set<SeriesId> ids;
+  for (const SeriesId id : local_ids) {
+    if (archived_ids.contains(id) || !survey.archive.has_checkpoint(id)) ids.insert(id);
+  }
+  for (const SeriesId id : archived_ids) {
+    if (!survey.inventory.has_checkpoint(id)) ids.insert(id);
+  }
+  return ids;
+}
+
+// The directory that has discarded the series would take its next checkpoints for obsolete.
+void check_is_not_discarded(const Survey& survey, SeriesId id, const NodeOptions& options) {
+  const bool is_local = survey.inventory.list_discarded_series().contains(id);
+  if (!is_local && !list_archive_discards(survey).contains(id)) return;
+  throw_error(ErrorClass::kIo,
+              "cannot resume: conflicting job ids: another job has discarded {0} in {1} {2}; pass an empty {1}",
+              format_series_name(id), is_local ? "--checkpoint-dir" : "--archive-dir",
+              is_local ? options.directory : options.archive_directory);
+}
+
 std::string format_step_hint(const CommitRecord& checkpoint) {
   return format_text("; to go back to step {0}, pass --allow-older-checkpoint or --resume-from {0}", checkpoint.step);
 }
@@ -118,6 +154,7 @@ void plan_new_job(const Survey& survey, const Inventory& inventory, const NodeOp
     }
   } else if (options.mode == StartMode::kResume || options.mode == StartMode::kResumeOrStart) {
     plan.attempt.series = select_series_to_resume(inventory, live_series, options);
+    check_is_not_discarded(survey, plan.attempt.series, options);
     if (options.mode == StartMode::kResumeOrStart)
       check_is_same_unfinished_job(inventory.series.at(plan.attempt.series), survey, options);
   } else if (options.mode == StartMode::kDiscard) {
@@ -134,7 +171,9 @@ void plan_restart(const Inventory& inventory, SeriesId id, RecoveryPlan& plan) {
   plan.attempt.series = id;
   plan.attempt.pending_discards = inventory.series.at(id).pending_discards;
   std::erase_if(plan.attempt.pending_discards,
-                [&](SeriesId other) { return plan.attempt.discarded_series.contains(other); });
+                [&](SeriesId other) { return inventory.series.at(id).discarded_series.contains(other); });
+  std::erase_if(plan.attempt.discarded_series,
+                [&](SeriesId other) { return other == id || plan.attempt.pending_discards.contains(other); });
   for (const SeriesId other : plan.attempt.discarded_series) {
     if (inventory.series.contains(other)) plan.obsolete_series.insert(other);
   }
@@ -202,18 +241,32 @@ void select_checkpoint(const Survey& survey, const NodeOptions& options, Recover
   if (is_stale) plan.attempt.generation += std::min(kUnknownGenerationCount, ~series.max_generation);
 }
 
-// A job that names another archive, or none, also makes the earlier one stale.
-std::set<std::string> list_archives_to_unseal(const Survey& survey, const Inventory& inventory,
-                                              const NodeOptions& options, const AttemptRecord& attempt) {
-  std::set<std::string> directories;
-  for (const auto& [id, series] : inventory.series) {
-    if (id != attempt.series && !attempt.pending_discards.contains(id)) continue;
-    if (survey.archive.series.contains(id)) directories.insert(options.archive_directory);
-    if (!survey.inventory.series.contains(id)) continue;
-    const std::set<std::string>& sealed_archives = survey.inventory.series.at(id).sealed_archives;
-    directories.insert(sealed_archives.begin(), sealed_archives.end());
+// A job that continues the series without an earlier archive makes that one stale. A discard does not.
+void select_archives_to_unseal(const Survey& survey, const NodeOptions& options, RecoveryPlan& plan) {
+  AttemptRecord& attempt = plan.attempt;
+  if (survey.inventory.series.contains(attempt.series))
+    plan.unsurveyed_archives = survey.inventory.series.at(attempt.series).sealed_archives;
+  if (survey.archive.series.contains(attempt.series)) plan.unsurveyed_archives.erase(options.archive_directory);
+  for (const auto& [id, series] : survey.archive.series) {
+    if (id == attempt.series || attempt.pending_discards.contains(id) || attempt.discarded_series.contains(id))
+      plan.archives_to_unseal.insert(options.archive_directory);
   }
-  return directories;
+  // D may get the archive's checkpoint, although this job then fails to remove the seal.
+  if (!plan.series.seals.empty()) attempt.sealed_archive = options.archive_directory;
+}
+
+// D has space for two checkpoints beside the one that is being written.
+std::set<Version> list_surplus_versions(const Survey& survey, const RecoveryPlan& plan) {
+  const auto local = survey.inventory.series.find(plan.attempt.series);
+  const auto archived = survey.archive.series.find(plan.attempt.series);
+  if (!plan.rollback.step || local == survey.inventory.series.end() || archived == survey.archive.series.end() ||
+      local->second.commits.contains(plan.checkpoint->version))
+    return {};
+  std::set<Version> versions = plan.create_decision().rollbacks.retained_versions;
+  std::erase_if(versions, [&](Version version) { return !local->second.commits.contains(version); });
+  if (versions.size() < 2) return {};
+  std::erase_if(versions, [&](Version version) { return !archived->second.commits.contains(version); });
+  return versions;
 }
 
 }  // namespace
@@ -232,6 +285,7 @@ std::set<Version> RecoveryPlan::list_kept_versions() const {
   SeriesInventory decided_series = series;
   decided_series.add_attempt(create_decision());
   std::set<Version> versions = decided_series.list_retained_versions();
+  std::erase_if(versions, [this](Version version) { return surplus_versions.contains(version); });
   versions.insert({checkpoint ? checkpoint->version : 0, previous_checkpoint ? previous_checkpoint->version : 0});
   return versions;
 }
@@ -245,6 +299,7 @@ void RecoveryPlan::select_version(Version version) {
 
 AttemptRecord RecoveryPlan::create_decision() const {
   AttemptRecord record = attempt;
+  record.sealed_archive.clear();
   record.void_range = {checkpoint ? checkpoint->version : 0, compose_version(attempt.generation, 0)};
   if (!rollback.is_set() || !checkpoint) return record;
   std::set<Version> versions = series.list_retained_versions();
@@ -252,6 +307,16 @@ AttemptRecord RecoveryPlan::create_decision() const {
   record.rollbacks.add_range(record.void_range);
   record.rollbacks.retained_versions = {versions.upper_bound(checkpoint->version), versions.end()};
   return record;
+}
+
+void RecoveryPlan::raise_generation(std::uint64_t used_generation) {
+  if (used_generation >= std::numeric_limits<Generation>::max())
+    throw_error(ErrorClass::kIo, "generation={} is too high", used_generation + 1);
+  attempt.generation = std::max(attempt.generation, static_cast<Generation>(used_generation + 1));
+}
+
+void RecoveryPlan::skip_unknown_generations() {
+  raise_generation(std::uint64_t{attempt.generation} + kUnknownGenerationCount);
 }
 
 std::string RecoveryPlan::format_rollback_hint() const {
@@ -296,7 +361,7 @@ Failure describe_missing_checkpoint(const NodeOptions& options) {
 RecoveryPlan create_recovery_plan(const Survey& survey, const NodeOptions& options) {
   if (is_confirmed_checkpoint_missing(survey, options)) throw describe_missing_checkpoint(options).convert_to_error();
   const Inventory inventory = combine_inventories(survey);
-  RecoveryPlan plan{{.job_id = options.job_id, .discarded_series = inventory.list_discarded_series()}};
+  RecoveryPlan plan{{.job_id = options.job_id, .discarded_series = list_effective_discards(survey)}};
   if (const std::optional<SeriesId> id = find_series_of_job(inventory, options.job_id)) {
     plan_restart(inventory, *id, plan);
   } else {
@@ -308,15 +373,16 @@ RecoveryPlan create_recovery_plan(const Survey& survey, const NodeOptions& optio
   }
   plan.rollback = get_rollback_request(survey, options);
   if (inventory.series.contains(plan.attempt.series)) plan.series = inventory.series.at(plan.attempt.series);
+  if (plan.rollback.step) plan.series.restore_given_up_commits(*plan.rollback.step);
   select_checkpoint(survey, options, plan);
-  if (is_new_job(survey, options))
-    plan.archives_to_unseal = list_archives_to_unseal(survey, inventory, options, plan.attempt);
+  if (is_new_job(survey, options)) select_archives_to_unseal(survey, options, plan);
   // The epoch keeps generations distinct even if every disk of the previous attempt is gone.
   const std::uint64_t generation = std::max(std::uint64_t{plan.attempt.generation} + 1, options.epoch);
   if (generation > std::numeric_limits<Generation>::max()) {
     throw_error(ErrorClass::kIo, "generation={} in {} is too high", generation, options.directory);
   }
   plan.attempt.generation = static_cast<Generation>(generation);
+  plan.surplus_versions = list_surplus_versions(survey, plan);
   return plan;
 }
 

@@ -30,6 +30,10 @@ struct RecoveryPlan {
 
   RollbackRequest rollback;  // unset in a restart
   std::set<std::string> archives_to_unseal;
+  // Those that an earlier job has sealed and whose records the plan does not cover. The decision is never written
+  // there.
+  std::set<std::string> unsurveyed_archives;
+  std::set<Version> surplus_versions;  // given up, and kept in the archive alone
   // The refusal that applies if D has too few shards to show that the archive's copy of `checkpoint` is the last.
   Outcome unsealed_archive_refusal;
   SeriesInventory series;               // in D and A
@@ -39,6 +43,9 @@ struct RecoveryPlan {
   void select_version(Version version);
   // The record that voids all versions above `checkpoint`.
   AttemptRecord create_decision() const;
+  // Each throws if no generation is left.
+  void raise_generation(std::uint64_t used_generation);
+  void skip_unknown_generations();
   // Returns what a refusal of `checkpoint` should add about the way back, if there is one.
   std::string format_rollback_hint() const;
 };

@@ -3,14 +3,29 @@
 #include "storage/redundancy_state.h"
 
 namespace libra::storage {
+namespace {
+
+constexpr const char* kStaleSealText = "it may stay sealed although this job continues";
+
+struct ArchiveInspection {
+  Outcome failure;
+  Generation max_generation = 0;
+
+  LIBRA_FIELDS(failure, max_generation)
+};
+
+void merge(ArchiveInspection& inspection, ArchiveInspection other) {
+  storage::merge(inspection.failure, std::move(other.failure));
+  inspection.max_generation = std::max(inspection.max_generation, other.max_generation);
+}
+
+}  // namespace
 
 void RecoveryProtocol::start(Outcome local_failure, ResultHandler handler) {
   handler_ = std::move(handler);
+  if (context_.store.is_replaced()) return;  // Membership ends this attempt.
   Outcome failure = name_node(std::move(local_failure), options_.get_node_number());
-  if (!failure) {
-    capture_failure([this] { context_.store.remove_stale_temporary_files(); });
-    failure = context_.run_locally([this] { context_.store.claim_directory(); });
-  }
+  if (!failure) failure = context_.run_locally([this] { context_.store.take_over_directory(); });
   context_.reducer.start_round(std::move(failure), [this](const Outcome& result) { survey_directories(result); });
 }
 
@@ -53,6 +68,7 @@ void RecoveryProtocol::survey_archive(const Survey& survey) {
 bool RecoveryProtocol::tolerate_archive_failure(const std::string& directory, const Failure& failure, bool is_allowed,
                                                 const char* consequence) {
   const std::string text = format_text("cannot use --archive-dir {}, so {}: {}", directory, consequence, failure.text);
+  has_skipped_archive_ = true;
   if (is_allowed) warnings_.push_back("warning: " + text);
   const bool may_resume = options_.mode == StartMode::kResume || options_.mode == StartMode::kResumeOrStart;
   if (!is_allowed)
@@ -72,7 +88,39 @@ void RecoveryProtocol::apply_survey(const Survey& survey) {
     for (int index = 0; index < options_.placement.get_node_count(); ++index) empty_nodes[index] = 0;
     return refuse_attempt(refusal, std::move(empty_nodes));
   }
-  verify_checkpoint();
+  inspect_next_archive(plan_.unsurveyed_archives);
+}
+
+// A job on other hosts may have continued from such an archive, and this job's saves must sort after that job's.
+void RecoveryProtocol::inspect_next_archive(std::set<std::string> directories) {
+  if (directories.empty()) {
+    const Outcome failure = capture_failure([this] {
+      if (has_skipped_archive_ && plan_.rollback.is_set()) plan_.skip_unknown_generations();
+    });
+    return failure ? refuse_attempt(failure) : verify_checkpoint();
+  }
+  const std::string directory = directories.extract(directories.begin()).value();
+  const auto handle_result = [this, directory, directories](ArchiveInspection result) {
+    merge(result.failure, capture_failure([&] { plan_.raise_generation(result.max_generation); }));
+    if (!result.failure) plan_.archives_to_unseal.insert(directory);
+    if (!result.failure ||
+        tolerate_archive_failure(directory, *result.failure, plan_.rollback.is_set(), kStaleSealText))
+      inspect_next_archive(directories);
+  };
+  if (options_.node_index != 0) return context_.reducer.start_round(ArchiveInspection(), handle_result);
+  const auto generation = std::make_shared<Generation>();
+  // If the named archive has the seal, the recorded path is where it was before a move.
+  context_.run_archive_task(
+      directory,
+      [generation, attempt = plan_.create_decision(), may_go_back = plan_.rollback.is_set(),
+       may_be_moved = !plan_.series.seals.empty()](ArchiveStore& store) {
+        if (!may_be_moved) store.check_exists();
+        if (!may_go_back) store.check_has_no_later_checkpoint(attempt);
+        *generation = store.scan_records().series[attempt.series].max_generation;
+      },
+      [this, generation, handle_result](const Outcome& failure) {
+        context_.reducer.start_round(ArchiveInspection{failure, failure ? 0 : *generation}, handle_result);
+      });
 }
 
 void RecoveryProtocol::verify_checkpoint() {
@@ -199,19 +247,21 @@ void RecoveryProtocol::remove_next_seal() {
   const std::string directory = plan_.archives_to_unseal.extract(plan_.archives_to_unseal.begin()).value();
   const auto reduce_outcome = [this, directory](Outcome local_failure) {
     context_.reducer.start_round(std::move(local_failure), [this, directory](const Outcome& failure) {
-      if (!failure || tolerate_archive_failure(directory, *failure, plan_.rollback.is_set(),
-                                               "it may stay sealed although this job continues"))
+      if (failure && failure->error_class == ErrorClass::kOther)
+        return refuse_attempt(add_prefix(failure, "cannot use --archive-dir " + directory));
+      if (!failure || tolerate_archive_failure(directory, *failure, plan_.rollback.is_set(), kStaleSealText))
         remove_next_seal();
     });
   };
   if (options_.node_index != 0) return reduce_outcome(std::nullopt);
-  // The plan covers only the archive that this job names. A job on other hosts may have continued from another one.
-  const bool needs_check = directory != options_.archive_directory && !plan_.rollback.is_set();
+  const bool is_surveyed = !plan_.unsurveyed_archives.contains(directory);
+  const AttemptRecord attempt = is_surveyed
+                                    ? plan_.create_decision()
+                                    : AttemptRecord{plan_.attempt.series, plan_.attempt.generation, options_.job_id};
   context_.run_archive_task(
       directory,
-      [attempt = plan_.create_decision(), needs_check](ArchiveStore& store) {
-        if (needs_check) store.check_has_no_later_checkpoint(attempt);
-        store.remove_seals(attempt);
+      [attempt, was_sealed = is_surveyed && !plan_.series.seals.empty()](ArchiveStore& store) {
+        store.remove_seals(attempt, was_sealed);
       },
       reduce_outcome);
 }

@@ -52,6 +52,7 @@ class RecoveryProtocol {
   void survey_directories(const Outcome& claim_failure);
   void survey_archive(const Survey& survey);
   void apply_survey(const Survey& survey);
+  void inspect_next_archive(std::set<std::string> directories);
   void verify_checkpoint();
   Outcome read_directories(const std::function<void(const std::string&)>& read_directory) const;
   void list_stored_copies(const std::string& directory);
@@ -78,6 +79,7 @@ class RecoveryProtocol {
   std::optional<BlockReader> reader_;  // of the first unverified copy
   CopyMap local_copies_;
   bool has_tried_archive_ = false;  // for the shards of plan_.checkpoint
+  bool has_skipped_archive_ = false;
   std::vector<std::string> warnings_;
   std::set<int> unprotected_nodes_;
 };

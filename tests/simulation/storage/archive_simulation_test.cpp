@@ -89,6 +89,7 @@ class ArchiveScenario final : private ArchiveExecutor {
       run_attempt();
       refusal_text_.empty() ? check_job_end(is_full) : check_refusal(was_sealed);
     } catch (const Interruption&) {
+      may_have_adopted_ |= !has_started_ranks_ && !options_.rollback.step && has_unconfirmed_save();
       ++coverage_[has_started_ranks_ ? "interrupted job" : "interrupted recovery"];
     }
   }
@@ -116,10 +117,22 @@ class ArchiveScenario final : private ArchiveExecutor {
     ++coverage_[is_sealed_ ? "seal" : "failed last copy"];
   }
 
+  bool has_unconfirmed_save() const { return !steps_.empty() && *allowed_steps_.rbegin() > *steps_.rbegin(); }
+
   void check_refusal(bool was_sealed) {
+    // The adopted save has displaced the requested step, so the next resume must use it and no other.
+    if (options_.rollback.step && may_have_adopted_) return record_adoption();
     check_promise(is_wiped_ && !was_sealed, "a refusal although the checkpoint exists: {}", refusal_text_);
     is_lost_ = std::exchange(is_refused_, true);
     ++coverage_["refusal"];
+  }
+
+  void record_adoption() {
+    const std::string kept_steps = format_text(" {}, {}", *steps_.rbegin(), *allowed_steps_.rbegin());
+    check_promise(refusal_text_.ends_with(kept_steps), "a refusal that does not end with the steps{}: {}", kept_steps,
+                  refusal_text_);
+    has_saved_ = false;
+    record_step(*allowed_steps_.rbegin());
   }
 
   void handle_recovery(int node_index, const std::optional<Refusal>& refusal) {
@@ -142,6 +155,7 @@ class ArchiveScenario final : private ArchiveExecutor {
     check_promise(allowed_steps_.contains(step), "a job uses step {}, but step {} was confirmed", step,
                   steps_.empty() ? 0 : *steps_.rbegin());
     allowed_steps_ = {step};
+    may_have_adopted_ = false;
     steps_.erase(steps_.upper_bound(step), steps_.end());
     if (step != 0) steps_.insert(step);
   }
@@ -191,6 +205,7 @@ class ArchiveScenario final : private ArchiveExecutor {
   std::set<std::int64_t> steps_;             // those that were confirmed or resumed from, and not given up
   std::set<std::int64_t> allowed_steps_{0};  // for the next resume; 0 is no checkpoint
   bool has_saved_ = false;                   // since the last recovery, so the step before is kept
+  bool may_have_adopted_ = false;            // an interrupted recovery may have selected an unconfirmed, complete save
   bool is_wiped_ = false;
   bool is_sealed_ = false;
   bool is_refused_ = false;

@@ -1,0 +1,154 @@
+"""A job changes only the archive that it names, and only while no other job has taken that."""
+
+import shutil
+from dataclasses import replace
+
+import pytest
+
+from support.archive import Archive
+
+
+@pytest.fixture
+def client(checkpoint_client):
+    return replace(checkpoint_client, rank_count=2, node_count=2, byte_count=1000)
+
+
+@pytest.fixture
+def other_client(client, tmp_path):
+    return replace(client, directory=tmp_path / "other-checkpoints")
+
+
+@pytest.fixture
+def other_archive(runner, tmp_path):
+    return Archive(runner, tmp_path / "other-archive")
+
+
+@pytest.mark.parametrize("script", ["restore save=2", "restore"])
+def test_discard_does_not_apply_to_an_archive_that_it_did_not_name(client, archive, other_archive, script):
+    client.collect_results("save=1", *archive.options)
+    client.collect_results(script, "--discard-checkpoints", *other_archive.options)
+    assert "conflicting job ids" in client.get_refusal("--resume", *archive.options)
+    shutil.rmtree(client.directory)
+    assert client.collect_results("restore", "--resume", *archive.options) == ["restore 1 intact"]
+
+
+def test_archive_that_was_unreadable_at_the_start_keeps_its_run(client, archive):
+    client.collect_results("save=1", *archive.options)
+    client.collect_results("restore save=2", "--discard-checkpoints")
+    with archive.inject_fault("failing"):
+        job = client.start_script("restore gate=1 save=3", "--allow-older-checkpoint", *archive.options)
+        job.wait_for_output("restore 2 intact", client.rank_count)
+    client.open_gate(1)
+    job.wait()
+    assert "step 1," in replace(client, directory=archive.directory).list_checkpoints().stdout
+
+
+def test_discard_applies_to_the_named_archive_before_the_first_copy(client, archive):
+    client.collect_results("save=1", *archive.options)
+    job = client.start_script("restore gate=1 save=2 sleep", "--discard-checkpoints", *archive.options)
+    job.wait_for_output("restore none", client.rank_count)
+    with archive.inject_fault("hung"):
+        client.open_gate(1)
+        job.wait_for_output("save 2 ok", client.rank_count)
+        job.kill_processes()
+    assert client.collect_results("restore", "--resume", *archive.options) == ["restore 2 intact"]
+    assert len(list(archive.directory.glob("archive/job-*"))) == 1
+
+
+def test_mistyped_discard_on_a_reused_directory_loses_nothing(client, archive, runner):
+    client.collect_results("save=1", *archive.options)
+    client.collect_results("restore save=2", "--discard-checkpoints")
+    options = ("-n", 2, "--checkpoint-dir", client.directory, "--discard-checkpoints", *archive.options)
+    assert runner.run_mpiexec(*options, "sh", "-c", "kill -9 $$").exit_status != 0
+    assert "step 1," in archive.list_checkpoints()
+
+
+def test_discard_in_a_shared_archive_leaves_the_running_jobs_directory(client, other_client, archive):
+    job = client.start_script("save=1 gate=1 save=2", *archive.options)
+    archive.wait_for_commit("checkpoint-1-1")
+    other_client.collect_results("restore save=9", "--discard-checkpoints", *archive.options)
+    client.open_gate(1)
+    result = job.wait()
+    assert (result.exit_status, "with --discard-checkpoints" in result.stderr) == (1, True), result
+    assert "conflicting job ids" in client.get_refusal("--resume", *archive.options)
+    assert client.collect_results("restore", "--resume") == ["restore 2 intact"]
+
+
+def test_only_one_of_two_jobs_resumes_from_a_seal(client, other_client, archive):
+    client.collect_results("save=1", *archive.options)
+    archive.faults.hang_calls("open_new", f"{other_client.directory.name}/*/record.tmp")
+    late_job = other_client.start_script("restore save=3", "--resume", *archive.options)
+    archive.faults.wait_for_injection("record.tmp")
+    client.collect_results("restore save=2", "--resume", *archive.options)
+    archive.faults.clear_rules()
+    result = late_job.wait()
+    assert (result.stdout, "another job has resumed" in result.stderr) == ("", True), result
+    shutil.rmtree(client.directory)
+    assert client.collect_results("restore", "--resume", *archive.options) == ["restore 2 intact"]
+
+
+def test_going_back_in_a_backup_voids_nothing_in_the_archive(client, other_client, archive):
+    client.collect_results("save=1", *archive.options)
+    shutil.copytree(client.directory, other_client.directory)
+    client.collect_results("restore save=2", "--resume", *archive.options)
+    assert other_client.collect_results("restore", "--allow-older-checkpoint") == ["restore 1 intact"]
+    assert "step 2, 2 ranks" in archive.list_checkpoints()
+    assert client.collect_results("restore", "--resume-from", 2, *archive.options) == ["restore 2 intact"]
+
+
+@pytest.mark.parametrize(("script", "options"), [("restore save=2", ["--resume-from", 1]), ("restore", ["--resume"])])
+def test_saves_without_the_archive_sort_after_its_attempts(client, other_client, archive, script, options):
+    client.collect_results("save=1", *archive.options)
+    for _ in range(2):
+        other_client.collect_results(script, "--resume", *archive.options)
+    client.collect_results("restore save=7", *options)
+    assert client.collect_results("restore", "--resume", *archive.options) == ["restore 7 intact"]
+
+
+def test_going_back_on_a_full_archive_can_be_undone(client, archive):
+    client.collect_results("save=1", *archive.options)
+    client.collect_results("restore save=2", "--resume", *archive.options)
+    shutil.rmtree(client.directory)
+    with archive.inject_fault("full"):
+        assert "restore 1 intact" in client.run_script("restore", "--resume-from", 1, *archive.options).stdout
+    assert client.collect_results("restore", "--resume-from", 2, *archive.options) == ["restore 2 intact"]
+    shutil.rmtree(client.directory)
+    assert client.collect_results("restore", "--resume", *archive.options) == ["restore 2 intact"]
+
+
+@pytest.mark.parametrize("names_archive", [False, True])
+def test_missing_sealed_archive_needs_an_option(client, archive, tmp_path, names_archive):
+    client.collect_results("save=1", *archive.options)
+    archive.directory.rename(tmp_path / "unmounted")
+    options = archive.options if names_archive else ()
+    assert "deleted or not mounted" in client.get_refusal("--resume", *options)
+    result = client.run_script("restore", "--allow-older-checkpoint", *options)
+    assert (client.get_results(result), "may stay sealed" in result.stderr) == (["restore 1 intact"], True)
+    assert client.collect_results("restore", "--resume", *options) == ["restore 1 intact"]
+
+
+def test_moved_archive_resumes(client, archive, other_archive):
+    client.collect_results("save=1", *archive.options)
+    archive.directory.rename(other_archive.directory)
+    assert client.collect_results("restore", "--resume", *other_archive.options) == ["restore 1 intact"]
+
+
+def test_resume_that_ends_before_it_unseals_records_the_archive(client, archive):
+    client.collect_results("save=1", *archive.options)
+    shutil.rmtree(client.directory)
+    archive.faults.hang_calls("rename", f"{archive.directory.name}/*")
+    job = client.start_script("restore", "--resume", *archive.options)
+    archive.faults.wait_for_injection("rename")
+    job.kill_processes()
+    archive.faults.clear_rules()
+    client.collect_results("restore save=2", "--resume")
+    assert not archive.is_sealed()
+
+
+def test_archive_is_not_sealed_unless_the_checkpoint_directory_records_it(client, archive):
+    job = client.start_script("save=1 gate=1", *archive.options)
+    archive.wait_for_commit("checkpoint-1-1")
+    archive.faults.fail_calls("open_new", f"{client.directory.name}/*/record.tmp")
+    client.open_gate(1)
+    result = job.wait()
+    assert (result.exit_status, "cannot record the seal" in result.stderr, archive.is_sealed()) == (1, True, False)

@@ -1,0 +1,25 @@
+#include <gtest/gtest.h>
+
+#include "storage/inventory.h"
+
+namespace libra::storage {
+namespace {
+
+// Only the archive has recorded the rollback of generation 3. The later jobs did not read it.
+TEST(RollbackHistory, ALaterDecisionCancelsAnInterruptedRollback) {
+  const Version first_version = compose_version(1, 1);
+  const Version second_version = compose_version(2, 1);
+  const Version third_version = compose_version(4, 1);
+  AttemptRecord rollback{1, 3, 30, {first_version, compose_version(3, 0)}};
+  rollback.rollbacks.add_range(rollback.void_range);
+  Inventory archive;
+  archive.series[1].add_attempt(rollback);
+  Inventory inventory;
+  inventory.series[1].add_attempt({1, 5, 50, {third_version, compose_version(5, 0)}});
+  for (const Version version : {second_version, third_version}) inventory.series[1].add_commit({1, version});
+  merge(inventory, archive);
+  EXPECT_EQ(inventory.series[1].list_valid_versions(), (std::vector{third_version, second_version}));
+}
+
+}  // namespace
+}  // namespace libra::storage
