@@ -102,6 +102,11 @@ StorageHandlers Attempt::create_storage_handlers() {
             report_result_if_complete();
           },
       .on_disk_failed = [this](const std::string& text) { handle_disk_failure("returns errors: " + text); },
+      .on_rank_disk_error =
+          [this](int rank, const std::string& text) {
+            agent_.membership.report_cause(
+                {StopKind::kFailure, 1, format_text("rank {} failed: {}", rank, text), {rank}});
+          },
       .on_message = std::bind_front(&Attempt::print_job_message, this),
       .on_linked = [this](int node_index) { storage_peers_.insert(node_index); }};
 }

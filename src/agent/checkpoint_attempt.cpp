@@ -9,6 +9,7 @@ namespace libra {
 namespace {
 
 constexpr Duration kLivenessInterval = std::chrono::milliseconds(100);
+constexpr Duration kDiskProbeInterval = std::chrono::seconds(1);
 
 std::uint64_t compute_median_size(std::vector<storage::ShardDigest> shards) {
   const auto median = shards.begin() + (std::ssize(shards) - 1) / 2;
@@ -56,6 +57,9 @@ void CheckpointAttempt::handle_rank_message(int local_index, ControlMessage mess
     return answer_query(local_index, request.id, *query);
   if (std::holds_alternative<storage::StagingQuery>(request.body))
     return send_reply(local_index, {request.id, storage::StagingQuery()}, staging_files_.open_file(local_index));
+  if (const auto* activity = std::get_if<storage::DiskActivity>(&request.body))
+    return handle_disk_activity(local_index, activity->is_active);
+  if (std::holds_alternative<storage::DiskCheck>(request.body)) return check_disk_for_rank(local_index, request.id);
   auto& submission = std::get<storage::SaveSubmission>(request.body);
   auto file = storage::adopt_file(std::move(message.attachment), format_text("the state of local rank {}", local_index),
                                   storage::ReadMode::kCached);
@@ -66,6 +70,7 @@ void CheckpointAttempt::stop() {
   is_stopped_ = true;
   node_.stop_saving();
   submissions_.clear();
+  probe_timer_.reset();
   if (!is_archiving_) links_.reset();
 }
 
@@ -105,13 +110,47 @@ void CheckpointAttempt::record_job_success() {
     storage::capture_failure([&] { node_.get_store().record_job_finish(checkpoint->version); });
 }
 
-bool CheckpointAttempt::probe_disk() {
+storage::Outcome CheckpointAttempt::probe_disk() {
   const std::string path = storage::join_path(node_.get_options().get_node_directory(), "probe");
   const storage::Outcome failure = storage::capture_failure([&] {
     disk_.write_file(path, encode(get_unix_time_s()), storage::Durability::kDurable);
     disk_.remove_path(path);
   });
-  return !failure || failure->error_class == ErrorClass::kNoSpace;
+  return failure && failure->error_class != ErrorClass::kNoSpace ? failure : std::nullopt;
+}
+
+// A probe of a stalled disk stalls this thread, which the DiskWatchdog measures.
+void CheckpointAttempt::handle_disk_activity(int local_index, bool is_active) {
+  if (is_active) {
+    ranks_in_disk_io_.insert(local_index);
+    if (!probe_timer_) probe_timer_.emplace(loop_, kDiskProbeInterval, [this](Duration) { probe_disk(); });
+  } else if (ranks_in_disk_io_.erase(local_index) > 0 && ranks_in_disk_io_.empty()) {
+    probe_timer_.reset();
+  }
+}
+
+// The recovery of the next attempt rebuilds a lost shard, and decides whether errors are a failure of this node.
+void CheckpointAttempt::check_disk_for_rank(int local_index, std::uint64_t request_id) {
+  storage::Outcome failure;
+  if (disk_error_policy_.can_restart) {
+    failure = probe_disk();
+    if (!failure) failure = storage::capture_failure([&] { verify_shard(get_rank(local_index)); });
+  }
+  if (failure && failure->error_class == ErrorClass::kIo)
+    return handlers_.on_rank_disk_error(get_rank(local_index), failure->text);
+  send_reply(local_index, {request_id, storage::DiskCheck()});
+}
+
+void CheckpointAttempt::verify_shard(int rank) {
+  storage::QueryResult result;
+  if (node_.get_checkpoint()) locate_shard(rank, result);
+  if (!result.shard) return;
+  storage::BlockReader reader(disk_.open_file(result.shard->path), result.shard->digest, result.shard->block_size);
+  while (!reader.is_at_end()) reader.read_block();
+}
+
+int CheckpointAttempt::get_rank(int local_index) const {
+  return node_.get_options().placement.get_first_rank(node_.get_options().node_index) + local_index;
 }
 
 std::int64_t CheckpointAttempt::get_unix_time_s() const { return std::time(nullptr); }
@@ -177,8 +216,7 @@ void CheckpointAttempt::post_archive_task(std::function<void()> task) {
 }
 
 void CheckpointAttempt::answer_query(int local_index, std::uint64_t request_id, const storage::CheckpointQuery& query) {
-  const storage::NodeOptions& options = node_.get_options();
-  const int rank = options.placement.get_first_rank(options.node_index) + local_index;
+  const int rank = get_rank(local_index);
   if (query.is_restore) apply_pending_discards();
   storage::QueryResult result{storage::join_path(node_.get_store().get_attempt_path(), format_text("files-{}", rank))};
   FileDescriptor shard;
@@ -199,12 +237,7 @@ FileDescriptor CheckpointAttempt::locate_shard(int rank, storage::QueryResult& r
   return storage::open_regular_file(result.shard->path);
 }
 
-// A rank submits twice only after it has abandoned a save that other ranks met with a restore.
 void CheckpointAttempt::add_submission(int local_index, Submission submission) {
-  if (submissions_.contains(local_index)) {
-    const storage::Failure failure{ErrorClass::kNotSame, "not every rank has called the previous save"};
-    return send_reply(local_index, {submission.request_id, storage::SaveVerdict{failure}});
-  }
   submissions_.emplace(local_index, std::move(submission));
   const storage::NodeOptions& options = node_.get_options();
   if (static_cast<int>(submissions_.size()) < options.placement.get_local_rank_count(options.node_index)) return;
@@ -224,7 +257,10 @@ void CheckpointAttempt::send_verdict(const storage::SaveVerdict& verdict) {
 void CheckpointAttempt::handle_confirmation() {
   handlers_.on_confirmed(*summarize_checkpoint());
   report_redundancy();
-  if (node_.has_saved_state() || std::exchange(has_warned_of_empty_save_, true)) return;
+  const storage::SaveVote& vote = node_.get_save_vote();
+  if (!vote.warning.empty() && !std::exchange(has_printed_rank_warning_, true))
+    handlers_.on_message("warning: " + vote.warning);
+  if (vote.has_state || std::exchange(has_warned_of_empty_save_, true)) return;
   handlers_.on_message(
       format_text("warning: the save of step {} holds no region and no file, so a restart restores only its step "
                   "number; call MPIX_Checkpoint_register first",

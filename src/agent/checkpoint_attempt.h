@@ -40,8 +40,8 @@ class CheckpointAttempt final : private storage::Network, private storage::Sched
   void record_job_success();
   // Archives and seals the last checkpoint. Call it after stop(), once the job has ended.
   void start_final_copy(FinalCopyHandlers handlers);
-  // Returns whether the disk makes a small file durable, or answers that it is full.
-  bool probe_disk();
+  // Succeeds if the disk makes a small file durable, or answers that it is full.
+  storage::Outcome probe_disk();
   bool is_archiving() const { return is_archiving_; }
 
  private:
@@ -62,6 +62,10 @@ class CheckpointAttempt final : private storage::Network, private storage::Sched
   bool handle_disk_errors(const storage::Failure& failure, bool is_recovery) const;
   void report_redundancy() const;
   void apply_pending_discards();
+  void handle_disk_activity(int local_index, bool is_active);
+  void check_disk_for_rank(int local_index, std::uint64_t request_id);
+  void verify_shard(int rank);
+  int get_rank(int local_index) const;
   void answer_query(int local_index, std::uint64_t request_id, const storage::CheckpointQuery& query);
   FileDescriptor locate_shard(int rank, storage::QueryResult& result);
   void add_submission(int local_index, Submission submission);
@@ -76,11 +80,14 @@ class CheckpointAttempt final : private storage::Network, private storage::Sched
   storage::Disk& disk_;
   storage::DiskErrorPolicy disk_error_policy_;
   bool has_warned_of_empty_save_ = false;
+  bool has_printed_rank_warning_ = false;
   bool is_stopped_ = false;
   bool is_archiving_ = false;
   bool has_warned_of_archive_ = false;
   FinalCopyHandlers final_copy_handlers_;
   std::optional<ObserverTimer> liveness_timer_;
+  std::set<int> ranks_in_disk_io_;  // by local index
+  std::optional<ObserverTimer> probe_timer_;
   // Posted tasks hold a weak reference, and do not run after the destruction.
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
   storage::StorageNode node_;

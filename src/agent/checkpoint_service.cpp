@@ -146,7 +146,7 @@ class CheckpointService::Implementation {
 
   void probe_disk(std::function<void()> on_success) {
     post_to_attempt([this, on_success = std::move(on_success)](CheckpointAttempt& attempt) {
-      if (attempt.probe_disk()) control_loop_.post(on_success);
+      if (!attempt.probe_disk()) control_loop_.post(on_success);
     });
   }
 
@@ -207,6 +207,7 @@ class CheckpointService::Implementation {
             forward_handler(handlers.on_confirmed),
             forward_handler(handlers.on_redundancy_changed),
             forward_handler(handlers.on_disk_failed),
+            forward_handler(handlers.on_rank_disk_error),
             forward_handler(handlers.on_message),
             forward_handler(handlers.on_linked)};
   }

@@ -35,6 +35,8 @@ struct StorageHandlers {
   std::function<void(const RedundancyStatus&)> on_redundancy_changed;
   // This node's disk returns errors while others work. The preparation or save then never ends, on any node.
   std::function<void(const std::string& error_text)> on_disk_failed;
+  // The disk has failed, or lost a shard, under a rank's own I/O. That rank waits until the attempt is stopped.
+  std::function<void(int rank, const std::string& error_text)> on_rank_disk_error;
   // A line for stderr, which every node gets.
   std::function<void(const std::string& text)> on_message;
   std::function<void(int node_index)> on_linked;  // at the first message to that node

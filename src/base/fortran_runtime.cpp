@@ -3,20 +3,30 @@
 #include <array>
 #include <cerrno>
 #include <cstddef>
+#include <cstdio>
 
 // The references make an executable with a static libgfortran export these functions.
 // NOLINTBEGIN(bugprone-reserved-identifier)
-extern "C" [[gnu::weak, gnu::visibility("default")]] void _gfortran_flush_i4(const int* unit);
-extern "C" [[gnu::weak, gnu::visibility("default")]] void _gfortran_st_inquire(void* parameters);
+#pragma GCC visibility push(default)
+extern "C" {
+[[gnu::weak]] void _gfortran_flush_i4();
+[[gnu::weak]] void _gfortran_st_inquire();
+[[gnu::weak]] void _gfortran_st_flush();
+[[gnu::weak]] void _gfortran_fnum_i4();
+[[gnu::weak]] void _gfortran_ftell_i8_sub();
+[[gnu::weak]] void _gfortran_fseek_sub();
+}
+#pragma GCC visibility pop
 // NOLINTEND(bugprone-reserved-identifier)
 
 namespace libra {
 namespace {
 
-[[gnu::used]] const std::array<void*, 2> kExportedFunctions{reinterpret_cast<void*>(_gfortran_flush_i4),
-                                                            reinterpret_cast<void*>(_gfortran_st_inquire)};
+[[gnu::used]] const std::array kExportedFunctions{_gfortran_flush_i4, _gfortran_st_inquire,   _gfortran_st_flush,
+                                                  _gfortran_fnum_i4,  _gfortran_ftell_i8_sub, _gfortran_fseek_sub};
 
 // What gfortran 8 and later pass for an INQUIRE statement on a 64-bit target. `flags` selects the specifiers.
+// The parameters of a FLUSH statement are its members up to `status`.
 struct InquireParameters {
   static constexpr int kHasStatus = 1 << 5;
   static constexpr int kHasNumber = 1 << 9;
@@ -41,15 +51,24 @@ struct InquireParameters {
 static_assert(offsetof(InquireParameters, status) == 40 && offsetof(InquireParameters, number) == 64 &&
               offsetof(InquireParameters, file) == 104 && offsetof(InquireParameters, name) == 232);
 
+template <typename Function>
+void load_function(const LoadedObject& object, std::string_view name, Function*& function) {
+  function = reinterpret_cast<Function*>(object.find_exported_symbol(name));
+}
+
 }  // namespace
 
 std::vector<FortranRuntime> FortranRuntime::list_runtimes() {
   std::vector<FortranRuntime> runtimes;
   for (const LoadedObject& object : list_loaded_objects()) {
     FortranRuntime runtime;
-    runtime.flush_ = reinterpret_cast<decltype(flush_)>(object.find_exported_symbol("_gfortran_flush_i4"));
+    load_function(object, "_gfortran_flush_i4", runtime.flush_);
     if (runtime.flush_ == nullptr) continue;
-    runtime.inquire_ = reinterpret_cast<decltype(inquire_)>(object.find_exported_symbol("_gfortran_st_inquire"));
+    load_function(object, "_gfortran_st_inquire", runtime.inquire_);
+    load_function(object, "_gfortran_st_flush", runtime.flush_statement_);
+    load_function(object, "_gfortran_fnum_i4", runtime.get_descriptor_);
+    load_function(object, "_gfortran_ftell_i8_sub", runtime.tell_);
+    load_function(object, "_gfortran_fseek_sub", runtime.seek_);
     if (object.get_file_name().starts_with("libgfortran")) runtime.shared_library_ = object;
     runtimes.push_back(runtime);
   }
@@ -68,22 +87,26 @@ bool FortranRuntime::is_named_unit(int unit) const {
   return status == 0 && name != ' ';
 }
 
-void FortranRuntime::flush_units() const {
-  // A null unit means all units except those of OPEN(NEWUNIT=), which count down from -10 and are reused.
-  flush_(nullptr);
-  if (inquire_ == nullptr) return;
+// The units of OPEN(NEWUNIT=) count down from -10 and are reused.
+void FortranRuntime::visit_new_units(const std::function<void(int)>& visit) const {
   constexpr int kFirstNewUnit = -10;
   constexpr int kMaxUnitGap = 4096;
   for (int unit = kFirstNewUnit, last_named_unit = unit; last_named_unit - unit <= kMaxUnitGap; --unit) {
-    // Internal I/O leaves units in this range that have no name and no stream, and flushing one crashes.
+    // Internal I/O leaves units in this range that have no name and no stream, and using one crashes.
     if (!is_named_unit(unit)) continue;
-    flush_(&unit);
+    visit(unit);
     last_named_unit = unit;
   }
 }
 
-bool FortranRuntime::flush_file(const std::string& path) const {
-  if (inquire_ == nullptr) return true;
+void FortranRuntime::flush_units() const {
+  // A null unit means all units except those of OPEN(NEWUNIT=).
+  flush_(nullptr);
+  if (inquire_ != nullptr) visit_new_units([this](int unit) { flush_(&unit); });
+}
+
+std::map<int, int> FortranRuntime::find_units(const std::string& path, const std::set<int>& descriptors) const {
+  if (inquire_ == nullptr) return {};
   constexpr int kNoUnit = -1;
   int status = 0;
   int unit = kNoUnit;
@@ -94,11 +117,44 @@ bool FortranRuntime::flush_file(const std::string& path) const {
       .file = path.data(),
       .file_length = path.size()};
   inquire_(&parameters);
-  if (status != 0 || unit == kNoUnit) return true;
-  // The function has no result.
+  if (status != 0 || unit == kNoUnit) return {};
+  if (get_descriptor_ == nullptr) return {{*descriptors.begin(), unit}};
+  std::map<int, int> units;
+  const auto add_unit = [&](int number) {
+    if (units.size() == descriptors.size()) return;
+    if (const int descriptor = get_descriptor_(&number); descriptors.contains(descriptor)) units[descriptor] = number;
+  };
+  add_unit(unit);
+  if (units.size() == descriptors.size()) return units;
+  // INQUIRE names only one unit of a file, and libgfortran has no list of units.
+  visit_new_units(add_unit);
+  constexpr int kMaxSearchedUnit = 100'000;
+  constexpr int kInputUnit = 5;  // another thread may hold its lock for ever
+  for (int number = 0; number <= kMaxSearchedUnit; ++number) {
+    if (number != kInputUnit) add_unit(number);
+  }
+  return units;
+}
+
+bool FortranRuntime::flush_unit(int unit) const {
+  int status = 0;
+  InquireParameters parameters{.flags = InquireParameters::kHasStatus, .unit = unit, .status = &status};
+  // Neither function reports the error of its write. Only the statement waits for asynchronous transfers.
   errno = 0;
-  flush_(&unit);
+  flush_statement_ != nullptr ? flush_statement_(&parameters) : flush_(&unit);
+  if (status != 0 && (errno == 0 || errno == EINTR)) errno = EIO;
   return errno == 0 || errno == EINTR;
+}
+
+std::int64_t FortranRuntime::get_offset(int unit) const {
+  std::int64_t offset = -1;
+  if (tell_ != nullptr) tell_(&unit, &offset);
+  return offset;
+}
+
+void FortranRuntime::set_offset(int unit, std::int64_t offset) const {
+  const int whence = SEEK_SET;
+  if (seek_ != nullptr) seek_(&unit, &offset, &whence, nullptr);
 }
 
 void FortranRuntime::close_units() const {

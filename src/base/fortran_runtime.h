@@ -1,7 +1,11 @@
 // Access to the units of libgfortran, which this library does not link to.
 #pragma once
 
+#include <cstdint>
+#include <functional>
+#include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -16,16 +20,28 @@ class FortranRuntime {
 
   // Blocks at a unit on which an I/O statement is in progress, even in the calling thread.
   void flush_units() const;
-  // Flushes the unit that is connected to `path`, if any, and locks no other. Returns false with errno after an error.
-  bool flush_file(const std::string& path) const;
+  // Returns the units that are connected to `path`, by descriptor. `descriptors` are all that the process has for
+  // that file. With only one, it locks no other unit.
+  std::map<int, int> find_units(const std::string& path, const std::set<int>& descriptors) const;
+  // Waits for asynchronous transfers, and discards buffered input. Returns false with errno after an error.
+  bool flush_unit(int unit) const;
+  // The position in bytes of the program's next transfer, or -1 if it is unknown.
+  std::int64_t get_offset(int unit) const;
+  void set_offset(int unit, std::int64_t offset) const;
   // Flushes and closes the units without their locks, as at exit. Does nothing for a statically linked copy.
   void close_units() const;
 
  private:
   bool is_named_unit(int unit) const;
+  void visit_new_units(const std::function<void(int unit)>& visit) const;
 
   void (*flush_)(const int* unit) = nullptr;
-  void (*inquire_)(void* parameters) = nullptr;  // may be null in a statically linked copy
+  // These may be null in a statically linked copy.
+  void (*inquire_)(void* parameters) = nullptr;
+  void (*flush_statement_)(void* parameters) = nullptr;
+  int (*get_descriptor_)(const int* unit) = nullptr;
+  void (*tell_)(const int* unit, std::int64_t* offset) = nullptr;
+  void (*seek_)(const int* unit, const std::int64_t* offset, const int* whence, int* status) = nullptr;
   std::optional<LoadedObject> shared_library_;
 };
 

@@ -30,7 +30,7 @@ const ElfSegment* find_load_segment(std::span<const ElfSegment> segments, std::u
 
 // Unlike the name under which an object was loaded, this path does not depend on the working directory.
 std::string find_mapped_path(std::uintptr_t address) {
-  std::ifstream maps("/proc/self/maps");
+  std::ifstream maps("/proc/thread-self/maps");
   for (std::string line; std::getline(maps, line);) {
     char* separator = nullptr;
     const std::uintptr_t begin = std::strtoull(line.c_str(), &separator, 16);

@@ -11,14 +11,18 @@
 
 namespace libra {
 
-// Creates a sparse anonymous file that only holders of its descriptor can reach. It vanishes with its last user.
-inline FileDescriptor create_memory_file(const char* name, std::size_t byte_count) {
-  // Beyond this limit, ftruncate raises SIGXFSZ.
+// Beyond the file size limit, ftruncate raises SIGXFSZ.
+inline void check_memory_file_size(std::size_t byte_count) {
   if (rlimit limit{}; ::getrlimit(RLIMIT_FSIZE, &limit) == 0 && byte_count > limit.rlim_cur) {
     throw_error(ErrorClass::kNoMemory,
                 "{} bytes of shared memory exceed the file size limit of {} bytes; raise it with ulimit -f", byte_count,
                 limit.rlim_cur);
   }
+}
+
+// Creates a sparse anonymous file that only holders of its descriptor can reach. It vanishes with its last user.
+inline FileDescriptor create_memory_file(const char* name, std::size_t byte_count) {
+  check_memory_file_size(byte_count);
   FileDescriptor file(check_system_call(::memfd_create(name, MFD_CLOEXEC), "memfd_create"));
   if (::ftruncate(file.get(), static_cast<off_t>(byte_count)) < 0) {
     throw_system_error(format_text("resize shared memory to {} bytes", byte_count));

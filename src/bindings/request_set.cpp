@@ -25,6 +25,10 @@ class RequestSet final : public Task {
     return true;
   }
 
+  bool has_finished_receive() const override {
+    return std::ranges::any_of(parts_, [](const Ref<Request>& part) { return part->has_finished_receive(); });
+  }
+
   void collect_pending_operations(std::vector<PendingOperation>& operations) const override {
     for (const Ref<Request>& part : parts_) {
       if (!part->is_complete()) part->collect_pending_operations(operations);

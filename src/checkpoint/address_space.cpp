@@ -10,7 +10,7 @@ namespace libra {
 
 // The lines ascend, and overlap if another thread changes a mapping meanwhile.
 AddressSpace::AddressSpace(MemoryAccess access) {
-  std::ifstream file("/proc/self/maps");
+  std::ifstream file("/proc/thread-self/maps");
   for (std::string line; std::getline(file, line);) {
     Range range;
     char permissions[5] = "";

@@ -1,5 +1,6 @@
 #include "checkpoint/checkpointer.h"
 
+#include "checkpoint/disk_operation.h"
 #include "checkpoint/failure_agreement.h"
 #include "checkpoint/rank_state.h"
 #include "checkpoint/save_request.h"
@@ -81,6 +82,13 @@ void check_save_boundary(const Engine& engine, const SaveBoundary& boundary, Ope
   }
 }
 
+std::string describe_unflushed_file(int rank, const std::string& path) {
+  return format_text(
+      "rank {} has its file '{:.200}' open for writing, but a save flushes only C streams and Fortran units; "
+      "flush any other buffer before each save, or close the file to avoid this warning",
+      rank, path);
+}
+
 }  // namespace
 
 class Checkpointer::Implementation {
@@ -101,14 +109,20 @@ class Checkpointer::Implementation {
   std::string get_directory() {
     check_has_directory();
     restore_initial_files();
-    return state_.get_directory().publish_path();
+    RankDirectory& directory = state_.get_directory();
+    if (!directory.is_published()) run_disk_operation(engine_, [&] { directory.publish_path(); });
+    return directory.get_path();
   }
 
   // The unreported error of the last save fails this one too, so that it has the same outcome on every rank.
   Ref<Request> start_save(std::int64_t step, OpenRequestCounts open_requests) {
     check_has_directory();
     wait_for_pending_save();
-    const storage::Outcome earlier_failure = storage::capture_failure([&] { throw_unreported_error(); });
+    if (last_save_) last_save_->throw_if_abandoned();
+    // Raising a repeated failure again would fail every later save.
+    const storage::Outcome earlier_failure = storage::capture_failure([&] {
+      if (last_save_ && !last_save_->is_repeated_failure()) throw_unreported_error();
+    });
     storage::SaveSubmission submission = prepare_submission(step, open_requests, earlier_failure);
     const int attachment = submission.vote.failure ? -1 : state_.get_staging_descriptor();
     Ref<AgentCall> call = AgentCall::start(engine_, std::move(submission), attachment);
@@ -126,11 +140,11 @@ class Checkpointer::Implementation {
     LatestCheckpoint checkpoint = query_latest_checkpoint(engine_, true);
     std::optional<storage::ShardReader> shard;
     run_restore_phase([&] {
-      shard = checkpoint.open_shard();
+      if (has_checkpoint_directory(engine_)) run_disk_operation(engine_, [&] { shard = checkpoint.open_shard(); });
       if (shard) state_.check_regions(*shard);
     });
     if (!shard) return std::nullopt;
-    run_restore_phase([&] { state_.restore_regions_and_files(*shard); });
+    run_restore_phase([&] { run_disk_operation(engine_, [&] { state_.restore_regions_and_files(*shard); }); });
     initial_checkpoint_.reset();
     return checkpoint.result.shard->step;
   }
@@ -158,8 +172,10 @@ class Checkpointer::Implementation {
     if (!initial_checkpoint_) return;
     storage::Outcome& failure = initial_checkpoint_->result.failure;
     failure = storage::capture_failure([&] {
-      std::optional<storage::ShardReader> shard = initial_checkpoint_->open_shard();
-      if (shard) state_.restore_files(*shard);
+      run_disk_operation(engine_, [&] {
+        std::optional<storage::ShardReader> shard = initial_checkpoint_->open_shard();
+        if (shard) state_.restore_files(*shard);
+      });
     });
     if (failure) throw failure->convert_to_error();
     initial_checkpoint_.reset();
@@ -171,13 +187,17 @@ class Checkpointer::Implementation {
     const SaveBoundary boundary = engine_.pass_save_boundary();
     storage::SaveSubmission submission;
     submission.vote.step_ranks[step] = engine_.get_rank();
+    submission.vote.is_repeated_failure = earlier_failure.has_value();
     submission.vote.message_balance = boundary.message_balance;
     submission.vote.call_digest.assign(get_call_digest().begin(), get_call_digest().end());
     const storage::Outcome outcome = storage::capture_failure([&] {
       if (earlier_failure) throw earlier_failure->convert_to_error();
       check_save_boundary(engine_, boundary, open_requests);
       restore_initial_files();
-      const CapturedShard shard = state_.capture_shard(step);
+      CapturedShard shard;
+      run_disk_operation(engine_, [&] { shard = state_.capture_shard(step); });
+      if (shard.unflushed_path)
+        submission.vote.warning = describe_unflushed_file(engine_.get_rank(), *shard.unflushed_path);
       submission.shard_size = shard.byte_count;
       submission.vote.has_state = shard.has_state;
     });

@@ -71,7 +71,9 @@ class FileTreeLister {
   }
 
   FileEntry create_entry(const std::string& path, const struct stat& status) {
-    const mode_t permissions = status.st_mode & 0777;
+    const mode_t permissions =
+        status.st_mode &
+        storage::get_permission_mask(S_ISDIR(status.st_mode) ? FileType::kDirectory : FileType::kRegular);
     const FileTime time = FileTime::from_timespec(status.st_mtim);
     if (S_ISDIR(status.st_mode)) return {FileType::kDirectory, permissions, 0, time};
     if (status.st_nlink > 1) {
@@ -106,22 +108,45 @@ struct stat read_status(int descriptor, const std::string& path) {
   return status;
 }
 
-// The reads are cached because the next save reads the file again, while the program waits.
-void copy_regular_file(const std::string& path, const FileEntry& entry, MutableByteView& output) {
+bool has_bytes_at(const storage::ReadableFile& file, std::uint64_t offset, ByteView expected) {
+  constexpr std::size_t kChunkSize = 256 * kKiB;
+  Bytes buffer(std::min(kChunkSize, expected.size()));
+  for (std::size_t index = 0; index < expected.size(); index += kChunkSize) {
+    const MutableByteView chunk(buffer.data(), std::min(kChunkSize, expected.size() - index));
+    file.read_bytes(offset + index, chunk);
+    if (std::memcmp(chunk.data(), expected.data() + index, chunk.size()) != 0) return false;
+  }
+  return true;
+}
+
+// A write sets the modification time at its start, and a read can overtake it. This seek takes the inode's lock.
+void wait_for_active_writes(int descriptor) { ::lseek(descriptor, 0, SEEK_DATA); }
+
+// The reads are cached because the next save reads the file again, while the program waits. A file that is open for
+// writing is read twice, since a store through a mapping, or a write within one tick, leaves its time unchanged.
+void copy_regular_file(const std::string& path, const FileEntry& entry, const storage::FileUses& uses,
+                       MutableByteView& output) {
   FileDescriptor descriptor = storage::open_regular_file(path);
   const int descriptor_number = descriptor.get();
   const auto file = storage::adopt_file(std::move(descriptor), path, storage::ReadMode::kCached);
-  const FileTime initial_time = FileTime::from_timespec(read_status(descriptor_number, path).st_mtim);
+  bool is_unchanged = true;
   const storage::Outcome failure = storage::capture_failure([&] {
+    ByteView copy = output;
+    wait_for_active_writes(descriptor_number);
     for (const auto& [offset, byte_count] : entry.list_data_ranges())
       file->read_bytes(offset, std::exchange(output, output.subspan(byte_count)).first(byte_count));
+    const auto use = uses.find(read_status(descriptor_number, path).st_ino);
+    if (use == uses.end() || !use->second.is_written) return;
+    wait_for_active_writes(descriptor_number);
+    for (const auto& [offset, byte_count] : entry.list_data_ranges())
+      is_unchanged &= has_bytes_at(*file, offset, codec::read_bytes(copy, byte_count));
   });
   const struct stat status = read_status(descriptor_number, path);
   if (static_cast<std::uint64_t>(status.st_size) != entry.byte_count) {
     throw_error(ErrorClass::kIo, "{} changed its size from {} to {} bytes during the save", path, entry.byte_count,
                 status.st_size);
   }
-  if (FileTime::from_timespec(status.st_mtim) != initial_time)
+  if (!is_unchanged || FileTime::from_timespec(status.st_mtim) != entry.modification_time)
     throw_error(ErrorClass::kIo, "{} was written during the save", path);
   if (failure) throw failure->convert_to_error();
 }
@@ -129,11 +154,8 @@ void copy_regular_file(const std::string& path, const FileEntry& entry, MutableB
 bool has_identical_data(const std::string& path, const FileEntry& entry, storage::ShardReader& shard) {
   const auto file = storage::adopt_file(storage::open_regular_file(path), path, storage::ReadMode::kCached);
   bool is_identical = true;
-  Bytes buffer;
   shard.read_file(entry, [&](std::uint64_t offset, ByteView expected) {
-    buffer.resize(expected.size());
-    file->read_bytes(offset, buffer);
-    is_identical = is_identical && std::memcmp(buffer.data(), expected.data(), expected.size()) == 0;
+    is_identical = is_identical && has_bytes_at(*file, offset, expected);
   });
   return is_identical;
 }
@@ -149,9 +171,10 @@ void list_file_tree(const std::string& directory, const std::vector<std::string>
   manifest.directory_time = FileTime::from_timespec(status.st_mtim);
 }
 
-void copy_file_data(const std::string& directory, const storage::FileEntries& files, MutableByteView output) {
+void copy_file_data(const std::string& directory, const storage::FileEntries& files, MutableByteView output,
+                    const storage::FileUses& uses) {
   for (const auto& [path, entry] : files) {
-    if (entry.type == FileType::kRegular) copy_regular_file(storage::join_path(directory, path), entry, output);
+    if (entry.type == FileType::kRegular) copy_regular_file(storage::join_path(directory, path), entry, uses, output);
   }
 }
 

@@ -2,12 +2,10 @@
 
 #include <fcntl.h>
 #include <stdio_ext.h>
-#include <sys/stat.h>
+#include <unistd.h>
 
-#include <filesystem>
-#include <map>
+#include <algorithm>
 
-#include "base/fortran_runtime.h"
 #include "storage/failure.h"
 #include "storage/layout.h"
 #include "storage/posix_disk.h"
@@ -25,60 +23,115 @@ FILE* _IO_iter_next(FILE* stream);
 // NOLINTEND(bugprone-reserved-identifier)
 
 namespace libra {
-namespace {
 
-using DescriptorPaths = std::map<int, std::string>;
-
-// Without /proc the result is empty.
-DescriptorPaths list_written_files(const std::string& directory) {
-  DescriptorPaths paths;
-  std::error_code code;
-  const std::string prefix = std::filesystem::canonical(directory, code) / "";
-  if (code) return paths;
-  for (std::filesystem::directory_iterator entry("/proc/self/fd", code), end; entry != end; entry.increment(code)) {
-    const std::string path = std::filesystem::read_symlink(entry->path(), code);
-    if (!path.starts_with(prefix)) continue;
-    const int descriptor = std::stoi(entry->path().filename());
-    const int flags = ::fcntl(descriptor, F_GETFL);
-    struct stat status {};
-    if (flags >= 0 && (flags & O_ACCMODE) != O_RDONLY && ::fstat(descriptor, &status) == 0 && status.st_nlink > 0)
-      paths[descriptor] = path.substr(prefix.size());
-  }
-  return paths;
+OpenFiles::OpenFiles(std::string directory, ReferenceScope scope)
+    : directory_(std::move(directory)), references_(list_file_references(directory_, scope)) {
+  find_units();
 }
 
-void flush_c_streams(const std::string& directory, const DescriptorPaths& paths) {
+void OpenFiles::find_units() {
+  std::map<ino_t, std::set<int>> descriptors;
+  std::map<ino_t, std::string> link_paths;
+  for (const FileReference& reference : references_) {
+    if (!reference.is_own_descriptor()) continue;
+    descriptors[reference.inode].insert(reference.descriptor);
+    link_paths[reference.inode] = reference.get_link_path();
+  }
+  if (descriptors.empty()) return;
+  for (const FortranRuntime& runtime : FortranRuntime::list_runtimes()) {
+    for (const auto& [inode, path] : link_paths) {
+      for (const auto& [descriptor, number] : runtime.find_units(path, descriptors[inode]))
+        units_.insert({descriptor, {runtime, number}});
+    }
+  }
+}
+
+std::optional<std::string> OpenFiles::flush_output() const {
+  const std::set<int> buffered_descriptors = flush_c_streams(false);
+  std::set<ino_t> flushed_inodes;
+  for (const FileReference& reference : references_) {
+    if (!reference.is_written()) continue;
+    flush_unit(reference);
+    if (!reference.is_own_descriptor() || find_unit(reference) || buffered_descriptors.contains(reference.descriptor))
+      flushed_inodes.insert(reference.inode);
+  }
+  const auto unflushed = std::ranges::find_if(references_, [&](const FileReference& reference) {
+    return reference.is_written() && !flushed_inodes.contains(reference.inode);
+  });
+  return unflushed == references_.end() ? std::nullopt : std::optional(unflushed->path);
+}
+
+// A descriptor at offset 0 of an empty file may as well be about to read the restored data.
+void OpenFiles::prepare_restore() {
+  flush_output();
+  flush_c_streams(true);
+  for (std::size_t index = 0; index < references_.size(); ++index) {
+    const FileReference& reference = references_[index];
+    if (reference.descriptor == FileReference::kMapping) continue;
+    const Unit* unit = find_unit(reference);
+    const off_t offset = unit ? unit->runtime.get_offset(unit->number) : reference.read_offset();
+    flush_unit(reference);
+    if (!reference.is_written() || (reference.open_flags & O_APPEND) != 0) continue;
+    const bool is_write_only = (reference.open_flags & O_ACCMODE) == O_WRONLY;
+    positions_[index] = {offset, offset == reference.read_file_size() && (offset > 0 || is_write_only)};
+  }
+}
+
+// This process comes first in references_, and a child may share an offset with it.
+void OpenFiles::finish_restore() const {
+  for (const auto& [index, position] : positions_) {
+    const FileReference& reference = references_[index];
+    const off_t size = reference.read_file_size();
+    if (size >= 0 && position.offset != size && (position.is_at_end || position.offset > size))
+      move_to_offset(reference, size);
+  }
+}
+
+void OpenFiles::move_to_offset(const FileReference& reference, off_t offset) const {
+  const std::string path = storage::join_path(directory_, reference.path);
+  if (const Unit* unit = find_unit(reference)) return unit->runtime.set_offset(unit->number, offset);
+  if (reference.is_own_descriptor()) {
+    if (::lseek(reference.descriptor, offset, SEEK_SET) < 0) storage::throw_file_error("seek in", path);
+  } else if (const off_t current_offset = reference.read_offset(); current_offset >= 0 && current_offset != offset) {
+    throw_error(ErrorClass::kIo,
+                "process {} writes {} at offset {}, but the restored file has {} bytes; open it for appending, or "
+                "after the restore",
+                reference.process_id, path, current_offset, offset);
+  }
+}
+
+std::set<int> OpenFiles::flush_c_streams(bool should_discard_input) const {
+  std::map<int, std::string> paths;
+  for (const FileReference& reference : references_) {
+    if (reference.is_own_descriptor()) paths[reference.descriptor] = reference.path;
+  }
+  std::set<int> buffered_descriptors;
+  if (paths.empty()) return buffered_descriptors;
   _IO_list_lock();
   const storage::Outcome failure = storage::capture_failure([&] {
     for (FILE* stream = _IO_iter_begin(); stream != nullptr; stream = _IO_iter_next(stream)) {
       const auto path = paths.find(::fileno(stream));
-      if (path != paths.end() && ::__fpending(stream) > 0 && std::fflush(stream) != 0)
-        storage::throw_file_error("write", storage::join_path(directory, path->second));
+      if (path == paths.end()) continue;
+      // libstdc++ opens a C stream too, but writes to its descriptor, so that stream never gets a buffer.
+      if (::__fbufsize(stream) > 0) buffered_descriptors.insert(path->first);
+      if ((should_discard_input || ::__fpending(stream) > 0) && std::fflush(stream) != 0)
+        storage::throw_file_error("write", storage::join_path(directory_, path->second));
     }
   });
   _IO_list_unlock();
   if (failure) throw failure->convert_to_error();
+  return buffered_descriptors;
 }
 
-void flush_fortran_units(const std::string& directory, const std::set<std::string>& relative_paths) {
-  for (const FortranRuntime& runtime : FortranRuntime::list_runtimes()) {
-    for (const std::string& relative_path : relative_paths) {
-      const std::string path = storage::join_path(directory, relative_path);
-      if (!runtime.flush_file(path)) storage::throw_file_error("write", path);
-    }
-  }
+void OpenFiles::flush_unit(const FileReference& reference) const {
+  const Unit* unit = find_unit(reference);
+  if (unit && !unit->runtime.flush_unit(unit->number))
+    storage::throw_file_error("write", storage::join_path(directory_, reference.path));
 }
 
-}  // namespace
-
-std::set<std::string> flush_open_files(const std::string& directory) {
-  const DescriptorPaths paths = list_written_files(directory);
-  if (paths.empty()) return {};
-  flush_c_streams(directory, paths);
-  std::set<std::string> result;
-  for (const auto& [descriptor, path] : paths) result.insert(path);
-  flush_fortran_units(directory, result);
-  return result;
+const OpenFiles::Unit* OpenFiles::find_unit(const FileReference& reference) const {
+  const auto unit = units_.find(reference.descriptor);
+  return reference.is_own_descriptor() && unit != units_.end() ? &unit->second : nullptr;
 }
 
 }  // namespace libra

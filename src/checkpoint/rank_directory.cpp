@@ -1,49 +1,87 @@
 #include "checkpoint/rank_directory.h"
 
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <algorithm>
 #include <cstdio>
 #include <filesystem>
 
 #include "checkpoint/file_capture.h"
 #include "checkpoint/open_files.h"
 #include "storage/failure.h"
-#include "storage/file_tree_writer.h"
 #include "storage/posix_disk.h"
 
 namespace libra {
 
-std::string RankDirectory::publish_path() {
-  write_with_overflow([](const std::string& /*directory*/) {});
+namespace {
+
+bool has_written_file(const std::string& directory) {
+  return std::ranges::any_of(list_file_references(directory, ReferenceScope::kProcessGroup),
+                             &FileReference::is_written);
+}
+
+}  // namespace
+
+void RankDirectory::publish_path() {
+  if (!descriptor_) write_with_overflow([](const std::string& /*directory*/) {});
   is_published_ = true;
-  return path_;
 }
 
-void RankDirectory::list_files(storage::ShardManifest& manifest) const {
-  if (!is_in_use()) return;
-  flush_open_files(path_);
+OpenFileSummary RankDirectory::list_files(storage::ShardManifest& manifest) const {
+  if (!is_in_use()) return {};
+  const OpenFiles open_files(path_, ReferenceScope::kProcess);
+  OpenFileSummary summary{open_files.get_uses(), open_files.flush_output()};
   list_file_tree(path_, former_paths_, manifest);
+  check_identity();
+  return summary;
 }
 
-void RankDirectory::restore_files(storage::ShardReader& shard) {
+void RankDirectory::restore_files(storage::ShardReader& shard, storage::UnsavedData unsaved_data) {
   if (!is_in_use() && shard.get_manifest().files.empty()) return;
-  // Buffered data would otherwise be written after the restore.
-  const std::set<std::string> open_paths = flush_open_files(path_);
-  if (is_in_use() && has_identical_files(path_, shard)) return;
-  write_with_overflow([&](const std::string& directory) { storage::write_file_tree(shard, directory, open_paths); });
+  OpenFiles open_files(path_, is_published_ ? ReferenceScope::kProcessGroup : ReferenceScope::kProcess);
+  open_files.prepare_restore();
+  if (is_in_use() && has_identical_files(path_, shard)) return adopt_directory(path_);
+  write_with_overflow([&](const std::string& directory) {
+    storage::write_file_tree(shard, directory, directory == path_ ? open_files.get_uses() : storage::FileUses(),
+                             unsaved_data);
+  });
+  open_files.finish_restore();
 }
 
 // A directory that was created and has vanished counts, so that a save fails instead of confirming that it is empty.
-bool RankDirectory::is_in_use() const { return is_created_ || ::access(path_.c_str(), F_OK) == 0; }
+bool RankDirectory::is_in_use() const { return descriptor_ || ::access(path_.c_str(), F_OK) == 0; }
+
+void RankDirectory::check_identity() const {
+  if (!descriptor_) return;
+  struct stat expected {};
+  struct stat actual {};
+  if (::fstat(descriptor_.get(), &expected) < 0 || ::stat(path_.c_str(), &actual) < 0)
+    storage::throw_file_error("read", path_);
+  if (actual.st_dev != expected.st_dev || actual.st_ino != expected.st_ino)
+    throw_error(ErrorClass::kIo, "{} has been deleted and created again, so it may lack files", path_);
+}
+
+// The program gets the canonical path, which no normalization changes, so that its absolute links are recognized.
+void RankDirectory::adopt_directory(const std::string& path) {
+  FileDescriptor descriptor(::open(path.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+  if (!descriptor) storage::throw_file_error("open", path);
+  descriptor_ = std::move(descriptor);
+  std::error_code code;
+  const std::string canonical_path = std::filesystem::canonical(path, code);
+  if (!code && canonical_path != path) former_paths_.push_back(path);
+  path_ = code ? path : canonical_path;
+}
 
 void RankDirectory::write_with_overflow(const std::function<void(const std::string&)>& write_files) {
   const storage::Outcome failure = storage::capture_failure([&] {
     storage::PosixDisk().create_directory(path_);
-    is_created_ = true;
+    adopt_directory(path_);
     write_files(path_);
   });
   if (!failure) return;
   // A descriptor that is open for writing cannot follow its file to another disk.
-  if (failure->error_class != ErrorClass::kNoSpace || !flush_open_files(path_).empty())
-    throw failure->convert_to_error();
+  if (failure->error_class != ErrorClass::kNoSpace || has_written_file(path_)) throw failure->convert_to_error();
   for (const std::string& parent : storage::list_overflow_parents()) {
     const storage::Outcome overflow_failure = storage::capture_failure([&] {
       storage::OverflowDirectory overflow(parent);
@@ -60,15 +98,17 @@ void RankDirectory::write_with_overflow(const std::function<void(const std::stri
 
 void RankDirectory::move_to(storage::OverflowDirectory overflow) {
   std::error_code code;
-  const bool is_working_directory = std::filesystem::equivalent(".", path_, code);
+  const std::filesystem::path working_directory = std::filesystem::current_path(code).lexically_relative(path_);
+  const bool is_working_directory_inside = !working_directory.empty() && *working_directory.begin() != "..";
   storage::PosixDisk().remove_path(path_);
   if (is_published_) {
     if (::symlink(overflow.get_path().c_str(), path_.c_str()) < 0) storage::throw_file_error("create", path_);
-    if (is_working_directory && ::chdir(path_.c_str()) < 0) storage::throw_file_error("enter", path_);
+    // As in a restore in place, a working directory that the checkpoint lacks is gone.
+    if (is_working_directory_inside && ::chdir((path_ / working_directory).c_str()) < 0 && errno != ENOENT)
+      storage::throw_file_error("enter", path_);
     former_paths_.push_back(path_);
   }
-  path_ = overflow.get_path();
-  is_created_ = true;
+  adopt_directory(overflow.get_path());
   overflows_.push_back(std::move(overflow));
 }
 

@@ -1,9 +1,14 @@
 #pragma once
 
+#include "storage/file_tree_writer.h"
 #include "storage/overflow_directory.h"
-#include "storage/shard_reader.h"
 
 namespace libra {
+
+struct OpenFileSummary {
+  storage::FileUses uses;
+  std::optional<std::string> unflushed_path;  // see OpenFiles::flush_output
+};
 
 // The directory of one rank's own files. If its disk is full when the files are created, they go to another one.
 class RankDirectory {
@@ -12,23 +17,26 @@ class RankDirectory {
   explicit RankDirectory(std::string path) : path_(std::move(path)) {}
 
   const std::string& get_path() const { return path_; }
-  // Creates the directory and returns its path, which stays valid until the rank exits.
-  std::string publish_path();
+  // Creates the directory, unless a restore has. From then on the path stays valid until the rank exits.
+  void publish_path();
+  bool is_published() const { return is_published_; }
 
-  // Sets the files and the directory_time of `manifest`.
-  void list_files(storage::ShardManifest& manifest) const;
+  // Flushes the open files, and sets the files and the directory_time of `manifest`.
+  OpenFileSummary list_files(storage::ShardManifest& manifest) const;
   // Replaces the files with those of `shard`, which it reads to the end.
-  void restore_files(storage::ShardReader& shard);
+  void restore_files(storage::ShardReader& shard, storage::UnsavedData unsaved_data);
 
  private:
   bool is_in_use() const;
+  void check_identity() const;
+  void adopt_directory(const std::string& path);
   void write_with_overflow(const std::function<void(const std::string& directory)>& write_files);
   void move_to(storage::OverflowDirectory overflow);
 
   std::string path_;
-  bool is_created_ = false;
+  FileDescriptor descriptor_;  // once it is created; keeps the inode number from being reused
   bool is_published_ = false;
-  std::vector<std::string> former_paths_;              // published, and now links to path_
+  std::vector<std::string> former_paths_;              // other spellings of path_, or links to it
   std::vector<storage::OverflowDirectory> overflows_;  // behind path_ and former_paths_
 };
 

@@ -32,15 +32,16 @@ CapturedShard RankState::capture_shard(std::int64_t step) {
   check_region_memory(MemoryAccess::kRead);
   storage::ShardManifest manifest{rank_, step};
   for (const auto& [name, bytes] : regions_) manifest.regions[name] = bytes.size();
-  directory_.list_files(manifest);
+  unsaved_data_ = storage::UnsavedData::kDiscard;
+  const OpenFileSummary open_files = directory_.list_files(manifest);
   manifest.check_fields();
   const Bytes header = storage::encode_record(manifest);
   const std::uint64_t shard_size = header.size() + manifest.compute_data_size();
   MutableByteView output = staging_.reserve_bytes(shard_size);
   append_bytes(output, header);
   for (const auto& [name, bytes] : regions_) append_bytes(output, bytes);
-  copy_file_data(directory_.get_path(), manifest.files, output);
-  return {shard_size, !manifest.regions.empty() || !manifest.files.empty()};
+  copy_file_data(directory_.get_path(), manifest.files, output, open_files.uses);
+  return {shard_size, !manifest.regions.empty() || !manifest.files.empty(), open_files.unflushed_path};
 }
 
 void RankState::check_regions(const storage::ShardReader& shard) const {
@@ -66,11 +67,12 @@ void RankState::restore_regions_and_files(storage::ShardReader& shard) {
     shard.read_data(bytes.size(), [&](ByteView part) { append_bytes(output, part); });
   }
   restore_files(shard);
+  unsaved_data_ = storage::UnsavedData::kDiscard;
 }
 
 // If the reservation fails, the next save repeats it and reports the error.
 void RankState::restore_files(storage::ShardReader& shard) {
-  directory_.restore_files(shard);
+  directory_.restore_files(shard, unsaved_data_);
   storage::capture_failure([&] { staging_.reserve_bytes(shard.get_byte_count()); });
 }
 

@@ -11,6 +11,7 @@ namespace libra {
 struct CapturedShard {
   std::uint64_t byte_count = 0;
   bool has_state = false;  // a region or a file
+  std::optional<std::string> unflushed_path;
 };
 
 // What one rank saves and restores: its registered regions and the files in its directory.
@@ -41,6 +42,8 @@ class RankState {
   RankDirectory directory_;
   std::map<std::string, MutableByteView> regions_;
   std::uint64_t estimated_shard_size_ = 0;
+  // What the program has written before its first save or restore is not later than the checkpoint.
+  storage::UnsavedData unsaved_data_ = storage::UnsavedData::kKeep;
   StagingBuffer staging_;
 };
 

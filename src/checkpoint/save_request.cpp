@@ -11,6 +11,7 @@ bool SaveRequest::advance() {
   if (const std::optional<Error>& error = barrier_->get_completion().error) {
     engine_.throw_if_failed();  // A failure of the job keeps its own text.
     call_->cancel();
+    is_abandoned_ = true;
     complete_with_verdict({storage::Failure{error->get_class(), error->what()}});
   } else if (call_->is_complete()) {
     complete_with_verdict(call_->get_reply<storage::SaveVerdict>());
@@ -32,9 +33,17 @@ void SaveRequest::throw_unreported_error() {
   throw_error(error->get_class(), "no Wait or Test call has reported that {}", error->what());
 }
 
+void SaveRequest::throw_if_abandoned() {
+  const std::optional<Error>& error = get_completion().error;
+  if (!is_abandoned_ || !error) return;
+  is_error_reported_ = true;
+  throw_error(error->get_class(), "no save is possible since {}", error->what());
+}
+
 void SaveRequest::complete_with_verdict(const storage::SaveVerdict& verdict) {
   mark_complete();
   if (!verdict.failure) return;
+  is_repeated_failure_ = verdict.is_repeated_failure;
   std::string reason = verdict.failure->text;
   if (CallDigest sum{}; verdict.call_digest.size() == sum.size()) {
     std::copy(verdict.call_digest.begin(), verdict.call_digest.end(), sum.begin());

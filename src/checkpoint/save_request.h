@@ -19,6 +19,10 @@ class SaveRequest final : public Task {
 
   // Throws the error of the completed save, unless the program has seen it.
   void throw_unreported_error();
+  // Whether it failed only because a rank raised the error of the save before it.
+  bool is_repeated_failure() const { return is_repeated_failure_; }
+  // After a failed barrier the agent may still hold the submission, so no later save can be submitted.
+  void throw_if_abandoned();
 
  private:
   void complete_with_verdict(const storage::SaveVerdict& verdict);
@@ -28,6 +32,8 @@ class SaveRequest final : public Task {
   Ref<AgentCall> call_;
   Ref<Request> barrier_;
   bool is_error_reported_ = false;
+  bool is_repeated_failure_ = false;
+  bool is_abandoned_ = false;
 };
 
 }  // namespace libra

@@ -42,6 +42,7 @@ void StagingBuffer::grow_mapping(std::size_t capacity) {
   if (!file_) file_ = create_memory_file("libra-checkpoint", 0);
   const off_t file_size = ::lseek(file_.get(), 0, SEEK_END);
   const bool has_pages = file_size >= static_cast<off_t>(capacity);
+  if (!has_pages) check_memory_file_size(capacity);
   if (!has_pages && ::ftruncate(file_.get(), static_cast<off_t>(capacity)) < 0) throw_no_memory(capacity);
   const std::size_t old_capacity = mapping_.size();
   void* address = old_capacity == 0 ? ::mmap(nullptr, capacity, PROT_READ | PROT_WRITE, MAP_SHARED, file_.get(), 0)

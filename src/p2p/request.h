@@ -54,6 +54,8 @@ class Request : public RefCounted {
 
   // How mpiexec --report counts a wait for this request. A task that starts library operations must be kCollective.
   virtual Activity get_activity() const { return Activity::kPointToPoint; }
+  // Whether this request, or a part of it, has received a message. A task completes later than its parts.
+  virtual bool has_finished_receive() const { return is_complete_ && completion_.source >= 0; }
   // Asks for cancellation. The request still has to complete, and its completion has the outcome.
   virtual void cancel() {}
   // Appends the sends and receives that must all complete before this request can. If it appends none, the request

@@ -6,43 +6,49 @@
 #include <algorithm>
 #include <cerrno>
 #include <chrono>
+#include <set>
 #include <thread>
 
+#include "storage/failure.h"
 #include "storage/posix_disk.h"
 
 namespace libra::storage {
 namespace {
 
 // Programs also find their newest file by its status change time, which cannot be set and advances only with the
-// kernel's tick, of at most 10 ms. So this many of the newest files get strictly ascending ones.
+// kernel's tick, of at most 10 ms. So this many of the newest files, and as many directories, get strictly ascending
+// ones.
 constexpr std::size_t kOrderedFileCount = 16;
 constexpr int kMaxTickMilliseconds = 10;
 
 // Paths are relative to the directory's descriptor, so they fit in PATH_MAX wherever the directory is.
 class FileTreeWriter {
  public:
-  FileTreeWriter(ShardReader& shard, const std::string& directory, const std::set<std::string>& open_paths)
+  FileTreeWriter(ShardReader& shard, const std::string& directory, const FileUses& uses, UnsavedData unsaved_data)
       : shard_(shard),
         files_(shard.get_manifest().files),
         directory_(directory),
-        open_paths_(open_paths),
+        unsaved_data_(unsaved_data),
         root_(::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)) {
     if (!root_) throw_file_error("open", directory);
+    set_permissions(".", kPrivateDirectoryMode);
+    retained_files_ = select_retained_files(directory, files_, uses);
+    for (const auto& [path, file] : retained_files_) {
+      if (!file.entry_path.empty()) retained_names_[file.entry_path] = path;
+    }
   }
 
   void write_tree() {
-    set_permissions(".", kPrivateDirectoryMode);
     remove_entries("");
     shard_.seek_to_files();
     for (const auto& [path, entry] : files_) create_entry(path, entry);
-    set_file_times();
     // A directory's permissions can deny access to its entries, so it follows them.
     for (auto file = files_.end(); file != files_.begin();) {
       const auto& [path, entry] = *--file;
-      if (entry.type != FileType::kDirectory) continue;
       set_time(path, entry.modification_time);
-      set_permissions(path, entry.permissions);
+      if (entry.type == FileType::kDirectory) set_permissions(path, entry.permissions);
     }
+    order_change_times();
     set_time(".", shard_.get_manifest().directory_time);
   }
 
@@ -61,14 +67,12 @@ class FileTreeWriter {
     return status;
   }
 
-  // A directory may be the program's working directory. A file with several names may have one outside.
-  bool is_reusable(const std::string& path) const {
+  // A directory may be the program's working directory, or hold a retained file.
+  bool is_reusable_directory(const std::string& path) const {
     const auto entry = files_.find(path);
-    if (entry == files_.end()) return false;
-    const struct stat status = read_status(path);
-    if (entry->second.type == FileType::kDirectory) return S_ISDIR(status.st_mode);
-    return entry->second.type == FileType::kRegular && S_ISREG(status.st_mode) && status.st_nlink == 1 &&
-           open_paths_.contains(path);
+    if (entry != files_.end()) return entry->second.type == FileType::kDirectory && S_ISDIR(read_status(path).st_mode);
+    const auto file = retained_files_.lower_bound(path + '/');
+    return file != retained_files_.end() && file->first.starts_with(path + '/');
   }
 
   // `prefix` is the path of a subdirectory with a final slash, or empty.
@@ -76,14 +80,38 @@ class FileTreeWriter {
     PosixDisk disk;
     for (const std::string& name : disk.list_directory(join_path(directory_, prefix))) {
       const std::string path = prefix + name;
-      if (!is_reusable(path)) {
+      if (const auto file = retained_files_.find(path); file != retained_files_.end()) {
+        if (file->second.entry_path.empty() && unsaved_data_ == UnsavedData::kDiscard)
+          discard_data(path, file->second.use);
+      } else if (is_reusable_directory(path)) {
+        reused_directories_.insert(path);
+        set_permissions(path, S_IRWXU);
+        remove_entries(path + '/');
+      } else {
         disk.remove_path(join_path(directory_, path));
-        continue;
       }
-      reused_paths_.insert(path);
-      set_permissions(path, S_IRWXU);
-      if (files_.at(path).type == FileType::kDirectory) remove_entries(path + '/');
     }
+  }
+
+  // An access to a mapping beyond the end of its file would raise SIGBUS.
+  void discard_data(const std::string& path, const FileUse& use) const {
+    const struct stat status = read_status(path);
+    FileDescriptor file = truncate_retained_file(path);
+    if (use.is_mapped) check_result(TEMP_FAILURE_RETRY(::ftruncate(file.get(), status.st_size)), "write", path);
+    close_written_file(std::move(file), join_path(directory_, path));
+    set_permissions(path, status.st_mode & ACCESSPERMS);
+  }
+
+  FileDescriptor truncate_retained_file(const std::string& path) const {
+    set_permissions(path, kPrivateFileMode);
+    return open_for_writing(path, O_TRUNC);
+  }
+
+  FileDescriptor open_for_writing(const std::string& path, int flags) const {
+    FileDescriptor file(
+        ::openat(root_.get(), path.c_str(), O_WRONLY | O_NOFOLLOW | O_CLOEXEC | flags, kPrivateFileMode));
+    check_result(file.get(), "create", path);
+    return file;
   }
 
   // Each call fails if the name exists, as it can on a file system that ignores case.
@@ -92,16 +120,20 @@ class FileTreeWriter {
       case FileType::kRegular:
         return write_regular_file(path, entry);
       case FileType::kDirectory:
-        if (reused_paths_.contains(path)) return;
+        if (reused_directories_.contains(path)) return;
         return check_result(::mkdirat(root_.get(), path.c_str(), kPrivateDirectoryMode), "create", path);
       case FileType::kSymbolicLink:
         return create_symbolic_link(path, entry.link_target);
       case FileType::kRebasedLink:
         return create_symbolic_link(path, directory_ + entry.link_target);
       case FileType::kHardLink:
-        return check_result(::linkat(root_.get(), entry.link_target.c_str(), root_.get(), path.c_str(), 0), "create",
-                            path);
+        if (retained_files_.contains(path)) return;
+        return create_hard_link(path, entry.link_target);
     }
+  }
+
+  void create_hard_link(const std::string& path, const std::string& target) const {
+    check_result(::linkat(root_.get(), target.c_str(), root_.get(), path.c_str(), 0), "create", path);
   }
 
   void create_symbolic_link(const std::string& path, const std::string& target) const {
@@ -109,9 +141,10 @@ class FileTreeWriter {
   }
 
   void write_regular_file(const std::string& path, const FileEntry& entry) {
-    const int flags = O_WRONLY | O_NOFOLLOW | O_CLOEXEC | (reused_paths_.contains(path) ? O_TRUNC : O_CREAT | O_EXCL);
-    FileDescriptor file(::openat(root_.get(), path.c_str(), flags, kPrivateFileMode));
-    check_result(file.get(), "create", path);
+    const auto retained_name = retained_names_.find(path);
+    const bool is_retained = retained_name != retained_names_.end();
+    if (is_retained && retained_name->second != path) create_hard_link(path, retained_name->second);
+    FileDescriptor file = is_retained ? truncate_retained_file(path) : open_for_writing(path, O_CREAT | O_EXCL);
     shard_.read_file(entry, [&](std::uint64_t offset, ByteView bytes) {
       while (!bytes.empty()) {
         const ssize_t count = TEMP_FAILURE_RETRY(::pwrite(file.get(), bytes.data(), bytes.size(), offset));
@@ -140,17 +173,20 @@ class FileTreeWriter {
     check_result(::utimensat(root_.get(), path.c_str(), times, AT_SYMLINK_NOFOLLOW), "set the time of", path);
   }
 
-  void set_file_times() const {
-    std::vector<std::pair<FileTime, const std::string*>> files;
+  void order_change_times() const {
+    std::vector<std::pair<FileTime, const std::string*>> entries;
     for (const auto& [path, entry] : files_) {
-      if (entry.modification_time && entry.type != FileType::kDirectory)
-        files.emplace_back(*entry.modification_time, &path);
+      if (entry.modification_time) entries.emplace_back(*entry.modification_time, &path);
     }
-    std::ranges::sort(files);
+    std::ranges::sort(entries);
+    const auto is_directory = [&](const auto& entry) { return files_.at(*entry.second).type == FileType::kDirectory; };
+    std::size_t directory_count = std::ranges::count_if(entries, is_directory);
+    std::size_t file_count = entries.size() - directory_count;
     FileTime change_time;
-    for (std::size_t index = 0; index < files.size(); ++index) {
-      const bool is_ordered = files.size() - index <= kOrderedFileCount;
-      change_time = set_time_after(*files[index].second, files[index].first, is_ordered ? change_time : FileTime());
+    for (const auto& entry : entries) {
+      if ((is_directory(entry) ? directory_count : file_count)-- > kOrderedFileCount) continue;
+      // The permissions of a parent may deny the access by now.
+      capture_failure([&] { change_time = set_time_after(*entry.second, entry.first, change_time); });
     }
   }
 
@@ -167,15 +203,17 @@ class FileTreeWriter {
   ShardReader& shard_;
   const FileEntries& files_;
   const std::string& directory_;
-  const std::set<std::string>& open_paths_;
+  const UnsavedData unsaved_data_;
   FileDescriptor root_;
-  std::set<std::string> reused_paths_;
+  RetainedFiles retained_files_;
+  std::map<std::string, std::string> retained_names_;  // by entry_path
+  std::set<std::string> reused_directories_;
 };
 
 }  // namespace
 
-void write_file_tree(ShardReader& shard, const std::string& directory, const std::set<std::string>& open_paths) {
-  FileTreeWriter(shard, directory, open_paths).write_tree();
+void write_file_tree(ShardReader& shard, const std::string& directory, const FileUses& uses, UnsavedData unsaved_data) {
+  FileTreeWriter(shard, directory, uses, unsaved_data).write_tree();
 }
 
 }  // namespace libra::storage

@@ -1,4 +1,5 @@
-// The bodies of the checkpoint messages between a rank and its agent. Each request gets one reply with its id.
+// The bodies of the checkpoint messages between a rank and its agent. Each request but a DiskActivity gets one reply
+// with its id.
 #pragma once
 
 #include "storage/records.h"
@@ -28,6 +29,19 @@ struct SaveSubmission {
   LIBRA_FIELDS(vote, shard_size)
 };
 
+// Brackets the disk I/O that the library does in a rank. Meanwhile the agent probes the disk, to notice a stall.
+struct DiskActivity {
+  bool is_active = false;
+
+  LIBRA_FIELDS(is_active)
+};
+
+// Follows an error of that I/O. If the disk fails or has lost the rank's shard, the agent stops the attempt, so that
+// the next recovery repairs that. Otherwise the reply is a DiskCheck too, and the error is the program's.
+struct DiskCheck {
+  LIBRA_FIELDS()
+};
+
 // One rank's part of a checkpoint. The attachment of the reply is the shard.
 struct ShardLocation {
   std::int64_t step = 0;
@@ -49,14 +63,14 @@ struct QueryResult {
 
 struct RankRequest {
   std::uint64_t id = 0;
-  std::variant<CheckpointQuery, SaveSubmission, StagingQuery> body;
+  std::variant<CheckpointQuery, SaveSubmission, StagingQuery, DiskActivity, DiskCheck> body;
 
   LIBRA_FIELDS(id, body)
 };
 
 struct RankReply {
   std::uint64_t id = 0;
-  std::variant<QueryResult, SaveVerdict, StagingQuery> body;
+  std::variant<QueryResult, SaveVerdict, StagingQuery, DiskCheck> body;
 
   LIBRA_FIELDS(id, body)
 };

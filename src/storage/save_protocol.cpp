@@ -39,7 +39,7 @@ void SaveProtocol::commit_shards(const StoreReport& report) {
   SaveVerdict verdict = evaluate_vote(report.vote);
   merge(verdict.failure, report.files.failure);
   if (verdict.failure) return abort_save(verdict);
-  has_state_ = report.vote.has_state;
+  vote_ = report.vote;
   record_ = create_commit_record(report);
   context_.reducer.start_round(context_.run_locally([this] { write_commit_record(); }),
                                [this](const Outcome& failure) { failure ? revoke_commit(*failure) : confirm_save(); });

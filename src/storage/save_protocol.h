@@ -42,8 +42,8 @@ class SaveProtocol {
 
   // `shards` has this node's ranks in order. Every node calls it, after the recovery or the previous verdict.
   void start(std::vector<RankShard> shards, VerdictHandler handler);
-  // Whether any shard of the last save held a region or a file.
-  bool has_saved_state() const { return has_state_; }
+  // Of all ranks, for the last save that was committed.
+  const SaveVote& get_vote() const { return vote_; }
 
  private:
   void commit_shards(const StoreReport& report);
@@ -60,7 +60,7 @@ class SaveProtocol {
   std::uint32_t sequence_ = 0;
   VerdictHandler handler_;
   CommitRecord record_;
-  bool has_state_ = false;
+  SaveVote vote_;
 };
 
 }  // namespace libra::storage

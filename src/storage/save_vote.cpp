@@ -10,13 +10,15 @@ void merge(SaveVote& vote, SaveVote other) {
   while (vote.step_ranks.size() > 2) vote.step_ranks.erase(std::next(vote.step_ranks.begin()));
   vote.message_balance += other.message_balance;
   vote.has_state = vote.has_state || other.has_state;
+  vote.is_repeated_failure = vote.is_repeated_failure || other.is_repeated_failure;
+  if (vote.warning.empty()) vote.warning = std::move(other.warning);
   vote.call_digest.resize(std::max(vote.call_digest.size(), other.call_digest.size()));
   for (std::size_t index = 0; index < other.call_digest.size(); ++index)
     vote.call_digest[index] += other.call_digest[index];
 }
 
 SaveVerdict evaluate_vote(const SaveVote& vote) {
-  if (vote.failure) return {vote.failure};
+  if (vote.failure) return {.failure = vote.failure, .is_repeated_failure = vote.is_repeated_failure};
   if (std::any_of(vote.call_digest.begin(), vote.call_digest.end(), [](std::uint64_t sum) { return sum != 0; })) {
     return {Failure{ErrorClass::kNotSame, "collective mismatch"}, vote.call_digest};
   }

@@ -15,8 +15,10 @@ struct SaveVote {
   std::int64_t message_balance = 0;        // messages sent minus messages received
   std::vector<std::uint64_t> call_digest;  // of the collective calls; sums to zero if the ranks agree
   bool has_state = false;                  // whether any shard holds a region or a file
+  bool is_repeated_failure = false;        // whether a rank raises the unreported error of its previous save
+  std::string warning;                     // of one rank, for stderr if the save is confirmed
 
-  LIBRA_FIELDS(failure, step_ranks, message_balance, call_digest, has_state)
+  LIBRA_FIELDS(failure, step_ranks, message_balance, call_digest, has_state, is_repeated_failure, warning)
 };
 
 void merge(SaveVote& vote, SaveVote other);
@@ -25,8 +27,9 @@ struct SaveVerdict {
   Outcome failure;
   // The nonzero sum of the digests if that is the failure, for a rank to describe. Otherwise empty.
   std::vector<std::uint64_t> call_digest;
+  bool is_repeated_failure = false;
 
-  LIBRA_FIELDS(failure, call_digest)
+  LIBRA_FIELDS(failure, call_digest, is_repeated_failure)
 };
 
 // `vote` covers all ranks.

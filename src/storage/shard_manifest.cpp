@@ -111,9 +111,9 @@ void ShardManifest::check_fields() const {
   }
   if (!is_valid_time(directory_time)) throw_error(ErrorClass::kIo, "the directory's modification time is invalid");
   for (const auto& [path, entry] : files) {
-    if (!is_valid_path(path) || !has_parent_directory(files, path) || entry.permissions > 0777 ||
-        !is_valid_time(entry.modification_time) || !has_valid_size_and_holes(entry) ||
-        !has_valid_link_target(files, path, entry)) {
+    if (!is_valid_path(path) || !has_parent_directory(files, path) ||
+        entry.permissions > get_permission_mask(entry.type) || !is_valid_time(entry.modification_time) ||
+        !has_valid_size_and_holes(entry) || !has_valid_link_target(files, path, entry)) {
       throw_error(ErrorClass::kIo, "the entry for the file '{:.100}' is invalid", path);
     }
   }

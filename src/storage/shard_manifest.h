@@ -40,6 +40,9 @@ enum class FileType : std::uint8_t {
   kHardLink,
 };
 
+// The permission bits that a shard stores. Only a directory has the sticky and set-group-ID bits.
+constexpr std::uint32_t get_permission_mask(FileType type) { return type == FileType::kDirectory ? 03777 : 0777; }
+
 struct FileEntry {
   FileType type = FileType::kRegular;
   std::uint32_t permissions = 0;

@@ -40,7 +40,7 @@ class StorageNode {
   const NodeOptions& get_options() const { return context_.environment.options; }
   const std::optional<CommitRecord>& get_checkpoint() const { return context_.checkpoint; }
   int get_tolerated_loss_count() const { return context_.tolerated_loss_count; }
-  bool has_saved_state() const { return save_.has_saved_state(); }
+  const SaveVote& get_save_vote() const { return save_.get_vote(); }
   bool is_repairing() const { return is_repairing_; }
   NodeStore& get_store() { return context_.store; }
   // The caller starts it, if the job has an archive and can use its checkpoint.

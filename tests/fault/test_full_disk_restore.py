@@ -82,3 +82,12 @@ def test_a_killed_job_leaves_no_overflow_directory(job, victim):
     result = resume_on_full_disk(job, "directory", CHECK_FILES, f"shell={find_processes}; kill -9 {victim}; sleep 60")
     assert result.exit_status != 0 and "the rank's files are in" in result.stderr
     assert not list(get_overflow_parent(job).iterdir())
+
+
+def test_a_working_subdirectory_follows_the_files(job):
+    job.rank_count = 1
+    fill = f"shell=rm data; {format_fill_command(job)}"
+    commands = ["shell=mkdir d", "chdir=d", "shell=head -c 3000000 /dev/urandom > data", "save=1", fill, "restore"]
+    result = run_on_small_disk(job, job.create_command("fatal", "directory", *commands, "shell=wc -c < data"))
+    assert result.exit_status == 0 and "the rank's files are in" in result.stderr, result
+    assert result.stdout.splitlines()[-1] == "3000000"

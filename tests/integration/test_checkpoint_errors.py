@@ -3,8 +3,9 @@
 import pytest
 
 from support.checkpoint_commands import CommandJob, list_results
+from support.paths import get_program_path
 
-ERR_BUFFER, ERR_NOT_SAME = 1, 40
+ERR_BUFFER, ERR_OTHER, ERR_NOT_SAME = 1, 16, 40
 FAILING_ISAVE = ["0@isave=1", "1@isave=9"]
 UNREPORTED_TEXT = "no Wait or Test call has reported that the save of step"
 
@@ -29,6 +30,31 @@ def test_an_unreported_failure_fails_one_save_on_every_rank(job):
         failure, *later_results = list_results(output, rank)[-3:]
         assert failure.startswith(f"save error {ERR_NOT_SAME}") and UNREPORTED_TEXT in failure
         assert later_results == ["save ok", "restore 3 ok"]
+
+
+def test_saves_succeed_again_although_no_rank_waits_for_them(job):
+    later_saves = ["isave=2", "0@free", "isave=3", "free", "isave=4", "free"]
+    output = job.collect_output("register", *FAILING_ISAVE, "0@wait", "1@free", *later_saves, "restore")
+    assert output.count("restore 4 ok") == 2
+
+
+def test_every_save_fails_after_one_rank_has_restored_instead(job):
+    output = job.run_commands("register", "save=1", "1@restore", "save=2", "save=3", "save=4").stdout
+    for rank in range(2):
+        saves = [result for result in list_results(output, rank) if result.startswith("save")]
+        assert [result.startswith("save error") for result in saves] == [False, True, True, True], output
+    assert "no save is possible since the save of step 2 failed" in list_results(output, 0)[-1]
+
+
+def test_a_finished_partitioned_receive_crosses_the_save(job, tmp_path):
+    command = [get_program_path("checkpoint_commands"), "register", "partition", "save=1", "wait", "free"]
+    output = job.runner.run_mpiexec("-n", 2, "--checkpoint-dir", job.directory, *command, cwd=tmp_path).stdout
+    assert output.count(f"save error {ERR_OTHER}") == output.count("a message crosses the save") == 2, output
+
+
+def test_a_region_above_the_file_size_limit_is_an_error(job):
+    output = job.collect_output("file-size-limit=1000000", "register")
+    assert output.count("exceed the file size limit of 1000000 bytes") == 2
 
 
 def test_a_reported_failure_is_not_raised_again(job):

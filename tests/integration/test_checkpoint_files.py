@@ -45,6 +45,7 @@ def save_and_resume(job, script: str) -> Path:
             "mkdir -p a/b c; echo 1 > a/b/x; echo 2 > y; chmod 400 a/b/x; chmod 751 y c; chmod 500 a/b; chmod 555 a",
             id="permissions",
         ),
+        pytest.param("mkdir -m 1777 sticky; mkdir -m 2775 group", id="directory_bits"),
     ],
 )
 def test_keeps_attributes(job, tmp_path, script):
@@ -64,6 +65,20 @@ def test_the_newest_file_stays_the_newest(job, get_time):
     directory = save_and_resume(job, "for name in c d b a; do echo 1 > $name; sleep 0.02; done")
     times = [get_time(directory / name) for name in "cdba"]
     assert times == sorted(set(times))
+
+
+def test_the_newest_directory_stays_the_newest(job):
+    directory = save_and_resume(job, "for name in c d b a; do mkdir $name; sleep 0.02; done")
+    times = [os.path.getctime(directory / name) for name in "cdba"]
+    assert times == sorted(set(times))
+
+
+def test_a_link_to_the_normalized_path_follows_the_directory(job, tmp_path):
+    (tmp_path / "run").mkdir()
+    (tmp_path / "alias").symlink_to(tmp_path)
+    job.directory = tmp_path / "run" / ".." / "alias" / "checkpoints"
+    directory = save_and_resume(job, 'echo saved > a; ln -s "$(realpath --no-symlinks "$FILES/a")" latest')
+    assert (directory / "latest").read_text() == "saved\n"
 
 
 def test_an_absolute_link_into_the_directory_follows_it(job, tmp_path):
@@ -102,12 +117,21 @@ def test_a_restore_allocates_the_memory_for_the_next_save(job):
 
 @pytest.mark.parametrize(
     ("script", "text"),
-    [("mkfifo a", "a is not a regular file, a directory or a symbolic link"), ('rm -r "$FILES"', "No such file")],
+    [
+        ("mkfifo a", "a is not a regular file, a directory or a symbolic link"),
+        ('rm -r "$FILES"', "No such file"),
+        ('rm -r "$FILES"; mkdir "$FILES"', "has been deleted and created again"),
+    ],
 )
 def test_files_that_cannot_be_read_fail_the_save(job, script, text):
     output = job.collect_output("directory", "shell=touch b", "save=1", f"shell={script}", "save=2")
     assert list_results(output)[1].startswith(f"save error {ERR_IO}") and text in output
     assert job.collect_output("directory", "shell=ls", resume=True) == "b\n"
+
+
+def test_asking_for_a_deleted_directory_does_not_create_it_again(job):
+    commands = ["directory", "shell=touch b", "save=1", 'shell=rm -r "$FILES"', "query-directory", "save=2"]
+    assert list_results(job.collect_output(*commands))[-1].startswith(f"save error {ERR_IO}")
 
 
 def test_a_save_flushes_c_streams_in_the_directory_only(job):

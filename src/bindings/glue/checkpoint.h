@@ -30,7 +30,7 @@ inline OpenRequestCounts count_open_requests() {
     if (!entry.request) return;
     if (entry.request->get_activity() == Activity::kCollective) {
       ++counts.collective_count;
-    } else if (entry.request->is_complete() && entry.request->get_completion().source >= 0) {
+    } else if (entry.request->has_finished_receive()) {
       ++counts.finished_receive_count;
     }
   });

@@ -44,6 +44,8 @@ class Transfer final : public Task {
     return true;
   }
 
+  bool has_finished_receive() const override { return message_ && message_->has_finished_receive(); }
+
   void collect_pending_operations(std::vector<PendingOperation>& operations) const override {
     if (message_) return message_->collect_pending_operations(operations);
     if (!channel_->is_send) return channel_->setup_request->collect_pending_operations(operations);

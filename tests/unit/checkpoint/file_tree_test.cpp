@@ -1,3 +1,5 @@
+#include <sys/stat.h>
+
 #include "checkpoint/file_capture.h"
 #include "checkpoint/file_holes.h"
 #include "shard_fixture.h"
@@ -19,9 +21,17 @@ class FileTreeTest : public DirectoryTest {
     return std::make_shared<MemoryShard>(encode_record(manifest), data);
   }
 
-  void restore_source(const std::set<std::string>& open_paths = {}) const {
+  ino_t read_inode(const std::string& path) const {
+    struct stat status {};
+    EXPECT_EQ(::stat((destination_ / path).c_str(), &status), 0) << path;
+    return status.st_ino;
+  }
+
+  void restore_source(const std::set<std::string>& open_paths = {}, bool is_written = true) const {
+    FileUses uses;
+    for (const std::string& path : open_paths) uses[read_inode(path)] = {path, is_written};
     ShardReader reader = open_shard(capture_source());
-    write_file_tree(reader, destination_, open_paths);
+    write_file_tree(reader, destination_, uses);
   }
 
   const fs::path source_ = create_directory("source");
@@ -49,9 +59,45 @@ TEST_F(FileTreeTest, FollowsNoLinkThatItReplaces) {
   fs::create_symlink(outside, destination_ / "directory");
   fs::create_hard_link(outside / "file", destination_ / "hard");
   fs::create_symlink(outside / "file", destination_ / "symbolic");
-  restore_source({"directory/file", "hard", "symbolic"});
+  EXPECT_THAT([&] { restore_source({"hard"}); }, throws_error(ErrorClass::kIo, "has a hard link outside"));
+  restore_source({"directory/file", "hard", "symbolic"}, false);
   EXPECT_EQ(read_text(outside / "file"), "original");
   for (const char* path : {"directory/file", "hard", "symbolic"}) EXPECT_EQ(read_text(destination_ / path), "saved");
+}
+
+TEST_F(FileTreeTest, AnOpenFileKeepsItsInodeUnderEitherOfItsNames) {
+  std::ofstream(source_ / "a") << "saved";
+  fs::create_hard_link(source_ / "a", source_ / "b");
+  for (const char* open_path : {"a", "b"}) {
+    restore_source();
+    std::ofstream(destination_ / "a") << "a later version";
+    std::ifstream reader(destination_ / open_path);
+    restore_source({open_path});
+    EXPECT_EQ(std::string(std::istreambuf_iterator<char>(reader), {}), "saved");
+    EXPECT_EQ(read_inode("a"), read_inode("b"));
+  }
+}
+
+TEST_F(FileTreeTest, AWrittenFileThatCannotKeepItsInodeIsAnErrorAndChangesNothing) {
+  std::ofstream(source_ / "parent") << "saved";
+  fs::create_directory(source_ / "directory");
+  fs::create_directory(destination_ / "parent");
+  for (const char* path : {"directory", "parent/file"}) {
+    std::ofstream(destination_ / path) << "later";
+    EXPECT_THAT([&] { restore_source({path}); }, throws_error(ErrorClass::kIo, "close it before the restore"));
+    EXPECT_EQ(read_text(destination_ / path), "later");
+  }
+}
+
+TEST_F(FileTreeTest, AFileThatIsWrittenAfterTheListingIsAnError) {
+  std::ofstream(source_ / "a") << "12345";
+  fs::last_write_time(source_ / "a", fs::last_write_time(source_ / "a") - std::chrono::seconds(1));
+  ShardManifest manifest;
+  list_file_tree(source_, {}, manifest);
+  std::ofstream(source_ / "a") << "54321";
+  Bytes data(5);
+  EXPECT_THAT([&] { copy_file_data(source_, manifest.files, data); },
+              throws_error(ErrorClass::kIo, "source/a was written during the save"));
 }
 
 TEST_F(FileTreeTest, KeepsAnInheritedSetGroupIdBit) {

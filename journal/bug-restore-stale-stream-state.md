@@ -1,0 +1,17 @@
+# Streams and units kept their offsets and input buffers across a restore
+
+**Found by** a model tester of saves, at 24d291d.
+
+**Symptom.** A read after a restore returned data from after the save. A log got NUL bytes where the rolled-back records had been.
+
+**Cause.** The restore rewrote the file in place, but flushed only streams with pending output and moved no offset.
+
+**Fix.** `OpenFiles::prepare_restore` discards input buffers, and `finish_restore` moves a writer that was at the end, or is now beyond it, to the restored end. Fortran
+units move through `FSEEK`, because an `lseek` behind libgfortran would leave wrong offsets for the record markers of unformatted files. The offset of another process cannot
+be moved, so that is an error. A read-write descriptor at offset 0 of an empty file stays, since it may be about to read.
+
+**Tests.** `test_a_stream_reads_the_restored_data`, `test_a_stream_at_the_end_continues_at_the_restored_end`, `test_a_unit_at_the_end_continues_at_the_restored_end`, `test_a_child_whose_offset_cannot_follow_fails_the_restore`.
+
+**Cases.** `restore_keeps_stale_c_stream_read_buffer`, `restore_leaves_stale_offset_nul_bytes_in_log`.
+
+**Cost.** A few system calls per open file in a restore.

@@ -1,0 +1,121 @@
+#include "checkpoint/file_references.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cinttypes>
+#include <cstdio>
+#include <cstdlib>
+#include <filesystem>
+#include <fstream>
+
+#include "storage/failure.h"
+#include "storage/posix_disk.h"
+
+namespace libra {
+namespace {
+
+// /proc/self shows no descriptors or mappings after the main thread has exited.
+std::string get_process_path(pid_t process_id) {
+  return process_id == 0 ? "/proc/thread-self" : format_text("/proc/{}", process_id);
+}
+
+struct DescriptorInfo {
+  long long offset = -1;
+  int open_flags = 0;
+};
+
+DescriptorInfo read_descriptor_info(pid_t process_id, int descriptor) {
+  std::ifstream file(format_text("{}/fdinfo/{}", get_process_path(process_id), descriptor));
+  DescriptorInfo info;
+  std::string label;
+  return file >> label >> info.offset >> label >> std::oct >> info.open_flags ? info : DescriptorInfo();
+}
+
+// It compares paths before it examines a file, since any other may be on a server that hangs.
+void append_descriptors(pid_t process_id, const std::string& prefix, std::vector<FileReference>& references) {
+  for (const std::string& name : storage::PosixDisk().list_directory(get_process_path(process_id) + "/fd")) {
+    FileReference reference{process_id, std::stoi(name)};
+    std::error_code code;
+    const std::string path = std::filesystem::read_symlink(reference.get_link_path(), code);
+    struct stat status {};
+    if (!path.starts_with(prefix) || ::stat(reference.get_link_path().c_str(), &status) < 0) continue;
+    if (!S_ISREG(status.st_mode) || status.st_nlink == 0) continue;
+    reference.open_flags = process_id == 0 ? ::fcntl(reference.descriptor, F_GETFL)
+                                           : read_descriptor_info(process_id, reference.descriptor).open_flags;
+    reference.inode = status.st_ino;
+    reference.path = path.substr(prefix.size());
+    references.push_back(std::move(reference));
+  }
+}
+
+void append_mappings(pid_t process_id, const std::string& prefix, std::vector<FileReference>& references) {
+  const std::string maps_path = get_process_path(process_id) + "/maps";
+  std::ifstream maps(maps_path);
+  if (!maps) storage::throw_file_error("open", maps_path);
+  for (std::string line; std::getline(maps, line);) {
+    char permissions[5] = "";
+    std::uintmax_t inode = 0;
+    int path_index = 0;
+    std::sscanf(line.c_str(), "%*s %4s %*s %*s %" SCNuMAX " %n", permissions, &inode, &path_index);
+    if (permissions[3] != 's' || line.compare(path_index, prefix.size(), prefix) != 0) continue;
+    references.push_back({process_id, FileReference::kMapping, permissions[1] == 'w' ? O_RDWR : O_RDONLY, inode,
+                          line.substr(path_index + prefix.size())});
+  }
+}
+
+std::vector<pid_t> list_other_group_members() {
+  std::vector<pid_t> process_ids;
+  const pid_t own_id = ::getpid(), group_id = ::getpgrp();
+  for (const std::string& name : storage::PosixDisk().list_directory("/proc")) {
+    const auto process_id = static_cast<pid_t>(std::strtol(name.c_str(), nullptr, 10));
+    if (process_id > 0 && process_id != own_id && ::getpgid(process_id) == group_id) process_ids.push_back(process_id);
+  }
+  return process_ids;
+}
+
+}  // namespace
+
+bool FileReference::is_written() const { return (open_flags & O_ACCMODE) != O_RDONLY; }
+
+std::string FileReference::get_link_path() const {
+  return format_text("{}/fd/{}", get_process_path(process_id), descriptor);
+}
+
+off_t FileReference::read_offset() const { return read_descriptor_info(process_id, descriptor).offset; }
+
+off_t FileReference::read_file_size() const {
+  struct stat status {};
+  return ::stat(get_link_path().c_str(), &status) == 0 ? status.st_size : -1;
+}
+
+std::vector<FileReference> list_file_references(const std::string& directory, ReferenceScope scope) {
+  std::vector<FileReference> references;
+  std::error_code code;
+  const std::string prefix = std::filesystem::canonical(directory, code) / "";
+  if (code) return references;
+  const auto append_references = [&](pid_t process_id) {
+    append_descriptors(process_id, prefix, references);
+    append_mappings(process_id, prefix, references);
+  };
+  append_references(0);
+  if (scope == ReferenceScope::kProcess) return references;
+  // Another process may exit meanwhile, or belong to another user.
+  for (const pid_t process_id : list_other_group_members())
+    storage::capture_failure([&] { append_references(process_id); });
+  return references;
+}
+
+storage::FileUses merge_file_references(const std::vector<FileReference>& references) {
+  storage::FileUses uses;
+  for (const FileReference& reference : references) {
+    storage::FileUse& use = uses[reference.inode];
+    if (!use.is_written) use.path = reference.path;
+    use.is_written = use.is_written || reference.is_written();
+    use.is_mapped = use.is_mapped || reference.descriptor == FileReference::kMapping;
+  }
+  return uses;
+}
+
+}  // namespace libra

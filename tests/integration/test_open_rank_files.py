@@ -1,0 +1,177 @@
+"""Saves and restores of rank files that are open or mapped."""
+
+import pytest
+
+from support.checkpoint_commands import CommandJob, list_results
+from support.paths import get_tool_path
+from support.toolchain import requires_fortran, run_checked
+
+ERR_IO = 35
+
+
+@pytest.fixture
+def job(runner, tmp_path):
+    return CommandJob(runner, tmp_path / "checkpoints")
+
+
+def read_saved_file(job, path):
+    return job.collect_output("directory", f"shell=cat {path}", resume=True)
+
+
+def format_wait_command(condition):
+    return f"shell=until {condition}; do sleep 0.01; done"
+
+
+def test_a_mapped_file_is_restored_in_place(job):
+    job.collect_output("directory", "map=state", "store=aaaaa", "save=1")
+    job.collect_output("directory", "map=state", "store=bbbbb", "restore", "store=cc", "save=2", resume=True)
+    assert read_saved_file(job, "state") == "ccaaa"
+
+
+def test_a_mapped_file_that_the_checkpoint_lacks_is_zeroed(job):
+    job.collect_output("directory", "save=1", "map=state", "store=bbbbb", "restore", "store=cc", "save=2")
+    assert read_saved_file(job, "state") == "cc\0\0\0"
+
+
+@pytest.mark.parametrize("link", ["a", "z"])
+def test_an_open_file_with_a_hard_link_is_restored_in_place(job, link):
+    commands = ["open=log", f"shell=ln log {link}", "print=1", "save=1", "print=undone", "restore", "print=2", "save=2"]
+    job.collect_output("directory", *commands)
+    assert read_saved_file(job, f"log {link}") == "1212"
+
+
+def test_a_file_that_is_opened_before_the_first_restore_keeps_its_header(job):
+    job.collect_output("directory", "shell=touch first", "save=1")
+    commands = ["shell=mkdir d", "open=d/log", "print=header,", "restore", "print=step", "save=2"]
+    job.collect_output("directory", *commands, resume=True)
+    assert read_saved_file(job, "d/log") == "header,step"
+
+
+def test_an_open_file_that_is_later_than_the_checkpoint_is_emptied(job):
+    job.collect_output("directory", "save=1", "open-mode=w:log", "print=undone", "restore", "print=step", "save=2")
+    assert read_saved_file(job, "log") == "step"
+
+
+@pytest.mark.parametrize("mode", ["w", "w+"])
+def test_a_stream_at_the_end_continues_at_the_restored_end(job, mode):
+    commands = ["print=1", "save=1", "print=undone", "restore", "print=2", "save=2"]
+    job.collect_output("directory", f"open-mode={mode}:log", *commands)
+    assert read_saved_file(job, "log") == "12"
+
+
+def test_a_stream_that_truncated_its_file_continues_at_the_restored_end(job):
+    job.collect_output("directory", "shell=printf saved, > log", "save=1")
+    job.collect_output("directory", "open-mode=w:log", "restore", "print=2", "save=2", resume=True)
+    assert read_saved_file(job, "log") == "saved,2"
+
+
+@pytest.mark.parametrize("mode", ["r", "r+"])
+def test_a_stream_reads_the_restored_data(job, mode):
+    commands = ["shell=printf 1 > a", "save=1", "shell=printf 2 > a", f"open-mode={mode}:a", "read", "restore", "read"]
+    assert list_results(job.collect_output("directory", *commands)) == ["save ok", "read 2", "restore 1 ok", "read 1"]
+
+
+def test_a_file_that_a_child_appends_to_is_restored_in_place(job):
+    job.collect_output("directory", "shell=printf 1 > log", "save=1")
+    start_child = ["pipe=exec >> log; printf undone; cat", format_wait_command("grep -q undone log")]
+    job.collect_output("directory", *start_child, "restore", "print=2", "close-pipe", "save=2", resume=True)
+    assert read_saved_file(job, "log") == "12"
+
+
+def test_a_child_whose_offset_cannot_follow_fails_the_restore(job):
+    start_child = ["pipe=exec > log; printf undone; cat", format_wait_command("grep -qs undone log")]
+    result = list_results(job.collect_output("directory", "save=1", *start_child, "restore", "close-pipe"))[1]
+    assert f"error {ERR_IO}" in result and "log at offset 6, but the restored file has 0 bytes" in result
+
+
+def test_a_save_flushes_streams_after_the_main_thread_has_exited(job):
+    job.collect_output("exit-main-thread", "directory", "open=log", "print=saved", "save=1")
+    assert read_saved_file(job, "log") == "saved"
+
+
+def test_a_write_in_progress_is_saved_whole(job):
+    assert list_results(job.collect_output("directory", "overwrite=data", "save=1", "join")) == ["save ok"]
+    assert job.collect_output("directory", "shell=tr -d B < data | wc -c", resume=True) == "0\n"
+
+
+def test_a_file_that_a_save_cannot_flush_gets_one_warning(job):
+    job.rank_count = 2
+    result = job.run_commands("directory", "open=flushed", "print=1", "1@cpp-open=series", "save=1", "save=2")
+    assert result.exit_status == 0 and result.stderr.count("warning:") == 1, result
+    assert "rank 1 has its file 'series' open for writing" in result.stderr
+
+
+def run_fortran_program(job, statements, *options):
+    directory = job.directory.parent
+    (directory / "model.f90").write_text(f"""
+use mpi_f08
+use mpix
+character(len=4096) :: directory
+character(len=5) :: text
+integer :: writer, reader, index
+integer(8) :: step
+logical :: found
+call MPI_Init()
+call MPIX_Checkpoint_get_directory(directory, len(directory))
+call chdir(directory)
+{statements}
+call MPI_Finalize()
+end
+""")
+    run_checked(job.runner, get_tool_path("mpifort"), *options, "model.f90", "-o", "model", cwd=directory)
+    result = job.runner.run_mpiexec("--checkpoint-dir", job.directory, directory / "model")
+    assert result.exit_status == 0 and "warning" not in result.stderr, result
+    return result.stdout
+
+
+@requires_fortran
+@pytest.mark.parametrize(
+    "connection", ["newunit=writer", "unit=20", "unit=22"], ids=["new_unit", "lower_unit", "higher_unit"]
+)
+def test_a_save_flushes_a_unit_whose_file_another_unit_reads(job, connection):
+    statements = f"""
+open({connection}, file='series', action='write')
+inquire(file='series', number=writer)
+open(21, file='series', action='read')
+open(newunit=reader, file='series', action='read')
+write(writer, '(a)') 'saved'
+call MPIX_Checkpoint_save(1_8)"""
+    run_fortran_program(job, statements)
+    assert read_saved_file(job, "series") == "saved\n"
+
+
+@requires_fortran
+def test_a_save_waits_for_asynchronous_transfers(job):
+    statements = """
+open(newunit=writer, file='series', access='stream', asynchronous='yes')
+text = 'saved'
+do index = 1, 20000
+  write(writer, asynchronous='yes') text
+end do
+call MPIX_Checkpoint_save(1_8)"""
+    run_fortran_program(job, statements, "-fopenmp")
+    assert read_saved_file(job, "series") == "saved" * 20000
+
+
+@requires_fortran
+@pytest.mark.parametrize(
+    ("access", "format_specifier"),
+    [("position='append'", ", '(a)'"), ("form='unformatted'", ""), ("access='stream'", "")],
+    ids=["formatted", "unformatted", "stream"],
+)
+def test_a_unit_at_the_end_continues_at_the_restored_end(job, access, format_specifier):
+    statements = f"""
+open(newunit=writer, file='series', {access})
+write(writer{format_specifier}) 'first'
+call MPIX_Checkpoint_save(1_8)
+write(writer{format_specifier}) 'wrong', 'wrong'
+call MPIX_Checkpoint_restore(step, found)
+write(writer{format_specifier}) 'later'
+close(writer)
+open(newunit=reader, file='series', {access.replace("append", "rewind")})
+do
+  read(reader{format_specifier}, iostat=index) text
+  if (index /= 0) exit
+  print '(a)', text
+end do"""
+    assert run_fortran_program(job, statements) == "first\nlater\n"
