@@ -2,6 +2,7 @@
 
 import pytest
 
+from support.checkpoint_client import corrupt_file
 from support.checkpoint_commands import CommandJob
 
 
@@ -33,6 +34,13 @@ def test_a_lost_disk_restarts_the_job(job, tmp_path, call):
     process = start_gated_job(job, tmp_path, [call])
     job.runner.run_command("sh", "-c", f"rm -r {job.directory}/node-2/job-*")
     assert "rank 2 failed: cannot " in finish_job(job, process, tmp_path)
+
+
+def test_a_shard_that_is_damaged_after_the_start_is_rebuilt(job, tmp_path):
+    process = start_gated_job(job, tmp_path, ["restore"])
+    (path,) = job.directory.glob("node-2/job-*/checkpoint-*/rank-2")
+    corrupt_file(path)
+    assert f"rank 2 failed: {path} is damaged" in finish_job(job, process, tmp_path)
 
 
 def test_disk_errors_in_a_restore_fail_the_node(job, tmp_path, disk_faults):
