@@ -74,16 +74,20 @@ class Agent : public MembershipHost {
     mesh_.send(resolve_address(address), message);
   }
 
-  void persist_record(Bytes record) override {
+  void persist_record(Bytes record, VoterRole role) override {
     if (!vote_file_) return membership_.handle_record_persisted();
     slow_vote_timer_.start_after(kSlowVoteDuration);
-    vote_file_->write_record(std::move(record), [this](const storage::Outcome& failure, bool is_stale) {
+    vote_file_->write_record(std::move(record), role, [this](const storage::Outcome& failure, bool is_stale) {
       slow_vote_timer_.cancel();
       if (is_stale) return leave_job(format_text("the disk of {} returns errors: {}", get_host_name(), failure->text));
       if (failure && failure->error_class == ErrorClass::kIo && is_standing_by_)
         leave_job(format_text("the disk of a spare ({}) returns errors: {}", get_host_name(), failure->text));
       membership_.handle_record_persisted();
     });
+  }
+
+  void persist_last_record(Bytes record, VoterRole role) override {
+    if (vote_file_) vote_file_->write_record(std::move(record), role, [](const storage::Outcome&, bool) {});
   }
 
   std::vector<int> list_linked_nodes() override {
@@ -151,7 +155,7 @@ class Agent : public MembershipHost {
   void archive_last_checkpoint() {
     const std::optional<std::string> error_text = checkpoint_service_->archive_last_checkpoint(
         outcome_->exit_status == 0, [this] { return is_launcher_closed_; });
-    if (error_text) send_to_launcher(ArchiveFailure{*error_text});
+    send_to_launcher(error_text ? AgentMessage(ArchiveFailure{*error_text}) : ArchiveSuccess());
   }
 
   void post_attempt_command(std::function<void()> command) {
@@ -184,12 +188,15 @@ class Agent : public MembershipHost {
     membership_.handle_message(message);
   }
 
+  RefusalKind classify_refusal(const Address& destination) const {
+    if (mesh_.has_peer_closed(destination)) return RefusalKind::kExit;
+    if (!is_local_address(destination) || has_local_listener(destination)) return RefusalKind::kUnverified;
+    return is_loopback(destination) ? RefusalKind::kExit : RefusalKind::kLocal;
+  }
+
   void handle_connect_error(const Address& destination, ConnectError error) {
     const std::string address = format_address(destination);
-    if (error == ConnectError::kRefused) {
-      membership_.handle_connection_refused(address,
-                                            is_local_address(destination) || mesh_.has_peer_closed(destination));
-    }
+    if (error == ConnectError::kRefused) membership_.handle_connection_refused(address, classify_refusal(destination));
     if (error != ConnectError::kKeyMismatch || usable_rendezvous_addresses_.erase(destination) == 0) return;
     if (usable_rendezvous_addresses_.empty()) {
       outcome_ = {1, format_text("the job at --rendezvous={} has another key than --key-file", address)};

@@ -63,9 +63,14 @@ struct ArchiveFailure {
   LIBRA_FIELDS(text)
 };
 
+// From a node of the last attempt: the last checkpoint is archived, or there is nothing to archive.
+struct ArchiveSuccess {
+  LIBRA_FIELDS()
+};
+
 // Only heartbeats and an OutputLoss follow the JobOutcome. The agent exits once its output is written.
-using AgentMessage =
-    std::variant<AgentHeartbeat, Diagnostic, InputRequest, JobOutcome, CheckpointNotice, OutputLoss, ArchiveFailure>;
+using AgentMessage = std::variant<AgentHeartbeat, Diagnostic, InputRequest, JobOutcome, CheckpointNotice, OutputLoss,
+                                  ArchiveFailure, ArchiveSuccess>;
 
 struct InputReply {
   std::uint64_t epoch = 0;

@@ -1,5 +1,8 @@
 #include "agent/membership_options.h"
 
+#include <sys/stat.h>
+
+#include <fstream>
 #include <random>
 
 #include "base/checksum.h"
@@ -18,6 +21,22 @@ std::uint64_t compute_parameter_digest(const JobDescription& job) {
                         job.max_restarts, job.failure_timeout_s, job.is_strict_send, job.network_mode,
                         job.checkpoint_redundancy, job.should_restart_on_survivors));
   return compute_checksum(bytes);
+}
+
+// Only in join mode can a process of another job ask for admission.
+std::uint64_t compute_command_digest(const JobDescription& job) {
+  return job.is_join_mode ? compute_checksum(encode(job.command)) : 0;
+}
+
+// Identifies the running kernel and the network namespace. Returns nothing without /proc.
+std::optional<std::uint64_t> compute_host_id() {
+  std::string boot_id;
+  struct stat network_namespace {};
+  if (!(std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id) ||
+      ::stat("/proc/self/ns/net", &network_namespace) < 0) {
+    return std::nullopt;
+  }
+  return compute_checksum(encode(std::tuple(boot_id, std::uint64_t{network_namespace.st_ino})));
 }
 
 // Of equal versions the one in the directory of `slot` counts.
@@ -53,21 +72,25 @@ StoredCheckpoints list_stored_checkpoints(const JobDescription& job, int slot) {
 
 JobOptions create_membership_options(const JobDescription& job, const AgentOptions& agent) {
   std::random_device entropy("/dev/urandom");
+  const auto draw_number = [&] { return std::uniform_int_distribution<std::uint64_t>()(entropy); };
   JobOptions options{.placement = job.placement,
                      .spare_count = job.spare_count,
                      .slot = agent.slot,
                      .address = format_address(agent.endpoint.address),
                      .host_name = get_host_name(),
+                     .host_id = compute_host_id().value_or(draw_number()),
+                     .command_digest = compute_command_digest(job),
                      .parameter_digest = compute_parameter_digest(job),
                      .max_restarts = job.max_restarts,
                      .should_restart_on_survivors = job.should_restart_on_survivors,
                      .max_local_rank_count = kMaxLocalRankCount,
+                     .needs_all_nodes_at_end = !job.archive_directory.empty(),
                      .can_hosts_rejoin = job.is_join_mode,
                      .failure_timeout = convert_to_duration(job.failure_timeout_s),
                      .grace_period = convert_to_duration(job.grace_period_s),
                      .join_timeout = convert_to_duration(job.join_timeout_s),
                      .restart_timeout = convert_to_duration(job.restart_timeout_s),
-                     .random_seed = std::uniform_int_distribution<std::uint64_t>()(entropy)};
+                     .random_seed = draw_number()};
   for (const Address& address : agent.rendezvous_addresses) {
     options.rendezvous_addresses.push_back(format_address(address));
   }

@@ -95,6 +95,7 @@ void RankSupervisor::cancel_start() {
 
 void RankSupervisor::stop_ranks(const StopCause& cause) {
   is_stopping_ = true;
+  was_stopped_before_finalize_ |= !have_all_ranks_finalized();
   const int signal_number = cause.exit_status - get_signal_exit_status(0);
   Duration delay = convert_to_duration(job_.grace_period_s);
   if (cause.kind == StopKind::kFailure) {
@@ -195,6 +196,13 @@ StopCause RankSupervisor::create_failure(const std::vector<int>& local_indices, 
           ranks};
 }
 
+bool RankSupervisor::have_all_ranks_finalized() const {
+  for (int local_index = 0; local_index < segment_.get_local_rank_count(); ++local_index) {
+    if (segment_.get_rank_status(local_index).phase.load() != RankPhase::kFinalized) return false;
+  }
+  return true;
+}
+
 // The next attempt should not overlap a system call of this one, so a job that can restart waits longer.
 void RankSupervisor::kill_ranks() {
   if (kill_deadline_) return;
@@ -219,6 +227,8 @@ void RankSupervisor::end_attempt_once_inactive() {
     return end_timer_.start_after(kKillPollInterval);
   }
   has_ended_ = true;
+  result_.is_complete =
+      result_.exit_status == 0 && running_ranks_.empty() && !was_stopped_before_finalize_ && have_all_ranks_finalized();
   for (const int local_index : std::exchange(running_ranks_, {})) heartbeat_monitor_.remove_rank(local_index);
   processes_.kill_remaining_processes();
   handlers_.on_ended(std::move(result_));

@@ -57,6 +57,7 @@ class RankSupervisor {
   void handle_silence(const std::vector<int>& local_indices, Duration silence);
   void report_failure(const StopCause& cause);
   StopCause create_failure(const std::vector<int>& local_indices, int exit_status, const std::string& reason) const;
+  bool have_all_ranks_finalized() const;
   void kill_ranks();
   void check_for_end();
   void end_attempt_once_inactive();
@@ -77,6 +78,7 @@ class RankSupervisor {
   AttemptResult result_;
   StartState start_state_ = StartState::kNotRequested;
   bool is_stopping_ = false;
+  bool was_stopped_before_finalize_ = false;
   std::optional<TimePoint> kill_deadline_;  // set once the ranks have been killed
   bool has_ended_ = false;
   Timer start_timer_;

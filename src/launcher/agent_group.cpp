@@ -73,6 +73,7 @@ void AgentGroup::handle_message(int agent_index, const AgentMessage& message) {
   if (const auto* request = std::get_if<InputRequest>(&message)) handlers_.on_input_request(agent_index, *request);
   if (const auto* loss = std::get_if<OutputLoss>(&message)) handlers_.on_output_loss(*loss);
   if (const auto* failure = std::get_if<ArchiveFailure>(&message)) agent.archive_error_text = failure->text;
+  is_archived_ |= std::holds_alternative<ArchiveSuccess>(message);
   is_checkpoint_known_ |= std::holds_alternative<CheckpointNotice>(message);
   if (const auto* outcome = std::get_if<JobOutcome>(&message)) {
     agent.outcome = *outcome;
@@ -82,12 +83,17 @@ void AgentGroup::handle_message(int agent_index, const AgentMessage& message) {
 
 void AgentGroup::observe_agents(Duration observed_time) {
   const Duration timeout = get_launcher_silence_timeout(job_);
+  const Duration remote_timeout = timeout + convert_to_duration(job_.restart_timeout_s);
+  // The job may run on after the outcome of a spare or of a replaced node, also while this launcher is cut off.
+  const bool is_ending = is_job_over() || std::ranges::any_of(agents_, [this](const AgentState& agent) {
+                           return agent.outcome && is_last_attempt_node(agent);
+                         });
   for (AgentState& agent : agents_) {
     agent.silence += observed_time;
-    if (has_outcome_ && agent.silence > timeout && !agent.has_exited()) abandon_agent(agent);
+    if (has_outcome_ && agent.silence > (is_ending ? timeout : remote_timeout) && !agent.has_exited())
+      abandon_agent(agent);
   }
   if (is_job_over()) interrupt_late_agents(observed_time);
-  const Duration remote_timeout = timeout + convert_to_duration(job_.restart_timeout_s);
   const auto is_lost = [&](const AgentState& agent) {
     return agent.pid == 0 && (agent.is_closed || agent.silence > remote_timeout);
   };
@@ -98,11 +104,13 @@ void AgentGroup::observe_agents(Duration observed_time) {
   check_for_end();
 }
 
+bool AgentGroup::is_last_attempt_node(const AgentState& agent) const {
+  return is_in_last_attempt(agent) && (last_restart_epoch_ > 0 || agent.slot < job_.placement.get_node_count());
+}
+
 void AgentGroup::abandon_agent(AgentState& agent) {
-  const bool has_ranks =
-      is_in_last_attempt(agent) && (last_restart_epoch_ > 0 || agent.slot < job_.placement.get_node_count());
   const bool is_remote = agent.pid == 0;
-  if (has_ranks && is_remote && select_outcome()->exit_status == 0) {
+  if (is_last_attempt_node(agent) && is_remote && select_outcome()->exit_status == 0) {
     handlers_.on_output_loss(
         {format_text("node {} ({}) is unreachable, so its last output is missing; see the log on that host", agent.slot,
                      agent.host_name)});
@@ -122,7 +130,8 @@ void AgentGroup::interrupt_late_agents(Duration observed_time) {
 }
 
 // An outcome other than success can come from agents that the job went on without. It is final once every node of the
-// last attempt has one, or once the remaining agents are too few for an attempt and fewer than those with an outcome.
+// last attempt has one, or once the remaining agents are too few for an attempt and fewer than its agents with an
+// outcome.
 bool AgentGroup::is_job_over() const {
   const auto is_finished = [this](const AgentState& agent) { return agent.outcome || !is_in_last_attempt(agent); };
   if (std::ranges::all_of(agents_, is_finished)) return true;
@@ -130,7 +139,7 @@ bool AgentGroup::is_job_over() const {
   int remaining_count = 0;
   for (const AgentState& agent : agents_) {
     if (agent.outcome && agent.outcome->exit_status == 0) return true;
-    if (agent.outcome) ++outcome_count;
+    if (agent.outcome && is_in_last_attempt(agent)) ++outcome_count;
     if (!agent.outcome && !agent.is_closed) ++remaining_count;
   }
   return remaining_count < std::min(outcome_count, job_.placement.get_node_count());
@@ -153,17 +162,29 @@ void AgentGroup::check_for_end() {
   // An agent's exit can be reaped before its CheckpointNotice is read, so the hint is added only now.
   const std::string resume_hint = job_.format_resume_hint(is_checkpoint_known_);
   if (!resume_hint.empty()) loss_outcome_->text += '\n' + resume_hint;
-  JobOutcome outcome = select_outcome().value_or(fallback_outcome_.value_or(*loss_outcome_));
+  handlers_.on_ended(add_archive_failure(select_outcome().value_or(fallback_outcome_.value_or(*loss_outcome_))));
+}
+
+JobOutcome AgentGroup::add_archive_failure(JobOutcome outcome) const {
   // A node that the job went on without cannot reach the others for its last copy.
   const auto failed_agent = std::ranges::find_if(agents_, [&](const AgentState& agent) {
     return !agent.archive_error_text.empty() && is_in_last_attempt(agent) && agent.outcome &&
            agent.outcome->exit_status == outcome.exit_status;
   });
-  if (failed_agent != agents_.end()) {
-    outcome.text = failed_agent->archive_error_text + (outcome.text.empty() ? "" : "\n") + outcome.text;
-    if (outcome.exit_status == 0) outcome.exit_status = 1;
+  std::string error_text = failed_agent == agents_.end() ? "" : failed_agent->archive_error_text;
+  // A spare reports the success of the ranks before the last copy. In join mode it is this launcher's only agent.
+  const bool needs_copy = outcome.exit_status == 0 && !job_.archive_directory.empty() && agents_.size() > 1;
+  if (error_text.empty() && needs_copy && !is_archived_) {
+    error_text = format_text(
+        "cannot copy the last checkpoint to --archive-dir {}, so only --checkpoint-dir {} has it: no node has "
+        "completed the copy",
+        job_.archive_directory, job_.checkpoint_directory);
+    outcome = fallback_outcome_.value_or(*loss_outcome_);
   }
-  handlers_.on_ended(outcome);
+  if (error_text.empty()) return outcome;
+  outcome.text = error_text + (outcome.text.empty() ? "" : "\n") + outcome.text;
+  if (outcome.exit_status == 0) outcome.exit_status = 1;
+  return outcome;
 }
 
 // A node that the job went on without has an outcome of its own. Success is the outcome of a whole last attempt;

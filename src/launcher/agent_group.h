@@ -1,9 +1,9 @@
 // The launcher's view of its agents: their control streams, their exits and their outcomes.
 //
-// The group ends when every agent has exited. Once any agent has reported an outcome, one that has been silent for the
-// failure timeout is killed, so that a paused or lost node does not keep the launcher waiting. An agent that runs but
-// has missed the end of the job is interrupted after the same timeout. A launcher that hears no remote agent gives up
-// after the restart timeout.
+// The group ends when every agent has exited. Once the last attempt has an outcome, an agent that has been silent for
+// the failure timeout is killed, so that a paused or lost node does not keep the launcher waiting. An agent that runs
+// but has missed the end of the job is interrupted after the same timeout. A launcher that hears no remote agent gives
+// up after the restart timeout.
 #pragma once
 
 #include <deque>
@@ -64,11 +64,13 @@ class AgentGroup {
   void interrupt_late_agents(Duration observed_time);
   // Before the first restart, spares count too.
   bool is_in_last_attempt(const AgentState& agent) const { return agent.restart_epoch == last_restart_epoch_; }
+  bool is_last_attempt_node(const AgentState& agent) const;
   bool is_job_over() const;
   void record_loss(const AgentState& agent, int exit_status, const std::string& reason);
   static void kill_agent(AgentState& agent);
   void check_for_end();
   std::optional<JobOutcome> select_outcome() const;
+  JobOutcome add_archive_failure(JobOutcome outcome) const;
 
   EventLoop& loop_;
   const JobDescription& job_;
@@ -78,6 +80,7 @@ class AgentGroup {
   std::uint64_t last_restart_epoch_ = 0;
   Duration time_since_job_end_{};
   bool is_checkpoint_known_ = false;
+  bool is_archived_ = false;
 
   std::optional<JobOutcome> fallback_outcome_;  // from kill_agents
   std::optional<JobOutcome> loss_outcome_;      // of the first lost agent

@@ -1,18 +1,27 @@
 #include "membership/acceptor.h"
 
+#include <algorithm>
+
 namespace libra::membership {
+namespace {
+
+constexpr std::size_t kMaxPastJobCount = 8;
+
+}  // namespace
 
 void Acceptor::load_record(ByteView bytes) {
   try {
     VoteRecord record = decode<VoteRecord>(bytes);
-    if (record.parameter_digest == context_.options.parameter_digest) record_ = std::move(record);
+    const bool has_same_parameters = record.parameter_digest == context_.options.parameter_digest;
+    record_ = has_same_parameters ? std::move(record) : VoteRecord{.past_jobs = std::move(record.past_jobs)};
   } catch (const Error&) {
     record_ = {};
   }
 }
 
 void Acceptor::begin_epoch(const VoterId& voter, std::vector<std::string> peer_addresses) {
-  record_ = {context_.options.parameter_digest, {voter}, std::move(peer_addresses)};
+  record_ = {context_.options.parameter_digest, {voter}, std::move(peer_addresses), std::move(record_.past_jobs)};
+  is_closed_ = false;
   waiting_proposers_.clear();
   is_dirty_ = true;
   persist_and_reply();
@@ -20,7 +29,7 @@ void Acceptor::begin_epoch(const VoterId& voter, std::vector<std::string> peer_a
 
 void Acceptor::handle_request(const Header& header, const VoteRequest& request) {
   Vote& vote = record_.vote;
-  if (header.job_id != vote.voter.job_id || header.epoch != vote.voter.epoch) return;
+  if (is_closed_ || header.job_id != vote.voter.job_id || header.epoch != vote.voter.epoch) return;
   if (request.ballot > vote.promised_ballot) {
     vote.promised_ballot = request.ballot;
     is_dirty_ = true;
@@ -39,12 +48,43 @@ void Acceptor::handle_record_persisted() {
   persist_and_reply();
 }
 
+bool Acceptor::accept_success() {
+  is_closed_ = !record_.vote.accepted_plan;
+  return is_closed_;
+}
+
+void Acceptor::record_job_end(PastJobEnd end) {
+  if (end.job_id != record_.vote.voter.job_id) return;
+  const VoterRole role = get_role();
+  end.outcome.profile.reset();
+  record_ = {.past_jobs = std::move(record_.past_jobs)};
+  if (record_.past_jobs.size() >= kMaxPastJobCount) record_.past_jobs.erase(record_.past_jobs.begin());
+  record_.past_jobs.push_back(std::move(end));
+  is_closed_ = true;
+  is_dirty_ = false;
+  waiting_proposers_.clear();
+  context_.host.persist_last_record(encode(record_), role);
+}
+
+const PastJobEnd* Acceptor::find_past_job(const Header& header) const {
+  if (header.job_id == context_.get_header().job_id) return nullptr;
+  const auto end = std::ranges::find_if(record_.past_jobs, [&](const PastJobEnd& past_job) {
+    return past_job.job_id == header.job_id && past_job.epoch >= header.epoch;
+  });
+  return end == record_.past_jobs.end() ? nullptr : &*end;
+}
+
+VoterRole Acceptor::get_role() const {
+  if (context_.get_self().slot != context_.options.slot) return VoterRole::kStandby;
+  return record_.vote.voter.epoch == 1 ? VoterRole::kNewJob : VoterRole::kMember;
+}
+
 void Acceptor::persist_and_reply() {
   if (context_.vote_write_time) return;
   if (is_dirty_) {
     is_dirty_ = false;
     context_.vote_write_time = context_.get_time();
-    context_.host.persist_record(encode(record_));
+    context_.host.persist_record(encode(record_), get_role());
     return;
   }
   for (const auto& [index, proposer] : waiting_proposers_) context_.send(proposer, record_.vote);

@@ -12,7 +12,8 @@ Context::Context(JobOptions job_options, MembershipHost& membership_host)
       random_(options.random_seed),
       tick_(std::clamp<Duration>(get_silence_limit() / 20, 10ms, 500ms)) {
   header_.parameter_digest = options.parameter_digest;
-  header_.sender = {options.slot, draw_id(), options.address, options.host_name};
+  header_.sender = {options.slot,      draw_id(),       options.address,
+                    options.host_name, options.host_id, options.command_digest};
 }
 
 void Context::advance_time() {

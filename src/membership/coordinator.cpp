@@ -82,15 +82,16 @@ void Coordinator::send_polls() {
   if (!statuses_) return;
   const StopState& stop_state = gossip_.get_stop_state();
   leases_.prepare_offers();
+  const bool can_restart = stop_state.cause && has_quorum();
   for (const int index : list_poll_order(view_.get_node_count(), view_.get_member_count())) {
     if (stop_state.exited_members.contains(index)) continue;
     context_.send(view_.get_member(index), Poll{statuses_->get_silence(index) < statuses_->get_reply_window(),
-                                                stop_state, leases_.create_offer(index)});
+                                                stop_state, leases_.create_offer(index), can_restart});
   }
 }
 
 void Coordinator::decide_next_step() {
-  if (!statuses_) return;
+  if (!statuses_ || decide_on_success()) return;
   if (const std::optional<Cause>& cause = gossip_.get_stop_state().cause) {
     decide_after_stop(describe_cause_for_job(*cause, view_, context_.get_header().sender_index));
     return;
@@ -98,7 +99,47 @@ void Coordinator::decide_next_step() {
   for (int index = 0; index < view_.get_node_count(); ++index) {
     if (statuses_->find_result(index) == nullptr) return;
   }
-  end_job(summarize_attempt(view_, std::nullopt, list_results()));
+  if (!have_all_ranks_succeeded()) end_job(summarize_attempt(view_, std::nullopt, list_results()));
+}
+
+std::vector<Member> Coordinator::list_responsive_members() const {
+  std::vector<Member> members;
+  for (int index = 0; statuses_ && index < view_.get_member_count(); ++index) {
+    if (statuses_->is_responsive(index)) members.push_back(view_.get_member(index));
+  }
+  return members;
+}
+
+RestartPlanner Coordinator::create_planner() const {
+  return {context_, view_, *statuses_, gossip_.get_stop_state(), requesters_};
+}
+
+// A rank can return 0 after it has handled the error of a failure, so only complete results outweigh a cause.
+bool Coordinator::have_all_ranks_succeeded() const {
+  const StopState& stop_state = gossip_.get_stop_state();
+  if (stop_state.cause && context_.options.needs_all_nodes_at_end && context_.options.max_restarts > 0) return false;
+  for (int index = 0; index < view_.get_node_count(); ++index) {
+    const AttemptResult* result = statuses_->find_result(index);
+    if (result == nullptr || result->exit_status != 0 || (stop_state.cause && !result->is_complete)) return false;
+  }
+  return true;
+}
+
+// The others may have replaced this agent meanwhile, so success needs one more round of polls. Returns whether it takes
+// precedence over a restart, which it does for one reply window.
+bool Coordinator::decide_on_success() {
+  const StopState& stop_state = gossip_.get_stop_state();
+  if (stop_state.cause && get_stop_kind(*stop_state.cause) != StopKind::kFailure) return false;
+  if (statuses_->get_success_count() == 0 && !stop_state.has_succeeded && !have_all_ranks_succeeded()) return false;
+  if (context_.options.max_restarts == 0 || create_planner().is_success_final()) {
+    context_.send(context_.get_self(), JobEnd{summarize_attempt(view_, std::nullopt, list_results()), EndScope::kJob});
+    return true;
+  }
+  if (!success_time_) {
+    success_time_ = context_.get_time();
+    context_.send(context_.get_self(), GossipUpdate{{.has_succeeded = true}});
+  }
+  return context_.get_elapsed(*success_time_) < statuses_->get_reply_window();
 }
 
 bool Coordinator::is_needed() const {
@@ -129,7 +170,7 @@ void Coordinator::check_for_failure() {
 
 void Coordinator::decide_after_stop(const StopCause& cause) {
   const JobOptions& options = context_.options;
-  const RestartPlanner planner(context_, view_, *statuses_, gossip_.get_stop_state(), requesters_);
+  const RestartPlanner planner = create_planner();
   const bool has_ended = planner.has_attempt_ended();
   // The restart timeout starts when the ranks have ended, or when they should have.
   const Duration stop_time = has_ended ? Duration::zero() : options.grace_period + context_.get_silence_limit();
@@ -228,6 +269,13 @@ std::vector<AttemptResult> Coordinator::list_results() const {
   return results;
 }
 
-void Coordinator::end_job(JobOutcome outcome) { context_.send(context_.get_self(), JobEnd{std::move(outcome)}); }
+// After a failure, the members that this coordinator does not hear may be a quorum that restarts the job.
+void Coordinator::end_job(JobOutcome outcome) {
+  const StopState& stop_state = gossip_.get_stop_state();
+  const bool may_restart = stop_state.cause && get_stop_kind(*stop_state.cause) == StopKind::kFailure &&
+                           !stop_state.has_deadlock && context_.options.max_restarts > 0;
+  const EndScope minority_scope = may_restart ? EndScope::kLocal : EndScope::kEpoch;
+  context_.send(context_.get_self(), JobEnd{std::move(outcome), has_quorum() ? EndScope::kJob : minority_scope});
+}
 
 }  // namespace libra::membership

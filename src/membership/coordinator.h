@@ -26,12 +26,18 @@ class Coordinator {
   void handle_refusal(int member_index);
   void send_polls();
   void decide_next_step();
+  // The members that answer, or none outside a term.
+  std::vector<Member> list_responsive_members() const;
 
  private:
   bool is_needed() const;
   bool has_stalled_node() const;
   void announce_plan(const RestartPlan& plan);
   void check_for_failure();
+  RestartPlanner create_planner() const;
+  bool has_quorum() const { return create_planner().find_electorate().can_form_quorum(); }
+  bool have_all_ranks_succeeded() const;
+  bool decide_on_success();
   void decide_after_stop(const StopCause& cause);
   void restart_or_time_out(const RestartPlanner& planner, const StopCause& cause, const JobOutcome& outcome,
                            RestartHistory history);
@@ -48,6 +54,7 @@ class Coordinator {
   std::optional<StatusTable> statuses_;
   Proposer proposer_;
   int link_cut_tick_count_ = 0;
+  std::optional<TimePoint> success_time_;  // when this agent first knew that all ranks have returned 0
   std::optional<TimePoint> restart_deadline_;
   bool could_restart_ = false;  // at any time so far, with the hosts that were present
 };

@@ -23,6 +23,17 @@ class Election {
     poll_time_ = context_.get_time();
   }
 
+  void record_quorum(int coordinator_index) {
+    quorum_holder_index_ = coordinator_index;
+    quorum_time_ = context_.get_time();
+  }
+
+  // Whether another coordinator than `coordinator_index` has had a quorum recently. A give-up repeats for one timeout.
+  bool has_other_quorum(int coordinator_index) const {
+    return quorum_holder_index_ && quorum_holder_index_ != coordinator_index &&
+           context_.get_elapsed(quorum_time_) < 2 * context_.get_silence_limit();
+  }
+
   // Returns the other member that has recently polled this one and hears its replies.
   std::optional<int> find_coordinator() const {
     return context_.get_elapsed(poll_time_) < 2 * context_.get_tick() ? coordinator_index_ : std::nullopt;
@@ -48,6 +59,8 @@ class Election {
   std::optional<int> coordinator_index_;
   TimePoint poll_time_;
   std::optional<TimePoint> takeover_time_;
+  std::optional<int> quorum_holder_index_;
+  TimePoint quorum_time_;
 };
 
 }  // namespace libra::membership

@@ -16,13 +16,15 @@ constexpr double kUnattendedSilence = 1.5;
 
 }  // namespace
 
-Epoch::Epoch(Context& context, View view, int member_index, LocalAttempt& attempt, RequesterTable& requesters)
+Epoch::Epoch(Context& context, View view, int member_index, LocalAttempt& attempt, RequesterTable& requesters,
+             Acceptor& acceptor)
     : context_(context),
       view_(std::move(view)),
       index_(member_index),
       neighbors_(list_overlay_neighbors(index_, view_.get_node_count(), view_.get_member_count())),
       attempt_(attempt),
       requesters_(requesters),
+      acceptor_(acceptor),
       gossip_(context, view_, neighbors_),
       leases_(context, view_, gossip_.get_stop_state(), attempt),
       monitor_(context, view_, neighbors_, leases_),
@@ -78,7 +80,7 @@ void Epoch::handle_join_request(const Member& sender, const JoinRequest& request
 // Spares do not detect silence. If every node has died, a refusal together with a rerun of that node shows it.
 void Epoch::handle_refusal(int member_index) {
   coordinator_.handle_refusal(member_index);
-  const bool has_successor = requesters_.find_requester(view_.get_member(member_index).slot) != nullptr;
+  const bool has_successor = requesters_.find_successor(view_.get_member(member_index)) != nullptr;
   if (view_.is_node(member_index) && has_successor && is_spare_without_nodes())
     merge_stop_state({Verdict{VerdictKind::kExited, {member_index}}});
 }
@@ -86,7 +88,7 @@ void Epoch::handle_refusal(int member_index) {
 void Epoch::handle_member_exit(int member_index) {
   StopState stop_state{.exited_members = {member_index}};
   if (view_.is_node(member_index)) stop_state.cause = Verdict{VerdictKind::kExited, {member_index}};
-  merge_stop_state(stop_state);
+  merge_stop_state(std::move(stop_state));
 }
 
 void Epoch::handle_attempt_ended(AttemptResult result) {
@@ -94,9 +96,12 @@ void Epoch::handle_attempt_ended(AttemptResult result) {
   send_status(choose_coordinator());
 }
 
-void Epoch::merge_stop_state(const StopState& stop_state) {
+void Epoch::merge_stop_state(StopState stop_state) {
   const bool had_cause = get_stop_state().cause.has_value();
-  if (!gossip_.merge_stop_state(stop_state) || !get_stop_state().cause) return;
+  stop_state.has_succeeded = stop_state.has_succeeded && !get_stop_state().has_succeeded && acceptor_.accept_success();
+  if (!gossip_.merge_stop_state(stop_state)) return;
+  if (stop_state.has_succeeded) coordinator_.send_polls();
+  if (!get_stop_state().cause) return;
   attempt_.stop(describe_cause(*get_stop_state().cause, view_, index_));
   // A partition can disconnect the overlay within one side, but polls reach all of that side.
   if (!had_cause) coordinator_.send_polls();
@@ -126,6 +131,7 @@ std::optional<JobOutcome> Epoch::check_spare_timeout() const {
 }
 
 void Epoch::handle_poll(int sender_index, const Poll& poll) {
+  if (poll.hears_recipient && poll.has_quorum) election_.record_quorum(sender_index);
   if (poll.hears_recipient && sender_index < index_) coordinator_.end_term();
   if (poll.hears_recipient && !coordinator_.is_active() && sender_index != index_) election_.record_poll(sender_index);
   merge_stop_state(poll.stop_state);

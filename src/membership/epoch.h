@@ -1,6 +1,7 @@
 // The role of a member, node or spare, during one epoch.
 #pragma once
 
+#include "membership/acceptor.h"
 #include "membership/coordinator.h"
 #include "membership/election.h"
 #include "membership/link_monitor.h"
@@ -10,7 +11,8 @@ namespace libra::membership {
 
 class Epoch {
  public:
-  Epoch(Context& context, View view, int member_index, LocalAttempt& attempt, RequesterTable& requesters);
+  Epoch(Context& context, View view, int member_index, LocalAttempt& attempt, RequesterTable& requesters,
+        Acceptor& acceptor);
 
   // Starts the ranks of a node.
   void start_attempt();
@@ -22,7 +24,7 @@ class Epoch {
   void handle_refusal(int member_index);
   void handle_member_exit(int member_index);
   void handle_attempt_ended(AttemptResult result);
-  void merge_stop_state(const StopState& stop_state);
+  void merge_stop_state(StopState stop_state);
   void broadcast_notice(Bytes notice) { gossip_.broadcast_notice(std::move(notice)); }
 
   const View& get_view() const { return view_; }
@@ -31,6 +33,8 @@ class Epoch {
   std::vector<Member> list_live_neighbors() const;
   // The overlay neighbors that have not exited.
   std::vector<Member> list_neighbors() const;
+  std::vector<Member> list_polled_members() const { return coordinator_.list_responsive_members(); }
+  bool should_follow_give_up(int coordinator_index) const { return !election_.has_other_quorum(coordinator_index); }
   // A spare's silence stops no attempt, so a spare that has lost its job must notice that by itself.
   std::optional<JobOutcome> check_spare_timeout() const;
 
@@ -53,6 +57,7 @@ class Epoch {
   const std::vector<int> neighbors_;
   LocalAttempt& attempt_;
   RequesterTable& requesters_;
+  Acceptor& acceptor_;
   Gossip gossip_;
   Leases leases_;
   LinkMonitor monitor_;

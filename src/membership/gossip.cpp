@@ -23,6 +23,8 @@ Gossip::Gossip(Context& context, const View& view, const std::vector<int>& neigh
 bool Gossip::merge_stop_state(const StopState& other) {
   bool has_changed = other.has_deadlock && !stop_state_.has_deadlock;
   stop_state_.has_deadlock |= other.has_deadlock;
+  has_changed |= other.has_succeeded && !stop_state_.has_succeeded;
+  stop_state_.has_succeeded |= other.has_succeeded;
   if (other.cause && (!stop_state_.cause || get_stop_kind(*other.cause) < get_stop_kind(*stop_state_.cause))) {
     stop_state_.cause = other.cause;
     has_changed = true;
@@ -65,8 +67,8 @@ void Gossip::send_state(int member_index) {
 // Concurrent causes of one kind are equivalent, so the digest covers only the kind.
 std::uint64_t Gossip::compute_digest() const {
   const int kind = stop_state_.cause ? static_cast<int>(get_stop_kind(*stop_state_.cause)) : -1;
-  Bytes summary = encode(
-      std::tie(kind, stop_state_.has_deadlock, stop_state_.exited_members, stop_state_.checkpoint, stop_state_.input));
+  Bytes summary = encode(std::tie(kind, stop_state_.has_deadlock, stop_state_.exited_members, stop_state_.checkpoint,
+                                  stop_state_.input, stop_state_.has_succeeded));
   for (const auto& [id, notice] : notices_) codec::write_value(summary, id);
   return std::hash<std::string_view>()({reinterpret_cast<const char*>(summary.data()), summary.size()});
 }

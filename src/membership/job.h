@@ -6,6 +6,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/clock.h"
@@ -31,8 +32,10 @@ struct JobOptions {
   Placement placement;  // has the node count K
   int spare_count = 0;
   int slot = 0;         // this agent's --node-index, below K + spare_count
-  std::string address;  // where other agents reach this one; opaque to membership
+  std::string address;  // where other agents reach this one, as "IP:PORT"
   std::string host_name;
+  std::uint64_t host_id = 0;         // equal only for processes that share a running kernel and its network stack
+  std::uint64_t command_digest = 0;  // of the programs and their arguments
   // Any of them may be down or be this agent. Start-up is fastest if the first one belongs to slot 0.
   std::vector<std::string> rendezvous_addresses;
   // Digest of the parameters that must be equal on all agents. It must not cover those that a rejoining host may
@@ -41,6 +44,7 @@ struct JobOptions {
   int max_restarts = 0;
   bool should_restart_on_survivors = true;
   int max_local_rank_count = std::numeric_limits<int>::max();
+  bool needs_all_nodes_at_end = false;                  // for the last copy to the archive
   bool can_hosts_rejoin = true;                         // by rerunning the join command
   Duration failure_timeout = std::chrono::seconds(10);  // zero disables verdicts on silent nodes
   Duration grace_period = std::chrono::seconds(30);
@@ -60,9 +64,27 @@ struct Member {
   std::uint64_t incarnation = 0;  // random; a host that reruns the join command has a new one
   std::string address;
   std::string host_name;
+  std::uint64_t host_id = 0;
+  std::uint64_t command_digest = 0;
+
+  std::string_view get_ip_address() const { return std::string_view(address).substr(0, address.rfind(':')); }
 
   bool operator==(const Member& other) const = default;
-  LIBRA_FIELDS(slot, incarnation, address, host_name)
+  LIBRA_FIELDS(slot, incarnation, address, host_name, host_id, command_digest)
+};
+
+// What is known about the origin of a refused connection.
+enum class RefusalKind : std::uint8_t {
+  kUnverified,  // it may come from a firewall
+  kLocal,       // the address is on this host and nothing listens there, but it may have moved here from another host
+  kExit,        // the agent there has just closed its own connection in order, or the same holds as above for loopback
+};
+
+// The role in which an agent writes its vote record.
+enum class VoterRole : std::uint8_t {
+  kNewJob,   // in the first epoch, when the directory may belong to another job that is still running
+  kMember,   // in a later epoch
+  kStandby,  // under a raised slot, whose vote no rerun can continue
 };
 
 // One attempt of a job.
@@ -133,8 +155,9 @@ struct AttemptResult {
   std::vector<FatalError> fatal_errors;  // membership merges entries with equal texts
   std::optional<AttemptProfile> profile;
   MemoryUsage memory;
+  bool is_complete = false;  // every rank has finalized before any stop, and then returned 0
 
-  LIBRA_FIELDS(exit_status, fatal_errors, profile, memory)
+  LIBRA_FIELDS(exit_status, fatal_errors, profile, memory, is_complete)
 };
 
 struct JobOutcome {

@@ -17,6 +17,8 @@ class Joiner {
   void handle_tick();
   void handle_request(const Member& sender, const JoinRequest& request);
   void handle_reply(const Member& sender, const JoinReply& reply);
+  // The job that has answered will not admit this process, which may belong to the next one.
+  void forget_job() { has_seen_job_ = false; }
   void add_referral(const std::string& address, bool should_ask_now = true);
 
   // Returns the outcome once the join timeout has passed without contact to a running job.

@@ -15,11 +15,12 @@ constexpr int kOneWaySilenceTicks = 4;
 }  // namespace
 
 // The excess over the timeout is the time for the verdict and for the shortened grace period. The only node of a job,
-// or one of only two agents, is replaced only after its ranks have ended or its agent has exited.
+// or one of only two agents that cannot be rerun, is replaced only after its ranks have ended or its agent has exited.
 Duration compute_lease_duration(const JobOptions& options) {
   const Duration timeout = options.failure_timeout;
   const int node_count = options.placement.get_node_count();
-  if (timeout == 0s || options.max_restarts == 0 || node_count == 1 || node_count + options.spare_count == 2) return 0s;
+  const bool needs_proof_of_exit = node_count == 1 || (options.get_slot_count() == 2 && !options.can_hosts_rejoin);
+  if (timeout == 0s || options.max_restarts == 0 || needs_proof_of_exit) return 0s;
   return timeout + std::clamp<Duration>(timeout / 2, 2s, 5s);
 }
 

@@ -32,16 +32,16 @@ void Lifecycle::handle_tick() {
     shutdown_->handle_tick();
   } else if (epoch_) {
     epoch_->handle_tick();
-    replaced_neighbors_.handle_tick();
+    non_members_.handle_tick();
     if (const auto outcome = epoch_->check_spare_timeout()) {
-      requesters_.reject_all(*outcome);
-      shut_down(*outcome, true);
+      requesters_.reject_all({*outcome});
+      shut_down({*outcome}, true);
     }
   } else if (joiner_) {
     joiner_->handle_tick();
     if (const auto outcome = joiner_->check_timeout()) {
-      if (context_.options.slot == 0) requesters_.reject_all(*outcome);
-      shut_down(*outcome, true);
+      if (context_.options.slot == 0 && context_.get_header().job_id == 0) requesters_.reject_all({*outcome});
+      shut_down({*outcome}, true);
     }
   }
 }
@@ -50,7 +50,10 @@ void Lifecycle::handle_message(Message message) {
   const Header& header = message.header;
   const Member& self = context_.get_self();
   const bool has_same_parameters = header.parameter_digest == context_.options.parameter_digest;
-  if (header.recipient != 0 && header.recipient != self.incarnation) {
+  const auto* past_end = std::get_if<PastJobEnd>(&message.payload);
+  if (const PastJobEnd* sender_end = acceptor_.find_past_job(header); sender_end != nullptr && past_end == nullptr) {
+    context_.send(header.sender, *sender_end);
+  } else if (header.recipient != 0 && header.recipient != self.incarnation) {
     handle_misaddressed_message(message);
   } else if (shutdown_) {
     shutdown_->handle_message(message);
@@ -59,8 +62,11 @@ void Lifecycle::handle_message(Message message) {
   } else if (const auto* rejection = std::get_if<Rejection>(&message.payload)) {
     if (joiner_) handle_rejection(header, *rejection);
   } else if (const auto* reuse = std::get_if<AddressReused>(&message.payload)) {
-    const auto index = epoch_ ? epoch_->get_view().find_member(&Member::incarnation, reuse->incarnation) : std::nullopt;
-    if (index) epoch_->handle_member_exit(*index);
+    handle_address_reuse(header.sender, reuse->incarnation);
+  } else if (past_end != nullptr) {
+    if (past_end->job_id != context_.get_header().job_id) return;
+    handle_job_end({.job_id = past_end->job_id, .epoch = past_end->epoch, .sender = header.sender},
+                   {past_end->outcome, EndScope::kJob});
   } else if (!has_same_parameters) {
     return;
   } else if (const auto* conflict = std::get_if<SlotConflict>(&message.payload)) {
@@ -70,7 +76,7 @@ void Lifecycle::handle_message(Message message) {
   } else if (const auto* vote_request = std::get_if<VoteRequest>(&message.payload)) {
     acceptor_.handle_request(header, *vote_request);
   } else if (const auto* end = std::get_if<JobEnd>(&message.payload)) {
-    handle_job_end(header, end->outcome);
+    handle_job_end(header, *end);
   } else if (epoch_) {
     handle_epoch_message(std::move(message));
   } else if (const auto* reply = std::get_if<JoinReply>(&message.payload)) {
@@ -78,12 +84,13 @@ void Lifecycle::handle_message(Message message) {
   }
 }
 
-void Lifecycle::handle_connection_refused(const std::string& address, bool proves_exit) {
+void Lifecycle::handle_connection_refused(const std::string& address, RefusalKind kind) {
   if (shutdown_) return shutdown_->remove_neighbor(address);
-  if (proves_exit) replaced_neighbors_.remove_member(address);
+  if (kind != RefusalKind::kUnverified) non_members_.remove_member(address);
   const auto index = epoch_ ? epoch_->get_view().find_member(&Member::address, address) : std::nullopt;
   if (!index || *index == context_.get_header().sender_index) return;
-  if (proves_exit) {
+  const bool is_on_this_host = epoch_->get_view().get_member(*index).host_id == context_.options.host_id;
+  if (kind == RefusalKind::kExit || (kind == RefusalKind::kLocal && is_on_this_host)) {
     epoch_->handle_member_exit(*index);
   } else {
     epoch_->handle_refusal(*index);
@@ -94,7 +101,7 @@ void Lifecycle::report_cause(StopCause cause) {
   if (shutdown_) return;
   const bool is_interrupt = cause.kind == StopKind::kInterrupt;
   if (!epoch_) {
-    if (is_interrupt) shut_down({cause.exit_status, cause.text}, true);
+    if (is_interrupt) shut_down({{cause.exit_status, cause.text}}, true);
   } else if (is_interrupt || !epoch_->get_stop_state().cause) {
     epoch_->merge_stop_state({std::move(cause)});
   }
@@ -140,7 +147,14 @@ void Lifecycle::handle_join_request(const Header& header, const JoinRequest& req
     context_.send(sender, Rejection{describe_parameter_mismatch(sender, context_.get_self())});
   } else if (sender.slot == context_.get_self().slot) {
     context_.send(sender, Rejection{describe_duplicate_slot(context_.get_self()), true});
+  } else if (epoch_ && !epoch_->get_view().admits_command(sender.command_digest)) {
+    context_.send(sender, Rejection{.outcome = describe_command_mismatch(sender, context_.get_self()),
+                                    .has_other_command = true});
   } else if (epoch_) {
+    // The job cannot succeed while this node has ranks, so the sender is no process of the next job.
+    const bool is_standby = attempt_.is_running() || header.job_id == context_.get_header().job_id;
+    if (is_standby && !epoch_->get_view().find_member(&Member::incarnation, sender.incarnation))
+      non_members_.record_standby(sender);
     epoch_->handle_join_request(sender, request);
   } else if (joiner_) {
     joiner_->handle_request(sender, request);
@@ -149,8 +163,17 @@ void Lifecycle::handle_join_request(const Header& header, const JoinRequest& req
 
 void Lifecycle::handle_rejection(const Header& header, const Rejection& rejection) {
   const bool has_same_slot = header.sender.slot == context_.get_self().slot;
-  if (!rejection.is_slot_taken || context_.get_header().job_id == 0) {
-    shut_down(rejection.outcome, header.parameter_digest != context_.options.parameter_digest || has_same_slot);
+  const std::uint64_t job_id = context_.get_header().job_id;
+  if (rejection.has_other_command) {
+    // A member that has missed the end of its job learns of it within the failure timeout.
+    if (!command_rejection_time_) command_rejection_time_ = context_.get_time();
+    joiner_->forget_job();
+    if (context_.get_elapsed(*command_rejection_time_) >= context_.get_silence_limit())
+      shut_down({rejection.outcome}, true);
+  } else if (rejection.has_job_succeeded && header.job_id != job_id) {
+    if (job_id == 0) joiner_->forget_job();
+  } else if (!rejection.is_slot_taken || job_id == 0) {
+    shut_down({rejection.outcome}, header.parameter_digest != context_.options.parameter_digest || has_same_slot);
   } else if (has_same_slot) {
     context_.take_standby_slot();
   }
@@ -162,6 +185,17 @@ void Lifecycle::handle_misaddressed_message(const Message& message) {
   context_.send(header.sender, AddressReused{header.recipient});
   if (joiner_ && header.parameter_digest == context_.options.parameter_digest) {
     joiner_->add_referral(header.sender.address);
+  }
+}
+
+// Only the member's own kernel proves its exit. On another host, the address may have moved while the member runs.
+void Lifecycle::handle_address_reuse(const Member& sender, std::uint64_t incarnation) {
+  const auto index = epoch_ ? epoch_->get_view().find_member(&Member::incarnation, incarnation) : std::nullopt;
+  if (!index) return;
+  if (epoch_->get_view().get_member(*index).host_id == sender.host_id) {
+    epoch_->handle_member_exit(*index);
+  } else {
+    epoch_->handle_refusal(*index);
   }
 }
 
@@ -193,7 +227,7 @@ void Lifecycle::handle_view(View view) {
   attempt_.mark_superseded();
   const std::optional<Cause> cause = epoch_ ? epoch_->get_stop_state().cause : std::nullopt;
   peer_addresses_ = sample_addresses(view, index.value_or(header.sender.slot) + 1);
-  replaced_neighbors_.update_members(epoch_ ? epoch_->list_neighbors() : std::vector<Member>(), view);
+  non_members_.update_members(epoch_ ? epoch_->list_neighbors() : std::vector<Member>(), view);
   if (index && !attempt_.is_running()) {
     enter_epoch(std::move(view), *index);
   } else {
@@ -203,22 +237,42 @@ void Lifecycle::handle_view(View view) {
   if (cause && get_stop_kind(*cause) == StopKind::kInterrupt) report_cause(std::get<StopCause>(*cause));
 }
 
-void Lifecycle::handle_job_end(const Header& header, const JobOutcome& outcome) {
+void Lifecycle::handle_job_end(const Header& header, const JobEnd& end) {
   const Header& own_header = context_.get_header();
   if (own_header.job_id != 0 && (header.job_id != own_header.job_id || header.epoch < own_header.epoch)) return;
-  if (header.epoch > own_header.epoch) attempt_.mark_superseded();
   const bool is_decider = header.sender == context_.get_self();
-  requesters_.reject_all(outcome);
-  if (!epoch_) {
-    context_.send(header.sender, JobEnd{outcome});
-    return shut_down(outcome, false);
+  if (epoch_ && end.scope == EndScope::kLocal && header.epoch == own_header.epoch && !is_decider &&
+      !epoch_->should_follow_give_up(header.sender_index)) {
+    return;
   }
-  const View& view = epoch_->get_view();
-  for (int index = 0; is_decider && index < view.get_member_count(); ++index) {
-    if (index != own_header.sender_index) context_.send(view.get_member(index), JobEnd{outcome});
+  if (header.epoch > own_header.epoch) attempt_.mark_superseded();
+  if (end.scope == EndScope::kJob) acceptor_.record_job_end({header.job_id, header.epoch, end.outcome});
+  // A requester may have started after the job's success, unless this agent has only just decided on that.
+  requesters_.reject_all({.outcome = end.outcome, .has_job_succeeded = end.outcome.exit_status == 0 && !is_decider});
+  if (epoch_) return announce_job_end(header, end);
+  context_.send(header.sender, end);
+  shut_down(end, false);
+}
+
+void Lifecycle::announce_job_end(const Header& header, const JobEnd& end) {
+  const Header& own_header = context_.get_header();
+  const bool is_decider = header.sender == context_.get_self();
+  const bool is_current = header.epoch == own_header.epoch;
+  if (is_current) non_members_.send_to_all(end);
+  std::vector<Member> recipients;
+  if (end.scope == EndScope::kLocal) {
+    if (is_decider) recipients = epoch_->list_polled_members();
+    std::erase(recipients, context_.get_self());
+  } else {
+    const View& view = epoch_->get_view();
+    for (int index = 0; is_decider && index < view.get_member_count(); ++index) {
+      if (index != own_header.sender_index) context_.send(view.get_member(index), end);
+    }
+    if (is_current) recipients = non_members_.list_live_standbys();
+    std::ranges::copy(epoch_->list_live_neighbors(), std::back_inserter(recipients));
   }
-  replaced_neighbors_.send_to_all(JobEnd{outcome});
-  shut_down(outcome, is_decider, epoch_->list_live_neighbors());
+  if (end.scope == EndScope::kLocal && !is_decider) context_.send(header.sender, end);
+  shut_down(end, is_decider, std::move(recipients));
   shutdown_->remove_neighbor(header.sender.address);
 }
 
@@ -233,7 +287,7 @@ void Lifecycle::enter_epoch(View view, int member_index) {
     }
   }
   acceptor_.begin_epoch({view.roster.job_id, view.roster.epoch, member_index}, peer_addresses_);
-  epoch_.emplace(context_, std::move(view), member_index, attempt_, requesters_);
+  epoch_.emplace(context_, std::move(view), member_index, attempt_, requesters_, acceptor_);
   if (epoch_->get_view().is_node(member_index)) epoch_->start_attempt();
 }
 
@@ -255,8 +309,8 @@ void Lifecycle::start_joining(const std::vector<std::string>& referrals) {
   joiner_->start(referrals);
 }
 
-void Lifecycle::shut_down(const JobOutcome& outcome, bool is_reporter, std::vector<Member> neighbors) {
-  shutdown_.emplace(context_, outcome, is_reporter, std::move(neighbors));
+void Lifecycle::shut_down(JobEnd end, bool is_reporter, std::vector<Member> neighbors) {
+  shutdown_.emplace(context_, std::move(end), is_reporter, std::move(neighbors));
   joiner_.reset();
   epoch_.reset();
 }

@@ -4,7 +4,7 @@
 #include "membership/acceptor.h"
 #include "membership/epoch.h"
 #include "membership/joiner.h"
-#include "membership/replaced_neighbors.h"
+#include "membership/non_member_table.h"
 #include "membership/shutdown.h"
 
 namespace libra::membership {
@@ -12,16 +12,12 @@ namespace libra::membership {
 class Lifecycle {
  public:
   explicit Lifecycle(Context& context)
-      : context_(context),
-        attempt_(context.host),
-        requesters_(context),
-        acceptor_(context),
-        replaced_neighbors_(context) {}
+      : context_(context), attempt_(context.host), requesters_(context), acceptor_(context), non_members_(context) {}
 
   void start(ByteView record);
   void handle_tick();
   void handle_message(Message message);
-  void handle_connection_refused(const std::string& address, bool proves_exit);
+  void handle_connection_refused(const std::string& address, RefusalKind kind);
   void handle_record_persisted() { acceptor_.handle_record_persisted(); }
   void report_cause(StopCause cause);
   void report_checkpoint(const CheckpointSummary& checkpoint);
@@ -40,21 +36,24 @@ class Lifecycle {
   void handle_misaddressed_message(const Message& message);
   void handle_epoch_message(Message message);
   void handle_view(View view);
-  void handle_job_end(const Header& header, const JobOutcome& outcome);
+  void handle_address_reuse(const Member& sender, std::uint64_t incarnation);
+  void handle_job_end(const Header& header, const JobEnd& end);
+  void announce_job_end(const Header& header, const JobEnd& end);
   void enter_epoch(View view, int member_index);
   void leave_epoch(const View& next_view);
   void start_joining(const std::vector<std::string>& referrals);
-  void shut_down(const JobOutcome& outcome, bool is_reporter, std::vector<Member> neighbors = {});
+  void shut_down(JobEnd end, bool is_reporter, std::vector<Member> neighbors = {});
 
   Context& context_;
   LocalAttempt attempt_;
   RequesterTable requesters_;
   Acceptor acceptor_;
-  ReplacedNeighbors replaced_neighbors_;
+  NonMemberTable non_members_;
   std::optional<Joiner> joiner_;
   std::optional<Epoch> epoch_;
   std::optional<Shutdown> shutdown_;
-  std::vector<std::string> peer_addresses_;  // some members of the newest view
+  std::vector<std::string> peer_addresses_;          // some members of the newest view
+  std::optional<TimePoint> command_rejection_time_;  // of the first one
 };
 
 }  // namespace libra::membership

@@ -79,8 +79,8 @@ void Membership::handle_message(ByteView message) {
       [decoded = std::move(decoded)](auto& lifecycle) mutable { lifecycle.handle_message(std::move(decoded)); });
 }
 
-void Membership::handle_connection_refused(const std::string& address, bool proves_exit) {
-  implementation_->post_event([=](auto& lifecycle) { lifecycle.handle_connection_refused(address, proves_exit); });
+void Membership::handle_connection_refused(const std::string& address, RefusalKind kind) {
+  implementation_->post_event([=](auto& lifecycle) { lifecycle.handle_connection_refused(address, kind); });
 }
 
 void Membership::handle_record_persisted() {

@@ -23,7 +23,9 @@ class MembershipHost {
   virtual void send_message(const std::string& address, ByteView message) = 0;
   // Durably replaces the vote record, then calls handle_record_persisted(); one request is open at a time. Without a
   // disk, call it at once. If the write fails, remove the old record and call it too.
-  virtual void persist_record(Bytes record) = 0;
+  virtual void persist_record(Bytes record, VoterRole role) = 0;
+  // Replaces the vote record for the last time, after the open request and before the process exits. No call follows.
+  virtual void persist_last_record(Bytes record, VoterRole role) = 0;
   // The node indices that the current attempt has data or storage links to. Polled about twice a second.
   virtual std::vector<int> list_linked_nodes() = 0;
   // The line that this host prints when a job gives up restarting; may be empty.
@@ -61,9 +63,8 @@ class Membership {
   void handle_timer();
   // Ignores a malformed message.
   void handle_message(ByteView message);
-  // A connection for send_message() was refused. Firewalls refuse too, so `proves_exit` requires more: `address` is on
-  // this host, or the agent there has just closed its own connection in order.
-  void handle_connection_refused(const std::string& address, bool proves_exit);
+  // A connection for send_message() was refused.
+  void handle_connection_refused(const std::string& address, RefusalKind kind);
   void handle_record_persisted();
 
   // Stops the attempt on all nodes. Report every local event: a kFailure or kAbort that follows another cause is

@@ -36,8 +36,10 @@ struct StopState {
   std::set<int> exited_members;
   CheckpointSummary checkpoint;  // the one with the highest version
   InputSummary input;            // the greatest
+  // Every rank has returned 0. A member takes this only if it has accepted no plan, and then casts no vote.
+  bool has_succeeded = false;
 
-  LIBRA_FIELDS(cause, has_deadlock, exited_members, checkpoint, input)
+  LIBRA_FIELDS(cause, has_deadlock, exited_members, checkpoint, input, has_succeeded)
 };
 
 using NoticeId = std::pair<std::uint64_t, int>;  // Lamport time and member index of the sender
@@ -82,11 +84,15 @@ struct SlotConflict {
 struct Rejection {
   JobOutcome outcome;
   bool is_slot_taken = false;  // a former member then stands by under another slot
+  // The recipient may belong to the next job at the same rendezvous address, and then goes on joining that one.
+  bool has_other_command = false;
+  bool has_job_succeeded = false;
 
-  LIBRA_FIELDS(outcome, is_slot_taken)
+  LIBRA_FIELDS(outcome, is_slot_taken, has_other_command, has_job_succeeded)
 };
 
-// The sender received a message for `incarnation`, so that process no longer holds its address.
+// The sender received a message for `incarnation`, so that process has exited, or its address has moved to another
+// host.
 struct AddressReused {
   std::uint64_t incarnation = 0;
 
@@ -114,8 +120,9 @@ struct Poll {
   bool hears_recipient = false;
   StopState stop_state;
   std::optional<LeaseOffer> offer;
+  bool has_quorum = false;
 
-  LIBRA_FIELDS(hears_recipient, stop_state, offer)
+  LIBRA_FIELDS(hears_recipient, stop_state, offer, has_quorum)
 };
 
 // Answers a Poll, or asks a member to become coordinator.
@@ -154,14 +161,30 @@ struct ChosenPlan {
   LIBRA_FIELDS(plan)
 };
 
+enum class EndScope : std::uint8_t {
+  kLocal,  // a coordinator without a quorum gives up, together with the members that no better one polls
+  kEpoch,  // for every member that hears of it, but the others may continue
+  kJob,    // a quorum ends, so there is no later epoch
+};
+
 struct JobEnd {
   JobOutcome outcome;
+  EndScope scope = EndScope::kEpoch;
 
-  LIBRA_FIELDS(outcome)
+  LIBRA_FIELDS(outcome, scope)
+};
+
+// From a later process whose vote record shows the end of the recipient's job.
+struct PastJobEnd {
+  std::uint64_t job_id = 0;
+  std::uint64_t epoch = 0;
+  JobOutcome outcome;
+
+  LIBRA_FIELDS(job_id, epoch, outcome)
 };
 
 using Payload = std::variant<JoinRequest, JoinReply, SlotConflict, Rejection, AddressReused, View, Heartbeat,
-                             GossipUpdate, Poll, Status, VoteRequest, Vote, JobEnd, ChosenPlan>;
+                             GossipUpdate, Poll, Status, VoteRequest, Vote, JobEnd, ChosenPlan, PastJobEnd>;
 
 struct Header {
   std::uint64_t parameter_digest = 0;

@@ -170,6 +170,12 @@ JobOutcome describe_duplicate_slot(const Member& holder) {
                          holder.host_name)};
 }
 
+JobOutcome describe_command_mismatch(const Member& requester, const Member& receiver) {
+  return {1, format_text("--node-index {} cannot join the running job of --node-index {} ({}), which was started with "
+                         "another program or other arguments",
+                         requester.slot, receiver.slot, receiver.host_name)};
+}
+
 JobOutcome describe_parameter_mismatch(const Member& requester, const Member& receiver) {
   return {1, format_text("the job parameters of --node-index {} differ from those of --node-index {} ({}); run the "
                          "same command on every host",

@@ -31,6 +31,7 @@ std::string describe_survivor_placement(const RestartPlan& plan, const Placement
 JobOutcome describe_join_timeout(const JobOptions& options, const std::string& missing_nodes);
 JobOutcome describe_lost_contact(const JobOptions& options, Duration timeout);
 JobOutcome describe_duplicate_slot(const Member& holder);
+JobOutcome describe_command_mismatch(const Member& requester, const Member& receiver);
 JobOutcome describe_parameter_mismatch(const Member& requester, const Member& receiver);
 
 }  // namespace libra::membership

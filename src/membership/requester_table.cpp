@@ -24,13 +24,18 @@ void RequesterTable::remove_expired() {
                 [&](const auto& entry) { return context_.get_elapsed(entry.second.request_time) > kExpiry; });
 }
 
-void RequesterTable::reject_all(const JobOutcome& outcome) {
-  for (const auto& [slot, requester] : requesters_) context_.send(requester.member, Rejection{outcome});
+void RequesterTable::reject_all(const Rejection& rejection) {
+  for (const auto& [slot, requester] : requesters_) context_.send(requester.member, rejection);
 }
 
 const Requester* RequesterTable::find_requester(int slot) const {
   const auto entry = requesters_.find(slot);
   return entry == requesters_.end() ? nullptr : &entry->second;
+}
+
+const Requester* RequesterTable::find_successor(const Member& member) const {
+  const Requester* requester = find_requester(member.slot);
+  return requester != nullptr && requester->member.get_ip_address() == member.get_ip_address() ? requester : nullptr;
 }
 
 }  // namespace libra::membership

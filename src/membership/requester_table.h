@@ -21,9 +21,11 @@ class RequesterTable {
   bool record_request(const Member& member, const JoinRequest& request);
   void remove_expired();
   void clear() { requesters_.clear(); }
-  void reject_all(const JobOutcome& outcome);
+  void reject_all(const Rejection& rejection);
 
   const Requester* find_requester(int slot) const;
+  // The requester that has rerun the join command of `member` at its IP address.
+  const Requester* find_successor(const Member& member) const;
   const std::map<int, Requester>& get_requesters() const { return requesters_; }
 
  private:

@@ -36,8 +36,26 @@ Electorate RestartPlanner::find_electorate() const {
   return electorate;
 }
 
+// Lost spares must not keep a finished job, and cannot restart it without the result or the exit of a node.
+bool RestartPlanner::is_success_final() const {
+  if (statuses_.get_success_count() < std::min(view_.get_node_count(), view_.get_member_count() / 2)) return false;
+  Electorate electorate = find_electorate();
+  std::erase_if(electorate.voters, [this](const auto& entry) {
+    return !entry.second.is_original || !statuses_.has_accepted_success(entry.first);
+  });
+  if (electorate.can_form_quorum()) return true;
+  for (int index = 0; index < view_.get_member_count(); ++index) {
+    const bool is_lost_spare =
+        !view_.is_node(index) && (has_exited(index) || statuses_.get_silence(index) >= statuses_.get_reply_window());
+    if (!is_lost_spare && !statuses_.has_accepted_success(index)) return false;
+  }
+  return true;
+}
+
 RestartHistory RestartPlanner::update_history(const StopCause& cause) const {
   RestartHistory history = view_.history;
+  for (int index = 0; index < view_.get_member_count(); ++index)
+    history.command_digests.insert(view_.get_member(index).command_digest);
   if (const CheckpointSummary& checkpoint = stop_state_.checkpoint;
       checkpoint.version != 0 && checkpoint.step > history.highest_step) {
     history.highest_step = checkpoint.step;
@@ -112,15 +130,16 @@ std::optional<Placement> RestartPlanner::place_ranks(const RestartPlan& plan) co
 
 // The process that has rerun a member's join command, if its disk has that member's vote record of this epoch.
 const Requester* RestartPlanner::find_intact_successor(int index) const {
-  const Requester* successor = requesters_.find_requester(view_.get_member(index).slot);
+  const Requester* successor = requesters_.find_successor(view_.get_member(index));
   const VoterId voter{view_.roster.job_id, view_.roster.epoch, index};
   return successor != nullptr && successor->voter == voter ? successor : nullptr;
 }
 
-// A refusal alone may come from a firewall. Together with a new process for the same slot it shows an exit.
+// A refusal alone may come from a firewall. Together with a new process at the member's IP address it completes a
+// quorum. The address may have moved, so that does not shorten the wait for the member's lease.
 bool RestartPlanner::has_exited(int index) const {
   return stop_state_.exited_members.contains(index) ||
-         (statuses_.has_refused(index) && requesters_.find_requester(view_.get_member(index).slot) != nullptr);
+         (statuses_.has_refused(index) && requesters_.find_successor(view_.get_member(index)) != nullptr);
 }
 
 bool RestartPlanner::is_lost(int index) const {

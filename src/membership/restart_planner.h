@@ -10,7 +10,7 @@ namespace libra::membership {
 
 class RestartPlanner {
  public:
-  // `stop_state` has a cause.
+  // Only find_electorate() and is_success_final() are valid while `stop_state` has no cause.
   RestartPlanner(const Context& context, const View& view, const StatusTable& statuses, const StopState& stop_state,
                  const RequesterTable& requesters)
       : context_(context), view_(view), statuses_(statuses), stop_state_(stop_state), requesters_(requesters) {}
@@ -20,6 +20,8 @@ class RestartPlanner {
   // The nodes that cannot run the next attempt now.
   std::vector<int> list_unavailable_nodes() const;
   Electorate find_electorate() const;
+  // Whether so many members have accepted the attempt's success that no plan can be chosen.
+  bool is_success_final() const;
   // The history once this attempt is restarted. The first loss of a host since the last progress is no retry.
   RestartHistory update_history(const StopCause& cause) const;
   // Returns nothing while a member is undecided.

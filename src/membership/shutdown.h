@@ -11,8 +11,8 @@ namespace libra::membership {
 
 class Shutdown {
  public:
-  Shutdown(Context& context, JobOutcome outcome, bool is_reporter, std::vector<Member> neighbors)
-      : context_(context), end_{std::move(outcome)}, is_reporter_(is_reporter), neighbors_(std::move(neighbors)) {
+  Shutdown(Context& context, JobEnd end, bool is_reporter, std::vector<Member> neighbors)
+      : context_(context), end_(std::move(end)), is_reporter_(is_reporter), neighbors_(std::move(neighbors)) {
     send_outcome();
   }
 
@@ -22,10 +22,12 @@ class Shutdown {
   }
 
   void handle_message(const Message& message) {
-    if (std::holds_alternative<JobEnd>(message.payload)) {
+    const Payload& payload = message.payload;
+    if (std::holds_alternative<JobEnd>(payload) || std::holds_alternative<PastJobEnd>(payload) ||
+        std::holds_alternative<AddressReused>(payload)) {
       remove_neighbor(message.header.sender.address);
-    } else if (message.header.job_id == context_.get_header().job_id &&
-               std::holds_alternative<Heartbeat>(message.payload)) {
+    } else if (message.header.job_id == context_.get_header().job_id && std::holds_alternative<Heartbeat>(payload) &&
+               end_.scope != EndScope::kLocal) {
       context_.send(message.header.sender, end_);
     }
   }

@@ -10,12 +10,16 @@ class StatusTable {
   StatusTable(const Context& context, int member_count)
       : context_(context), start_time_(context.get_time()), entries_(member_count, Entry{start_time_}) {}
 
-  // Returns whether `status` is the member's first one or the first with its result.
+  // Returns whether `status` is the member's first one, or the first with its result or with the attempt's success.
   bool record_status(int member_index, Status status) {
     Entry& entry = entries_[member_index];
     const bool had_result = entry.status && entry.status->result;
-    const bool is_new = !entry.status || (status.result && !had_result);
-    if (had_result) status.result = std::move(entry.status->result);  // a reordered status must not withdraw it
+    const bool is_new_success = status.stop_state.has_succeeded && !has_accepted_success(member_index);
+    const bool is_new = !entry.status || (status.result && !had_result) || is_new_success;
+    // A reordered status must not withdraw either.
+    if (had_result) status.result = std::move(entry.status->result);
+    status.stop_state.has_succeeded |= has_accepted_success(member_index);
+    if (is_new_success) ++success_count_;
     if (!entry.status && get_age() >= get_reply_window()) late_reply_time_ = context_.get_time();
     entry = {context_.get_time(), std::move(status)};
     return is_new;
@@ -38,6 +42,11 @@ class StatusTable {
     return late_reply_time_ && context_.get_elapsed(*late_reply_time_) < get_reply_window();
   }
 
+  bool has_accepted_success(int member_index) const {
+    return entries_[member_index].status && entries_[member_index].status->stop_state.has_succeeded;
+  }
+  int get_success_count() const { return success_count_; }
+
   // Requires is_responsive(member_index).
   const Status& get_status(int member_index) const { return *entries_[member_index].status; }
   const AttemptResult* find_result(int member_index) const {
@@ -56,6 +65,7 @@ class StatusTable {
   TimePoint start_time_;
   std::optional<TimePoint> late_reply_time_;
   std::vector<Entry> entries_;
+  int success_count_ = 0;
 };
 
 }  // namespace libra::membership

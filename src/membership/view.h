@@ -19,8 +19,10 @@ struct RestartHistory {
   // By incarnation, how many files an agent contributed when it was replaced after a refusal by storage. Kept until
   // the next failure of another kind.
   std::map<std::uint64_t, int> file_counts;
+  std::set<std::uint64_t> command_digests;  // of the members of all earlier epochs
 
-  LIBRA_FIELDS(retry_count, highest_step, lost_slots, former_node_numbers, silent_incarnations, file_counts)
+  LIBRA_FIELDS(retry_count, highest_step, lost_slots, former_node_numbers, silent_incarnations, file_counts,
+               command_digests)
 };
 
 // The value of a consensus round: how the next view differs from the current one. It is sent to every voter, so it
@@ -64,6 +66,11 @@ struct View {
       if (get_member(index).*field == value) return index;
     }
     return std::nullopt;
+  }
+
+  // Only a command of the first view may join a running job.
+  bool admits_command(std::uint64_t command_digest) const {
+    return history.command_digests.contains(command_digest) || find_member(&Member::command_digest, command_digest);
   }
 
   View apply_plan(const RestartPlan& plan, const Placement& first_placement) const {

@@ -5,7 +5,7 @@
 namespace libra {
 namespace {
 
-constexpr std::uint64_t kProtocolVersion = 0x0300'0041'5242'494c;  // "LIBRA", 0, 0, 3
+constexpr std::uint64_t kProtocolVersion = 0x0400'0041'5242'494c;  // "LIBRA", 0, 0, 4
 
 struct Hello {
   std::uint64_t protocol_version;

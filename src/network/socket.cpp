@@ -1,9 +1,12 @@
 #include "network/socket.h"
 
 #include <fcntl.h>
+#include <ifaddrs.h>
 #include <netinet/tcp.h>
 
 #include <cerrno>
+#include <cstring>
+#include <memory>
 
 #include "network/socket_address.h"
 
@@ -43,6 +46,15 @@ tcp_info get_tcp_info(const FileDescriptor& socket) {
   return info;
 }
 
+// The route to a primary address of this host has that address as its source.
+bool is_route_source(const Address& address) {
+  try {
+    return find_local_address(address).host == address.host;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
 }  // namespace
 
 FileDescriptor open_listening_socket(const Address& address) {
@@ -77,10 +89,31 @@ Address find_local_address(const Address& remote) {
   return {.host = get_socket_address(socket).host};
 }
 
+// bind() is no test, since net.ipv4.ip_nonlocal_bind lets it succeed for any address.
 bool is_local_address(const Address& address) {
-  const SocketAddress local = convert_to_socket_address({.host = address.host});
-  const FileDescriptor socket = create_socket(local, SOCK_DGRAM);
-  return socket && ::bind(socket.get(), &local.storage.generic, local.size) == 0;
+  if (is_loopback(address) || address.host == create_wildcard_address().host ||
+      address.host == create_ipv4_address({INADDR_ANY}, 0).host) {
+    return true;
+  }
+  ifaddrs* list = nullptr;
+  if (::getifaddrs(&list) < 0) return is_route_source(address);
+  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> owner(list, ::freeifaddrs);
+  for (const ifaddrs* entry = list; entry != nullptr; entry = entry->ifa_next) {
+    const int family = entry->ifa_addr == nullptr ? AF_UNSPEC : entry->ifa_addr->sa_family;
+    if (family != AF_INET && family != AF_INET6) continue;
+    SocketAddress local;
+    std::memcpy(&local.storage, entry->ifa_addr, family == AF_INET ? sizeof(sockaddr_in) : sizeof(sockaddr_in6));
+    if (convert_to_address(local).host == address.host) return true;
+  }
+  return false;
+}
+
+// With SO_REUSEADDR the probe conflicts with a listener, but not with closed connections or with a later listener.
+bool has_local_listener(const Address& address) {
+  const SocketAddress local = convert_to_socket_address(address);
+  const FileDescriptor socket = create_socket(local, SOCK_STREAM);
+  set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
+  return ::bind(socket.get(), &local.storage.generic, local.size) < 0 && errno == EADDRINUSE;
 }
 
 FileDescriptor start_connect(const Address& address) {

@@ -21,6 +21,9 @@ Address find_local_address(const Address& remote);
 // Returns whether `address` belongs to an interface of this host.
 bool is_local_address(const Address& address);
 
+// Returns whether a socket listens on `address`, which is local.
+bool has_local_listener(const Address& address);
+
 // These return an empty descriptor and set errno on failure. start_connect does not wait for the connection.
 FileDescriptor start_connect(const Address& address);
 FileDescriptor accept_connection(const FileDescriptor& listening_socket);

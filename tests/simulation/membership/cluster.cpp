@@ -24,6 +24,7 @@ JobOptions Cluster::create_options(int host, int slot) {
                      .slot = slot,
                      .address = format_text("{}:{}", host, host < config.rendezvous_count ? 0 : agents.size() + 1),
                      .host_name = format_text("host{}", host),
+                     .host_id = (static_cast<std::uint64_t>(host) << 32) + power_loss_counts_[host],
                      .parameter_digest = 1,
                      .max_restarts = config.max_restarts,
                      .should_restart_on_survivors = config.should_restart_on_survivors,
@@ -63,6 +64,7 @@ void Cluster::cut_power(int host) {
   get_agent(host).kill();
   get_disk(host).lose_power();
   hosts_.at(host).has_power = false;
+  ++power_loss_counts_[host];
 }
 
 void Cluster::cut_between(const std::set<int>& sources, const std::set<int>& destinations, Duration duration) {
@@ -78,6 +80,12 @@ void Cluster::isolate_hosts(const std::set<int>& hosts, Duration duration) {
                   duration);
 }
 
+void Cluster::isolate_hosts_with_rejection(const std::set<int>& hosts, Duration duration) {
+  scheduler.trace_event("a firewall rejects {} for {:.1f} s", format_hosts(hosts), convert_to_seconds(duration));
+  isolate_hosts(hosts, duration);
+  firewalls_.emplace_back(hosts, scheduler.get_time() + duration);
+}
+
 void Cluster::crash_rank(int host) {
   SimulatedAgent& agent = get_agent(host);
   agent.post_event([&agent](Membership& membership) {
@@ -88,21 +96,39 @@ void Cluster::crash_rank(int host) {
 }
 
 void Cluster::route_message(SimulatedAgent& sender, const std::string& address, Bytes message) {
-  network.transmit(sender.host, parse_host(address), [this, &sender, address, message = std::move(message)] {
+  const int destination = find_host(address);
+  const auto is_rejecting = [&](const auto& firewall) {
+    const auto& [hosts, end_time] = firewall;
+    return scheduler.get_time() < end_time && hosts.contains(sender.host) != hosts.contains(destination);
+  };
+  if (std::ranges::any_of(firewalls_, is_rejecting)) {
+    return scheduler.schedule(config.conditions.max_delay, [&sender, address] {
+      sender.post_event([address](Membership& membership) {
+        membership.handle_connection_refused(address, RefusalKind::kUnverified);
+      });
+    });
+  }
+  network.transmit(sender.host, destination, [this, &sender, address, message = std::move(message)] {
     deliver_message(sender, address, message);
   });
 }
 
+int Cluster::find_host(const std::string& address) const {
+  const auto entry = moved_addresses_.find(parse_host(address));
+  return entry == moved_addresses_.end() ? parse_host(address) : entry->second;
+}
+
 void Cluster::deliver_message(SimulatedAgent& sender, const std::string& address, const Bytes& message) {
-  const auto host = hosts_.find(parse_host(address));
+  const auto host = hosts_.find(find_host(address));
   if (host == hosts_.end() || !host->second.has_power) return;
   SimulatedAgent& receiver = *host->second.agent;
   if (receiver.is_alive() && receiver.options.address == address) {
     return receiver.post_event([message](Membership& membership) { membership.handle_message(message); });
   }
   if (network.is_cut(host->first, sender.host)) return;
-  sender.post_event([address, proves_exit = config.is_exit_provable](Membership& membership) {
-    membership.handle_connection_refused(address, proves_exit);
+  const bool proves_exit = config.is_exit_provable && host->first == parse_host(address);
+  sender.post_event([address, proves_exit](Membership& membership) {
+    membership.handle_connection_refused(address, proves_exit ? RefusalKind::kExit : RefusalKind::kUnverified);
   });
 }
 
@@ -110,6 +136,7 @@ void Cluster::handle_attempt_start(SimulatedAgent& agent) {
   const Roster& roster = agent.attempts.back().roster;
   const auto [entry, is_new] = attempts_.try_emplace({roster.job_id, roster.epoch});
   Attempt& attempt = entry->second;
+  require(!is_new || !succeeded_job_ids_.contains(roster.job_id), "a job restarts after its success");
   if (is_new) attempt.roster = roster;
   require(attempt.roster == roster, "two rosters for one epoch");
   attempt.agents.push_back(&agent);
@@ -140,6 +167,14 @@ void Cluster::handle_running_ranks(const SimulatedAgent& agent) {
   require(false, format_text("host {} runs epoch {} after epoch {} started", agent.host, roster.epoch, started_epoch));
 }
 
+void Cluster::handle_success(const SimulatedAgent& agent) {
+  require(has_completed_attempt_, "success without a complete attempt");
+  if (agent.attempts.empty()) return;
+  const std::uint64_t job_id = agent.attempts.back().roster.job_id;
+  require(std::prev(attempts_.upper_bound({job_id, UINT64_MAX}))->second.is_complete, "success of a replaced attempt");
+  succeeded_job_ids_.insert(job_id);
+}
+
 bool Cluster::is_running(const Attempt& attempt) {
   return attempt.agents.size() == attempt.roster.nodes.size() &&
          std::ranges::all_of(attempt.agents, [&](const SimulatedAgent* agent) {
@@ -148,16 +183,16 @@ bool Cluster::is_running(const Attempt& attempt) {
          });
 }
 
-void Cluster::complete_when_connected(const Attempt& attempt) {
+void Cluster::complete_when_connected(Attempt& attempt) {
   if (!is_running(attempt)) return;
   const bool is_blocked = std::ranges::any_of(attempt.agents, [&](SimulatedAgent* agent) {
-    const int peer = parse_host(attempt.roster.nodes[agent->list_linked_nodes().front()].address);
+    const int peer = find_host(attempt.roster.nodes[agent->list_linked_nodes().front()].address);
     return agent->is_paused() || !agent->can_ranks_run() || !workload->has_finished(*agent) ||
            network.is_cut(agent->host, peer) || network.is_cut(peer, agent->host);
   });
   if (is_blocked) return scheduler.schedule(1s, [&] { complete_when_connected(attempt); });
-  has_completed_attempt_ = true;
-  for (SimulatedAgent* agent : attempt.agents) agent->end_ranks({});
+  has_completed_attempt_ = attempt.is_complete = true;
+  for (SimulatedAgent* agent : attempt.agents) agent->finish_ranks();
 }
 
 }  // namespace libra::simulation

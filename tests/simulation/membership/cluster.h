@@ -1,8 +1,8 @@
 // Hosts with simulated agents, and a model of the program that they run.
 //
 // The program completes once all nodes of one attempt run together after `work_time`. The cluster checks the safety
-// invariants on every command: one roster per epoch, never two attempts of a job that both have all their nodes, and
-// no rank that can run once a rank of a later attempt has started (P8).
+// invariants on every command: one roster per epoch, never two attempts of a job that both have all their nodes, no
+// rank that can run once a rank of a later attempt has started (P8), and status 0 only from a job's last attempt.
 #pragma once
 
 #include <deque>
@@ -61,6 +61,10 @@ class Cluster {
   void cut_power(int host);
   void cut_between(const std::set<int>& sources, const std::set<int>& destinations, Duration duration);
   void isolate_hosts(const std::set<int>& hosts, Duration duration);
+  // As isolate_hosts, but a firewall refuses the connections.
+  void isolate_hosts_with_rejection(const std::set<int>& hosts, Duration duration);
+  // Messages for the IP address of `old_host` reach `new_host` from now on.
+  void move_address(int old_host, int new_host) { moved_addresses_[old_host] = new_host; }
   void crash_rank(int host);
 
   // The newest process of `host`.
@@ -73,6 +77,7 @@ class Cluster {
   void handle_attempt_start(SimulatedAgent& agent);
   void handle_rank_start(const SimulatedAgent& agent);
   void handle_running_ranks(const SimulatedAgent& agent);
+  void handle_success(const SimulatedAgent& agent);
   void handle_agent_exit() { --live_agent_count_; }
 
   const ClusterConfig config;
@@ -93,14 +98,20 @@ class Cluster {
     Roster roster;
     std::vector<SimulatedAgent*> agents;
     int started_node_count = 0;
+    bool is_complete = false;
   };
 
   static bool is_running(const Attempt& attempt);
-  void complete_when_connected(const Attempt& attempt);
+  void complete_when_connected(Attempt& attempt);
+  int find_host(const std::string& address) const;
   void deliver_message(SimulatedAgent& sender, const std::string& address, const Bytes& message);
 
   Workload idle_workload_;
   std::map<int, Host> hosts_;
+  std::map<int, int> power_loss_counts_;                        // by host
+  std::map<int, int> moved_addresses_;                          // the new host by the old one
+  std::vector<std::pair<std::set<int>, TimePoint>> firewalls_;  // the hosts behind each, and its end
+  std::set<std::uint64_t> succeeded_job_ids_;
   std::map<std::pair<std::uint64_t, std::uint64_t>, Attempt> attempts_;  // by job id and epoch
   std::map<std::uint64_t, std::uint64_t> started_epochs_;                // the newest with a started rank, by job id
   int live_agent_count_ = 0;

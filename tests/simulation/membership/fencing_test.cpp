@@ -137,7 +137,7 @@ TEST_F(Fencing, JobsThatCannotReplaceASilentNodeHaveNoLeases) {
   for (const ClusterConfig& config : {ClusterConfig{.max_restarts = 0},
                                       {.failure_timeout = 0s},
                                       {.node_count = 1, .spare_count = 2},
-                                      {.node_count = 2}}) {
+                                      {.node_count = 2, .can_hosts_rejoin = false}}) {
     start_job(config).get_agent(0).pause(1h);
     expect_ranks_to_run_for({0}, 1min);
   }

@@ -46,6 +46,12 @@ void SimulatedAgent::finish_preparation() {
   start_ranks_within_lease();
 }
 
+void SimulatedAgent::finish_ranks() {
+  if (exit_delay == Duration::zero()) return end_ranks({.is_complete = true});
+  attempts.back().has_finalized = true;
+  schedule_for_attempt(get_time() + exit_delay, [this] { end_ranks({.is_complete = true}); });
+}
+
 void SimulatedAgent::end_ranks(AttemptResult result) {
   result.memory = {1, static_cast<std::uint64_t>(cluster_.config.max_ranks_per_host)};
   post_event([this, attempt_count = attempts.size(), result = std::move(result)](Membership& membership) {
@@ -81,13 +87,17 @@ void SimulatedAgent::send_message(const std::string& address, ByteView message) 
   cluster_.route_message(*this, address, Bytes(message.begin(), message.end()));
 }
 
-void SimulatedAgent::persist_record(Bytes record) {
+void SimulatedAgent::persist_record(Bytes record, VoterRole) {
   require(!std::exchange(is_persisting_, true), "two persist requests are open");
   cluster_.get_disk(host).write_and_sync(std::move(record), [this] {
     is_persisting_ = false;
     post_event(&Membership::handle_record_persisted);
   });
   if (cluster_.on_persist) cluster_.on_persist(*this);
+}
+
+void SimulatedAgent::persist_last_record(Bytes record, VoterRole) {
+  cluster_.get_disk(host).restore(std::move(record));
 }
 
 // One link per node, known only to one end, and for most node counts outside the overlay.
@@ -130,6 +140,7 @@ void SimulatedAgent::stop_attempt(const StopCause& cause) {
   scheduler_.trace_event("host {} stops: {}", host, cause.text);
   attempt.cause = cause;
   attempt.stop_time = get_time();
+  if (attempt.has_finalized && cause.kind == StopKind::kFailure) return;
   AttemptResult result{.exit_status = 1};
   const std::uint64_t epoch = attempt.roster.epoch;
   if (cluster_.config.has_checkpoints) membership_.report_checkpoint({epoch, static_cast<std::int64_t>(epoch)});
@@ -151,7 +162,7 @@ void SimulatedAgent::deliver_notice(ByteView notice) {
 
 void SimulatedAgent::end_job(const JobOutcome& job_outcome, bool is_job_reporter) {
   require(!outcome, "end_job is called twice");
-  require(job_outcome.exit_status != 0 || cluster_.has_completed_attempt(), "success without a complete attempt");
+  if (job_outcome.exit_status == 0) cluster_.handle_success(*this);
   outcome = job_outcome;
   is_reporter = is_job_reporter;
   cluster_.workload->handle_job_end(*this);

@@ -17,6 +17,7 @@ struct AttemptRecord {
   std::optional<StopCause> cause;  // the first one
   TimePoint stop_time;
   bool is_prepared = false;
+  bool has_finalized = false;
   bool has_ended = false;
   std::optional<Lease> lease;
   bool is_lease_final = false;
@@ -33,6 +34,8 @@ class SimulatedAgent : public MembershipHost {
   void kill();
   // The ranks start once they also have a lease.
   void finish_preparation();
+  // The ranks have finalized, and return 0 after `exit_delay`.
+  void finish_ranks();
   void end_ranks(AttemptResult result);
 
   bool is_alive() const { return is_alive_; }
@@ -47,7 +50,8 @@ class SimulatedAgent : public MembershipHost {
   double get_lease_time_s() override;
   void set_timer(TimePoint deadline) override;
   void send_message(const std::string& address, ByteView message) override;
-  void persist_record(Bytes record) override;
+  void persist_record(Bytes record, VoterRole role) override;
+  void persist_last_record(Bytes record, VoterRole role) override;
   std::vector<int> list_linked_nodes() override;
   void handle_checkpoint(const CheckpointSummary& checkpoint) override;
   std::string format_resume_hint() override;
@@ -66,6 +70,7 @@ class SimulatedAgent : public MembershipHost {
   bool is_reporter = false;
   bool ignores_errors = false;   // the ranks then use their whole grace period
   bool has_disk_failed = false;  // the agent then exits once its ranks have ended
+  Duration exit_delay{};
   std::int64_t sent_message_count = 0;
 
  private:

@@ -50,5 +50,32 @@ TEST(RankSupervisor, AnswersARequestThatPrecedesTheEndOfTheStart) {
   EXPECT_EQ(reply->body, encode(1));
 }
 
+// A rank can handle the error of a failure, finalize and return 0 without having done its work.
+TEST(RankSupervisor, AResultIsCompleteOnlyIfTheRanksHadFinalizedBeforeTheStop) {
+  for (const RankPhase phase_at_stop : {RankPhase::kBeforeInit, RankPhase::kFinalized}) {
+    EventLoop loop;
+    const JobDescription job{.placement = Placement::create_even(1, 1)};
+    const Roster roster;
+    const NodeSegment segment = NodeSegment::create({job.placement});
+    ManualProcesses processes;
+    std::optional<AttemptResult> result;
+    RankSupervisor supervisor(loop, job, roster, segment, processes,
+                              {.on_ended = [&](const AttemptResult& node_result) { result = node_result; }});
+    supervisor.renew_lease({.expiry_time_s = std::numeric_limits<double>::infinity()});
+    supervisor.start_ranks();
+    while (!processes.rank_socket) loop.run_once();
+    processes.handlers.on_start();
+
+    segment.get_rank_status(0).phase = phase_at_stop;
+    supervisor.stop_ranks({});
+    segment.get_rank_status(0).phase = RankPhase::kFinalized;
+    processes.handlers.on_exit(0);
+    while (!result) loop.run_once();
+
+    EXPECT_EQ(result->exit_status, 0);
+    EXPECT_EQ(result->is_complete, phase_at_stop == RankPhase::kFinalized);
+  }
+}
+
 }  // namespace
 }  // namespace libra

@@ -1,0 +1,38 @@
+# A firewall or a moved address passed for the exit of an agent
+
+Found by model testers at 24d291d. Two attempts of one job ran at once, for up to the whole job.
+
+Cases: `even_split_with_reject_both_sides_continue`, `firewall_reject_and_rerun_two_live_attempts`,
+`shared_directory_gives_live_members_vote_to_rerun`, `rendezvous_address_takeover_skips_lease_wait`,
+`nonlocal_bind_reject_overlaps_attempts`, `nonlocal_bind_prevents_join`, `refused_connection_at_start_delays_report_120_s`.
+
+## Cause
+
+Four observations counted as an exit although the agent could be alive: a refusal together with a rerun on any host, an `AddressReused` from any
+host, a refusal from an address that `bind` accepted (with `ip_nonlocal_bind`, all do), and a refusal by a local firewall. An exit makes half of the
+agents a quorum, hands the vote to the rerun, and skips the lease wait.
+
+## Fix
+
+Evidence now has three grades.
+
+| Origin | Effect |
+|---|---|
+| The member's own kernel: an orderly close and a refusal; `AddressReused` with its host id (boot id and network namespace); a local refusal with that id while nothing listens on the port | An exit |
+| Its IP address: a refusal or `AddressReused`, and a rerun at that address | Completes a quorum and continues the vote, but the lease is waited out |
+| Any other address | None |
+
+Two nodes without a spare get leases in join mode, since the second grade can replace one of them. `is_local_address` uses `getifaddrs` and all of
+127.0.0.0/8. Comparing IP addresses alone, as the cases suggest, would have missed the moved address.
+
+Not covered: a moved address on each side of an even split, and a moved address in a job of one node, which has no lease.
+
+## Tests
+
+`exit_evidence_test.cpp` adds a rejecting firewall and a moved address to the membership simulation, as scenarios and with seeds.
+`tests/fault/test_exit_evidence.py` has the two local causes. `Fencing.JobsThatCannotReplaceASilentNodeHaveNoLeases` expected no lease for two nodes
+in join mode, which is the bug; it now expects that for two nodes outside join mode.
+
+## Cost
+
+A host that reboots within the lease is replaced after 15.3 s instead of at once. In a join-mode job of two nodes, a cut leaves the ranks a grace period of about 4 s.

@@ -1,0 +1,67 @@
+// The agents outside the view that get the job's outcome: the overlay neighbors that the job went on without, and per
+// slot the last standby. Unlike in the RequesterTable, an entry outlasts both an epoch and a pause of its agent.
+//
+// Each also gets a keepalive every 20 s. The kernel of a paused agent accepts those, so the agent finds the outcome
+// when it resumes, also after the others have exited.
+#pragma once
+
+#include <algorithm>
+
+#include "membership/context.h"
+
+namespace libra::membership {
+
+class NonMemberTable {
+ public:
+  explicit NonMemberTable(Context& context) : context_(context) {}
+
+  void record_standby(const Member& standby) {
+    std::erase_if(entries_, [&](const Entry& entry) {
+      return entry.member.address == standby.address || (entry.request_time && entry.member.slot == standby.slot);
+    });
+    entries_.push_back({standby, context_.get_time()});
+  }
+
+  // `neighbors` are those of the epoch before `view`.
+  void update_members(const std::vector<Member>& neighbors, const View& view) {
+    for (const Member& neighbor : neighbors) entries_.push_back({neighbor});
+    std::erase_if(entries_,
+                  [&](const Entry& entry) { return view.find_member(&Member::address, entry.member.address); });
+  }
+
+  void remove_member(const std::string& address) {
+    std::erase_if(entries_, [&](const Entry& entry) { return entry.member.address == address; });
+  }
+
+  void handle_tick() {
+    if (context_.get_elapsed(keepalive_time_) < kKeepaliveInterval) return;
+    keepalive_time_ = context_.get_time();
+    send_to_all(Heartbeat{.is_reply = true});
+  }
+
+  void send_to_all(const Payload& payload) {
+    for (const Entry& entry : entries_) context_.send(entry.member, payload);
+  }
+
+  // The standbys that have asked for admission within the failure timeout.
+  std::vector<Member> list_live_standbys() const {
+    std::vector<Member> standbys;
+    for (const Entry& entry : entries_) {
+      if (entry.request_time && context_.get_elapsed(*entry.request_time) < context_.get_silence_limit())
+        standbys.push_back(entry.member);
+    }
+    return standbys;
+  }
+
+ private:
+  struct Entry {
+    Member member;
+    std::optional<TimePoint> request_time;
+  };
+
+  Context& context_;
+  std::vector<Entry> entries_;
+  TimePoint keepalive_time_;
+};
+
+}  // namespace libra::membership

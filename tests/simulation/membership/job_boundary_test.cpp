@@ -1,0 +1,88 @@
+// Two jobs in sequence, with the same key, rendezvous addresses and layout.
+#include "simulation/membership/scenario_fixture.h"
+
+namespace libra::simulation {
+namespace {
+
+class JobBoundary : public Scenario {
+ protected:
+  void start_other_command(int host) {
+    JobOptions options = cluster_->create_options(host, host);
+    ++options.command_digest;
+    cluster_->start_agent(host, options);
+  }
+
+  void wait_for_exit(int host) {
+    ASSERT_TRUE(cluster_->scheduler.run_until([&] { return !cluster_->get_agent(host).is_alive(); }, 10min));
+  }
+
+  void expect_new_job(int host) {
+    expect_outcome(host, 0, "");
+    ASSERT_EQ(cluster_->get_agent(host).attempts.size(), 1) << "host " << host;
+    EXPECT_EQ(cluster_->get_agent(host).attempts.front().roster.epoch, 1);
+  }
+};
+
+TEST_F(JobBoundary, ARerunWithAnotherCommandIsRefused) {
+  start_job({.node_count = 3, .is_exit_provable = true}).get_agent(2).kill();
+  start_other_command(2);
+  wait_for_exit(2);
+  expect_outcome(2, 1, "--node-index 2 cannot join the running job");
+  EXPECT_TRUE(cluster_->get_agent(2).attempts.empty());
+  cluster_->start_agent(2, 2);
+  cluster_->run_to_end();
+  expect_outcome(2, 0, "");
+}
+
+TEST_F(JobBoundary, TheNextJobDoesNotStandByForThePreviousOne) {
+  for (const int early_host : {0, 2}) {
+    Cluster& cluster = start_job({.node_count = 3, .spare_count = 1, .is_exit_provable = true, .work_time = 8s});
+    cluster.get_agent(early_host).kill();
+    cluster.scheduler.run_for(2s);
+    start_other_command(early_host);
+    for (const int host : {2 - early_host, 1, 3}) {
+      wait_for_exit(host);
+      start_other_command(host);
+    }
+    cluster.run_to_end();
+    expect_new_job(early_host);
+  }
+}
+
+// Host 8, the spare, is still in the first job when host 20 starts the next one on an empty disk.
+TEST_F(JobBoundary, TheNextJobDoesNotTakeTheStatusFromASpareThatMissedTheEnd) {
+  Cluster& cluster = start_job({.node_count = 8, .spare_count = 1, .rendezvous_count = 9, .work_time = 3s});
+  std::set<int> nodes{0, 1, 2, 3, 4, 5, 6, 7};
+  cluster.cut_between(nodes, {8}, 5s);
+  cluster.scheduler.run_for(2s);
+  std::erase_if(nodes, [&](int host) { return cluster.get_agent(host).is_alive(); });
+  ASSERT_FALSE(nodes.empty());
+  const int slot = *nodes.begin();
+  cluster.start_agent(20, slot);
+  for (int host = 0; host < 9; ++host) wait_for_exit(host);
+  EXPECT_TRUE(cluster.get_agent(20).is_alive());
+  for (int host = 0; host < 9; ++host) {
+    if (host != slot) cluster.start_agent(host, host);
+  }
+  cluster.run_to_end();
+  expect_new_job(20);
+}
+
+TEST_F(JobBoundary, ASpareThatMissedTheEndLearnsItFromTheNextJob) {
+  for (const int node_count : {1, 3}) {
+    Cluster& cluster = start_job({.node_count = node_count, .spare_count = 1, .work_time = 20s});
+    cluster.isolate_hosts({node_count}, 40s);
+    cluster.scheduler.run_for(41s);
+    for (int host = 0; host < node_count; ++host) {
+      expect_outcome(host, 0, "");
+      cluster.start_agent(host, host);
+    }
+    cluster.run_to_end();
+    expect_new_job(0);
+    expect_outcome(node_count, 0, "");
+    EXPECT_TRUE(cluster.get_agent(node_count).attempts.empty());
+  }
+}
+
+}  // namespace
+}  // namespace libra::simulation
