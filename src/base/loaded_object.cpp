@@ -55,6 +55,31 @@ std::span<const T> get_table(ByteView file, std::size_t offset, std::size_t byte
   return {reinterpret_cast<const T*>(file.data() + offset), byte_count / sizeof(T)};
 }
 
+// Reads sections by name. A file that cannot be opened has none.
+class ElfFile {
+ public:
+  explicit ElfFile(const std::string& path) : mapping_(map_file(path)) {}
+
+  template <typename T>
+  std::span<const T> get_section(std::string_view name) const {
+    const ByteView file = mapping_.get_bytes();
+    const std::span header = get_table<ElfW(Ehdr)>(file, 0, sizeof(ElfW(Ehdr)));
+    if (header.empty()) return {};
+    const std::span sections = get_table<ElfSection>(file, header[0].e_shoff, header[0].e_shnum * sizeof(ElfSection));
+    if (header[0].e_shstrndx >= sections.size()) return {};
+    const ElfSection& name_section = sections[header[0].e_shstrndx];
+    const std::span names = get_table<char>(file, name_section.sh_offset, name_section.sh_size);
+    for (const ElfSection& section : sections) {
+      if (section.sh_name < names.size() && &names[section.sh_name] == name)
+        return get_table<T>(file, section.sh_offset, section.sh_size);
+    }
+    return {};
+  }
+
+ private:
+  MemoryMapping mapping_;
+};
+
 // The table has no symbol count. The last chain ends at the last symbol, with its lowest bit set.
 std::size_t count_hashed_symbols(const std::uint32_t* gnu_hash_table) {
   const std::uint32_t bucket_count = gnu_hash_table[0], first_index = gnu_hash_table[1];
@@ -118,26 +143,28 @@ std::uintptr_t LoadedObject::find_exported_symbol(std::string_view name) const {
   return find_definition(get_dynamic_symbols(), find_dynamic_table<char>(DT_STRTAB), name);
 }
 
-std::uintptr_t LoadedObject::find_local_symbol(std::string_view name) const {
+// The kernel appends " (deleted)" to the path of a replaced file, so that none is found.
+std::string LoadedObject::find_file_path() const {
   const auto first_segment = std::ranges::find(segments_, ElfW(Word){PT_LOAD}, &ElfSegment::p_type);
-  // The kernel appends " (deleted)" to the path of a replaced file, so that none is found.
-  const MemoryMapping mapping = map_file(find_mapped_path(base_ + first_segment->p_vaddr));
-  const ByteView file = mapping.get_bytes();
-  const std::span header = get_table<ElfW(Ehdr)>(file, 0, sizeof(ElfW(Ehdr)));
-  if (header.empty()) return 0;
-  const std::span sections = get_table<ElfSection>(file, header[0].e_shoff, header[0].e_shnum * sizeof(ElfSection));
-  const auto symbols = std::ranges::find(sections, ElfW(Word){SHT_SYMTAB}, &ElfSection::sh_type);
-  if (symbols == sections.end() || symbols->sh_link >= sections.size()) return 0;
-  const std::span strings =
-      get_table<char>(file, sections[symbols->sh_link].sh_offset, sections[symbols->sh_link].sh_size);
-  if (strings.empty()) return 0;
-  return find_definition(get_table<ElfSymbol>(file, symbols->sh_offset, symbols->sh_size), strings.data(), name);
+  return find_mapped_path(base_ + first_segment->p_vaddr);
 }
 
+std::uintptr_t LoadedObject::find_local_symbol(std::string_view name) const {
+  const ElfFile file(find_file_path());
+  const std::span symbols = file.get_section<ElfSymbol>(".symtab");
+  const std::span strings = file.get_section<char>(".strtab");
+  return strings.empty() ? 0 : find_definition(symbols, strings.data(), name);
+}
+
+bool LoadedObject::is_stripped() const { return ElfFile(find_file_path()).get_section<char>(".symtab").empty(); }
+
 std::vector<std::string_view> LoadedObject::list_imported_symbols() const {
+  // The hash table does not count the imports if the object exports nothing.
+  const std::size_t count =
+      std::max(get_dynamic_symbols().size(), ElfFile(find_file_path()).get_section<ElfSymbol>(".dynsym").size());
   const char* strings = find_dynamic_table<char>(DT_STRTAB);
   std::vector<std::string_view> names;
-  for (const ElfSymbol& symbol : get_dynamic_symbols()) {
+  for (const ElfSymbol& symbol : std::span(find_dynamic_table<ElfSymbol>(DT_SYMTAB), count)) {
     if (symbol.st_shndx == SHN_UNDEF) names.emplace_back(strings + symbol.st_name);
   }
   return names;

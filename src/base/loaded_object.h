@@ -34,12 +34,14 @@ class LoadedObject {
   std::uintptr_t find_exported_symbol(std::string_view name) const;
   // The same for the symbol table of the file. Also 0 if the file is stripped, or was replaced after loading.
   std::uintptr_t find_local_symbol(std::string_view name) const;
+  bool is_stripped() const;
   std::vector<std::string_view> list_imported_symbols() const;
 
   // Runs the functions that the loader would run at exit.
   void run_destructors() const;
 
  private:
+  std::string find_file_path() const;
   std::uintptr_t find_dynamic_value(int tag) const;
   template <typename T>
   const T* find_dynamic_table(int tag) const;

@@ -20,7 +20,7 @@ set(directory ${PROJECT_BINARY_DIR}/include/libra/all_buffers)
 add_custom_command(
   OUTPUT ${directory}/mpi.mod
   COMMAND ${CMAKE_COMMAND} -E make_directory ${directory}
-  COMMAND ${CMAKE_Fortran_COMPILER} -fsyntax-only -I${PROJECT_BINARY_DIR}/include -J${directory} ${source}
+  COMMAND ${CMAKE_Fortran_COMPILER} -fsyntax-only -I${directory} -I${PROJECT_BINARY_DIR}/include -J${directory} ${source}
   COMMAND ${CMAKE_COMMAND} -E touch ${directory}/mpi.mod
   DEPENDS ${source} mpi_fortran)
 add_custom_target(all_buffers_module ALL DEPENDS ${directory}/mpi.mod)

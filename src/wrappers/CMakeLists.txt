@@ -18,8 +18,8 @@ file(CREATE_LINK mpicxx ${PROJECT_BINARY_DIR}/bin/mpic++ SYMBOLIC)
 if(LIBRA_HAS_FORTRAN)
   get_filename_component(fortran_compiler ${CMAKE_Fortran_COMPILER} NAME)
   string(REGEX REPLACE "^f95$" gfortran fortran_compiler ${fortran_compiler})
-  # Through mpif.h a program passes buffers of different types to one procedure, which gfortran rejects by default.
-  libra_add_compiler_wrapper(mpifort ${fortran_compiler} LIBRA_FC -fc "-lmpi_fortran -lmpi_abi" -fallow-argument-mismatch)
+  libra_add_compiler_wrapper(mpifort ${fortran_compiler} LIBRA_FC -fc
+                             "${LIBRA_FORTRAN_LINK_OPTIONS} -lmpi_fortran -lmpi_abi" ${LIBRA_FORTRAN_COMPILE_OPTIONS})
   foreach(alias mpif77 mpif90)
     file(CREATE_LINK mpifort ${PROJECT_BINARY_DIR}/bin/${alias} SYMBOLIC)
   endforeach()

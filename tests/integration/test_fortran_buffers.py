@@ -95,7 +95,7 @@ def run_source(runner, tmp_path):
 def test_nonblocking_calls_access_sections_and_reach_a_profiler(run_source, binding, options):
     source = (SOURCE_DIRECTORY / "tests" / "programs" / "nonblocking_sections.F90").read_text()
     result = run_source(source, "-cpp", binding, *options.split())
-    assert (result.exit_status, result.stdout) == (0, "receive_count=5\n" * 2), result.stderr
+    assert (result.exit_status, result.stdout) == (0, "receive_count=6\n" * 2), result.stderr
 
 
 @pytest.mark.parametrize("promotion", ["", "-fdefault-real-8"])
@@ -158,10 +158,10 @@ def test_optimizer_keeps_accesses_to_buffers_without_attributes(runner, tmp_path
 
 
 def test_every_interface_of_the_include_file_has_a_symbol(runner):
-    labels = re.findall(r"NAME='(\w+)'", (BUILD_DIRECTORY / "include/libra/all_buffers/mpif.h").read_text())
+    names = re.findall(r"Subroutine (MPI_\w+)", (BUILD_DIRECTORY / "include/libra/all_buffers/mpif.h").read_text())
     symbols = run_checked(runner, "nm", "-D", "--format=just-symbols", BUILD_DIRECTORY / "lib/libmpi_abi.so.1").split()
-    assert "mpi_isend_cfi_" in labels
-    assert {prefix + label for label in labels for prefix in ("", "p")} <= set(symbols)
+    assert len(set(names)) == len(names) > 90
+    assert {f"{name.lower()}_" for name in names} <= set(symbols)
 
 
 def test_plain_include_file_allows_external_statements(run_source):

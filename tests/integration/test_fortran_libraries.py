@@ -23,6 +23,7 @@ LINK_OPTIONS = {
     "copy": ["copy.c"],
     "symbolic_copy": ["copy.c", "-Wl,-Bsymbolic", "-s", "-Wl,--hash-style=sysv"],
     "hidden_copy": ["copy.c", HIDING_OPTION],
+    "hidden_and_stripped_copy": ["copy.c", HIDING_OPTION, "-s"],
 }
 
 
@@ -31,11 +32,11 @@ def build_library(runner, tmp_path):
     (tmp_path / "exports.map").write_text("{ global: run_checks; local: *; };\n")
     (tmp_path / "copy.c").write_text(COPY_SOURCE)
 
-    def build(name, binding, options, padding=1):
+    def build(name, binding, options, padding=1, compiler=None):
         source = SOURCE_DIRECTORY / "tests" / "programs" / "special_arguments.F90"
         definitions = f"-DBINDING={BINDINGS[binding]}", f"-DPADDING={padding}"
-        command = get_tool_path("mpifort"), "-w", "-shared", "-fPIC", *definitions, source, *options, "-o", name
-        run_checked(runner, *command, cwd=tmp_path)
+        arguments = "-w", "-shared", "-fPIC", *definitions, source, *options, "-o", name
+        run_checked(runner, compiler or get_tool_path("mpifort"), *arguments, cwd=tmp_path)
 
     return build
 
@@ -64,8 +65,9 @@ def test_special_arguments_are_recognized_in_every_loading_order(build_library, 
 
 
 @pytest.mark.parametrize("binding", BINDINGS)
-def test_copy_without_any_symbol_is_an_error(build_library, run_loader, binding):
-    build_library("a.so", binding, ["copy.c", HIDING_OPTION, "-s"])
+def test_copy_without_any_symbol_is_an_error(runner, build_library, run_loader, binding):
+    compiler, *options = run_checked(runner, get_tool_path("mpifort"), "-show").split()
+    build_library("a.so", binding, ["copy.c", HIDING_OPTION, "-s", *options], compiler=compiler)
     result = run_loader("init load:./a.so call:./a.so:run_checks")
     assert (result.exit_status, result.stdout) == (1, "")
     assert "MPI_Allreduce: an argument may be a constant such as MPI_IN_PLACE" in result.stderr

@@ -32,11 +32,11 @@ program nonblocking_sections
   if (.not. MPI_SUBARRAYS_SUPPORTED) error stop 'MPI_SUBARRAYS_SUPPORTED'
   field = 0
   field(1, :) = [(index, index = 1, 50)]
-  cells = cell(0, 1)
-  call MPI_Irecv(cells%level, 50, MPI_INTEGER, 0, 0, MPI_COMM_SELF, requests(1), ierror)
-  call MPI_Isend(field(1, :), 50, MPI_INTEGER, 0, 0, MPI_COMM_SELF, requests(2), ierror)
+  cells = [(cell(index, 1), index = 1, 50)]
+  call MPI_Irecv(field(3, :), 50, MPI_INTEGER, 0, 0, MPI_COMM_SELF, requests(1), ierror)
+  call MPI_Isend(cells%level, 50, MPI_INTEGER, 0, 0, MPI_COMM_SELF, requests(2), ierror)
   call MPI_Waitall(2, requests, MPI_STATUSES_IGNORE, ierror)
-  if (any(cells%level /= field(1, :)) .or. any(cells%depth /= 1)) error stop 'send and receive'
+  if (any(field(3, :) /= field(1, :)) .or. any(cells%depth /= 1)) error stop 'send and receive'
 
   ! The first element stands for an array, as old programs expect.
   counts = 50
@@ -64,6 +64,7 @@ program nonblocking_sections
   if (text /= 'depth') error stop 'string'
   call receive_polymorphic(field(:, 3), field(1, 4), field(2, :))
   if (any(field(:, 3) /= [4, 5, 6])) error stop 'polymorphic buffer'
+  if (field(1, 4) /= 9) error stop 'polymorphic scalar'
   print '(a, i0)', 'receive_count=', receive_count
   call MPI_Finalize(ierror)
 
@@ -85,9 +86,9 @@ contains
     class(*) :: values(:), value, section(:)
     call MPI_Irecv(values, 3, MPI_INTEGER, 0, 0, MPI_COMM_SELF, requests(1), ierror)
     call complete_receive([4, 5, 6], 3)
-    call MPI_Comm_set_errhandler(MPI_COMM_SELF, MPI_ERRORS_RETURN, ierror)
     call MPI_Irecv(value, 1, MPI_INTEGER, 0, 0, MPI_COMM_SELF, requests(1), ierror)
-    if (ierror == MPI_SUCCESS) error stop 'polymorphic scalar'
+    call complete_receive([9], 1)
+    call MPI_Comm_set_errhandler(MPI_COMM_SELF, MPI_ERRORS_RETURN, ierror)
     call MPI_Irecv(section, 3, MPI_INTEGER, 0, 0, MPI_COMM_SELF, requests(1), ierror)
     if (ierror == MPI_SUCCESS) error stop 'polymorphic section'
   end subroutine

@@ -35,11 +35,10 @@ def format_return_type(function: Function) -> str:
 
 def list_entry_parameters(procedure: Procedure, form: str) -> list[str]:
     """`form` is "integers" (mpif.h), "f08", "conversion" or one of DESCRIPTOR_FORMS."""
-    is_interoperable = form == "adapter" or (form == "descriptors" and procedure.is_interoperable)
     declarations, string_lengths = [], []
     for item in procedure.parameters:
-        if (form in DESCRIPTOR_FORMS and is_choice(item)) or (is_interoperable and is_string(item)):
-            declarations.append(f"const {'Interoperable' if is_interoperable else 'Native'}Descriptor* {item.name}")
+        if form in DESCRIPTOR_FORMS and is_choice(item):
+            declarations.append(f"const NativeDescriptor* {item.name}")
         else:
             declarations.append(f"{format_address_type(procedure.function, item)} {item.name}")
             string_lengths += [f"std::size_t {item.name}_length"] * is_string(item)
@@ -50,10 +49,7 @@ def list_forwarded_arguments(procedure: Procedure, form: str) -> list[str]:
     """Returns the arguments that an entry point passes to the function that converts them."""
     arguments, string_lengths = [], []
     for item in procedure.parameters:
-        if form == "descriptors" and procedure.is_interoperable and is_string(item):
-            arguments.append(f"static_cast<char*>({item.name}->base)")
-            string_lengths.append(f"{item.name}->element_size")
-        elif form == "integers" and "f08_only" in item.modifiers:
+        if form == "integers" and "f08_only" in item.modifiers:
             arguments.append("DiscardedPointer()")
         else:
             arguments.append(

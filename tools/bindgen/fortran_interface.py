@@ -48,14 +48,17 @@ def format_intent(parameter: Parameter) -> str:
     return f", intent({parameter.direction})"
 
 
-def format_adapter_attributes(parameter: Parameter, procedure: Procedure) -> str:
-    """Returns the attributes of a buffer that mpif.h or the module mpi passes as a descriptor.
+def format_input_intent(parameter: Parameter) -> str:
+    """gfortran needs INTENT(IN) for vector subscripts.
 
-    gfortran needs INTENT(IN) for vector subscripts.
+    Without an intent, a program may also pass a constant that is insignificant on its rank.
     """
-    if procedure.is_interoperable:
-        return "type(*), dimension(..)" + RETAINED_ATTRIBUTES
-    return "type(*), dimension(..)" + ", intent(in)" * (parameter.direction == "in")
+    return ", intent(in)" if parameter.direction == "in" and "location" not in parameter.modifiers else ""
+
+
+def format_adapter_attributes(parameter: Parameter, procedure: Procedure) -> str:
+    """Returns the attributes of a buffer that mpif.h or the module mpi passes as a descriptor."""
+    return f"type(*), dimension(..){format_input_intent(parameter)}{', target' * procedure.retains_address}"
 
 
 def declare_integer_form(parameter: Parameter, procedure: Procedure, uses_adapter: bool = False) -> list[str]:
@@ -77,9 +80,8 @@ def declare_f08_form(parameter: Parameter, procedure: Procedure, has_typed_handl
     name = parameter.name
     if is_choice(parameter):
         element_type = TYPES["double"] if parameter.kind == "double" else "type(*)"
-        # Without an intent, a program may also pass a constant that is insignificant on its rank.
-        intent = ", intent(in)" if parameter.direction == "in" and "location" not in parameter.modifiers else ""
-        return f"{element_type}, dimension(..){intent}{RETAINED_ATTRIBUTES * procedure.is_interoperable} :: {name}"
+        attributes = format_input_intent(parameter) + RETAINED_ATTRIBUTES * procedure.retains_address
+        return f"{element_type}, dimension(..){attributes} :: {name}"
     if parameter.kind == "callback":
         return f"procedure({parameter.arguments[0]}) :: {name}"
     if parameter.kind == "pointer":

@@ -1,5 +1,6 @@
 """Which functions and parameters Fortran has, and the names of its specific procedures."""
 
+import zlib
 from dataclasses import dataclass, replace
 
 from bindgen.kinds import KINDS
@@ -63,12 +64,8 @@ class Procedure:
         return next((item for item in self.parameters if item.kind in REQUEST_KINDS and item.direction == "out"), None)
 
     @property
-    def is_interoperable(self) -> bool:
-        """Whether the form with descriptors is BIND(C).
-
-        Otherwise gfortran passes a temporary copy of a section such as `cells%depth`, so BIND(C) is needed wherever the
-        address outlives the call.
-        """
+    def retains_address(self) -> bool:
+        """Whether the address of a buffer outlives the call."""
         choices = [item for item in self.parameters if is_choice(item)]
         retains_address = self.request or any(item.modifiers & {"retained", "location"} for item in choices)
         return bool(self.function.glue and choices and retains_address)
@@ -81,8 +78,14 @@ class Procedure:
         return bool(self.function.glue and is_standard and self.has_descriptors and not has_string)
 
     @property
-    def adapter_symbol(self) -> str:
-        return f"{self.function.name.lower()}_cfi_"
+    def adapter_name(self) -> str:
+        """The specific procedure of the module mpi."""
+        return f"{self.function.name}_fts"
+
+    @property
+    def short_adapter_name(self) -> str:
+        """The same for mpif.h, where it must fit on one line of 72 columns with all arguments."""
+        return f"MPI_D{zlib.crc32(self.function.name.encode()):08x}"
 
 
 def is_command_line(parameter: Parameter) -> bool:
@@ -103,7 +106,7 @@ def list_procedures(chapter: Chapter) -> list[Procedure]:
 
 
 def select_adapted_procedures(procedures: list[Procedure], includes_blocking: bool) -> list[Procedure]:
-    return [item for item in procedures if item.has_adapter and (includes_blocking or item.is_interoperable)]
+    return [item for item in procedures if item.has_adapter and (includes_blocking or item.retains_address)]
 
 
 def convert_constant(name: str, value: str) -> str:

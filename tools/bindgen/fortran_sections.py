@@ -60,11 +60,19 @@ def list_described_sections(procedure: Procedure) -> list[Parameter]:
     return list_bounded_sections(procedure) if is_point_to_point else []
 
 
+def format_temporary_handling(procedure: Procedure, parameter: Parameter) -> str:
+    """Returns the statement for an array that may be a temporary, which the compiler frees when the call returns."""
+    name, request = parameter.name, procedure.request
+    if request is not None and request.kind == "request" and parameter.direction == "in":
+        return f"{name} = sections.copy_if_temporary(*{name}, {name}_storage);"
+    return f'reject_temporary(*{name}, "{name}");'
+
+
 def format_section(procedure: Procedure, parameter: Parameter) -> str:
     """Returns the address that the call gets."""
     name = parameter.name
     if "location" in parameter.modifiers:
-        return f'get_location(*{name}, "{name}")'
+        return f"{name}->base"
     if "retained" in parameter.modifiers:
         return f'get_contiguous_address(*{name}, "{name}")'
     address = f"sections.stage(*{name}, {str(parameter.direction != 'in').lower()})"

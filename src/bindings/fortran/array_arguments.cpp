@@ -4,14 +4,22 @@
 
 namespace libra::bindings::fortran {
 
-void throw_polymorphic_buffer(const char* parameter) {
+void check_polymorphic_array(const NativeDescriptor& array, const char* parameter, const int* datatype) {
+  const CallGuard call_guard;
+  if (datatype != nullptr &&
+      has_dense_layout(array, read_datatype(to_handle<MPI_Datatype>(*datatype), "datatype").get_extent())) {
+    return;
+  }
   throw_error(ErrorClass::kBuffer,
               "{} is polymorphic, and gfortran does not pass its layout; make the call inside SELECT TYPE", parameter);
 }
 
-std::int64_t get_datatype_extent(int datatype) {
-  const CallGuard call_guard;
-  return read_datatype(to_handle<MPI_Datatype>(datatype), "datatype").get_extent();
+void throw_temporary_buffer(const char* parameter) {
+  throw_error(ErrorClass::kBuffer,
+              "{} is a temporary copy that gfortran frees when the call returns, as it is for an expression or a "
+              "component section such as cells%depth; pass an array of its own, or the first element, such as "
+              "cells(1)%depth, with a derived datatype",
+              parameter);
 }
 
 void throw_real_size_mismatch(const char* parameter, std::size_t real_size, int datatype) {

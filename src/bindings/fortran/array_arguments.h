@@ -3,41 +3,47 @@
 
 #include <algorithm>
 
-#include "bindings/fortran/descriptors.h"
+#include "bindings/fortran/descriptor_validation.h"
 #include "bindings/fortran/handles.h"
 
 namespace libra::bindings::fortran {
 
-// An array that the call does not access may be unallocated, and its bounds and strides are then undefined. This makes
-// `scalar` stand for it, with the same address.
-template <typename Descriptor>
-[[gnu::always_inline]] inline const Descriptor* ignore_layout(const Descriptor& array, Descriptor& scalar) {
-  scalar.base = array.base;
-  scalar.element_size = 0;
-  scalar.rank = 0;
-  scalar.type = 0;
-  return &scalar;
+// Makes `storage` a scalar at `address`. That also stands for an array that the call does not access, which may be
+// unallocated and then has undefined bounds and strides.
+[[gnu::always_inline]] inline const NativeDescriptor* describe_address(void* address, NativeDescriptor& storage) {
+  storage.base = address;
+  storage.element_size = 0;
+  storage.rank = 0;
+  storage.type = 0;
+  return &storage;
 }
 
-[[noreturn, gnu::cold]] void throw_polymorphic_buffer(const char* parameter);
-std::int64_t get_datatype_extent(int datatype);
+// For %VAL(address), and for a call through an implicit interface, `argument` is the buffer itself.
+[[gnu::always_inline]] inline const NativeDescriptor* read_descriptor(const NativeDescriptor* argument,
+                                                                      NativeDescriptor& storage) {
+  return is_descriptor(argument) ? argument : describe_address(const_cast<NativeDescriptor*>(argument), storage);
+}
 
-// Accepts a polymorphic array only if it is contiguous with the extent of `datatype` as its element size. `datatype`
-// is null if the array has none.
-template <typename Descriptor>
-[[gnu::cold]] const Descriptor* resolve_polymorphic_array(const Descriptor& array, Descriptor& scalar,
-                                                          const char* parameter, const int* datatype) {
-  if (array.rank == 0 || datatype == nullptr || !has_dense_layout(array, get_datatype_extent(*datatype))) {
-    throw_polymorphic_buffer(parameter);
+// Accepts a polymorphic array only if it is contiguous with the extent of `datatype` as its element size.
+[[gnu::cold]] void check_polymorphic_array(const NativeDescriptor& array, const char* parameter, const int* datatype);
+
+// Returns a descriptor whose strides are right: `array` or `storage`. `datatype` is null if the array has none.
+[[gnu::always_inline]] inline const NativeDescriptor* resolve_layout(const NativeDescriptor& array,
+                                                                     NativeDescriptor& storage, const char* parameter,
+                                                                     const int* datatype) {
+  if (array.is_polymorphic()) [[unlikely]] {
+    check_polymorphic_array(array, parameter, datatype);
+    return describe_address(array.base, storage);
   }
-  return ignore_layout(array, scalar);
+  const bool has_wide_span = array.rank > 0 && array.span > static_cast<std::ptrdiff_t>(array.element_size);
+  return has_wide_span ? resolve_span(array, storage, parameter) : &array;
 }
 
-// Returns the address of the first element.
-template <typename Descriptor>
-void* get_location(const Descriptor& array, const char* parameter) {
-  if (array.is_polymorphic() && array.rank == 0) throw_polymorphic_buffer(parameter);
-  return array.base;
+[[noreturn, gnu::cold]] void throw_temporary_buffer(const char* parameter);
+
+// For an array whose address outlives the call.
+[[gnu::always_inline]] inline void reject_temporary(const NativeDescriptor& array, const char* parameter) {
+  if (array.is_temporary()) throw_temporary_buffer(parameter);
 }
 
 template <typename Count>
@@ -65,8 +71,7 @@ inline std::size_t get_default_real_size(int datatype) {
 
 // Throws if the real numbers of `array` are wider than those of `datatype`, as with MPI_REAL under -fdefault-real-8.
 // An assumed-size array is exempt, because old programs declare one with an arbitrary type for buffers of all types.
-template <typename Descriptor>
-[[gnu::always_inline]] inline void check_real_size(const Descriptor& array, const char* parameter,
+[[gnu::always_inline]] inline void check_real_size(const NativeDescriptor& array, const char* parameter,
                                                    const int* datatype) {
   const std::size_t real_size = get_real_size(array);
   if (real_size > 4 && real_size > get_default_real_size(*datatype) && count_bytes(array) > 0) [[unlikely]] {

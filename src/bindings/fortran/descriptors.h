@@ -1,5 +1,6 @@
-// The two array descriptors that gfortran 12 and later pass for TYPE(*), DIMENSION(..). They are declared here so that
-// the library builds without a Fortran compiler.
+// The array descriptor that gfortran 12 and later pass for TYPE(*), DIMENSION(..). It is declared here so that the
+// library builds without a Fortran compiler. No procedure is BIND(C): gfortran's conversion to CFI_cdesc_t gives wrong
+// addresses and strides that look valid (journal/bug-fortran-interoperable-descriptors.md).
 #pragma once
 
 #include <algorithm>
@@ -15,7 +16,7 @@ struct Dimension {
   std::int64_t byte_stride;
 };
 
-// What a procedure without BIND(C) gets. Only the first `rank` dimensions exist.
+// Only the first `rank` dimensions exist.
 struct NativeDescriptor {
   void* base;
   std::ptrdiff_t offset;
@@ -24,7 +25,7 @@ struct NativeDescriptor {
   std::int8_t rank;
   std::int8_t type;
   std::int16_t attribute;
-  std::ptrdiff_t span;  // the unit of the strides: above element_size for a pointer to components
+  std::ptrdiff_t span;  // the unit of the strides: see resolve_span
   struct {
     std::ptrdiff_t stride;
     std::ptrdiff_t lower_bound;
@@ -37,6 +38,14 @@ struct NativeDescriptor {
     return {upper_bound - lower_bound + 1, stride * unit};
   }
 
+  // Whether the array is a copy that the compiler frees after the call, as for an expression or cells%depth. Such a
+  // copy has lower bounds of 0. A variable has lower bounds of 1 however it is declared, unless its size is assumed.
+  bool is_temporary() const {
+    const auto has_zero_origin = [](const auto& dimension) { return dimension.lower_bound == 0; };
+    return rank > 0 && std::all_of(dimensions, dimensions + rank, has_zero_origin) &&
+           dimensions[rank - 1].upper_bound >= 0;
+  }
+
   // Whether `element_size` is wrong, as it is for CLASS(*).
   bool is_polymorphic() const {
     constexpr int kPointerType = 10;
@@ -44,45 +53,21 @@ struct NativeDescriptor {
   }
 };
 
-// What a BIND(C) procedure gets: CFI_cdesc_t.
-struct InteroperableDescriptor {
-  void* base;
-  std::size_t element_size;
-  int version;
-  std::int8_t rank;
-  std::int8_t attribute;
-  std::int16_t type;
-  struct {
-    std::ptrdiff_t lower_bound;
-    std::ptrdiff_t extent;
-    std::ptrdiff_t byte_stride;
-  } dimensions[kMaxArrayRank];
-
-  Dimension get_dimension(int index) const { return {dimensions[index].extent, dimensions[index].byte_stride}; }
-
-  // Whether `element_size` is wrong, as it is for CLASS(*). So is then the `base` of a scalar.
-  bool is_polymorphic() const { return type < 0; }
-};
-
 // Returns the size of a REAL element or of each part of a COMPLEX one, and 0 for other types.
-template <typename Descriptor>
-std::size_t get_real_size(const Descriptor& array) {
-  constexpr int kCategoryMask = 0xff, kReal = 3, kComplex = 4;
-  const int category = array.type & kCategoryMask;
-  return category == kReal ? array.element_size : category == kComplex ? array.element_size / 2 : 0;
+inline std::size_t get_real_size(const NativeDescriptor& array) {
+  constexpr int kRealType = 3, kComplexType = 4;
+  return array.type == kRealType ? array.element_size : array.type == kComplexType ? array.element_size / 2 : 0;
 }
 
 // The result is negative for an assumed-size array.
-template <typename Descriptor>
-[[gnu::noinline]] std::int64_t count_bytes(const Descriptor& array) {
+[[gnu::noinline]] inline std::int64_t count_bytes(const NativeDescriptor& array) {
   auto byte_count = static_cast<std::int64_t>(array.element_size);
   for (int index = 0; index < array.rank; ++index) byte_count *= array.get_dimension(index).extent;
   return byte_count;
 }
 
 // An empty or assumed-size array counts as contiguous.
-template <typename Descriptor>
-[[gnu::noinline]] bool has_dense_layout(const Descriptor& array, std::int64_t element_size) {
+[[gnu::noinline]] inline bool has_dense_layout(const NativeDescriptor& array, std::int64_t element_size) {
   bool has_gaps = false;
   std::int64_t dense_stride = element_size;
   for (int index = 0; index < array.rank; ++index) {
@@ -95,8 +80,7 @@ template <typename Descriptor>
 }
 
 // has_dense_layout with a shortcut for scalars and vectors.
-template <typename Descriptor>
-[[gnu::always_inline]] inline bool is_contiguous(const Descriptor& array) {
+[[gnu::always_inline]] inline bool is_contiguous(const NativeDescriptor& array) {
   if (array.rank == 0) return true;
   const bool is_dense_vector =
       array.rank == 1 && array.get_dimension(0).byte_stride == static_cast<std::int64_t>(array.element_size);

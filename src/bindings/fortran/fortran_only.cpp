@@ -21,21 +21,22 @@ MPI_Count widen_byte_count(int byte_count, std::int64_t buffer_size) {
 #pragma GCC visibility push(default)
 extern "C" {
 
-void PMPIX_Checkpoint_register_f08ts(const InteroperableDescriptor* name, const InteroperableDescriptor* buffer,
-                                     MPI_Count* byte_count, int* ierror);
+void pmpix_checkpoint_register_f08ts_(char* name, const NativeDescriptor* buffer, MPI_Count* byte_count, int* ierror,
+                                      std::size_t name_length);
 
 // The form for a default integer `byte_count`.
-void PMPIX_Checkpoint_register_int_f08ts(const InteroperableDescriptor* name, const InteroperableDescriptor* buffer,
-                                         const int* byte_count, int* ierror) {
+void pmpix_checkpoint_register_int_f08ts_(char* name, const NativeDescriptor* buffer, const int* byte_count,
+                                          int* ierror, std::size_t name_length) {
   try {
-    MPI_Count wide_byte_count = widen_byte_count(*byte_count, count_bytes(*buffer));
-    PMPIX_Checkpoint_register_f08ts(name, buffer, &wide_byte_count, ierror);
+    NativeDescriptor storage;
+    MPI_Count wide_byte_count = widen_byte_count(*byte_count, count_bytes(*read_descriptor(buffer, storage)));
+    pmpix_checkpoint_register_f08ts_(name, buffer, &wide_byte_count, ierror, name_length);
   } catch (...) {
     store_error(ierror, raise_binding_exception("MPIX_Checkpoint_register", MPI_COMM_WORLD));
   }
 }
-[[gnu::weak, gnu::alias("PMPIX_Checkpoint_register_int_f08ts")]] decltype(PMPIX_Checkpoint_register_int_f08ts)
-    MPIX_Checkpoint_register_int_f08ts;
+[[gnu::weak, gnu::alias("pmpix_checkpoint_register_int_f08ts_")]] decltype(pmpix_checkpoint_register_int_f08ts_)
+    mpix_checkpoint_register_int_f08ts_;
 
 void pmpi_sizeof_(const NativeDescriptor* array, int* size, int* ierror) {
   *size = static_cast<int>(array->element_size);

@@ -18,8 +18,8 @@ template <typename Count>
 class SectionDatatype {
  public:
   // If the call qualifies, `count` and `datatype` then point into this object. Otherwise it checks the section's size.
-  template <typename Descriptor>
-  [[gnu::always_inline]] SectionDatatype(const Descriptor& array, const char* parameter, Count*& count, int*& datatype)
+  [[gnu::always_inline]] SectionDatatype(const NativeDescriptor& array, const char* parameter, Count*& count,
+                                         int*& datatype)
       : is_base_usable_(is_contiguous(array)) {
     if (is_base_usable_) return;
     datatype_ = describe_section(array, parameter, *count, *datatype);
@@ -37,9 +37,8 @@ class SectionDatatype {
   bool is_base_usable() const { return is_base_usable_; }
 
  private:
-  template <typename Descriptor>
-  [[gnu::noinline]] static int describe_section(const Descriptor& array, const char* parameter, std::int64_t count,
-                                                int datatype) {
+  [[gnu::noinline]] static int describe_section(const NativeDescriptor& array, const char* parameter,
+                                                std::int64_t count, int datatype) {
     check_section_size(array, parameter, count, datatype);
     std::array<Loop, 1 + kMaxArrayRank> loops;
     for (int index = 0; index < array.rank; ++index) {

@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "base/ref.h"
+#include "bindings/fortran/array_arguments.h"
 #include "bindings/fortran/staged_section.h"
 
 namespace libra::bindings::fortran {
@@ -22,9 +23,15 @@ struct StagedSections final : RefCounted {
 class SectionList {
  public:
   // Returns the address that the C call gets.
-  template <typename Descriptor>
-  [[gnu::always_inline]] void* stage(const Descriptor& array, bool is_output) {
+  [[gnu::always_inline]] void* stage(const NativeDescriptor& array, bool is_output) {
     return is_contiguous(array) ? array.base : add_section(array, is_output);
+  }
+
+  // For an input of a nonblocking call. Returns `array`, or `storage` with the address of a copy that the request
+  // keeps.
+  [[gnu::always_inline]] const NativeDescriptor* copy_if_temporary(const NativeDescriptor& array,
+                                                                   NativeDescriptor& storage) {
+    return array.is_temporary() ? describe_address(add_section(array, false), storage) : &array;
   }
 
   // Each takes and returns the error code of the C call. The second leaves the copies to the call's request.
@@ -38,8 +45,7 @@ class SectionList {
   }
 
  private:
-  template <typename Descriptor>
-  [[gnu::noinline]] void* add_section(const Descriptor& array, bool is_output) {
+  [[gnu::noinline]] void* add_section(const NativeDescriptor& array, bool is_output) {
     if (!sections_) sections_ = make_ref<StagedSections>();
     return sections_->items.emplace_back(array, is_output).get_address();
   }
@@ -49,8 +55,7 @@ class SectionList {
 };
 
 // For an array that the library uses after the call, at a time when no copy could be updated.
-template <typename Descriptor>
-void* get_contiguous_address(const Descriptor& array, const char* parameter) {
+inline void* get_contiguous_address(const NativeDescriptor& array, const char* parameter) {
   if (!is_contiguous(array)) throw_error(ErrorClass::kBuffer, "{} is a noncontiguous array section", parameter);
   return array.base;
 }
@@ -58,8 +63,7 @@ void* get_contiguous_address(const Descriptor& array, const char* parameter) {
 void check_byte_count(std::int64_t byte_count, const char* parameter, std::int64_t count, int datatype);
 
 // Throws if `count` instances of `datatype` reach outside the copy of a noncontiguous section.
-template <typename Descriptor>
-[[gnu::always_inline]] inline void check_section_size(const Descriptor& array, const char* parameter,
+[[gnu::always_inline]] inline void check_section_size(const NativeDescriptor& array, const char* parameter,
                                                       std::int64_t count, int datatype) {
   if (!is_contiguous(array)) check_byte_count(count_bytes(array), parameter, count, datatype);
 }

@@ -27,7 +27,7 @@ class BlockCopy {
     const std::vector<std::string_view> imports = object_.list_imported_symbols();
     if (std::ranges::count(imports, kBlockSymbol) > 0) return;
     address_ = object_.find_local_symbol(kBlockSymbol);
-    may_be_hidden_ = address_ == 0 && std::ranges::any_of(imports, is_fortran_procedure);
+    may_be_hidden_ = address_ == 0 && std::ranges::any_of(imports, is_fortran_procedure) && object_.is_stripped();
   }
 
   bool has_address(const void* address) const {
@@ -41,8 +41,8 @@ class BlockCopy {
 
  private:
   static bool is_fortran_procedure(std::string_view name) {
-    if (name.starts_with('p') || name.starts_with('P')) name.remove_prefix(1);
-    return (name.starts_with("mpi_") && name.ends_with('_')) || (name.starts_with("MPI_") && name.ends_with("_f08ts"));
+    if (name.starts_with('p')) name.remove_prefix(1);
+    return name.starts_with("mpi_") && name.ends_with('_');
   }
 
   // Nothing writes to the block, so it consists of zeros.

@@ -14,8 +14,7 @@ namespace libra::bindings::fortran {
 
 class StagedSection {
  public:
-  template <typename Descriptor>
-  StagedSection(const Descriptor& array, bool is_output)
+  StagedSection(const NativeDescriptor& array, bool is_output)
       : base_(static_cast<std::byte*>(array.base)),
         element_size_(array.element_size),
         is_output_(is_output),

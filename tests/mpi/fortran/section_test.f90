@@ -60,10 +60,14 @@ contains
     type(cell), asynchronous :: cells(4)
     character(len=3) :: labels(4)
     cells = [(cell(rank + i, 'abc', 0), i = 1, 4)]
-    call MPI_Irecv(cells%copy, 4, MPI_INTEGER, left, 0, MPI_COMM_WORLD, requests(1))
+    call MPI_Irecv(cells%copy, 4, MPI_INTEGER, left, 0, MPI_COMM_WORLD, requests(1), ierror)
+    call check_error_class(ierror, MPI_ERR_BUFFER, 'MPI_Irecv: buf is a temporary copy')
+    call MPI_Send_init(cells%level, 4, MPI_INTEGER, right, 0, MPI_COMM_WORLD, requests(1), ierror)
+    call check_error_class(ierror, MPI_ERR_BUFFER, 'MPI_Send_init: buf is a temporary copy')
+    call MPI_Issend(cells%level, 4, MPI_INTEGER, right, 0, MPI_COMM_WORLD, requests(1))
     call MPI_Barrier(MPI_COMM_WORLD)
-    call MPI_Issend(cells%level, 4, MPI_INTEGER, right, 0, MPI_COMM_WORLD, requests(2))
-    call MPI_Waitall(2, requests, MPI_STATUSES_IGNORE)
+    call MPI_Recv(cells%copy, 4, MPI_INTEGER, left, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE)
+    call MPI_Wait(requests(1), MPI_STATUS_IGNORE)
     call check(all(cells%copy == [(left + i, i = 1, 4)]) .and. all(cells%label == 'abc'), 'arrays of components')
     labels = merge('sea', 'air', rank == 0)
     call MPI_Bcast(labels(::2), 6, MPI_CHARACTER, 0, MPI_COMM_WORLD)
@@ -83,18 +87,19 @@ contains
     levels%values => cells%level
     copies%values => cells%copy
     maxima%values => cells%maximum
-    call MPI_Irecv(copies%values, 4, MPI_INTEGER, left, 0, MPI_COMM_WORLD, requests(1))
-    call MPI_Barrier(MPI_COMM_WORLD)
-    call MPI_Send(levels%values, 4, MPI_INTEGER, right, 0, MPI_COMM_WORLD)
-    call MPI_Wait(requests(1), MPI_STATUS_IGNORE)
+    call MPI_Irecv(copies%values, 4, MPI_INTEGER, left, 0, MPI_COMM_WORLD, requests(1), ierror)
+    call check_error_class(ierror, MPI_ERR_BUFFER, 'MPI_Irecv: buf is a temporary copy')
+    call MPI_Sendrecv(levels%values, 4, MPI_INTEGER, right, 0, copies%values, 4, MPI_INTEGER, left, 0, MPI_COMM_WORLD, &
+                      MPI_STATUS_IGNORE)
     call check(all(cells%copy == [(left + i, i = 1, 4)]), 'pointer components')
     call reduce_pointers(levels%values, maxima%values)
-    call check(all(cells%maximum == [(rank_count - 1 + i, i = 1, 4)]), 'pointer arguments')
+    call check(all(cells%maximum == 0), 'a refused call writes nothing')
   end subroutine
 
   subroutine reduce_pointers(input, output)
     integer, pointer :: input(:), output(:)
-    call MPI_Allreduce(input, output, 4, MPI_INTEGER, MPI_MAX, MPI_COMM_WORLD)
+    call MPI_Allreduce(input, output, 4, MPI_INTEGER, MPI_MAX, MPI_COMM_WORLD, ierror)
+    call check_error_class(ierror, MPI_ERR_BUFFER, 'sendbuf has elements of 4 bytes at a distance of 12')
   end subroutine
 
   subroutine test_assumed_size(values)
@@ -207,9 +212,9 @@ contains
     call MPIX_Checkpoint_register('values', values(::2), 12, ierror)
     call check_error_class(ierror, MPI_ERR_BUFFER, 'MPIX_Checkpoint_register: buffer is a noncontiguous')
     call MPIX_Checkpoint_register('depths', cells%depth, 12, ierror)
-    call check_error_class(ierror, MPI_ERR_BUFFER, 'MPIX_Checkpoint_register: buffer is a noncontiguous')
+    call check_error_class(ierror, MPI_ERR_BUFFER, 'MPIX_Checkpoint_register: buffer is a temporary copy')
     call MPIX_Checkpoint_register('heights', heights, 12, ierror)
-    call check_error_class(ierror, MPI_ERR_BUFFER, 'MPIX_Checkpoint_register: buffer is a noncontiguous')
+    call check_error_class(ierror, MPI_ERR_BUFFER, 'MPIX_Checkpoint_register: buffer is a temporary copy')
     call MPI_Psend_init(values(::2), 1, 3_MPI_COUNT_KIND, MPI_INTEGER, right, 0, MPI_COMM_WORLD, MPI_INFO_NULL, &
                         requests(1), ierror)
     call check_error_class(ierror, MPI_ERR_BUFFER, 'MPI_Psend_init: buf is a noncontiguous')

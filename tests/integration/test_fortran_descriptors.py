@@ -1,0 +1,84 @@
+"""Each form of buffer gives the right bytes or MPI_ERR_BUFFER, whatever the stack held before."""
+
+import pytest
+
+from support.fortran_programs import BINDING_DECLARATIONS, FortranProject, read_program_source
+from support.toolchain import requires_fortran
+
+pytestmark = requires_fortran
+
+COMPONENT_POINTERS = {f"{prefix}component_pointer{suffix}" for prefix in ("", "heap_") for suffix in ("", "_section")}
+
+
+@pytest.fixture
+def project(runner, tmp_path):
+    return FortranProject(runner, tmp_path)
+
+
+@pytest.mark.parametrize("optimization", ["-O0", "-O2"])
+@pytest.mark.parametrize("is_nonblocking", [0, 1])
+@pytest.mark.parametrize("binding", range(3))
+def test_buffer_is_transferred_or_refused(project, binding, is_nonblocking, optimization):
+    options = [optimization, "-fno-inline", "-w", f"-DBINDING={binding}", f"-DCALL_MODE={is_nonblocking}"]
+    # Only under this option do the blocking calls of mpif.h and the module mpi pass descriptors.
+    options += ["-fdefault-real-8"] * (not is_nonblocking)
+    output = project.collect_output(read_program_source("buffer_forms.F90"), *options)
+    forms = {"right": set(), "refused": set(), "wrong": set()}
+    for line in output.splitlines():
+        name, outcome = line.split()
+        forms[outcome].add(name)
+    assert forms["wrong"] == set()
+    # gfortran 14 may pass an undefined span for it.
+    forms["refused"].discard("section_of_reshape_result")
+    assert forms["refused"] == COMPONENT_POINTERS | ({"receive_into_component"} if is_nonblocking else set())
+    assert {"pack_result", "section_of_reshape_result", "null_address_by_value"} <= forms["right"]
+
+
+@pytest.mark.parametrize("declarations", BINDING_DECLARATIONS)
+def test_expression_of_the_receive_variable_is_a_separate_buffer(project, declarations):
+    source = f"""
+{declarations}
+number = 2
+call MPI_Init(ierror)
+call MPI_Allreduce((number), number, 1, MPI_INTEGER, MPI_SUM, MPI_COMM_WORLD, ierror)
+call MPI_Allreduce(number + 0, number, 1, MPI_INTEGER, MPI_SUM, MPI_COMM_WORLD, ierror)
+print '(i0)', number
+call MPI_Finalize(ierror)
+end
+"""
+    assert project.collect_output(source, "-fdefault-real-8", rank_count=2) == "8\n" * 2
+
+
+def test_nonblocking_procedure_as_an_actual_argument_works_or_does_not_compile(project):
+    source = """
+{declarations}
+call MPI_Init(ierror)
+call send_value(MPI_Isend, MPI_INTEGER, MPI_COMM_SELF, irequest)
+call MPI_Recv(number, 1, MPI_INTEGER, 0, 0, MPI_COMM_SELF, MPI_STATUS_IGNORE, ierror)
+call MPI_Wait(irequest, MPI_STATUS_IGNORE, ierror)
+print '(i0)', number
+call MPI_Finalize(ierror)
+end
+subroutine send_value(start_send, itype, icomm, irequest)
+external start_send
+integer, save :: number = 7
+call start_send(number, 1, itype, 0, 0, icomm, irequest, ierror)
+end
+"""
+    assert project.collect_output(source.format(declarations="use mpi")) == "7\n"
+    assert project.compile_source(source.format(declarations="include 'mpif.h'")).exit_status == 1
+
+
+@pytest.mark.parametrize("standard", ["f95", "f2003", "f2008", "f2018"])
+def test_module_compiles_under_promotion_and_each_standard(project, standard):
+    project.build_program("use mpi\nend\n", "-fdefault-real-8", f"-std={standard}", "-pedantic", "-Werror")
+
+
+def test_include_file_and_module_in_one_file_give_no_warning(project):
+    source = "subroutine first\nuse mpi\nend\nsubroutine second\ninclude 'mpif.h'\nend\ninclude 'mpif.h'\nend\n"
+    project.build_program(source, "-Werror")
+
+
+def test_preprocessed_include_file_is_independent_of_macros(project):
+    names = *"ABCDEFGHIJKLMNYZ", *"abcdkmn", "COMPLEX", "TYPE", "NAME", "TARGET", "BIND", "INTERFACE", "INTENT", "IN"
+    project.build_program('#include "mpif.h"\nend\n', *(f"-D{name}=100" for name in names))
