@@ -70,7 +70,8 @@ class CheckpointService::Implementation {
          .command = job_.command,
          .node_number = roster.node_numbers[links.node_index],
          .archive_directory = job_.archive_directory,
-         .rollback = job_.rollback},
+         .rollback = job_.rollback,
+         .resume_evidence = roster.resume_evidence},
         std::move(links),
         {job_.max_restarts > 0, roster.restart_count == 0, roster.placement.get_node_count(), job_.spare_count},
         &archive_thread_};

@@ -49,6 +49,7 @@ struct JobDescription {
   std::vector<std::string> command;
   std::string resume_command;  // empty if mpiexec cannot resume the job
   std::string resume_or_start_command;
+  std::string original_command;
   BindingPolicy binding;
   bool should_print_bindings = false;
   bool should_print_report = false;
@@ -63,6 +64,8 @@ struct JobDescription {
   // knowledge, so the absence of a checkpoint is never certain.
   std::string format_resume_hint(bool is_checkpoint_known) const {
     if (resume_command.empty()) return "";
+    // Until the job has recorded the rollback, --resume would take the checkpoint that it was to give up.
+    if (!is_checkpoint_known && rollback.is_set()) return "to resume, run: " + original_command;
     if (is_checkpoint_known || start_mode == StartMode::kResume) return "to resume, run: " + resume_command;
     // --resume-or-start would continue from the checkpoint that this job was to discard.
     if (start_mode == StartMode::kDiscard) {
@@ -74,7 +77,7 @@ struct JobDescription {
   LIBRA_FIELDS(placement, spare_count, programs, checkpoint_directory, archive_directory, start_mode, rollback,
                checkpoint_redundancy, max_restarts, should_restart_on_survivors, is_join_mode, storage_timeout_s,
                command, failure_timeout_s, grace_period_s, join_timeout_s, restart_timeout_s, is_strict_send,
-               network_mode, resume_command, resume_or_start_command, binding, should_print_bindings,
+               network_mode, resume_command, resume_or_start_command, original_command, binding, should_print_bindings,
                should_print_report, report_path, input_copy)
 };
 

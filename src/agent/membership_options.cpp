@@ -6,8 +6,7 @@
 #include <random>
 
 #include "base/checksum.h"
-#include "storage/failure.h"
-#include "storage/layout.h"
+#include "storage/host_scan.h"
 #include "storage/posix_disk.h"
 #include "transport/mailbox.h"
 
@@ -39,35 +38,6 @@ std::optional<std::uint64_t> compute_host_id() {
   return compute_checksum(encode(std::tuple(boot_id, std::uint64_t{network_namespace.st_ino})));
 }
 
-// Of equal versions the one in the directory of `slot` counts.
-void add_stored_checkpoints(const JobDescription& job, int node_index, int slot, StoredCheckpoints& checkpoints) {
-  storage::PosixDisk disk;
-  const std::string directory = job.get_node_directory(node_index);
-  for (const std::string& series_name : disk.list_directory(directory)) {
-    const std::optional<storage::SeriesId> series = storage::parse_series_name(series_name);
-    if (!series) continue;
-    for (const std::string& name : disk.list_directory(storage::join_path(directory, series_name))) {
-      const std::optional<storage::Version> version = storage::parse_checkpoint_name(name);
-      if (!version) continue;
-      StoredCheckpoint& newest = checkpoints[*series];
-      if (*version > newest.version || (*version == newest.version && node_index == slot))
-        newest = {*version, node_index};
-    }
-  }
-}
-
-// Storage reports an unreadable directory once the job starts.
-StoredCheckpoints list_stored_checkpoints(const JobDescription& job, int slot) {
-  StoredCheckpoints checkpoints;
-  storage::capture_failure([&] {
-    for (const std::string& name : storage::PosixDisk().list_directory(job.checkpoint_directory)) {
-      if (const auto node_index = storage::parse_node_name(name))
-        add_stored_checkpoints(job, *node_index, slot, checkpoints);
-    }
-  });
-  return checkpoints;
-}
-
 }  // namespace
 
 JobOptions create_membership_options(const JobDescription& job, const AgentOptions& agent) {
@@ -95,8 +65,10 @@ JobOptions create_membership_options(const JobDescription& job, const AgentOptio
     options.rendezvous_addresses.push_back(format_address(address));
   }
   const bool may_resume = job.start_mode == StartMode::kResume || job.start_mode == StartMode::kResumeOrStart;
-  if (may_resume && job.spare_count > 0) {
-    options.stored_checkpoints = list_stored_checkpoints(job, agent.slot);
+  if (may_resume) {
+    storage::PosixDisk disk;
+    options.stored_checkpoints = storage::scan_host_directory(disk, job.checkpoint_directory, agent.slot,
+                                                              job.placement.get_node_count(), job.get_slot_count());
   }
   return options;
 }

@@ -42,6 +42,7 @@ class CommandLineParser {
     if (!command_.job.checkpoint_directory.empty()) {
       command_.job.resume_command = format_resume_command(StartMode::kResume);
       command_.job.resume_or_start_command = format_resume_command(StartMode::kResumeOrStart);
+      command_.job.original_command = format_shell_command(arguments_);
     }
     return std::move(command_);
   }

@@ -1,26 +1,74 @@
 #include "membership/first_placement.h"
 
 #include <algorithm>
+#include <array>
 #include <span>
 
 namespace libra::membership {
 namespace {
 
+// A spare does not take part in a discard, so it keeps the files of the discarded series.
+std::set<std::uint64_t> remove_discarded_series(std::vector<Candidate>& candidates) {
+  std::set<std::uint64_t> discarded_ids;
+  for (Candidate& candidate : candidates) discarded_ids.merge(candidate.stored_checkpoints.discarded_series);
+  std::set<std::uint64_t> removed_ids;
+  for (Candidate& candidate : candidates) {
+    for (const std::uint64_t id : discarded_ids) {
+      if (candidate.stored_checkpoints.series.erase(id) > 0) removed_ids.insert(id);
+    }
+  }
+  return removed_ids;
+}
+
 // A spare's disk may hold another job's series, so spares only break ties.
 std::uint64_t find_common_series(const std::vector<Candidate>& candidates, int node_count) {
-  std::map<std::uint64_t, std::pair<int, int>> holder_counts;  // nodes and spares
+  std::map<std::uint64_t, std::array<int, 3>> holder_counts;  // nodes, spares, and hosts without a checkpoint
   for (const Candidate& candidate : candidates) {
-    for (const auto& [series, checkpoint] : candidate.stored_checkpoints) {
-      ++(candidate.member.slot < node_count ? holder_counts[series].first : holder_counts[series].second);
+    for (const auto& [id, series] : candidate.stored_checkpoints.series) {
+      const int kind = candidate.member.slot < node_count ? 0 : 1;
+      ++holder_counts[id][series.newest_version == 0 ? 2 : kind];
     }
   }
   const auto common = std::ranges::max_element(holder_counts, {}, [](const auto& entry) { return entry.second; });
   return common == holder_counts.end() ? 0 : common->first;
 }
 
-StoredCheckpoint get_checkpoint(const Candidate& candidate, std::uint64_t series) {
-  const auto entry = candidate.stored_checkpoints.find(series);
-  return entry == candidate.stored_checkpoints.end() ? StoredCheckpoint{0, -1} : entry->second;
+StoredSeries get_series(const Candidate& candidate, std::uint64_t id) {
+  const auto entry = candidate.stored_checkpoints.series.find(id);
+  return entry == candidate.stored_checkpoints.series.end() ? StoredSeries() : entry->second;
+}
+
+std::vector<int> list_unknown_slots(const std::vector<Candidate>& candidates, int slot_count) {
+  std::set<int> known_slots;
+  for (const Candidate& candidate : candidates) {
+    if (candidate.stored_checkpoints.is_shared) return {};
+    if (!candidate.stored_checkpoints.is_unreadable) known_slots.insert(candidate.member.slot);
+  }
+  std::vector<int> slots;
+  for (int slot = 0; slot < slot_count; ++slot) {
+    if (!known_slots.contains(slot)) slots.push_back(slot);
+  }
+  return slots;
+}
+
+ResumeEvidence collect_evidence(std::vector<Candidate>& candidates, int node_count, int slot_count) {
+  ResumeEvidence evidence{.discarded_series = remove_discarded_series(candidates)};
+  evidence.series = find_common_series(candidates, node_count);
+  int unreadable_count = 0;
+  for (const Candidate& candidate : candidates) {
+    merge(evidence.summary, get_series(candidate, evidence.series).summary);
+    unreadable_count += candidate.stored_checkpoints.is_unreadable ? 1 : 0;
+  }
+  // Empty disks on the hosts of the nodes are a first start, which needs no spare.
+  if (evidence.series != 0 || unreadable_count >= node_count)
+    evidence.unknown_slots = list_unknown_slots(candidates, slot_count);
+  if (evidence.series == 0) return evidence;
+  evidence.last_attempt_host_count =
+      static_cast<int>(std::ranges::count_if(candidates, [&](const Candidate& candidate) {
+        return get_series(candidate, evidence.series).summary.max_generation == evidence.summary.max_generation;
+      }));
+  evidence.has_all_last_nodes = evidence.last_attempt_host_count >= node_count;
+  return evidence;
 }
 
 // Any assignment is correct. A host that gets the index of its stored shards saves copying them.
@@ -33,7 +81,7 @@ std::vector<Member> assign_node_indices(std::span<const Candidate> candidates, s
     for (int position = 0; position < node_count; ++position) {
       if (is_assigned[position]) continue;
       const Member& member = candidates[position].member;
-      const int index = select_index(member.slot, get_checkpoint(candidates[position], series).node_index);
+      const int index = select_index(member.slot, get_series(candidates[position], series).node_index);
       if (index < 0 || index >= node_count || is_taken[index]) continue;
       nodes[index] = member;
       is_taken[index] = is_assigned[position] = true;
@@ -50,17 +98,21 @@ std::vector<Member> assign_node_indices(std::span<const Candidate> candidates, s
 
 }  // namespace
 
-View place_candidates(std::vector<Candidate> candidates, int node_count) {
-  const std::uint64_t series = find_common_series(candidates, node_count);
-  std::ranges::sort(candidates, std::greater(), [&](const Candidate& candidate) {
-    return std::pair(get_checkpoint(candidate, series).version, -candidate.member.slot);
-  });
+View place_candidates(std::vector<Candidate> candidates, int node_count, int slot_count) {
   View view;
+  view.roster.resume_evidence = collect_evidence(candidates, node_count, slot_count);
+  const std::uint64_t series = view.roster.resume_evidence.series;
+  // A decision is newer than the checkpoints below its horizon.
+  std::ranges::sort(candidates, std::greater(), [&](const Candidate& candidate) {
+    const StoredSeries stored = get_series(candidate, series);
+    return std::tuple(std::max(stored.newest_version, stored.summary.void_horizon), stored.newest_version,
+                      stored.summary.last_version, -candidate.member.slot);
+  });
   view.roster.nodes = assign_node_indices(std::span(candidates).first(node_count), series);
   for (const Candidate& spare : std::span(candidates).subspan(node_count)) {
     view.spares.push_back(spare.member);
-    if (const StoredCheckpoint checkpoint = get_checkpoint(spare, series); checkpoint.version != 0)
-      view.history.former_node_numbers[spare.member.slot] = checkpoint.node_index % node_count;
+    if (const StoredSeries stored = get_series(spare, series); stored.newest_version != 0)
+      view.history.former_node_numbers[spare.member.slot] = stored.node_index % node_count;
   }
   return view;
 }

@@ -1,7 +1,7 @@
 // Chooses the nodes of a job's first attempt.
 //
 // Restarts move node indices to spares, so a resumed job's checkpoint need not be on the hosts of the first slots.
-// Invariant: no spare has a newer checkpoint than any node. Without checkpoints, or if all agents see the same ones,
+// Invariant: no spare has newer records than any node. Without checkpoints, or if all agents see the same ones,
 // each node index is the agent's slot. Cost: a sort, and O(nodes) per host that gets neither its slot nor its stored
 // index.
 #pragma once
@@ -15,7 +15,7 @@ struct Candidate {
   StoredCheckpoints stored_checkpoints;
 };
 
-// `candidates` has every slot below `node_count`. The result has only its nodes and spares set.
-View place_candidates(std::vector<Candidate> candidates, int node_count);
+// `candidates` has every slot below `node_count`. The result has only its members, former hosts and evidence set.
+View place_candidates(std::vector<Candidate> candidates, int node_count, int slot_count);
 
 }  // namespace libra::membership

@@ -12,21 +12,12 @@
 #include "base/clock.h"
 #include "base/codec.h"
 #include "base/placement.h"
+#include "base/resume_evidence.h"
 #include "membership/checkpoint_summary.h"
 #include "membership/input_summary.h"
 #include "profile/job_profile.h"
 
 namespace libra {
-
-// The newest checkpoint directory of one series that a host can see.
-struct StoredCheckpoint {
-  std::uint64_t version = 0;
-  int node_index = 0;  // of the node directory that holds it
-
-  LIBRA_FIELDS(version, node_index)
-};
-
-using StoredCheckpoints = std::map<std::uint64_t, StoredCheckpoint>;  // by series id
 
 struct JobOptions {
   Placement placement;  // has the node count K
@@ -51,7 +42,7 @@ struct JobOptions {
   Duration join_timeout = std::chrono::seconds(120);
   Duration restart_timeout = std::chrono::seconds(120);
   std::uint64_t random_seed = 0;  // from the system's entropy: it must differ between any two processes
-  std::optional<StoredCheckpoints> stored_checkpoints;  // set if the job is resumed and has spares
+  std::optional<StoredCheckpoints> stored_checkpoints;  // set if the job is resumed
 
   int get_slot_count() const { return placement.get_node_count() + spare_count; }
   // The --node-index of the agent with this Member::slot.
@@ -99,12 +90,13 @@ struct Roster {
   // By node index, ascending: the index in the first attempt, which users see. They differ once a lost node's ranks run
   // on the others.
   std::vector<int> node_numbers;
-  CheckpointSummary checkpoint;  // the last one that any agent knew at the restart; storage refuses an earlier one
-  InputSummary input;            // what the earlier attempts got from stdin
+  CheckpointSummary checkpoint;    // the last one that any agent knew at the restart; storage refuses an earlier one
+  InputSummary input;              // what the earlier attempts got from stdin
+  ResumeEvidence resume_evidence;  // from the hosts of the first attempt, spares included
 
   bool operator==(const Roster& other) const = default;
   LIBRA_FIELDS(job_id, epoch, attempt_id, restart_count, nodes, restart_text, placement, node_numbers, checkpoint,
-               input)
+               input, resume_evidence)
 };
 
 // The period in which a node's ranks may run, on the clock of MembershipHost::get_lease_time_s.

@@ -22,7 +22,8 @@ Joiner::Joiner(Context& context, RequesterTable& requesters, const VoterId& vote
     : context_(context),
       requesters_(requesters),
       request_{voter, context.options.stored_checkpoints.value_or(StoredCheckpoints())},
-      timeout_start_(context.get_time()) {}
+      timeout_start_(context.get_time()),
+      has_contact_(std::ranges::count(context.options.rendezvous_addresses, context.options.address) > 0) {}
 
 void Joiner::start(const std::vector<std::string>& referrals) {
   has_seen_job_ = context_.get_header().job_id != 0;
@@ -41,6 +42,8 @@ void Joiner::handle_tick() {
 }
 
 void Joiner::handle_request(const Member& sender, const JoinRequest& request) {
+  has_contact_ = true;
+  if (sender == context_.get_self()) return;
   const bool is_new = requesters_.record_request(sender, request);
   if (is_new && sender.slot == 0) {
     add_referral(sender.address);
@@ -52,6 +55,7 @@ void Joiner::handle_request(const Member& sender, const JoinRequest& request) {
 }
 
 void Joiner::handle_reply(const Member& sender, const JoinReply& reply) {
+  has_contact_ = true;
   if (reply.is_job_running) {
     has_seen_job_ = true;
     timeout_start_ = context_.get_time();
@@ -100,10 +104,12 @@ void Joiner::send_reply(const Member& recipient) {
   context_.send(recipient, reply);
 }
 
-// The spares of a running job may know a later checkpoint than these hosts have.
+// The spares of a running job may know a later checkpoint than these hosts have. A single node that reaches no
+// rendezvous host cannot tell whether there are any.
 void Joiner::create_job_if_complete() {
   const JobOptions& options = context_.options;
   if (options.slot != 0 || has_seen_job_ || !list_missing_nodes().empty()) return;
+  if (!has_contact_ && options.get_slot_count() > 1) return;
   std::vector<Candidate> candidates{{context_.get_self(), request_.stored_checkpoints}};
   for (const auto& [slot, requester] : requesters_.get_requesters()) {
     if (requester.is_contested) return;
@@ -112,7 +118,7 @@ void Joiner::create_job_if_complete() {
   const int node_count = options.placement.get_node_count();
   if (!spare_wait_start_) spare_wait_start_ = context_.get_time();
   if (std::ssize(candidates) < context_.options.get_slot_count() && should_wait_for_spares()) return;
-  View view = place_candidates(std::move(candidates), node_count);
+  View view = place_candidates(std::move(candidates), node_count, options.get_slot_count());
   view.roster.job_id = context_.draw_id();
   view.roster.epoch = 1;
   view.roster.placement = options.placement;

@@ -40,6 +40,7 @@ class Joiner {
   std::optional<TimePoint> spare_wait_start_;
   std::string missing_nodes_;           // according to this agent's own table
   std::string reported_missing_nodes_;  // according to the agents that it asks
+  bool has_contact_;                    // with another agent, or with this one through a rendezvous address
   bool has_slot_zero_replied_ = false;
   bool has_seen_job_ = false;
 };

@@ -141,7 +141,7 @@ bool Lifecycle::end_job_if_complete() {
 void Lifecycle::handle_join_request(const Header& header, const JoinRequest& request) {
   const JobOptions& options = context_.options;
   const Member& sender = header.sender;
-  if (sender == context_.get_self()) return;
+  if (sender == context_.get_self()) return joiner_ ? joiner_->handle_request(sender, request) : void();
   if (header.parameter_digest != options.parameter_digest || sender.slot < 0 ||
       (sender.slot >= options.get_slot_count() && header.job_id == 0)) {
     context_.send(sender, Rejection{describe_parameter_mismatch(sender, context_.get_self())});

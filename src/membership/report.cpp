@@ -156,7 +156,8 @@ JobOutcome describe_join_timeout(const JobOptions& options, const std::string& m
   if (!missing_nodes.empty()) return {1, format_text("{}: {} did not join", prefix, missing_nodes)};
   std::string addresses;
   for (const std::string& address : options.rendezvous_addresses) append_item(addresses, ",", address);
-  return {1, format_text("{}: node 0 did not answer through --rendezvous {}", prefix, addresses)};
+  return {1, format_text("{}: {} through --rendezvous {}", prefix,
+                         options.slot == 0 ? "no agent answered" : "node 0 did not answer", addresses)};
 }
 
 JobOutcome describe_lost_contact(const JobOptions& options, Duration timeout) {

@@ -86,7 +86,11 @@ int ArchiveStore::rename_seals(const AttemptRecord& attempt, const std::string& 
 void ArchiveStore::fetch_shard(const CommitRecord& checkpoint, int rank, const std::string& temporary_directory,
                                const std::string& destination) {
   const std::string path = get_checkpoint_path(directory_, checkpoint.series, checkpoint.version);
-  copy_shard(open_stored_file(disk_, path, checkpoint, {rank}), rank, temporary_directory, destination);
+  const Outcome failure = capture_failure(
+      [&] { copy_shard(open_stored_file(disk_, path, checkpoint, {rank}), rank, temporary_directory, destination); });
+  if (!failure) return;
+  if (std::ranges::count(disk_.list_directory(path), format_shard_name(rank)) == 0) throw DamageError(failure->text);
+  failure->rethrow();
 }
 
 void ArchiveStore::store_shard(const AttemptRecord& attempt, const CommitRecord& checkpoint, int rank,
@@ -225,7 +229,7 @@ void ArchiveStore::copy_shard(BlockReader reader, int rank, const std::string& t
   });
   if (!failure) return;
   capture_failure([&] { disk_.remove_path(temporary_path); });
-  throw failure->convert_to_error();
+  failure->rethrow();
 }
 
 void ArchiveStore::write_record(const AttemptRecord& attempt, ByteView record, const std::string& destination,

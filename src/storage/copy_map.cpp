@@ -65,6 +65,7 @@ Outcome CopyMap::find_damage(const CommitRecord& checkpoint, int rank) const {
 
 void merge(CopyMap& map, CopyMap other) {
   merge(map.failure, std::move(other.failure));
+  merge(map.fetch_failure, std::move(other.fetch_failure));
   for (auto& [file, copies] : other.files) map.add_copies(file, std::move(copies));
 }
 

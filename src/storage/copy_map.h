@@ -18,6 +18,7 @@ struct FileCopies {
 
 struct CopyMap {
   Outcome failure;
+  Outcome fetch_failure;  // of a copy from the archive, whose files may be intact
   std::map<FileId, FileCopies> files;
 
   void add_copies(const FileId& file, FileCopies copies);
@@ -31,7 +32,7 @@ struct CopyMap {
   // Throws an error that names the ranks whose shards are lost, if there are any.
   void check_is_complete(const CommitRecord& checkpoint) const;
 
-  LIBRA_FIELDS(failure, files)
+  LIBRA_FIELDS(failure, fetch_failure, files)
 
  private:
   int count_copies(const FileId& file) const { return files.contains(file) ? files.at(file).count : 0; }

@@ -6,6 +6,7 @@
 
 #include "base/clock.h"
 #include "base/placement.h"
+#include "base/resume_evidence.h"
 #include "storage/disk.h"
 #include "storage/failure.h"
 #include "storage/records.h"
@@ -68,6 +69,7 @@ struct NodeOptions {
   std::optional<int> node_number;
   std::string archive_directory;  // A; may be empty
   RollbackRequest rollback;
+  ResumeEvidence resume_evidence;
 
   int get_node_number() const { return node_number.value_or(node_index); }
   std::string get_node_directory() const { return join_path(directory, format_node_name(get_node_number())); }

@@ -11,6 +11,12 @@
 
 namespace libra::storage {
 
+// A file is missing or has wrong contents, so another attempt to read it fails too.
+class DamageError : public Error {
+ public:
+  explicit DamageError(const std::string& message) : Error(ErrorClass::kIo, message) {}
+};
+
 struct DiskError {
   bool is_full = false;
   std::string text;
@@ -23,9 +29,11 @@ struct Failure {
   ErrorClass error_class = ErrorClass::kIo;
   std::string text;
   std::map<int, DiskError> disk_errors;  // by node number, of this failure and of those merged into it
+  bool is_damage = false;
 
   Error convert_to_error() const { return {error_class, text}; }
-  LIBRA_FIELDS(error_class, text, disk_errors)
+  [[noreturn]] void rethrow() const { is_damage ? throw DamageError(text) : throw convert_to_error(); }
+  LIBRA_FIELDS(error_class, text, disk_errors, is_damage)
 };
 
 using Outcome = std::optional<Failure>;
@@ -41,6 +49,8 @@ Outcome capture_failure(const Operation& operation) {
   try {
     operation();
     return std::nullopt;
+  } catch (const DamageError& error) {
+    return Failure{.text = error.what(), .is_damage = true};
   } catch (const Error& error) {
     return Failure{error.get_class(), error.what()};
   } catch (const std::bad_alloc&) {

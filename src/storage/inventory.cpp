@@ -19,6 +19,11 @@ void scan_checkpoint(Disk& disk, const std::string& path, SeriesId id, Version v
   const std::vector<std::string> names = disk.list_directory(path);
   for (const std::string& name : names) {
     if (const std::optional<Generation> generation = parse_seal_name(name)) series.seals.emplace(version, *generation);
+    if (const auto attempt = parse_unseal_name(name); attempt && attempt->first > get_generation(version)) {
+      series.attempts.insert(*attempt);
+      series.max_generation = std::max(series.max_generation, attempt->first);
+    }
+    if (name == kConfirmationFileName) series.confirmed_versions.insert(version);
   }
   if (std::find(names.begin(), names.end(), kCommitFileName) == names.end()) {
     series.uncommitted_versions.insert(version);
@@ -64,12 +69,15 @@ void merge_series(SeriesInventory& series, SeriesInventory other) {
   series.damaged_commits.merge(other.damaged_commits);
   series.given_up_commits.merge(other.given_up_commits);
   series.uncommitted_versions.merge(other.uncommitted_versions);
+  series.confirmed_versions.merge(other.confirmed_versions);
+  series.attempts.merge(other.attempts);
   merge(series.conflict, std::move(other.conflict));
 }
 
 }  // namespace
 
 void SeriesInventory::add_attempt(const AttemptRecord& record) {
+  attempts.emplace(record.generation, record.job_id);
   job_ids.insert(record.job_id);
   max_generation = std::max(max_generation, record.generation);
   merge_decision(*this, record.void_range, record.rollbacks);
@@ -82,6 +90,7 @@ void SeriesInventory::add_attempt(const AttemptRecord& record) {
 }
 
 void SeriesInventory::add_commit(CommitRecord record) {
+  attempts.emplace(get_generation(record.version), record.job_id);
   job_ids.insert(record.job_id);
   started_job_ids.insert(record.job_id);
   const auto existing = commits.find(record.version);
@@ -121,6 +130,10 @@ Version SeriesInventory::get_last_version() const {
   return versions.empty() ? 0 : versions.front();
 }
 
+Generation SeriesInventory::get_decided_generation() const {
+  return get_generation(std::max(void_range.horizon, get_last_version()));
+}
+
 std::set<Version> SeriesInventory::list_retained_versions() const {
   if (get_last_version() > rollbacks.get_horizon() || void_range.base > rollbacks.get_horizon()) return {};
   return rollbacks.retained_versions;
@@ -135,19 +148,34 @@ std::optional<KeptCheckpoint> SeriesInventory::find_previous_checkpoint(const Co
 }
 
 // A confirmed save has a commit record on every node, so a node that has its shards without one proves it unconfirmed.
-std::optional<std::string> SeriesInventory::find_lost_commit() const {
-  const std::vector<Version> valid_versions = list_valid_versions();
+Version SeriesInventory::find_lost_version() const {
+  std::set<Version> versions = confirmed_versions;
   for (const auto& [version, text] : damaged_commits) {
-    const bool is_newest = valid_versions.empty() || version > valid_versions.front();
-    if (is_newest && !is_void(version) && !uncommitted_versions.contains(version)) return text;
+    if (!uncommitted_versions.contains(version)) versions.insert(version);
   }
-  return std::nullopt;
+  std::erase_if(versions, [this](Version version) { return is_void(version); });
+  return versions.empty() || *versions.rbegin() <= get_last_version() ? 0 : *versions.rbegin();
+}
+
+std::optional<std::string> SeriesInventory::find_lost_commit() const {
+  const Version version = find_lost_version();
+  if (version == 0) return std::nullopt;
+  if (damaged_commits.contains(version)) return damaged_commits.at(version);
+  return format_text("{} holds an incomplete checkpoint: {}/{} is missing", example_path,
+                     format_checkpoint_name(version), kCommitFileName);
 }
 
 void Inventory::scan_node_directory(Disk& disk, const std::string& directory) {
+  const bool is_archive = directory.ends_with(join_path("", kArchiveName));
   for (const std::string& name : disk.list_directory(directory)) {
-    if (const std::optional<SeriesId> id = parse_series_name(name))
-      scan_series(disk, join_path(directory, name), *id, series[*id]);
+    const std::optional<SeriesId> id = parse_series_name(name);
+    if (!id) continue;
+    SeriesInventory& entry = series[*id];
+    scan_series(disk, join_path(directory, name), *id, entry);
+    // Deleting a checkpoint's whole directory on every node gives it up.
+    for (const Version version : {entry.void_range.base, entry.finished_version}) {
+      if (!is_archive && entry.uncommitted_versions.contains(version)) entry.confirmed_versions.insert(version);
+    }
   }
 }
 

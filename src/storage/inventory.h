@@ -12,7 +12,8 @@ namespace libra::storage {
 struct SeriesInventory {
   std::string example_path;
   std::set<std::uint64_t> job_ids;
-  std::set<std::uint64_t> started_job_ids;  // of the jobs that have decided what they start from
+  std::set<std::uint64_t> started_job_ids;                  // of the jobs that have decided what they start from
+  std::set<std::pair<Generation, std::uint64_t>> attempts;  // with their job ids
   Generation max_generation = 0;
   VoidRange void_range;
   RollbackHistory rollbacks;
@@ -26,7 +27,10 @@ struct SeriesInventory {
   std::map<Version, std::string> damaged_commits;    // the error of one damaged copy
   std::map<Version, CommitRecord> given_up_commits;  // renamed by a rollback on a full archive
   std::set<Version> uncommitted_versions;            // some node has the checkpoint's directory without a commit record
-  Outcome conflict;                                  // two jobs have committed the same version
+  // Those that were confirmed or resumed from, by other evidence than a commit record. An archive has none, since it
+  // skips versions.
+  std::set<Version> confirmed_versions;
+  Outcome conflict;  // two jobs have committed the same version
 
   void add_attempt(const AttemptRecord& record);
   void add_commit(CommitRecord record);
@@ -39,19 +43,23 @@ struct SeriesInventory {
   // The versions with an intact commit record that is not void, highest first.
   std::vector<Version> list_valid_versions() const;
   Version get_last_version() const;
+  // The last one that has decided what it starts from.
+  Generation get_decided_generation() const;
 
   // The versions that the last rollback has given up, while no later save is confirmed.
   std::set<Version> list_retained_versions() const;
   std::optional<KeptCheckpoint> find_previous_checkpoint(const CommitRecord& checkpoint) const;
   // Whether the last job ended with the last valid version. It needs the records of one archive alone.
   bool is_sealed() const { return seals.contains({get_last_version(), max_generation}); }
-  // The error of a commit record above all valid versions that may have been confirmed and has no intact copy.
+  // The highest version above all valid ones that may have been confirmed and has no intact commit record, or 0.
+  Version find_lost_version() const;
+  // The error of that record.
   std::optional<std::string> find_lost_commit() const;
   bool has_checkpoint() const { return !list_valid_versions().empty() || find_lost_commit(); }
 
   LIBRA_FIELDS(example_path, job_ids, started_job_ids, max_generation, void_range, rollbacks, sealed_archives, seals,
                discarded_series, pending_discards, finished_version, may_have_confirmed, commits, damaged_commits,
-               given_up_commits, uncommitted_versions, conflict)
+               given_up_commits, uncommitted_versions, confirmed_versions, attempts, conflict)
 };
 
 struct Inventory {

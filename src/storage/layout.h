@@ -3,6 +3,7 @@
 //   D/node-I/owner                              the attempt that uses this node directory
 //   D/node-I/job-ID/attempt-G/record            AttemptRecord; temporary files are beside it
 //   D/node-I/job-ID/checkpoint-G-S/commit       CommitRecord
+//   D/node-I/job-ID/checkpoint-G-S/confirmed    empty; the save was confirmed
 //   D/node-I/job-ID/checkpoint-G-S/rank-R       a shard
 //   D/node-I/job-ID/checkpoint-G-S/fragment-R-J-H   fragment J of the shards from rank R on, written in generation H
 //
@@ -49,6 +50,7 @@ inline constexpr const char* kOwnerFileName = "owner";
 inline constexpr const char* kAttemptFileName = "record";
 inline constexpr const char* kCommitFileName = "commit";
 inline constexpr const char* kGivenUpCommitFileName = "commit-given-up";
+inline constexpr const char* kConfirmationFileName = "confirmed";
 
 inline std::string join_path(const std::string& directory, const std::string& name) { return directory + '/' + name; }
 

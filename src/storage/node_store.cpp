@@ -166,6 +166,11 @@ void NodeStore::write_commit_record(const CommitRecord& record) {
   publish_files(record.version, {kCommitFileName});
 }
 
+void NodeStore::mark_confirmed(Version version) {
+  const std::string path = join_path(get_version_path(version), kConfirmationFileName);
+  capture_failure([&] { disk_.write_file(path, {}, Durability::kVolatile); });
+}
+
 void NodeStore::remove_commit_record(Version version) {
   remove_temporary_file(kCommitFileName);
   remove_shared_files({join_path(get_version_path(version), kCommitFileName)});

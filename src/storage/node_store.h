@@ -46,6 +46,8 @@ class NodeStore {
   // Moves the named temporary files, whose contents are durable, to the directory of the checkpoint.
   void publish_files(Version version, const std::vector<std::string>& names);
   void write_commit_record(const CommitRecord& record);
+  // Tells a later loss of the commit records from an interrupted save. It is not durable, and ignores errors.
+  void mark_confirmed(Version version);
   void remove_commit_record(Version version);
 
   // Deletions ignore errors: the files stay until the next deletion.

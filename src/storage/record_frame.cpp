@@ -1,6 +1,7 @@
 #include "storage/record_frame.h"
 
 #include "base/checksum.h"
+#include "storage/failure.h"
 
 namespace libra::storage {
 namespace {
@@ -42,7 +43,7 @@ FrameHeader read_frame_header(const ReadableFile& file, const Magic& magic) {
 }  // namespace
 
 void throw_damage(const std::string& path, const std::string& reason) {
-  throw_error(ErrorClass::kIo, "{} is damaged: {}", path, reason);
+  throw DamageError(format_text("{} is damaged: {}", path, reason));
 }
 
 Bytes frame_body(const Magic& magic, ByteView body) {

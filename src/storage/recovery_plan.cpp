@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <limits>
 
+#include "storage/staleness.h"
+
 namespace libra::storage {
 namespace {
 
@@ -31,7 +33,9 @@ Inventory combine_inventories(const Survey& survey) {
   Inventory inventory = survey.inventory;
   Inventory archive = survey.archive;
   for (auto& [id, series] : archive.series) {
-    if (inventory.series.contains(id)) series.uncommitted_versions.clear();
+    if (!inventory.series.contains(id)) continue;
+    series.uncommitted_versions.clear();
+    void_saves_above_seal(series, inventory.series.at(id));
   }
   merge(inventory, std::move(archive));
   return inventory;
@@ -105,7 +109,7 @@ void check_has_no_incomplete_checkpoint(const SeriesInventory& series) {
   const auto may_be_confirmed = [&](Version version) { return series.may_be_confirmed(version); };
   if (series.void_range.base == 0 && std::ranges::none_of(series.uncommitted_versions, may_be_confirmed)) return;
   throw_error(ErrorClass::kIo,
-              "--resume-or-start: {} holds an incomplete checkpoint: restore its files, or pass --discard-checkpoints "
+              "{} holds an incomplete checkpoint: restore its files, or pass --discard-checkpoints "
               "to start from the beginning",
               series.example_path);
 }
@@ -147,7 +151,7 @@ void plan_new_job(const Survey& survey, const Inventory& inventory, const NodeOp
     (is_live ? live_series : plan.obsolete_series).insert(id);
   }
   plan.attempt.series = options.job_id;
-  if (options.mode == StartMode::kResumeOrStart && live_series.empty()) {
+  if ((options.mode == StartMode::kFresh || options.mode == StartMode::kResumeOrStart) && live_series.empty()) {
     for (const auto& [id, series] : inventory.series) {
       if (id != options.job_id && !plan.attempt.discarded_series.contains(id))
         check_has_no_incomplete_checkpoint(series);
@@ -194,17 +198,6 @@ Version find_version_of_step(const SeriesInventory& series, std::int64_t step) {
               steps.empty() ? "none" : steps);
 }
 
-// Whether only an unsealed archive knows of the series' last attempt or checkpoint.
-bool may_be_stale(const Survey& survey, SeriesId id) {
-  const auto archived = survey.archive.series.find(id);
-  if (archived == survey.archive.series.end() || archived->second.is_sealed()) return false;
-  const auto local = survey.inventory.series.find(id);
-  if (local == survey.inventory.series.end()) return true;
-  const Version version = archived->second.get_last_version();
-  return local->second.max_generation < archived->second.max_generation ||
-         (local->second.get_last_version() < version && !local->second.is_void(version));
-}
-
 bool is_in_unsealed_archive(const Survey& survey, SeriesId id, Version version) {
   const auto archived = survey.archive.series.find(id);
   return archived != survey.archive.series.end() && !archived->second.is_sealed() &&
@@ -218,27 +211,45 @@ Failure describe_unsealed_archive(const CommitRecord& checkpoint, const NodeOpti
                       options.archive_directory, options.directory, format_step_hint(checkpoint))};
 }
 
+// A restart waits for the host that had the last checkpoint, even with --allow-older-checkpoint.
+void check_has_last_commit(const NodeOptions& options, const RecoveryPlan& plan) {
+  const std::optional<std::string> damage = plan.series.find_lost_commit();
+  if (!damage) return;
+  const bool may_host_return = options.epoch > 1 && plan.series.damaged_commits.empty() &&
+                               plan.series.find_lost_version() == options.resume_evidence.summary.last_version;
+  if (plan.checkpoint && (plan.rollback.step || (plan.rollback.allows_older && !may_host_return))) return;
+  std::string hint = plan.checkpoint ? format_step_hint(*plan.checkpoint) : "";
+  if (!plan.checkpoint && options.epoch <= 1) hint = "; restore its files, or pass --discard-checkpoints";
+  throw_error(ErrorClass::kIo, "cannot resume: no node has an intact commit record of the last checkpoint: {}{}",
+              *damage, hint);
+}
+
 void select_checkpoint(const Survey& survey, const NodeOptions& options, RecoveryPlan& plan) {
   const SeriesInventory& series = plan.series;
   if (series.conflict) throw series.conflict->convert_to_error();
   const Version version =
       plan.rollback.step ? find_version_of_step(series, *plan.rollback.step) : series.get_last_version();
   if (version != 0) plan.select_version(version);
+  check_has_last_commit(options, plan);
   const bool may_go_back = plan.rollback.is_set() && plan.checkpoint;
-  if (const std::optional<std::string> damage = series.find_lost_commit(); damage && !may_go_back) {
-    throw_error(ErrorClass::kIo, "cannot resume: no node has an intact commit record of the last checkpoint: {}{}",
-                *damage, plan.checkpoint ? format_step_hint(*plan.checkpoint) : "");
-  }
   // A running job knows its last checkpoint.
   const bool is_stale = plan.checkpoint && survey.confirmed_version == 0 && may_be_stale(survey, plan.attempt.series);
   if (is_stale && !may_go_back) throw describe_unsealed_archive(*plan.checkpoint, options).convert_to_error();
+  const bool lacks_hosts = is_new_job(survey, options) && may_unknown_hosts_be_newer(survey, options);
+  if (lacks_hosts && !plan.rollback.is_set()) {
+    throw_error(ErrorClass::kIo, "cannot resume: {}{}", describe_unknown_hosts(options),
+                plan.checkpoint ? format_step_hint(*plan.checkpoint)
+                                : "; to start from the beginning, pass --resume-or-start --allow-older-checkpoint");
+  }
+  if (const auto archived = survey.archive.series.find(plan.attempt.series); archived != survey.archive.series.end())
+    plan.archived_versions = archived->second.list_valid_versions();
   if (!may_go_back && is_new_job(survey, options) && is_in_unsealed_archive(survey, plan.attempt.series, version))
     plan.unsealed_archive_refusal = describe_unsealed_archive(*plan.checkpoint, options);
   plan.attempt.void_range = series.void_range;
   plan.attempt.rollbacks = series.rollbacks;
   plan.attempt.generation = series.max_generation;
   plan.attempt.finished_version = series.finished_version;
-  if (is_stale) plan.attempt.generation += std::min(kUnknownGenerationCount, ~series.max_generation);
+  if (is_stale || lacks_hosts) plan.attempt.generation += std::min(kUnknownGenerationCount, ~series.max_generation);
 }
 
 // A job that continues the series without an earlier archive makes that one stale. A discard does not.
@@ -326,6 +337,20 @@ std::string RecoveryPlan::format_rollback_hint() const {
 bool is_new_job(const Survey& survey, const NodeOptions& options) {
   const auto has_started = [&](const auto& entry) { return entry.second.started_job_ids.contains(options.job_id); };
   return survey.confirmed_version == 0 && std::ranges::none_of(survey.inventory.series, has_started);
+}
+
+// The nodes' own records tell whether a damaged commit record counts.
+void add_resume_evidence(Survey& survey, const NodeOptions& options) {
+  const ResumeEvidence& evidence = options.resume_evidence;
+  if (evidence.series == 0 || !is_new_job(survey, options)) return;
+  SeriesInventory series{.example_path = join_path(options.directory, "node-*/" + format_series_name(evidence.series)),
+                         .max_generation = evidence.summary.max_generation,
+                         .void_range = {evidence.summary.void_base, evidence.summary.void_horizon},
+                         .discarded_series = evidence.discarded_series,
+                         .finished_version = evidence.summary.finished_version};
+  if (!survey.inventory.series[evidence.series].damaged_commits.contains(evidence.summary.last_version))
+    series.confirmed_versions.insert(evidence.summary.last_version);
+  merge(survey.inventory, Inventory{{{evidence.series, std::move(series)}}});
 }
 
 RollbackRequest get_rollback_request(const Survey& survey, const NodeOptions& options) {

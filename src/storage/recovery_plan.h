@@ -36,6 +36,7 @@ struct RecoveryPlan {
   std::set<Version> surplus_versions;  // given up, and kept in the archive alone
   // The refusal that applies if D has too few shards to show that the archive's copy of `checkpoint` is the last.
   Outcome unsealed_archive_refusal;
+  std::vector<Version> archived_versions;
   SeriesInventory series;               // in D and A
   std::vector<Version> older_versions;  // the valid ones below `checkpoint`, highest first
 
@@ -52,6 +53,8 @@ struct RecoveryPlan {
 
 // Whether no attempt of this job has decided yet what it starts from.
 bool is_new_job(const Survey& survey, const NodeOptions& options);
+// Adds to the survey of a new job what the hosts of its first attempt have shown.
+void add_resume_evidence(Survey& survey, const NodeOptions& options);
 RollbackRequest get_rollback_request(const Survey& survey, const NodeOptions& options);
 // A restart for which D has the commit record does not read the archive's records.
 bool needs_archive_survey(const Survey& survey, const NodeOptions& options);

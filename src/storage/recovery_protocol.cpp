@@ -1,5 +1,6 @@
 #include "storage/recovery_protocol.h"
 
+#include "base/rank_list.h"
 #include "storage/redundancy_state.h"
 
 namespace libra::storage {
@@ -45,7 +46,8 @@ void RecoveryProtocol::survey_directories(const Outcome& claim_failure) {
   context_.reducer.start_round(std::move(survey), [this](const Survey& result) { survey_archive(result); });
 }
 
-void RecoveryProtocol::survey_archive(const Survey& survey) {
+void RecoveryProtocol::survey_archive(Survey survey) {
+  add_resume_evidence(survey, options_);
   if (survey.failure || !needs_archive_survey(survey, options_)) return apply_survey(survey);
   const auto handle_result = [this, survey](const Survey& result) {
     Survey complete_survey = survey;
@@ -192,6 +194,15 @@ void RecoveryProtocol::check_copies(const CopyMap& copies) {
     return refuse_attempt(plan_.unsealed_archive_refusal);
   if (!options_.archive_directory.empty() && !std::exchange(has_tried_archive_, true))
     return fetch_archived_shards(checkpoint, copies.list_lost_ranks(checkpoint));
+  if (copies.fetch_failure) {
+    return refuse_attempt(
+        add_prefix(
+            copies.fetch_failure,
+            format_text(
+                "cannot resume: the checkpoint of step {} is missing {}, which cannot be copied from --archive-dir",
+                checkpoint.step, format_rank_list(copies.list_lost_ranks(checkpoint)))),
+        assess_redundancy(options_, copies).incomplete_nodes);
+  }
   if (plan_.rollback.allows_older && !plan_.older_versions.empty()) {
     warnings_.push_back("warning: going back: " + loss->text);
     plan_.select_version(plan_.older_versions.front());
@@ -201,7 +212,8 @@ void RecoveryProtocol::check_copies(const CopyMap& copies) {
   refuse_attempt(add_prefix(loss, "cannot resume"), assess_redundancy(options_, copies).incomplete_nodes);
 }
 
-// After one failure the node's other shards are of no use.
+// After one failure the node's other shards are of no use. An error that is not damage leaves the archive's copy the
+// last checkpoint, so that --allow-older-checkpoint does not give it up.
 void RecoveryProtocol::fetch_archived_shards(const CommitRecord& checkpoint, const std::vector<int>& lost_ranks) {
   std::vector<int> ranks = lost_ranks;
   std::erase_if(ranks, [this](int rank) {
@@ -215,6 +227,9 @@ void RecoveryProtocol::fetch_archived_shards(const CommitRecord& checkpoint, con
         for (const int rank : ranks) store.fetch_shard(checkpoint, rank, attempt_path, path);
       },
       [this, ranks, path](const Outcome& failure) {
+        if (failure && !failure->is_damage &&
+            std::ranges::count(plan_.archived_versions, plan_.checkpoint->version) > 0)
+          local_copies_.fetch_failure = failure;
         for (const int rank : ranks) record_copy({{rank}, path, true}, failure);
         reduce_copies();
       });

@@ -50,7 +50,7 @@ class RecoveryProtocol {
   };
 
   void survey_directories(const Outcome& claim_failure);
-  void survey_archive(const Survey& survey);
+  void survey_archive(Survey survey);
   void apply_survey(const Survey& survey);
   void inspect_next_archive(std::set<std::string> directories);
   void verify_checkpoint();

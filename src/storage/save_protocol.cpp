@@ -77,6 +77,7 @@ void SaveProtocol::confirm_save() {
   context_.checkpoint = std::move(record_);
   context_.tolerated_loss_count = options_.get_layout().get_loss_count();
   context_.store.get_memory().confirmed_version = version;
+  context_.store.mark_confirmed(version);
   std::exchange(handler_, nullptr)({});
   context_.store.remove_obsolete_files(version, {context_.previous_checkpoint.value_or(KeptCheckpoint()).version});
 }

@@ -32,6 +32,9 @@ libra_add_job_defect(without_resume_hint membership/report.cpp "needs_resume_hin
                      "the job ends without a resume command")
 libra_add_job_defect(with_refused_first_save storage/inventory.cpp "|| entry->second)" "|| true)"
                      "the resume command fails")
+libra_add_scenario_defect(without_resume_evidence membership/first_placement.cpp
+                          "(evidence.summary, get_series(candidate, evidence.series).summary)" "(evidence.summary, {})"
+                          AResumeThatLosesTheHostWithTheLastCheckpoint)
 libra_add_scenario_defect(with_new_job_beside_spares membership/joiner.cpp "|| has_seen_job_ ||" "||"
                           NodesThatReturnWithEmptyOrOldDisks)
 libra_add_scenario_defect(with_repeated_step_as_progress membership/restart_planner.cpp "> history.highest_step"

@@ -19,6 +19,10 @@ void ReferenceModel::record_confirmation(const storage::CommitRecord& checkpoint
   confirmed_id_ = {checkpoint.series, checkpoint.version};
 }
 
+void ReferenceModel::record_resume(const std::set<int>& hosts) {
+  if (list_stored_files(disks_, hosts)[confirmed_id_].record) shown_id_ = confirmed_id_;
+}
+
 void ReferenceModel::record_knowledge(const SimulatedAgent& agent, std::int64_t step) {
   knowledge_times_[step].emplace(&agent, cluster_.scheduler.get_time());
 }
@@ -45,7 +49,7 @@ bool ReferenceModel::has_evidence(const Roster& roster) const {
     if (!agent.attempts.empty() && agent.attempts.back().roster == roster)
       start_time = std::min(start_time, agent.attempts.back().start_time);
   }
-  if (list_stored_files(disks_, hosts)[confirmed_id_].record) return true;
+  if (shown_id_ == confirmed_id_ || list_stored_files(disks_, hosts)[confirmed_id_].record) return true;
   if (!knowledge_times_.contains(confirmed_step_)) return false;
   const auto is_at_rendezvous = [&](const SimulatedAgent& agent) {
     return agent.is_alive() && agent.host < cluster_.config.rendezvous_count;

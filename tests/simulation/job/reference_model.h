@@ -15,6 +15,8 @@ class ReferenceModel {
 
   void record_submission(std::int64_t step, int rank) { submitted_ranks_[step].insert(rank); }
   void record_confirmation(const storage::CommitRecord& checkpoint);
+  // A new job starts on `hosts`.
+  void record_resume(const std::set<int>& hosts);
   void record_knowledge(const SimulatedAgent& agent, std::int64_t step);
   void check_start(const SimulatedAgent& agent, const std::optional<storage::CommitRecord>& checkpoint);
   std::int64_t get_confirmed_step() const { return confirmed_step_; }
@@ -54,6 +56,7 @@ class ReferenceModel {
   std::map<std::int64_t, std::set<int>> submitted_ranks_;  // by step
   std::int64_t confirmed_step_ = 0;                        // or resumed from; 0 is no checkpoint
   CheckpointId confirmed_id_;
+  std::optional<CheckpointId> shown_id_;  // the confirmed one, if a host of the resumed job had its record
   std::map<std::uint64_t, std::size_t> start_indices_;  // into start_steps_, by attempt id
   std::vector<std::int64_t> start_steps_;
   // By step, when each agent learned of its checkpoint.

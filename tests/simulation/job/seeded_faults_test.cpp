@@ -42,6 +42,10 @@ void run_job(std::uint64_t seed, Coverage& coverage) {
     ++coverage["success"];
   } else {
     ++coverage["obstacle: " + job.get_obstacle().value_or("none")];
+    if (random.draw_chance(0.5)) {
+      job.resume_loss_index = random.draw_integer(1, 20 * job.config.cluster.node_count);
+      ++coverage["loss during a resume"];
+    }
     ++coverage[job.resume() ? "resume" : "refused resume"];
   }
   for (const SimulatedAgent& agent : job.cluster.agents) {
@@ -58,9 +62,10 @@ TEST(SeededJobs, ContinueWheneverTheyCan) {
   run_seeds(kDefaultSeedCount, [&](std::uint64_t seed) { run_job(seed, coverage); });
   for (const auto& [event, count] : coverage) std::cout << event << ": " << count << '\n';
   if (read_setting("LIBRA_SIMULATION_SEED_COUNT", kDefaultSeedCount) < kDefaultSeedCount) return;
-  for (const char* event : {"success", "resume", "refused resume", "attempt on survivors", "attempt that lacks files",
-                            "obstacle: no majority", "obstacle: too few files", "fault during a recovery",
-                            "fault during a repair", "fault during a save", "fault during a vote"}) {
+  for (const char* event :
+       {"success", "resume", "refused resume", "attempt on survivors", "attempt that lacks files",
+        "obstacle: no majority", "obstacle: too few files", "fault during a recovery", "fault during a repair",
+        "fault during a save", "fault during a vote", "loss during a resume"}) {
     EXPECT_GT(coverage[event], 0) << event;
   }
 }

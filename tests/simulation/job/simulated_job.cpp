@@ -1,5 +1,7 @@
 #include "simulation/job/simulated_job.h"
 
+#include "storage/host_scan.h"
+
 namespace libra::simulation {
 namespace {
 
@@ -46,13 +48,27 @@ bool SimulatedJob::resume() {
     disks.set_error(host, std::nullopt);
     start_agent(host, slot);
   }
-  if (run_agents()) return true;
+  std::optional<int> lost_host;
+  if (resume_loss_index > 0) schedule_resume_loss(hosts, lost_host);
+  const bool has_succeeded = run_agents();
+  on_disk_operation = nullptr;
+  if (has_succeeded) return true;
+  if (lost_host) return resume();
   const std::string text = cluster.get_agent(0).outcome.value_or(JobOutcome()).text;
   // Damaged records can leave it open whether the shards of a first save are a checkpoint.
   const bool is_undecidable = model.get_confirmed_step() == 0 && disks.has_had_fault() &&
                               text.find("pass --discard-checkpoints") != std::string::npos;
   require(!can_resume || is_undecidable, "the resume command fails with: " + text);
   return false;
+}
+
+void SimulatedJob::start_resume(StartMode mode, const std::set<int>& absent_slots, RollbackRequest rollback) {
+  cluster.scheduler.run_for(4s);
+  start_mode_ = mode;
+  rollback_ = rollback;
+  for (const auto& [slot, host] : last_hosts_) {
+    if (!absent_slots.contains(slot)) start_agent(host, slot);
+  }
 }
 
 void SimulatedJob::crash_rank(int host) {
@@ -125,7 +141,9 @@ void SimulatedJob::prepare_attempt(SimulatedAgent& agent) {
                                .placement = roster.placement,
                                .block_size = kBlockSize,
                                .redundancy = config.redundancy,
-                               .node_number = roster.node_numbers[record.node_index]};
+                               .node_number = roster.node_numbers[record.node_index],
+                               .rollback = rollback_,
+                               .resume_evidence = roster.resume_evidence};
   process.node =
       &nodes_.emplace_back(*this, agent, std::move(options), process.memory, attempt.nodes, attempt.first_step);
   attempt.nodes[record.node_index] = process.node;
@@ -149,10 +167,23 @@ void SimulatedJob::handle_job_end(SimulatedAgent& agent) {
   record_give_up(text);
 }
 
+// The hosts have shown the job their records, so it must not start from an earlier step after losing one of them.
+void SimulatedJob::schedule_resume_loss(const std::set<int>& hosts, std::optional<int>& lost_host) {
+  model.record_resume(hosts);
+  on_disk_operation = [this, &lost_host, index = std::exchange(resume_loss_index, 0)](SimulatedAgent& agent,
+                                                                                      Phase phase) mutable {
+    if (phase != Phase::kRecovery || --index != 0) return;
+    lost_host = agent.host;
+    cut_power(agent.host);
+  };
+}
+
 void SimulatedJob::start_agent(int host, int slot) {
   JobOptions options = cluster.create_options(host, slot);
-  if (start_mode_ != StartMode::kFresh && options.spare_count > 0)
-    options.stored_checkpoints = list_stored_checkpoints(disks, host, slot);
+  if (start_mode_ != StartMode::kFresh) {
+    options.stored_checkpoints = storage::scan_host_directory(disks.get_disk(host), kCheckpointDirectory, slot,
+                                                              config.cluster.node_count, cluster.get_slot_count());
+  }
   last_hosts_.try_emplace(slot, host);
   model.record_agent_start(host);
   cluster.start_agent(host, std::move(options));

@@ -26,9 +26,13 @@ class SimulatedJob : Workload {
 
   // Runs until every agent has exited, and returns whether the job succeeded. Fails if it gave up without an obstacle.
   bool run_to_end();
+  // The same without that check.
+  bool run_agents();
   // Repairs the disks' errors, and runs the printed command on the last host of each slot. Returns whether that
   // succeeded. Fails if it did not although the hosts can decode the checkpoint.
   bool resume();
+  // Only starts that command, except in `absent_slots`. Every agent must have exited.
+  void start_resume(StartMode mode, const std::set<int>& absent_slots = {}, RollbackRequest rollback = {});
 
   void crash_rank(int host);
   void kill_agent(int host);
@@ -51,6 +55,9 @@ class SimulatedJob : Workload {
   ReferenceModel model;
   // Runs before each disk operation of storage and during each write of a vote. It may inject faults.
   std::function<void(SimulatedAgent&, Phase)> on_disk_operation;
+  // If it is positive, resume() cuts the power of the host that makes this disk operation of the recovery, and runs the
+  // command again if the job then gives up.
+  int resume_loss_index = 0;
 
  private:
   struct Process {
@@ -70,13 +77,14 @@ class SimulatedJob : Workload {
   void handle_checkpoint(const SimulatedAgent& agent, const CheckpointSummary& checkpoint) override;
   void handle_job_end(SimulatedAgent& agent) override;
 
+  void schedule_resume_loss(const std::set<int>& hosts, std::optional<int>& lost_host);
   void start_agent(int host, int slot);
   void handle_vote_write(SimulatedAgent& agent);
   void handle_storage_operation();
   void record_give_up(const std::string& text);
-  bool run_agents();
 
   StartMode start_mode_ = config.start_mode;
+  RollbackRequest rollback_;
   int host_count_ = cluster.get_slot_count();
   std::map<int, int> last_hosts_;  // by slot
   int pending_rerun_count_ = 0;

@@ -50,15 +50,4 @@ std::map<CheckpointId, StoredFiles> list_stored_files(HostDisks& disks, const st
   return checkpoints;
 }
 
-StoredCheckpoints list_stored_checkpoints(HostDisks& disks, int host, int slot) {
-  StoredCheckpoints checkpoints;
-  for (const std::filesystem::path path : disks.list_checkpoint_paths(host)) {
-    const auto [series, version] = parse_checkpoint_id(path);
-    const int node_index = *storage::parse_node_name(path.parent_path().parent_path().filename());
-    StoredCheckpoint& newest = checkpoints[series];
-    if (version > newest.version || (version == newest.version && node_index == slot)) newest = {version, node_index};
-  }
-  return checkpoints;
-}
-
 }  // namespace libra::simulation

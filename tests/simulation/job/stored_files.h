@@ -18,7 +18,5 @@ struct StoredFiles {
 };
 
 std::map<CheckpointId, StoredFiles> list_stored_files(HostDisks& disks, const std::set<int>& hosts);
-// The input of the first placement, for an agent with `slot` on `host`.
-StoredCheckpoints list_stored_checkpoints(HostDisks& disks, int host, int slot);
 
 }  // namespace libra::simulation

@@ -65,6 +65,15 @@ TEST_F(RecoveryPlanTest, ResumeOrStartStartsAfterAnInterruptedFirstSave) {
   expect_refusal(StartMode::kResumeOrStart, "incomplete checkpoint");
 }
 
+TEST_F(RecoveryPlanTest, IgnoresASaveThatASealShowsUnconfirmed) {
+  SeriesInventory& archived = survey.archive.series[kOldSeries];
+  archived = add_commit(kOldSeries, 1, 4);
+  add_commit(kOldSeries, 1, 5);
+  EXPECT_EQ(create_plan(StartMode::kResume).checkpoint->step, 5);
+  archived.seals.emplace(compose_version(1, 4), 1);
+  EXPECT_EQ(create_plan(StartMode::kResume).checkpoint->step, 4);
+}
+
 TEST_F(RecoveryPlanTest, IgnoresAVoidCommit) {
   add_commit(kOldSeries, 1, 4);
   add_commit(kOldSeries, 1, 5).add_attempt({kOldSeries, 2, kOldSeries, {compose_version(1, 4), compose_version(2, 0)}});

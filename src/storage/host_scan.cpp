@@ -1,0 +1,71 @@
+#include "storage/host_scan.h"
+
+#include "storage/inventory.h"
+
+namespace libra::storage {
+namespace {
+
+// A host that sees the directories of more nodes reads only its own, or a shared D would get O(nodes^2) reads.
+constexpr int kMaxScannedNodeCount = 32;
+
+Version find_newest_version(const SeriesInventory& series) {
+  Version version = 0;
+  if (!series.commits.empty()) version = series.commits.rbegin()->first;
+  if (!series.damaged_commits.empty()) version = std::max(version, series.damaged_commits.rbegin()->first);
+  if (!series.uncommitted_versions.empty()) version = std::max(version, *series.uncommitted_versions.rbegin());
+  return version;
+}
+
+SeriesSummary summarize_series(const SeriesInventory& series) {
+  return {std::max(series.get_last_version(), series.find_lost_version()), series.void_range.base,
+          series.void_range.horizon, series.is_void(series.finished_version) ? 0 : series.finished_version,
+          series.max_generation};
+}
+
+bool contains_first_indices(const std::set<int>& indices, int count) {
+  return std::distance(indices.lower_bound(0), indices.lower_bound(count)) == count;
+}
+
+// Of equal versions the one in the directory of `slot` counts. An attempt writes one directory on a private disk.
+void scan_node_directories(Disk& disk, const std::string& directory, const std::set<int>& node_indices, int slot,
+                           StoredCheckpoints& stored) {
+  Inventory inventory;
+  std::map<std::pair<SeriesId, Generation>, int> directory_counts;
+  for (const int node_index : node_indices) {
+    Inventory node_inventory;
+    node_inventory.scan_node_directory(disk, join_path(directory, format_node_name(node_index)));
+    for (const auto& [id, series] : node_inventory.series) {
+      ++directory_counts[{id, series.max_generation}];
+      const Version version = find_newest_version(series);
+      StoredSeries& newest = stored.series[id];
+      if (version > newest.newest_version || (version == newest.newest_version && node_index == slot))
+        newest = {{}, version, node_index};
+    }
+    merge(inventory, std::move(node_inventory));
+  }
+  for (const auto& [id, series] : inventory.series) {
+    stored.series[id].summary = summarize_series(series);
+    stored.is_shared |= directory_counts[{id, series.max_generation}] > 1;
+  }
+  stored.discarded_series = inventory.list_discarded_series();
+}
+
+}  // namespace
+
+StoredCheckpoints scan_host_directory(Disk& disk, const std::string& directory, int slot, int node_count,
+                                      int slot_count) {
+  StoredCheckpoints stored;
+  const Outcome failure = capture_failure([&] {
+    std::set<int> node_indices;
+    for (const std::string& name : disk.list_directory(directory)) {
+      if (const std::optional<int> node_index = parse_node_name(name)) node_indices.insert(*node_index);
+    }
+    const bool is_large = node_count > kMaxScannedNodeCount && contains_first_indices(node_indices, node_count);
+    // A spare also has the directories of the nodes that it has replaced.
+    stored.is_shared = is_large || (slot < node_count && contains_first_indices(node_indices, slot_count));
+    scan_node_directories(disk, directory, is_large ? std::set{slot} : node_indices, slot, stored);
+  });
+  return failure ? StoredCheckpoints{.is_unreadable = true} : stored;
+}
+
+}  // namespace libra::storage

@@ -1,0 +1,18 @@
+// Whether directories that a survey has not read may hold a later checkpoint than those that it has.
+#pragma once
+
+#include "storage/recovery_plan.h"
+
+namespace libra::storage {
+
+// Whether only an unsealed archive knows of the last attempt or checkpoint of series `id`.
+bool may_be_stale(const Survey& survey, SeriesId id);
+
+// Whether the hosts that are absent or cannot read D may have continued the job without any of the others.
+bool may_unknown_hosts_be_newer(const Survey& survey, const NodeOptions& options);
+std::string describe_unknown_hosts(const NodeOptions& options);
+
+// A seal shows that the later saves of its attempt, which `local` may have, were never confirmed.
+void void_saves_above_seal(const SeriesInventory& archived, SeriesInventory& local);
+
+}  // namespace libra::storage

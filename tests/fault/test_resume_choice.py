@@ -1,0 +1,135 @@
+"""A resume takes the last confirmed checkpoint or refuses, whatever the disks at hand hold."""
+
+import errno
+import os
+import shlex
+import shutil
+import signal
+from dataclasses import replace
+
+import pytest
+
+from support.archive import Archive
+from support.join_job import JoinJob
+
+
+@pytest.fixture
+def client(checkpoint_client):
+    return replace(checkpoint_client, rank_count=2, node_count=2, byte_count=1000)
+
+
+@pytest.fixture
+def archive(runner, tmp_path, monkeypatch):
+    archive = Archive(runner, tmp_path / "shared")
+    archive.enable_faults(monkeypatch)
+    return archive
+
+
+@pytest.fixture
+def hosts(runner, tmp_path, rendezvous, key_file):
+    return JoinJob(runner, tmp_path, rendezvous, key_file)
+
+
+def remove_files(client, pattern):
+    for node_index in range(client.node_count):
+        for path in client.find_files(node_index, pattern):
+            path.unlink()
+
+
+def swap_disks(hosts, first_host, second_host):
+    first_path, second_path = hosts.get_disk_path(first_host), hosts.get_disk_path(second_host)
+    first_path.rename(hosts.directory / "swapped")
+    second_path.rename(first_path)
+    (hosts.directory / "swapped").rename(second_path)
+
+
+@pytest.mark.parametrize("has_marker", [True, False], ids=["killed", "finished_without_marker"])
+def test_lost_commit_records_of_the_last_checkpoint_refuse_the_resume(client, has_marker):
+    client.run_script("restore save=1 save=2" + (" kill" if has_marker else ""), "--max-restarts", 0)
+    remove_files(client, "checkpoint-1-2/commit")
+    for path in [] if has_marker else list(client.directory.glob("*/*/*/confirmed")):
+        path.unlink()
+    assert client.list_checkpoints().exit_status == 1
+    assert "checkpoint-1-2/commit is missing; to go back to step 1" in client.get_refusal("--resume")
+    assert client.collect_results("restore", "--allow-older-checkpoint") == ["restore 1 intact"]
+
+
+@pytest.mark.parametrize("has_marker", [True, False])
+def test_a_start_without_an_option_keeps_shards_without_commit_records(client, has_marker):
+    client.run_script("restore save=1 kill", "--max-restarts", 0)
+    remove_files(client, "checkpoint-1-1/commit")
+    for path in [] if has_marker else list(client.directory.glob("*/*/*/confirmed")):
+        path.unlink()
+    assert "--discard-checkpoints" in client.get_refusal()
+    assert client.find_files(0, "checkpoint-1-1/rank-0")
+
+
+def test_a_run_that_only_spares_still_hold_stays_discarded(client, hosts):
+    def run_hosts(node_count, spare_count, script, *options):
+        hosts.start_hosts(node_count, spare_count, "-n", 2, *options, *client.create_program_arguments(script))
+        hosts.wait_for_success()
+        return hosts.read_stdout()
+
+    run_hosts(2, 0, "restore save=1")
+    run_hosts(1, 1, "restore save=9", "--discard-checkpoints")
+    swap_disks(hosts, 0, 1)
+    assert run_hosts(1, 1, "restore", "--resume").count("restore 9 intact") == 2
+
+
+def test_a_job_that_has_finished_on_the_host_of_a_spare_is_refused(client, hosts):
+    program = client.create_program_arguments("restore save=1")
+    hosts.start_hosts(1, 0, *program)
+    hosts.wait_for_success()
+    shutil.copytree(hosts.get_disk_path(0), hosts.get_disk_path(1))
+    (record_path,) = hosts.get_disk_path(0).glob("*/*/attempt-1/record")
+    record_path.unlink()
+    hosts.start_hosts(1, 1, "--resume-or-start", *program)
+    assert "a job that has finished" in hosts.jobs[0].wait().stderr
+
+
+@pytest.mark.parametrize("is_archive_full", [False, True])
+def test_an_old_scratch_directory_is_refused_beside_an_archive_that_another_job_has_unsealed(
+    client, archive, is_archive_full
+):
+    client.collect_results("restore save=1", *archive.options)
+    if is_archive_full:
+        archive.faults.fail_calls("mkdir", "shared/*/attempt-2", errno.ENOSPC)
+    else:
+        assert "ranks, but this job has 3" in replace(client, rank_count=3).run_script("restore", "--resume").stdout
+        archive.faults.fail_calls("open_new", "shared/*rank-*", errno.ENOSPC)
+    other_client = replace(client, directory=client.directory.with_name("other"))
+    assert "save 2 ok" in other_client.run_script("restore save=2", "--resume", *archive.options).stdout
+    archive.faults.clear_rules()
+    assert "is not sealed" in client.get_refusal("--resume", *archive.options)
+
+
+@pytest.mark.parametrize(
+    ("call", "pattern", "error_number"),
+    [("write", "checkpoints/*rank-*", errno.ENOSPC), ("open*", "shared/*/rank-*", errno.ESTALE)],
+    ids=["full_scratch", "read_error"],
+)
+def test_a_failed_copy_from_the_archive_does_not_give_up_an_intact_checkpoint(
+    client, archive, call, pattern, error_number
+):
+    for script, options in (("restore save=1", []), ("restore save=2", ["--resume"])):
+        client.collect_results(script, *options, *archive.options)
+    shutil.rmtree(client.directory)
+    archive.faults.fail_calls(call, pattern, error_number)
+    refusal = client.get_refusal("--allow-older-checkpoint", *archive.options)
+    assert "step 2 is missing ranks 0-1, which cannot be copied" in refusal and os.strerror(error_number) in refusal
+    archive.faults.clear_rules()
+    assert client.collect_results("restore", "--allow-older-checkpoint", *archive.options) == ["restore 2 intact"]
+
+
+def test_a_job_that_is_lost_before_its_rollback_prints_a_command_that_goes_back(client, disk_faults, runner):
+    client = replace(client, node_count=1)
+    client.collect_results("restore save=1 save=2")
+    disk_faults.hang_calls("open*", "checkpoints/*/checkpoint-1-1/rank-0")
+    job = client.start_script("restore", "--resume-from", 1)
+    disk_faults.wait_for_injection()
+    for process in job.list_processes():
+        if process.parent_pid == job.process.pid:
+            os.kill(process.pid, signal.SIGKILL)
+    command = job.wait().stderr.partition(" run: ")[2].splitlines()[0]
+    disk_faults.clear_rules()
+    assert client.get_results(runner.run_command(*shlex.split(command))) == ["restore 1 intact"]
