@@ -1,7 +1,5 @@
 #include "agent/attempt.h"
 
-#include <sys/resource.h>
-
 #include <algorithm>
 #include <numeric>
 
@@ -30,13 +28,6 @@ NodeConfiguration create_node_configuration(const JobDescription& job, const Ros
           .is_profiled = job.is_profiled(),
           .network_mode = job.network_mode,
           .heartbeat_interval_ms = select_heartbeat_interval_ms(job.failure_timeout_s)};
-}
-
-// The agent keeps `staging_size` bytes for the ranks of the next attempt, whose resident size includes them.
-MemoryUsage measure_memory_usage(std::uint64_t staging_size) {
-  rusage usage{};
-  ::getrusage(RUSAGE_CHILDREN, &usage);
-  return {usage.ru_maxrss * kKiB, measure_available_memory() + staging_size};
 }
 
 }  // namespace
@@ -113,6 +104,8 @@ StorageHandlers Attempt::create_storage_handlers() {
 
 // After an interrupt the program may still save a checkpoint within the grace period.
 void Attempt::stop(const StopCause& cause) {
+  if (cause.kind == StopKind::kFailure && agent_.job.max_restarts > 0)
+    agent_.processes.size_meter.measure_running_processes();
   if (cause.kind == StopKind::kFailure && agent_.checkpoint_service != nullptr) {
     agent_.checkpoint_service->handle_attempt_failure();
     end_storage_attempt();
@@ -177,7 +170,9 @@ void Attempt::handle_rank_message(int local_index, ControlMessage message) {
 }
 
 void Attempt::handle_ranks_ended(AttemptResult result) {
-  result.memory = measure_memory_usage(segment_.get_local_rank_count() * checkpoint_.median_shard_size);
+  // The agent keeps the staging files for the ranks of the next attempt, whose resident size includes them.
+  const std::uint64_t staging_size = segment_.get_local_rank_count() * checkpoint_.median_shard_size;
+  result.memory = {agent_.processes.size_meter.get_peak_size(), measure_available_memory() + staging_size};
   if (agent_.job.is_profiled())
     result.profile = profiler_.create_profile(segment_, roster_.node_numbers[links_.node_index], get_host_name());
   result_ = std::move(result);

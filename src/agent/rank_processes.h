@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "agent/launcher_protocol.h"
+#include "agent/rank_size_meter.h"
 #include "transport/control_socket.h"
 #include "transport/node_segment.h"
 
@@ -43,6 +44,8 @@ class RankProcesses {
   virtual void kill_remaining_processes() = 0;
   // Only ranks whose stdin comes from the launcher request input.
   virtual void handle_input_reply(const InputReply& /*reply*/) {}
+
+  RankSizeMeter size_meter;
 };
 
 }  // namespace libra

@@ -5,6 +5,7 @@
 #include <iterator>
 #include <sstream>
 
+#include "base/bytes.h"
 #include "base/format.h"
 
 namespace libra {
@@ -46,6 +47,15 @@ std::vector<pid_t> list_ids(const std::string& directory) {
 
 std::vector<pid_t> list_threads(pid_t pid) { return list_ids(format_text("/proc/{}/task", pid)); }
 
+// Returns the last number on the line of /proc/PID/status that starts with `name`, or 0.
+std::uint64_t read_status_number(pid_t pid, std::string_view name) {
+  std::ifstream file(format_text("/proc/{}/status", pid));
+  for (std::string line; std::getline(file, line);) {
+    if (line.starts_with(name)) return std::strtoull(line.c_str() + line.rfind('\t'), nullptr, 10);
+  }
+  return 0;
+}
+
 }  // namespace
 
 TaskStatus read_process_status(pid_t pid) { return read_stat_file(format_text("/proc/{}/stat", pid)); }
@@ -70,12 +80,8 @@ std::vector<pid_t> read_children_files(pid_t pid) {
   return children;
 }
 
-pid_t read_innermost_pid(pid_t pid) {
-  std::ifstream file(format_text("/proc/{}/status", pid));
-  for (std::string line; std::getline(file, line);) {
-    if (line.starts_with("NSpid:")) return std::atoi(line.c_str() + line.rfind('\t'));
-  }
-  return 0;
-}
+pid_t read_innermost_pid(pid_t pid) { return static_cast<pid_t>(read_status_number(pid, "NSpid:")); }
+
+std::uint64_t read_peak_resident_size(pid_t pid) { return read_status_number(pid, "VmHWM:") * kKiB; }
 
 }  // namespace libra

@@ -3,6 +3,7 @@
 
 #include <sys/types.h>
 
+#include <cstdint>
 #include <vector>
 
 namespace libra {
@@ -25,5 +26,7 @@ std::vector<pid_t> list_all_processes();
 std::vector<pid_t> read_children_files(pid_t pid);
 // Returns the pid that the process has in its own namespace, or 0.
 pid_t read_innermost_pid(pid_t pid);
+// In bytes, since the last exec.
+std::uint64_t read_peak_resident_size(pid_t pid);
 
 }  // namespace libra

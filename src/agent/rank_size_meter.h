@@ -1,0 +1,19 @@
+// The peak resident size of the largest process that has run as a rank of this agent, in any attempt.
+#pragma once
+
+#include <cstdint>
+
+namespace libra {
+
+class RankSizeMeter {
+ public:
+  // Costs a few file reads per descendant of this process.
+  void measure_running_processes();
+  // Returns 0 if no process has been measured.
+  std::uint64_t get_peak_size() const;
+
+ private:
+  std::uint64_t peak_size_ = 0;
+};
+
+}  // namespace libra

@@ -1,0 +1,33 @@
+"""The size of a rank that decides whether the survivors can take a lost node's ranks."""
+
+import os
+import signal
+from dataclasses import replace
+
+import pytest
+
+from support.paths import is_sanitized_build
+
+RANK_COUNT = 32
+STATE_SIZE = 8_000_000
+# A rank needs under half of this. The state of one node, for which a spare reserves memory, exceeds it.
+AVAILABLE_KIB_PER_RANK = 80_000
+
+
+@pytest.mark.skipif(is_sanitized_build(), reason="a sanitizer's own memory counts towards the size of a rank")
+def test_a_former_spare_takes_the_ranks_of_a_second_lost_node(checkpoint_client, runner, tmp_path):
+    client = replace(checkpoint_client, rank_count=RANK_COUNT, node_count=2, byte_count=STATE_SIZE)
+    available_kib = RANK_COUNT * AVAILABLE_KIB_PER_RANK
+    (tmp_path / "meminfo").write_text(f"MemTotal: {available_kib} kB\nMemAvailable: {available_kib} kB\n")
+    prefix = ["unshare", "-Urm", "sh", "-c", f'mount --bind {tmp_path}/meminfo /proc/meminfo && exec "$@"', "sh"]
+    if runner.run_command(*prefix, "true").exit_status != 0:
+        pytest.skip("mount namespaces are unavailable")
+    command = client.create_command("restore save=1 gate=1 save=2", "--spare-nodes", 1)
+    job = runner.start_command(*prefix, *command, cwd=tmp_path)
+    for attempt_count, rank in enumerate([RANK_COUNT - 1, 0], start=1):
+        job.wait_for_output("save 1 ok", attempt_count * RANK_COUNT)
+        os.kill(job.find_rank(rank).parent_pid, signal.SIGKILL)
+    job.wait_for_output("restore 1 intact", 2 * RANK_COUNT)
+    client.open_gate(1)
+    result = job.wait()
+    assert (result.exit_status, result.stdout.count("save 2 ok")) == (0, RANK_COUNT), result.stderr
