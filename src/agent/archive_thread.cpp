@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "storage/archive_store.h"
+#include "storage/directory_owner.h"
 #include "storage/posix_disk.h"
 
 namespace libra {
@@ -33,7 +34,11 @@ struct ArchiveThread::Task {
       has_progressed = true;
       if (is_cancelled) throw_error(ErrorClass::kIo, "the operation on {} is cancelled", directory);
     });
-    failure = storage::capture_failure([&] { std::exchange(operation, nullptr)(store); });
+    failure = storage::capture_failure([&] {
+      const storage::ArchiveTask task = std::exchange(operation, nullptr);
+      storage::check_directory_owner(directory, storage::kArchiveName);
+      task(store);
+    });
     has_ended = true;
     ::eventfd_write(end_event.get(), 1);
   }

@@ -39,10 +39,10 @@ CheckpointAttempt::CheckpointAttempt(EventLoop& loop, storage::Disk& disk, Optio
       handlers_(std::move(handlers)),
       disk_(disk),
       disk_error_policy_(options.disk_error_policy),
-      node_({disk, *this, *this, std::move(options.node), options.archive_executor}, memory),
+      node_({disk, *this, *this, std::move(options.node), options.archive_executor, std::move(options.adoption_checks)},
+            memory),
       links_(std::in_place, loop, std::move(options.links),
              [this](int source, ByteView message) { node_.handle_peer_message(source, message); }) {
-  storage::release_space_reserve(disk_, node_.get_options());
   node_.start_recovery(std::move(local_failure),
                        {std::bind_front(&CheckpointAttempt::handle_recovery, this),
                         std::bind_front(&CheckpointAttempt::handle_repair, this), handlers_.on_message});
@@ -111,7 +111,7 @@ void CheckpointAttempt::record_job_success() {
 }
 
 storage::Outcome CheckpointAttempt::probe_disk() {
-  const std::string path = storage::join_path(node_.get_options().get_node_directory(), "probe");
+  const std::string path = storage::join_path(node_.get_options().get_node_directory(), storage::kProbeFileName);
   const storage::Outcome failure = storage::capture_failure([&] {
     disk_.write_file(path, encode(get_unix_time_s()), storage::Durability::kDurable);
     disk_.remove_path(path);
@@ -157,7 +157,7 @@ std::int64_t CheckpointAttempt::get_unix_time_s() const { return std::time(nullp
 
 void CheckpointAttempt::handle_recovery(const std::optional<storage::Refusal>& refusal) {
   if (refusal && handle_disk_errors(refusal->failure, true)) return;
-  storage::create_space_reserve(disk_, node_.get_options());
+  has_space_reserve_ = storage::create_space_reserve(disk_, node_.get_options());
   if (refusal) return handlers_.on_prepared({refusal->failure.text, refusal->incomplete_nodes});
   if (node_.get_checkpoint()) {
     handlers_.on_message(describe_resume(*node_.get_checkpoint()));
@@ -252,6 +252,8 @@ void CheckpointAttempt::send_verdict(const storage::SaveVerdict& verdict) {
   if (!verdict.failure) handle_confirmation();
   for (const auto& [local_index, submission] : submissions_) send_reply(local_index, {submission.request_id, verdict});
   submissions_.clear();
+  if (!verdict.failure && !has_space_reserve_)
+    has_space_reserve_ = storage::create_space_reserve(disk_, node_.get_options());
 }
 
 void CheckpointAttempt::handle_confirmation() {

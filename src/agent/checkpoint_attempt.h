@@ -22,6 +22,7 @@ class CheckpointAttempt final : private storage::Network, private storage::Sched
     LinkSetConfig links;
     storage::DiskErrorPolicy disk_error_policy;
     storage::ArchiveExecutor* archive_executor = nullptr;
+    storage::AdoptionChecks adoption_checks;
   };
 
   struct FinalCopyHandlers {
@@ -82,6 +83,7 @@ class CheckpointAttempt final : private storage::Network, private storage::Sched
   bool has_warned_of_empty_save_ = false;
   bool has_printed_rank_warning_ = false;
   bool is_stopped_ = false;
+  bool has_space_reserve_ = false;
   bool is_archiving_ = false;
   bool has_warned_of_archive_ = false;
   FinalCopyHandlers final_copy_handlers_;

@@ -9,7 +9,10 @@
 #include "agent/memory_reserve.h"
 #include "agent/stall_meter.h"
 #include "storage/directory_lock.h"
+#include "storage/directory_owner.h"
+#include "storage/directory_prober.h"
 #include "storage/overflow_directory.h"
+#include "storage/space_reserve.h"
 
 namespace libra {
 namespace {
@@ -74,7 +77,11 @@ class CheckpointService::Implementation {
          .resume_evidence = roster.resume_evidence},
         std::move(links),
         {job_.max_restarts > 0, roster.restart_count == 0, roster.placement.get_node_count(), job_.spare_count},
-        &archive_thread_};
+        &archive_thread_,
+        {[this, node_numbers = roster.node_numbers](int node_number) {
+           return std::ranges::binary_search(node_numbers, node_number) || probe_lost_directory(node_number);
+         },
+         std::bind_front(&Implementation::check_adopted_directory, this, roster.epoch <= 1)}};
     has_attempt_failed_ = false;
     attempt_lifetime_ = std::make_shared<bool>();
     storage_loop_.post([this, options = std::move(options), version = roster.checkpoint.version,
@@ -181,10 +188,32 @@ class CheckpointService::Implementation {
 
   storage::Outcome lock_directory(const storage::NodeOptions& options) {
     return storage::capture_failure([&] {
-      if (!lock_ || !lock_->is_held_for(options.get_node_directory()))
+      const std::string name = storage::format_node_name(options.get_node_number());
+      storage::check_directory_owner(directory_, name);
+      storage::release_space_reserve(disk_, options);
+      if (!lock_ || !lock_->is_held_for(options.get_node_directory())) {
         lock_.emplace(options.get_node_directory(), options.job_id);
-      if (options.epoch <= 1) lock_->check_is_exclusive();
+        storage::check_directory_owner(directory_, name);  // Another user may have created it in between.
+      }
+      if (options.epoch <= 1) lock_->check_is_exclusive(options.mode);
     });
+  }
+
+  // The job may have lost that node because its directory stalls, which must not look like a stall of this node's disk.
+  bool probe_lost_directory(int node_number) {
+    if (job_.storage_timeout_s == 0) return true;
+    const bool is_responsive =
+        directory_prober_.probe_directory(storage::join_path(directory_, storage::format_node_name(node_number)),
+                                          convert_to_duration(job_.storage_timeout_s) / 4);
+    stall_meter_.record_progress();
+    return is_responsive;
+  }
+
+  // The nodes of a running job need not include the number of any node of a new one.
+  void check_adopted_directory(bool is_first_attempt, int node_number) const {
+    const std::string name = storage::format_node_name(node_number);
+    storage::check_directory_owner(directory_, name);
+    if (is_first_attempt) lock_->check_is_unused(storage::join_path(directory_, name), job_.start_mode);
   }
 
   // Returns a handler for the storage thread that runs `handler` on the control thread, unless the attempt has ended.
@@ -231,6 +260,7 @@ class CheckpointService::Implementation {
   StagingFiles staging_files_;
   std::optional<MemoryReserve> memory_reserve_;
   std::optional<storage::DirectoryLock> lock_;
+  storage::DirectoryProber directory_prober_;
   ArchiveThread archive_thread_;
   std::optional<CheckpointAttempt> attempt_;
 

@@ -2,11 +2,14 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/utsname.h>
 
 #include <cerrno>
 #include <condition_variable>
 #include <filesystem>
 
+#include "base/checksum.h"
 #include "base/clock.h"
 #include "storage/failure.h"
 #include "storage/layout.h"
@@ -23,6 +26,8 @@ constexpr Duration kReleaseTimeout = 3s;
 constexpr Duration kRetryInterval = 50ms;
 constexpr Duration kRefreshInterval = 1s;
 constexpr Duration kRefreshTimeout = 5s;
+// A purge of a scratch file system deletes the files that have not changed for a long time.
+constexpr Duration kTouchInterval = 10min;
 
 // The contents of a lock file.
 struct Holder {
@@ -30,9 +35,19 @@ struct Holder {
   std::int32_t pid = 0;
   std::int32_t descriptor = 0;
   std::int64_t write_time = 0;
+  std::uint64_t process_table_id = 0;  // stays 0 if the file ends before it
 
-  LIBRA_FIELDS(has_lock, pid, descriptor, write_time)
+  LIBRA_FIELDS(has_lock, pid, descriptor, write_time, process_table_id)
 };
+
+// Identifies the host and the PID namespace, also across a reboot.
+std::uint64_t compute_process_table_id() {
+  utsname host{};
+  ::uname(&host);
+  std::error_code error;
+  const std::string pid_namespace = std::filesystem::read_symlink("/proc/self/ns/pid", error);
+  return compute_checksum(encode(std::pair(std::string(host.nodename), pid_namespace)), 0);
+}
 
 // Each write has its own close, which makes it visible to the other clients of a network file system.
 void write_holder(const std::string& path, Holder holder) {
@@ -47,19 +62,18 @@ void write_holder(const std::string& path, Holder holder) {
 std::optional<Holder> read_holder(const std::string& path) {
   const std::unique_ptr<ReadableFile> file = PosixDisk().open_file(path);
   Bytes contents = encode(Holder());
-  if (file->get_byte_count() != contents.size()) return std::nullopt;
-  file->read_bytes(0, contents);
+  const std::uint64_t byte_count = file->get_byte_count();
+  if (byte_count == 0 || byte_count > contents.size()) return std::nullopt;
+  file->read_bytes(0, MutableByteView(contents).first(byte_count));
   Holder holder;
   return capture_failure([&] { holder = decode<Holder>(contents); }) ? std::nullopt : std::optional(holder);
 }
 
-void refresh_holder(const std::stop_token& stop, const std::string& path, const Holder& holder) {
+void run_periodically(const std::stop_token& stop, Duration interval, const std::function<void()>& operation) {
   std::mutex mutex;
   std::unique_lock lock(mutex);
   std::condition_variable_any condition;
-  while (!condition.wait_for(lock, stop, kRefreshInterval, [&] { return stop.stop_requested(); })) {
-    capture_failure([&] { write_holder(path, holder); });
-  }
+  while (!condition.wait_for(lock, stop, interval, [&] { return stop.stop_requested(); })) capture_failure(operation);
 }
 
 bool is_being_refreshed(const std::string& path, const Holder& first_holder) {
@@ -81,20 +95,44 @@ int try_lock(const FileDescriptor& file, int operation) {
   return TEMP_FAILURE_RETRY(::flock(file.get(), operation | LOCK_NB)) < 0 ? errno : 0;
 }
 
-void remove_released_lock(const std::string& path) {
-  const FileDescriptor file(::open(path.c_str(), O_RDWR | O_CLOEXEC | O_NONBLOCK));
+FileDescriptor open_directory(const std::string& path) {
+  return FileDescriptor(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+}
+
+[[noreturn]] void throw_running_job(const std::string& path) {
+  throw_error(ErrorClass::kOther, "another job is running there and holds {}", path);
+}
+
+// It leaves an exclusive lock on `directory`.
+void check_is_unlocked(const FileDescriptor& directory, const std::string& path) {
+  const TimePoint deadline = Clock::now() + kReleaseTimeout;
+  for (; try_lock(directory, LOCK_EX) == EWOULDBLOCK; std::this_thread::sleep_for(kRetryInterval)) {
+    if (Clock::now() >= deadline) throw_running_job(path);
+  }
+}
+
+void remove_released_lock(const std::string& path, StartMode mode) {
+  FileDescriptor file(::open(path.c_str(), O_RDWR | O_CLOEXEC | O_NONBLOCK));
+  if (!file && errno == EROFS) file.reset(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
   if (!file && errno == ENOENT) return;
   if (!file) throw_file_error("open", path);
-  const auto refuse = [&] { throw_error(ErrorClass::kOther, "another job is running there and holds {}", path); };
   int lock_error = 0;
   std::optional<Holder> holder;
   for (const TimePoint deadline = Clock::now() + kReleaseTimeout;; std::this_thread::sleep_for(kRetryInterval)) {
     lock_error = try_lock(file, LOCK_EX);
     holder = read_holder(path);
     if (lock_error != EWOULDBLOCK && !(holder && is_open_on_this_host(path, *holder))) break;
-    if (Clock::now() >= deadline) refuse();
+    if (Clock::now() >= deadline) throw_running_job(path);
   }
-  if (holder && !holder->has_lock && is_being_refreshed(path, *holder)) refuse();
+  if (holder && !holder->has_lock && is_being_refreshed(path, *holder)) throw_running_job(path);
+  // A suspended job on another host looks like a dead one. A resume loses none of its checkpoints, and it then stops.
+  const bool is_resume = mode == StartMode::kResume || mode == StartMode::kResumeOrStart;
+  if (holder && !holder->has_lock && !is_resume && holder->process_table_id != compute_process_table_id()) {
+    throw_error(ErrorClass::kOther,
+                "cannot test whether another job on another host holds {} without flock; if none does, delete the "
+                "lock-ID file of every node directory",
+                path);
+  }
   if (holder && holder->has_lock && lock_error != 0) {
     throw_error(ErrorClass::kOther,
                 "cannot test whether another job holds {}: flock: {}; if none does, delete that file", path,
@@ -111,11 +149,15 @@ DirectoryLock::DirectoryLock(std::string node_directory, std::uint64_t job_id)
   const std::string path = join_path(directory_, name_);
   file_.reset(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, kPrivateFileMode));
   if (!file_) throw_file_error("create", path);
-  const Holder holder{try_lock(file_, LOCK_SH) == 0, ::getpid(), file_.get()};
+  const Holder holder{try_lock(file_, LOCK_SH) == 0, ::getpid(), file_.get(), 0, compute_process_table_id()};
   // A job must be able to resume on a full disk.
   const Outcome failure = capture_failure([&] { write_holder(path, holder); });
   if (failure && failure->error_class != ErrorClass::kNoSpace) throw failure->convert_to_error();
-  if (!holder.has_lock) refresher_ = std::jthread(refresh_holder, path, holder);
+  directory_descriptor_ = open_directory(directory_);
+  try_lock(directory_descriptor_, LOCK_SH);
+  refresher_ = holder.has_lock
+                   ? std::jthread(run_periodically, kTouchInterval, [this] { ::futimens(file_.get(), nullptr); })
+                   : std::jthread(run_periodically, kRefreshInterval, [path, holder] { write_holder(path, holder); });
 }
 
 DirectoryLock::~DirectoryLock() {
@@ -127,9 +169,21 @@ bool DirectoryLock::is_held_for(const std::string& node_directory) const {
   return node_directory == directory_ && ::access(join_path(directory_, name_).c_str(), F_OK) == 0;
 }
 
-void DirectoryLock::check_is_exclusive() const {
-  for (const std::string& name : PosixDisk().list_directory(directory_)) {
-    if (name.starts_with(kLockPrefix) && name != name_) remove_released_lock(join_path(directory_, name));
+void DirectoryLock::check_is_exclusive(StartMode mode) const {
+  remove_released_locks(directory_, mode);
+  check_is_unlocked(directory_descriptor_, directory_);
+  try_lock(directory_descriptor_, LOCK_SH);
+}
+
+void DirectoryLock::check_is_unused(const std::string& node_directory, StartMode mode) const {
+  remove_released_locks(node_directory, mode);
+  if (::access(join_path(node_directory, name_).c_str(), F_OK) != 0)
+    check_is_unlocked(open_directory(node_directory), node_directory);
+}
+
+void DirectoryLock::remove_released_locks(const std::string& node_directory, StartMode mode) const {
+  for (const std::string& name : PosixDisk().list_directory(node_directory)) {
+    if (name.starts_with(kLockPrefix) && name != name_) remove_released_lock(join_path(node_directory, name), mode);
   }
 }
 

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/file_descriptor.h"
+#include "storage/start_mode.h"
 
 namespace libra::storage {
 
@@ -13,6 +14,7 @@ namespace libra::storage {
 //
 // flock may fail for either job, as on a file system without locks. So the file also names the holder's descriptor,
 // which a new job on the same host finds in /proc, and a holder without the lock keeps rewriting it for other hosts.
+// The directory is locked too, which still shows the job if its file is deleted.
 class DirectoryLock {
  public:
   // Creates the directory if necessary.
@@ -23,13 +25,18 @@ class DirectoryLock {
   // False once the lock file has been deleted.
   bool is_held_for(const std::string& node_directory) const;
   // Removes the lock files of jobs that have ended. Throws if another job is running, or if that cannot be determined.
-  void check_is_exclusive() const;
+  void check_is_exclusive(StartMode mode) const;
+  // The same for a directory that this job adopts.
+  void check_is_unused(const std::string& node_directory, StartMode mode) const;
 
  private:
+  void remove_released_locks(const std::string& node_directory, StartMode mode) const;
+
   std::string directory_;
   std::string name_;
   FileDescriptor file_;
-  std::jthread refresher_;  // runs only if file_ is not locked
+  FileDescriptor directory_descriptor_;
+  std::jthread refresher_;
 };
 
 }  // namespace libra::storage

@@ -76,12 +76,21 @@ struct NodeOptions {
   RedundancyLayout get_layout() const { return {placement.get_node_count(), redundancy}; }
 };
 
+// For the directories of other node numbers, which this node may adopt.
+struct AdoptionChecks {
+  // False if an access to the directory would block.
+  std::function<bool(int node_number)> is_responsive = [](int) { return true; };
+  // Throws if the job must not use the directory, which none of its nodes has claimed.
+  std::function<void(int node_number)> check_is_usable = [](int) {};
+};
+
 struct Environment {
   Disk& disk;
   Network& network;
   Scheduler& scheduler;
   NodeOptions options;
   ArchiveExecutor* archive_executor = nullptr;  // needed if any job of the series has an archive
+  AdoptionChecks adoption_checks;
 
   // Runs `operation` and returns its failure, attributed to this node.
   template <typename Operation>

@@ -32,6 +32,10 @@ std::string format_attempt_name(Generation generation) { return format_text("att
 std::string format_seal_name(Generation generation) { return format_text("seal-{}", generation); }
 std::string format_shard_name(int rank) { return format_text("rank-{}", rank); }
 
+std::string format_owner_name(std::uint64_t job_id, std::uint64_t epoch) {
+  return format_text("owner-{}-{:016x}", epoch, job_id);
+}
+
 std::string format_unseal_name(Generation generation, std::uint64_t job_id) {
   return format_text("unsealed-{}-{:016x}", generation, job_id);
 }
@@ -55,6 +59,12 @@ std::optional<Version> parse_checkpoint_name(const std::string& name) {
   const Version version =
       compose_version(read_number<Generation>(name, name.find('-')), read_number<std::uint32_t>(name, name.rfind('-')));
   return version != 0 && format_checkpoint_name(version) == name ? std::optional(version) : std::nullopt;
+}
+
+std::optional<std::pair<std::uint64_t, std::uint64_t>> parse_owner_name(const std::string& name) {
+  const auto epoch = read_number<std::uint64_t>(name, name.find('-'));
+  const auto job_id = read_number<std::uint64_t>(name, name.rfind('-'), 16);
+  return format_owner_name(job_id, epoch) == name ? std::optional(std::pair(job_id, epoch)) : std::nullopt;
 }
 
 std::optional<std::pair<Generation, std::uint64_t>> parse_unseal_name(const std::string& name) {

@@ -1,6 +1,6 @@
 // The names in a checkpoint directory D. docs/checkpoints.md describes them.
 //
-//   D/node-I/owner                              the attempt that uses this node directory
+//   D/node-I/owner-E-ID                         epoch E of job ID uses this node directory
 //   D/node-I/job-ID/attempt-G/record            AttemptRecord; temporary files are beside it
 //   D/node-I/job-ID/checkpoint-G-S/commit       CommitRecord
 //   D/node-I/job-ID/checkpoint-G-S/confirmed    empty; the save was confirmed
@@ -46,7 +46,7 @@ struct FileId {
 
 inline constexpr const char* kArchiveName = "archive";
 inline constexpr const char* kTemporarySuffix = ".tmp";
-inline constexpr const char* kOwnerFileName = "owner";
+inline constexpr const char* kProbeFileName = "probe";
 inline constexpr const char* kAttemptFileName = "record";
 inline constexpr const char* kCommitFileName = "commit";
 inline constexpr const char* kGivenUpCommitFileName = "commit-given-up";
@@ -55,6 +55,7 @@ inline constexpr const char* kConfirmationFileName = "confirmed";
 inline std::string join_path(const std::string& directory, const std::string& name) { return directory + '/' + name; }
 
 std::string format_node_name(int node_index);
+std::string format_owner_name(std::uint64_t job_id, std::uint64_t epoch);
 std::string format_series_name(SeriesId series);
 std::string format_attempt_name(Generation generation);
 std::string format_checkpoint_name(Version version);
@@ -66,6 +67,7 @@ std::string format_file_name(const FileId& file, Generation generation);
 
 // Each accepts exactly the names that the matching function above returns.
 std::optional<int> parse_node_name(const std::string& name);
+std::optional<std::pair<std::uint64_t, std::uint64_t>> parse_owner_name(const std::string& name);
 std::optional<SeriesId> parse_series_name(const std::string& name);
 std::optional<Generation> parse_attempt_name(const std::string& name);
 std::optional<Version> parse_checkpoint_name(const std::string& name);

@@ -1,6 +1,5 @@
 #include "storage/node_store.h"
 
-#include "base/checksum.h"
 #include "storage/failure.h"
 #include "storage/inventory.h"
 #include "storage/space_reserve.h"
@@ -24,12 +23,14 @@ std::vector<std::string> list_paths(Disk& disk, const std::string& directory, co
 NodeStore::NodeStore(const Environment& environment, JobMemory& memory)
     : disk_(environment.disk),
       options_(environment.options),
+      adoption_checks_(environment.adoption_checks),
       memory_(memory),
       directories_{options_.get_node_directory()} {}
 
 bool NodeStore::is_replaced() const {
-  const std::optional<Owner> owner = read_owner(directories_.front());
-  return owner && owner->first == options_.job_id && owner->second > options_.epoch;
+  std::vector<std::string> names;
+  capture_failure([&] { names = disk_.list_directory(directories_.front()); });
+  return std::ranges::any_of(names, std::bind_front(&NodeStore::is_successor_name, this));
 }
 
 // An interrupted save may have filled the disk. The second removal covers what a predecessor created before the claim.
@@ -53,14 +54,18 @@ void NodeStore::remove_stale_temporary_files() {
 // Another job succeeds this one only if it has taken it for dead, which needs a file system without locks.
 void NodeStore::check_has_no_successor() const {
   if (is_replaced()) throw_error(ErrorClass::kOther, "a later attempt has taken over {}", directories_.front());
-  const std::optional<Owner> owner = read_owner(directories_.front());
-  if (!owner || owner->first == options_.job_id || !memory_.attempt) return;
-  Inventory inventory;
-  inventory.scan_node_directory(disk_, directories_.front());
-  const SeriesInventory& series = inventory.series[get_attempt().series];
-  if (series.started_job_ids.contains(owner->first) &&
-      get_generation(series.void_range.horizon) > get_attempt().generation)
-    throw_error(ErrorClass::kOther, "another job has resumed in {} while this one was suspended", directories_.front());
+  if (!memory_.attempt || is_claimed(directories_.front())) return;
+  for (const std::string& name : disk_.list_directory(directories_.front())) {
+    const auto owner = parse_owner_name(name);
+    if (!owner || owner->first == options_.job_id) continue;
+    Inventory inventory;
+    inventory.scan_node_directory(disk_, directories_.front());
+    const SeriesInventory& series = inventory.series[get_attempt().series];
+    if (series.started_job_ids.contains(owner->first) &&
+        get_generation(series.void_range.horizon) > get_attempt().generation)
+      throw_error(ErrorClass::kOther, "another job has resumed in {} while this one was suspended",
+                  directories_.front());
+  }
 }
 
 void NodeStore::remove_stale_rank_files() {
@@ -76,12 +81,16 @@ void NodeStore::remove_stale_rank_files() {
   }
 }
 
+// Each epoch has a file of its own, so that a predecessor which continues after a pause cannot overwrite the claim.
 void NodeStore::claim_directory() {
   check_has_no_successor();
   create_subdirectory(options_.directory, format_node_name(options_.get_node_number()));
-  const std::string path = join_path(directories_.front(), kOwnerFileName);
-  disk_.remove_path(path);
-  disk_.write_file(path, encode_owner(get_owner()), Durability::kVolatile);
+  const std::string own_name = format_owner_name(options_.job_id, options_.epoch);
+  disk_.write_file(join_path(directories_.front(), own_name), {}, Durability::kVolatile);
+  const auto is_predecessor_name = [&](const std::string& name) {
+    return parse_owner_name(name) && name != own_name && !is_successor_name(name);
+  };
+  for (const std::string& path : list_paths(disk_, directories_.front(), is_predecessor_name)) disk_.remove_path(path);
 }
 
 // Of the nodes that share a file system the one with the lowest index adopts, so that each directory is read once.
@@ -91,13 +100,25 @@ void NodeStore::adopt_unclaimed_directories() {
     if (const std::optional<int> node_index = parse_node_name(name)) node_indices.insert(*node_index);
   }
   node_indices.erase(options_.get_node_number());
+  // A restart takes an unusable directory for lost. In a new job it may hold a later checkpoint than the others.
+  const auto skip_directory = [this](const std::string& reason) {
+    if (options_.epoch <= 1)
+      throw_error(ErrorClass::kOther, "cannot use --checkpoint-dir {}: {}", options_.directory, reason);
+  };
+  std::map<int, std::string> unclaimed_directories;
   for (const int node_index : node_indices) {
     const std::string directory = join_path(options_.directory, format_node_name(node_index));
-    if (read_owner(directory) != get_owner()) {
-      directories_.push_back(directory);
-      continue;
+    if (!adoption_checks_.is_responsive(node_index)) {
+      skip_directory(directory + " has stalled");
+    } else if (!is_claimed(directory)) {
+      unclaimed_directories.emplace(node_index, directory);
+    } else if (node_index < options_.get_node_number()) {
+      return;
     }
-    if (node_index < options_.get_node_number()) return directories_.resize(1);
+  }
+  for (const auto& [node_index, directory] : unclaimed_directories) {
+    const Outcome failure = capture_failure(std::bind_front(adoption_checks_.check_is_usable, node_index));
+    failure ? skip_directory(failure->text) : directories_.push_back(directory);
   }
 }
 
@@ -156,7 +177,6 @@ std::unique_ptr<WritableFile> NodeStore::create_temporary_file(const std::string
 }
 
 void NodeStore::publish_files(Version version, const std::vector<std::string>& names) {
-  check_has_no_successor();
   create_subdirectory(get_series_path(directories_.front()), format_checkpoint_name(version));
   move_temporary_files(names, get_version_path(version));
 }
@@ -266,17 +286,14 @@ void NodeStore::update_final_record(const std::function<void(AttemptRecord&)>& c
   if (failure) throw failure->convert_to_error();
 }
 
-// Without the checksum, a damaged epoch could look like a successor's.
-Bytes NodeStore::encode_owner(const Owner& owner) {
-  return encode(std::pair(owner, compute_checksum(encode(owner), 0)));
+bool NodeStore::is_successor_name(const std::string& name) const {
+  const auto owner = parse_owner_name(name);
+  return owner && owner->first == options_.job_id && owner->second > options_.epoch;
 }
 
-std::optional<NodeStore::Owner> NodeStore::read_owner(const std::string& directory) const {
-  Bytes contents = encode_owner({});
-  if (capture_failure([&] { disk_.open_file(join_path(directory, kOwnerFileName))->read_bytes(0, contents); }))
-    return std::nullopt;
-  const Owner owner = decode<std::pair<Owner, std::uint64_t>>(contents).first;
-  return contents == encode_owner(owner) ? std::optional(owner) : std::nullopt;
+bool NodeStore::is_claimed(const std::string& directory) const {
+  return !capture_failure(
+      [&] { disk_.open_file(join_path(directory, format_owner_name(options_.job_id, options_.epoch))); });
 }
 
 void NodeStore::create_subdirectory(const std::string& parent, const std::string& name) {
@@ -285,6 +302,7 @@ void NodeStore::create_subdirectory(const std::string& parent, const std::string
 }
 
 void NodeStore::move_temporary_files(const std::vector<std::string>& names, const std::string& destination) {
+  check_has_no_successor();
   for (const std::string& name : names) disk_.rename_file(get_temporary_path(name), join_path(destination, name));
   disk_.sync_directory(destination);
 }

@@ -7,7 +7,7 @@ namespace libra::storage {
 // The files of one node during one attempt. Its writes are atomic, and durable on return.
 //
 // An agent that was replaced while it was paused may continue in a shared directory. It changes no checkpoint and no
-// record once `owner` names its successor, apart from deleting versions and generations that are obsolete for both.
+// record once its successor has claimed that, apart from deleting versions and generations that are obsolete for both.
 // Each change passes through a temporary file, so the successor's removal of those also stops one that has begun.
 class NodeStore {
  public:
@@ -59,8 +59,6 @@ class NodeStore {
   void remove_obsolete_files(Version horizon, const std::set<Version>& kept_versions);
 
  private:
-  using Owner = std::pair<std::uint64_t, std::uint64_t>;  // job id and epoch
-
   void remove_stale_temporary_files();
   void claim_directory();
   void check_has_no_successor() const;
@@ -70,14 +68,14 @@ class NodeStore {
   std::string get_temporary_path(const std::string& name) const;
   void update_attempt_record(const std::function<void(AttemptRecord&)>& change);
   void update_final_record(const std::function<void(AttemptRecord&)>& change);
-  Owner get_owner() const { return {options_.job_id, options_.epoch}; }
-  static Bytes encode_owner(const Owner& owner);
-  std::optional<Owner> read_owner(const std::string& directory) const;
+  bool is_successor_name(const std::string& name) const;
+  bool is_claimed(const std::string& directory) const;
   void create_subdirectory(const std::string& parent, const std::string& name);
   void move_temporary_files(const std::vector<std::string>& names, const std::string& destination);
 
   Disk& disk_;
   const NodeOptions& options_;
+  AdoptionChecks adoption_checks_;
   JobMemory& memory_;
   std::vector<std::string> directories_;
 };

@@ -1,12 +1,13 @@
-// A file that holds the disk space for the records of the next recovery, so that a job can restart on a full disk.
-// Both functions ignore errors: without the file only that guarantee is lost.
+// A directory that holds the disk space and the inodes for the records of the next recovery, so that a job can restart
+// on a full disk. Both functions ignore errors: without the directory only that guarantee is lost.
 #pragma once
 
 #include "storage/environment.h"
 
 namespace libra::storage {
 
-void create_space_reserve(Disk& disk, const NodeOptions& options);
+// Returns whether the reserve is complete.
+bool create_space_reserve(Disk& disk, const NodeOptions& options);
 void release_space_reserve(Disk& disk, const NodeOptions& options);
 
 }  // namespace libra::storage

@@ -31,17 +31,20 @@ CheckpointDirectory::CheckpointDirectory(const std::string& directory) {
 
 VerifiedCheckpoint CheckpointDirectory::verify_checkpoint(const storage::CommitRecord& commit) {
   VerifiedCheckpoint result;
-  const auto verify_file = [&](const auto& read_file) {
-    storage::Outcome damage = storage::capture_failure(read_file);
-    if (damage) result.damage_texts.push_back(damage->text);
-    return damage;
-  };
   for (const std::string& directory : node_directories_) {
     const std::string path = storage::get_checkpoint_path(directory, commit.series, commit.version);
-    if (std::ranges::count(disk_.list_directory(path), storage::kCommitFileName) > 0)
-      verify_file([&] { storage::read_commit_record(disk_, path, commit.series, commit.version); });
+    // A file that a running job has deleted since the listing is not damaged.
+    const auto verify_file = [&](const std::string& name, const auto& read_file) {
+      storage::Outcome failure = storage::capture_failure(read_file);
+      if (failure && std::ranges::count(disk_.list_directory(path), name) > 0)
+        result.damage_texts.push_back(failure->text);
+      return failure;
+    };
+    if (!verify_file(storage::kCommitFileName,
+                     [&] { storage::read_commit_record(disk_, path, commit.series, commit.version); }))
+      ++result.commit_record_count;
     for (const storage::FileId& file : storage::list_stored_files(disk_, path, commit)) {
-      storage::Outcome damage = verify_file([&] {
+      storage::Outcome damage = verify_file(commit.get_file_name(file), [&] {
         storage::BlockReader reader = storage::open_stored_file(disk_, path, commit, file);
         while (!reader.is_at_end()) reader.read_block();
         result.paths.emplace(file, storage::join_path(path, commit.get_file_name(file)));
@@ -50,6 +53,16 @@ VerifiedCheckpoint CheckpointDirectory::verify_checkpoint(const storage::CommitR
     }
   }
   return result;
+}
+
+bool CheckpointDirectory::is_superseded(const storage::CommitRecord& commit) {
+  storage::Inventory inventory;
+  for (const std::string& directory : node_directories_) inventory.scan_node_directory(disk_, directory);
+  const storage::SeriesInventory& series = inventory.series[commit.series];
+  const storage::Version last_version = series.get_last_version();
+  if (last_version <= inventory_.series.at(commit.series).get_last_version()) return false;
+  const auto previous = series.find_previous_checkpoint(series.commits.at(last_version));
+  return !previous || previous->version != commit.version;
 }
 
 }  // namespace libra

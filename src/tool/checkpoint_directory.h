@@ -10,6 +10,7 @@ struct VerifiedCheckpoint {
   storage::CopyMap copies;
   std::map<storage::FileId, std::string> paths;  // of one intact copy
   std::vector<std::string> damage_texts;
+  int commit_record_count = 0;  // of the intact ones
 };
 
 // The node directories of a checkpoint directory that this host can see, or an archive. It only reads.
@@ -22,6 +23,8 @@ class CheckpointDirectory {
   bool is_archive() const { return is_archive_ && node_directories_.size() == 1; }
   // Reads every copy of the checkpoint's files.
   VerifiedCheckpoint verify_checkpoint(const storage::CommitRecord& commit);
+  // Whether a running job has saved since the scan, and no longer keeps this checkpoint.
+  bool is_superseded(const storage::CommitRecord& commit);
 
  private:
   storage::PosixDisk disk_;

@@ -42,16 +42,22 @@ class CheckpointLister {
     }
   }
 
-  // Returns whether every rank's shard can be read.
+  // Returns false if the checkpoint is kept and a rank's shard cannot be read.
   bool list_checkpoint(const storage::CommitRecord& commit) {
     const VerifiedCheckpoint checkpoint = directory_.verify_checkpoint(commit);
+    if (directory_.is_superseded(commit)) {
+      output_ << format_text("  {}: step {}, replaced by a later save during this listing\n",
+                             storage::format_checkpoint_name(commit.version), commit.step);
+      return true;
+    }
     std::map<int, std::vector<int>> ranks_by_loss_count;
     std::uint64_t byte_count = 0;
     for (int rank = 0; rank < commit.get_rank_count(); ++rank) {
       ranks_by_loss_count[checkpoint.copies.count_tolerated_losses(commit, rank)].push_back(rank);
       byte_count += commit.shards[rank].byte_count;
     }
-    const auto& [loss_count, ranks] = *ranks_by_loss_count.begin();
+    const auto& [shard_loss_count, ranks] = *ranks_by_loss_count.begin();
+    const int loss_count = std::min(shard_loss_count, std::max(checkpoint.commit_record_count - 1, 0));
     output_ << format_text("  {}: step {}, {} ranks, {} bytes: {}\n", storage::format_checkpoint_name(commit.version),
                            commit.step, commit.get_rank_count(), byte_count,
                            loss_count < 0            ? "incomplete, missing " + format_rank_list(ranks)

@@ -9,18 +9,22 @@ namespace {
 
 using storage::join_path;
 
-const storage::CommitRecord& select_checkpoint(const CheckpointDirectory& checkpoints, const std::string& directory,
-                                               std::optional<std::int64_t> step) {
+storage::CommitRecord select_checkpoint(const CheckpointDirectory& checkpoints, const std::string& directory,
+                                        std::optional<std::int64_t> step) {
   if (checkpoints.get_series().size() != 1) {
     throw_error(ErrorClass::kIo, "D={} holds the checkpoints of {} jobs instead of one", directory,
                 checkpoints.get_series().size());
   }
-  const storage::SeriesInventory& series = checkpoints.get_series().begin()->second;
+  storage::SeriesInventory series = checkpoints.get_series().begin()->second;
   if (series.conflict) throw series.conflict->convert_to_error();
   if (const std::optional<std::string> damage = series.find_lost_commit(); damage && !step)
     throw_error(ErrorClass::kIo, "the last checkpoint has no intact commit record: {}", *damage);
-  for (const storage::Version version : series.list_valid_versions()) {
-    if (!step || series.commits.at(version).step == *step) return series.commits.at(version);
+  if (step) series.restore_given_up_commits(*step);
+  std::vector<storage::Version> versions = series.list_valid_versions();
+  std::ranges::copy(series.list_retained_versions(), std::back_inserter(versions));
+  for (const storage::Version version : versions) {
+    const auto commit = series.commits.find(version);
+    if (commit != series.commits.end() && (!step || commit->second.step == *step)) return commit->second;
   }
   throw_error(ErrorClass::kIo, "D={} holds no checkpoint of --step={}", directory, *step);
 }
@@ -69,7 +73,7 @@ void run_extract_command(const std::string& directory, std::optional<std::int64_
   if (!disk.list_directory(output_directory).empty())
     throw_error(ErrorClass::kArgument, "--extract={} is not empty", output_directory);
   CheckpointDirectory checkpoints(directory);
-  const storage::CommitRecord& commit = select_checkpoint(checkpoints, directory, step);
+  const storage::CommitRecord commit = select_checkpoint(checkpoints, directory, step);
   const VerifiedCheckpoint checkpoint = checkpoints.verify_checkpoint(commit);
   disk.create_directory(output_directory);
   for (int rank = 0; rank < commit.get_rank_count(); ++rank) {

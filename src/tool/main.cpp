@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "base/output_descriptors.h"
+#include "base/parse_number.h"
 #include "tool/checkpoints_command.h"
 #include "tool/extract_command.h"
 #include "tool/status_command.h"
@@ -31,7 +32,7 @@ int run_tool(int argument_count, char** arguments) {
   CLI::App* checkpoints = parser.add_subcommand("checkpoints", "List and verify the checkpoints in a directory");
   checkpoints->add_option("D", directory, "The job's --checkpoint-dir")->required()->check(CLI::ExistingDirectory);
   std::optional<std::string> output_directory;
-  std::optional<std::int64_t> step;
+  std::string step_text;
   const auto check_directory = [](const std::string& path) {
     return path.empty() || path.starts_with('-') ? "needs a directory, but got '" + path + "'" : "";
   };
@@ -39,10 +40,14 @@ int run_tool(int argument_count, char** arguments) {
       checkpoints->add_option("--extract", output_directory, "Write out the last checkpoint's regions and files")
           ->type_name("DIRECTORY")
           ->check(check_directory);
-  checkpoints->add_option("--step", step, "Extract the checkpoint of this step instead")
-      ->check(CLI::Number)
+  checkpoints->add_option("--step", step_text, "Extract the checkpoint of this step instead")
+      ->type_name("STEP")
+      ->check([](const std::string& text) {
+        return libra::parse_number<std::int64_t>(text) ? "" : "needs a step number, but got '" + text + "'";
+      })
       ->needs(extract);
   checkpoints->callback([&] {
+    const std::optional<std::int64_t> step = libra::parse_number<std::int64_t>(step_text);
     if (output_directory) return libra::run_extract_command(directory, step, *output_directory, std::cout);
     exit_status = libra::run_checkpoints_command(directory, std::cout);
   });

@@ -90,7 +90,7 @@ std::vector<std::string> SimulatedDisk::list_directory(const std::string& path) 
 
 void SimulatedDisk::create_directory(const std::string& path) {
   if (find_inode(path) || !interceptor_(DiskOperation::kCreate, path)) return;
-  get_parent_entries(path)[get_base_name(path)] = std::make_shared<Inode>(Inode{.is_directory = true});
+  get_parent_entries(path).try_emplace(get_base_name(path), std::make_shared<Inode>(Inode{.is_directory = true}));
 }
 
 std::unique_ptr<ReadableFile> SimulatedDisk::open_file(const std::string& path) {

@@ -1,0 +1,110 @@
+"""The checkpoint directory and the archive need no more space than the manual says, and a full one blocks no resume."""
+
+import os
+import shlex
+import shutil
+from dataclasses import replace
+
+import pytest
+
+
+@pytest.fixture
+def client(checkpoint_client):
+    return replace(checkpoint_client, rank_count=1, node_count=1, byte_count=1000)
+
+
+def run_on_file_system(client, unshare_option, mount_arguments, *commands):
+    """Each of `commands` is a list of arguments or a line for the shell."""
+    client.directory.mkdir(exist_ok=True)
+    mount = ["mount", *mount_arguments, client.directory]
+    if client.runner.run_command("unshare", unshare_option, *mount).exit_status != 0:
+        pytest.skip("this file system cannot be mounted")
+    lines = [line if isinstance(line, str) else shlex.join(map(str, line)) for line in (mount, *commands)]
+    return client.runner.run_command(
+        "unshare", unshare_option, "sh", "-ec", "\n".join(lines), cwd=client.directory.parent
+    )
+
+
+def list_archived_names(archive):
+    return sorted(path.name for path in archive.directory.glob("archive/job-*/checkpoint-*"))
+
+
+def start_blocked_copy(client, archive, script, *options):
+    """Returns a job whose first copy is about to write its shard."""
+    archive.faults.hang_calls("open_new", f"{archive.directory.name}/*/copy-rank-0.tmp")
+    job = client.start_script(script, *options, *archive.options)
+    archive.faults.wait_for_injection("copy-rank-0.tmp")
+    return job
+
+
+def test_resumes_without_a_free_inode(client):
+    fill = f"for index in $(seq 100); do touch {client.directory}/filler-$index 2>/dev/null || break; done"
+    commands = (client.create_command("save=1"), fill, client.create_command("restore", "--resume"))
+    result = run_on_file_system(client, "-Urm", ["-t", "tmpfs", "-o", "nr_inodes=60", "tmpfs"], *commands)
+    assert client.get_results(result) == ["save 1 ok", "restore 1 intact"]
+
+
+@pytest.mark.skipif(os.geteuid() != 0 or not shutil.which("mkfs.xfs"), reason="it needs root and mkfs.xfs")
+def test_resumes_on_a_full_xfs(client, tmp_path):
+    image_path = tmp_path / "image"
+    with image_path.open("wb") as image:
+        image.truncate(300 << 20)
+    assert client.runner.run_command("mkfs.xfs", "-q", image_path).exit_status == 0
+    fill = f"""cd {client.directory}; index=0
+        for size in 16M 1M 64k 4k; do while fallocate -o $index -l $size filler 2>/dev/null; do
+        index=$(stat -c %s filler); done; done; cd .."""
+    commands = (client.create_command("save=1"), fill, client.create_command("restore", "--resume"))
+    result = run_on_file_system(client, "-m", ["-o", "loop", image_path], *commands)
+    assert client.get_results(result) == ["save 1 ok", "restore 1 intact"]
+
+
+def test_end_of_a_job_is_recorded_on_a_full_disk(client, archive):
+    program = shlex.join(map(str, client.create_program_arguments("save=1")))
+    script = f"{program}; cat /dev/zero >{client.directory}/filler 2>/dev/null; true"
+    mpiexec = client.create_command("")[:-2]
+    result = run_on_file_system(
+        client,
+        "-Urm",
+        ["-t", "tmpfs", "-o", "size=2m", "tmpfs"],
+        [*mpiexec, *archive.options, "sh", "-c", script],
+        f"rm {client.directory}/filler",
+        shlex.join(map(str, [*mpiexec, "--resume-or-start", "sh", "-c", script])) + " || true",
+        client.create_command("restore save=2", "--resume"),
+    )
+    assert client.get_results(result) == ["save 1 ok", "restore 1 intact", "save 2 ok"]
+    assert ("a job that has finished" in result.stderr, archive.is_sealed()) == (True, False)
+
+
+def test_remains_of_killed_copies_are_deleted_before_a_copy(client, archive):
+    client.collect_results("save=1", *archive.options)
+    (series_path,) = archive.directory.glob("archive/job-*")
+    paths = [
+        series_path / "attempt-1/copy-rank-1.tmp",
+        series_path / "checkpoint-1-2/rank-0",
+        series_path.with_name("job-0000000000000001") / "checkpoint-1-1/rank-0",
+    ]
+    client.collect_results("restore save=2", "--resume")
+    for path in paths:
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.touch()
+    start_blocked_copy(client, archive, "restore", "--resume")
+    assert [path for path in paths if path.exists()] == []
+
+
+def test_given_up_checkpoint_leaves_the_archive_before_a_later_one_is_copied(client, archive):
+    client.collect_results("save=1", *archive.options)
+    client.collect_results("restore save=2 save=3", "--resume")
+    client.collect_results("restore", "--resume", *archive.options)
+    client.collect_results("restore", "--resume-from", 2, *archive.options)
+    assert list_archived_names(archive) == ["checkpoint-1-1", "checkpoint-2-1", "checkpoint-2-2"]
+    start_blocked_copy(client, archive, "restore save=4", "--resume")
+    assert list_archived_names(archive) == ["checkpoint-1-1", "checkpoint-2-1"]
+
+
+def test_going_back_to_an_archived_step_keeps_two_checkpoints(client, archive):
+    client.collect_results("save=1", *archive.options)
+    client.collect_results("restore save=2 save=3", "--resume")
+    client.collect_results("restore", "--resume", *archive.options)
+    client.collect_results("restore", "--resume-from", 1, *archive.options)
+    assert [path.name for path in client.find_files(0, "checkpoint-*")] == ["checkpoint-1-1", "checkpoint-2-1"]
+    assert client.collect_results("restore", "--resume-from", 3, *archive.options) == ["restore 3 intact"]
