@@ -6,6 +6,7 @@
 #include <climits>
 #include <map>
 
+#include "bindings/call_guard.h"
 #include "bindings/error_dispatch.h"
 
 namespace libra::bindings {
@@ -26,15 +27,17 @@ int AttributeKey<Handle>::create_id(CopyFunction* copy_function, DeleteFunction*
     if (reinterpret_cast<void*>(copy_function) == reinterpret_cast<void*>(MPI_COMM_DUP_FN)) return value;
     void* copy = nullptr;
     int is_copied = 0;
-    check_callback_result(copy_function(original, id, extra_state, value.get_pointer(), &copy, &is_copied),
-                          "attribute copy");
+    check_callback_result(
+        invoke_callback(copy_function, original, id, extra_state, value.get_pointer(), &copy, &is_copied),
+        "attribute copy");
     if (is_copied == 0) return std::nullopt;
     // The address of an integer that Fortran set is valid only as long as its value.
     return copy == value.get_pointer() ? value : copy;
   };
   const auto delete_value = [=](Handle object, int id, const AttributeValue& value) {
     if (delete_function == nullptr) return;
-    check_callback_result(delete_function(object, id, value.get_pointer(), extra_state), "attribute delete");
+    check_callback_result(invoke_callback(delete_function, object, id, value.get_pointer(), extra_state),
+                          "attribute delete");
   };
   return register_callbacks(copy_value, delete_value);
 }

@@ -71,9 +71,12 @@ bool BsendBuffer::has_space(std::int64_t byte_count) const {
 void BsendBuffer::reserve_space(std::int64_t byte_count) {
   if (!is_attached()) throw_error(ErrorClass::kBuffer, "no buffer is attached for a message of {} bytes", byte_count);
   if (has_space(byte_count) && used_byte_count_ <= release_threshold_) return;
-  get_runtime().get_engine().poll();
-  release_completed_sends();
-  if (has_space(byte_count)) return;
+  // A poll reads a limited number of packets.
+  for (bool has_progress = true; has_progress;) {
+    has_progress = get_runtime().get_engine().poll();
+    release_completed_sends();
+    if (has_space(byte_count)) return;
+  }
   throw_error(ErrorClass::kBuffer,
               "a message of {} bytes does not fit in the attached buffer: {} of {} bytes are in use", byte_count,
               used_byte_count_, attachment_->byte_count);

@@ -28,6 +28,14 @@ void check_absolute_addresses(const Datatype& type, const char* base_name, const
   }
 }
 
+bool has_displacement_overflow(const Datatype& type, std::int64_t count) {
+  if (count <= 1 || type.get_size() == 0) return false;
+  std::int64_t offset = 0;
+  return __builtin_mul_overflow(count - 1, type.get_extent(), &offset) ||
+         __builtin_add_overflow(offset, type.get_true_lower_bound(), &offset) ||
+         __builtin_add_overflow(offset, type.get_true_extent(), &offset);
+}
+
 }  // namespace
 
 std::vector<Ref<const Datatype>> read_datatypes(const MPI_Datatype* handles, const char* parameter,
@@ -46,6 +54,9 @@ TypedBuffer read_nullable_buffer(const void* base, const char* base_name, std::i
   if (std::int64_t byte_count = 0;
       __builtin_mul_overflow(read_count(count, count_name), type.get_size(), &byte_count)) {
     throw_invalid_value(ErrorClass::kCount, count_name, count, "makes the byte count overflow");
+  }
+  if (has_displacement_overflow(type, count)) {
+    throw_invalid_value(ErrorClass::kCount, count_name, count, "makes the displacement of the last element overflow");
   }
   if (base == MPI_IN_PLACE && count > 0) throw_error(ErrorClass::kBuffer, "{} cannot be MPI_IN_PLACE", base_name);
   return {const_cast<void*>(base), count, &type};

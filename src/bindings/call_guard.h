@@ -1,8 +1,10 @@
-// What surrounds every MPI call: the lock of MPI_THREAD_MULTIPLE and the timing of mpiexec --report.
+// What surrounds every MPI call: the exclusion of BackgroundProgress, the lock of MPI_THREAD_MULTIPLE and the timing of
+// mpiexec --report.
 #pragma once
 
 #include <atomic>
 
+#include "p2p/background_progress.h"
 #include "p2p/thread_lock.h"
 #include "profile/rank_meter.h"
 
@@ -25,12 +27,13 @@ inline ThreadLock& get_library_lock() {
 // Valid from MPI_Init on.
 RankMeter& get_rank_meter();
 
-// Lives for the whole of an MPI call. Without a flag it costs one load and two predictable branches.
+// Lives for the whole of an MPI call. Without a flag or pending sends it costs a counter and predictable branches.
 class CallGuard {
  public:
   // A call that only computes is not timed.
   explicit CallGuard(Activity activity = Activity::kComputing)
       : flags_(call_flags.load(std::memory_order_relaxed)), activity_(activity) {
+    BackgroundProgress::enter_call();
     if (flags_ != 0) [[unlikely]] {
       enter_call(flags_, activity_);
     }
@@ -41,6 +44,7 @@ class CallGuard {
     if (flags_ != 0) [[unlikely]] {
       leave_call(flags_, activity_);
     }
+    BackgroundProgress::leave_call();
   }
 
  private:
@@ -50,5 +54,16 @@ class CallGuard {
   const unsigned flags_;
   const Activity activity_;
 };
+
+// Calls a function of the program without the library lock. The function may take a mutex that another thread holds
+// during an MPI call.
+template <typename Function, typename... Arguments>
+auto invoke_callback(Function* function, Arguments... arguments) {
+  struct UnlockedScope {
+    ~UnlockedScope() { get_library_lock().restore(depth); }
+    const int depth = get_library_lock().release_all();
+  } const scope;
+  return function(arguments...);
+}
 
 }  // namespace libra::bindings

@@ -43,7 +43,7 @@ Communicator* find_default_communicator() {
 // Without a handler, as outside MPI_Init and MPI_Finalize, the error is fatal.
 void invoke_handler(const Ref<ErrorHandler>& handler, MPI_Comm handle, int code, const Error& error) {
   if (handler && handler->get_function() != nullptr) {
-    handler->get_function()(&handle, &code);
+    invoke_callback(handler->get_function(), &handle, &code);
   } else if (!handler || handler->get_handle() != MPI_ERRORS_RETURN) {
     terminate_rank({.error_class = error.get_class(), .text = error.what()});
   }
@@ -80,7 +80,7 @@ void check_callback_result(int code, const char* callback_name) {
   throw CallError(error, {}, is_error_code(code) ? code : MPI_SUCCESS);
 }
 
-int raise_current_exception(const char* call_name, MPI_Comm communicator) noexcept {
+int raise_current_exception(const char* call_name, MPI_Comm communicator) {
   try {
     throw;
   } catch (const HandledError& error) {
@@ -91,15 +91,15 @@ int raise_current_exception(const char* call_name, MPI_Comm communicator) noexce
   }
 }
 
-int raise_current_exception(const char* call_name, MPI_Errhandler handler) noexcept {
+int raise_current_exception(const char* call_name, MPI_Errhandler handler) {
   return dispatch_error(call_name, convert_current_exception(), nullptr, find_error_handler(handler));
 }
 
-int raise_unsupported(const char* call_name, MPI_Comm communicator) noexcept {
+int raise_unsupported(const char* call_name, MPI_Comm communicator) {
   return raise_unsupported_on(call_name, communicator);
 }
 
-int raise_unsupported(const char* call_name, MPI_Errhandler handler) noexcept {
+int raise_unsupported(const char* call_name, MPI_Errhandler handler) {
   return raise_unsupported_on(call_name, handler);
 }
 

@@ -38,12 +38,13 @@ void run_on_communicator(Communicator* communicator, const Function& function) {
 void check_callback_result(int code, const char* callback_name);
 
 // Call these in a catch block; they return the error code. An error of a call without a valid communicator goes to the
-// handler of MPI_COMM_SELF if the program set one, and otherwise to that of MPI_COMM_WORLD.
-[[gnu::cold]] int raise_current_exception(const char* call_name, MPI_Comm communicator) noexcept;
-[[gnu::cold]] int raise_current_exception(const char* call_name, MPI_Errhandler handler) noexcept;
+// handler of MPI_COMM_SELF if the program set one, and otherwise to that of MPI_COMM_WORLD. They throw
+// only what the program's handler throws.
+[[gnu::cold]] int raise_current_exception(const char* call_name, MPI_Comm communicator);
+[[gnu::cold]] int raise_current_exception(const char* call_name, MPI_Errhandler handler);
 
-int raise_unsupported(const char* call_name, MPI_Comm communicator) noexcept;
-int raise_unsupported(const char* call_name, MPI_Errhandler handler) noexcept;
+int raise_unsupported(const char* call_name, MPI_Comm communicator);
+int raise_unsupported(const char* call_name, MPI_Errhandler handler);
 int create_unsupported_code(const char* call_name) noexcept;
 
 void call_error_handler(Communicator& communicator, int code);

@@ -2,6 +2,7 @@
 
 #include <mpi.h>
 
+#include "bindings/call_guard.h"
 #include "bindings/error_dispatch.h"
 #include "p2p/request.h"
 
@@ -23,12 +24,13 @@ class GeneralizedRequest final : public Request {
 
   void cancel() override {
     if (callbacks_.cancel == nullptr) return;
-    check_callback_result(callbacks_.cancel(callbacks_.extra_state, is_complete() ? 1 : 0), "cancel");
+    check_callback_result(invoke_callback(callbacks_.cancel, callbacks_.extra_state, is_complete() ? 1 : 0), "cancel");
   }
 
   void query_status(MPI_Status* status) const {
     MPI_Status result{MPI_ANY_SOURCE, MPI_ANY_TAG, MPI_SUCCESS};
-    const int code = callbacks_.query != nullptr ? callbacks_.query(callbacks_.extra_state, &result) : MPI_SUCCESS;
+    const int code =
+        callbacks_.query != nullptr ? invoke_callback(callbacks_.query, callbacks_.extra_state, &result) : MPI_SUCCESS;
     if (status != MPI_STATUS_IGNORE) {
       result.MPI_ERROR = status->MPI_ERROR;
       *status = result;
@@ -37,7 +39,8 @@ class GeneralizedRequest final : public Request {
   }
 
   void free_state() const {
-    if (callbacks_.free != nullptr) check_callback_result(callbacks_.free(callbacks_.extra_state), "free");
+    if (callbacks_.free != nullptr)
+      check_callback_result(invoke_callback(callbacks_.free, callbacks_.extra_state), "free");
   }
 
   // Whether MPI_Request_free came before completion. The handle then stays valid for MPI_Grequest_complete.

@@ -29,6 +29,8 @@ class RequestSet final : public Task {
     return std::ranges::any_of(parts_, [](const Ref<Request>& part) { return part->has_finished_receive(); });
   }
 
+  Request* get_blocking_request() const override { return parts_[completed_count_].get(); }
+
   void collect_pending_operations(std::vector<PendingOperation>& operations) const override {
     for (const Ref<Request>& part : parts_) {
       if (!part->is_complete()) part->collect_pending_operations(operations);

@@ -29,6 +29,10 @@ Call::Call(Ref<Collective> collective, int tag, std::uint64_t id, bool is_exclus
                 .tag = tag,
                 .signature = static_cast<std::uint32_t>(id % (kFailedSignature - 1)) + 1} {
   ++active_call_count;
+  if (collective_->get_signature().has_user_operation()) {
+    caller_ = {std::this_thread::get_id(), {}};
+    ::fegetmode(&caller_->floating_point_modes);
+  }
 }
 
 void Call::post(bool is_send, int world_rank, const TypedBuffer& buffer) {
@@ -125,12 +129,32 @@ void Call::check_routine() {
   }
 }
 
+bool Call::try_resume_routine() {
+  if (!caller_) {
+    suspended_routine_.resume();
+    return true;
+  }
+  if (is_exclusive_ && caller_->thread_id != std::this_thread::get_id()) {
+    get_communicator().get_engine().wake_other_threads();
+    return false;
+  }
+  femode_t previous_modes;
+  ::fegetmode(&previous_modes);
+  ::fesetmode(&caller_->floating_point_modes);
+  is_running_ = true;
+  suspended_routine_.resume();
+  is_running_ = false;
+  ::fesetmode(&previous_modes);
+  return true;
+}
+
 bool Call::advance() {
+  if (is_running_) return false;
   if (awaited_condition_ != nullptr && !awaited_condition_->is_met()) return awaited_condition_->has_progressed();
   const std::int64_t previous_retired_count = retired_count_;
   if (!retire_transfers()) return retired_count_ != previous_retired_count;
   if (routine_) {
-    suspended_routine_.resume();
+    if (!try_resume_routine()) return false;
     if (!routine_->get_handle().done()) return true;
     check_routine();
     routine_.reset();

@@ -8,8 +8,10 @@
 // with incomplete data.
 #pragma once
 
+#include <cfenv>
 #include <cstdint>
 #include <cstring>
+#include <thread>
 
 #include "collective/block_buffer.h"
 #include "collective/collective.h"
@@ -138,6 +140,14 @@ class Call final : public Task, public PoolAllocated {
     bool is_send = false;
   };
 
+  // Where and how a user-defined operation runs, whichever call of the program polls.
+  struct CallerState {
+    std::thread::id thread_id;
+    femode_t floating_point_modes;
+  };
+
+  // Returns false if the routine has to wait for its caller's thread.
+  bool try_resume_routine();
   void post(bool is_send, int world_rank, const TypedBuffer& buffer);
   void post_substitute(bool is_send, int world_rank) const;
   // Returns whether the awaited transfers are complete.
@@ -149,6 +159,8 @@ class Call final : public Task, public PoolAllocated {
   Ref<Collective> collective_;
   std::uint64_t id_;
   bool is_exclusive_;
+  bool is_running_ = false;            // Other threads poll while a user-defined operation runs.
+  std::optional<CallerState> caller_;  // only with a user-defined operation
   Envelope envelope_;
   std::int64_t max_skipped_block_size_ = -1;
   PooledVector<PooledBlock> scratch_;

@@ -55,6 +55,10 @@ struct CallSignature {
   bool is_construction = false;         // The library makes the call to construct a communicator.
   bool is_nonblocking = false;          // or persistent; such a call never matches a blocking one
 
+  bool has_user_operation() const {
+    return operation == OperationId::kUser && kind >= CollectiveKind::kReduce && kind <= CollectiveKind::kReduceScatter;
+  }
+
   std::uint64_t compute_hash() const {
     const auto shift = [](auto field, int bit_count) { return static_cast<std::uint64_t>(field) << bit_count; };
     return hash_words(shift(is_construction, 0) | shift(is_nonblocking, 1) | shift(kind, 2) | shift(operation, 8) |

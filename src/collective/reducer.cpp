@@ -7,7 +7,14 @@ namespace libra {
 namespace {
 
 constexpr std::int64_t kUnpackedBatchBytes = 64 * kKiB;
-constexpr std::int64_t kAlignment = alignof(std::max_align_t);
+// That of the widest vector registers.
+constexpr std::int64_t kAlignment = 64;
+
+// The program's element may need any alignment that divides its extent.
+bool is_aligned_for(const void* address, const Datatype& type) {
+  const auto extent_bits = static_cast<std::uintptr_t>(type.get_extent() | kAlignment);
+  return reinterpret_cast<std::uintptr_t>(address) % (extent_bits & -extent_bits) == 0;
+}
 
 }  // namespace
 
@@ -30,7 +37,11 @@ void Reducer::apply_user_operation(const std::byte* left, std::byte* right, std:
   // A single element of a padded type is contiguous too, but its packed form may be misaligned.
   if (!type.is_contiguous(2)) return combine_unpacked(left, right, count);
   const std::int64_t offset = type.get_layout().offset;
-  reduction_.operation->apply(offset_address(left, -offset), offset_address(right, -offset), count, type);
+  const auto* const left_base = offset_address(left, -offset);
+  auto* const right_base = offset_address(right, -offset);
+  if (!is_aligned_for(left_base, type) || !is_aligned_for(right_base, type))
+    return combine_unpacked(left, right, count);
+  reduction_.operation->apply(left_base, right_base, count, type);
 }
 
 void Reducer::combine_unpacked(const std::byte* left, std::byte* right, std::int64_t count) {
@@ -58,7 +69,9 @@ std::byte* Reducer::allocate_unpacked(std::int64_t count) {
   const ByteRange data = type.get_data_range(count);
   const std::int64_t begin = std::min(data.offset, type.get_lower_bound()) & -kAlignment;
   const std::int64_t end = std::max(data.offset + data.size, type.get_lower_bound() + count * type.get_extent());
-  return offset_address(unpacked_storage_.emplace_back(end - begin).get_data(), -begin);
+  std::byte* const storage = unpacked_storage_.emplace_back(end - begin + kAlignment).get_data();
+  const auto padding = static_cast<std::int64_t>(-reinterpret_cast<std::uintptr_t>(storage) % kAlignment);
+  return offset_address(storage, padding - begin);
 }
 
 }  // namespace libra

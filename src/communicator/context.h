@@ -23,6 +23,10 @@ inline constexpr ContextId kSelfContext = kContextsPerAllocation;
 // Stands in for the parent's context in constructions that have no parent communicator.
 inline constexpr ContextId kBootstrapContext = 2 * kContextsPerAllocation;
 
+constexpr bool is_partition_data_context(ContextId context) {
+  return context % kContextsPerAllocation == kPartitionDataContextOffset;
+}
+
 ContextId allocate_context(int world_rank, int world_size);
 
 }  // namespace libra

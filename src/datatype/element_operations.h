@@ -159,8 +159,14 @@ struct LocationReducer {
 
  private:
   static bool is_selected(Value value, Value other) {
-    return are_unordered(value, other) ? !are_unordered(other, other) : Operator::is_preferred(value, other);
+    if (are_unordered(value, other)) return !are_unordered(other, other);
+    if constexpr (kIsReal<Value>) {
+      if (value == other) return Operator::is_preferred(get_sign(value), get_sign(other));
+    }
+    return Operator::is_preferred(value, other);
   }
+
+  static int get_sign(Value value) { return std::signbit(static_cast<double>(value)) ? -1 : 1; }
 };
 
 }  // namespace libra

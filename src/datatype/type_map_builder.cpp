@@ -13,7 +13,9 @@ constexpr int kMaxDepth = 4096;
 }  // namespace
 
 void TypeMapBuilder::append_loops(const Datatype& type, std::span<const Loop> loops, std::int64_t displacement) {
-  map_.depth = std::max(map_.depth, type.get_map().depth + static_cast<int>(loops.size()));
+  // A loop of one iteration adds no node to the layout.
+  const auto level_count = std::ranges::count_if(loops, [](const Loop& loop) { return loop.count > 1; });
+  map_.depth = std::max(map_.depth, type.get_map().depth + std::max(1, static_cast<int>(level_count)));
   if (std::ranges::any_of(loops, [](const Loop& loop) { return loop.count == 0; })) return;
   std::int64_t count = 1;
   Bounds displacements{displacement, displacement};

@@ -1,11 +1,11 @@
 // Credit flow control: it bounds the memory of messages whose sends have completed but that are still unreceived.
 //
 // A receiver gives each sender an allowance, and the sum of all allowances is at most kInitialCreditBudget (or
-// kMinInitialAllowance per rank) plus kGrowthCreditBudget. An eager message takes its size plus kEnvelopeCost from the
-// sender's credit until it is received. A staged message takes kEnvelopeCost, except the first, which is free. A send
-// without credit is a rendezvous that stays open, so credit never decides whether a safe program progresses.
-// Only a sender that would otherwise deadlock overdraws its credit, and then holds its later envelopes back.
-// Allowances grow with the traffic that arrives; when the budget runs short, those of idle senders are recalled.
+// kMinInitialAllowance per rank) plus kGrowthCreditBudget and kStallCreditBudget. An eager message takes its size plus
+// kEnvelopeCost from the sender's credit until it is received. A staged message takes kEnvelopeCost, except the first,
+// which is free. A send without credit is a rendezvous that stays open, so credit never decides whether a safe program
+// progresses. Only a sender that would otherwise deadlock overdraws its credit, and then holds its later envelopes
+// back. Allowances grow with the traffic that arrives; when the budget runs short, those of idle senders are recalled.
 #pragma once
 
 #include "base/clock.h"
@@ -19,6 +19,8 @@ inline constexpr std::int32_t kEnvelopeCost = 192;
 inline constexpr std::int32_t kInitialCreditBudget = 2 * kMiB;
 inline constexpr std::int32_t kMinInitialAllowance = 256;
 inline constexpr std::int32_t kGrowthCreditBudget = 6 * kMiB;
+// Only for the saturated senders of a stalled receiver, because a peer that computes does not answer a recall.
+inline constexpr std::int32_t kStallCreditBudget = 1 * kMiB;
 // The first grant.
 inline constexpr std::int32_t kBaseAllowance = 16 * kKiB;
 
@@ -57,6 +59,7 @@ class Credits {
   // five times, so that its credit stays below the threshold of record_consumption and returns with the next message.
   void record_arrival(Peer& peer, bool is_eager, std::int64_t byte_count) {
     peer.has_recent_arrival = true;
+    peer.is_recalled = false;
     peer.unconsumed_cost += compute_eager_cost(is_eager ? byte_count : 0);
     const std::int64_t demand = peer.unconsumed_cost + (!is_eager && byte_count <= kMaxEagerSize ? byte_count : 0);
     const std::int64_t required_allowance = std::max(3 * demand, std::min<std::int64_t>(5 * demand, kBaseAllowance));
@@ -65,6 +68,7 @@ class Credits {
 
   // Credit returns with the next packet to the peer, or in a packet of its own once much is owed.
   void record_consumption(Peer& peer, bool is_eager, std::int64_t byte_count) {
+    peer.has_recent_consumption = true;
     peer.unconsumed_cost -= compute_eager_cost(is_eager ? byte_count : 0);
     if (!is_eager) return;
     const std::int32_t threshold = peer.receive_allowance >> (peer.is_local ? 2 : 1);
@@ -73,19 +77,32 @@ class Credits {
     if (was_below_threshold && peer.unreturned_credit >= threshold) return_credit(peer);
   }
 
+  // True of every peer that has run out of credit, since less than half of an allowance is ever unreturned.
+  static bool is_saturated(const Peer& peer) {
+    return 2 * std::int64_t{peer.unconsumed_cost} >= peer.receive_allowance;
+  }
+  // False if no peer is saturated.
+  bool has_shortage() const { return has_shortage_; }
+  // For a stalled rank: moves credit from idle peers to saturated ones. Without `is_forced` it runs at most once per
+  // recall interval. Repeated calls without arrivals end up sending nothing.
+  void rebalance(TimePoint now, bool is_forced);
+
   // Handles kCredit, kCreditGrant, kCreditRecall and kCreditYield.
   void handle_packet(Peer& peer, const PacketHeader& header);
 
  private:
   void grow_allowance(Peer& peer, std::int64_t required_allowance);
+  void grant_credit(Peer& peer, std::int64_t amount);
   void return_credit(Peer& peer);
-  void recall_idle_allowances();
+  void recall_idle_allowances(TimePoint now);
   void yield_unused_allowance(Peer& peer);
 
   PeerTable& peers_;
   Outbox& outbox_;
-  std::int32_t free_budget_ = kGrowthCreditBudget;
+  std::int32_t free_budget_ = kGrowthCreditBudget;  // negative while kStallCreditBudget is in use
+  bool has_shortage_ = false;
   TimePoint next_recall_time_;
+  TimePoint next_rebalance_time_;
 };
 
 }  // namespace libra

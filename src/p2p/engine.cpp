@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "p2p/background_progress.h"
 #include "p2p/polling_meter.h"
 #include "p2p/receiver.h"
 #include "p2p/sender.h"
@@ -17,6 +18,11 @@ namespace {
 // A wait for more requests does not visit them all each time it stalls, which would make its cost quadratic.
 constexpr std::int64_t kMaxShortWaitSize = 1024;
 constexpr int kStallReportIntervalPerDuration = 8;
+// Unrelated traffic resets the Backoff, so a wait also reports its stall after each of these numbers of polls.
+constexpr unsigned kPollsPerStallReport = 512;
+constexpr unsigned kOversubscribedPollsPerStallReport = 8;
+// A test that has found packets polls this often for the empty mailbox that an answer to the agent needs.
+constexpr int kMaxPollsBeforeAnswer = 64;
 
 bool is_pending(const Request* request) { return request != nullptr && !request->is_complete(); }
 
@@ -44,7 +50,7 @@ class Engine::Implementation {
         is_oversubscribed(segment.is_oversubscribed()),
         port(segment, connection.get_local_index()),
         peers(segment, compute_initial_allowance(segment.get_configuration().placement.get_rank_count())),
-        router(DirectRouter::create(connection, port, [this](Packet& packet) { dispatch_packet(packet); })),
+        router(DirectRouter::create(connection, port, [this](Packet& packet) { dispatch_link_packet(packet); })),
         outbox(port, router.get(), connection.get_rank()),
         credits(peers, outbox),
         sender(segment, connection.get_rank(), outbox),
@@ -63,10 +69,26 @@ class Engine::Implementation {
     status.activity_count.store(status.activity_count.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
   }
 
+  // A failed allocation in `function` may have dropped a packet or left half a request, so no later call may succeed.
+  template <typename Function>
+  [[gnu::always_inline]] auto run_or_fail(const Function& function) {
+    try {
+      return function();
+    } catch (const std::bad_alloc&) {
+      record_lost_state();
+      raise_failure();
+    }
+  }
+
   [[gnu::flatten, gnu::noinline]] bool poll_packets() {
-    bool has_arrival = port.poll([this](Packet& packet) { dispatch_packet(packet); });
-    if (router) has_arrival |= router->poll();
-    return (outbox.has_backlog() && outbox.run_backlog()) || has_arrival;
+    return run_or_fail([this] {
+      bool has_arrival = port.poll([this](Packet& packet) { dispatch_packet(packet); });
+      if (router) {
+        has_arrival |= router->poll();
+        if (has_lost_state) raise_failure();
+      }
+      return (outbox.has_backlog() && outbox.run_backlog()) || has_arrival;
+    });
   }
 
   // Returns whether anything progressed.
@@ -100,45 +122,89 @@ class Engine::Implementation {
     core_placement.count_wait();
     std::optional<WaitRegistration> registration;
     TimePoint next_stall_report_time;
-    while (!is_done()) {
+    const auto report_stall_if_due = [&](TimePoint now) {
+      if (thread_lock != nullptr && !registration) registration.emplace(thread_waits, wait);
+      if (now < next_stall_report_time) return;
+      report_stall(wait, now, now);
+      if (is_long(wait)) next_stall_report_time = now + kStallReportIntervalPerDuration * (Clock::now() - now);
+    };
+    const unsigned poll_interval = is_oversubscribed ? kOversubscribedPollsPerStallReport : kPollsPerStallReport;
+    for (std::uint64_t poll_count = 1; !is_done(); ++poll_count) {
+      if (poll_count % poll_interval == 0) {
+        report_stall_if_due(Clock::now());
+        if (is_done()) break;
+      }
       if (make_wait_progress()) {
         backoff.reset();
         wake_other_threads();
-      } else if (!backoff.try_spin() && !backoff.try_yield_untimed()) {
+      } else if ((poll_count > poll_interval && connection.has_messages()) ||
+                 (!backoff.try_spin() && !backoff.try_yield_untimed())) {
         const TimePoint now = Clock::now();
         polling_meter.record_yield();
-        if (thread_lock != nullptr && !registration) registration.emplace(thread_waits, wait);
-        if (now >= next_stall_report_time) {
-          report_stall(wait.requests, now);
-          if (is_long(wait)) next_stall_report_time = now + kStallReportIntervalPerDuration * (Clock::now() - now);
-        }
-        // A send that only waits for its staging delay must not be reported as blocked.
         const bool is_observed = has_observer_work();
-        if (is_observed) report_stall(wait.requests, TimePoint::max());
+        // A send that only waits for its staging delay must not be reported as blocked.
+        const std::uint64_t packet_count = port.get_sent_packet_count();
+        report_stall_if_due(now);
+        if (is_observed) report_stall(wait, now, TimePoint::max());
         if (is_done()) break;
-        if (is_observed) observer->handle_idle_wait(wait);
-        if (!try_yield(now)) sleep(wait);
+        // A single rank first reads the packets that it has just sent to itself.
+        if (is_observed && (connection.has_agent() || port.get_sent_packet_count() == packet_count)) {
+          observer->handle_idle_wait(wait);
+        }
+        if (!backoff.try_spin() && !try_yield(now)) sleep(wait);
       }
       if (thread_lock != nullptr) thread_lock->admit_contenders(is_done);
     }
     backoff.reset();
+    if (BackgroundProgress::is_enabled()) BackgroundProgress::request_update();
   }
 
-  void handle_idle_test(const Wait& wait) {
+  // Follows the poll of a test whose requests or probe have not completed.
+  void handle_failed_test(const Wait& wait, bool has_progress) {
+    bool is_idle = !has_progress;
+    for (int count = 0; !is_idle && count < kMaxPollsBeforeAnswer && connection.has_messages(); ++count) {
+      is_idle = !make_progress();
+    }
     const auto needs_report = [](const Request* request) {
       return is_pending(request) && request->needs_stall_reports();
     };
-    if (std::ranges::any_of(wait.requests, needs_report)) report_stall(wait.requests, Clock::now());
-    if (has_observer_work()) connection.has_agent() ? observer->handle_idle_wait(wait) : relax_own_limit(wait);
-    is_oversubscribed ? void(::sched_yield()) : core_placement.count_wait();
+    if (credits.has_shortage() || std::ranges::any_of(wait.requests, needs_report)) {
+      const TimePoint now = Clock::now();
+      report_stall(wait, now, now);
+    }
+    if (is_idle && has_observer_work()) {
+      connection.has_agent() ? observer->handle_idle_wait(wait) : relax_own_limit(wait);
+    }
+    if (!has_progress) is_oversubscribed ? void(::sched_yield()) : core_placement.count_wait();
   }
 
   static bool is_long(const Wait& wait) { return std::ssize(wait.requests) > kMaxShortWaitSize; }
 
-  static void report_stall(std::span<Request* const> requests, TimePoint now) {
-    for (Request* request : requests) {
-      if (is_pending(request)) request->handle_stall(now);
-    }
+  // A `delay_time` of TimePoint::max() ends all delays.
+  void report_stall(const Wait& wait, TimePoint now, TimePoint delay_time) {
+    run_or_fail([&] {
+      const bool is_required = wait.kind == WaitKind::kAll && thread_lock == nullptr;
+      sender.begin_stall_report(now, is_required ? Overdraft::kInRequiredWaits : Overdraft::kInAnyCall);
+      for (Request* request : wait.requests) {
+        if (is_pending(request)) request->handle_stall(delay_time);
+      }
+      if (!credits.has_shortage()) return;
+      credits.rebalance(now, delay_time == TimePoint::max());
+      receiver.request_held_envelopes(now);
+    });
+  }
+
+  // A probe may build an index.
+  std::optional<Completion> probe(const Envelope& envelope) {
+    return run_or_fail([&] { return receiver.probe(envelope); });
+  }
+
+  void add_task(Ref<Task> task) {
+    if (!try_suspend_task(task)) tasks.push_back(std::move(task));
+  }
+
+  void wake_other_threads() const {
+    if (thread_lock != nullptr) thread_lock->wake_sleepers();
   }
 
   AgentConnection& connection;
@@ -160,12 +226,33 @@ class Engine::Implementation {
   WaitObserver* observer = nullptr;
   ThreadLock* thread_lock = nullptr;
   bool has_raised_failure = false;
+  bool has_lost_state = false;
 
  private:
+  // Built in advance, since it is thrown without free memory.
+  const Error lost_state_error_{
+      ErrorClass::kNoMemory,
+      format_text("rank {} ran out of memory while it processed a message, and cannot communicate any more",
+                  connection.get_rank())};
+
+  void record_lost_state() {
+    has_lost_state = true;
+    status.has_error.store(true);
+  }
+
+  // An exception must not unwind through the links, whose own thread continues.
+  void dispatch_link_packet(Packet& packet) {
+    try {
+      if (!has_lost_state) dispatch_packet(packet);
+    } catch (const std::bad_alloc&) {
+      record_lost_state();
+    }
+  }
+
   [[noreturn, gnu::noinline]] void raise_failure() {
     has_raised_failure = true;
     if (router) router->stop_links();
-    throw segment.get_rank_error(connection.get_local_index());
+    throw has_lost_state ? lost_state_error_ : segment.get_rank_error(connection.get_local_index());
   }
 
   // No agent suspects the loop of tests of a single rank, and nothing else can return its credit.
@@ -185,7 +272,7 @@ class Engine::Implementation {
     }
     Peer& peer = peers.get_peer(header.source);
     peer.send_credit += static_cast<std::int32_t>(header.returned_credit);
-    peer.received_packet_count += header.kind != PacketKind::kData ? 1 : 0;
+    peer.received_packet_count += is_counted_packet(header.kind) ? 1 : 0;
     handle_peer_packet(peer, packet);
     if (peer.has_held_envelopes) [[unlikely]] {
       sender.release_held_envelopes(peer);
@@ -205,6 +292,8 @@ class Engine::Implementation {
       case PacketKind::kServed:
       case PacketKind::kCancelled:
         return sender.handle_packet(peer, header);
+      case PacketKind::kEnvelopeRequest:
+        return sender.handle_envelope_request(peer, EnvelopeRequests::read_keys(packet.payload));
       default:
         return credits.handle_packet(peer, header);
     }
@@ -218,11 +307,14 @@ class Engine::Implementation {
       Task& task = *tasks[index];
       if (!task.is_complete()) has_progress |= task.advance();
     }
-    return std::erase_if(tasks, [](const Ref<Task>& task) { return task->is_complete(); }) > 0 || has_progress;
+    const auto is_inactive = [this](const Ref<Task>& task) { return task->is_complete() || try_suspend_task(task); };
+    return run_or_fail([&] { return std::erase_if(tasks, is_inactive); }) > 0 || has_progress;
   }
 
-  void wake_other_threads() const {
-    if (thread_lock != nullptr) thread_lock->wake_sleepers();
+  // Takes the task out of the polls until its blocking request completes.
+  bool try_suspend_task(const Ref<Task>& task) {
+    Request* const request = task->get_blocking_request();
+    return request != nullptr && request->try_set_completion_handler([this, task] { tasks.push_back(task); });
   }
 
   void sleep_on_doorbell(Duration timeout) {
@@ -277,6 +369,8 @@ void Engine::enable_threads(ThreadLock& lock) {
   implementation_->thread_lock = &lock;
 }
 
+void Engine::wake_other_threads() const { implementation_->wake_other_threads(); }
+
 void Engine::throw_failure() const { implementation_->throw_if_failed(); }
 
 [[gnu::flatten]] Ref<Request> Engine::start_send(const TypedBuffer& buffer, const Envelope& envelope, SendMode mode) {
@@ -291,52 +385,70 @@ void Engine::throw_failure() const { implementation_->throw_if_failed(); }
   // A burst of sends makes no other call that would collect returned credit, or complete earlier sends.
   if (!Credits::can_send_eager(peer, buffer.get_byte_count(), envelope.context)) state.poll_packets();
   while (state.sender.is_near_open_send_limit() && state.poll_packets()) continue;
-  return state.sender.start_send(peer, buffer, envelope, mode);
+  Ref<Request> request = state.run_or_fail([&] { return state.sender.start_send(peer, buffer, envelope, mode); });
+  if (state.sender.has_pending_sends()) BackgroundProgress::request_update();
+  return request;
 }
 
 Ref<Request> Engine::start_receive(const TypedBuffer& buffer, const Envelope& envelope) {
   implementation_->begin_operation();
-  return implementation_->receiver.start_receive(buffer, envelope);
+  return implementation_->run_or_fail([&] { return implementation_->receiver.start_receive(buffer, envelope); });
 }
 
 Ref<Request> Engine::start_matched_receive(const TypedBuffer& buffer, const MatchedMessage& message) {
   implementation_->begin_operation();
-  return implementation_->receiver.start_matched_receive(buffer, message);
+  return implementation_->run_or_fail([&] { return implementation_->receiver.start_matched_receive(buffer, message); });
+}
+
+void Engine::cancel(Request& request) {
+  implementation_->run_or_fail([&] { request.cancel(); });
 }
 
 void Engine::start_task(Ref<Task> task) {
   throw_if_failed();
   task->advance();
-  if (!task->is_complete()) implementation_->tasks.push_back(std::move(task));
+  if (!task->is_complete()) implementation_->run_or_fail([&] { implementation_->add_task(std::move(task)); });
 }
 
 std::optional<Completion> Engine::test_probe(const Envelope& envelope) {
   const bool has_progress = implementation_->make_test_progress(0);
-  std::optional<Completion> completion = implementation_->receiver.probe(envelope);
-  if (!completion && !has_progress) implementation_->handle_idle_test({current_call_, WaitKind::kTest, {}, &envelope});
+  std::optional<Completion> completion = implementation_->probe(envelope);
+  if (!completion) implementation_->handle_failed_test({current_call_, WaitKind::kTest, {}, &envelope}, has_progress);
   return completion;
 }
 
 Completion Engine::wait_probe(const Envelope& envelope) {
-  Receiver& receiver = implementation_->receiver;
-  implementation_->wait_until([&] { return receiver.probe(envelope).has_value(); },
-                              {current_call_, WaitKind::kAll, {}, &envelope});
-  return *receiver.probe(envelope);
+  Implementation& state = *implementation_;
+  state.wait_until([&] { return state.probe(envelope).has_value(); }, {current_call_, WaitKind::kAll, {}, &envelope});
+  return *state.probe(envelope);
 }
 
 MatchedMessage Engine::take_message(const Envelope& envelope) {
   return implementation_->receiver.take_message(envelope);
 }
 
-void Engine::poll() {
+bool Engine::poll() {
   if (!implementation_->is_oversubscribed) implementation_->core_placement.count_wait();
-  implementation_->make_progress();
+  return implementation_->make_progress();
+}
+
+bool Engine::has_pending_output() const {
+  return !has_error_.load() && (implementation_->sender.has_pending_sends() || implementation_->outbox.has_backlog());
+}
+
+bool Engine::poll_packets() {
+  try {
+    return implementation_->poll_packets();
+  } catch (const Error&) {
+    if (!has_error_.load()) throw;
+    return false;
+  }
 }
 
 void Engine::poll_requests(std::span<Request* const> requests) {
-  if (implementation_->make_test_progress(requests.size())) return;
+  const bool has_progress = implementation_->make_test_progress(requests.size());
   if (std::none_of(requests.begin(), requests.end(), is_pending)) return;
-  implementation_->handle_idle_test({current_call_, WaitKind::kTest, requests});
+  implementation_->handle_failed_test({current_call_, WaitKind::kTest, requests}, has_progress);
 }
 
 void Engine::wait(Request& request) {
@@ -362,6 +474,8 @@ void Engine::wait_any(std::span<Request* const> requests) {
 }
 
 bool Engine::has_raised_failure() const { return implementation_->has_raised_failure; }
+
+bool Engine::has_lost_state() const { return implementation_->has_lost_state; }
 
 void Engine::set_wait_observer(WaitObserver& observer) { implementation_->observer = &observer; }
 

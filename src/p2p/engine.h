@@ -45,15 +45,20 @@ class Engine {
   }
   // Whether a call has already thrown a failure or a deadlock.
   bool has_raised_failure() const;
+  // Whether an allocation failed while a packet or a request was partly processed. That is a failure of this rank.
+  bool has_lost_state() const;
   // Whether the program may call the library from several threads at once.
   bool is_multithreaded() const;
   // From now on every caller holds `lock`, and waits release it.
   void enable_threads(ThreadLock& lock);
+  // Makes the other threads' waits poll again.
+  void wake_other_threads() const;
 
   // The request holds a reference to the buffer's datatype. Neither method runs tasks.
   Ref<Request> start_send(const TypedBuffer& buffer, const Envelope& envelope, SendMode mode);
   Ref<Request> start_receive(const TypedBuffer& buffer, const Envelope& envelope);
   Ref<Request> start_matched_receive(const TypedBuffer& buffer, const MatchedMessage& message);
+  void cancel(Request& request);
   // Advances the task once and, unless that completes it, in every later poll.
   void start_task(Ref<Task> task);
 
@@ -64,8 +69,12 @@ class Engine {
   MatchedMessage take_message(const Envelope& envelope);
 
   // One round of progress for a caller that waits outside the engine, such as a collective that polls shared memory.
-  // It counts as a wait for CorePlacement.
-  void poll();
+  // It counts as a wait for CorePlacement. Returns whether anything progressed.
+  bool poll();
+  // Whether a send or a packet needs a further poll of this rank. False after a failure.
+  bool has_pending_output() const;
+  // For BackgroundProgress: a poll without tasks, which leaves a failure to the program's next call.
+  bool poll_packets();
   // One round of progress on behalf of a Test call on `requests`. Null entries are skipped here and in the waits.
   void poll_requests(std::span<Request* const> requests);
   void wait(Request& request);
@@ -98,7 +107,8 @@ class Engine {
   // For a rank in a deadlock, or without `is_certain` in a suspected one, that the receivers' limits for unexpected
   // messages cause. Its standard sends then use the whole send buffer, and their envelopes wait at this rank.
   void relax_envelope_limit(bool is_certain);
-  // Sends the held envelopes beyond the receivers' limits, for a program that will not receive any more.
+  // Sends the held envelopes beyond the receivers' limits, and holds no further ones, for a program that will not
+  // receive any more.
   void release_held_envelopes();
 
   // Starts the next save interval: later sends carry a higher save count.

@@ -23,6 +23,7 @@ struct Envelope {
   int tag = 0;
   // Identifies the collective call in a library context. A receive that matches a message with another signature
   // or another byte count gets no data and completes with ErrorClass::kNotSame. Signature 0 accepts shorter messages.
+  // A partitioned message, whose tag is a channel number, has the program's tag here.
   std::uint32_t signature = 0;
 };
 

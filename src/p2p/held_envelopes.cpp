@@ -45,6 +45,15 @@ bool HeldEnvelopes::write_envelopes(Queue& queue) {
   return true;
 }
 
+bool HeldEnvelopes::has_match(const Peer& peer, std::span<const MatchKey> keys) const {
+  return std::ranges::any_of(queues_.at(peer.rank).envelopes, [&](const HeldEnvelope& envelope) {
+    const MessageFields& message = envelope.header.message;
+    return std::ranges::any_of(keys, [&](const MatchKey& key) {
+      return key.accepts({message.context, key.source, message.tag});
+    });
+  });
+}
+
 std::map<int, std::size_t> HeldEnvelopes::count_envelopes() const {
   std::map<int, std::size_t> counts;
   for (const auto& [rank, queue] : queues_) {

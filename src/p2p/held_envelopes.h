@@ -1,6 +1,6 @@
 // The envelopes that wait at their sender, because the receiver's memory for unexpected messages is used up.
 //
-// Only a sender that has overdrawn its credit holds envelopes; see Sender::relax_envelope_limit. Each message of the
+// Only a sender that has overdrawn its credit holds envelopes; see OverdraftPolicy. Each message of the
 // program then joins its destination's queue, which drains in order while the credit is not negative. Library messages
 // never wait here: they match in other contexts.
 #pragma once
@@ -20,10 +20,6 @@ class HeldEnvelopes {
 
   HeldEnvelopes(Outbox& outbox, Writer try_write) : outbox_(outbox), try_write_(std::move(try_write)) {}
 
-  static bool should_hold(const Peer& peer, ContextId context) {
-    return (peer.has_held_envelopes || peer.send_credit < 0) && !is_library_context(context);
-  }
-
   void hold(Peer& peer, const PacketHeader& header, std::uint32_t slot_index);
   void withdraw(const Peer& peer, std::uint32_t slot_index);
   // Writes as many of the peer's envelopes as its credit allows.
@@ -31,6 +27,12 @@ class HeldEnvelopes {
   // Writes all envelopes, whatever the credit.
   void release_all();
 
+  bool is_empty() const { return queues_.empty(); }
+  bool is_latest(const Peer& peer, std::uint32_t slot_index) const {
+    return queues_.at(peer.rank).envelopes.back().slot_index == slot_index;
+  }
+  // Whether one of the peer's receives, which have `keys`, accepts an envelope that is held for it.
+  bool has_match(const Peer& peer, std::span<const MatchKey> keys) const;
   // By destination rank.
   std::map<int, std::size_t> count_envelopes() const;
 

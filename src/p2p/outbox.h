@@ -83,7 +83,7 @@ class Outbox {
   }
   static void record_packet(Peer& peer, const PacketHeader& header) {
     peer.unreturned_credit = 0;
-    peer.sent_packet_count += header.kind != PacketKind::kData ? 1 : 0;
+    peer.sent_packet_count += is_counted_packet(header.kind) ? 1 : 0;
   }
 
   // The copies keep the caller's header and closure in registers.

@@ -29,12 +29,14 @@ struct Peer {
   std::int32_t unconsumed_cost;
   std::int32_t unreturned_credit;
   bool has_recent_arrival;
+  bool has_recent_consumption;
+  bool is_recalled;  // since its latest message
 
   // The eager message whose fragments are arriving: an index of an active receive or of an unexpected message.
   bool is_incoming_matched;
   std::uint32_t incoming_index;
 
-  // Packets other than kData, modulo 2^32. Equal counts at both ends mean that none is in flight.
+  // Counted packets, modulo 2^32. Equal counts at both ends mean that none is in flight.
   std::uint32_t sent_packet_count;
   std::uint32_t received_packet_count;
 };

@@ -62,6 +62,16 @@ class PostedQueue {
     receive.remove_reference();
   }
 
+  template <typename Visitor>
+  void visit_keys(const Visitor& visitor) const {
+    for (std::uint32_t index = 0; index < entries_.get_end_index(); ++index) {
+      if (entries_[index].receive != nullptr) visitor(entries_[index].key);
+    }
+    for (const PostedReceive* receive = first_listed_; receive != nullptr; receive = receive->next_) {
+      visitor(receive->key_);
+    }
+  }
+
  private:
   static constexpr int kScanLength = 8;
 

@@ -42,7 +42,8 @@ class Receiver::Receive final : public PostedReceive, public Recycled<Receive> {
     completion.tag = key.tag;
     completion.byte_count = std::min(message.byte_count, capacity);
     message_byte_count = message.byte_count;
-    if (message.signature != signature || (signature != 0 && message.byte_count != capacity)) {
+    if (message.signature != signature ||
+        (signature != 0 && message.byte_count != capacity && is_library_context(key.context))) {
       record_different_call();
     } else if (message.byte_count > capacity) {
       record_truncation();
@@ -121,7 +122,7 @@ Receiver::~Receiver() {
 }
 
 [[gnu::flatten]] Ref<Request> Receiver::start_receive(const TypedBuffer& buffer, const Envelope& envelope) {
-  auto receive = make_ref<Receive>(*this, buffer, envelope);
+  auto receive = create_request<Receive>(*this, buffer, envelope);
   const std::uint32_t index = unexpected_.take_oldest(receive->get_key());
   if (index == kNoEntry) {
     posted_.append(*receive);
@@ -133,7 +134,9 @@ Receiver::~Receiver() {
 
 std::optional<Completion> Receiver::probe(const Envelope& envelope) {
   const std::uint32_t index = unexpected_.find_oldest(create_key(envelope));
-  return index == kNoEntry ? std::nullopt : std::optional(describe_message(index));
+  if (index != kNoEntry) return describe_message(index);
+  if (credits_.has_shortage()) envelope_requests_.record_failed_probe(create_key(envelope));
+  return std::nullopt;
 }
 
 MatchedMessage Receiver::take_message(const Envelope& envelope) {
@@ -144,7 +147,7 @@ MatchedMessage Receiver::take_message(const Envelope& envelope) {
 
 Ref<Request> Receiver::start_matched_receive(const TypedBuffer& buffer, const MatchedMessage& message) {
   const MatchKey& key = unexpected_.get_key(message.index);
-  auto receive = make_ref<Receive>(*this, buffer, Envelope{key.context, key.source, key.tag});
+  auto receive = create_request<Receive>(*this, buffer, Envelope{key.context, key.source, key.tag});
   receive_unexpected(*receive, message.index);
   return receive;
 }
@@ -346,7 +349,8 @@ std::vector<UnreceivedMessage> Receiver::list_unreceived_messages() const {
   std::vector<UnreceivedMessage> messages;
   for (const std::uint32_t index : unexpected_.list_in_arrival_order()) {
     const MatchKey& key = unexpected_.get_key(index);
-    messages.push_back({{key.context, key.source, key.tag}, unexpected_.get_message(index).byte_count});
+    const Message& message = unexpected_.get_message(index);
+    messages.push_back({{key.context, key.source, key.tag, message.signature}, message.byte_count});
   }
   return messages;
 }

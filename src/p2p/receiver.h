@@ -11,6 +11,7 @@
 #include "datatype/typed_buffer.h"
 #include "p2p/cache_pressure.h"
 #include "p2p/credits.h"
+#include "p2p/envelope_requests.h"
 #include "p2p/payload_store.h"
 #include "p2p/posted_queue.h"
 #include "p2p/request.h"
@@ -35,6 +36,8 @@ class Receiver {
     if (packet.header.kind == PacketKind::kEager) return handle_envelope(peer, packet);
     handle_other_packet(peer, packet);
   }
+
+  void request_held_envelopes(TimePoint now) { envelope_requests_.send_if_due(now); }
 
   // Whether a matched receive still lacks data.
   bool has_active_receives() const { return active_receives_.get_size() > 0; }
@@ -89,6 +92,7 @@ class Receiver {
   RankMeter& meter_;
   PayloadStore payloads_;
   PostedQueue posted_;
+  EnvelopeRequests envelope_requests_{peers_, outbox_, posted_};
   UnexpectedQueue<Message> unexpected_;
   IndexPool<Ref<Receive>> active_receives_;
   std::int64_t cleared_byte_count_ = 0;

@@ -1,6 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
+#include <memory>
+#include <new>
 #include <optional>
 #include <vector>
 
@@ -69,12 +72,27 @@ class Request : public RefCounted {
   // Called when the error of the completion is raised in the program.
   virtual void mark_error_reported() {}
 
+  // Calls `handler` when the request completes. Returns false if it is complete or has a handler already.
+  bool try_set_completion_handler(std::function<void()> handler) {
+    if (is_complete_ || completion_handler_) return false;
+    completion_handler_ = std::make_unique<std::function<void()>>(std::move(handler));
+    return true;
+  }
+
  protected:
   Completion& get_mutable_completion() { return completion_; }
-  void mark_complete() { is_complete_ = true; }
+  void mark_complete() {
+    is_complete_ = true;
+    if (completion_handler_) [[unlikely]] {
+      run_completion_handler();
+    }
+  }
 
  private:
+  [[gnu::noinline]] void run_completion_handler() { (*std::exchange(completion_handler_, nullptr))(); }
+
   bool is_complete_ = false;
+  std::unique_ptr<std::function<void()>> completion_handler_;
   Completion completion_;
 };
 
@@ -86,6 +104,19 @@ class Task : public Request {
   // while collect_pending_operations names an operation: deadlock detection relies on that. Returns whether it
   // progressed.
   virtual bool advance() = 0;
+  // An incomplete request without which the task cannot advance, or null. Polls skip the task until that completes.
+  // A task that starts library operations returns null.
+  virtual Request* get_blocking_request() const { return nullptr; }
 };
+
+// Throws Error instead of std::bad_alloc, which the engine takes for a loss of its state.
+template <typename T, typename... Arguments>
+Ref<T> create_request(Arguments&&... arguments) {
+  try {
+    return make_ref<T>(std::forward<Arguments>(arguments)...);
+  } catch (const std::bad_alloc&) {
+    throw Error(ErrorClass::kNoMemory, "out of memory");
+  }
+}
 
 }  // namespace libra

@@ -30,8 +30,9 @@ bool SendBuffer::try_map_range() {
   }
 }
 
-std::optional<std::size_t> SendBuffer::allocate(std::int64_t byte_count) {
-  if (!has_space(byte_count) || message_count_ == kMaxStagedMessageCount || !try_map_range()) return std::nullopt;
+std::optional<std::size_t> SendBuffer::allocate(std::int64_t byte_count, SendAccount account) {
+  if (!has_space(byte_count, account) || message_count_ == kMaxStagedMessageCount || !try_map_range())
+    return std::nullopt;
   const std::size_t size = compute_range_size(byte_count);
   const auto range = std::find_if(free_ranges_.begin(), free_ranges_.end(),
                                   [&](const auto& candidate) { return candidate.second - candidate.first >= size; });
@@ -39,13 +40,13 @@ std::optional<std::size_t> SendBuffer::allocate(std::int64_t byte_count) {
   const auto [begin, end] = *range;
   free_ranges_.erase(range);
   if (begin + size < end) free_ranges_.emplace(begin + size, end);
-  used_byte_count_ += byte_count;
+  used_byte_counts_[static_cast<std::size_t>(account)] += byte_count;
   ++message_count_;
   return begin;
 }
 
-void SendBuffer::free(std::size_t offset, std::int64_t byte_count) {
-  used_byte_count_ -= byte_count;
+void SendBuffer::free(std::size_t offset, std::int64_t byte_count, SendAccount account) {
+  used_byte_counts_[static_cast<std::size_t>(account)] -= byte_count;
   --message_count_;
   std::size_t end = offset + compute_range_size(byte_count);
   auto next = free_ranges_.lower_bound(offset);
@@ -61,14 +62,14 @@ void SendBuffer::free(std::size_t offset, std::int64_t byte_count) {
 }
 
 std::string SendBuffer::describe_shortage(std::int64_t byte_count) const {
-  if (!has_space(byte_count)) {
+  if (!has_space(byte_count, SendAccount::kAwaited)) {
     return format_text("cannot add {} bytes to {} bytes within the send buffer limit ({} MiB per rank)", byte_count,
-                       used_byte_count_, kSendBufferLimit / kMiB);
+                       used_byte_counts_[static_cast<std::size_t>(SendAccount::kAwaited)], kSendBufferLimit / kMiB);
   }
   if (message_count_ == kMaxStagedMessageCount) {
     return format_text("is at the send buffer limit ({} messages per rank)", message_count_);
   }
-  if (get_bytes().empty()) {
+  if (get_bytes().empty() && has_reported_failure_) {
     return format_text("cannot map {} bytes for its send buffer (see ulimit -v)", kSendBufferRangeSize);
   }
   return format_text("has no contiguous {} bytes between the {} messages in its send buffer", byte_count,

@@ -71,14 +71,15 @@ class Sender::Send final : public Request, public Recycled<Send> {
 
   Buffering classify_buffering() const {
     if (!is_stageable()) return Buffering::kNotAllowed;
-    const bool is_over_limit = get_byte_count() > kSendBufferLimit || !sender.has_staging_credit(*this, true);
+    const bool is_over_limit =
+        get_byte_count() > kSendBufferLimit || !sender.has_staging_credit(*this, sender.stall_overdraft_);
     return is_over_limit ? Buffering::kOverLimit : Buffering::kWaitingForSpace;
   }
 
   void handle_stall(TimePoint now) override {
     if (stall_start == TimePoint()) stall_start = now;
     const Duration copy_time = estimate_copy_time(get_byte_count());
-    if (now - stall_start >= copy_time || is_held()) sender.try_stage(*this, true);
+    if (now - stall_start >= copy_time || is_held()) sender.try_stage(*this, sender.stall_overdraft_);
     if (link_router != nullptr && now - stall_start >= kInPlaceCopyDelayFactor * copy_time) {
       link_router->copy_payloads(peer.rank, get_contiguous_bytes());
       complete();
@@ -99,6 +100,7 @@ class Sender::Send final : public Request, public Recycled<Send> {
   std::int64_t written_byte_count = 0;
   DirectRouter* link_router = nullptr;  // set while a link refers to the buffer
   TimePoint stall_start;
+  TimePoint credit_wait_start;
   TimePoint pause_start;
 };
 
@@ -118,16 +120,17 @@ Ref<Request> Sender::start_send(Peer& peer, const TypedBuffer& buffer, const Env
   const std::int64_t byte_count = buffer.get_byte_count();
   const PacketHeader header = create_header(envelope, byte_count);
   const int user_send_count = is_library_context(envelope.context) ? 0 : 1;
-  user_message_count_ += user_send_count;
   const bool is_rendezvous =
       mode == SendMode::kSynchronous || prefers_single_copy(peer.rank == rank_, byte_count, mode);
   const bool is_paced = should_pace(peer, buffer, mode);
   if (byte_count <= static_cast<std::int64_t>(kMaxPayloadSize) && !is_rendezvous &&
       !(is_paced && outbox_.has_unread_packets(peer)) && Credits::can_send_eager(peer, byte_count, envelope.context) &&
       !outbox_.has_backlog(peer) && try_write_eager(peer, header, buffer)) {
+    user_message_count_ += user_send_count;
     return completed_request_;
   }
-  auto send = make_ref<Send>(*this, peer, buffer, header, mode);
+  auto send = create_request<Send>(*this, peer, buffer, header, mode);
+  user_message_count_ += user_send_count;
   send->is_rendezvous = is_rendezvous;
   send->is_paced = is_paced;
   ++open_send_count_;
@@ -180,7 +183,7 @@ bool Sender::write_message(Send& send) {
   if (send.state == Send::State::kQueued) {
     if (send.is_paced && should_pause(send)) return false;
     const ContextId context = send.header.message.context;
-    if (send.is_rendezvous || send.is_buffered_to_self() || HeldEnvelopes::should_hold(send.peer, context) ||
+    if (send.is_rendezvous || send.is_buffered_to_self() || should_hold(send.peer, context) ||
         !Credits::can_send_eager(send.peer, send.get_byte_count(), context)) {
       return write_rendezvous(send);
     }
@@ -206,7 +209,7 @@ bool Sender::write_message(Send& send) {
 bool Sender::write_rendezvous(Send& send) {
   const std::uint32_t slot_index = transfers_.allocate();
   TransferSlot(segment_, rank_, slot_index).open();
-  const bool is_held = HeldEnvelopes::should_hold(send.peer, send.header.message.context);
+  const bool is_held = should_hold(send.peer, send.header.message.context);
   if (is_held) {
     held_envelopes_.hold(send.peer, send.header, slot_index);
   } else if (!write_slot_packet(send.peer, send.header, PacketKind::kRendezvous, slot_index)) {
@@ -217,9 +220,9 @@ bool Sender::write_rendezvous(Send& send) {
   send.slot_index = slot_index;
   send.state = Send::State::kAnnounced;
   if (is_held) {
-    if (send.mode == SendMode::kStandard) try_stage(send, true);
+    if (send.mode == SendMode::kStandard) try_stage(send, Overdraft::kInRequiredWaits);
   } else if (!send.peer.is_local || (send.mode == SendMode::kBuffered && !send.is_buffered_to_self())) {
-    try_stage(send, false);
+    try_stage(send, Overdraft::kForbidden);
   }
   return true;
 }
@@ -269,32 +272,44 @@ void Sender::stream_range(Peer& peer, const PacketHeader& clearance) {
   });
 }
 
-bool Sender::has_staging_credit(const Send& send, bool is_awaited) const {
-  return (is_awaited && overdraft_ != Overdraft::kForbidden) || (!send.is_held() && Credits::can_stage(send.peer));
+// Credit can stay negative after an overdraft has been revoked.
+bool Sender::should_hold(const Peer& peer, ContextId context) const {
+  const bool is_overdrawn = peer.send_credit < 0 && !overdraft_.is_forbidden();
+  return (peer.has_held_envelopes || is_overdrawn) && !is_library_context(context);
+}
+
+bool Sender::has_staging_credit(const Send& send, Overdraft required_overdraft) const {
+  return overdraft_.permits(required_overdraft) || (!send.is_held() && Credits::can_stage(send.peer));
 }
 
 // The copy stops as soon as a clearance claims the slot.
-void Sender::try_stage(Send& send, bool is_awaited) {
+void Sender::try_stage(Send& send, Overdraft required_overdraft) {
   if (!send.is_stageable() || send.is_complete() || send.state != Send::State::kAnnounced || send.is_cancel_requested)
     return;
   TransferSlot slot(segment_, rank_, send.slot_index);
   const std::int64_t byte_count = send.get_byte_count();
   if (!slot.is_open()) return;
-  if (!has_staging_credit(send, is_awaited)) {
-    has_waited_for_credit_ |= is_awaited;
-    return;
+  if (!has_staging_credit(send, required_overdraft)) {
+    if (required_overdraft == Overdraft::kInAnyCall && send.credit_wait_start == TimePoint()) {
+      send.credit_wait_start = stall_time_;
+    }
+    return overdraft_.record_credit_wait(required_overdraft, stall_time_ - send.credit_wait_start);
   }
-  const std::optional<std::size_t> offset = send_buffer_.allocate(byte_count);
+  const bool is_awaited = required_overdraft != Overdraft::kForbidden || send.mode == SendMode::kStandard;
+  const SendAccount account = is_awaited ? SendAccount::kAwaited : SendAccount::kUnawaited;
+  const std::optional<std::size_t> offset = send_buffer_.allocate(byte_count, account);
   if (!offset) return;
   for (std::int64_t position = 0; position < byte_count && slot.is_open(); position += kStagingChunkSize) {
     const std::int64_t size = std::min(kStagingChunkSize, byte_count - position);
     send.buffer.pack(position, send_buffer_.get_bytes().subspan(*offset + position, size));
   }
-  if (!slot.try_mark_staged(*offset)) return send_buffer_.free(*offset, byte_count);
+  if (!slot.try_mark_staged(*offset)) return send_buffer_.free(*offset, byte_count, account);
   const bool is_held = send.is_held();
   if (!is_held) Credits::charge_staged_send(send.peer);
+  // The receiver of a safe program may need a later held message first.
+  if (is_held && !held_envelopes_.is_latest(send.peer, send.slot_index)) overdraft_.record_reordered_overdraft();
   send.complete();
-  transfers_[send.slot_index] = {nullptr, is_held, static_cast<std::uint32_t>(*offset), byte_count};
+  transfers_[send.slot_index] = {nullptr, is_held, account, static_cast<std::uint32_t>(*offset), byte_count};
 }
 
 // If a receive has matched the envelope, kCancel has no effect and the clearance completes the send.
@@ -308,6 +323,8 @@ void Sender::cancel(Send& send) {
     transfers_.free(send.slot_index);
   } else if (send.state == Send::State::kAnnounced) {
     outbox_.submit(send.peer, [this, send = Ref(&send)] {
+      // After a clearance, slot_index may belong to a later send.
+      if (send->is_complete() || send->state != Send::State::kAnnounced) return true;
       return write_slot_packet(send->peer, send->header, PacketKind::kCancel, send->slot_index);
     });
   }
@@ -327,7 +344,7 @@ void Sender::handle_packet(Peer& peer, const PacketHeader& header) {
   } else if (transfer.send) {
     transfer.send->complete();
   } else if (header.is_last_range) {
-    send_buffer_.free(transfer.staged_offset, transfer.staged_byte_count);
+    send_buffer_.free(transfer.staged_offset, transfer.staged_byte_count, transfer.account);
     Credits::refund_staged_send(peer);
   } else {
     return;
@@ -340,23 +357,27 @@ const TypedBuffer* Sender::find_source_buffer(const Peer& peer, std::uint32_t sl
 }
 
 bool Sender::take_envelope_limit_notice() {
-  const bool has_waited_for_credit = std::exchange(has_waited_for_credit_, false);
-  if (overdraft_ == Overdraft::kForbidden) return has_waited_for_credit;
-  return overdraft_ == Overdraft::kAfterSuspicion && !held_envelopes_.count_envelopes().empty();
+  return overdraft_.take_notice() || (overdraft_.may_release_envelopes() && !held_envelopes_.count_envelopes().empty());
 }
 
-// A program that was only suspected may be safe, so envelopes that were held on suspicion must not stall it.
 void Sender::relax_envelope_limit(bool is_certain) {
-  if (overdraft_ == Overdraft::kForbidden) {
-    overdraft_ = is_certain ? Overdraft::kAfterDeadlock : Overdraft::kAfterSuspicion;
-  } else if (overdraft_ == Overdraft::kAfterSuspicion) {
-    overdraft_ = Overdraft::kForbidden;
-    held_envelopes_.release_all();
+  if (overdraft_.try_grant(is_certain)) return;
+  if (overdraft_.may_release_envelopes() && !held_envelopes_.count_envelopes().empty()) release_held_envelopes();
+}
+
+void Sender::release_held_envelopes() {
+  overdraft_.revoke();
+  held_envelopes_.release_all();
+}
+
+void Sender::handle_envelope_request(const Peer& peer, std::span<const MatchKey> keys) {
+  if (peer.has_held_envelopes && overdraft_.may_release_envelopes() && held_envelopes_.has_match(peer, keys)) {
+    release_held_envelopes();
   }
 }
 
 std::string Sender::describe_buffering_limit(const Peer& peer, std::int64_t byte_count) const {
-  const bool lacks_credit = overdraft_ == Overdraft::kForbidden && !Credits::can_stage(peer);
+  const bool lacks_credit = !overdraft_.permits(stall_overdraft_) && !Credits::can_stage(peer);
   const std::string cause =
       lacks_credit && byte_count <= kSendBufferLimit
           ? format_text("is at the limit of rank {} for unexpected messages ({} bytes)", peer.rank, peer.send_allowance)

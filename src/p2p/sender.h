@@ -15,6 +15,7 @@
 #include "p2p/cache_pressure.h"
 #include "p2p/credits.h"
 #include "p2p/held_envelopes.h"
+#include "p2p/overdraft_policy.h"
 #include "p2p/request.h"
 #include "p2p/send_buffer.h"
 #include "p2p/send_mode.h"
@@ -45,9 +46,18 @@ class Sender {
   void handle_packet(Peer& peer, const PacketHeader& header);
 
   void release_held_envelopes(Peer& peer) { held_envelopes_.release(peer); }
-  void release_held_envelopes() { held_envelopes_.release_all(); }
+  // Ends the overdraft and writes all held envelopes.
+  void release_held_envelopes();
+  // `keys` are those of the peer's stalled receives and probes.
+  void handle_envelope_request(const Peer& peer, std::span<const MatchKey> keys);
+  // Describes the call on whose behalf Request::handle_stall is called next.
+  void begin_stall_report(TimePoint now, Overdraft required_overdraft) {
+    stall_time_ = now;
+    stall_overdraft_ = required_overdraft;
+  }
   // The program's buffer of a claimed transfer to this rank itself; null for another peer.
   const TypedBuffer* find_source_buffer(const Peer& peer, std::uint32_t slot_index) const;
+  bool has_pending_sends() const { return open_send_count_ > 0 || !held_envelopes_.is_empty(); }
   bool is_near_open_send_limit() const { return open_send_count_ >= kMaxOpenUserSendCount; }
 
   // See the methods of Engine with these names.
@@ -64,13 +74,11 @@ class Sender {
  private:
   class Send;
 
-  // Whether a send that the program waits for may be staged without credit, and on what evidence.
-  enum class Overdraft { kForbidden, kAfterDeadlock, kAfterSuspicion };
-
   // A rendezvous send whose envelope is written or held. Its index is that of its TransferSlot.
   struct Transfer {
     Ref<Send> send;  // null once staged
     bool is_held;
+    SendAccount account;
     std::uint32_t staged_offset;
     std::int64_t staged_byte_count;
   };
@@ -106,8 +114,10 @@ class Sender {
   bool write_rendezvous(Send& send);
   bool write_fragments(Send& send, PacketHeader header, std::int64_t end_offset);
   void stream_range(Peer& peer, const PacketHeader& clearance);
-  bool has_staging_credit(const Send& send, bool is_awaited) const;
-  void try_stage(Send& send, bool is_awaited);
+  bool should_hold(const Peer& peer, ContextId context) const;
+  bool has_staging_credit(const Send& send, Overdraft required_overdraft) const;
+  // `required_overdraft` is kForbidden if the program does not wait for the send.
+  void try_stage(Send& send, Overdraft required_overdraft);
   void cancel(Send& send);
   void complete_cancellation(Send& send);
 
@@ -118,8 +128,9 @@ class Sender {
   SendBuffer send_buffer_;
   IndexPool<Transfer> transfers_;
   HeldEnvelopes held_envelopes_;
-  Overdraft overdraft_ = Overdraft::kForbidden;
-  bool has_waited_for_credit_ = false;  // since take_envelope_limit_notice
+  OverdraftPolicy overdraft_;
+  Overdraft stall_overdraft_ = Overdraft::kInRequiredWaits;
+  TimePoint stall_time_;
   Ref<Request> completed_request_;
   std::uint16_t save_count_ = 0;
   std::int64_t user_message_count_ = 0;

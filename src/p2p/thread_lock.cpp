@@ -37,6 +37,20 @@ void ThreadLock::unlock() {
   release_mutex();
 }
 
+int ThreadLock::release_all() {
+  const int depth = lock_depth;
+  if (depth == 0) return 0;
+  lock_depth = 1;
+  unlock();
+  return depth;
+}
+
+void ThreadLock::restore(int depth) {
+  if (depth == 0) return;
+  lock();
+  lock_depth = depth;
+}
+
 // The mutex is not fair: without the yield, a thread in a polling loop takes it again before a woken contender runs.
 void ThreadLock::acquire_mutex() {
   if (blocked_contender_count_.load(std::memory_order_relaxed) > 0) ::sched_yield();

@@ -26,6 +26,9 @@ class ThreadLock {
   // Recursive, because the program's callbacks may call the library.
   void lock();
   void unlock();
+  // Releases all of the calling thread's acquisitions, if any, and returns their number for `restore`.
+  int release_all();
+  void restore(int depth);
 
   // The remaining methods require the lock.
   void set_doorbell_waker(std::function<void()> wake_doorbell) { wake_doorbell_ = std::move(wake_doorbell); }

@@ -5,6 +5,8 @@
 
 #include "base/loader_variables.h"
 #include "collective/collectives.h"
+#include "communicator/context.h"
+#include "p2p/background_progress.h"
 #include "runtime/foreign_library.h"
 #include "runtime/lease_guard.h"
 #include "runtime/output_flush.h"
@@ -32,8 +34,9 @@ void report_unreceived_messages(const Engine& engine) {
   std::string text;
   for (const auto& [envelope, byte_count] :
        std::span(messages).first(std::min(messages.size(), kMaxListedMessageCount))) {
+    const int tag = is_partition_data_context(envelope.context) ? static_cast<int>(envelope.signature) : envelope.tag;
     text += format_text("libra: warning: unreceived message at MPI_Finalize: source {}, destination {}, tag {}, ",
-                        envelope.peer, engine.get_rank(), envelope.tag);
+                        envelope.peer, engine.get_rank(), tag);
     text += format_text("{} bytes on {}\n", byte_count, describe_context(engine, envelope.context));
   }
   if (messages.size() > kMaxListedMessageCount) {
@@ -88,6 +91,9 @@ void finalize_runtime() {
   run_step([&] { runtime.get_checkpointer().finish_saves(); });
   run_step([&] { check_collectives_agree(runtime.get_world()); });
   run_step([&] { drain_messages(runtime.get_world()); });
+  BackgroundProgress::detach_engine();
+  // The other ranks still wait for this one, so its exit has to count as a failure.
+  if (engine.has_lost_state()) engine.throw_if_failed();
   engine.get_agent_connection().get_status().phase.store(RankPhase::kFinalized);
   if (first_error) std::rethrow_exception(first_error);
 }

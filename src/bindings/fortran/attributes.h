@@ -12,8 +12,8 @@ int create_attribute_key(void* copy_procedure, void* delete_procedure, int* key_
   const auto copy_value = [copy_procedure, state = *extra_state](Handle original, int id, const AttributeValue& value) {
     int handle = convert_to_int(original), is_copied = 0, code = MPI_SUCCESS;
     Integer state_copy = state, input = value.get_integer(), output = 0;
-    to_callback<void(int*, int*, Integer*, Integer*, Integer*, int*, int*)>(copy_procedure)(
-        &handle, &id, &state_copy, &input, &output, &is_copied, &code);
+    invoke_callback(to_callback<void(int*, int*, Integer*, Integer*, Integer*, int*, int*)>(copy_procedure), &handle,
+                    &id, &state_copy, &input, &output, &is_copied, &code);
     check_callback_result(code, "attribute copy");
     return is_copied != 0 ? std::optional(AttributeValue::from_integer(output)) : std::nullopt;
   };
@@ -21,7 +21,8 @@ int create_attribute_key(void* copy_procedure, void* delete_procedure, int* key_
                                                                      const AttributeValue& value) {
     int handle = convert_to_int(object), code = MPI_SUCCESS;
     Integer state_copy = state, input = value.get_integer();
-    to_callback<void(int*, int*, Integer*, Integer*, int*)>(delete_procedure)(&handle, &id, &input, &state_copy, &code);
+    invoke_callback(to_callback<void(int*, int*, Integer*, Integer*, int*)>(delete_procedure), &handle, &id, &input,
+                    &state_copy, &code);
     check_callback_result(code, "attribute delete");
   };
   *key_id = AttributeKey<Handle>::register_callbacks(copy_value, delete_value);

@@ -18,9 +18,15 @@ int count_destinations(const Communicator& communicator);
 
 // Throws kBuffer if nonempty send and receive buffers have the same address.
 void check_distinct_buffers(const TypedBuffer& input, const TypedBuffer& output);
-// The same for `buffer` and this rank's block of `blocks`, which only an intracommunicator has.
+// The same for `buffer` and both the first nonempty block and this rank's block of an intracommunicator's `blocks`.
 void check_own_block(const std::optional<TypedBuffer>& buffer, const BlockBuffer& blocks,
                      const Communicator& communicator);
+
+// The same for the first nonempty blocks.
+void check_distinct_blocks(const BlockBuffer& input, const BlockBuffer& output, const Communicator& communicator);
+// The same for the first nonempty blocks of existing neighbours.
+void check_neighbor_blocks(const TypedBuffer& input, const BlockBuffer& output, const Communicator& communicator);
+void check_neighbor_blocks(const BlockBuffer& input, const BlockBuffer& output, const Communicator& communicator);
 
 inline Ref<Collective> describe_broadcast(const TypedBuffer& buffer, int root, Communicator& communicator) {
   return create_broadcast(communicator, buffer, root);
@@ -54,18 +60,23 @@ template <typename Blocks>
 Ref<Collective> describe_alltoall(std::optional<Blocks> input, Blocks output, Communicator& communicator) {
   std::optional<BlockBuffer> input_blocks(std::move(input));
   BlockBuffer output_blocks(std::move(output));
-  if (input_blocks) check_distinct_buffers(input_blocks->get_block(0), output_blocks.get_block(0));
+  if (input_blocks) check_distinct_blocks(*input_blocks, output_blocks, communicator);
   return create_alltoall(communicator, std::move(input_blocks), std::move(output_blocks));
 }
 
 template <typename Blocks>
 Ref<Collective> describe_neighbor_allgather(const TypedBuffer& input, Blocks output, Communicator& communicator) {
-  return create_neighbor_allgather(communicator, input, BlockBuffer(std::move(output)));
+  BlockBuffer blocks(std::move(output));
+  check_neighbor_blocks(input, blocks, communicator);
+  return create_neighbor_allgather(communicator, input, std::move(blocks));
 }
 
 template <typename Blocks>
 Ref<Collective> describe_neighbor_alltoall(Blocks input, Blocks output, Communicator& communicator) {
-  return create_neighbor_alltoall(communicator, BlockBuffer(std::move(input)), BlockBuffer(std::move(output)));
+  BlockBuffer input_blocks(std::move(input));
+  BlockBuffer output_blocks(std::move(output));
+  check_neighbor_blocks(input_blocks, output_blocks, communicator);
+  return create_neighbor_alltoall(communicator, std::move(input_blocks), std::move(output_blocks));
 }
 
 }  // namespace libra::bindings

@@ -31,6 +31,7 @@ void enable_call_guards(Engine& engine) {
   const bool is_profiled = engine.get_agent_connection().get_segment().get_configuration().is_profiled;
   if (is_multithreaded) engine.enable_threads(get_library_lock());
   if (is_profiled) get_rank_meter().start(Clock::now());
+  BackgroundProgress::attach_engine(engine, is_multithreaded ? &get_library_lock() : nullptr);
   call_flags = (is_multithreaded ? kLockFlag : 0) | (is_profiled ? kTimingFlag : 0);
 }
 

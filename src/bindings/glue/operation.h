@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "base/error.h"
+#include "bindings/call_guard.h"
 #include "bindings/datatype_handles.h"
 #include "datatype/operation.h"
 #include "datatype/typed_buffer.h"
@@ -19,7 +20,7 @@ Ref<const Operation> create_user_operation(void (*function)(void*, void*, Count*
     const ReductionScope scope(type);
     auto length = static_cast<Count>(count);
     auto* type_handle = static_cast<MPI_Datatype>(type.get_handle());
-    function(input, inout, &length, &type_handle);
+    invoke_callback(function, input, inout, &length, &type_handle);
   };
   return make_ref<Operation>(apply, std::numeric_limits<Count>::max(), is_commutative);
 }

@@ -30,7 +30,12 @@ class Transfer final : public Task {
   void mark_ready(int index) {
     if (is_ready_[index]) throw_invalid_value(ErrorClass::kArgument, "partition", index, "is already ready");
     is_ready_[index] = true;
-    if (++ready_count_ == is_ready_.size()) advance();
+    if (++ready_count_ == is_ready_.size()) engine_.start_task(this);
+  }
+
+  // A send becomes a task of the engine with its last partition.
+  void start() {
+    if (is_ready_.empty()) engine_.start_task(this);
   }
 
   bool advance() override {
@@ -45,6 +50,8 @@ class Transfer final : public Task {
   }
 
   bool has_finished_receive() const override { return message_ && message_->has_finished_receive(); }
+
+  Request* get_blocking_request() const override { return message_ ? message_.get() : channel_->setup_request.get(); }
 
   void collect_pending_operations(std::vector<PendingOperation>& operations) const override {
     if (message_) return message_->collect_pending_operations(operations);
@@ -64,8 +71,9 @@ class Transfer final : public Task {
     Envelope envelope = channel_->envelope;
     if (envelope.peer == MPI_PROC_NULL) return create_completed_request(create_null_peer_completion());
     envelope.context += kPartitionDataContextOffset;
+    envelope.signature = static_cast<std::uint32_t>(envelope.tag);
     std::memcpy(&envelope.tag, channel_->data_tag, sizeof envelope.tag);
-    return channel_->is_send ? engine_.start_send(channel_->buffer, envelope, SendMode::kStandard)
+    return channel_->is_send ? engine_.start_send(channel_->buffer, envelope, SendMode::kOverlapped)
                              : engine_.start_receive(channel_->buffer, envelope);
   }
 
@@ -108,7 +116,7 @@ Ref<PersistentOperation> prepare_channel(bool is_send, TypedBuffer buffer, int p
   start_setup(engine, *channel);
   return create_persistent_operation([&engine, channel] {
     auto transfer = make_ref<Transfer>(engine, channel);
-    engine.start_task(transfer);
+    transfer->start();
     return transfer;
   });
 }

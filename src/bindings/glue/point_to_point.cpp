@@ -7,8 +7,11 @@ void exchange_messages(const TypedBuffer& input, int destination, int send_tag, 
                        int receive_tag, Communicator& communicator, MPI_Status* status) {
   const Ref<Request> send = start_send<SendMode::kOverlapped>(input, destination, send_tag, communicator);
   const Ref<Request> receive = start_receive(output, source, receive_tag, communicator);
-  if (!send->is_complete()) communicator.get_engine().wait_all(std::array{receive.get(), send.get()});
-  finish_request(*receive, communicator, status);
+  if (send->is_complete()) return finish_request(*receive, communicator, status);
+  run_blocking(communicator, [&] {
+    communicator.get_engine().wait_all(std::array{receive.get(), send.get()});
+    finish_request(*receive, communicator, status);
+  });
 }
 
 Ref<Request> start_exchange(const TypedBuffer& input, int destination, int send_tag, const TypedBuffer& output,

@@ -1,6 +1,7 @@
 // Sends and receives. Ranks are those of the communicator. The per-message functions are inline for the fast path.
 #pragma once
 
+#include "bindings/error_dispatch.h"
 #include "bindings/glue/buffering.h"
 #include "bindings/glue/status.h"
 #include "bindings/request_handles.h"
@@ -17,12 +18,25 @@ inline Envelope create_envelope(int rank, int tag, const Communicator& communica
 
 inline Completion create_null_peer_completion() { return {.source = MPI_PROC_NULL}; }
 
+// Runs a part of a call that may block. Meanwhile another thread may free the communicator and its handle.
+template <typename Function>
+void run_blocking(Communicator& communicator, const Function& function) {
+  const Ref<Communicator> reference(&communicator);
+  run_on_communicator(&communicator, function);
+}
+
 // Waits for the request of a blocking call, writes its status and throws its error.
-inline void finish_request(Request& request, const Communicator& communicator, MPI_Status* status) {
-  if (!request.is_complete()) communicator.get_engine().wait(request);
-  const Completion& completion = request.get_completion();
-  write_status(status, completion, communicator);
-  if (completion.error) throw Error(*completion.error);
+inline void finish_request(Request& request, Communicator& communicator, MPI_Status* status) {
+  const auto report_completion = [&] {
+    const Completion& completion = request.get_completion();
+    write_status(status, completion, communicator);
+    if (completion.error) throw Error(*completion.error);
+  };
+  if (request.is_complete()) return report_completion();
+  run_blocking(communicator, [&] {
+    communicator.get_engine().wait(request);
+    report_completion();
+  });
 }
 
 template <SendMode kMode>

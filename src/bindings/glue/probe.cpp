@@ -18,10 +18,13 @@ MPI_Message take_probed_message(int source, int tag, Communicator& communicator)
 
 void wait_probe(int source, int tag, Communicator& communicator, MPI_Status* status) {
   if (source == MPI_PROC_NULL) return write_status(status, create_null_peer_completion(), communicator);
-  write_status(status, communicator.get_engine().wait_probe(create_envelope(source, tag, communicator)), communicator);
+  const Envelope envelope = create_envelope(source, tag, communicator);
+  run_blocking(communicator,
+               [&] { write_status(status, communicator.get_engine().wait_probe(envelope), communicator); });
 }
 
 bool test_probe(int source, int tag, Communicator& communicator, MPI_Status* status) {
+  const Ref<Communicator> reference(&communicator);  // The poll may run a user-defined operation without the lock.
   const std::optional<Completion> completion =
       source == MPI_PROC_NULL ? create_null_peer_completion()
                               : communicator.get_engine().test_probe(create_envelope(source, tag, communicator));
@@ -30,11 +33,14 @@ bool test_probe(int source, int tag, Communicator& communicator, MPI_Status* sta
 }
 
 void wait_matched_probe(int source, int tag, Communicator& communicator, MPI_Message& message, MPI_Status* status) {
-  wait_probe(source, tag, communicator, status);
-  message = take_probed_message(source, tag, communicator);
+  run_blocking(communicator, [&] {
+    wait_probe(source, tag, communicator, status);
+    message = take_probed_message(source, tag, communicator);
+  });
 }
 
 bool test_matched_probe(int source, int tag, Communicator& communicator, MPI_Message& message, MPI_Status* status) {
+  const Ref<Communicator> reference(&communicator);
   const bool is_found = test_probe(source, tag, communicator, status);
   message = is_found ? take_probed_message(source, tag, communicator) : MPI_MESSAGE_NULL;
   return is_found;

@@ -1,12 +1,26 @@
 #include "bindings/glue/request.h"
 
+#include <cstdio>
+
 #include "bindings/generalized_request.h"
+#include "runtime/runtime.h"
 
 namespace libra::bindings {
 namespace {
 
 Ref<GeneralizedRequest> get_generalized_request(const RequestEntry& entry) {
   return static_cast<GeneralizedRequest*>(entry.request.get());
+}
+
+// No call can return the error of a request that the program has freed.
+void report_error_at_completion(Request& request) {
+  const auto report_error = [&request] {
+    if (const std::optional<Error>& error = request.get_completion().error) {
+      std::fprintf(stderr, "libra: warning: a request that rank %d freed has failed: %s\n",
+                   get_runtime().get_engine().get_rank(), error->what());
+    }
+  };
+  if (!request.try_set_completion_handler(report_error)) report_error();
 }
 
 }  // namespace
@@ -25,9 +39,11 @@ void start_all(std::span<const MPI_Request> handles) {
 }
 
 void cancel_request(RequestEntry& entry) {
-  run_on_communicator(entry.communicator.get(), [&] {
-    if (!entry.request) throw_error(ErrorClass::kRequest, "request is not active");
-    entry.request->cancel();
+  // Another thread may complete and free a generalized request while its callback runs.
+  const RequestEntry copy = entry;
+  run_on_communicator(copy.communicator.get(), [&] {
+    if (!copy.request) throw_error(ErrorClass::kRequest, "request is not active");
+    get_runtime().get_engine().cancel(*copy.request);
   });
 }
 
@@ -36,6 +52,7 @@ void free_request(MPI_Request& handle) {
   const Ref<GeneralizedRequest> generalized = entry.is_generalized() ? get_generalized_request(entry) : nullptr;
   const MPI_Request value = std::exchange(handle, MPI_REQUEST_NULL);
   if (generalized && !generalized->is_complete()) return generalized->abandon();
+  if (!generalized && entry.request) report_error_at_completion(*entry.request);
   request_table.erase(value);
   if (generalized) generalized->free_state();
 }

@@ -1,0 +1,15 @@
+# One address for both buffers was accepted
+
+**Found by.** A model tester of collectives.
+
+**Symptom.** A gather to a root other than 0 and the neighbourhood collectives returned wrong data with `MPI_SUCCESS`.
+
+**Cause.** The check compared only the own block or block 0, and the neighbourhood calls had none.
+
+**Fix.** The first nonempty blocks are compared too, leaving out `MPI_PROC_NULL` neighbours.
+
+**Tests.** `OperandTest.OneAddressForBothBuffers*`.
+
+**Cases.** `messages/aliased_buffers_accepted_with_wrong_data`.
+
+**Cost.** None beyond the comparison.

@@ -1,0 +1,106 @@
+#include "p2p/background_progress.h"
+
+#include <pthread.h>
+#include <sched.h>
+
+#include <algorithm>
+#include <mutex>
+#include <thread>
+#include <utility>
+
+#include "p2p/engine.h"
+#include "p2p/thread_lock.h"
+#include "transport/library_thread.h"
+
+namespace libra {
+namespace {
+
+// The delay between polls doubles from the first value to the second while nothing progresses.
+constexpr Duration kMinPollInterval = std::chrono::microseconds(50);
+constexpr Duration kMaxPollInterval = std::chrono::milliseconds(200);
+
+Engine* attached_engine = nullptr;
+ThreadLock* engine_lock = nullptr;
+bool has_thread = false;
+std::atomic<bool> is_thread_suspended{false};
+
+std::unique_lock<ThreadLock> lock_engine() {
+  return engine_lock != nullptr ? std::unique_lock(*engine_lock) : std::unique_lock<ThreadLock>();
+}
+
+bool has_pending_output() { return attached_engine != nullptr && attached_engine->has_pending_output(); }
+
+}  // namespace
+
+void BackgroundProgress::attach_engine(Engine& engine, ThreadLock* lock) {
+  attached_engine = &engine;
+  engine_lock = lock;
+  // A child has no thread that would end a poll.
+  ::pthread_atfork(nullptr, nullptr, [] {
+    attached_engine = nullptr;
+    state_.fetch_and(~(kEnabledBit | kPollingBit));
+  });
+}
+
+void BackgroundProgress::detach_engine() {
+  attached_engine = nullptr;
+  request_update();
+}
+
+void BackgroundProgress::exclude_thread() {
+  caller_.exit_actions |= kAdmitAction;
+  state_.fetch_add(kActiveCallUnit + kStartedCallUnit);
+  while ((state_.load() & kPollingBit) != 0) ::sched_yield();
+}
+
+void BackgroundProgress::run_exit_actions() {
+  const unsigned actions = std::exchange(caller_.exit_actions, 0);
+  if ((actions & kUpdateAction) != 0) {
+    const auto lock = lock_engine();
+    if (const bool is_needed = has_pending_output(); is_needed != is_enabled()) {
+      is_needed ? enable_thread() : void(state_.fetch_and(~kEnabledBit));
+    }
+  }
+  if ((actions & kAdmitAction) != 0) state_.fetch_sub(kActiveCallUnit);
+}
+
+void BackgroundProgress::enable_thread() {
+  try {
+    if (!has_thread) start_library_thread(run_thread);
+    has_thread = true;
+  } catch (const std::exception&) {
+    return;  // The sends advance in the program's next call, which tries again.
+  }
+  state_.fetch_or(kEnabledBit);
+  if (is_thread_suspended.load() && is_thread_suspended.exchange(false)) is_thread_suspended.notify_one();
+}
+
+void BackgroundProgress::run_thread() {
+  ::pthread_setname_np(::pthread_self(), "libra-progress");
+  for (Duration interval = kMaxPollInterval;;) {
+    const std::uint64_t state = state_.load();
+    std::this_thread::sleep_for(interval);
+    const bool is_program_outside = state % kStartedCallUnit == kEnabledBit;
+    if (is_program_outside && try_poll(state)) {
+      interval = kMinPollInterval;
+    } else if (state_.load() != state) {
+      interval = kMaxPollInterval;
+    } else if ((state & kEnabledBit) != 0) {
+      interval = std::min(2 * interval, kMaxPollInterval);
+    } else {
+      is_thread_suspended.store(true);
+      if ((state_.load() & kEnabledBit) == 0) is_thread_suspended.wait(true);
+      is_thread_suspended.store(false);
+    }
+  }
+}
+
+bool BackgroundProgress::try_poll(std::uint64_t expected_state) {
+  if (!state_.compare_exchange_strong(expected_state, expected_state | kPollingBit)) return false;
+  const auto lock = lock_engine();
+  const bool has_progress = has_pending_output() && attached_engine->poll_packets();
+  state_.fetch_and(~(kPollingBit | (has_pending_output() ? 0 : kEnabledBit)));
+  return has_progress;
+}
+
+}  // namespace libra

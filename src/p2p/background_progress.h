@@ -1,0 +1,64 @@
+// Moves the packets of a rank whose program stays outside the library while sends are pending.
+//
+// A call that returns with pending output enables a thread. The thread polls only after the program has made no call
+// for a whole interval, and never during a call, because the library's reference counts and free lists are not atomic.
+// It runs no tasks, and so none of the program's callbacks. Calls exclude the thread but not each other: below
+// MPI_THREAD_MULTIPLE, programs call MPI_Abort or MPI_Comm_rank from any thread.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+
+namespace libra {
+
+class Engine;
+class ThreadLock;
+
+class BackgroundProgress {
+ public:
+  // Both must be called within a call. `lock` is null below MPI_THREAD_MULTIPLE.
+  static void attach_engine(Engine& engine, ThreadLock* lock);
+  static void detach_engine();
+
+  // These surround every call, and may nest. At MPI_THREAD_MULTIPLE, both are outside the ThreadLock.
+  static void enter_call() {
+    if (caller_.depth++ == 0 && is_enabled()) [[unlikely]] {
+      exclude_thread();
+    }
+  }
+  static void leave_call() {
+    if (--caller_.depth == 0 && caller_.exit_actions != 0) [[unlikely]] {
+      run_exit_actions();
+    }
+  }
+
+  // Makes the end of the current call enable or disable the thread, according to the engine's pending output.
+  static void request_update() { caller_.exit_actions |= kUpdateAction; }
+  static bool is_enabled() { return (state_.load(std::memory_order_acquire) & kEnabledBit) != 0; }
+
+ private:
+  static constexpr std::uint64_t kEnabledBit = 1;
+  static constexpr std::uint64_t kPollingBit = 2;
+  static constexpr std::uint64_t kActiveCallUnit = 4;
+  static constexpr std::uint64_t kStartedCallUnit = std::uint64_t{1} << 32;
+  static constexpr unsigned kUpdateAction = 1;
+  static constexpr unsigned kAdmitAction = 2;
+
+  struct Caller {
+    int depth;
+    unsigned exit_actions;
+  };
+
+  static void exclude_thread();
+  static void run_exit_actions();
+  static void enable_thread();
+  [[noreturn]] static void run_thread();
+  // Polls once if the state is still `expected_state`. Returns whether anything progressed.
+  static bool try_poll(std::uint64_t expected_state);
+
+  // The two bits, and the numbers of active and of started calls among those that found the thread enabled.
+  static inline std::atomic<std::uint64_t> state_{0};
+  [[gnu::tls_model("initial-exec")]] static inline constinit thread_local Caller caller_{};
+};
+
+}  // namespace libra

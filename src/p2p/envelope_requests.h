@@ -1,0 +1,40 @@
+// Asks senders for the envelopes that they may be holding and that this rank's receives and probes need.
+//
+// It does not depend on the deadlock detector, so it also works for a rank that computes between its tests. A request
+// goes only to a peer whose allowance is saturated and none of whose messages was consumed for a whole interval.
+#pragma once
+
+#include <set>
+#include <tuple>
+
+#include "base/clock.h"
+#include "p2p/outbox.h"
+#include "p2p/posted_queue.h"
+
+namespace libra {
+
+class EnvelopeRequests {
+ public:
+  static constexpr Duration kInterval = std::chrono::seconds(1);
+
+  EnvelopeRequests(PeerTable& peers, Outbox& outbox, const PostedQueue& posted)
+      : peers_(peers), outbox_(outbox), posted_(posted) {}
+
+  void record_failed_probe(const MatchKey& key);
+  void send_if_due(TimePoint now);
+
+  // Returns the keys in the payload of a kEnvelopeRequest.
+  static std::vector<MatchKey> read_keys(ByteView payload);
+
+ private:
+  void send_request(Peer& peer, const std::vector<MatchKey>& keys);
+
+  PeerTable& peers_;
+  Outbox& outbox_;
+  const PostedQueue& posted_;
+  std::set<std::tuple<ContextId, int, int>> probed_keys_;  // since the previous round
+  TimePoint next_round_time_;
+  std::size_t round_count_ = 0;
+};
+
+}  // namespace libra

@@ -1,0 +1,255 @@
+// Sends that lack a receive, credit or mailbox space, on engines that one thread drives.
+#include <gtest/gtest.h>
+
+#include "p2p/credits.h"
+#include "p2p/overdraft_policy.h"
+#include "p2p/send_buffer.h"
+#include "unit/p2p/local_node.h"
+
+namespace libra {
+namespace {
+
+constexpr Duration kTestTimeout = std::chrono::seconds(20);
+constexpr std::int64_t kRendezvousSize = 2 * kMiB;
+// More than one sender's largest allowance admits.
+constexpr int kUncreditedCount = 30'000;
+
+template <typename Predicate>
+bool poll_until(const Predicate& is_done) {
+  for (const TimePoint deadline = Clock::now() + kTestTimeout; Clock::now() < deadline;) {
+    if (is_done()) return true;
+  }
+  return false;
+}
+
+std::vector<Request*> list_pointers(const std::vector<Ref<Request>>& requests) {
+  std::vector<Request*> pointers(requests.size());
+  std::ranges::transform(requests, pointers.begin(), &Ref<Request>::get);
+  return pointers;
+}
+
+// Rank 1 sends to rank 0.
+class StalledSendTest : public testing::Test {
+ protected:
+  Ref<Request> start_send(Bytes& payload, int tag, SendMode mode = SendMode::kOverlapped) {
+    return sender_.start_send(view_buffer(payload), {0, 0, tag}, mode);
+  }
+
+  std::vector<Ref<Request>> start_short_sends(int count) {
+    std::vector<Ref<Request>> sends(count);
+    for (Ref<Request>& send : sends) {
+      send = start_send(short_payload_, 0);
+      node_.deliver_packets();
+    }
+    return sends;
+  }
+
+  // Stands in for the deadlock detector.
+  void relax_limit(bool is_certain) {
+    sender_.take_envelope_limit_notice();
+    sender_.relax_envelope_limit(is_certain);
+    node_.deliver_packets();
+  }
+
+  // Leaves the sender with negative credit, as a loop of tests does after a suspected deadlock.
+  void overdraw_in_tests() {
+    const std::vector<Ref<Request>> sends = start_short_sends(kUncreditedCount);
+    const std::vector<Request*> pointers = list_pointers(sends);
+    ASSERT_TRUE(poll_until([&] {
+      sender_.poll_requests(pointers);
+      if (sender_.take_envelope_limit_notice()) sender_.relax_envelope_limit(false);
+      node_.deliver_packets();
+      return std::ranges::all_of(pointers, &Request::is_complete);
+    }));
+  }
+
+  bool has_arrived(int tag) {
+    node_.deliver_packets();
+    return std::ranges::any_of(receiver_.list_unreceived_messages(),
+                               [&](const UnreceivedMessage& message) { return message.envelope.tag == tag; });
+  }
+
+  LocalNode node_{2};
+  Engine& receiver_ = node_.get_engine(0);
+  Engine& sender_ = node_.get_engine(1);
+  Bytes short_payload_ = Bytes(4);
+  Bytes long_payload_ = create_payload(kRendezvousSize, 1);
+};
+
+TEST_F(StalledSendTest, CancellationOfAMatchedSendSparesALaterSend) {
+  Bytes first_output(kRendezvousSize);
+  const auto first_receive = receiver_.start_receive(view_buffer(first_output), {0, 1, 1});
+  const auto first_send = start_send(long_payload_, 1);
+  // These fill the mailbox, so the later send and the cancellation wait in the backlog.
+  for (int index = 0; index < 400; ++index) start_send(short_payload_, 0);
+  Bytes later_payload = create_payload(kRendezvousSize, 2);
+  const auto later_send = start_send(later_payload, 1);
+  first_send->cancel();
+  node_.wait(*first_receive);
+  node_.deliver_packets();
+  ASSERT_FALSE(later_send->get_completion().is_cancelled);
+  Bytes later_output(kRendezvousSize);
+  node_.wait(*receiver_.start_receive(view_buffer(later_output), {0, 1, 1}));
+  EXPECT_TRUE(first_output == long_payload_ && later_output == later_payload);
+}
+
+TEST_F(StalledSendTest, TestStagesASendWhileOtherMessagesArrive) {
+  const auto send = start_send(long_payload_, 1);
+  EXPECT_TRUE(poll_until([&] {
+    sender_.start_receive(view_buffer(short_payload_), {0, 0, 0});
+    receiver_.poll();
+    receiver_.start_send(view_buffer(short_payload_), {0, 1, 0}, SendMode::kStandard);
+    sender_.poll_requests(std::array{send.get()});
+    return send->is_complete();
+  }));
+}
+
+TEST_F(StalledSendTest, WaitStagesASendWhileOtherRequestsProgress) {
+  struct BusyTask final : Task {
+    bool advance() override {
+      if (Clock::now() >= deadline) mark_complete();
+      return true;
+    }
+    TimePoint deadline = Clock::now() + kTestTimeout;
+  };
+  const auto task = make_ref<BusyTask>();
+  sender_.start_task(task);
+  sender_.wait(*start_send(long_payload_, 1, SendMode::kStandard));
+  EXPECT_FALSE(task->is_complete());
+}
+
+TEST_F(StalledSendTest, UnawaitedSendsLeaveTheSendBufferToAwaitedOnes) {
+  Bytes payload(kSendBufferLimit);
+  ASSERT_TRUE(start_send(payload, 0, SendMode::kBuffered)->is_complete());
+  const auto send = start_send(long_payload_, 1);
+  EXPECT_TRUE(poll_until([&] {
+    sender_.poll_requests(std::array{send.get()});
+    return send->is_complete();
+  }));
+}
+
+TEST_F(StalledSendTest, RevokedOverdraftHoldsNoLaterEnvelope) {
+  overdraw_in_tests();
+  start_send(short_payload_, 1);
+  EXPECT_FALSE(has_arrived(1));
+  relax_limit(true);
+  EXPECT_TRUE(has_arrived(1));
+  start_send(short_payload_, 2);
+  EXPECT_TRUE(has_arrived(2));
+}
+
+TEST_F(StalledSendTest, NoEnvelopeIsHeldAfterTheReleaseOfFinalize) {
+  overdraw_in_tests();
+  sender_.release_held_envelopes();
+  start_send(short_payload_, 1);
+  EXPECT_TRUE(has_arrived(1));
+}
+
+TEST_F(StalledSendTest, StalledReceiveRequestsItsHeldEnvelope) {
+  overdraw_in_tests();
+  start_send(short_payload_, 1);
+  const auto receive = receiver_.start_receive(view_buffer(short_payload_), {0, kAnySource, 1});
+  EXPECT_TRUE(poll_until([&] {
+    receiver_.poll_requests(std::array{receive.get()});
+    sender_.poll();
+    return receive->is_complete();
+  }));
+}
+
+TEST_F(StalledSendTest, StalledProbeRequestsItsHeldEnvelope) {
+  overdraw_in_tests();
+  start_send(short_payload_, 1);
+  EXPECT_TRUE(poll_until([&] {
+    sender_.poll();
+    return receiver_.test_probe({0, 1, 1}).has_value();
+  }));
+}
+
+TEST_F(StalledSendTest, RequestForAnotherTagReleasesNothing) {
+  overdraw_in_tests();
+  start_send(short_payload_, 1);
+  const auto receive = receiver_.start_receive(view_buffer(short_payload_), {0, 1, 2});
+  receiver_.poll_requests(std::array{receive.get()});
+  EXPECT_FALSE(has_arrived(1));
+}
+
+// The earlier senders have taken the whole budget. Returns whether a later one completes `count` short sends.
+bool can_send_after_earlier_senders(int count, bool do_earlier_senders_poll) {
+  constexpr int kEarlierSenderCount = 4;
+  LocalNode node(128);
+  Engine& receiver = node.get_engine(0);
+  for (int rank = 2; rank < 2 + kEarlierSenderCount; ++rank) {
+    Bytes payload(kMaxEagerSize);
+    node.get_engine(rank).start_send(view_buffer(payload), {0, 0, 0}, SendMode::kStandard);
+    node.wait(*receiver.start_receive(view_buffer(payload), {0, rank, 0}));
+    node.deliver_packets();
+  }
+  Engine& sender = node.get_engine(1);
+  Bytes payload(4);
+  Ref<Request> send;
+  return poll_until([&] {
+           if (!send || send->is_complete()) {
+             if (count-- == 0) return true;
+             send = sender.start_send(view_buffer(payload), {0, 0, 0}, SendMode::kStandard);
+           }
+           sender.poll_requests(std::array{send.get()});
+           receiver.test_probe({0, 1, 1});
+           for (int rank = 2; do_earlier_senders_poll && rank < 2 + kEarlierSenderCount; ++rank)
+             node.get_engine(rank).poll();
+           return false;
+         }) &&
+         sender.describe_held_envelopes().empty();
+}
+
+TEST(CreditRebalancing, MovesIdleAllowancesToALaterSender) {
+  EXPECT_TRUE(can_send_after_earlier_senders(10'000, true));
+}
+
+TEST(CreditRebalancing, ServesALaterSenderWhileEarlierOnesCompute) {
+  EXPECT_TRUE(can_send_after_earlier_senders(4000, false));
+}
+
+TEST(OverdraftPolicy, CertainDeadlockOfBlockingSendsPermitsOnlyRequiredWaits) {
+  OverdraftPolicy policy;
+  policy.record_credit_wait(Overdraft::kInRequiredWaits, std::chrono::hours(1));
+  EXPECT_TRUE(policy.is_forbidden());
+  ASSERT_TRUE(policy.take_notice() && policy.try_grant(true));
+  EXPECT_TRUE(policy.permits(Overdraft::kInRequiredWaits));
+  EXPECT_FALSE(policy.permits(Overdraft::kInAnyCall));
+  EXPECT_FALSE(policy.may_release_envelopes());
+}
+
+TEST(OverdraftPolicy, TimeoutOfATestPermitsARevocableOverdraft) {
+  OverdraftPolicy policy;
+  policy.record_credit_wait(Overdraft::kInAnyCall, OverdraftPolicy::kCreditTimeout / 2);
+  EXPECT_TRUE(policy.is_forbidden());
+  policy.record_credit_wait(Overdraft::kInAnyCall, OverdraftPolicy::kCreditTimeout);
+  EXPECT_TRUE(policy.permits(Overdraft::kInAnyCall));
+  EXPECT_TRUE(policy.may_release_envelopes());
+}
+
+TEST(BlockedTask, IsNotAdvancedUntilItsRequestCompletes) {
+  struct CountingTask final : Task {
+    bool advance() override {
+      ++advance_count;
+      if (request->is_complete()) mark_complete();
+      return is_complete();
+    }
+    Request* get_blocking_request() const override { return request.get(); }
+    Ref<Request> request;
+    int advance_count = 0;
+  };
+  LocalNode node(1);
+  Engine& engine = node.get_engine(0);
+  Bytes payload(4);
+  const auto task = make_ref<CountingTask>();
+  task->request = engine.start_receive(view_buffer(payload), {0, 0, 0});
+  engine.start_task(task);
+  for (int index = 0; index < 100; ++index) engine.poll();
+  engine.start_send(view_buffer(payload), {0, 0, 0}, SendMode::kStandard);
+  engine.wait(*task);
+  EXPECT_EQ(task->advance_count, 2);
+}
+
+}  // namespace
+}  // namespace libra
