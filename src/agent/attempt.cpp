@@ -125,7 +125,8 @@ std::vector<int> Attempt::list_linked_nodes() const {
 
 void Attempt::handle_storage_prepared(const AttemptPreparation& preparation) {
   if (preparation.checkpoint) handle_checkpoint(*preparation.checkpoint);
-  if (preparation.error.empty()) return ranks_.start_ranks();
+  is_storage_prepared_ = preparation.error.empty();
+  if (is_storage_prepared_) return ranks_.start_ranks();
   const StopKind kind = preparation.incomplete_nodes ? StopKind::kFailure : StopKind::kInterrupt;
   agent_.membership.report_cause({kind, 1, preparation.error, {}, preparation.incomplete_nodes});
 }
@@ -173,7 +174,7 @@ void Attempt::handle_ranks_ended(AttemptResult result) {
   // The agent keeps the staging files for the ranks of the next attempt, whose resident size includes them.
   const std::uint64_t staging_size = segment_.get_local_rank_count() * checkpoint_.median_shard_size;
   result.memory = {agent_.processes.size_meter.get_peak_size(), measure_available_memory() + staging_size};
-  if (agent_.job.is_profiled())
+  if (agent_.job.is_profiled() && (agent_.checkpoint_service == nullptr || is_storage_prepared_))
     result.profile = profiler_.create_profile(segment_, roster_.node_numbers[links_.node_index], get_host_name());
   result_ = std::move(result);
   have_ranks_ended_ = true;

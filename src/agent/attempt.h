@@ -70,6 +70,7 @@ class Attempt {
   CheckpointSummary checkpoint_;
   std::optional<RedundancyStatus> redundancy_;  // of checkpoint_
   std::optional<std::string> disk_failure_;
+  bool is_storage_prepared_ = false;
   bool is_stopping_ = false;
   bool have_ranks_ended_ = false;
   std::optional<AttemptResult> result_;  // from the end of the ranks until it is reported

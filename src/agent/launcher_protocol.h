@@ -76,8 +76,9 @@ struct InputReply {
   std::uint64_t epoch = 0;
   std::string bytes;  // empty at the end of the input
   bool is_probe = false;
+  std::string error_text;  // why there is no further input
 
-  LIBRA_FIELDS(epoch, bytes, is_probe)
+  LIBRA_FIELDS(epoch, bytes, is_probe, error_text)
 };
 
 // Ends the job. If `exit_status` stands for a signal, the ranks receive that signal.

@@ -8,6 +8,7 @@
 #include <cstring>
 #include <filesystem>
 
+#include "base/error.h"
 #include "base/file_descriptor.h"
 #include "base/foreign_library_names.h"
 #include "base/loader_variables.h"
@@ -82,11 +83,17 @@ class DynamicSection {
 void select_mpi_library(const std::string& executable_path, Environment& environment) {
   static const std::string kLibraryDirectory =
       (std::filesystem::path(get_own_executable_path()).parent_path() / LIBRA_RELATIVE_LIBRARY_DIR).lexically_normal();
+  if (kLibraryDirectory.find(':') != std::string::npos) {
+    throw_error(ErrorClass::kArgument, "the dynamic loader cannot use Libra in {}, since that path has a colon",
+                kLibraryDirectory);
+  }
   const DynamicSection section(executable_path);
   // Such a library may provide MPI_Init, so that only the audit library can refuse it.
   const bool needs_foreign_library =
       std::ranges::any_of(kForeignLibraryPrefixes, [&](const char* prefix) { return section.needs_library(prefix); });
-  if (section.needs_library("libmpi_abi") && !needs_foreign_library && !section.has_tag(DT_RPATH)) {
+  // LD_LIBRARY_PATH is also split at semicolons.
+  const bool can_use_search_path = !section.has_tag(DT_RPATH) && kLibraryDirectory.find(';') == std::string::npos;
+  if (section.needs_library("libmpi_abi.so.1") && !needs_foreign_library && can_use_search_path) {
     return add_loader_element(environment, "LD_LIBRARY_PATH", kLibraryDirectory + "/libra");
   }
   environment["LIBRA_LIBRARY_DIR"] = kLibraryDirectory;

@@ -47,6 +47,11 @@ void RankInput::handle_reply(const InputReply& reply) {
   silence_ = {};
   (reply.is_probe ? is_probe_open_ : is_request_open_) = false;
   if (reply.is_probe) return;
+  if (!reply.error_text.empty()) {
+    error_text_ = reply.error_text;
+    state_ = State::kMismatched;
+    return;
+  }
   state_ == State::kVerifying ? verify_part(reply.bytes) : deliver_part(reply.bytes);
 }
 
@@ -107,6 +112,7 @@ void RankInput::handle_tick(Duration observed_time) {
 }
 
 std::string RankInput::describe_missing_input() const {
+  if (!error_text_.empty()) return format_text("rank 0 reads stdin, but mpiexec {}", error_text_);
   if (state_ == State::kDelivering) {
     return format_text("rank 0 on {} reads stdin, but the launcher has been unreachable for {:.0f} s", get_host_name(),
                        convert_to_seconds(silence_));

@@ -46,6 +46,7 @@ class RankInput {
   InputSummary earlier_input_;
   InputSummary input_;  // the part that has been verified or delivered
   State state_ = State::kVerifying;
+  std::string error_text_;  // of the launcher's read, in the state kMismatched
   bool is_request_open_ = false;
   bool is_probe_open_ = false;
   Duration silence_{};       // of the launcher, or of its stdin during the verification

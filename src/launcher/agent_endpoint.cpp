@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cstring>
 #include <fstream>
 #include <memory>
 
@@ -24,28 +25,12 @@ std::string find_default_interface() {
   return "";
 }
 
-// Returns an address under which unknown hosts can probably reach this one, or loopback if there is none.
-Address find_external_address() {
-  ifaddrs* list = nullptr;
-  check_system_call(::getifaddrs(&list), "list the network interfaces");
-  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> owner(list, ::freeifaddrs);
-  const std::string default_interface = find_default_interface();
-  Address address = create_loopback_address();
-  for (const ifaddrs* entry = list; entry != nullptr; entry = entry->ifa_next) {
-    if (entry->ifa_addr == nullptr || entry->ifa_addr->sa_family != AF_INET || (entry->ifa_flags & IFF_UP) == 0)
-      continue;
-    std::array<char, NI_MAXHOST> text{};
-    ::getnameinfo(entry->ifa_addr, sizeof(sockaddr_in), text.data(), text.size(), nullptr, 0, NI_NUMERICHOST);
-    if (entry->ifa_name == default_interface) return resolve_host(text.data(), 0);
-    if (is_loopback(address)) address = resolve_host(text.data(), 0);
-  }
-  return address;
-}
-
-// Debian maps the host's own name to 127.0.1.1, while the other hosts resolve it to an external address.
+// Many hosts map their own name to a loopback address, while the other hosts resolve it to an external address.
 Address resolve_rendezvous_address(const std::string& entry) {
   const Address address = resolve_address(entry);
-  const bool is_own_name_alias = address.host == resolve_host("127.0.1.1", 0).host && !entry.starts_with("127.");
+  const bool names_loopback = entry.starts_with("127.") || entry.starts_with('[') || entry.starts_with("ip6-") ||
+                              ::strcasestr(entry.c_str(), "localhost") != nullptr;
+  const bool is_own_name_alias = is_loopback(address) && !names_loopback;
   return is_own_name_alias ? Address{find_external_address().host, address.port} : address;
 }
 
@@ -92,6 +77,23 @@ void open_join_endpoint(AgentOptions& agent, const std::string& rendezvous) {
     if (try_rendezvous_port(agent, addresses[(agent.slot + offset) % addresses.size()])) return;
   }
   try_each(addresses, 1, [&](const Address& address) { agent.endpoint = open_endpoint(find_local_address(address)); });
+}
+
+Address find_external_address() {
+  ifaddrs* list = nullptr;
+  check_system_call(::getifaddrs(&list), "list the network interfaces");
+  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> owner(list, ::freeifaddrs);
+  const std::string default_interface = find_default_interface();
+  Address address = create_loopback_address();
+  for (const ifaddrs* entry = list; entry != nullptr; entry = entry->ifa_next) {
+    if (entry->ifa_addr == nullptr || entry->ifa_addr->sa_family != AF_INET || (entry->ifa_flags & IFF_UP) == 0)
+      continue;
+    std::array<char, NI_MAXHOST> text{};
+    ::getnameinfo(entry->ifa_addr, sizeof(sockaddr_in), text.data(), text.size(), nullptr, 0, NI_NUMERICHOST);
+    if (entry->ifa_name == default_interface) return resolve_host(text.data(), 0);
+    if (is_loopback(address)) address = resolve_host(text.data(), 0);
+  }
+  return address;
 }
 
 Address find_launch_address() {

@@ -12,6 +12,9 @@ Endpoint open_endpoint(const Address& address);
 // free, and otherwise advertises the local address of its route to the rendezvous host.
 void open_join_endpoint(AgentOptions& agent, const std::string& rendezvous);
 
+// Returns an address under which unknown hosts can probably reach this one, or loopback if there is none.
+Address find_external_address();
+
 // Returns the address of the host that started this process through srun or ssh, or else an address of this host.
 Address find_launch_address();
 

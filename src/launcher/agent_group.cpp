@@ -59,7 +59,11 @@ bool AgentGroup::is_running_agent(pid_t pid) const {
   return std::ranges::find(agents_, pid, &AgentState::pid) != agents_.end();
 }
 
-bool AgentGroup::has_heard_all_agents() const { return std::ranges::all_of(agents_, &AgentState::has_sent_message); }
+bool AgentGroup::has_heard_all_agents() const {
+  const int node_count = job_.placement.get_node_count();
+  return std::ranges::all_of(
+      agents_, [&](const AgentState& agent) { return agent.has_sent_message || agent.slot >= node_count; });
+}
 
 void AgentGroup::handle_message(int agent_index, const AgentMessage& message) {
   AgentState& agent = agents_[agent_index];

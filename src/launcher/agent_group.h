@@ -37,6 +37,7 @@ class AgentGroup {
   void kill_agents(const JobOutcome& outcome);
 
   bool is_running_agent(pid_t pid) const;
+  // Spares do not count, since a job starts without them.
   bool has_heard_all_agents() const;
   int get_agent_count() const { return static_cast<int>(agents_.size()); }
 

@@ -64,6 +64,10 @@ bool AgentRelay::is_finished() const {
   return has_agent_exited_ && output_sender_.has_read_end() && error_sender_.has_read_end();
 }
 
+bool AgentRelay::has_undelivered_result() const {
+  return outcome_ && (output_sender_.has_undelivered_bytes() || error_sender_.has_undelivered_bytes());
+}
+
 // Heartbeats are not queued for an unreachable launcher, so the queue stays bounded.
 void AgentRelay::handle_agent_message(ByteView bytes) {
   const auto message = decode<AgentMessage>(bytes);
@@ -83,7 +87,7 @@ void AgentRelay::log_outcome() {
   const JobOutcome& outcome = *outcome_;
   std::string loss_text = log_.has_lost_bytes() ? "a part of this node's output is lost\n" : "";
   try {
-    write_report_file(job_, outcome);
+    write_report_file(job_, outcome, [this](int, const std::string& line) { log_.append_bytes(line + '\n'); });
   } catch (const Error& error) {
     loss_text += format_text("{}\n", error.what());
   }

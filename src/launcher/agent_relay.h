@@ -19,6 +19,8 @@ class AgentRelay {
   void set_launcher_reachable(bool is_reachable);
   // Returns whether the agent has exited and all that it wrote is with the launcher or in the log.
   bool is_finished() const;
+  // Whether the job has ended on this node with output that the launcher has not acknowledged.
+  bool has_undelivered_result() const;
   // Does what an unreachable launcher would have done last: writes the report file, and the outcome to the log.
   void log_outcome();
 

@@ -10,9 +10,12 @@
 #include "launcher/local_launch.h"
 #include "launcher/parse_number.h"
 #include "launcher/pmi_client.h"
+#include "launcher/shell_quoting.h"
 #include "launcher/task_gathering.h"
 #include "network/socket.h"
+#include "process/descriptors.h"
 #include "transport/control_socket.h"
+#include "transport/foreign_launcher.h"
 
 namespace libra {
 namespace {
@@ -53,17 +56,35 @@ void look_up_job(PmiClient& pmi, AgentOptions& agent) {
   agent.endpoint = open_endpoint(find_local_address(agent.rendezvous_addresses.front()));
 }
 
-int run_node(PmiClient& pmi, const JobDescription& job, int node_index, int task_socket, TimePoint deadline) {
+void send_setup(const ControlSocket& socket, const TaskSetup& setup) {
+  socket.send_message(ControlService::kAttachment, encode(setup));
+}
+
+// Slurm's server has no MPI_APPNUM. A rank with the command of rank 0 then has 0, and any other has none.
+void pass_barrier(PmiClient& pmi, const JobDescription& job, int rank, const ControlSocket& socket) {
+  const std::string command_hash = std::to_string(std::hash<std::string>()(format_shell_command(job.command)));
+  if (rank == 0) pmi.put_value("libra-command", command_hash);
+  pmi.wait_at_barrier();
+  int program_index = pmi.get_program_index();
+  if (program_index < 0 && pmi.get_value("libra-command") == command_hash) program_index = 0;
+  send_setup(socket, TaskVariables{{"LIBRA_RANK", rank},
+                                   {"LIBRA_NODE_INDEX", job.placement.get_node_index(rank)},
+                                   {"LIBRA_RESTART_COUNT", 0},
+                                   {"LIBRA_APPNUM", program_index}});
+}
+
+int run_node(PmiClient& pmi, const JobDescription& job, int node_index, const ControlSocket& task_socket,
+             TimePoint deadline) {
   AgentOptions agent{.slot = node_index};
   const TaskCollector collector;
   pmi.put_value(format_text("libra-node-{}", node_index), collector.get_name());
   if (node_index == 0) publish_job(pmi, job, agent);
-  pmi.wait_at_barrier();
+  pass_barrier(pmi, job, job.placement.get_first_rank(node_index), task_socket);
   if (node_index != 0) look_up_job(pmi, agent);
   pmi.finalize();
   // These stay open until this process has printed the outcome, which keeps the ranks from exiting.
   std::vector<FileDescriptor> task_sockets(job.placement.get_local_rank_count(node_index));
-  task_sockets.front().reset(::dup(task_socket));
+  task_sockets.front().reset(::dup(task_socket.get_descriptor()));
   collector.collect_tasks(task_sockets, deadline);
   for (const FileDescriptor& socket : task_sockets) agent.task_sockets.push_back(socket.get());
   return run_single_agent(job, std::move(agent));
@@ -79,7 +100,7 @@ std::vector<std::string> read_command(pid_t pid) {
   return words;
 }
 
-int attach_task(int task_socket, pid_t task_pid) {
+int attach_task(const ControlSocket& task_socket, pid_t task_pid) {
   JobDescription job = read_job_options();
   job.command = read_command(task_pid);
   const TimePoint deadline = Clock::now() + convert_to_duration(job.join_timeout_s);
@@ -91,8 +112,8 @@ int attach_task(int task_socket, pid_t task_pid) {
   const int node_index = job.placement.get_node_index(rank);
   const int local_index = rank - job.placement.get_first_rank(node_index);
   if (local_index == 0) return run_node(pmi, job, node_index, task_socket, deadline);
-  pmi.wait_at_barrier();
-  submit_task(pmi.get_value(format_text("libra-node-{}", node_index)), local_index, task_socket);
+  pass_barrier(pmi, job, rank, task_socket);
+  submit_task(pmi.get_value(format_text("libra-node-{}", node_index)), local_index, task_socket.get_descriptor());
   pmi.finalize();
   return 0;
 }
@@ -105,11 +126,14 @@ int run_task_helper(FileDescriptor task_socket) {
   ::setpgid(0, 0);
   const ControlSocket socket(std::move(task_socket));
   try {
-    const int exit_status = attach_task(socket.get_descriptor(), task_pid);
-    if (exit_status != 0) socket.send_message(ControlService::kAttachment, encode(std::string("the job has failed")));
+    // The rank may wait for the end of a pipe that it opened before MPI_Init.
+    close_other_descriptors(
+        {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO, socket.get_descriptor(), read_count_variable("PMI_FD")});
+    const int exit_status = attach_task(socket, task_pid);
+    if (exit_status != 0) send_setup(socket, std::string("the job has failed"));
     return exit_status;
   } catch (const Error& error) {
-    socket.send_message(ControlService::kAttachment, encode(std::string(error.what())));
+    send_setup(socket, std::string(error.what()));
     return 1;
   }
 }

@@ -94,7 +94,8 @@ class CommandLineParser {
     std::string value = take_value(name);
     const bool is_known_option = value.starts_with('-') && parser.get_option_no_throw(normalize_option_name(value));
     if (is_known_option || value == "--" || value == ":") throw_missing_value(name, "option", value);
-    if (value.find('/') != std::string::npos && is_program_name(value)) throw_missing_value(name, "program", value);
+    if ((value.find('/') != std::string::npos || is_wrapper_name(value)) && is_program_name(value))
+      throw_missing_value(name, "program", value);
     return value;
   }
 
@@ -120,6 +121,7 @@ class CommandLineParser {
     const bool takes_pair = name == "--env" || name == "--genv" || name == "--mca";
     if (takes_pair && value.find('=') == std::string::npos)
       value += '=' + take_variable_value(parser, spelling + ' ' + value);
+    check_job_option(*option, spelling, value);
     options.push_back(std::move(value));
     return true;
   }
@@ -128,6 +130,18 @@ class CommandLineParser {
     if (option.check_name("--hosts") && command_.hosts) {
       throw_error(ErrorClass::kArgument, "{} applies to the whole job and may appear in one section only", spelling);
     }
+  }
+
+  // CLI11 refuses a repetition within one section.
+  void check_job_option(const CLI::Option& option, const std::string& spelling, const std::string& value) {
+    const bool is_repeatable = option.get_multi_option_policy() == CLI::MultiOptionPolicy::TakeAll;
+    if (is_repeatable || option.check_name("--np") || option.check_name("--wdir")) return;
+    const std::size_t section_number = command_.job.programs.size();
+    const auto& [first_section_number, first_value] =
+        job_values_.try_emplace(option.get_name(), section_number, value).first->second;
+    if (first_section_number == section_number || first_value == value) return;
+    throw_error(ErrorClass::kArgument, "{} applies to the whole job, but has the values {} and {} in two sections",
+                spelling, first_value, value);
   }
 
   void apply_options(CLI::App& parser, std::vector<std::string> options) {
@@ -148,6 +162,7 @@ class CommandLineParser {
   std::size_t position_ = 1;
   std::vector<std::string> resume_arguments_;
   Environment environment_;
+  std::map<std::string, std::pair<std::size_t, std::string>> job_values_;  // by option, with their section
   CommandLine command_;
 };
 

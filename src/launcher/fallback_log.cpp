@@ -1,6 +1,7 @@
 #include "launcher/fallback_log.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include "base/output_descriptors.h"
 #include "launcher/file_access.h"
@@ -18,6 +19,22 @@ int open_unique_file(std::string& path_template) {
   const int descriptor = ::mkostemps(path.data(), kSuffix.size(), O_APPEND | O_CLOEXEC);
   if (descriptor >= 0) path_template = std::move(path);
   return descriptor;
+}
+
+// Another user who can write the directory may have created the name, to read the output or to redirect it.
+int open_own_file(const std::string& path) {
+  constexpr int kFlags = O_RDWR | O_APPEND | O_CLOEXEC;
+  if (const int descriptor = ::open(path.c_str(), kFlags | O_CREAT | O_EXCL, 0600); descriptor >= 0 || errno != EEXIST)
+    return descriptor;
+  const FileDescriptor entry(::open(path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
+  struct stat status {};
+  if (!entry || ::fstat(entry.get(), &status) < 0) return -1;
+  if (status.st_uid != ::geteuid() || status.st_nlink != 1) {
+    errno = EPERM;
+    return -1;
+  }
+  if (S_ISLNK(status.st_mode)) return ::open(path.c_str(), kFlags | O_CREAT, 0600);
+  return ::open(format_text("/proc/self/fd/{}", entry.get()).c_str(), kFlags);
 }
 
 }  // namespace
@@ -69,10 +86,8 @@ FallbackLog::Extent FallbackLog::append_to_current_file(std::string_view bytes) 
   File& file = files_[file_index_];
   const std::string operation = "cannot write " + file.path;
   if (!file.descriptor) {
-    file.descriptor.reset(check_system_call(
-        file.is_name_template ? open_unique_file(file.path)
-                              : ::open(file.path.c_str(), O_RDWR | O_CREAT | O_APPEND | O_CLOEXEC, 0600),
-        operation));
+    file.descriptor.reset(
+        check_system_call(file.is_name_template ? open_unique_file(file.path) : open_own_file(file.path), operation));
   }
   const int descriptor = file.descriptor.get();
   if (!write_blocking(descriptor, bytes) || !confirm_writes(descriptor)) throw_system_error(operation);

@@ -15,7 +15,13 @@ std::string get_temporary_directory() {
 std::string read_range(int descriptor, std::uint64_t offset, std::size_t size, const std::string& file_name) {
   const std::string operation = "cannot read " + file_name;
   std::string bytes(size, '\0');
-  bytes.resize(check_system_call(::pread(descriptor, bytes.data(), size, static_cast<off_t>(offset)), operation));
+  for (std::size_t byte_count = 0; byte_count < size;) {
+    const ssize_t count = check_system_call(
+        ::pread(descriptor, bytes.data() + byte_count, size - byte_count, static_cast<off_t>(offset + byte_count)),
+        operation);
+    if (count == 0) return bytes.substr(0, byte_count);
+    byte_count += count;
+  }
   return bytes;
 }
 

@@ -126,8 +126,22 @@ void add_hosts(const std::vector<HostEntry>& entries, std::vector<Host>& hosts) 
   }
 }
 
-std::vector<Host> merge_entries(const std::vector<Host>& entries, const std::string& source) {
+// An entry without a login means the same node as the first entry of that host with one.
+void complete_logins(std::vector<Host>& entries) {
+  std::map<std::string, std::string> names_with_login;
+  for (const Host& entry : entries) {
+    if (const std::size_t index = entry.name.find('@'); index != std::string::npos)
+      names_with_login.emplace(normalize_host_name(entry.name.substr(index + 1)), entry.name);
+  }
+  for (Host& entry : entries) {
+    if (const auto name = names_with_login.find(normalize_host_name(entry.name)); name != names_with_login.end())
+      entry.name = name->second;
+  }
+}
+
+std::vector<Host> merge_entries(std::vector<Host> entries, const std::string& source) {
   if (entries.empty()) throw_error(ErrorClass::kArgument, "{} lists no host", source);
+  complete_logins(entries);
   std::vector<Host> hosts;
   std::map<std::string, std::size_t> host_indices;
   for (const Host& entry : entries) {

@@ -3,9 +3,11 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <sys/ioctl.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 
 #include <cerrno>
+#include <cstring>
 #include <utility>
 
 #include "base/bytes.h"
@@ -54,6 +56,15 @@ std::optional<std::string> drain_closed_pipe() {
   return bytes;
 }
 
+// Other processes share stdin, so it stays in blocking mode, and they can take the bytes that a poll has announced.
+FileDescriptor reopen_nonblocking() {
+  struct stat status {};
+  const bool is_pipe = ::fstat(STDIN_FILENO, &status) == 0 && S_ISFIFO(status.st_mode);
+  const bool is_terminal = ::isatty(STDIN_FILENO) == 1 && ::ptsname(STDIN_FILENO) == nullptr;
+  if (!(is_pipe || is_terminal) || (::fcntl(STDIN_FILENO, F_GETFL) & O_ACCMODE) == O_WRONLY) return {};
+  return FileDescriptor(::open("/proc/self/fd/0", O_RDONLY | O_NONBLOCK | O_NOCTTY | O_CLOEXEC));
+}
+
 }  // namespace
 
 std::optional<std::string> read_complete_input() {
@@ -68,6 +79,7 @@ InputReader::InputReader(EventLoop& loop, bool can_restart, ErrorHandlers error_
     : loop_(loop), error_handlers_(std::move(error_handlers)), foreground_timer_(loop, [this] { read_stream(); }) {
   if (is_readable_file(STDIN_FILENO)) file_offset_ = ::lseek(STDIN_FILENO, 0, SEEK_CUR);
   if (can_restart) spool_.emplace();
+  nonblocking_stream_ = reopen_nonblocking();
 }
 
 void InputReader::request_input(std::uint64_t offset, Handler handler) {
@@ -79,6 +91,8 @@ void InputReader::request_input(std::uint64_t offset, Handler handler) {
     } catch (const Error& error) {
       error_handlers_.on_error(error.what());
     }
+  } else if (!stream_error_.empty()) {
+    error_handlers_.on_stream_error(stream_error_);
   } else if (has_stream_ended_) {
     handler({});
   } else {
@@ -103,7 +117,12 @@ void InputReader::spool_bytes(const std::string& bytes) {
   }
 }
 
-// Other processes share stdin, so it stays in blocking mode.
+ssize_t InputReader::read_available_bytes(std::string& bytes) const {
+  if (nonblocking_stream_) return ::read(nonblocking_stream_.get(), bytes.data(), bytes.size());
+  const ssize_t byte_count = ::recv(STDIN_FILENO, bytes.data(), bytes.size(), MSG_DONTWAIT);
+  return byte_count < 0 && errno == ENOTSOCK ? ::read(STDIN_FILENO, bytes.data(), bytes.size()) : byte_count;
+}
+
 void InputReader::read_stream() {
   watch_.reset();
   if (pollfd request{STDIN_FILENO, POLLIN, 0}; ::poll(&request, 1, 0) <= 0) {
@@ -111,10 +130,15 @@ void InputReader::read_stream() {
     return;
   }
   std::string bytes(kReadSize, '\0');
-  const ssize_t byte_count = ::read(STDIN_FILENO, bytes.data(), bytes.size());
+  const ssize_t byte_count = TEMP_FAILURE_RETRY(read_available_bytes(bytes));
   // A background job gets EIO from its terminal.
   if (byte_count < 0 && (errno == EAGAIN || (errno == EIO && ::isatty(STDIN_FILENO) == 1))) {
     return foreground_timer_.start_after(kForegroundPollInterval);
+  }
+  // nohup leaves stdin open for writing only, and a terminal that has closed gives EIO.
+  if (byte_count < 0 && errno != EBADF && errno != EIO) {
+    stream_error_ = format_text("cannot read stdin: {}", std::strerror(errno));
+    return error_handlers_.on_stream_error(stream_error_);
   }
   bytes.resize(std::max<ssize_t>(byte_count, 0));
   has_stream_ended_ = bytes.empty();

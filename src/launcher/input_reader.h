@@ -25,6 +25,8 @@ class InputReader {
     std::function<void(const std::string&)> on_warning;
     // A request cannot be answered.
     std::function<void(const std::string&)> on_error;
+    // The stream has failed after its last bytes, which matters only to a rank that reads further.
+    std::function<void(const std::string&)> on_stream_error;
   };
 
   // SIGTTIN must be ignored.
@@ -36,6 +38,7 @@ class InputReader {
  private:
   std::string read_stored_input(std::uint64_t offset) const;
   void spool_bytes(const std::string& bytes);
+  ssize_t read_available_bytes(std::string& bytes) const;
   void read_stream();
 
   EventLoop& loop_;
@@ -45,6 +48,8 @@ class InputReader {
   std::string spool_error_ = "--max-restarts=0 keeps no copy of stdin";  // why `spool_` is empty
   std::uint64_t stream_byte_count_ = 0;
   bool has_stream_ended_ = false;
+  std::string stream_error_;
+  FileDescriptor nonblocking_stream_;  // a second open file of a pipe or a terminal
   Handler handler_;
   std::optional<Watch> watch_;
   Timer foreground_timer_;

@@ -1,7 +1,9 @@
 #include "launcher/launcher.h"
 
+#include <algorithm>
 #include <cstring>
 
+#include "launcher/inherited_children.h"
 #include "launcher/report_file.h"
 #include "process/process_tree.h"
 #include "storage/overflow_directory.h"
@@ -33,7 +35,10 @@ Launcher::Launcher(EventLoop& loop, const JobDescription& job, std::vector<Agent
       }),
       input_(loop, job.max_restarts > 0,
              {[this](const std::string& text) { output_.print_message(text); },
-              [this](const std::string& text) { interrupt_job(1, text); }}),
+              [this](const std::string& text) { interrupt_job(1, text); },
+              [this](const std::string& text) {
+                agents_.send_message(input_agent_index_, InputReply{.epoch = input_epoch_, .error_text = text});
+              }}),
       agents_(
           loop, job,
           {std::bind_front(&Launcher::handle_diagnostic, this), std::bind_front(&Launcher::handle_input_request, this),
@@ -46,7 +51,8 @@ Launcher::Launcher(EventLoop& loop, const JobDescription& job, std::vector<Agent
                        }),
       exit_timer_(loop, [this] { handle_exit_timeout(); }),
       suspend_timer_(loop, [] { ::kill(::getpid(), SIGSTOP); }) {
-  become_subreaper();
+  // A relay cleans up after its own agent, and the orphans of ssh, such as a shared master, are not the job's.
+  if (std::ranges::any_of(agents, [](const AgentHandle& agent) { return agent.pid != 0; })) become_subreaper();
   ::signal(SIGTTIN, SIG_IGN);
   for (AgentHandle& agent : agents) {
     output_.add_child(std::move(agent.output));
@@ -79,6 +85,10 @@ void Launcher::handle_signal(int signal_number) {
     case SIGCONT:
       suspend_timer_.cancel();
       return forward_signal(SIGCONT);
+    case SIGHUP:
+      // A terminal that closes sends it twice.
+      if (interrupt_ || outcome_) return;
+      [[fallthrough]];
     default:
       interrupt_job(get_signal_exit_status(signal_number), format_text("interrupted by signal {}", signal_number));
   }
@@ -109,7 +119,9 @@ void Launcher::reap_children() {
   }
   if (helpers_.empty() && finish_timer_.is_running()) finish_timer_.start_after({});
   if (has_lost_agent)
-    kill_descendants([this](pid_t pid) { return agents_.is_running_agent(pid) || helpers_.contains(pid); });
+    kill_descendants([this](pid_t pid) {
+      return agents_.is_running_agent(pid) || helpers_.contains(pid) || is_inherited_process(pid);
+    });
 }
 
 void Launcher::handle_diagnostic(const Diagnostic& report) {
@@ -122,8 +134,9 @@ void Launcher::handle_input_request(int agent_index, const InputRequest& request
   if (request.is_probe) return agents_.send_message(agent_index, InputReply{.epoch = request.epoch, .is_probe = true});
   if (request.epoch < input_epoch_) return;
   input_epoch_ = request.epoch;
-  input_.request_input(request.offset, [this, agent_index](std::string bytes) {
-    agents_.send_message(agent_index, InputReply{input_epoch_, std::move(bytes)});
+  input_agent_index_ = agent_index;
+  input_.request_input(request.offset, [this](std::string bytes) {
+    agents_.send_message(input_agent_index_, InputReply{input_epoch_, std::move(bytes)});
   });
 }
 
@@ -154,10 +167,11 @@ void Launcher::handle_job_end(const JobOutcome& outcome) {
 }
 
 void Launcher::finish_job() {
-  kill_descendants();
+  kill_descendants([this](pid_t pid) { return is_inherited_process(pid) && !helpers_.contains(pid); });
   if (!job_.checkpoint_directory.empty()) storage::remove_unused_overflow_directories();
   try {
-    write_report_file(job_, *outcome_);
+    write_report_file(job_, *outcome_,
+                      [this](int descriptor, const std::string& text) { output_.print_line(text, descriptor); });
   } catch (const Error& error) {
     report_output_loss(error.what());
   }

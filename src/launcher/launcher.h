@@ -17,6 +17,7 @@ class Launcher {
 
   // Forwards the output of a child that is not an agent, such as ssh, and reports its exit.
   void add_helper(pid_t pid, OutputDescriptors output, std::function<void(int wait_status)> on_exit);
+  void print_message(const std::string& text) { output_.print_message(text); }
   // Kills the agents and ends with `outcome`.
   void abort_job(const JobOutcome& outcome) { agents_.kill_agents(outcome); }
   // Returns the exit status of the job once its output is written, but never 0 if output is lost.
@@ -49,6 +50,7 @@ class Launcher {
   std::map<pid_t, std::function<void(int)>> helpers_;
   std::uint64_t diagnostic_epoch_ = 0;
   std::uint64_t input_epoch_ = 0;
+  int input_agent_index_ = 0;
   std::optional<JobOutcome> interrupt_;
   std::optional<JobOutcome> outcome_;
   int output_status_ = 0;  // not 0 once output is lost

@@ -4,19 +4,19 @@
 #include "agent/child_ranks.h"
 #include "base/output_descriptors.h"
 #include "launcher/attached_launch.h"
+#include "launcher/inherited_children.h"
 #include "launcher/job_plan.h"
 #include "launcher/local_launch.h"
 #include "launcher/parse_number.h"
 #include "launcher/relay.h"
 #include "launcher/relay_protocol.h"
 #include "launcher/remote_launch.h"
+#include "launcher/remote_shell.h"
 #include "process/descriptors.h"
 #include "transport/foreign_launcher.h"
 
 namespace libra {
 namespace {
-
-constexpr int kUsageStatus = 2;
 
 // Only for a job on one machine: elsewhere a host that replaces a lost one has no such directory.
 void check_resumed_directory(const JobDescription& job) {
@@ -50,10 +50,16 @@ int run_mpiexec(const std::vector<std::string>& arguments) {
   // At the time limit Slurm signals every process, and the ranks need their agent for the grace period.
   if (find_variable("SLURM_JOB_ID")) ::signal(SIGTERM, SIG_IGN);
   ::signal(SIGCHLD, SIG_DFL);
-  if (arguments.size() == 2 && arguments[1] == kRelayOption) return run_relay(rank_descriptor_limit);
+  if (arguments.size() >= 2 && arguments[1] == kRelayOption) {
+    if (arguments.back() == kGreetOption) request_bootstrap();
+    return run_relay(rank_descriptor_limit);
+  }
+  if (arguments.size() > 2 && arguments[1] == kRemoteShellOption)
+    return run_remote_shell({arguments.begin() + 2, arguments.end()});
   if (arguments.size() == 3 && arguments[1] == kAttachTaskOption) {
     return run_task_helper(FileDescriptor(parse_count(kAttachTaskOption, arguments[2], 0)));
   }
+  record_inherited_children();
   const CommandLine command = parse_command_line(arguments);
   return command.information ? print_information(*command.information) : run_job(command, rank_descriptor_limit);
 }

@@ -69,13 +69,14 @@ void add_seconds(CLI::App& parser, const std::string& name, const std::string& d
   });
 }
 
-// "NAME" alone exports the launcher's value, as it would be anyway.
+// "NAME" alone exports the launcher's value, which matters for those that ssh would not pass on, such as DISPLAY.
 void add_variable(CLI::App& parser, const std::string& names, const std::string& description,
                   Environment& environment) {
   add_text(parser, names, "NAME[=VALUE]", description, [&environment, names](const std::string& text) {
     const std::size_t separator = text.find('=');
     if (separator == 0) throw_error(ErrorClass::kArgument, "{}={} has no variable name", get_first_name(names), text);
-    if (separator != std::string::npos) environment[text.substr(0, separator)] = text.substr(separator + 1);
+    const auto value = separator == std::string::npos ? find_variable(text) : text.substr(separator + 1);
+    if (value) environment[text.substr(0, separator)] = *value;
   })->take_all();
 }
 

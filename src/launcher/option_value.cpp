@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <fstream>
+#include <set>
 
 #include "base/error.h"
 #include "launcher/parse_number.h"
@@ -21,6 +22,13 @@ bool has_program_header(const std::string& path) {
 
 bool is_option_or_separator(const std::string& argument) {
   return argument == ":" || (argument.starts_with('-') && !parse_number<double>(argument));
+}
+
+bool is_wrapper_name(const std::string& argument) {
+  static const std::set<std::string> kNames{"chrt",   "env",     "gdb",     "hwloc-bind", "ionice", "ltrace",
+                                            "nice",   "nohup",   "numactl", "prlimit",    "setsid", "stdbuf",
+                                            "strace", "taskset", "timeout", "valgrind"};
+  return kNames.contains(argument);
 }
 
 bool is_program_name(const std::string& argument) {

@@ -14,4 +14,7 @@ bool is_option_or_separator(const std::string& argument);
 // directory hides a program of the same name in PATH.
 bool is_program_name(const std::string& argument);
 
+// Whether `argument` is the name of a common command that runs another one, such as nice.
+bool is_wrapper_name(const std::string& argument);
+
 }  // namespace libra

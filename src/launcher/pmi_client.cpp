@@ -44,6 +44,8 @@ std::string PmiClient::get_value(const std::string& key) {
   return run_command("get", format_text(" kvsname={} key={}", store_name_, key))["value"];
 }
 
+int PmiClient::get_program_index() { return parse_number<int>(run_command("get_appnum")["appnum"]).value_or(-1); }
+
 std::map<std::string, std::string> PmiClient::run_command(const std::string& command, const std::string& arguments) {
   if (!write_blocking(socket_.get(), "cmd=" + command + arguments + '\n')) throw_system_error("cannot write to PMI_FD");
   const std::string line = read_line(command);

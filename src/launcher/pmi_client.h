@@ -18,6 +18,8 @@ class PmiClient {
   // Other ranks can get the value after the next barrier. It has no white space.
   void put_value(const std::string& key, const std::string& value);
   std::string get_value(const std::string& key);
+  // The value of MPI_APPNUM, or -1 if the server has none.
+  int get_program_index();
   void wait_at_barrier() { run_command("barrier_in"); }
   void finalize() { run_command("finalize"); }
 

@@ -30,7 +30,10 @@ class Relay {
         mesh_(loop_, listener_, endpoint.address,
               {[this](const Address&, ByteView bytes) { handle_message(decode<RelayPacket>(bytes).message); },
                [this](const Address&, ConnectError error) { handle_connect_error(error); }}),
-        timer_(loop_, kRelayRetryInterval, [this](Duration time) { handle_tick(time); }) {}
+        timer_(loop_, kRelayRetryInterval, [this](Duration time) { handle_tick(time); }) {
+    // A launcher may be suspended for any time, and only its orderly close proves that it has then been killed.
+    mesh_.disable_receiver_expiry();
+  }
 
   void run(AgentOptions agent) {
     agent.slot = slot_;
@@ -43,20 +46,30 @@ class Relay {
                          fork_agent(bootstrap_.job, std::move(agent), bootstrap_.has_merged_output),
                          [this](const RelayMessage& message) { send_message(message); });
     while (!is_job_over_ && !agent_relay_->is_finished()) loop_.run_once();
+    if (agent_relay_->has_undelivered_result()) log_remaining_output();
     agent_relay_->log_outcome();
   }
 
  private:
+  // The launcher has given up on this node before the relay's own timeout.
+  void log_remaining_output() {
+    agent_relay_->set_launcher_reachable(false);
+    const TimePoint deadline = Clock::now() + get_launcher_silence_timeout(bootstrap_.job);
+    while (!agent_relay_->is_finished() && Clock::now() < deadline) loop_.run_once();
+  }
+
   // Returns whether the launcher has welcomed this relay and the subtree runs.
   bool start_node(const AgentOptions& agent) {
     try {
-      const SubtreeStart subtree(bootstrap_);
       prepare_relay_process(bootstrap_);
+      const SubtreeStart subtree(bootstrap_);
       repeat_request(RelayHello{agent.endpoint.address}, [this] { return rendezvous_address_.has_value(); });
       if (!is_job_over_) subtree.wait_for_start();
     } catch (const Error& error) {
       if (is_launcher_lost_) throw;
-      repeat_request(RelayError{format_text("on {}: {}", get_host_name(), error.what())}, [] { return false; });
+      const int exit_status = error.get_class() == ErrorClass::kArgument ? kUsageStatus : 1;
+      repeat_request(RelayError{format_text("on {}: {}", get_host_name(), error.what()), exit_status},
+                     [] { return false; });
     }
     return !is_job_over_;
   }
@@ -86,7 +99,7 @@ class Relay {
     is_launcher_lost_ = false;
     is_job_over_ |= std::holds_alternative<RelayShutdown>(message);
     if (const auto* welcome = std::get_if<RelayWelcome>(&message)) rendezvous_address_ = welcome->rendezvous_address;
-    if (!agent_relay_) return;
+    if (!agent_relay_ || is_job_over_) return;
     agent_relay_->set_launcher_reachable(true);
     agent_relay_->handle_message(message);
   }

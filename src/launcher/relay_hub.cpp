@@ -2,8 +2,7 @@
 
 namespace libra {
 
-RelayHub::RelayHub(EventLoop& loop, const JobKey& key, Endpoint endpoint,
-                   std::function<void(const std::string&)> on_error)
+RelayHub::RelayHub(EventLoop& loop, const JobKey& key, Endpoint endpoint, ErrorHandler on_error)
     : loop_(loop),
       on_error_(std::move(on_error)),
       listener_(loop, key, std::move(endpoint.socket)),
@@ -46,9 +45,11 @@ void RelayHub::send_message(int slot, const RelayMessage& message) {
 void RelayHub::handle_packet(const Address& source, const RelayPacket& packet) {
   Relay& relay = relays_.at(packet.slot);
   relay.address = source;
-  if (is_shut_down_) return send_message(packet.slot, RelayShutdown());
+  if (const auto* error = std::get_if<RelayError>(&packet.message);
+      error && !is_shut_down_ && !std::exchange(relay.has_failed, true))
+    on_error_(packet.slot, *error);
+  if (is_shut_down_ || relay.has_failed) return send_message(packet.slot, RelayShutdown());
   if (const auto* hello = std::get_if<RelayHello>(&packet.message)) handle_hello(packet.slot, *hello);
-  if (const auto* error = std::get_if<RelayError>(&packet.message)) on_error_(error->text);
   if (const auto* chunk = std::get_if<StreamChunk>(&packet.message)) {
     relay.receivers.at(static_cast<std::size_t>(chunk->stream)).handle_chunk(*chunk);
   }

@@ -12,7 +12,10 @@ namespace libra {
 
 class RelayHub {
  public:
-  RelayHub(EventLoop& loop, const JobKey& key, Endpoint endpoint, std::function<void(const std::string&)> on_error);
+  // Runs once for a relay, which is then told to exit.
+  using ErrorHandler = std::function<void(int slot, const RelayError&)>;
+
+  RelayHub(EventLoop& loop, const JobKey& key, Endpoint endpoint, ErrorHandler on_error);
 
   // Adds the agent of the next slot.
   AgentHandle add_agent(const std::string& host_name);
@@ -24,6 +27,7 @@ class RelayHub {
  private:
   struct Relay {
     std::optional<Address> address;
+    bool has_failed = false;
     std::optional<StreamSender> control_sender;
     std::deque<StreamReceiver> receivers;  // by StreamId
   };
@@ -33,7 +37,7 @@ class RelayHub {
   void handle_hello(int slot, const RelayHello& hello);
 
   EventLoop& loop_;
-  std::function<void(const std::string&)> on_error_;
+  ErrorHandler on_error_;
   Listener listener_;
   Mesh mesh_;
   std::deque<Relay> relays_;

@@ -13,6 +13,7 @@ namespace libra {
 // The command line of a relay is "mpiexec --relay". It reads a RelayBootstrap from stdin.
 inline constexpr const char* kRelayOption = "--relay";
 inline constexpr Duration kRelayRetryInterval = std::chrono::milliseconds(500);
+inline constexpr int kUsageStatus = 2;
 
 struct RemoteHost {
   int slot = 0;
@@ -25,15 +26,15 @@ struct RelayBootstrap {
   std::string version = LIBRA_VERSION;
   JobDescription job;
   JobKey key;
-  Address launcher_address;  // a wildcard host if the relay must derive it from its environment
-  std::string working_directory;
+  Address launcher_address;                      // a wildcard host if the relay must derive it from its environment
+  std::vector<std::string> working_directories;  // spellings of one directory, to be tried in order
   Environment environment;
   bool has_merged_output = false;
   std::vector<std::string> ssh_command;
   // This host, then those that it must start. Empty under srun, which starts all of them.
   std::vector<RemoteHost> hosts;
 
-  LIBRA_FIELDS(version, job, key, launcher_address, working_directory, environment, has_merged_output, ssh_command,
+  LIBRA_FIELDS(version, job, key, launcher_address, working_directories, environment, has_merged_output, ssh_command,
                hosts)
 };
 
@@ -47,8 +48,9 @@ struct RelayHello {
 // From a relay that cannot start its agent or its subtree. The answer is a RelayShutdown.
 struct RelayError {
   std::string text;
+  int exit_status = 1;
 
-  LIBRA_FIELDS(text)
+  LIBRA_FIELDS(text, exit_status)
 };
 
 // The answer to a hello, once the relay of slot 0 has sent one.

@@ -2,6 +2,7 @@
 
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <iostream>
 #include <iterator>
 
@@ -27,7 +28,9 @@ RelayBootstrap read_bootstrap() {
 
 void prepare_relay_process(const RelayBootstrap& bootstrap) {
   for (const auto& [name, value] : bootstrap.environment) ::setenv(name.c_str(), value.c_str(), 1);
-  check_system_call(::chdir(bootstrap.working_directory.c_str()), "cannot enter " + bootstrap.working_directory);
+  const auto try_enter = [](const std::string& path) { return ::chdir(path.c_str()) == 0; };
+  if (std::ranges::none_of(bootstrap.working_directories, try_enter))
+    throw_system_error("cannot enter " + bootstrap.working_directories.back());
   for (const Program& program : bootstrap.job.programs) locate_program(program);
 }
 
@@ -41,6 +44,7 @@ void leave_ssh_session() {
 SubtreeStart::SubtreeStart(RelayBootstrap bootstrap) {
   if (bootstrap.hosts.empty()) return;
   command_ = bootstrap.ssh_command.front();
+  is_spare_ = bootstrap.hosts.front().slot >= bootstrap.job.placement.get_node_count();
   for (const std::vector<RemoteHost>& subtree : split_into_subtrees(std::span(bootstrap.hosts).subspan(1))) {
     bootstrap.hosts = subtree;
     host_names_[start_subtree(bootstrap, STDOUT_FILENO, STDERR_FILENO)] = subtree.front().name;
@@ -48,10 +52,14 @@ SubtreeStart::SubtreeStart(RelayBootstrap bootstrap) {
 }
 
 void SubtreeStart::wait_for_start() const {
-  int wait_status = 0;
-  for (pid_t pid = 0; (pid = ::wait(&wait_status)) > 0;) {
-    if (wait_status == 0 || !host_names_.contains(pid)) continue;
-    throw_error(ErrorClass::kOther, "{}", describe_start_failure(command_, host_names_.at(pid), wait_status));
+  // A login script may have left other children, which need not exit.
+  for (std::size_t count = 0; count < host_names_.size();) {
+    int wait_status = 0;
+    const pid_t pid = check_system_call(::wait(&wait_status), "wait for an ssh session");
+    if (!host_names_.contains(pid)) continue;
+    ++count;
+    if (wait_status != 0 && !is_spare_)
+      throw_error(ErrorClass::kOther, "{}", describe_start_failure(command_, host_names_.at(pid), wait_status));
   }
 }
 

@@ -23,11 +23,12 @@ class SubtreeStart {
  public:
   explicit SubtreeStart(RelayBootstrap bootstrap);
 
-  // Throws an Error that names the host whose session failed.
+  // Throws an Error that names the host whose session failed, unless that is a spare.
   void wait_for_start() const;
 
  private:
   std::string command_;
+  bool is_spare_ = false;  // and so are the hosts below
   std::map<pid_t, std::string> host_names_;
 };
 

@@ -1,5 +1,9 @@
 #include "launcher/relay_stream.h"
 
+#include <climits>
+
+#include "process/descriptors.h"
+
 namespace libra {
 namespace {
 
@@ -20,6 +24,9 @@ void StreamSender::handle_acknowledgement(const StreamAcknowledgement& acknowled
 
 void StreamSender::retransmit_chunk() {
   if (chunk_ && std::exchange(is_chunk_overdue_, true)) send_(*chunk_);
+  if (partial_line_.empty() || !watch_ || has_queued_bytes(pipe_.get())) return;
+  forward_bytes(std::exchange(partial_line_, {}));
+  advance_stream();
 }
 
 void StreamSender::start_diversion(FallbackLog& log) {
@@ -40,12 +47,18 @@ void StreamSender::read_pipe() {
   if (bytes.empty()) {
     watch_.reset();
     pipe_.reset();
-  } else if (is_diverted_) {
-    if (const auto extent = log_->append_bytes(bytes)) unsent_extents_.push_back(*extent);
-  } else {
-    send_chunk(std::move(bytes));
   }
+  const std::size_t line_end = bytes.rfind('\n');
+  const bool is_split = stream_ != StreamId::kControl && bytes.size() >= PIPE_BUF && line_end != std::string::npos;
+  const std::size_t byte_count = is_split ? line_end + 1 : bytes.size();
+  forward_bytes(std::exchange(partial_line_, bytes.substr(byte_count)) + bytes.substr(0, byte_count));
   advance_stream();
+}
+
+void StreamSender::forward_bytes(std::string bytes) {
+  if (bytes.empty()) return;
+  if (!is_diverted_) return send_chunk(std::move(bytes));
+  if (const auto extent = log_->append_bytes(bytes)) unsent_extents_.push_back(*extent);
 }
 
 void StreamSender::advance_stream() {

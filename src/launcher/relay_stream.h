@@ -19,7 +19,8 @@ class StreamSender {
   StreamSender(EventLoop& loop, StreamId stream, FileDescriptor pipe, RelaySender send);
 
   void handle_acknowledgement(const StreamAcknowledgement& acknowledgement);
-  // Repeats the chunk in flight if the previous call already found it there.
+  // Repeats the chunk in flight if the previous call already found it there. Sends an incomplete line that nothing
+  // follows.
   void retransmit_chunk();
   // Copies the chunk in flight and then the pipe to `log`, without waiting for the receiver. A receiver that answers
   // again gets those bytes from the log.
@@ -29,9 +30,11 @@ class StreamSender {
   // Whether the receiver has acknowledged the end of the stream.
   bool is_finished() const { return !pipe_ && !chunk_ && has_sent_end_; }
   bool has_read_end() const { return !pipe_; }
+  bool has_undelivered_bytes() const { return (chunk_ && !chunk_->bytes.empty()) || !partial_line_.empty(); }
 
  private:
   void read_pipe();
+  void forward_bytes(std::string bytes);
   void advance_stream();
   void send_logged_chunk();
   void send_chunk(std::string bytes);
@@ -42,6 +45,8 @@ class StreamSender {
   RelaySender send_;
   std::uint64_t next_sequence_ = 0;
   std::optional<StreamChunk> chunk_;
+  // Precedes the bytes of the next read. If a cut delayed those, the launcher would write it as an incomplete line.
+  std::string partial_line_;
   bool is_chunk_overdue_ = false;
   bool has_sent_end_ = false;
   bool is_diverted_ = false;

@@ -1,5 +1,6 @@
 #include "launcher/remote_launch.h"
 
+#include <algorithm>
 #include <filesystem>
 
 #include "launcher/agent_endpoint.h"
@@ -39,6 +40,15 @@ Environment list_exported_variables() {
   return environment;
 }
 
+// A link in the path may exist on every host, and its target only on this one.
+std::vector<std::string> list_working_directories() {
+  std::vector<std::string> paths{std::filesystem::current_path()};
+  const std::string shell_path = find_variable("PWD").value_or("");
+  std::error_code error;
+  if (shell_path.starts_with('/') && std::filesystem::equivalent(shell_path, ".", error)) paths.push_back(shell_path);
+  return paths;
+}
+
 class RemoteLaunch {
  public:
   RemoteLaunch(const JobPlan& plan, Endpoint endpoint)
@@ -46,9 +56,12 @@ class RemoteLaunch {
         bootstrap_{.job = plan.job,
                    .key = generate_job_key(),
                    .launcher_address = endpoint.address,
-                   .working_directory = std::filesystem::current_path(),
+                   .working_directories = list_working_directories(),
                    .has_merged_output = is_output_merged()},
-        hub_(loop_, bootstrap_.key, std::move(endpoint), [this](const std::string& text) { abort_launch(text); }),
+        hub_(loop_, bootstrap_.key, std::move(endpoint),
+             [this](int slot, const RelayError& error) {
+               handle_start_failure(is_spare(slot), {error.exit_status, error.text});
+             }),
         launcher_(loop_, plan.job, add_agents()),
         join_timer_(loop_, [this] { check_for_missing_hosts(); }) {}
 
@@ -78,26 +91,45 @@ class RemoteLaunch {
     bootstrap_.environment = list_exported_variables();
     bootstrap_.ssh_command = split_text(ssh_command, " \t");
     if (bootstrap_.ssh_command.empty()) throw_error(ErrorClass::kArgument, "--ssh-command has an empty value");
-    std::vector<RemoteHost> remote_hosts;
+    // No node depends on the session of a spare.
+    std::vector<RemoteHost> remote_nodes, remote_spares;
     for (int slot = 0; slot < std::ssize(plan_.host_names); ++slot) {
       const RemoteHost host{slot, plan_.host_names[slot]};
-      is_own_host_name(host.name) ? start_hosts({host}) : remote_hosts.push_back(host);
+      is_own_host_name(host.name) ? start_hosts({host})
+                                  : (is_spare(slot) ? remote_spares : remote_nodes).push_back(host);
     }
-    for (const std::vector<RemoteHost>& subtree : split_into_subtrees(remote_hosts)) start_hosts(subtree);
+    for (const std::vector<RemoteHost>& hosts : {remote_nodes, remote_spares}) {
+      for (const std::vector<RemoteHost>& subtree : split_into_subtrees(hosts)) start_hosts(subtree);
+    }
   }
 
   void start_hosts(const std::vector<RemoteHost>& hosts) {
-    bootstrap_.hosts = hosts;
-    const std::string& name = hosts.front().name;
-    const bool is_local = is_own_host_name(name);
+    RelayBootstrap bootstrap = bootstrap_;
+    bootstrap.hosts = hosts;
+    const bool is_local = is_own_host_name(hosts.front().name);
+    // The environment of a local relay describes the user's own login.
+    if (Address& address = bootstrap.launcher_address; is_local && address.host == create_wildcard_address().host)
+      address.host = find_external_address().host;
     start_helper(
         [&](int output, int error) {
-          return is_local ? start_relays({}, false, bootstrap_, output, error)
-                          : start_subtree(bootstrap_, output, error);
+          return is_local ? start_relays({}, false, bootstrap, output, error) : start_subtree(bootstrap, output, error);
         },
-        [this, name, command = is_local ? "mpiexec" : bootstrap_.ssh_command.front()](int wait_status) {
-          if (wait_status != 0) abort_launch(describe_start_failure(command, name, wait_status));
+        [this, hosts, command = is_local ? "mpiexec" : bootstrap_.ssh_command.front()](int wait_status) {
+          // A session can outlast the start of its hosts, and then no longer matters.
+          const auto is_missing = [slots = hub_.list_missing_slots()](const RemoteHost& host) {
+            return std::ranges::binary_search(slots, host.slot);
+          };
+          if (wait_status == 0 || std::ranges::none_of(hosts, is_missing)) return;
+          handle_start_failure(is_spare(hosts.front().slot),
+                               {1, describe_start_failure(command, hosts.front().name, wait_status)});
         });
+  }
+
+  bool is_spare(int slot) const { return slot >= plan_.job.placement.get_node_count(); }
+
+  void handle_start_failure(bool is_spare_host, const JobOutcome& outcome) {
+    if (!is_spare_host) return launcher_.abort_job(outcome);
+    launcher_.print_message(format_text("warning: the job has one spare less: {}", outcome.text));
   }
 
   // The step gets all cores of its nodes, and outlives the loss of one.
@@ -120,7 +152,7 @@ class RemoteLaunch {
 
   void check_for_missing_hosts() {
     std::vector<int> slots = hub_.list_missing_slots();
-    std::erase_if(slots, [this](int slot) { return slot >= plan_.job.placement.get_node_count(); });
+    std::erase_if(slots, [this](int slot) { return is_spare(slot); });
     if (slots.empty()) return;
     abort_launch(
         format_text("no agent started on {} within --join-timeout={}", format_hosts(slots), plan_.job.join_timeout_s));

@@ -2,6 +2,8 @@
 // each relay writes it on its own host.
 #pragma once
 
+#include <functional>
+
 #include "agent/job_description.h"
 #include "membership/job.h"
 
@@ -11,6 +13,8 @@ namespace libra {
 void check_report_path(const std::string& path);
 
 // Does nothing without --report-json. Throws Error if there is no profile or the file cannot be written.
-void write_report_file(const JobDescription& job, const JobOutcome& outcome);
+// If the file is this process's stdout or stderr, the report goes to `print_line`, to follow the job's output.
+void write_report_file(const JobDescription& job, const JobOutcome& outcome,
+                       const std::function<void(int descriptor, const std::string& line)>& print_line);
 
 }  // namespace libra

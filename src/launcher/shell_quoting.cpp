@@ -18,7 +18,10 @@ bool is_plain_character(unsigned char character) {
 std::string quote_argument(const std::string& argument) {
   if (!argument.empty() && std::ranges::all_of(argument, is_plain_character)) return argument;
   std::string quoted = "'";
-  for (const char character : argument) quoted += character == '\'' ? "'\\''" : std::string(1, character);
+  for (const char character : argument) {
+    // The command must stay on one line, since each printed line gets a prefix.
+    quoted += character == '\'' ? R"('\'')" : character == '\n' ? R"('$'\n'')" : std::string(1, character);
+  }
   return quoted + "'";
 }
 

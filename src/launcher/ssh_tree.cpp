@@ -1,6 +1,7 @@
 #include "launcher/ssh_tree.h"
 
 #include "base/memory_mapping.h"
+#include "launcher/remote_shell.h"
 #include "launcher/shell_quoting.h"
 #include "process/process_tree.h"
 
@@ -26,7 +27,12 @@ std::vector<std::vector<RemoteHost>> split_into_subtrees(std::span<const RemoteH
 pid_t start_relays(std::vector<std::string> launch_command, bool is_remote_shell, const RelayBootstrap& bootstrap,
                    int output_descriptor, int error_descriptor) {
   std::vector<std::string> relay_command{get_own_executable_path(), kRelayOption};
-  if (is_remote_shell) relay_command = {format_shell_command(relay_command)};
+  if (is_remote_shell) {
+    relay_command.emplace_back(kGreetOption);
+    relay_command = {format_shell_command(relay_command)};
+    find_executable(launch_command.front());
+    launch_command.insert(launch_command.begin(), {get_own_executable_path(), kRemoteShellOption});
+  }
   launch_command.insert(launch_command.end(), relay_command.begin(), relay_command.end());
   const FileDescriptor input = create_bootstrap_file(bootstrap);
   return spawn_process({.executable_path = find_executable(launch_command.front()),

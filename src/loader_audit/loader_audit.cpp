@@ -57,7 +57,8 @@ extern "C" {
   if (flag != LA_SER_ORIG) return const_cast<char*>(name);
   const char* file_name = find_file_name(name);
   if (library_file_name != nullptr && has_prefix(file_name, "libmpi_abi.so")) {
-    copy_text(library_file_name, file_name);
+    // MPICH 5.0.0 has the same ABI under this name.
+    copy_text(library_file_name, has_prefix(file_name, "libmpi_abi.so.0") ? "libmpi_abi.so.1" : file_name);
     return library_path;
   }
   for (const char* prefix : libra::kForeignLibraryPrefixes) {

@@ -37,6 +37,8 @@ class Mesh::Implementation {
     sweep_timer_.start_after(kSweepInterval);
   }
 
+  void disable_receiver_expiry() { receiver_idle_timeout_ = Duration::max(); }
+
   void send(const Address& destination, ByteView message) {
     senders_.try_emplace(destination, context_, destination).first->second.send(message);
   }
@@ -88,11 +90,12 @@ class Mesh::Implementation {
     }
     std::erase_if(senders_, [&](const auto& entry) { return entry.second.is_expired(now); });
     receivers_.remove_if(
-        [&](const Receiver& receiver) { return now - receiver.last_input_time > kReceiverIdleTimeout; });
+        [&](const Receiver& receiver) { return now - receiver.last_input_time > receiver_idle_timeout_; });
     sweep_timer_.start_at(now + kSweepInterval);
   }
 
   MeshContext context_;
+  Duration receiver_idle_timeout_ = kReceiverIdleTimeout;
   BufferPool pool_;
   std::map<Address, MeshSender> senders_;
   std::list<Receiver> receivers_;
@@ -107,6 +110,8 @@ Mesh::Mesh(EventLoop& loop, Listener& listener, const Address& advertised_addres
 Mesh::~Mesh() = default;
 
 void Mesh::send(const Address& destination, ByteView message) { implementation_->send(destination, message); }
+
+void Mesh::disable_receiver_expiry() { implementation_->disable_receiver_expiry(); }
 
 bool Mesh::is_flushed() const { return implementation_->is_flushed(); }
 

@@ -36,6 +36,9 @@ class Mesh {
   // attempt failed. An agent waits briefly for this before it exits.
   bool is_flushed() const;
 
+  // Keeps incoming connections however long they are silent. Only for a mesh with few peers.
+  void disable_receiver_expiry();
+
   // Returns whether `peer` has closed its connection in order within the last few seconds. A mesh resets the
   // connections that it gives up, and so does a firewall, so this happens only when the peer's process ends.
   bool has_peer_closed(const Address& peer) const;

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -53,6 +54,11 @@ ucred get_peer_credentials(int unix_socket) {
   socklen_t size = sizeof credentials;
   check_system_call(::getsockopt(unix_socket, SOL_SOCKET, SO_PEERCRED, &credentials, &size), "get SO_PEERCRED");
   return credentials;
+}
+
+bool has_queued_bytes(int pipe) {
+  int byte_count = 0;
+  return ::ioctl(pipe, FIONREAD, &byte_count) == 0 && byte_count > 0;
 }
 
 bool wait_until_readable(int descriptor, TimePoint deadline) {

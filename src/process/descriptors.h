@@ -24,6 +24,7 @@ bool is_same_file(int first_descriptor, int second_descriptor);
 
 ucred get_peer_credentials(int unix_socket);
 
+bool has_queued_bytes(int pipe);
 // Returns false at `deadline`.
 bool wait_until_readable(int descriptor, TimePoint deadline);
 

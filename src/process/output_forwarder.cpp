@@ -1,7 +1,5 @@
 #include "process/output_forwarder.h"
 
-#include <sys/ioctl.h>
-
 #include <cerrno>
 #include <climits>
 #include <optional>
@@ -19,11 +17,8 @@ constexpr std::size_t kMaxPartialByteCount = 32 * kMiB;
 constexpr Duration kPartialLineDelay = std::chrono::milliseconds(100);
 // A large block that ends inside a line is a full stdio or pipe buffer and not a prompt: the remainder will follow.
 constexpr Duration kSplitBlockDelay = std::chrono::seconds(2);
-
-bool has_queued_bytes(const FileDescriptor& pipe) {
-  int byte_count = 0;
-  return ::ioctl(pipe.get(), FIONREAD, &byte_count) == 0 && byte_count > 0;
-}
+// stdio writes exact multiples of this size, and the rest of the line only with its next block.
+constexpr std::size_t kStdioBlockSize = 4 * kKiB;
 
 }  // namespace
 
@@ -54,7 +49,7 @@ void OutputForwarder::add_source(FileDescriptor pipe) {
     added.watch.emplace(loop_, added.pipe.get(), EPOLLIN, [this, &added](std::uint32_t) { read_source(added); });
     added.partial_line_timer.emplace(loop_, [this, &added] {
       // If this thread was blocked, the end of the line can be in the pipe. Reading it restarts the timer.
-      if (!has_queued_bytes(added.pipe)) write_partial_line(added);
+      if (!has_queued_bytes(added.pipe.get())) write_partial_line(added);
     });
   });
 }
@@ -92,6 +87,7 @@ void OutputForwarder::read_all_sources() {
 
 void OutputForwarder::append_bytes(Source& source, std::string_view bytes) {
   const Duration delay = bytes.size() >= PIPE_BUF ? kSplitBlockDelay : kPartialLineDelay;
+  const bool is_stdio_block = bytes.size() % kStdioBlockSize == 0 && bytes.find('\n') != std::string_view::npos;
   if (const std::size_t last_newline = bytes.rfind('\n'); last_newline != std::string_view::npos) {
     write_partial_line(source);
     write_bytes(bytes.substr(0, last_newline + 1));
@@ -102,11 +98,26 @@ void OutputForwarder::append_bytes(Source& source, std::string_view bytes) {
   partial_byte_count_ += bytes.size();
   if (source.partial_line.size() > kMaxLineSize || partial_byte_count_ > kMaxPartialByteCount) {
     write_partial_line(source);
+    finish_long_line(source);
+  } else if (is_stdio_block) {
+    source.partial_line_timer->cancel();
   } else if (delay == kSplitBlockDelay) {
     source.partial_line_timer->start_after(delay);
   } else {
     // A progress bar keeps writing without a newline, so further bytes must not postpone the deadline.
     source.partial_line_timer->start_no_later_than(Clock::now() + delay);
+  }
+}
+
+// Keeps the other sources out of a line that exceeds the memory limit, but not for ever out of a binary stream.
+void OutputForwarder::finish_long_line(Source& source) {
+  const TimePoint deadline = Clock::now() + kSplitBlockDelay;
+  while (Clock::now() < deadline && wait_until_readable(source.pipe.get(), Clock::now() + kPartialLineDelay)) {
+    const ssize_t byte_count = ::read(source.pipe.get(), read_buffer_.data(), read_buffer_.size());
+    if (byte_count <= 0) return;
+    const std::string_view bytes(read_buffer_.data(), byte_count);
+    if (bytes.find('\n') != std::string_view::npos) return append_bytes(source, bytes);
+    write_bytes(bytes);
   }
 }
 

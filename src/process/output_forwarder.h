@@ -1,9 +1,9 @@
 // Copies several pipes to one descriptor on its own thread, by whole lines.
 //
 // Bytes are never changed, dropped or reordered within a source. An incomplete line is written when its source has
-// been silent for a short time, has ended, or exceeds the memory limit. Writes block, so a slow reader throttles the
-// sources through their pipes and never the caller. A write that fails loses its bytes, but later ones are tried,
-// since a full disk may have space again.
+// been silent for a short time, has ended, or exceeds the memory limit; the tail of a full stdio buffer waits for the
+// next. Writes block, so a slow reader throttles the sources through their pipes and never the caller. A write that
+// fails loses its bytes, but later ones are tried, since a full disk may have space again.
 #pragma once
 
 #include <functional>
@@ -40,6 +40,7 @@ class OutputForwarder {
   void read_source(Source& source);
   void read_all_sources();
   void append_bytes(Source& source, std::string_view bytes);
+  void finish_long_line(Source& source);
   void write_partial_line(Source& source);
   void write_bytes(std::string_view bytes);
   void report_error();

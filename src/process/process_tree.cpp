@@ -21,17 +21,6 @@ namespace {
 constexpr auto kKillTimeout = std::chrono::seconds(2);
 constexpr auto kReapInterval = std::chrono::microseconds(500);
 
-// Costs one file read per process of the machine, unless there is no child.
-std::vector<pid_t> list_children() {
-  std::vector<pid_t> children;
-  if (siginfo_t information{}; ::waitid(P_ALL, 0, &information, WEXITED | WNOHANG | WNOWAIT) < 0) return children;
-  const pid_t own_pid = ::getpid();
-  for (const pid_t pid : list_all_processes()) {
-    if (read_process_status(pid).parent_pid == own_pid) children.push_back(pid);
-  }
-  return children;
-}
-
 bool reap_until(pid_t pid, TimePoint deadline) {
   while (::waitpid(pid, nullptr, WNOHANG) == 0) {
     if (Clock::now() >= deadline) return false;
@@ -49,6 +38,16 @@ std::optional<ChildEvent> poll_child_event() {
   const pid_t pid = ::waitpid(-1, &wait_status, WNOHANG);
   if (pid <= 0) return std::nullopt;
   return ChildEvent{pid, wait_status};
+}
+
+std::vector<pid_t> list_children() {
+  std::vector<pid_t> children;
+  if (siginfo_t information{}; ::waitid(P_ALL, 0, &information, WEXITED | WNOHANG | WNOWAIT) < 0) return children;
+  const pid_t own_pid = ::getpid();
+  for (const pid_t pid : list_all_processes()) {
+    if (read_process_status(pid).parent_pid == own_pid) children.push_back(pid);
+  }
+  return children;
 }
 
 std::vector<pid_t> list_descendants(pid_t pid) {

@@ -12,6 +12,7 @@
 #include <sstream>
 
 #include "base/error.h"
+#include "process/signal_reader.h"
 
 namespace libra {
 namespace {
@@ -50,7 +51,9 @@ bool arrange_descriptors(const SpawnOptions& options) {
 }
 
 void reset_signals() {
-  for (int signal_number = 1; signal_number <= SIGSYS; ++signal_number) ::signal(signal_number, SIG_DFL);
+  for (int signal_number = 1; signal_number <= SIGSYS; ++signal_number) {
+    if (signal_number != SIGHUP || !is_signal_ignored(SIGHUP)) ::signal(signal_number, SIG_DFL);
+  }
   sigset_t mask;
   ::sigemptyset(&mask);
   ::sigprocmask(SIG_SETMASK, &mask, nullptr);

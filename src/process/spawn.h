@@ -32,9 +32,9 @@ struct SpawnOptions {
   std::optional<CpuMask> affinity;
 };
 
-// Starts a child, by default in a new process group, with the default action for every signal, and returns once it has
-// executed the program. The cost does not depend on the size of the caller's address space. Throws if the execution
-// fails.
+// Starts a child, by default in a new process group, with the default action for every signal but a SIGHUP that nohup
+// ignores, and returns once it has executed the program. The cost does not depend on the size of the caller's address
+// space. Throws if the execution fails.
 pid_t spawn_process(const SpawnOptions& options);
 
 // Returns the path that a shell would execute for `program`. Throws if it is missing or not executable.

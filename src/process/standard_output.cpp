@@ -31,7 +31,7 @@ void StandardOutput::add_child(OutputDescriptors read_ends) {
 
 void StandardOutput::print_message(const std::string& text, int descriptor) {
   std::istringstream lines(text);
-  for (std::string line; std::getline(lines, line);) get_forwarder(descriptor).write_line("mpiexec: " + line);
+  for (std::string line; std::getline(lines, line);) print_line("mpiexec: " + line, descriptor);
 }
 
 void StandardOutput::flush(std::function<void()> on_flushed) {

@@ -38,6 +38,7 @@ class StandardOutput {
   explicit StandardOutput(const ErrorHandler& on_error = [](int, int) {});
 
   void add_child(OutputDescriptors read_ends);
+  void print_line(std::string line, int descriptor) { get_forwarder(descriptor).write_line(std::move(line)); }
   // Writes each line of `text` as "mpiexec: LINE".
   void print_message(const std::string& text, int descriptor = STDERR_FILENO);
   // Runs `on_flushed` on another thread once the output that children have produced so far is written.

@@ -32,8 +32,10 @@ FileDescriptor take_inherited_descriptor(const char* variable) {
 
 std::optional<ControlSocket> open_control_socket() {
   reserve_standard_descriptors();
+  discard_stale_inheritance();
   attach_to_foreign_launcher();
   if (!has_inherited_segment()) return std::nullopt;
+  remove_launcher_variables();
   return ControlSocket(take_inherited_descriptor(kControlDescriptorVariable));
 }
 

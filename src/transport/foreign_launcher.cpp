@@ -19,6 +19,9 @@
 namespace libra {
 namespace {
 
+constexpr std::array kSizeVariables{"OMPI_COMM_WORLD_SIZE", "MV2_COMM_WORLD_SIZE", "PMI_SIZE", "SLURM_STEP_NUM_TASKS"};
+constexpr std::array kRankVariables{"PMIX_RANK", "PMI_RANK", "PMI_PORT", "PALS_RANKID", "ALPS_APP_PE"};
+
 int attached_descriptor = -1;
 pid_t attached_pid = 0;
 std::atomic<bool> is_waiting = false;
@@ -34,11 +37,11 @@ void reject_unsupported_launcher() {
                 "{}={} comes from a launcher that Libra does not support; use Libra's mpiexec or srun --mpi=pmi2",
                 variable, std::getenv(variable));
   };
-  for (const char* variable : {"OMPI_COMM_WORLD_SIZE", "MV2_COMM_WORLD_SIZE", "PMI_SIZE", "SLURM_STEP_NUM_TASKS"}) {
+  for (const char* variable : kSizeVariables) {
     if (read_number(variable) == 1) return;
     if (read_number(variable) > 1) reject(variable);
   }
-  for (const char* variable : {"PMIX_RANK", "PMI_RANK", "PMI_PORT", "PALS_RANKID", "ALPS_APP_PE"}) {
+  for (const char* variable : kRankVariables) {
     if (std::getenv(variable) != nullptr) reject(variable);
   }
 }
@@ -71,11 +74,24 @@ std::optional<ControlMessage> wait_for_message(ControlSocket& socket) {
   return std::nullopt;
 }
 
-void receive_descriptor(ControlSocket& socket, const char* variable) {
+ControlMessage receive_setup_message(ControlSocket& socket) {
   std::optional<ControlMessage> message = wait_for_message(socket);
   if (!message) throw_error(ErrorClass::kOther, "the job ended before this rank could start");
-  if (!message->attachment) throw_error(ErrorClass::kOther, "{}", decode<std::string>(message->body));
-  ::setenv(variable, std::to_string(message->attachment.release()).c_str(), 1);
+  return std::move(*message);
+}
+
+void receive_variables(ControlSocket& socket) {
+  const auto setup = decode<TaskSetup>(receive_setup_message(socket).body);
+  if (const auto* error = std::get_if<std::string>(&setup)) throw_error(ErrorClass::kOther, "{}", *error);
+  for (const auto& [name, value] : std::get<TaskVariables>(setup))
+    ::setenv(name.c_str(), std::to_string(value).c_str(), 1);
+}
+
+void receive_descriptor(ControlSocket& socket, const char* variable) {
+  ControlMessage message = receive_setup_message(socket);
+  if (!message.attachment)
+    throw_error(ErrorClass::kOther, "{}", std::get<std::string>(decode<TaskSetup>(message.body)));
+  ::setenv(variable, std::to_string(message.attachment.release()).c_str(), 1);
 }
 
 ControlSocket connect_to_helper() {
@@ -97,18 +113,25 @@ void replace_success_status(int exit_status, void* /*argument*/) {
 }  // namespace
 
 void attach_to_foreign_launcher() {
-  // An agent has started this process, or the rank that is its ancestor.
-  if (std::getenv("LIBRA_RANK") != nullptr) return;
+  // An agent has started this process. After a rank's MPI_Init the value is empty, and any launcher variable is new.
+  const char* segment_descriptor = std::getenv(kSegmentDescriptorVariable);
+  if (segment_descriptor != nullptr ? *segment_descriptor != '\0' : std::getenv("LIBRA_RANK") != nullptr) return;
   const bool needs_agent = read_number("PMI_SIZE") > 1 || std::getenv("LIBRA_OPTIONS") != nullptr;
   if (std::getenv("PMI_FD") == nullptr || !needs_agent) return reject_unsupported_launcher();
   check_inherited_descriptor("PMI_FD", read_number("PMI_FD"));
   ControlSocket socket = connect_to_helper();
+  receive_variables(socket);
   for (const char* variable : {kSegmentDescriptorVariable, kDoorbellDescriptorVariable, kControlDescriptorVariable}) {
     receive_descriptor(socket, variable);
   }
-  ::setenv("LIBRA_RANK", std::to_string(read_number("PMI_RANK")).c_str(), 1);
   attached_descriptor = check_system_call(::fcntl(socket.get_descriptor(), F_DUPFD_CLOEXEC, 0), "duplicate a socket");
   attached_pid = ::getpid();
+}
+
+void remove_launcher_variables() {
+  for (const char* variable : kSizeVariables) ::unsetenv(variable);
+  for (const char* variable : kRankVariables) ::unsetenv(variable);
+  ::unsetenv("PMI_FD");
 }
 
 void wait_for_foreign_job_end() {

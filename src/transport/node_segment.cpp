@@ -9,6 +9,7 @@
 
 #include "base/usable_cores.h"
 #include "transport/mailbox.h"
+#include "transport/rank_inheritance.h"
 #include "transport/socket_doorbell.h"
 
 namespace libra {
@@ -58,7 +59,8 @@ NodeSegment NodeSegment::create(const NodeConfiguration& configuration) {
     throw_error(ErrorClass::kArgument, "{} ranks on one node exceed the limit of {}", rank_count, kMaxLocalRankCount);
   }
   FileDescriptor doorbell(check_system_call(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd"));
-  NodeSegment segment(create_memory_file("libra-node", Layout(configuration).end), std::move(doorbell), configuration);
+  NodeSegment segment(create_memory_file(kSegmentFileName, Layout(configuration).end), std::move(doorbell),
+                      configuration);
   const Bytes encoded = encode(configuration);
   std::byte* start = segment.mapping_.get_bytes().data();
   new (start) Preamble{kLayoutVersion, encoded.size()};

@@ -3,9 +3,12 @@
 #include <fcntl.h>
 
 #include <cstdlib>
+#include <filesystem>
 #include <fstream>
 
 #include "transport/control_socket.h"
+#include "transport/foreign_launcher.h"
+#include "transport/lease_page.h"
 
 namespace libra {
 namespace {
@@ -27,7 +30,42 @@ bool has_agent_ancestor() {
   return false;
 }
 
+bool is_segment_path(const std::string& path) {
+  return path.ends_with(format_text("/memfd:{} (deleted)", kSegmentFileName));
+}
+
+// It also finds the segment below a wrapper whose PID namespace hides the agent.
+bool has_segment_descriptor() {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry("/proc/thread-self/fd", error), end; entry != end;
+       entry.increment(error)) {
+    if (is_segment_path(std::filesystem::read_symlink(entry->path(), error))) return true;
+  }
+  return false;
+}
+
+// A rank maps the segment in MPI_Init.
+bool has_initialized_ancestor() {
+  for (std::string pid = read_status_field("self", "PPid"); !pid.empty(); pid = read_status_field(pid, "PPid")) {
+    if (read_status_field(pid, "Name") == kAgentProcessName) return false;
+    std::ifstream maps(format_text("/proc/{}/maps", pid));
+    for (std::string line; std::getline(maps, line);) {
+      if (is_segment_path(line)) return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
+
+// Python passes on the copy of the environment that it made at its start.
+void discard_stale_inheritance() {
+  const char* value = std::getenv(kSegmentDescriptorVariable);
+  if (value == nullptr || *value == '\0' || has_segment_descriptor() || !has_initialized_ancestor()) return;
+  ::setenv(kSegmentDescriptorVariable, "", 1);
+  ::unsetenv(kLeaseDescriptorVariable);
+  remove_launcher_variables();
+}
 
 void check_inherited_descriptor(const char* variable, int descriptor) {
   if (::fcntl(descriptor, F_GETFD) >= 0) return;
@@ -39,7 +77,7 @@ void check_inherited_descriptor(const char* variable, int descriptor) {
 
 bool has_inherited_segment() {
   if (const char* value = std::getenv(kSegmentDescriptorVariable)) return *value != '\0';
-  if (!has_agent_ancestor()) return false;
+  if (!has_agent_ancestor() && !has_segment_descriptor()) return false;
   throw_error(ErrorClass::kOther,
               "{0} is missing: a program between mpiexec and this one, such as env -i or sudo, removed it; pass on all "
               "LIBRA_ variables, or set {0} to an empty value for a one-rank job",

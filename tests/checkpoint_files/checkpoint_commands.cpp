@@ -104,8 +104,16 @@ void start_overwrite(const std::string& path) {
     check_success(::pwrite(descriptor, std::string(kByteCount, byte).data(), kByteCount, 0) == kByteCount, "pwrite");
   };
   fill_file('A');
-  writer_thread = std::thread(fill_file, 'B');
-  for (char byte = 0; byte != 'B';) check_success(::pread(descriptor, &byte, 1, 0) == 1, "pread");
+  MPIX_Checkpoint_save(0);  // allocates the memory for the next save
+  // On one CPU and with the lowest priority, the writer advances only while this thread waits.
+  cpu_set_t cpus{};
+  CPU_SET(::sched_getcpu(), &cpus);
+  check_success(::sched_setaffinity(0, sizeof cpus, &cpus) == 0, "sched_setaffinity");
+  writer_thread = std::thread([fill_file] {
+    ::setpriority(PRIO_PROCESS, ::gettid(), PRIO_MAX);
+    fill_file('B');
+  });
+  for (char byte = 0; byte != 'B'; ::usleep(100)) check_success(::pread(descriptor, &byte, 1, 0) == 1, "pread");
 }
 
 void limit_file_size(rlim_t byte_count) {
@@ -162,6 +170,7 @@ void run_command(const std::string& name, const std::string& value) {
       {"store", [&] { value.copy(mapping, value.size()); }},
       {"overwrite", [&] { start_overwrite(value); }},
       {"join", [] { writer_thread.join(); }},
+      {"close", [&] { ::close(std::stoi(value)); }},
       {"chdir", [&] { check_success(::chdir(value.c_str()) == 0, value); }},
       {"file-size-limit", [&] { limit_file_size(std::stoul(value)); }},
       {"partition", transfer_partition},

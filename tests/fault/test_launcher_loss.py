@@ -2,6 +2,7 @@
 
 import signal
 import subprocess
+import time
 
 import pytest
 
@@ -37,7 +38,6 @@ class RemoteJob:
 
     def finish_without_launcher(self, action="drop"):
         self.network.isolate_hosts([LAUNCHER_HOST], action)
-        # Unlike under ssh, the node's processes are descendants of the launcher, which kills them when it gives up.
         self.launcher.process.send_signal(signal.SIGSTOP)
         self.wait_for_log("the launcher is unreachable")
         (self.directory / "start").touch()
@@ -87,3 +87,24 @@ def test_rank_may_wait_for_the_input_of_a_reachable_launcher(runner, tmp_path):
     job.launcher.process.communicate(b"late\n")
     result = job.launcher.wait()
     assert (result.exit_status, result.stdout) == (0, "ready\nprompt\nlate\n")
+
+
+def test_output_that_the_launcher_has_not_acknowledged_at_its_end_is_logged(runner, tmp_path):
+    job = RemoteJob(runner, tmp_path, f"{WAIT_FOR_START}; echo result", subprocess.DEVNULL)
+    job.launcher.process.send_signal(signal.SIGSTOP)
+    rank_pid = int(job.launcher.read_stdout().split()[1])
+    agent_pid = read_process_info(rank_pid).parent_pid
+    (tmp_path / "start").touch()
+    wait_until(lambda: all(process.pid != agent_pid for process in job.launcher.list_processes()), "the agent's exit")
+    job.launcher.process.kill()
+    assert "result\n" in job.wait_for_log("the job ended with exit status")
+
+
+@pytest.mark.large
+def test_a_launcher_that_is_killed_after_a_long_suspension_ends_the_job(runner, tmp_path):
+    job = RemoteJob(runner, tmp_path, WAIT_FOR_START, subprocess.DEVNULL)
+    rank_pid = int(job.launcher.read_stdout().split()[1])
+    job.launcher.process.send_signal(signal.SIGTSTP)
+    time.sleep(125)  # longer than the idle timeout of a mesh's connections
+    job.launcher.process.kill()
+    wait_until(lambda: read_process_info(rank_pid) is None, "the rank to be killed")

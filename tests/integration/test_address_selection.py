@@ -5,6 +5,7 @@ import pytest
 from support.join_mode import create_join_options
 from support.namespaces import NamespaceNetwork, find_namespace_error, get_host_address
 from support.paths import get_tool_path
+from support.remote_shell import create_remote_shell
 from support.supervised import SUPERVISED
 
 NAMESPACE_ERROR = find_namespace_error()
@@ -39,3 +40,24 @@ def test_failed_connection_names_the_address(runner, key_file):
     result = start_node(runner, NamespaceNetwork(runner, 2), 1, key_file, "--join-timeout", 1).wait()
     assert result.exit_status == 1
     assert RENDEZVOUS in result.stderr
+
+
+def test_rendezvous_host_may_map_its_own_name_to_loopback(runner, key_file, tmp_path):
+    network = NamespaceNetwork(runner, 2)
+    jobs = []
+    for host, address in enumerate(["127.0.0.1", get_host_address(0)]):
+        (tmp_path / f"hosts{host}").write_text(f"{address} host0\n")
+        script = f'mount --bind {tmp_path}/hosts{host} /etc/hosts && exec "$@"'
+        prefix = [*network.create_prefix(network.host_pids[host]), "unshare", "-m", "sh", "-c", script, "sh"]
+        options = [*create_join_options(2, host, "host0:7000", key_file), "--join-timeout", 20]
+        jobs.append(runner.start_command(*prefix, get_tool_path("mpiexec"), *options, "true"))
+    assert [job.wait().exit_status for job in jobs] == [0, 0]
+
+
+def test_local_node_ignores_the_client_address_of_the_login(runner, tmp_path):
+    """The name `a..b` stands for an ssh alias: it cannot be resolved, and needs no query."""
+    network = NamespaceNetwork(runner, 2)
+    options = [*create_remote_shell(tmp_path, "unset SSH_CONNECTION"), "--hosts", "localhost,a..b"]
+    command = [*network.create_prefix(network.host_pids[0]), get_tool_path("mpiexec"), *options, "true"]
+    result = runner.run_command(*command, environment={"SSH_CONNECTION": f"{get_host_address(1)} 50000 host0 22"})
+    assert result.exit_status == 0, result

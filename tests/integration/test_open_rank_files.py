@@ -67,7 +67,7 @@ def test_a_stream_that_truncated_its_file_continues_at_the_restored_end(job):
 
 @pytest.mark.parametrize("mode", ["r", "r+"])
 def test_a_stream_reads_the_restored_data(job, mode):
-    commands = ["shell=printf 1 > a", "save=1", "shell=printf 2 > a", f"open-mode={mode}:a", "read", "restore", "read"]
+    commands = ["shell=echo 1 > a", "save=1", "shell=echo 2 > a", f"open-mode={mode}:a", "read", "restore", "read"]
     assert list_results(job.collect_output("directory", *commands)) == ["save ok", "read 2", "restore 1 ok", "read 1"]
 
 

@@ -78,7 +78,7 @@ def test_unreachable_host_is_named(runner, ssh_options):
 
 def test_missing_program_gets_one_line(runner, ssh_options):
     result = runner.run_mpiexec(*ssh_options, *THREE_HOSTS, "./missing")
-    assert result.exit_status == 1
+    assert result.exit_status == 2
     assert result.stderr.count("program=./missing was not found") == 1
 
 

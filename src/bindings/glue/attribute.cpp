@@ -35,7 +35,7 @@ const int* find_predefined_attribute(int key_id) {
     case MPI_WTIME_IS_GLOBAL:
       return &kZero;
     case MPI_APPNUM:
-      return &kProgramIndex;
+      return kProgramIndex >= 0 ? &kProgramIndex : nullptr;
     case MPI_LASTUSEDCODE:
       return &get_last_used_code();
     case MPI_UNIVERSE_SIZE:

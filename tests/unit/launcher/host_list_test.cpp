@@ -22,6 +22,10 @@ TEST(HostFile, AcceptsTheFormsOfMpichAndOpenMpi) {
   EXPECT_EQ(parse_host_file(content, "f"), (Hosts{{"a", 8}, {"b", 3}, {"c", 3}, {"d", 1}}));
 }
 
+TEST(HostList, AHostWithAndWithoutALoginIsOneNode) {
+  EXPECT_EQ(parse_host_list("a:2,b,u@A"), (Hosts{{"u@A", 3}, {"b", 1}}));
+}
+
 TEST(HostList, AcceptsSeparateCountsAndAnyLetterCase) {
   EXPECT_EQ(parse_host_list("A: 2, b 3 c slots=4\nd,a,u@e,U@E"),
             (Hosts{{"A", 3}, {"b", 3}, {"c", 4}, {"d", 1}, {"u@e", 1}, {"U@E", 1}}));

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <climits>
 #include <random>
 #include <thread>
 
@@ -54,6 +55,20 @@ TEST(RelayStream, DeliversEveryByteOnceOverALossyTransport) {
   }
   reader.join();
   EXPECT_TRUE(actual == expected);
+}
+
+TEST(RelayStream, AChunkOfALargeReadEndsWithALine) {
+  Pipe input = create_pipe();
+  const std::string lines(PIPE_BUF, '\n');
+  write_blocking(input.write_end.get(), lines + "prompt");
+  EventLoop loop;
+  std::vector<std::string> chunks;
+  StreamSender sender(loop, StreamId::kOutput, std::move(input.read_end),
+                      [&](const RelayMessage& message) { chunks.push_back(std::get<StreamChunk>(message).bytes); });
+  loop.run_once();
+  sender.handle_acknowledgement({StreamId::kOutput, 0});
+  sender.retransmit_chunk();
+  EXPECT_TRUE(chunks == (std::vector<std::string>{lines, "prompt"}));
 }
 
 }  // namespace

@@ -1,0 +1,32 @@
+"""Open bugs of the launcher."""
+
+import socket
+import struct
+import subprocess
+import sys
+
+import pytest
+
+from support.paths import get_tool_path
+from support.toolchain import run_checked
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LD_AUDIT limits static thread-local storage")
+def test_a_script_can_run_a_program_with_large_static_tls(runner, tmp_path):
+    """known_k33_script_with_static_tls_library_fails"""
+    (tmp_path / "library.c").write_text("__thread char data[1 << 16]; char* get_data(void) { return data; }")
+    (tmp_path / "main.c").write_text("char* get_data(void); int main(void) { return *get_data(); }")
+    options = ["-shared", "-fPIC", "-ftls-model=initial-exec"]
+    subprocess.run(["cc", *options, "library.c", "-o", "library.so"], cwd=tmp_path, check=True)
+    subprocess.run(["cc", "main.c", "./library.so", "-o", "main"], cwd=tmp_path, check=True)
+    run_checked(runner, get_tool_path("mpiexec"), "sh", "-c", "./main", cwd=tmp_path)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a blocking read of stdin is noticed")
+def test_a_poll_of_unavailable_input_ends_the_job(runner):
+    """known_k26_poll_on_stdin_hangs_after_launcher_loss"""
+    with socket.create_server(("127.0.0.1", 0)) as server, socket.create_connection(server.getsockname()) as stdin:
+        with server.accept()[0] as writer:
+            writer.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        job = runner.start_mpiexec(sys.executable, "-c", "import select; select.select([0], [], [])", stdin=stdin)
+        assert "rank 0 reads stdin" in job.wait(timeout_s=5).stderr
