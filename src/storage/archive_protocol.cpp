@@ -91,6 +91,9 @@ void ArchiveProtocol::commit_copy(const Outcome& copy_failure) {
   }
   run_step(options_.node_index == 0 ? task : ArchiveTask(), std::nullopt, [this, copy_failure](Outcome failure) {
     if (copy_failure) failure = copy_failure;
+    // The archive may have lost the shards that were copied earlier.
+    if (failure && selection_.checkpoint && std::exchange(archived_version_, 0) == selection_.checkpoint->version)
+      return prepare_copy(selection_);
     if (failure || !selection_.is_final || !selection_.checkpoint) return end_copy(failure);
     run_step({}, context_.run_locally([this] { context_.store.record_possible_seal(); }),
              std::bind_front(&ArchiveProtocol::write_seal, this));

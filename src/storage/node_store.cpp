@@ -33,17 +33,15 @@ bool NodeStore::is_replaced() const {
   return std::ranges::any_of(names, std::bind_front(&NodeStore::is_successor_name, this));
 }
 
-// An interrupted save may have filled the disk. The second removal covers what a predecessor created before the claim.
 void NodeStore::take_over_directory() {
-  capture_failure([this] { remove_stale_temporary_files(); });
-  claim_directory();
-  capture_failure([this] { remove_stale_temporary_files(); });
+  capture_failure([this] { remove_stale_temporary_files(directories_.front()); });  // They may have filled the disk.
+  claim_own_directory();
 }
 
 // A successor claims the directory before it creates a file, so the listing has none of its files if the check passes.
-void NodeStore::remove_stale_temporary_files() {
+void NodeStore::remove_stale_temporary_files(const std::string& directory) {
   std::vector<std::string> paths;
-  for (const std::string& series_path : list_paths(disk_, directories_.front(), parse_series_name)) {
+  for (const std::string& series_path : list_paths(disk_, directory, parse_series_name)) {
     for (const std::string& attempt_path : list_paths(disk_, series_path, parse_attempt_name))
       std::ranges::move(list_paths(disk_, attempt_path, is_temporary_name), std::back_inserter(paths));
   }
@@ -81,16 +79,21 @@ void NodeStore::remove_stale_rank_files() {
   }
 }
 
-// Each epoch has a file of its own, so that a predecessor which continues after a pause cannot overwrite the claim.
-void NodeStore::claim_directory() {
+void NodeStore::claim_own_directory() {
   check_has_no_successor();
   create_subdirectory(options_.directory, format_node_name(options_.get_node_number()));
+  claim_directory(directories_.front());
+}
+
+// Each epoch has a file of its own, so that a predecessor which continues after a pause cannot overwrite the claim.
+void NodeStore::claim_directory(const std::string& directory) {
   const std::string own_name = format_owner_name(options_.job_id, options_.epoch);
-  disk_.write_file(join_path(directories_.front(), own_name), {}, Durability::kVolatile);
+  disk_.write_file(join_path(directory, own_name), {}, Durability::kVolatile);
   const auto is_predecessor_name = [&](const std::string& name) {
     return parse_owner_name(name) && name != own_name && !is_successor_name(name);
   };
-  for (const std::string& path : list_paths(disk_, directories_.front(), is_predecessor_name)) disk_.remove_path(path);
+  for (const std::string& path : list_paths(disk_, directory, is_predecessor_name)) disk_.remove_path(path);
+  capture_failure([&] { remove_stale_temporary_files(directory); });
 }
 
 // Of the nodes that share a file system the one with the lowest index adopts, so that each directory is read once.
@@ -98,6 +101,10 @@ void NodeStore::adopt_unclaimed_directories() {
   std::set<int> node_indices;
   for (const std::string& name : disk_.list_directory(options_.directory)) {
     if (const std::optional<int> node_index = parse_node_name(name)) node_indices.insert(*node_index);
+    if (options_.epoch <= 1 && name == kArchiveName &&
+        !list_paths(disk_, join_path(options_.directory, name), parse_series_name).empty())
+      throw_error(ErrorClass::kOther, "--checkpoint-dir {} is an archive; pass it as --archive-dir",
+                  options_.directory);
   }
   node_indices.erase(options_.get_node_number());
   // A restart takes an unusable directory for lost. In a new job it may hold a later checkpoint than the others.
@@ -119,6 +126,8 @@ void NodeStore::adopt_unclaimed_directories() {
   for (const auto& [node_index, directory] : unclaimed_directories) {
     const Outcome failure = capture_failure(std::bind_front(adoption_checks_.check_is_usable, node_index));
     failure ? skip_directory(failure->text) : directories_.push_back(directory);
+    // The agent that the job has continued without may only be paused.
+    if (!failure && options_.epoch > 1) capture_failure(std::bind_front(&NodeStore::claim_directory, this, directory));
   }
 }
 
@@ -152,7 +161,7 @@ void NodeStore::record_possible_seal() {
 
 void NodeStore::repair_attempt_directory() {
   if (!disk_.list_directory(get_attempt_path()).empty()) return;
-  claim_directory();
+  claim_own_directory();
   write_attempt_record(get_attempt());
 }
 

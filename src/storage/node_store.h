@@ -59,8 +59,9 @@ class NodeStore {
   void remove_obsolete_files(Version horizon, const std::set<Version>& kept_versions);
 
  private:
-  void remove_stale_temporary_files();
-  void claim_directory();
+  void remove_stale_temporary_files(const std::string& directory);
+  void claim_own_directory();
+  void claim_directory(const std::string& directory);
   void check_has_no_successor() const;
   // For files whose names a successor may use too.
   void remove_shared_files(const std::vector<std::string>& paths);

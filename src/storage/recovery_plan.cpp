@@ -77,6 +77,36 @@ void check_is_not_discarded(const Survey& survey, SeriesId id, const NodeOptions
               is_local ? options.directory : options.archive_directory);
 }
 
+// Whether the job that saved `checkpoint` in one directory was unknown to the jobs that continued in the `other`.
+bool is_on_other_branch(const CommitRecord& checkpoint, const SeriesInventory& other, const CommitRecord& last) {
+  if (other.job_ids.contains(checkpoint.job_id)) return false;
+  if (checkpoint.unix_time_s && last.unix_time_s && checkpoint.unix_time_s > last.unix_time_s) return true;
+  return std::ranges::any_of(other.list_valid_versions(), [&](Version version) {
+    return get_generation(version) == get_generation(checkpoint.version);
+  });
+}
+
+// Jobs may have continued one checkpoint in D and in A independently, for example after D was restored from a backup.
+// The order of the versions then says nothing, and the resume would delete one of the branches.
+void check_has_one_branch(const Survey& survey, const RecoveryPlan& plan, const NodeOptions& options) {
+  const auto local = survey.inventory.series.find(plan.attempt.series);
+  const auto archived = survey.archive.series.find(plan.attempt.series);
+  const Version last_version = plan.series.get_last_version();
+  if (local == survey.inventory.series.end() || archived == survey.archive.series.end() || last_version == 0) return;
+  const auto has_other_branch = [&](const SeriesInventory& series, const SeriesInventory& other) {
+    const Version version = series.get_last_version();
+    return version != 0 && version != last_version && !plan.series.rollbacks.contains(version) &&
+           other.commits.contains(last_version) &&
+           is_on_other_branch(series.commits.at(version), other, other.commits.at(last_version));
+  };
+  if (!has_other_branch(local->second, archived->second) && !has_other_branch(archived->second, local->second)) return;
+  throw_error(ErrorClass::kIo,
+              "cannot resume: conflicting job ids: different jobs have continued to {} and to {}; pass an empty "
+              "--archive-dir instead of {} or an empty --checkpoint-dir instead of {}",
+              describe_series(local->second), describe_series(archived->second), options.archive_directory,
+              options.directory);
+}
+
 std::string format_step_hint(const CommitRecord& checkpoint) {
   return format_text("; to go back to step {0}, pass --allow-older-checkpoint or --resume-from {0}", checkpoint.step);
 }
@@ -398,6 +428,7 @@ RecoveryPlan create_recovery_plan(const Survey& survey, const NodeOptions& optio
   }
   plan.rollback = get_rollback_request(survey, options);
   if (inventory.series.contains(plan.attempt.series)) plan.series = inventory.series.at(plan.attempt.series);
+  if (is_new_job(survey, options)) check_has_one_branch(survey, plan, options);
   if (plan.rollback.step) plan.series.restore_given_up_commits(*plan.rollback.step);
   select_checkpoint(survey, options, plan);
   if (is_new_job(survey, options)) select_archives_to_unseal(survey, options, plan);

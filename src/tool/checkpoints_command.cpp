@@ -35,6 +35,12 @@ class CheckpointLister {
       const bool is_complete = list_checkpoint(series.commits.at(version));
       has_problem_ |= !is_complete && version == versions.front();
     }
+    for (const auto& [version, text] : series.damaged_commits) {
+      if (versions.empty() || version > versions.front() || series.commits.contains(version) || series.is_void(version))
+        continue;
+      for (const std::string& damage : directory_.verify_checkpoint({id, version}).damage_texts)
+        report_problem(format_text("  {}: {}", storage::format_checkpoint_name(version), damage));
+    }
     for (const storage::Version version : series.list_retained_versions()) {
       if (!series.commits.contains(version)) continue;
       output_ << format_text("  {0}: step {1}, given up; --resume-from {1} returns to it until the next save\n",

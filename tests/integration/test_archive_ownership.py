@@ -152,3 +152,26 @@ def test_archive_is_not_sealed_unless_the_checkpoint_directory_records_it(client
     client.open_gate(1)
     result = job.wait()
     assert (result.exit_status, "cannot record the seal" in result.stderr, archive.is_sealed()) == (1, True, False)
+
+
+def test_branches_in_both_directories_are_refused(client, other_client, archive):
+    client.collect_results("save=1")
+    shutil.copytree(client.directory, other_client.directory)
+    for step in (2, 3):
+        other_client.collect_results(f"restore save={step}", "--resume", *archive.options)
+    client.collect_results("restore save=8 save=9", "--resume")
+    assert "different jobs have continued to step 9" in client.get_refusal("--resume", *archive.options)
+    assert client.collect_results("restore", "--resume") == ["restore 9 intact"]
+
+
+def test_last_copy_fills_an_archive_that_was_moved_away(client, archive, tmp_path):
+    job = client.start_script("save=1 gate=1", *archive.options)
+    archive.wait_for_commit("checkpoint-1-1")
+    archive.directory.rename(tmp_path / "backup")
+    client.open_gate(1)
+    assert (job.wait().exit_status, archive.is_sealed()) == (0, True)
+
+
+def test_archive_is_refused_as_a_checkpoint_directory(client, archive):
+    client.collect_results("save=1", *archive.options)
+    assert "is an archive" in replace(client, directory=archive.directory).get_refusal("--resume-or-start")

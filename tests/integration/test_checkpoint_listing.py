@@ -4,6 +4,7 @@ from dataclasses import replace
 
 import pytest
 
+from support.checkpoint_client import corrupt_file
 from support.paths import get_tool_path
 
 
@@ -49,3 +50,11 @@ def test_checkpoint_that_a_job_deletes_during_the_listing_is_not_damaged(client,
     disk_faults.clear_rules()
     result = listing.wait()
     assert (result.exit_status, "replaced by a later save" in result.stdout) == (0, True), result
+
+
+def test_damaged_commit_record_of_the_previous_checkpoint_is_reported(client):
+    client.collect_results("save=1 save=2")
+    for path in client.directory.glob("node-*/job-*/checkpoint-1-1/commit"):
+        corrupt_file(path)
+    result = client.list_checkpoints()
+    assert (result.exit_status, "checkpoint-1-1/commit is damaged" in result.stdout) == (1, True), result

@@ -1,6 +1,5 @@
-#include <gtest/gtest.h>
-
-#include "storage/inventory.h"
+#include "storage/recovery_plan.h"
+#include "support/error_matcher.h"
 
 namespace libra::storage {
 namespace {
@@ -19,6 +18,17 @@ TEST(RollbackHistory, ALaterDecisionCancelsAnInterruptedRollback) {
   for (const Version version : {second_version, third_version}) inventory.series[1].add_commit({1, version});
   merge(inventory, archive);
   EXPECT_EQ(inventory.series[1].list_valid_versions(), (std::vector{third_version, second_version}));
+}
+
+TEST(RollbackHistory, ALaterSaveWithALowerVersionIsAnotherBranch) {
+  Survey survey{.modes = {StartMode::kResume}};
+  survey.inventory.series[1].add_commit(
+      {.series = 1, .version = compose_version(2, 8), .job_id = 20, .unix_time_s = 200});
+  survey.archive.series[1].add_commit(
+      {.series = 1, .version = compose_version(4, 1), .job_id = 40, .unix_time_s = 100});
+  survey.archive.series[1].seals.emplace(compose_version(4, 1), 4);
+  const NodeOptions options{"D", StartMode::kResume, 50, 1, 0, Placement::create_even(1, 1)};
+  EXPECT_THAT([&] { create_recovery_plan(survey, options); }, throws_error(ErrorClass::kIo, "different jobs"));
 }
 
 }  // namespace
