@@ -62,18 +62,6 @@ It also found a fault that has nothing to do with the archive. A new job deletes
 interrupted. If that deletion was itself interrupted after the attempt records, `--resume-or-start` took the remaining
 shards for a damaged checkpoint. The attempt records now go last.
 
-## Open: five seeds of 100,000 fail
+## Five failing seeds in 100,000
 
-`ArchiveSimulation` passes its first 3,000 seeds. Seeds 1 to 100,000 ran at 3378c22 in 32 ranges, each of which stops at its first violation; 27 ranges passed.
-All five violations are refusals of `--resume-from` with the step before the last confirmed one. None is a wrong state.
-
-| Seed | Requested step | Kept steps |
-|---|---|---|
-| 8640 | 8 | 7, 9 |
-| 22823 | 19 | 11, 13, 20, 21 |
-| 31041 | 1 | 2, 3 |
-| 64468 | 29 | 24, 27, 30, 31 |
-| 89494 | 21 | 19, 20, 24, 25 |
-
-The cause is not established. In the last four, two later steps are kept, so an interruption may have fallen between a commit's clean-up and its confirmation to
-the scenario. That does not explain seed 8640. Replay one with `LIBRA_SIMULATION_FIRST_SEED` and `--gtest_filter='ArchiveSimulation.*'` of `storage_simulation`.
+See `bug-interrupted-rollback-in-archive.md`.

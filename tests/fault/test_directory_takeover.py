@@ -81,5 +81,7 @@ def test_restart_omits_the_stalled_directory_of_a_lost_node(client, disk_faults)
     client.open_gate(1)
     result = job.wait()
     assert (result.exit_status, "has stalled" in result.stderr) == (0, False), result
+    disk_faults.clear_rules()
+    disk_faults.hang_calls("open_new", f"{client.directory.name}/node-2/*")
     refusal = replace(client, node_count=2).get_refusal("--resume", "--storage-timeout", 12)
     assert "node-2 has stalled" in refusal

@@ -125,8 +125,22 @@ class Scenario {
     const std::optional<CommitRecord>& checkpoint = attempt_->get_node(node_index).get_checkpoint();
     checker_.record_checkpoint(checkpoint ? checkpoint->step : 0);
     if (checkpoint) check_shards(node_index);
+    check_decision_is_recorded(node_index);
     if (!std::exchange(has_started_ranks_, true)) handle_first_recovery(attempt_->get_node(node_index));
     post_save(node_index, first_step_);
+  }
+
+  // The record voids the saves that the ranks do not resume from, so it is on the disk before they start.
+  void check_decision_is_recorded(int node_index) {
+    const NodeStore& store = attempt_->get_node(node_index).get_store();
+    const AttemptRecord& attempt = store.get_attempt();
+    AttemptRecord record;
+    capture_failure([&] {
+      record = read_attempt_record(disks_.get_disk(node_index), store.get_attempt_path(), attempt.series,
+                                   attempt.generation);
+    });
+    check_promise(record.void_range.horizon == compose_version(attempt.generation, 0),
+                  "node {} has not recorded its decision", node_index);
   }
 
   // Ranks start only if the checkpoint survives one more loss.
