@@ -4,7 +4,7 @@
 
 **Cause.** The lowest node adopted the directory and blocked there, which looked like a stall of its own disk.
 
-**Fix.** A directory of a node number that the attempt lacks is probed from a thread first. A restart omits it after a quarter of
+**Fix.** A directory of a node number that the attempt lacks is probed from a thread first. A restart omits it after half of
 `--storage-timeout`, and a new job names it and refuses. If reads of it block too, a new job's agents still exit for a stall when
 they read the records before they join.
 
@@ -12,4 +12,4 @@ they read the records before they join.
 
 **Cases.** `stalled_directory_is_adopted_and_fails_healthy_nodes`.
 
-**Cost.** One synced empty file per such directory and attempt, and that wait once.
+**Cost.** One empty file per such directory and attempt, and that wait once.

@@ -204,7 +204,7 @@ class CheckpointService::Implementation {
     if (job_.storage_timeout_s == 0) return true;
     const bool is_responsive =
         directory_prober_.probe_directory(storage::join_path(directory_, storage::format_node_name(node_number)),
-                                          convert_to_duration(job_.storage_timeout_s) / 4);
+                                          convert_to_duration(job_.storage_timeout_s) / 2);
     stall_meter_.record_progress();
     return is_responsive;
   }

@@ -15,7 +15,7 @@ bool DirectoryProber::probe_directory(const std::string& directory, Duration tim
   std::packaged_task<void()> task([path = join_path(directory, kProbeFileName)] {
     capture_failure([&] {
       PosixDisk disk;
-      disk.write_file(path, {}, Durability::kDurable);
+      disk.write_file(path, {}, Durability::kVolatile);
       disk.remove_path(path);
     });
   });

@@ -73,7 +73,7 @@ def test_refuses_a_directory_of_another_user(client, archive, tmp_path, pattern)
 
 
 def test_restart_omits_the_stalled_directory_of_a_lost_node(client, disk_faults):
-    job = client.start_script("restore save=1 gate=1", "--storage-timeout", 12, "--grace-period", 1)
+    job = client.start_script("restore save=1 gate=1", "--storage-timeout", 10, "--grace-period", 1)
     job.wait_for_output("save 1 ok", 3)
     disk_faults.hang_calls("open*", f"{client.directory.name}/node-2/*")
     os.kill(job.find_rank(2).parent_pid, signal.SIGKILL)
@@ -83,5 +83,5 @@ def test_restart_omits_the_stalled_directory_of_a_lost_node(client, disk_faults)
     assert (result.exit_status, "has stalled" in result.stderr) == (0, False), result
     disk_faults.clear_rules()
     disk_faults.hang_calls("open_new", f"{client.directory.name}/node-2/*")
-    refusal = replace(client, node_count=2).get_refusal("--resume", "--storage-timeout", 12)
+    refusal = replace(client, node_count=2).get_refusal("--resume", "--storage-timeout", 10)
     assert "node-2 has stalled" in refusal
