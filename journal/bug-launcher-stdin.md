@@ -6,7 +6,7 @@
 |---|---|---|---|
 | `short_read_of_stdin_file_truncates_input` | One `pread` counted as the whole file | It is repeated | `test_a_file_with_short_reads_is_passed_whole` |
 | `stdin_read_error_becomes_end_of_file` | -1 became 0 bytes | The agent gets the error, and ends the job once rank 0 waits for more | `test_a_reset_stdin_fails_only_a_job_that_reads_it` |
-| `second_stdin_reader_blocks_launcher_and_signals` | A blocking read followed the poll | A second, nonblocking open file, or `MSG_DONTWAIT` | `test_another_reader_of_the_terminal_does_not_block_the_launcher` |
+| `second_stdin_reader_blocks_launcher_and_signals` | A blocking read followed the poll | A second, nonblocking open file, or `MSG_DONTWAIT` | `test_another_reader_of_stdin_does_not_block_the_launcher` |
 
 **Rejected.** Ending the job at the error itself: the agent reads ahead, so a reset login socket would end a forecast that never reads.
 

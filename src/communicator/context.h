@@ -10,11 +10,12 @@
 namespace libra {
 
 // The contexts of one allocation, as offsets from the first. Offsets 0 and 1 are the communicator's own.
-inline constexpr ContextId kCheckpointContextOffset = 2;       // the checkpoint calls, in the allocation of the world
-inline constexpr ContextId kUnionContextOffset = 4;            // both groups of an intercommunicator
-inline constexpr ContextId kGroupBroadcastContextOffset = 7;   // constructions by a subgroup, with the program's tag
-inline constexpr ContextId kExchangeContextOffset = 9;         // pairwise exchanges of constructions
-inline constexpr ContextId kPartitionDataContextOffset = 6;    // partitioned messages
+inline constexpr ContextId kCheckpointContextOffset = 2;      // the checkpoint calls, in the allocation of the world
+inline constexpr ContextId kGraphEdgeContextOffset = 3;       // the edges of a distributed graph, in its own allocation
+inline constexpr ContextId kUnionContextOffset = 4;           // both groups of an intercommunicator
+inline constexpr ContextId kGroupBroadcastContextOffset = 7;  // constructions by a subgroup, with the program's tag
+inline constexpr ContextId kExchangeContextOffset = 9;        // pairwise exchanges of constructions
+inline constexpr ContextId kPartitionDataContextOffset = 6;   // partitioned messages
 inline constexpr ContextId kPartitionSetupContextOffset = 11;  // the matching of their initialization calls
 inline constexpr ContextId kContextsPerAllocation = 12;
 

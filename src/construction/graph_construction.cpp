@@ -52,6 +52,15 @@ Ref<const Topology> decode_topology(const MessagesByRank& messages, bool is_weig
   return make_ref<DistributedGraphTopology>(std::move(sources), std::move(destinations), is_weighted);
 }
 
+bool has_paired_edges(const Graph& graph) {
+  std::uint64_t sum = 0;
+  for (int vertex = 0; vertex < graph.get_vertex_count(); ++vertex) {
+    for (const int neighbour : graph.list_neighbours(vertex))
+      sum += hash_words(vertex, neighbour) - hash_words(neighbour, vertex);
+  }
+  return sum == 0;
+}
+
 }  // namespace
 
 Ref<Communicator> create_graph(Communicator& parent, Graph graph) {
@@ -63,7 +72,10 @@ Ref<Communicator> create_graph(Communicator& parent, Graph graph) {
   if (parent.get_rank() >= graph.get_vertex_count()) return {};
   auto communicator = make_ref<Communicator>(parent.get_engine(), context,
                                              include_first_ranks(parent.get_group(), graph.get_vertex_count()));
-  communicator->set_topology(make_ref<GraphTopology>(std::move(graph), parent.get_rank()));
+  const bool are_edges_paired = has_paired_edges(graph);
+  auto topology = make_ref<GraphTopology>(std::move(graph), parent.get_rank());
+  if (!are_edges_paired) topology->mark_unpaired_edge();
+  communicator->set_topology(std::move(topology));
   return communicator;
 }
 
@@ -85,8 +97,9 @@ Ref<Communicator> create_distributed_graph(Communicator& parent, const std::vect
   const MessagesByRank messages = encode_half_edges(parent.get_group(), edges);
   const std::vector<int> sources(count_incoming_messages(parent, messages), kAnySource);
   auto communicator = make_ref<Communicator>(parent.get_engine(), agree_on_context(parent), &parent.get_group());
-  // The new communicator's context keeps the wildcard from matching the messages of a later construction.
-  communicator->set_topology(decode_topology(exchange_messages(*communicator, 0, messages, sources), is_weighted));
+  // A context of their own keeps the wildcard from matching the messages of a later construction.
+  communicator->set_topology(
+      decode_topology(exchange_messages(*communicator, 0, messages, sources, kGraphEdgeContextOffset), is_weighted));
   return communicator;
 }
 

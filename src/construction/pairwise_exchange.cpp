@@ -8,9 +8,9 @@
 namespace libra {
 
 MessagesByRank exchange_messages(const Communicator& communicator, int tag, const MessagesByRank& messages,
-                                 const std::vector<int>& sources) {
+                                 const std::vector<int>& sources, ContextId context_offset) {
   Engine& engine = communicator.get_engine();
-  const ContextId context = communicator.get_context() + kExchangeContextOffset;
+  const ContextId context = communicator.get_context() + context_offset;
   std::vector<Ref<Request>> requests;
   requests.reserve(messages.size() + sources.size());
   for (const auto& [destination, bytes] : messages) {

@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "communicator/communicator.h"
+#include "communicator/context.h"
 
 namespace libra {
 
@@ -13,8 +14,8 @@ namespace libra {
 using MessagesByRank = std::map<int, Bytes>;
 
 // Sends `messages` and returns one message for each element of `sources`, which is a world rank or kAnySource. It uses
-// a context that belongs to `communicator` and that no other kind of traffic uses.
+// the context of `communicator` at `context_offset`, which no other kind of traffic uses.
 MessagesByRank exchange_messages(const Communicator& communicator, int tag, const MessagesByRank& messages,
-                                 const std::vector<int>& sources);
+                                 const std::vector<int>& sources, ContextId context_offset = kExchangeContextOffset);
 
 }  // namespace libra

@@ -3,7 +3,6 @@
 import gzip
 import json
 import os
-import pty
 import signal
 import socket
 import struct
@@ -15,6 +14,19 @@ from support.paths import get_tool_path
 from support.supervised import SUPERVISED
 
 MPIEXEC = get_tool_path("mpiexec")
+# Takes the bytes that a poll of stdin has announced, as another process can, and prints them.
+COMPETING_READER_SOURCE = """
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <poll.h>
+#include <unistd.h>
+int poll(struct pollfd* requests, nfds_t count, int timeout) {
+  char bytes[100];
+  const int result = ((__typeof__(&poll))dlsym(RTLD_NEXT, "poll"))(requests, count, timeout);
+  if (result == 1 && count == 1 && requests->fd == 0) write(1, bytes, read(0, bytes, sizeof bytes));
+  return result;
+}
+"""
 
 
 def test_the_reader_of_a_process_substitution_gets_all_output(runner, tmp_path):
@@ -58,20 +70,17 @@ def test_a_reset_stdin_fails_only_a_job_that_reads_it(runner, script, exit_statu
     assert ("cannot read stdin: Connection reset by peer" in result.stderr) == (exit_status != 0)
 
 
-def test_another_reader_of_the_terminal_does_not_block_the_launcher(runner):
-    controller, terminal = pty.openpty()
-    job = runner.start_mpiexec("sh", "-c", "echo ready; exec sleep 1000", stdin=terminal)
-    job.wait_for_output("ready")
-    # The launcher's poll announces each line, and its read then queues behind this reader's.
-    reader = runner.start_command("cat", stdin=terminal)
-    for _ in range(200):
-        os.write(controller, b"line\n")
-        os.read(controller, 100)
-    job.process.terminate()
-    assert job.wait(20).exit_status == 143
-    reader.kill_processes()
-    os.close(controller)
-    os.close(terminal)
+def test_another_reader_of_stdin_does_not_block_the_launcher(runner, tmp_path):
+    (tmp_path / "reader.c").write_text(COMPETING_READER_SOURCE)
+    subprocess.run(["cc", "-shared", "-fPIC", "reader.c", "-o", "reader.so"], cwd=tmp_path, check=True)
+    sanitizer_options = os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"
+    environment = {"LD_PRELOAD": str(tmp_path / "reader.so"), "ASAN_OPTIONS": sanitizer_options}
+    job = runner.start_mpiexec("sleep", 1000, stdin=subprocess.PIPE, environment=environment)
+    with job.process.stdin as stdin:
+        os.write(stdin.fileno(), b"line\n")
+        job.wait_for_output("line\n")
+        job.process.terminate()
+        assert job.wait(20).exit_status == 143
 
 
 def test_the_second_hangup_of_a_closed_terminal_leaves_the_grace_period(runner, tmp_path):

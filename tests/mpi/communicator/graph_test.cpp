@@ -122,5 +122,34 @@ TEST_F(GraphTest, AnEdgeWithOneEndFailsANeighbourhoodCollectiveOnEveryRank) {
                    "edge");
 }
 
+TEST_F(GraphTest, AnEdgeWithOneEndInAGeneralGraphFailsOnEveryRank) {
+  if (get_size() == 1) return;
+  const std::vector<int> end_offsets(get_size(), 1);
+  const int destination = 1;
+  MPI_Comm& graph = add_communicator();
+  MPI_Graph_create(MPI_COMM_WORLD, get_size(), end_offsets.data(), &destination, 0, &graph);
+  int output = 0;
+  EXPECT_MPI_ERROR(MPI_Neighbor_allgather(&destination, 1, MPI_INT, &output, 1, MPI_INT, graph), MPI_ERR_NOT_SAME,
+                   "edge");
+}
+
+// A leader that has left the construction sends its offer to one that still waits for edges.
+TEST_F(GraphTest, TheEdgesDoNotMatchAnIntercommunicatorOfTheNewGraph) {
+  if (get_size() == 1) return;
+  const int rank = get_rank(), destination = get_next_rank(), one = 1;
+  const bool is_upper = rank >= get_size() / 2;
+  MPI_Comm& half = add_communicator();
+  MPI_Comm_split(MPI_COMM_WORLD, is_upper, rank, &half);
+  for (int iteration = 0; iteration < 100; ++iteration) {
+    MPI_Comm graph = MPI_COMM_NULL, intercommunicator = MPI_COMM_NULL;
+    ASSERT_EQ(MPI_Dist_graph_create(MPI_COMM_WORLD, 1, &rank, &one, &destination, &one, MPI_INFO_NULL, 0, &graph),
+              MPI_SUCCESS);
+    ASSERT_EQ(MPI_Intercomm_create(half, 0, graph, is_upper ? 0 : get_size() / 2, 0, &intercommunicator), MPI_SUCCESS);
+    expect_neighbours(graph, {{get_previous_rank(), 1}}, {{destination, 1}});
+    MPI_Comm_free(&intercommunicator);
+    MPI_Comm_free(&graph);
+  }
+}
+
 }  // namespace
 }  // namespace libra::test
