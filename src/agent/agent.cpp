@@ -129,6 +129,10 @@ class Agent : public MembershipHost {
     if (checkpoint_service_) checkpoint_service_->prepare_for_checkpoint(checkpoint);
   }
 
+  void handle_checkpoint_acknowledged(std::uint64_t version) override {
+    post_attempt_command([this, version] { attempt_ ? attempt_->handle_checkpoint_acknowledged(version) : void(); });
+  }
+
   void end_job(const JobOutcome& outcome, bool is_reporter) override {
     outcome_ = is_reporter || !has_shared_stderr_ ? outcome : JobOutcome{outcome.exit_status};
     if (!job_.should_print_report || !outcome_->profile) return;

@@ -79,27 +79,22 @@ DeadlockService::Handlers Attempt::create_deadlock_handlers() {
 }
 
 StorageHandlers Attempt::create_storage_handlers() {
-  return {
-      .on_prepared = std::bind_front(&Attempt::handle_storage_prepared, this),
-      .on_reply = [this](int local_index, const ControlMessage& message) { ranks_.send_message(local_index, message); },
-      .on_confirmed =
-          [this](const CheckpointSummary& checkpoint) {
-            profiler_.handle_checkpoint_confirmed();
-            handle_checkpoint(checkpoint);
-          },
-      .on_redundancy_changed =
-          [this](const RedundancyStatus& status) {
-            redundancy_ = status;
-            report_result_if_complete();
-          },
-      .on_disk_failed = [this](const std::string& text) { handle_disk_failure("returns errors: " + text); },
-      .on_rank_disk_error =
-          [this](int rank, const std::string& text) {
-            agent_.membership.report_cause(
-                {StopKind::kFailure, 1, format_text("rank {} failed: {}", rank, text), {rank}});
-          },
-      .on_message = std::bind_front(&Attempt::print_job_message, this),
-      .on_linked = [this](int node_index) { storage_peers_.insert(node_index); }};
+  return {.on_prepared = std::bind_front(&Attempt::handle_storage_prepared, this),
+          .on_reply = std::bind_front(&Attempt::send_storage_reply, this),
+          .on_confirmed = std::bind_front(&Attempt::handle_confirmation, this),
+          .on_redundancy_changed =
+              [this](const RedundancyStatus& status) {
+                redundancy_ = status;
+                report_result_if_complete();
+              },
+          .on_disk_failed = [this](const std::string& text) { handle_disk_failure("returns errors: " + text); },
+          .on_rank_disk_error =
+              [this](int rank, const std::string& text) {
+                agent_.membership.report_cause(
+                    {StopKind::kFailure, 1, format_text("rank {} failed: {}", rank, text), {rank}});
+              },
+          .on_message = std::bind_front(&Attempt::print_job_message, this),
+          .on_linked = [this](int node_index) { storage_peers_.insert(node_index); }};
 }
 
 // After an interrupt the program may still save a checkpoint within the grace period.
@@ -134,6 +129,23 @@ void Attempt::handle_storage_prepared(const AttemptPreparation& preparation) {
 void Attempt::handle_checkpoint(const CheckpointSummary& checkpoint) {
   checkpoint_ = checkpoint;
   agent_.membership.report_checkpoint(checkpoint);
+}
+
+void Attempt::handle_confirmation(const CheckpointSummary& checkpoint) {
+  profiler_.handle_checkpoint_confirmed();
+  if (!std::exchange(has_confirmed_save_, true) && roster_.nodes.size() == 1) held_replies_.emplace();
+  handle_checkpoint(checkpoint);
+}
+
+void Attempt::send_storage_reply(int local_index, ControlMessage message) {
+  if (!held_replies_) return ranks_.send_message(local_index, message);
+  held_replies_->emplace_back(local_index, std::move(message));
+}
+
+void Attempt::handle_checkpoint_acknowledged(std::uint64_t version) {
+  if (!held_replies_ || version < checkpoint_.version) return;
+  for (const auto& [local_index, message] : *held_replies_) ranks_.send_message(local_index, message);
+  held_replies_.reset();
 }
 
 void Attempt::handle_disk_failure(const std::string& finding) {

@@ -38,6 +38,7 @@ class Attempt {
 
   void stop(const StopCause& cause);
   void handle_remote_exit(const StopCause& cause) { early_exit_detector_.handle_remote_exit(cause); }
+  void handle_checkpoint_acknowledged(std::uint64_t version);
   std::vector<int> list_linked_nodes() const;
   RankSupervisor& get_ranks() { return ranks_; }
 
@@ -48,6 +49,8 @@ class Attempt {
   void handle_rank_message(int local_index, ControlMessage message);
   void handle_storage_prepared(const AttemptPreparation& preparation);
   void handle_checkpoint(const CheckpointSummary& checkpoint);
+  void handle_confirmation(const CheckpointSummary& checkpoint);
+  void send_storage_reply(int local_index, ControlMessage message);
   void handle_disk_failure(const std::string& finding);
   std::string format_status(std::vector<WaitReport> reports) const;
   void print_job_message(const std::string& text) const;
@@ -69,6 +72,9 @@ class Attempt {
   std::set<int> storage_peers_;
   CheckpointSummary checkpoint_;
   std::optional<RedundancyStatus> redundancy_;  // of checkpoint_
+  // The only node of an attempt holds the verdicts of its first save until the spares know of it.
+  bool has_confirmed_save_ = false;
+  std::optional<std::vector<std::pair<int, ControlMessage>>> held_replies_;
   std::optional<std::string> disk_failure_;
   bool is_storage_prepared_ = false;
   bool is_stopping_ = false;

@@ -106,8 +106,11 @@ void CheckpointAttempt::start_archiving() {
 void CheckpointAttempt::record_job_success() {
   apply_pending_discards();
   const std::optional<storage::CommitRecord>& checkpoint = node_.get_checkpoint();
-  if (checkpoint && (checkpoint->command.empty() || checkpoint->command == node_.get_options().command))
-    storage::capture_failure([&] { node_.get_store().record_job_finish(checkpoint->version); });
+  if (!checkpoint) return;
+  const storage::NodeOptions& options = node_.get_options();
+  if (checkpoint->command.empty() ||
+      storage::is_same_command(checkpoint->command, options.command, options.argument_paths))
+    storage::capture_failure([&] { node_.get_store().record_job_finish(*checkpoint); });
 }
 
 storage::Outcome CheckpointAttempt::probe_disk() {

@@ -10,6 +10,7 @@
 #include "base/codec.h"
 #include "base/placement.h"
 #include "process/environment.h"
+#include "storage/command.h"
 #include "storage/redundancy_layout.h"
 #include "storage/start_mode.h"
 #include "transport/network_mode.h"
@@ -47,6 +48,7 @@ struct JobDescription {
   NetworkMode network_mode = NetworkMode::kAuto;
   // What a checkpoint records: the path and arguments of each program. Empty if they are unknown.
   std::vector<std::string> command;
+  storage::ArgumentPaths argument_paths;
   std::string resume_command;  // empty if mpiexec cannot resume the job
   std::string resume_or_start_command;
   std::string original_command;
@@ -76,9 +78,9 @@ struct JobDescription {
 
   LIBRA_FIELDS(placement, spare_count, programs, checkpoint_directory, archive_directory, start_mode, rollback,
                checkpoint_redundancy, max_restarts, should_restart_on_survivors, is_join_mode, storage_timeout_s,
-               command, failure_timeout_s, grace_period_s, join_timeout_s, restart_timeout_s, is_strict_send,
-               network_mode, resume_command, resume_or_start_command, original_command, binding, should_print_bindings,
-               should_print_report, report_path, input_copy)
+               command, argument_paths, failure_timeout_s, grace_period_s, join_timeout_s, restart_timeout_s,
+               is_strict_send, network_mode, resume_command, resume_or_start_command, original_command, binding,
+               should_print_bindings, should_print_report, report_path, input_copy)
 };
 
 inline Duration convert_to_duration(double seconds) {

@@ -24,7 +24,7 @@ std::uint64_t compute_parameter_digest(const JobDescription& job) {
 
 // Only in join mode can a process of another job ask for admission.
 std::uint64_t compute_command_digest(const JobDescription& job) {
-  return job.is_join_mode ? compute_checksum(encode(job.command)) : 0;
+  return job.is_join_mode ? storage::compute_command_digest(job.command) : 0;
 }
 
 // Identifies the running kernel and the network namespace. Returns nothing without /proc.

@@ -49,8 +49,9 @@ void SaveRequest::complete_with_verdict(const storage::SaveVerdict& verdict) {
     std::copy(verdict.call_digest.begin(), verdict.call_digest.end(), sum.begin());
     reason = describe_disagreement(engine_, sum);
   }
+  const char* result = verdict.may_be_committed ? "is not confirmed, but a restart may use it" : "failed";
   get_mutable_completion().error.emplace(verdict.failure->error_class,
-                                         format_text("the save of step {} failed: {}", step_, reason));
+                                         format_text("the save of step {} {}: {}", step_, result, reason));
 }
 
 }  // namespace libra

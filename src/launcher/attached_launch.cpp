@@ -103,6 +103,7 @@ std::vector<std::string> read_command(pid_t pid) {
 int attach_task(const ControlSocket& task_socket, pid_t task_pid) {
   JobDescription job = read_job_options();
   job.command = read_command(task_pid);
+  storage::add_argument_paths(job.command, 1, "", job.argument_paths);
   const TimePoint deadline = Clock::now() + convert_to_duration(job.join_timeout_s);
   PmiClient pmi(FileDescriptor(read_count_variable("PMI_FD")), deadline);
   job.placement = parse_process_mapping(pmi.get_value("PMI_process_mapping"), read_count_variable("PMI_SIZE"));

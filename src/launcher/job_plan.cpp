@@ -177,15 +177,16 @@ std::string resolve_program_path(const Program& program) {
   }
 }
 
-std::vector<std::string> list_command_words(const std::vector<Program>& programs) {
-  std::vector<std::string> words;
-  for (const Program& program : programs) {
+void describe_command(JobDescription& job) {
+  std::vector<std::string>& words = job.command;
+  for (const Program& program : job.programs) {
     if (program.arguments.empty()) continue;
     if (!words.empty()) words.emplace_back(":");
     words.push_back(resolve_program_path(program));
+    const std::size_t first_index = words.size();
     words.insert(words.end(), program.arguments.begin() + 1, program.arguments.end());
+    storage::add_argument_paths(words, first_index, program.working_directory, job.argument_paths);
   }
-  return words;
 }
 
 std::pair<LaunchMode, std::vector<Host>> select_hosts(const CommandLine& command,
@@ -216,7 +217,7 @@ JobPlan plan_job(const CommandLine& command, const std::vector<Host>& slurm_host
   if (job.rollback.is_set()) job.start_mode = select_rollback_mode(job);
   job.binding = select_binding(command);
   job.is_join_mode = mode == LaunchMode::kJoin;
-  if (!job.checkpoint_directory.empty()) job.command = list_command_words(job.programs);
+  if (!job.checkpoint_directory.empty()) describe_command(job);
   job.placement = hosts.empty() ? place_on_nodes(command, job.programs) : place_on_hosts(command, hosts, job.programs);
   if (job.placement.get_local_rank_count(0) > kMaxLocalRankCount) {
     throw_error(ErrorClass::kArgument, "-n={} exceeds the limit of {} ranks per node", job.placement.get_rank_count(),

@@ -48,6 +48,7 @@ void Epoch::handle_tick() {
     send_status(choose_coordinator());
   }
   if (choose_coordinator() == index_ || is_spare_without_nodes()) invite_requesters();
+  report_acknowledged_checkpoint();
 }
 
 void Epoch::handle_member_message(Message message) {
@@ -57,7 +58,11 @@ void Epoch::handle_member_message(Message message) {
     monitor_.handle_heartbeat(sender_index, *heartbeat, digest);
     send_heartbeats(leases_.handle_heartbeat(sender_index, *heartbeat));
     if (heartbeat->gossip_digest != digest) gossip_.send_state(sender_index);
+    if (heartbeat->gossip_digest == digest)
+      acknowledgements_.record_version(sender_index, get_stop_state().checkpoint.version);
   } else if (const auto* update = std::get_if<GossipUpdate>(&message.payload)) {
+    acknowledgements_.record_version(sender_index, update->stop_state.checkpoint.version);
+    report_acknowledged_checkpoint();
     gossip_.merge_notices(update->notices);
     merge_stop_state(update->stop_state);
   } else if (const auto* poll = std::get_if<Poll>(&message.payload)) {
@@ -100,6 +105,7 @@ void Epoch::merge_stop_state(StopState stop_state) {
   const bool had_cause = get_stop_state().cause.has_value();
   stop_state.has_succeeded = stop_state.has_succeeded && !get_stop_state().has_succeeded && acceptor_.accept_success();
   if (!gossip_.merge_stop_state(stop_state)) return;
+  report_acknowledged_checkpoint();
   if (stop_state.has_succeeded) coordinator_.send_polls();
   if (!get_stop_state().cause) return;
   attempt_.stop(describe_cause(*get_stop_state().cause, view_, index_));
@@ -190,6 +196,15 @@ void Epoch::send_status(int recipient_index, std::optional<LeaseReply> lease_rep
   context_.send(view_.get_member(recipient_index),
                 Status{needs_coordinator(), get_stop_state(), result_, monitor_.list_silences_s(),
                        std::move(lease_reply), context_.is_vote_stalled()});
+}
+
+// A spare leaves at check_spare_timeout(). One more failure timeout covers its later start of that period.
+void Epoch::report_acknowledged_checkpoint() {
+  if (!view_.is_node(index_)) return;
+  const double relative_timeout =
+      2 + convert_to_seconds(context_.options.restart_timeout) / convert_to_seconds(context_.get_silence_limit());
+  acknowledgements_.report_if_complete(get_stop_state().checkpoint.version,
+                                       [&](int index) { return is_neighbor_silent(index, relative_timeout); });
 }
 
 JoinReply Epoch::create_join_reply() const {

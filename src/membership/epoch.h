@@ -6,6 +6,7 @@
 #include "membership/election.h"
 #include "membership/link_monitor.h"
 #include "membership/local_attempt.h"
+#include "membership/spare_acknowledgements.h"
 
 namespace libra::membership {
 
@@ -50,6 +51,7 @@ class Epoch {
   void send_status(int recipient_index, std::optional<LeaseReply> lease_reply = std::nullopt);
   JoinReply create_join_reply() const;
   void invite_requesters();
+  void report_acknowledged_checkpoint();
 
   Context& context_;
   const View view_;
@@ -63,6 +65,7 @@ class Epoch {
   LinkMonitor monitor_;
   Election election_;
   Coordinator coordinator_;
+  SpareAcknowledgements acknowledgements_{context_, view_};
   std::optional<AttemptResult> result_;
   TimePoint invitation_time_;
 };

@@ -45,6 +45,8 @@ class MembershipHost {
   virtual void stop_attempt(const StopCause& cause) = 0;
   // Any agent has confirmed this checkpoint or resumed from it. It may be repeated.
   virtual void handle_checkpoint(const CheckpointSummary& checkpoint) = 0;
+  // On the node of a one-node attempt: every spare that may still restart the job knows of the checkpoint of `version`.
+  virtual void handle_checkpoint_acknowledged(std::uint64_t version) = 0;
   // A notice from broadcast_notice(), once on every agent, the sender included.
   virtual void deliver_notice(ByteView notice) = 0;
   // The last command. End any remaining ranks, flush the messages already sent, and exit. `is_reporter` is true on

@@ -70,6 +70,7 @@ struct NodeOptions {
   std::string archive_directory;  // A; may be empty
   RollbackRequest rollback;
   ResumeEvidence resume_evidence;
+  ArgumentPaths argument_paths;  // of `command`
 
   int get_node_number() const { return node_number.value_or(node_index); }
   std::string get_node_directory() const { return join_path(directory, format_node_name(get_node_number())); }

@@ -23,6 +23,7 @@ void scan_checkpoint(Disk& disk, const std::string& path, SeriesId id, Version v
       series.attempts.insert(*attempt);
       series.max_generation = std::max(series.max_generation, attempt->first);
     }
+    if (const auto digest = parse_finish_name(name)) series.finished_commands.insert(*digest);
     if (name == kConfirmationFileName) series.confirmed_versions.insert(version);
   }
   if (std::find(names.begin(), names.end(), kCommitFileName) == names.end()) {
@@ -70,6 +71,7 @@ void merge_series(SeriesInventory& series, SeriesInventory other) {
   series.given_up_commits.merge(other.given_up_commits);
   series.uncommitted_versions.merge(other.uncommitted_versions);
   series.confirmed_versions.merge(other.confirmed_versions);
+  series.finished_commands.merge(other.finished_commands);
   series.attempts.merge(other.attempts);
   merge(series.conflict, std::move(other.conflict));
 }

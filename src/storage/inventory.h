@@ -22,6 +22,7 @@ struct SeriesInventory {
   std::set<SeriesId> discarded_series;
   std::set<SeriesId> pending_discards;
   Version finished_version = 0;
+  std::set<std::uint64_t> finished_commands;  // the digests of those that have finished with a checkpoint of format 1
   std::map<Generation, bool> may_have_confirmed;     // for the generations that have an intact attempt record
   std::map<Version, CommitRecord> commits;           // the highest revision of each
   std::map<Version, std::string> damaged_commits;    // the error of one damaged copy
@@ -59,7 +60,7 @@ struct SeriesInventory {
 
   LIBRA_FIELDS(example_path, job_ids, started_job_ids, max_generation, void_range, rollbacks, sealed_archives, seals,
                discarded_series, pending_discards, finished_version, may_have_confirmed, commits, damaged_commits,
-               given_up_commits, uncommitted_versions, confirmed_versions, attempts, conflict)
+               given_up_commits, uncommitted_versions, confirmed_versions, attempts, finished_commands, conflict)
 };
 
 struct Inventory {

@@ -29,6 +29,7 @@ std::optional<Number> parse_name(const std::string& name, std::string (*format_n
 std::string format_node_name(int node_index) { return format_text("node-{}", node_index); }
 std::string format_series_name(SeriesId series) { return format_text("job-{:016x}", series); }
 std::string format_attempt_name(Generation generation) { return format_text("attempt-{}", generation); }
+std::string format_finish_name(std::uint64_t command_digest) { return format_text("finished-{}", command_digest); }
 std::string format_seal_name(Generation generation) { return format_text("seal-{}", generation); }
 std::string format_shard_name(int rank) { return format_text("rank-{}", rank); }
 
@@ -52,6 +53,7 @@ std::string format_checkpoint_name(Version version) {
 std::optional<int> parse_node_name(const std::string& name) { return parse_name(name, format_node_name); }
 std::optional<SeriesId> parse_series_name(const std::string& name) { return parse_name(name, format_series_name, 16); }
 std::optional<Generation> parse_attempt_name(const std::string& name) { return parse_name(name, format_attempt_name); }
+std::optional<std::uint64_t> parse_finish_name(const std::string& name) { return parse_name(name, format_finish_name); }
 std::optional<Generation> parse_seal_name(const std::string& name) { return parse_name(name, format_seal_name); }
 std::optional<int> parse_shard_name(const std::string& name) { return parse_name(name, format_shard_name); }
 

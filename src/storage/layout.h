@@ -60,6 +60,7 @@ std::string format_series_name(SeriesId series);
 std::string format_attempt_name(Generation generation);
 std::string format_checkpoint_name(Version version);
 std::string format_shard_name(int rank);
+std::string format_finish_name(std::uint64_t command_digest);
 std::string format_seal_name(Generation generation);
 std::string format_unseal_name(Generation generation, std::uint64_t job_id);
 // The name of a shard does not depend on `generation`.
@@ -72,6 +73,7 @@ std::optional<SeriesId> parse_series_name(const std::string& name);
 std::optional<Generation> parse_attempt_name(const std::string& name);
 std::optional<Version> parse_checkpoint_name(const std::string& name);
 std::optional<int> parse_shard_name(const std::string& name);
+std::optional<std::uint64_t> parse_finish_name(const std::string& name);
 std::optional<Generation> parse_seal_name(const std::string& name);
 std::optional<std::pair<Generation, std::uint64_t>> parse_unseal_name(const std::string& name);
 std::optional<std::pair<FileId, Generation>> parse_fragment_name(const std::string& name);

@@ -143,6 +143,7 @@ void NodeStore::write_attempt_record(AttemptRecord record) {
 void NodeStore::write_void_range(const VoidRange& range) {
   AttemptRecord record = get_attempt();
   record.void_range = range;
+  record.may_have_confirmed &= get_generation(range.base) == record.generation;
   write_attempt_record(std::move(record));
 }
 
@@ -151,8 +152,15 @@ void NodeStore::record_possible_confirmation() {
   update_attempt_record([](AttemptRecord& record) { record.may_have_confirmed = true; });
 }
 
-void NodeStore::record_job_finish(Version last_version) {
-  update_final_record([&](AttemptRecord& record) { record.finished_version = last_version; });
+void NodeStore::record_job_finish(const CommitRecord& checkpoint) {
+  if (checkpoint.command.empty()) {
+    const std::string name = format_finish_name(compute_command_digest(options_.command));
+    capture_failure([&] {
+      create_temporary_file(name)->close(Durability::kDurable);
+      publish_files(checkpoint.version, {name});
+    });
+  }
+  update_final_record([&](AttemptRecord& record) { record.finished_version = checkpoint.version; });
 }
 
 void NodeStore::record_possible_seal() {

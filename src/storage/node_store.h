@@ -26,10 +26,11 @@ class NodeStore {
   // The remaining methods need an attempt record.
   const AttemptRecord& get_attempt() const { return *memory_.attempt; }
   void write_attempt_record(AttemptRecord record);
+  // The base of `range` is the last confirmed version.
   void write_void_range(const VoidRange& range);
   // Call it after the commit record of a save, before the save is confirmed.
   void record_possible_confirmation();
-  void record_job_finish(Version last_version);
+  void record_job_finish(const CommitRecord& checkpoint);
   // Call it before the archive is sealed.
   void record_possible_seal();
   // Rewrites the attempt record if the directory has been emptied since.

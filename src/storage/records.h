@@ -5,6 +5,7 @@
 #include <set>
 #include <vector>
 
+#include "storage/command.h"
 #include "storage/layout.h"
 #include "storage/record_frame.h"
 
@@ -32,9 +33,6 @@ struct FragmentSet {
   std::uint64_t compute_fragment_size() const;
   LIBRA_FIELDS(generation, data_count, encoded_sizes, checksums)
 };
-
-// The programs of a job with their arguments.
-using Command = std::vector<std::string>;
 
 // It exists only if the save was valid and every shard and fragment that it names was durable.
 struct CommitRecord {

@@ -151,19 +151,28 @@ std::string format_command(const Command& command) {
   return text.size() <= kMaxCommandTextLength ? text : text.substr(0, kMaxCommandTextLength) + "...";
 }
 
+// A checkpoint of format version 1 has no command, so only the command that has finished with it has finished its job.
+bool has_job_finished(const SeriesInventory& series, Version version, const Survey& survey) {
+  if (version > series.finished_version || series.rollbacks.contains(series.finished_version)) return false;
+  return !series.commits.at(version).command.empty() || series.finished_commands.empty() ||
+         std::ranges::any_of(survey.commands, [&](const auto& entry) {
+           return series.finished_commands.contains(compute_command_digest(entry.first));
+         });
+}
+
 // A checkpoint that records neither its job's command nor its end passes.
 void check_is_same_unfinished_job(const SeriesInventory& series, const Survey& survey, const NodeOptions& options) {
   const std::vector<Version> versions = series.list_valid_versions();
   if (versions.empty()) return;
   const Command& command = series.commits.at(versions.front()).command;
-  const bool is_same_command = command.empty() || survey.commands.contains(command);
-  if (is_same_command &&
-      (versions.front() > series.finished_version || series.rollbacks.contains(series.finished_version)))
-    return;
+  const bool has_same_command = command.empty() || std::ranges::any_of(survey.commands, [&](const auto& entry) {
+                                  return is_same_command(command, entry.first, entry.second);
+                                });
+  if (has_same_command && !has_job_finished(series, versions.front(), survey)) return;
   throw_error(
       ErrorClass::kIo, "--resume-or-start: {} holds a checkpoint ({}) of {}: {}", describe_location(series, options),
       describe_series(series),
-      is_same_command ? "a job that has finished" : format_text("another command, '{}'", format_command(command)),
+      has_same_command ? "a job that has finished" : format_text("another command, '{}'", format_command(command)),
       kStartOptionHint);
 }
 

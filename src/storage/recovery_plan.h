@@ -12,7 +12,8 @@ struct Survey {
   Outcome failure;
   std::set<StartMode> modes;
   std::set<RollbackRequest> rollback_requests;
-  std::set<Command> commands;  // hosts that join by themselves may differ in paths and arguments
+  // Hosts that join by themselves may differ in paths and arguments.
+  std::set<std::pair<Command, ArgumentPaths>> commands;
   Version confirmed_version = 0;
   Inventory inventory;  // of D
   Inventory archive;    // empty unless needs_archive_survey()

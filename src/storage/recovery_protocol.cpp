@@ -36,7 +36,7 @@ void RecoveryProtocol::survey_directories(const Outcome& claim_failure) {
   const JobMemory& memory = context_.store.get_memory();
   Survey survey{.modes = {options_.mode},
                 .rollback_requests = {options_.rollback},
-                .commands = {options_.command},
+                .commands = {{options_.command, options_.argument_paths}},
                 .confirmed_version = memory.confirmed_version};
   survey.failure = context_.run_locally([this] { context_.store.adopt_unclaimed_directories(); });
   merge(survey.failure, read_directories([&](const std::string& directory) {
@@ -195,13 +195,10 @@ void RecoveryProtocol::check_copies(const CopyMap& copies) {
   if (!options_.archive_directory.empty() && !std::exchange(has_tried_archive_, true))
     return fetch_archived_shards(checkpoint, copies.list_lost_ranks(checkpoint));
   if (copies.fetch_failure) {
-    return refuse_attempt(
-        add_prefix(
-            copies.fetch_failure,
-            format_text(
-                "cannot resume: the checkpoint of step {} is missing {}, which cannot be copied from --archive-dir",
-                checkpoint.step, format_rank_list(copies.list_lost_ranks(checkpoint)))),
-        assess_redundancy(options_, copies).incomplete_nodes);
+    const std::string text =
+        format_text("cannot resume: the checkpoint of step {} is missing {}, which cannot be copied from --archive-dir",
+                    checkpoint.step, format_rank_list(copies.list_lost_ranks(checkpoint)));
+    return refuse_attempt(add_prefix(copies.fetch_failure, text), assess_redundancy(options_, copies).incomplete_nodes);
   }
   if (plan_.rollback.allows_older && !plan_.older_versions.empty()) {
     warnings_.push_back("warning: going back: " + loss->text);
@@ -246,7 +243,13 @@ void RecoveryProtocol::rebuild_shards(const CopyMap& copies) {
   capture_failure([this] { context_.store.remove_stale_rank_files(); });
   context_.tolerated_loss_count = state.tolerated_loss_count;
   unprotected_nodes_ = std::move(state.unprotected_nodes);
-  context_.fetcher.start(checkpoint, copies, std::bind_front(&RecoveryProtocol::write_commit_record, this));
+  copies_ = copies;
+  std::vector<int> ranks;
+  for (int rank = options_.placement.get_first_rank(options_.node_index);
+       rank < options_.placement.get_first_rank(options_.node_index + 1); ++rank) {
+    if (!copies.is_in_place({rank})) ranks.push_back(rank);
+  }
+  context_.fetcher.start(checkpoint, copies, ranks, std::bind_front(&RecoveryProtocol::write_commit_record, this));
 }
 
 void RecoveryProtocol::write_commit_record(Outcome rebuild_failure) {
@@ -288,7 +291,8 @@ void RecoveryProtocol::write_decision(Outcome failure) {
 
 // The decision is reported as soon as it binds later attempts, and the ranks start during the deletions.
 void RecoveryProtocol::finish_recovery(const Outcome& failure) {
-  if (failure) return refuse_attempt(add_prefix(failure, "cannot repair --checkpoint-dir " + options_.directory));
+  if (failure)
+    return handle_rebuild_failure(*add_prefix(failure, "cannot repair --checkpoint-dir " + options_.directory));
   context_.server.clear();
   context_.checkpoint = plan_.checkpoint;
   context_.previous_checkpoint = plan_.previous_checkpoint;
@@ -297,6 +301,35 @@ void RecoveryProtocol::finish_recovery(const Outcome& failure) {
   handler_({.unprotected_nodes = unprotected_nodes_, .warnings = warnings_});
   context_.store.remove_obsolete_files(get_horizon(), plan_.list_kept_versions());
   context_.store.remove_series(plan_.obsolete_series);
+}
+
+// A node that has no space for its shards leaves the job with its files, so the others first rebuild what needs those.
+void RecoveryProtocol::handle_rebuild_failure(const Failure& failure) {
+  if (!plan_.checkpoint || options_.epoch <= 1) return refuse_attempt(failure);
+  NodeSet local;
+  const auto error = failure.disk_errors.find(options_.get_node_number());
+  if (error != failure.disk_errors.end() && error->second.is_full) local.indices.insert(options_.node_index);
+  context_.reducer.start_round(std::move(local), [this, failure](const NodeSet& full_nodes) {
+    const auto handle_fetch = [this, failure](const Outcome&) {
+      context_.reducer.start_round(Outcome(), [this, failure](const Outcome&) { refuse_attempt(failure); });
+    };
+    context_.fetcher.start(*plan_.checkpoint, copies_, select_ranks_to_evacuate(full_nodes.indices), handle_fetch);
+  });
+}
+
+std::vector<int> RecoveryProtocol::select_ranks_to_evacuate(const std::set<int>& full_nodes) const {
+  if (full_nodes.contains(options_.node_index)) return {};
+  CopyMap remaining_copies = copies_;
+  std::erase_if(remaining_copies.files,
+                [&](const auto& entry) { return full_nodes.contains(entry.second.source.value_or(-1)); });
+  const std::ptrdiff_t node_count = options_.placement.get_node_count() - std::ssize(full_nodes);
+  const std::ptrdiff_t position =
+      options_.node_index - std::distance(full_nodes.begin(), full_nodes.lower_bound(options_.node_index));
+  std::vector<int> ranks = remaining_copies.list_lost_ranks(*plan_.checkpoint);
+  std::erase_if(ranks, [&](int rank) {
+    return !full_nodes.contains(options_.placement.get_node_index(rank)) || rank % node_count != position;
+  });
+  return ranks;
 }
 
 void RecoveryProtocol::refuse_attempt(const Outcome& failure, std::optional<std::map<int, int>> incomplete_nodes) {

@@ -32,6 +32,14 @@ struct RecoveryResult {
   std::vector<std::string> warnings;
 };
 
+struct NodeSet {
+  std::set<int> indices;
+
+  LIBRA_FIELDS(indices)
+};
+
+inline void merge(NodeSet& nodes, NodeSet other) { nodes.indices.merge(other.indices); }
+
 class RecoveryProtocol {
  public:
   // Gets the same result on every node. Without a refusal, context.checkpoint is set if there is one to resume from.
@@ -68,6 +76,8 @@ class RecoveryProtocol {
                                 const char* consequence);
   void write_decision(Outcome failure);
   void finish_recovery(const Outcome& failure);
+  void handle_rebuild_failure(const Failure& failure);
+  std::vector<int> select_ranks_to_evacuate(const std::set<int>& full_nodes) const;
   void refuse_attempt(const Outcome& failure, std::optional<std::map<int, int>> incomplete_nodes = std::nullopt);
   Version get_horizon() const { return compose_version(plan_.attempt.generation, 0); }
 
@@ -78,6 +88,7 @@ class RecoveryProtocol {
   std::deque<StoredCopy> unverified_copies_;
   std::optional<BlockReader> reader_;  // of the first unverified copy
   CopyMap local_copies_;
+  CopyMap copies_;                  // of all nodes, from the start of the rebuild
   bool has_tried_archive_ = false;  // for the shards of plan_.checkpoint
   bool has_skipped_archive_ = false;
   std::vector<std::string> warnings_;

@@ -17,6 +17,11 @@ void merge(StoreReport& report, StoreReport other) {
   merge(report.files, std::move(other.files));
 }
 
+void merge(RevocationReport& report, RevocationReport other) {
+  report.may_have_commit_record |= other.may_have_commit_record;
+  report.has_void_range |= other.has_void_range;
+}
+
 void SaveProtocol::start(std::vector<RankShard> shards, VerdictHandler handler) {
   handler_ = std::move(handler);
   ++sequence_;
@@ -27,7 +32,10 @@ void SaveProtocol::start(std::vector<RankShard> shards, VerdictHandler handler) 
     batch.shards.emplace_back([this, shard] { return BlockReader(shard.file, shard.byte_count, options_.block_size); });
   }
   if (vote.failure) batch.shards.clear();
-  const StoreReport report{vote, {}, context_.environment.scheduler.get_unix_time_s(), options_.command};
+  const StoreReport report{vote,
+                           {},
+                           context_.environment.scheduler.get_unix_time_s(),
+                           resolve_arguments(options_.command, options_.argument_paths)};
   context_.sender.start_batch(std::move(batch), [this, report](BatchReport files) {
     StoreReport own_report = report;
     own_report.files = std::move(files);
@@ -82,14 +90,23 @@ void SaveProtocol::confirm_save() {
   context_.store.remove_obsolete_files(version, {context_.previous_checkpoint.value_or(KeptCheckpoint()).version});
 }
 
-// The range also covers a record that returns on an old disk, but a full disk may have no space for it. If a faulty
-// disk keeps its record, the shards stay too, so that a restart which finds that record can use it.
+// The range also covers a record that returns on an old disk, and a full disk has space for it once the shards are
+// gone. If a faulty disk keeps its record, the shards stay too, so that a restart which finds that record can use it.
 void SaveProtocol::revoke_commit(const Failure& failure) {
   const Outcome removal_failure = capture_failure([this] { context_.store.remove_commit_record(get_version()); });
-  capture_failure([this] { context_.store.write_void_range({get_confirmed_version(), get_version() + 1}); });
-  context_.reducer.start_round(removal_failure, [this, failure](const Outcome& result) {
-    result ? std::exchange(handler_, nullptr)({failure}) : abort_save({failure});
+  const RevocationReport report{removal_failure.has_value(), void_save()};
+  context_.reducer.start_round(report, [this, failure, report](const RevocationReport& result) {
+    if (!result.may_have_commit_record) {
+      context_.store.remove_checkpoint(get_version());
+      if (!report.has_void_range) void_save();
+    }
+    std::exchange(handler_, nullptr)(
+        {.failure = failure, .may_be_committed = result.may_have_commit_record && !result.has_void_range});
   });
+}
+
+bool SaveProtocol::void_save() {
+  return !capture_failure([this] { context_.store.write_void_range({get_confirmed_version(), get_version() + 1}); });
 }
 
 void SaveProtocol::abort_save(const SaveVerdict& verdict) {

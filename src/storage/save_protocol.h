@@ -33,6 +33,16 @@ struct StoreReport {
 
 void merge(StoreReport& report, StoreReport other);
 
+// The value of round 3.
+struct RevocationReport {
+  bool may_have_commit_record = false;
+  bool has_void_range = false;
+
+  LIBRA_FIELDS(may_have_commit_record, has_void_range)
+};
+
+void merge(RevocationReport& report, RevocationReport other);
+
 class SaveProtocol {
  public:
   // Gets the same verdict on every node. Without a failure, context.checkpoint is the new checkpoint.
@@ -51,6 +61,7 @@ class SaveProtocol {
   void write_commit_record();
   void confirm_save();
   void revoke_commit(const Failure& failure);
+  bool void_save();  // returns whether the range is durable
   void abort_save(const SaveVerdict& verdict);
   Version get_version() const { return compose_version(context_.store.get_attempt().generation, sequence_); }
   Version get_confirmed_version() const { return context_.checkpoint ? context_.checkpoint->version : 0; }

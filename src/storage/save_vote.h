@@ -28,8 +28,9 @@ struct SaveVerdict {
   // The nonzero sum of the digests if that is the failure, for a rank to describe. Otherwise empty.
   std::vector<std::uint64_t> call_digest;
   bool is_repeated_failure = false;
+  bool may_be_committed = false;  // no disk could record the failure, so a restart may use the save
 
-  LIBRA_FIELDS(failure, call_digest, is_repeated_failure)
+  LIBRA_FIELDS(failure, call_digest, is_repeated_failure, may_be_committed)
 };
 
 // `vote` covers all ranks.

@@ -4,13 +4,13 @@
 
 namespace libra::storage {
 
-void ShardFetcher::start(const CommitRecord& checkpoint, const CopyMap& copies, OutcomeHandler handler) {
+void ShardFetcher::start(const CommitRecord& checkpoint, const CopyMap& copies, const std::vector<int>& ranks,
+                         OutcomeHandler handler) {
+  failure_.reset();
   handler_ = std::move(handler);
   version_ = checkpoint.version;
   const int node_index = environment_.options.node_index;
-  const Placement& placement = environment_.options.placement;
-  for (int rank = placement.get_first_rank(node_index); rank < placement.get_first_rank(node_index + 1); ++rank) {
-    if (copies.is_in_place({rank})) continue;
+  for (const int rank : ranks) {
     const std::vector<FileId> files = copies.select_sources(checkpoint, rank);
     std::vector<int> source_nodes(files.size());
     std::ranges::transform(files, source_nodes.begin(), [&](const FileId& file) {

@@ -1,4 +1,4 @@
-// Rebuilds those shards of this node's ranks that are not in its directory. It reads from all sources of a shard at
+// Rebuilds shards in this node's directory. It reads from all sources of a shard at
 // once, and on into the next shards.
 //
 // Invariant: at most options.window_size bytes per source of a shard, and one stripe, are requested and not written.
@@ -19,8 +19,9 @@ class ShardFetcher {
   ShardFetcher(const Environment& environment, FileServer& local_server, BatchWriter& writer)
       : environment_(environment), local_server_(local_server), writer_(writer) {}
 
-  // `copies` has a source for every shard. `handler` runs, never from this call, once the shards are durable.
-  void start(const CommitRecord& checkpoint, const CopyMap& copies, OutcomeHandler handler);
+  // `copies` has a source for the shards of `ranks`. `handler` runs, never from this call, once the shards are durable.
+  void start(const CommitRecord& checkpoint, const CopyMap& copies, const std::vector<int>& ranks,
+             OutcomeHandler handler);
   void handle_reply(const ReadReply& reply, ByteView payload);
 
  private:

@@ -5,12 +5,15 @@ import os
 import shlex
 import shutil
 import signal
+import time
 from dataclasses import replace
 
 import pytest
 
 from support.archive import Archive
 from support.join_job import JoinJob
+from support.paths import SOURCE_DIRECTORY
+from support.waiting import wait_until
 
 
 @pytest.fixture
@@ -133,3 +136,73 @@ def test_a_job_that_is_lost_before_its_rollback_prints_a_command_that_goes_back(
     command = job.wait().stderr.partition(" run: ")[2].splitlines()[0]
     disk_faults.clear_rules()
     assert client.get_results(runner.run_command(*shlex.split(command))) == ["restore 1 intact"]
+
+
+def test_the_only_node_confirms_its_first_save_once_the_spare_knows_of_it(client, hosts):
+    hosts.start_hosts(1, 1, *client.create_program_arguments("restore gate=1 save=1"))
+    hosts.wait_for_output("restore none")
+    wait_until(lambda: (hosts.get_disk_path(1) / "node-1" / "vote").exists(), "the spare to join")
+    hosts.signal_host(1, signal.SIGSTOP)
+    client.open_gate(1)
+    wait_until(lambda: any(hosts.get_disk_path(0).glob("*/*/checkpoint-1-1/commit")), "the commit record")
+    time.sleep(0.5)  # Lets a verdict that is not held reach the rank.
+    assert "save 1 ok" not in hosts.read_stdout()
+    hosts.signal_host(1, signal.SIGCONT)
+    hosts.wait_for_success()
+    assert "save 1 ok" in hosts.read_stdout()
+
+
+def test_resume_or_start_compares_the_files_that_arguments_name(client, runner, tmp_path):
+    def run_case(name):
+        options = ["--checkpoint-dir", client.directory, "--max-restarts", 0, "--resume-or-start"]
+        return runner.run_mpiexec(*options, "sh", "model", "output", cwd=tmp_path / name)
+
+    program = shlex.join(map(str, client.create_program_arguments("restore save=7 kill")))
+    for name in ("a", "b"):
+        (tmp_path / name).mkdir()
+        (tmp_path / name / "model").write_text(f'touch "$1"; exec {program}')
+    run_case("a")
+    assert f"{tmp_path}/a/model output'" in run_case("b").stderr
+    assert "restore 7 intact" in run_case("a").stdout
+    (tmp_path / "a" / "output").unlink()
+    assert "restore 7 intact" in run_case("a").stdout
+
+
+def test_another_command_does_not_finish_the_job_of_a_version_1_checkpoint(client):
+    shutil.copytree(SOURCE_DIRECTORY / "tests" / "fixtures" / "checkpoint_format_1", client.directory)
+    client = replace(client, rank_count=3)
+    assert client.collect_results("files restore barrier", "--resume") == ["restore 42 intact"]
+    assert client.collect_results("files restore", "--resume-or-start") == ["restore 42 intact"]
+
+
+def test_a_failed_and_an_interrupted_first_save_are_no_checkpoint(client, disk_faults):
+    disk_faults.fail_calls("open_new", "checkpoints/node-1/*/commit.tmp", errno.ENOSPC)
+    job = client.start_script("restore save=1 gate=1 save=2")
+    job.wait_for_output("the save of step 1 failed", 2)
+    disk_faults.clear_rules()
+    disk_faults.hang_calls("open_new", "checkpoints/*/commit.tmp")
+    client.open_gate(1)
+    disk_faults.wait_for_injection("node-0")
+    job.kill_processes()
+    disk_faults.clear_rules()
+    assert client.collect_results("restore", "--resume-or-start") == ["restore none"]
+
+
+def test_a_save_whose_failure_no_disk_can_record_is_not_called_failed(client, disk_faults):
+    client = replace(client, rank_count=1, node_count=1)
+    job = client.start_script("restore gate=1 save=1")
+    job.wait_for_output("restore none")
+    disk_faults.hang_calls("rename", "checkpoints/*/commit")
+    client.open_gate(1)
+    disk_faults.wait_for_injection()
+    disk_faults.write_rules([f"fsync fail {errno.EIO} {client.directory}/*\n"])
+    assert "the save of step 1 is not confirmed, but a restart may use it" in job.wait().stdout
+
+
+def test_the_files_of_a_full_node_outlast_its_exit(client, hosts, disk_faults):
+    options = ["-ppn", 2, "--restart-timeout", 2, "--grace-period", 1]
+    hosts.start_hosts(4, 0, *options, *client.create_program_arguments("restore save=1 sleep"))
+    hosts.wait_for_output("save 1 ok", 8)
+    disk_faults.fail_calls("open_new", "disk3/*/rank-*.tmp", errno.ENOSPC)
+    hosts.kill_hosts(1, 2)
+    hosts.wait_for_output("restore 1 intact", 8)

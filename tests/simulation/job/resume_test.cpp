@@ -106,6 +106,18 @@ TEST_F(ResumeScenario, AbsentSparesThatCannotHaveContinuedTheJobDoNotPreventTheR
   }
 }
 
+TEST_F(ResumeScenario, TheSaveOfTheOnlyNodeIsAcknowledgedOnceEachSpareKnowsOfItOrHasLeft) {
+  for (const Duration cut_duration : {Duration(20s), kForever}) {
+    SimulatedJob& job = start_job({.cluster = {.node_count = 1, .spare_count = 2}, .save_count = 100}, 0);
+    job.cut_between({0, 1}, {2}, cut_duration);
+    job.cut_between({2}, {0, 1}, cut_duration);
+    run_for(19s);
+    EXPECT_EQ(job.cluster.get_agent(0).acknowledged_version, 0U);
+    wait_until([&] { return job.cluster.get_agent(0).acknowledged_version != 0; });
+    EXPECT_EQ(job.cluster.get_agent(2).outcome.has_value(), cut_duration == kForever);
+  }
+}
+
 TEST_F(ResumeScenario, TheOnlyNodeCreatesNoJobWhileNoRendezvousHostAnswers) {
   SimulatedJob& job = start_job({{.node_count = 1, .spare_count = 2}});
   job.cut_power(0);

@@ -54,6 +54,7 @@ class SimulatedAgent : public MembershipHost {
   void persist_last_record(Bytes record, VoterRole role) override;
   std::vector<int> list_linked_nodes() override;
   void handle_checkpoint(const CheckpointSummary& checkpoint) override;
+  void handle_checkpoint_acknowledged(std::uint64_t version) override { acknowledged_version = version; }
   std::string format_resume_hint() override;
   void start_attempt(const Roster& roster, int node_index) override;
   void renew_lease(const Lease& lease) override;
@@ -70,6 +71,7 @@ class SimulatedAgent : public MembershipHost {
   bool is_reporter = false;
   bool ignores_errors = false;   // the ranks then use their whole grace period
   bool has_disk_failed = false;  // the agent then exits once its ranks have ended
+  std::uint64_t acknowledged_version = 0;
   Duration exit_delay{};
   std::int64_t sent_message_count = 0;
 

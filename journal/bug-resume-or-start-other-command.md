@@ -1,0 +1,14 @@
+# `--resume-or-start` confused two commands
+
+Found by model testers of restarts and of storage. The first case is K21.
+
+**`known_k21_resume_or_start_continues_other_run`.** Only a command's first word was resolved, so `nice ./model` was the same in every directory. A checkpoint now records the
+absolute path of each argument that names a file. Either form of an argument matches, so that an output file which appears or disappears refuses nothing, and
+older records still match. Test: `test_resume_or_start_compares_the_files_that_arguments_name`. It costs one `stat` per argument.
+
+**Still open.** Inputs that no argument names are not compared (`tests/known_issues/test_resume.py`), nor is anything for a checkpoint of format version 1. Comparing the working directory
+would catch most of the former, but it refuses a resubmission from another directory, which the manual allows and
+`test_an_unfinished_job_resumes_with_its_step_and_time` requires. The launcher cannot tell the two apart.
+
+**`other_command_marks_version_1_checkpoint_finished`.** Such a checkpoint has no command, so any job that ended with it finished it. That job now leaves the digest of
+its command in a file's name, and only that command is refused. Test: `test_another_command_does_not_finish_the_job_of_a_version_1_checkpoint`.

@@ -1,0 +1,14 @@
+# What a failed commit left behind
+
+Found by model testers of storage and of restarts, and by the simulations (K45, K46). All three are in `SaveProtocol::revoke_commit`.
+
+| Case | Cause | Fix | Test |
+|---|---|---|---|
+| `known_k45_failed_and_interrupted_first_saves_block_start` | `may_have_confirmed` stayed set | It is cleared with the void range while the attempt has confirmed nothing | `test_a_failed_and_an_interrupted_first_save_are_no_checkpoint` |
+| `failed_save_on_dead_disk_is_resumed_as_checkpoint` | The save was called failed although its record stayed and nothing voided it | No disk can be written then, so the error says that a restart may use the save | `test_a_save_whose_failure_no_disk_can_record_is_not_called_failed` |
+| K46, which has no script | A full disk had no space for the void range | It is written again after the save's shards are deleted | `RevokedSave.AFullDiskVoidsItOnceItsShardsAreDeleted` |
+
+Combining the nodes' flags with AND was rejected: one disk that returns to an earlier state would hide a confirmation. The fixes cost nothing in a save that succeeds.
+
+**Still open.** `interrupted_first_save_of_previous_release_is_refused`: format version 1 has no such flag, so its interrupted first save looks like lost commit records. Only
+a `commit.tmp` would prove the interruption, and a recovery deletes temporary files before its survey to free their space. No fix was built; the refusal names `--discard-checkpoints`.
