@@ -49,8 +49,9 @@ class Agent : public MembershipHost {
   }
 
   void run() {
+    const Bytes record = vote_file_ ? vote_file_->read_record() : Bytes();
     send_heartbeat();
-    membership_.start(vote_file_ ? vote_file_->read_record() : Bytes());
+    membership_.start(record);
     start_timer_.reset();
     while (!outcome_ && !is_launcher_closed_ && !has_disk_failed_) loop_.run_once();
     attempt_.reset();
@@ -179,6 +180,7 @@ class Agent : public MembershipHost {
       attempt_.emplace(AgentContext{loop_, job_, listener_, membership_, *processes_, storage, print_diagnostic,
                                     std::bind_front(&Agent::leave_job, this), first_attempt_time_},
                        roster, node_index);
+      if (is_suspended_) attempt_->get_ranks().send_signal(SIGSTOP, true);
     } catch (const Error& error) {
       membership_.report_cause(
           {StopKind::kInterrupt, 1,
@@ -224,6 +226,8 @@ class Agent : public MembershipHost {
   }
 
   void handle_request(const SignalRequest& request) {
+    if (request.is_job_wide && (request.signal_number == SIGSTOP || request.signal_number == SIGCONT))
+      is_suspended_ = request.signal_number == SIGSTOP;
     if (attempt_) attempt_->get_ranks().send_signal(request.signal_number, request.is_job_wide);
   }
 
@@ -247,6 +251,7 @@ class Agent : public MembershipHost {
   std::optional<CheckpointService> checkpoint_service_;
   bool is_checkpoint_known_ = false;
   bool is_standing_by_ = true;  // until the first attempt
+  bool is_suspended_ = false;
   bool has_disk_failed_ = false;
   TimePoint first_attempt_time_ = TimePoint::max();
   std::optional<Attempt> attempt_;

@@ -65,7 +65,11 @@ RankSupervisor::Handlers Attempt::create_rank_handlers() {
   return {.on_cause = [this](StopCause cause) { agent_.membership.report_cause(std::move(cause)); },
           .on_early_exit = [this](const StopCause& cause) { early_exit_detector_.handle_local_exit(cause); },
           .on_message = std::bind_front(&Attempt::handle_rank_message, this),
-          .on_ended = std::bind_front(&Attempt::handle_ranks_ended, this)};
+          .on_ended = std::bind_front(&Attempt::handle_ranks_ended, this),
+          .on_unusable_host =
+              [this](const std::string& error) {
+                handle_host_failure(format_text("{} cannot start the program: {}", format_own_node(), error));
+              }};
 }
 
 DeadlockService::Handlers Attempt::create_deadlock_handlers() {
@@ -149,13 +153,20 @@ void Attempt::handle_checkpoint_acknowledged(std::uint64_t version) {
 }
 
 void Attempt::handle_disk_failure(const std::string& finding) {
-  if (disk_failure_) return;
-  disk_failure_ =
-      format_text("the disk of node {} ({}) {}", roster_.node_numbers[links_.node_index], get_host_name(), finding);
+  handle_host_failure(format_text("the disk of {} {}", format_own_node(), finding));
+}
+
+std::string Attempt::format_own_node() const {
+  return format_text("node {} ({})", roster_.node_numbers[links_.node_index], get_host_name());
+}
+
+void Attempt::handle_host_failure(const std::string& reason) {
+  if (host_failure_) return;
+  host_failure_ = reason;
   std::vector<int> ranks(segment_.get_local_rank_count());
   std::iota(ranks.begin(), ranks.end(), segment_.get_first_rank());
   agent_.membership.report_cause(
-      {StopKind::kFailure, 1, format_text("{} failed: {}", format_rank_list(ranks), *disk_failure_), ranks});
+      {StopKind::kFailure, 1, format_text("{} failed: {}", format_rank_list(ranks), *host_failure_), ranks});
   report_result_if_complete();
 }
 
@@ -195,7 +206,7 @@ void Attempt::handle_ranks_ended(AttemptResult result) {
 
 // A job that ends by itself leaves a checkpoint with its full redundancy.
 void Attempt::report_result_if_complete() {
-  if (disk_failure_ && have_ranks_ended_) return agent_.leave_job(*disk_failure_);
+  if (host_failure_ && have_ranks_ended_) return agent_.leave_job(*host_failure_);
   if (!result_) return;
   if (redundancy_ && redundancy_->is_repairing && !is_stopping_) return;
   agent_.membership.handle_attempt_ended(*std::exchange(result_, std::nullopt));

@@ -25,7 +25,7 @@ struct AgentContext {
   RankProcesses& processes;
   CheckpointService* checkpoint_service;  // null without --checkpoint-dir
   std::function<void(const std::string&)> print_diagnostic;
-  // Ends the agent, whose disk has failed, once its ranks have ended.
+  // Ends the agent, whose host is unusable, once its ranks have ended.
   std::function<void(const std::string& reason)> leave_job;
   TimePoint first_attempt_time;
 };
@@ -52,6 +52,8 @@ class Attempt {
   void handle_confirmation(const CheckpointSummary& checkpoint);
   void send_storage_reply(int local_index, ControlMessage message);
   void handle_disk_failure(const std::string& finding);
+  void handle_host_failure(const std::string& reason);
+  std::string format_own_node() const;
   std::string format_status(std::vector<WaitReport> reports) const;
   void print_job_message(const std::string& text) const;
   void handle_ranks_ended(AttemptResult result);
@@ -75,7 +77,7 @@ class Attempt {
   // The only node of an attempt holds the verdicts of its first save until the spares know of it.
   bool has_confirmed_save_ = false;
   std::optional<std::vector<std::pair<int, ControlMessage>>> held_replies_;
-  std::optional<std::string> disk_failure_;
+  std::optional<std::string> host_failure_;
   bool is_storage_prepared_ = false;
   bool is_stopping_ = false;
   bool have_ranks_ended_ = false;

@@ -1,5 +1,8 @@
 #include "agent/heartbeat_monitor.h"
 
+#include <unistd.h>
+
+#include "process/process_files.h"
 #include "process/process_tree.h"
 
 namespace libra {
@@ -7,6 +10,7 @@ namespace {
 
 constexpr int kObservationsPerTimeout = 25;
 constexpr Duration kMaxObservationInterval = std::chrono::milliseconds(400);
+constexpr Duration kWrapperExitTimeout = std::chrono::seconds(1);
 constexpr Duration kNoTimeout = Duration::max();
 
 Duration get_observation_interval(Duration timeout) {
@@ -32,20 +36,27 @@ HeartbeatMonitor::HeartbeatMonitor(EventLoop& loop, const NodeSegment& segment, 
 
 void HeartbeatMonitor::observe_ranks(Duration observed_time) {
   Duration longest_silence{};
+  bool has_long_pause_ended = false;
   std::map<int, RankExit> slow_exits;
   for (auto& [local_index, observation] : ranks_) {
+    const Duration previous_silence = observation.silence;
     observe_rank(local_index, observation, observed_time);
+    // The observations miss up to one interval at each end of a pause.
+    const bool has_resumed = observation.silence == Duration::zero() && is_silence_counted() &&
+                             previous_silence > timeout_ - 2 * get_observation_interval(timeout_);
+    if (has_resumed) observation.silence = previous_silence + observed_time;
     if (const std::optional<RankExit> rank_exit = find_slow_exit(local_index, observation)) {
       slow_exits[local_index] = *rank_exit;
     } else {
       longest_silence = std::max(longest_silence, observation.silence);
+      has_long_pause_ended |= has_resumed;
     }
   }
   for (const auto& [local_index, rank_exit] : slow_exits) {
     remove_rank(local_index);
     handlers_.on_slow_exit(local_index, rank_exit);
   }
-  if (longest_silence > timeout_) report_silent_ranks(longest_silence);
+  if (longest_silence > timeout_ || has_long_pause_ended) report_silent_ranks(longest_silence);
 }
 
 void HeartbeatMonitor::observe_rank(int local_index, Observation& observation, Duration observed_time) const {
@@ -55,19 +66,21 @@ void HeartbeatMonitor::observe_rank(int local_index, Observation& observation, D
     return;
   }
   observation.time_without_heartbeat += observed_time;
-  const bool is_silent =
-      !is_suspended_ && lease_.is_valid() &&
-      (status.phase.load() == RankPhase::kRunning || is_process_stopped(processes_.get_pid(local_index)));
+  const bool is_silent = is_silence_counted() && (status.phase.load() == RankPhase::kRunning ||
+                                                  is_process_stopped(processes_.get_pid(local_index)));
   observation.silence = is_silent ? observation.silence + observed_time : Duration::zero();
 }
 
-// A wrapper script whose program has ended gets the timeout to exit with that program's status.
+// A wrapper script whose program has ended gets a moment to exit with that program's status. Where the kernel does not
+// list children, a paused program in a container looks the same, so it gets the timeout.
 std::optional<RankExit> HeartbeatMonitor::find_slow_exit(int local_index, const Observation& observation) const {
   if (observation.time_without_heartbeat < 2 * get_heartbeat_interval()) return std::nullopt;
   const RankStatus& status = segment_.get_rank_status(local_index);
   const pid_t pid = processes_.get_pid(local_index);
   const std::optional<RankExit> rank_exit = find_exit_in_progress(pid, status);
-  if (!rank_exit && observation.silence > timeout_ && has_mpi_process_ended(pid, status)) return RankExit();
+  const bool is_overdue = observation.silence > timeout_ || (observation.time_without_heartbeat > kWrapperExitTimeout &&
+                                                             !read_children_files(::getpid()).empty());
+  if (!rank_exit && is_overdue && has_mpi_process_ended(pid, status)) return RankExit();
   return rank_exit;
 }
 

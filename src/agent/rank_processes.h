@@ -46,6 +46,7 @@ class RankProcesses {
   virtual void handle_input_reply(const InputReply& /*reply*/) {}
 
   RankSizeMeter size_meter;
+  bool has_started_rank = false;
 };
 
 }  // namespace libra

@@ -15,6 +15,17 @@ constexpr Duration kAbortDelay = std::chrono::milliseconds(100);
 constexpr Duration kMinKillTimeout = std::chrono::seconds(5);
 constexpr Duration kKillPollInterval = std::chrono::milliseconds(20);
 constexpr int kStartFailureStatus = 127;
+// A node's result must fit one message of the mesh. The job prints fewer texts than fit this size.
+constexpr std::size_t kMaxFatalTextSize = 256 * kKiB;
+
+void add_fatal_error(std::vector<FatalError>& errors, const TerminationNotice& notice, int rank) {
+  std::size_t text_size = notice.text.size();
+  for (FatalError& error : errors) {
+    if (error.text == notice.text) return error.ranks.push_back(rank);
+    text_size += error.text.size();
+  }
+  if (text_size <= kMaxFatalTextSize) errors.push_back({notice.error_class, notice.text, {rank}});
+}
 
 }  // namespace
 
@@ -51,7 +62,7 @@ void RankSupervisor::continue_start() {
 }
 
 void RankSupervisor::start_next_rank() {
-  if (!lease_.is_valid()) {
+  if (!lease_.is_valid() || is_suspended_) {
     start_state_ = StartState::kWaitingForLease;
     return check_for_end();
   }
@@ -73,18 +84,25 @@ void RankSupervisor::handle_start(int local_index) {
   channels_.push_back(std::make_unique<RankChannel>(
       loop_, std::move(*starting_socket_), std::bind_front(&RankSupervisor::handle_message, this, local_index)));
   running_ranks_.insert(local_index);
+  processes_.has_started_rank = true;
   heartbeat_monitor_.add_rank(local_index);
   // A rank whose start was cancelled has missed the signal that ends the others.
   if (start_state_ == StartState::kOver) return processes_.send_signal(local_index, SIGKILL);
+  if (is_suspended_) processes_.send_signal(local_index, SIGSTOP);
   if (local_index + 1 < segment_.get_local_rank_count()) return start_timer_.start_after({});
   start_state_ = StartState::kOver;
 }
 
+// The job can continue without a replacement host that cannot run the program.
 void RankSupervisor::handle_start_error(int local_index, const std::string& error) {
   cancel_start();
   StopCause cause = create_failure({local_index}, kStartFailureStatus, error);
-  cause.kind = StopKind::kAbort;
-  handlers_.on_cause(std::move(cause));
+  if (roster_.restart_count > 0 && !processes_.has_started_rank) {
+    handlers_.on_unusable_host(error);
+  } else {
+    cause.kind = StopKind::kAbort;
+    handlers_.on_cause(std::move(cause));
+  }
   check_for_end();
 }
 
@@ -113,8 +131,10 @@ void RankSupervisor::stop_ranks(const StopCause& cause) {
 
 void RankSupervisor::send_signal(int signal_number, bool is_job_wide) {
   if (is_job_wide && (signal_number == SIGSTOP || signal_number == SIGCONT)) {
-    heartbeat_monitor_.set_suspended(signal_number == SIGSTOP);
-    lease_.set_suspended(signal_number == SIGSTOP);
+    is_suspended_ = signal_number == SIGSTOP;
+    heartbeat_monitor_.set_suspended(is_suspended_);
+    lease_.set_suspended(is_suspended_);
+    if (!is_suspended_) continue_start();
   }
   if (signal_number == SIGKILL) return processes_.signal_all_processes(SIGKILL);
   if (signal_number == SIGCONT && !lease_.is_valid()) return lease_.continue_after_renewal();
@@ -135,7 +155,7 @@ void RankSupervisor::handle_message(int local_index, ControlMessage message) {
 void RankSupervisor::handle_termination(int local_index, const TerminationNotice& notice) {
   if (has_ended_ || !terminated_ranks_.insert(local_index).second) return;
   const int rank = segment_.get_first_rank() + local_index;
-  if (!notice.is_abort) result_.fatal_errors.push_back({notice.error_class, notice.text, {rank}});
+  if (!notice.is_abort) add_fatal_error(result_.fatal_errors, notice, rank);
   handlers_.on_cause(
       {StopKind::kAbort, notice.exit_status, notice.is_abort ? format_text("rank {}: {}", rank, notice.text) : ""});
 }

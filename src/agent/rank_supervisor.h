@@ -23,13 +23,15 @@ class RankSupervisor {
     std::function<void(int local_index, ControlMessage)> on_message;
     // Runs once, when no rank runs and none will start.
     std::function<void(AttemptResult)> on_ended;
+    // This host has joined at a restart, and cannot start its first rank.
+    std::function<void(const std::string& error)> on_unusable_host;
   };
 
   RankSupervisor(EventLoop& loop, const JobDescription& job, const Roster& roster, const NodeSegment& segment,
                  RankProcesses& processes, Handlers handlers);
   ~RankSupervisor();
 
-  // The ranks start once the node has a valid lease too.
+  // The ranks start once the node has a valid lease too, and the job is not suspended.
   void start_ranks();
   void renew_lease(const Lease& lease) { lease_.renew(lease); }
   // Ends the ranks when the current lease expires.
@@ -78,6 +80,7 @@ class RankSupervisor {
   AttemptResult result_;
   StartState start_state_ = StartState::kNotRequested;
   bool is_stopping_ = false;
+  bool is_suspended_ = false;
   bool was_stopped_before_finalize_ = false;
   std::optional<TimePoint> kill_deadline_;  // set once the ranks have been killed
   bool has_ended_ = false;

@@ -40,6 +40,12 @@ void AgentGroup::broadcast_message(const LauncherMessage& message) {
   for (int index = 0; index < get_agent_count(); ++index) send_message(index, message);
 }
 
+void AgentGroup::signal_agents(int signal_number) const {
+  for (const AgentState& agent : agents_) {
+    if (agent.pid != 0) ::kill(agent.pid, signal_number);
+  }
+}
+
 bool AgentGroup::handle_child_exit(pid_t pid, int wait_status) {
   const auto agent = std::ranges::find(agents_, pid, &AgentState::pid);
   if (agent == agents_.end()) return false;
@@ -71,6 +77,7 @@ void AgentGroup::handle_message(int agent_index, const AgentMessage& message) {
   agent.silence = {};
   if (const auto* report = std::get_if<Diagnostic>(&message)) {
     agent.restart_epoch = std::max(agent.restart_epoch, report->epoch.value_or(0));
+    if (report->epoch > last_restart_epoch_) loss_outcome_.reset();
     last_restart_epoch_ = std::max(last_restart_epoch_, report->epoch.value_or(0));
     handlers_.on_diagnostic(*report);
   }
@@ -160,6 +167,11 @@ void AgentGroup::kill_agent(AgentState& agent) {
 }
 
 void AgentGroup::check_for_end() {
+  // The others would wait for the join timeout. A launcher with several agents is not in join mode, so none can rerun.
+  const auto has_failed_to_start = [this](const AgentState& agent) {
+    return agent.has_exited() && !agent.has_sent_message && agent.slot < job_.placement.get_node_count();
+  };
+  if (loss_outcome_ && std::ranges::any_of(agents_, has_failed_to_start)) std::ranges::for_each(agents_, kill_agent);
   if (has_ended_ || !std::ranges::all_of(agents_, &AgentState::has_exited)) return;
   has_ended_ = true;
   record_loss(agents_.front(), 1, "exited without a result");

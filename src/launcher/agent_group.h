@@ -31,6 +31,8 @@ class AgentGroup {
   void add_agent(AgentHandle handle);
   void send_message(int agent_index, const LauncherMessage& message);
   void broadcast_message(const LauncherMessage& message);
+  // Reaches only the agents that are children of this process.
+  void signal_agents(int signal_number) const;
   // Returns whether `pid` is an agent.
   bool handle_child_exit(pid_t pid, int wait_status);
   // Kills the agents and ends the group. An outcome that an agent has reported takes precedence over `outcome`.
@@ -84,7 +86,7 @@ class AgentGroup {
   bool is_archived_ = false;
 
   std::optional<JobOutcome> fallback_outcome_;  // from kill_agents
-  std::optional<JobOutcome> loss_outcome_;      // of the first lost agent
+  std::optional<JobOutcome> loss_outcome_;      // of the first agent that was lost since the last restart
   bool has_ended_ = false;
   ObserverTimer silence_timer_;
 };

@@ -50,7 +50,7 @@ Launcher::Launcher(EventLoop& loop, const JobDescription& job, std::vector<Agent
                          agents_.broadcast_message(InterruptRequest{interrupt_->exit_status, interrupt_->text});
                        }),
       exit_timer_(loop, [this] { handle_exit_timeout(); }),
-      suspend_timer_(loop, [] { ::kill(::getpid(), SIGSTOP); }) {
+      suspend_timer_(loop, [this] { suspend_host(); }) {
   // A relay cleans up after its own agent, and the orphans of ssh, such as a shared master, are not the job's.
   if (std::ranges::any_of(agents, [](const AgentHandle& agent) { return agent.pid != 0; })) become_subreaper();
   ::signal(SIGTTIN, SIG_IGN);
@@ -84,6 +84,7 @@ void Launcher::handle_signal(int signal_number) {
       return forward_signal(SIGSTOP);
     case SIGCONT:
       suspend_timer_.cancel();
+      if (!has_all_agents()) agents_.signal_agents(SIGCONT);
       return forward_signal(SIGCONT);
     case SIGHUP:
       // A terminal that closes sends it twice.
@@ -92,6 +93,12 @@ void Launcher::handle_signal(int signal_number) {
     default:
       interrupt_job(get_signal_exit_status(signal_number), format_text("interrupted by signal {}", signal_number));
   }
+}
+
+// With its agent stopped too, one suspended host counts as paused, and all of them as a suspended job.
+void Launcher::suspend_host() {
+  if (!has_all_agents()) agents_.signal_agents(SIGSTOP);
+  ::kill(::getpid(), SIGSTOP);
 }
 
 void Launcher::forward_signal(int signal_number) {

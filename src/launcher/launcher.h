@@ -27,6 +27,7 @@ class Launcher {
  private:
   bool has_all_agents() const { return agents_.get_agent_count() == job_.get_slot_count(); }
   void handle_signal(int signal_number);
+  void suspend_host();
   void forward_signal(int signal_number);
   void interrupt_job(int exit_status, const std::string& text);
   void reap_children();

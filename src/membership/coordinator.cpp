@@ -180,8 +180,12 @@ void Coordinator::decide_after_stop(const StopCause& cause) {
 
   const JobOutcome outcome = summarize_attempt(view_, cause, list_results());
   if (cause.kind != StopKind::kFailure || gossip_.get_stop_state().has_deadlock) {
-    // Status 1 is that of an agent or a launcher which could not start the next attempt.
-    const bool has_given_up = cause.kind == StopKind::kInterrupt && cause.exit_status == 1 && view_.roster.epoch > 1;
+    // Status 1 is that of an agent or a launcher which could not start the next attempt. An abort names a rank only if
+    // that could not start.
+    const bool is_start_error = cause.kind == StopKind::kAbort
+                                    ? !cause.failed_ranks.empty()
+                                    : cause.kind == StopKind::kInterrupt && cause.exit_status == 1;
+    const bool has_given_up = is_start_error && view_.roster.epoch > 1;
     return end_job(has_given_up ? add_restart_refusal(outcome, "") : outcome);
   }
   RestartHistory history = planner.update_history(cause);

@@ -21,6 +21,19 @@ namespace {
 constexpr auto kKillTimeout = std::chrono::seconds(2);
 constexpr auto kReapInterval = std::chrono::microseconds(500);
 
+// A sleeping process has the last-listed state of its children.
+enum class TreeState : std::uint8_t { kSleeping, kStopped, kRunning };
+
+TreeState read_tree_state(pid_t pid) {
+  const char state = read_process_status(pid).state;
+  if (state == 'T' || ((state == 'S' || state == 'D') && is_process_frozen(pid))) return TreeState::kStopped;
+  if (state == 0 || state == 'Z') return TreeState::kSleeping;
+  if (state != 'S') return TreeState::kRunning;
+  TreeState tree_state = TreeState::kSleeping;
+  for (const pid_t child : read_children_files(pid)) tree_state = std::max(tree_state, read_tree_state(child));
+  return tree_state;
+}
+
 bool reap_until(pid_t pid, TimePoint deadline) {
   while (::waitpid(pid, nullptr, WNOHANG) == 0) {
     if (Clock::now() >= deadline) return false;
@@ -58,13 +71,7 @@ std::vector<pid_t> list_descendants(pid_t pid) {
   return descendants;
 }
 
-bool is_process_stopped(pid_t pid) {
-  const char state = read_process_status(pid).state;
-  if ((state == 'S' || state == 'D') && is_process_frozen(pid)) return true;
-  if (state != 'S') return state == 'T';
-  const std::vector<pid_t> children = read_children_files(pid);
-  return !children.empty() && std::ranges::all_of(children, is_process_stopped);
-}
+bool is_process_stopped(pid_t pid) { return read_tree_state(pid) == TreeState::kStopped; }
 
 bool is_process_dumping_core(pid_t pid) {
   return std::ranges::any_of(read_thread_statuses(pid), &TaskStatus::is_dumping_core);

@@ -28,8 +28,8 @@ std::vector<pid_t> list_descendants(pid_t pid);
 // Costs one file read per process of the machine, unless there is no child.
 std::vector<pid_t> list_children();
 
-// Returns whether a signal or a frozen cgroup has stopped the process or, as under a wrapper script, all of its
-// children. A process that a debugger holds does not count.
+// Returns whether a signal or a frozen cgroup has stopped the process or, as under a wrapper script, a descendant
+// while all others sleep. A process that a debugger holds does not count.
 bool is_process_stopped(pid_t pid);
 
 // SIGKILL would truncate the core.

@@ -1,7 +1,6 @@
 #include "runtime/wait_reporter.h"
 
 #include <sys/resource.h>
-#include <sys/stat.h>
 
 #include <cstdio>
 #include <ctime>
@@ -22,12 +21,8 @@ Duration read_cpu_time(clockid_t clock) {
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
 
-// The directory has two links and one for each thread. Listing it would need a descriptor.
 bool has_other_program_threads(const Engine& engine) {
-  if (!engine.is_multithreaded()) return false;
-  struct stat status {};
-  if (::stat("/proc/self/task", &status) < 0) return true;
-  return static_cast<int>(status.st_nlink) - 2 != 1 + get_library_thread_count();
+  return engine.is_multithreaded() && has_several_program_threads();
 }
 
 PacketCounts count_packets(const Engine& engine, const WaitQuery& query) {

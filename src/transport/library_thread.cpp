@@ -1,9 +1,11 @@
 #include "transport/library_thread.h"
 
 #include <pthread.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <cstdlib>
 #include <future>
 #include <mutex>
 #include <thread>
@@ -15,9 +17,12 @@
 namespace libra {
 namespace {
 
+constexpr auto kExitPollInterval = std::chrono::milliseconds(200);
+
 struct ThreadList {
   std::mutex mutex;
   std::vector<std::shared_future<pid_t>> ids;  // A thread sets its entry when it first runs.
+  std::atomic<bool> has_exit_thread = false;
 };
 
 // Never destroyed, since exit handlers may call MPI. A program may fork between loading the library and MPI_Init, and
@@ -28,24 +33,75 @@ ThreadList& get_thread_list() {
   return *list;
 }
 
-}  // namespace
+// Under the real-time policy that it inherits, the thread would never run on a core where the program computes. A
+// thread of the default policy gets the share of the core that the kernel withholds from real-time threads.
+void avoid_starvation(pthread_t thread) {
+  int policy = SCHED_OTHER;
+  sched_param parameters{};
+  ::pthread_getschedparam(thread, &policy, &parameters);
+  if (policy != SCHED_FIFO && policy != SCHED_RR) return;
+  ++parameters.sched_priority;
+  if (::pthread_setschedparam(thread, policy, &parameters) == 0) return;
+  parameters.sched_priority = 0;
+  ::pthread_setschedparam(thread, SCHED_OTHER, &parameters);
+}
 
-void start_library_thread(std::function<void()> body) {
+void start_thread(std::function<void()> body) {
   const SignalBlocker blocker;
   const FloatingPointScope scope;
   const auto id = std::make_shared<std::promise<pid_t>>();
   const std::shared_future<pid_t> future_id = id->get_future();
-  std::thread([id, body = std::move(body)] {
+  std::thread thread([id, body = std::move(body)] {
     id->set_value(::gettid());
     body();
-  }).detach();
+  });
+  avoid_starvation(thread.native_handle());
+  thread.detach();
   const std::lock_guard lock(get_thread_list().mutex);
   get_thread_list().ids.push_back(future_id);
 }
 
-int get_library_thread_count() {
+// The main thread stays in /proc/self/task after its exit, but takes /proc/self/exe with it.
+bool have_program_threads_exited() {
+  char target = 0;
+  return ::readlink("/proc/self/exe", &target, 1) < 0 && errno == ENOENT && !has_several_program_threads();
+}
+
+// A process exits with its last thread, which the library's threads would prevent after pthread_exit in main.
+void start_exit_thread(void* /*key_value*/) {
+  if (get_thread_list().has_exit_thread.exchange(true)) return;
+  sigset_t program_mask;
+  ::pthread_sigmask(SIG_SETMASK, nullptr, &program_mask);
+  try {
+    start_thread([program_mask] {
+      while (!have_program_threads_exited()) std::this_thread::sleep_for(kExitPollInterval);
+      ::pthread_sigmask(SIG_SETMASK, &program_mask, nullptr);
+      std::exit(0);
+    });
+  } catch (const std::exception&) {
+    get_thread_list().has_exit_thread = false;
+  }
+}
+
+// The program cannot end before the calling thread does, so nothing is polled until then.
+void watch_calling_thread() {
+  static pthread_key_t key;
+  static const int status = ::pthread_key_create(&key, start_exit_thread);
+  if (status == 0) ::pthread_setspecific(key, &key);
+}
+
+}  // namespace
+
+void start_library_thread(std::function<void()> body) {
+  start_thread(std::move(body));
+  watch_calling_thread();
+}
+
+// The directory has two links and one for each thread. Listing it would need a descriptor.
+bool has_several_program_threads() {
   const std::lock_guard lock(get_thread_list().mutex);
-  return static_cast<int>(get_thread_list().ids.size());
+  struct stat status {};
+  return ::stat("/proc/self/task", &status) < 0 || status.st_nlink - 2 != 1 + get_thread_list().ids.size();
 }
 
 bool is_library_thread(pid_t thread_id) {

@@ -1,0 +1,10 @@
+# Ranks ran while `mpiexec` was suspended
+
+Found by model testers at 24d291d. Cases: `restart_under_suspension_runs_ranks`, `join_mode_suspend_of_all_hosts_is_failure`.
+
+The suspension was state of one attempt, so the next one started its ranks. The agent now keeps it; no rank starts until SIGCONT, and one whose start was in progress is stopped.
+
+In join mode SIGTSTP stopped the ranks but not their agent, which then named them. The launcher now stops its agent too. One suspended host is a paused node, and all of them
+are a suspended job. The hosts must be stopped, and continued, within 8 s of each other.
+
+Tests: `RankFailure.NoRankStartsWhileTheJobIsSuspended`, and the two suspension tests in `tests/fault/test_rank_supervision.py`.
