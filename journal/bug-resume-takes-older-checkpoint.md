@@ -15,7 +15,9 @@ so it knew nothing of discards, of void versions or of a job's end.
 and that no node has is then a lost commit record: the job waits for former hosts, and gives up with the resume command. The placement omits
 discarded series and prefers the hosts with the latest decision.
 
-**Rejected.** A bound in `Roster::checkpoint` would mean "not a new job", which drops the rollback options and the archive's survey. Waiving the bound where a
+**Rejected.** The first version applied the discards of every host. A spare whose disk another job has taken with `--discard-checkpoints` would then have made a resume take
+that job and delete its own. It looks like the reordered hosts of the case, so a discard that only spares know of, against a series that nodes hold, is now refused as a conflict.
+A bound in `Roster::checkpoint` would mean "not a new job", which drops the rollback options and the archive's survey. Waiving the bound where a
 node has the shards without a record is wrong: a node that was interrupted while it fetched them looks the same.
 
 **Tests.** `tests/simulation/job/resume_test.cpp`, the seeded defect `without_resume_evidence`, the fault "loss during a resume" of the seeded jobs, and

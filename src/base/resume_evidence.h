@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <set>
 #include <tuple>
 #include <utility>
@@ -41,12 +42,14 @@ struct ResumeEvidence {
   std::uint64_t series = 0;  // 0 if no host has one
   SeriesSummary summary;
   std::set<std::uint64_t> discarded_series;
-  std::vector<int> unknown_slots;   // of the hosts with private disks that are absent or cannot read them
-  int last_attempt_host_count = 0;  // of the hosts that have summary.max_generation
-  bool has_all_last_nodes = false;  // whether those are as many as the job has nodes
+  std::optional<int> discarding_slot;  // of a spare that has discarded `series` in a job that the nodes do not know
+  std::vector<int> unknown_slots;      // of the hosts with private disks that are absent or cannot read them
+  int last_attempt_host_count = 0;     // of the hosts that have summary.max_generation
+  bool has_all_last_nodes = false;     // whether those are as many as the job has nodes
 
   bool operator==(const ResumeEvidence& other) const = default;
-  LIBRA_FIELDS(series, summary, discarded_series, unknown_slots, last_attempt_host_count, has_all_last_nodes)
+  LIBRA_FIELDS(series, summary, discarded_series, discarding_slot, unknown_slots, last_attempt_host_count,
+               has_all_last_nodes)
 };
 
 // One series on the disk of one host.

@@ -7,10 +7,29 @@
 namespace libra::membership {
 namespace {
 
-// A spare does not take part in a discard, so it keeps the files of the discarded series.
-std::set<std::uint64_t> remove_discarded_series(std::vector<Candidate>& candidates) {
+// Whether the job on `spare` that has discarded series `id` may be unrelated to the nodes that still hold that series.
+bool is_discard_contested(const Candidate& spare, std::uint64_t id, std::span<const Candidate> nodes) {
+  const auto holds_series = [id](const Candidate& node) { return node.stored_checkpoints.series.contains(id); };
+  const auto knows_job = [&](const Candidate& node) {
+    return std::ranges::any_of(node.stored_checkpoints.series, [&](const auto& entry) {
+      return entry.first != id && spare.stored_checkpoints.series.contains(entry.first);
+    });
+  };
+  return std::ranges::any_of(nodes, holds_series) && std::ranges::none_of(nodes, knows_job);
+}
+
+// A spare does not take part in a discard, so it keeps the files of the discarded series. `candidates` are in the order
+// of their slots.
+std::set<std::uint64_t> remove_discarded_series(std::vector<Candidate>& candidates, int node_count) {
   std::set<std::uint64_t> discarded_ids;
-  for (Candidate& candidate : candidates) discarded_ids.merge(candidate.stored_checkpoints.discarded_series);
+  for (const Candidate& candidate : candidates) {
+    for (const std::uint64_t id : candidate.stored_checkpoints.discarded_series) {
+      if (discarded_ids.contains(id)) continue;
+      if (candidate.member.slot < node_count ||
+          !is_discard_contested(candidate, id, std::span(candidates).first(node_count)))
+        discarded_ids.insert(id);
+    }
+  }
   std::set<std::uint64_t> removed_ids;
   for (Candidate& candidate : candidates) {
     for (const std::uint64_t id : discarded_ids) {
@@ -52,11 +71,13 @@ std::vector<int> list_unknown_slots(const std::vector<Candidate>& candidates, in
 }
 
 ResumeEvidence collect_evidence(std::vector<Candidate>& candidates, int node_count, int slot_count) {
-  ResumeEvidence evidence{.discarded_series = remove_discarded_series(candidates)};
+  ResumeEvidence evidence{.discarded_series = remove_discarded_series(candidates, node_count)};
   evidence.series = find_common_series(candidates, node_count);
   int unreadable_count = 0;
   for (const Candidate& candidate : candidates) {
     merge(evidence.summary, get_series(candidate, evidence.series).summary);
+    if (candidate.stored_checkpoints.discarded_series.contains(evidence.series))
+      evidence.discarding_slot = candidate.member.slot;
     unreadable_count += candidate.stored_checkpoints.is_unreadable ? 1 : 0;
   }
   // Empty disks on the hosts of the nodes are a first start, which needs no spare.

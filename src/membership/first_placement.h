@@ -15,7 +15,8 @@ struct Candidate {
   StoredCheckpoints stored_checkpoints;
 };
 
-// `candidates` has every slot below `node_count`. The result has only its members, former hosts and evidence set.
+// `candidates` is in the order of the slots, and has each below `node_count`. The result has only its members, former
+// hosts and evidence set.
 View place_candidates(std::vector<Candidate> candidates, int node_count, int slot_count);
 
 }  // namespace libra::membership

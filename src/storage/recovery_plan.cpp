@@ -69,6 +69,13 @@ std::set<SeriesId> list_effective_discards(const Survey& survey) {
 
 // The directory that has discarded the series would take its next checkpoints for obsolete.
 void check_is_not_discarded(const Survey& survey, SeriesId id, const NodeOptions& options) {
+  if (const std::optional<int> slot = options.resume_evidence.discarding_slot) {
+    throw_error(
+        ErrorClass::kIo,
+        "cannot resume: conflicting job ids: another job has discarded {} on the spare with --node-index {}; give "
+        "that job's hosts the lowest indices to resume it, or empty --checkpoint-dir on them",
+        format_series_name(options.resume_evidence.series), *slot);
+  }
   const bool is_local = survey.inventory.list_discarded_series().contains(id);
   if (!is_local && !list_archive_discards(survey).contains(id)) return;
   throw_error(ErrorClass::kIo,

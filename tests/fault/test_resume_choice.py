@@ -76,6 +76,11 @@ def test_a_run_that_only_spares_still_hold_stays_discarded(client, hosts):
     run_hosts(2, 0, "restore save=1")
     run_hosts(1, 1, "restore save=9", "--discard-checkpoints")
     swap_disks(hosts, 0, 1)
+    hosts.start_hosts(1, 1, "-n", 2, "--resume", *client.create_program_arguments("restore"))
+    assert "on the spare with --node-index 1" in hosts.jobs[0].wait().stderr
+    hosts.jobs[1].wait()
+    assert any(hosts.get_disk_path(0).glob("*/*/checkpoint-1-1/commit"))
+    swap_disks(hosts, 0, 1)
     assert run_hosts(1, 1, "restore", "--resume").count("restore 9 intact") == 2
 
 
