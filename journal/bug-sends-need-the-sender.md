@@ -7,7 +7,7 @@
 **Cause.** Streaming, paced fragments, backlogs and held envelopes advance only in the sender's polls.
 
 **Fix.** `BackgroundProgress`: a call that returns with pending output enables a thread, which polls packets, but no tasks, once
-the program has made no call for 200 ms. A blocking call that leaves nothing pending disables it. Rejected on paper:
+the program has neither waited nor sent for 200 ms. A blocking call that leaves nothing pending disables it. Rejected on paper:
 `process_vm_readv` (containers deny it, and it writes no envelope), and staging every send (a copy more, and it ends at 64 MiB).
 
 **Tests.** `test_messages_arrive_while_their_sender_stays_outside_mpi`.

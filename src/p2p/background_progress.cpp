@@ -49,13 +49,14 @@ void BackgroundProgress::detach_engine() {
 
 void BackgroundProgress::exclude_thread() {
   caller_.exit_actions |= kAdmitAction;
-  state_.fetch_add(kActiveCallUnit + kStartedCallUnit);
+  state_.fetch_add(kActiveCallUnit);
   while ((state_.load() & kPollingBit) != 0) ::sched_yield();
 }
 
 void BackgroundProgress::run_exit_actions() {
   const unsigned actions = std::exchange(caller_.exit_actions, 0);
   if ((actions & kUpdateAction) != 0) {
+    state_.fetch_add(kUpdateUnit);
     const auto lock = lock_engine();
     if (const bool is_needed = has_pending_output(); is_needed != is_enabled()) {
       is_needed ? enable_thread() : void(state_.fetch_and(~kEnabledBit));
@@ -78,14 +79,13 @@ void BackgroundProgress::enable_thread() {
 void BackgroundProgress::run_thread() {
   ::pthread_setname_np(::pthread_self(), "libra-progress");
   for (Duration interval = kMaxPollInterval;;) {
-    const std::uint64_t state = state_.load();
+    const std::uint64_t update_count = state_.load() / kUpdateUnit;
     std::this_thread::sleep_for(interval);
-    const bool is_program_outside = state % kStartedCallUnit == kEnabledBit;
-    if (is_program_outside && try_poll(state)) {
-      interval = kMinPollInterval;
-    } else if (state_.load() != state) {
+    if (state_.load() / kUpdateUnit != update_count) {
       interval = kMaxPollInterval;
-    } else if ((state & kEnabledBit) != 0) {
+    } else if (try_poll()) {
+      interval = kMinPollInterval;
+    } else if (is_enabled()) {
       interval = std::min(2 * interval, kMaxPollInterval);
     } else {
       is_thread_suspended.store(true);
@@ -95,8 +95,9 @@ void BackgroundProgress::run_thread() {
   }
 }
 
-bool BackgroundProgress::try_poll(std::uint64_t expected_state) {
-  if (!state_.compare_exchange_strong(expected_state, expected_state | kPollingBit)) return false;
+bool BackgroundProgress::try_poll() {
+  std::uint64_t state = state_.load();
+  if (state % kUpdateUnit != kEnabledBit || !state_.compare_exchange_strong(state, state | kPollingBit)) return false;
   const auto lock = lock_engine();
   const bool has_progress = has_pending_output() && attached_engine->poll_packets();
   state_.fetch_and(~(kPollingBit | (has_pending_output() ? 0 : kEnabledBit)));

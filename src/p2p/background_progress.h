@@ -1,8 +1,8 @@
 // Moves the packets of a rank whose program stays outside the library while sends are pending.
 //
-// A call that returns with pending output enables a thread. The thread polls only after the program has made no call
-// for a whole interval, and never during a call, because the library's reference counts and free lists are not atomic.
-// It runs no tasks, and so none of the program's callbacks. Calls exclude the thread but not each other: below
+// A call that returns with pending output enables a thread. The thread polls only after the program has neither waited
+// nor sent for a whole interval, and never during a call, because the library's reference counts and free lists are not
+// atomic. It runs no tasks, and so none of the program's callbacks. Calls exclude the thread but not each other: below
 // MPI_THREAD_MULTIPLE, programs call MPI_Abort or MPI_Comm_rank from any thread.
 #pragma once
 
@@ -40,7 +40,7 @@ class BackgroundProgress {
   static constexpr std::uint64_t kEnabledBit = 1;
   static constexpr std::uint64_t kPollingBit = 2;
   static constexpr std::uint64_t kActiveCallUnit = 4;
-  static constexpr std::uint64_t kStartedCallUnit = std::uint64_t{1} << 32;
+  static constexpr std::uint64_t kUpdateUnit = std::uint64_t{1} << 32;
   static constexpr unsigned kUpdateAction = 1;
   static constexpr unsigned kAdmitAction = 2;
 
@@ -53,10 +53,10 @@ class BackgroundProgress {
   static void run_exit_actions();
   static void enable_thread();
   [[noreturn]] static void run_thread();
-  // Polls once if the state is still `expected_state`. Returns whether anything progressed.
-  static bool try_poll(std::uint64_t expected_state);
+  // Polls once if the thread is enabled and no call is active. Returns whether anything progressed.
+  static bool try_poll();
 
-  // The two bits, and the numbers of active and of started calls among those that found the thread enabled.
+  // The two bits, and the number of active calls that found the thread enabled, and a count of updates.
   static inline std::atomic<std::uint64_t> state_{0};
   [[gnu::tls_model("initial-exec")]] static inline constinit thread_local Caller caller_{};
 };

@@ -18,7 +18,8 @@ namespace {
 // A wait for more requests does not visit them all each time it stalls, which would make its cost quadratic.
 constexpr std::int64_t kMaxShortWaitSize = 1024;
 constexpr int kStallReportIntervalPerDuration = 8;
-// Unrelated traffic resets the Backoff, so a wait also reports its stall after each of these numbers of polls.
+// Unrelated traffic resets the Backoff, so a wait also reports its stall after each of these numbers of polls,
+// which are powers of two.
 constexpr unsigned kPollsPerStallReport = 512;
 constexpr unsigned kOversubscribedPollsPerStallReport = 8;
 // A test that has found packets polls this often for the empty mailbox that an answer to the agent needs.
@@ -130,7 +131,7 @@ class Engine::Implementation {
     };
     const unsigned poll_interval = is_oversubscribed ? kOversubscribedPollsPerStallReport : kPollsPerStallReport;
     for (std::uint64_t poll_count = 1; !is_done(); ++poll_count) {
-      if (poll_count % poll_interval == 0) {
+      if ((poll_count & (poll_interval - 1)) == 0) {
         report_stall_if_due(Clock::now());
         if (is_done()) break;
       }
@@ -168,7 +169,8 @@ class Engine::Implementation {
     const auto needs_report = [](const Request* request) {
       return is_pending(request) && request->needs_stall_reports();
     };
-    if (credits.has_shortage() || std::ranges::any_of(wait.requests, needs_report)) {
+    if (credits.has_shortage() || receiver.has_deferred_receives() ||
+        std::ranges::any_of(wait.requests, needs_report)) {
       const TimePoint now = Clock::now();
       report_stall(wait, now, now);
     }
@@ -188,8 +190,10 @@ class Engine::Implementation {
       for (Request* request : wait.requests) {
         if (is_pending(request)) request->handle_stall(delay_time);
       }
+      const bool is_forced = delay_time == TimePoint::max();
+      if (receiver.has_deferred_receives()) receiver.handle_clearance_stall(now, is_forced);
       if (!credits.has_shortage()) return;
-      credits.rebalance(now, delay_time == TimePoint::max());
+      credits.rebalance(now, is_forced);
       receiver.request_held_envelopes(now);
     });
   }
@@ -433,7 +437,9 @@ bool Engine::poll() {
 }
 
 bool Engine::has_pending_output() const {
-  return !has_error_.load() && (implementation_->sender.has_pending_sends() || implementation_->outbox.has_backlog());
+  const Implementation& state = *implementation_;
+  return !has_error_.load() &&
+         (state.sender.has_pending_sends() || state.outbox.has_backlog() || state.receiver.has_deferred_receives());
 }
 
 bool Engine::poll_packets() {

@@ -1,6 +1,7 @@
 #include "p2p/receiver.h"
 
 #include "base/opaque_value.h"
+#include "p2p/background_progress.h"
 #include "p2p/fragment_reader.h"
 #include "p2p/sender.h"
 #include "transport/transfer_slot.h"
@@ -8,7 +9,6 @@
 namespace libra {
 namespace {
 
-constexpr std::int64_t kClearanceWindow = 4 * kMiB;
 constexpr std::int64_t kClearanceSize = 1 * kMiB;
 constexpr std::int64_t kMaxReadSize = 64 * kMiB;
 
@@ -218,9 +218,11 @@ void Receiver::handle_eager_data(Peer& peer, Packet& packet) {
 void Receiver::handle_data(const Packet& packet) {
   const Ref<Receive> receive = active_receives_[packet.header.transfer.receive_index];
   receive->deliver(packet.payload);
-  if (!receive->source->is_local) cleared_byte_count_ -= static_cast<std::int64_t>(packet.payload.size());
-  if (receive->delivered_byte_count == receive->get_accepted_byte_count()) return complete(*receive);
-  send_clearances(*receive);
+  if (receive->delivered_byte_count == receive->get_accepted_byte_count()) complete(*receive);
+  if (receive->source->is_local) return;
+  clearance_window_.record_arrival(static_cast<std::int64_t>(packet.payload.size()));
+  resume_deferred_receives();
+  if (!receive->is_complete()) send_clearances(*receive);
 }
 
 void Receiver::handle_cancel(Peer& peer, const Packet& packet) {
@@ -229,6 +231,8 @@ void Receiver::handle_cancel(Peer& peer, const Packet& packet) {
   const std::uint32_t index = unexpected_.find_if(
       key, [&](const Message& message) { return !message.is_eager && message.slot_index == slot_index; });
   if (index == kNoEntry) return;
+  // The sender of a staged message has stopped waiting for the cancellation.
+  if (peer.is_local && TransferSlot(segment_, peer.rank, slot_index).claim_unless_staged()) return;
   meter_.add_unexpected_bytes(-unexpected_.get_message(index).get_memory_size());
   unexpected_.unlink(index);
   unexpected_.free(index);
@@ -319,10 +323,14 @@ void Receiver::send_clearances(Receive& receive) {
   while (receive.cleared_byte_count < byte_count) {
     std::int64_t size = byte_count - receive.cleared_byte_count;
     if (!receive.source->is_local) {
-      const bool has_window = cleared_byte_count_ + std::min(size, kClearanceSize) <= kClearanceWindow;
+      const bool has_window = clearance_window_.has_space(std::min(size, kClearanceSize));
       if (!has_window && receive.delivered_byte_count < receive.cleared_byte_count) return;
+      if (!has_window && clearance_window_.is_overflow_full()) {
+        BackgroundProgress::request_update();
+        return deferred_receives_.push_back(&receive);
+      }
       size = std::min<std::int64_t>(size, has_window ? kClearanceSize : kMaxPayloadSize);
-      cleared_byte_count_ += size;
+      clearance_window_.record_clearance(size);
     }
     const TransferFields range{receive.slot_index, receive.active_index, receive.cleared_byte_count,
                                receive.cleared_byte_count + size};
@@ -331,6 +339,19 @@ void Receiver::send_clearances(Receive& receive) {
         *receive.source,
         {.kind = PacketKind::kClearance, .is_last_range = range.end_offset == byte_count, .transfer = range});
   }
+}
+
+void Receiver::resume_deferred_receives() {
+  while (!deferred_receives_.empty() && !clearance_window_.is_overflow_full()) {
+    Receive& receive = *deferred_receives_.front();
+    deferred_receives_.pop_front();
+    send_clearances(receive);
+  }
+}
+
+void Receiver::handle_clearance_stall(TimePoint now, bool is_forced) {
+  clearance_window_.handle_stall(now, is_forced);
+  resume_deferred_receives();
 }
 
 [[gnu::noinline]] void Receiver::activate(Receive& receive) {

@@ -1,15 +1,16 @@
 // The receiving half of the message protocols: matching, reassembly of eager messages, and clearances.
 //
 // Envelopes from one source are matched in arrival order, whatever their protocol. The data of a rendezvous from
-// another node may wait in this node's agent, so clearances are limited to kClearanceWindow bytes in all, plus one
-// fragment per transfer: a sender that is computing then cannot stall the other transfers.
+// another node may wait in this node's agent, so ClearanceWindow limits the clearances.
 #pragma once
 
+#include <deque>
 #include <optional>
 
 #include "base/recycled.h"
 #include "datatype/typed_buffer.h"
 #include "p2p/cache_pressure.h"
+#include "p2p/clearance_window.h"
 #include "p2p/credits.h"
 #include "p2p/envelope_requests.h"
 #include "p2p/payload_store.h"
@@ -38,6 +39,10 @@ class Receiver {
   }
 
   void request_held_envelopes(TimePoint now) { envelope_requests_.send_if_due(now); }
+
+  // Whether a matched receive waits for space in the ClearanceWindow.
+  bool has_deferred_receives() const { return !deferred_receives_.empty(); }
+  void handle_clearance_stall(TimePoint now, bool is_forced);
 
   // Whether a matched receive still lacks data.
   bool has_active_receives() const { return active_receives_.get_size() > 0; }
@@ -79,6 +84,7 @@ class Receiver {
   void start_transfer(Receive& receive, std::uint32_t slot_index);
   bool try_read_payload(Receive& receive);
   void send_clearances(Receive& receive);
+  void resume_deferred_receives();
   void activate(Receive& receive);
   void complete(Receive& receive);
   Completion describe_message(std::uint32_t index) const;
@@ -95,7 +101,8 @@ class Receiver {
   EnvelopeRequests envelope_requests_{peers_, outbox_, posted_};
   UnexpectedQueue<Message> unexpected_;
   IndexPool<Ref<Receive>> active_receives_;
-  std::int64_t cleared_byte_count_ = 0;
+  ClearanceWindow clearance_window_;
+  std::deque<Receive*> deferred_receives_;  // active, and without an outstanding clearance
   std::uint16_t save_count_ = 0;
   std::optional<Envelope> crossing_message_;
   std::int64_t arrived_user_message_count_ = 0;

@@ -15,6 +15,8 @@ constexpr int kMaxPacingDelay = 1000;
 // acknowledgement. If the program waits this many copy times for that, the bytes are copied after all.
 constexpr std::int64_t kMinInPlaceSize = 192 * kKiB;
 constexpr int kInPlaceCopyDelayFactor = 16;
+// If a receiver on this node has not confirmed a cancellation by then, the send is staged and the cancellation fails.
+constexpr Duration kCancellationTimeout = std::chrono::seconds(1);
 
 class CompletedRequest final : public Request {
  public:
@@ -78,6 +80,7 @@ class Sender::Send final : public Request, public Recycled<Send> {
 
   void handle_stall(TimePoint now) override {
     if (stall_start == TimePoint()) stall_start = now;
+    if (is_cancel_requested && now - stall_start < kCancellationTimeout && link_router == nullptr) return;
     const Duration copy_time = estimate_copy_time(get_byte_count());
     if (now - stall_start >= copy_time || is_held()) sender.try_stage(*this, sender.stall_overdraft_);
     if (link_router != nullptr && now - stall_start >= kInPlaceCopyDelayFactor * copy_time) {
@@ -284,8 +287,9 @@ bool Sender::has_staging_credit(const Send& send, Overdraft required_overdraft) 
 
 // The copy stops as soon as a clearance claims the slot.
 void Sender::try_stage(Send& send, Overdraft required_overdraft) {
-  if (!send.is_stageable() || send.is_complete() || send.state != Send::State::kAnnounced || send.is_cancel_requested)
-    return;
+  if (!send.is_stageable() || send.is_complete() || send.state != Send::State::kAnnounced) return;
+  // A receiver on another node withdraws the envelope without claiming the slot.
+  if (send.is_cancel_requested && !send.peer.is_local) return;
   TransferSlot slot(segment_, rank_, send.slot_index);
   const std::int64_t byte_count = send.get_byte_count();
   if (!slot.is_open()) return;
@@ -322,6 +326,7 @@ void Sender::cancel(Send& send) {
     complete_cancellation(send);
     transfers_.free(send.slot_index);
   } else if (send.state == Send::State::kAnnounced) {
+    send.stall_start = {};
     outbox_.submit(send.peer, [this, send = Ref(&send)] {
       // After a clearance, slot_index may belong to a later send.
       if (send->is_complete() || send->state != Send::State::kAnnounced) return true;

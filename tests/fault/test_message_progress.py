@@ -64,6 +64,16 @@ def test_failed_allocation_for_an_arrival_fails_the_rank(runner):
     assert "rank 0" in result.stderr
 
 
+@pytest.mark.skipif(is_sanitized_build(), reason="sanitizers change the resident set")
+def test_data_of_many_posted_receives_does_not_accumulate_in_the_agent(runner):
+    arguments = (*TWO_NODES, "--network", "agent", get_program_path("receiver_memory"), "posted_incast")
+    result = runner.run_mpiexec(*arguments, timeout_s=120)
+    check_completed(result)
+    growth_kib = int(result.stdout)
+    # Of 256 MiB, 6 are cleared at a time, and 2 more for each 250 ms in which the sender gets no core.
+    assert growth_kib <= 64 * 1024
+
+
 def test_truncation_of_a_freed_receive_is_reported(runner):
     result = run_scenario(runner, ("-n", 1), "truncated_freed_receive")
     assert "a request that rank 0 freed has failed: message truncated" in result.stderr

@@ -42,11 +42,12 @@ void compute_for(std::chrono::milliseconds duration) {
   while (std::chrono::steady_clock::now() < deadline) continue;
 }
 
-void wait_for_file() {
-  while (::access(file_path, F_OK) != 0) ::usleep(10'000);
+// The local call makes no progress.
+void wait_for_file(const char* path = file_path) {
+  for (; ::access(path, F_OK) != 0; ::usleep(10'000)) MPI_Comm_rank(MPI_COMM_WORLD, &rank);
 }
 
-void create_file() { require(std::ofstream(file_path).good(), "the file is created"); }
+void create_file(const char* path = file_path) { require(std::ofstream(path).good(), "the file is created"); }
 
 void send_each(const std::vector<int>& values, int destination) {
   for (const int& value : values) MPI_Send(&value, 1, MPI_INT, destination, 0, MPI_COMM_WORLD);
@@ -169,6 +170,24 @@ void run_held_sends_before_leaving() {
   create_file();
 }
 
+// Rank 0 prints whether a cancelled send completes while rank 1 is outside MPI, where it goes before creating
+// FILE.ready.
+void run_cancelled_synchronous_send() {
+  const std::string ready_path = std::string(file_path) + ".ready";
+  if (rank == 1) {
+    create_file(ready_path.c_str());
+    return wait_for_file();
+  }
+  wait_for_file(ready_path.c_str());
+  std::vector<MPI_Request> requests(1);
+  MPI_Issend(nullptr, 0, MPI_INT, 1, 0, MPI_COMM_WORLD, requests.data());
+  MPI_Cancel(requests.data());
+  for (int index = 0; index < 30 && !test_all(requests); ++index) ::usleep(100'000);
+  std::printf("%d\n", test_all(requests) ? 1 : 0);
+  create_file();
+  wait_all(requests);
+}
+
 // Ranks 0 and 1 wait for each other, and the others compute and send to rank 0 for ever.
 template <bool kUsesTests>
 void run_deadlock_with_heartbeats() {
@@ -240,6 +259,7 @@ int main(int argc, char** argv) {
       {"threaded_send_before_leaving", run_send_before_leaving<MPI_Isend>},
       {"synchronous_send_before_leaving", run_send_before_leaving<MPI_Issend>},
       {"held_sends_before_leaving", run_held_sends_before_leaving},
+      {"cancelled_synchronous_send", run_cancelled_synchronous_send},
       {"blocking_deadlock_with_heartbeats", run_deadlock_with_heartbeats<false>},
       {"polling_deadlock_with_heartbeats", run_deadlock_with_heartbeats<true>},
       {"arrivals_without_memory", run_arrivals_without_memory},

@@ -1,6 +1,7 @@
 // Sends that lack a receive, credit or mailbox space, on engines that one thread drives.
 #include <gtest/gtest.h>
 
+#include "p2p/clearance_window.h"
 #include "p2p/credits.h"
 #include "p2p/overdraft_policy.h"
 #include "p2p/send_buffer.h"
@@ -91,6 +92,31 @@ TEST_F(StalledSendTest, CancellationOfAMatchedSendSparesALaterSend) {
   Bytes later_output(kRendezvousSize);
   node_.wait(*receiver_.start_receive(view_buffer(later_output), {0, 1, 1}));
   EXPECT_TRUE(first_output == long_payload_ && later_output == later_payload);
+}
+
+TEST_F(StalledSendTest, CancelledSendCompletesWithoutItsReceiver) {
+  const auto send = start_send(long_payload_, 1);
+  send->cancel();
+  ASSERT_TRUE(poll_until([&] {
+    sender_.poll_requests(std::array{send.get()});
+    return send->is_complete();
+  }));
+  EXPECT_FALSE(send->get_completion().is_cancelled);
+  ASSERT_TRUE(has_arrived(1));
+  Bytes output(kRendezvousSize);
+  node_.wait(*receiver_.start_receive(view_buffer(output), {0, 1, 1}));
+  EXPECT_TRUE(output == long_payload_);
+}
+
+TEST_F(StalledSendTest, CancellationThatTheReceiverConfirmedSucceeds) {
+  const auto send = start_send(long_payload_, 1);
+  send->cancel();
+  receiver_.poll();
+  send->handle_stall(Clock::now());
+  send->handle_stall(TimePoint::max());
+  node_.wait(*send);
+  EXPECT_TRUE(send->get_completion().is_cancelled);
+  EXPECT_FALSE(has_arrived(1));
 }
 
 TEST_F(StalledSendTest, TestStagesASendWhileOtherMessagesArrive) {
@@ -226,6 +252,18 @@ TEST(OverdraftPolicy, TimeoutOfATestPermitsARevocableOverdraft) {
   policy.record_credit_wait(Overdraft::kInAnyCall, OverdraftPolicy::kCreditTimeout);
   EXPECT_TRUE(policy.permits(Overdraft::kInAnyCall));
   EXPECT_TRUE(policy.may_release_envelopes());
+}
+
+TEST(ClearanceWindow, OverflowGrowsOnlyAfterATimeoutWithoutData) {
+  ClearanceWindow window;
+  window.record_clearance(ClearanceWindow::kWindowSize + 2 * ClearanceWindow::kOverflowSize);
+  const TimePoint start_time = Clock::now();
+  window.handle_stall(start_time, false);
+  window.record_arrival(1);
+  window.handle_stall(start_time + ClearanceWindow::kDataTimeout, false);
+  EXPECT_TRUE(window.is_overflow_full());
+  window.handle_stall(start_time + 2 * ClearanceWindow::kDataTimeout, false);
+  EXPECT_FALSE(window.is_overflow_full());
 }
 
 TEST(BlockedTask, IsNotAdvancedUntilItsRequestCompletes) {

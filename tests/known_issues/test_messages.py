@@ -1,0 +1,57 @@
+"""Open bugs of the message path."""
+
+import pytest
+
+from support.paths import get_program_path, is_sanitized_build
+
+MIB = 1 << 20
+UNEXPECTED_LIMIT = 16 * MIB
+BYTES_PER_OPEN_SEND = 128
+
+measures_memory = pytest.mark.skipif(is_sanitized_build(), reason="sanitizers change the resident set")
+
+
+def mark_open_bug(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+def measure_receiver_growth(runner, rank_count, scenario):
+    """Returns bytes. A failed job raises ValueError, which is not the expected failure."""
+    result = runner.run_mpiexec("-n", rank_count, get_program_path("receiver_memory"), scenario, timeout_s=300)
+    return 1024 * int(result.stdout)
+
+
+@mark_open_bug("user-defined operations are not compared")
+def test_mismatched_collective_gives_equal_results_or_an_error(runner):
+    """messages/known_k18_mismatched_collective_succeeds"""
+    result = runner.run_mpiexec("-n", 2, get_program_path("unchecked_mismatch"))
+    assert len(set(result.stdout.split())) <= 1
+
+
+@measures_memory
+@mark_open_bug("a stalled receive makes its sender release all held envelopes")
+def test_overtaking_without_a_verdict_stays_within_the_memory_bound(runner):
+    """messages/known_k43_second_suspicion_exceeds_memory_bound"""
+    assert measure_receiver_growth(runner, 2, "threaded_overtaking") <= UNEXPECTED_LIMIT
+
+
+@measures_memory
+@mark_open_bug("the envelopes of open sends stay at the receiver when an overdraft completes the sends")
+def test_completed_nonblocking_sends_stay_within_the_memory_bound(runner):
+    """messages/known_k69_waitall_overdraft_exceeds_memory_bound"""
+    assert measure_receiver_growth(runner, 6, "completed_sends") <= UNEXPECTED_LIMIT + 100_000 * BYTES_PER_OPEN_SEND
+
+
+@measures_memory
+@mark_open_bug("each wildcard class with distinct keys adds a hash table")
+def test_open_sends_with_distinct_tags_stay_within_the_memory_bound(runner):
+    """messages/open_sends_with_distinct_tags_exceed_memory_bound"""
+    assert measure_receiver_growth(runner, 2, "distinct_tags") <= UNEXPECTED_LIMIT + 530_000 * BYTES_PER_OPEN_SEND
+
+
+@mark_open_bug("only the receiver can cancel a synchronous send")
+def test_wait_for_a_cancelled_synchronous_send_is_local(runner, tmp_path):
+    """messages/cancelled_send_wait_depends_on_receiver, for the sends that cannot be staged"""
+    arguments = (get_program_path("message_progress"), "cancelled_synchronous_send", tmp_path / "tested")
+    result = runner.run_mpiexec("-n", 2, *arguments)
+    assert int(result.stdout) == 1
