@@ -24,6 +24,8 @@ if(CMAKE_Fortran_COMPILER_ID STREQUAL GNU AND CMAKE_Fortran_COMPILER_VERSION VER
   set(flush_functions flush_i4 st_inquire st_flush fnum_i4 ftell_i8_sub fseek_sub)
   list(TRANSFORM flush_functions PREPEND -Wl,-u,_gfortran_)
   list(JOIN flush_functions " " LIBRA_FORTRAN_LINK_OPTIONS)
+  # A save must notice that gfortran has moved a registered array.
+  string(APPEND LIBRA_FORTRAN_LINK_OPTIONS " -Wl,--wrap=free -Wl,-u,__wrap_free")
 else()
   message(STATUS "Found no gfortran 12 or later: building without the Fortran modules and mpifort")
   # A later configuration searches again.

@@ -5,6 +5,7 @@
 
 #include "base/rank_list.h"
 #include "process/process_tree.h"
+#include "runtime/output_flush.h"
 
 namespace libra {
 namespace {
@@ -43,6 +44,7 @@ RankSupervisor::RankSupervisor(EventLoop& loop, const JobDescription& job, const
                           std::bind_front(&RankSupervisor::handle_slow_exit, this)}),
       start_timer_(loop, [this] { start_next_rank(); }),
       kill_timer_(loop, [this] { kill_ranks(); }),
+      abort_timer_(loop, [this] { kill_ranks_once_flushed(); }),
       end_timer_(loop, [this] { end_attempt_once_inactive(); }) {}
 
 RankSupervisor::~RankSupervisor() {
@@ -123,7 +125,8 @@ void RankSupervisor::stop_ranks(const StopCause& cause) {
     send_signal(signal_number);
     send_signal(SIGCONT, true);
   } else {
-    delay = kAbortDelay;
+    delay = kAbortDelay + kOutputFlushTimeout;
+    abort_timer_.start_no_later_than(Clock::now() + kAbortDelay);
   }
   kill_timer_.start_no_later_than(Clock::now() + delay);
   check_for_end();
@@ -174,6 +177,9 @@ void RankSupervisor::handle_slow_exit(int local_index, const RankExit& rank_exit
 
 void RankSupervisor::report_exit(int local_index, const RankExit& rank_exit) {
   channels_[local_index]->read_messages();
+  if (const int code = segment_.get_rank_status(local_index).termination_code; code != 0) {
+    handle_termination(local_index, {.is_abort = true, .exit_status = code - 1, .text = "ended during its abort"});
+  }
   segment_.get_rank_status(local_index).meter.stop(Clock::now());
   const RankPhase phase = segment_.get_rank_status(local_index).phase.load();
   const int exit_status = rank_exit.get_exit_status();
@@ -224,6 +230,14 @@ bool RankSupervisor::have_all_ranks_finalized() const {
 }
 
 // The next attempt should not overlap a system call of this one, so a job that can restart waits longer.
+void RankSupervisor::kill_ranks_once_flushed() {
+  const bool has_flushing_rank = std::ranges::any_of(running_ranks_, [this](int local_index) {
+    return segment_.get_rank_status(local_index).termination_code != 0 && !terminated_ranks_.contains(local_index);
+  });
+  if (has_flushing_rank && !kill_deadline_) return abort_timer_.start_after(kKillPollInterval);
+  kill_ranks();
+}
+
 void RankSupervisor::kill_ranks() {
   if (kill_deadline_) return;
   const Duration timeout = job_.max_restarts > 0 ? convert_to_duration(job_.grace_period_s) : Duration::zero();

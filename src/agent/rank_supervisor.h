@@ -60,6 +60,7 @@ class RankSupervisor {
   void report_failure(const StopCause& cause);
   StopCause create_failure(const std::vector<int>& local_indices, int exit_status, const std::string& reason) const;
   bool have_all_ranks_finalized() const;
+  void kill_ranks_once_flushed();
   void kill_ranks();
   void check_for_end();
   void end_attempt_once_inactive();
@@ -86,6 +87,7 @@ class RankSupervisor {
   bool has_ended_ = false;
   Timer start_timer_;
   Timer kill_timer_;
+  Timer abort_timer_;
   Timer end_timer_;
 };
 

@@ -25,6 +25,10 @@ namespace {
 [[gnu::used]] const std::array kExportedFunctions{_gfortran_flush_i4, _gfortran_st_inquire,   _gfortran_st_flush,
                                                   _gfortran_fnum_i4,  _gfortran_ftell_i8_sub, _gfortran_fseek_sub};
 
+constexpr int kFirstNewUnit = -10;
+constexpr int kMaxUnitGap = 4096;
+constexpr int kMaxSearchedUnit = 100'000;
+
 // What gfortran 8 and later pass for an INQUIRE statement on a 64-bit target. `flags` selects the specifiers.
 // The parameters of a FLUSH statement are its members up to `status`.
 struct InquireParameters {
@@ -89,8 +93,6 @@ bool FortranRuntime::is_named_unit(int unit) const {
 
 // The units of OPEN(NEWUNIT=) count down from -10 and are reused.
 void FortranRuntime::visit_new_units(const std::function<void(int)>& visit) const {
-  constexpr int kFirstNewUnit = -10;
-  constexpr int kMaxUnitGap = 4096;
   for (int unit = kFirstNewUnit, last_named_unit = unit; last_named_unit - unit <= kMaxUnitGap; --unit) {
     // Internal I/O leaves units in this range that have no name and no stream, and using one crashes.
     if (!is_named_unit(unit)) continue;
@@ -128,7 +130,6 @@ std::map<int, int> FortranRuntime::find_units(const std::string& path, const std
   if (units.size() == descriptors.size()) return units;
   // INQUIRE names only one unit of a file, and libgfortran has no list of units.
   visit_new_units(add_unit);
-  constexpr int kMaxSearchedUnit = 100'000;
   constexpr int kInputUnit = 5;  // another thread may hold its lock for ever
   for (int number = 0; number <= kMaxSearchedUnit; ++number) {
     if (number != kInputUnit) add_unit(number);
@@ -155,6 +156,12 @@ std::int64_t FortranRuntime::get_offset(int unit) const {
 void FortranRuntime::set_offset(int unit, std::int64_t offset) const {
   const int whence = SEEK_SET;
   if (seek_ != nullptr) seek_(&unit, &offset, &whence, nullptr);
+}
+
+bool FortranRuntime::flush_unit_by_index(int index) const {
+  const int unit = index < kMaxUnitGap ? kFirstNewUnit - index : index - kMaxUnitGap;
+  if (unit >= 0 || (inquire_ != nullptr && is_named_unit(unit))) flush_(&unit);
+  return unit < kMaxSearchedUnit;
 }
 
 void FortranRuntime::close_units() const {

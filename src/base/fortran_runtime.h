@@ -30,6 +30,9 @@ class FortranRuntime {
   void set_offset(int unit, std::int64_t offset) const;
   // Flushes and closes the units without their locks, as at exit. Does nothing for a statically linked copy.
   void close_units() const;
+  bool is_shared() const { return shared_library_.has_value(); }
+  // Flushes one of the likely unit numbers, if it is connected. Returns false if `index` is past the last.
+  bool flush_unit_by_index(int index) const;
 
  private:
   bool is_named_unit(int unit) const;

@@ -6,6 +6,7 @@
 // handle.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <memory>
 #include <utility>
@@ -56,7 +57,13 @@ class HandleTable {
   void erase(Handle handle) {
     const std::uint32_t index = get_handle_value(handle) & kIndexMask;
     Slot& slot = slots_[index];
-    slot.handle_value = std::exchange(first_free_index_, index);
+    if constexpr (kReuseDelay == 0) {
+      release_slot(index);
+    } else {
+      slot.handle_value = kIndexMask;
+      const std::uint32_t oldest_index = std::exchange(delayed_indices_[erase_count_ % kReuseDelay], index);
+      if (erase_count_++ >= kReuseDelay) release_slot(oldest_index);
+    }
     std::destroy_at(&slot.entry);
     std::construct_at(&slot.entry);
   }
@@ -78,12 +85,17 @@ class HandleTable {
  private:
   static constexpr int kIndexBits = 27;
   static constexpr std::uint32_t kIndexMask = (1U << kIndexBits) - 1;
+  // The integer form has no serial number, so a slot stays free until this many others have been freed. Requests and
+  // messages reuse theirs at once, which keeps them in the cache.
+  static constexpr std::size_t kReuseDelay = kKind == HandleKind::kRequest || kKind == HandleKind::kMessage ? 0 : 1024;
 
   struct Slot {
     // A free slot holds the index of the next one instead. That is not its own index, so no handle matches it.
     std::uint64_t handle_value = kIndexMask;
     Entry entry{};
   };
+
+  void release_slot(std::uint32_t index) { slots_[index].handle_value = std::exchange(first_free_index_, index); }
 
   [[gnu::noinline]] void add_slot() {
     if (slots_.get_size() == kIndexMask)
@@ -94,6 +106,8 @@ class HandleTable {
   IndexPool<Slot> slots_;
   std::uint32_t first_free_index_ = kIndexMask;
   std::uint32_t serial_number_ = 0;
+  std::array<std::uint32_t, kReuseDelay> delayed_indices_{};
+  std::uint64_t erase_count_ = 0;
 };
 
 }  // namespace libra::bindings

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "checkpoint/file_capture.h"
+#include "checkpoint/freed_regions.h"
 #include "storage/failure.h"
 
 namespace libra {
@@ -26,6 +27,7 @@ void RankState::register_region(const std::string& name, MutableByteView bytes) 
   if (!directory_.get_path().empty()) staging_.reserve_bytes(shard_size);
   estimated_shard_size_ = shard_size;
   regions_[name] = bytes;
+  watch_region(name, bytes);
 }
 
 CapturedShard RankState::capture_shard(std::int64_t step) {
@@ -81,6 +83,13 @@ void RankState::check_region_memory(MemoryAccess access) const {
   if (regions_.empty()) return;
   const AddressSpace address_space(access);
   for (const auto& [name, bytes] : regions_) {
+    if (is_region_freed(name)) {
+      throw_error(
+          ErrorClass::kBuffer,
+          "the program has freed the memory of region '{}'; register it again after each reallocation. gfortran "
+          "also reallocates in x = cshift(...) and its like, unless x is a TARGET or the assignment is to x(:)",
+          name);
+    }
     const std::size_t valid_count =
         std::min(address_space.count_accessible_bytes(bytes), staging_.count_bytes_outside(bytes));
     if (valid_count == bytes.size()) continue;

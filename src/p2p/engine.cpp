@@ -113,7 +113,12 @@ class Engine::Implementation {
   // posted yet, so each would cost another copy.
   bool make_wait_progress() {
     throw_if_failed();
-    return (!tasks.empty() && advance_tasks()) || poll_packets();
+    if (tasks.empty()) return poll_packets();
+    if (advance_tasks()) return true;
+    if (!poll_packets()) return false;
+    // The packets may end the wait, and the program may then expect a freed request's task to have finished too.
+    advance_tasks();
+    return true;
   }
 
   template <typename Predicate>

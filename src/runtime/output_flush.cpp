@@ -18,7 +18,9 @@ namespace libra {
 namespace {
 
 constexpr std::array kCrashSignals{SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGABRT, SIGTRAP, SIGSYS};
-constexpr std::chrono::seconds kStepTimeout(1);
+constexpr std::chrono::seconds kStepTimeout = kOutputFlushTimeout / 2;
+// Each unit with an unfinished I/O statement blocks one thread.
+constexpr int kUnitFlushThreadCount = 4;
 
 std::atomic<pid_t> terminating_thread_id{0};
 
@@ -72,6 +74,13 @@ std::vector<std::size_t> run_with_timeout(const std::vector<std::function<void()
   return late_indices;
 }
 
+void flush_unlocked_units(const FortranRuntime& runtime) {
+  const auto next_index = std::make_shared<std::atomic<int>>(0);
+  run_with_timeout({kUnitFlushThreadCount, [runtime, next_index] {
+                      while (runtime.flush_unit_by_index((*next_index)++)) continue;
+                    }});
+}
+
 }  // namespace
 
 void flush_program_output() {
@@ -84,7 +93,7 @@ void flush_program_output() {
   std::vector<std::function<void()>> fallbacks{[] { ::fflush_unlocked(stdout); }};
   for (const FortranRuntime& runtime : FortranRuntime::list_runtimes()) {
     flushes.emplace_back([runtime] { runtime.flush_units(); });
-    fallbacks.emplace_back([runtime] { runtime.close_units(); });
+    fallbacks.emplace_back([runtime] { runtime.is_shared() ? runtime.close_units() : flush_unlocked_units(runtime); });
   }
   std::vector<std::function<void()>> needed_fallbacks;
   for (const std::size_t index : run_with_timeout(flushes)) needed_fallbacks.push_back(fallbacks[index]);

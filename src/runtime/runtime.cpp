@@ -99,9 +99,13 @@ void finalize_runtime() {
 }
 
 void terminate_rank(const TerminationNotice& notice) {
+  AgentConnection* agent = runtime_instance != nullptr ? &get_runtime().get_engine().get_agent_connection() : nullptr;
+  const bool has_agent = agent != nullptr && agent->has_agent();
+  // The notice ends the job, so it follows the flush.
+  if (has_agent) agent->get_status().termination_code = 1 + (notice.exit_status & UINT8_MAX);
   flush_program_output();
-  if (runtime_instance != nullptr && get_runtime().get_engine().get_agent_connection().has_agent()) {
-    get_runtime().get_engine().get_agent_connection().send_message(ControlService::kTermination, encode(notice));
+  if (has_agent) {
+    agent->send_message(ControlService::kTermination, encode(notice));
   } else if (!notice.text.empty()) {
     std::fprintf(stderr, "libra: %s\n", notice.text.c_str());
   }

@@ -49,6 +49,8 @@ struct alignas(kCacheLineSize) RankStatus {
   // Set by the agent, like deadlock_text: every communication call raises NodeSegment::get_rank_error.
   std::atomic<bool> has_error;
   std::atomic<bool> is_deadlocked;
+  // 1 + the exit status, from when the rank starts to flush its output for MPI_Abort or a fatal error; otherwise 0.
+  std::atomic<int> termination_code;
   // Increases in MPI_Init and with each send, receive and blocking wait that the rank starts.
   std::atomic<std::uint64_t> activity_count;
   std::atomic<std::uint32_t> probe_count;  // Other ranks time its increment; see rank_pairing.h.

@@ -77,3 +77,21 @@ def test_abort_survives_a_fault_in_the_flush(runner, tmp_path, fault):
     result = run_restartable_job(runner, tmp_path, get_program_path("failing_flush"), fault)
     check_outcome(result)
     assert result.stdout == "the reason for the abort\n"
+
+
+def test_abort_does_not_restart_if_the_rank_is_killed_during_the_flush(runner, tmp_path):
+    result = run_restartable_job(runner, tmp_path, get_program_path("failing_flush"), "kill")
+    check_outcome(result, text="rank 0: ended during its abort")
+
+
+@requires_fortran
+def test_abort_inside_a_write_flushes_the_other_units_of_a_static_runtime(runner, tmp_path):
+    program = build_program(runner, tmp_path, "-static-libgfortran")
+    check_outcome(run_restartable_job(runner, tmp_path, program, scenario="in_print"))
+    for name in "numbered.log", "new.log":
+        assert (tmp_path / name).read_text() == "step 17\n"
+
+
+def test_abort_of_another_rank_waits_for_the_flush(runner, tmp_path):
+    result = runner.run_mpiexec("-n", 2, get_program_path("abort_during_flush"), cwd=tmp_path)
+    assert (result.exit_status, result.stdout) == (3, "the reason for the abort\n"), result.stderr

@@ -82,3 +82,39 @@ def test_include_file_and_module_in_one_file_give_no_warning(project):
 def test_preprocessed_include_file_is_independent_of_macros(project):
     names = *"ABCDEFGHIJKLMNYZ", *"abcdkmn", "COMPLEX", "TYPE", "NAME", "TARGET", "BIND", "INTERFACE", "INTENT", "IN"
     project.build_program('#include "mpif.h"\nend\n', *(f"-D{name}=100" for name in names))
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "call MPI_Bcast(values, 2, MPI_REAL, 0, MPI_COMM_WORLD, ierror)",
+        "call MPI_Pack_external('external32', values(:2), 2, MPI_REAL, text, 8_8, position, ierror)",
+    ],
+    ids=["assumed_size", "external"],
+)
+@pytest.mark.parametrize("declarations", BINDING_DECLARATIONS[:2])
+def test_default_datatype_for_a_promoted_array_is_an_error_in_every_blocking_call(project, declarations, statement):
+    source = f"""
+call pass_values([1.0, 2.0])
+end
+subroutine pass_values(values)
+{declarations}
+real :: values(*)
+character(len=8) :: text
+integer(8) :: position = 0
+call MPI_Init(ierror)
+call MPI_Pack_external('external32', [1, 2], 2, MPI_INTEGER, text, 8_8, position, ierror)
+position = 0
+{statement}
+call MPI_Finalize(ierror)
+end
+"""
+    project.build_program(source, "-fdefault-real-8")
+    assert "has real numbers of 8 bytes, but those of MPI_REAL have 4" in project.run_program().stderr
+
+
+@pytest.mark.parametrize("size", [4, 16])
+def test_include_file_does_not_compile_if_its_timer_would_have_another_kind(project, size):
+    source = "include 'mpif.h'\nend\n"
+    assert project.compile_source(source, "-c", "-freal-4-real-8").exit_status == 0
+    assert project.compile_source(source, "-c", f"-freal-8-real-{size}").exit_status == 1

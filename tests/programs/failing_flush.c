@@ -1,4 +1,4 @@
-// Usage: failing_flush crash|abort|exit|hang|broken_pipe|locked_stdout. Calls MPI_Abort with a stream whose flush
+// Usage: failing_flush crash|abort|exit|kill|hang|broken_pipe|locked_stdout. Calls MPI_Abort with a stream whose flush
 // fails.
 #define _GNU_SOURCE  // NOLINT(bugprone-reserved-identifier)
 #include <mpi.h>
@@ -13,6 +13,7 @@ static ssize_t write_with_fault(void* fault, const char* bytes, size_t byte_coun
   if (strcmp(fault, "crash") == 0) raise(SIGSEGV);
   if (strcmp(fault, "abort") == 0) abort();
   if (strcmp(fault, "exit") == 0) exit(0);
+  if (strcmp(fault, "kill") == 0) raise(SIGKILL);
   while (strcmp(fault, "hang") == 0) pause();
   if (strcmp(fault, "broken_pipe") != 0 || pipe(descriptors) != 0) return (ssize_t)byte_count;
   close(descriptors[0]);

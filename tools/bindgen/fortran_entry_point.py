@@ -33,30 +33,40 @@ def format_return_type(function: Function) -> str:
     return KINDS[function.return_kind].c_type if function.return_kind else "void"
 
 
+def list_string_lengths(procedure: Procedure) -> list[str]:
+    """Returns the hidden arguments, which follow all others."""
+    return [f"{item.name}_length" for item in procedure.parameters if is_string(item)]
+
+
 def list_entry_parameters(procedure: Procedure, form: str) -> list[str]:
     """`form` is "integers" (mpif.h), "f08", "conversion" or one of DESCRIPTOR_FORMS."""
-    declarations, string_lengths = [], []
+    declarations = []
     for item in procedure.parameters:
         if form in DESCRIPTOR_FORMS and is_choice(item):
             declarations.append(f"const NativeDescriptor* {item.name}")
         else:
             declarations.append(f"{format_address_type(procedure.function, item)} {item.name}")
-            string_lengths += [f"std::size_t {item.name}_length"] * is_string(item)
-    return declarations + ["int* ierror"] * (procedure.has_error_argument and form != "conversion") + string_lengths
+    declarations += ["int* ierror"] * (procedure.has_error_argument and form != "conversion")
+    return declarations + [f"std::size_t {name}" for name in list_string_lengths(procedure)]
 
 
-def list_forwarded_arguments(procedure: Procedure, form: str) -> list[str]:
-    """Returns the arguments that an entry point passes to the function that converts them."""
-    arguments, string_lengths = [], []
-    for item in procedure.parameters:
-        if form == "integers" and "f08_only" in item.modifiers:
-            arguments.append("DiscardedPointer()")
-        else:
-            arguments.append(
-                format_section(procedure, item) if form in DESCRIPTOR_FORMS and is_choice(item) else item.name
-            )
-            string_lengths += [f"{item.name}_length"] * is_string(item)
-    return arguments + string_lengths
+def format_forwarded_argument(procedure: Procedure, parameter: Parameter, form: str) -> str:
+    if form == "integers" and "f08_only" in parameter.modifiers:
+        return "DiscardedPointer()"
+    return format_section(procedure, parameter) if form in DESCRIPTOR_FORMS and is_choice(parameter) else parameter.name
+
+
+def format_call(procedure: Procedure, form: str, callee: str) -> str:
+    """Returns an entry point's call of `callee`, which converts the arguments, or of the integer form."""
+    arguments = [format_forwarded_argument(procedure, item, form) for item in procedure.parameters]
+    arguments += ["code"] * (form == "adapter") + list_string_lengths(procedure)
+    if form == "adapter":
+        return f"call_integer_form([&](int* code) {{ integer_form({', '.join(arguments)}); }})"
+    call = f"{callee}({', '.join(arguments)})"
+    if form != "integers" or procedure.request is None or not procedure.has_descriptors:
+        return call
+    buffers = ", ".join(item.name for item in procedure.parameters if is_choice(item))
+    return f'record_started_call({call}, "{procedure.function.name}", {procedure.request.name}, {{{buffers}}})'
 
 
 def format_array_length(function: Function, parameter: Parameter) -> str:
@@ -72,6 +82,8 @@ def convert_handle(function: Function, parameter: Parameter) -> str:
     if parameter.length is not None:
         constness = "const " if parameter.direction == "in" else ""
         return f"HandleArray<{c_type}, {constness}int>({name}, {format_array_length(function, parameter)})"
+    if "unchanged" in parameter.modifiers:
+        return f"HandleArray<{c_type}, const int>({name}, 1)"
     if parameter.direction == "in":
         return f"to_handle<{c_type}>(*{name})"
     return f"{'to_handle_output' if parameter.direction == 'out' else 'HandleReference'}<{c_type}>({name})"

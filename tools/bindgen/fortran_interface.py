@@ -45,7 +45,7 @@ def format_intent(parameter: Parameter) -> str:
     is_conditional = "raw" in parameter.modifiers or parameter.kind in ("attribute", "status", "weight")
     if parameter.direction == "out" and (is_conditional or parameter.length is not None or is_choice(parameter)):
         return ""
-    return f", intent({parameter.direction})"
+    return ", intent(in)" if "unchanged" in parameter.modifiers else f", intent({parameter.direction})"
 
 
 def format_input_intent(parameter: Parameter) -> str:

@@ -74,8 +74,7 @@ class Procedure:
     def has_adapter(self) -> bool:
         """Whether mpif.h and the module mpi can pass descriptors to a procedure that then calls the integer form."""
         is_standard = self.has_integer_form and self.has_f08_form and not self.function.is_extension
-        has_string = any(item.kind == "string" for item in self.parameters)
-        return bool(self.function.glue and is_standard and self.has_descriptors and not has_string)
+        return bool(self.function.glue and is_standard and self.has_descriptors)
 
     @property
     def adapter_name(self) -> str:

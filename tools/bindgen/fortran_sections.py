@@ -10,6 +10,28 @@ OUTPUT_TESTS = {
     "scattered": "recvcounts[communicator.get_rank()] != 0",
 }
 
+# By glue function and buffer: how many times the buffer holds its count, or its number of elements if it has no count.
+PEERS, MEMBERS = "count_peers(communicator)", "count_members(communicator)"
+TOTAL = f"sum_counts(recvcounts, {MEMBERS})"
+ELEMENT_COUNTS = {
+    ("describe_gather", "recvbuf"): PEERS,
+    ("describe_scatter", "sendbuf"): PEERS,
+    ("describe_allgather", "recvbuf"): PEERS,
+    ("describe_alltoall", "sendbuf"): PEERS,
+    ("describe_alltoall", "recvbuf"): PEERS,
+    ("describe_neighbor_allgather", "recvbuf"): "count_sources(communicator)",
+    ("describe_neighbor_alltoall", "sendbuf"): "count_destinations(communicator)",
+    ("describe_neighbor_alltoall", "recvbuf"): "count_sources(communicator)",
+    ("describe_reduce_scatter_block", "sendbuf"): MEMBERS,
+    ("describe_reduce_scatter_block", "recvbuf"): f"is_in_place_argument(sendbuf->base) ? {MEMBERS} : 1",
+    ("describe_reduce_scatter", "sendbuf"): TOTAL,
+    ("describe_reduce_scatter", "recvbuf"): (
+        f"is_in_place_argument(sendbuf->base) ? {TOTAL} : recvcounts[communicator.get_rank()]"
+    ),
+}
+# The parameters with the sizes of packed data.
+PACKED_SIZES = {"inbuf": "insize", "outbuf": "outsize"}
+
 
 def format_communicator_test(test: str) -> str:
     return f"query_communicator(*comm, [&]([[maybe_unused]] const Communicator& communicator) {{ return {test}; }})"
@@ -49,15 +71,33 @@ def find_datatype(function: Function, parameter: Parameter) -> Parameter | None:
     return next((item for item in datatypes if item.name in parameter.arguments), None)
 
 
-def list_bounded_sections(procedure: Procedure) -> list[Parameter]:
-    """Returns the buffers that must hold at least their count where the call accesses them."""
+def list_described_sections(procedure: Procedure) -> list[Parameter]:
+    """Returns the buffers of a send or receive, whose datatype may be replaced by one with the same signature."""
+    if not any(item.kind in ("destination", "source") for item in procedure.parameters):
+        return []
     return [item for item in procedure.parameters if item.kind == "buffer" and "retained" not in item.modifiers]
 
 
-def list_described_sections(procedure: Procedure) -> list[Parameter]:
-    """Returns the buffers of a send or receive, whose datatype may be replaced by one with the same signature."""
-    is_point_to_point = any(item.kind in ("destination", "source") for item in procedure.parameters)
-    return list_bounded_sections(procedure) if is_point_to_point else []
+def format_bounds_check(function: Function, parameter: Parameter) -> str:
+    """Returns the call that throws if `function` reaches outside the copy of a noncontiguous section, or ""."""
+    name = parameter.name
+    section = f'SectionBounds(*{name}, "{name}")'
+    if parameter.modifiers & {"retained", "location"}:
+        return ""
+    if parameter.kind == "blocks":
+        counts = next(item for item in function.parameters if item.name == parameter.arguments[0])
+        block_count = format_communicator_test((counts.length or "").replace("(comm)", "(communicator)"))
+        method = "check_blocks" if find_datatype(function, parameter) else "check_typed_blocks"
+        return f"{section}.{method}({block_count}, {', '.join(parameter.arguments)})"
+    if parameter.kind == "double":
+        return f"{section}.check_bytes(__int128_t{{*{parameter.length}}} * sizeof(double))"
+    if size_name := PACKED_SIZES.get(name) if parameter.kind == "address" else None:
+        return f"{section}.check_bytes(*{size_name})"
+    key = function.glue or "", name
+    count = format_communicator_test(ELEMENT_COUNTS[key]) if key in ELEMENT_COUNTS else "1"
+    if parameter.kind == "buffer":
+        return f"{section}.check_elements(__int128_t{{*{parameter.arguments[0]}}} * {count}, *{parameter.arguments[1]})"
+    return f"{section}.check_elements({count}, *datatype)" if key in ELEMENT_COUNTS else ""
 
 
 def format_temporary_handling(procedure: Procedure, parameter: Parameter) -> str:

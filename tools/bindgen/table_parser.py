@@ -30,6 +30,7 @@ MODIFIERS = frozenset(
         "at_root",
         "automatic",
         "f08_only",
+        "unchanged",
         "from_sources",
         "in_place",
         "location",

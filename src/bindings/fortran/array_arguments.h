@@ -70,11 +70,13 @@ inline std::size_t get_default_real_size(int datatype) {
 }
 
 // Throws if the real numbers of `array` are wider than those of `datatype`, as with MPI_REAL under -fdefault-real-8.
-// An assumed-size array is exempt, because old programs declare one with an arbitrary type for buffers of all types.
+// Old programs declare an assumed-size array with an arbitrary type for buffers of all types, so it is exempt unless
+// the call `is_promoted`: known to come from code with promoted reals.
 [[gnu::always_inline]] inline void check_real_size(const NativeDescriptor& array, const char* parameter,
-                                                   const int* datatype) {
+                                                   const int* datatype, bool is_promoted) {
   const std::size_t real_size = get_real_size(array);
-  if (real_size > 4 && real_size > get_default_real_size(*datatype) && count_bytes(array) > 0) [[unlikely]] {
+  if (real_size > 4 && real_size > get_default_real_size(*datatype) && (is_promoted || count_bytes(array) > 0))
+      [[unlikely]] {
     throw_real_size_mismatch(parameter, real_size, *datatype);
   }
 }

@@ -6,6 +6,8 @@
 #include "bindings/fortran/attributes.h"
 #include "bindings/fortran/generalized_request.h"
 #include "bindings/fortran/handles.h"
+#include "bindings/fortran/packed_arguments.h"
+#include "bindings/fortran/section_bounds.h"
 #include "bindings/fortran/section_datatype.h"
 #include "bindings/fortran/special_arguments.h"
 #include "bindings/fortran/strings.h"
@@ -23,11 +25,11 @@ inline void store_error(int* ierror, int code) {
   return raise_current_exception(call_name, communicator);
 }
 
-// Returns the error code of a procedure of mpif.h, which a profiling library may have replaced.
-template <typename Procedure, typename... Arguments>
-int call_integer_form(Procedure* procedure, Arguments*... arguments) {
+// Returns the error code of a procedure of mpif.h, which a profiling library may have replaced. `call` takes `ierror`.
+template <typename Call>
+int call_integer_form(const Call& call) {
   int code = MPI_SUCCESS;
-  procedure(arguments..., &code);
+  call(&code);
   return code;
 }
 

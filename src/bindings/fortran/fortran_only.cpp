@@ -1,5 +1,6 @@
 // The procedures that have no C function.
 #include "bindings/fortran/entry_point.h"
+#include "checkpoint/freed_regions.h"
 
 namespace libra::bindings::fortran {
 namespace {
@@ -37,6 +38,13 @@ void pmpix_checkpoint_register_int_f08ts_(char* name, const NativeDescriptor* bu
 }
 [[gnu::weak, gnu::alias("pmpix_checkpoint_register_int_f08ts_")]] decltype(pmpix_checkpoint_register_int_f08ts_)
     mpix_checkpoint_register_int_f08ts_;
+
+// For src/fortran_modules/wrap_*.f90.
+void mpix_free_block_(void* block) {
+  record_deallocation(block);
+  std::free(block);
+}
+void mpix_check_packed_argument_(const void* copy) { check_packed_argument(copy); }
 
 void pmpi_sizeof_(const NativeDescriptor* array, int* size, int* ierror) {
   *size = static_cast<int>(array->element_size);

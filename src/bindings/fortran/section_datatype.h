@@ -4,6 +4,7 @@
 
 #include <mpi.h>
 
+#include "bindings/fortran/section_bounds.h"
 #include "bindings/fortran/section_list.h"
 #include "datatype/type_map_builder.h"
 
@@ -39,7 +40,7 @@ class SectionDatatype {
  private:
   [[gnu::noinline]] static int describe_section(const NativeDescriptor& array, const char* parameter,
                                                 std::int64_t count, int datatype) {
-    check_section_size(array, parameter, count, datatype);
+    SectionBounds(array, parameter).check_elements(count, datatype);
     std::array<Loop, 1 + kMaxArrayRank> loops;
     for (int index = 0; index < array.rank; ++index) {
       const auto [extent, byte_stride] = array.get_dimension(index);

@@ -59,17 +59,4 @@ void SectionList::attach_to_request(int request) {
   });
 }
 
-void check_byte_count(std::int64_t byte_count, const char* parameter, std::int64_t count, int datatype) {
-  if (count <= 0) return;
-  const CallGuard call_guard;
-  const Datatype& type = read_datatype(to_handle<MPI_Datatype>(datatype), "datatype");
-  const __int128_t last_offset = static_cast<__int128_t>(count - 1) * type.get_extent();
-  const __int128_t begin = type.get_true_lower_bound() + std::min<__int128_t>(last_offset, 0);
-  const __int128_t end = std::max<__int128_t>(last_offset, 0) + type.get_true_lower_bound() + type.get_true_extent();
-  if (type.get_size() > 0 && (begin < 0 || end > byte_count)) {
-    throw_error(ErrorClass::kBuffer, "count = {} reaches outside {}, an array section of {} bytes", count, parameter,
-                byte_count);
-  }
-}
-
 }  // namespace libra::bindings::fortran

@@ -60,12 +60,4 @@ inline void* get_contiguous_address(const NativeDescriptor& array, const char* p
   return array.base;
 }
 
-void check_byte_count(std::int64_t byte_count, const char* parameter, std::int64_t count, int datatype);
-
-// Throws if `count` instances of `datatype` reach outside the copy of a noncontiguous section.
-[[gnu::always_inline]] inline void check_section_size(const NativeDescriptor& array, const char* parameter,
-                                                      std::int64_t count, int datatype) {
-  if (!is_contiguous(array)) check_byte_count(count_bytes(array), parameter, count, datatype);
-}
-
 }  // namespace libra::bindings::fortran

@@ -1,0 +1,14 @@
+# An assignment from CSHIFT moved a registered array, and the save held freed memory
+
+Found at 24d291d by a model tester of the clients: `fortran/assignment_from_cshift_moves_registered_array`.
+
+**Cause.** For `field = cshift(mixed, 1)`, gfortran lets its run-time library allocate the result and frees the old array, unless `field` is a `TARGET`.
+
+**Fix.** Fortran programs link with `--wrap=free`. The library learns of each block that the program's own code frees, and a save or restore
+of a region in such a block fails with `MPI_ERR_BUFFER` and names the remedies. This also covers a `DEALLOCATE`, but not `realloc`.
+
+**Why not follow the array.** gfortran passes a temporary copy of the descriptor, so the library never knows where the new address is stored.
+
+**Test.** `test_save_of_an_array_that_an_assignment_moved_is_an_error` and `test_save_works_after_each_remedy`.
+
+**Cost.** Two calls per deallocation, and after the first registration `malloc_usable_size` and one load per 4 KiB. Not measured.

@@ -1,0 +1,15 @@
+# A section in a nonblocking call of the plain mpif.h used freed memory (partly open)
+
+K13, reproduced by a model tester at 24d291d: `fortran/known_k13_plain_mpif_section_wrong_data`.
+
+**Cause.** Without an interface, gfortran passes a copy of the section, and unpacks and frees it when the call returns.
+
+**Fix.** `mpifort` compiles such files with `-fno-inline-arg-packing` and links with `--wrap=_gfortran_internal_unpack`. If the copy is a buffer of the
+thread's last request, and that request is incomplete or persistent, the job ends with an error. A request that has already completed was right, and is accepted.
+
+**Rejected.** Replacing `-std=f2008` by `-std=f2018` to keep the interfaces: that rejects deleted features, and turns external functions into newer intrinsics.
+
+**Test.** `test_section_in_a_nonblocking_call_of_the_plain_include_file_is_an_error`. **Cost.** A thread-local record per nonblocking call; not measured.
+
+**Open.** gfortran copies `cells%depth` inline, and a build without `mpifort` lacks the options (`tests/known_issues/test_fortran.py`).
+For that reason `mpifort` does not fall back to the plain file where the interfaces do not compile: `fortran/mpif_rejects_type_with_bound_procedure` stays a compile error.

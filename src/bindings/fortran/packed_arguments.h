@@ -1,0 +1,29 @@
+// Without an interface, as with the plain mpif.h, gfortran passes a copy of a noncontiguous section, and unpacks and
+// frees it when the call returns. An entry point cannot see that, so the unpacking checks for a request on the copy.
+#pragma once
+
+#include <array>
+
+#include "bindings/fortran/handles.h"
+
+namespace libra::bindings::fortran {
+
+struct StartedCall {
+  const char* name;
+  MPI_Request request;
+  std::array<const void*, 2> buffers;
+};
+
+inline thread_local constinit StartedCall last_started_call{};
+
+// Takes and returns the error code of a call that creates `request`.
+[[gnu::always_inline]] inline int record_started_call(int code, const char* name, const int* request,
+                                                      std::array<const void*, 2> buffers) {
+  if (code == MPI_SUCCESS) last_started_call = {name, to_handle<MPI_Request>(*request), buffers};
+  return code;
+}
+
+// Ends the job if `copy` is a buffer of the thread's last request, and that request may still access it.
+void check_packed_argument(const void* copy);
+
+}  // namespace libra::bindings::fortran
