@@ -103,7 +103,7 @@ def test_abort_waits_for_a_slow_stream(runner, tmp_path):
 #include <stdio.h>
 #include <unistd.h>
 static ssize_t write_slowly(void* cookie, const char* bytes, size_t byte_count) {
-  sleep(30);
+  sleep(8);
   return write(1, bytes, byte_count);
 }
 int main(int argc, char** argv) {
