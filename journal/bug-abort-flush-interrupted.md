@@ -1,6 +1,6 @@
 # An abort lost output or restarted the job (partly open)
 
-Found by model testers at 24d291d. Tests: the last three of `tests/fault/test_abort_flush.py`.
+Found by model testers at 24d291d. Tests: three tests at the end of `tests/fault/test_abort_flush.py`.
 
 - `fortran/second_abort_kills_rank_before_flush`: the agent learned of an abort only after the flush, and another rank's abort killed all ranks after 100 ms. A rank now
   sets `termination_code` in the node segment first, and the agent waits up to 2 s more for such ranks. An abort with a stuck flush takes that much longer.

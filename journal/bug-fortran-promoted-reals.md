@@ -1,6 +1,6 @@
 # Promoted reals went unnoticed (partly open)
 
-Found by model testers at 24d291d. Tests: the last two of `tests/integration/test_fortran_descriptors.py`.
+Found by model testers at 24d291d. Tests: `test_default_datatype_for_a_promoted_array_...` and `test_include_file_does_not_compile_...` in `tests/integration/test_fortran_descriptors.py`.
 
 - `fortran/known_k14_promoted_real_wrong_sum` (K14). `MPI_Pack_external` and `MPI_Unpack_external` now pass descriptors under promotion, since native
   ones allow a string argument. The blocking adapters, which only promoted code calls, no longer exempt assumed-size arrays. That refuses `MPI_REAL` for `REAL(4)` data

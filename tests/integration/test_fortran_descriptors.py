@@ -118,3 +118,19 @@ def test_include_file_does_not_compile_if_its_timer_would_have_another_kind(proj
     source = "include 'mpif.h'\nend\n"
     assert project.compile_source(source, "-c", "-freal-4-real-8").exit_status == 0
     assert project.compile_source(source, "-c", f"-freal-8-real-{size}").exit_status == 1
+
+
+def test_include_file_allows_an_external_statement(project):
+    source = """
+include 'mpif.h'
+external MPI_Irecv
+integer :: grid(2, 2) = 0
+call MPI_Init(ierror)
+call MPI_Irecv(grid(1, :), 2, MPI_INTEGER, 0, 0, MPI_COMM_SELF, irequest, ierror)
+call MPI_Send([7, 8], 2, MPI_INTEGER, 0, 0, MPI_COMM_SELF, ierror)
+call MPI_Wait(irequest, MPI_STATUS_IGNORE, ierror)
+print '(4i2)', grid
+call MPI_Finalize(ierror)
+end
+"""
+    assert project.collect_output(source) == " 7 0 8 0\n"
