@@ -6,6 +6,7 @@ from dataclasses import replace
 import pytest
 
 from support.archive import Archive
+from support.waiting import wait_until
 
 
 @pytest.fixture
@@ -91,6 +92,7 @@ def test_going_back_in_a_backup_voids_nothing_in_the_archive(client, other_clien
     client.collect_results("save=1", *archive.options)
     shutil.copytree(client.directory, other_client.directory)
     client.collect_results("restore save=2", "--resume", *archive.options)
+    assert "later checkpoint of step 2" in other_client.get_refusal("--resume")
     assert other_client.collect_results("restore", "--allow-older-checkpoint") == ["restore 1 intact"]
     assert "step 2, 2 ranks" in archive.list_checkpoints()
     assert client.collect_results("restore", "--resume-from", 2, *archive.options) == ["restore 2 intact"]
@@ -136,9 +138,11 @@ def test_moved_archive_resumes(client, archive, other_archive):
 def test_resume_that_ends_before_it_unseals_records_the_archive(client, archive):
     client.collect_results("save=1", *archive.options)
     shutil.rmtree(client.directory)
-    archive.faults.hang_calls("rename", f"{archive.directory.name}/*")
+    archive.faults.hang_calls("open_new", f"{client.directory.name}/*/commit.tmp")
     job = client.start_script("restore", "--resume", *archive.options)
-    archive.faults.wait_for_injection("rename")
+    wait_until(lambda: len(archive.faults.list_injections()) == client.node_count, "every node to fetch its shard")
+    archive.faults.write_rules([f"open hang 0 {archive.directory}/*\n"])
+    archive.faults.wait_for_injection(f"{archive.directory}/")
     job.kill_processes()
     archive.faults.clear_rules()
     client.collect_results("restore save=2", "--resume")

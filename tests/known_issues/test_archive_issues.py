@@ -40,3 +40,16 @@ def test_going_back_to_an_old_archive_keeps_two_checkpoints(client, archive):
     client.collect_results("restore save=2 save=3", "--resume")
     client.collect_results("restore", "--resume-from", 1, *archive.options)
     assert len(client.find_files(0, "checkpoint-*")) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the records do not show which jobs a save descends from")
+def test_branch_with_an_earlier_save_is_not_deleted(client, archive, tmp_path):
+    """restored_backup_loses_confirmed_steps_to_abandoned_archive, if the branches share no kept generation"""
+    other_client = replace(client, directory=tmp_path / "other-checkpoints")
+    client.collect_results("save=1")
+    shutil.copytree(client.directory, other_client.directory)
+    client.collect_results("restore save=9", "--resume")
+    for step in (2, 3, 4):
+        other_client.collect_results(f"restore save={step}", "--resume", *archive.options)
+    client.run_script("restore", "--resume", *archive.options)
+    assert 9 in client.list_kept_steps()
