@@ -26,39 +26,45 @@ class Agent : public MembershipHost {
  public:
   Agent(const JobDescription& job, AgentOptions options, DuplexDescriptors launcher)
       : job_(job),
+        options_(std::move(options)),
         launcher_(loop_, std::move(launcher), std::bind_front(&Agent::handle_launcher_message, this),
                   [this] { is_launcher_closed_ = true; }),
         heartbeat_timer_(loop_, kLauncherHeartbeatInterval, [this](Duration) { send_heartbeat(); }),
-        has_shared_stderr_(!options.task_sockets.empty()),
-        processes_(create_rank_processes(options)),
+        has_shared_stderr_(!options_.task_sockets.empty()),
+        processes_(create_rank_processes(options_)),
         start_timer_(
             std::in_place, job, 1,
             format_text("mpiexec: the disk of --node-index {} ({}) has stalled for {:g} s in {}; its agent exits\n",
-                        options.slot, get_host_name(), job.storage_timeout_s, job.checkpoint_directory)),
-        listener_(loop_, options.key, std::move(options.endpoint.socket)),
-        mesh_(loop_, listener_, options.endpoint.address,
+                        options_.slot, get_host_name(), job.storage_timeout_s, job.checkpoint_directory)),
+        listener_(loop_, options_.key, std::move(options_.endpoint.socket)),
+        mesh_(loop_, listener_, options_.endpoint.address,
               {[this](const Address&, ByteView message) { handle_mesh_message(message); },
                std::bind_front(&Agent::handle_connect_error, this)}),
-        usable_rendezvous_addresses_(options.rendezvous_addresses.begin(), options.rendezvous_addresses.end()),
-        membership_(create_membership_options(job, options), *this),
-        membership_timer_(loop_, [this] { membership_.handle_timer(); }),
+        usable_rendezvous_addresses_(options_.rendezvous_addresses.begin(), options_.rendezvous_addresses.end()),
+        membership_(std::in_place, create_membership_options(job, options_), *this),
+        membership_timer_(loop_, [this] { membership_->handle_timer(); }),
         slow_vote_timer_(loop_, [this] { checkpoint_service_->probe_disk([] {}); }) {
     if (job.checkpoint_directory.empty()) return;
-    vote_file_.emplace(loop_, job.get_node_directory(options.slot));
+    vote_file_.emplace(loop_, job.get_node_directory(options_.slot));
     checkpoint_service_.emplace(loop_, job);
   }
 
   void run() {
     const Bytes record = vote_file_ ? vote_file_->read_record() : Bytes();
     send_heartbeat();
-    membership_.start(record);
+    membership_->start(record);
     start_timer_.reset();
-    while (!outcome_ && !is_launcher_closed_ && !has_disk_failed_) loop_.run_once();
+    while (!outcome_ && !is_launcher_closed_ && !has_disk_failed_) {
+      loop_.run_once();
+      if (std::exchange(should_join_next_job_, false) && !outcome_) restart_membership();
+    }
     attempt_.reset();
     if (is_launcher_closed_ && !outcome_) return;
     if (outcome_ && outcome_->exit_status == 0 && checkpoint_service_) checkpoint_service_->handle_job_success();
-    if (outcome_ && checkpoint_service_ && !membership_.is_attempt_superseded()) archive_last_checkpoint();
+    const bool is_node = outcome_ && checkpoint_service_ && !membership_->is_attempt_superseded();
+    if (is_node) archive_last_checkpoint();
     if (outcome_) send_to_launcher(*outcome_);
+    while (is_node && outcome_->exit_status == 0 && !membership_->has_ended() && !is_launcher_closed_) loop_.run_once();
     const TimePoint deadline = Clock::now() + kFlushTimeout;
     while (!launcher_.is_flushed() || (!mesh_.is_flushed() && Clock::now() < deadline)) {
       loop_.run_once(kFlushPollInterval);
@@ -76,14 +82,14 @@ class Agent : public MembershipHost {
   }
 
   void persist_record(Bytes record, VoterRole role) override {
-    if (!vote_file_) return membership_.handle_record_persisted();
+    if (!vote_file_) return membership_->handle_record_persisted();
     slow_vote_timer_.start_after(kSlowVoteDuration);
     vote_file_->write_record(std::move(record), role, [this](const storage::Outcome& failure, bool is_stale) {
       slow_vote_timer_.cancel();
       if (is_stale) return leave_job(format_text("the disk of {} returns errors: {}", get_host_name(), failure->text));
       if (failure && failure->error_class == ErrorClass::kIo && is_standing_by_)
         leave_job(format_text("the disk of a spare ({}) returns errors: {}", get_host_name(), failure->text));
-      membership_.handle_record_persisted();
+      membership_->handle_record_persisted();
     });
   }
 
@@ -134,6 +140,8 @@ class Agent : public MembershipHost {
     post_attempt_command([this, version] { attempt_ ? attempt_->handle_checkpoint_acknowledged(version) : void(); });
   }
 
+  void join_next_job() override { should_join_next_job_ = true; }
+
   void end_job(const JobOutcome& outcome, bool is_reporter) override {
     outcome_ = is_reporter || !has_shared_stderr_ ? outcome : JobOutcome{outcome.exit_status};
     if (!job_.should_print_report || !outcome_->profile) return;
@@ -149,18 +157,30 @@ class Agent : public MembershipHost {
 
   RankInput::Handlers create_input_handlers() {
     return {std::bind_front(&Agent::send_to_launcher, this),
-            [this](const InputSummary& input) { membership_.report_input(input); },
+            [this](const InputSummary& input) { membership_->report_input(input); },
             [this](std::uint64_t epoch, std::string text) {
               // After a restart, membership appends the hint.
               if (const std::string hint = format_resume_hint(); epoch == 1 && !hint.empty()) text += '\n' + hint;
-              membership_.report_cause({StopKind::kInterrupt, 1, std::move(text)});
+              membership_->report_cause({StopKind::kInterrupt, 1, std::move(text)});
             }};
+  }
+
+  // Storage starts again too, since its memory and its lock belong to the old job.
+  void restart_membership() {
+    send_to_launcher(Diagnostic{"this standby has lost its job, and joins the one that the other hosts have started"});
+    attempt_.reset();
+    checkpoint_service_.emplace(loop_, job_);
+    is_standing_by_ = true;
+    first_attempt_time_ = TimePoint::max();
+    membership_.emplace(create_membership_options(job_, options_), *this);
+    membership_->start(vote_file_->read_record());
   }
 
   void archive_last_checkpoint() {
     const std::optional<std::string> error_text = checkpoint_service_->archive_last_checkpoint(
         outcome_->exit_status == 0, [this] { return is_launcher_closed_; });
     send_to_launcher(error_text ? AgentMessage(ArchiveFailure{*error_text}) : ArchiveSuccess());
+    membership_->report_last_copy(error_text.value_or(""));
   }
 
   void post_attempt_command(std::function<void()> command) {
@@ -177,21 +197,21 @@ class Agent : public MembershipHost {
     const auto print_diagnostic = [this](const std::string& text) { send_to_launcher(Diagnostic{text}); };
     first_attempt_time_ = std::min(first_attempt_time_, Clock::now());
     try {
-      attempt_.emplace(AgentContext{loop_, job_, listener_, membership_, *processes_, storage, print_diagnostic,
+      attempt_.emplace(AgentContext{loop_, job_, listener_, *membership_, *processes_, storage, print_diagnostic,
                                     std::bind_front(&Agent::leave_job, this), first_attempt_time_},
                        roster, node_index);
       if (is_suspended_) attempt_->get_ranks().send_signal(SIGSTOP, true);
     } catch (const Error& error) {
-      membership_.report_cause(
+      membership_->report_cause(
           {StopKind::kInterrupt, 1,
            format_text("node {} ({}): {}", roster.node_numbers[node_index], get_host_name(), error.what())});
-      membership_.handle_attempt_ended({.exit_status = 1});
+      membership_->handle_attempt_ended({.exit_status = 1});
     }
   }
 
   void handle_mesh_message(ByteView message) {
     usable_rendezvous_addresses_.clear();
-    membership_.handle_message(message);
+    membership_->handle_message(message);
   }
 
   RefusalKind classify_refusal(const Address& destination) const {
@@ -202,7 +222,7 @@ class Agent : public MembershipHost {
 
   void handle_connect_error(const Address& destination, ConnectError error) {
     const std::string address = format_address(destination);
-    if (error == ConnectError::kRefused) membership_.handle_connection_refused(address, classify_refusal(destination));
+    if (error == ConnectError::kRefused) membership_->handle_connection_refused(address, classify_refusal(destination));
     if (error != ConnectError::kKeyMismatch || usable_rendezvous_addresses_.erase(destination) == 0) return;
     if (usable_rendezvous_addresses_.empty()) {
       outcome_ = {1, format_text("the job at --rendezvous={} has another key than --key-file", address)};
@@ -222,7 +242,7 @@ class Agent : public MembershipHost {
   void handle_request(const InputReply& reply) { processes_->handle_input_reply(reply); }
 
   void handle_request(const InterruptRequest& request) {
-    membership_.report_cause({StopKind::kInterrupt, request.exit_status, request.text});
+    membership_->report_cause({StopKind::kInterrupt, request.exit_status, request.text});
   }
 
   void handle_request(const SignalRequest& request) {
@@ -232,6 +252,7 @@ class Agent : public MembershipHost {
   }
 
   const JobDescription& job_;
+  AgentOptions options_;
   EventLoop loop_;
   MessageStream launcher_;
   bool is_launcher_closed_ = false;
@@ -243,7 +264,7 @@ class Agent : public MembershipHost {
   Mesh mesh_;
   // Those that have not rejected the job key. Empty once any agent has been heard.
   std::set<Address> usable_rendezvous_addresses_;
-  Membership membership_;
+  std::optional<Membership> membership_;
   Timer membership_timer_;
   // The disk watchdog sees only the storage thread, which may be idle during a vote, so that gets a write too.
   Timer slow_vote_timer_;
@@ -253,6 +274,7 @@ class Agent : public MembershipHost {
   bool is_standing_by_ = true;  // until the first attempt
   bool is_suspended_ = false;
   bool has_disk_failed_ = false;
+  bool should_join_next_job_ = false;
   TimePoint first_attempt_time_ = TimePoint::max();
   std::optional<Attempt> attempt_;
   std::optional<JobOutcome> outcome_;

@@ -80,7 +80,7 @@ void CheckpointAttempt::start_final_copy(FinalCopyHandlers handlers) {
     final_copy_handlers_.on_finished("");
     return final_copy_handlers_.on_released();
   }
-  node_.get_archive().finish();
+  node_.get_archive().finish(finished_version_);
   liveness_timer_.emplace(loop_, kLivenessInterval, [this](Duration) { node_.get_archive().report_liveness(); });
 }
 
@@ -96,10 +96,13 @@ void CheckpointAttempt::start_archiving() {
     handlers_.on_message(format_text("warning: cannot copy a checkpoint to --archive-dir {}; the job continues: {}",
                                      node_.get_options().archive_directory, failure.text));
   };
-  node_.get_archive().start(
-      {warn_once, [this] { final_copy_handlers_.on_round ? final_copy_handlers_.on_round() : void(); },
-       [this](const storage::Outcome& failure) { final_copy_handlers_.on_finished(failure ? failure->text : ""); },
-       [this] { final_copy_handlers_.on_released(); }});
+  node_.get_archive().start({warn_once,
+                             [this] { final_copy_handlers_.on_round ? final_copy_handlers_.on_round() : void(); },
+                             [this](const storage::Outcome& failure) {
+                               if (!failure) record_job_finish();
+                               final_copy_handlers_.on_finished(failure ? failure->text : "");
+                             },
+                             [this] { final_copy_handlers_.on_released(); }});
 }
 
 // A job with another command that has saved nothing has not finished the job of the checkpoint.
@@ -110,7 +113,13 @@ void CheckpointAttempt::record_job_success() {
   const storage::NodeOptions& options = node_.get_options();
   if (checkpoint->command.empty() ||
       storage::is_same_command(checkpoint->command, options.command, options.argument_paths))
-    storage::capture_failure([&] { node_.get_store().record_job_finish(*checkpoint); });
+    finished_version_ = checkpoint->version;
+  // A job whose last copy fails ends with status 1, and --resume-or-start must continue it.
+  if (!is_archiving_) record_job_finish();
+}
+
+void CheckpointAttempt::record_job_finish() {
+  if (finished_version_ != 0) storage::capture_failure([&] { node_.get_store().record_job_finish(*node_.get_checkpoint()); });
 }
 
 storage::Outcome CheckpointAttempt::probe_disk() {

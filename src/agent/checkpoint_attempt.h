@@ -60,6 +60,7 @@ class CheckpointAttempt final : private storage::Network, private storage::Sched
   void handle_recovery(const std::optional<storage::Refusal>& refusal);
   void handle_repair(const storage::Outcome& failure);
   void start_archiving();
+  void record_job_finish();
   bool handle_disk_errors(const storage::Failure& failure, bool is_recovery) const;
   void report_redundancy() const;
   void apply_pending_discards();
@@ -85,6 +86,7 @@ class CheckpointAttempt final : private storage::Network, private storage::Sched
   bool is_stopped_ = false;
   bool has_space_reserve_ = false;
   bool is_archiving_ = false;
+  storage::Version finished_version_ = 0;  // the last checkpoint, once the ranks have succeeded
   bool has_warned_of_archive_ = false;
   FinalCopyHandlers final_copy_handlers_;
   std::optional<ObserverTimer> liveness_timer_;

@@ -65,6 +65,7 @@ JobOptions create_membership_options(const JobDescription& job, const AgentOptio
     options.rendezvous_addresses.push_back(format_address(address));
   }
   const bool may_resume = job.start_mode == StartMode::kResume || job.start_mode == StartMode::kResumeOrStart;
+  options.can_join_next_job = job.is_join_mode && may_resume && !job.rollback.is_set();
   if (may_resume) {
     storage::PosixDisk disk;
     options.stored_checkpoints = storage::scan_host_directory(disk, job.checkpoint_directory, agent.slot,

@@ -132,14 +132,15 @@ void Launcher::reap_children() {
 }
 
 void Launcher::handle_diagnostic(const Diagnostic& report) {
-  if (report.epoch && *report.epoch <= diagnostic_epoch_) return;
+  // The only agent in join mode repeats nothing, and its epochs start again if it joins the next job.
+  if (report.epoch && *report.epoch <= diagnostic_epoch_ && !job_.is_join_mode) return;
   diagnostic_epoch_ = report.epoch.value_or(diagnostic_epoch_);
   output_.print_message(report.text);
 }
 
 void Launcher::handle_input_request(int agent_index, const InputRequest& request) {
   if (request.is_probe) return agents_.send_message(agent_index, InputReply{.epoch = request.epoch, .is_probe = true});
-  if (request.epoch < input_epoch_) return;
+  if (request.epoch < input_epoch_ && !job_.is_join_mode) return;
   input_epoch_ = request.epoch;
   input_agent_index_ = agent_index;
   input_.request_input(request.offset, [this](std::string bytes) {

@@ -29,7 +29,15 @@ void Acceptor::begin_epoch(const VoterId& voter, std::vector<std::string> peer_a
 
 void Acceptor::handle_request(const Header& header, const VoteRequest& request) {
   Vote& vote = record_.vote;
-  if (is_closed_ || header.job_id != vote.voter.job_id || header.epoch != vote.voter.epoch) return;
+  if (is_closed_ || header.job_id != vote.voter.job_id) return;
+  const bool is_record_from_disk = context_.get_header().job_id == 0;
+  if (is_record_from_disk && context_.get_highest_epoch(header.job_id) > header.epoch) return;
+  // The proposer has checked the claim: the predecessor died before the first record of this epoch was durable.
+  if (is_record_from_disk && header.epoch == vote.voter.epoch + 1) {
+    vote = {{header.job_id, header.epoch, request.voter_index}};
+    waiting_proposers_.clear();
+  }
+  if (header.epoch != vote.voter.epoch) return;
   if (request.ballot > vote.promised_ballot) {
     vote.promised_ballot = request.ballot;
     is_dirty_ = true;
@@ -74,6 +82,11 @@ const PastJobEnd* Acceptor::find_past_job(const Header& header) const {
   return end == record_.past_jobs.end() ? nullptr : &*end;
 }
 
+VoteClaim Acceptor::create_claim() const {
+  const Vote& vote = record_.vote;
+  return {vote.voter, record_.incarnation, vote.accepted_plan ? vote.accepted_plan->attempt_id : 0};
+}
+
 VoterRole Acceptor::get_role() const {
   if (context_.get_self().slot != context_.options.slot) return VoterRole::kStandby;
   return record_.vote.voter.epoch == 1 ? VoterRole::kNewJob : VoterRole::kMember;
@@ -84,6 +97,7 @@ void Acceptor::persist_and_reply() {
   if (is_dirty_) {
     is_dirty_ = false;
     context_.vote_write_time = context_.get_time();
+    record_.incarnation = context_.get_self().incarnation;
     context_.host.persist_record(encode(record_), get_role());
     return;
   }

@@ -1,8 +1,8 @@
 // The Paxos acceptor for the round that ends the current epoch.
 //
 // Invariant: a vote is sent only once it is durable. A process that finds a record on its disk continues that vote; a
-// record of another job or epoch gives it no vote in the current round. No member both accepts a plan and the success
-// of the attempt, so a quorum for one excludes a quorum for the other.
+// record of another job or epoch gives it no vote in the current round, unless it has the plan of this epoch. No member
+// both accepts a plan and the success of the attempt, so a quorum for one excludes a quorum for the other.
 #pragma once
 
 #include "membership/context.h"
@@ -14,8 +14,9 @@ struct VoteRecord {
   Vote vote;
   std::vector<std::string> peer_addresses;  // for rejoining when no rendezvous address answers
   std::vector<PastJobEnd> past_jobs;        // the last ones that have ended in this directory, oldest first
+  std::uint64_t incarnation = 0;            // of the process that wrote it
 
-  LIBRA_FIELDS(parameter_digest, vote, peer_addresses, past_jobs)
+  LIBRA_FIELDS(parameter_digest, vote, peer_addresses, past_jobs, incarnation)
 };
 
 class Acceptor {
@@ -34,6 +35,7 @@ class Acceptor {
 
   // Returns the end of the sender's job, if this agent's disk had it.
   const PastJobEnd* find_past_job(const Header& header) const;
+  VoteClaim create_claim() const;
   const VoteRecord& get_record() const { return record_; }
 
  private:

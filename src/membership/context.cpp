@@ -36,6 +36,20 @@ void Context::set_epoch(const Roster& roster, int member_index) {
   header_.sender_index = member_index;
 }
 
+std::uint64_t Context::get_highest_epoch(std::uint64_t job_id) const {
+  const auto entry = highest_epochs_.find(job_id);
+  return entry == highest_epochs_.end() ? 0 : entry->second;
+}
+
+void Context::record_epochs(const Message& message) {
+  const auto record_epoch = [this](const auto& source) {
+    std::uint64_t& highest_epoch = highest_epochs_[source.job_id];
+    highest_epoch = std::max(highest_epoch, source.epoch);
+  };
+  record_epoch(message.header);
+  if (const auto* request = std::get_if<JoinRequest>(&message.payload)) record_epoch(request->claim.voter);
+}
+
 void Context::send(const Member& recipient, Payload payload) {
   Message message{header_, std::move(payload)};
   message.header.recipient = recipient.incarnation;

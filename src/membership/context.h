@@ -40,6 +40,10 @@ class Context {
   void take_standby_slot() { header_.sender.slot += options.get_slot_count(); }
   void set_epoch(const Roster& roster, int member_index);
 
+  // The latest epoch of that job that any message has shown.
+  std::uint64_t get_highest_epoch(std::uint64_t job_id) const;
+  void record_epochs(const Message& message);
+
   void send(const Member& recipient, Payload payload);
   void send_to_address(const std::string& address, Payload payload);
   // Messages from this agent to itself bypass the host.
@@ -57,6 +61,7 @@ class Context {
   TimePoint time_;
   TimePoint host_time_;
   std::deque<Message> local_messages_;
+  std::map<std::uint64_t, std::uint64_t> highest_epochs_;  // by job id
 };
 
 }  // namespace libra::membership

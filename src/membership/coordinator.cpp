@@ -130,6 +130,8 @@ bool Coordinator::have_all_ranks_succeeded() const {
 bool Coordinator::decide_on_success() {
   const StopState& stop_state = gossip_.get_stop_state();
   if (stop_state.cause && get_stop_kind(*stop_state.cause) != StopKind::kFailure) return false;
+  if (context_.options.do_standbys_await_last_copy() && !view_.is_node(context_.get_header().sender_index))
+    return false;
   if (statuses_->get_success_count() == 0 && !stop_state.has_succeeded && !have_all_ranks_succeeded()) return false;
   if (context_.options.max_restarts == 0 || create_planner().is_success_final()) {
     context_.send(context_.get_self(), JobEnd{summarize_attempt(view_, std::nullopt, list_results()), EndScope::kJob});

@@ -37,6 +37,7 @@ struct JobOptions {
   int max_local_rank_count = std::numeric_limits<int>::max();
   bool needs_all_nodes_at_end = false;                  // for the last copy to the archive
   bool can_hosts_rejoin = true;                         // by rerunning the join command
+  bool can_join_next_job = false;                       // the start options suit a job that resumes this one
   Duration failure_timeout = std::chrono::seconds(10);  // zero disables verdicts on silent nodes
   Duration grace_period = std::chrono::seconds(30);
   Duration join_timeout = std::chrono::seconds(120);
@@ -45,6 +46,7 @@ struct JobOptions {
   std::optional<StoredCheckpoints> stored_checkpoints;  // set if the job is resumed
 
   int get_slot_count() const { return placement.get_node_count() + spare_count; }
+  bool do_standbys_await_last_copy() const { return needs_all_nodes_at_end && can_hosts_rejoin; }
   // The --node-index of the agent with this Member::slot.
   int get_original_slot(int member_slot) const { return member_slot % get_slot_count(); }
 };

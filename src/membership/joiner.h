@@ -10,12 +10,13 @@ namespace libra::membership {
 
 class Joiner {
  public:
-  Joiner(Context& context, RequesterTable& requesters, const VoterId& voter);
+  Joiner(Context& context, RequesterTable& requesters, const VoteClaim& claim);
 
   // `referrals` are the addresses of former peers.
   void start(const std::vector<std::string>& referrals);
   void handle_tick();
   void handle_request(const Member& sender, const JoinRequest& request);
+  void send_reply(const Member& recipient);
   void handle_reply(const Member& sender, const JoinReply& reply);
   // The job that has answered will not admit this process, which may belong to the next one.
   void forget_job() { has_seen_job_ = false; }
@@ -26,7 +27,6 @@ class Joiner {
 
  private:
   void send_requests();
-  void send_reply(const Member& recipient);
   void create_job_if_complete();
   bool should_wait_for_spares() const;
   std::vector<int> list_missing_nodes() const;

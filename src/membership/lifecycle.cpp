@@ -1,5 +1,7 @@
 #include "membership/lifecycle.h"
 
+#include <utility>
+
 #include "membership/overlay.h"
 #include "membership/report.h"
 
@@ -42,6 +44,8 @@ void Lifecycle::handle_tick() {
     if (const auto outcome = joiner_->check_timeout()) {
       if (context_.options.slot == 0 && context_.get_header().job_id == 0) requesters_.reject_all({*outcome});
       shut_down({*outcome}, true);
+    } else {
+      check_for_next_job();
     }
   }
 }
@@ -50,13 +54,14 @@ void Lifecycle::handle_message(Message message) {
   const Header& header = message.header;
   const Member& self = context_.get_self();
   const bool has_same_parameters = header.parameter_digest == context_.options.parameter_digest;
+  if (has_same_parameters) context_.record_epochs(message);
   const auto* past_end = std::get_if<PastJobEnd>(&message.payload);
   if (const PastJobEnd* sender_end = acceptor_.find_past_job(header); sender_end != nullptr && past_end == nullptr) {
     context_.send(header.sender, *sender_end);
   } else if (header.recipient != 0 && header.recipient != self.incarnation) {
     handle_misaddressed_message(message);
   } else if (shutdown_) {
-    shutdown_->handle_message(message);
+    if (!copy_wait_ || !copy_wait_->handle_message(context_, message)) shutdown_->handle_message(message);
   } else if (const auto* request = std::get_if<JoinRequest>(&message.payload)) {
     handle_join_request(header, *request);
   } else if (const auto* rejection = std::get_if<Rejection>(&message.payload)) {
@@ -80,7 +85,7 @@ void Lifecycle::handle_message(Message message) {
   } else if (epoch_) {
     handle_epoch_message(std::move(message));
   } else if (const auto* reply = std::get_if<JoinReply>(&message.payload)) {
-    if (joiner_) joiner_->handle_reply(header.sender, *reply);
+    if (joiner_) handle_join_reply(header, *reply);
   }
 }
 
@@ -133,20 +138,38 @@ void Lifecycle::broadcast_notice(Bytes notice) {
 }
 
 bool Lifecycle::end_job_if_complete() {
+  if (should_join_next_job_) {
+    context_.host.join_next_job();
+    return true;
+  }
   if (!shutdown_ || !shutdown_->is_complete()) return false;
-  shutdown_->end_job();
-  return true;
+  if (!std::exchange(has_reported_outcome_, true)) shutdown_->end_job();
+  return !copy_wait_;
+}
+
+void Lifecycle::report_last_copy(const std::string& error_text) {
+  if (!copy_wait_) return;
+  CopyWait wait = *std::exchange(copy_wait_, std::nullopt);
+  if (!error_text.empty()) wait.end.outcome = {1, error_text};
+  acceptor_.record_job_end({context_.get_header().job_id, context_.get_header().epoch, wait.end.outcome});
+  for (const Member& recipient : wait.recipients) context_.send(recipient, wait.end);
+  shut_down(wait.end, false, std::move(wait.live_recipients));
 }
 
 void Lifecycle::handle_join_request(const Header& header, const JoinRequest& request) {
   const JobOptions& options = context_.options;
   const Member& sender = header.sender;
+  const bool is_of_other_job = header.job_id != 0 && header.job_id != context_.get_header().job_id;
   if (sender == context_.get_self()) return joiner_ ? joiner_->handle_request(sender, request) : void();
   if (header.parameter_digest != options.parameter_digest || sender.slot < 0 ||
       (sender.slot >= options.get_slot_count() && header.job_id == 0)) {
     context_.send(sender, Rejection{describe_parameter_mismatch(sender, context_.get_self())});
   } else if (sender.slot == context_.get_self().slot) {
     context_.send(sender, Rejection{describe_duplicate_slot(context_.get_self()), true});
+  } else if (epoch_ && is_of_other_job) {
+    context_.send(sender, JoinReply{.is_job_running = true});
+  } else if (joiner_ && is_of_other_job && options.slot == 0) {
+    joiner_->send_reply(sender);  // A standby of another job would ignore the first view.
   } else if (epoch_ && !epoch_->get_view().admits_command(sender.command_digest)) {
     context_.send(sender, Rejection{.outcome = describe_command_mismatch(sender, context_.get_self()),
                                     .has_other_command = true});
@@ -157,8 +180,24 @@ void Lifecycle::handle_join_request(const Header& header, const JoinRequest& req
       non_members_.record_standby(sender);
     epoch_->handle_join_request(sender, request);
   } else if (joiner_) {
+    if (next_job_detector_) next_job_detector_->handle_request(header);
     joiner_->handle_request(sender, request);
   }
+}
+
+void Lifecycle::handle_join_reply(const Header& header, const JoinReply& reply) {
+  if (next_job_detector_) {
+    next_job_detector_->handle_reply(header, reply);
+    if (reply.is_job_running && header.job_id != context_.get_header().job_id) return;
+  }
+  joiner_->handle_reply(header.sender, reply);
+}
+
+// A standby that cannot join the next job makes room for a new process with its slot.
+void Lifecycle::check_for_next_job() {
+  if (!next_job_detector_ || !next_job_detector_->has_found_next_job() || context_.vote_write_time) return;
+  should_join_next_job_ = context_.options.can_join_next_job;
+  if (!should_join_next_job_) shut_down({describe_next_job(context_.options)}, true);
 }
 
 void Lifecycle::handle_rejection(const Header& header, const Rejection& rejection) {
@@ -246,6 +285,10 @@ void Lifecycle::handle_job_end(const Header& header, const JobEnd& end) {
     return;
   }
   if (header.epoch > own_header.epoch) attempt_.mark_superseded();
+  if (epoch_ && end.outcome.exit_status == 0 && context_.options.do_standbys_await_last_copy() &&
+      header.epoch == own_header.epoch && epoch_->get_view().is_node(own_header.sender_index)) {
+    return defer_job_end(header, end);
+  }
   if (end.scope == EndScope::kJob) acceptor_.record_job_end({header.job_id, header.epoch, end.outcome});
   // A requester may have started after the job's success, unless this agent has only just decided on that.
   requesters_.reject_all({.outcome = end.outcome, .has_job_succeeded = end.outcome.exit_status == 0 && !is_decider});
@@ -273,6 +316,28 @@ void Lifecycle::announce_job_end(const Header& header, const JobEnd& end) {
   }
   if (end.scope == EndScope::kLocal && !is_decider) context_.send(header.sender, end);
   shut_down(end, is_decider, std::move(recipients));
+  shutdown_->remove_neighbor(header.sender.address);
+}
+
+void Lifecycle::defer_job_end(const Header& header, const JobEnd& end) {
+  const View& view = epoch_->get_view();
+  const bool is_decider = header.sender == context_.get_self();
+  copy_wait_ = {end, view.get_node_count(), non_members_.list_members(), non_members_.list_live_standbys()};
+  for (const Member& spare : view.spares) {
+    if (is_decider) copy_wait_->recipients.push_back(spare);
+  }
+  std::vector<Member> node_neighbors;
+  const std::vector<Member> live_neighbors = epoch_->list_live_neighbors();
+  for (const Member& neighbor : epoch_->list_neighbors()) {
+    const bool is_spare = std::ranges::find(view.spares, neighbor) != view.spares.end();
+    if (is_spare && !is_decider) copy_wait_->recipients.push_back(neighbor);
+    if (std::ranges::find(live_neighbors, neighbor) == live_neighbors.end()) continue;
+    (is_spare ? copy_wait_->live_recipients : node_neighbors).push_back(neighbor);
+  }
+  for (const Member& node : view.roster.nodes) {
+    if (is_decider && node != header.sender) context_.send(node, end);
+  }
+  shut_down(end, is_decider, std::move(node_neighbors));
   shutdown_->remove_neighbor(header.sender.address);
 }
 
@@ -305,7 +370,8 @@ void Lifecycle::leave_epoch(const View& next_view) {
 }
 
 void Lifecycle::start_joining(const std::vector<std::string>& referrals) {
-  joiner_.emplace(context_, requesters_, acceptor_.get_record().vote.voter);
+  joiner_.emplace(context_, requesters_, acceptor_.create_claim());
+  if (context_.get_header().job_id != 0) next_job_detector_.emplace(context_);
   joiner_->start(referrals);
 }
 

@@ -2,8 +2,10 @@
 #pragma once
 
 #include "membership/acceptor.h"
+#include "membership/copy_wait.h"
 #include "membership/epoch.h"
 #include "membership/joiner.h"
+#include "membership/next_job_detector.h"
 #include "membership/non_member_table.h"
 #include "membership/shutdown.h"
 
@@ -25,13 +27,16 @@ class Lifecycle {
   void report_deadlock();
   void handle_attempt_ended(AttemptResult result);
   void broadcast_notice(Bytes notice);
+  void report_last_copy(const std::string& error_text);
   bool is_attempt_superseded() const { return attempt_.is_superseded(); }
 
-  // Calls the host's end_job() and returns true if the shutdown is complete.
+  // Gives the host its last command and returns true if the shutdown is complete.
   bool end_job_if_complete();
 
  private:
   void handle_join_request(const Header& header, const JoinRequest& request);
+  void handle_join_reply(const Header& header, const JoinReply& reply);
+  void check_for_next_job();
   void handle_rejection(const Header& header, const Rejection& rejection);
   void handle_misaddressed_message(const Message& message);
   void handle_epoch_message(Message message);
@@ -39,6 +44,7 @@ class Lifecycle {
   void handle_address_reuse(const Member& sender, std::uint64_t incarnation);
   void handle_job_end(const Header& header, const JobEnd& end);
   void announce_job_end(const Header& header, const JobEnd& end);
+  void defer_job_end(const Header& header, const JobEnd& end);
   void enter_epoch(View view, int member_index);
   void leave_epoch(const View& next_view);
   void start_joining(const std::vector<std::string>& referrals);
@@ -50,9 +56,13 @@ class Lifecycle {
   Acceptor acceptor_;
   NonMemberTable non_members_;
   std::optional<Joiner> joiner_;
+  std::optional<NextJobDetector> next_job_detector_;  // while the joiner is a former member
   std::optional<Epoch> epoch_;
   std::optional<Shutdown> shutdown_;
-  std::vector<std::string> peer_addresses_;          // some members of the newest view
+  std::optional<CopyWait> copy_wait_;  // together with a shutdown among the nodes
+  bool has_reported_outcome_ = false;
+  std::vector<std::string> peer_addresses_;  // some members of the newest view
+  bool should_join_next_job_ = false;
   std::optional<TimePoint> command_rejection_time_;  // of the first one
 };
 

@@ -30,6 +30,7 @@ class Membership::Implementation {
     context_.host.set_timer(context_.host.get_time() + delay);
   }
 
+  bool has_ended() const { return has_ended_; }
   bool is_attempt_superseded() const { return lifecycle_.is_attempt_superseded(); }
 
  private:
@@ -111,6 +112,13 @@ void Membership::handle_attempt_ended(AttemptResult result) {
 void Membership::broadcast_notice(Bytes notice) {
   implementation_->post_event([notice = std::move(notice)](auto& lifecycle) { lifecycle.broadcast_notice(notice); });
 }
+
+void Membership::report_last_copy(std::string error_text) {
+  implementation_->post_event(
+      [error_text = std::move(error_text)](auto& lifecycle) { lifecycle.report_last_copy(error_text); });
+}
+
+bool Membership::has_ended() const { return implementation_->has_ended(); }
 
 bool Membership::is_attempt_superseded() const { return implementation_->is_attempt_superseded(); }
 

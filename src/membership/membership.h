@@ -49,8 +49,11 @@ class MembershipHost {
   virtual void handle_checkpoint_acknowledged(std::uint64_t version) = 0;
   // A notice from broadcast_notice(), once on every agent, the sender included.
   virtual void deliver_notice(ByteView notice) = 0;
-  // The last command. End any remaining ranks, flush the messages already sent, and exit. `is_reporter` is true on
-  // one agent of those that share the outcome, so that a launcher with several agents can print the text once.
+  // Instead of end_job(), on a standby whose job is gone: continue with a new Membership, as a rerun would.
+  virtual void join_next_job() = 0;
+  // The last command but messages and timers. End any remaining ranks, flush the messages already sent, and exit.
+  // `is_reporter` is true on one agent of those that share the outcome, so that a launcher with several agents can
+  // print the text once.
   virtual void end_job(const JobOutcome& outcome, bool is_reporter) = 0;
 };
 
@@ -83,6 +86,10 @@ class Membership {
   // Reliably floods a small notice to all agents within the current attempt, in no particular order. An agent that
   // falls more than 64 notices behind misses the oldest.
   void broadcast_notice(Bytes notice);
+  // Call after end_job(), with the error of the last copy to the archive or an empty text, and exit once has_ended().
+  // In join mode each standby has an exit status of its own, so the nodes withhold their success until then.
+  void report_last_copy(std::string error_text);
+  bool has_ended() const;
   // Whether the job is known to have had a later attempt than the last one that this agent has started.
   bool is_attempt_superseded() const;
 

@@ -56,12 +56,21 @@ struct VoterId {
   LIBRA_FIELDS(job_id, epoch, member_index)
 };
 
+// What a new process has found in its vote record.
+struct VoteClaim {
+  VoterId voter;
+  std::uint64_t incarnation = 0;          // of the process that wrote the record
+  std::uint64_t accepted_attempt_id = 0;  // of the plan that it had accepted, or 0
+
+  LIBRA_FIELDS(voter, incarnation, accepted_attempt_id)
+};
+
 // Asks for admission. Repeated until a view includes the sender.
 struct JoinRequest {
-  VoterId voter;  // from the sender's vote record
+  VoteClaim claim;
   StoredCheckpoints stored_checkpoints;
 
-  LIBRA_FIELDS(voter, stored_checkpoints)
+  LIBRA_FIELDS(claim, stored_checkpoints)
 };
 
 // Answers a JoinRequest, or invites a process that may listen at a rendezvous address.
@@ -141,8 +150,9 @@ struct Status {
 struct VoteRequest {
   Ballot ballot;
   std::optional<RestartPlan> plan;
+  int voter_index = 0;  // the member whose vote the recipient casts
 
-  LIBRA_FIELDS(ballot, plan)
+  LIBRA_FIELDS(ballot, plan, voter_index)
 };
 
 struct Vote {

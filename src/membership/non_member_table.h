@@ -43,6 +43,13 @@ class NonMemberTable {
     for (const Entry& entry : entries_) context_.send(entry.member, payload);
   }
 
+  std::vector<Member> list_members() const {
+    std::vector<Member> members;
+    members.reserve(entries_.size());
+    for (const Entry& entry : entries_) members.push_back(entry.member);
+    return members;
+  }
+
   // The standbys that have asked for admission within the failure timeout.
   std::vector<Member> list_live_standbys() const {
     std::vector<Member> standbys;

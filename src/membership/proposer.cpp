@@ -18,12 +18,21 @@ bool Electorate::can_form_quorum() const {
   return is_quorum(member_indices);
 }
 
+std::set<int> Electorate::list_original_voters() const {
+  std::set<int> member_indices;
+  for (const auto& [index, voter] : voters) {
+    if (voter.is_original) member_indices.insert(index);
+  }
+  return member_indices;
+}
+
 bool Proposer::is_idle() const { return !request_ && context_.get_time() >= deadline_; }
 
 void Proposer::start_ballot(Electorate electorate, RestartPlan plan) {
   electorate_ = std::move(electorate);
   plan_ = std::move(plan);
   plan_ballot_ = {};
+  start_time_ = context_.get_time();
   request_ = VoteRequest{{++highest_round_, context_.get_header().sender_index}};
   supporters_.clear();
   deadline_ = context_.get_time() + context_.get_silence_limit();
@@ -34,6 +43,8 @@ void Proposer::handle_tick() {
   if (!request_) return;
   if (context_.get_time() >= deadline_) {
     back_off();
+  } else if (!request_->plan && can_end_first_phase()) {
+    start_second_phase();
   } else {
     send_requests();
   }
@@ -56,15 +67,30 @@ std::optional<RestartPlan> Proposer::handle_vote(const Member& sender, const Vot
   supporters_.insert(voter->first);
   if (!electorate_.is_quorum(supporters_)) return std::nullopt;
   if (is_second_phase) return std::exchange(request_, std::nullopt)->plan;
+  if (can_end_first_phase()) start_second_phase();
+  return std::nullopt;
+}
+
+// A record from a disk may have lost an accepted plan that an original voter still has. So a quorum that needs such
+// records waits for the other original voters, but not for one whose disk stalls.
+bool Proposer::can_end_first_phase() const {
+  if (!electorate_.is_quorum(supporters_)) return false;
+  std::set<int> original_voters = electorate_.list_original_voters();
+  const auto missing_count = std::erase_if(original_voters, [this](int index) { return !supporters_.contains(index); });
+  return missing_count == 0 || electorate_.is_quorum(original_voters) ||
+         context_.get_elapsed(start_time_) >= context_.get_silence_limit() / 2;
+}
+
+void Proposer::start_second_phase() {
   request_->plan = plan_;
   supporters_.clear();
   deadline_ = context_.get_time() + context_.get_silence_limit();
   send_requests();
-  return std::nullopt;
 }
 
 void Proposer::send_requests() {
   for (const auto& [index, voter] : electorate_.voters) {
+    request_->voter_index = index;
     if (!supporters_.contains(index)) context_.send(voter.process, *request_);
   }
 }

@@ -21,6 +21,7 @@ struct Electorate {
 
   bool is_quorum(const std::set<int>& member_indices) const;
   bool can_form_quorum() const;
+  std::set<int> list_original_voters() const;
 };
 
 class Proposer {
@@ -36,6 +37,8 @@ class Proposer {
   std::optional<RestartPlan> handle_vote(const Member& sender, const Vote& vote);
 
  private:
+  bool can_end_first_phase() const;
+  void start_second_phase();
   void send_requests();
   void back_off();
 
@@ -47,7 +50,8 @@ class Proposer {
   std::set<int> supporters_;
   std::uint64_t highest_round_ = 0;
   int lost_ballot_count_ = 0;
-  TimePoint deadline_;  // of the open phase, or of the backoff
+  TimePoint start_time_;  // of the ballot
+  TimePoint deadline_;    // of the open phase, or of the backoff
 };
 
 }  // namespace libra::membership

@@ -166,6 +166,13 @@ JobOutcome describe_lost_contact(const JobOptions& options, Duration timeout) {
                        options.slot, convert_to_seconds(timeout)));
 }
 
+JobOutcome describe_next_job(const JobOptions& options) {
+  return add_restart_refusal(
+      {1},
+      format_text("the standby agent with --node-index {} has lost its job, and the other hosts have started another",
+                  options.slot));
+}
+
 JobOutcome describe_duplicate_slot(const Member& holder) {
   return {1, format_text("--node-index {} is already in use by the agent at {} ({})", holder.slot, holder.address,
                          holder.host_name)};

@@ -30,6 +30,7 @@ std::string describe_survivor_placement(const RestartPlan& plan, const Placement
 // `missing_nodes` is empty if no agent has answered.
 JobOutcome describe_join_timeout(const JobOptions& options, const std::string& missing_nodes);
 JobOutcome describe_lost_contact(const JobOptions& options, Duration timeout);
+JobOutcome describe_next_job(const JobOptions& options);
 JobOutcome describe_duplicate_slot(const Member& holder);
 JobOutcome describe_command_mismatch(const Member& requester, const Member& receiver);
 JobOutcome describe_parameter_mismatch(const Member& requester, const Member& receiver);

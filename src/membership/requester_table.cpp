@@ -15,7 +15,7 @@ bool RequesterTable::record_request(const Member& member, const JoinRequest& req
     return false;
   }
   const bool is_new = holder == nullptr || holder->member != member;
-  requesters_[member.slot] = {member, request.voter, request.stored_checkpoints, context_.get_time()};
+  requesters_[member.slot] = {member, request.claim, request.stored_checkpoints, context_.get_time()};
   return is_new;
 }
 

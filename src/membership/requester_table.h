@@ -7,7 +7,7 @@ namespace libra::membership {
 
 struct Requester {
   Member member;
-  VoterId voter;
+  VoteClaim claim;
   StoredCheckpoints stored_checkpoints;
   TimePoint request_time;
   bool is_contested = false;  // another process claimed the slot after this one's last request

@@ -128,11 +128,17 @@ std::optional<Placement> RestartPlanner::place_ranks(const RestartPlan& plan) co
   return place_on_survivors(first_placement, capacities);
 }
 
-// The process that has rerun a member's join command, if its disk has that member's vote record of this epoch.
+// The process that has rerun a member's join command, if no later epoch is known and its disk has that member's vote
+// record of this epoch. So does the record in which the member accepted this epoch's plan: it has not voted since.
 const Requester* RestartPlanner::find_intact_successor(int index) const {
-  const Requester* successor = requesters_.find_successor(view_.get_member(index));
-  const VoterId voter{view_.roster.job_id, view_.roster.epoch, index};
-  return successor != nullptr && successor->voter == voter ? successor : nullptr;
+  const Member& member = view_.get_member(index);
+  const Roster& roster = view_.roster;
+  const Requester* successor = requesters_.find_successor(member);
+  if (successor == nullptr || context_.get_highest_epoch(roster.job_id) > roster.epoch) return nullptr;
+  const VoteClaim& claim = successor->claim;
+  const bool has_accepted_plan =
+      claim.incarnation == member.incarnation && claim.accepted_attempt_id == roster.attempt_id;
+  return has_accepted_plan || claim.voter == VoterId{roster.job_id, roster.epoch, index} ? successor : nullptr;
 }
 
 // A refusal alone may come from a firewall. Together with a new process at the member's IP address it completes a

@@ -5,6 +5,10 @@ namespace {
 
 Version get_version(const std::optional<CommitRecord>& checkpoint) { return checkpoint ? checkpoint->version : 0; }
 
+AttemptRecord create_archive_record(ArchiveStore& store, const AttemptRecord& attempt, StartMode mode) {
+  return mode == StartMode::kDiscard ? attempt : store.remove_foreign_discards(attempt);
+}
+
 }  // namespace
 
 void merge(ArchiveProtocol::Selection& selection, ArchiveProtocol::Selection other) {
@@ -24,7 +28,8 @@ void ArchiveProtocol::start(Handlers handlers) {
   select_if_ready();
 }
 
-void ArchiveProtocol::finish() {
+void ArchiveProtocol::finish(Version finished_version) {
+  finished_version_ = finished_version;
   is_finishing_ = true;
   select_if_ready();
 }
@@ -83,7 +88,7 @@ void ArchiveProtocol::commit_copy(const Outcome& copy_failure) {
   } else if (!copy_failure && (version != 0 || !attempt.discarded_series.empty())) {
     task = [attempt, checkpoint = selection_.checkpoint, mode = options_.mode](ArchiveStore& store) {
       store.check_is_current(attempt);
-      const AttemptRecord record = mode == StartMode::kDiscard ? attempt : store.remove_foreign_discards(attempt);
+      const AttemptRecord record = create_archive_record(store, attempt, mode);
       store.write_attempt_record(record);
       if (checkpoint) store.write_commit_record(record, *checkpoint);
       capture_failure([&] { store.remove_obsolete_files(record, checkpoint); });
@@ -105,8 +110,16 @@ void ArchiveProtocol::write_seal(const Outcome& record_failure) {
   if (record_failure && (record_failure->disk_errors.empty() ||
                          2 * std::ssize(record_failure->disk_errors) > options_.placement.get_node_count()))
     return end_copy(add_prefix(record_failure, "cannot record the seal in --checkpoint-dir"));
-  const ArchiveTask task = [attempt = context_.store.get_attempt(), version = selection_.checkpoint->version](
-                               ArchiveStore& store) { store.write_seal(attempt, version); };
+  const ArchiveTask task = [attempt = context_.store.get_attempt(), version = selection_.checkpoint->version,
+                            finished_version = finished_version_, mode = options_.mode](ArchiveStore& store) {
+    store.write_seal(attempt, version);
+    if (finished_version == 0) return;
+    capture_failure([&] {
+      AttemptRecord record = create_archive_record(store, attempt, mode);
+      record.finished_version = finished_version;
+      store.write_attempt_record(record);
+    });
+  };
   run_step(options_.node_index == 0 ? task : ArchiveTask(), std::nullopt,
            std::bind_front(&ArchiveProtocol::end_copy, this));
 }

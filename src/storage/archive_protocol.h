@@ -31,8 +31,9 @@ class ArchiveProtocol {
   // Call it after the recovery, on every node.
   void start(Handlers handlers);
   void handle_confirmation() { select_if_ready(); }
-  // Call it once the job has ended and no save can be confirmed any more.
-  void finish();
+  // Call it once the job has ended and no save can be confirmed any more. After a job that has finished, the
+  // archive records `finished_version` once it is sealed.
+  void finish(Version finished_version = 0);
   // Call it periodically after finish(), so that rounds continue during a long copy.
   void report_liveness();
   void handle_part(int source, const ReductionPart& part, ByteView payload) {
@@ -73,6 +74,7 @@ class ArchiveProtocol {
   Handlers handlers_;
   bool is_idle_ = false;
   bool is_finishing_ = false;
+  Version finished_version_ = 0;
   Selection selection_;
   Version archived_version_ = 0;
   StepStatus step_status_;

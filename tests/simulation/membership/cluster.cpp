@@ -28,7 +28,9 @@ JobOptions Cluster::create_options(int host, int slot) {
                      .parameter_digest = 1,
                      .max_restarts = config.max_restarts,
                      .should_restart_on_survivors = config.should_restart_on_survivors,
+                     .needs_all_nodes_at_end = config.last_copy_time.has_value(),
                      .can_hosts_rejoin = config.can_hosts_rejoin,
+                     .can_join_next_job = config.can_join_next_job,
                      .failure_timeout = config.failure_timeout,
                      .restart_timeout = config.restart_timeout,
                      .random_seed = scheduler.draw_bits()};

@@ -42,6 +42,8 @@ struct ClusterConfig {
   Duration max_stop_time = 50ms;
   Duration max_sync_time = 5ms;
   NetworkConditions conditions;
+  std::optional<Duration> last_copy_time;  // if the job has an archive
+  bool can_join_next_job = false;
 };
 
 class Cluster {

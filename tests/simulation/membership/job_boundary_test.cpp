@@ -84,5 +84,27 @@ TEST_F(JobBoundary, ASpareThatMissedTheEndLearnsItFromTheNextJob) {
   }
 }
 
+TEST_F(JobBoundary, AStandbyOfALostJobJoinsTheNextOneOrMakesRoom) {
+  for (const auto& [standby, can_join] : {std::pair{0, true}, {1, true}, {2, true}, {0, false}, {2, false}}) {
+    Cluster& cluster = start_job(
+        {.node_count = 3, .spare_count = 1, .rendezvous_count = 2, .work_time = 60s, .can_join_next_job = can_join});
+    cluster.get_agent(standby).pause(20s);
+    cluster.scheduler.run_for(25s);
+    for (int host = 0; host < 4; ++host) {
+      if (host != standby) cluster.cut_power(host);
+    }
+    for (int host = 0; host < 4; ++host) {
+      if (host != standby) cluster.start_agent(host, host);
+    }
+    if (!can_join) {
+      cluster.scheduler.run_for(15s);
+      expect_outcome(standby, 1, "the other hosts have started another\nto resume");
+      cluster.start_agent(standby, standby);
+    }
+    cluster.run_to_end();
+    for (int host = 0; host < 3; ++host) expect_new_job(host);
+  }
+}
+
 }  // namespace
 }  // namespace libra::simulation

@@ -95,6 +95,27 @@ TEST_F(JobEndScenario, AStandbyThatIsPausedOrCutOffAtTheEndFindsTheOutcome) {
   }
 }
 
+// Host 2 stands by outside the view, and host 5 is a spare. The copy takes longer than either waits without contact.
+TEST_F(JobEndScenario, SparesAndStandbysExitWithTheStatusOfTheLastCopy) {
+  for (const std::string error_text : {"", "cannot copy"}) {
+    Cluster& cluster = start_job({.spare_count = 2, .is_exit_provable = true, .last_copy_time = 10min});
+    cluster.get_agent(2).kill();
+    cluster.scheduler.run_for(5s);
+    cluster.start_agent(2, 2);
+    for (SimulatedAgent& agent : cluster.agents) agent.copy_error_text = error_text;
+    cluster.run_to_end();
+    for (const int host : {2, 5}) expect_outcome(host, error_text.empty() ? 0 : 1, error_text);
+  }
+}
+
+TEST_F(JobEndScenario, ASpareDoesNotReportSuccessIfTheNodesDieDuringTheLastCopy) {
+  Cluster& cluster = start_job({.node_count = 1, .spare_count = 1, .is_exit_provable = true, .last_copy_time = 10min});
+  cluster.scheduler.run_for(1min);
+  cluster.get_agent(0).kill();
+  cluster.run_to_end();
+  expect_outcome(1, 1, "to resume");
+}
+
 TEST(SeededJobEnd, OnlyTheLastAttemptSucceeds) {
   run_seeds(400, [](std::uint64_t seed) {
     Scheduler random(seed);

@@ -24,6 +24,7 @@ void SimulatedAgent::post_event(std::function<void(Membership&)> event) {
   if (!is_alive_) return;
   if (is_paused()) return deferred_events_.push_back(std::move(event));
   event(membership_);
+  if (is_copy_reported_ && membership_.has_ended()) kill();
 }
 
 void SimulatedAgent::pause(Duration duration) {
@@ -82,7 +83,7 @@ void SimulatedAgent::set_timer(TimePoint deadline) {
 }
 
 void SimulatedAgent::send_message(const std::string& address, ByteView message) {
-  require(!outcome, "a message follows end_job");
+  require(is_alive_ || !outcome, "a message follows the exit");
   ++sent_message_count;
   cluster_.route_message(*this, address, Bytes(message.begin(), message.end()));
 }
@@ -160,13 +161,24 @@ void SimulatedAgent::deliver_notice(ByteView notice) {
   require(notices.emplace(notice.begin(), notice.end()).second, "a notice is delivered twice");
 }
 
+void SimulatedAgent::join_next_job() {
+  kill();
+  JobOptions next_options = options;
+  next_options.random_seed = scheduler_.draw_bits();
+  cluster_.start_agent(host, std::move(next_options));
+}
+
 void SimulatedAgent::end_job(const JobOutcome& job_outcome, bool is_job_reporter) {
   require(!outcome, "end_job is called twice");
   if (job_outcome.exit_status == 0) cluster_.handle_success(*this);
   outcome = job_outcome;
   is_reporter = is_job_reporter;
   cluster_.workload->handle_job_end(*this);
-  kill();
+  if (!options.needs_all_nodes_at_end || membership_.is_attempt_superseded()) return kill();
+  scheduler_.schedule(cluster_.config.last_copy_time.value(), [this] {
+    is_copy_reported_ = true;
+    post_event([this](Membership& membership) { membership.report_last_copy(copy_error_text); });
+  });
 }
 
 double SimulatedAgent::read_lease_clock_s() const {

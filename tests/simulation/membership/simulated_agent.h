@@ -61,6 +61,7 @@ class SimulatedAgent : public MembershipHost {
   void end_lease() override;
   void stop_attempt(const StopCause& cause) override;
   void deliver_notice(ByteView notice) override;
+  void join_next_job() override;
   void end_job(const JobOutcome& job_outcome, bool is_job_reporter) override;
 
   const int host;
@@ -73,6 +74,7 @@ class SimulatedAgent : public MembershipHost {
   bool has_disk_failed = false;  // the agent then exits once its ranks have ended
   std::uint64_t acknowledged_version = 0;
   Duration exit_delay{};
+  std::string copy_error_text;  // of the last copy to the archive
   std::int64_t sent_message_count = 0;
 
  private:
@@ -86,6 +88,7 @@ class SimulatedAgent : public MembershipHost {
   std::vector<std::function<void(Membership&)>> deferred_events_;
   bool is_alive_ = true;
   bool is_persisting_ = false;
+  bool is_copy_reported_ = false;
   int pause_count_ = 0;
   int timer_version_ = 0;
 };

@@ -1,0 +1,89 @@
+// Hosts that return with the vote record of an earlier epoch.
+#include "simulation/job/vote_records.h"
+#include "simulation/membership/scenario_fixture.h"
+
+namespace libra::simulation {
+namespace {
+
+class VoteRecordScenario : public Scenario {
+ protected:
+  membership::Vote read_vote(int host) { return decode_vote(cluster_->get_disk(host).read()); }
+
+  void wait_until(const std::function<bool()>& condition) {
+    ASSERT_TRUE(cluster_->scheduler.run_until(condition, 5min));
+  }
+
+  void cut_power_and_restore(int host, const Bytes& record) {
+    cluster_->cut_power(host);
+    cluster_->get_disk(host).restore(record);
+  }
+
+  // Host 2 is cut off in epoch 1 for 50 s, and the others restart. Hosts 0 and 1 then lose power and their new records.
+  Cluster& roll_back_two_hosts() {
+    Cluster& cluster = start_job({.node_count = 3, .spare_count = 2, .rendezvous_count = 2, .work_time = 90s});
+    const Bytes records[] = {cluster.get_disk(0).read(), cluster.get_disk(1).read()};
+    cluster.isolate_hosts({2}, 50s);
+    cluster.scheduler.run_for(20s);
+    for (const int host : {0, 1}) cut_power_and_restore(host, records[host]);
+    cluster.cut_power(4);
+    return cluster;
+  }
+};
+
+TEST_F(VoteRecordScenario, HostsThatLosePowerBeforeTheFirstRecordOfAnEpochStillVote) {
+  Cluster& cluster = start_job({.node_count = 3});
+  cluster.crash_rank(0);
+  std::map<int, Bytes> records;  // the last ones of epoch 1
+  cluster.on_persist = [&](const SimulatedAgent& agent) {
+    if (read_vote(agent.host).voter.epoch == 1) records[agent.host] = cluster.get_disk(agent.host).read();
+  };
+  wait_until([&] { return read_vote(1).voter.epoch == 2 && read_vote(2).voter.epoch == 2; });
+  cluster.on_persist = nullptr;
+  for (const int host : {1, 2}) {
+    cut_power_and_restore(host, records[host]);
+    cluster.start_agent(host, host);
+  }
+  expect_success(3);
+}
+
+TEST_F(VoteRecordScenario, AHostThatReturnsWithALaterRecordPreventsASecondPlan) {
+  Cluster& cluster = roll_back_two_hosts();
+  cluster.cut_power(3);
+  for (const int host : {0, 3}) cluster.start_agent(host, host);
+  cluster.scheduler.run_for(60s);
+  cluster.start_agent(1, 1);
+  cluster.run_to_end();
+  expect_outcome(2, 1, "only 1 of 5 agents can vote");
+}
+
+TEST_F(VoteRecordScenario, HostsThatHaveHeardOfALaterEpochDoNotVote) {
+  Cluster& cluster = roll_back_two_hosts();
+  for (const int host : {0, 1}) cluster.start_agent(host, host);
+  cluster.scheduler.run_for(5s);
+  cluster.cut_power(3);
+  cluster.run_to_end();
+  expect_outcome(2, 1, "--restart-timeout");
+}
+
+// Host 3 accepts the plan for epoch 2 and hears nothing more. Its vote arrives after those of the rolled-back hosts.
+TEST_F(VoteRecordScenario, ABallotWaitsForAMemberThatHasAcceptedTheFirstPlan) {
+  Cluster& cluster = start_job({.spare_count = 1, .rendezvous_count = 2, .is_exit_provable = true, .work_time = 200s});
+  const Bytes records[] = {cluster.get_disk(0).read(), cluster.get_disk(1).read()};
+  cluster.isolate_hosts({2}, 30s);
+  wait_until([&] { return read_vote(3).accepted_plan.has_value(); });
+  const std::uint64_t attempt_id = read_vote(3).accepted_plan->attempt_id;
+  cluster.cut_between({0, 1, 4}, {3}, 30s);
+  wait_until([&] { return read_vote(0).voter.epoch == 2 && read_vote(1).voter.epoch == 2; });
+  cluster.scheduler.run_for(100ms);
+  cluster.cut_power(4);
+  for (const int host : {0, 1}) cut_power_and_restore(host, records[host]);
+  cluster.scheduler.run_for(40s);
+  for (const int host : {0, 1}) cluster.start_agent(host, host);
+  wait_until([&] { return read_vote(2).promised_ballot != membership::Ballot(); });
+  cluster.get_agent(3).pause(300ms);
+  wait_until([&] { return read_vote(2).accepted_plan.has_value(); });
+  EXPECT_EQ(read_vote(2).accepted_plan->attempt_id, attempt_id);
+}
+
+}  // namespace
+}  // namespace libra::simulation
