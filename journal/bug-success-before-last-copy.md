@@ -1,9 +1,13 @@
-# Status 0 before the last copy to the archive
+# A job counted as successful before its last copy to the archive
 
-Found by a model tester at 24d291d (`interrupt_during_last_copy_with_spare_exits_zero_unarchived`). An interrupt killed the nodes during the last copy, and `mpiexec` exited with 0
-and an empty archive.
+Found by model testers at 24d291d. In each case the success of the ranks was taken for that of the job.
 
-A spare reports the success of the ranks at once, and the launcher took any agent's 0 unless a node lived to report a failed copy. A node now sends `ArchiveSuccess`, and a launcher
-with several agents needs that for status 0. It cannot go by slots, since a resume can give a spare's slot a node index.
+| Case | Effect | Fix |
+|---|---|---|
+| `interrupt_during_last_copy_with_spare_exits_zero_unarchived` | The nodes were killed during the copy, and `mpiexec` exited with a spare's 0 | A launcher with several agents needs a node's `ArchiveSuccess`. It cannot go by slots, since a resume can give a spare's slot a node index |
+| `spare_exits_zero_after_failed_last_copy` | In join mode the spare's own `mpiexec` exited with 0 | The nodes end among themselves first, keep answering the spares and standbys, and send them the outcome after the copy |
+| `failed_last_copy_marks_job_finished_and_refuses_resubmission` | After status 1, `--resume-or-start` refused a job "that has finished" | The archive records the finish after its seal, and the checkpoint directory after that |
 
-Test: `RemoteAgents.TheSuccessOfASpareDoesNotCoverAnInterruptedLastCopy`.
+Tests: `RemoteAgents.TheSuccessOfASpareDoesNotCoverAnInterruptedLastCopy`, `JobEndScenario.SparesAndStandbysExitWithTheStatusOfTheLastCopy` and `tests/fault/test_job_finish.py`.
+
+Cost: in join mode a spare's host is busy until the copy ends, and the archive gets one more small write.

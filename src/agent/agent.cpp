@@ -81,6 +81,8 @@ class Agent : public MembershipHost {
     mesh_.send(resolve_address(address), message);
   }
 
+  void keep_connection_open(const std::string& address) override { mesh_.keep_open(resolve_address(address)); }
+
   void persist_record(Bytes record, VoterRole role) override {
     if (!vote_file_) return membership_->handle_record_persisted();
     slow_vote_timer_.start_after(kSlowVoteDuration);

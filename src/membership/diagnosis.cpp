@@ -15,11 +15,13 @@ constexpr double kMaxConnectionDelayFactor = 2;
 
 struct Evidence {
   std::set<std::pair<int, int>> cut_links;
+  std::set<int> unheard_nodes;  // by the coordinator or a responsive node, for the whole timeout
   double longest_silence_s = 0;
   bool has_undecided_link = false;
 
-  void add_cut_link(int first_index, int second_index, double silence_s) {
-    cut_links.insert(std::minmax(first_index, second_index));
+  void add_cut_link(int observer_index, int peer_index, double silence_s) {
+    cut_links.insert(std::minmax(observer_index, peer_index));
+    unheard_nodes.insert(peer_index);
     longest_silence_s = std::max(longest_silence_s, silence_s);
   }
 };
@@ -43,20 +45,52 @@ Evidence collect_evidence(const View& view, const StatusTable& statuses, int coo
   return evidence;
 }
 
-bool is_reachable(int index, const View& view, const StatusTable& statuses, double timeout_s) {
+// A neighbor's silences omit its own pauses. So if others have not heard the member for the timeout, only a neighbor
+// that does not suspect it shows that it is alive.
+bool is_reachable(int index, const View& view, const StatusTable& statuses, const Evidence& evidence,
+                  double timeout_s) {
   if (statuses.is_responsive(index)) return true;
   const std::vector<int> neighbors = list_overlay_neighbors(index, view.get_node_count(), view.get_member_count());
   return std::ranges::any_of(neighbors, [&](int neighbor) {
     if (!statuses.is_responsive(neighbor)) return false;
     const std::map<int, double>& silences_s = statuses.get_status(neighbor).silences_s;
     const auto entry = silences_s.find(index);
-    return entry == silences_s.end() || entry->second < timeout_s;
+    return entry == silences_s.end() || (entry->second < timeout_s && !evidence.unheard_nodes.contains(index));
   });
 }
 
-bool has_responsive_neighbor(int index, const View& view, const StatusTable& statuses) {
-  return std::ranges::any_of(list_overlay_neighbors(index, view.get_node_count(), view.get_member_count()),
-                             [&](int neighbor) { return statuses.is_responsive(neighbor); });
+struct Sides {
+  std::set<int> reachable_members;
+  std::set<int> pending_members;  // reachable, but without an answer
+  std::set<int> lost_members;
+};
+
+// Whether the answer of a pending member may change the verdict.
+bool should_wait_for_answers(const Sides& sides, const View& view, const StatusTable& statuses,
+                             const Evidence& evidence, double timeout_s) {
+  if (sides.pending_members.empty() || evidence.longest_silence_s >= kMaxConnectionDelayFactor * timeout_s) {
+    return false;
+  }
+  const bool is_early = evidence.longest_silence_s < kMaxDelayFactor * timeout_s;
+  const bool has_lost_node = std::ranges::any_of(sides.lost_members, [&](int index) { return view.is_node(index); });
+  // A member that has just resumed needs some ticks to suspect a lost neighbor.
+  if (is_early && statuses.is_reconnecting() && !has_lost_node) return true;
+  // After a late reply, the observer of such a link may itself have been cut off, and be reconnecting link by link.
+  const bool has_inner_cut =
+      statuses.has_late_reply() && std::ranges::any_of(evidence.cut_links, [&](const auto& link) {
+        return sides.reachable_members.contains(link.first) && sides.reachable_members.contains(link.second);
+      });
+  return std::ranges::any_of(sides.lost_members, [&](int index) {
+    const std::vector<int> neighbors = list_overlay_neighbors(index, view.get_node_count(), view.get_member_count());
+    if (std::ranges::none_of(neighbors, [&](int neighbor) { return statuses.is_responsive(neighbor); })) return true;
+    return has_lost_node && (is_early || has_inner_cut) &&
+           std::ranges::any_of(neighbors, [&](int neighbor) { return sides.pending_members.contains(neighbor); });
+  });
+}
+
+std::set<int> select_nodes(std::set<int> members, const View& view) {
+  std::erase_if(members, [&](int index) { return !view.is_node(index); });
+  return members;
 }
 
 Verdict name_cut_links(Evidence evidence) {
@@ -75,26 +109,19 @@ std::optional<Verdict> diagnose_failure(const Context& context, const View& view
   if (evidence.cut_links.empty()) return std::nullopt;
   if (evidence.has_undecided_link && evidence.longest_silence_s < kMaxDelayFactor * timeout_s) return std::nullopt;
 
-  std::set<int> reachable_nodes;
-  std::set<int> lost_nodes;
-  int majority_margin = 0;
-  bool has_pending_answer = false;
-  bool has_unobserved_member = false;
+  Sides sides;
   for (int index = 0; index < view.get_member_count(); ++index) {
     if (exited_members.contains(index)) continue;
-    const bool is_on_this_side = is_reachable(index, view, statuses, timeout_s);
-    has_pending_answer |= is_on_this_side && !statuses.is_responsive(index);
-    has_unobserved_member |= !is_on_this_side && !has_responsive_neighbor(index, view, statuses);
-    majority_margin += is_on_this_side ? 1 : -1;
-    if (view.is_node(index)) (is_on_this_side ? reachable_nodes : lost_nodes).insert(index);
+    const bool is_on_this_side = is_reachable(index, view, statuses, evidence, timeout_s);
+    (is_on_this_side ? sides.reachable_members : sides.lost_members).insert(index);
+    if (is_on_this_side && !statuses.is_responsive(index)) sides.pending_members.insert(index);
   }
-  if (has_pending_answer && has_unobserved_member &&
-      evidence.longest_silence_s < kMaxConnectionDelayFactor * timeout_s) {
-    return std::nullopt;
-  }
+  if (should_wait_for_answers(sides, view, statuses, evidence, timeout_s)) return std::nullopt;
+  const std::set<int> lost_nodes = select_nodes(sides.lost_members, view);
   if (lost_nodes.empty()) return name_cut_links(std::move(evidence));
+  const auto majority_margin = std::ssize(sides.reachable_members) - std::ssize(sides.lost_members);
   return Verdict{.kind = majority_margin == 0 ? VerdictKind::kEvenSplit : VerdictKind::kMinority,
-                 .nodes = majority_margin < 0 ? reachable_nodes : lost_nodes,
+                 .nodes = majority_margin < 0 ? select_nodes(sides.reachable_members, view) : lost_nodes,
                  .silence_s = evidence.longest_silence_s};
 }
 

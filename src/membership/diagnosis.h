@@ -3,7 +3,7 @@
 //
 // A member is on the coordinator's side if it answers polls, or if an overlay neighbor that answers still hears it.
 // The nodes outside that side are lost. If there is none, the silent links themselves are cut.
-// A member of which nothing is known is not named while others on this side have yet to answer: they may hear it.
+// A verdict waits, for a limited time, for members on this side that have yet to answer and may hear a lost one.
 #pragma once
 
 #include "membership/status_table.h"

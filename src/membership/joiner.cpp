@@ -27,6 +27,7 @@ Joiner::Joiner(Context& context, RequesterTable& requesters, const VoteClaim& cl
 
 void Joiner::start(const std::vector<std::string>& referrals) {
   has_seen_job_ = context_.get_header().job_id != 0;
+  missing_nodes_ = format_node_list(list_missing_nodes());
   create_job_if_complete();
   if (context_.options.get_slot_count() == 1) return;
   referrals_.assign(referrals.begin(), referrals.end());

@@ -311,8 +311,13 @@ void Lifecycle::announce_job_end(const Header& header, const JobEnd& end) {
     for (int index = 0; is_decider && index < view.get_member_count(); ++index) {
       if (index != own_header.sender_index) context_.send(view.get_member(index), end);
     }
+    // A silent neighbor is not awaited, but must not see this agent's connection close without the outcome.
+    const std::vector<Member> live_neighbors = epoch_->list_live_neighbors();
+    for (const Member& neighbor : epoch_->list_neighbors()) {
+      if (!is_decider && std::ranges::count(live_neighbors, neighbor) == 0) context_.send(neighbor, end);
+    }
     if (is_current) recipients = non_members_.list_live_standbys();
-    std::ranges::copy(epoch_->list_live_neighbors(), std::back_inserter(recipients));
+    std::ranges::copy(live_neighbors, std::back_inserter(recipients));
   }
   if (end.scope == EndScope::kLocal && !is_decider) context_.send(header.sender, end);
   shut_down(end, is_decider, std::move(recipients));

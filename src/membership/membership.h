@@ -21,6 +21,8 @@ class MembershipHost {
   // Best effort: the message may be lost, delayed, duplicated or reordered. Its size is about 100 bytes per agent at
   // most. `address` may be a rendezvous address of this agent itself.
   virtual void send_message(const std::string& address, ByteView message) = 0;
+  // Keeps an existing connection to `address` from being closed as idle, without sending a message.
+  virtual void keep_connection_open(const std::string& address) = 0;
   // Durably replaces the vote record, then calls handle_record_persisted(); one request is open at a time. Without a
   // disk, call it at once. If the write fails, remove the old record and call it too.
   virtual void persist_record(Bytes record, VoterRole role) = 0;

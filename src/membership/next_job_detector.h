@@ -22,8 +22,9 @@ class NextJobDetector {
     if (header.job_id == context_.get_header().job_id) {
       if (reply.is_job_running) contact_time_ = context_.get_time();
     } else if (header.sender.command_digest == context_.options.command_digest) {
-      const bool is_awaited = header.job_id == 0 && header.sender.slot == 0 && has_node_majority() &&
-                              reply.missing_nodes == format_node_list({context_.options.slot});
+      const bool has_other_nodes =
+          reply.missing_nodes.empty() || reply.missing_nodes == format_node_list({context_.options.slot});
+      const bool is_awaited = header.job_id == 0 && header.sender.slot == 0 && has_node_majority() && has_other_nodes;
       if (is_awaited || reply.is_job_running) reply_time_ = context_.get_time();
     }
   }

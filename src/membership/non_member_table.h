@@ -1,8 +1,8 @@
 // The agents outside the view that get the job's outcome: the overlay neighbors that the job went on without, and per
 // slot the last standby. Unlike in the RequesterTable, an entry outlasts both an epoch and a pause of its agent.
 //
-// Each also gets a keepalive every 20 s. The kernel of a paused agent accepts those, so the agent finds the outcome
-// when it resumes, also after the others have exited.
+// The connection to each stays open, since a paused agent completes no handshake. Its kernel accepts the outcome, which
+// the agent finds when it resumes, also after the others have exited. Messages as keepalives would fill its buffer.
 #pragma once
 
 #include <algorithm>
@@ -36,7 +36,7 @@ class NonMemberTable {
   void handle_tick() {
     if (context_.get_elapsed(keepalive_time_) < kKeepaliveInterval) return;
     keepalive_time_ = context_.get_time();
-    send_to_all(Heartbeat{.is_reply = true});
+    for (const Entry& entry : entries_) context_.host.keep_connection_open(entry.member.address);
   }
 
   void send_to_all(const Payload& payload) {

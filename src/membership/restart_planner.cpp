@@ -61,12 +61,13 @@ RestartHistory RestartPlanner::update_history(const StopCause& cause) const {
     history.highest_step = checkpoint.step;
     history.retry_count = 0;
     history.lost_slots.clear();
+    history.cut_slots.clear();
   }
-  const std::size_t lost_slot_count = history.lost_slots.size();
-  history.lost_slots.merge(list_lost_slots());
+  const std::size_t lost_slot_count = history.lost_slots.size() + history.cut_slots.size();
+  record_lost_slots(history);
   if (!cause.incomplete_nodes) {
     history.file_counts.clear();
-    if (history.lost_slots.size() == lost_slot_count) ++history.retry_count;
+    if (history.lost_slots.size() + history.cut_slots.size() == lost_slot_count) ++history.retry_count;
   }
   for (const int index : list_unavailable_nodes()) {
     if (!has_exited(index)) history.silent_incarnations.insert(view_.get_member(index).incarnation);
@@ -185,15 +186,15 @@ std::deque<Member> RestartPlanner::list_candidates() const {
   return candidates;
 }
 
-// A node that a verdict names counts although it has returned.
-std::set<int> RestartPlanner::list_lost_slots() const {
+// A node that a verdict names counts although it has returned. A cut link is no loss of either end.
+void RestartPlanner::record_lost_slots(RestartHistory& history) const {
   const auto* verdict = std::get_if<Verdict>(&*stop_state_.cause);
-  std::set<int> slots;
   for (int index = 0; index < view_.get_node_count(); ++index) {
-    if (!is_available(index) || (verdict != nullptr && verdict->nodes.contains(index)))
-      slots.insert(context_.options.get_original_slot(view_.get_member(index).slot));
+    const int slot = context_.options.get_original_slot(view_.get_member(index).slot);
+    if (!is_available(index)) history.lost_slots.insert(slot);
+    if (verdict != nullptr && verdict->nodes.contains(index))
+      (verdict->kind == VerdictKind::kLinkCut ? history.cut_slots : history.lost_slots).insert(slot);
   }
-  return slots;
 }
 
 }  // namespace libra::membership

@@ -40,7 +40,7 @@ class RestartPlanner {
   bool is_available(int index) const;
   bool is_attempt_fenced() const;
   std::deque<Member> list_candidates() const;
-  std::set<int> list_lost_slots() const;
+  void record_lost_slots(RestartHistory& history) const;
 
   const Context& context_;
   const View& view_;

@@ -42,6 +42,8 @@ class StatusTable {
     return late_reply_time_ && context_.get_elapsed(*late_reply_time_) < get_reply_window();
   }
 
+  bool has_late_reply() const { return late_reply_time_.has_value(); }
+
   bool has_accepted_success(int member_index) const {
     return entries_[member_index].status && entries_[member_index].status->stop_state.has_succeeded;
   }

@@ -43,6 +43,10 @@ class Mesh::Implementation {
     senders_.try_emplace(destination, context_, destination).first->second.send(message);
   }
 
+  void keep_open(const Address& destination) {
+    if (const auto sender = senders_.find(destination); sender != senders_.end()) sender->second.keep_open();
+  }
+
   bool is_flushed() const {
     return std::all_of(senders_.begin(), senders_.end(), [](const auto& entry) { return entry.second.is_flushed(); });
   }
@@ -112,6 +116,8 @@ Mesh::~Mesh() = default;
 void Mesh::send(const Address& destination, ByteView message) { implementation_->send(destination, message); }
 
 void Mesh::disable_receiver_expiry() { implementation_->disable_receiver_expiry(); }
+
+void Mesh::keep_open(const Address& destination) { implementation_->keep_open(destination); }
 
 bool Mesh::is_flushed() const { return implementation_->is_flushed(); }
 

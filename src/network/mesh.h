@@ -32,6 +32,9 @@ class Mesh {
   // Writes `message`, at most kMaxMessageSize bytes, or queues it. Never blocks. `destination` may be this agent.
   void send(const Address& destination, ByteView message);
 
+  // Counts as a use of the connection to `destination`, if there is one. TCP keepalives then keep its route open.
+  void keep_open(const Address& destination);
+
   // Returns whether the kernel has accepted every queued message, except those for destinations whose last connection
   // attempt failed. An agent waits briefly for this before it exits.
   bool is_flushed() const;

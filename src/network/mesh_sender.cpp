@@ -25,6 +25,13 @@ void MeshSender::send(ByteView message) {
   if (!connector_) start_connector(Duration::zero());
 }
 
+void MeshSender::keep_open() {
+  if (!socket_) return;
+  last_send_time_ = Clock::now();
+  enable_keepalive(socket_);
+  connector_.reset();
+}
+
 bool MeshSender::is_expired(TimePoint now) const {
   return now - last_send_time_ > (socket_ && !connector_ ? kIdleTimeout : kQueueTimeout);
 }

@@ -22,6 +22,7 @@ class MeshSender {
   MeshSender(const MeshContext& context, const Address& destination) : context_(context), destination_(destination) {}
 
   void send(ByteView message);
+  void keep_open();
   bool is_flushed() const { return queue_.empty() || (!socket_ && has_failed_); }
   // Returns whether the sender has been unused for long enough to be destroyed.
   bool is_expired(TimePoint now) const;

@@ -149,6 +149,13 @@ std::optional<std::size_t> read_socket(const FileDescriptor& socket, MutableByte
   return std::nullopt;
 }
 
+void enable_keepalive(const FileDescriptor& socket) {
+  constexpr int kIntervalS = 20;
+  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, kIntervalS);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, kIntervalS);
+  set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+}
+
 bool is_closed_by_peer(const FileDescriptor& socket) { return get_tcp_info(socket).tcpi_state == TCP_CLOSE_WAIT; }
 
 void abort_connection(FileDescriptor& socket) {

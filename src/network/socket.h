@@ -34,6 +34,9 @@ inline constexpr std::size_t kMaxWriteViewCount = 32;
 std::optional<std::size_t> write_socket(const FileDescriptor& socket, std::span<const ByteView> views);
 std::optional<std::size_t> read_socket(const FileDescriptor& socket, MutableByteView buffer);
 
+// The kernel then probes the idle connection every 20 s.
+void enable_keepalive(const FileDescriptor& socket);
+
 // Returns whether the peer has ended the connection in order, with FIN rather than a reset.
 bool is_closed_by_peer(const FileDescriptor& socket);
 

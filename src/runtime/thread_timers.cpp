@@ -1,13 +1,16 @@
 #include "runtime/thread_timers.h"
 
+#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <cmath>
 #include <csignal>
 #include <cstdint>
 #include <cstdlib>
+#include <optional>
 #include <thread>
 
 #include "base/error.h"
@@ -16,6 +19,9 @@ namespace libra {
 namespace {
 
 constexpr int kSetxidSignal = __SIGRTMIN + 1;
+// A thread pool starts a thread per CPU at once. Each timer counts towards the user's RLIMIT_SIGPENDING.
+constexpr unsigned kMinProcessTimerCount = 8;
+constexpr unsigned kMaxProcessTimerCount = 128;
 
 // The argument of the rt_sigaction system call. glibc's wrapper refuses kSetxidSignal.
 struct KernelSignalAction {
@@ -54,13 +60,22 @@ void install_handler(void (*handler)()) {
 }
 
 // Returns -1 if the thread has exited or RLIMIT_SIGPENDING is reached.
-int create_timer(clockid_t clock, pid_t thread_id) {
+int create_timer(clockid_t clock, std::optional<pid_t> thread_id) {
   sigevent event{};
-  event.sigev_notify = SIGEV_THREAD_ID;
+  event.sigev_notify = thread_id ? SIGEV_THREAD_ID : SIGEV_SIGNAL;
   event.sigev_signo = kSetxidSignal;
-  event._sigev_un._tid = thread_id;
+  event._sigev_un._tid = thread_id.value_or(0);
   int timer_id = -1;
   return ::syscall(SYS_timer_create, clock, &event, &timer_id) == 0 ? timer_id : -1;
+}
+
+// Under a low limit, the timers of existing threads and the program's own take precedence.
+unsigned select_process_timer_count() {
+  constexpr rlim_t kLimitDivisor = 1024;
+  rlimit limit{};
+  ::getrlimit(RLIMIT_SIGPENDING, &limit);
+  const unsigned count = std::clamp(std::thread::hardware_concurrency(), kMinProcessTimerCount, kMaxProcessTimerCount);
+  return static_cast<unsigned>(std::min<rlim_t>(count, limit.rlim_cur / kLimitDivisor));
 }
 
 }  // namespace
@@ -68,6 +83,9 @@ int create_timer(clockid_t clock, pid_t thread_id) {
 ThreadTimers::ThreadTimers(clockid_t clock, void (*handler)())
     : clock_(clock), thread_directory_(::opendir("/proc/self/task"), ::closedir) {
   install_handler(handler);
+  for (unsigned count = select_process_timer_count(); count > 0; --count) {
+    if (const int timer_id = create_timer(clock_, std::nullopt); timer_id >= 0) process_timer_ids_.push_back(timer_id);
+  }
 }
 
 void ThreadTimers::start_all_at(double time_s) {
@@ -81,9 +99,11 @@ void ThreadTimers::start_all_at(double time_s) {
   }
   const double seconds = std::floor(time_s);
   const itimerspec setting{.it_value = {static_cast<time_t>(seconds), static_cast<long>(1e9 * (time_s - seconds))}};
-  for (const auto& [thread_id, timer_id] : timer_ids_) {
+  const auto start_timer = [&](int timer_id) {
     ::syscall(SYS_timer_settime, timer_id, TIMER_ABSTIME, &setting, nullptr);
-  }
+  };
+  for (const auto& [thread_id, timer_id] : timer_ids_) start_timer(timer_id);
+  std::ranges::for_each(process_timer_ids_, start_timer);
 }
 
 std::set<pid_t> ThreadTimers::list_threads() const {

@@ -1,6 +1,7 @@
 """P8: once an attempt's ranks have started, no rank of an earlier attempt runs program code."""
 
 import os
+import resource
 import signal
 import struct
 import time
@@ -36,15 +37,21 @@ class Counts:
 class StateFile:
     def __init__(self, directory):
         self.path = directory / "state"
-        self.path.write_bytes(bytes(struct.calcsize("4i")))
+        self.path.write_bytes(bytes(struct.calcsize("5i")))
 
     def read_counts(self):
         return Counts(*struct.unpack_from("3i", self.path.read_bytes()))
 
-    def request_stop(self):
+    def write_field(self, index, value):
         with self.path.open("r+b") as file:
-            file.seek(struct.calcsize("3i"))
-            file.write(struct.pack("i", 1))
+            file.seek(index * struct.calcsize("i"))
+            file.write(struct.pack("i", value))
+
+    def request_stop(self):
+        self.write_field(3, 1)
+
+    def request_pause_with_new_threads(self, thread_count):
+        self.write_field(4, thread_count)
 
 
 @pytest.fixture(autouse=True)
@@ -63,7 +70,7 @@ def start_job(runner, state, *options, wrapper=(), variant=()):
         "--virtual-nodes", JOB_NODE_COUNT, *RESTART_OPTIONS, *options, *wrapper, PROBE, state.path, *variant
     )
     job.wait_for_output("ready", JOB_NODE_COUNT)
-    time.sleep(0.5)  # A new thread gets its timer within that time.
+    time.sleep(0.5)  # A new thread gets its own timer within that time.
     return job
 
 
@@ -119,6 +126,23 @@ def test_replaced_node_runs_no_code_when_it_is_continued(runner, state, order, w
         time.sleep(0.3)
     wait_for_exit(rank_pids)
     assert f"error on {TARGET_RANK}" not in finish_job(job, state, 1).stdout
+
+
+@pytest.mark.skipif(
+    0 <= resource.getrlimit(resource.RLIMIT_SIGPENDING)[0] < 8192, reason="ulimit -i limits the reserve"
+)
+def test_threads_that_started_just_before_the_pause_run_no_code(runner, state):
+    job = start_job(runner, state, *SHORT_TIMEOUT)
+    agent_pids, rank_pids = list_target_pids(job)
+    state.request_pause_with_new_threads(8)
+    wait_until(lambda: read_process_info(rank_pids[0]).state == "T", "the rank to pause")
+    signal_processes(agent_pids, signal.SIGSTOP)
+    job.wait_for_output("ready", 2 * JOB_NODE_COUNT)
+    for pids in (rank_pids, rank_pids, agent_pids):
+        signal_processes(pids, signal.SIGCONT)
+        time.sleep(0.3)
+    wait_for_exit(rank_pids)
+    finish_job(job, state, 1)
 
 
 def test_replaced_node_runs_no_code_when_it_is_thawed(runner, state, freezer):

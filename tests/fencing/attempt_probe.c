@@ -7,6 +7,8 @@
 //   daemon       the same, in a session of its own
 //   before_init  it takes steps without calling MPI_Init
 //   fork         it forks, and the child calls MPI_Init
+//
+// If the state has a `new_thread_count`, rank 2 starts that many threads, and pauses itself at once.
 #include <errno.h>
 #include <fcntl.h>
 #include <mpi.h>
@@ -31,6 +33,7 @@ struct State {
   atomic_int stale_step_count;
   atomic_int interrupted_sleep_count;
   atomic_int should_stop;
+  atomic_int new_thread_count;
 };
 
 static struct State* state;
@@ -49,6 +52,20 @@ static void take_steps_until_done(void) {
   while (!is_done) take_step();
 }
 
+static void* poll_for_later_attempt(void* argument) {
+  while (state->newest_attempt == attempt) continue;
+  ++state->stale_step_count;
+  return argument;
+}
+
+static void pause_with_new_threads(void) {
+  for (; state->new_thread_count > 0; --state->new_thread_count) {
+    pthread_t thread;
+    if (pthread_create(&thread, NULL, poll_for_later_attempt, NULL) != 0) abort();
+  }
+  raise(SIGSTOP);
+}
+
 static void handle_error(int code) {
   const struct ErrorDescription error = describe_error_code(code);
   printf("error on %d: %s\n", rank, error.text);
@@ -59,6 +76,7 @@ static void handle_error(int code) {
 static void communicate_until_stopped(void) {
   printf("ready %d\n", rank);
   for (int should_stop = 0; !should_stop; take_step()) {
+    if (rank == kVariantRank && state->new_thread_count > 0) pause_with_new_threads();
     should_stop = state->should_stop;
     const int code = MPI_Allreduce(MPI_IN_PLACE, &should_stop, 1, MPI_INT, MPI_MAX, MPI_COMM_WORLD);
     if (code != MPI_SUCCESS) handle_error(code);

@@ -128,7 +128,9 @@ void Cluster::deliver_message(SimulatedAgent& sender, const std::string& address
     return receiver.post_event([message](Membership& membership) { membership.handle_message(message); });
   }
   if (network.is_cut(host->first, sender.host)) return;
-  const bool proves_exit = config.is_exit_provable && host->first == parse_host(address);
+  // A spare that was cut off at the end sees an orderly close only after the JobEnd on the same connection.
+  const bool has_missed_success = sender.attempts.empty() && receiver.outcome && receiver.outcome->exit_status == 0;
+  const bool proves_exit = config.is_exit_provable && host->first == parse_host(address) && !has_missed_success;
   sender.post_event([address, proves_exit](Membership& membership) {
     membership.handle_connection_refused(address, proves_exit ? RefusalKind::kExit : RefusalKind::kUnverified);
   });

@@ -52,6 +52,12 @@ TEST_F(Scenario, TheLeaseOfANodeWhoseAddressHasMovedIsWaitedOut) {
   }
 }
 
+// A known issue, which tests/known_issues/test_membership.py runs.
+TEST_F(Scenario, DISABLED_TheOnlyNodeIsFencedWhenItsAddressMoves) {
+  take_over_rendezvous(start_job({.node_count = 1, .spare_count = 1, .work_time = 60s}), 10);
+  cluster_->run_to_end();
+}
+
 TEST_F(Scenario, ARerunOnTheSameKernelProvesTheExit) {
   Cluster& cluster = start_job({.node_count = 3});
   cluster.get_agent(0).kill();

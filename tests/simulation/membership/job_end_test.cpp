@@ -48,6 +48,13 @@ TEST_F(JobEndScenario, TheLossOfAFinishedNodeDoesNotRepeatTheJob) {
   }
 }
 
+// A known issue, which tests/known_issues/test_membership.py runs.
+TEST_F(JobEndScenario, DISABLED_TheLossOfAFinishedCoordinatorDoesNotRepeatTheJob) {
+  finish_all_but(1, 15s, {.spare_count = 1}).cut_power(0);
+  cluster_->run_to_end();
+  EXPECT_EQ(cluster_->count_attempts(), 1) << "the finished job runs again";
+}
+
 TEST_F(JobEndScenario, RanksThatReturn0AfterAFailureAreRestarted) {
   Cluster& cluster = start_job({.max_stop_time = 20s});
   cluster.crash_rank(1);
@@ -81,6 +88,16 @@ TEST_F(JobEndScenario, APausedNodeThatARerunHasReplacedFindsTheOutcome) {
   cluster.start_agent(10, 2);
   cluster.run_to_end(101s);
   expect_outcome(2, 0, "");
+}
+
+TEST_F(JobEndScenario, NoMessagesAccumulateAtAReplacedNodeThatStaysPaused) {
+  Cluster& cluster = start_job({.spare_count = 1, .work_time = 10min});
+  cluster.get_agent(2).pause(11min);
+  cluster.scheduler.run_for(1min);
+  const std::size_t event_count = cluster.get_agent(2).count_deferred_events();
+  cluster.scheduler.run_for(8min);
+  EXPECT_EQ(cluster.get_agent(2).count_deferred_events(), event_count);
+  expect_success(2);
 }
 
 TEST_F(JobEndScenario, AStandbyThatIsPausedOrCutOffAtTheEndFindsTheOutcome) {

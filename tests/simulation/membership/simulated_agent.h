@@ -40,6 +40,7 @@ class SimulatedAgent : public MembershipHost {
 
   bool is_alive() const { return is_alive_; }
   bool is_paused() const { return pause_count_ > 0; }
+  std::size_t count_deferred_events() const { return deferred_events_.size(); }
   bool has_ranks() const { return is_alive_ && !attempts.empty() && !attempts.back().has_ended; }
   // Whether the ranks would run program code now. A pause of the agent does not prevent that.
   bool can_ranks_run() const;
@@ -50,6 +51,7 @@ class SimulatedAgent : public MembershipHost {
   double get_lease_time_s() override;
   void set_timer(TimePoint deadline) override;
   void send_message(const std::string& address, ByteView message) override;
+  void keep_connection_open(const std::string&) override {}
   void persist_record(Bytes record, VoterRole role) override;
   void persist_last_record(Bytes record, VoterRole role) override;
   std::vector<int> list_linked_nodes() override;

@@ -65,6 +65,14 @@ TEST_F(VoteRecordScenario, HostsThatHaveHeardOfALaterEpochDoNotVote) {
   expect_outcome(2, 1, "--restart-timeout");
 }
 
+// A known issue, which tests/known_issues/test_membership.py runs.
+TEST_F(VoteRecordScenario, DISABLED_HostsWithRolledBackDevicesDoNotRepeatAnEpoch) {
+  Cluster& cluster = roll_back_two_hosts();
+  cluster.cut_power(3);
+  for (const int host : {0, 1}) cluster.start_agent(host, host);
+  cluster.run_to_end();
+}
+
 // Host 3 accepts the plan for epoch 2 and hears nothing more. Its vote arrives after those of the rolled-back hosts.
 TEST_F(VoteRecordScenario, ABallotWaitsForAMemberThatHasAcceptedTheFirstPlan) {
   Cluster& cluster = start_job({.spare_count = 1, .rendezvous_count = 2, .is_exit_provable = true, .work_time = 200s});

@@ -1,0 +1,31 @@
+"""Open bugs of membership and fencing. Each needs an exact order of faults, so it is a scenario of the simulation."""
+
+import pytest
+
+from support.paths import get_program_path
+
+
+def run_scenario(runner, name, violation):
+    options = ["--gtest_also_run_disabled_tests", f"--gtest_filter=*.DISABLED_{name}"]
+    result = runner.run_command(get_program_path("membership_simulation"), *options)
+    if "[  PASSED  ] 1 test" not in result.stdout and violation not in result.stdout:
+        pytest.fail(f"the scenario has another result than {violation!r}: {result.stdout}")
+    assert result.exit_status == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a host cannot detect the rollback of its block device")
+def test_hosts_with_rolled_back_devices_do_not_repeat_an_attempt(runner):
+    """known_k16_snapshot_rollback_lets_both_sides_continue, with a snapshot of the device instead of a copy."""
+    run_scenario(runner, "HostsWithRolledBackDevicesDoNotRepeatAnEpoch", "two rosters for one epoch")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a job of one node has no lease")
+def test_the_only_node_is_fenced_when_its_address_moves(runner):
+    """rendezvous_address_takeover_skips_lease_wait, with one node and a spare."""
+    run_scenario(runner, "TheOnlyNodeIsFencedWhenItsAddressMoves", "run at once")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the coordinator has its own node's result")
+def test_the_loss_of_a_finished_coordinator_does_not_repeat_the_job(runner):
+    """loss_of_finished_node_reruns_finished_job, with node 0 as the lost node."""
+    run_scenario(runner, "TheLossOfAFinishedCoordinatorDoesNotRepeatTheJob", "the finished job runs again")
