@@ -25,7 +25,9 @@ Evidence now has three grades.
 Two nodes without a spare get leases in join mode, since the second grade can replace one of them. `is_local_address` uses `getifaddrs` and all of
 127.0.0.0/8. Comparing IP addresses alone, as the cases suggest, would have missed the moved address.
 
-Not covered: a moved address on each side of an even split, and a moved address in a job of one node, which has no lease.
+The only node of a job has no lease, so there the second grade also needs the member's host id or its vote file.
+
+Not covered: a moved address on each side of an even split. Each side then sees what it would see after a reboot, when it must continue.
 
 ## Tests
 
@@ -36,3 +38,4 @@ in join mode, which is the bug; it now expects that for two nodes outside join m
 ## Cost
 
 A host that reboots within the lease is replaced after 15.3 s instead of at once. In a join-mode job of two nodes, a cut leaves the ranks a grace period of about 4 s.
+The only node of a job, if it reboots with an empty disk, needs a new start instead of a restart; its checkpoint was on that disk.

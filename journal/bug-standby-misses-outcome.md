@@ -7,4 +7,7 @@ A replaced neighbor was forgotten once another process held its slot. Any other 
 last epoch. `NonMemberTable` now keeps both by address, without expiry, and a standby that was heard within the failure timeout is awaited like an overlay neighbor. That can delay the
 exit of the others by the failure timeout.
 
-Tests: `JobEndScenario.APausedNodeThatARerunHasReplacedFindsTheOutcome` and `JobEndScenario.AStandbyThatIsPausedOrCutOffAtTheEndFindsTheOutcome`.
+`full_socket_buffer_hides_job_end_from_paused_node` had two causes. Keepalive messages filled the paused agent's receive buffer within hours; the connection now stays open without them. And a
+connection with a full buffer counted as stalled and was reset after 5 s, although no new one can be set up to a paused agent; it is now kept. Removing the messages alone did not pass the case.
+
+Tests: `JobEndScenario.NoMessagesAccumulateAtAReplacedNodeThatStaysPaused`, `JobEndScenario.APausedNodeThatARerunHasReplacedFindsTheOutcome` and `JobEndScenario.AStandbyThatIsPausedOrCutOffAtTheEndFindsTheOutcome`.

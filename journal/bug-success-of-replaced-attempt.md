@@ -16,10 +16,10 @@ Success is a flag in the stop state. A member takes it only if it has accepted n
 nodes and all spares that answer have. A job with `--max-restarts 0` skips the round.
 
 After a verdict, the results count only if every rank had finalized before its node was stopped. "All results are 0" would be wrong there: a program can handle the error and
-return 0. With an archive the job restarts as before, since the last copy needs every node.
+return 0. A coordinator mentions its own complete result in its polls, so that its loss is covered too. With an archive the job restarts as before, since the last copy needs every node.
 
 Rejected: a valid lease as proof, since a plan may already be chosen; and a durable ballot, which a stalled disk or lost spares would block. If the flag and a plan each reach only
-a minority, the job gives up with status 1. The loss of the finished coordinator still repeats the job, as no other agent has its result.
+a minority, the job gives up with status 1.
 
 ## Tests
 

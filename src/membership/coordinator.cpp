@@ -83,10 +83,11 @@ void Coordinator::send_polls() {
   const StopState& stop_state = gossip_.get_stop_state();
   leases_.prepare_offers();
   const bool can_restart = stop_state.cause && has_quorum();
+  const bool is_complete = complete_nodes_.contains(context_.get_header().sender_index);
   for (const int index : list_poll_order(view_.get_node_count(), view_.get_member_count())) {
     if (stop_state.exited_members.contains(index)) continue;
     context_.send(view_.get_member(index), Poll{statuses_->get_silence(index) < statuses_->get_reply_window(),
-                                                stop_state, leases_.create_offer(index), can_restart});
+                                                stop_state, leases_.create_offer(index), can_restart, is_complete});
   }
 }
 
@@ -120,6 +121,7 @@ bool Coordinator::have_all_ranks_succeeded() const {
   if (stop_state.cause && context_.options.needs_all_nodes_at_end && context_.options.max_restarts > 0) return false;
   for (int index = 0; index < view_.get_node_count(); ++index) {
     const AttemptResult* result = statuses_->find_result(index);
+    if (result == nullptr && stop_state.cause && complete_nodes_.contains(index)) continue;
     if (result == nullptr || result->exit_status != 0 || (stop_state.cause && !result->is_complete)) return false;
   }
   return true;
@@ -235,6 +237,8 @@ void Coordinator::restart_or_time_out(const RestartPlanner& planner, const StopC
 void Coordinator::propose_plan(const RestartPlanner& planner, RestartPlan plan, Electorate electorate,
                                const JobOutcome& outcome) {
   plan.restart_text = outcome.text;
+  // As a mere requester, a spare would have no vote in the next restart.
+  std::ranges::copy(planner.list_suspected_spares(), std::back_inserter(plan.spares));
   if (!plan.vacant_numbers.empty()) {
     plan.placement = planner.place_ranks(plan);
     if (!plan.placement) {

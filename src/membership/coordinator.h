@@ -19,6 +19,8 @@ class Coordinator {
   void begin_term();
   void end_term();
 
+  void record_complete_node(int node_index) { complete_nodes_.insert(node_index); }
+
   // These do nothing outside a term.
   void handle_tick();
   void handle_status(int sender_index, Status status);
@@ -53,6 +55,7 @@ class Coordinator {
   Leases& leases_;
   std::optional<StatusTable> statuses_;
   Proposer proposer_;
+  std::set<int> complete_nodes_;  // this node and former coordinators, if they have a complete result
   int link_cut_tick_count_ = 0;
   std::optional<TimePoint> success_time_;  // when this agent first knew that all ranks have returned 0
   std::optional<TimePoint> restart_deadline_;

@@ -98,6 +98,7 @@ void Epoch::handle_member_exit(int member_index) {
 
 void Epoch::handle_attempt_ended(AttemptResult result) {
   result_ = std::move(result);
+  if (result_->is_complete) coordinator_.record_complete_node(index_);
   send_status(choose_coordinator());
 }
 
@@ -137,6 +138,7 @@ std::optional<JobOutcome> Epoch::check_spare_timeout() const {
 }
 
 void Epoch::handle_poll(int sender_index, const Poll& poll) {
+  if (poll.is_sender_complete) coordinator_.record_complete_node(sender_index);
   if (poll.hears_recipient && poll.has_quorum) election_.record_quorum(sender_index);
   if (poll.hears_recipient && sender_index < index_) coordinator_.end_term();
   if (poll.hears_recipient && !coordinator_.is_active() && sender_index != index_) election_.record_poll(sender_index);

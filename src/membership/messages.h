@@ -130,8 +130,9 @@ struct Poll {
   StopState stop_state;
   std::optional<LeaseOffer> offer;
   bool has_quorum = false;
+  bool is_sender_complete = false;  // as in its AttemptResult, which would otherwise be lost with the coordinator
 
-  LIBRA_FIELDS(hears_recipient, stop_state, offer, has_quorum)
+  LIBRA_FIELDS(hears_recipient, stop_state, offer, has_quorum, is_sender_complete)
 };
 
 // Answers a Poll, or asks a member to become coordinator.

@@ -27,6 +27,7 @@ class NonMemberTable {
     for (const Member& neighbor : neighbors) entries_.push_back({neighbor});
     std::erase_if(entries_,
                   [&](const Entry& entry) { return view.find_member(&Member::address, entry.member.address); });
+    keep_connections_open();
   }
 
   void remove_member(const std::string& address) {
@@ -34,9 +35,7 @@ class NonMemberTable {
   }
 
   void handle_tick() {
-    if (context_.get_elapsed(keepalive_time_) < kKeepaliveInterval) return;
-    keepalive_time_ = context_.get_time();
-    for (const Entry& entry : entries_) context_.host.keep_connection_open(entry.member.address);
+    if (context_.get_elapsed(keepalive_time_) >= kKeepaliveInterval) keep_connections_open();
   }
 
   void send_to_all(const Payload& payload) {
@@ -65,6 +64,11 @@ class NonMemberTable {
     Member member;
     std::optional<TimePoint> request_time;
   };
+
+  void keep_connections_open() {
+    keepalive_time_ = context_.get_time();
+    for (const Entry& entry : entries_) context_.host.keep_connection_open(entry.member.address);
+  }
 
   Context& context_;
   std::vector<Entry> entries_;

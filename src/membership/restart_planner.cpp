@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "membership/overlay.h"
 #include "membership/survivor_placement.h"
 
 namespace libra::membership {
@@ -85,7 +86,27 @@ std::optional<MemberAssignment> RestartPlanner::assign_members(RestartHistory hi
   if (!vacancies.empty() && statuses_.is_reconnecting()) return std::nullopt;
   MemberAssignment assignment(context_.options, view_, std::move(history), vacancies, list_candidates());
   if (const auto* verdict = std::get_if<Verdict>(&*stop_state_.cause)) assignment.replace_cut_nodes(verdict->cut_links);
+  if (assignment.has_new_vacancy() && !list_suspected_spares().empty()) return std::nullopt;
   return assignment;
+}
+
+// The term may have just begun, so the silence is also that which the spare's neighbors report.
+std::vector<Member> RestartPlanner::list_suspected_spares() const {
+  const Duration limit = context_.get_silence_limit() - 2 * context_.get_tick();
+  std::vector<Member> spares;
+  for (int index = view_.get_node_count(); index < view_.get_member_count(); ++index) {
+    const Member& spare = view_.get_member(index);
+    if (is_available(index) || has_exited(index) || requesters_.find_requester(spare.slot) != nullptr) continue;
+    const auto has_lost_spare = [&](int neighbor) {
+      if (!statuses_.is_responsive(neighbor)) return false;
+      const std::map<int, double>& silences_s = statuses_.get_status(neighbor).silences_s;
+      return silences_s.contains(index) && silences_s.at(index) >= convert_to_seconds(limit);
+    };
+    const std::vector<int> neighbors = list_overlay_neighbors(index, view_.get_node_count(), view_.get_member_count());
+    if (statuses_.get_silence(index) < limit && std::ranges::none_of(neighbors, has_lost_spare))
+      spares.push_back(spare);
+  }
+  return spares;
 }
 
 bool RestartPlanner::may_lost_node_return() const {
@@ -144,9 +165,14 @@ const Requester* RestartPlanner::find_intact_successor(int index) const {
 
 // A refusal alone may come from a firewall. Together with a new process at the member's IP address it completes a
 // quorum. The address may have moved, so that does not shorten the wait for the member's lease.
+// The only node has no lease, so its successor must also have its kernel or its vote file.
 bool RestartPlanner::has_exited(int index) const {
-  return stop_state_.exited_members.contains(index) ||
-         (statuses_.has_refused(index) && requesters_.find_successor(view_.get_member(index)) != nullptr);
+  if (stop_state_.exited_members.contains(index)) return true;
+  const Member& member = view_.get_member(index);
+  const Requester* successor = statuses_.has_refused(index) ? requesters_.find_successor(member) : nullptr;
+  if (successor == nullptr) return false;
+  const bool is_only_node = view_.is_node(index) && view_.get_node_count() == 1;
+  return !is_only_node || successor->member.host_id == member.host_id || find_intact_successor(index) != nullptr;
 }
 
 bool RestartPlanner::is_lost(int index) const {

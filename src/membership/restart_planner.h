@@ -26,6 +26,8 @@ class RestartPlanner {
   RestartHistory update_history(const StopCause& cause) const;
   // Returns nothing while a member is undecided.
   std::optional<MemberAssignment> assign_members(RestartHistory history) const;
+  // The spares that do not answer, but have been silent too briefly to count as lost.
+  std::vector<Member> list_suspected_spares() const;
   // Whether a node of this attempt may answer again or be rerun.
   bool may_lost_node_return() const;
   // The same for any host that has been a node.

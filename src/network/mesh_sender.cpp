@@ -27,13 +27,15 @@ void MeshSender::send(ByteView message) {
 
 void MeshSender::keep_open() {
   if (!socket_) return;
-  last_send_time_ = Clock::now();
+  const TimePoint now = Clock::now();
+  keep_deadline_ = now + kIdleTimeout;
   enable_keepalive(socket_);
-  connector_.reset();
+  // A paused peer stalls the connection once its buffer is full, and completes no other handshake.
+  if (now - last_send_time_ > kQueueTimeout) connector_.reset();
 }
 
 bool MeshSender::is_expired(TimePoint now) const {
-  return now - last_send_time_ > (socket_ && !connector_ ? kIdleTimeout : kQueueTimeout);
+  return now > keep_deadline_ && now - last_send_time_ > (socket_ && !connector_ ? kIdleTimeout : kQueueTimeout);
 }
 
 void MeshSender::start_connector(Duration delay) {

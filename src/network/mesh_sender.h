@@ -48,6 +48,7 @@ class MeshSender {
   std::deque<QueuedFrame> queue_;
   std::size_t queued_byte_count_ = 0;
   TimePoint last_send_time_;
+  TimePoint keep_deadline_;  // From keep_open().
   bool has_failed_ = false;  // Whether the last connection attempt did.
   std::unique_ptr<Connector> connector_;
 

@@ -19,13 +19,7 @@ def test_hosts_with_rolled_back_devices_do_not_repeat_an_attempt(runner):
     run_scenario(runner, "HostsWithRolledBackDevicesDoNotRepeatAnEpoch", "two rosters for one epoch")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a job of one node has no lease")
-def test_the_only_node_is_fenced_when_its_address_moves(runner):
-    """rendezvous_address_takeover_skips_lease_wait, with one node and a spare."""
-    run_scenario(runner, "TheOnlyNodeIsFencedWhenItsAddressMoves", "run at once")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the coordinator has its own node's result")
-def test_the_loss_of_a_finished_coordinator_does_not_repeat_the_job(runner):
-    """loss_of_finished_node_reruns_finished_job, with node 0 as the lost node."""
-    run_scenario(runner, "TheLossOfAFinishedCoordinatorDoesNotRepeatTheJob", "the finished job runs again")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a pause ages the lease evidence of the other nodes")
+def test_overlapping_short_pauses_expire_no_lease(runner):
+    """rolling_short_pauses_expire_leases"""
+    run_scenario(runner, "OverlappingShortPausesExpireNoLease", "has_blocked_rank")

@@ -129,7 +129,8 @@ void Cluster::deliver_message(SimulatedAgent& sender, const std::string& address
   }
   if (network.is_cut(host->first, sender.host)) return;
   // A spare that was cut off at the end sees an orderly close only after the JobEnd on the same connection.
-  const bool has_missed_success = sender.attempts.empty() && receiver.outcome && receiver.outcome->exit_status == 0;
+  const bool has_missed_success =
+      sender.is_without_node_index() && receiver.outcome && receiver.outcome->exit_status == 0;
   const bool proves_exit = config.is_exit_provable && host->first == parse_host(address) && !has_missed_success;
   sender.post_event([address, proves_exit](Membership& membership) {
     membership.handle_connection_refused(address, proves_exit ? RefusalKind::kExit : RefusalKind::kUnverified);
@@ -190,7 +191,8 @@ bool Cluster::is_running(const Attempt& attempt) {
 void Cluster::complete_when_connected(Attempt& attempt) {
   if (!is_running(attempt)) return;
   const bool is_blocked = std::ranges::any_of(attempt.agents, [&](SimulatedAgent* agent) {
-    const int peer = find_host(attempt.roster.nodes[agent->list_linked_nodes().front()].address);
+    const std::string& address = attempt.roster.nodes[agent->list_linked_nodes().front()].address;
+    const int peer = address == agent->options.address ? agent->host : find_host(address);
     return agent->is_paused() || !agent->can_ranks_run() || !workload->has_finished(*agent) ||
            network.is_cut(agent->host, peer) || network.is_cut(peer, agent->host);
   });

@@ -71,5 +71,25 @@ TEST_F(Scenario, ACutLinkDoesNotUseTheFirstLossOfItsEnds) {
   expect_success(4);
 }
 
+TEST_F(Scenario, ASpareThatIsBrieflyPausedDuringARestartKeepsItsVote) {
+  Cluster& cluster = start_job({.node_count = 2, .spare_count = 1, .work_time = 60s});
+  cluster.get_agent(2).pause(8s);
+  cluster.crash_rank(0);
+  cluster.scheduler.run_for(3s);
+  EXPECT_EQ(cluster.count_attempts(), 2);
+  cluster.scheduler.run_for(20s);
+  cluster.cut_power(1);
+  expect_success(3);
+}
+
+TEST_F(Scenario, ASpareThatIsBrieflyPausedIsAwaitedForALostNode) {
+  Cluster& cluster = start_job(
+      {.spare_count = 1, .is_exit_provable = true, .can_hosts_rejoin = false, .should_restart_on_survivors = true});
+  cluster.get_agent(4).pause(8s);
+  cluster.get_agent(1).kill();
+  expect_success(2);
+  EXPECT_EQ(cluster.get_agent(4).attempts.size(), 1);
+}
+
 }  // namespace
 }  // namespace libra::simulation

@@ -52,10 +52,11 @@ TEST_F(Scenario, TheLeaseOfANodeWhoseAddressHasMovedIsWaitedOut) {
   }
 }
 
-// A known issue, which tests/known_issues/test_membership.py runs.
-TEST_F(Scenario, DISABLED_TheOnlyNodeIsFencedWhenItsAddressMoves) {
+TEST_F(Scenario, TheOnlyNodeIsNotReplacedWhenItsAddressMoves) {
   take_over_rendezvous(start_job({.node_count = 1, .spare_count = 1, .work_time = 60s}), 10);
   cluster_->run_to_end();
+  EXPECT_EQ(cluster_->count_attempts(), 1);
+  expect_outcome(1, 1, "node 0 missing");
 }
 
 TEST_F(Scenario, ARerunOnTheSameKernelProvesTheExit) {
@@ -69,7 +70,7 @@ TEST_F(Scenario, ARerunOnTheSameKernelProvesTheExit) {
 TEST(SeededFencing, InvariantsHoldUnderFirewallsAndAMovedAddress) {
   run_seeds(200, [](std::uint64_t seed) {
     Scheduler random(seed);
-    const int node_count = random.draw_integer(2, 6);
+    const int node_count = random.draw_integer(1, 6);
     Cluster cluster({.node_count = node_count,
                      .spare_count = random.draw_integer(0, 2),
                      .rendezvous_count = node_count,

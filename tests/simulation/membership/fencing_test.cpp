@@ -124,6 +124,14 @@ TEST_F(Fencing, ShortFaultsExpireNoLease) {
   }
 }
 
+// A known issue, which tests/known_issues/test_membership.py runs.
+TEST_F(Fencing, DISABLED_OverlappingShortPausesExpireNoLease) {
+  Cluster& cluster = start_job({.node_count = 8, .work_time = 90s});
+  for (int host = 0; host < 5; ++host)
+    cluster.scheduler.schedule(host * 6s, [&cluster, host] { cluster.get_agent(host).pause(7500ms); });
+  expect_ranks_to_run_for(list_hosts(0, 8), 40s);
+}
+
 TEST_F(Fencing, LeasesResumeWithinASecondOfASuspendedJob) {
   Cluster& cluster = start_job({.node_count = 100, .work_time = 2h});
   for (SimulatedAgent& agent : cluster.agents) agent.pause(1h);

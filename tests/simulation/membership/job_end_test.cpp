@@ -26,7 +26,7 @@ class JobEndScenario : public Scenario {
 };
 
 TEST_F(JobEndScenario, APausedCoordinatorDoesNotReportTheSuccessOfAReplacedAttempt) {
-  Cluster& cluster = finish_all_but(1, 100ms, {.spare_count = 1});
+  Cluster& cluster = finish_all_but(0, 100ms, {.spare_count = 1});
   cluster.get_agent(1).exit_delay = 60s;
   cluster.get_agent(0).pause(30s);
   cluster.scheduler.run_for(40s);
@@ -45,14 +45,9 @@ TEST_F(JobEndScenario, TheLossOfAFinishedNodeDoesNotRepeatTheJob) {
   for (const int max_restarts : {0, 3}) {
     finish_all_but(0, 15s, {.spare_count = 1, .max_restarts = max_restarts}).cut_power(2);
     expect_success(1);
+    finish_all_but(1, 15s, {.spare_count = 1, .max_restarts = max_restarts}).cut_power(0);
+    expect_success(1);
   }
-}
-
-// A known issue, which tests/known_issues/test_membership.py runs.
-TEST_F(JobEndScenario, DISABLED_TheLossOfAFinishedCoordinatorDoesNotRepeatTheJob) {
-  finish_all_but(1, 15s, {.spare_count = 1}).cut_power(0);
-  cluster_->run_to_end();
-  EXPECT_EQ(cluster_->count_attempts(), 1) << "the finished job runs again";
 }
 
 TEST_F(JobEndScenario, RanksThatReturn0AfterAFailureAreRestarted) {

@@ -40,6 +40,7 @@ class SimulatedAgent : public MembershipHost {
 
   bool is_alive() const { return is_alive_; }
   bool is_paused() const { return pause_count_ > 0; }
+  bool is_without_node_index() const { return membership_.is_attempt_superseded(); }
   std::size_t count_deferred_events() const { return deferred_events_.size(); }
   bool has_ranks() const { return is_alive_ && !attempts.empty() && !attempts.back().has_ended; }
   // Whether the ranks would run program code now. A pause of the agent does not prevent that.
