@@ -23,3 +23,9 @@ def test_hosts_with_rolled_back_devices_do_not_repeat_an_attempt(runner):
 def test_overlapping_short_pauses_expire_no_lease(runner):
     """rolling_short_pauses_expire_leases"""
     run_scenario(runner, "OverlappingShortPausesExpireNoLease", "has_blocked_rank")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a moved address looks like a rebooted host")
+def test_a_moved_address_on_each_side_lets_at_most_one_continue(runner):
+    """rendezvous_address_takeover_skips_lease_wait, on both sides of an even split."""
+    run_scenario(runner, "AMovedAddressOnEachSideLetsAtMostOneContinue", "two rosters for one epoch")

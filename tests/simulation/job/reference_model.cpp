@@ -125,6 +125,14 @@ std::optional<std::string> ReferenceModel::find_obstacle() const {
   };
   // Spares cannot tell the loss of all nodes from a partition.
   if (std::ranges::none_of(members_, is_usable_node)) return "no node";
+  // The only node has no lease, and a new kernel without its vote record may be another host with its IP address.
+  const auto has_lost_vote_of_only_node = [&](const auto& entry) {
+    const auto& [agent, index] = entry;
+    return node_count_ == 1 && index == 0 && !agent->is_alive() && cluster_.has_lost_power_since_start(*agent) &&
+           decode_vote(cluster_.get_disk(agent->host).read()).voter !=
+               membership::VoterId{last_epoch_.job_id, last_epoch_.epoch, index};
+  };
+  if (std::ranges::any_of(members_, has_lost_vote_of_only_node)) return "no proof of the only node's exit";
 
   std::set<int> hosts;
   std::set<int> distinct_slots;

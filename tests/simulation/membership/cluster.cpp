@@ -24,7 +24,7 @@ JobOptions Cluster::create_options(int host, int slot) {
                      .slot = slot,
                      .address = format_text("{}:{}", host, host < config.rendezvous_count ? 0 : agents.size() + 1),
                      .host_name = format_text("host{}", host),
-                     .host_id = (static_cast<std::uint64_t>(host) << 32) + power_loss_counts_[host],
+                     .host_id = get_host_id(host),
                      .parameter_digest = 1,
                      .max_restarts = config.max_restarts,
                      .should_restart_on_survivors = config.should_restart_on_survivors,
@@ -98,7 +98,7 @@ void Cluster::crash_rank(int host) {
 }
 
 void Cluster::route_message(SimulatedAgent& sender, const std::string& address, Bytes message) {
-  const int destination = find_host(address);
+  const int destination = find_host(sender.host, address);
   const auto is_rejecting = [&](const auto& firewall) {
     const auto& [hosts, end_time] = firewall;
     return scheduler.get_time() < end_time && hosts.contains(sender.host) != hosts.contains(destination);
@@ -115,13 +115,13 @@ void Cluster::route_message(SimulatedAgent& sender, const std::string& address, 
   });
 }
 
-int Cluster::find_host(const std::string& address) const {
+int Cluster::find_host(int source, const std::string& address) const {
   const auto entry = moved_addresses_.find(parse_host(address));
-  return entry == moved_addresses_.end() ? parse_host(address) : entry->second;
+  return entry == moved_addresses_.end() || network.is_cut(source, entry->second) ? parse_host(address) : entry->second;
 }
 
 void Cluster::deliver_message(SimulatedAgent& sender, const std::string& address, const Bytes& message) {
-  const auto host = hosts_.find(find_host(address));
+  const auto host = hosts_.find(find_host(sender.host, address));
   if (host == hosts_.end() || !host->second.has_power) return;
   SimulatedAgent& receiver = *host->second.agent;
   if (receiver.is_alive() && receiver.options.address == address) {
@@ -192,7 +192,7 @@ void Cluster::complete_when_connected(Attempt& attempt) {
   if (!is_running(attempt)) return;
   const bool is_blocked = std::ranges::any_of(attempt.agents, [&](SimulatedAgent* agent) {
     const std::string& address = attempt.roster.nodes[agent->list_linked_nodes().front()].address;
-    const int peer = address == agent->options.address ? agent->host : find_host(address);
+    const int peer = find_host(agent->host, address);
     return agent->is_paused() || !agent->can_ranks_run() || !workload->has_finished(*agent) ||
            network.is_cut(agent->host, peer) || network.is_cut(peer, agent->host);
   });

@@ -65,13 +65,16 @@ class Cluster {
   void isolate_hosts(const std::set<int>& hosts, Duration duration);
   // As isolate_hosts, but a firewall refuses the connections.
   void isolate_hosts_with_rejection(const std::set<int>& hosts, Duration duration);
-  // Messages for the IP address of `old_host` reach `new_host` from now on.
+  // Messages for the IP address of `old_host` reach `new_host` from now on, unless their sender is cut off from it.
   void move_address(int old_host, int new_host) { moved_addresses_[old_host] = new_host; }
   void crash_rank(int host);
 
   // The newest process of `host`.
   SimulatedAgent& get_agent(int host) { return *hosts_.at(host).agent; }
   Disk& get_disk(int host) { return hosts_.at(host).disk; }
+  bool has_lost_power_since_start(const SimulatedAgent& agent) {
+    return agent.options.host_id != get_host_id(agent.host);
+  }
   bool has_completed_attempt() const { return has_completed_attempt_; }
   int count_attempts() const { return static_cast<int>(attempts_.size()); }
 
@@ -105,7 +108,8 @@ class Cluster {
 
   static bool is_running(const Attempt& attempt);
   void complete_when_connected(Attempt& attempt);
-  int find_host(const std::string& address) const;
+  std::uint64_t get_host_id(int host) { return (static_cast<std::uint64_t>(host) << 32) + power_loss_counts_[host]; }
+  int find_host(int source, const std::string& address) const;
   void deliver_message(SimulatedAgent& sender, const std::string& address, const Bytes& message);
 
   Workload idle_workload_;

@@ -59,6 +59,19 @@ TEST_F(Scenario, TheOnlyNodeIsNotReplacedWhenItsAddressMoves) {
   expect_outcome(1, 1, "node 0 missing");
 }
 
+// A known issue, which tests/known_issues/test_membership.py runs.
+TEST_F(Scenario, DISABLED_AMovedAddressOnEachSideLetsAtMostOneContinue) {
+  Cluster& cluster = start_job({.rendezvous_count = 4, .should_restart_on_survivors = true, .work_time = 200s});
+  cluster.isolate_hosts({0, 1, 13}, kForever);
+  for (const int slot : {1, 3}) {
+    JobOptions options = cluster.create_options(10 + slot, slot);
+    options.address = cluster.get_agent(slot).options.address;
+    cluster.move_address(slot, 10 + slot);
+    cluster.start_agent(10 + slot, options);
+  }
+  cluster.run_to_end();
+}
+
 TEST_F(Scenario, ARerunOnTheSameKernelProvesTheExit) {
   Cluster& cluster = start_job({.node_count = 3});
   cluster.get_agent(0).kill();
