@@ -61,10 +61,9 @@ class Agent : public MembershipHost {
     attempt_.reset();
     if (is_launcher_closed_ && !outcome_) return;
     if (outcome_ && outcome_->exit_status == 0 && checkpoint_service_) checkpoint_service_->handle_job_success();
-    const bool is_node = outcome_ && checkpoint_service_ && !membership_->is_attempt_superseded();
-    if (is_node) archive_last_checkpoint();
+    if (outcome_ && checkpoint_service_ && !membership_->is_attempt_superseded()) archive_last_checkpoint();
+    while (is_shutting_down_ && !membership_->has_ended() && !is_launcher_closed_) loop_.run_once();
     if (outcome_) send_to_launcher(*outcome_);
-    while (is_node && outcome_->exit_status == 0 && !membership_->has_ended() && !is_launcher_closed_) loop_.run_once();
     const TimePoint deadline = Clock::now() + kFlushTimeout;
     while (!launcher_.is_flushed() || (!mesh_.is_flushed() && Clock::now() < deadline)) {
       loop_.run_once(kFlushPollInterval);
@@ -145,6 +144,7 @@ class Agent : public MembershipHost {
   void join_next_job() override { should_join_next_job_ = true; }
 
   void end_job(const JobOutcome& outcome, bool is_reporter) override {
+    is_shutting_down_ = true;
     outcome_ = is_reporter || !has_shared_stderr_ ? outcome : JobOutcome{outcome.exit_status};
     if (!job_.should_print_report || !outcome_->profile) return;
     // The cause of a failure stays in the last lines.
@@ -277,6 +277,7 @@ class Agent : public MembershipHost {
   bool is_suspended_ = false;
   bool has_disk_failed_ = false;
   bool should_join_next_job_ = false;
+  bool is_shutting_down_ = false;
   TimePoint first_attempt_time_ = TimePoint::max();
   std::optional<Attempt> attempt_;
   std::optional<JobOutcome> outcome_;

@@ -119,7 +119,8 @@ void CheckpointAttempt::record_job_success() {
 }
 
 void CheckpointAttempt::record_job_finish() {
-  if (finished_version_ != 0) storage::capture_failure([&] { node_.get_store().record_job_finish(*node_.get_checkpoint()); });
+  if (finished_version_ != 0)
+    storage::capture_failure([&] { node_.get_store().record_job_finish(*node_.get_checkpoint()); });
 }
 
 storage::Outcome CheckpointAttempt::probe_disk() {

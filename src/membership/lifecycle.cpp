@@ -142,9 +142,11 @@ bool Lifecycle::end_job_if_complete() {
     context_.host.join_next_job();
     return true;
   }
-  if (!shutdown_ || !shutdown_->is_complete()) return false;
-  if (!std::exchange(has_reported_outcome_, true)) shutdown_->end_job();
-  return !copy_wait_;
+  if (!shutdown_) return false;
+  // The last copy starts on all nodes together, also while some of them await a silent neighbor.
+  const bool can_report = shutdown_->is_complete() || context_.options.needs_all_nodes_at_end;
+  if (can_report && !std::exchange(has_reported_outcome_, true)) shutdown_->end_job();
+  return shutdown_->is_complete() && !copy_wait_;
 }
 
 void Lifecycle::report_last_copy(const std::string& error_text) {

@@ -30,7 +30,7 @@ class Lifecycle {
   void report_last_copy(const std::string& error_text);
   bool is_attempt_superseded() const { return attempt_.is_superseded(); }
 
-  // Gives the host its last command and returns true if the shutdown is complete.
+  // Gives the host its last command when that is due. Returns true once the shutdown is complete.
   bool end_job_if_complete();
 
  private:

@@ -53,9 +53,9 @@ class MembershipHost {
   virtual void deliver_notice(ByteView notice) = 0;
   // Instead of end_job(), on a standby whose job is gone: continue with a new Membership, as a rerun would.
   virtual void join_next_job() = 0;
-  // The last command but messages and timers. End any remaining ranks, flush the messages already sent, and exit.
-  // `is_reporter` is true on one agent of those that share the outcome, so that a launcher with several agents can
-  // print the text once.
+  // The last command but messages and timers. End any remaining ranks and, once has_ended(), flush the messages and
+  // exit. `is_reporter` is true on one agent of those that share the outcome, so that a launcher with several agents
+  // can print the text once.
   virtual void end_job(const JobOutcome& outcome, bool is_reporter) = 0;
 };
 

@@ -120,6 +120,17 @@ TEST_F(JobEndScenario, SparesAndStandbysExitWithTheStatusOfTheLastCopy) {
   }
 }
 
+TEST_F(JobEndScenario, ASilentSpareDelaysTheLastCopyOnNoNode) {
+  for (const bool can_hosts_rejoin : {false, true}) {
+    Cluster& cluster = finish_all_but(
+        0, 1s, {.node_count = 5, .spare_count = 1, .can_hosts_rejoin = can_hosts_rejoin, .last_copy_time = 1s});
+    cluster.cut_power(5);
+    cluster.scheduler.run_for(1500ms);
+    for (int host = 0; host < 5; ++host) expect_outcome(host, 0, "");
+    expect_success(1);
+  }
+}
+
 TEST_F(JobEndScenario, ASpareDoesNotReportSuccessIfTheNodesDieDuringTheLastCopy) {
   Cluster& cluster = start_job({.node_count = 1, .spare_count = 1, .is_exit_provable = true, .last_copy_time = 10min});
   cluster.scheduler.run_for(1min);

@@ -174,7 +174,8 @@ void SimulatedAgent::end_job(const JobOutcome& job_outcome, bool is_job_reporter
   outcome = job_outcome;
   is_reporter = is_job_reporter;
   cluster_.workload->handle_job_end(*this);
-  if (!options.needs_all_nodes_at_end || is_without_node_index()) return kill();
+  if (!options.needs_all_nodes_at_end) return kill();
+  is_copy_reported_ = is_without_node_index();
   scheduler_.schedule(cluster_.config.last_copy_time.value(), [this] {
     is_copy_reported_ = true;
     post_event([this](Membership& membership) { membership.report_last_copy(copy_error_text); });
