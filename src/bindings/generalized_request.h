@@ -27,6 +27,11 @@ class GeneralizedRequest final : public Request {
     check_callback_result(invoke_callback(callbacks_.cancel, callbacks_.extra_state, is_complete() ? 1 : 0), "cancel");
   }
 
+  // As a send, it does not count among the messages that a sleeping rank needs.
+  void collect_pending_operations(std::vector<PendingOperation>& operations) const override {
+    operations.push_back({.is_send = true, .is_generalized = true});
+  }
+
   void query_status(MPI_Status* status) const {
     MPI_Status result{MPI_ANY_SOURCE, MPI_ANY_TAG, MPI_SUCCESS};
     const int code =

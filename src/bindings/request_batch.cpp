@@ -47,7 +47,9 @@ void RequestBatch::make_progress(Progress progress) {
   try {
     if (progress == Progress::kPoll) {
       engine.poll_requests(requests_);
-    } else if (progress == Progress::kWaitAny && has_active_request()) {
+    } else if (!has_active_request()) {
+      engine.throw_if_failed();  // A wait would count as activity, and hide a stalled loop from the deadlock detector.
+    } else if (progress == Progress::kWaitAny) {
       engine.wait_any(requests_);
     } else {
       engine.wait_all(requests_);

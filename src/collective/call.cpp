@@ -168,6 +168,7 @@ bool Call::advance() {
 
 // Only what is awaited counts: the routine may send more before the later transfers complete.
 void Call::collect_pending_operations(std::vector<PendingOperation>& operations) const {
+  const std::size_t first_index = operations.size();
   std::vector<int> missing_ranks;
   if (awaited_condition_ != nullptr) awaited_condition_->collect_missing_ranks(missing_ranks);
   const std::int64_t byte_count = std::max<std::int64_t>(0, collective_->get_signature().byte_count);
@@ -178,6 +179,9 @@ void Call::collect_pending_operations(std::vector<PendingOperation>& operations)
   for (std::int64_t index = 0; index < awaited_count_ - retired_count_; ++index) {
     const Request& request = *transfers_[index].request;
     if (!request.is_complete()) request.collect_pending_operations(operations);
+  }
+  if (operations.size() > first_index && !has_failed()) {
+    operations[first_index].required_members = collective_->find_required_members();
   }
 }
 

@@ -49,7 +49,8 @@ class SequencedStart {
   SequencedStart(Ref<Collective> collective, bool is_blocking)
       : collective_(std::move(collective)), communicator_(collective_->get_communicator()), is_blocking_(is_blocking) {
     communicator_.get_engine().throw_if_failed();
-    sequence_ = is_persistent() ? *collective_->persistent_sequence_ : communicator_.take_collective_sequence();
+    if (!is_persistent()) collective_->sequence_ = communicator_.take_collective_sequence();
+    sequence_ = collective_->sequence_.value_or(0);
     collective_->signature_.is_nonblocking = !is_blocking;
     id_ = record_call(communicator_, sequence_, collective_->get_signature());
   }
@@ -80,7 +81,7 @@ class SequencedStart {
     co_await start.create_routine(call);
   }
 
-  bool is_persistent() const { return collective_->persistent_sequence_.has_value(); }
+  bool is_persistent() const { return collective_->is_persistent_; }
 
   bool should_set_up_stream() const {
     return is_blocking_ && collective_->method_ >= Method::kStream &&
@@ -115,7 +116,24 @@ class SequencedStart {
   std::uint64_t id_;
 };
 
-void Collective::make_persistent() { persistent_sequence_ = communicator_->take_collective_sequence(); }
+void Collective::make_persistent() {
+  is_persistent_ = true;
+  sequence_ = communicator_->take_collective_sequence();
+}
+
+std::optional<RequiredMembers> Collective::find_required_members() const {
+  using enum CollectiveKind;
+  const CollectiveKind kind = signature_.kind;
+  if (communicator_->is_intercommunicator() || (kind != kBarrier && signature_.byte_count <= 0)) return std::nullopt;
+  const bool is_root = signature_.root == communicator_->get_rank();
+  if ((kind == kBroadcast || kind == kScatter) && !is_root) {
+    return RequiredMembers{sequence_, communicator_->get_group().get_world_rank(signature_.root)};
+  }
+  const bool needs_all = kind == kBarrier || kind == kAllreduce || kind == kExactSum || kind == kAgreementCheck ||
+                         kind == kAllgather || kind == kAlltoall || kind == kReduceScatterBlock ||
+                         ((kind == kReduce || kind == kGather) && is_root);
+  return needs_all ? std::optional(RequiredMembers{sequence_}) : std::nullopt;
+}
 
 Error Collective::create_different_call_error(int world_rank) const {
   return create_mismatch_error(format_text(

@@ -38,6 +38,9 @@ class Collective : public RefCounted, public PoolAllocated {
   const CallSignature& get_signature() const { return signature_; }
   bool is_empty() const { return method_ == Method::kEmpty; }
 
+  // Returns nothing if the result may depend on no other member, or on some that the signature does not show.
+  std::optional<RequiredMembers> find_required_members() const;
+
   // Takes the communicator's next sequence number for all later starts, so that members may start their persistent
   // collectives in different orders. Each start must follow the completion of the previous one.
   void make_persistent();
@@ -64,7 +67,8 @@ class Collective : public RefCounted, public PoolAllocated {
   Ref<Communicator> communicator_;
   CallSignature signature_;
   Method method_;
-  std::optional<std::uint64_t> persistent_sequence_;
+  bool is_persistent_ = false;
+  std::optional<std::uint64_t> sequence_;  // empty for an unsequenced call
 };
 
 // Waits for `request` and throws the error of its completion.

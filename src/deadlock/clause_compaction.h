@@ -8,7 +8,7 @@
 
 namespace libra {
 
-inline constexpr std::size_t kMaxListedEdgeCount = 1024;
+inline constexpr std::size_t kMaxListedEdgeCount = 16;
 
 std::vector<RankRange> create_rank_ranges(const std::set<int>& ranks);
 // Merges edges within the clause.

@@ -11,10 +11,40 @@ constexpr Duration kMinRoundInterval = std::chrono::seconds(1);
 constexpr Duration kMaxRoundInterval = std::chrono::seconds(4);
 // A round costs node 0 a report per waiting rank, so larger jobs have fewer rounds.
 constexpr Duration kRoundIntervalPerRank = std::chrono::milliseconds(1);
-// Longer than any pause or cut that is not a failure.
-constexpr std::int64_t kSuspicionDurationMs = 15'000;
-// Keeps a message of verdicts within the size limit. Further cycles follow in the next round.
+// With the first query and the interval of the rounds, the note comes within 30 s.
+constexpr std::int64_t kNoteDurationMs = 20'000;
+// These keep the messages within the size limit.
 constexpr std::size_t kMaxVerdictCount = 1500;
+constexpr std::size_t kMaxContextCount = 256;
+
+// The communicators of the collective calls that ranks wait in.
+std::vector<std::uint64_t> list_awaited_contexts(const std::vector<WaitReport>& reports) {
+  std::set<std::uint64_t> contexts;
+  for (const WaitReport& report : reports) {
+    for (const WaitEdge* edge : report.list_call_edges()) {
+      if (edge->required_sequence && contexts.size() < kMaxContextCount) contexts.insert(edge->context);
+    }
+  }
+  return {contexts.begin(), contexts.end()};
+}
+
+bool is_unchanged(const WaitReport& earlier, const WaitReport& later) {
+  const PacketCounts& counts = earlier.packet_counts;
+  return earlier.is_conclusive && later.is_conclusive && earlier.activity_count == later.activity_count &&
+         counts.sent_to_candidates == later.packet_counts.sent_to_candidates &&
+         counts.received_from_candidates == later.packet_counts.received_from_candidates &&
+         !counts.has_backlog_for_candidates;
+}
+
+bool is_stalled(const WaitReport& report) {
+  return std::min(report.duration_ms, report.stall_ms) >= kSuspicionDurationMs;
+}
+
+// A rank that computes and listens to MPI_ANY_SOURCE waits for nobody.
+bool is_inactive(const WaitReport& report) {
+  return std::min(report.duration_ms, report.inactive_ms) >= kNoteDurationMs &&
+         (is_stalled(report) || !std::ranges::all_of(report.list_call_edges(), &WaitEdge::is_wildcard));
+}
 
 }  // namespace
 
@@ -39,46 +69,52 @@ void DeadlockDetector::collect_status(ReportHandler handler) {
 
 void DeadlockDetector::survey_waits(const std::vector<int>& candidates, const ReportHandler& handler,
                                     Relaxation relaxation) {
-  const WaitQuery query{candidates, {stopped_ranks_.begin(), stopped_ranks_.end()}, relaxation};
-  tree_.start_survey({SurveyCommand::Kind::kCollectLongWaits, query}, [handler](Reports reports) {
+  const std::set<int>& stopped_ranks = stopped_ranks_.get_ranks();
+  const WaitQuery query{candidates, {stopped_ranks.begin(), stopped_ranks.end()}, relaxation, awaited_contexts_};
+  tree_.start_survey({SurveyCommand::Kind::kCollectLongWaits, query}, [this, handler](Reports reports) {
+    std::erase_if(reports,
+                  [&](const WaitReport& report) { return stopped_ranks_.may_reach(report, host_.get_time()); });
     std::ranges::sort(reports, {}, &WaitReport::rank);
     handler(std::move(reports));
   });
 }
 
+BlockedWaits DeadlockDetector::find_certain_waits(const Reports& reports) const {
+  return find_blocked_waits(reports, rank_count_, stopped_ranks_.get_ranks(), WaitCriterion::kCertain);
+}
+
 void DeadlockDetector::select_candidates(Reports reports) {
+  const BlockedWaits waits = find_certain_waits(reports);
+  if (!waits.empty()) return survey_candidates(waits);
+  awaited_contexts_ = list_awaited_contexts(reports);
+  warn_of_suspected_cycles(std::move(reports));
+}
+
+void DeadlockDetector::survey_candidates(const BlockedWaits& waits) {
   std::vector<int> candidates;
-  for (const auto& entry : find_blocked_waits(reports, rank_count_, stopped_ranks_, WaitCriterion::kCertain)) {
-    candidates.push_back(entry.first);
-  }
-  if (candidates.empty()) return warn_of_suspected_cycles(std::move(reports));
+  for (const auto& entry : waits) candidates.push_back(entry.first);
   survey_waits(candidates, [this, candidates](Reports first) {
-    survey_waits(candidates, [this, candidates, earlier = std::move(first)](const Reports& later) {
-      confirm_deadlock(candidates, earlier, later);
+    survey_waits(candidates, [this, count = candidates.size(), earlier = std::move(first)](Reports later) {
+      confirm_deadlock(count, earlier, std::move(later));
     });
   });
 }
 
-bool DeadlockDetector::is_quiescent(const Reports& earlier, const Reports& later) {
+// A candidate that was silent or has changed counts as running. The packet counts are sums over all candidates, so the
+// ranks that are blocked without it are surveyed again.
+void DeadlockDetector::confirm_deadlock(std::size_t candidate_count, const Reports& earlier, Reports later) {
+  std::erase_if(later, [&](const WaitReport& report) {
+    const auto first = std::ranges::lower_bound(earlier, report.rank, {}, &WaitReport::rank);
+    return first == earlier.end() || first->rank != report.rank || !is_unchanged(*first, report);
+  });
+  const BlockedWaits waits = find_certain_waits(later);
+  if (waits.empty()) return end_round();
+  if (waits.size() < candidate_count) return survey_candidates(waits);
   std::uint32_t packet_balance = 0;
-  const auto is_unchanged = [&](const WaitReport& first, const WaitReport& second) {
-    const PacketCounts& counts = first.packet_counts;
-    packet_balance += counts.sent_to_candidates - counts.received_from_candidates;
-    const auto missing_count =
-        static_cast<std::int32_t>(sent_by_stopped_ranks_[first.rank] - counts.received_from_stopped_ranks);
-    return first.is_conclusive && second.is_conclusive && first.rank == second.rank &&
-           first.activity_count == second.activity_count && missing_count <= 0 &&
-           counts.sent_to_candidates == second.packet_counts.sent_to_candidates &&
-           counts.received_from_candidates == second.packet_counts.received_from_candidates &&
-           !counts.has_backlog_for_candidates;
-  };
-  return std::ranges::equal(earlier, later, is_unchanged) && packet_balance == 0;
-}
-
-void DeadlockDetector::confirm_deadlock(const std::vector<int>& candidates, const Reports& earlier,
-                                        const Reports& later) {
-  if (later.size() != candidates.size() || !is_quiescent(earlier, later)) return end_round();
-  const BlockedWaits waits = find_blocked_waits(later, rank_count_, stopped_ranks_, WaitCriterion::kCertain);
+  for (const WaitReport& report : later) {
+    packet_balance += report.packet_counts.sent_to_candidates - report.packet_counts.received_from_candidates;
+  }
+  if (packet_balance != 0) return end_round();
   if (!try_relax_limits(waits, Relaxation::kCertain)) announce_deadlock(waits);
 }
 
@@ -98,11 +134,14 @@ bool DeadlockDetector::try_relax_limits(const BlockedWaits& waits, Relaxation re
 void DeadlockDetector::announce_deadlock(const BlockedWaits& waits) {
   SurveyCommand command{SurveyCommand::Kind::kRecordVerdicts};
   for (auto& [cycle, ranks] : group_by_cycle(waits)) {
-    if (command.verdicts.size() == kMaxVerdictCount) break;
-    const bool is_new = !stopped_ranks_.contains(cycle[0]);
-    const std::string text = is_new ? format_deadlock_error(cycle, waits) : stopped_rank_errors_.at(cycle[0]);
+    if (command.verdicts.size() == kMaxVerdictCount) {
+      tree_.start_survey(command, [](const Reports&) {});  // Every node runs the commands in order.
+      command.verdicts.clear();
+    }
+    const bool is_new = !stopped_ranks_.get_ranks().contains(cycle[0]);
+    const std::string text = is_new ? format_deadlock_error(cycle, waits) : stopped_ranks_.get_error(cycle[0]);
     if (is_new) host_.print_diagnostic(text + format_cycle_details(cycle, waits));
-    for (const int rank : ranks) mark_stopped(*waits.at(rank).report, text);
+    for (const int rank : ranks) stopped_ranks_.add_rank(*waits.at(rank).report, text);
     command.verdicts.push_back({text, std::move(ranks)});
   }
   tree_.start_survey(command, [this](const Reports&) {
@@ -110,16 +149,24 @@ void DeadlockDetector::announce_deadlock(const BlockedWaits& waits) {
   });
 }
 
-void DeadlockDetector::mark_stopped(const WaitReport& report, const std::string& text) {
-  stopped_ranks_.insert(report.rank);
-  stopped_rank_errors_[report.rank] = text;
-  for (const auto& [peer, count] : report.packet_counts.sent_to_other_ranks) sent_by_stopped_ranks_[peer] += count;
+// A loop that computes between its tests may be correct, so it gets no warning, and a job gets only one note.
+void DeadlockDetector::note_inactive_cycle(Reports reports) {
+  std::erase_if(reports, std::not_fn(is_inactive));
+  const BlockedWaits waits = find_blocked_waits(reports, rank_count_, {}, WaitCriterion::kSuspected);
+  for (const WaitCycle& entry : group_by_cycle(waits)) {
+    const auto is_computing = [&](int rank) { return !is_stalled(*waits.at(rank).report); };
+    if (suspected_cycles_.contains(entry.cycle) || std::ranges::none_of(entry.cycle, is_computing)) continue;
+    host_.print_diagnostic(format_text(
+        "note: these ranks use CPU time, but have completed no operation for {} s; possible {}{}",
+        kNoteDurationMs / 1000, format_deadlock_error(entry.cycle, waits), format_cycle_details(entry.cycle, waits)));
+    has_printed_note_ = true;
+    return;
+  }
 }
 
 void DeadlockDetector::warn_of_suspected_cycles(Reports reports) {
-  std::erase_if(reports, [](const WaitReport& report) {
-    return std::min(report.duration_ms, report.stall_ms) < kSuspicionDurationMs;
-  });
+  if (!has_printed_note_ && std::ranges::any_of(reports, is_inactive)) note_inactive_cycle(reports);
+  std::erase_if(reports, std::not_fn(is_stalled));
   const BlockedWaits waits = find_blocked_waits(reports, rank_count_, {}, WaitCriterion::kSuspected);
   if (try_relax_limits(waits, Relaxation::kSuspected)) return;
   for (const WaitCycle& entry : group_by_cycle(waits)) {

@@ -8,6 +8,7 @@
 #pragma once
 
 #include "base/placement.h"
+#include "deadlock/stopped_ranks.h"
 #include "deadlock/survey_tree.h"
 #include "deadlock/wait_graph.h"
 
@@ -31,12 +32,13 @@ class DeadlockDetector {
 
   void survey_waits(const std::vector<int>& candidates, const ReportHandler& handler,
                     Relaxation relaxation = Relaxation::kNone);
+  BlockedWaits find_certain_waits(const Reports& reports) const;
   void select_candidates(Reports reports);
-  bool is_quiescent(const Reports& earlier, const Reports& later);
-  void confirm_deadlock(const std::vector<int>& candidates, const Reports& earlier, const Reports& later);
+  void survey_candidates(const BlockedWaits& waits);
+  void confirm_deadlock(std::size_t candidate_count, const Reports& earlier, Reports later);
   bool try_relax_limits(const BlockedWaits& waits, Relaxation relaxation);
   void announce_deadlock(const BlockedWaits& waits);
-  void mark_stopped(const WaitReport& report, const std::string& text);
+  void note_inactive_cycle(Reports reports);
   void warn_of_suspected_cycles(Reports reports);
   void end_round();
 
@@ -45,9 +47,9 @@ class DeadlockDetector {
   RankMonitor monitor_;
   SurveyTree tree_;
   TimePoint next_round_time_;  // the maximum during a round and on other nodes than node 0
-  std::set<int> stopped_ranks_;
-  std::map<int, std::string> stopped_rank_errors_;
-  std::map<int, std::uint32_t> sent_by_stopped_ranks_;  // packets, by destination
+  StoppedRanks stopped_ranks_;
+  std::vector<std::uint64_t> awaited_contexts_;  // as of the previous round
+  bool has_printed_note_ = false;
   std::set<std::vector<int>> suspected_cycles_;
 };
 

@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration kMinIdleDuration = std::chrono::seconds(1);
 constexpr Duration kAnswerTimeout = std::chrono::milliseconds(1500);
+constexpr Duration kMaxAnswerTimeout = std::chrono::seconds(6);
 constexpr Duration kStatusAnswerTimeout = std::chrono::milliseconds(300);
 constexpr Duration kMaxReportAge = std::chrono::seconds(8);
 
@@ -24,6 +25,7 @@ void RankMonitor::sample_activity(Rank& rank, std::uint64_t activity_count) {
   rank.has_answered = false;
   rank.relaxation = Relaxation::kNone;
   rank.inconclusive_report.reset();
+  rank.answer_delay = {};
 }
 
 // A rank without activity has not called MPI_Init, and may not be an MPI program.
@@ -33,6 +35,10 @@ bool RankMonitor::is_idle(const Rank& rank) const {
 
 std::int64_t RankMonitor::get_idle_ms(const Rank& rank) const {
   return std::chrono::duration_cast<std::chrono::milliseconds>(host_.get_time() - rank.activity_time).count();
+}
+
+Duration RankMonitor::get_answer_timeout(const Rank& rank) {
+  return std::clamp(3 * rank.answer_delay, kAnswerTimeout, kMaxAnswerTimeout);
 }
 
 void RankMonitor::query(Rank& rank, WaitQuery query) {
@@ -59,6 +65,8 @@ void RankMonitor::handle_report(WaitReport report) {
   report.duration_ms = get_idle_ms(rank);
   rank.inconclusive_report = rank.has_answered && !report.is_conclusive ? std::optional(report) : std::nullopt;
   rank.report_time = host_.get_time();
+  const bool was_blocked = report.is_conclusive && rank.activity_time <= rank.query_time;
+  rank.answer_delay = was_blocked ? rank.report_time - rank.query_time : Duration();
   for (Collection& collection : collections_) {
     if (collection.unqueried_ranks.erase(report.rank) > 0) {
       query(rank, collection.query);
@@ -85,11 +93,12 @@ void RankMonitor::collect_long_waits(const WaitQuery& wait_query, ReportHandler 
     if (!is_idle(rank)) continue;
     if (!candidates.empty() && !std::binary_search(candidates.begin(), candidates.end(), rank.rank)) continue;
     if (wait_query.relaxation != Relaxation::kNone) rank.relaxation = wait_query.relaxation;
-    if (rank.has_open_query && host_.get_time() - rank.query_time >= kAnswerTimeout) {
+    if (rank.has_open_query && host_.get_time() - rank.query_time >= get_answer_timeout(rank)) {
       add_substitute_report(collection, rank);
       continue;
     }
     collection.missing_ranks.insert(rank.rank);
+    collection.deadline = std::max(collection.deadline, host_.get_time() + get_answer_timeout(rank));
     if (rank.has_open_query) collection.unqueried_ranks.insert(rank.rank);
     query(rank, wait_query);
   }

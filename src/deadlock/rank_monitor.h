@@ -45,6 +45,9 @@ class RankMonitor {
     Relaxation relaxation = Relaxation::kNone;
     std::optional<WaitReport> inconclusive_report;
     TimePoint report_time;
+    // Of the latest answer, if the rank was in one blocking call throughout. A wait for millions of requests, or a
+    // crowded host, makes the next answer as slow.
+    Duration answer_delay{};
   };
 
   struct Collection {
@@ -60,6 +63,7 @@ class RankMonitor {
   void sample_activity(Rank& rank, std::uint64_t activity_count);
   bool is_idle(const Rank& rank) const;
   std::int64_t get_idle_ms(const Rank& rank) const;
+  static Duration get_answer_timeout(const Rank& rank);
   void query(Rank& rank, WaitQuery query);
   void add_substitute_report(Collection& collection, const Rank& rank) const;
   void finish_collections();

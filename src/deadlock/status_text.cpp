@@ -12,14 +12,20 @@ namespace {
 constexpr std::int64_t kMinStallMs = 1000;
 
 std::vector<const WaitEdge*> list_edges(const WaitReport& report) {
-  std::vector<const WaitEdge*> edges;
-  for (const WaitClause& clause : report.call_clauses) {
-    for (const WaitEdge& edge : clause) edges.push_back(&edge);
-  }
+  std::vector<const WaitEdge*> edges = report.list_call_edges();
+  std::erase_if(edges, [](const WaitEdge* edge) { return edge->required_sequence.has_value(); });
   return edges;
 }
 
 bool is_stalled(const WaitReport& report) { return report.duration_ms >= kMinStallMs && !list_edges(report).empty(); }
+
+// A long call without an edge waits for its agent.
+std::string format_summary_without_edges(const std::vector<WaitReport>& reports) {
+  const auto report = std::ranges::find_if(
+      reports, [](const WaitReport& entry) { return entry.duration_ms >= kMinStallMs && !entry.call.empty(); });
+  if (report == reports.end()) return "no rank has waited for 1 s or longer";
+  return format_text("waiting for storage or the network in {}", report->call);
+}
 
 // `reports` is indexed by rank.
 std::string format_summary(const std::vector<WaitReport>& reports) {
@@ -31,7 +37,7 @@ std::string format_summary(const std::vector<WaitReport>& reports) {
       awaited_ranges.insert(edge->alternatives.begin(), edge->alternatives.end());
     }
   }
-  if (awaited_ranges.empty()) return "no rank has waited for 1 s or longer";
+  if (awaited_ranges.empty()) return format_summary_without_edges(reports);
   std::set<int> awaited_ranks;
   visit_ranks(awaited_ranges, [&](int rank) {
     if (!is_stalled(reports.at(rank))) awaited_ranks.insert(rank);

@@ -1,6 +1,7 @@
 #include "deadlock/wait_graph.h"
 
 #include <algorithm>
+#include <bit>
 #include <optional>
 #include <tuple>
 #include <utility>
@@ -44,11 +45,14 @@ class WaitGraph {
  public:
   WaitGraph(std::span<const WaitReport> reports, int rank_count, const std::set<int>& stopped_ranks,
             WaitCriterion criterion)
-      : stopped_ranks_(stopped_ranks), is_certain_(criterion == WaitCriterion::kCertain) {
+      : stopped_ranks_(stopped_ranks), is_certain_(criterion == WaitCriterion::kCertain), reports_by_rank_(rank_count) {
     std::vector<std::size_t> thresholds(rank_count, 0);
     for (const WaitReport& report : reports) {
-      if (report.call_clauses.empty() || (is_certain_ && !report.is_conclusive)) continue;
+      // A rank with an empty clause continues without other ranks.
+      if (report.call_clauses.empty() || std::ranges::any_of(report.call_clauses, &WaitClause::empty)) continue;
+      if (is_certain_ && !report.is_conclusive) continue;
       reports_.push_back(&report);
+      reports_by_rank_[report.rank] = &report;
       thresholds[report.rank] = is_certain_ ? 1 : report.call_clauses.size();
     }
     for (const int rank : stopped_ranks) thresholds[rank] = 1;
@@ -107,6 +111,7 @@ class WaitGraph {
   }
 
   int add_edge(int rank, const WaitEdge& edge) {
+    if (edge.required_sequence) return is_certain_ ? add_required_members(edge) : graph_.add_node(0);
     if (edge.is_matched) return graph_.add_node(stopped_ranks_.contains(edge.peer) ? 1 : 0);
     const int node = graph_.add_node(1);
     if (edge.peer >= 0) graph_.add_input(node, get_source_node(edge.peer, edge));
@@ -114,30 +119,73 @@ class WaitGraph {
     return node;
   }
 
+  bool is_known_not_started(int member, const WaitEdge& edge) const {
+    const WaitReport* report = reports_by_rank_[member];
+    if (report == nullptr) return false;
+    if (edge.required_sequence == kFinalizeSequence) return report->call != "MPI_Finalize";
+    const auto entry = report->collective_counts.find(edge.context);
+    return entry != report->collective_counts.end() && entry->second <= edge.required_sequence;
+  }
+
+  // Only a member's program can start a collective call.
+  int add_required_members(const WaitEdge& edge) {
+    const auto [entry, is_new] = member_nodes_.try_emplace({edge.alternatives, edge.context, edge.required_sequence});
+    if (!is_new) return entry->second;
+    std::vector<int> members;
+    visit_ranks(edge.alternatives, [&](int member) {
+      if (is_known_not_started(member, edge)) members.push_back(member);
+    });
+    return entry->second = combine_nodes(members, true);
+  }
+
+  int combine_nodes(const std::vector<int>& inputs, bool needs_all) {
+    const int node = graph_.add_node(needs_all ? inputs.size() : 1);
+    for (const int input : inputs) graph_.add_input(node, input);
+    return node;
+  }
+
   // A suspected wait is released by all candidates but the waiting rank itself.
   int add_group(int rank, const WaitEdge& edge) {
-    std::size_t threshold = 1;
-    if (edge.group == EdgeGroup::kAll) {
-      threshold = edge.count_alternatives();
-    } else if (!is_certain_) {
-      threshold = 0;
-      for (const RankRange& range : edge.alternatives) {
-        const int index = (rank - range.first) / range.stride;
-        const bool contains_rank = index >= 0 && index < range.count && range.first + index * range.stride == rank;
-        threshold += range.count - (contains_rank ? 1 : 0);
+    const bool needs_all = edge.group == EdgeGroup::kAll || !is_certain_;
+    const bool skips_own_rank = edge.group != EdgeGroup::kAll && !is_certain_;
+    std::vector<int> inputs;
+    for (RankRange range : edge.alternatives) {
+      if (range.stride < 0) range = {range.first + (range.count - 1) * range.stride, -range.stride, range.count};
+      const int index = (rank - range.first) / range.stride;
+      if (skips_own_rank && index >= 0 && index < range.count && range.first + index * range.stride == rank) {
+        append_block_nodes({range.first, range.stride, index}, edge, needs_all, inputs);
+        range = {rank + range.stride, range.stride, range.count - index - 1};
       }
+      append_block_nodes(range, edge, needs_all, inputs);
     }
-    const auto [entry, is_new] = group_nodes_.try_emplace({edge.alternatives, edge.get_call_key(), threshold});
+    return combine_nodes(inputs, needs_all);
+  }
+
+  // Splits the range into aligned blocks of 2^k ranks, which the groups share as in a segment tree.
+  void append_block_nodes(RankRange range, const WaitEdge& edge, bool needs_all, std::vector<int>& nodes) {
+    while (range.count > 0) {
+      const unsigned max_count = std::bit_floor(static_cast<unsigned>(range.count));
+      const int count = 1 << std::countr_zero(static_cast<unsigned>(range.first / range.stride) | max_count);
+      nodes.push_back(get_block_node({range.first, range.stride, count}, edge, needs_all));
+      range = {range.first + count * range.stride, range.stride, range.count - count};
+    }
+  }
+
+  int get_block_node(RankRange block, const WaitEdge& edge, bool needs_all) {
+    if (block.count == 1) return get_source_node(block.first, edge);
+    const auto [entry, is_new] = block_nodes_.try_emplace({block, edge.get_call_key(), needs_all});
     if (!is_new) return entry->second;
-    const int node = entry->second = graph_.add_node(threshold);
-    visit_ranks(edge.alternatives, [&](int member) { graph_.add_input(node, get_source_node(member, edge)); });
-    return node;
+    const RankRange lower{block.first, block.stride, block.count / 2};
+    const RankRange upper{lower.first + lower.count * lower.stride, lower.stride, lower.count};
+    return entry->second = combine_nodes(
+               {get_block_node(lower, edge, needs_all), get_block_node(upper, edge, needs_all)}, needs_all);
   }
 
   int select_next_rank(int rank, const WaitEdge& edge) const {
     if (edge.peer >= 0) return edge.peer;
     for (const RankRange& range : edge.alternatives) {
       for (int index = 0, member = range.first; index < range.count; ++index, member += range.stride) {
+        if (edge.required_sequence && !is_known_not_started(member, edge)) continue;
         if (member != rank && !graph_.is_released(member)) return member;
       }
     }
@@ -147,10 +195,12 @@ class WaitGraph {
   const std::set<int>& stopped_ranks_;
   const bool is_certain_;
   std::vector<const WaitReport*> reports_;
+  std::vector<const WaitReport*> reports_by_rank_;
   ThresholdGraph graph_;
   std::set<int> ranks_with_ready_task_;  // An empty clause names no call, so it releases all.
   std::map<std::pair<int, CallKey>, int> call_nodes_;
-  std::map<std::tuple<std::vector<RankRange>, CallKey, std::size_t>, int> group_nodes_;
+  std::map<std::tuple<RankRange, CallKey, bool>, int> block_nodes_;
+  std::map<std::tuple<std::vector<RankRange>, std::uint64_t, std::optional<std::uint64_t>>, int> member_nodes_;
   std::vector<CallEdge> call_edges_;
 };
 

@@ -1,8 +1,8 @@
 // Finds the ranks that nothing can release in an AND/OR wait-for graph.
 //
 // Ranks without a report run. Their release propagates through threshold nodes (one input for OR, all for AND), in time
-// linear in the edges plus the sizes of the distinct wildcard groups. Whatever stays blocked leads to a cycle or to a
-// stopped rank.
+// linear in the edges and logarithmic in the length of a range of ranks. Whatever stays blocked leads to a cycle or to
+// a stopped rank.
 #pragma once
 
 #include <map>

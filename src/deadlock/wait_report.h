@@ -12,6 +12,9 @@
 
 namespace libra {
 
+// Longer than any pause or cut that is not a failure.
+inline constexpr std::int64_t kSuspicionDurationMs = 15'000;
+
 // The ranks first + i * stride for i in [0, count).
 struct RankRange {
   int first = 0;
@@ -35,6 +38,9 @@ enum class EdgeGroup : std::uint8_t { kNone, kAny, kAll };
 // The context and the tag of a collective call; empty for a message of the program.
 using CallKey = std::optional<std::pair<std::uint64_t, int>>;
 
+// The sequence number of the collective calls in MPI_Finalize, which have none on their communicator.
+inline constexpr std::uint64_t kFinalizeSequence = UINT64_MAX;
+
 // One incomplete send, receive or probe, or a group of them.
 struct WaitEdge {
   bool is_send = false;
@@ -50,6 +56,9 @@ struct WaitEdge {
   // that can free the send buffer.
   std::vector<RankRange> alternatives;
   std::string other_call;  // set if the edge belongs to another thread than the report's call
+  // If set, the edge is no transfer: `alternatives` must all start the collective call with this number on `context`.
+  std::optional<std::uint64_t> required_sequence;
+  bool is_generalized = false;  // a generalized request; `peer` is the own rank
 
   bool is_wildcard() const { return peer < 0 && group == EdgeGroup::kNone; }
   CallKey get_call_key() const { return is_library ? CallKey({context, tag}) : std::nullopt; }
@@ -60,7 +69,7 @@ struct WaitEdge {
   }
 
   LIBRA_FIELDS(is_send, is_library, is_matched, group, peer, tag, context, byte_count, communicator_name, alternatives,
-               other_call)
+               other_call, required_sequence, is_generalized)
 };
 
 // Edges that must all complete. An empty clause can complete without other ranks.
@@ -74,15 +83,16 @@ struct WaitQuery {
   std::vector<int> candidates;                // ascending; without any, the report has no packet counts
   std::vector<int> stopped_ranks;             // ascending
   Relaxation relaxation = Relaxation::kNone;  // for the candidates
+  std::vector<std::uint64_t> contexts;        // for WaitReport::collective_counts
 
-  LIBRA_FIELDS(candidates, stopped_ranks, relaxation)
+  LIBRA_FIELDS(candidates, stopped_ranks, relaxation, contexts)
 };
 
 // A rank's packets, modulo 2^32, by the role of the other end in a query.
 struct PacketCounts {
   std::uint32_t sent_to_candidates = 0;
   std::uint32_t received_from_candidates = 0;
-  bool has_backlog_for_candidates = false;
+  bool has_backlog_for_candidates = false;  // or a receive from one in progress
   std::uint32_t received_from_stopped_ranks = 0;
   std::vector<std::pair<int, std::uint32_t>> sent_to_other_ranks;
 
@@ -116,6 +126,17 @@ struct WaitReport {
   std::int64_t stall_ms = 0;               // see StallTimer
   bool is_at_envelope_limit = false;       // a Relaxation would let it continue
   std::map<int, std::string> limit_texts;  // by peer: the limit that holds back a message to it, and the remedy
+  std::int64_t inactive_ms = 0;            // like stall_ms, but computing does not reset it
+  bool has_staged_any = false;             // so its agent may deliver messages after the rank has stopped
+  std::map<std::uint64_t, std::uint64_t> collective_counts;  // by context of the query: the calls started
+
+  std::vector<const WaitEdge*> list_call_edges() const {
+    std::vector<const WaitEdge*> edges;
+    for (const WaitClause& clause : call_clauses) {
+      for (const WaitEdge& edge : clause) edges.push_back(&edge);
+    }
+    return edges;
+  }
 
   // The first text for a peer stays.
   void add_limit_text(int peer, std::string text) {
@@ -124,7 +145,7 @@ struct WaitReport {
   }
 
   LIBRA_FIELDS(rank, activity_count, duration_ms, call, is_conclusive, call_clauses, task_clauses, packet_counts,
-               stall_ms, is_at_envelope_limit, limit_texts)
+               stall_ms, is_at_envelope_limit, limit_texts, inactive_ms, has_staged_any, collective_counts)
 };
 
 }  // namespace libra

@@ -45,6 +45,10 @@ std::string format_cycle_details(const std::vector<int>& cycle, const BlockedWai
 
 std::string describe_wait(const WaitReport& report, const WaitEdge& edge) {
   const std::string& call = edge.other_call.empty() ? report.call : edge.other_call;
+  if (edge.is_generalized) return format_text("{}: a generalized request without MPI_Grequest_complete", call);
+  if (edge.required_sequence) {
+    return format_text("{}: a collective that the next rank has not started, on {}", call, edge.communicator_name);
+  }
   if (edge.group != EdgeGroup::kNone) {
     return format_text("{}: operations with {} ranks beyond the first {}", call, edge.count_alternatives(),
                        kMaxListedEdgeCount);

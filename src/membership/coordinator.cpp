@@ -136,7 +136,9 @@ bool Coordinator::decide_on_success() {
     return false;
   if (statuses_->get_success_count() == 0 && !stop_state.has_succeeded && !have_all_ranks_succeeded()) return false;
   if (context_.options.max_restarts == 0 || create_planner().is_success_final()) {
-    context_.send(context_.get_self(), JobEnd{summarize_attempt(view_, std::nullopt, list_results()), EndScope::kJob});
+    JobOutcome outcome = summarize_attempt(view_, std::nullopt, list_results());
+    if (stop_state.has_deadlock && outcome.exit_status == 0) outcome.exit_status = 1;
+    context_.send(context_.get_self(), JobEnd{std::move(outcome), EndScope::kJob});
     return true;
   }
   if (!success_time_) {

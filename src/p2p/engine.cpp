@@ -507,11 +507,14 @@ std::set<int> Engine::list_staged_destinations() const {
   return ranks;
 }
 
+SendBufferUsage Engine::get_send_buffer_usage() const { return implementation_->sender.get_send_buffer_usage(); }
+
 std::vector<PeerTraffic> Engine::list_peer_traffic() const {
   std::vector<PeerTraffic> traffic;
+  const std::set<int> active_sources = implementation_->receiver.list_active_sources();
   implementation_->peers.visit_peers([&](const Peer& peer) {
-    traffic.push_back(
-        {peer.rank, peer.sent_packet_count, peer.received_packet_count, implementation_->outbox.has_backlog(peer)});
+    traffic.push_back({peer.rank, peer.sent_packet_count, peer.received_packet_count,
+                       implementation_->outbox.has_backlog(peer), active_sources.contains(peer.rank)});
   });
   return traffic;
 }
@@ -521,7 +524,7 @@ std::span<const Wait* const> Engine::get_thread_waits() const { return implement
 std::uint64_t Engine::count_operation_events() const {
   const Implementation& state = *implementation_;
   return state.status.activity_count.load(std::memory_order_relaxed) + state.sender.get_completed_user_send_count() +
-         state.receiver.get_received_user_message_count();
+         state.receiver.get_received_user_message_count() + state.receiver.get_delivered_fragment_count();
 }
 
 void Engine::enable_polling_meter() { implementation_->polling_meter.enable(); }

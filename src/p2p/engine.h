@@ -89,10 +89,11 @@ class Engine {
   // buffer, and the packet counts.
   std::vector<std::vector<PendingOperation>> list_task_operations() const;
   std::set<int> list_staged_destinations() const;
+  SendBufferUsage get_send_buffer_usage() const;
   std::vector<PeerTraffic> list_peer_traffic() const;
   // The stalled blocking calls of all threads; empty unless is_multithreaded.
   std::span<const Wait* const> get_thread_waits() const;
-  // Changes whenever an operation starts, or a send or a receive of the program completes.
+  // Changes whenever an operation starts, a send or a receive of the program completes, or a receive gets a fragment.
   std::uint64_t count_operation_events() const;
   // The CPU time of polling; see PollingMeter.
   void enable_polling_meter();

@@ -211,12 +211,14 @@ void Receiver::handle_eager_data(Peer& peer, Packet& packet) {
     return payloads_.append(unexpected_.get_message(peer.incoming_index).last_fragment, packet);
   }
   const Ref<Receive> receive = active_receives_[peer.incoming_index];
+  ++delivered_fragment_count_;
   receive->deliver(packet.payload);
   continue_eager(*receive);
 }
 
 void Receiver::handle_data(const Packet& packet) {
   const Ref<Receive> receive = active_receives_[packet.header.transfer.receive_index];
+  ++delivered_fragment_count_;
   receive->deliver(packet.payload);
   if (receive->delivered_byte_count == receive->get_accepted_byte_count()) complete(*receive);
   if (receive->source->is_local) return;
@@ -364,6 +366,14 @@ void Receiver::complete(Receive& receive) {
   received_user_message_count_ += is_library_context(receive.get_key().context) ? 0 : 1;
   receive.mark_complete();
   if (receive.active_index != kNoEntry) active_receives_.free(receive.active_index);
+}
+
+std::set<int> Receiver::list_active_sources() const {
+  std::set<int> ranks;
+  for (std::uint32_t index = 0; index < active_receives_.get_end_index(); ++index) {
+    if (const Ref<Receive>& receive = active_receives_[index]) ranks.insert(receive->source->rank);
+  }
+  return ranks;
 }
 
 std::vector<UnreceivedMessage> Receiver::list_unreceived_messages() const {

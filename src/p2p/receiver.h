@@ -6,6 +6,7 @@
 
 #include <deque>
 #include <optional>
+#include <set>
 
 #include "base/recycled.h"
 #include "datatype/typed_buffer.h"
@@ -49,6 +50,10 @@ class Receiver {
   std::vector<UnreceivedMessage> list_unreceived_messages() const;
   // Counts of the program's messages; a cancelled one is in neither.
   std::int64_t get_arrived_user_message_count() const { return arrived_user_message_count_; }
+  // The ranks from which a matched receive still expects data.
+  std::set<int> list_active_sources() const;
+  // Counts the fragments that reached a receive after its envelope.
+  std::int64_t get_delivered_fragment_count() const { return delivered_fragment_count_; }
   std::int64_t get_received_user_message_count() const { return received_user_message_count_; }
   // Returns a message that was matched since the last call although it was sent after the save that begins now.
   std::optional<Envelope> increment_save_count();
@@ -107,6 +112,7 @@ class Receiver {
   std::optional<Envelope> crossing_message_;
   std::int64_t arrived_user_message_count_ = 0;
   std::int64_t received_user_message_count_ = 0;
+  std::int64_t delivered_fragment_count_ = 0;
 };
 
 }  // namespace libra

@@ -40,6 +40,14 @@ struct UnreceivedMessage {
 // Why an unmatched send has not completed from the send buffer.
 enum class Buffering { kNotAllowed, kOverLimit, kWaitingForSpace };
 
+// The members that must have started a collective call before it can complete on this rank, whatever its algorithm.
+struct RequiredMembers {
+  static constexpr int kAll = -1;
+
+  std::optional<std::uint64_t> sequence;  // of the call on its communicator; empty in MPI_Finalize
+  int world_rank = kAll;
+};
+
 // One incomplete send or receive that a request needs: an edge of the wait-for graph.
 struct PendingOperation {
   bool is_send = false;
@@ -47,6 +55,8 @@ struct PendingOperation {
   std::int64_t byte_count = 0;
   bool is_matched = false;  // or, for a send, waiting only for mailbox space
   Buffering buffering = Buffering::kNotAllowed;
+  bool is_generalized = false;                      // Only this rank can complete it. It has no envelope.
+  std::optional<RequiredMembers> required_members;  // set for one operation of a collective call
 };
 
 // An operation in progress. The engine keeps it alive until it completes, so its owner may drop it at any time.

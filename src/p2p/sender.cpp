@@ -313,7 +313,8 @@ void Sender::try_stage(Send& send, Overdraft required_overdraft) {
   // The receiver of a safe program may need a later held message first.
   if (is_held && !held_envelopes_.is_latest(send.peer, send.slot_index)) overdraft_.record_reordered_overdraft();
   send.complete();
-  transfers_[send.slot_index] = {nullptr, is_held, account, static_cast<std::uint32_t>(*offset), byte_count};
+  transfers_[send.slot_index] = {nullptr,    is_held,       account, static_cast<std::uint32_t>(*offset),
+                                 byte_count, send.peer.rank};
 }
 
 // If a receive has matched the envelope, kCancel has no effect and the clearance completes the send.
@@ -388,6 +389,17 @@ std::string Sender::describe_buffering_limit(const Peer& peer, std::int64_t byte
           ? format_text("is at the limit of rank {} for unexpected messages ({} bytes)", peer.rank, peer.send_allowance)
           : send_buffer_.describe_shortage(byte_count);
   return format_text("rank {} {}: post the receive first with MPI_Irecv, or use MPI_Sendrecv", rank_, cause);
+}
+
+SendBufferUsage Sender::get_send_buffer_usage() const {
+  SendBufferUsage usage{.has_staged_any = !send_buffer_.get_bytes().empty()};
+  for (std::uint32_t index = 0; index < transfers_.get_end_index(); ++index) {
+    const Transfer& transfer = transfers_[index];
+    if (transfer.staged_byte_count > 0 && transfer.account == SendAccount::kAwaited) {
+      usage.awaited_byte_counts[transfer.staged_destination] += transfer.staged_byte_count;
+    }
+  }
+  return usage;
 }
 
 std::map<int, std::string> Sender::describe_held_envelopes(PeerTable& peers) const {

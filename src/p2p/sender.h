@@ -19,6 +19,7 @@
 #include "p2p/request.h"
 #include "p2p/send_buffer.h"
 #include "p2p/send_mode.h"
+#include "p2p/wait_observer.h"
 
 namespace libra {
 
@@ -64,6 +65,7 @@ class Sender {
   bool take_envelope_limit_notice();
   void relax_envelope_limit(bool is_certain);
   std::string describe_buffering_limit(const Peer& peer, std::int64_t byte_count) const;
+  SendBufferUsage get_send_buffer_usage() const;
   std::map<int, std::string> describe_held_envelopes(PeerTable& peers) const;
 
   void increment_save_count() { ++save_count_; }
@@ -81,6 +83,7 @@ class Sender {
     SendAccount account;
     std::uint32_t staged_offset;
     std::int64_t staged_byte_count;
+    int staged_destination;
   };
 
   void write_envelope(const Envelope& envelope, std::int64_t byte_count, PacketHeader& header) const {

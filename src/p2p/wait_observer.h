@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <span>
 
 #include "p2p/request.h"
@@ -25,6 +26,12 @@ struct PeerTraffic {
   std::uint32_t sent_packet_count;
   std::uint32_t received_packet_count;
   bool has_backlog;
+  bool has_active_receive;
+};
+
+struct SendBufferUsage {
+  bool has_staged_any = false;                      // since MPI_Init
+  std::map<int, std::int64_t> awaited_byte_counts;  // by destination, in SendAccount::kAwaited
 };
 
 class WaitObserver {

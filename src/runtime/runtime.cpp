@@ -96,6 +96,9 @@ void finalize_runtime() {
   if (engine.has_lost_state()) engine.throw_if_failed();
   engine.get_agent_connection().get_status().phase.store(RankPhase::kFinalized);
   if (first_error) std::rethrow_exception(first_error);
+  if (engine.has_raised_failure() && engine.get_agent_connection().get_status().is_deadlocked.load()) {
+    engine.throw_if_failed();
+  }
 }
 
 void terminate_rank(const TerminationNotice& notice) {

@@ -5,6 +5,7 @@
 
 #include "communicator/communicator.h"
 #include "deadlock/clause_compaction.h"
+#include "p2p/send_buffer.h"
 
 namespace libra {
 namespace {
@@ -16,10 +17,10 @@ auto create_edge_key(const PendingOperation& operation) {
   const Envelope& envelope = operation.envelope;
   const int call_tag = is_library_context(envelope.context) ? envelope.tag : 0;
   return std::tuple(envelope.context, call_tag, envelope.peer, operation.is_send, operation.is_matched,
-                    operation.buffering);
+                    operation.buffering, operation.is_generalized);
 }
 
-std::vector<RankRange> list_wildcard_candidates(const Engine& engine, ContextId context) {
+std::vector<RankRange> list_peer_ranges(const Engine& engine, ContextId context) {
   const Communicator* communicator = find_communicator(engine, context);
   if (communicator == nullptr) return {{0, 1, engine.get_placement().get_rank_count()}};
   std::vector<RankRange> ranges;
@@ -33,7 +34,20 @@ std::vector<RankRange> list_wildcard_candidates(const Engine& engine, ContextId 
 class ClauseBuilder {
  public:
   ClauseBuilder(const Engine& engine, WaitReport& report)
-      : engine_(engine), report_(report), staged_destinations_(create_rank_ranges(engine.list_staged_destinations())) {}
+      : engine_(engine),
+        report_(report),
+        staged_destinations_(create_rank_ranges(engine.list_staged_destinations())),
+        staged_byte_counts_(engine.get_send_buffer_usage().awaited_byte_counts) {}
+
+  // Not for a task, which can continue before all members have started. A later call implies the earlier ones.
+  void add_required_members(const Operations& operations) {
+    for (const PendingOperation& operation : operations) {
+      if (!operation.required_members) continue;
+      std::uint64_t& sequence =
+          required_sequences_[{operation.envelope.context, operation.required_members->world_rank}];
+      sequence = std::max(sequence, operation.required_members->sequence.value_or(kFinalizeSequence));
+    }
+  }
 
   void add_operations(const Operations& operations) {
     for (const PendingOperation& operation : operations) {
@@ -42,11 +56,14 @@ class ClauseBuilder {
   }
 
   void end_clause() {
-    if (seen_clauses_.insert(std::exchange(keys_, {})).second) {
+    if (seen_clauses_.emplace(std::exchange(keys_, {}), required_sequences_).second) {
       WaitClause& clause = clauses_.emplace_back();
       for (const PendingOperation& operation : operations_) clause.push_back(create_edge(operation));
       compact_clause(clause);
+      for (const auto& [key, sequence] : required_sequences_)
+        append_member_edge(key.first, key.second, sequence, clause);
     }
+    required_sequences_.clear();
     operations_.clear();
   }
 
@@ -54,8 +71,28 @@ class ClauseBuilder {
 
  private:
   using EdgeKeys = std::set<decltype(create_edge_key({}))>;
+  using RequiredSequences = std::map<std::pair<ContextId, int>, std::uint64_t>;  // by RequiredMembers::world_rank
+
+  void append_member_edge(ContextId context, int world_rank, std::uint64_t sequence, WaitClause& clause) const {
+    if (find_communicator(engine_, context) == nullptr) return;
+    const bool needs_all = world_rank == RequiredMembers::kAll;
+    clause.push_back(
+        {.group = EdgeGroup::kAll,
+         .peer = -1,
+         .context = context,
+         .communicator_name = describe_context(engine_, context),
+         .alternatives = needs_all ? list_peer_ranges(engine_, context) : std::vector{RankRange{world_rank}},
+         .required_sequence = sequence});
+  }
+
+  // Whether the send would fit into the send buffer once all other destinations have received their messages.
+  bool can_others_free_space(const PendingOperation& send) const {
+    const auto entry = staged_byte_counts_.find(send.envelope.peer);
+    return entry == staged_byte_counts_.end() || entry->second + send.byte_count <= kSendBufferLimit;
+  }
 
   WaitEdge create_edge(const PendingOperation& operation) {
+    if (operation.is_generalized) return {.peer = engine_.get_rank(), .is_generalized = true};
     const Envelope& envelope = operation.envelope;
     WaitEdge edge{.is_send = operation.is_send,
                   .is_library = is_library_context(envelope.context),
@@ -65,8 +102,10 @@ class ClauseBuilder {
                   .context = envelope.context,
                   .byte_count = operation.byte_count,
                   .communicator_name = describe_context(engine_, envelope.context)};
-    if (envelope.peer == kAnySource) edge.alternatives = list_wildcard_candidates(engine_, envelope.context);
-    if (operation.buffering == Buffering::kWaitingForSpace) edge.alternatives = staged_destinations_;
+    if (envelope.peer == kAnySource) edge.alternatives = list_peer_ranges(engine_, envelope.context);
+    if (operation.buffering == Buffering::kWaitingForSpace && can_others_free_space(operation)) {
+      edge.alternatives = staged_destinations_;
+    }
     if (operation.buffering != Buffering::kNotAllowed && !operation.is_matched) {
       report_.add_limit_text(envelope.peer, engine_.describe_buffering_limit(operation));
     }
@@ -76,9 +115,11 @@ class ClauseBuilder {
   const Engine& engine_;
   WaitReport& report_;
   const std::vector<RankRange> staged_destinations_;
-  EdgeKeys keys_;  // this and the next: of the open clause
+  const std::map<int, std::int64_t> staged_byte_counts_;
+  EdgeKeys keys_;  // this and the next two: of the open clause
   Operations operations_;
-  std::set<EdgeKeys> seen_clauses_;
+  RequiredSequences required_sequences_;
+  std::set<std::pair<EdgeKeys, RequiredSequences>> seen_clauses_;
   std::vector<WaitClause> clauses_;
 };
 
@@ -92,6 +133,7 @@ std::vector<WaitClause> create_call_clauses(const Engine& engine, const Wait& wa
     operations.clear();
     request->collect_pending_operations(operations);
     builder.add_operations(operations);
+    builder.add_required_members(operations);
     if (!has_one_clause) builder.end_clause();
   }
   if (has_one_clause) builder.end_clause();

@@ -6,6 +6,7 @@
 #include "deadlock/stall_timer.h"
 #include "deadlock/wait_report.h"
 #include "p2p/engine.h"
+#include "runtime/program_threads.h"
 
 namespace libra {
 
@@ -24,8 +25,10 @@ class WaitReporter final : public WaitObserver {
   void reserve_address_space();
 
   Engine& engine_;
+  const ProgramThreads threads_;
   StallTimer stall_timer_;
-  Duration reporting_time_{};  // CPU time
+  StallTimer inactivity_timer_;  // It gets no CPU times.
+  Duration reporting_time_{};    // CPU time
   // Released for the duration of an answer, so that one can be allocated at the limit of ulimit -v.
   std::optional<MemoryMapping> reserved_range_;
 };

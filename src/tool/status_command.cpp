@@ -1,6 +1,9 @@
 #include "tool/status_command.h"
 
 #include <poll.h>
+#include <sys/socket.h>
+
+#include <cerrno>
 
 #include "base/clock.h"
 #include "transport/status_socket.h"
@@ -17,12 +20,24 @@ std::optional<ControlSocket> connect_to_any_agent(const std::vector<std::string>
   return std::nullopt;
 }
 
+// A reply is one datagram, so one that does not decode has another format.
+std::string decode_reply(ControlSocket& socket) {
+  try {
+    if (const std::optional<ControlMessage> message = socket.receive_message())
+      return decode<std::string>(message->body);
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the text below reports it.
+  }
+  return "it runs another version of Libra; use the libra command of that version\n";
+}
+
 std::string read_status(ControlSocket& socket, TimePoint deadline) {
   pollfd descriptor{socket.get_descriptor(), POLLIN, 0};
   const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(std::max(deadline - Clock::now(), Duration()));
   ::poll(&descriptor, 1, static_cast<int>(timeout.count()));
-  if (const std::optional<ControlMessage> message = socket.receive_message()) return decode<std::string>(message->body);
-  if (socket.is_closed()) return "it is ending or restarting\n";
+  char byte = 0;
+  const ssize_t size = ::recv(socket.get_descriptor(), &byte, 1, MSG_PEEK | MSG_DONTWAIT);
+  if (size > 0) return decode_reply(socket);
+  if (size == 0 || errno != EAGAIN) return "it is ending or restarting\n";
   return format_text("no reply within {} s: a node is paused or unreachable\n", kReplyTimeoutMs / 1000);
 }
 

@@ -57,7 +57,6 @@ class Transfer final : public Task {
     if (message_) return message_->collect_pending_operations(operations);
     if (!channel_->is_send) return channel_->setup_request->collect_pending_operations(operations);
     // Only this rank can make the remaining partitions ready.
-    if (engine_.is_multithreaded()) return;
     const Envelope envelope{channel_->envelope.context, engine_.get_rank(), channel_->envelope.tag};
     operations.push_back({.is_send = true, .envelope = envelope, .byte_count = channel_->buffer.get_byte_count()});
   }

@@ -1,0 +1,21 @@
+# A busy member hid a deadlock in a collective
+
+Found by a model tester. Cases: `busy_member_hides_deadlock_in_collective`, `pending_ibarrier_hides_deadlock_in_shared_memory_stage`.
+
+**Symptom.** Rank 1 waited in `MPI_Allreduce` and rank 3 in `MPI_Recv` from rank 1. Nothing was reported while rank 0 computed.
+
+**Cause.** A collective reported only the current hop of its algorithm. That led to a running leader, which released the rank.
+
+**Fix.** A wait for a collective also names the members without which no algorithm has the result: all for a barrier, an allreduce,
+an allgather, an alltoall, a block reduce-scatter and the root of a reduce or gather; the root for a broadcast or scatter. The next
+round asks every waiting rank how many calls it has started on those communicators, and a blocked member that has not started the
+call blocks it. The collectives of `MPI_Finalize` have no number, so there the member's current call decides. The v and w forms,
+scans and intercommunicators keep only their hop: the signature does not show on whom their result depends.
+
+**Rejected.** The same edge for background tasks is unsound, since a task sends before all members have started. A further
+`PendingOperation` would have raised the message count that wakes a sleeping rank. Counts for all communicators in every report
+have no bound.
+
+**Tests.** `tests/fault/test_hidden_deadlocks.py`: `test_a_busy_member_*`, `test_a_pending_barrier_*`, and `started_member` for the converse.
+
+**Cost.** Such a deadlock takes one more round (1 to 4 s) than others.

@@ -1,0 +1,18 @@
+# Wide and long waits hid a deadlock
+
+Found by model testers. Cases: `waitall_on_all_peers_hides_deadlock_at_4096_ranks`, `deadlock_with_many_receives_reported_late`.
+
+**Cause.** A report listed 1,024 edges, 4 million per survey at 4,096 ranks. Some ranks then missed the 1.5 s for an answer, and one
+missing answer discarded the round. A rank with millions of requests missed it by itself.
+
+**Fix.**
+- A report lists 16 edges, and the rest as ranges of ranks.
+- Groups share aligned blocks of 2^k ranks in the graph. "All but myself" was a distinct group per rank, which was quadratic.
+- A candidate that is silent or has changed counts as running, and those that are blocked without it are surveyed again. The packet
+  counts are sums over the candidates, so the answers at hand cannot confirm a subset.
+- A rank that answered slowly from one blocking call gets three times that delay for its next answer, up to 6 s.
+- More than 1,500 cycles are announced in several messages of one round, instead of one message per round.
+
+**Tests.** `tests/simulation/deadlock/scripted_reports_test.cpp`.
+
+**Cost.** A cycle through a later edge than the 16th shows the peer, but not the tag and size of the operation.

@@ -1,0 +1,128 @@
+"""P5: deadlocks that a busy rank, a request without a peer or an idle thread must not hide."""
+
+import sys
+
+import pytest
+
+from support.namespaces import find_namespace_error
+from support.paths import get_program_path, get_tool_path, is_sanitized_build
+from support.toolchain import run_checked
+from support.waiting import wait_until
+
+PAIR_CYCLE = "deadlock: rank 0 -> rank 1 -> rank 0"
+OPENMP_SOURCE = """
+#include <mpi.h>
+#include <omp.h>
+#include <pthread.h>
+#include <unistd.h>
+
+static int rank;
+
+static void* send_after_delay(void* argument) {
+  sleep(5);
+  MPI_Send(NULL, 0, MPI_BYTE, 1 - rank, 0, MPI_COMM_WORLD);
+  return argument;
+}
+
+static void receive(void) { MPI_Recv(NULL, 0, MPI_BYTE, 1 - rank, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE); }
+
+int main(int argc, char** argv) {
+  int level;
+  pthread_t thread;
+  MPI_Init_thread(&argc, &argv, MPI_THREAD_MULTIPLE, &level);
+  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  const char sender = argv[1][0];
+#pragma omp parallel num_threads(2)
+  if (sender == 'w') omp_get_thread_num() == 0 ? receive() : (void)send_after_delay(NULL);
+  if (sender == 'p') pthread_create(&thread, NULL, send_after_delay, NULL);
+  if (sender != 'w') receive();
+  if (sender == 'p') pthread_join(thread, NULL);
+  return MPI_Finalize();
+}
+"""
+
+
+def start_scenario(runner, scenario, rank_count=2, node_count=1, warmup_count=0):
+    placement = ("-n", rank_count, "--virtual-nodes", node_count)
+    return runner.start_mpiexec(*placement, get_program_path("hidden_deadlocks"), scenario, warmup_count)
+
+
+def check_verdict(job, expected_text):
+    result = job.wait()
+    assert result.exit_status == 1 and expected_text in result.stderr and "suspected" not in result.stderr, result
+
+
+@pytest.mark.parametrize("warmup_count", [0, 10], ids=["messages", "shared_memory"])
+@pytest.mark.parametrize("scenario", ["busy_member", "busy_member_in_finalize"])
+def test_a_busy_member_hides_no_deadlock_in_a_collective(runner, scenario, warmup_count):
+    check_verdict(start_scenario(runner, scenario, 4, 2, warmup_count), "deadlock: rank 1 -> rank 3 -> rank 1")
+
+
+def test_a_pending_barrier_hides_no_deadlock_in_the_shared_memory_stage(runner):
+    check_verdict(start_scenario(runner, "pending_barrier", 3, warmup_count=10), PAIR_CYCLE)
+
+
+@pytest.mark.parametrize("scenario", ["missing_partition", "generalized"])
+def test_a_request_that_only_its_rank_can_complete_is_a_deadlock(runner, scenario):
+    check_verdict(start_scenario(runner, scenario), "deadlock: rank 0 -> rank 0")
+
+
+def test_a_message_for_a_busy_rank_hides_no_full_send_buffer(runner):
+    check_verdict(start_scenario(runner, "staged_for_busy_rank", 3), "send buffer limit")
+
+
+@pytest.mark.parametrize("scenario", ["started_member", "generalized_with_thread"])
+def test_a_correct_program_gets_no_report(runner, scenario):
+    result = start_scenario(runner, scenario, 4, 2).wait()
+    assert (result.exit_status, result.stdout, result.stderr) == (0, "", "")
+
+
+@pytest.mark.parametrize(("scenario", "prefix"), [("null_wait", "suspected"), ("computing_tests", "possible")])
+def test_a_cycle_of_test_loops_is_reported(runner, scenario, prefix):
+    job = start_scenario(runner, scenario)
+    wait_until(lambda: f"{prefix} {PAIR_CYCLE}" in job.read_stderr(), "the report of the cycle", 60)
+
+
+@pytest.mark.parametrize("node_count", [1, 2])
+def test_an_ignored_deadlock_fails_finalize_and_the_job(runner, node_count):
+    result = start_scenario(runner, "ignored_error", 2, node_count).wait()
+    assert (result.exit_status, result.stdout.count(PAIR_CYCLE)) == (1, 2), result
+
+
+@pytest.fixture
+def openmp_program(runner, tmp_path):
+    (tmp_path / "main.c").write_text(OPENMP_SOURCE)
+    run_checked(runner, get_tool_path("mpicc"), "-fopenmp", "main.c", "-o", "main", cwd=tmp_path)
+    return tmp_path / "main"
+
+
+@pytest.mark.skipif(is_sanitized_build(), reason="a sanitizer replaces the start routine of every thread")
+@pytest.mark.parametrize("policy", ["passive", "active"])
+def test_idle_openmp_workers_hide_no_deadlock(runner, openmp_program, monkeypatch, policy):
+    monkeypatch.setenv("OMP_WAIT_POLICY", policy)
+    check_verdict(runner.start_mpiexec("-n", 2, openmp_program, "none"), PAIR_CYCLE)
+
+
+@pytest.mark.parametrize("sender", ["worker", "pthread"])
+def test_a_thread_that_can_send_prevents_a_verdict(runner, openmp_program, sender):
+    result = runner.run_mpiexec("-n", 2, openmp_program, sender)
+    assert result.exit_status == 0 and "deadlock" not in result.stderr, result
+
+
+OTHER_VERSION_SERVER = """
+import socket, subprocess, sys
+with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as server:
+    server.bind("\\0libra-status/0/0123456789abcdef/1")
+    server.listen()
+    client = subprocess.Popen([sys.argv[1], "status"])
+    with server.accept()[0] as connection:
+        connection.send(bytes([2, 0, 1, 0, 0, 0]) + b"x")  # a header of two bytes, and a text of one
+    client.wait()
+"""
+
+
+def test_status_names_a_job_of_another_version(runner):
+    if error := find_namespace_error():
+        pytest.skip(error)
+    result = runner.run_command("unshare", "-Urn", sys.executable, "-c", OTHER_VERSION_SERVER, get_tool_path("libra"))
+    assert "job 0123456789abcdef: it runs another version of Libra" in result.stdout, result

@@ -1,0 +1,145 @@
+// Usage: hidden_deadlocks SCENARIO [WARMUP_COUNT]. Errors are fatal unless the scenario says otherwise. A busy rank
+// stays outside MPI until the job ends.
+#include <mpi.h>
+#include <mpix.h>
+#include <pthread.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+
+#include "support/error_description.h"
+
+// kDetectionSeconds lets the detector examine a wait several times.
+enum { kMiB = 1 << 20, kDetectionSeconds = 5 };
+
+static int rank;
+static int value;
+
+static int receive_from(int source) {
+  return MPI_Recv(&value, 1, MPI_INT, source, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+}
+static void send_to(int destination) { MPI_Send(&rank, 1, MPI_INT, destination, 0, MPI_COMM_WORLD); }
+static void reduce_all(void) { MPI_Allreduce(&rank, &value, 1, MPI_INT, MPI_SUM, MPI_COMM_WORLD); }
+
+static void run_busy_member(void) {
+  if (rank == 0) pause();
+  if (rank == 3) receive_from(1);
+  reduce_all();
+}
+
+static void run_busy_member_in_finalize(void) {
+  if (rank == 0) pause();
+  if (rank == 3) receive_from(1);
+}
+
+static void run_pending_barrier(void) {
+  if (rank >= 2) pause();
+  MPI_Request request = MPI_REQUEST_NULL;
+  MPI_Ibarrier(MPI_COMM_WORLD, &request);
+  if (rank == 0) receive_from(1);
+  MPI_Bcast(&value, 1, MPI_INT, 0, MPI_COMM_WORLD);
+}
+
+// Correct: rank 3 has started the reduction that rank 1 waits in.
+static void run_started_member(void) {
+  if (rank == 0) sleep(kDetectionSeconds);
+  int sum = 0;
+  MPI_Request request = MPI_REQUEST_NULL;
+  MPI_Iallreduce(&rank, &sum, 1, MPI_INT, MPI_SUM, MPI_COMM_WORLD, &request);
+  if (rank == 3) receive_from(1);
+  MPI_Wait(&request, MPI_STATUS_IGNORE);
+  if (rank == 1) send_to(3);
+}
+
+static void run_missing_partition(void) {
+  MPI_Request request = MPI_REQUEST_NULL;
+  if (rank > 0) pause();
+  MPI_Psend_init(&value, 1, 1, MPI_INT, 1, 0, MPI_COMM_WORLD, MPI_INFO_NULL, &request);
+  MPI_Start(&request);
+  MPI_Wait(&request, MPI_STATUS_IGNORE);
+}
+
+static void run_generalized(void) {
+  MPI_Request request = MPI_REQUEST_NULL;
+  if (rank > 0) pause();
+  MPI_Grequest_start(NULL, NULL, NULL, NULL, &request);
+  MPI_Wait(&request, MPI_STATUS_IGNORE);
+}
+
+static void* complete_after_delay(void* request) {
+  sleep(kDetectionSeconds);
+  MPI_Grequest_complete(*(MPI_Request*)request);
+  return NULL;
+}
+
+// Correct: another thread completes the request.
+static void run_generalized_with_thread(void) {
+  MPI_Request request = MPI_REQUEST_NULL;
+  MPI_Grequest_start(NULL, NULL, NULL, NULL, &request);
+  MPI_Request copy = request;
+  pthread_t thread;
+  pthread_create(&thread, NULL, complete_after_delay, &copy);
+  MPI_Wait(&request, MPI_STATUS_IGNORE);
+  pthread_join(thread, NULL);
+}
+
+static void run_staged_for_busy_rank(void) {
+  static char buffer[40 * kMiB];
+  if (rank >= 2) pause();
+  MPI_Send(buffer, 2 * kMiB, MPI_BYTE, 2, 0, MPI_COMM_WORLD);
+  for (int index = 0; index < 2; ++index) MPI_Send(buffer, sizeof buffer, MPI_BYTE, 1 - rank, 0, MPI_COMM_WORLD);
+}
+
+static void test_with_null_wait(void) {
+  MPI_Request requests[2] = {MPI_REQUEST_NULL, MPI_REQUEST_NULL};
+  MPI_Irecv(&value, 1, MPI_INT, rank ^ 1, 0, MPI_COMM_WORLD, &requests[0]);
+  for (int is_complete = 0; !is_complete; usleep(100000)) {
+    MPI_Test(&requests[0], &is_complete, MPI_STATUS_IGNORE);
+    MPI_Wait(&requests[1], MPI_STATUS_IGNORE);
+  }
+}
+
+static void test_with_computation(void) {
+  MPI_Request request = MPI_REQUEST_NULL;
+  MPI_Irecv(&value, 1, MPI_INT, rank ^ 1, 0, MPI_COMM_WORLD, &request);
+  for (int is_complete = 0; !is_complete; usleep(100000)) {
+    for (volatile int index = 0; index < 10000000; index = index + 1) continue;
+    MPI_Test(&request, &is_complete, MPI_STATUS_IGNORE);
+  }
+}
+
+static void run_ignored_error(void) {
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+  receive_from(rank ^ 1);
+}
+
+int main(int argc, char** argv) {
+  const struct {
+    const char* name;
+    void (*run)(void);
+    int thread_level;
+  } scenarios[] = {{"busy_member", run_busy_member, MPI_THREAD_SINGLE},
+                   {"busy_member_in_finalize", run_busy_member_in_finalize, MPI_THREAD_SINGLE},
+                   {"pending_barrier", run_pending_barrier, MPI_THREAD_SINGLE},
+                   {"started_member", run_started_member, MPI_THREAD_SINGLE},
+                   {"missing_partition", run_missing_partition, MPI_THREAD_MULTIPLE},
+                   {"generalized", run_generalized, MPI_THREAD_SINGLE},
+                   {"generalized_with_thread", run_generalized_with_thread, MPI_THREAD_MULTIPLE},
+                   {"staged_for_busy_rank", run_staged_for_busy_rank, MPI_THREAD_SINGLE},
+                   {"null_wait", test_with_null_wait, MPI_THREAD_SINGLE},
+                   {"computing_tests", test_with_computation, MPI_THREAD_SINGLE},
+                   {"ignored_error", run_ignored_error, MPI_THREAD_SINGLE}};
+  for (size_t index = 0; index < sizeof scenarios / sizeof scenarios[0]; ++index) {
+    if (strcmp(argv[1], scenarios[index].name) != 0) continue;
+    int thread_level = 0;
+    MPI_Init_thread(&argc, &argv, scenarios[index].thread_level, &thread_level);
+    MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+    for (int count = argc > 2 ? atoi(argv[2]) : 0; count > 0; --count) MPI_Barrier(MPI_COMM_WORLD);
+    scenarios[index].run();
+    const int code = MPI_Finalize();
+    if (code != MPI_SUCCESS) printf("MPI_Finalize: %s\n", describe_error_code(code).text);
+    return 0;
+  }
+  return 2;
+}
