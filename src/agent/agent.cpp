@@ -127,6 +127,10 @@ class Agent : public MembershipHost {
     post_attempt_command([this, cause] { attempt_ ? attempt_->stop(cause) : void(); });
   }
 
+  void raise_failure(const StopCause& failure) override {
+    post_attempt_command([this, failure] { attempt_ ? attempt_->get_ranks().raise_failure(failure) : void(); });
+  }
+
   void deliver_notice(ByteView notice) override {
     post_attempt_command(
         [this, cause = decode<StopCause>(notice)] { attempt_ ? attempt_->handle_remote_exit(cause) : void(); });

@@ -11,9 +11,13 @@
 namespace libra {
 namespace {
 
-LinkSetConfig create_link_config(Listener& listener, const Roster& roster, int node_index) {
-  LinkSetConfig links{&listener, {.job_id = roster.job_id, .epoch = roster.epoch}, node_index};
+LinkSetConfig create_link_config(const AgentContext& agent, const Roster& roster, int node_index) {
+  LinkSetConfig links{&agent.listener, {.job_id = roster.job_id, .epoch = roster.epoch}, node_index};
   for (const Member& member : roster.nodes) links.node_addresses.push_back(resolve_address(member.address));
+  links.on_blocked = [&loop = agent.loop, &membership = agent.membership, epoch = roster.epoch](int peer_index,
+                                                                                                Duration time) {
+    loop.post([=, &membership] { membership.report_blocked_link(epoch, peer_index, time); });
+  };
   return links;
 }
 
@@ -36,7 +40,7 @@ Attempt::Attempt(const AgentContext& agent, Roster roster, int node_index)
     : agent_(agent),
       roster_(std::move(roster)),
       profiler_(agent.first_attempt_time),
-      links_(create_link_config(agent.listener, roster_, node_index)),
+      links_(create_link_config(agent, roster_, node_index)),
       segment_(NodeSegment::create(create_node_configuration(agent.job, roster_, node_index))),
       link_broker_(agent.loop, segment_, links_),
       early_exit_detector_(
@@ -66,6 +70,7 @@ RankSupervisor::Handlers Attempt::create_rank_handlers() {
           .on_early_exit = [this](const StopCause& cause) { early_exit_detector_.handle_local_exit(cause); },
           .on_message = std::bind_front(&Attempt::handle_rank_message, this),
           .on_ended = std::bind_front(&Attempt::handle_ranks_ended, this),
+          .on_crash = [this](const std::vector<int>& ranks) { agent_.membership.report_failed_ranks(ranks); },
           .on_unusable_host =
               [this](const std::string& error) {
                 handle_host_failure(format_text("{} cannot start the program: {}", format_own_node(), error));

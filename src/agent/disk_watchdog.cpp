@@ -32,7 +32,9 @@ void DiskWatchdog::check_disk() {
     ++stall_number_;
     for (const int node_index : sample) send_message(node_index, {MessageKind::kProbeRequest, stall_number_});
   }
-  if (!stall_->quorum_time && 2 * stall_->reply_count > std::ssize(sample)) stall_->quorum_time = duration;
+  // A node that has not acknowledged the request by now is lost, and says nothing about the file system.
+  const auto node_count = duration >= timeout_ - timeout_ / 4 ? stall_->live_node_count : std::ssize(sample);
+  if (!stall_->quorum_time && 2 * stall_->reply_count > node_count) stall_->quorum_time = duration;
   if (duration < timeout_) return;
   if (stall_->quorum_time) {
     const bool has_failed = duration >= *stall_->quorum_time + timeout_ / 4;
@@ -46,13 +48,14 @@ void DiskWatchdog::check_disk() {
 void DiskWatchdog::handle_message(int source, const Message& message) {
   const std::uint64_t stall_number = message.second;
   if (message.first == MessageKind::kProbeRequest) {
+    send_message(source, {MessageKind::kRequestAcknowledgement, stall_number});
     storage_.probe_disk([this, lifetime = std::weak_ptr(lifetime_), source, stall_number] {
       if (!lifetime.expired()) send_message(source, {MessageKind::kProbeReply, stall_number});
     });
   } else if (message.first == MessageKind::kOutageNotice) {
     warn_of_outage();
   } else if (stall_ && stall_number == stall_number_) {
-    ++stall_->reply_count;
+    ++(message.first == MessageKind::kProbeReply ? stall_->reply_count : stall_->live_node_count);
   }
 }
 

@@ -1,8 +1,8 @@
 // Decides whether a stalled disk is this node's failure or an outage of the job's file system.
 //
 // Half way to the timeout a stalled node asks a sample of the others to write to their disks. It has failed if at least
-// half of the sample, itself included, has done so, and its own disk is still stalled a quarter of the timeout later.
-// Otherwise the job warns and waits. Without a stall it sends nothing.
+// half of the sample's live nodes, itself included, has done so, and its own disk is still stalled a quarter of the
+// timeout later. Otherwise the job warns and waits. Without a stall it sends nothing.
 #pragma once
 
 #include "agent/checkpoint_service.h"
@@ -22,10 +22,11 @@ class DiskWatchdog {
                Handlers handlers);
 
  private:
-  enum class MessageKind : std::uint8_t { kProbeRequest, kProbeReply, kOutageNotice };
+  enum class MessageKind : std::uint8_t { kProbeRequest, kProbeReply, kOutageNotice, kRequestAcknowledgement };
   using Message = std::pair<MessageKind, std::uint64_t>;  // with the number of the requester's stall
 
   struct Stall {
+    int live_node_count = 0;
     int reply_count = 0;
     std::optional<Duration> quorum_time;  // the stall's duration when enough nodes had replied
     bool has_warned = false;

@@ -1,5 +1,6 @@
 #include "agent/link_broker.h"
 
+#include "agent/job_description.h"
 #include "network/authenticator.h"
 #include "transport/link_messages.h"
 
@@ -23,7 +24,10 @@ void LinkBroker::add_rank(int local_index, FileDescriptor socket) {
 }
 
 void LinkBroker::handle_request(int rank, const ControlMessage& message) {
-  const auto [peer_rank, generation] = decode<ConnectionRequest>(message.body);
+  const auto [peer_rank, generation, blocked_time_s] = decode<ConnectionRequest>(message.body);
+  const int node_index = segment_.get_configuration().placement.get_node_index(peer_rank);
+  if (blocked_time_s > 0)
+    return links_.on_blocked ? links_.on_blocked(node_index, convert_to_duration(blocked_time_s)) : void();
   const std::pair key(rank, peer_rank);
   if (generation == ConnectionRequest::kCancellation) {
     requests_.erase(key);
@@ -36,7 +40,6 @@ void LinkBroker::handle_request(int rank, const ControlMessage& message) {
     requests_.erase(key);
     deliver_connection(key.first, std::move(connection));
   };
-  const int node_index = segment_.get_configuration().placement.get_node_index(peer_rank);
   request.connector.emplace(loop_, links_.listener->get_key(), links_.node_addresses.at(node_index),
                             ConnectionIdentity{links_.channel, rank, peer_rank, generation},
                             Connector::select_start_delay(generation), Connector::Handlers{complete_request});

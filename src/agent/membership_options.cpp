@@ -5,6 +5,8 @@
 #include <fstream>
 #include <random>
 
+#include "agent/descriptor_budget.h"
+#include "agent/disk_probe.h"
 #include "base/checksum.h"
 #include "storage/host_scan.h"
 #include "storage/posix_disk.h"
@@ -53,7 +55,7 @@ JobOptions create_membership_options(const JobDescription& job, const AgentOptio
                      .parameter_digest = compute_parameter_digest(job),
                      .max_restarts = job.max_restarts,
                      .should_restart_on_survivors = job.should_restart_on_survivors,
-                     .max_local_rank_count = kMaxLocalRankCount,
+                     .max_local_rank_count = std::min(kMaxLocalRankCount, count_affordable_ranks(job)),
                      .needs_all_nodes_at_end = !job.archive_directory.empty(),
                      .can_hosts_rejoin = job.is_join_mode,
                      .failure_timeout = convert_to_duration(job.failure_timeout_s),
@@ -71,6 +73,8 @@ JobOptions create_membership_options(const JobDescription& job, const AgentOptio
     options.stored_checkpoints = storage::scan_host_directory(disk, job.checkpoint_directory, agent.slot,
                                                               job.placement.get_node_count(), job.get_slot_count());
   }
+  if (job.is_join_mode && !job.checkpoint_directory.empty())
+    options.disk_error = probe_directory(job.get_node_directory(agent.slot));
   return options;
 }
 

@@ -19,6 +19,11 @@ constexpr int kStartFailureStatus = 127;
 // A node's result must fit one message of the mesh. The job prints fewer texts than fit this size.
 constexpr std::size_t kMaxFatalTextSize = 256 * kKiB;
 
+// A batch system or a terminal sends these to all processes, so they may reach a rank before mpiexec.
+bool is_termination_signal(int signal_number) {
+  return signal_number == SIGTERM || signal_number == SIGINT || signal_number == SIGHUP;
+}
+
 void add_fatal_error(std::vector<FatalError>& errors, const TerminationNotice& notice, int rank) {
   std::size_t text_size = notice.text.size();
   for (FatalError& error : errors) {
@@ -120,7 +125,7 @@ void RankSupervisor::stop_ranks(const StopCause& cause) {
   Duration delay = convert_to_duration(job_.grace_period_s);
   if (cause.kind == StopKind::kFailure) {
     // A start in progress continues: each survivor is due an error that names the failed rank.
-    segment_.publish_failure(Error(ErrorClass::kProcessAborted, cause.text), cause.failed_ranks);
+    raise_failure(cause);
   } else if (cancel_start(); cause.kind == StopKind::kInterrupt && signal_number > 0) {
     send_signal(signal_number);
     send_signal(SIGCONT, true);
@@ -132,7 +137,12 @@ void RankSupervisor::stop_ranks(const StopCause& cause) {
   check_for_end();
 }
 
+void RankSupervisor::raise_failure(const StopCause& failure) const {
+  segment_.publish_failure(Error(ErrorClass::kProcessAborted, failure.text), failure.failed_ranks);
+}
+
 void RankSupervisor::send_signal(int signal_number, bool is_job_wide) {
+  sent_signals_.insert(signal_number);
   if (is_job_wide && (signal_number == SIGSTOP || signal_number == SIGCONT)) {
     is_suspended_ = signal_number == SIGSTOP;
     heartbeat_monitor_.set_suspended(is_suspended_);
@@ -189,7 +199,8 @@ void RankSupervisor::report_exit(int local_index, const RankExit& rank_exit) {
     if (phase == RankPhase::kBeforeInit && rank_exit.wait_status == 0) {
       handlers_.on_early_exit(create_failure({local_index}, 1, "exited with status 0 before MPI_Init"));
     } else {
-      report_failure(create_failure({local_index}, std::max(exit_status, 1), rank_exit.describe(phase)));
+      report_failure(create_failure({local_index}, std::max(exit_status, 1), rank_exit.describe(phase)),
+                     is_own_crash(rank_exit));
     }
   }
   check_for_end();
@@ -198,16 +209,22 @@ void RankSupervisor::report_exit(int local_index, const RankExit& rank_exit) {
 void RankSupervisor::handle_silence(const std::vector<int>& local_indices, Duration silence) {
   silent_ranks_.insert(local_indices.begin(), local_indices.end());
   report_failure(
-      create_failure(local_indices, 1, format_text("no heartbeat for {:.1f} s", convert_to_seconds(silence))));
+      create_failure(local_indices, 1, format_text("no heartbeat for {:.1f} s", convert_to_seconds(silence))), true);
   check_for_end();
 }
 
-void RankSupervisor::report_failure(const StopCause& cause) {
-  // After an interrupt the job ignores failures, but ranks that handle the signal must not wait for this one.
-  if (is_stopping_ && !segment_.has_failure()) {
-    segment_.publish_failure(Error(ErrorClass::kProcessAborted, cause.text), cause.failed_ranks);
-  }
+// A program may end at a signal that mpiexec has passed on, and abort at the error of another rank's failure.
+bool RankSupervisor::is_own_crash(const RankExit& rank_exit) const {
+  const int signal_number = rank_exit.get_exit_status() - get_signal_exit_status(0);
+  return rank_exit.is_crash() && rank_exit.wait_status && !sent_signals_.contains(signal_number) &&
+         !is_termination_signal(signal_number) && (signal_number != SIGABRT || !segment_.has_failure());
+}
+
+void RankSupervisor::report_failure(const StopCause& cause, bool is_crash) {
+  // After an interrupt a failure does not stop the job, but ranks that handle the signal must not wait for this one.
+  if (is_stopping_ && !segment_.has_failure()) raise_failure(cause);
   if (!is_stopping_) handlers_.on_cause(cause);
+  if (is_crash) handlers_.on_crash(cause.failed_ranks);
 }
 
 StopCause RankSupervisor::create_failure(const std::vector<int>& local_indices, int exit_status,

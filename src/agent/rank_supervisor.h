@@ -23,6 +23,8 @@ class RankSupervisor {
     std::function<void(int local_index, ControlMessage)> on_message;
     // Runs once, when no rank runs and none will start.
     std::function<void(AttemptResult)> on_ended;
+    // Ranks have crashed or paused by themselves. Unlike on_cause, it runs also after stop_ranks().
+    std::function<void(const std::vector<int>& ranks)> on_crash;
     // This host has joined at a restart, and cannot start its first rank.
     std::function<void(const std::string& error)> on_unusable_host;
   };
@@ -38,6 +40,8 @@ class RankSupervisor {
   void end_lease();
   // Valid before start_ranks() too.
   void stop_ranks(const StopCause& cause);
+  // The ranks get `failure` as their error unless they have one, and add its ranks to the failed ones.
+  void raise_failure(const StopCause& failure) const;
   // With `is_job_wide`, ranks that the signal stops do not count as paused.
   void send_signal(int signal_number, bool is_job_wide = false);
   // Also wakes the rank. Does nothing if it has exited.
@@ -57,7 +61,8 @@ class RankSupervisor {
   void handle_slow_exit(int local_index, const RankExit& rank_exit);
   void report_exit(int local_index, const RankExit& rank_exit);
   void handle_silence(const std::vector<int>& local_indices, Duration silence);
-  void report_failure(const StopCause& cause);
+  bool is_own_crash(const RankExit& rank_exit) const;
+  void report_failure(const StopCause& cause, bool is_crash);
   StopCause create_failure(const std::vector<int>& local_indices, int exit_status, const std::string& reason) const;
   bool have_all_ranks_finalized() const;
   void kill_ranks_once_flushed();
@@ -82,6 +87,7 @@ class RankSupervisor {
   StartState start_state_ = StartState::kNotRequested;
   bool is_stopping_ = false;
   bool is_suspended_ = false;
+  std::set<int> sent_signals_;
   bool was_stopped_before_finalize_ = false;
   std::optional<TimePoint> kill_deadline_;  // set once the ranks have been killed
   bool has_ended_ = false;

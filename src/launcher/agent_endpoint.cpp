@@ -9,12 +9,19 @@
 #include <cstring>
 #include <fstream>
 #include <memory>
+#include <thread>
 
 #include "launcher/host_list.h"
 #include "network/socket.h"
+#include "transport/abstract_name.h"
 
 namespace libra {
 namespace {
+
+constexpr Duration kPortTimeout = std::chrono::seconds(5);
+constexpr Duration kPortRetryInterval = std::chrono::milliseconds(20);
+
+FileDescriptor create_marker_socket() { return FileDescriptor(::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0)); }
 
 std::string find_default_interface() {
   std::ifstream routes("/proc/net/route");
@@ -51,13 +58,22 @@ void try_each(const std::vector<Item>& items, std::size_t max_success_count, Act
   if (success_count == 0) throw_error(ErrorClass::kArgument, "--rendezvous: {}", first_error.value_or("no address"));
 }
 
-bool try_rendezvous_port(AgentOptions& agent, const Address& address) {
-  try {
-    if (is_local_address(address)) agent.endpoint = open_endpoint(address);
-  } catch (const Error&) {
-    return false;  // Another agent on this host has the port.
+// The agent of a killed launcher keeps the port while it ends its ranks. A live launcher holds `marker` under the
+// port's name, so only the former is awaited.
+bool try_rendezvous_port(AgentOptions& agent, const Address& address, const FileDescriptor& marker) {
+  if (!is_local_address(address)) return false;
+  const std::string name = format_text("libra-rendezvous/{}", address.port);
+  const TimePoint deadline = Clock::now() + kPortTimeout;
+  for (; Clock::now() < deadline; std::this_thread::sleep_for(kPortRetryInterval)) {
+    try {
+      agent.endpoint = open_endpoint(address);
+      apply_name(::bind, marker.get(), name);
+      return true;
+    } catch (const Error&) {
+      if (apply_name(::connect, create_marker_socket().get(), name) == 0) return false;
+    }
   }
-  return static_cast<bool>(agent.endpoint.socket);
+  return false;
 }
 
 }  // namespace
@@ -68,15 +84,17 @@ Endpoint open_endpoint(const Address& address) {
   return {std::move(socket), {address.host, port}};
 }
 
-void open_join_endpoint(AgentOptions& agent, const std::string& rendezvous) {
+FileDescriptor open_join_endpoint(AgentOptions& agent, const std::string& rendezvous) {
+  FileDescriptor marker = create_marker_socket();
   std::vector<Address>& addresses = agent.rendezvous_addresses;
   // A rendezvous host may be down, and its name unknown.
   try_each(split_text(rendezvous, ", "), SIZE_MAX,
            [&](const std::string& entry) { addresses.push_back(resolve_rendezvous_address(entry)); });
   for (std::size_t offset = 0; offset < addresses.size(); ++offset) {
-    if (try_rendezvous_port(agent, addresses[(agent.slot + offset) % addresses.size()])) return;
+    if (try_rendezvous_port(agent, addresses[(agent.slot + offset) % addresses.size()], marker)) return marker;
   }
   try_each(addresses, 1, [&](const Address& address) { agent.endpoint = open_endpoint(find_local_address(address)); });
+  return {};
 }
 
 Address find_external_address() {

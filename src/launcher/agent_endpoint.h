@@ -9,8 +9,9 @@ namespace libra {
 Endpoint open_endpoint(const Address& address);
 
 // Resolves `rendezvous`, a list of HOST:PORT. The agent takes one of those ports if it belongs to this host and is
-// free, and otherwise advertises the local address of its route to the rendezvous host.
-void open_join_endpoint(AgentOptions& agent, const std::string& rendezvous);
+// free, and otherwise advertises the local address of its route to the rendezvous host. The launcher keeps the result
+// open, which tells later ones that the port will stay taken.
+FileDescriptor open_join_endpoint(AgentOptions& agent, const std::string& rendezvous);
 
 // Returns an address under which unknown hosts can probably reach this one, or loopback if there is none.
 Address find_external_address();

@@ -5,6 +5,7 @@
 #include <csignal>
 #include <cstdio>
 
+#include "agent/descriptor_budget.h"
 #include "process/descriptors.h"
 #include "storage/overflow_directory.h"
 #include "transport/rank_inheritance.h"
@@ -56,6 +57,7 @@ void set_up_agent_descriptors(const JobDescription& job, const AgentOptions& opt
 }  // namespace
 
 AgentHandle fork_agent(const JobDescription& job, AgentOptions options, bool has_merged_output) {
+  check_descriptor_limit(job);
   auto [launcher_end, agent_end] = create_duplex_pair();
   OutputPipes pipes = create_output_pipes(has_merged_output);
   const int slot = options.slot;

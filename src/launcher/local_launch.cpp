@@ -33,7 +33,7 @@ int run_join_node(const JobDescription& job, const CommandLine& command, rlim_t 
   AgentOptions options{.slot = *command.node_index,
                        .key = read_job_key(*command.key_file),
                        .rank_descriptor_limit = rank_descriptor_limit};
-  open_join_endpoint(options, *command.rendezvous);
+  const FileDescriptor port_marker = open_join_endpoint(options, *command.rendezvous);
   return run_single_agent(job, std::move(options));
 }
 

@@ -12,10 +12,12 @@ namespace {
 // A node that has just resumed looks like a set of cut links until its peers have reported again.
 constexpr int kLinkCutConfirmationTicks = 4;
 
-std::string explain_restart_timeout(const RestartPlanner& planner, const View& view, Duration timeout) {
+std::string explain_restart_timeout(const RestartPlanner& planner, const View& view, const StopCause& cause,
+                                    Duration timeout) {
   std::string text = format_text("--restart-timeout of {:g} s expired", convert_to_seconds(timeout));
-  const std::vector<int> missing_nodes = planner.list_unavailable_nodes();
-  if (!missing_nodes.empty()) text += format_text(": {} missing", format_node_list(view, missing_nodes));
+  std::set<int> numbers = cause.incomplete_nodes ? planner.list_absent_former_hosts() : std::set<int>();
+  for (const int index : planner.list_unavailable_nodes()) numbers.insert(view.roster.node_numbers[index]);
+  if (!numbers.empty()) text += format_text(": {} missing", format_node_list({numbers.begin(), numbers.end()}));
   const Electorate electorate = planner.find_electorate();
   if (electorate.can_form_quorum()) return text;
   return text + format_text("; only {} of {} agents can vote", electorate.voters.size(), electorate.member_count);
@@ -165,13 +167,14 @@ bool Coordinator::has_stalled_node() const {
 
 void Coordinator::check_for_failure() {
   const StopState& stop_state = gossip_.get_stop_state();
-  if (stop_state.cause || context_.options.failure_timeout == Duration::zero()) return;
+  if (!should_detect_failures()) return;
   std::optional<Verdict> verdict = diagnose_failure(context_, view_, *statuses_, stop_state.exited_members);
   const bool is_link_cut = verdict && verdict->kind == VerdictKind::kLinkCut;
   link_cut_tick_count_ = is_link_cut ? link_cut_tick_count_ + 1 : 0;
-  if (verdict && (!is_link_cut || link_cut_tick_count_ >= kLinkCutConfirmationTicks)) {
-    context_.send(context_.get_self(), GossipUpdate{{std::move(*verdict)}});
-  }
+  if (!verdict || (is_link_cut && link_cut_tick_count_ < kLinkCutConfirmationTicks)) return;
+  if (!stop_state.cause) return context_.send(context_.get_self(), GossipUpdate{{std::move(*verdict)}});
+  const std::vector<int> ranks = describe_cause(*verdict, view_, context_.get_header().sender_index).failed_ranks;
+  context_.send(context_.get_self(), GossipUpdate{{.failed_ranks = {ranks.begin(), ranks.end()}}});
 }
 
 void Coordinator::decide_after_stop(const StopCause& cause) {
@@ -184,7 +187,8 @@ void Coordinator::decide_after_stop(const StopCause& cause) {
   restart_deadline_ = std::min(restart_deadline_.value_or(deadline), deadline);
   if (!has_ended && context_.get_time() < *restart_deadline_) return;
 
-  const JobOutcome outcome = summarize_attempt(view_, cause, list_results());
+  JobOutcome outcome = summarize_attempt(view_, cause, list_results());
+  append_line(outcome.text, format_further_failures(cause));
   if (cause.kind != StopKind::kFailure || gossip_.get_stop_state().has_deadlock) {
     // Status 1 is that of an agent or a launcher which could not start the next attempt. An abort names a rank only if
     // that could not start.
@@ -208,6 +212,28 @@ void Coordinator::decide_after_stop(const StopCause& cause) {
   }
 }
 
+// An agent that exits after its ranks, or at an interrupt, is no failure of those ranks.
+std::string Coordinator::format_further_failures(const StopCause& cause) const {
+  StopState state = gossip_.get_stop_state();
+  state.cause = cause;
+  std::erase_if(state.exited_members, [&](int index) {
+    return cause.kind != StopKind::kFailure || statuses_->find_result(index) != nullptr;
+  });
+  return describe_further_failures(state, view_, context_.get_header().sender_index).value_or(StopCause()).text;
+}
+
+// After an interrupt, ranks may wait for a lost node in their final save.
+bool Coordinator::should_detect_failures() const {
+  const StopState& stop_state = gossip_.get_stop_state();
+  if (context_.options.failure_timeout == Duration::zero()) return false;
+  if (!stop_state.cause) return true;
+  if (get_stop_kind(*stop_state.cause) != StopKind::kInterrupt || !stop_state.failed_ranks.empty()) return false;
+  for (int index = 0; index < view_.get_node_count(); ++index) {
+    if (statuses_->is_responsive(index) && statuses_->find_result(index) == nullptr) return true;
+  }
+  return false;
+}
+
 void Coordinator::restart_or_time_out(const RestartPlanner& planner, const StopCause& cause, const JobOutcome& outcome,
                                       RestartHistory history) {
   const JobOptions& options = context_.options;
@@ -226,11 +252,13 @@ void Coordinator::restart_or_time_out(const RestartPlanner& planner, const StopC
   // A node whose disk has failed exits. Until then, or if most disks stall, the job waits for the votes.
   if (can_restart && has_stalled_node()) restart_deadline_ = std::max(*restart_deadline_, context_.get_time());
   // The timeout limits the wait for hosts. It interrupts neither a ballot among those that are present, nor the
-  // verdict on one that leaves meanwhile.
+  // verdict on one that leaves meanwhile or on a silent spare.
   could_restart_ |= can_restart;
-  const Duration ballot_allowance = could_restart_ ? 3 * context_.get_silence_limit() : Duration::zero();
+  const bool is_spare_awaited = planner.has_undecided_spare() || !planner.list_suspected_spares().empty();
+  const Duration ballot_allowance =
+      could_restart_ || is_spare_awaited ? 3 * context_.get_silence_limit() : Duration::zero();
   if (context_.get_time() > *restart_deadline_ + ballot_allowance) {
-    end_job(add_restart_refusal(outcome, explain_restart_timeout(planner, view_, options.restart_timeout)));
+    end_job(add_restart_refusal(outcome, explain_restart_timeout(planner, view_, cause, options.restart_timeout)));
   } else if (can_restart && proposer_.is_idle()) {
     propose_plan(planner, assignment->create_plan(), std::move(electorate), outcome);
   }
@@ -244,8 +272,12 @@ void Coordinator::propose_plan(const RestartPlanner& planner, RestartPlan plan, 
   if (!plan.vacant_numbers.empty()) {
     plan.placement = planner.place_ranks(plan);
     if (!plan.placement) {
+      const Placement& placement = context_.options.placement;
+      const std::int64_t node_count = placement.get_node_count() - std::ssize(plan.vacant_numbers);
+      const bool fits_limit = node_count * context_.options.max_local_rank_count >= placement.get_rank_count();
       return end_job(add_restart_refusal(
-          outcome, format_text("no spare is left, and the remaining nodes lack the memory for the ranks of {}",
+          outcome, format_text("no spare is left, and the remaining nodes lack the {} for the ranks of {}",
+                               fits_limit ? "memory" : "file descriptors",
                                format_node_list({plan.vacant_numbers.begin(), plan.vacant_numbers.end()}))));
     }
     append_line(plan.restart_text, describe_survivor_placement(plan, context_.options.placement));

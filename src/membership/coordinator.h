@@ -35,7 +35,9 @@ class Coordinator {
   bool is_needed() const;
   bool has_stalled_node() const;
   void announce_plan(const RestartPlan& plan);
+  bool should_detect_failures() const;
   void check_for_failure();
+  std::string format_further_failures(const StopCause& cause) const;
   RestartPlanner create_planner() const;
   bool has_quorum() const { return create_planner().find_electorate().can_form_quorum(); }
   bool have_all_ranks_succeeded() const;

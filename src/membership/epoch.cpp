@@ -33,13 +33,16 @@ Epoch::Epoch(Context& context, View view, int member_index, LocalAttempt& attemp
       invitation_time_(context.get_time()) {}
 
 void Epoch::start_attempt() {
-  attempt_.start(view_.roster, index_);
+  Roster roster = view_.roster;
+  roster.spare_count = static_cast<int>(view_.spares.size());
+  attempt_.start(roster, index_);
   send_heartbeats(leases_.start());
 }
 
 void Epoch::handle_tick() {
   monitor_.set_linked_nodes(attempt_.is_running() ? context_.host.list_linked_nodes() : std::vector<int>());
   monitor_.send_heartbeats(gossip_.compute_digest());
+  check_own_pause();
   coordinator_.handle_tick();
   const bool lacks_coordinator = needs_coordinator() && !coordinator_.is_active() && !election_.find_coordinator();
   if (election_.check_takeover(lacks_coordinator && may_take_over())) {
@@ -78,6 +81,9 @@ void Epoch::handle_join_request(const Member& sender, const JoinRequest& request
     if (holder == sender) return context_.send(sender, view_);
     context_.send(holder, SlotConflict{sender});
   }
+  // Each admission would cost a restart.
+  if (!request.disk_error.empty())
+    return context_.send(sender, Rejection{describe_failed_disk(sender, request.disk_error)});
   context_.send(sender, create_join_reply());
   if (requesters_.record_request(sender, request)) coordinator_.decide_next_step();
 }
@@ -110,6 +116,8 @@ void Epoch::merge_stop_state(StopState stop_state) {
   if (stop_state.has_succeeded) coordinator_.send_polls();
   if (!get_stop_state().cause) return;
   attempt_.stop(describe_cause(*get_stop_state().cause, view_, index_));
+  if (const auto failure = describe_further_failures(get_stop_state(), view_, index_); failure && attempt_.is_running())
+    context_.host.raise_failure(*failure);
   // A partition can disconnect the overlay within one side, but polls reach all of that side.
   if (!had_cause) coordinator_.send_polls();
   coordinator_.decide_next_step();
@@ -153,6 +161,14 @@ void Epoch::handle_status(int sender_index, Status status) {
     coordinator_.begin_term();
   }
   coordinator_.handle_status(sender_index, std::move(status));
+}
+
+void Epoch::check_own_pause() {
+  if (!attempt_.is_running() || !view_.is_node(index_) || get_stop_state().cause ||
+      context_.options.failure_timeout == Duration::zero())
+    return;
+  if (const std::optional<Duration> pause = monitor_.find_own_pause())
+    merge_stop_state({Verdict{VerdictKind::kMinority, {index_}, {}, convert_to_seconds(*pause)}});
 }
 
 bool Epoch::needs_coordinator() const {

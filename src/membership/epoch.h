@@ -25,6 +25,7 @@ class Epoch {
   void handle_refusal(int member_index);
   void handle_member_exit(int member_index);
   void handle_attempt_ended(AttemptResult result);
+  void record_blockage(int node_index, Duration blocked_time) { monitor_.record_blockage(node_index, blocked_time); }
   void merge_stop_state(StopState stop_state);
   void broadcast_notice(Bytes notice) { gossip_.broadcast_notice(std::move(notice)); }
 
@@ -42,6 +43,7 @@ class Epoch {
  private:
   void handle_poll(int sender_index, const Poll& poll);
   void handle_status(int sender_index, Status status);
+  void check_own_pause();
   bool needs_coordinator() const;
   bool may_take_over() const;
   bool is_spare_without_nodes() const;

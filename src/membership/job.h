@@ -44,6 +44,7 @@ struct JobOptions {
   Duration restart_timeout = std::chrono::seconds(120);
   std::uint64_t random_seed = 0;  // from the system's entropy: it must differ between any two processes
   std::optional<StoredCheckpoints> stored_checkpoints;  // set if the job is resumed
+  std::string disk_error;  // if this host's disk failed a test at the start; it then joins no running job
 
   int get_slot_count() const { return placement.get_node_count() + spare_count; }
   bool do_standbys_await_last_copy() const { return needs_all_nodes_at_end && can_hosts_rejoin; }
@@ -95,6 +96,7 @@ struct Roster {
   CheckpointSummary checkpoint;    // the last one that any agent knew at the restart; storage refuses an earlier one
   InputSummary input;              // what the earlier attempts got from stdin
   ResumeEvidence resume_evidence;  // from the hosts of the first attempt, spares included
+  int spare_count = 0;             // that stand by in this attempt; set only for MembershipHost::start_attempt
 
   bool operator==(const Roster& other) const = default;
   LIBRA_FIELDS(job_id, epoch, attempt_id, restart_count, nodes, restart_text, placement, node_numbers, checkpoint,

@@ -21,7 +21,7 @@ constexpr std::size_t kMaxReferralCount = 8;
 Joiner::Joiner(Context& context, RequesterTable& requesters, const VoteClaim& claim)
     : context_(context),
       requesters_(requesters),
-      request_{claim, context.options.stored_checkpoints.value_or(StoredCheckpoints())},
+      request_{claim, context.options.stored_checkpoints.value_or(StoredCheckpoints()), context.options.disk_error},
       timeout_start_(context.get_time()),
       has_contact_(std::ranges::count(context.options.rendezvous_addresses, context.options.address) > 0) {}
 

@@ -112,6 +112,14 @@ void Lifecycle::report_cause(StopCause cause) {
   }
 }
 
+void Lifecycle::report_failed_ranks(const std::vector<int>& ranks) {
+  if (epoch_ && !shutdown_) epoch_->merge_stop_state({.failed_ranks = {ranks.begin(), ranks.end()}});
+}
+
+void Lifecycle::report_blocked_link(std::uint64_t epoch, int node_index, Duration blocked_time) {
+  if (epoch_ && epoch_->get_view().roster.epoch == epoch) epoch_->record_blockage(node_index, blocked_time);
+}
+
 void Lifecycle::report_checkpoint(const CheckpointSummary& checkpoint) {
   if (epoch_) epoch_->merge_stop_state({.checkpoint = checkpoint});
 }

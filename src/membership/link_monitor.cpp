@@ -7,6 +7,11 @@ namespace libra::membership {
 namespace {
 
 constexpr int kLikelyCoordinatorCount = 2;
+// New connections are slower than heartbeats on an overloaded host, and after a cut.
+constexpr Duration kBlockageAllowance = std::chrono::seconds(8);
+constexpr Duration kBlockageReportLifetime = std::chrono::seconds(2);
+// Two reply windows.
+constexpr int kVerdictTickCount = 8;
 
 }  // namespace
 
@@ -14,6 +19,7 @@ LinkMonitor::LinkMonitor(Context& context, const View& view, const std::vector<i
     : context_(context),
       view_(view),
       leases_(leases),
+      active_host_time_(context.host.get_time()),
       heard_time_(context.get_time()),
       keepalive_period_(get_keepalive_period()) {
   for (const int neighbor : neighbors) links_[neighbor] = {.heard_time = heard_time_, .is_overlay = true};
@@ -30,6 +36,7 @@ void LinkMonitor::set_linked_nodes(const std::vector<int>& node_indices) {
 }
 
 void LinkMonitor::send_heartbeats(std::uint64_t gossip_digest) {
+  detect_own_pause();
   for (const auto& [index, link] : links_) send_heartbeat(index, gossip_digest);
   send_keepalives(gossip_digest);
 }
@@ -57,6 +64,10 @@ std::int64_t LinkMonitor::get_keepalive_period() const {
 
 void LinkMonitor::handle_heartbeat(int sender_index, const Heartbeat& heartbeat, std::uint64_t gossip_digest) {
   heard_time_ = context_.get_time();
+  detect_own_pause();
+  if (pause_ && context_.get_elapsed(pause_->end_time) < kVerdictTickCount * context_.get_tick())
+    pause_->has_witness |=
+        heartbeat.silence_s >= convert_to_seconds(context_.get_silence_limit() - 2 * context_.get_tick());
   if (const auto entry = links_.find(sender_index); entry != links_.end()) {
     entry->second.heard_time = heard_time_;
     entry->second.reported_silence_s = heartbeat.silence_s;
@@ -66,11 +77,44 @@ void LinkMonitor::handle_heartbeat(int sender_index, const Heartbeat& heartbeat,
   }
 }
 
+// Several links lead to one node, and the longest blockage counts.
+void LinkMonitor::record_blockage(int node_index, Duration blocked_time) {
+  if (!view_.is_node(node_index) || node_index == context_.get_header().sender_index) return;
+  Blockage& blockage = blockages_[node_index];
+  if (blocked_time >= blockage.blocked_time || context_.get_elapsed(blockage.report_time) >= kBlockageReportLifetime)
+    blockage = {context_.get_time(), blocked_time};
+}
+
+std::map<int, double> LinkMonitor::list_blockage_silences_s() const {
+  std::map<int, double> silences_s;
+  for (const auto& [index, blockage] : blockages_) {
+    if (context_.get_elapsed(blockage.report_time) < kBlockageReportLifetime)
+      silences_s[index] = convert_to_seconds(blockage.blocked_time - kBlockageAllowance);
+  }
+  return silences_s;
+}
+
+void LinkMonitor::detect_own_pause() {
+  const TimePoint host_time = context_.host.get_time();
+  const Duration gap = host_time - std::exchange(active_host_time_, host_time);
+  if (gap >= context_.get_silence_limit()) pause_ = {context_.get_time(), gap};
+}
+
+std::optional<Duration> LinkMonitor::find_own_pause() const {
+  if (!pause_ || !pause_->has_witness ||
+      context_.get_elapsed(pause_->end_time) < kVerdictTickCount * context_.get_tick())
+    return std::nullopt;
+  return pause_->duration;
+}
+
 std::map<int, double> LinkMonitor::list_silences_s() const {
   const double threshold_s = convert_to_seconds(context_.get_silence_limit() / 4);
   std::map<int, double> silences_s;
   for (const auto& [index, link] : links_) {
     if (get_silence_s(link) >= threshold_s) silences_s[index] = get_silence_s(link);
+  }
+  for (const auto& [index, silence_s] : list_blockage_silences_s()) {
+    if (silence_s >= threshold_s) silences_s[index] = std::max(silences_s[index], silence_s);
   }
   return silences_s;
 }
@@ -84,6 +128,8 @@ double LinkMonitor::get_longest_relative_node_silence() const {
   for (const auto& [index, link] : links_) {
     if (view_.is_node(index)) longest_silence = std::max(longest_silence, get_relative_silence(index));
   }
+  for (const auto& [index, silence_s] : list_blockage_silences_s())
+    longest_silence = std::max(longest_silence, silence_s / convert_to_seconds(context_.get_silence_limit()));
   return longest_silence;
 }
 

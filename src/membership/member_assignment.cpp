@@ -45,14 +45,27 @@ void MemberAssignment::replace_cut_nodes(const std::set<std::pair<int, int>>& cu
     ++cut_counts[first_index];
     ++cut_counts[second_index];
   }
-  const auto is_replaced = [this](int index) { return plan_.replacements.contains(view_.roster.node_numbers[index]); };
+  const auto is_removed = [this](int index) {
+    const int number = view_.roster.node_numbers[index];
+    return plan_.replacements.contains(number) || plan_.vacant_numbers.contains(number);
+  };
+  const auto was_cut_before = [this](int index) {
+    return view_.history.cut_slots.contains(options_.get_original_slot(view_.get_member(index).slot));
+  };
+  const auto get_suspicion = [&](int index) { return std::pair(cut_counts[index], was_cut_before(index)); };
   for (const auto& [first_index, second_index] : cut_links) {
-    if (candidates_.empty()) return;
-    if (is_replaced(first_index) || is_replaced(second_index)) continue;
-    const int index = cut_counts[first_index] > cut_counts[second_index] ? first_index : second_index;
-    record_former_host(index);
-    plan_.replacements[view_.roster.node_numbers[index]] = candidates_.front();
-    candidates_.pop_front();
+    if (is_removed(first_index) || is_removed(second_index)) continue;
+    const int index = get_suspicion(first_index) > get_suspicion(second_index) ? first_index : second_index;
+    const bool is_repeated =
+        plan_.history.retry_count > 0 && was_cut_before(first_index) && was_cut_before(second_index);
+    if (!candidates_.empty()) {
+      record_former_host(index);
+      plan_.replacements[view_.roster.node_numbers[index]] = candidates_.front();
+      candidates_.pop_front();
+    } else if (is_repeated && options_.should_restart_on_survivors) {
+      record_former_host(index);
+      plan_.vacant_numbers.insert(view_.roster.node_numbers[index]);
+    }
   }
 }
 

@@ -24,7 +24,8 @@ class MemberAssignment {
   bool has_new_vacancy() const { return has_new_vacancy_; }
   // `incomplete_nodes` is that of StopCause. Returns whether the plan has a host that may contribute files.
   bool recall_former_hosts(const std::map<int, int>& incomplete_nodes);
-  // Replaces one end of each link. Without a candidate the same nodes try again, since the cut may have healed.
+  // Replaces one end of each link. Without a candidate the same nodes try again, since the cut may have healed;
+  // if it has not, the ranks of one end run on the others.
   void replace_cut_nodes(const std::set<std::pair<int, int>>& cut_links);
 
   // It has no placement yet.

@@ -92,6 +92,14 @@ void Membership::report_cause(StopCause cause) {
   implementation_->post_event([cause = std::move(cause)](auto& lifecycle) { lifecycle.report_cause(cause); });
 }
 
+void Membership::report_failed_ranks(std::vector<int> ranks) {
+  implementation_->post_event([ranks = std::move(ranks)](auto& lifecycle) { lifecycle.report_failed_ranks(ranks); });
+}
+
+void Membership::report_blocked_link(std::uint64_t epoch, int node_index, Duration blocked_time) {
+  implementation_->post_event([=](auto& lifecycle) { lifecycle.report_blocked_link(epoch, node_index, blocked_time); });
+}
+
 void Membership::report_checkpoint(const CheckpointSummary& checkpoint) {
   implementation_->post_event([checkpoint](auto& lifecycle) { lifecycle.report_checkpoint(checkpoint); });
 }

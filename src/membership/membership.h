@@ -45,6 +45,8 @@ class MembershipHost {
   // preparation or, for kFailure, raise the error in the ranks and end them after the grace period; for the other
   // kinds end them. It is called again if a cause of an earlier-listed kind follows.
   virtual void stop_attempt(const StopCause& cause) = 0;
+  // After stop_attempt() for a failure or an interrupt: further ranks have failed. It may be repeated.
+  virtual void raise_failure(const StopCause& /*failure*/) {}
   // Any agent has confirmed this checkpoint or resumed from it. It may be repeated.
   virtual void handle_checkpoint(const CheckpointSummary& checkpoint) = 0;
   // On the node of a one-node attempt: every spare that may still restart the job knows of the checkpoint of `version`.
@@ -77,6 +79,10 @@ class Membership {
   // Stops the attempt on all nodes. Report every local event: a kFailure or kAbort that follows another cause is
   // ignored. kInterrupt is valid at any time, also on a spare and before the first attempt.
   void report_cause(StopCause cause);
+  // These ranks have crashed or paused by themselves. Unlike a cause, this counts also after another one.
+  void report_failed_ranks(std::vector<int> ranks);
+  // The network has kept a link of the attempt of `epoch` from delivering for `blocked_time`. Repeat it every second.
+  void report_blocked_link(std::uint64_t epoch, int node_index, Duration blocked_time);
   // This node has confirmed a save, or resumes from `checkpoint`.
   void report_checkpoint(const CheckpointSummary& checkpoint);
   // Rank 0 has been given this part of stdin. The rosters of later attempts have the greatest summary.

@@ -38,8 +38,11 @@ struct StopState {
   InputSummary input;            // the greatest
   // Every rank has returned 0. A member takes this only if it has accepted no plan, and then casts no vote.
   bool has_succeeded = false;
+  // Those that have failed by themselves, before or after the cause. All ranks may crash at once, so this spreads with
+  // the polls and their answers, and is not flooded.
+  std::set<int> failed_ranks;
 
-  LIBRA_FIELDS(cause, has_deadlock, exited_members, checkpoint, input, has_succeeded)
+  LIBRA_FIELDS(cause, has_deadlock, exited_members, checkpoint, input, has_succeeded, failed_ranks)
 };
 
 using NoticeId = std::pair<std::uint64_t, int>;  // Lamport time and member index of the sender
@@ -69,8 +72,9 @@ struct VoteClaim {
 struct JoinRequest {
   VoteClaim claim;
   StoredCheckpoints stored_checkpoints;
+  std::string disk_error;  // as in JobOptions
 
-  LIBRA_FIELDS(claim, stored_checkpoints)
+  LIBRA_FIELDS(claim, stored_checkpoints, disk_error)
 };
 
 // Answers a JoinRequest, or invites a process that may listen at a rendezvous address.

@@ -118,6 +118,20 @@ StopCause describe_cause_for_job(const Cause& cause, const View& view, int membe
   return describe_cause(cause, view, has_majority ? kMajorityMemberIndex : member_index);
 }
 
+std::optional<StopCause> describe_further_failures(const StopState& state, const View& view, int member_index) {
+  if (!state.cause) return std::nullopt;
+  const StopCause cause = describe_cause(*state.cause, view, member_index);
+  if (cause.kind == StopKind::kAbort) return std::nullopt;
+  const Verdict exits{VerdictKind::kExited, state.exited_members};
+  std::set<int> ranks = state.failed_ranks;
+  std::ranges::copy(describe_cause(exits, view, member_index).failed_ranks, std::inserter(ranks, ranks.end()));
+  for (const int rank : cause.failed_ranks) ranks.erase(rank);
+  if (ranks.empty()) return std::nullopt;
+  StopCause failure{.failed_ranks = {ranks.begin(), ranks.end()}};
+  failure.text = format_rank_list(failure.failed_ranks, kMaxRankListLength) + " failed before the job had stopped";
+  return failure;
+}
+
 JobOutcome summarize_attempt(const View& view, const std::optional<StopCause>& cause,
                              const std::vector<AttemptResult>& results) {
   const std::string error_text = format_fatal_errors(merge_fatal_errors(results));
@@ -171,6 +185,11 @@ JobOutcome describe_next_job(const JobOptions& options) {
       {1},
       format_text("the standby agent with --node-index {} has lost its job, and the other hosts have started another",
                   options.slot));
+}
+
+JobOutcome describe_failed_disk(const Member& requester, const std::string& error) {
+  return {1, format_text("--node-index {} ({}) cannot join the running job, since its disk returns errors: {}",
+                         requester.slot, requester.host_name, error)};
 }
 
 JobOutcome describe_duplicate_slot(const Member& holder) {

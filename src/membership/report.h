@@ -16,6 +16,9 @@ StopCause describe_cause(const Cause& cause, const View& view, int member_index)
 
 // The same for a text that the launchers of both sides may print, so it never says "cut off from the majority".
 StopCause describe_cause_for_job(const Cause& cause, const View& view, int member_index);
+// The ranks that have failed, or lost their agent, although the cause of `state` does not name them. There are none
+// after an abort.
+std::optional<StopCause> describe_further_failures(const StopState& state, const View& view, int member_index);
 
 // The cause, if any, and each distinct fatal error once with all of its ranks.
 JobOutcome summarize_attempt(const View& view, const std::optional<StopCause>& cause,
@@ -31,6 +34,7 @@ std::string describe_survivor_placement(const RestartPlan& plan, const Placement
 JobOutcome describe_join_timeout(const JobOptions& options, const std::string& missing_nodes);
 JobOutcome describe_lost_contact(const JobOptions& options, Duration timeout);
 JobOutcome describe_next_job(const JobOptions& options);
+JobOutcome describe_failed_disk(const Member& requester, const std::string& error);
 JobOutcome describe_duplicate_slot(const Member& holder);
 JobOutcome describe_command_mismatch(const Member& requester, const Member& receiver);
 JobOutcome describe_parameter_mismatch(const Member& requester, const Member& receiver);

@@ -79,9 +79,7 @@ RestartHistory RestartPlanner::update_history(const StopCause& cause) const {
 std::optional<MemberAssignment> RestartPlanner::assign_members(RestartHistory history) const {
   const std::vector<int> vacancies = list_unavailable_nodes();
   if (!std::ranges::all_of(vacancies, [&](int index) { return is_lost(index); }) || !is_attempt_fenced()) return {};
-  for (int index = view_.get_node_count(); index < view_.get_member_count(); ++index) {
-    if (!is_available(index) && !is_lost(index)) return std::nullopt;
-  }
+  if (has_undecided_spare()) return std::nullopt;
   // A replacement copies the node's shards, which takes longer than waiting for the remaining links.
   if (!vacancies.empty() && statuses_.is_reconnecting()) return std::nullopt;
   MemberAssignment assignment(context_.options, view_, std::move(history), vacancies, list_candidates());
@@ -109,15 +107,29 @@ std::vector<Member> RestartPlanner::list_suspected_spares() const {
   return spares;
 }
 
+bool RestartPlanner::has_undecided_spare() const {
+  for (int index = view_.get_node_count(); index < view_.get_member_count(); ++index) {
+    if (!is_available(index) && !is_lost(index)) return true;
+  }
+  return false;
+}
+
+std::set<int> RestartPlanner::list_absent_former_hosts() const {
+  std::set<int> slots;
+  for (const auto& [slot, number] : view_.history.former_node_numbers) {
+    if (!view_.find_member(&Member::slot, slot)) slots.insert(slot);
+  }
+  return slots;
+}
+
 bool RestartPlanner::may_lost_node_return() const {
   return std::ranges::any_of(list_unavailable_nodes(),
                              [this](int index) { return context_.options.can_hosts_rejoin || !has_exited(index); });
 }
 
 bool RestartPlanner::may_former_host_return() const {
-  const auto is_absent = [this](const auto& entry) { return !view_.find_member(&Member::slot, entry.first); };
   return may_lost_node_return() || !view_.history.silent_incarnations.empty() ||
-         (context_.options.can_hosts_rejoin && std::ranges::any_of(view_.history.former_node_numbers, is_absent));
+         (context_.options.can_hosts_rejoin && !list_absent_former_hosts().empty());
 }
 
 // Any rank may be as large as the largest so far. A new host may have as little memory as the smallest known one,

@@ -28,6 +28,9 @@ class RestartPlanner {
   std::optional<MemberAssignment> assign_members(RestartHistory history) const;
   // The spares that do not answer, but have been silent too briefly to count as lost.
   std::vector<Member> list_suspected_spares() const;
+  bool has_undecided_spare() const;
+  // The --node-index of each host that has been a node and is no member now.
+  std::set<int> list_absent_former_hosts() const;
   // Whether a node of this attempt may answer again or be rerun.
   bool may_lost_node_return() const;
   // The same for any host that has been a node.

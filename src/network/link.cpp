@@ -5,6 +5,7 @@ namespace {
 
 // Bounds the time that one link keeps the loop from the others.
 constexpr int kMaxReadCountPerEvent = 8;
+constexpr Duration kMinReportedBlockage = std::chrono::seconds(2);
 
 std::size_t count_bytes(std::span<const ByteView> views) {
   std::size_t byte_count = 0;
@@ -32,6 +33,7 @@ MutableByteView Link::append_message(std::size_t byte_count) {
 void Link::adopt_connection(Connection connection) {
   const TimePoint now = Clock::now();
   connector_.reset();
+  if (blockage_meter_) blockage_meter_->record_connection();
   if (protocol_.adopt_connection(connection.identity, connection.keys, now)) {
     close_connection();
     reserved_descriptor_.reset();
@@ -54,6 +56,7 @@ void Link::handle_events(std::uint32_t events) {
 void Link::handle_timer() {
   const TimePoint now = Clock::now();
   is_tcp_stalled_ = socket_ && tcp_stall_detector_.detect_stall(socket_, now);
+  if (blockage_meter_ && now >= blockage_meter_->get_next_sample_time()) measure_blockage(now);
   advance(now);
 }
 
@@ -92,6 +95,19 @@ void Link::close_connection() {
 void Link::update_connector(TimePoint now) {
   if (!protocol_.needs_connection(now, is_tcp_stalled_)) return connector_.reset();
   if (!connector_) connector_ = context_.create_connector(peer_index_, protocol_.get_next_generation());
+  if (!blockage_meter_) blockage_meter_.emplace(now);
+}
+
+void Link::measure_blockage(TimePoint now) {
+  if (protocol_.is_acknowledged()) return blockage_meter_.reset();
+  const OutputState output = socket_ ? read_output_state(socket_) : OutputState();
+  const std::uint64_t written_offset = protocol_.get_written_offset();
+  const std::uint64_t delivered_offset =
+      written_offset - std::min<std::uint64_t>(written_offset, output.unacknowledged_byte_count);
+  blockage_meter_->record_sample(now, {std::max(delivered_offset, protocol_.get_acknowledged_offset()),
+                                       output.has_segments_in_flight, connector_ != nullptr});
+  const Duration blocked_time = blockage_meter_->get_blocked_time();
+  if (blocked_time >= kMinReportedBlockage && context_.on_blocked) context_.on_blocked(peer_index_, blocked_time);
 }
 
 void Link::update_queued_byte_count() {
@@ -103,6 +119,7 @@ void Link::advance(TimePoint now) {
   if (socket_) write_output(now);
   update_queued_byte_count();
   update_connector(now);
+  if (blockage_meter_) timer_.start_no_later_than(blockage_meter_->get_next_sample_time());
   if (const auto deadline = protocol_.get_acknowledgement_deadline()) timer_.start_no_later_than(*deadline);
   if (const auto deadline = protocol_.get_stall_check_time(now)) timer_.start_no_later_than(*deadline);
 }

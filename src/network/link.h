@@ -1,6 +1,7 @@
 // Runs the LinkProtocol for one peer, a node or a rank, over sockets and an event loop.
 #pragma once
 
+#include "network/blockage_meter.h"
 #include "network/connection.h"
 #include "network/link_protocol.h"
 #include "network/link_set.h"
@@ -17,6 +18,7 @@ struct LinkContext {
   ConnectorFactory create_connector;
   LinkSet::MessageHandler message_handler;
   std::size_t read_window_size = FrameReader::kDefaultWindowSize;
+  LinkSetConfig::BlockageHandler on_blocked;  // may be empty
   BufferPool pool;
   LinkCounters counters;
   std::size_t queued_byte_count = 0;
@@ -47,6 +49,7 @@ class Link {
   void write_output(TimePoint now);
   void close_connection();
   void update_connector(TimePoint now);
+  void measure_blockage(TimePoint now);
   void update_queued_byte_count();
   void advance(TimePoint now);
 
@@ -61,6 +64,7 @@ class Link {
   TcpStallDetector tcp_stall_detector_;
   bool is_tcp_stalled_ = false;  // Sampled by the timer.
   std::shared_ptr<void> connector_;
+  std::optional<BlockageMeter> blockage_meter_;  // From the start of a connector until the link works again.
   Timer timer_;
 };
 

@@ -42,6 +42,8 @@ class LinkProtocol {
   // Offsets in the stream of frames.
   std::uint64_t get_end_offset() const { return queue_.get_end_offset(); }
   std::uint64_t get_acknowledged_offset() const { return acknowledged_.offset; }
+  // On the current connection, or 0.
+  std::uint64_t get_written_offset() const { return session_ ? session_->written_offset : 0; }
 
   // Replaces the current connection, unless that has a higher generation or, at the same generation, an initiator
   // with a lower index. Both ends thus keep the same one of two simultaneous connections. Returns whether it did.

@@ -14,7 +14,9 @@ class LinkSet::Implementation {
         context_{loop, std::bind_front(&Implementation::create_connector, this), std::move(handler)},
         links_(config_.node_addresses.size()),
         subscription_(*config_.listener, config_.channel, loop,
-                      [this](Connection connection) { accept_connection(std::move(connection)); }) {}
+                      [this](Connection connection) { accept_connection(std::move(connection)); }) {
+    context_.on_blocked = config_.on_blocked;
+  }
 
   MutableByteView append_message(int node_index, std::size_t byte_count) {
     Link& link = get_or_create_link(node_index);

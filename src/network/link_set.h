@@ -1,8 +1,9 @@
 // Reliable, ordered, exactly-once messages between the nodes of one channel (plane, job and epoch).
 //
 // A link connects on first use, from either end, and reconnects and resumes after a reset, a corrupted frame or a
-// cut. It never gives up: membership decides failures. The peer's LinkSet may be created later than this one, but each
-// node creates at most one per channel. Create, use and destroy a LinkSet on the thread of its loop.
+// cut. It never gives up: it reports a blockage, and membership decides failures. The peer's LinkSet may be created
+// later than this one, but each node creates at most one per channel. Create, use and destroy a LinkSet on the thread
+// of its loop.
 #pragma once
 
 #include <functional>
@@ -17,13 +18,17 @@
 namespace libra {
 
 struct LinkSetConfig {
+  // Runs on the link's thread, twice a second while the network blocks it (see BlockageMeter).
+  using BlockageHandler = std::function<void(int peer_index, Duration blocked_time)>;
+
   Listener* listener = nullptr;  // Outlives the set; may run on another thread.
   Channel channel;
   int node_index = 0;
   std::vector<Address> node_addresses;  // The listener of each node, by node index.
+  BlockageHandler on_blocked;           // May be empty.
 
   LinkSetConfig select_plane(Plane plane) const {
-    return {listener, {plane, channel.job_id, channel.epoch}, node_index, node_addresses};
+    return {listener, {plane, channel.job_id, channel.epoch}, node_index, node_addresses, on_blocked};
   }
 };
 

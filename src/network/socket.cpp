@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <ifaddrs.h>
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 
 #include <cerrno>
 #include <cstring>
@@ -157,6 +158,15 @@ void enable_keepalive(const FileDescriptor& socket) {
 }
 
 bool is_closed_by_peer(const FileDescriptor& socket) { return get_tcp_info(socket).tcpi_state == TCP_CLOSE_WAIT; }
+
+OutputState read_output_state(const FileDescriptor& socket) {
+  int byte_count = 0;
+  ::ioctl(socket.get(), TIOCOUTQ, &byte_count);
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  ::getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return {static_cast<std::size_t>(byte_count), info.tcpi_unacked > 0};
+}
 
 void abort_connection(FileDescriptor& socket) {
   if (socket) enable_reset_on_close(socket);

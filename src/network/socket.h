@@ -40,6 +40,12 @@ void enable_keepalive(const FileDescriptor& socket);
 // Returns whether the peer has ended the connection in order, with FIN rather than a reset.
 bool is_closed_by_peer(const FileDescriptor& socket);
 
+struct OutputState {
+  std::size_t unacknowledged_byte_count = 0;  // written, whether or not the kernel has sent them
+  bool has_segments_in_flight = false;
+};
+OutputState read_output_state(const FileDescriptor& socket);
+
 // Closes `socket` with a reset, which discards its unsent data.
 void abort_connection(FileDescriptor& socket);
 // The same, but its descriptor stays in use, as a duplicate of `substitute`. The result is empty if that fails.

@@ -135,7 +135,9 @@ class PosixWritableFile final : public WritableFile {
 void throw_file_error(const char* verb, const std::string& path) {
   const int number = errno;
   const bool is_full = number == ENOSPC || number == EDQUOT || number == EFBIG;
-  throw_error(is_full ? ErrorClass::kNoSpace : ErrorClass::kIo, "cannot {} {}: {}", verb, path,
+  // A lack of descriptors says nothing about the disk.
+  const ErrorClass other_class = number == EMFILE || number == ENFILE ? ErrorClass::kOther : ErrorClass::kIo;
+  throw_error(is_full ? ErrorClass::kNoSpace : other_class, "cannot {} {}: {}", verb, path,
               std::generic_category().message(number));
 }
 

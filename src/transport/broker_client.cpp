@@ -72,8 +72,12 @@ std::shared_ptr<void> BrokerClient::create_connector(int peer_rank, std::uint64_
   return std::make_shared<AgentConnector>(*this, peer_rank, generation);
 }
 
-void BrokerClient::request_connection(int peer_rank, std::uint64_t generation) const {
-  socket_->send_message(ControlService::kLink, encode(ConnectionRequest{peer_rank, generation}), -1,
+void BrokerClient::report_blockage(int peer_rank, Duration blocked_time) const {
+  request_connection(peer_rank, ConnectionRequest::kCancellation, convert_to_seconds(blocked_time));
+}
+
+void BrokerClient::request_connection(int peer_rank, std::uint64_t generation, double blocked_time_s) const {
+  socket_->send_message(ControlService::kLink, encode(ConnectionRequest{peer_rank, generation, blocked_time_s}), -1,
                         /*should_block=*/false);
 }
 

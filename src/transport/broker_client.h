@@ -19,11 +19,13 @@ class BrokerClient {
 
   // A LinkContext::ConnectorFactory.
   std::shared_ptr<void> create_connector(int peer_rank, std::uint64_t generation);
+  // A LinkSetConfig::BlockageHandler.
+  void report_blockage(int peer_rank, Duration blocked_time) const;
 
  private:
   class AgentConnector;
 
-  void request_connection(int peer_rank, std::uint64_t generation) const;
+  void request_connection(int peer_rank, std::uint64_t generation, double blocked_time_s = 0) const;
   void receive_connection();
   void adopt_connection(ControlMessage message);
   void record_discarded_socket(int peer_rank);

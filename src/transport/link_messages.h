@@ -15,8 +15,9 @@ struct ConnectionRequest {
 
   int peer_rank = 0;
   std::uint64_t generation = kCancellation;
+  double blocked_time_s = 0;  // If positive, the message only reports that the network blocks the link.
 
-  LIBRA_FIELDS(peer_rank, generation)
+  LIBRA_FIELDS(peer_rank, generation, blocked_time_s)
 };
 
 // From the agent, whichever end asked for the connection. The socket is the attachment.

@@ -21,6 +21,7 @@ RankLinkSet::RankLinkSet(AgentConnection& connection, LinkSet::MessageHandler ha
       broker_(connection, loop_,
               [this](int peer_rank) { return links_.contains(peer_rank) ? &links_.at(peer_rank) : nullptr; }),
       context_{loop_, std::bind_front(&BrokerClient::create_connector, &broker_), std::move(handler), kReadWindowSize} {
+  context_.on_blocked = std::bind_front(&BrokerClient::report_blockage, &broker_);
   start_library_thread([this] { run_thread(); });
 }
 

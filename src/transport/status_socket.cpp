@@ -1,10 +1,11 @@
 #include "transport/status_socket.h"
 
 #include <sys/socket.h>
-#include <sys/un.h>
 
 #include <fstream>
 #include <random>
+
+#include "transport/abstract_name.h"
 
 namespace libra {
 namespace {
@@ -16,13 +17,6 @@ std::string get_name_prefix() { return format_text("libra-status/{}/", ::geteuid
 FileDescriptor create_socket() {
   return FileDescriptor(
       check_system_call(::socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | SOCK_NONBLOCK, 0), "socket"));
-}
-
-// `operation` is bind or connect.
-int apply_name(decltype(::connect) operation, int socket, const std::string& name) {
-  sockaddr_un address{.sun_family = AF_UNIX};
-  const std::size_t length = name.copy(address.sun_path + 1, sizeof address.sun_path - 1);
-  return operation(socket, reinterpret_cast<const sockaddr*>(&address), offsetof(sockaddr_un, sun_path) + 1 + length);
 }
 
 std::optional<ControlSocket> require_same_user(FileDescriptor socket) {

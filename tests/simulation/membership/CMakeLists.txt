@@ -11,7 +11,7 @@ function(libra_add_membership_defect name test file)
 endfunction()
 
 libra_add_simulation(membership_simulation membership_simulation_objects diagnosis_test.cpp exit_evidence_test.cpp
-                     idle_route_test.cpp job_boundary_test.cpp job_end_test.cpp join_test.cpp
+                     failure_handling_test.cpp idle_route_test.cpp job_boundary_test.cpp job_end_test.cpp join_test.cpp
                      scenarios_test.cpp vote_record_test.cpp)
 libra_add_membership_defect(without_quorum Invariants proposer.cpp "return twice_count > member_count" "return true"
                             "two rosters for one epoch")

@@ -34,7 +34,8 @@ struct Node {
     segment.emplace(NodeSegment::create({job.placement}));
     supervisor.emplace(loop, job, roster, *segment, processes,
                        RankSupervisor::Handlers{.on_cause = [this](const StopCause& cause) { causes.push_back(cause); },
-                                                .on_ended = [this](const AttemptResult& ended) { result = ended; }});
+                                                .on_ended = [this](const AttemptResult& ended) { result = ended; },
+                                                .on_crash = [](const std::vector<int>& /*ranks*/) {}});
     supervisor->renew_lease({.expiry_time_s = std::numeric_limits<double>::infinity()});
   }
 

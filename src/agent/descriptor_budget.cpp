@@ -1,0 +1,48 @@
+#include "agent/descriptor_budget.h"
+
+#include <sys/resource.h>
+
+#include <algorithm>
+#include <limits>
+
+namespace libra {
+namespace {
+
+constexpr std::int64_t kBaseCount = 32;
+constexpr int kTypicalLinkCount = 32;
+
+std::int64_t read_descriptor_limit() {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  return static_cast<std::int64_t>(std::min<rlim_t>(limit.rlim_cur, std::numeric_limits<int>::max()));
+}
+
+std::int64_t count_shared_descriptors(const JobDescription& job) {
+  const int peer_count = job.get_slot_count() - 1;
+  return kBaseCount + 2 * std::int64_t{peer_count} + std::min(peer_count, kTypicalLinkCount);
+}
+
+// Two pipes and the control socket; the GroupKiller; the staging file and the state that the rank submits.
+std::int64_t count_descriptors_per_rank(const JobDescription& job) {
+  return 3 + (job.max_restarts > 0 ? 1 : 0) + (job.checkpoint_directory.empty() ? 0 : 2);
+}
+
+}  // namespace
+
+void check_descriptor_limit(const JobDescription& job) {
+  int rank_count = 0;
+  for (int index = 0; index < job.placement.get_node_count(); ++index)
+    rank_count = std::max(rank_count, job.placement.get_local_rank_count(index));
+  if (rank_count <= count_affordable_ranks(job)) return;
+  throw_error(
+      ErrorClass::kArgument,
+      "the hard limit on file descriptors (ulimit -Hn) on {} is {}, but {} nodes of up to {} ranks need at least {}",
+      get_host_name(), read_descriptor_limit(), job.get_slot_count(), rank_count,
+      count_shared_descriptors(job) + rank_count * count_descriptors_per_rank(job));
+}
+
+int count_affordable_ranks(const JobDescription& job) {
+  return static_cast<int>((read_descriptor_limit() - count_shared_descriptors(job)) / count_descriptors_per_rank(job));
+}
+
+}  // namespace libra

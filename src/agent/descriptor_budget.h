@@ -1,0 +1,14 @@
+// The file descriptors that an agent needs. Any agent may become the coordinator, which is connected to all others.
+#pragma once
+
+#include "agent/job_description.h"
+
+namespace libra {
+
+// Throws an Error that names the required limit if that of this process is too low for the first attempt.
+void check_descriptor_limit(const JobDescription& job);
+
+// The number of ranks that fit the limit of this process.
+int count_affordable_ranks(const JobDescription& job);
+
+}  // namespace libra

@@ -1,0 +1,29 @@
+"""Networks that pass the heartbeats, but not the data."""
+
+import os
+import signal
+
+import pytest
+
+from support.halo_cluster import HaloCluster
+from support.namespaces import find_namespace_error
+
+NAMESPACE_ERROR = find_namespace_error()
+pytestmark = pytest.mark.skipif(NAMESPACE_ERROR is not None, reason=str(NAMESPACE_ERROR))
+
+
+@pytest.mark.usefixtures("each_network")
+def test_a_host_that_loses_large_packets_is_named(runner, tmp_path):
+    cluster = HaloCluster(runner, tmp_path, 3, 0, "--failure-timeout", 4, "--max-restarts", 0)
+    cluster.network.add_rule(2, "iifname eth0 meta length > 1400 drop")
+    for error in cluster.wait_for_errors(0, timeout_s=90):
+        assert 2 in error.failed_nodes and "from each other" in error.text, error
+
+
+def test_a_restart_replaces_a_host_that_can_make_no_new_connection(runner, tmp_path):
+    cluster = HaloCluster(runner, tmp_path, 3, 1, "--failure-timeout", 4)
+    cluster.network.add_rule(2, "iifname eth0 tcp flags & syn == syn drop")
+    os.kill(cluster.jobs[0].find_rank(0).pid, signal.SIGKILL)
+    cluster.jobs[0].wait_for_output("from each other", timeout_s=90)
+    cluster.jobs[3].wait_for_output("started: ", timeout_s=90)
+    cluster.finish([0, 1, 3])

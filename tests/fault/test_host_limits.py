@@ -1,0 +1,50 @@
+"""Descriptor limits, and a rendezvous port that a dying agent still holds."""
+
+import os
+import re
+import signal
+import socket
+from dataclasses import replace
+
+import pytest
+
+from support.paths import get_tool_path
+from support.supervised import SUPERVISED
+from support.waiting import wait_until
+
+
+def limit_descriptors(count):
+    return ["sh", "-c", f'ulimit -n {count} && exec "$@"', "sh"]
+
+
+def test_a_descriptor_limit_below_the_connections_of_a_coordinator_is_named(runner, rendezvous, key_file):
+    options = ["--nodes", 512, "--node-index", 0, "--rendezvous", rendezvous, "--key-file", key_file]
+    command = [get_tool_path("mpiexec"), *options, "--join-timeout", 1, "true"]
+    result = runner.run_command(*limit_descriptors(1024), *command)
+    assert result.exit_status != 0 and re.search(r"ulimit -Hn.* is 1024.* at least \d+", result.stderr), result.stderr
+
+
+def test_a_descriptor_limit_that_no_save_fits_is_refused_at_the_start(checkpoint_client, runner, tmp_path):
+    client = replace(checkpoint_client, rank_count=45, node_count=1, byte_count=1000)
+    result = runner.run_command(*limit_descriptors(256), *client.create_command("restore save=1"), cwd=tmp_path)
+    assert (result.stdout, "ulimit -Hn" in result.stderr) == ("", True), result
+
+
+def test_survivors_take_no_more_ranks_than_fit_their_descriptors(checkpoint_client, runner, tmp_path):
+    client = replace(checkpoint_client, rank_count=48, node_count=2, byte_count=1000)
+    job = runner.start_command(*limit_descriptors(256), *client.create_command("restore save=1 gate=1"), cwd=tmp_path)
+    job.wait_for_output("save 1 ok", client.rank_count)
+    os.kill(job.find_rank(0).parent_pid, signal.SIGKILL)
+    stderr = job.wait().stderr
+    assert "lack the file descriptors for the ranks of node 0" in stderr and "to resume, run: " in stderr
+
+
+def test_a_rerun_waits_for_the_rendezvous_port_of_an_agent_without_a_launcher(join_job, rendezvous):
+    host, _, port = rendezvous.partition(":")
+    join_job.node_count, join_job.arguments = 2, [SUPERVISED, "identity"]
+    with socket.create_server((host, int(port))):
+        join_job.start_host(0)
+        with pytest.raises(AssertionError, match="expired"):
+            wait_until(lambda: len(join_job.jobs[0].list_processes()) > 1, "an agent on another port", timeout_s=1)
+    join_job.start_host(1)
+    join_job.wait_for_success()
