@@ -3,7 +3,9 @@
 Found by model testers. Cases: `waitall_on_all_peers_hides_deadlock_at_4096_ranks`, `deadlock_with_many_receives_reported_late`.
 
 **Cause.** A report listed 1,024 edges, 4 million per survey at 4,096 ranks. Some ranks then missed the 1.5 s for an answer, and one
-missing answer discarded the round. A rank with millions of requests missed it by itself.
+missing answer discarded the round. With millions of requests the tester guessed the same cause, and so did I: with the longer
+timeout below, the case still took 62 s. A profile showed that the verdict had long been printed, and that `MPI_Waitall` threw and
+caught several exceptions for each request.
 
 **Fix.**
 - A report lists 16 edges, and the rest as ranges of ranks.
@@ -12,7 +14,8 @@ missing answer discarded the round. A rank with millions of requests missed it b
   counts are sums over the candidates, so the answers at hand cannot confirm a subset.
 - A rank that answered slowly from one blocking call gets three times that delay for its next answer, up to 6 s.
 - More than 1,500 cycles are announced in several messages of one round, instead of one message per round.
+- After a failure or a deadlock, the further requests of a call copy the error of the first.
 
-**Tests.** `tests/simulation/deadlock/scripted_reports_test.cpp`.
+**Tests.** `tests/simulation/deadlock/scripted_reports_test.cpp`, `test_the_error_of_many_requests_costs_few_exceptions`.
 
 **Cost.** A cycle through a later edge than the 16th shows the peer, but not the tag and size of the operation.

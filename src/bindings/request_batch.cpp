@@ -96,7 +96,9 @@ void RequestBatch::finish_failed(std::size_t index, RequestEntry& entry, MPI_Sta
   }
   request->mark_error_reported();
   if (!has_job_failure_) throw CallError(*request->get_completion().error, communicator);
-  run_on_communicator(communicator.get(), throw_job_failure);
+  if (errors_.empty()) return run_on_communicator(communicator.get(), throw_job_failure);
+  // All requests have the same error, and an exception for each of millions would take a minute.
+  errors_.emplace_back(finished_count_ - 1, CallError(errors_.front().second));
 }
 
 void RequestBatch::throw_job_failure() {

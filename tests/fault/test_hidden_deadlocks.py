@@ -89,6 +89,12 @@ def test_an_ignored_deadlock_fails_finalize_and_the_job(runner, node_count):
     assert (result.exit_status, result.stdout.count(PAIR_CYCLE)) == (1, 2), result
 
 
+def test_the_error_of_many_requests_costs_few_exceptions(runner):
+    result = runner.run_command(get_program_path("failed_waitall"))
+    failed_count, exception_count = map(int, result.stdout.split())
+    assert failed_count == 1000 and 0 < exception_count < 100
+
+
 @pytest.fixture
 def openmp_program(runner, tmp_path):
     (tmp_path / "main.c").write_text(OPENMP_SOURCE)
