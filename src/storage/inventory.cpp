@@ -24,7 +24,10 @@ void scan_checkpoint(Disk& disk, const std::string& path, SeriesId id, Version v
       series.max_generation = std::max(series.max_generation, attempt->first);
     }
     if (const auto digest = parse_finish_name(name)) series.finished_commands.insert(*digest);
-    if (name == kConfirmationFileName) series.confirmed_versions.insert(version);
+    if (name == kConfirmationFileName) {
+      series.confirmed_versions.insert(version);
+      series.last_marked_version = std::max(series.last_marked_version, version);
+    }
   }
   if (std::find(names.begin(), names.end(), kCommitFileName) == names.end()) {
     series.uncommitted_versions.insert(version);
@@ -72,6 +75,7 @@ void merge_series(SeriesInventory& series, SeriesInventory other) {
   series.uncommitted_versions.merge(other.uncommitted_versions);
   series.confirmed_versions.merge(other.confirmed_versions);
   series.finished_commands.merge(other.finished_commands);
+  series.last_marked_version = std::max(series.last_marked_version, other.last_marked_version);
   series.attempts.merge(other.attempts);
   merge(series.conflict, std::move(other.conflict));
 }

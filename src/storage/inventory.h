@@ -31,7 +31,8 @@ struct SeriesInventory {
   // Those that were confirmed or resumed from, by other evidence than a commit record. An archive has none, since it
   // skips versions.
   std::set<Version> confirmed_versions;
-  Outcome conflict;  // two jobs have committed the same version
+  Version last_marked_version = 0;  // the highest one with a confirmation file
+  Outcome conflict;                 // two jobs have committed the same version
 
   void add_attempt(const AttemptRecord& record);
   void add_commit(CommitRecord record);
@@ -60,7 +61,8 @@ struct SeriesInventory {
 
   LIBRA_FIELDS(example_path, job_ids, started_job_ids, max_generation, void_range, rollbacks, sealed_archives, seals,
                discarded_series, pending_discards, finished_version, may_have_confirmed, commits, damaged_commits,
-               given_up_commits, uncommitted_versions, confirmed_versions, attempts, finished_commands, conflict)
+               given_up_commits, uncommitted_versions, confirmed_versions, last_marked_version, attempts,
+               finished_commands, conflict)
 };
 
 struct Inventory {

@@ -270,6 +270,16 @@ void check_has_last_commit(const NodeOptions& options, const RecoveryPlan& plan)
               *damage, hint);
 }
 
+// A job that had only old or empty disks has voided checkpoints that it could not know of.
+void check_has_no_voided_confirmation(const RecoveryPlan& plan) {
+  const SeriesInventory& series = plan.series;
+  const Version version = series.last_marked_version;
+  if (!plan.checkpoint || version <= plan.checkpoint->version || series.rollbacks.contains(version)) return;
+  throw_error(ErrorClass::kIo,
+              "cannot resume: {} was confirmed, but a job without its disks has resumed from step {}{}",
+              format_checkpoint_name(version), plan.checkpoint->step, format_step_hint(*plan.checkpoint));
+}
+
 void select_checkpoint(const Survey& survey, const NodeOptions& options, RecoveryPlan& plan) {
   const SeriesInventory& series = plan.series;
   if (series.conflict) throw series.conflict->convert_to_error();
@@ -277,6 +287,7 @@ void select_checkpoint(const Survey& survey, const NodeOptions& options, Recover
       plan.rollback.step ? find_version_of_step(series, *plan.rollback.step) : series.get_last_version();
   if (version != 0) plan.select_version(version);
   check_has_last_commit(options, plan);
+  if (is_new_job(survey, options) && !plan.rollback.is_set()) check_has_no_voided_confirmation(plan);
   const bool may_go_back = plan.rollback.is_set() && plan.checkpoint;
   // A running job knows its last checkpoint.
   const bool is_stale = plan.checkpoint && survey.confirmed_version == 0 && may_be_stale(survey, plan.attempt.series);

@@ -211,3 +211,19 @@ def test_the_files_of_a_full_node_outlast_its_exit(client, hosts, disk_faults):
     disk_faults.fail_calls("open_new", "disk3/*/rank-*.tmp", errno.ENOSPC)
     hosts.kill_hosts(1, 2)
     hosts.wait_for_output("restore 1 intact", 8)
+
+
+def test_a_confirmed_checkpoint_that_a_job_on_an_old_disk_has_voided_refuses_the_resume(client, tmp_path):
+    job = client.start_script("restore save=1 gate=1 save=2")
+    job.wait_for_output("save 1 ok", 2)
+    old_client = replace(client, directory=tmp_path / "old")
+    for path in client.directory.glob("node-*/job-*"):
+        shutil.copytree(path, old_client.directory / path.relative_to(client.directory))
+    client.open_gate(1)
+    assert job.wait().exit_status == 0
+    assert old_client.collect_results("restore", "--resume") == ["restore 1 intact"]
+    client.erase_disks(1)
+    (old_client.directory / "node-1").rename(client.directory / "node-1")
+    assert "checkpoint-1-2 was confirmed" in client.get_refusal("--resume")
+    for option in ("--allow-older-checkpoint", "--resume"):
+        assert client.collect_results("restore", option) == ["restore 1 intact"]
