@@ -18,7 +18,7 @@ silent agent only after `--restart-timeout`.
 
 ## Tests
 
-`JobEndScenario.AMinority*` in the membership simulation; `RemoteAgents.TheOutcomeOfAReplacedNode*` and `RemoteAgents.Survivors*` in `agent_group_test.cpp`.
+`JobEndScenario.AMinorityThatReachesTheMajorityEndsOnlyItself` in the membership simulation (a scenario with a healing cut passed without the fix, since simulated messages are not retransmitted); `RemoteAgents.TheOutcomeOfAReplacedNode*` and `RemoteAgents.Survivors*` in `agent_group_test.cpp`.
 
 ## Cost
 

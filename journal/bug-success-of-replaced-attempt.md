@@ -26,6 +26,10 @@ a minority, the job gives up with status 1.
 `job_end_test.cpp` has pauses and cuts at the end, as scenarios and with seeds. The simulated cluster now checks in every test that status 0 comes from the job's last attempt, and
 that no attempt follows it.
 
+That check failed for a few seeds (661 and 7550 of `SeededJobs`): a majority of spares was cut off at the end, later got a proof of the nodes' exits, and ran the job again. On TCP that proof is an orderly close, which
+follows whatever was sent on the connection. So an agent now sends the outcome to its silent neighbors too, and the simulation gives a spare no proof of exit for an agent that ended with 0. This rests on reading; no test on
+real sockets covers it.
+
 ## Cost
 
 One more round of polls and one flood at the end of a job that can restart. A coordinator that is cut off in that round reports 1.

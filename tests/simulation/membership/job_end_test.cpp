@@ -58,13 +58,6 @@ TEST_F(JobEndScenario, RanksThatReturn0AfterAFailureAreRestarted) {
   expect_success(2);
 }
 
-TEST_F(JobEndScenario, AMinorityThatGivesUpDoesNotEndTheJobWhenItsCutHeals) {
-  Cluster& cluster = start_job({.node_count = 3, .should_restart_on_survivors = true, .work_time = 200s});
-  cluster.get_agent(0).ignores_errors = true;
-  cluster.isolate_hosts({2}, 135s);
-  expect_majority_success(2);
-}
-
 TEST_F(JobEndScenario, AMinorityThatReachesTheMajorityEndsOnlyItself) {
   const ClusterConfig config{.node_count = 5, .should_restart_on_survivors = true, .work_time = 200s};
   start_job(config).cut_between({0, 1, 2, 3}, {4}, kForever);
