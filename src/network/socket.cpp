@@ -7,6 +7,7 @@
 
 #include <cerrno>
 #include <cstring>
+#include <fstream>
 #include <memory>
 
 #include "network/socket_address.h"
@@ -56,6 +57,21 @@ bool is_route_source(const Address& address) {
   }
 }
 
+// The kernel selects no port that a connection in TIME_WAIT has, but SO_REUSEADDR lets a socket name one.
+FileDescriptor listen_on_used_port(const Address& address) {
+  int first_port = 1;
+  int last_port = 0;
+  std::ifstream("/proc/sys/net/ipv4/ip_local_port_range") >> first_port >> last_port;
+  for (int port = std::max(first_port, 1); port <= last_port; ++port) {
+    try {
+      return open_listening_socket({address.host, static_cast<std::uint16_t>(port)});
+    } catch (const Error&) {
+      continue;
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 FileDescriptor open_listening_socket(const Address& address) {
@@ -70,7 +86,12 @@ FileDescriptor open_listening_socket(const Address& address) {
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);  // Accepted sockets inherit it.
   select_congestion_control(socket, address);
   if (!is_ipv4(address)) set_option(socket, IPPROTO_IPV6, IPV6_V6ONLY, 0);
-  check_system_call(::bind(socket.get(), &local.storage.generic, local.size), operation);
+  const int status = ::bind(socket.get(), &local.storage.generic, local.size);
+  if (status < 0 && errno == EADDRINUSE && address.port == 0) {
+    if (FileDescriptor reused_socket = listen_on_used_port(address)) return reused_socket;
+    errno = EADDRINUSE;
+  }
+  check_system_call(status, operation);
   check_system_call(::listen(socket.get(), SOMAXCONN), operation);
   return socket;
 }

@@ -65,7 +65,9 @@ bool is_process_frozen(pid_t pid) {
       if (is_cgroup_frozen(mount, membership)) return true;
     }
   }
-  return false;
+  // The wait channel needs no cgroup file system, but in v1 a process that was asleep keeps its previous one.
+  const std::vector<std::string> channel = read_lines(format_text("/proc/{}/wchan", pid));
+  return !channel.empty() && (channel.front() == "do_freezer_trap" || channel.front() == "__refrigerator");
 }
 
 }  // namespace libra

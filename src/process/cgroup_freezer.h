@@ -6,7 +6,7 @@
 
 namespace libra {
 
-// Returns whether a cgroup of the process, or an ancestor of it, is frozen. Returns false if this process cannot read
+// Returns whether a cgroup of the process, or an ancestor of it, is frozen. May miss that if this process cannot read
 // the cgroup's state.
 bool is_process_frozen(pid_t pid);
 

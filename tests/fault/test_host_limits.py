@@ -1,13 +1,16 @@
-"""Descriptor limits, and a rendezvous port that a dying agent still holds."""
+"""Hosts that lack descriptors, ports or a cgroup file system."""
 
 import os
 import re
 import signal
 import socket
+import sys
 from dataclasses import replace
 
 import pytest
 
+from support.freezer import check_frozen_rank_without_cgroup_files
+from support.namespaces import ADMINISTRATION_PATH, find_namespace_error
 from support.paths import get_tool_path
 from support.supervised import SUPERVISED
 from support.waiting import wait_until
@@ -48,3 +51,26 @@ def test_a_rerun_waits_for_the_rendezvous_port_of_an_agent_without_a_launcher(jo
             wait_until(lambda: len(join_job.jobs[0].list_processes()) > 1, "an agent on another port", timeout_s=1)
     join_job.start_host(1)
     join_job.wait_for_success()
+
+
+@pytest.mark.skipif(find_namespace_error() is not None, reason="network namespaces are unavailable")
+def test_a_job_starts_although_every_ephemeral_port_is_in_time_wait(runner):
+    occupy_ports = """
+import socket
+for port in range(40000, 40010):
+    with socket.create_server(("127.0.0.1", port)) as server, socket.socket() as client:
+        client.bind(("127.0.0.1", port + 1000))
+        client.connect(server.getsockname())
+        server.accept()[0].close()
+        client.recv(1)
+"""
+    script = f"""PATH={ADMINISTRATION_PATH} ip link set lo up
+        echo 40000 40009 > /proc/sys/net/ipv4/ip_local_port_range
+        {sys.executable} -c '{occupy_ports}'
+        exec {get_tool_path("mpiexec")} -n 2 echo started"""
+    result = runner.run_command("unshare", "-Urn", "sh", "-ec", script)
+    assert (result.exit_status, result.stdout) == (0, "started\n" * 2), result.stderr
+
+
+def test_a_rank_that_is_frozen_in_cgroup_v2_is_named_without_the_cgroup_files(runner):
+    check_frozen_rank_without_cgroup_files(runner, 2)

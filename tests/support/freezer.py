@@ -5,6 +5,11 @@ import uuid
 from collections.abc import Iterable
 from pathlib import Path
 
+import pytest
+
+from support.job import JobRunner
+from support.paths import get_tool_path
+from support.processes import list_wait_channels
 from support.waiting import wait_until
 
 # The file that controls a cgroup of each version, and its values for frozen and for thawed.
@@ -38,6 +43,12 @@ class Freezer:
             (self.directory / "cgroup.procs").write_text(str(pid))
         self.control_path.write_text(self.frozen_value)
 
+    def is_frozen(self) -> bool:
+        events_path = self.directory / "cgroup.events"
+        return (
+            "frozen 1" in events_path.read_text() if events_path.exists() else "FROZEN" in self.control_path.read_text()
+        )
+
     def thaw_processes(self) -> None:
         self.control_path.write_text(self.thawed_value)
 
@@ -50,3 +61,34 @@ class Freezer:
             return not self.directory.exists()
 
         wait_until(try_removal, f"the removal of {self.directory}")
+
+
+def check_frozen_rank_without_cgroup_files(runner: JobRunner, version: int) -> None:
+    """Checks that an agent which sees no cgroup file system names a rank that is frozen in a sleep before MPI_Init."""
+    prefix = ["unshare", "-m", "sh", "-c", 'mount -t tmpfs none /sys/fs/cgroup && exec "$@"', "sh"]
+    if runner.run_command(*prefix, "true").exit_status != 0:
+        pytest.skip("mount namespaces are unavailable")
+    try:
+        freezer = Freezer(version)
+    except OSError as error:
+        pytest.skip(f"cannot create a cgroup: {error}")
+    try:
+        if not freezer.directory.is_relative_to("/sys/fs/cgroup"):
+            pytest.skip("the cgroup file system is mounted elsewhere")
+        job = runner.start_command(*prefix, get_tool_path("mpiexec"), "-n", 1, "--failure-timeout", 1, "sleep", 1000)
+        pid = job.find_rank(0).pid
+        try:
+            wait_until(lambda: "nanosleep" in "".join(list_wait_channels(pid)), "the sleep", timeout_s=15)
+        except AssertionError:
+            pytest.skip("the kernel shows no wait channels")
+        freezer.freeze_processes([pid])
+        wait_until(freezer.is_frozen, "the freeze")
+        if version == 1 and "nanosleep" not in "".join(list_wait_channels(pid)):
+            pytest.skip("this kernel wakes a process to freeze it")
+        if version == 2 and list_wait_channels(pid) != ["do_freezer_trap"]:
+            pytest.skip("this kernel has inlined its freezer")
+        job.wait_for_output("rank 0 failed: no heartbeat", timeout_s=15)
+    finally:
+        freezer.thaw_processes()
+        runner.kill_jobs()
+        freezer.remove_cgroup()

@@ -1,0 +1,35 @@
+"""Open bugs of failure detection."""
+
+import os
+import signal
+
+import pytest
+
+from support.freezer import check_frozen_rank_without_cgroup_files
+from support.paths import get_program_path, is_sanitized_build
+from support.supervised import SUPERVISED
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="in cgroup v1 only the cgroup files show a frozen sleep")
+def test_a_rank_that_is_frozen_in_cgroup_v1_is_named_without_the_cgroup_files(runner):
+    """K29"""
+    check_frozen_rank_without_cgroup_files(runner, 1)
+
+
+@pytest.mark.skipif(is_sanitized_build(), reason="UBSan and LeakSanitizer open descriptors")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a direct link cannot return to the agent's path")
+def test_a_rank_that_lowers_its_hard_descriptor_limit_survives_a_reset(runner):
+    """K31"""
+    options = ["-n", 2, "--virtual-nodes", 2, "--network", "direct"]
+    result = runner.run_mpiexec(*options, get_program_path("direct_links"), "lowered_descriptor_limit", "reset")
+    assert result.exit_status == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the exit looks like the usual reaction to an interrupt")
+def test_a_rank_that_ends_at_an_interrupt_is_an_error_on_other_nodes(runner, tmp_path):
+    """The remainder of crash_after_interrupt_unreported_on_other_nodes"""
+    script = f"""[ "$LIBRA_RANK" = 1 ] || trap '' TERM; exec {SUPERVISED} run 0 {tmp_path / "stop"}"""
+    job = runner.start_mpiexec("--virtual-nodes", 2, "--grace-period", 3, "sh", "-c", script)
+    job.wait_for_output("ready", 2)
+    os.kill(job.process.pid, signal.SIGTERM)
+    assert "error on 0" in job.wait().stdout
