@@ -41,6 +41,10 @@ void ArchiveStore::remove_seals(const AttemptRecord& attempt, bool was_sealed) {
   const Inventory inventory = scan_records();
   const auto entry = inventory.series.find(attempt.series);
   const SeriesInventory own_series = entry == inventory.series.end() ? SeriesInventory() : entry->second;
+  // The job has already been here, under another spelling of the path.
+  if (!was_sealed && own_series.max_generation == attempt.generation &&
+      own_series.attempts.contains({attempt.generation, attempt.job_id}))
+    return;
   if (own_series.max_generation >= attempt.generation || (was_sealed && own_series.seals.empty()))
     throw_concurrent_use();
   bool is_affected = false;

@@ -262,7 +262,11 @@ void RecoveryProtocol::write_commit_record(Outcome rebuild_failure) {
 
 void RecoveryProtocol::remove_next_seal() {
   if (plan_.archives_to_unseal.empty()) return write_decision(std::nullopt);
-  const std::string directory = plan_.archives_to_unseal.extract(plan_.archives_to_unseal.begin()).value();
+  // The named archive comes first, since another path may lead to it too.
+  const std::string directory = plan_.archives_to_unseal.contains(options_.archive_directory)
+                                    ? options_.archive_directory
+                                    : *plan_.archives_to_unseal.begin();
+  plan_.archives_to_unseal.erase(directory);
   const auto reduce_outcome = [this, directory](Outcome local_failure) {
     context_.reducer.start_round(std::move(local_failure), [this, directory](const Outcome& failure) {
       if (failure && failure->error_class == ErrorClass::kOther)
