@@ -10,6 +10,7 @@
 #include "agent/child_ranks.h"
 #include "agent/exit_timer.h"
 #include "agent/membership_options.h"
+#include "agent/signal_scope.h"
 #include "agent/vote_file.h"
 #include "network/mesh.h"
 #include "process/descriptors.h"
@@ -32,6 +33,8 @@ class Agent : public MembershipHost {
         heartbeat_timer_(loop_, kLauncherHeartbeatInterval, [this](Duration) { send_heartbeat(); }),
         has_shared_stderr_(!options_.task_sockets.empty()),
         processes_(create_rank_processes(options_)),
+        signal_scope_(loop_, job, options_.slot, options_.slurm_daemon_pid, processes_->signal_state,
+                      create_signal_handlers()),
         start_timer_(
             std::in_place, job, 1,
             format_text("mpiexec: the disk of --node-index {} ({}) has stalled for {:g} s in {}; its agent exits\n",
@@ -58,6 +61,7 @@ class Agent : public MembershipHost {
       loop_.run_once();
       if (std::exchange(should_join_next_job_, false) && !outcome_) restart_membership();
     }
+    signal_scope_.handle_job_end();
     attempt_.reset();
     if (is_launcher_closed_ && !outcome_) return;
     if (outcome_ && outcome_->exit_status == 0 && checkpoint_service_) checkpoint_service_->handle_job_success();
@@ -106,6 +110,7 @@ class Agent : public MembershipHost {
 
   void start_attempt(const Roster& roster, int node_index) override {
     is_standing_by_ = false;
+    signal_scope_.handle_attempt_start(node_index, static_cast<int>(roster.nodes.size()));
     if (roster.restart_count > 0) {
       const std::string text =
           format_text("{}\nrestarting the job (restart {})", roster.restart_text, roster.restart_count);
@@ -132,8 +137,10 @@ class Agent : public MembershipHost {
   }
 
   void deliver_notice(ByteView notice) override {
-    post_attempt_command(
-        [this, cause = decode<StopCause>(notice)] { attempt_ ? attempt_->handle_remote_exit(cause) : void(); });
+    post_attempt_command([this, value = decode<Notice>(notice)] {
+      if (const auto* report = std::get_if<SignalReport>(&value)) return signal_scope_.handle_report(*report);
+      if (attempt_) attempt_->handle_remote_exit(std::get<StopCause>(value));
+    });
   }
 
   void handle_checkpoint(const CheckpointSummary& checkpoint) override {
@@ -159,6 +166,21 @@ class Agent : public MembershipHost {
   std::unique_ptr<RankProcesses> create_rank_processes(const AgentOptions& options) {
     if (!options.task_sockets.empty()) return std::make_unique<AttachedRanks>(loop_, options.task_sockets);
     return std::make_unique<ChildRanks>(loop_, job_, options.rank_descriptor_limit, create_input_handlers());
+  }
+
+  SignalScope::Handlers create_signal_handlers() {
+    return {.on_user_signal =
+                [this](int signal_number) {
+                  if (attempt_) return attempt_->get_ranks().send_signal(signal_number);
+                  processes_->signal_state.pending_signals[signal_number] = Clock::now();
+                },
+            .broadcast_report =
+                [this](const SignalReport& report) { membership_->broadcast_notice(encode(Notice(report))); },
+            .on_interrupt =
+                [this](const StopCause& cause) {
+                  membership_->report_cause(cause);
+                  post_attempt_command([this] { attempt_ ? attempt_->report_result_if_complete() : void(); });
+                }};
   }
 
   RankInput::Handlers create_input_handlers() {
@@ -248,10 +270,11 @@ class Agent : public MembershipHost {
   void handle_request(const InputReply& reply) { processes_->handle_input_reply(reply); }
 
   void handle_request(const InterruptRequest& request) {
-    membership_->report_cause({StopKind::kInterrupt, request.exit_status, request.text});
+    signal_scope_.handle_launcher_interrupt({StopKind::kInterrupt, request.exit_status, request.text});
   }
 
   void handle_request(const SignalRequest& request) {
+    if (is_user_signal(request.signal_number)) return signal_scope_.handle_launcher_signal(request.signal_number);
     if (request.is_job_wide && (request.signal_number == SIGSTOP || request.signal_number == SIGCONT))
       is_suspended_ = request.signal_number == SIGSTOP;
     if (attempt_) attempt_->get_ranks().send_signal(request.signal_number, request.is_job_wide);
@@ -265,6 +288,7 @@ class Agent : public MembershipHost {
   ObserverTimer heartbeat_timer_;
   bool has_shared_stderr_;  // with the launchers of the other nodes
   std::unique_ptr<RankProcesses> processes_;
+  SignalScope signal_scope_;
   std::optional<ExitTimer> start_timer_;  // until the first reads of the disk have returned
   Listener listener_;
   Mesh mesh_;
@@ -300,6 +324,7 @@ void send_heartbeats(const std::stop_token& stop, int pipe) {
 }  // namespace
 
 void run_agent(const JobDescription& job, AgentOptions options, DuplexDescriptors launcher) {
+  block_signals(list_job_signals({get_relay_signal()}));
   const FileDescriptor heartbeat_pipe(::fcntl(launcher.write_end.get(), F_DUPFD_CLOEXEC, 0));
   std::jthread heartbeat_thread;
   std::optional<ExitTimer> exit_timer;

@@ -25,6 +25,7 @@ struct AgentOptions {
   rlim_t rank_descriptor_limit = 0;
   // By local index, the sockets of ranks that a foreign launcher has started. Empty if the agent starts the ranks.
   std::vector<int> task_sockets;
+  pid_t slurm_daemon_pid = 0;  // the slurmstepd that has started this agent's relay, if any
 };
 
 // Returns when the job has ended or the launcher has closed `launcher`. The process must have no other thread.

@@ -4,6 +4,7 @@
 #include <csignal>
 
 #include "process/descriptors.h"
+#include "process/environment.h"
 #include "process/process_tree.h"
 
 namespace libra {
@@ -13,6 +14,12 @@ AttachedRanks::Task::Task(FileDescriptor descriptor)
 
 AttachedRanks::AttachedRanks(EventLoop& loop, const std::vector<int>& sockets) : loop_(loop) {
   for (const int socket : sockets) tasks_.emplace_back(FileDescriptor(socket));
+  if (!find_variable("SLURM_JOB_ID")) return;
+  suspension_.emplace(loop, [this] {
+    const auto task =
+        std::ranges::find_if(tasks_, [](const Task& other) { return other.exit_watch && !other.is_stopped; });
+    return task != tasks_.end() && is_process_stopped(task->pid);
+  });
 }
 
 void AttachedRanks::start_rank(RankStart start, RankHandlers handlers) {
@@ -31,7 +38,10 @@ void AttachedRanks::start_rank(RankStart start, RankHandlers handlers) {
 
 // The pid is 0 if the rank runs in another PID namespace.
 void AttachedRanks::send_signal(int local_index, int signal_number) {
-  if (tasks_[local_index].pid > 0) ::kill(tasks_[local_index].pid, signal_number);
+  Task& task = tasks_[local_index];
+  if (task.is_stopped) return;
+  task.is_stopped = signal_number == SIGKILL;
+  if (task.pid > 0) ::kill(task.pid, task.is_stopped ? SIGSTOP : signal_number);
 }
 
 // The foreign launcher owns the descendants.
@@ -43,7 +53,9 @@ void AttachedRanks::signal_all_processes(int signal_number) {
 
 bool AttachedRanks::has_active_process() const { return std::ranges::any_of(tasks_, is_active); }
 
-bool AttachedRanks::is_active(const Task& task) { return task.exit_watch && !is_process_dumping_core(task.pid); }
+bool AttachedRanks::is_active(const Task& task) {
+  return task.exit_watch && !task.is_stopped && !is_process_dumping_core(task.pid);
+}
 
 void AttachedRanks::kill_remaining_processes() {
   signal_all_processes(SIGKILL);

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "agent/rank_processes.h"
+#include "agent/slurm_suspension.h"
 #include "network/event_loop.h"
 #include "transport/control_socket.h"
 
@@ -11,6 +12,9 @@ namespace libra {
 
 // Ranks that a foreign launcher has started and that wait in MPI_Init (see transport/foreign_launcher.h). They serve
 // one attempt. A rank has exited when it closes its socket.
+//
+// A foreign launcher kills the agent once the tasks of its node have ended, and reports the signal of a killed task as
+// the job's status. So SIGKILL only stops a rank here, and the helper ends it after the job's last copy.
 class AttachedRanks : public RankProcesses {
  public:
   // Takes ownership of `sockets`, which is ordered by local index.
@@ -22,6 +26,7 @@ class AttachedRanks : public RankProcesses {
   void signal_all_processes(int signal_number) override;
   bool has_active_process() const override;
   void kill_remaining_processes() override;
+  bool is_job_suspended() const override { return suspension_ && suspension_->is_suspended(); }
 
  private:
   struct Task {
@@ -30,12 +35,14 @@ class AttachedRanks : public RankProcesses {
     ControlSocket socket;
     pid_t pid;
     std::optional<Watch> exit_watch;  // while the rank runs
+    bool is_stopped = false;          // in place of SIGKILL
   };
 
   static bool is_active(const Task& task);
 
   EventLoop& loop_;
   std::deque<Task> tasks_;
+  std::optional<SlurmSuspension> suspension_;
 };
 
 }  // namespace libra

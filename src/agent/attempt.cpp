@@ -44,7 +44,8 @@ Attempt::Attempt(const AgentContext& agent, Roster roster, int node_index)
       segment_(NodeSegment::create(create_node_configuration(agent.job, roster_, node_index))),
       link_broker_(agent.loop, segment_, links_),
       early_exit_detector_(
-          agent.loop, segment_, [this](const StopCause& cause) { agent_.membership.broadcast_notice(encode(cause)); },
+          agent.loop, segment_,
+          [this](const StopCause& cause) { agent_.membership.broadcast_notice(encode(Notice(cause))); },
           [this](const StopCause& cause) { agent_.membership.report_cause(cause); }),
       ranks_(agent.loop, agent.job, roster_, segment_, agent.processes, create_rank_handlers()),
       deadlock_service_(agent.loop, segment_, links_, create_deadlock_handlers()) {
@@ -212,7 +213,7 @@ void Attempt::handle_ranks_ended(AttemptResult result) {
 // A job that ends by itself leaves a checkpoint with its full redundancy.
 void Attempt::report_result_if_complete() {
   if (host_failure_ && have_ranks_ended_) return agent_.leave_job(*host_failure_);
-  if (!result_) return;
+  if (!result_ || agent_.processes.signal_state.is_scope_undecided) return;
   if (redundancy_ && redundancy_->is_repairing && !is_stopping_) return;
   agent_.membership.handle_attempt_ended(*std::exchange(result_, std::nullopt));
 }

@@ -12,9 +12,13 @@
 #include "agent/early_exit_detector.h"
 #include "agent/link_broker.h"
 #include "agent/rank_supervisor.h"
+#include "agent/signal_scope.h"
 #include "membership/membership.h"
 
 namespace libra {
+
+// What agents broadcast. A StopCause is a rank's exit before MPI_Init.
+using Notice = std::variant<StopCause, SignalReport>;
 
 // The parts of the agent that outlive an attempt.
 struct AgentContext {
@@ -40,6 +44,7 @@ class Attempt {
   void handle_remote_exit(const StopCause& cause) { early_exit_detector_.handle_remote_exit(cause); }
   void handle_checkpoint_acknowledged(std::uint64_t version);
   std::vector<int> list_linked_nodes() const;
+  void report_result_if_complete();
   RankSupervisor& get_ranks() { return ranks_; }
 
  private:
@@ -57,7 +62,6 @@ class Attempt {
   std::string format_status(std::vector<WaitReport> reports) const;
   void print_job_message(const std::string& text) const;
   void handle_ranks_ended(AttemptResult result);
-  void report_result_if_complete();
   void end_storage_attempt() const;
 
   AgentContext agent_;

@@ -6,6 +6,7 @@
 #include "affinity/hardware_topology.h"
 #include "agent/host_sharing.h"
 #include "agent/library_selection.h"
+#include "agent/slurm_task_variables.h"
 #include "base/rank_list.h"
 #include "process/cgroup_freezer.h"
 #include "process/descriptors.h"
@@ -46,7 +47,7 @@ ChildRanks::ChildRanks(EventLoop& loop, const JobDescription& job, rlim_t descri
       descriptor_limit_(descriptor_limit),
       input_handlers_(std::move(input_handlers)),
       environment_(copy_environment()),
-      child_signal_reader_(loop, {SIGCHLD}, [this](int) { reap_children(); }),
+      child_signal_reader_(loop, {SIGCHLD}, [this](const SignalEvent&) { reap_children(); }),
       spawner_(loop) {
   become_subreaper();
 }
@@ -100,6 +101,9 @@ SpawnOptions ChildRanks::create_spawn_options(const Launch& launch, const Progra
 
 Environment ChildRanks::create_environment(const RankStart& start, int program_index) const {
   Environment environment = environment_;
+  set_slurm_task_variables(
+      {start.segment.get_first_rank() + start.local_index, start.local_index, job_.placement.get_rank_count()},
+      environment);
   for (const auto& [name, value] : job_.programs[program_index].environment) environment[name] = value;
   for (const auto& [name, value] :
        {std::pair{"LIBRA_RANK", start.segment.get_first_rank() + start.local_index},

@@ -42,7 +42,7 @@ class HeartbeatMonitor {
   void observe_ranks(Duration observed_time);
   void observe_rank(int local_index, Observation& observation, Duration observed_time) const;
   std::optional<RankExit> find_slow_exit(int local_index, const Observation& observation) const;
-  bool is_silence_counted() const { return !is_suspended_ && lease_.is_valid(); }
+  bool is_silence_counted() const { return !is_suspended_ && !processes_.is_job_suspended() && lease_.is_valid(); }
   Duration get_heartbeat_interval() const;
   void report_silent_ranks(Duration silence);
 

@@ -37,6 +37,11 @@ std::string RankExit::describe(RankPhase phase) const {
   return describe_exit(*wait_status) + (!is_crash() && phase == RankPhase::kRunning ? " without MPI_Finalize" : "");
 }
 
+pid_t find_mpi_process(pid_t root_pid, const RankStatus& status) {
+  const pid_t reported_pid = get_reported_pid(status);
+  return reported_pid == 0 ? 0 : find_process(root_pid, reported_pid);
+}
+
 std::optional<RankExit> find_exit_in_progress(pid_t root_pid, const RankStatus& status) {
   const pid_t reported_pid = get_reported_pid(status);
   const pid_t pid = reported_pid == 0 ? root_pid : find_process(root_pid, reported_pid);

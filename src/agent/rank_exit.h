@@ -23,6 +23,9 @@ struct RankExit {
 
 // In these, `root_pid` is the process that was started as the rank, which may be a wrapper script.
 
+// Returns the process that is between MPI_Init and MPI_Finalize, or 0.
+pid_t find_mpi_process(pid_t root_pid, const RankStatus& status);
+
 // Finds a core dump or, between MPI_Init and MPI_Finalize, any exit that has begun.
 std::optional<RankExit> find_exit_in_progress(pid_t root_pid, const RankStatus& status);
 

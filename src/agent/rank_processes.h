@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "agent/launcher_protocol.h"
+#include "agent/node_signal_state.h"
 #include "agent/rank_size_meter.h"
 #include "transport/control_socket.h"
 #include "transport/node_segment.h"
@@ -42,9 +43,12 @@ class RankProcesses {
   virtual bool has_active_process() const = 0;
   // Kills what remains of the ranks and their descendants, like signal_all_processes. No handler runs afterwards.
   virtual void kill_remaining_processes() = 0;
+  // Whether another launcher has stopped the ranks of all nodes.
+  virtual bool is_job_suspended() const { return false; }
   // Only ranks whose stdin comes from the launcher request input.
   virtual void handle_input_reply(const InputReply& /*reply*/) {}
 
+  NodeSignalState signal_state;
   RankSizeMeter size_meter;
   bool has_started_rank = false;
 };

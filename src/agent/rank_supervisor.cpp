@@ -4,6 +4,7 @@
 #include <csignal>
 
 #include "base/rank_list.h"
+#include "process/job_signals.h"
 #include "process/process_tree.h"
 #include "runtime/output_flush.h"
 
@@ -18,11 +19,6 @@ constexpr Duration kKillPollInterval = std::chrono::milliseconds(20);
 constexpr int kStartFailureStatus = 127;
 // A node's result must fit one message of the mesh. The job prints fewer texts than fit this size.
 constexpr std::size_t kMaxFatalTextSize = 256 * kKiB;
-
-// A batch system or a terminal sends these to all processes, so they may reach a rank before mpiexec.
-bool is_termination_signal(int signal_number) {
-  return signal_number == SIGTERM || signal_number == SIGINT || signal_number == SIGHUP;
-}
 
 void add_fatal_error(std::vector<FatalError>& errors, const TerminationNotice& notice, int rank) {
   std::size_t text_size = notice.text.size();
@@ -47,6 +43,7 @@ RankSupervisor::RankSupervisor(EventLoop& loop, const JobDescription& job, const
       heartbeat_monitor_(loop, segment, processes, lease_, convert_to_duration(job.failure_timeout_s),
                          {std::bind_front(&RankSupervisor::handle_silence, this),
                           std::bind_front(&RankSupervisor::handle_slow_exit, this)}),
+      signals_(loop, segment, processes, running_ranks_, std::bind_front(&RankSupervisor::finish_exit, this)),
       start_timer_(loop, [this] { start_next_rank(); }),
       kill_timer_(loop, [this] { kill_ranks(); }),
       abort_timer_(loop, [this] { kill_ranks_once_flushed(); }),
@@ -98,6 +95,7 @@ void RankSupervisor::handle_start(int local_index) {
   if (is_suspended_) processes_.send_signal(local_index, SIGSTOP);
   if (local_index + 1 < segment_.get_local_rank_count()) return start_timer_.start_after({});
   start_state_ = StartState::kOver;
+  signals_.handle_start_end();
 }
 
 // The job can continue without a replacement host that cannot run the program.
@@ -129,6 +127,7 @@ void RankSupervisor::stop_ranks(const StopCause& cause) {
   } else if (cancel_start(); cause.kind == StopKind::kInterrupt && signal_number > 0) {
     send_signal(signal_number);
     send_signal(SIGCONT, true);
+    delay += signals_.get_delivery_delay();
   } else {
     delay = kAbortDelay + kOutputFlushTimeout;
     abort_timer_.start_no_later_than(Clock::now() + kAbortDelay);
@@ -151,6 +150,11 @@ void RankSupervisor::send_signal(int signal_number, bool is_job_wide) {
   }
   if (signal_number == SIGKILL) return processes_.signal_all_processes(SIGKILL);
   if (signal_number == SIGCONT && !lease_.is_valid()) return lease_.continue_after_renewal();
+  if (is_user_signal(signal_number) && (start_state_ != StartState::kOver || segment_.has_failure())) {
+    processes_.signal_state.pending_signals[signal_number] = Clock::now();
+    if (start_state_ != StartState::kOver) return;
+  }
+  if (signal_number != SIGSTOP && signal_number != SIGCONT) return signals_.send_signal(signal_number);
   for (const int local_index : running_ranks_) processes_.send_signal(local_index, signal_number);
 }
 
@@ -174,6 +178,11 @@ void RankSupervisor::handle_termination(int local_index, const TerminationNotice
 }
 
 void RankSupervisor::handle_exit(int local_index, std::optional<int> wait_status) {
+  if (!signals_.defer_exit(local_index, wait_status)) finish_exit(local_index, wait_status);
+}
+
+void RankSupervisor::finish_exit(int local_index, std::optional<int> wait_status) {
+  if (has_ended_) return;
   running_ranks_.erase(local_index);
   heartbeat_monitor_.remove_rank(local_index);
   lease_.remove_rank(local_index);
@@ -196,7 +205,13 @@ void RankSupervisor::report_exit(int local_index, const RankExit& rank_exit) {
   if (result_.exit_status == 0) result_.exit_status = exit_status;
   const bool is_expected = kill_deadline_ || terminated_ranks_.contains(local_index);
   if (!is_expected && (rank_exit.is_crash() || phase != RankPhase::kFinalized)) {
-    if (phase == RankPhase::kBeforeInit && rank_exit.wait_status == 0) {
+    if (const int signal_number = signals_.find_fatal_signal(local_index, exit_status);
+        signal_number && !is_stopping_) {
+      StopCause cause = create_failure({local_index}, get_signal_exit_status(signal_number),
+                                       format_text("killed by the forwarded signal {}", signal_number));
+      cause.kind = StopKind::kAbort;
+      handlers_.on_cause(std::move(cause));
+    } else if (phase == RankPhase::kBeforeInit && rank_exit.wait_status == 0) {
       handlers_.on_early_exit(create_failure({local_index}, 1, "exited with status 0 before MPI_Init"));
     } else {
       report_failure(create_failure({local_index}, std::max(exit_status, 1), rank_exit.describe(phase)),
@@ -213,7 +228,8 @@ void RankSupervisor::handle_silence(const std::vector<int>& local_indices, Durat
   check_for_end();
 }
 
-// A program may end at a signal that mpiexec has passed on, and abort at the error of another rank's failure.
+// A program may end at a signal that mpiexec has passed on or that a batch system sends to all processes, and abort at
+// the error of another rank's failure.
 bool RankSupervisor::is_own_crash(const RankExit& rank_exit) const {
   const int signal_number = rank_exit.get_exit_status() - get_signal_exit_status(0);
   return rank_exit.is_crash() && rank_exit.wait_status && !sent_signals_.contains(signal_number) &&

@@ -9,6 +9,7 @@
 #include "agent/job_description.h"
 #include "agent/rank_channel.h"
 #include "agent/rank_processes.h"
+#include "agent/rank_signals.h"
 
 namespace libra {
 
@@ -58,6 +59,7 @@ class RankSupervisor {
   void handle_message(int local_index, ControlMessage message);
   void handle_termination(int local_index, const TerminationNotice& notice);
   void handle_exit(int local_index, std::optional<int> wait_status);
+  void finish_exit(int local_index, std::optional<int> wait_status);
   void handle_slow_exit(int local_index, const RankExit& rank_exit);
   void report_exit(int local_index, const RankExit& rank_exit);
   void handle_silence(const std::vector<int>& local_indices, Duration silence);
@@ -91,6 +93,7 @@ class RankSupervisor {
   bool was_stopped_before_finalize_ = false;
   std::optional<TimePoint> kill_deadline_;  // set once the ranks have been killed
   bool has_ended_ = false;
+  RankSignals signals_;
   Timer start_timer_;
   Timer kill_timer_;
   Timer abort_timer_;

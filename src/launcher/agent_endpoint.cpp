@@ -9,10 +9,12 @@
 #include <cstring>
 #include <fstream>
 #include <memory>
+#include <set>
 #include <thread>
 
 #include "launcher/host_list.h"
 #include "network/socket.h"
+#include "process/command_output.h"
 #include "transport/abstract_name.h"
 
 namespace libra {
@@ -76,6 +78,25 @@ bool try_rendezvous_port(AgentOptions& agent, const Address& address, const File
   return false;
 }
 
+// Returns this host's address on the route to the other nodes of the allocation, or loopback if all nodes are this
+// host.
+Address find_allocation_address() {
+  const std::string node_list = find_variable("SLURM_JOB_NODELIST").value_or("");
+  const std::vector<std::string> names =
+      split_text(read_command_output({"sinfo", "--all", "--noheader", "--Node", "--format=%o", "--nodes=" + node_list})
+                     .value_or(""),
+                 " \n");
+  if (std::set(names.begin(), names.end()).size() == 1) return create_loopback_address();
+  for (const std::string& name : names) {
+    try {
+      if (const Address address = resolve_host(name, 1); !is_loopback(address)) return find_local_address(address);
+    } catch (const Error&) {
+      break;  // Each further name could take a resolver's timeout.
+    }
+  }
+  return find_external_address();
+}
+
 }  // namespace
 
 Endpoint open_endpoint(const Address& address) {
@@ -118,11 +139,17 @@ Address find_launch_address() {
   if (const auto launch_host = find_variable("SLURM_LAUNCH_NODE_IPADDR")) {
     const Address address = resolve_host(*launch_host, 0);
     // srun can reach its own node through loopback, which the other nodes cannot use.
-    if (!is_loopback(address) || find_variable("SLURMD_NODENAME") != get_host_name()) return address;
-  } else if (const auto fields = split_text(find_variable("SSH_CONNECTION").value_or(""), " "); !fields.empty()) {
-    return resolve_host(fields.front(), 0);
+    return is_loopback(address) ? find_allocation_address() : address;
   }
-  return find_external_address();
+  const std::vector<std::string> fields = split_text(find_variable("SSH_CONNECTION").value_or(""), " ");
+  return fields.empty() ? find_external_address() : resolve_host(fields.front(), 0);
+}
+
+// The client of a login through a tunnel is on loopback.
+Address find_task_address() {
+  const Address address = find_launch_address();
+  if (is_loopback(address) && !find_variable("SLURM_LAUNCH_NODE_IPADDR")) return find_external_address();
+  return find_local_address(address);
 }
 
 }  // namespace libra

@@ -19,4 +19,7 @@ Address find_external_address();
 // Returns the address of the host that started this process through srun or ssh, or else an address of this host.
 Address find_launch_address();
 
+// Returns an address under which the tasks that a foreign launcher has started on other hosts can reach this one.
+Address find_task_address();
+
 }  // namespace libra

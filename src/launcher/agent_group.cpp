@@ -106,13 +106,29 @@ void AgentGroup::observe_agents(Duration observed_time) {
   }
   if (is_job_over()) interrupt_late_agents(observed_time);
   const auto is_lost = [&](const AgentState& agent) {
-    return agent.pid == 0 && (agent.is_closed || agent.silence > remote_timeout);
+    return agent.pid == 0 && (agent.is_closed || agent.has_relay_exited || agent.silence > remote_timeout);
   };
   if (!has_ended_ && std::ranges::all_of(agents_, is_lost) && (has_outcome_ || has_heard_all_agents())) {
-    kill_agents(
-        {1, format_text("every remaining node has been unreachable for {:.0f} s", convert_to_seconds(remote_timeout))});
+    for (AgentState& agent : agents_) {
+      if (has_outcome_ && agent.has_relay_exited && !agent.has_exited()) abandon_agent(agent);
+    }
+    kill_agents(describe_loss_of_all_agents(remote_timeout));
   }
   check_for_end();
+}
+
+JobOutcome AgentGroup::describe_loss_of_all_agents(Duration timeout) const {
+  const auto has_ended = [](const AgentState& agent) { return agent.is_closed || agent.has_relay_exited; };
+  return add_resume_hint(
+      {1, std::ranges::all_of(agents_, has_ended)
+              ? "the agents of all nodes have been killed"
+              : format_text("every remaining node has been unreachable for {:.0f} s", convert_to_seconds(timeout))});
+}
+
+JobOutcome AgentGroup::add_resume_hint(JobOutcome outcome) const {
+  const std::string resume_hint = job_.format_resume_hint(is_checkpoint_known_);
+  if (!resume_hint.empty()) outcome.text += '\n' + resume_hint;
+  return outcome;
 }
 
 bool AgentGroup::is_last_attempt_node(const AgentState& agent) const {
@@ -176,8 +192,7 @@ void AgentGroup::check_for_end() {
   has_ended_ = true;
   record_loss(agents_.front(), 1, "exited without a result");
   // An agent's exit can be reaped before its CheckpointNotice is read, so the hint is added only now.
-  const std::string resume_hint = job_.format_resume_hint(is_checkpoint_known_);
-  if (!resume_hint.empty()) loss_outcome_->text += '\n' + resume_hint;
+  loss_outcome_ = add_resume_hint(*loss_outcome_);
   handlers_.on_ended(add_archive_failure(select_outcome().value_or(fallback_outcome_.value_or(*loss_outcome_))));
 }
 

@@ -35,6 +35,8 @@ class AgentGroup {
   void signal_agents(int signal_number) const;
   // Returns whether `pid` is an agent.
   bool handle_child_exit(pid_t pid, int wait_status);
+  // The relay of a remote agent has provably exited.
+  void handle_relay_exit(int agent_index) { agents_[agent_index].has_relay_exited = true; }
   // Kills the agents and ends the group. An outcome that an agent has reported takes precedence over `outcome`.
   void kill_agents(const JobOutcome& outcome);
 
@@ -51,6 +53,7 @@ class AgentGroup {
     std::optional<MessageStream> stream;
     bool has_sent_message = false;
     bool is_closed = false;
+    bool has_relay_exited = false;
     Duration silence{};
     std::uint64_t restart_epoch = 0;  // of the last restart in which it was a node
     std::optional<JobOutcome> outcome;
@@ -72,6 +75,8 @@ class AgentGroup {
   void record_loss(const AgentState& agent, int exit_status, const std::string& reason);
   static void kill_agent(AgentState& agent);
   void check_for_end();
+  JobOutcome describe_loss_of_all_agents(Duration timeout) const;
+  JobOutcome add_resume_hint(JobOutcome outcome) const;
   std::optional<JobOutcome> select_outcome() const;
   JobOutcome add_archive_failure(JobOutcome outcome) const;
 

@@ -59,6 +59,11 @@ void AgentRelay::set_launcher_reachable(bool is_reachable) {
   log_diagnostic();
 }
 
+bool AgentRelay::is_output_unanswered() const {
+  return std::max(output_sender_.get_unanswered_time(), error_sender_.get_unanswered_time()) >
+         get_launcher_silence_timeout(job_);
+}
+
 bool AgentRelay::is_finished() const {
   if (is_launcher_reachable_) return control_sender_.is_finished();
   return has_agent_exited_ && output_sender_.has_read_end() && error_sender_.has_read_end();

@@ -17,6 +17,8 @@ class AgentRelay {
   // Runs every kRelayRetryInterval.
   void handle_tick();
   void set_launcher_reachable(bool is_reachable);
+  // A path can lose the large packets of the output and still carry all others.
+  bool is_output_unanswered() const;
   // Returns whether the agent has exited and all that it wrote is with the launcher or in the log.
   bool is_finished() const;
   // Whether the job has ended on this node with output that the launcher has not acknowledged.

@@ -1,7 +1,9 @@
 #include "launcher/attached_launch.h"
 
+#include <poll.h>
 #include <sodium.h>
 
+#include <csignal>
 #include <filesystem>
 #include <fstream>
 
@@ -14,11 +16,14 @@
 #include "launcher/task_gathering.h"
 #include "network/socket.h"
 #include "process/descriptors.h"
+#include "process/process_tree.h"
 #include "transport/control_socket.h"
 #include "transport/foreign_launcher.h"
 
 namespace libra {
 namespace {
+
+constexpr Duration kTaskExitTimeout = std::chrono::seconds(2);
 
 int read_count_variable(const std::string& name) { return parse_count(name, find_variable(name).value_or(""), 0); }
 
@@ -40,8 +45,7 @@ JobDescription read_job_options() {
 void publish_job(PmiClient& pmi, const JobDescription& job, AgentOptions& agent) {
   agent.key = generate_job_key();
   const int node_count = job.placement.get_node_count();
-  agent.endpoint =
-      open_endpoint(node_count == 1 ? create_loopback_address() : find_local_address(find_launch_address()));
+  agent.endpoint = open_endpoint(node_count == 1 ? create_loopback_address() : find_task_address());
   std::array<char, 2 * sizeof(JobKey) + 1> key_text{};
   pmi.put_value("libra-key",
                 ::sodium_bin2hex(key_text.data(), key_text.size(), agent.key.bytes.data(), sizeof(JobKey)));
@@ -73,6 +77,31 @@ void pass_barrier(PmiClient& pmi, const JobDescription& job, int rank, const Con
                                    {"LIBRA_APPNUM", program_index}});
 }
 
+bool wait_for_event(const ControlSocket& socket, short event, TimePoint deadline) {
+  const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(std::max(deadline - Clock::now(), Duration()));
+  pollfd request{socket.get_descriptor(), event, 0};
+  return ::poll(&request, 1, static_cast<int>(timeout.count())) > 0;
+}
+
+// The agent has only stopped the ranks that it would have killed (see agent/attached_ranks.h). The others have shut
+// down their sockets.
+void end_stopped_tasks(std::vector<FileDescriptor> task_sockets, int exit_status) {
+  std::vector<std::pair<ControlSocket, pid_t>> remaining_tasks;
+  for (FileDescriptor& descriptor : task_sockets) {
+    ControlSocket socket(std::move(descriptor));
+    if (wait_for_event(socket, POLLHUP, Clock::now())) continue;
+    const pid_t pid = get_peer_credentials(socket.get_descriptor()).pid;
+    const bool is_exiting = wait_for_event(socket, POLLRDHUP, Clock::now());
+    if (!is_exiting) send_setup(socket, exit_status);
+    if (pid > 0) ::kill(pid, SIGCONT);
+    if (!is_exiting && pid > 0) remaining_tasks.emplace_back(std::move(socket), pid);
+  }
+  const TimePoint deadline = Clock::now() + kTaskExitTimeout;
+  for (const auto& [socket, pid] : remaining_tasks) {
+    if (!wait_for_event(socket, POLLRDHUP, deadline) && !is_process_dumping_core(pid)) ::kill(pid, SIGKILL);
+  }
+}
+
 int run_node(PmiClient& pmi, const JobDescription& job, int node_index, const ControlSocket& task_socket,
              TimePoint deadline) {
   AgentOptions agent{.slot = node_index};
@@ -87,7 +116,9 @@ int run_node(PmiClient& pmi, const JobDescription& job, int node_index, const Co
   task_sockets.front().reset(::dup(task_socket.get_descriptor()));
   collector.collect_tasks(task_sockets, deadline);
   for (const FileDescriptor& socket : task_sockets) agent.task_sockets.push_back(socket.get());
-  return run_single_agent(job, std::move(agent));
+  const int exit_status = run_single_agent(job, std::move(agent));
+  end_stopped_tasks(std::move(task_sockets), std::max(exit_status, 1));
+  return exit_status;
 }
 
 std::vector<std::string> read_command(pid_t pid) {

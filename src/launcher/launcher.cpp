@@ -5,6 +5,8 @@
 
 #include "launcher/inherited_children.h"
 #include "launcher/report_file.h"
+#include "process/job_signals.h"
+#include "process/process_files.h"
 #include "process/process_tree.h"
 #include "storage/overflow_directory.h"
 
@@ -18,18 +20,15 @@ constexpr Duration kJoinInterruptDelay = std::chrono::milliseconds(200);
 // Lets SIGSTOP reach the ranks of other hosts before the launcher stops.
 constexpr Duration kSuspendDelay = std::chrono::milliseconds(100);
 
-std::vector<int> list_handled_signals() {
-  std::vector<int> signal_numbers{SIGINT, SIGTERM, SIGQUIT, SIGUSR1, SIGUSR2, SIGTSTP, SIGCONT, SIGCHLD};
-  if (!is_signal_ignored(SIGHUP)) signal_numbers.push_back(SIGHUP);  // nohup
-  return signal_numbers;
-}
-
 }  // namespace
 
 Launcher::Launcher(EventLoop& loop, const JobDescription& job, std::vector<AgentHandle> agents)
     : loop_(loop),
       job_(job),
-      signal_reader_(loop, list_handled_signals(), [this](int signal_number) { handle_signal(signal_number); }),
+      signal_reader_(loop, list_job_signals({SIGTSTP, SIGCONT, SIGCHLD}),
+                     [this](const SignalEvent& event) {
+                       if (!is_duplicate_signal(event)) handle_signal(event.number);
+                     }),
       output_([this](int descriptor, int error_number) {
         loop_.post([=, this] { handle_output_error(descriptor, error_number); });
       }),
@@ -45,10 +44,7 @@ Launcher::Launcher(EventLoop& loop, const JobDescription& job, std::vector<Agent
            [this](const OutputLoss& loss) { report_output_loss(loss.text); },
            std::bind_front(&Launcher::handle_job_end, this)}),
       finish_timer_(loop, [this] { finish_job(); }),
-      interrupt_timer_(loop,
-                       [this] {
-                         agents_.broadcast_message(InterruptRequest{interrupt_->exit_status, interrupt_->text});
-                       }),
+      interrupt_timer_(loop, [this] { send_interrupt(); }),
       exit_timer_(loop, [this] { handle_exit_timeout(); }),
       suspend_timer_(loop, [this] { suspend_host(); }) {
   // A relay cleans up after its own agent, and the orphans of ssh, such as a shared master, are not the job's.
@@ -65,11 +61,32 @@ void Launcher::add_helper(pid_t pid, OutputDescriptors output, std::function<voi
   helpers_[pid] = std::move(on_exit);
 }
 
+void Launcher::kill_helper(pid_t pid) {
+  if (helpers_.erase(pid) == 0) return;
+  for (const pid_t descendant : list_descendants(pid)) ::kill(descendant, SIGKILL);
+  ::killpg(pid, SIGKILL);
+}
+
 int Launcher::run(std::function<void()> on_job_end) {
   on_job_end_ = std::move(on_job_end);
   reap_children();
   loop_.run();
   return get_exit_status();
+}
+
+// timeout signals its command and then its process group. A script with a trap passes on what the whole group has got.
+bool Launcher::is_duplicate_signal(const SignalEvent& event) {
+  if (!is_termination_signal(event.number) && !is_user_signal(event.number)) return false;
+  const auto is_in_own_group = [](pid_t pid) { return pid != 0 && ::getpgid(pid) == ::getpgrp(); };
+  const auto entry = received_signals_.find(event.number);
+  if (entry != received_signals_.end() && Clock::now() - entry->second.time < kDuplicateSignalInterval) {
+    const pid_t first_pid = entry->second.sender_pid;
+    if (first_pid == event.sender_pid ? read_process_name(first_pid).ends_with("timeout")
+                                      : is_in_own_group(first_pid) || is_in_own_group(event.sender_pid))
+      return true;
+  }
+  received_signals_[event.number] = {Clock::now(), event.sender_pid};
+  return false;
 }
 
 void Launcher::handle_signal(int signal_number) {
@@ -108,6 +125,8 @@ void Launcher::forward_signal(int signal_number) {
 void Launcher::interrupt_job(int exit_status, const std::string& text) {
   Duration timeout = kExitTimeout;
   if (interrupt_ || outcome_) {
+    // Without the delayed request, the death of the ranks would be a failure that restarts the job.
+    if (interrupt_timer_.is_running()) send_interrupt();
     forward_signal(SIGKILL);
   } else {
     interrupt_ = {exit_status, text};
@@ -116,6 +135,11 @@ void Launcher::interrupt_job(int exit_status, const std::string& text) {
   }
   exit_timer_.start_no_later_than(Clock::now() + timeout);
   if (interrupt_ && !agents_.has_heard_all_agents()) abort_job(*interrupt_);
+}
+
+void Launcher::send_interrupt() {
+  interrupt_timer_.cancel();
+  agents_.broadcast_message(InterruptRequest{interrupt_->exit_status, interrupt_->text});
 }
 
 void Launcher::reap_children() {

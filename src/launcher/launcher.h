@@ -17,6 +17,9 @@ class Launcher {
 
   // Forwards the output of a child that is not an agent, such as ssh, and reports its exit.
   void add_helper(pid_t pid, OutputDescriptors output, std::function<void(int wait_status)> on_exit);
+  // Kills a helper and its descendants, the latter first so that they cannot react. Its `on_exit` does not run.
+  void kill_helper(pid_t pid);
+  void handle_relay_exit(int slot) { agents_.handle_relay_exit(slot); }
   void print_message(const std::string& text) { output_.print_message(text); }
   // Kills the agents and ends with `outcome`.
   void abort_job(const JobOutcome& outcome) { agents_.kill_agents(outcome); }
@@ -25,11 +28,18 @@ class Launcher {
   int run(std::function<void()> on_job_end = {});
 
  private:
+  struct ReceivedSignal {
+    TimePoint time;
+    pid_t sender_pid = 0;
+  };
+
   bool has_all_agents() const { return agents_.get_agent_count() == job_.get_slot_count(); }
+  bool is_duplicate_signal(const SignalEvent& event);
   void handle_signal(int signal_number);
   void suspend_host();
   void forward_signal(int signal_number);
   void interrupt_job(int exit_status, const std::string& text);
+  void send_interrupt();
   void reap_children();
   void handle_diagnostic(const Diagnostic& report);
   void handle_input_request(int agent_index, const InputRequest& request);
@@ -49,6 +59,7 @@ class Launcher {
   InputReader input_;
   AgentGroup agents_;
   std::map<pid_t, std::function<void(int)>> helpers_;
+  std::map<int, ReceivedSignal> received_signals_;  // the last one of each number
   std::uint64_t diagnostic_epoch_ = 0;
   std::uint64_t input_epoch_ = 0;
   int input_agent_index_ = 0;

@@ -47,8 +47,6 @@ int run_mpiexec(const std::vector<std::string>& arguments) {
   reserve_standard_descriptors();
   const rlim_t rank_descriptor_limit = raise_descriptor_limit().rlim_cur;
   for (const int signal_number : {SIGPIPE, SIGXFSZ, SIGUSR1, SIGUSR2}) ::signal(signal_number, SIG_IGN);
-  // At the time limit Slurm signals every process, and the ranks need their agent for the grace period.
-  if (find_variable("SLURM_JOB_ID")) ::signal(SIGTERM, SIG_IGN);
   ::signal(SIGCHLD, SIG_DFL);
   if (arguments.size() >= 2 && arguments[1] == kRelayOption) {
     if (arguments.back() == kGreetOption) request_bootstrap();

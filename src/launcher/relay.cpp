@@ -2,13 +2,15 @@
 
 #include <sys/prctl.h>
 
+#include <algorithm>
+
 #include "agent/launcher_protocol.h"
 #include "launcher/agent_endpoint.h"
 #include "launcher/agent_relay.h"
-#include "launcher/parse_number.h"
 #include "launcher/relay_setup.h"
 #include "network/mesh.h"
 #include "network/socket.h"
+#include "process/job_signals.h"
 #include "process/observer_timer.h"
 #include "process/process_tree.h"
 #include "storage/overflow_directory.h"
@@ -18,7 +20,11 @@ namespace {
 
 int get_relay_slot(const RelayBootstrap& bootstrap) {
   if (!bootstrap.hosts.empty()) return bootstrap.hosts.front().slot;
-  return parse_count("SLURM_PROCID", find_variable("SLURM_PROCID").value_or(""), 0);
+  const std::vector<std::string>& names = bootstrap.slurm_node_names;
+  const std::string name = find_variable("SLURMD_NODENAME").value_or("");
+  const auto position = std::ranges::find(names, name);
+  if (position == names.end()) throw_error(ErrorClass::kOther, "SLURMD_NODENAME={} is not a node of this job", name);
+  return static_cast<int>(position - names.begin());
 }
 
 class Relay {
@@ -42,8 +48,12 @@ class Relay {
     ::prctl(PR_SET_NAME, "libra-relay");
     become_subreaper();
     agent.rendezvous_addresses = {*rendezvous_address_};
-    agent_relay_.emplace(loop_, bootstrap_.job,
-                         fork_agent(bootstrap_.job, std::move(agent), bootstrap_.has_merged_output),
+    if (is_job_step()) agent.slurm_daemon_pid = ::getppid();
+    const SignalReader signal_reader(loop_, list_job_signals({get_relay_signal()}),
+                                     std::bind_front(&Relay::handle_signal, this));
+    AgentHandle handle = fork_agent(bootstrap_.job, std::move(agent), bootstrap_.has_merged_output);
+    agent_pid_ = handle.pid;
+    agent_relay_.emplace(loop_, bootstrap_.job, std::move(handle),
                          [this](const RelayMessage& message) { send_message(message); });
     while (!is_job_over_ && !agent_relay_->is_finished()) loop_.run_once();
     if (agent_relay_->has_undelivered_result()) log_remaining_output();
@@ -100,31 +110,56 @@ class Relay {
     is_job_over_ |= std::holds_alternative<RelayShutdown>(message);
     if (const auto* welcome = std::get_if<RelayWelcome>(&message)) rendezvous_address_ = welcome->rendezvous_address;
     if (!agent_relay_ || is_job_over_) return;
-    agent_relay_->set_launcher_reachable(true);
     agent_relay_->handle_message(message);
+    agent_relay_->set_launcher_reachable(!agent_relay_->is_output_unanswered());
   }
 
   // Firewalls and rebooted hosts refuse connections too, so a refusal from another host proves the launcher's exit only
   // after an orderly close.
   void handle_connect_error(ConnectError error) {
     connect_error_ = error;
-    is_job_over_ |= error == ConnectError::kRefused && (is_local_address(bootstrap_.launcher_address) ||
-                                                        mesh_.has_peer_closed(bootstrap_.launcher_address));
+    if (error != ConnectError::kRefused || launcher_exit_time_) return;
+    if (!is_local_address(bootstrap_.launcher_address) && !mesh_.has_peer_closed(bootstrap_.launcher_address)) return;
+    launcher_exit_time_ = Clock::now();
+    handle_launcher_exit();
+  }
+
+  // Slurm's signal can reach this node after the batch host's.
+  void handle_launcher_exit() {
+    if (is_terminating_) return give_up_launcher();
+    is_job_over_ |= !agent_relay_ || !is_job_step() || Clock::now() - *launcher_exit_time_ > kMaxSignalSkew;
+  }
+
+  void give_up_launcher() {
+    is_launcher_lost_ = true;
+    agent_relay_->set_launcher_reachable(false);
+  }
+
+  bool is_job_step() const { return bootstrap_.hosts.empty(); }
+
+  // The parent in a job step is slurmstepd, which signals all nodes or none. The agent stays a zombie after its exit.
+  void handle_signal(const SignalEvent& event) {
+    if (event.number == get_relay_signal()) return;
+    is_terminating_ |= is_termination_signal(event.number);
+    if (is_job_step() && event.sender_pid == ::getppid()) {
+      ::sigqueue(agent_pid_, get_relay_signal(), {.sival_int = event.number});
+    } else if (is_termination_signal(event.number)) {
+      ::kill(agent_pid_, event.number);
+    }
   }
 
   void handle_tick(Duration observed_time) {
     silence_ += observed_time;
+    if (launcher_exit_time_) handle_launcher_exit();
     if (request_) send_message(*request_);
     if (agent_relay_) {
       agent_relay_->handle_tick();
-      // A launcher whose stdout is blocked acknowledges no chunk, but it answers this.
+      if (agent_relay_->is_output_unanswered()) agent_relay_->set_launcher_reachable(false);
       if (silence_ > 2 * kLauncherHeartbeatInterval) send_message(RelayHello());
     }
     if (is_launcher_lost_ || silence_ <= get_launcher_silence_timeout(bootstrap_.job)) return;
     is_job_over_ |= !agent_relay_ && connect_error_ == ConnectError::kRefused;
-    if (!agent_relay_ || is_job_over_) return;
-    is_launcher_lost_ = true;
-    agent_relay_->set_launcher_reachable(false);
+    if (agent_relay_ && !is_job_over_) give_up_launcher();
   }
 
   const RelayBootstrap& bootstrap_;
@@ -137,6 +172,9 @@ class Relay {
   std::optional<AgentRelay> agent_relay_;
   std::optional<ConnectError> connect_error_;  // since the launcher's last message
   Duration silence_{};
+  std::optional<TimePoint> launcher_exit_time_;
+  pid_t agent_pid_ = 0;
+  bool is_terminating_ = false;
   bool is_launcher_lost_ = false;
   bool is_job_over_ = false;
   ObserverTimer timer_;

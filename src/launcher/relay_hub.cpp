@@ -1,16 +1,25 @@
 #include "launcher/relay_hub.h"
 
-namespace libra {
+#include <algorithm>
 
-RelayHub::RelayHub(EventLoop& loop, const JobKey& key, Endpoint endpoint, ErrorHandler on_error)
+#include "agent/launcher_protocol.h"
+
+namespace libra {
+namespace {
+
+// The mesh forgets an orderly close after a few seconds.
+constexpr Duration kProbeDuration = std::chrono::seconds(10);
+
+}  // namespace
+
+RelayHub::RelayHub(EventLoop& loop, const JobKey& key, Endpoint endpoint, Handlers handlers)
     : loop_(loop),
-      on_error_(std::move(on_error)),
+      handlers_(std::move(handlers)),
       listener_(loop, key, std::move(endpoint.socket)),
       mesh_(loop, listener_, endpoint.address,
-            {[this](const Address& source, ByteView bytes) { handle_packet(source, decode<RelayPacket>(bytes)); }}),
-      retry_timer_(loop, kRelayRetryInterval, [this](Duration) {
-        for (Relay& relay : relays_) relay.control_sender->retransmit_chunk();
-      }) {}
+            {[this](const Address& source, ByteView bytes) { handle_packet(source, decode<RelayPacket>(bytes)); },
+             std::bind_front(&RelayHub::handle_connect_error, this)}),
+      retry_timer_(loop, kRelayRetryInterval, std::bind_front(&RelayHub::handle_tick, this)) {}
 
 AgentHandle RelayHub::add_agent(const std::string& host_name) {
   const int slot = static_cast<int>(relays_.size());
@@ -44,10 +53,11 @@ void RelayHub::send_message(int slot, const RelayMessage& message) {
 
 void RelayHub::handle_packet(const Address& source, const RelayPacket& packet) {
   Relay& relay = relays_.at(packet.slot);
-  relay.address = source;
+  relay.silence = {};
+  if (!std::exchange(relay.address, source) && ++connected_count_ == relays_.size()) handlers_.on_all_connected();
   if (const auto* error = std::get_if<RelayError>(&packet.message);
       error && !is_shut_down_ && !std::exchange(relay.has_failed, true))
-    on_error_(packet.slot, *error);
+    handlers_.on_error(packet.slot, *error);
   if (is_shut_down_ || relay.has_failed) return send_message(packet.slot, RelayShutdown());
   if (const auto* hello = std::get_if<RelayHello>(&packet.message)) handle_hello(packet.slot, *hello);
   if (const auto* chunk = std::get_if<StreamChunk>(&packet.message)) {
@@ -63,6 +73,24 @@ void RelayHub::handle_hello(int slot, const RelayHello& hello) {
   if (slot != 0) return;
   rendezvous_address_ = hello.agent_address;
   for (int other = 0; other < std::ssize(relays_); ++other) send_message(other, RelayWelcome{*rendezvous_address_});
+}
+
+void RelayHub::handle_connect_error(const Address& destination, ConnectError error) {
+  const auto relay = std::ranges::find(relays_, destination, &Relay::address);
+  if (relay == relays_.end() || error != ConnectError::kRefused || !mesh_.has_peer_closed(destination)) return;
+  if (!std::exchange(relay->has_exited, true)) handlers_.on_exit(static_cast<int>(relay - relays_.begin()));
+}
+
+// A message to a silent relay is refused if it has exited.
+void RelayHub::handle_tick(Duration observed_time) {
+  for (int slot = 0; slot < std::ssize(relays_); ++slot) {
+    Relay& relay = relays_[slot];
+    if (relay.has_exited) continue;
+    relay.control_sender->retransmit_chunk();
+    relay.silence += observed_time;
+    const bool needs_probe = relay.silence > 2 * kLauncherHeartbeatInterval && relay.silence < kProbeDuration;
+    if (needs_probe && rendezvous_address_) send_message(slot, RelayWelcome{*rendezvous_address_});
+  }
 }
 
 }  // namespace libra

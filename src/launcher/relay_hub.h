@@ -12,10 +12,15 @@ namespace libra {
 
 class RelayHub {
  public:
-  // Runs once for a relay, which is then told to exit.
-  using ErrorHandler = std::function<void(int slot, const RelayError&)>;
+  struct Handlers {
+    // Runs once for a relay, which is then told to exit.
+    std::function<void(int slot, const RelayError&)> on_error;
+    std::function<void()> on_all_connected;
+    // The relay has provably exited, which a lost host cannot show.
+    std::function<void(int slot)> on_exit;
+  };
 
-  RelayHub(EventLoop& loop, const JobKey& key, Endpoint endpoint, ErrorHandler on_error);
+  RelayHub(EventLoop& loop, const JobKey& key, Endpoint endpoint, Handlers handlers);
 
   // Adds the agent of the next slot.
   AgentHandle add_agent(const std::string& host_name);
@@ -27,7 +32,9 @@ class RelayHub {
  private:
   struct Relay {
     std::optional<Address> address;
+    Duration silence{};
     bool has_failed = false;
+    bool has_exited = false;
     std::optional<StreamSender> control_sender;
     std::deque<StreamReceiver> receivers;  // by StreamId
   };
@@ -35,13 +42,16 @@ class RelayHub {
   void send_message(int slot, const RelayMessage& message);
   void handle_packet(const Address& source, const RelayPacket& packet);
   void handle_hello(int slot, const RelayHello& hello);
+  void handle_connect_error(const Address& destination, ConnectError error);
+  void handle_tick(Duration observed_time);
 
   EventLoop& loop_;
-  ErrorHandler on_error_;
+  Handlers handlers_;
   Listener listener_;
   Mesh mesh_;
   std::deque<Relay> relays_;
   std::optional<Address> rendezvous_address_;
+  std::size_t connected_count_ = 0;
   bool is_shut_down_ = false;
   ObserverTimer retry_timer_;
 };

@@ -33,9 +33,10 @@ struct RelayBootstrap {
   std::vector<std::string> ssh_command;
   // This host, then those that it must start. Empty under srun, which starts all of them.
   std::vector<RemoteHost> hosts;
+  std::vector<std::string> slurm_node_names;  // by slot, under srun
 
   LIBRA_FIELDS(version, job, key, launcher_address, working_directories, environment, has_merged_output, ssh_command,
-               hosts)
+               hosts, slurm_node_names)
 };
 
 // From a relay.
@@ -79,8 +80,9 @@ struct StreamChunk {
 struct StreamAcknowledgement {
   StreamId stream = StreamId::kControl;
   std::uint64_t sequence = 0;
+  bool is_blocked = false;  // The chunk has arrived, but the receiver cannot write it yet.
 
-  LIBRA_FIELDS(stream, sequence)
+  LIBRA_FIELDS(stream, sequence, is_blocked)
 };
 
 using RelayMessage =

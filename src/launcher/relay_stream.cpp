@@ -18,12 +18,17 @@ StreamSender::StreamSender(EventLoop& loop, StreamId stream, FileDescriptor pipe
 
 void StreamSender::handle_acknowledgement(const StreamAcknowledgement& acknowledgement) {
   if (!chunk_ || acknowledgement.stream != stream_ || acknowledgement.sequence != chunk_->sequence) return;
+  unanswered_count_ = 0;
+  if (acknowledgement.is_blocked) return;
   chunk_.reset();
   advance_stream();
 }
 
 void StreamSender::retransmit_chunk() {
-  if (chunk_ && std::exchange(is_chunk_overdue_, true)) send_(*chunk_);
+  if (chunk_ && std::exchange(is_chunk_overdue_, true)) {
+    ++unanswered_count_;
+    send_(*chunk_);
+  }
   if (partial_line_.empty() || !watch_ || has_queued_bytes(pipe_.get())) return;
   forward_bytes(std::exchange(partial_line_, {}));
   advance_stream();
@@ -88,7 +93,7 @@ StreamReceiver::StreamReceiver(EventLoop& loop, StreamId stream, FileDescriptor 
     : stream_(stream), send_(std::move(send)), writer_(loop, std::move(pipe), [this] { acknowledge_last_chunk(); }) {}
 
 void StreamReceiver::handle_chunk(const StreamChunk& chunk) {
-  if (!writer_.is_flushed()) return;
+  if (!writer_.is_flushed()) return send_(StreamAcknowledgement{stream_, chunk.sequence, true});
   if (chunk.sequence + 1 == next_sequence_) return acknowledge_last_chunk();
   if (chunk.sequence != next_sequence_) return;
   ++next_sequence_;

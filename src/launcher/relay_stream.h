@@ -27,6 +27,8 @@ class StreamSender {
   void start_diversion(FallbackLog& log);
   void stop_diversion();
 
+  // The time for which the chunk in flight has been repeated without any answer.
+  Duration get_unanswered_time() const { return unanswered_count_ * kRelayRetryInterval; }
   // Whether the receiver has acknowledged the end of the stream.
   bool is_finished() const { return !pipe_ && !chunk_ && has_sent_end_; }
   bool has_read_end() const { return !pipe_; }
@@ -48,6 +50,7 @@ class StreamSender {
   // Precedes the bytes of the next read. If a cut delayed those, the launcher would write it as an incomplete line.
   std::string partial_line_;
   bool is_chunk_overdue_ = false;
+  int unanswered_count_ = 0;
   bool has_sent_end_ = false;
   bool is_diverted_ = false;
   FallbackLog* log_ = nullptr;

@@ -5,7 +5,9 @@
 
 #include "launcher/agent_endpoint.h"
 #include "launcher/input_reader.h"
+#include "launcher/job_steps.h"
 #include "launcher/launcher.h"
+#include "launcher/lost_hosts.h"
 #include "launcher/relay_hub.h"
 #include "launcher/ssh_tree.h"
 #include "network/socket.h"
@@ -59,18 +61,22 @@ class RemoteLaunch {
                    .working_directories = list_working_directories(),
                    .has_merged_output = is_output_merged()},
         hub_(loop_, bootstrap_.key, std::move(endpoint),
-             [this](int slot, const RelayError& error) {
-               handle_start_failure(is_spare(slot), {error.exit_status, error.text});
-             }),
+             {.on_error =
+                  [this](int slot, const RelayError& error) {
+                    handle_start_failure(is_spare(slot), {error.exit_status, error.text});
+                  },
+              .on_all_connected = [this] { kill_sruns(); },
+              .on_exit = [this](int slot) { launcher_.handle_relay_exit(slot); }}),
         launcher_(loop_, plan.job, add_agents()),
         join_timer_(loop_, [this] { check_for_missing_hosts(); }) {}
 
   int run(const std::string& ssh_command) {
-    bootstrap_.job.input_copy = read_complete_input();
-    plan_.mode == LaunchMode::kSlurm ? start_job_step() : start_ssh_tree(ssh_command);
+    plan_.mode == LaunchMode::kSlurm ? start_job_steps() : start_ssh_tree(ssh_command);
     join_timer_.start_after(convert_to_duration(plan_.job.join_timeout_s));
     return launcher_.run([this] { hub_.shut_down_relays(); });
   }
+
+  bool has_step_failed() const { return has_step_failed_; }
 
  private:
   std::vector<AgentHandle> add_agents() {
@@ -81,10 +87,11 @@ class RemoteLaunch {
   }
 
   // `start` receives the descriptors for stdout and stderr.
-  void start_helper(const std::function<pid_t(int, int)>& start, std::function<void(int wait_status)> on_exit) {
+  pid_t start_helper(const std::function<pid_t(int, int)>& start, std::function<void(int wait_status)> on_exit) {
     OutputPipes pipes = create_output_pipes();
     const pid_t pid = start(pipes.write_ends.output.get(), pipes.write_ends.get_error_descriptor());
     launcher_.add_helper(pid, std::move(pipes.read_ends), std::move(on_exit));
+    return pid;
   }
 
   void start_ssh_tree(const std::string& ssh_command) {
@@ -132,28 +139,32 @@ class RemoteLaunch {
     launcher_.print_message(format_text("warning: the job has one spare less: {}", outcome.text));
   }
 
-  // The step gets all cores of its nodes, and outlives the loss of one.
-  void start_job_step() {
-    const std::size_t node_count = plan_.host_names.size();
-    std::string node_list;
-    for (const std::string& name : plan_.host_names) node_list += (node_list.empty() ? "" : ",") + name;
-    const auto command = split_text(
-        format_text(
-            "srun --quiet --nodes={0} --ntasks={0} --ntasks-per-node=1 --nodelist={1} --no-kill --kill-on-bad-exit=0 "
-            "--wait=0 --whole --overlap --cpu-bind=none --mpi=none --input=all --export=ALL",
-            node_count, node_list),
-        " ");
-    start_helper([&](int output, int error) { return start_relays(command, false, bootstrap_, output, error); },
-                 [this](int wait_status) {
-                   const std::vector<int> slots = hub_.list_missing_slots();
-                   if (!slots.empty()) abort_launch(describe_start_failure("srun", format_hosts(slots), wait_status));
-                 });
+  // srun only starts a step, and is then killed: despite --no-kill it would kill the step when a connection to a
+  // slurmstepd is reset, a node reboots, or it gets SIGTERM.
+  void start_job_steps() {
+    bootstrap_.environment = list_gpu_request_variables();
+    bootstrap_.slurm_node_names = plan_.host_names;
+    for (const std::vector<std::string>& command : plan_job_steps(plan_.host_names)) {
+      srun_pids_.push_back(
+          start_helper([&](int output, int error) { return start_relays(command, false, bootstrap_, output, error); },
+                       [this](int wait_status) { handle_srun_exit(wait_status); }));
+    }
+  }
+
+  void handle_srun_exit(int wait_status) {
+    const std::vector<int> slots = hub_.list_missing_slots();
+    has_step_failed_ = !slots.empty();
+    if (has_step_failed_) abort_launch(describe_start_failure("srun", format_hosts(slots), wait_status));
+  }
+
+  void kill_sruns() {
+    for (const pid_t pid : srun_pids_) launcher_.kill_helper(pid);
   }
 
   void check_for_missing_hosts() {
     std::vector<int> slots = hub_.list_missing_slots();
     std::erase_if(slots, [this](int slot) { return is_spare(slot); });
-    if (slots.empty()) return;
+    if (slots.empty()) return kill_sruns();
     abort_launch(
         format_text("no agent started on {} within --join-timeout={}", format_hosts(slots), plan_.job.join_timeout_s));
   }
@@ -174,12 +185,22 @@ class RemoteLaunch {
   RelayHub hub_;
   Launcher launcher_;
   Timer join_timer_;
+  std::vector<pid_t> srun_pids_;
+  bool has_step_failed_ = false;
 };
 
 }  // namespace
 
-int run_remote_job(const JobPlan& plan, const std::string& ssh_command) {
-  return RemoteLaunch(plan, open_endpoint(select_launcher_address(plan))).run(ssh_command);
+int run_remote_job(JobPlan plan, const std::string& ssh_command) {
+  plan.job.input_copy = read_complete_input();
+  if (plan.mode == LaunchMode::kSlurm) replace_lost_hosts(plan, query_remaining_hosts());
+  for (;;) {
+    auto launch = std::make_unique<RemoteLaunch>(plan, open_endpoint(select_launcher_address(plan)));
+    const int exit_status = launch->run(ssh_command);
+    if (exit_status != 1 || !launch->has_step_failed()) return exit_status;
+    launch.reset();
+    if (!replace_lost_hosts(plan, list_responsive_hosts(plan.host_names))) return exit_status;
+  }
 }
 
 }  // namespace libra

@@ -5,6 +5,6 @@
 namespace libra {
 
 // Starts a relay on each host of `plan`, through ssh or srun, and returns the exit status of the job.
-int run_remote_job(const JobPlan& plan, const std::string& ssh_command);
+int run_remote_job(JobPlan plan, const std::string& ssh_command);
 
 }  // namespace libra

@@ -25,7 +25,7 @@ class RemoteShell {
       : bootstrap_(std::istreambuf_iterator<char>(std::cin), {}),
         output_(std::move(output.read_end)),
         writer_(loop_, std::move(input.write_end)),
-        signal_reader_(loop_, {SIGCHLD}, [this](int) { check_for_exit(); }),
+        signal_reader_(loop_, {SIGCHLD}, [this](const SignalEvent&) { check_for_exit(); }),
         pid_(spawn_process({.executable_path = find_executable(command.front()),
                             .arguments = command,
                             .environment = list_environment_entries(copy_environment()),

@@ -48,10 +48,10 @@ std::vector<pid_t> list_ids(const std::string& directory) {
 std::vector<pid_t> list_threads(pid_t pid) { return list_ids(format_text("/proc/{}/task", pid)); }
 
 // Returns the last number on the line of /proc/PID/status that starts with `name`, or 0.
-std::uint64_t read_status_number(pid_t pid, std::string_view name) {
+std::uint64_t read_status_number(pid_t pid, std::string_view name, int base = 10) {
   std::ifstream file(format_text("/proc/{}/status", pid));
   for (std::string line; std::getline(file, line);) {
-    if (line.starts_with(name)) return std::strtoull(line.c_str() + line.rfind('\t'), nullptr, 10);
+    if (line.starts_with(name)) return std::strtoull(line.c_str() + line.rfind('\t'), nullptr, base);
   }
   return 0;
 }
@@ -78,6 +78,18 @@ std::vector<pid_t> read_children_files(pid_t pid) {
     children.insert(children.end(), std::istream_iterator<pid_t>(file), {});
   }
   return children;
+}
+
+std::string read_process_name(pid_t pid) {
+  std::string name;
+  std::getline(std::ifstream(format_text("/proc/{}/comm", pid)), name);
+  return name;
+}
+
+bool is_signal_handled(pid_t pid, int signal_number) {
+  std::uint64_t mask = 0;
+  for (const char* name : {"SigCgt:", "SigBlk:", "SigIgn:"}) mask |= read_status_number(pid, name, 16);
+  return (mask >> (signal_number - 1) & 1) != 0;
 }
 
 pid_t read_innermost_pid(pid_t pid) { return static_cast<pid_t>(read_status_number(pid, "NSpid:")); }

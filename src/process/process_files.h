@@ -4,6 +4,7 @@
 #include <sys/types.h>
 
 #include <cstdint>
+#include <string>
 #include <vector>
 
 namespace libra {
@@ -24,6 +25,9 @@ std::vector<TaskStatus> read_thread_statuses(pid_t pid);
 std::vector<pid_t> list_all_processes();
 // Returns none if the kernel does not list them.
 std::vector<pid_t> read_children_files(pid_t pid);
+std::string read_process_name(pid_t pid);
+// Returns whether the process catches, blocks or ignores the signal.
+bool is_signal_handled(pid_t pid, int signal_number);
 // Returns the pid that the process has in its own namespace, or 0.
 pid_t read_innermost_pid(pid_t pid);
 // In bytes, since the last exec.

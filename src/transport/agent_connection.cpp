@@ -49,7 +49,7 @@ NodeSegment open_segment(bool has_agent) {
 [[noreturn]] void run_heartbeat(RankStatus* status, int control_descriptor, int interval_ms) {
   for (pollfd control{control_descriptor, 0, 0};; status->heartbeat_count.fetch_add(1, std::memory_order_relaxed)) {
     if (::poll(&control, 1, interval_ms) <= 0) continue;
-    if ((control.revents & POLLHUP) != 0 && !is_waiting_for_foreign_job_end()) ::kill(::getpid(), SIGKILL);
+    if ((control.revents & POLLHUP) != 0) end_abandoned_rank();
     control.fd = -1;  // The program closed the descriptor.
   }
 }

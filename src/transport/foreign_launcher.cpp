@@ -9,6 +9,7 @@
 
 #include <array>
 #include <atomic>
+#include <csignal>
 #include <cstdio>
 #include <cstdlib>
 #include <filesystem>
@@ -74,9 +75,16 @@ std::optional<ControlMessage> wait_for_message(ControlSocket& socket) {
   return std::nullopt;
 }
 
+std::optional<int> find_exit_status(const ControlMessage& message) {
+  if (message.attachment) return std::nullopt;
+  const auto setup = decode<TaskSetup>(message.body);
+  return std::holds_alternative<int>(setup) ? std::optional(std::get<int>(setup)) : std::nullopt;
+}
+
 ControlMessage receive_setup_message(ControlSocket& socket) {
   std::optional<ControlMessage> message = wait_for_message(socket);
-  if (!message) throw_error(ErrorClass::kOther, "the job ended before this rank could start");
+  if (!message || find_exit_status(*message))
+    throw_error(ErrorClass::kOther, "the job ended before this rank could start");
   return std::move(*message);
 }
 
@@ -143,6 +151,16 @@ void wait_for_foreign_job_end() {
   if (wait_for_message(socket)) ::on_exit(replace_success_status, nullptr);
 }
 
-bool is_waiting_for_foreign_job_end() { return is_waiting; }
+void end_abandoned_rank() {
+  if (is_waiting) return;
+  if (attached_pid == ::getpid()) {
+    ControlSocket socket{FileDescriptor(::dup(attached_descriptor))};
+    const std::optional<ControlMessage> message = socket.get_descriptor() < 0 ? std::nullopt : wait_for_message(socket);
+    if (const std::optional<int> exit_status = message ? find_exit_status(*message) : std::nullopt)
+      std::_Exit(*exit_status);
+    if (is_waiting) return;
+  }
+  ::kill(::getpid(), SIGKILL);
+}
 
 }  // namespace libra

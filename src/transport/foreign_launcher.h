@@ -10,10 +10,11 @@ namespace libra {
 
 // The helper's command line is "mpiexec --attach-task DESCRIPTOR". Over that ControlSocket the rank receives four
 // kAttachment messages: its variables, the segment, the doorbell and its control socket. An error text can replace
-// each. One at the end of the job keeps the rank from exiting with status 0.
+// each. One at the end of the job keeps the rank from exiting with status 0. A rank that is still running then
+// gets the exit status with which it must end.
 inline constexpr const char* kAttachTaskOption = "--attach-task";
 using TaskVariables = std::map<std::string, int>;
-using TaskSetup = std::variant<TaskVariables, std::string>;
+using TaskSetup = std::variant<TaskVariables, std::string, int>;
 
 // Sets the environment variables that an agent would have set, if a foreign launcher started this process as one of
 // several ranks, or with LIBRA_OPTIONS. Throws Error if that launcher is not supported.
@@ -25,6 +26,9 @@ void remove_launcher_variables();
 // A foreign launcher kills the agent once the ranks of its node have exited, so each rank waits here for the end of the
 // job. Does nothing under mpiexec.
 void wait_for_foreign_job_end();
-bool is_waiting_for_foreign_job_end();
+
+// For a rank whose agent has ended the attempt. Exits with the job's status, or else kills the process. Returns only if
+// the rank is in wait_for_foreign_job_end().
+void end_abandoned_rank();
 
 }  // namespace libra

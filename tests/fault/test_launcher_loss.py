@@ -108,3 +108,10 @@ def test_a_launcher_that_is_killed_after_a_long_suspension_ends_the_job(runner, 
     time.sleep(125)  # longer than the idle timeout of a mesh's connections
     job.launcher.process.kill()
     wait_until(lambda: read_process_info(rank_pid) is None, "the rank to be killed")
+
+
+def test_output_that_only_large_packets_would_carry_goes_to_the_log(runner, tmp_path):
+    job = RemoteJob(runner, tmp_path, f"{WAIT_FOR_START}; seq 200000", subprocess.DEVNULL)
+    job.network.add_rule(LAUNCHER_HOST, "meta length gt 1000 drop")
+    (tmp_path / "start").touch()
+    job.wait_for_log("\n200000\n")

@@ -61,3 +61,24 @@ def test_local_node_ignores_the_client_address_of_the_login(runner, tmp_path):
     command = [*network.create_prefix(network.host_pids[0]), get_tool_path("mpiexec"), *options, "true"]
     result = runner.run_command(*command, environment={"SSH_CONNECTION": f"{get_host_address(1)} 50000 host0 22"})
     assert result.exit_status == 0, result
+
+
+def test_batch_host_whose_name_differs_from_its_node_name_does_not_advertise_loopback(runner, tmp_path):
+    network = NamespaceNetwork(runner, 2)
+    scripts = {
+        "squeue": "echo 1 first,second",
+        "sinfo": f"echo 127.0.1.1; echo {get_host_address(1)}",
+        "srun": f"""while [ "${{1#--}}" != "$1" ]; do shift; done
+            cat >bootstrap
+            SLURMD_NODENAME=first SLURM_LAUNCH_NODE_IPADDR=127.0.0.1 setsid --fork "$@" <bootstrap
+            export SLURMD_NODENAME=second SLURM_LAUNCH_NODE_IPADDR={get_host_address(0)}
+            setsid --fork nsenter --target {network.host_pids[1]} --net --uts "$@" <bootstrap
+            exec sleep 1000""",
+    }
+    for name, script in scripts.items():
+        (tmp_path / name).write_text(f"#!/bin/sh\n{script}\n")
+        (tmp_path / name).chmod(0o700)
+    environment = {"SLURM_JOB_ID": "1", "SLURM_JOB_NODELIST": "first,second", "PATH": f"{tmp_path}:/usr/bin:/bin"}
+    command = [*network.create_prefix(network.host_pids[0]), get_tool_path("mpiexec"), "--join-timeout", 20]
+    result = runner.run_command(*command, SUPERVISED, "identity", environment=environment, cwd=tmp_path)
+    assert (result.exit_status, result.stdout.count("size=2")) == (0, 2), result

@@ -79,7 +79,7 @@ def run_sshd(directory: Path) -> Iterator[str]:
             yield f"ssh -F {directory}/ssh_config"
 
 
-def write_slurm_configuration(directory: Path, ports: list[int]) -> Path:
+def write_slurm_configuration(directory: Path, ports: list[int], extra_settings: dict[str, str]) -> Path:
     host = socket.gethostname().partition(".")[0]
     settings = {
         "ClusterName": "test",
@@ -97,6 +97,7 @@ def write_slurm_configuration(directory: Path, ports: list[int]) -> Path:
         "SlurmdParameters": "config_overrides",
         "MailProg": "/bin/true",
         "MpiDefault": "none",
+        **extra_settings,
     }
     lines = [f"{name}={value}" for name, value in settings.items()]
     for index, port in enumerate(ports[1:], 1):
@@ -115,12 +116,12 @@ def count_idle_nodes(environment: dict[str, str]) -> int:
 
 
 @contextlib.contextmanager
-def run_slurm(directory: Path) -> Iterator[dict[str, str]]:
-    """Yields the environment that selects a cluster of SLURM_NODE_COUNT nodes."""
+def run_slurm(directory: Path, **settings: str) -> Iterator[dict[str, str]]:
+    """Yields the environment that selects a cluster of SLURM_NODE_COUNT nodes. `settings` go to slurm.conf."""
     munged, slurmctld, slurmd = map(find_daemon, ("munged", "slurmctld", "slurmd"))
     with contextlib.ExitStack() as stack:
         ports = [stack.enter_context(reserve_port()).getsockname()[1] for _ in range(SLURM_NODE_COUNT + 1)]
-        environment = {"SLURM_CONF": str(write_slurm_configuration(directory, ports))}
+        environment = {"SLURM_CONF": str(write_slurm_configuration(directory, ports, settings))}
         (directory / "munge.key").touch(mode=0o600)
         (directory / "munge.key").write_bytes(os.urandom(128))
         paths = {"socket": "socket", "key-file": "key", "pid-file": "pid", "seed-file": "seed"}

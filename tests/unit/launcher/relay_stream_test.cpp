@@ -1,5 +1,6 @@
 #include "launcher/relay_stream.h"
 
+#include <fcntl.h>
 #include <gtest/gtest.h>
 
 #include <climits>
@@ -69,6 +70,27 @@ TEST(RelayStream, AChunkOfALargeReadEndsWithALine) {
   sender.handle_acknowledgement({StreamId::kOutput, 0});
   sender.retransmit_chunk();
   EXPECT_TRUE(chunks == (std::vector<std::string>{lines, "prompt"}));
+}
+
+TEST(RelayStream, ABlockedReceiverAnswersARepeatedChunk) {
+  Pipe input = create_pipe();
+  Pipe output = create_pipe();
+  write_blocking(output.write_end.get(), std::string(::fcntl(output.write_end.get(), F_GETPIPE_SZ), 'x'));
+  write_blocking(input.write_end.get(), "line\n");
+  EventLoop loop;
+  StreamChunk chunk;
+  StreamSender sender(loop, StreamId::kOutput, std::move(input.read_end),
+                      [&](const RelayMessage& message) { chunk = std::get<StreamChunk>(message); });
+  StreamReceiver receiver(loop, StreamId::kOutput, std::move(output.write_end), [&](const RelayMessage& message) {
+    sender.handle_acknowledgement(std::get<StreamAcknowledgement>(message));
+  });
+  loop.run_once();
+  receiver.handle_chunk(chunk);
+  for (int count = 0; count < 3; ++count) sender.retransmit_chunk();
+  EXPECT_EQ(sender.get_unanswered_time(), 2 * kRelayRetryInterval);
+  receiver.handle_chunk(chunk);
+  EXPECT_EQ(sender.get_unanswered_time(), Duration::zero());
+  EXPECT_TRUE(sender.has_undelivered_bytes());
 }
 
 }  // namespace

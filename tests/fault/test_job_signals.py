@@ -1,0 +1,120 @@
+"""Signals that reach several processes of a job, one of them twice, or a job without running ranks."""
+
+import os
+import re
+import signal
+
+import pytest
+
+from support.paths import get_program_path, get_tool_path
+from support.processes import send_signal_if_alive
+from support.supervised import SUPERVISED
+
+MODEL = get_program_path("save_on_signal")
+WRAPPER = ("bash", "-c", '"$@"; echo "wrapper saw $?"', "bash")
+PIPELINE = ("sh", "-c", '"$@" | cat', "sh")
+
+
+def list_job_options(directory):
+    return ["-n", 4, "--virtual-nodes", 2, "--checkpoint-dir", directory / "checkpoints"]
+
+
+def signal_processes(jobs, signal_number):
+    for process in [process for job in jobs for process in job.list_processes()]:
+        send_signal_if_alive(process.pid, signal_number)
+
+
+def check_resume(runner, directory, first_result):
+    assert "restarting" not in first_result.stderr
+    steps = re.findall(r"saved (\d+)", first_result.stdout)
+    assert len(steps) == 1, first_result
+    assert runner.run_mpiexec(*list_job_options(directory), "--resume", MODEL).stdout == f"restored {steps[0]}\n"
+
+
+def start_model(runner, directory, *command):
+    job = runner.start_mpiexec(*list_job_options(directory), *command)
+    job.wait_for_output("ready")
+    return job
+
+
+@pytest.mark.parametrize("command", [(MODEL,), (*WRAPPER, MODEL, "slow")], ids=["direct", "wrapper"])
+def test_sigterm_to_all_processes_leaves_time_to_save(runner, tmp_path, command):
+    job = start_model(runner, tmp_path, *command)
+    signal_processes([job], signal.SIGTERM)
+    result = job.wait()
+    assert result.exit_status == 128 + signal.SIGTERM
+    check_resume(runner, tmp_path, result)
+
+
+@pytest.mark.parametrize("wrapper", [WRAPPER, PIPELINE], ids=["script", "pipeline"])
+@pytest.mark.parametrize(("signal_number", "exit_status"), [(signal.SIGTERM, 143), (signal.SIGUSR1, 0)])
+def test_forwarded_signal_spares_a_wrapper(runner, tmp_path, wrapper, signal_number, exit_status):
+    job = start_model(runner, tmp_path, *wrapper, MODEL)
+    job.process.send_signal(signal_number)
+    result = job.wait()
+    assert (result.exit_status, result.stdout.count("wrapper saw 0")) == (exit_status, 4 if wrapper == WRAPPER else 0)
+    check_resume(runner, tmp_path, result)
+
+
+def test_wrapper_with_a_trap_gets_the_signal(runner, tmp_path):
+    job = start_model(runner, tmp_path, "sh", "-c", 'trap "echo trapped" TERM; "$@"; :', "sh", MODEL)
+    job.process.terminate()
+    assert job.wait().stdout.count("trapped") == 4
+
+
+def test_sigterm_to_one_wrapper_is_a_failure(runner, tmp_path):
+    job = start_model(runner, tmp_path, *WRAPPER, MODEL)
+    os.kill(job.find_rank(1).pid, signal.SIGTERM)
+    job.wait_for_output("restarting the job")
+
+
+def test_repeated_signal_of_timeout_counts_once(runner, tmp_path):
+    # The two signals of the real command can merge. This one waits until mpiexec has taken the first.
+    (tmp_path / "timeout").write_text(
+        "#!/bin/bash\nkill $1\nwhile grep -q 'ShdPnd.*4...$' /proc/$1/status; do :; done\n"
+        "kill $1\nexec 3<>$2; read <&3\n"
+    )
+    (tmp_path / "timeout").chmod(0o700)
+    os.mkfifo(tmp_path / "fifo")
+    job = start_model(runner, tmp_path, MODEL)
+    runner.start_command(tmp_path / "timeout", job.process.pid, tmp_path / "fifo")
+    check_resume(runner, tmp_path, job.wait())
+
+
+@pytest.mark.parametrize("wrapper", [(), WRAPPER], ids=["direct", "wrapper"])
+def test_forwarded_signal_that_kills_the_ranks_ends_the_job(runner, tmp_path, wrapper):
+    job = runner.start_mpiexec(*list_job_options(tmp_path), *wrapper, SUPERVISED, "run", 0, tmp_path / "stop")
+    job.wait_for_output("ready", 4)
+    job.process.send_signal(signal.SIGUSR1)
+    result = job.wait()
+    assert (result.exit_status, result.stdout.count("ready")) == (128 + signal.SIGUSR1, 4)
+    assert "killed by the forwarded signal 10" in result.stderr
+
+
+def test_user_signal_waits_for_the_ranks_and_their_handlers(runner, tmp_path, disk_faults):
+    disk_faults.hang_calls("open*", "checkpoints/*")
+    command = [get_tool_path("mpiexec"), *list_job_options(tmp_path), *WRAPPER, MODEL]
+    job = runner.start_command(*command, environment=disk_faults.environment)
+    disk_faults.wait_for_injection()
+    job.process.send_signal(signal.SIGUSR1)
+    disk_faults.clear_rules()
+    result = job.wait()
+    assert (result.exit_status, result.stdout.count("saved ")) == (0, 1), result
+
+
+@pytest.mark.parametrize("node_count", [1, 3])
+def test_sigterm_on_all_hosts_ends_the_job_after_a_save(join_job, node_count):
+    join_job.start_hosts(node_count, 0, MODEL, "slow")
+    join_job.wait_for_output("ready")
+    signal_processes(join_job.jobs.values(), signal.SIGTERM)
+    assert [job.wait().exit_status for job in join_job.jobs.values()] == [128 + signal.SIGTERM] * node_count
+    assert "saved " in join_job.read_stdout()
+
+
+def test_sigterm_on_one_host_is_the_loss_of_its_node(join_job):
+    join_job.start_hosts(3, 1, MODEL)
+    join_job.wait_for_output("ready")
+    # The agent comes first, since the launcher waits only briefly for it.
+    os.kill(join_job.jobs[1].find_rank(1).parent_pid, signal.SIGTERM)
+    signal_processes([join_job.jobs[1]], signal.SIGTERM)
+    join_job.wait_for_output("restarting the job")
