@@ -37,7 +37,9 @@ std::int64_t RankMonitor::get_idle_ms(const Rank& rank) const {
   return std::chrono::duration_cast<std::chrono::milliseconds>(host_.get_time() - rank.activity_time).count();
 }
 
-Duration RankMonitor::get_answer_timeout(const Rank& rank) {
+Duration RankMonitor::get_answer_timeout(const Rank& rank, const WaitQuery& query) {
+  // A candidate for a verdict was just blocked, so a late one is short of CPU time rather than computing.
+  if (!query.candidates.empty() && query.relaxation == Relaxation::kNone) return kMaxAnswerTimeout;
   return std::clamp(3 * rank.answer_delay, kAnswerTimeout, kMaxAnswerTimeout);
 }
 
@@ -93,12 +95,12 @@ void RankMonitor::collect_long_waits(const WaitQuery& wait_query, ReportHandler 
     if (!is_idle(rank)) continue;
     if (!candidates.empty() && !std::binary_search(candidates.begin(), candidates.end(), rank.rank)) continue;
     if (wait_query.relaxation != Relaxation::kNone) rank.relaxation = wait_query.relaxation;
-    if (rank.has_open_query && host_.get_time() - rank.query_time >= get_answer_timeout(rank)) {
+    if (rank.has_open_query && host_.get_time() - rank.query_time >= get_answer_timeout(rank, wait_query)) {
       add_substitute_report(collection, rank);
       continue;
     }
     collection.missing_ranks.insert(rank.rank);
-    collection.deadline = std::max(collection.deadline, host_.get_time() + get_answer_timeout(rank));
+    collection.deadline = std::max(collection.deadline, host_.get_time() + get_answer_timeout(rank, wait_query));
     if (rank.has_open_query) collection.unqueried_ranks.insert(rank.rank);
     query(rank, wait_query);
   }

@@ -63,7 +63,7 @@ class RankMonitor {
   void sample_activity(Rank& rank, std::uint64_t activity_count);
   bool is_idle(const Rank& rank) const;
   std::int64_t get_idle_ms(const Rank& rank) const;
-  static Duration get_answer_timeout(const Rank& rank);
+  static Duration get_answer_timeout(const Rank& rank, const WaitQuery& query);
   void query(Rank& rank, WaitQuery query);
   void add_substitute_report(Collection& collection, const Rank& rank) const;
   void finish_collections();

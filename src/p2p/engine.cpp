@@ -192,8 +192,11 @@ class Engine::Implementation {
     run_or_fail([&] {
       const bool is_required = wait.kind == WaitKind::kAll && thread_lock == nullptr;
       sender.begin_stall_report(now, is_required ? Overdraft::kInRequiredWaits : Overdraft::kInAnyCall);
-      for (Request* request : wait.requests) {
-        if (is_pending(request)) request->handle_stall(delay_time);
+      // Only sends act on it. A wait for thousands of receives would visit them all each time that it wakes.
+      if (sender.has_pending_sends()) {
+        for (Request* request : wait.requests) {
+          if (is_pending(request)) request->handle_stall(delay_time);
+        }
       }
       const bool is_forced = delay_time == TimePoint::max();
       if (receiver.has_deferred_receives()) receiver.handle_clearance_stall(now, is_forced);
