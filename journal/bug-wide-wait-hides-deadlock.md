@@ -13,9 +13,15 @@ caught several exceptions for each request.
 - A candidate that is silent or has changed counts as running, and those that are blocked without it are surveyed again. The packet
   counts are sums over the candidates, so the answers at hand cannot confirm a subset.
 - A rank that answered slowly from one blocking call gets three times that delay for its next answer, up to 6 s.
+- A candidate gets 6 s at once. Without that, 4,096 ranks on 3 cores had no report in 67 s: each survey lost a few of about 1,800
+  candidates, and was repeated.
+- A wait without open sends does not visit its requests each time that it wakes. That had taken 17% of those cores.
 - More than 1,500 cycles are announced in several messages of one round, instead of one message per round.
 - After a failure or a deadlock, the further requests of a call copy the error of the first.
 
 **Tests.** `tests/simulation/deadlock/scripted_reports_test.cpp`, `test_the_error_of_many_requests_costs_few_exceptions`.
 
-**Cost.** A cycle through a later edge than the 16th shows the peer, but not the tag and size of the operation.
+**Measured** on 3 cores of a loaded machine, once each: 30 s for 4,096 ranks with all peers, and 12 s for the whole run with 6 million
+receives. The 10 s of the manual are missed with so many ranks per core.
+
+**Cost.** A candidate that returns to computing delays a round by 6 s. A cycle through a later edge than the 16th shows the peer, but not the tag and size of the operation.

@@ -182,7 +182,12 @@ class Engine::Implementation {
     if (is_idle && has_observer_work()) {
       connection.has_agent() ? observer->handle_idle_wait(wait) : relax_own_limit(wait);
     }
-    if (!has_progress) is_oversubscribed ? void(::sched_yield()) : core_placement.count_wait();
+    if (!has_progress) is_oversubscribed ? yield_after_test(wait) : core_placement.count_wait();
+  }
+
+  // A yield lasts a time slice of another rank. With one per test, a finite burst of tests would look like a stall.
+  void yield_after_test(const Wait& wait) {
+    if (!polling_meter.is_enabled() || polling_meter.take_yield_turn(wait.requests.size())) ::sched_yield();
   }
 
   static bool is_long(const Wait& wait) { return std::ssize(wait.requests) > kMaxShortWaitSize; }

@@ -12,6 +12,7 @@ constexpr Duration kMaxLoopTime = std::chrono::microseconds(2);
 constexpr Duration kMaxLoopTimePerRequest = std::chrono::nanoseconds(100);
 constexpr int kMaxLoopTimePerPollTime = 4;
 constexpr Duration kMaxYieldTime = std::chrono::microseconds(10);
+constexpr std::size_t kTestWeightPerYield = 256;
 
 [[gnu::tls_model("initial-exec")]] thread_local TimePoint last_test_end_time;
 
@@ -30,6 +31,13 @@ void PollingMeter::record_test(TimePoint start_time, std::size_t request_count) 
                                  kMaxLoopTimePerPollTime * poll_time;
   test_time_ += poll_time + std::min(loop_time, max_loop_time);
   is_enabled_ = activity_count_.load(std::memory_order_relaxed) == stalled_activity_count_;
+}
+
+bool PollingMeter::take_yield_turn(std::size_t request_count) {
+  test_weight_ += 1 + request_count;
+  if (test_weight_ < kTestWeightPerYield) return false;
+  test_weight_ = 0;
+  return true;
 }
 
 Duration PollingMeter::get_polling_time(std::int64_t lock_yield_count) const {

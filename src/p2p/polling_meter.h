@@ -18,6 +18,8 @@ class PollingMeter {
   void record_test(TimePoint start_time, std::size_t request_count);
   // Counts the yields of waits and the polls between them.
   void record_yield() { ++yield_count_; }
+  // Counts a failed test of a stalled rank, and returns whether enough have passed to be worth a context switch.
+  bool take_yield_turn(std::size_t request_count);
   // `lock_yield_count` is that of the ThreadLock.
   Duration get_polling_time(std::int64_t lock_yield_count) const;
 
@@ -27,6 +29,7 @@ class PollingMeter {
   bool is_enabled_ = false;
   Duration test_time_{};
   std::int64_t yield_count_ = 0;
+  std::size_t test_weight_ = 0;  // tests plus their requests, since the last yield
 };
 
 }  // namespace libra

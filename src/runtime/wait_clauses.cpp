@@ -58,6 +58,7 @@ class ClauseBuilder {
   void end_clause() {
     if (seen_clauses_.emplace(std::exchange(keys_, {}), required_sequences_).second) {
       WaitClause& clause = clauses_.emplace_back();
+      clause.reserve(operations_.size());
       for (const PendingOperation& operation : operations_) clause.push_back(create_edge(operation));
       compact_clause(clause);
       for (const auto& [key, sequence] : required_sequences_)

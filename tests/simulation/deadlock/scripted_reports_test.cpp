@@ -19,6 +19,7 @@ class ScriptedNode final : public DeadlockHost {
     bool is_receiving_data = false;
     bool ignores_confirmation = false;
     Duration answer_delay{};
+    Duration confirmation_delay{};
     std::map<int, std::uint32_t> sent_counts;
     std::map<int, std::uint32_t> received_counts;
   };
@@ -61,7 +62,8 @@ class ScriptedNode final : public DeadlockHost {
   void send_message(int /*node_index*/, const Bytes& /*message*/) override { ADD_FAILURE() << "there is one node"; }
   std::uint64_t read_activity_count(int /*rank*/) override { return 1; }
   void query_rank(int rank, const WaitQuery& query) override {
-    queries_.emplace(now_ + ranks[rank].answer_delay, std::pair(rank, query));
+    const Duration delay = query.candidates.empty() ? ranks[rank].answer_delay : ranks[rank].confirmation_delay;
+    queries_.emplace(now_ + delay, std::pair(rank, query));
   }
   void record_deadlock(int rank, const std::string& /*text*/) override { deadlocked_ranks.insert(rank); }
   void raise_deadlock(int /*rank*/) override {}
@@ -85,6 +87,14 @@ TEST(ScriptedReports, RanksThatAnswerSlowlyGetAVerdict) {
   node.add_pair_cycle(0);
   node.ranks[0].answer_delay = node.ranks[1].answer_delay = 3s;
   node.run_for(25s);
+  EXPECT_EQ(node.deadlocked_ranks, std::set({0, 1}));
+}
+
+TEST(ScriptedReports, ACandidateMayAnswerLaterThanBefore) {
+  ScriptedNode node(2);
+  node.add_pair_cycle(0);
+  node.ranks[0].confirmation_delay = 3s;
+  node.run_for(8s);
   EXPECT_EQ(node.deadlocked_ranks, std::set({0, 1}));
 }
 
