@@ -21,7 +21,7 @@ caught several exceptions for each request.
 
 **Tests.** `tests/simulation/deadlock/scripted_reports_test.cpp`, `test_the_error_of_many_requests_costs_few_exceptions`.
 
-**Measured** on 3 cores of a loaded machine, once each: 30 s for 4,096 ranks with all peers, and 12 s for the whole run with 6 million
+**Measured** on 3 cores of a loaded machine: 30 s and 24 s for 4,096 ranks with all peers, and 12 s for one whole run with 6 million
 receives. The 10 s of the manual are missed with so many ranks per core.
 
 **Cost.** A candidate that returns to computing delays a round by 6 s. A cycle through a later edge than the 16th shows the peer, but not the tag and size of the operation.
