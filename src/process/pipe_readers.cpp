@@ -1,17 +1,81 @@
 #include "process/pipe_readers.h"
 
+#include <poll.h>
+#include <sys/select.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <fstream>
+#include <optional>
 
 #include "base/error.h"
 #include "process/process_files.h"
 #include "process/process_tree.h"
 
 namespace libra {
+namespace {
+
+struct SystemCall {
+  long number = -1;
+  std::array<std::uint64_t, 6> arguments{};
+};
+
+// The number is -1 unless the thread belongs to `pid` and sleeps in a system call.
+SystemCall read_system_call(pid_t pid, std::uint64_t thread_id) {
+  std::ifstream file(format_text("/proc/{}/task/{}/syscall", pid, thread_id));
+  SystemCall call;
+  file >> call.number >> std::hex;
+  for (std::uint64_t& argument : call.arguments) file >> argument;
+  return file ? call : SystemCall();
+}
+
+bool read_memory(pid_t pid, std::uint64_t address, void* destination, std::size_t byte_count) {
+  std::ifstream file;
+  file.rdbuf()->pubsetbuf(nullptr, 0);
+  file.open(format_text("/proc/{}/mem", pid));
+  file.seekg(static_cast<std::streamoff>(address));
+  return static_cast<bool>(file.read(static_cast<char*>(destination), static_cast<std::streamsize>(byte_count)));
+}
+
+bool is_poll_without_timeout(const SystemCall& call) {
+#ifdef SYS_poll
+  if (call.number == SYS_poll) return static_cast<int>(call.arguments[2]) < 0;
+#endif
+  return call.number == SYS_ppoll && call.arguments[2] == 0;
+}
+
+bool is_select_without_timeout(const SystemCall& call) {
+#ifdef SYS_select
+  if (call.number == SYS_select) return call.arguments[4] == 0;
+#endif
+  return call.number == SYS_pselect6 && call.arguments[4] == 0;
+}
+
+// Returns the descriptor whose input alone can end the call.
+std::optional<int> find_awaited_descriptor(pid_t pid, const SystemCall& call) {
+  const int first_argument = static_cast<int>(call.arguments[0]);
+  if (call.number == SYS_read || call.number == SYS_readv || call.number == SYS_splice) return first_argument;
+  if (pollfd request{}; is_poll_without_timeout(call) && call.arguments[1] == 1 &&
+                        read_memory(pid, call.arguments[0], &request, sizeof request))
+    return request.fd;
+  if (!is_select_without_timeout(call) || first_argument < 1 || first_argument > FD_SETSIZE) return std::nullopt;
+  std::vector<int> descriptors;
+  // The sets for reading and for writing.
+  for (const std::uint64_t address : {call.arguments[1], call.arguments[2]}) {
+    fd_set set{};
+    if (address != 0 && !read_memory(pid, address, &set, (first_argument + NFDBITS - 1) / NFDBITS * sizeof(fd_mask)))
+      return std::nullopt;
+    for (int descriptor = 0; descriptor < first_argument; ++descriptor) {
+      if (FD_ISSET(descriptor, &set)) descriptors.push_back(descriptor);
+    }
+  }
+  return descriptors.size() == 1 ? std::optional(descriptors.front()) : std::nullopt;
+}
+
+}  // namespace
 
 PipeReaders::PipeReaders(int descriptor) {
   struct stat status {};
@@ -26,14 +90,13 @@ bool PipeReaders::has_blocked_descendant() const {
 
 bool PipeReaders::is_process_blocked(pid_t pid) const {
   if (read_process_status(pid).state != 'S') return false;
-  std::ifstream file(format_text("/proc/{}/syscall", pid));
-  long call_number = 0;
-  std::uint64_t descriptor = 0;
-  if (!(file >> call_number >> std::hex >> descriptor)) return false;
-  if (call_number != SYS_read && call_number != SYS_readv && call_number != SYS_splice) return false;
+  SystemCall call = read_system_call(pid, pid);
+  // pthread_join() waits without a timeout on a futex whose value is the id of the other thread.
+  if (call.number == SYS_futex && call.arguments[3] == 0) call = read_system_call(pid, call.arguments[2]);
+  const std::optional<int> descriptor = find_awaited_descriptor(pid, call);
   struct stat status {};
-  return ::stat(format_text("/proc/{}/fd/{}", pid, descriptor).c_str(), &status) == 0 && status.st_dev == device_ &&
-         status.st_ino == inode_;
+  return descriptor && ::stat(format_text("/proc/{}/fd/{}", pid, *descriptor).c_str(), &status) == 0 &&
+         status.st_dev == device_ && status.st_ino == inode_;
 }
 
 }  // namespace libra

@@ -10,8 +10,9 @@ class PipeReaders {
   // `descriptor` is either end of the pipe, and need not stay open.
   explicit PipeReaders(int descriptor);
 
-  // Returns whether the main thread of a descendant sleeps in a read of the pipe. Other threads do not count, because a
-  // program may leave one in such a read. Returns false if the kernel hides system calls, as under Yama scope 2.
+  // Returns whether the main thread of a descendant, or a thread that it joins, waits without a timeout for the pipe
+  // alone. Other threads do not count, because a program may leave one in such a read. Returns false if the kernel
+  // hides system calls, as under Yama scope 2.
   bool has_blocked_descendant() const;
 
  private:

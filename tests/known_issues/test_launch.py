@@ -22,11 +22,14 @@ def test_a_script_can_run_a_program_with_large_static_tls(runner, tmp_path):
     run_checked(runner, get_tool_path("mpiexec"), "sh", "-c", "./main", cwd=tmp_path)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a blocking read of stdin is noticed")
-def test_a_poll_of_unavailable_input_ends_the_job(runner):
-    """known_k26_poll_on_stdin_hangs_after_launcher_loss"""
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only a wait for stdin alone without a timeout is noticed"
+)
+def test_a_repeated_poll_of_unavailable_input_ends_the_job(runner):
+    """What remains of known_k26_poll_on_stdin_hangs_after_launcher_loss, whose script passes."""
     with socket.create_server(("127.0.0.1", 0)) as server, socket.create_connection(server.getsockname()) as stdin:
         with server.accept()[0] as writer:
             writer.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
-        job = runner.start_mpiexec(sys.executable, "-c", "import select; select.select([0], [], [])", stdin=stdin)
+        script = "import select\nwhile not select.select([0], [], [], 0.1)[0]: pass"
+        job = runner.start_mpiexec(sys.executable, "-c", script, stdin=stdin)
         assert "rank 0 reads stdin" in job.wait(timeout_s=5).stderr
