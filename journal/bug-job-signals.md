@@ -16,7 +16,7 @@ Found by an independent model tester of launchers. Cases: `known_k63_slurm_signa
   report it within 2 s. Otherwise its host is shutting down, and it dies. Meanwhile it withholds its result, or ranks that save and return 0 would finish the job.
 - A signalled relay outlives the launcher and logs locally.
 - `RankSignals`: a signal goes to the MPI program and to the processes that catch it, and the exit of a wrapper that a job's signal killed waits for the program.
-  A user signal without ranks stays pending until the next ranks have handlers. In a job step delivery waits 0.5 s and is dropped if slurmstepd has signalled the agent
+  A user signal stays pending until starting ranks have handlers, for at most 10 s. In a job step delivery waits 0.5 s and is dropped if slurmstepd has signalled the agent
   itself, as under `proctrack/linuxproc`, where the ranks have it already.
 - The launcher drops a repetition within 1 s from `timeout`, or from another sender if one of the two is in its process group. Dropping every repetition would break
   a quick second signal. In join mode a second signal now sends the delayed interrupt before SIGKILL, which could otherwise count as a failure.

@@ -37,6 +37,12 @@ RankSignals::RankSignals(EventLoop& loop, const NodeSegment& segment, RankProces
       exit_timer_(loop, [this] { check_deferred_exits(); }) {}
 
 void RankSignals::send_signal(int signal_number) {
+  const auto is_unprepared = [&](int local_index) { return is_starting(local_index, signal_number); };
+  if (is_user_signal(signal_number) && !state_.is_terminating && std::ranges::any_of(running_ranks_, is_unprepared)) {
+    state_.pending_signals[signal_number] = Clock::now();
+    pending_signals_.insert(signal_number);
+    return deliver_pending_signals();
+  }
   if (!state_.is_job_step) return deliver_signal(signal_number);
   delayed_signals_.insert(signal_number);
   delay_timer_.start_no_later_than(Clock::now() + kSlurmSignalDelay);
@@ -68,6 +74,14 @@ void RankSignals::deliver_pending_signals() {
     deliver_signal(signal_number);
   }
   if (!pending_signals_.empty()) pending_timer_.start_after(kPollInterval);
+}
+
+// A shell blocks all signals while it forks, so only a handler counts.
+bool RankSignals::is_starting(int local_index, int signal_number) const {
+  const RankStatus& status = segment_.get_rank_status(local_index);
+  const pid_t root_pid = processes_.get_pid(local_index);
+  return Clock::now() < handler_deadline_ && status.phase.load() != RankPhase::kFinalized &&
+         find_mpi_process(root_pid, status) == 0 && !is_signal_caught(root_pid, signal_number);
 }
 
 bool RankSignals::has_handler(int local_index, int signal_number) const {

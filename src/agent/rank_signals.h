@@ -47,6 +47,7 @@ class RankSignals {
   void deliver_pending_signals();
   void deliver_signal(int signal_number);
   void signal_rank(int local_index, int signal_number);
+  bool is_starting(int local_index, int signal_number) const;
   bool has_handler(int local_index, int signal_number) const;
   bool has_got_user_signal(int signal_number) const;
   void check_deferred_exits();

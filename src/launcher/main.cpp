@@ -13,6 +13,7 @@
 #include "launcher/remote_launch.h"
 #include "launcher/remote_shell.h"
 #include "process/descriptors.h"
+#include "process/signal_reader.h"
 #include "transport/foreign_launcher.h"
 
 namespace libra {
@@ -28,6 +29,7 @@ void check_resumed_directory(const JobDescription& job) {
 }
 
 int run_job(const CommandLine& command, rlim_t rank_descriptor_limit) {
+  block_signals({SIGUSR1, SIGUSR2});  // until the launcher reads them
   const JobPlan plan = plan_job(command, list_slurm_hosts());
   const bool is_remote = plan.mode == LaunchMode::kSsh || plan.mode == LaunchMode::kSlurm;
   if (is_remote) return run_remote_job(plan, command.ssh_command);

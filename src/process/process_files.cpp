@@ -56,6 +56,10 @@ std::uint64_t read_status_number(pid_t pid, std::string_view name, int base = 10
   return 0;
 }
 
+bool is_signal_in_mask(pid_t pid, std::string_view name, int signal_number) {
+  return (read_status_number(pid, name, 16) >> (signal_number - 1) & 1) != 0;
+}
+
 }  // namespace
 
 TaskStatus read_process_status(pid_t pid) { return read_stat_file(format_text("/proc/{}/stat", pid)); }
@@ -86,10 +90,11 @@ std::string read_process_name(pid_t pid) {
   return name;
 }
 
+bool is_signal_caught(pid_t pid, int signal_number) { return is_signal_in_mask(pid, "SigCgt:", signal_number); }
+
 bool is_signal_handled(pid_t pid, int signal_number) {
-  std::uint64_t mask = 0;
-  for (const char* name : {"SigCgt:", "SigBlk:", "SigIgn:"}) mask |= read_status_number(pid, name, 16);
-  return (mask >> (signal_number - 1) & 1) != 0;
+  return is_signal_caught(pid, signal_number) || is_signal_in_mask(pid, "SigBlk:", signal_number) ||
+         is_signal_in_mask(pid, "SigIgn:", signal_number);
 }
 
 pid_t read_innermost_pid(pid_t pid) { return static_cast<pid_t>(read_status_number(pid, "NSpid:")); }

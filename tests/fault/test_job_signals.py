@@ -102,6 +102,16 @@ def test_user_signal_waits_for_the_ranks_and_their_handlers(runner, tmp_path, di
     assert (result.exit_status, result.stdout.count("saved ")) == (0, 1), result
 
 
+def test_user_signal_waits_for_a_program_that_its_wrapper_has_not_started(runner, tmp_path):
+    script = f'echo waiting; until [ -e {tmp_path}/start ]; do sleep 0.02; done; "$@"; :'
+    job = runner.start_mpiexec(*list_job_options(tmp_path), "sh", "-c", script, "sh", MODEL)
+    job.wait_for_output("waiting", 4)
+    job.process.send_signal(signal.SIGUSR1)
+    (tmp_path / "start").touch()
+    result = job.wait()
+    assert (result.exit_status, result.stdout.count("saved ")) == (0, 1), result
+
+
 @pytest.mark.parametrize("node_count", [1, 3])
 def test_sigterm_on_all_hosts_ends_the_job_after_a_save(join_job, node_count):
     join_job.start_hosts(node_count, 0, MODEL, "slow")
