@@ -12,6 +12,10 @@ mappings, readers, hard links, children, files that the checkpoint lacks, and ev
 process keeps its bytes, since a header written before it is not later than the checkpoint; any other restore empties it. Where the inode cannot be kept
 (a name outside the directory, another file type) the restore fails and names the file.
 
+A model tester of this fix found that it truncated a retained file to 0, which drops the pages of private mappings (`restore_discards_private_mapping_of_open_file`). The file is now
+overwritten, with its holes punched (`test_a_private_mapping_keeps_its_stores`). The same tester's `restore_shrinks_mapped_file_sigbus` is left as it is: a file that is rolled back to a smaller size cannot
+back the longer mapping, and failing the restore would refuse a program that maps it again afterwards. The manual says so.
+
 **Rejected.** Restoring every file in place rewrites libraries that are mapped privately, and files that a background `cp` is reading. Failing for a file that
 the checkpoint lacks would fail every restart of a program with a log per attempt.
 

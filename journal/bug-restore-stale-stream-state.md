@@ -8,7 +8,10 @@
 
 **Fix.** `OpenFiles::prepare_restore` discards input buffers, and `finish_restore` moves a writer that was at the end, or is now beyond it, to the restored end. Fortran
 units move through `FSEEK`, because an `lseek` behind libgfortran would leave wrong offsets for the record markers of unformatted files. The offset of another process cannot
-be moved, so that is an error. A read-write descriptor at offset 0 of an empty file stays, since it may be about to read.
+be moved, so that is an error. 
+A model tester of this fix found two forms that it missed. A read-write descriptor at offset 0 of an empty file was left alone, in case it was about to read; but that is every `status='replace'` unit, and its next
+write destroyed the restored records (`restore_leaves_read_write_unit_at_offset_0`). libgfortran also keeps a stream's position and the file's size, which `FSEEK` does not set
+(`restore_leaves_stale_stream_position_of_unit`); `ENDFILE` and an empty `WRITE(POS=)` now do. A unit in the middle of its file keeps the old size for `INQUIRE` until it is reopened.
 
 **Tests.** `test_a_stream_reads_the_restored_data`, `test_a_stream_at_the_end_continues_at_the_restored_end`, `test_a_unit_at_the_end_continues_at_the_restored_end`, `test_a_child_whose_offset_cannot_follow_fails_the_restore`.
 

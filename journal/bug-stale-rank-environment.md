@@ -6,7 +6,7 @@
 |---|---|---|
 | `job_submitted_by_rank_runs_as_singletons` | An inherited `LIBRA_RANK` made `MPI_Init` ignore the new launcher | `MPI_Init` removes the launcher's variables, so any that a descendant has are new |
 | `known_k17_pid_namespace_wrapper_gives_one_rank_jobs` | The PID namespace hid the agent | The node segment among the open descriptors counts too |
-| `python_child_with_copied_environment_fails_in_init` | Python passes on its copy of the initial environment | Numbers of descriptors are ignored if the segment is not open and an ancestor has mapped it |
+| `python_child_with_copied_environment_fails_in_init`, and a later model tester's `python_child_with_copied_environment_fails_under_pmi` | Python passes on its copy of the initial environment | Numbers of descriptors are ignored if the segment is not open and an ancestor has mapped it |
 | `appnum_is_zero_under_mpich_mpiexec` | Nothing asked the PMI server | `get_appnum`. Slurm answers -1, and programs read the attribute without its flag, so ranks with the command of rank 0 keep 0 |
 | `pmi_helper_holds_rank_descriptors_hangs` | The helper inherited the rank's descriptors | It closes them |
 

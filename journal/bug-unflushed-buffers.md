@@ -12,6 +12,6 @@ symbol from the MPI library. Failing the save would refuse every program that fl
 
 **Tests.** `test_a_file_that_a_save_cannot_flush_gets_one_warning`; expected to fail: `tests/known_issues/test_saves.py::test_a_save_holds_the_buffer_of_a_cpp_stream`.
 
-**Case.** `known_k10_cpp_stream_missing_from_save` accepts the warning.
+**Case.** `known_k10_cpp_stream_missing_from_save` passes only because it accepts the warning. A model tester who checked this entry agrees that no general fix exists, and notes that the partial one for libstdc++ is untried.
 
 **Cost.** A correct program with such a descriptor, or with a C stream that it has not used yet, gets one line per attempt.

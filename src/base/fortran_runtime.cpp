@@ -5,6 +5,8 @@
 #include <cstddef>
 #include <cstdio>
 
+#include "base/fortran_statements.h"
+
 // The references make an executable with a static libgfortran export these functions.
 // NOLINTBEGIN(bugprone-reserved-identifier)
 #pragma GCC visibility push(default)
@@ -15,6 +17,10 @@ extern "C" {
 [[gnu::weak]] void _gfortran_fnum_i4();
 [[gnu::weak]] void _gfortran_ftell_i8_sub();
 [[gnu::weak]] void _gfortran_fseek_sub();
+[[gnu::weak]] void _gfortran_st_write();
+[[gnu::weak]] void _gfortran_st_write_done();
+[[gnu::weak]] void _gfortran_st_endfile();
+[[gnu::weak]] void _gfortran_st_backspace();
 }
 #pragma GCC visibility pop
 // NOLINTEND(bugprone-reserved-identifier)
@@ -22,38 +28,13 @@ extern "C" {
 namespace libra {
 namespace {
 
-[[gnu::used]] const std::array kExportedFunctions{_gfortran_flush_i4, _gfortran_st_inquire,   _gfortran_st_flush,
-                                                  _gfortran_fnum_i4,  _gfortran_ftell_i8_sub, _gfortran_fseek_sub};
+[[gnu::used]] const std::array kExportedFunctions{
+    _gfortran_flush_i4,  _gfortran_st_inquire, _gfortran_st_flush,      _gfortran_fnum_i4,    _gfortran_ftell_i8_sub,
+    _gfortran_fseek_sub, _gfortran_st_write,   _gfortran_st_write_done, _gfortran_st_endfile, _gfortran_st_backspace};
 
 constexpr int kFirstNewUnit = -10;
 constexpr int kMaxUnitGap = 4096;
 constexpr int kMaxSearchedUnit = 100'000;
-
-// What gfortran 8 and later pass for an INQUIRE statement on a 64-bit target. `flags` selects the specifiers.
-// The parameters of a FLUSH statement are its members up to `status`.
-struct InquireParameters {
-  static constexpr int kHasStatus = 1 << 5;
-  static constexpr int kHasNumber = 1 << 9;
-  static constexpr int kHasFile = 1 << 14;
-  static constexpr int kHasName = 1 << 22;
-
-  int flags = 0;
-  int unit = 0;
-  const char* source_file = "";
-  std::array<std::byte, 24> unused_common_parameters{};
-  int* status = nullptr;
-  std::array<std::byte, 16> unused_before_number{};
-  int* number = nullptr;
-  std::array<std::byte, 32> unused_before_file{};
-  const char* file = nullptr;
-  std::size_t file_length = 0;
-  std::array<std::byte, 112> unused_before_name{};
-  char* name = nullptr;
-  std::size_t name_length = 0;
-  std::array<std::byte, 512> unused_trailing_parameters{};
-};
-static_assert(offsetof(InquireParameters, status) == 40 && offsetof(InquireParameters, number) == 64 &&
-              offsetof(InquireParameters, file) == 104 && offsetof(InquireParameters, name) == 232);
 
 template <typename Function>
 void load_function(const LoadedObject& object, std::string_view name, Function*& function) {
@@ -73,6 +54,10 @@ std::vector<FortranRuntime> FortranRuntime::list_runtimes() {
     load_function(object, "_gfortran_fnum_i4", runtime.get_descriptor_);
     load_function(object, "_gfortran_ftell_i8_sub", runtime.tell_);
     load_function(object, "_gfortran_fseek_sub", runtime.seek_);
+    load_function(object, "_gfortran_st_write", runtime.start_write_);
+    load_function(object, "_gfortran_st_write_done", runtime.finish_write_);
+    load_function(object, "_gfortran_st_endfile", runtime.end_file_);
+    load_function(object, "_gfortran_st_backspace", runtime.backspace_);
     if (object.get_file_name().starts_with("libgfortran")) runtime.shared_library_ = object;
     runtimes.push_back(runtime);
   }
@@ -153,9 +138,40 @@ std::int64_t FortranRuntime::get_offset(int unit) const {
   return offset;
 }
 
-void FortranRuntime::set_offset(int unit, std::int64_t offset) const {
+// libgfortran also keeps the size of a unit's file, which ENDFILE sets, and the position of a stream.
+void FortranRuntime::move_to_end(int unit, std::int64_t file_size) const {
   const int whence = SEEK_SET;
-  if (seek_ != nullptr) seek_(&unit, &offset, &whence, nullptr);
+  int status = -1;
+  if (seek_ != nullptr) seek_(&unit, &file_size, &whence, &status);
+  if (status != 0 || !start_write_ || !finish_write_ || !end_file_ || !backspace_) return;
+  std::string access(2, ' ');
+  char form = ' ';
+  InquireParameters inquiry{
+      .flags = InquireParameters::kHasStatus | InquireParameters::kHasAccess | InquireParameters::kHasForm,
+      .unit = unit,
+      .status = &status,
+      .access_length = access.size(),
+      .access = access.data(),
+      .form = &form,
+      .form_length = 1};
+  inquire_(&inquiry);
+  const auto run_statement = [&](void (*statement)(void*)) {
+    InquireParameters parameters{.flags = InquireParameters::kHasStatus, .unit = unit, .status = &status};
+    statement(&parameters);
+  };
+  if (access == "SE") {
+    run_statement(end_file_);
+    run_statement(backspace_);
+  } else if (access == "ST") {
+    run_statement(end_file_);
+    WriteParameters parameters{
+        .flags = form == 'F' ? WriteParameters::kFormattedFlags : WriteParameters::kUnformattedFlags,
+        .unit = unit,
+        .status = &status,
+        .position = file_size + 1};
+    start_write_(&parameters);
+    finish_write_(&parameters);
+  }
 }
 
 bool FortranRuntime::flush_unit_by_index(int index) const {

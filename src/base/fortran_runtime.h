@@ -27,7 +27,8 @@ class FortranRuntime {
   bool flush_unit(int unit) const;
   // The position in bytes of the program's next transfer, or -1 if it is unknown.
   std::int64_t get_offset(int unit) const;
-  void set_offset(int unit, std::int64_t offset) const;
+  // For a unit whose file has got this size behind its back.
+  void move_to_end(int unit, std::int64_t file_size) const;
   // Flushes and closes the units without their locks, as at exit. Does nothing for a statically linked copy.
   void close_units() const;
   bool is_shared() const { return shared_library_.has_value(); }
@@ -45,6 +46,10 @@ class FortranRuntime {
   int (*get_descriptor_)(const int* unit) = nullptr;
   void (*tell_)(const int* unit, std::int64_t* offset) = nullptr;
   void (*seek_)(const int* unit, const std::int64_t* offset, const int* whence, int* status) = nullptr;
+  void (*start_write_)(void* parameters) = nullptr;
+  void (*finish_write_)(void* parameters) = nullptr;
+  void (*end_file_)(void* parameters) = nullptr;
+  void (*backspace_)(void* parameters) = nullptr;
   std::optional<LoadedObject> shared_library_;
 };
 

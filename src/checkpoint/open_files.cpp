@@ -61,7 +61,6 @@ std::optional<std::string> OpenFiles::flush_output() const {
   return unflushed == references_.end() ? std::nullopt : std::optional(unflushed->path);
 }
 
-// A descriptor at offset 0 of an empty file may as well be about to read the restored data.
 void OpenFiles::prepare_restore() {
   flush_output();
   flush_c_streams(true);
@@ -72,8 +71,7 @@ void OpenFiles::prepare_restore() {
     const off_t offset = unit ? unit->runtime.get_offset(unit->number) : reference.read_offset();
     flush_unit(reference);
     if (!reference.is_written() || (reference.open_flags & O_APPEND) != 0) continue;
-    const bool is_write_only = (reference.open_flags & O_ACCMODE) == O_WRONLY;
-    positions_[index] = {offset, offset == reference.read_file_size() && (offset > 0 || is_write_only)};
+    positions_[index] = {offset, offset == reference.read_file_size()};
   }
 }
 
@@ -89,7 +87,7 @@ void OpenFiles::finish_restore() const {
 
 void OpenFiles::move_to_offset(const FileReference& reference, off_t offset) const {
   const std::string path = storage::join_path(directory_, reference.path);
-  if (const Unit* unit = find_unit(reference)) return unit->runtime.set_offset(unit->number, offset);
+  if (const Unit* unit = find_unit(reference)) return unit->runtime.move_to_end(unit->number, offset);
   if (reference.is_own_descriptor()) {
     if (::lseek(reference.descriptor, offset, SEEK_SET) < 0) storage::throw_file_error("seek in", path);
   } else if (const off_t current_offset = reference.read_offset(); current_offset >= 0 && current_offset != offset) {

@@ -10,6 +10,7 @@
 #include "checkpoint/file_capture.h"
 #include "checkpoint/open_files.h"
 #include "storage/failure.h"
+#include "storage/layout.h"
 #include "storage/posix_disk.h"
 
 namespace libra {
@@ -24,7 +25,7 @@ bool has_written_file(const std::string& directory) {
 }  // namespace
 
 void RankDirectory::publish_path() {
-  if (!descriptor_) write_with_overflow([](const std::string& /*directory*/) {});
+  if (!parent_descriptor_) write_with_overflow([](const std::string& /*directory*/) {});
   is_published_ = true;
 }
 
@@ -50,23 +51,24 @@ void RankDirectory::restore_files(storage::ShardReader& shard, storage::UnsavedD
 }
 
 // A directory that was created and has vanished counts, so that a save fails instead of confirming that it is empty.
-bool RankDirectory::is_in_use() const { return descriptor_ || ::access(path_.c_str(), F_OK) == 0; }
+bool RankDirectory::is_in_use() const { return parent_descriptor_ || ::access(path_.c_str(), F_OK) == 0; }
 
+// The program may replace its own directory, but a new parent means that the disk has lost its contents.
 void RankDirectory::check_identity() const {
-  if (!descriptor_) return;
+  if (!parent_descriptor_) return;
   struct stat expected {};
   struct stat actual {};
-  if (::fstat(descriptor_.get(), &expected) < 0 || ::stat(path_.c_str(), &actual) < 0)
+  if (::fstat(parent_descriptor_.get(), &expected) < 0 || ::stat(storage::join_path(path_, "..").c_str(), &actual) < 0)
     storage::throw_file_error("read", path_);
   if (actual.st_dev != expected.st_dev || actual.st_ino != expected.st_ino)
-    throw_error(ErrorClass::kIo, "{} has been deleted and created again, so it may lack files", path_);
+    throw_error(ErrorClass::kIo, "the parent of {} has been deleted and created again, so files may be missing", path_);
 }
 
 // The program gets the canonical path, which no normalization changes, so that its absolute links are recognized.
 void RankDirectory::adopt_directory(const std::string& path) {
-  FileDescriptor descriptor(::open(path.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+  FileDescriptor descriptor(::open(storage::join_path(path, "..").c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
   if (!descriptor) storage::throw_file_error("open", path);
-  descriptor_ = std::move(descriptor);
+  parent_descriptor_ = std::move(descriptor);
   std::error_code code;
   const std::string canonical_path = std::filesystem::canonical(path, code);
   if (!code && canonical_path != path) former_paths_.push_back(path);

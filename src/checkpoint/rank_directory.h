@@ -34,7 +34,7 @@ class RankDirectory {
   void move_to(storage::OverflowDirectory overflow);
 
   std::string path_;
-  FileDescriptor descriptor_;  // once it is created; keeps the inode number from being reused
+  FileDescriptor parent_descriptor_;  // once the directory is created; keeps the inode number from being reused
   bool is_published_ = false;
   std::vector<std::string> former_paths_;              // other spellings of path_, or links to it
   std::vector<storage::OverflowDirectory> overflows_;  // behind path_ and former_paths_

@@ -96,15 +96,37 @@ class FileTreeWriter {
   // An access to a mapping beyond the end of its file would raise SIGBUS.
   void discard_data(const std::string& path, const FileUse& use) const {
     const struct stat status = read_status(path);
-    FileDescriptor file = truncate_retained_file(path);
-    if (use.is_mapped) check_result(TEMP_FAILURE_RETRY(::ftruncate(file.get(), status.st_size)), "write", path);
-    close_written_file(std::move(file), join_path(directory_, path));
+    const std::uint64_t byte_count = use.is_mapped ? status.st_size : 0;
+    close_written_file(open_retained_file(path, {.byte_count = byte_count, .holes = {{0, byte_count}}}),
+                       join_path(directory_, path));
     set_permissions(path, status.st_mode & ACCESSPERMS);
   }
 
-  FileDescriptor truncate_retained_file(const std::string& path) const {
+  // Gives the file the size and the holes of `entry`. A truncation to 0 would drop the pages of private mappings.
+  FileDescriptor open_retained_file(const std::string& path, const FileEntry& entry) const {
     set_permissions(path, kPrivateFileMode);
-    return open_for_writing(path, O_TRUNC);
+    FileDescriptor file = open_for_writing(path, 0);
+    const std::uint64_t old_size = read_status(path).st_size;
+    check_result(TEMP_FAILURE_RETRY(::ftruncate(file.get(), entry.byte_count)), "write", path);
+    for (const auto& [offset, byte_count] : entry.holes) {
+      const std::uint64_t end = std::min(offset + byte_count, old_size);
+      if (end <= offset ||
+          ::fallocate(file.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, end - offset) == 0)
+        continue;
+      const Bytes zeros(std::min<std::uint64_t>(end - offset, kMiB));
+      for (std::uint64_t index = offset; index < end; index += zeros.size())
+        write_bytes(file, path, index, ByteView(zeros).first(std::min<std::uint64_t>(zeros.size(), end - index)));
+    }
+    return file;
+  }
+
+  void write_bytes(const FileDescriptor& file, const std::string& path, std::uint64_t offset, ByteView bytes) const {
+    while (!bytes.empty()) {
+      const ssize_t count = TEMP_FAILURE_RETRY(::pwrite(file.get(), bytes.data(), bytes.size(), offset));
+      check_result(count, "write", path);
+      offset += count;
+      bytes = bytes.subspan(count);
+    }
   }
 
   FileDescriptor open_for_writing(const std::string& path, int flags) const {
@@ -144,15 +166,8 @@ class FileTreeWriter {
     const auto retained_name = retained_names_.find(path);
     const bool is_retained = retained_name != retained_names_.end();
     if (is_retained && retained_name->second != path) create_hard_link(path, retained_name->second);
-    FileDescriptor file = is_retained ? truncate_retained_file(path) : open_for_writing(path, O_CREAT | O_EXCL);
-    shard_.read_file(entry, [&](std::uint64_t offset, ByteView bytes) {
-      while (!bytes.empty()) {
-        const ssize_t count = TEMP_FAILURE_RETRY(::pwrite(file.get(), bytes.data(), bytes.size(), offset));
-        check_result(count, "write", path);
-        offset += count;
-        bytes = bytes.subspan(count);
-      }
-    });
+    FileDescriptor file = is_retained ? open_retained_file(path, entry) : open_for_writing(path, O_CREAT | O_EXCL);
+    shard_.read_file(entry, [&](std::uint64_t offset, ByteView bytes) { write_bytes(file, path, offset, bytes); });
     if (!entry.holes.empty())
       check_result(TEMP_FAILURE_RETRY(::ftruncate(file.get(), entry.byte_count)), "write", path);
     close_written_file(std::move(file), join_path(directory_, path));

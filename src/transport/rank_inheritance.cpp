@@ -61,7 +61,11 @@ bool has_initialized_ancestor() {
 // Python passes on the copy of the environment that it made at its start.
 void discard_stale_inheritance() {
   const char* value = std::getenv(kSegmentDescriptorVariable);
-  if (value == nullptr || *value == '\0' || has_segment_descriptor() || !has_initialized_ancestor()) return;
+  const char* pmi_descriptor = std::getenv("PMI_FD");
+  const bool is_invalid = value != nullptr
+                              ? *value != '\0' && !has_segment_descriptor()
+                              : pmi_descriptor != nullptr && ::fcntl(std::atoi(pmi_descriptor), F_GETFD) < 0;
+  if (!is_invalid || !has_initialized_ancestor()) return;
   ::setenv(kSegmentDescriptorVariable, "", 1);
   ::unsetenv(kLeaseDescriptorVariable);
   remove_launcher_variables();

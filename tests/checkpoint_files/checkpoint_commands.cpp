@@ -96,6 +96,13 @@ void map_file(const std::string& path) {
   check_success(mapping != MAP_FAILED && ::close(descriptor) == 0, path);
 }
 
+// Leaves the descriptor open.
+void map_file_privately(const std::string& path) {
+  mapping =
+      static_cast<char*>(::mmap(nullptr, 5, PROT_READ | PROT_WRITE, MAP_PRIVATE, ::open(path.c_str(), O_RDONLY), 0));
+  check_success(mapping != MAP_FAILED, path);
+}
+
 // Overwrites a new file of 'A' bytes with 'B' bytes in one call of another thread. Returns once that call has begun.
 void start_overwrite(const std::string& path) {
   constexpr ssize_t kByteCount = 64 << 20;
@@ -167,6 +174,8 @@ void run_command(const std::string& name, const std::string& value) {
       {"cpp-open", [&] { cpp_stream.open(value); }},
       {"cpp-print", [&] { cpp_stream << value; }},
       {"map", [&] { map_file(value); }},
+      {"map-private", [&] { map_file_privately(value); }},
+      {"load", [] { ::dprintf(STDOUT_FILENO, "rank %d: load %.5s\n", rank, mapping); }},
       {"store", [&] { value.copy(mapping, value.size()); }},
       {"overwrite", [&] { start_overwrite(value); }},
       {"join", [] { writer_thread.join(); }},

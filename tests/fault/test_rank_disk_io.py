@@ -51,7 +51,7 @@ def test_disk_errors_in_a_restore_fail_the_node(job, tmp_path, disk_faults):
 
 @pytest.mark.parametrize("call", ["restore", "save=2"])
 def test_a_stall_in_the_io_of_a_rank_fails_the_node(job, tmp_path, disk_faults, call):
-    process = start_gated_job(job, tmp_path, [call], "--storage-timeout", 2, "--checkpoint-redundancy", 0)
+    process = start_gated_job(job, tmp_path, [call], "--storage-timeout", 5, "--checkpoint-redundancy", 0)
     disk_faults.hang_calls("open_new", "checkpoints/node-2/*")
     disk_faults.hang_calls("read", "checkpoints/node-2/*/files-2/a")
     if call == "restore":

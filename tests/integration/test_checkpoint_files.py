@@ -120,12 +120,24 @@ def test_a_restore_allocates_the_memory_for_the_next_save(job):
     [
         ("mkfifo a", "a is not a regular file, a directory or a symbolic link"),
         ('rm -r "$FILES"', "No such file"),
-        ('rm -r "$FILES"; mkdir "$FILES"', "has been deleted and created again"),
+        ('rm -r "$(dirname "$FILES")"; mkdir -p "$FILES"', "has been deleted and created again"),
     ],
 )
 def test_files_that_cannot_be_read_fail_the_save(job, script, text):
     output = job.collect_output("directory", "shell=touch b", "save=1", f"shell={script}", "save=2")
     assert list_results(output)[1].startswith(f"save error {ERR_IO}") and text in output
+    assert job.collect_output("directory", "shell=ls", resume=True) == "b\n"
+
+
+def test_a_program_may_replace_its_directory(job):
+    commands = [
+        "directory",
+        "shell=touch a",
+        "save=1",
+        'shell=rm -r "$FILES"; mkdir "$FILES"; touch "$FILES/b"',
+        "save=2",
+    ]
+    assert list_results(job.collect_output(*commands)) == ["save ok", "save ok"]
     assert job.collect_output("directory", "shell=ls", resume=True) == "b\n"
 
 

@@ -33,6 +33,16 @@ def test_a_mapped_file_that_the_checkpoint_lacks_is_zeroed(job):
     assert read_saved_file(job, "state") == "cc\0\0\0"
 
 
+def test_a_private_mapping_keeps_its_stores(job):
+    commands = ["shell=printf aaaaa > a", "map-private=a", "store=bb", "save=1", "shell=touch later", "restore", "load"]
+    assert list_results(job.collect_output("directory", *commands))[-1] == "load bbaaa"
+
+
+def test_an_open_file_gets_its_holes_back(job):
+    commands = ["shell=truncate -s 1M a", "open=a", "save=1", "shell=yes | head -c 2M > a", "restore"]
+    assert job.collect_output("directory", *commands, "shell=wc -c < a; tr -d '\\0' < a").endswith("\n1048576\n")
+
+
 @pytest.mark.parametrize("link", ["a", "z"])
 def test_an_open_file_with_a_hard_link_is_restored_in_place(job, link):
     commands = ["open=log", f"shell=ln log {link}", "print=1", "save=1", "print=undone", "restore", "print=2", "save=2"]
@@ -59,9 +69,10 @@ def test_a_stream_at_the_end_continues_at_the_restored_end(job, mode):
     assert read_saved_file(job, "log") == "12"
 
 
-def test_a_stream_that_truncated_its_file_continues_at_the_restored_end(job):
+@pytest.mark.parametrize("mode", ["w", "w+"])
+def test_a_stream_that_truncated_its_file_continues_at_the_restored_end(job, mode):
     job.collect_output("directory", "shell=printf saved, > log", "save=1")
-    job.collect_output("directory", "open-mode=w:log", "restore", "print=2", "save=2", resume=True)
+    job.collect_output("directory", f"open-mode={mode}:log", "restore", "print=2", "save=2", resume=True)
     assert read_saved_file(job, "log") == "saved,2"
 
 
@@ -108,7 +119,7 @@ use mpi_f08
 use mpix
 character(len=4096) :: directory
 character(len=5) :: text
-integer :: writer, reader, index
+integer :: writer, reader, index, saved_size, saved_position, file_size, position
 integer(8) :: step
 logical :: found
 call MPI_Init()
@@ -156,16 +167,24 @@ call MPIX_Checkpoint_save(1_8)"""
 @requires_fortran
 @pytest.mark.parametrize(
     ("access", "format_specifier"),
-    [("position='append'", ", '(a)'"), ("form='unformatted'", ""), ("access='stream'", "")],
-    ids=["formatted", "unformatted", "stream"],
+    [
+        ("position='append'", ", '(a)'"),
+        ("form='unformatted'", ""),
+        ("access='stream'", ""),
+        ("access='stream', form='formatted'", ", '(a)'"),
+    ],
+    ids=["formatted", "unformatted", "stream", "formatted_stream"],
 )
 def test_a_unit_at_the_end_continues_at_the_restored_end(job, access, format_specifier):
     statements = f"""
 open(newunit=writer, file='series', {access})
 write(writer{format_specifier}) 'first'
 call MPIX_Checkpoint_save(1_8)
+inquire(writer, size=saved_size, pos=saved_position)
 write(writer{format_specifier}) 'wrong', 'wrong'
 call MPIX_Checkpoint_restore(step, found)
+inquire(writer, size=file_size, pos=position)
+if (file_size /= saved_size .or. ({"stream" in access:d} == 1 .and. position /= saved_position)) error stop
 write(writer{format_specifier}) 'later'
 close(writer)
 open(newunit=reader, file='series', {access.replace("append", "rewind")})
@@ -175,3 +194,19 @@ do
   print '(a)', text
 end do"""
     assert run_fortran_program(job, statements) == "first\nlater\n"
+
+
+@requires_fortran
+@pytest.mark.parametrize("access", ["sequential", "stream"])
+def test_a_unit_that_replaced_its_file_continues_at_the_restored_end(job, access):
+    statements = f"""
+open(newunit=writer, file='series')
+write(writer, '(a)') 'first'
+call MPIX_Checkpoint_save(1_8)
+close(writer)
+open(newunit=writer, file='series', status='replace', access='{access}', form='formatted')
+call MPIX_Checkpoint_restore(step, found)
+write(writer, '(a)') 'later'
+call MPIX_Checkpoint_save(2_8)"""
+    run_fortran_program(job, statements)
+    assert read_saved_file(job, "series") == "first\nlater\n"

@@ -70,6 +70,13 @@ def test_a_child_with_a_copy_of_the_initial_environment_is_a_job_of_one_rank(run
     assert result.stdout.count("rank=0 size=1") == 2, result
 
 
+def test_a_child_of_a_task_with_a_copy_of_the_initial_environment_is_a_job_of_one_rank(runner, slurm, tmp_path):
+    child = f"shell=. ./environment-$LIBRA_RANK; unset LIBRA_RANK LIBRA_SEGMENT_FD; {SUPERVISED} identity"
+    script = f"export -p > environment-$PMI_RANK; exec {COMMANDS} '{child}'"
+    result = runner.run_command("srun", "--mpi=pmi2", "-n", 2, "sh", "-c", script, environment=slurm, cwd=tmp_path)
+    assert result.stdout.count("rank=0 size=1") == 2, result
+
+
 def test_a_step_that_a_rank_starts_is_a_job_of_its_own(runner, slurm):
     step = f"shell=srun --mpi=pmi2 -n 3 {SUPERVISED} identity"
     result = runner.run_mpiexec(COMMANDS, step, environment=slurm)

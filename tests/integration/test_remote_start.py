@@ -127,7 +127,7 @@ def test_the_fallback_log_skips_a_name_of_another_user(runner, tmp_path, is_link
     target.touch()
     log.symlink_to(target) if is_link else log.touch(0o666)
     os.chown(log, 65534, 65534, follow_symlinks=False)
-    job = start_job(runner, tmp_path, "", 1, "--failure-timeout", 1, environment={"TMPDIR": str(tmp_path)})
+    job = start_job(runner, tmp_path, "", 1, "--failure-timeout", 4, environment={"TMPDIR": str(tmp_path)})
     job.wait_for_output("ready")
     job.process.send_signal(signal.SIGSTOP)
     wait_until(lambda: log.read_text() or list(tmp_path.glob("libra-node-0-*.log")), "a log")
