@@ -6,7 +6,8 @@
 
 **Cause.** The check compared only the own block or block 0, and the neighbourhood calls had none.
 
-**Fix.** The first nonempty blocks are compared too, leaving out `MPI_PROC_NULL` neighbours.
+**Fix.** The first nonempty blocks are compared too, leaving out `MPI_PROC_NULL` neighbours. Different datatypes at one address
+count as aliased if their lowest bytes coincide; other partial overlaps are not detected.
 
 **Tests.** `OperandTest.OneAddressForBothBuffers*`.
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <climits>
+#include <exception>
 #include <map>
 
 #include "bindings/call_guard.h"
@@ -75,34 +76,62 @@ AttributeKey<Handle>::~AttributeKey() {
 }
 
 template <typename Handle>
+auto AttributeList<Handle>::find_attribute(const AttributeKey<Handle>& key, std::thread::id deleting_thread) const
+    -> AttributePointer {
+  const auto position = std::ranges::find_if(attributes_, [&](const AttributePointer& attribute) {
+    return attribute->key.get() == &key && attribute->deleting_thread == deleting_thread;
+  });
+  return position != attributes_.end() ? *position : nullptr;
+}
+
+template <typename Handle>
+auto AttributeList<Handle>::find_visible_attribute(const AttributeKey<Handle>& key) const -> AttributePointer {
+  const AttributePointer attribute = find_attribute(key, std::this_thread::get_id());
+  return attribute ? attribute : find_attribute(key);
+}
+
+template <typename Handle>
 std::optional<AttributeValue> AttributeList<Handle>::find_value(int key_id) const {
-  const auto attribute = std::ranges::find(attributes_, Ref(&AttributeKey<Handle>::get_by_id(key_id)), &Attribute::key);
-  return attribute != attributes_.end() ? std::optional(attribute->value) : std::nullopt;
+  const AttributePointer attribute = find_visible_attribute(AttributeKey<Handle>::get_by_id(key_id));
+  return attribute ? std::optional(attribute->value) : std::nullopt;
 }
 
 template <typename Handle>
 void AttributeList<Handle>::set_value(Handle object, int key_id, AttributeValue value) {
   const Ref key(&AttributeKey<Handle>::get_by_id(key_id));
-  delete_value(object, key_id);
-  attributes_.push_back({key, std::move(value)});
+  const AttributePointer previous = find_attribute(*key);
+  const auto attribute = std::make_shared<Attribute>(Attribute{key, std::move(value)});
+  attributes_.push_back(attribute);
+  if (previous) delete_attribute(object, previous, attribute);
 }
 
 template <typename Handle>
 void AttributeList<Handle>::delete_value(Handle object, int key_id) {
-  if (const auto value = find_value(key_id))
-    delete_attribute(object, {&AttributeKey<Handle>::get_by_id(key_id), *value});
+  const AttributePointer attribute = find_visible_attribute(AttributeKey<Handle>::get_by_id(key_id));
+  if (attribute && attribute->deleting_thread == std::thread::id()) delete_attribute(object, attribute);
 }
 
 template <typename Handle>
 void AttributeList<Handle>::delete_all(Handle object) {
-  while (!attributes_.empty()) delete_attribute(object, attributes_.back());
+  for (;;) {
+    const auto newest =
+        std::ranges::find(attributes_.rbegin(), attributes_.rend(), std::thread::id(), &Attribute::deleting_thread);
+    if (newest == attributes_.rend()) return;
+    delete_attribute(object, AttributePointer(*newest));
+  }
 }
 
 template <typename Handle>
 void AttributeList<Handle>::copy_from(Handle object, const AttributeList& original_list, Handle original) {
   try {
-    for (const auto& [key, value] : std::vector(original_list.attributes_)) {
-      if (const auto copy = key->copy_value(original, value)) attributes_.push_back({key, *copy});
+    std::vector<Ref<AttributeKey<Handle>>> keys;
+    for (const AttributePointer& attribute : original_list.attributes_) {
+      if (attribute == original_list.find_visible_attribute(*attribute->key)) keys.push_back(attribute->key);
+    }
+    for (const auto& key : keys) {
+      if (const AttributePointer attribute = original_list.find_visible_attribute(*key)) {
+        copy_attribute(original, *attribute);
+      }
     }
   } catch (const CallError&) {
     delete_all(object);
@@ -110,11 +139,39 @@ void AttributeList<Handle>::copy_from(Handle object, const AttributeList& origin
   }
 }
 
-// `attribute` is a copy, because the callback may change the list.
 template <typename Handle>
-void AttributeList<Handle>::delete_attribute(Handle object, Attribute attribute) {
-  attribute.key->delete_value(object, attribute.value);
-  std::erase_if(attributes_, [&](const Attribute& item) { return item.key == attribute.key; });
+void AttributeList<Handle>::copy_attribute(Handle original, Attribute& attribute) {
+  std::vector<std::thread::id>& threads = attribute.copying_threads;
+  threads.push_back(std::this_thread::get_id());
+  std::exception_ptr error;
+  try {
+    if (const auto copy = attribute.key->copy_value(original, attribute.value)) {
+      attributes_.push_back(std::make_shared<Attribute>(Attribute{attribute.key, *copy}));
+    }
+  } catch (...) {
+    error = std::current_exception();
+  }
+  threads.erase(std::ranges::find(threads, std::this_thread::get_id()));
+  if (threads.empty() && attribute.is_deletion_deferred) attribute.key->delete_value(original, attribute.value);
+  if (error) std::rethrow_exception(error);
+}
+
+template <typename Handle>
+void AttributeList<Handle>::delete_attribute(Handle object, const AttributePointer& attribute,
+                                             const AttributePointer& replacement) {
+  const std::thread::id thread = std::this_thread::get_id();
+  attribute->is_deletion_deferred =
+      std::ranges::any_of(attribute->copying_threads, [&](std::thread::id other) { return other != thread; });
+  attribute->deleting_thread = thread;
+  try {
+    if (!attribute->is_deletion_deferred) attribute->key->delete_value(object, attribute->value);
+  } catch (...) {
+    const bool is_superseded = find_attribute(*attribute->key) != replacement;
+    std::erase(attributes_, is_superseded ? attribute : replacement);
+    attribute->deleting_thread = {};
+    throw;
+  }
+  std::erase(attributes_, attribute);
 }
 
 template class AttributeKey<MPI_Comm>;

@@ -2,7 +2,9 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <optional>
+#include <thread>
 #include <vector>
 
 #include "base/ref.h"
@@ -43,7 +45,10 @@ class AttributeKey final : public RefCounted {
   bool is_freed_ = false;
 };
 
-// Callbacks may change the list. If a delete callback fails, its attribute stays.
+// Callbacks and, while one runs, other threads may change the list. If a delete callback fails, its attribute stays.
+//
+// For other threads a change takes effect before its delete callback starts. No thread waits for another's callback,
+// which may need a mutex of the program: a value that is being copied is deleted by the last thread that copies it.
 template <typename Handle>
 class AttributeList {
  public:
@@ -59,11 +64,21 @@ class AttributeList {
   struct Attribute {
     Ref<AttributeKey<Handle>> key;
     AttributeValue value;
+    std::thread::id deleting_thread{};  // set during the delete callback
+    std::vector<std::thread::id> copying_threads{};
+    bool is_deletion_deferred = false;
   };
+  using AttributePointer = std::shared_ptr<Attribute>;
 
-  void delete_attribute(Handle object, Attribute attribute);
+  // Returns the key's attribute that `deleting_thread` is deleting, by default the one that no thread is, or null.
+  AttributePointer find_attribute(const AttributeKey<Handle>& key, std::thread::id deleting_thread = {}) const;
+  // A delete callback still reads the value that it deletes.
+  AttributePointer find_visible_attribute(const AttributeKey<Handle>& key) const;
+  // Deletes `attribute`, which must be in the list. `replacement`, if not null, is withdrawn if the callback fails.
+  void delete_attribute(Handle object, const AttributePointer& attribute, const AttributePointer& replacement = {});
+  void copy_attribute(Handle original, Attribute& attribute);
 
-  std::vector<Attribute> attributes_;
+  std::vector<AttributePointer> attributes_;
 };
 
 }  // namespace libra::bindings

@@ -56,12 +56,16 @@ class CallGuard {
 };
 
 // Calls a function of the program without the library lock. The function may take a mutex that another thread holds
-// during an MPI call.
+// during an MPI call. It counts as outside the library, so it may also leave by longjmp.
 template <typename Function, typename... Arguments>
 auto invoke_callback(Function* function, Arguments... arguments) {
   struct UnlockedScope {
-    ~UnlockedScope() { get_library_lock().restore(depth); }
-    const int depth = get_library_lock().release_all();
+    ~UnlockedScope() {
+      BackgroundProgress::resume_calls(call_depth);
+      get_library_lock().restore(lock_depth);
+    }
+    const int lock_depth = get_library_lock().release_all();
+    const int call_depth = BackgroundProgress::suspend_calls();
   } const scope;
   return function(arguments...);
 }

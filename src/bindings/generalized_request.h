@@ -2,6 +2,9 @@
 
 #include <mpi.h>
 
+#include <exception>
+#include <functional>
+
 #include "bindings/call_guard.h"
 #include "bindings/error_dispatch.h"
 #include "p2p/request.h"
@@ -24,8 +27,26 @@ class GeneralizedRequest final : public Request {
 
   void cancel() override {
     if (callbacks_.cancel == nullptr) return;
-    check_callback_result(invoke_callback(callbacks_.cancel, callbacks_.extra_state, is_complete() ? 1 : 0), "cancel");
+    const int is_completed = is_complete() || has_deferred_completion() ? 1 : 0;
+    std::exception_ptr exception;
+    int code = MPI_SUCCESS;
+    ++running_cancel_count_;
+    try {
+      code = invoke_callback(callbacks_.cancel, callbacks_.extra_state, is_completed);
+    } catch (...) {
+      exception = std::current_exception();
+    }
+    if (--running_cancel_count_ == 0 && has_deferred_completion()) std::exchange(deferred_completion_, nullptr)();
+    if (exception) std::rethrow_exception(exception);
+    check_callback_result(code, "cancel");
   }
+
+  // Calls `complete`, but only after a running cancel callback, whose state another thread's wait would free.
+  void run_completion(std::function<void()> complete) {
+    if (running_cancel_count_ == 0 || !is_lock_enabled()) return complete();
+    deferred_completion_ = std::move(complete);
+  }
+  bool has_deferred_completion() const { return deferred_completion_ != nullptr; }
 
   // As a send, it does not count among the messages that a sleeping rank needs.
   void collect_pending_operations(std::vector<PendingOperation>& operations) const override {
@@ -54,6 +75,8 @@ class GeneralizedRequest final : public Request {
 
  private:
   Callbacks callbacks_;
+  std::function<void()> deferred_completion_;
+  int running_cancel_count_ = 0;
   bool is_abandoned_ = false;
 };
 

@@ -24,7 +24,7 @@ Routine select_algorithm(Call& call, Reducer& reducer, const std::byte* input, c
   if (exchange != nullptr && reducer.get_byte_count() <= NodeExchange::kMaxSlotBytes)
     return allreduce_in_slots(call, *exchange, reducer, input, output);
   if (should_reduce_by_slices(call, reducer)) return allreduce_long_vector(call, reducer, input, output);
-  return allreduce_through_tree(call, reducer, call.get_hierarchy().get_exchange_role(),
+  return allreduce_through_tree(call, reducer, call.get_hierarchy().get_allreduce_role(reducer.is_replicable()),
                                 {input, reducer.get_byte_count()}, output);
 }
 

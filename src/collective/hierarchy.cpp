@@ -137,8 +137,8 @@ Role Hierarchy::find_role(int root_position, std::size_t tree_level_count) const
 
 Role Hierarchy::get_exchange_role() const { return find_role(0, tree_level_count_); }
 
-Role Hierarchy::get_node_leader_role() const {
-  Role role = get_exchange_role();
+Role Hierarchy::get_node_leader_role(bool uses_exchanges) const {
+  Role role = get_allreduce_role(uses_exchanges);
   role.first_level_index = node_level_count_;
   return role;
 }

@@ -69,8 +69,10 @@ class Hierarchy {
 
   Role get_tree_role(int root) const { return find_role(order_.get_position(root), levels_.size()); }
   Role get_exchange_role() const;
-  // The part of a node leader's exchange role that lies between nodes.
-  Role get_node_leader_role() const;
+  // Without `uses_exchanges`, only rank 0 computes the result.
+  Role get_allreduce_role(bool uses_exchanges) const { return uses_exchanges ? get_exchange_role() : get_tree_role(0); }
+  // The part of a node leader's allreduce role that lies between nodes.
+  Role get_node_leader_role(bool uses_exchanges) const;
   BinaryTreeRole get_binary_tree_role(int root) const;
   // The tree inside this rank's node alone, rooted at the node's lowest rank.
   BinaryTreeRole get_node_binary_tree_role() const;

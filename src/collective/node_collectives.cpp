@@ -35,7 +35,8 @@ Routine allreduce_in_slots(Call& call, NodeExchange& exchange, Reducer& reducer,
     if (call.get_plan().is_single_node()) {
       call.unpack(results.data, output);
     } else {
-      co_await allreduce_through_tree(call, reducer, call.get_hierarchy().get_node_leader_role(), results, output);
+      const Role role = call.get_hierarchy().get_node_leader_role(reducer.is_replicable());
+      co_await allreduce_through_tree(call, reducer, role, results, output);
     }
   }
   exchange.finish(call, output);

@@ -41,6 +41,9 @@ class Reducer {
   std::int64_t get_byte_count() const { return reduction_.get_byte_count(); }
   bool is_order_independent() const { return reduction_.operation->is_order_independent(*reduction_.type); }
 
+  // Whether several members may compute the same element. The program's function may differ between them.
+  bool is_replicable() const { return reduction_.operation->is_predefined(); }
+
   // The elements of one round of an algorithm that works on about `byte_count` bytes at a time; at least 1.
   std::int64_t count_round_elements(std::int64_t byte_count) const {
     return std::max<std::int64_t>(1, byte_count / std::max<std::int64_t>(1, get_element_size()));

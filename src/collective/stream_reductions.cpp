@@ -37,8 +37,10 @@ std::int64_t select_min_slice_size(const NodeStream& stream) {
   return stream.is_oversubscribed() ? kMinOversubscribedSliceSize : kLineSize;
 }
 
-bool should_reduce_parts_directly(const StreamCall& call, std::int64_t byte_count, const ResultShare& share) {
+bool should_reduce_parts_directly(const StreamCall& call, const Reducer& reducer, const ResultShare& share) {
+  if (share.is_replicated && !reducer.is_replicable()) return false;
   if (call.get_size() == 2) return true;
+  const std::int64_t byte_count = reducer.get_byte_count();
   const bool has_short_parts = share.max_part_size < std::min(byte_count, select_min_slice_size(call.get_stream()));
   if ((share.is_replicated || has_short_parts) && call.get_size() > kMaxReplicatingMemberCount) return false;
   return byte_count <= call.get_stream().get_max_payload_size() &&
@@ -245,7 +247,7 @@ bool advance_reduction(StreamCall& call, const Reduction& reduction, const void*
   if (byte_count == 0 || (byte_count <= NodeStream::kMaxInlineBytes && reduction.kernel != nullptr))
     return advance_inline_reduction(call, reduction.kernel, input_vector, output, share);
   Reducer reducer(reduction);
-  if (should_reduce_parts_directly(call, byte_count, share))
+  if (should_reduce_parts_directly(call, reducer, share))
     return advance_direct_reduction(call, reducer, input_vector, output, share);
   return advance_sliced_reduction(call, reducer, input_vector, output, share);
 }

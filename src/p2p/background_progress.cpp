@@ -4,6 +4,8 @@
 #include <sched.h>
 
 #include <algorithm>
+#include <bit>
+#include <cstdlib>
 #include <mutex>
 #include <thread>
 #include <utility>
@@ -18,10 +20,13 @@ namespace {
 // The delay between polls doubles from the first value to the second while nothing progresses.
 constexpr Duration kMinPollInterval = std::chrono::microseconds(50);
 constexpr Duration kMaxPollInterval = std::chrono::milliseconds(200);
+// Exit handlers cannot be removed. Beyond this number, the intervals between their registrations double.
+constexpr std::uint64_t kMaxConsecutiveExitHandlerCount = 256;
 
 Engine* attached_engine = nullptr;
 ThreadLock* engine_lock = nullptr;
 bool has_thread = false;
+std::uint64_t pending_update_count = 0;  // of the updates that found pending output
 std::atomic<bool> is_thread_suspended{false};
 
 std::unique_lock<ThreadLock> lock_engine() {
@@ -35,11 +40,26 @@ bool has_pending_output() { return attached_engine != nullptr && attached_engine
 void BackgroundProgress::attach_engine(Engine& engine, ThreadLock* lock) {
   attached_engine = &engine;
   engine_lock = lock;
-  // A child has no thread that would end a poll.
-  ::pthread_atfork(nullptr, nullptr, [] {
+  // A child has no thread that would end a poll and release the lock.
+  ::pthread_atfork(block_polls, unblock_polls, [] {
     attached_engine = nullptr;
     state_.fetch_and(~(kEnabledBit | kPollingBit));
+    unblock_polls();
   });
+}
+
+// A signal handler that has interrupted a call must not wait, since the poll may need that call's lock.
+void BackgroundProgress::block_polls() {
+  state_.fetch_add(kActiveCallUnit);
+  while (caller_.depth == 0 && (state_.load() & kPollingBit) != 0) ::sched_yield();
+}
+
+void BackgroundProgress::unblock_polls() { state_.fetch_sub(kActiveCallUnit); }
+
+// An exit handler precedes only the destructors of earlier static objects, so it is registered again for later sends.
+void BackgroundProgress::block_polls_at_exit() {
+  if (++pending_update_count > kMaxConsecutiveExitHandlerCount && !std::has_single_bit(pending_update_count)) return;
+  ::on_exit([](int /*status*/, void* /*argument*/) { block_polls(); }, nullptr);
 }
 
 void BackgroundProgress::detach_engine() {
@@ -56,13 +76,14 @@ void BackgroundProgress::exclude_thread() {
 void BackgroundProgress::run_exit_actions() {
   const unsigned actions = std::exchange(caller_.exit_actions, 0);
   if ((actions & kUpdateAction) != 0) {
-    state_.fetch_add(kUpdateUnit);
     const auto lock = lock_engine();
-    if (const bool is_needed = has_pending_output(); is_needed != is_enabled()) {
-      is_needed ? enable_thread() : void(state_.fetch_and(~kEnabledBit));
-    }
+    const bool has_polled = attached_engine != nullptr && attached_engine->take_poll_notice();
+    if (has_polled || !is_enabled()) state_.fetch_add(kUpdateUnit);
+    const bool is_needed = has_pending_output();
+    if (is_needed) block_polls_at_exit();
+    if (is_needed != is_enabled()) is_needed ? enable_thread() : void(state_.fetch_and(~kEnabledBit));
   }
-  if ((actions & kAdmitAction) != 0) state_.fetch_sub(kActiveCallUnit);
+  if ((actions & kAdmitAction) != 0) unblock_polls();
 }
 
 void BackgroundProgress::enable_thread() {
@@ -98,9 +119,11 @@ void BackgroundProgress::run_thread() {
 bool BackgroundProgress::try_poll() {
   std::uint64_t state = state_.load();
   if (state % kUpdateUnit != kEnabledBit || !state_.compare_exchange_strong(state, state | kPollingBit)) return false;
-  const auto lock = lock_engine();
+  auto lock = lock_engine();
   const bool has_progress = has_pending_output() && attached_engine->poll_packets();
-  state_.fetch_and(~(kPollingBit | (has_pending_output() ? 0 : kEnabledBit)));
+  if (!has_pending_output()) state_.fetch_and(~kEnabledBit);
+  if (lock) lock.unlock();
+  state_.fetch_and(~kPollingBit);
   return has_progress;
 }
 

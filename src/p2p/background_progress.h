@@ -1,9 +1,10 @@
 // Moves the packets of a rank whose program stays outside the library while sends are pending.
 //
-// A call that returns with pending output enables a thread. The thread polls only after the program has neither waited
-// nor sent for a whole interval, and never during a call, because the library's reference counts and free lists are not
-// atomic. It runs no tasks, and so none of the program's callbacks. Calls exclude the thread but not each other: below
-// MPI_THREAD_MULTIPLE, programs call MPI_Abort or MPI_Comm_rank from any thread.
+// A call that returns with pending output enables a thread. The thread polls only after no wait or send of the
+// program has polled for a whole interval, and never during a call, because the library's reference counts and free
+// lists are not atomic. It runs no tasks, and so none of the program's callbacks. Calls exclude the thread but not each
+// other: below MPI_THREAD_MULTIPLE, programs call MPI_Abort or MPI_Comm_rank from any thread. Polls end when the
+// process begins to exit, since static destructors free the buffers.
 #pragma once
 
 #include <atomic>
@@ -32,6 +33,20 @@ class BackgroundProgress {
     }
   }
 
+  // Leaves all of the calling thread's calls, if any, and returns their number for `resume_calls`.
+  static int suspend_calls() {
+    const int depth = caller_.depth;
+    if (depth == 0) return 0;
+    caller_.depth = 1;
+    leave_call();
+    return depth;
+  }
+  static void resume_calls(int depth) {
+    if (depth == 0) return;
+    enter_call();
+    caller_.depth = depth;
+  }
+
   // Makes the end of the current call enable or disable the thread, according to the engine's pending output.
   static void request_update() { caller_.exit_actions |= kUpdateAction; }
   static bool is_enabled() { return (state_.load(std::memory_order_acquire) & kEnabledBit) != 0; }
@@ -49,6 +64,9 @@ class BackgroundProgress {
     unsigned exit_actions;
   };
 
+  static void block_polls();
+  static void unblock_polls();
+  static void block_polls_at_exit();
   static void exclude_thread();
   static void run_exit_actions();
   static void enable_thread();
@@ -56,7 +74,8 @@ class BackgroundProgress {
   // Polls once if the thread is enabled and no call is active. Returns whether anything progressed.
   static bool try_poll();
 
-  // The two bits, and the number of active calls that found the thread enabled, and a count of updates.
+  // The two bits, and the number of active calls that found the thread enabled, and a count of the updates
+  // that postpone it.
   static inline std::atomic<std::uint64_t> state_{0};
   [[gnu::tls_model("initial-exec")]] static inline constinit thread_local Caller caller_{};
 };

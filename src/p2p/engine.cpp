@@ -82,6 +82,7 @@ class Engine::Implementation {
   }
 
   [[gnu::flatten, gnu::noinline]] bool poll_packets() {
+    has_polled = true;
     return run_or_fail([this] {
       bool has_arrival = port.poll([this](Packet& packet) { dispatch_packet(packet); });
       if (router) {
@@ -242,6 +243,7 @@ class Engine::Implementation {
   std::vector<const Wait*> thread_waits;
   WaitObserver* observer = nullptr;
   ThreadLock* thread_lock = nullptr;
+  bool has_polled = false;
   bool has_raised_failure = false;
   bool has_lost_state = false;
 
@@ -457,12 +459,16 @@ bool Engine::has_pending_output() const {
 
 bool Engine::poll_packets() {
   try {
-    return implementation_->poll_packets();
+    const bool has_progress = implementation_->poll_packets();
+    implementation_->has_polled = false;
+    return has_progress;
   } catch (const Error&) {
     if (!has_error_.load()) throw;
     return false;
   }
 }
+
+bool Engine::take_poll_notice() { return std::exchange(implementation_->has_polled, false); }
 
 void Engine::poll_requests(std::span<Request* const> requests) {
   const bool has_progress = implementation_->make_test_progress(requests.size());

@@ -75,6 +75,8 @@ class Engine {
   bool has_pending_output() const;
   // For BackgroundProgress: a poll without tasks, which leaves a failure to the program's next call.
   bool poll_packets();
+  // Returns whether a call of the program has polled for packets since the previous call of this method.
+  bool take_poll_notice();
   // One round of progress on behalf of a Test call on `requests`. Null entries are skipped here and in the waits.
   void poll_requests(std::span<Request* const> requests);
   void wait(Request& request);

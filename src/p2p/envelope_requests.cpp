@@ -24,10 +24,12 @@ void EnvelopeRequests::send_if_due(TimePoint now) {
   next_round_time_ = now + kInterval;
   ++round_count_;
   std::vector<Peer*> stalled_peers;
+  auto previous_counts = std::exchange(saturated_round_counts_, {});
   peers_.visit_peers([&](Peer& peer) {
-    if (!std::exchange(peer.has_recent_consumption, false) && Credits::is_saturated(peer)) {
-      stalled_peers.push_back(&peer);
-    }
+    const bool has_consumption = std::exchange(peer.has_recent_consumption, false);
+    if (!Credits::is_saturated(peer)) return;
+    const int count = saturated_round_counts_[peer.rank] = previous_counts[peer.rank] + 1;
+    if (!has_consumption || count > kMaxSaturatedRoundCount) stalled_peers.push_back(&peer);
   });
   const auto probed_keys = std::exchange(probed_keys_, {});
   if (stalled_peers.empty()) return;

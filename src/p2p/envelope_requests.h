@@ -1,9 +1,12 @@
 // Asks senders for the envelopes that they may be holding and that this rank's receives and probes need.
 //
 // It does not depend on the deadlock detector, so it also works for a rank that computes between its tests. A request
-// goes only to a peer whose allowance is saturated and none of whose messages was consumed for a whole interval.
+// goes only to a peer whose allowance is saturated and none of whose messages was consumed for a whole interval, or
+// that has been saturated for kMaxSaturatedRoundCount rounds: what is consumed may repay the overdraft slowly or, as
+// with the messages of collectives, never.
 #pragma once
 
+#include <map>
 #include <set>
 #include <tuple>
 
@@ -16,6 +19,7 @@ namespace libra {
 class EnvelopeRequests {
  public:
   static constexpr Duration kInterval = std::chrono::seconds(1);
+  static constexpr int kMaxSaturatedRoundCount = 5;
 
   EnvelopeRequests(PeerTable& peers, Outbox& outbox, const PostedQueue& posted)
       : peers_(peers), outbox_(outbox), posted_(posted) {}
@@ -33,6 +37,7 @@ class EnvelopeRequests {
   Outbox& outbox_;
   const PostedQueue& posted_;
   std::set<std::tuple<ContextId, int, int>> probed_keys_;  // since the previous round
+  std::map<int, int> saturated_round_counts_;              // consecutive rounds, by rank
   TimePoint next_round_time_;
   std::size_t round_count_ = 0;
 };

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "transport/node_segment.h"
@@ -29,10 +30,12 @@ class TransferSlot {
 
   // Copies staged bytes. It reads through the descriptor, so the sender's pages do not join the caller's resident set.
   void read_staged_bytes(std::int64_t message_offset, MutableByteView output) const {
-    const std::size_t position = segment_.get_send_buffer_offset(local_index_) + get_buffer_offset();
-    const ssize_t byte_count = ::pread(segment_.get_memory_descriptor(), output.data(), output.size(),
-                                       static_cast<off_t>(position) + message_offset);
-    LIBRA_ASSERT(byte_count == static_cast<ssize_t>(output.size()));
+    if (try_read(message_offset, output)) return;
+    // The kernel does not write to a protected page. A store raises the signal, which the program may handle.
+    Bytes copy(output.size());
+    const bool has_read = try_read(message_offset, copy);
+    LIBRA_ASSERT(has_read);
+    std::ranges::copy(copy, output.begin());
   }
 
  private:
@@ -42,6 +45,12 @@ class TransferSlot {
 
   static State get_state(std::uint32_t word) { return static_cast<State>(word % kCacheLineSize); }
   std::size_t get_buffer_offset() const { return word_.load() - kStaged; }
+
+  bool try_read(std::int64_t message_offset, MutableByteView output) const {
+    const std::size_t position = segment_.get_send_buffer_offset(local_index_) + get_buffer_offset();
+    return ::pread(segment_.get_memory_descriptor(), output.data(), output.size(),
+                   static_cast<off_t>(position) + message_offset) == std::ssize(output);
+  }
 
   bool try_leave_open_state(std::uint32_t next_word) {
     std::uint32_t word = word_.load();

@@ -38,8 +38,10 @@ int count_destinations(const Communicator& communicator) {
 }
 
 void check_distinct_buffers(const TypedBuffer& input, const TypedBuffer& output) {
-  // Two datatypes may select disjoint bytes at one address.
-  if (input.base != output.base || input.type != output.type || input.get_byte_count() == 0 || output.count == 0)
+  if (input.base != output.base || input.get_byte_count() == 0 || output.get_byte_count() == 0) return;
+  // Two datatypes may select disjoint bytes at one address, but not if they have the same lowest byte.
+  if (input.type != output.type &&
+      input.type->get_data_range(input.count).offset != output.type->get_data_range(output.count).offset)
     return;
   throw_error(ErrorClass::kBuffer, "sendbuf and recvbuf overlap at address {}; use MPI_IN_PLACE", input.base);
 }

@@ -31,7 +31,8 @@ inline void reduce_locally(const TypedBuffer& input, const TypedBuffer& inout, c
   if (input.base == inout.base && input.get_byte_count() > 0) {
     throw_error(ErrorClass::kBuffer, "inbuf and inoutbuf are the same address {}", input.base);
   }
-  operation.apply(input.base, inout.base, inout.count, *inout.type);
+  // Another thread may free both handles while a user-defined operation runs.
+  Ref(&operation)->apply(input.base, inout.base, inout.count, *Ref(inout.type));
 }
 
 }  // namespace libra::bindings

@@ -65,12 +65,15 @@ void start_generalized_request(MPI_Grequest_query_function* query_function, MPI_
 
 void complete_generalized_request(MPI_Request handle) {
   const RequestEntry& entry = read_request(handle, "request");
-  if (!entry.is_generalized() || entry.request->is_complete()) {
+  if (!entry.is_generalized() || entry.request->is_complete() ||
+      get_generalized_request(entry)->has_deferred_completion()) {
     throw_error(ErrorClass::kRequest, "request is not an incomplete generalized request");
   }
   const Ref<GeneralizedRequest> request = get_generalized_request(entry);
-  request->mark_complete();
-  if (request->is_abandoned()) free_request(handle);
+  request->run_completion([request, handle]() mutable {
+    request->mark_complete();
+    if (request->is_abandoned()) free_request(handle);
+  });
 }
 
 }  // namespace libra::bindings

@@ -64,6 +64,40 @@ TEST(OperandTest, OneAddressForBothBuffersIsRefusedAtEveryRoot) {
                    MPI_ERR_BUFFER);
 }
 
+TEST(OperandTest, OneAddressForBothBuffersIsRefusedWithDifferentDatatypes) {
+  std::vector<int> values(get_size());
+  MPI_Datatype duplicate = MPI_DATATYPE_NULL;
+  MPI_Type_dup(MPI_INT, &duplicate);
+  EXPECT_MPI_ERROR(MPI_Alltoall(values.data(), 1, MPI_INT, values.data(), 1, duplicate, MPI_COMM_WORLD),
+                   MPI_ERR_BUFFER);
+  MPI_Type_free(&duplicate);
+}
+
+// The first calls use messages, and the later ones the shared-memory stage.
+TEST(OperandTest, AllreduceGivesIdenticalResultsWithDifferentUserOperations) {
+  const auto add_with_rank = [](void* input, void* inout, int* count, MPI_Datatype*) {
+    const int rank = get_rank();
+    for (int index = 0; index < *count; ++index)
+      static_cast<int*>(inout)[index] += static_cast<int*>(input)[index] + rank;
+  };
+  MPI_Op operation = MPI_OP_NULL;
+  MPI_Op_create(add_with_rank, 1, &operation);
+  MPI_Comm communicator = MPI_COMM_NULL;
+  MPI_Comm_dup(MPI_COMM_WORLD, &communicator);
+  for (const int count : {1, 100, 40'000, 1, 1, 1, 60, 100, 1500, 40'000}) {
+    std::vector<int> results(std::size_t{2} * count, 1);
+    MPI_Request request = MPI_REQUEST_NULL;
+    MPI_Iallreduce(MPI_IN_PLACE, &results[count], count, MPI_INT, operation, communicator, &request);
+    MPI_Allreduce(MPI_IN_PLACE, results.data(), count, MPI_INT, operation, communicator);
+    MPI_Wait(&request, MPI_STATUS_IGNORE);
+    std::vector<int> root_results = results;
+    MPI_Bcast(root_results.data(), 2 * count, MPI_INT, 0, MPI_COMM_WORLD);
+    EXPECT_TRUE(results == root_results) << "count = " << count;
+  }
+  MPI_Comm_free(&communicator);
+  MPI_Op_free(&operation);
+}
+
 TEST(OperandTest, OneAddressForBothBuffersIsRefusedInNeighborCollectives) {
   const int extent = get_size();
   const int is_periodic = 1;

@@ -182,6 +182,21 @@ TEST_F(StalledSendTest, StalledReceiveRequestsItsHeldEnvelope) {
   }));
 }
 
+TEST_F(StalledSendTest, MessagesOfCollectivesDoNotSuppressTheRequestForAHeldEnvelope) {
+  constexpr ContextId kLibraryContext = 1;
+  overdraw_in_tests();
+  start_send(short_payload_, 1);
+  Bytes output(short_payload_.size());
+  const auto receive = receiver_.start_receive(view_buffer(output), {0, 1, 1});
+  EXPECT_TRUE(poll_until([&] {
+    sender_.start_send(view_buffer(short_payload_), {kLibraryContext, 0, 0}, SendMode::kLibrary);
+    node_.wait(*receiver_.start_receive(view_buffer(output), {kLibraryContext, 1, 0}));
+    receiver_.poll_requests(std::array{receive.get()});
+    sender_.poll();
+    return receive->is_complete();
+  }));
+}
+
 TEST_F(StalledSendTest, StalledProbeRequestsItsHeldEnvelope) {
   overdraw_in_tests();
   start_send(short_payload_, 1);

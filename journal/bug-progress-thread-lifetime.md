@@ -1,0 +1,24 @@
+# The progress thread polled during fork and exit, and not at all in two other cases
+
+**Found by.** A model tester of c5afa96, which added the thread.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A forked child hung in `MPI_Finalized` | The thread held the library lock at the fork | Polls are blocked during a fork, and a poll ends only after its unlock |
+| `exit(5)` with a pending send ended in signal 11 | The thread read a buffer that a static destructor had freed | An `on_exit` handler blocks polls |
+| A send stalled while its rank waited for other, complete sends | Every wait postponed the thread, even without a poll | Only a call that has polled postpones it |
+| Sends stalled after a `longjmp` from an error handler | The call's depth never returned to 0 | A callback counts as outside the library |
+
+**Tried and failed.** A `thread_local` destructor would precede all exit handlers, but the library may register none
+([static-destructors.md](static-destructors.md)). A handler precedes only earlier ones and cannot be removed, so it is registered by
+the first 256 calls that return with pending output, and then at doubling intervals.
+
+**Still open.** The thread polls during handlers and destructors that were registered after its latest handler:
+`test_exit_handler_registered_after_a_pending_send_may_free_its_buffer`. Without the thread, correct programs hang, which is worse.
+
+**Tests.** `tests/fault/test_progress_thread.py`.
+
+**Cases.** `r-messages/forked_child_hangs_on_lock_of_progress_thread`, `r-messages/progress_thread_crashes_exiting_rank`,
+`r-messages/waits_for_completed_sends_postpone_progress_thread`.
+
+**Cost.** One store per poll, and about 300 exit handlers at most. Once exit has begun, sends advance only within calls.
