@@ -1,8 +1,9 @@
 // Bounds the bytes that a rank has cleared for senders on other nodes and not yet read, which its agent may hold.
 //
 // Within kWindowSize a transfer may have several ranges outstanding. The overflow beyond it is for one fragment per
-// transfer, so that a sender that does not answer cannot stall the others. If such senders fill the overflow too, it
-// grows after each timeout without data, and shrinks again as data arrives.
+// transfer, and only for senders with less than kMaxOverflowShare outstanding, so that a sender that does not answer
+// cannot stall the others. If such senders fill the overflow too, it grows after each timeout without data, and shrinks
+// again as data arrives.
 #pragma once
 
 #include <algorithm>
@@ -18,6 +19,7 @@ class ClearanceWindow {
  public:
   static constexpr std::int64_t kWindowSize = 4 * kMiB;
   static constexpr std::int64_t kOverflowSize = 2 * kMiB;
+  static constexpr std::int64_t kMaxOverflowShare = 256 * kKiB;
   static constexpr Duration kDataTimeout = std::chrono::milliseconds(250);
 
   bool has_space(std::int64_t byte_count) const { return cleared_byte_count_ + byte_count <= kWindowSize; }

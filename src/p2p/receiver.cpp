@@ -222,8 +222,11 @@ void Receiver::handle_data(const Packet& packet) {
   receive->deliver(packet.payload);
   if (receive->delivered_byte_count == receive->get_accepted_byte_count()) complete(*receive);
   if (receive->source->is_local) return;
-  clearance_window_.record_arrival(static_cast<std::int64_t>(packet.payload.size()));
+  RemoteSource& source = remote_sources_[receive->source->rank];
+  source.cleared_byte_count -= std::ssize(packet.payload);
+  clearance_window_.record_arrival(std::ssize(packet.payload));
   resume_deferred_receives();
+  resume_share_limited_receives(source);
   if (!receive->is_complete()) send_clearances(*receive);
 }
 
@@ -327,12 +330,19 @@ void Receiver::send_clearances(Receive& receive) {
     if (!receive.source->is_local) {
       const bool has_window = clearance_window_.has_space(std::min(size, kClearanceSize));
       if (!has_window && receive.delivered_byte_count < receive.cleared_byte_count) return;
+      RemoteSource& source = remote_sources_[receive.source->rank];
+      if (!has_window && source.cleared_byte_count >= ClearanceWindow::kMaxOverflowShare) {
+        BackgroundProgress::request_update();
+        ++share_limited_count_;
+        return source.share_limited_receives.push_back(&receive);
+      }
       if (!has_window && clearance_window_.is_overflow_full()) {
         BackgroundProgress::request_update();
         return deferred_receives_.push_back(&receive);
       }
       size = std::min<std::int64_t>(size, has_window ? kClearanceSize : kMaxPayloadSize);
       clearance_window_.record_clearance(size);
+      source.cleared_byte_count += size;
     }
     const TransferFields range{receive.slot_index, receive.active_index, receive.cleared_byte_count,
                                receive.cleared_byte_count + size};
@@ -348,6 +358,18 @@ void Receiver::resume_deferred_receives() {
     Receive& receive = *deferred_receives_.front();
     deferred_receives_.pop_front();
     send_clearances(receive);
+  }
+}
+
+// A receive that moves to deferred_receives_ ends the loop. Its data will resume the next one.
+void Receiver::resume_share_limited_receives(RemoteSource& source) {
+  while (!source.share_limited_receives.empty() && (source.cleared_byte_count < ClearanceWindow::kMaxOverflowShare ||
+                                                    clearance_window_.has_space(kClearanceSize))) {
+    Receive& receive = *source.share_limited_receives.front();
+    source.share_limited_receives.pop_front();
+    --share_limited_count_;
+    send_clearances(receive);
+    if (receive.cleared_byte_count == receive.delivered_byte_count) return;
   }
 }
 

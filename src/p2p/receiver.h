@@ -5,6 +5,8 @@
 #pragma once
 
 #include <deque>
+#include <list>
+#include <map>
 #include <optional>
 #include <set>
 
@@ -42,7 +44,7 @@ class Receiver {
   void request_held_envelopes(TimePoint now) { envelope_requests_.send_if_due(now); }
 
   // Whether a matched receive waits for space in the ClearanceWindow.
-  bool has_deferred_receives() const { return !deferred_receives_.empty(); }
+  bool has_deferred_receives() const { return !deferred_receives_.empty() || share_limited_count_ > 0; }
   void handle_clearance_stall(TimePoint now, bool is_forced);
 
   // Whether a matched receive still lacks data.
@@ -60,6 +62,12 @@ class Receiver {
 
  private:
   class Receive;
+
+  struct RemoteSource {
+    std::int64_t cleared_byte_count = 0;  // and not yet arrived
+    // Deferred until this source's data arrives, because it has used up its share of the overflow.
+    std::list<Receive*> share_limited_receives;
+  };
 
   struct Message {
     std::int64_t byte_count;
@@ -90,6 +98,7 @@ class Receiver {
   bool try_read_payload(Receive& receive);
   void send_clearances(Receive& receive);
   void resume_deferred_receives();
+  void resume_share_limited_receives(RemoteSource& source);
   void activate(Receive& receive);
   void complete(Receive& receive);
   Completion describe_message(std::uint32_t index) const;
@@ -107,7 +116,9 @@ class Receiver {
   UnexpectedQueue<Message> unexpected_;
   IndexPool<Ref<Receive>> active_receives_;
   ClearanceWindow clearance_window_;
-  std::deque<Receive*> deferred_receives_;  // active, and without an outstanding clearance
+  std::deque<Receive*> deferred_receives_;      // active, and without an outstanding clearance
+  std::map<int, RemoteSource> remote_sources_;  // by rank
+  std::size_t share_limited_count_ = 0;
   std::uint16_t save_count_ = 0;
   std::optional<Envelope> crossing_message_;
   std::int64_t arrived_user_message_count_ = 0;

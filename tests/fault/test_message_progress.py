@@ -43,6 +43,11 @@ def test_messages_arrive_while_their_sender_stays_outside_mpi(runner, tmp_path, 
     check_completed(run_scenario(runner, placement, f"{prefix}_before_leaving", tmp_path / "received"))
 
 
+def test_paused_sender_with_many_posted_receives_does_not_block_another(runner):
+    placement = ("-n", 3, "--virtual-nodes", 3, "--failure-timeout", 30)
+    assert run_scenario(runner, placement, "receive_beside_paused_sender").exit_status == 7
+
+
 def test_arrivals_do_not_hide_a_deadlock_on_an_oversubscribed_host(runner):
     launcher = ("taskset", "-c", min(os.sched_getaffinity(0)), get_tool_path("mpiexec"), "-n", 5)
     program = (get_program_path("message_progress"), "blocking_deadlock_with_heartbeats")

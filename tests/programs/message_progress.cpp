@@ -4,11 +4,14 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <array>
 #include <chrono>
+#include <csignal>
 #include <cstdio>
 #include <cstdlib>
 #include <fstream>
 #include <map>
+#include <memory>
 #include <numeric>
 #include <string>
 #include <vector>
@@ -170,6 +173,34 @@ void run_held_sends_before_leaving() {
   create_file();
 }
 
+// Rank 0 pauses rank 1 and posts the receives for its many sends. It then receives from rank 2, and aborts the job.
+void run_receive_beside_paused_sender() {
+  constexpr int kSendCount = 8000;
+  constexpr int kValueCount = 1 << 14;
+  const std::vector<int> values = create_values(kRendezvousCount);
+  std::vector<MPI_Request> requests(kSendCount);
+  int pid = ::getpid();
+  if (rank == 1) {
+    for (MPI_Request& request : requests)
+      MPI_Issend(values.data(), kValueCount, MPI_INT, 0, 0, MPI_COMM_WORLD, &request);
+    MPI_Send(&pid, 1, MPI_INT, 0, kLastTag, MPI_COMM_WORLD);
+    return wait_all(requests);
+  }
+  if (rank == 2) {
+    MPI_Ssend(values.data(), kRendezvousCount, MPI_INT, 0, 0, MPI_COMM_WORLD);
+    return;
+  }
+  MPI_Recv(&pid, 1, MPI_INT, 1, kLastTag, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+  require(::kill(pid, SIGSTOP) == 0, "rank 1 is paused");
+  // These pages are never written.
+  const auto outputs = std::make_unique_for_overwrite<std::array<int, kValueCount>[]>(kSendCount);
+  for (int index = 0; index < kSendCount; ++index) {
+    MPI_Irecv(outputs[index].data(), kValueCount, MPI_INT, 1, 0, MPI_COMM_WORLD, &requests[index]);
+  }
+  receive_array(kRendezvousCount, 2, 0);
+  MPI_Abort(MPI_COMM_WORLD, 7);
+}
+
 // Rank 0 prints whether a cancelled send completes while rank 1 is outside MPI, where it goes before creating
 // FILE.ready.
 void run_cancelled_synchronous_send() {
@@ -259,6 +290,7 @@ int main(int argc, char** argv) {
       {"threaded_send_before_leaving", run_send_before_leaving<MPI_Isend>},
       {"synchronous_send_before_leaving", run_send_before_leaving<MPI_Issend>},
       {"held_sends_before_leaving", run_held_sends_before_leaving},
+      {"receive_beside_paused_sender", run_receive_beside_paused_sender},
       {"cancelled_synchronous_send", run_cancelled_synchronous_send},
       {"blocking_deadlock_with_heartbeats", run_deadlock_with_heartbeats<false>},
       {"polling_deadlock_with_heartbeats", run_deadlock_with_heartbeats<true>},
