@@ -25,7 +25,7 @@ if(CMAKE_Fortran_COMPILER_ID STREQUAL GNU AND CMAKE_Fortran_COMPILER_VERSION VER
   list(TRANSFORM flush_functions PREPEND -Wl,-u,_gfortran_)
   list(JOIN flush_functions " " LIBRA_FORTRAN_LINK_OPTIONS)
   # A save must notice that gfortran has moved a registered array.
-  string(APPEND LIBRA_FORTRAN_LINK_OPTIONS " -Wl,--wrap=free -Wl,-u,__wrap_free")
+  string(APPEND LIBRA_FORTRAN_LINK_OPTIONS " -Wl,--wrap=free -Wl,-u,__wrap_free -Wl,--wrap=realloc -Wl,-u,__wrap_realloc")
 else()
   message(STATUS "Found no gfortran 12 or later: building without the Fortran modules and mpifort")
   # A later configuration searches again.

@@ -5,10 +5,12 @@ Found at 24d291d by a model tester of the clients: `fortran/assignment_from_cshi
 **Cause.** For `field = cshift(mixed, 1)`, gfortran lets its run-time library allocate the result and frees the old array, unless `field` is a `TARGET`.
 
 **Fix.** Fortran programs link with `--wrap=free`. The library learns of each block that the program's own code frees, and a save or restore
-of a region in such a block fails with `MPI_ERR_BUFFER` and names the remedies. This also covers a `DEALLOCATE`, but not `realloc`.
+of a region in such a block fails with `MPI_ERR_BUFFER` and names the remedies. This also covers a `DEALLOCATE`.
+An assignment of another size calls `realloc`, which a model reviewer showed to have the same effect (`r-fortran/assignment_with_realloc_saves_freed_memory`).
+It is wrapped too: a region counts as freed if its block moves or no longer contains all of it.
 
 **Why not follow the array.** gfortran passes a temporary copy of the descriptor, so the library never knows where the new address is stored.
 
-**Test.** `test_save_of_an_array_that_an_assignment_moved_is_an_error` and `test_save_works_after_each_remedy`.
+**Test.** `test_save_of_an_array_that_an_assignment_reallocated_is_an_error` and `test_save_works_after_each_remedy`.
 
 **Cost.** Two calls per deallocation, and after the first registration `malloc_usable_size` and one load per 4 KiB. Not measured.

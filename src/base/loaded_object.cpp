@@ -158,6 +158,11 @@ std::uintptr_t LoadedObject::find_local_symbol(std::string_view name) const {
 
 bool LoadedObject::is_stripped() const { return ElfFile(find_file_path()).get_section<char>(".symtab").empty(); }
 
+bool LoadedObject::may_have_symbol_suffix(std::string_view suffix) const {
+  const std::string_view strings(find_dynamic_table<char>(DT_STRTAB), find_dynamic_value(DT_STRSZ));
+  return strings.find(std::string(suffix) + '\0') != std::string_view::npos;
+}
+
 std::vector<std::string_view> LoadedObject::list_imported_symbols() const {
   // The hash table does not count the imports if the object exports nothing.
   const std::size_t count =

@@ -5,9 +5,9 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <cstdlib>
 #include <map>
 #include <mutex>
-#include <set>
 #include <utility>
 
 namespace libra {
@@ -22,7 +22,8 @@ std::atomic<bool> has_regions;
 
 std::mutex mutex;
 std::map<std::string, std::uintptr_t> addresses_by_name;
-std::set<std::pair<std::uintptr_t, std::string>> allocated_regions;
+// The end address of each region that is not freed, by its address and name.
+std::map<std::pair<std::uintptr_t, std::string>, std::uintptr_t> allocated_regions;
 
 bool may_contain_region(std::uintptr_t begin, std::uintptr_t end) {
   const std::uintptr_t first = begin / kGranuleSize, last = std::min(end / kGranuleSize, first + kFilterSize);
@@ -32,24 +33,51 @@ bool may_contain_region(std::uintptr_t begin, std::uintptr_t end) {
   return false;
 }
 
+// Returns the address range of `block`, or zeros if no region starts in it.
+// Inlined, this would make GCC take a use of the range after realloc for a use of the block.
+[[gnu::noinline]] std::pair<std::uintptr_t, std::uintptr_t> find_watched_range(void* block) {
+  if (block == nullptr || !has_regions.load(std::memory_order_relaxed)) return {};
+  const auto begin = reinterpret_cast<std::uintptr_t>(block);
+  const std::uintptr_t end = begin + ::malloc_usable_size(block);
+  if (!may_contain_region(begin, end)) return {};
+  return {begin, end};
+}
+
+// Erases the regions that start in [begin, end) and reach beyond `retained_end`. The caller holds the mutex.
+void erase_regions(std::uintptr_t begin, std::uintptr_t end, std::uintptr_t retained_end) {
+  const auto last = allocated_regions.lower_bound({end, ""});
+  for (auto region = allocated_regions.lower_bound({begin, ""}); region != last;) {
+    region = region->second > retained_end ? allocated_regions.erase(region) : std::next(region);
+  }
+}
+
 }  // namespace
 
 void watch_region(const std::string& name, ByteView bytes) {
   const auto address = bytes.empty() ? 0 : reinterpret_cast<std::uintptr_t>(bytes.data());
   const std::lock_guard lock(mutex);
   allocated_regions.erase({std::exchange(addresses_by_name[name], address), name});
-  allocated_regions.emplace(address, name);
+  allocated_regions[{address, name}] = address + bytes.size();
   granule_filter[address / kGranuleSize % kFilterSize] = true;
   has_regions = true;
 }
 
 void record_deallocation(void* block) {
-  if (block == nullptr || !has_regions.load(std::memory_order_relaxed)) return;
-  const auto begin = reinterpret_cast<std::uintptr_t>(block);
-  const std::uintptr_t end = begin + ::malloc_usable_size(block);
-  if (!may_contain_region(begin, end)) return;
+  const auto [begin, end] = find_watched_range(block);
+  if (end == 0) return;
   const std::lock_guard lock(mutex);
-  allocated_regions.erase(allocated_regions.lower_bound({begin, ""}), allocated_regions.lower_bound({end, ""}));
+  erase_regions(begin, end, 0);
+}
+
+void* reallocate_block(void* block, std::size_t byte_count) {
+  const auto [begin, end] = find_watched_range(block);
+  if (end == 0) return std::realloc(block, byte_count);
+  // The lock keeps another thread from registering the freed memory before its old regions are erased.
+  const std::lock_guard lock(mutex);
+  void* result = std::realloc(block, byte_count);
+  if (result == nullptr && byte_count > 0) return nullptr;
+  erase_regions(begin, end, reinterpret_cast<std::uintptr_t>(result) == begin ? begin + byte_count : 0);
+  return result;
 }
 
 bool is_region_freed(const std::string& name) {

@@ -12,6 +12,8 @@ namespace libra {
 void watch_region(const std::string& name, ByteView bytes);
 // `block` is a result of malloc that the program is about to free, or null.
 void record_deallocation(void* block);
+// Calls realloc. A region in `block` counts as freed if the block moves, or no longer contains all of it.
+void* reallocate_block(void* block, std::size_t byte_count);
 bool is_region_freed(const std::string& name);
 
 }  // namespace libra

@@ -6,7 +6,7 @@ endif()
 set(sources ${LIBRA_FORTRAN_MODULES})
 set_source_files_properties(${sources} PROPERTIES GENERATED ON)
 # The archive holds the comparison operators and the type information of the handles, and the targets of --wrap.
-add_library(mpi_fortran STATIC ${sources} wrap_free.f90 wrap_unpack.f90)
+add_library(mpi_fortran STATIC ${sources} wrap_free.f90 wrap_realloc.f90 wrap_unpack.f90)
 add_dependencies(mpi_fortran generated_bindings)
 # The standard's default INTEGER and LOGICAL arguments are interoperable in gfortran, though not by definition.
 target_compile_options(mpi_fortran PRIVATE -Wno-c-binding-type INTERFACE $<$<COMPILE_LANGUAGE:Fortran>:-fallow-argument-mismatch>)

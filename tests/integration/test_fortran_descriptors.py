@@ -81,6 +81,7 @@ def test_include_file_and_module_in_one_file_give_no_warning(project):
 
 def test_preprocessed_include_file_is_independent_of_macros(project):
     names = *"ABCDEFGHIJKLMNYZ", *"abcdkmn", "COMPLEX", "TYPE", "NAME", "TARGET", "BIND", "INTERFACE", "INTENT", "IN"
+    names += "DIM", "ABS", "KIND"
     project.build_program('#include "mpif.h"\nend\n', *(f"-D{name}=100" for name in names))
 
 
@@ -134,3 +135,34 @@ call MPI_Finalize(ierror)
 end
 """
     assert project.collect_output(source) == " 7 0 8 0\n"
+
+
+@pytest.mark.parametrize("options", [[], ["-std=f95"]], ids=["default", "plain"])
+def test_include_file_allows_variables_with_the_names_of_intrinsics(project, options):
+    source = "subroutine fill(dim, abs)\nimplicit none\ninclude 'mpif.h'\ninteger dim, abs, kind\nend\nend\n"
+    project.build_program(source, *options)
+
+
+def test_block_of_a_null_neighbor_may_lie_outside_a_section(project):
+    source = """
+use mpi_f08
+integer :: field(2, 2), halo(2, 2, 3) = 0, offsets(2), last
+type(MPI_Comm) :: grid
+call MPI_Init()
+call MPI_Cart_create(MPI_COMM_WORLD, 1, [2], [.false.], .false., grid)
+call MPI_Comm_rank(grid, irank)
+field = 7
+offsets = merge([-1, 1], [1, 2], irank == 0)
+call MPI_Neighbor_alltoallv(field(1, :), [1, 1], offsets, MPI_INTEGER, &
+                            halo(1, :, 1), [1, 1], offsets, MPI_INTEGER, grid)
+call MPI_Neighbor_alltoallw(field(1, :), [1, 1], 4_8 * offsets, [MPI_INTEGER, MPI_INTEGER], &
+                            halo(1, :, 2), [1, 1], 4_8 * offsets, [MPI_INTEGER, MPI_INTEGER], grid)
+print '(4i2)', halo(1, :, :2)
+halo = 0
+last = 2 - irank
+call MPI_Neighbor_allgather(field, 2, MPI_INTEGER, halo(1, :, :last), 2, MPI_INTEGER, grid)
+if (any(halo(1, :, last) /= 7) .or. sum(halo) /= 14) error stop 'wrong halo'
+call MPI_Finalize()
+end
+"""
+    assert project.collect_output(source, rank_count=2) == " 0 7 0 7\n" * 2

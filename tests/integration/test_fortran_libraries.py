@@ -91,3 +91,33 @@ end function
     command = build_library_loader(runner, tmp_path), "init", "load:./model.so", "call:./model.so:save_model"
     run_checked(runner, get_tool_path("mpiexec"), "--checkpoint-dir", job.directory, *command, cwd=tmp_path)
     assert job.collect_output("directory", "shell=cat state", resume=True) == "buffered"
+
+
+@pytest.mark.parametrize("symbol", ["MPI_Isend_f08ts", "PMPI_Isend_f08ts", "mpi_isend_cfi_"])
+def test_binary_that_imports_a_removed_symbol_is_refused_at_its_start(runner, tmp_path, symbol):
+    (tmp_path / "program.f90").write_text(f"""
+use mpi
+interface
+  subroutine start_send() bind(C, name='{symbol}')
+  end
+end interface
+call MPI_Init(ierror)
+print '(a)', 'started'
+call start_send()
+call MPI_Finalize(ierror)
+end
+""")
+    (tmp_path / "stub.c").write_text(f"void {symbol}(void) {{}}\n")
+    build_stub = get_tool_path("mpicc"), "-shared", "-fPIC", "stub.c", "-o", "libstub.so"
+    run_checked(runner, *build_stub, cwd=tmp_path)
+    options = "-L.", "-lstub", f"-Wl,-rpath,{tmp_path}", "-Wl,-z,lazy"
+    run_checked(runner, get_tool_path("mpifort"), "program.f90", *options, "-o", "program", cwd=tmp_path)
+    assert run_checked(runner, tmp_path / "program") == "started\n"
+
+    (tmp_path / "stub.c").write_text("int unrelated_variable;\n")
+    run_checked(runner, *build_stub, cwd=tmp_path)
+    result = runner.run_mpiexec("-n", 2, tmp_path / "program")
+    assert (result.exit_status, result.stdout) == (1, "")
+    assert (
+        f"the executable calls {symbol}, a Fortran procedure of an earlier release of Libra; rebuild" in result.stderr
+    )

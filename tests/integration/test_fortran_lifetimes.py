@@ -12,6 +12,7 @@ use mpi_f08
 use mpix
 real(8), allocatable{attribute} :: field(:)
 real(8) :: mixed(0:1000)
+real(8), allocatable :: wide(:)
 allocate(field(0:1000))
 mixed = 1
 call MPI_Init()
@@ -29,6 +30,7 @@ integer :: grid(2, 3), request, ierror
 grid = 0
 call MPI_Init(ierror)
 call {name}({section}, 2, MPI_INTEGER, 0, 0, MPI_COMM_SELF, request, ierror)
+if ('{name}' == 'MPI_Recv_init') call MPI_Start(request, ierror)
 call MPI_Send((/ 7, 8 /), 2, MPI_INTEGER, 0, 0, MPI_COMM_SELF, ierror)
 call MPI_Wait(request, MPI_STATUS_IGNORE, ierror)
 print '(6i2)', grid
@@ -94,8 +96,13 @@ def save_after(project, statements, attribute=""):
     return project.run_program("--checkpoint-dir", "checkpoints")
 
 
-def test_save_of_an_array_that_an_assignment_moved_is_an_error(project):
-    result = save_after(project, ASSIGNMENT)
+@pytest.mark.parametrize(
+    "statements",
+    [ASSIGNMENT, "allocate(wide(10**7), source=1d0)\nfield = wide", "field = mixed(:700)", "field = mixed(:9)"],
+    ids=["intrinsic", "growth", "truncated_region", "dropped_region"],
+)
+def test_save_of_an_array_that_an_assignment_reallocated_is_an_error(project, statements):
+    result = save_after(project, statements)
     assert result.exit_status == 1
     assert "has freed the memory of region 'field'" in result.stderr
 
@@ -106,8 +113,9 @@ def test_save_of_an_array_that_an_assignment_moved_is_an_error(project):
         (ASSIGNMENT, ", target"),
         ("field(:) = cshift(mixed, 1)", ""),
         (f"{ASSIGNMENT}\ncall MPIX_Checkpoint_register('field', field, 8)", ""),
+        ("field = mixed(:9)\ncall MPIX_Checkpoint_register('field', field, 80)", ""),
     ],
-    ids=["target", "section", "registration"],
+    ids=["target", "section", "registration", "registration_after_resize"],
 )
 def test_save_works_after_each_remedy(project, statements, attribute):
     result = save_after(project, statements, attribute)
@@ -120,7 +128,8 @@ def test_section_in_a_nonblocking_call_of_the_plain_include_file_is_an_error(pro
     project.build_program(PLAIN_SECTION_SOURCE.format(name=name, section="grid(1, 2:)"), *options.split())
     result = project.run_program()
     assert (result.exit_status, result.stdout) == (1, "")
-    assert f"{name}: MPI_ERR_BUFFER: the buffer is a copy of a noncontiguous array section" in result.stderr
+    prefix = "MPI_Irecv: MPI_ERR_BUFFER" if name == "MPI_Irecv" else "request of MPI_Recv_init"
+    assert f"{prefix}: the buffer is a copy of a noncontiguous array section" in result.stderr
 
 
 def test_contiguous_section_works_with_the_plain_include_file(project):
@@ -130,6 +139,40 @@ def test_contiguous_section_works_with_the_plain_include_file(project):
 
 def test_request_that_completes_within_the_lifetime_of_a_copy_is_valid(project):
     assert project.collect_output(COMPLETED_SECTION_SOURCE, "-O0") == " 7 0 8 0\n"
+
+
+@pytest.mark.parametrize(
+    ("statements", "expected"),
+    [
+        (
+            """call MPI_Recv_init(values, 2, MPI_INTEGER, 0, 0, MPI_COMM_SELF, request, ierror)
+call MPI_Start(request, ierror)
+call MPI_Send([7, 8], 2, MPI_INTEGER, 0, 0, MPI_COMM_SELF, ierror)
+call MPI_Wait(request, MPI_STATUS_IGNORE, ierror)""",
+            " 7 0 8 0\n",
+        ),
+        ("call MPI_Irecv(values, 0, MPI_INTEGER, 0, 0, MPI_COMM_SELF, request, ierror)", " 0 0 0 0\n"),
+    ],
+    ids=["inactive_persistent", "zero_count"],
+)
+def test_request_that_does_not_access_a_copy_may_outlive_it(project, statements, expected):
+    source = f"""
+use mpi
+integer :: grid(2, 2) = 0, request
+call MPI_Init(ierror)
+call receive_values(grid(1, :), request)
+call MPI_Send(number, 0, MPI_INTEGER, 0, 0, MPI_COMM_SELF, ierror)
+call MPI_Wait(request, MPI_STATUS_IGNORE, ierror)
+print '(4i2)', grid
+call MPI_Finalize(ierror)
+end
+subroutine receive_values(values, request)
+use mpi
+integer :: values(2), request
+{statements}
+end
+"""
+    assert project.collect_output(source, "-O0") == expected
 
 
 def test_freed_staged_receive_has_its_data_after_a_later_message(project):

@@ -6,7 +6,7 @@ The helpers named here are in src/bindings/fortran. One that writes back does so
 import re
 
 from bindgen.fortran_model import Procedure, is_choice, is_command_line
-from bindgen.fortran_sections import format_section
+from bindgen.fortran_sections import format_section, format_use_test
 from bindgen.kinds import KINDS
 from bindgen.model import Function, Parameter
 
@@ -65,8 +65,13 @@ def format_call(procedure: Procedure, form: str, callee: str) -> str:
     call = f"{callee}({', '.join(arguments)})"
     if form != "integers" or procedure.request is None or not procedure.has_descriptors:
         return call
-    buffers = ", ".join(item.name for item in procedure.parameters if is_choice(item))
-    return f'record_started_call({call}, "{procedure.function.name}", {procedure.request.name}, {{{buffers}}})'
+    buffers = ", ".join(
+        f"{format_use_test(procedure.function, item, '')} ? {item.name} : nullptr"
+        for item in procedure.parameters
+        if is_choice(item)
+    )
+    list_buffers = f"[&] {{ return BufferAddresses{{{buffers}}}; }}"
+    return f'record_started_call({call}, "{procedure.function.name}", {procedure.request.name}, {list_buffers})'
 
 
 def format_array_length(function: Function, parameter: Parameter) -> str:

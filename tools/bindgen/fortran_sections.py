@@ -13,15 +13,17 @@ OUTPUT_TESTS = {
 # By glue function and buffer: how many times the buffer holds its count, or its number of elements if it has no count.
 PEERS, MEMBERS = "count_peers(communicator)", "count_members(communicator)"
 TOTAL = f"sum_counts(recvcounts, {MEMBERS})"
+SOURCES = "require_topology(communicator).get_sources()"
+DESTINATIONS = "require_topology(communicator).get_destinations()"
 ELEMENT_COUNTS = {
     ("describe_gather", "recvbuf"): PEERS,
     ("describe_scatter", "sendbuf"): PEERS,
     ("describe_allgather", "recvbuf"): PEERS,
     ("describe_alltoall", "sendbuf"): PEERS,
     ("describe_alltoall", "recvbuf"): PEERS,
-    ("describe_neighbor_allgather", "recvbuf"): "count_sources(communicator)",
-    ("describe_neighbor_alltoall", "sendbuf"): "count_destinations(communicator)",
-    ("describe_neighbor_alltoall", "recvbuf"): "count_sources(communicator)",
+    ("describe_neighbor_allgather", "recvbuf"): f"count_spanned_blocks({SOURCES})",
+    ("describe_neighbor_alltoall", "sendbuf"): f"count_spanned_blocks({DESTINATIONS})",
+    ("describe_neighbor_alltoall", "recvbuf"): f"count_spanned_blocks({SOURCES})",
     ("describe_reduce_scatter_block", "sendbuf"): MEMBERS,
     ("describe_reduce_scatter_block", "recvbuf"): f"is_in_place_argument(sendbuf->base) ? {MEMBERS} : 1",
     ("describe_reduce_scatter", "sendbuf"): TOTAL,
@@ -29,6 +31,8 @@ ELEMENT_COUNTS = {
         f"is_in_place_argument(sendbuf->base) ? {TOTAL} : recvcounts[communicator.get_rank()]"
     ),
 }
+# By the length of an array of counts: the ranks that its blocks belong to.
+NEIGHBORS = {"count_sources(comm)": SOURCES, "count_destinations(comm)": DESTINATIONS}
 # The parameters with the sizes of packed data.
 PACKED_SIZES = {"inbuf": "insize", "outbuf": "outsize"}
 
@@ -42,25 +46,28 @@ def format_peer_test(peer: Parameter) -> str:
     return f"{value} != {NULL_PEERS[peer.kind]}"
 
 
-def format_use_test(function: Function, parameter: Parameter) -> str:
-    """Returns the test of whether the call accesses an array. It reads an argument only where that is significant."""
+def format_use_test(function: Function, parameter: Parameter, address_suffix: str = "->base") -> str:
+    """Returns the test of whether the call accesses an array. It reads an argument only where that is significant.
+
+    `address_suffix` turns the name of an array argument into its address.
+    """
     tests = []
     if role_test := format_role_test(parameter, "communicator", "*root"):
         tests.append(format_communicator_test(role_test))
     for modifier in parameter.modifiers & OUTPUT_TESTS.keys():
         output_test = format_communicator_test(OUTPUT_TESTS[modifier])
-        tests.append(f"(is_in_place_argument(sendbuf->base) || {output_test})")
+        tests.append(f"(is_in_place_argument(sendbuf{address_suffix}) || {output_test})")
     if peers := list_peers(function, parameter):
         tests.append(f"({' || '.join(map(format_peer_test, peers))})")
     if "in_place" in parameter.modifiers:
-        tests.append(f"!is_in_place_argument({parameter.name}->base)")
+        tests.append(f"!is_in_place_argument({parameter.name}{address_suffix})")
     if parameter.kind == "blocks":
         counts = next(item for item in function.parameters if item.name == parameter.arguments[0])
         block_count = (counts.length or "").replace("(comm)", "(communicator)")
         tests.append(format_communicator_test(f"has_elements({counts.name}, {block_count})"))
     elif count := parameter.arguments[0] if parameter.kind == "buffer" else parameter.length:
         tests.append(f"*{count} != 0")
-    return " && ".join([*tests, f"{parameter.name}->base != nullptr"])
+    return " && ".join([*tests, f"{parameter.name}{address_suffix} != nullptr"])
 
 
 def find_datatype(function: Function, parameter: Parameter) -> Parameter | None:
@@ -88,7 +95,8 @@ def format_bounds_check(function: Function, parameter: Parameter) -> str:
         counts = next(item for item in function.parameters if item.name == parameter.arguments[0])
         block_count = format_communicator_test((counts.length or "").replace("(comm)", "(communicator)"))
         method = "check_blocks" if find_datatype(function, parameter) else "check_typed_blocks"
-        return f"{section}.{method}({block_count}, {', '.join(parameter.arguments)})"
+        neighbors = format_communicator_test(NEIGHBORS[counts.length]) if counts.length in NEIGHBORS else "{}"
+        return f"{section}.{method}({block_count}, {neighbors}, {', '.join(parameter.arguments)})"
     if parameter.kind == "double":
         return f"{section}.check_bytes(__int128_t{{*{parameter.length}}} * sizeof(double))"
     if size_name := PACKED_SIZES.get(name) if parameter.kind == "address" else None:

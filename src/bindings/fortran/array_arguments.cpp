@@ -18,7 +18,9 @@ void throw_temporary_buffer(const char* parameter) {
   throw_error(ErrorClass::kBuffer,
               "{} is a temporary copy that gfortran frees when the call returns, as it is for an expression or a "
               "component section such as cells%depth; pass an array of its own, or the first element, such as "
-              "cells(1)%depth, with a derived datatype",
+              "cells(1)%depth, with a derived datatype. gfortran also copies a contiguous array if the procedure "
+              "associates any pointer of the same variable with components; pass its first element, such as "
+              "model%halo(1)",
               parameter);
 }
 

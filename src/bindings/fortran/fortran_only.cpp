@@ -44,6 +44,7 @@ void mpix_free_block_(void* block) {
   record_deallocation(block);
   std::free(block);
 }
+void* mpix_reallocate_block_(void* block, std::size_t byte_count) { return reallocate_block(block, byte_count); }
 void mpix_check_packed_argument_(const void* copy) { check_packed_argument(copy); }
 
 void pmpi_sizeof_(const NativeDescriptor* array, int* size, int* ierror) {

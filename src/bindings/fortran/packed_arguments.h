@@ -8,22 +8,26 @@
 
 namespace libra::bindings::fortran {
 
+using BufferAddresses = std::array<const void*, 2>;
+
 struct StartedCall {
   const char* name;
   MPI_Request request;
-  std::array<const void*, 2> buffers;
+  BufferAddresses buffers;
 };
 
 inline thread_local constinit StartedCall last_started_call{};
 
-// Takes and returns the error code of a call that creates `request`.
+// Takes and returns the error code of a call that creates `request`. `list_buffers` returns those that it accesses.
+template <typename Function>
 [[gnu::always_inline]] inline int record_started_call(int code, const char* name, const int* request,
-                                                      std::array<const void*, 2> buffers) {
-  if (code == MPI_SUCCESS) last_started_call = {name, to_handle<MPI_Request>(*request), buffers};
+                                                      const Function& list_buffers) {
+  if (code == MPI_SUCCESS) last_started_call = {name, to_handle<MPI_Request>(*request), list_buffers()};
   return code;
 }
 
-// Ends the job if `copy` is a buffer of the thread's last request, and that request may still access it.
+// If `copy` is a buffer of the thread's last request, ends the job if that request is incomplete, and otherwise makes
+// its next MPI_Start fail.
 void check_packed_argument(const void* copy);
 
 }  // namespace libra::bindings::fortran

@@ -5,6 +5,16 @@
 
 namespace libra::bindings::fortran {
 
+bool is_block_accessed(std::span<const int> neighbors, int index) {
+  return neighbors.empty() || neighbors[index] != MPI_PROC_NULL;
+}
+
+int count_spanned_blocks(std::span<const int> neighbors) {
+  auto count = static_cast<int>(neighbors.size());
+  while (count > 0 && !is_block_accessed(neighbors, count - 1)) --count;
+  return count;
+}
+
 void SectionBounds::check_bytes(__int128_t byte_count) const {
   if (byte_count <= byte_count_) return;
   throw_error(ErrorClass::kBuffer, "the call reaches outside {}, an array section of {} bytes", parameter_,

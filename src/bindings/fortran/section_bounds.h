@@ -2,10 +2,15 @@
 #pragma once
 
 #include <numeric>
+#include <span>
 
 #include "bindings/fortran/descriptors.h"
 
 namespace libra::bindings::fortran {
+
+bool is_block_accessed(std::span<const int> neighbors, int index);
+// Returns the number of blocks up to the last whose neighbor is not MPI_PROC_NULL.
+int count_spanned_blocks(std::span<const int> neighbors);
 
 // Each check throws MPI_ERR_BUFFER. Negative counts are left to the C call.
 class SectionBounds {
@@ -18,16 +23,21 @@ class SectionBounds {
   void check_elements(__int128_t count, int datatype, std::int64_t displacement = 0,
                       std::int64_t byte_offset = 0) const;
 
+  // `neighbors` has the rank of each block in a neighborhood collective, and is otherwise empty.
   template <typename Count, typename Displacement>
-  void check_blocks(int block_count, const Count* counts, const Displacement* displacements,
-                    const int* datatype) const {
-    for (int index = 0; index < block_count; ++index) check_elements(counts[index], *datatype, displacements[index]);
+  void check_blocks(int block_count, std::span<const int> neighbors, const Count* counts,
+                    const Displacement* displacements, const int* datatype) const {
+    for (int index = 0; index < block_count; ++index) {
+      if (is_block_accessed(neighbors, index)) check_elements(counts[index], *datatype, displacements[index]);
+    }
   }
 
   template <typename Count, typename Offset>
-  void check_typed_blocks(int block_count, const Count* counts, const Offset* offsets, const int* datatypes) const {
-    for (int index = 0; index < block_count; ++index)
-      check_elements(counts[index], datatypes[index], 0, offsets[index]);
+  void check_typed_blocks(int block_count, std::span<const int> neighbors, const Count* counts, const Offset* offsets,
+                          const int* datatypes) const {
+    for (int index = 0; index < block_count; ++index) {
+      if (is_block_accessed(neighbors, index)) check_elements(counts[index], datatypes[index], 0, offsets[index]);
+    }
   }
 
  private:

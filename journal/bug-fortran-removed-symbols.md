@@ -1,0 +1,13 @@
+# A Fortran binary of an earlier release died at its first nonblocking call
+
+Found by a model reviewer: `r-fortran/old_fortran_binary_dies_at_first_nonblocking_call`.
+
+**Cause.** The `BIND(C)` entry points of f333647 and 24d291d are gone under the same soname, and the loader binds lazily.
+
+**Fix.** `MPI_Init` fails if a loaded object imports such a symbol that no object defines, and says to rebuild. Binaries without such imports run as before.
+
+**Rejected.** Keeping the symbols: their descriptors are those that gave wrong data (`bug-fortran-interoperable-descriptors.md`).
+
+**Test.** `test_binary_that_imports_a_removed_symbol_is_refused_at_its_start`.
+
+**Cost.** `MPI_Init` searches the dynamic string tables in memory; not measured. A library that `dlopen` loads later with `RTLD_LAZY` is not checked.
