@@ -152,7 +152,8 @@ call MPIX_Checkpoint_save(1_8)"""
 
 
 @requires_fortran
-def test_a_save_waits_for_asynchronous_transfers(job):
+def test_a_save_waits_for_asynchronous_transfers(job, monkeypatch):
+    monkeypatch.setenv("LSAN_OPTIONS", "detect_leaks=0")  # libgfortran leaks some of its queued transfers
     statements = """
 open(newunit=writer, file='series', access='stream', asynchronous='yes')
 text = 'saved'
