@@ -4,7 +4,8 @@ Found by model testers of the record under faults, of membership and of the oper
 
 **Cases:** `node_lost_during_resume_silently_resumes_older_checkpoint`, `node_loss_during_resume_restarts_from_step_0`,
 `read_only_disk_at_resume_spare_starts_from_step_0`, `resume_of_damaged_checkpoint_with_stale_spares_silently_goes_back`,
-`discarded_run_on_spares_is_resumed_after_host_reorder`, `finished_job_reruns_after_all_nodes_were_replaced`.
+`discarded_run_on_spares_is_resumed_after_host_reorder`, `finished_job_reruns_after_all_nodes_were_replaced`,
+`given_up_checkpoint_returns_when_spare_holds_rollback`.
 
 **Cause.** A survey reads the disks of one attempt's nodes, and a resumed job learned its checkpoint only at the end of its first recovery.
 Any loss or exchange of hosts before that made the remaining records look like the last. The first placement compared directory names only,

@@ -105,12 +105,12 @@ void CheckpointAttempt::start_archiving() {
                              [this] { final_copy_handlers_.on_released(); }});
 }
 
-// A job with another command that has saved nothing has not finished the job of the checkpoint.
+// A job with another command or rank count that has saved nothing has not finished the job of the checkpoint.
 void CheckpointAttempt::record_job_success() {
   apply_pending_discards();
   const std::optional<storage::CommitRecord>& checkpoint = node_.get_checkpoint();
-  if (!checkpoint) return;
   const storage::NodeOptions& options = node_.get_options();
+  if (!checkpoint || checkpoint->get_rank_count() != options.placement.get_rank_count()) return;
   if (checkpoint->command.empty() ||
       storage::is_same_command(checkpoint->command, options.command, options.argument_paths))
     finished_version_ = checkpoint->version;

@@ -68,10 +68,11 @@ JobOptions create_membership_options(const JobDescription& job, const AgentOptio
   }
   const bool may_resume = job.start_mode == StartMode::kResume || job.start_mode == StartMode::kResumeOrStart;
   options.can_join_next_job = job.is_join_mode && may_resume && !job.rollback.is_set();
-  if (may_resume) {
+  if (may_resume || job.start_mode == StartMode::kDiscard) {
     storage::PosixDisk disk;
     options.stored_checkpoints = storage::scan_host_directory(disk, job.checkpoint_directory, agent.slot,
                                                               job.placement.get_node_count(), job.get_slot_count());
+    if (!may_resume) options.stored_checkpoints = storage::convert_to_pending_discards(*options.stored_checkpoints);
   }
   if (job.is_join_mode && !job.checkpoint_directory.empty())
     options.disk_error = probe_directory(job.get_node_directory(agent.slot));

@@ -46,10 +46,12 @@ struct ResumeEvidence {
   std::vector<int> unknown_slots;      // of the hosts with private disks that are absent or cannot read them
   int last_attempt_host_count = 0;     // of the hosts that have summary.max_generation
   bool has_all_last_nodes = false;     // whether those are as many as the job has nodes
+  int holder_count = 0;                // of the hosts whose private disks have summary.last_version
+  std::set<std::uint64_t> pending_discards;  // those of all hosts
 
   bool operator==(const ResumeEvidence& other) const = default;
   LIBRA_FIELDS(series, summary, discarded_series, discarding_slot, unknown_slots, last_attempt_host_count,
-               has_all_last_nodes)
+               has_all_last_nodes, holder_count, pending_discards)
 };
 
 // One series on the disk of one host.
@@ -65,10 +67,12 @@ struct StoredSeries {
 struct StoredCheckpoints {
   std::map<std::uint64_t, StoredSeries> series;  // by id
   std::set<std::uint64_t> discarded_series;
+  // The series with a checkpoint, if the job has --discard-checkpoints. The other fields are then unset.
+  std::set<std::uint64_t> pending_discards;
   bool is_shared = false;  // with the other hosts
   bool is_unreadable = false;
 
-  LIBRA_FIELDS(series, discarded_series, is_shared, is_unreadable)
+  LIBRA_FIELDS(series, discarded_series, pending_discards, is_shared, is_unreadable)
 };
 
 }  // namespace libra

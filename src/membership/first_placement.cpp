@@ -78,6 +78,8 @@ ResumeEvidence collect_evidence(std::vector<Candidate>& candidates, int node_cou
     merge(evidence.summary, get_series(candidate, evidence.series).summary);
     if (candidate.stored_checkpoints.discarded_series.contains(evidence.series))
       evidence.discarding_slot = candidate.member.slot;
+    const std::set<std::uint64_t>& pending_discards = candidate.stored_checkpoints.pending_discards;
+    evidence.pending_discards.insert(pending_discards.begin(), pending_discards.end());
     unreadable_count += candidate.stored_checkpoints.is_unreadable ? 1 : 0;
   }
   // Empty disks on the hosts of the nodes are a first start, which needs no spare.
@@ -89,6 +91,10 @@ ResumeEvidence collect_evidence(std::vector<Candidate>& candidates, int node_cou
         return get_series(candidate, evidence.series).summary.max_generation == evidence.summary.max_generation;
       }));
   evidence.has_all_last_nodes = evidence.last_attempt_host_count >= node_count;
+  evidence.holder_count = static_cast<int>(std::ranges::count_if(candidates, [&](const Candidate& candidate) {
+    return !candidate.stored_checkpoints.is_shared &&
+           get_series(candidate, evidence.series).summary.last_version == evidence.summary.last_version;
+  }));
   return evidence;
 }
 

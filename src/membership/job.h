@@ -43,7 +43,7 @@ struct JobOptions {
   Duration join_timeout = std::chrono::seconds(120);
   Duration restart_timeout = std::chrono::seconds(120);
   std::uint64_t random_seed = 0;  // from the system's entropy: it must differ between any two processes
-  std::optional<StoredCheckpoints> stored_checkpoints;  // set if the job is resumed
+  std::optional<StoredCheckpoints> stored_checkpoints;  // set if the job resumes or discards
   std::string disk_error;  // if this host's disk failed a test at the start; it then joins no running job
 
   int get_slot_count() const { return placement.get_node_count() + spare_count; }

@@ -130,7 +130,7 @@ void Joiner::create_job_if_complete() {
   context_.send(context_.get_self(), std::move(view));
 }
 
-// The spares of a resumed job may hold its last checkpoint.
+// The spares may hold the last checkpoint of a resumed job, or one that the job must discard.
 bool Joiner::should_wait_for_spares() const {
   const JobOptions& options = context_.options;
   const Duration wait_limit = options.stored_checkpoints ? options.join_timeout / 2 : kSpareWait;

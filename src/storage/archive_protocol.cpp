@@ -100,7 +100,8 @@ void ArchiveProtocol::commit_copy(const Outcome& copy_failure) {
     if (failure && selection_.checkpoint && std::exchange(archived_version_, 0) == selection_.checkpoint->version)
       return prepare_copy(selection_);
     if (failure || !selection_.is_final || !selection_.checkpoint) return end_copy(failure);
-    run_step({}, context_.run_locally([this] { context_.store.record_possible_seal(); }),
+    run_step({},
+             context_.run_locally([this] { context_.store.record_possible_seal(context_.recorded_archive_directory); }),
              std::bind_front(&ArchiveProtocol::write_seal, this));
   });
 }

@@ -126,8 +126,10 @@ void ArchiveStore::check_is_current(const AttemptRecord& attempt) const {
 AttemptRecord ArchiveStore::remove_foreign_discards(AttemptRecord attempt) const {
   const Inventory inventory = scan_records();
   std::set<SeriesId> recorded_ids = inventory.list_discarded_series();
-  for (const auto& [id, series] : inventory.series)
+  for (const auto& [id, series] : inventory.series) {
     recorded_ids.insert(series.pending_discards.begin(), series.pending_discards.end());
+    if (series.unsealing_job_ids.contains(attempt.job_id)) recorded_ids.insert(id);
+  }
   std::erase_if(attempt.discarded_series,
                 [&](SeriesId id) { return inventory.has_checkpoint(id) && !recorded_ids.contains(id); });
   return attempt;
@@ -181,7 +183,14 @@ void ArchiveStore::write_commit_record(const AttemptRecord& attempt, const Commi
   write_record(attempt, encode_record(checkpoint), path, kCommitFileName);
 }
 
+// A seal counts only if its generation is the highest.
 void ArchiveStore::write_seal(const AttemptRecord& attempt, Version version) {
+  if (scan_records().series[attempt.series].max_generation > attempt.generation) {
+    throw_error(ErrorClass::kIo,
+                "{} stays unsealed, since another job has resumed this run meanwhile, perhaps from a copy of "
+                "--checkpoint-dir; to continue this job instead, pass --allow-older-checkpoint once",
+                directory_);
+  }
   write_record(attempt, {}, get_checkpoint_path(directory_, attempt.series, version),
                format_seal_name(attempt.generation));
 }

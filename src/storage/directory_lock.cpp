@@ -85,8 +85,11 @@ bool is_being_refreshed(const std::string& path, const Holder& first_holder) {
   return false;
 }
 
-bool is_open_on_this_host(const std::string& path, const Holder& holder) {
+// In a new PID namespace, a thread of this process may have the dead holder's PID, and `file` its descriptor number.
+bool is_open_on_this_host(const std::string& path, const Holder& holder, const FileDescriptor& file) {
   std::error_code error;
+  if (holder.descriptor == file.get() && std::filesystem::exists(format_text("/proc/self/task/{}", holder.pid), error))
+    return false;
   return std::filesystem::equivalent(path, format_text("/proc/{}/fd/{}", holder.pid, holder.descriptor), error);
 }
 
@@ -121,7 +124,7 @@ void remove_released_lock(const std::string& path, StartMode mode) {
   for (const TimePoint deadline = Clock::now() + kReleaseTimeout;; std::this_thread::sleep_for(kRetryInterval)) {
     lock_error = try_lock(file, LOCK_EX);
     holder = read_holder(path);
-    if (lock_error != EWOULDBLOCK && !(holder && is_open_on_this_host(path, *holder))) break;
+    if (lock_error != EWOULDBLOCK && !(holder && is_open_on_this_host(path, *holder, file))) break;
     if (Clock::now() >= deadline) throw_running_job(path);
   }
   if (holder && !holder->has_lock && is_being_refreshed(path, *holder)) throw_running_job(path);

@@ -68,4 +68,12 @@ StoredCheckpoints scan_host_directory(Disk& disk, const std::string& directory, 
   return failure ? StoredCheckpoints{.is_unreadable = true} : stored;
 }
 
+StoredCheckpoints convert_to_pending_discards(const StoredCheckpoints& stored) {
+  StoredCheckpoints result;
+  for (const auto& [id, series] : stored.series) {
+    if (series.summary.last_version != 0) result.pending_discards.insert(id);
+  }
+  return result;
+}
+
 }  // namespace libra::storage

@@ -23,6 +23,7 @@ void scan_checkpoint(Disk& disk, const std::string& path, SeriesId id, Version v
       series.attempts.insert(*attempt);
       series.max_generation = std::max(series.max_generation, attempt->first);
     }
+    if (const auto attempt = parse_unseal_name(name)) series.unsealing_job_ids.insert(attempt->second);
     if (const auto digest = parse_finish_name(name)) series.finished_commands.insert(*digest);
     if (name == kConfirmationFileName) {
       series.confirmed_versions.insert(version);
@@ -41,7 +42,18 @@ void scan_checkpoint(Disk& disk, const std::string& path, SeriesId id, Version v
   }
 }
 
-// A damaged attempt record is ignored: the other nodes have the same one, and its directory's name has the generation.
+// An attempt that was interrupted at its start has a directory without a record.
+void scan_attempt(Disk& disk, const std::string& path, SeriesId id, Generation generation, SeriesInventory& series) {
+  const auto read_record = [&] { series.add_attempt(read_attempt_record(disk, path, id, generation)); };
+  if (!capture_failure(read_record)) return;
+  capture_failure([&] {
+    if (std::ranges::count(disk.list_directory(path), kAttemptFileName) == 0) return;
+    // A running job may have published the record since the first read.
+    if (const Outcome failure = capture_failure(read_record))
+      series.damaged_attempts.emplace(generation, failure->text);
+  });
+}
+
 void scan_series(Disk& disk, const std::string& path, SeriesId id, SeriesInventory& series) {
   if (series.example_path.empty()) series.example_path = path;
   for (const std::string& name : disk.list_directory(path)) {
@@ -51,7 +63,7 @@ void scan_series(Disk& disk, const std::string& path, SeriesId id, SeriesInvento
       scan_checkpoint(disk, join_path(path, name), id, *version, series);
     } else if (const std::optional<Generation> attempt = parse_attempt_name(name)) {
       generation = *attempt;
-      capture_failure([&] { series.add_attempt(read_attempt_record(disk, join_path(path, name), id, generation)); });
+      scan_attempt(disk, join_path(path, name), id, generation, series);
     }
     series.max_generation = std::max(series.max_generation, generation);
   }
@@ -65,6 +77,8 @@ void merge_series(SeriesInventory& series, SeriesInventory other) {
   series.started_job_ids.merge(other.started_job_ids);
   series.sealed_archives.merge(other.sealed_archives);
   series.seals.merge(other.seals);
+  series.unsealing_job_ids.merge(other.unsealing_job_ids);
+  series.damaged_attempts.merge(other.damaged_attempts);
   series.discarded_series.merge(other.discarded_series);
   series.pending_discards.merge(other.pending_discards);
   series.finished_version = std::max(series.finished_version, other.finished_version);
@@ -88,7 +102,7 @@ void SeriesInventory::add_attempt(const AttemptRecord& record) {
   max_generation = std::max(max_generation, record.generation);
   merge_decision(*this, record.void_range, record.rollbacks);
   if (get_generation(record.void_range.horizon) == record.generation) started_job_ids.insert(record.job_id);
-  if (!record.sealed_archive.empty()) sealed_archives.insert(record.sealed_archive);
+  if (!record.sealed_archive.empty()) sealed_archives.emplace(record.sealed_archive, record.generation);
   discarded_series.insert(record.discarded_series.begin(), record.discarded_series.end());
   pending_discards.insert(record.pending_discards.begin(), record.pending_discards.end());
   finished_version = std::max(finished_version, record.finished_version);

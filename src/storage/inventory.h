@@ -17,17 +17,19 @@ struct SeriesInventory {
   Generation max_generation = 0;
   VoidRange void_range;
   RollbackHistory rollbacks;
-  std::set<std::string> sealed_archives;
+  std::set<std::pair<std::string, Generation>> sealed_archives;
+  std::set<std::uint64_t> unsealing_job_ids;       // of the jobs that were the last to rename a seal
   std::set<std::pair<Version, Generation>> seals;  // only an archive has any
   std::set<SeriesId> discarded_series;
   std::set<SeriesId> pending_discards;
   Version finished_version = 0;
   std::set<std::uint64_t> finished_commands;  // the digests of those that have finished with a checkpoint of format 1
-  std::map<Generation, bool> may_have_confirmed;     // for the generations that have an intact attempt record
-  std::map<Version, CommitRecord> commits;           // the highest revision of each
-  std::map<Version, std::string> damaged_commits;    // the error of one damaged copy
-  std::map<Version, CommitRecord> given_up_commits;  // renamed by a rollback on a full archive
-  std::set<Version> uncommitted_versions;            // some node has the checkpoint's directory without a commit record
+  std::map<Generation, bool> may_have_confirmed;       // for the generations that have an intact attempt record
+  std::map<Generation, std::string> damaged_attempts;  // the error of one damaged copy of the record
+  std::map<Version, CommitRecord> commits;             // the highest revision of each
+  std::map<Version, std::string> damaged_commits;      // the error of one damaged copy
+  std::map<Version, CommitRecord> given_up_commits;    // renamed by a rollback on a full archive
+  std::set<Version> uncommitted_versions;  // some node has the checkpoint's directory without a commit record
   // Those that were confirmed or resumed from, by other evidence than a commit record. An archive has none, since it
   // skips versions.
   std::set<Version> confirmed_versions;
@@ -62,7 +64,7 @@ struct SeriesInventory {
   LIBRA_FIELDS(example_path, job_ids, started_job_ids, max_generation, void_range, rollbacks, sealed_archives, seals,
                discarded_series, pending_discards, finished_version, may_have_confirmed, commits, damaged_commits,
                given_up_commits, uncommitted_versions, confirmed_versions, last_marked_version, attempts,
-               finished_commands, conflict)
+               finished_commands, unsealing_job_ids, damaged_attempts, conflict)
 };
 
 struct Inventory {

@@ -163,8 +163,8 @@ void NodeStore::record_job_finish(const CommitRecord& checkpoint) {
   update_final_record([&](AttemptRecord& record) { record.finished_version = checkpoint.version; });
 }
 
-void NodeStore::record_possible_seal() {
-  update_final_record([this](AttemptRecord& record) { record.sealed_archive = options_.archive_directory; });
+void NodeStore::record_possible_seal(const std::string& archive_directory) {
+  update_final_record([&](AttemptRecord& record) { record.sealed_archive = archive_directory; });
 }
 
 void NodeStore::repair_attempt_directory() {

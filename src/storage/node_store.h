@@ -32,7 +32,7 @@ class NodeStore {
   void record_possible_confirmation();
   void record_job_finish(const CommitRecord& checkpoint);
   // Call it before the archive is sealed.
-  void record_possible_seal();
+  void record_possible_seal(const std::string& archive_directory);
   // Rewrites the attempt record if the directory has been emptied since.
   void repair_attempt_directory();
   // Frees the space of the own files of earlier attempts' ranks, which this attempt's ranks need for theirs.

@@ -42,6 +42,7 @@ Inventory combine_inventories(const Survey& survey) {
 }
 
 // A job records its discards in the archive as pending when it starts. They count once D shows that they took effect.
+// On a full archive, its id in the name of the former seal is the only record.
 std::set<SeriesId> list_archive_discards(const Survey& survey) {
   std::set<SeriesId> ids = survey.archive.list_discarded_series();
   for (const auto& [id, series] : survey.archive.series) {
@@ -49,6 +50,15 @@ std::set<SeriesId> list_archive_discards(const Survey& survey) {
     if (local == survey.inventory.series.end()) continue;
     std::ranges::set_intersection(series.pending_discards, local->second.discarded_series,
                                   std::inserter(ids, ids.end()));
+  }
+  for (const auto& [id, series] : survey.inventory.series) {
+    const auto is_job_of_series = [&](std::uint64_t job_id) { return job_id == id || series.job_ids.contains(job_id); };
+    for (const SeriesId other : series.discarded_series) {
+      const auto archived = survey.archive.series.find(other);
+      if (archived != survey.archive.series.end() && archived->second.seals.empty() &&
+          std::ranges::any_of(archived->second.unsealing_job_ids, is_job_of_series))
+        ids.insert(other);
+    }
   }
   return ids;
 }
@@ -125,7 +135,19 @@ std::optional<SeriesId> find_series_of_job(const Inventory& inventory, std::uint
   return std::nullopt;
 }
 
-SeriesId select_series_to_resume(const Inventory& inventory, const std::set<SeriesId>& candidates,
+std::string describe_discards(const Survey& survey, const std::set<SeriesId>& candidates) {
+  std::string text;
+  const auto append_discards = [&](const std::set<SeriesId>& ids, const char* option) {
+    for (const SeriesId id : candidates) {
+      if (ids.contains(id)) text += format_text("; {} records that {} was discarded", option, format_series_name(id));
+    }
+  };
+  append_discards(survey.inventory.list_discarded_series(), "--checkpoint-dir");
+  append_discards(list_archive_discards(survey), "--archive-dir");
+  return text;
+}
+
+SeriesId select_series_to_resume(const Survey& survey, const Inventory& inventory, const std::set<SeriesId>& candidates,
                                  const NodeOptions& options) {
   const std::string directory =
       options.directory + (options.archive_directory.empty() ? "" : " with --archive-dir " + options.archive_directory);
@@ -133,9 +155,9 @@ SeriesId select_series_to_resume(const Inventory& inventory, const std::set<Seri
   if (candidates.size() > 1) {
     throw_error(
         ErrorClass::kIo,
-        "cannot resume: conflicting job ids in --checkpoint-dir {}: {} and {}; remove one of the two from every node",
+        "cannot resume: conflicting job ids in --checkpoint-dir {}: {} and {}; remove one of the two from every node{}",
         directory, describe_series(inventory.series.at(*candidates.begin())),
-        describe_series(inventory.series.at(*candidates.rbegin())));
+        describe_series(inventory.series.at(*candidates.rbegin())), describe_discards(survey, candidates));
   }
   return *candidates.begin();
 }
@@ -203,12 +225,14 @@ void plan_new_job(const Survey& survey, const Inventory& inventory, const NodeOp
         check_has_no_incomplete_checkpoint(series);
     }
   } else if (options.mode == StartMode::kResume || options.mode == StartMode::kResumeOrStart) {
-    plan.attempt.series = select_series_to_resume(inventory, live_series, options);
+    plan.attempt.series = select_series_to_resume(survey, inventory, live_series, options);
     check_is_not_discarded(survey, plan.attempt.series, options);
     if (options.mode == StartMode::kResumeOrStart)
       check_is_same_unfinished_job(inventory.series.at(plan.attempt.series), survey, options);
   } else if (options.mode == StartMode::kDiscard) {
     plan.attempt.pending_discards = live_series;
+    std::ranges::set_difference(options.resume_evidence.pending_discards, plan.attempt.discarded_series,
+                                std::inserter(plan.attempt.pending_discards, plan.attempt.pending_discards.end()));
   } else if (!live_series.empty()) {
     const SeriesInventory& series = inventory.series.at(*live_series.begin());
     throw_error(ErrorClass::kIo, "{} already holds a checkpoint ({}): {}", describe_location(series, options),
@@ -280,6 +304,22 @@ void check_has_no_voided_confirmation(const RecoveryPlan& plan) {
               format_checkpoint_name(version), plan.checkpoint->step, format_step_hint(*plan.checkpoint));
 }
 
+// Until the next save, only the attempt record shows that a job has gone back to an older checkpoint. An attempt that
+// has got that far has deleted the earlier attempts' records.
+void check_has_last_decision(const Survey& survey, const RecoveryPlan& plan) {
+  const auto local = survey.inventory.series.find(plan.attempt.series);
+  if (plan.older_versions.empty() || local == survey.inventory.series.end()) return;
+  const SeriesInventory& series = local->second;
+  const auto damaged = series.damaged_attempts.upper_bound(plan.series.get_decided_generation());
+  const bool has_intact_record =
+      series.may_have_confirmed.lower_bound(series.get_decided_generation()) != series.may_have_confirmed.end();
+  if (damaged == series.damaged_attempts.end() || has_intact_record) return;
+  throw_error(ErrorClass::kIo,
+              "cannot resume: no node has an intact record of the last attempt, which may have given up step {0}: {1}; "
+              "pass --resume-from {0} or --resume-from {2}",
+              plan.checkpoint->step, damaged->second, plan.series.commits.at(plan.older_versions.front()).step);
+}
+
 void select_checkpoint(const Survey& survey, const NodeOptions& options, RecoveryPlan& plan) {
   const SeriesInventory& series = plan.series;
   if (series.conflict) throw series.conflict->convert_to_error();
@@ -288,6 +328,7 @@ void select_checkpoint(const Survey& survey, const NodeOptions& options, Recover
   if (version != 0) plan.select_version(version);
   check_has_last_commit(options, plan);
   if (is_new_job(survey, options) && !plan.rollback.is_set()) check_has_no_voided_confirmation(plan);
+  if (is_new_job(survey, options) && !plan.rollback.step) check_has_last_decision(survey, plan);
   const bool may_go_back = plan.rollback.is_set() && plan.checkpoint;
   // A running job knows its last checkpoint.
   const bool is_stale = plan.checkpoint && survey.confirmed_version == 0 && may_be_stale(survey, plan.attempt.series);
@@ -312,8 +353,14 @@ void select_checkpoint(const Survey& survey, const NodeOptions& options, Recover
 // A job that continues the series without an earlier archive makes that one stale. A discard does not.
 void select_archives_to_unseal(const Survey& survey, const NodeOptions& options, RecoveryPlan& plan) {
   AttemptRecord& attempt = plan.attempt;
-  if (survey.inventory.series.contains(attempt.series))
-    plan.unsurveyed_archives = survey.inventory.series.at(attempt.series).sealed_archives;
+  if (const auto local = survey.inventory.series.find(attempt.series); local != survey.inventory.series.end()) {
+    for (const auto& [directory, generation] : local->second.sealed_archives) {
+      plan.unsurveyed_archives.insert(directory);
+      // A later job has removed that seal, or was allowed to leave it. An archive that is named and sealed has moved.
+      if (generation >= local->second.get_decided_generation() && plan.series.seals.empty())
+        plan.required_archives.insert(directory);
+    }
+  }
   if (survey.archive.series.contains(attempt.series)) plan.unsurveyed_archives.erase(options.archive_directory);
   for (const auto& [id, series] : survey.archive.series) {
     if (id == attempt.series || attempt.pending_discards.contains(id) || attempt.discarded_series.contains(id))
@@ -345,6 +392,7 @@ void merge(Survey& survey, Survey other) {
   survey.rollback_requests.merge(other.rollback_requests);
   survey.commands.merge(other.commands);
   survey.confirmed_version = std::max(survey.confirmed_version, other.confirmed_version);
+  if (survey.archive_directory.empty()) survey.archive_directory = std::move(other.archive_directory);
   merge(survey.inventory, std::move(other.inventory));
   merge(survey.archive, std::move(other.archive));
 }

@@ -15,10 +15,11 @@ struct Survey {
   // Hosts that join by themselves may differ in paths and arguments.
   std::set<std::pair<Command, ArgumentPaths>> commands;
   Version confirmed_version = 0;
-  Inventory inventory;  // of D
-  Inventory archive;    // empty unless needs_archive_survey()
+  std::string archive_directory;  // as node 0 names it
+  Inventory inventory;            // of D
+  Inventory archive;              // empty unless needs_archive_survey()
 
-  LIBRA_FIELDS(failure, modes, rollback_requests, commands, confirmed_version, inventory, archive)
+  LIBRA_FIELDS(failure, modes, rollback_requests, commands, confirmed_version, archive_directory, inventory, archive)
 };
 
 void merge(Survey& survey, Survey other);
@@ -34,7 +35,8 @@ struct RecoveryPlan {
   // Those that an earlier job has sealed and whose records the plan does not cover. The decision is never written
   // there.
   std::set<std::string> unsurveyed_archives;
-  std::set<Version> surplus_versions;  // given up, and kept in the archive alone
+  std::set<std::string> required_archives;  // those of them whose absence refuses the resume
+  std::set<Version> surplus_versions;       // given up, and kept in the archive alone
   // The refusal that applies if D has too few shards to show that the archive's copy of `checkpoint` is the last.
   Outcome unsealed_archive_refusal;
   std::vector<Version> archived_versions;

@@ -38,6 +38,7 @@ void RecoveryProtocol::survey_directories(const Outcome& claim_failure) {
                 .rollback_requests = {options_.rollback},
                 .commands = {{options_.command, options_.argument_paths}},
                 .confirmed_version = memory.confirmed_version};
+  if (options_.node_index == 0) survey.archive_directory = options_.archive_directory;
   survey.failure = context_.run_locally([this] { context_.store.adopt_unclaimed_directories(); });
   merge(survey.failure, read_directories([&](const std::string& directory) {
           survey.inventory.scan_node_directory(context_.environment.disk, directory);
@@ -81,7 +82,10 @@ bool RecoveryProtocol::tolerate_archive_failure(const std::string& directory, co
 
 void RecoveryProtocol::apply_survey(const Survey& survey) {
   if (survey.failure) return refuse_attempt(survey.failure);
-  if (const Outcome refusal = capture_failure([&] { plan_ = create_recovery_plan(survey, options_); })) {
+  // Hosts may mount the archive under different paths, but all must compute the same plan.
+  NodeOptions plan_options = options_;
+  plan_options.archive_directory = context_.recorded_archive_directory = survey.archive_directory;
+  if (const Outcome refusal = capture_failure([&] { plan_ = create_recovery_plan(survey, plan_options); })) {
     const auto has_lost_commit = [](const auto& entry) { return entry.second.find_lost_commit().has_value(); };
     if (!is_confirmed_checkpoint_missing(survey, options_) &&
         std::ranges::none_of(survey.inventory.series, has_lost_commit))
@@ -111,12 +115,11 @@ void RecoveryProtocol::inspect_next_archive(std::set<std::string> directories) {
   };
   if (options_.node_index != 0) return context_.reducer.start_round(ArchiveInspection(), handle_result);
   const auto generation = std::make_shared<Generation>();
-  // If the named archive has the seal, the recorded path is where it was before a move.
   context_.run_archive_task(
       directory,
       [generation, attempt = plan_.create_decision(), may_go_back = plan_.rollback.is_set(),
-       may_be_moved = !plan_.series.seals.empty()](ArchiveStore& store) {
-        if (!may_be_moved) store.check_exists();
+       is_required = plan_.required_archives.contains(directory)](ArchiveStore& store) {
+        if (is_required) store.check_exists();
         if (!may_go_back) store.check_has_no_later_checkpoint(attempt);
         *generation = store.scan_records().series[attempt.series].max_generation;
       },
@@ -205,6 +208,12 @@ void RecoveryProtocol::check_copies(const CopyMap& copies) {
     plan_.select_version(plan_.older_versions.front());
     return verify_checkpoint();
   }
+  const ResumeEvidence& evidence = options_.resume_evidence;
+  if (evidence.holder_count > options_.placement.get_node_count() &&
+      evidence.summary.last_version == checkpoint.version)
+    loss->text += format_text(
+        "; {} hosts hold its files, but spares serve none, so resume once with more nodes and fewer --spare-nodes",
+        evidence.holder_count);
   loss->text += plan_.format_rollback_hint();
   refuse_attempt(add_prefix(loss, "cannot resume"), assess_redundancy(options_, copies).incomplete_nodes);
 }
@@ -252,16 +261,16 @@ void RecoveryProtocol::rebuild_shards(const CopyMap& copies) {
   context_.fetcher.start(checkpoint, copies, ranks, std::bind_front(&RecoveryProtocol::write_commit_record, this));
 }
 
+// The decision is evidence that the checkpoint counts, so every node has its commit record first.
 void RecoveryProtocol::write_commit_record(Outcome rebuild_failure) {
   merge(rebuild_failure, context_.run_locally([this] { context_.store.write_commit_record(*plan_.checkpoint); }));
-  if (plan_.archives_to_unseal.empty()) return write_decision(std::move(rebuild_failure));
   context_.reducer.start_round(std::move(rebuild_failure), [this](const Outcome& failure) {
     failure ? finish_recovery(failure) : remove_next_seal();
   });
 }
 
 void RecoveryProtocol::remove_next_seal() {
-  if (plan_.archives_to_unseal.empty()) return write_decision(std::nullopt);
+  if (plan_.archives_to_unseal.empty()) return write_decision();
   // The named archive comes first, since another path may lead to it too.
   const std::string directory = plan_.archives_to_unseal.contains(options_.archive_directory)
                                     ? options_.archive_directory
@@ -288,8 +297,8 @@ void RecoveryProtocol::remove_next_seal() {
       reduce_outcome);
 }
 
-void RecoveryProtocol::write_decision(Outcome failure) {
-  merge(failure, context_.run_locally([this] { context_.store.write_attempt_record(plan_.create_decision()); }));
+void RecoveryProtocol::write_decision() {
+  Outcome failure = context_.run_locally([this] { context_.store.write_attempt_record(plan_.create_decision()); });
   context_.reducer.start_round(std::move(failure), [this](const Outcome& result) { finish_recovery(result); });
 }
 

@@ -1,14 +1,15 @@
-// Prepares an attempt in four rounds. A round begins only when every node has finished the one before.
+// Prepares an attempt in five rounds. A round begins only when every node has finished the one before.
 //
 //   1. Claim: each node marks its directory, so that directories without a node can be told apart.
 //   2. Survey: the records of all directories are merged, and give the plan.
 //   3. Verify: each node makes the new generation durable and checks its files of the chosen checkpoint.
-//   4. Rebuild: each node gets its missing shards and the commit record, and voids the versions above the chosen one.
+//   4. Rebuild: each node gets its missing shards and the commit record.
+//   5. Decide: each node voids the versions above the chosen one.
 //
 // An archive adds rounds: node 0 reads its records after the survey of a new job, the nodes fetch from it the shards
 // that they cannot decode, and node 0 removes its seal once D has the checkpoint and before any version is voided.
 //
-// Invariants: no checkpoint is deleted before round 4 has ended, so an interruption or a refusal loses nothing. A void
+// Invariants: no checkpoint is deleted before round 5 has ended, so an interruption or a refusal loses nothing. A void
 // range is written only once every node has its generation, so a later attempt that sees any of those disks saves above
 // it. Cost: one read of the node's files, and O(ranks) bytes per tree edge.
 #pragma once
@@ -74,7 +75,7 @@ class RecoveryProtocol {
   void remove_next_seal();
   bool tolerate_archive_failure(const std::string& directory, const Failure& failure, bool is_allowed,
                                 const char* consequence);
-  void write_decision(Outcome failure);
+  void write_decision();
   void finish_recovery(const Outcome& failure);
   void handle_rebuild_failure(const Failure& failure);
   std::vector<int> select_ranks_to_evacuate(const std::set<int>& full_nodes) const;

@@ -13,6 +13,24 @@ bool is_name_below_node(const std::string& name) {
 
 }  // namespace
 
+// After a change of the node count one directory can hold several files of a rank, of which only one counts.
+int VerifiedCheckpoint::count_tolerated_disk_losses(const storage::CommitRecord& commit, int rank) const {
+  if (copies.select_sources(commit, rank).empty()) return -1;
+  std::vector<storage::FileId> files = commit.list_fragments(rank);
+  files.insert(files.begin(), storage::FileId{rank});
+  storage::CopyMap independent_copies;
+  std::set<std::string> counted_directories;
+  for (const storage::FileId& file : files) {
+    if (!node_directories.contains(file)) continue;
+    for (const std::string& directory : node_directories.at(file)) {
+      if (!counted_directories.insert(directory).second) continue;
+      independent_copies.add_copies(file, {.count = 1});
+      if (!file.is_shard()) break;
+    }
+  }
+  return std::max(independent_copies.count_tolerated_losses(commit, rank), 0);
+}
+
 CheckpointDirectory::CheckpointDirectory(const std::string& directory) {
   for (const std::string& name : disk_.list_directory(directory)) {
     is_archive_ |= name == storage::kArchiveName;
@@ -48,6 +66,7 @@ VerifiedCheckpoint CheckpointDirectory::verify_checkpoint(const storage::CommitR
         storage::BlockReader reader = storage::open_stored_file(disk_, path, commit, file);
         while (!reader.is_at_end()) reader.read_block();
         result.paths.emplace(file, storage::join_path(path, commit.get_file_name(file)));
+        result.node_directories[file].push_back(directory);
       });
       result.copies.add_copies(file, {.count = damage ? 0 : 1, .damage = damage});
     }

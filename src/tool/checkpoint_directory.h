@@ -10,7 +10,11 @@ struct VerifiedCheckpoint {
   storage::CopyMap copies;
   std::map<storage::FileId, std::string> paths;  // of one intact copy
   std::vector<std::string> damage_texts;
-  int commit_record_count = 0;  // of the intact ones
+  int commit_record_count = 0;                                           // of the intact ones
+  std::map<storage::FileId, std::vector<std::string>> node_directories;  // that have an intact copy
+
+  // Returns a number of node directories that the shard of `rank` can lose, whichever they are, or -1 if it is lost.
+  int count_tolerated_disk_losses(const storage::CommitRecord& commit, int rank) const;
 };
 
 // The node directories of a checkpoint directory that this host can see, or an archive. It only reads.

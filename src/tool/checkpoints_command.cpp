@@ -30,6 +30,7 @@ class CheckpointLister {
     if (const std::optional<std::string> damage = series.find_lost_commit()) {
       report_problem("the last checkpoint has no intact commit record: " + *damage);
     }
+    for (const auto& [generation, text] : series.damaged_attempts) report_problem("  " + text);
     const std::vector<storage::Version> versions = series.list_valid_versions();
     for (const storage::Version version : versions) {
       const bool is_complete = list_checkpoint(series.commits.at(version));
@@ -59,7 +60,7 @@ class CheckpointLister {
     std::map<int, std::vector<int>> ranks_by_loss_count;
     std::uint64_t byte_count = 0;
     for (int rank = 0; rank < commit.get_rank_count(); ++rank) {
-      ranks_by_loss_count[checkpoint.copies.count_tolerated_losses(commit, rank)].push_back(rank);
+      ranks_by_loss_count[checkpoint.count_tolerated_disk_losses(commit, rank)].push_back(rank);
       byte_count += commit.shards[rank].byte_count;
     }
     const auto& [shard_loss_count, ranks] = *ranks_by_loss_count.begin();

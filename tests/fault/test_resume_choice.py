@@ -5,7 +5,6 @@ import os
 import shlex
 import shutil
 import signal
-import time
 from dataclasses import replace
 
 import pytest
@@ -39,13 +38,6 @@ def remove_files(client, pattern):
             path.unlink()
 
 
-def swap_disks(hosts, first_host, second_host):
-    first_path, second_path = hosts.get_disk_path(first_host), hosts.get_disk_path(second_host)
-    first_path.rename(hosts.directory / "swapped")
-    second_path.rename(first_path)
-    (hosts.directory / "swapped").rename(second_path)
-
-
 @pytest.mark.parametrize("has_marker", [True, False], ids=["killed", "finished_without_marker"])
 def test_lost_commit_records_of_the_last_checkpoint_refuse_the_resume(client, has_marker):
     client.run_script("restore save=1 save=2" + (" kill" if has_marker else ""), "--max-restarts", 0)
@@ -75,12 +67,12 @@ def test_a_run_that_only_spares_still_hold_stays_discarded(client, hosts):
 
     run_hosts(2, 0, "restore save=1")
     run_hosts(1, 1, "restore save=9", "--discard-checkpoints")
-    swap_disks(hosts, 0, 1)
+    hosts.swap_disks(0, 1)
     hosts.start_hosts(1, 1, "-n", 2, "--resume", *client.create_program_arguments("restore"))
     assert "on the spare with --node-index 1" in hosts.jobs[0].wait().stderr
     hosts.jobs[1].wait()
     assert any(hosts.get_disk_path(0).glob("*/*/checkpoint-1-1/commit"))
-    swap_disks(hosts, 0, 1)
+    hosts.swap_disks(0, 1)
     assert run_hosts(1, 1, "restore", "--resume").count("restore 9 intact") == 2
 
 
@@ -144,17 +136,24 @@ def test_a_job_that_is_lost_before_its_rollback_prints_a_command_that_goes_back(
 
 
 def test_the_only_node_confirms_its_first_save_once_the_spare_knows_of_it(client, hosts):
-    hosts.start_hosts(1, 1, *client.create_program_arguments("restore gate=1 save=1"))
-    hosts.wait_for_output("restore none")
+    hosts.start_hosts(1, 0, *client.create_program_arguments("save=1 save=2"))
+    hosts.wait_for_success()
+    script = "restore gate=1 isave=3 gate=2 status gate=3 status wait"
+    hosts.start_hosts(1, 1, "--resume", *client.create_program_arguments(script))
+    hosts.wait_for_output("restore 2 intact")
     wait_until(lambda: (hosts.get_disk_path(1) / "node-1" / "vote").exists(), "the spare to join")
+    (oldest_path,) = hosts.get_disk_path(0).glob("*/*/checkpoint-1-1")
     hosts.signal_host(1, signal.SIGSTOP)
     client.open_gate(1)
-    wait_until(lambda: any(hosts.get_disk_path(0).glob("*/*/checkpoint-1-1/commit")), "the commit record")
-    time.sleep(0.5)  # Lets a verdict that is not held reach the rank.
-    assert "save 1 ok" not in hosts.read_stdout()
+    # The storage thread deletes it after it has passed on the verdict, and each line passes through the agent.
+    wait_until(lambda: not oldest_path.exists(), "the deletion of the oldest checkpoint")
+    for line_count, gate in enumerate((2, 3), start=1):
+        client.open_gate(gate)
+        hosts.wait_for_output("rank 0: request ", line_count)
+    assert "request finished" not in hosts.read_stdout()
     hosts.signal_host(1, signal.SIGCONT)
     hosts.wait_for_success()
-    assert "save 1 ok" in hosts.read_stdout()
+    assert "wait ok" in hosts.read_stdout()
 
 
 def test_resume_or_start_compares_the_files_that_arguments_name(client, runner, tmp_path):

@@ -5,6 +5,8 @@ from dataclasses import replace
 
 import pytest
 
+from support.join_job import JoinJob
+from support.known_issues import require_setup
 from support.paths import SOURCE_DIRECTORY
 
 
@@ -13,20 +15,37 @@ from support.paths import SOURCE_DIRECTORY
 )
 def test_resume_or_start_refuses_the_same_command_in_the_directory_of_another_case(checkpoint_client, runner, tmp_path):
     """The remainder of known_k21_resume_or_start_continues_other_run: inputs that no argument names."""
-    command = checkpoint_client.create_command("restore save=7 kill", "--max-restarts", 0, "--resume-or-start")
-    for name in ("a", "b"):
-        (tmp_path / name).mkdir()
-        (tmp_path / name / "namelist").write_text(name)
-        result = runner.run_command(*command, cwd=tmp_path / name)
-    assert "restore 7" not in result.stdout
+    with require_setup():
+        command = checkpoint_client.create_command("restore save=7 kill", "--max-restarts", 0, "--resume-or-start")
+        for name in ("a", "b"):
+            (tmp_path / name).mkdir()
+            (tmp_path / name / "namelist").write_text(name)
+        assert "save 7 ok" in runner.run_command(*command, cwd=tmp_path / "a").stdout
+    assert "restore 7" not in runner.run_command(*command, cwd=tmp_path / "b").stdout
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="format version 1 does not record a save's confirmation")
 def test_resume_or_start_starts_after_an_interrupted_first_save_of_format_version_1(checkpoint_client):
     """interrupted_first_save_of_previous_release_is_refused"""
-    directory = checkpoint_client.directory
-    shutil.copytree(SOURCE_DIRECTORY / "tests" / "fixtures" / "checkpoint_format_1_three_nodes", directory)
-    for series_path in directory.glob("node-*/job-*"):
-        shutil.rmtree(series_path / "checkpoint-1-2")
-        (series_path / "checkpoint-1-1" / "commit").rename(series_path / "attempt-1" / "commit.tmp")
-    assert replace(checkpoint_client, rank_count=4).collect_results("restore", "--resume-or-start") == ["restore none"]
+    with require_setup():
+        directory = checkpoint_client.directory
+        shutil.copytree(SOURCE_DIRECTORY / "tests" / "fixtures" / "checkpoint_format_1_three_nodes", directory)
+        for series_path in directory.glob("node-*/job-*"):
+            shutil.rmtree(series_path / "checkpoint-1-2")
+            (series_path / "checkpoint-1-1" / "commit").rename(series_path / "attempt-1" / "commit.tmp")
+        result = replace(checkpoint_client, rank_count=4).run_script("restore", "--resume-or-start")
+        assert result.exit_status == 0 or "holds an incomplete checkpoint" in result.stderr, result
+    assert result.stdout.count("restore none") == 4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only nodes serve their checkpoint files")
+def test_a_resume_on_fewer_nodes_reads_the_disks_of_spares(checkpoint_client, runner, tmp_path, rendezvous, key_file):
+    """resume_on_fewer_nodes_ignores_disks_of_spares"""
+    with require_setup():
+        hosts = JoinJob(runner, tmp_path, rendezvous, key_file)
+        hosts.start_hosts(2, 0, "--checkpoint-redundancy", 0, *checkpoint_client.create_program_arguments("save=1"))
+        hosts.wait_for_success()
+        hosts.start_hosts(1, 1, "-n", 2, "--resume", *checkpoint_client.create_program_arguments("restore"))
+        result = hosts.jobs[0].wait()
+        assert result.exit_status == 0 or "2 hosts hold its files, but spares serve none" in result.stderr, result
+    assert result.stdout.count("restore 1 intact") == 2

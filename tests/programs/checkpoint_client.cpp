@@ -151,6 +151,15 @@ void poll_until_finished() {
   for (int is_finished = 0; is_finished == 0;) MPI_Request_get_status(request, &is_finished, MPI_STATUS_IGNORE);
 }
 
+// The library does not read the agent's messages in every call.
+void print_request_status() {
+  constexpr int kPollCount = 100000;
+  int is_finished = 0;
+  for (int index = 0; index < kPollCount && is_finished == 0; ++index)
+    MPI_Request_get_status(request, &is_finished, MPI_STATUS_IGNORE);
+  print_line(is_finished != 0 ? "request finished" : "request pending");
+}
+
 void run_command(const std::string& name, int value) {
   const std::map<std::string, std::function<void()>> commands = {
       {"save", [&] { save_state(value); }},
@@ -173,6 +182,7 @@ void run_command(const std::string& name, int value) {
       {"receive", [&] { MPI_Recv(&message, 1, MPI_INT, value, 5, MPI_COMM_WORLD, MPI_STATUS_IGNORE); }},
       {"ireceive", [&] { MPI_Irecv(&message, 1, MPI_INT, value, 5, MPI_COMM_WORLD, &request); }},
       {"poll", poll_until_finished},
+      {"status", print_request_status},
       {"barrier", [] { MPI_Barrier(MPI_COMM_WORLD); }},
       {"ibarrier", [] { MPI_Ibarrier(MPI_COMM_WORLD, &request); }},
       {"bcast", [&] { MPI_Bcast(&message, 1, MPI_INT, value, MPI_COMM_WORLD); }},

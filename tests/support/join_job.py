@@ -75,6 +75,12 @@ class JoinJob:
     def erase_disk(self, host: int) -> None:
         shutil.rmtree(self.get_disk_path(host))
 
+    def swap_disks(self, first_host: int, second_host: int) -> None:
+        first_path, second_path = self.get_disk_path(first_host), self.get_disk_path(second_host)
+        first_path.rename(self.directory / "swapped")
+        second_path.rename(first_path)
+        (self.directory / "swapped").rename(second_path)
+
     def signal_host(self, host: int, signal_number: int) -> None:
         for process in self.jobs[host].list_processes():
             send_signal_if_alive(process.pid, signal_number)

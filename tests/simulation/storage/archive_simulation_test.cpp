@@ -129,8 +129,11 @@ class ArchiveScenario final : private ArchiveExecutor {
 
   void record_adoption() {
     const std::string kept_steps = format_text(" {}, {}", *steps_.rbegin(), *allowed_steps_.rbegin());
-    check_promise(refusal_text_.ends_with(kept_steps), "a refusal that does not end with the steps{}: {}", kept_steps,
-                  refusal_text_);
+    // An interrupted deletion of the displaced step may have left one of its commit records.
+    const bool is_partly_deleted = refusal_text_.starts_with(
+        format_text("cannot resume: the checkpoint of step {} is missing", *options_.rollback.step));
+    check_promise(refusal_text_.ends_with(kept_steps) || is_partly_deleted,
+                  "a refusal that does not end with the steps{}: {}", kept_steps, refusal_text_);
     has_saved_ = false;
     record_step(*allowed_steps_.rbegin());
   }

@@ -1,0 +1,151 @@
+"""Resumes and listings after a history of jobs that have changed hosts, paths or node counts."""
+
+import shutil
+from dataclasses import replace
+
+import pytest
+
+from support.checkpoint_client import corrupt_file
+from support.join_job import JoinJob
+
+
+@pytest.fixture
+def client(checkpoint_client):
+    return replace(checkpoint_client, rank_count=1, node_count=1, byte_count=1000)
+
+
+@pytest.fixture
+def hosts(runner, tmp_path, rendezvous, key_file):
+    return JoinJob(runner, tmp_path, rendezvous, key_file)
+
+
+def test_a_discard_covers_a_run_that_only_a_spare_holds(client, hosts):
+    def run_hosts(script, *options):
+        hosts.start_hosts(1, 1, *options, *client.create_program_arguments(script))
+        return [job.wait() for job in hosts.jobs.values()][0]
+
+    assert "save 1 ok" in run_hosts("restore save=1").stdout
+    hosts.swap_disks(0, 1)
+    assert "save 9 ok" in run_hosts("restore save=9", "--discard-checkpoints").stdout
+    hosts.swap_disks(0, 1)
+    assert "conflicting job ids: another job has discarded" in run_hosts("restore", "--resume").stderr
+    hosts.swap_disks(0, 1)
+    assert "restore 9 intact" in run_hosts("restore", "--resume").stdout
+
+
+def test_a_damaged_record_of_a_rollback_does_not_revive_the_given_up_checkpoint(client):
+    client.collect_results("save=1 save=2")
+    client.collect_results("restore", "--resume-from", 1)
+    corrupt_file(client.find_files(0, "attempt-2/record")[0])
+    listing = client.list_checkpoints()
+    assert (listing.exit_status, "attempt-2/record" in listing.stdout) == (1, True)
+    for option in ("--resume", "--allow-older-checkpoint"):
+        assert "pass --resume-from 2 or --resume-from 1" in client.get_refusal(option)
+    for options in (["--resume-from", 1], ["--resume"]):
+        assert client.collect_results("restore", *options) == ["restore 1 intact"]
+    assert client.list_checkpoints().exit_status == 0
+
+
+@pytest.mark.parametrize(("node_count", "script"), [(2, "restore"), (1, "save=2")], ids=["other_copy", "later_save"])
+def test_a_damaged_attempt_record_that_hides_no_rollback_is_ignored(client, node_count, script):
+    client = replace(client, rank_count=node_count, node_count=node_count)
+    client.collect_results("save=1 save=2")
+    client.collect_results(script, "--resume")
+    corrupt_file(client.find_files(0, "attempt-2/record")[0])
+    assert client.collect_results("restore", "--resume") == ["restore 2 intact"]
+
+
+def test_a_rollback_that_only_a_spare_has_recorded_counts(client, hosts):
+    hosts.start_hosts(2, 0, *client.create_program_arguments("save=1 save=2"))
+    hosts.wait_for_success()
+    for options in (["--resume-from", 1], ["--resume"]):
+        hosts.start_hosts(1, 1, "-n", 2, *options, *client.create_program_arguments("restore"))
+        hosts.wait_for_success()
+        assert hosts.read_stdout().count("restore 1 intact") == 2
+        hosts.swap_disks(0, 1)
+
+
+def test_a_job_with_another_rank_count_does_not_finish_the_job(client, tmp_path):
+    def run_wrapper(rank_count):
+        program = " ".join(map(str, client.create_program_arguments("$(cat script)")))
+        options = ["-n", rank_count, "--checkpoint-dir", client.directory, "--max-restarts", 0, "--resume-or-start"]
+        return client.runner.run_mpiexec(*options, "sh", "-c", f"exec {program}", cwd=tmp_path)
+
+    for rank_count, script, expected_text in ((1, "save=1 kill", "save 1 ok"), (2, "grid", "grid rank 1")):
+        (tmp_path / "script").write_text(script)
+        assert expected_text in run_wrapper(rank_count).stdout
+    (tmp_path / "script").write_text("restore")
+    assert "restore 1 intact" in run_wrapper(1).stdout
+
+
+def test_the_listing_counts_one_file_of_a_rank_per_disk(client):
+    client = replace(client, rank_count=3, node_count=3)
+    client.collect_results("save=1")
+    assert "survives the loss of 2 disks" in client.list_checkpoints().stdout
+    (destination,) = client.find_files(0, "checkpoint-1-1")
+    for path in client.find_files(1, "checkpoint-1-1/*"):
+        if path.name != "commit":
+            path.rename(destination / path.name)
+    assert "survives the loss of 1 disk" in client.list_checkpoints().stdout
+
+
+def test_a_job_says_that_a_resume_of_a_copy_keeps_it_from_sealing(client, archive, tmp_path):
+    client.collect_results("save=1", *archive.options)
+    copy_client = replace(client, directory=shutil.copytree(client.directory, tmp_path / "copy"))
+    job = client.start_script("restore gate=1 save=2", "--resume", *archive.options)
+    job.wait_for_output("restore 1 intact")
+    copy_client.collect_results("restore", "--resume")
+    client.open_gate(1)
+    result = job.wait()
+    assert (result.exit_status, "stays unsealed, since another job has resumed" in result.stderr) == (1, True), result
+    assert client.collect_results("restore", "--allow-older-checkpoint", *archive.options) == ["restore 2 intact"]
+    assert archive.is_sealed()
+
+
+def test_an_old_disk_that_names_a_deleted_archive_does_not_refuse_a_resume(client, archive, tmp_path):
+    client = replace(client, rank_count=2, node_count=2)
+    client.collect_results("save=1", *archive.options)
+    shutil.copytree(client.directory / "node-1", tmp_path / "old")
+    client.collect_results("restore save=2", "--resume")
+    shutil.rmtree(archive.directory)
+    client.erase_disks(1)
+    (tmp_path / "old").rename(client.directory / "node-1")
+    assert client.collect_results("restore", "--resume") == ["restore 2 intact"]
+
+
+def test_hosts_may_name_the_archive_by_different_paths(client, hosts, archive, tmp_path):
+    def run_hosts(script, directories, *options):
+        hosts.node_count, hosts.all_jobs = 2, []
+        for host, directory in enumerate(directories):
+            archive_options = ["--archive-dir", directory] if directory else []
+            hosts.arguments = [*options, *archive_options, *client.create_program_arguments(script)]
+            hosts.start_host(host)
+        hosts.wait_for_success()
+        return hosts.read_stdout()
+
+    other_path = tmp_path / "mount"
+    other_path.symlink_to(archive.directory)
+    run_hosts("save=1", [archive.directory] * 2)
+    assert "save 2 ok" in run_hosts("restore save=2", [archive.directory, other_path], "--resume")
+    other_path.unlink()  # Node 0 does not see the mount of host 1.
+    assert "restore 2 intact" in run_hosts("restore", [None] * 2, "--resume")
+    assert not archive.is_sealed()
+
+
+def test_a_discard_on_a_full_archive_outlasts_a_kill_before_the_first_copy(client, archive, monkeypatch):
+    archive.enable_faults(monkeypatch)
+    client.collect_results("save=1", *archive.options)
+    with archive.inject_fault("full"):
+        result = client.run_script("restore save=9", "--discard-checkpoints", *archive.options)
+        assert "save 9 ok" in result.stdout and "step 1," in archive.list_checkpoints()
+    assert client.collect_results("restore", "--resume", *archive.options) == ["restore 9 intact"]
+    assert "step 1," not in archive.list_checkpoints()
+
+
+def test_a_conflict_names_the_run_that_was_discarded(client, archive, tmp_path):
+    client.collect_results("save=1", *archive.options)
+    (series_path,) = client.directory.glob("node-0/job-*")
+    other_client = replace(client, directory=tmp_path / "other")
+    other_client.collect_results("restore save=9", "--discard-checkpoints", *archive.options)
+    refusal = client.get_refusal("--resume", *archive.options)
+    assert f"--archive-dir records that {series_path.name} was discarded" in refusal
