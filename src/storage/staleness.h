@@ -1,9 +1,12 @@
 // Whether directories that a survey has not read may hold a later checkpoint than those that it has.
 #pragma once
 
-#include "storage/recovery_plan.h"
+#include "storage/survey.h"
 
 namespace libra::storage {
+
+// An unsealed archive does not know the last generation, whose checkpoints may return on an old disk.
+inline constexpr Generation kUnknownGenerationCount = 100000;
 
 // Whether only an unsealed archive knows of the last attempt or checkpoint of series `id`.
 bool may_be_stale(const Survey& survey, SeriesId id);

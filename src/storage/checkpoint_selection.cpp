@@ -1,0 +1,113 @@
+#include "storage/checkpoint_selection.h"
+
+#include <algorithm>
+
+#include "storage/staleness.h"
+
+namespace libra::storage {
+namespace {
+
+Version find_version_of_step(const SeriesInventory& series, std::int64_t step) {
+  std::set<Version> versions = series.list_retained_versions();
+  std::ranges::copy(series.list_valid_versions(), std::inserter(versions, versions.end()));
+  Version selected_version = 0;
+  std::string steps;
+  for (const auto& [version, record] : series.commits) {
+    if (!versions.contains(version)) continue;
+    if (record.step == step) selected_version = version;
+    steps += format_text("{}{}", steps.empty() ? "" : ", ", record.step);
+  }
+  if (selected_version != 0) return selected_version;
+  throw_error(ErrorClass::kArgument, "--resume-from={} is not the step of a kept checkpoint; those are: {}", step,
+              steps.empty() ? "none" : steps);
+}
+
+bool is_in_unsealed_archive(const Survey& survey, SeriesId id, Version version) {
+  const auto archived = survey.archive.series.find(id);
+  return archived != survey.archive.series.end() && !archived->second.is_sealed() &&
+         archived->second.commits.contains(version);
+}
+
+Failure describe_unsealed_archive(const CommitRecord& checkpoint, const NodeOptions& options) {
+  return {ErrorClass::kIo,
+          format_text("cannot resume: --archive-dir {} is not sealed and --checkpoint-dir {} does not hold the end of "
+                      "its job, so a later checkpoint may be lost{}",
+                      options.archive_directory, options.directory, format_step_hint(checkpoint))};
+}
+
+// A restart waits for the host that had the last checkpoint, even with --allow-older-checkpoint.
+void check_has_last_commit(const NodeOptions& options, const RecoveryPlan& plan) {
+  const std::optional<std::string> damage = plan.series.find_lost_commit();
+  if (!damage) return;
+  const bool may_host_return = options.epoch > 1 && plan.series.damaged_commits.empty() &&
+                               plan.series.find_lost_version() == options.resume_evidence.summary.last_version;
+  if (plan.checkpoint && (plan.rollback.step || (plan.rollback.allows_older && !may_host_return))) return;
+  std::string hint = plan.checkpoint ? format_step_hint(*plan.checkpoint) : "";
+  if (!plan.checkpoint && options.epoch <= 1) hint = "; restore its files, or pass --discard-checkpoints";
+  throw_error(ErrorClass::kIo, "cannot resume: no node has an intact commit record of the last checkpoint: {}{}",
+              *damage, hint);
+}
+
+// A job that had only old or empty disks has voided checkpoints that it could not know of.
+void check_has_no_voided_confirmation(const RecoveryPlan& plan) {
+  const SeriesInventory& series = plan.series;
+  const Version version = series.last_marked_version;
+  if (!plan.checkpoint || version <= plan.checkpoint->version || series.rollbacks.contains(version)) return;
+  throw_error(ErrorClass::kIo,
+              "cannot resume: {} was confirmed, but a job without its disks has resumed from step {}{}",
+              format_checkpoint_name(version), plan.checkpoint->step, format_step_hint(*plan.checkpoint));
+}
+
+// Until the next save, only the attempt record shows that a job has gone back to an older checkpoint. An attempt that
+// has got that far has deleted the earlier attempts' records.
+void check_has_last_decision(const Survey& survey, const RecoveryPlan& plan) {
+  const auto local = survey.inventory.series.find(plan.attempt.series);
+  if (plan.older_versions.empty() || local == survey.inventory.series.end()) return;
+  const SeriesInventory& series = local->second;
+  const auto damaged = series.damaged_attempts.upper_bound(plan.series.get_decided_generation());
+  const bool has_intact_record =
+      series.may_have_confirmed.lower_bound(series.get_decided_generation()) != series.may_have_confirmed.end();
+  if (damaged == series.damaged_attempts.end() || has_intact_record) return;
+  throw_error(ErrorClass::kIo,
+              "cannot resume: no node has an intact record of the last attempt, which may have given up step {0}: {1}; "
+              "pass --resume-from {0} or --resume-from {2}",
+              plan.checkpoint->step, damaged->second, plan.series.commits.at(plan.older_versions.front()).step);
+}
+
+}  // namespace
+
+void select_checkpoint(const Survey& survey, const NodeOptions& options, RecoveryPlan& plan) {
+  const SeriesInventory& series = plan.series;
+  if (series.conflict) throw series.conflict->convert_to_error();
+  const Version version =
+      plan.rollback.step ? find_version_of_step(series, *plan.rollback.step) : series.get_last_version();
+  if (version != 0) plan.select_version(version);
+  check_has_last_commit(options, plan);
+  if (is_new_job(survey, options) && !plan.rollback.is_set()) check_has_no_voided_confirmation(plan);
+  if (is_new_job(survey, options) && !plan.rollback.step) check_has_last_decision(survey, plan);
+  const bool may_go_back = plan.rollback.is_set() && plan.checkpoint;
+  // A running job knows its last checkpoint.
+  const bool is_stale = plan.checkpoint && survey.confirmed_version == 0 && may_be_stale(survey, plan.attempt.series);
+  if (is_stale && !may_go_back) throw describe_unsealed_archive(*plan.checkpoint, options).convert_to_error();
+  const bool lacks_hosts = is_new_job(survey, options) && may_unknown_hosts_be_newer(survey, options);
+  if (lacks_hosts && !plan.rollback.is_set()) {
+    throw_error(ErrorClass::kIo, "cannot resume: {}{}", describe_unknown_hosts(options),
+                plan.checkpoint ? format_step_hint(*plan.checkpoint)
+                                : "; to start from the beginning, pass --resume-or-start --allow-older-checkpoint");
+  }
+  if (const auto archived = survey.archive.series.find(plan.attempt.series); archived != survey.archive.series.end())
+    plan.archived_versions = archived->second.list_valid_versions();
+  if (!may_go_back && is_new_job(survey, options) && is_in_unsealed_archive(survey, plan.attempt.series, version))
+    plan.unsealed_archive_refusal = describe_unsealed_archive(*plan.checkpoint, options);
+  plan.attempt.void_range = series.void_range;
+  plan.attempt.rollbacks = series.rollbacks;
+  plan.attempt.generation = series.max_generation;
+  plan.attempt.finished_version = series.finished_version;
+  if (is_stale || lacks_hosts) plan.attempt.generation += std::min(kUnknownGenerationCount, ~series.max_generation);
+}
+
+std::string format_step_hint(const CommitRecord& checkpoint) {
+  return format_text("; to go back to step {0}, pass --allow-older-checkpoint or --resume-from {0}", checkpoint.step);
+}
+
+}  // namespace libra::storage

@@ -1,0 +1,75 @@
+#include "storage/discards.h"
+
+#include <algorithm>
+
+namespace libra::storage {
+namespace {
+
+// A job records its discards in the archive as pending when it starts. They count once D shows that they took effect.
+// On a full archive, its id in the name of the former seal is the only record.
+std::set<SeriesId> list_archive_discards(const Survey& survey) {
+  std::set<SeriesId> ids = survey.archive.list_discarded_series();
+  for (const auto& [id, series] : survey.archive.series) {
+    const auto local = survey.inventory.series.find(id);
+    if (local == survey.inventory.series.end()) continue;
+    std::ranges::set_intersection(series.pending_discards, local->second.discarded_series,
+                                  std::inserter(ids, ids.end()));
+  }
+  for (const auto& [id, series] : survey.inventory.series) {
+    const auto is_job_of_series = [&](std::uint64_t job_id) { return job_id == id || series.job_ids.contains(job_id); };
+    for (const SeriesId other : series.discarded_series) {
+      const auto archived = survey.archive.series.find(other);
+      if (archived != survey.archive.series.end() && archived->second.seals.empty() &&
+          std::ranges::any_of(archived->second.unsealing_job_ids, is_job_of_series))
+        ids.insert(other);
+    }
+  }
+  return ids;
+}
+
+}  // namespace
+
+// A discard acts only in the directory that records it: the discarding job may not have named the other one.
+std::set<SeriesId> list_effective_discards(const Survey& survey) {
+  const std::set<SeriesId> local_ids = survey.inventory.list_discarded_series();
+  const std::set<SeriesId> archived_ids = list_archive_discards(survey);
+  std::set<SeriesId> ids;
+  for (const SeriesId id : local_ids) {
+    if (archived_ids.contains(id) || !survey.archive.has_checkpoint(id)) ids.insert(id);
+  }
+  for (const SeriesId id : archived_ids) {
+    if (!survey.inventory.has_checkpoint(id)) ids.insert(id);
+  }
+  return ids;
+}
+
+// The directory that has discarded the series would take its next checkpoints for obsolete.
+void check_is_not_discarded(const Survey& survey, SeriesId id, const NodeOptions& options) {
+  if (const std::optional<int> slot = options.resume_evidence.discarding_slot) {
+    throw_error(
+        ErrorClass::kIo,
+        "cannot resume: conflicting job ids: another job has discarded {} on the spare with --node-index {}; give "
+        "that job's hosts the lowest indices to resume it, or empty --checkpoint-dir on them",
+        format_series_name(options.resume_evidence.series), *slot);
+  }
+  const bool is_local = survey.inventory.list_discarded_series().contains(id);
+  if (!is_local && !list_archive_discards(survey).contains(id)) return;
+  throw_error(ErrorClass::kIo,
+              "cannot resume: conflicting job ids: another job has discarded {0} in {1} {2}; pass an empty {1}",
+              format_series_name(id), is_local ? "--checkpoint-dir" : "--archive-dir",
+              is_local ? options.directory : options.archive_directory);
+}
+
+std::string describe_discards(const Survey& survey, const std::set<SeriesId>& candidates) {
+  std::string text;
+  const auto append_discards = [&](const std::set<SeriesId>& ids, const char* option) {
+    for (const SeriesId id : candidates) {
+      if (ids.contains(id)) text += format_text("; {} records that {} was discarded", option, format_series_name(id));
+    }
+  };
+  append_discards(survey.inventory.list_discarded_series(), "--checkpoint-dir");
+  append_discards(list_archive_discards(survey), "--archive-dir");
+  return text;
+}
+
+}  // namespace libra::storage

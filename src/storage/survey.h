@@ -1,0 +1,40 @@
+// What the nodes of an attempt have found in D and A, before anything is decided.
+#pragma once
+
+#include "storage/environment.h"
+#include "storage/inventory.h"
+
+namespace libra::storage {
+
+// What all nodes have found and remember.
+struct Survey {
+  Outcome failure;
+  std::set<StartMode> modes;
+  std::set<RollbackRequest> rollback_requests;
+  // Hosts that join by themselves may differ in paths and arguments.
+  std::set<std::pair<Command, ArgumentPaths>> commands;
+  Version confirmed_version = 0;
+  std::string archive_directory;  // as node 0 names it
+  Inventory inventory;            // of D
+  Inventory archive;              // empty unless needs_archive_survey()
+
+  LIBRA_FIELDS(failure, modes, rollback_requests, commands, confirmed_version, archive_directory, inventory, archive)
+};
+
+void merge(Survey& survey, Survey other);
+
+// The records of D and A together.
+Inventory combine_inventories(const Survey& survey);
+std::optional<SeriesId> find_series_of_job(const Inventory& inventory, std::uint64_t job_id);
+// Whether no attempt of this job has decided yet what it starts from.
+bool is_new_job(const Survey& survey, const NodeOptions& options);
+// Adds to the survey of a new job what the hosts of its first attempt have shown.
+void add_resume_evidence(Survey& survey, const NodeOptions& options);
+RollbackRequest get_rollback_request(const Survey& survey, const NodeOptions& options);
+// A restart for which D has the commit record does not read the archive's records.
+bool needs_archive_survey(const Survey& survey, const NodeOptions& options);
+// Whether the job is known to have a later checkpoint than the nodes have a record of.
+bool is_confirmed_checkpoint_missing(const Survey& survey, const NodeOptions& options);
+Failure describe_missing_checkpoint(const NodeOptions& options);
+
+}  // namespace libra::storage
