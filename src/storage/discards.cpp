@@ -15,8 +15,9 @@ std::set<SeriesId> list_archive_discards(const Survey& survey) {
     std::ranges::set_intersection(series.pending_discards, local->second.discarded_series,
                                   std::inserter(ids, ids.end()));
   }
-  for (const auto& [id, series] : survey.inventory.series) {
-    const auto is_job_of_series = [&](std::uint64_t job_id) { return job_id == id || series.job_ids.contains(job_id); };
+  for (const auto& entry : survey.inventory.series) {
+    const SeriesInventory& series = entry.second;
+    const auto is_job_of_series = [&](std::uint64_t id) { return id == entry.first || series.job_ids.contains(id); };
     for (const SeriesId other : series.discarded_series) {
       const auto archived = survey.archive.series.find(other);
       if (archived != survey.archive.series.end() && archived->second.seals.empty() &&
