@@ -1,14 +1,12 @@
 # OpenMP workers and computing loops hid a deadlock
 
-Known as K24 and K25, and reproduced by a model tester. Cases: `known_k25_spinning_openmp_threads_hide_deadlock`, and the mode
-`multiple` of `known_k24_idle_openmp_threads_prevent_verdict`. Its mode `test` stays open.
+Known as K24 and K25, and reproduced by a model tester. Case: `known_k25_spinning_openmp_threads_hide_deadlock`.
+`known_k24_idle_openmp_threads_prevent_verdict` stays open.
 
 **Cause.** Under `MPI_THREAD_MULTIPLE` any other thread prevented a verdict, and any CPU time prevented the warning.
 
-**Fix.** `ProgramThreads` reads each thread's start routine from glibc's descriptor, at the offset that glibc exports for debuggers.
-If all other threads started in the OpenMP runtime's shared library and the caller is outside any parallel region, none can run the
-program's code, and the rank gets a verdict. Whatever it cannot read counts as another thread. Only `libgomp` was tested. A cycle
-whose ranks use CPU time but complete nothing for 20 s gets one note per job, worded as a possibility.
+**Fix.** A cycle whose ranks use CPU time but complete nothing for 20 s gets one note per job, worded as a possibility. A verdict
+beside idle OpenMP workers was tried and [withdrawn](bug-false-deadlock-verdicts.md).
 
 **Rejected on paper.** A parallel region of the library's own would list the workers, but may create threads in a correct program.
 A blocked thread's program counter in `/proc` says nothing about one that spins.
@@ -18,7 +16,6 @@ the library sees the same calls, for any N, so an error for the first is an erro
 that may send later, and for a running candidate of a wildcard. It is also why K52's loop, with a few microseconds of work per test,
 cannot be told from one that spins and may get the warning.
 
-**Tests.** `tests/fault/test_hidden_deadlocks.py`: `test_idle_openmp_workers_hide_no_deadlock`,
-`test_a_thread_that_can_send_prevents_a_verdict`, `computing_tests`. Open: `tests/known_issues/test_deadlock_verdicts.py`.
+**Tests.** `tests/fault/test_hidden_deadlocks.py`: `null_wait`, `computing_tests`. Open: `tests/known_issues/test_deadlock_verdicts.py`.
 
 **Cost.** A correct job whose ranks wait for each other in tests or threads for 20 s while they compute prints one note.

@@ -112,6 +112,8 @@ class WaitGraph {
 
   int add_edge(int rank, const WaitEdge& edge) {
     if (edge.required_sequence) return is_certain_ ? add_required_members(edge) : graph_.add_node(0);
+    // Another thread or a signal handler may call MPI_Grequest_complete, at any thread level.
+    if (edge.is_generalized && is_certain_) return graph_.add_node(0);
     if (edge.is_matched) return graph_.add_node(stopped_ranks_.contains(edge.peer) ? 1 : 0);
     const int node = graph_.add_node(1);
     if (edge.peer >= 0) graph_.add_input(node, get_source_node(edge.peer, edge));

@@ -9,6 +9,7 @@
 #include "deadlock/wait_text.h"
 #include "runtime/wait_clauses.h"
 #include "transport/agent_connection.h"
+#include "transport/library_thread.h"
 
 namespace libra {
 namespace {
@@ -19,10 +20,6 @@ Duration read_cpu_time(clockid_t clock) {
   timespec time{};
   ::clock_gettime(clock, &time);
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
-}
-
-bool has_generalized_request(const WaitReport& report) {
-  return std::ranges::any_of(report.list_call_edges(), &WaitEdge::is_generalized);
 }
 
 PacketCounts count_packets(const Engine& engine, const WaitQuery& query) {
@@ -40,10 +37,10 @@ WaitReport create_empty_report(const Engine& engine) {
           .activity_count = engine.get_agent_connection().get_status().activity_count.load()};
 }
 
-WaitReport create_report(Engine& engine, const ProgramThreads& threads, const Wait& wait, const WaitQuery& query) {
+WaitReport create_report(Engine& engine, const Wait& wait, const WaitQuery& query) {
   WaitReport report = create_empty_report(engine);
   report.call = wait.call;
-  report.is_conclusive = wait.kind != WaitKind::kTest && !(engine.is_multithreaded() && threads.has_other_thread());
+  report.is_conclusive = wait.kind != WaitKind::kTest && !(engine.is_multithreaded() && has_several_program_threads());
   report.packet_counts = count_packets(engine, query);
   report.is_at_envelope_limit = engine.take_envelope_limit_notice();
   report.has_staged_any = engine.get_send_buffer_usage().has_staged_any;
@@ -52,8 +49,6 @@ WaitReport create_report(Engine& engine, const ProgramThreads& threads, const Wa
     if (communicator != nullptr) report.collective_counts[context] = communicator->get_collective_count();
   }
   add_wait_clauses(engine, wait, report);
-  // Programs call MPI_Grequest_complete from another thread at lower thread levels too.
-  if (has_generalized_request(report) && threads.has_other_thread()) report.is_conclusive = false;
   return report;
 }
 
@@ -76,7 +71,7 @@ void WaitReporter::handle_idle_wait(const Wait& wait) {
 
 // The engine has just found its mailbox empty, so a single rank has nothing in flight.
 void WaitReporter::detect_own_deadlock(const Wait& wait) {
-  const WaitReport report = create_report(engine_, threads_, wait, {});
+  const WaitReport report = create_report(engine_, wait, {});
   if (report.is_at_envelope_limit) return engine_.relax_envelope_limit(report.is_conclusive);
   const BlockedWaits waits = find_blocked_waits({&report, 1}, 1, {}, WaitCriterion::kCertain);
   if (waits.empty()) return;
@@ -99,7 +94,7 @@ void WaitReporter::answer_query(const Wait& wait) {
   Bytes body;
   try {
     const auto query = decode<WaitQuery>(message->body);
-    WaitReport report = create_report(engine_, threads_, wait, query);
+    WaitReport report = create_report(engine_, wait, query);
     report.stall_ms = std::chrono::duration_cast<std::chrono::milliseconds>(stall_duration).count();
     report.inactive_ms = std::chrono::duration_cast<std::chrono::milliseconds>(inactive_duration).count();
     body = encode(report);

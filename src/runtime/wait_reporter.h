@@ -6,7 +6,6 @@
 #include "deadlock/stall_timer.h"
 #include "deadlock/wait_report.h"
 #include "p2p/engine.h"
-#include "runtime/program_threads.h"
 
 namespace libra {
 
@@ -25,7 +24,6 @@ class WaitReporter final : public WaitObserver {
   void reserve_address_space();
 
   Engine& engine_;
-  const ProgramThreads threads_;
   StallTimer stall_timer_;
   StallTimer inactivity_timer_;  // It gets no CPU times.
   Duration reporting_time_{};    // CPU time

@@ -98,11 +98,10 @@ void start_library_thread(std::function<void()> body) {
 }
 
 // The directory has two links and one for each thread. Listing it would need a descriptor.
-bool has_several_program_threads(int ignored_count) {
+bool has_several_program_threads() {
   const std::lock_guard lock(get_thread_list().mutex);
   struct stat status {};
-  return ::stat("/proc/self/task", &status) < 0 ||
-         status.st_nlink - 2 != 1 + ignored_count + get_thread_list().ids.size();
+  return ::stat("/proc/self/task", &status) < 0 || status.st_nlink - 2 != 1 + get_thread_list().ids.size();
 }
 
 bool is_library_thread(pid_t thread_id) {

@@ -12,8 +12,8 @@ namespace libra {
 // Throws std::system_error if the thread cannot start.
 void start_library_thread(std::function<void()> body);
 
-// The main thread counts also after its exit. Returns true without /proc. `ignored_count` threads do not count.
-bool has_several_program_threads(int ignored_count = 0);
+// The main thread counts also after its exit. Returns true without /proc.
+bool has_several_program_threads();
 bool is_library_thread(pid_t thread_id);
 
 }  // namespace libra

@@ -1,45 +1,14 @@
-"""P5: deadlocks that a busy rank, a request without a peer or an idle thread must not hide."""
+"""P5: deadlocks that a busy rank or a request without a peer must not hide."""
 
 import sys
 
 import pytest
 
 from support.namespaces import find_namespace_error
-from support.paths import get_program_path, get_tool_path, is_sanitized_build
-from support.toolchain import run_checked
+from support.paths import get_program_path, get_tool_path
 from support.waiting import wait_until
 
 PAIR_CYCLE = "deadlock: rank 0 -> rank 1 -> rank 0"
-OPENMP_SOURCE = """
-#include <mpi.h>
-#include <omp.h>
-#include <pthread.h>
-#include <unistd.h>
-
-static int rank;
-
-static void* send_after_delay(void* argument) {
-  sleep(5);
-  MPI_Send(NULL, 0, MPI_BYTE, 1 - rank, 0, MPI_COMM_WORLD);
-  return argument;
-}
-
-static void receive(void) { MPI_Recv(NULL, 0, MPI_BYTE, 1 - rank, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE); }
-
-int main(int argc, char** argv) {
-  int level;
-  pthread_t thread;
-  MPI_Init_thread(&argc, &argv, MPI_THREAD_MULTIPLE, &level);
-  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
-  const char sender = argv[1][0];
-#pragma omp parallel num_threads(2)
-  if (sender == 'w') omp_get_thread_num() == 0 ? receive() : (void)send_after_delay(NULL);
-  if (sender == 'p') pthread_create(&thread, NULL, send_after_delay, NULL);
-  if (sender != 'w') receive();
-  if (sender == 'p') pthread_join(thread, NULL);
-  return MPI_Finalize();
-}
-"""
 
 
 def start_scenario(runner, scenario, rank_count=2, node_count=1, warmup_count=0):
@@ -62,9 +31,8 @@ def test_a_pending_barrier_hides_no_deadlock_in_the_shared_memory_stage(runner):
     check_verdict(start_scenario(runner, "pending_barrier", 3, warmup_count=10), PAIR_CYCLE)
 
 
-@pytest.mark.parametrize("scenario", ["missing_partition", "generalized"])
-def test_a_request_that_only_its_rank_can_complete_is_a_deadlock(runner, scenario):
-    check_verdict(start_scenario(runner, scenario), "deadlock: rank 0 -> rank 0")
+def test_a_request_that_only_its_rank_can_complete_is_a_deadlock(runner):
+    check_verdict(start_scenario(runner, "missing_partition"), "deadlock: rank 0 -> rank 0")
 
 
 def test_a_message_for_a_busy_rank_hides_no_full_send_buffer(runner):
@@ -93,26 +61,6 @@ def test_the_error_of_many_requests_costs_few_exceptions(runner):
     result = runner.run_command(get_program_path("failed_waitall"))
     failed_count, exception_count = map(int, result.stdout.split())
     assert failed_count == 1000 and 0 < exception_count < 100
-
-
-@pytest.fixture
-def openmp_program(runner, tmp_path):
-    (tmp_path / "main.c").write_text(OPENMP_SOURCE)
-    run_checked(runner, get_tool_path("mpicc"), "-fopenmp", "main.c", "-o", "main", cwd=tmp_path)
-    return tmp_path / "main"
-
-
-@pytest.mark.skipif(is_sanitized_build(), reason="a sanitizer replaces the start routine of every thread")
-@pytest.mark.parametrize("policy", ["passive", "active"])
-def test_idle_openmp_workers_hide_no_deadlock(runner, openmp_program, monkeypatch, policy):
-    monkeypatch.setenv("OMP_WAIT_POLICY", policy)
-    check_verdict(runner.start_mpiexec("-n", 2, openmp_program, "none"), PAIR_CYCLE)
-
-
-@pytest.mark.parametrize("sender", ["worker", "pthread"])
-def test_a_thread_that_can_send_prevents_a_verdict(runner, openmp_program, sender):
-    result = runner.run_mpiexec("-n", 2, openmp_program, sender)
-    assert result.exit_status == 0 and "deadlock" not in result.stderr, result
 
 
 OTHER_VERSION_SERVER = """

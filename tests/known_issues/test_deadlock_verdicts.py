@@ -1,14 +1,47 @@
 """Open bugs of deadlock detection."""
 
+import contextlib
+
 import pytest
 
+from support.openmp_cycle import start_openmp_cycle
 from support.paths import get_program_path
-from support.waiting import wait_until
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a loop of tests may still send, so it has no verdict")
-def test_a_cycle_of_test_loops_gets_an_error(runner):
-    """known_k24_idle_openmp_threads_prevent_verdict (its mode `test`)"""
-    job = runner.start_mpiexec("-n", 2, get_program_path("hidden_deadlocks"), "null_wait")
-    wait_until(lambda: "deadlock" in job.read_stderr(), "the report of the cycle", 60)
-    assert "suspected" not in job.read_stderr()
+def check_first_report_is_verdict(job):
+    job.wait_for_output("deadlock: rank")
+    assert "mpiexec: deadlock: rank" in job.read_stderr()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an OpenMP worker cannot be shown to be idle")
+def test_a_cycle_beside_idle_openmp_workers_gets_an_error(runner, tmp_path):
+    """known_k24_idle_openmp_threads_prevent_verdict (its mode `multiple`)"""
+    check_first_report_is_verdict(start_openmp_cycle(runner, tmp_path / "release", "none"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a signal handler or a thread might complete it")
+def test_a_generalized_request_that_nothing_completes_gets_an_error(runner):
+    """wait_on_generalized_request_hangs_silently"""
+    check_first_report_is_verdict(runner.start_mpiexec("-n", 2, get_program_path("hidden_deadlocks"), "generalized"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any running destination counts as able to free space")
+def test_a_send_buffer_that_several_blocked_ranks_fill_gets_an_error(runner):
+    """What remains of staged_send_to_busy_rank_downgrades_deadlock_to_warning"""
+    job = runner.start_mpiexec("-n", 4, get_program_path("uncertain_waits"), "shared_send_buffer")
+    check_first_report_is_verdict(job)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the shared-memory stage sees no message of another call")
+def test_a_mismatch_in_the_shared_memory_stage_is_named(runner):
+    """K52"""
+    assert "mismatch" in runner.run_mpiexec("-n", 2, get_program_path("uncertain_waits"), "mismatch_in_stage").stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="short work between two tests counts as polling")
+def test_short_work_between_tests_gets_no_warning(runner):
+    """K52"""
+    job = runner.start_mpiexec("-n", 1, get_program_path("uncertain_waits"), "short_work_between_tests")
+    with contextlib.suppress(AssertionError):  # The correct result is that the timeout expires.
+        job.wait_for_output("suspected deadlock", timeout_s=120)
+    assert "suspected deadlock" not in job.read_stderr()

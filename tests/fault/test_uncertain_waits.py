@@ -1,0 +1,40 @@
+"""P5: a wait that the program can still end gets no deadlock error.
+
+A correct program continues only after a report has shown that the detector examined its wait.
+"""
+
+import pytest
+
+from support.openmp_cycle import start_openmp_cycle
+from support.paths import get_program_path
+
+
+def release_after_warning(job, release_path):
+    job.wait_for_output("warning: suspected deadlock")
+    release_path.touch()
+    result = job.wait()
+    assert result.exit_status == 0, result
+
+
+@pytest.mark.parametrize(("scenario", "rank_count"), [("signal_handler", 1), ("wide_wait", 17)])
+def test_a_generalized_request_gets_only_a_warning(runner, tmp_path, scenario, rank_count):
+    job = runner.start_mpiexec("-n", rank_count, get_program_path("uncertain_waits"), scenario, tmp_path / "release")
+    release_after_warning(job, tmp_path / "release")
+
+
+@pytest.mark.parametrize("sender", ["worker", "worker_beside_target", "pthread"])
+def test_a_thread_that_can_send_prevents_a_verdict(runner, tmp_path, sender):
+    release_after_warning(start_openmp_cycle(runner, tmp_path / "release", sender), tmp_path / "release")
+
+
+def test_a_generalized_request_hides_no_cycle_of_receives(runner):
+    result = runner.run_mpiexec("-n", 2, get_program_path("uncertain_waits"), "cycle_beside_generalized")
+    assert result.exit_status == 1 and "mpiexec: deadlock: rank 0 -> rank 1 -> rank 0" in result.stderr, result
+
+
+def test_only_a_member_that_has_not_started_blocks_a_collective(runner, tmp_path):
+    program = (get_program_path("uncertain_waits"), "started_and_missing_member", tmp_path / "release")
+    job = runner.start_mpiexec("-n", 8, "--virtual-nodes", 4, *program)
+    job.wait_for_output("deadlock: rank 5 -> rank 7 -> rank 5")
+    (tmp_path / "release").touch()
+    job.wait_for_output("sum 6", count=4)
