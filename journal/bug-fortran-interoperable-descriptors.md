@@ -36,3 +36,9 @@ at `-O0` and `-O2`, in all bindings. Three older tests required what is now refu
 - `cells%depth` is refused in nonblocking receives and persistent calls, and a pointer to components from another procedure in every call with descriptors.
 - With gfortran 14 at `-O0`, a *section* of a RESHAPE result was refused for 3 of the 8 stale words. A whole array never was, but can be under another `malloc`, or if it has at most 24 bytes.
 - Programs must be recompiled: the symbols `mpi_*_cfi_` and `MPI_*_f08ts` are gone.
+
+## Open
+Each has a test in `tests/known_issues/test_fortran.py`.
+- `r-fortran/contiguous_array_refused_as_temporary`: gfortran copies every array of a variable that has a pointer to components, for any dummy argument that is not `BIND(C)`. The message names the remedy.
+- `r-fortran/associate_row_sends_wrong_elements`: a blocking call of `mpif.h` or `mpi` gets only the first address.
+- The undefined span of gfortran 14. The intrinsic gets a copy of the descriptor, so a wrapper cannot set the span, and `-ftrivial-auto-var-init=zero` initializes no Fortran variable.

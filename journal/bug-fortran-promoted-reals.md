@@ -3,9 +3,9 @@
 Found by model testers at 24d291d. Tests: `test_default_datatype_for_a_promoted_array_...` and `test_include_file_does_not_compile_...` in `tests/integration/test_fortran_descriptors.py`.
 
 - `fortran/known_k14_promoted_real_wrong_sum` (K14). `MPI_Pack_external` and `MPI_Unpack_external` now pass descriptors under promotion, since native
-  ones allow a string argument. The blocking adapters, which only promoted code calls, no longer exempt assumed-size arrays. That refuses `MPI_REAL` for `REAL(4)` data
+  ones allow a string argument. Promoted code calls adapters of its own, blocking and nonblocking, which do not exempt assumed-size arrays. That refuses `MPI_REAL` for `REAL(4)` data
   behind a `REAL buffer(*)`; `MPI_REAL4` works. The case's script looks for the text `MPI_ERR_TYPE`, which a fatal error does not print.
 - `fortran/promoted_real8_makes_mpif_wtime_wrong`. `-freal-8-real-N` changes every way of declaring the result of `MPI_WTIME`, so `mpif.h` now does not compile under it. The modules do.
 
 **Open.** A blocking call that gfortran compiles without `mpifort` passes only an address, and is the same call as one with `REAL(4)` data. A module cannot see
-the options of its user. Descriptors in every blocking call would break programs that have `CLASS` or `TYPE(*)` buffers. Assumed-size arrays stay exempt in nonblocking calls and in `mpi_f08`.
+the options of its user. Descriptors in every blocking call would break programs that have `CLASS` or `TYPE(*)` buffers. Assumed-size arrays stay exempt without `mpifort` and in `mpi_f08`.

@@ -20,3 +20,5 @@ writes `-I` and `-l` by hand does not get it.
 | `-O3` | 0.32-0.35 | 0.59 | 0.43-0.47 |
 
 `-ftree-pta` restores the analysis for a file of kernels.
+
+**Open.** `r-fortran/cmake_drops_vectorization_parameter`: CMake's FindMPI keeps no `--param` option, so such builds pay the cost without it.

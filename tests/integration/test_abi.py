@@ -57,7 +57,7 @@ def test_library_exports_every_function_with_its_pmpi_name_and_nothing_else(runn
 
 def test_every_fortran_interface_has_a_symbol(runner):
     expected_symbols = set()
-    for module in "mpi", "mpi_f08", "mpix", "libra_mpi_types":
+    for module in "mpi", "all_buffers/mpi", "mpi_f08", "mpix", "libra_mpi_types":
         text = (BUILD_DIRECTORY / "generated" / f"{module}.f90").read_text()
         expected_symbols |= {f"{name.lower()}_" for name in re.findall(r"(?:subroutine|function) (P?MPI\w+)\(", text)}
     assert {"mpi_send_", "pmpi_send_c_f08ts_", "mpi_isend_f08ts_", "mpi_isend_fts_", "mpi_sizeof_"} <= expected_symbols

@@ -90,11 +90,12 @@ def test_preprocessed_include_file_is_independent_of_macros(project):
     [
         "call MPI_Bcast(values, 2, MPI_REAL, 0, MPI_COMM_WORLD, ierror)",
         "call MPI_Pack_external('external32', values(:2), 2, MPI_REAL, text, 8_8, position, ierror)",
+        "call MPI_Isend(values, 2, MPI_REAL, 0, 0, MPI_COMM_WORLD, irequest, ierror)",
     ],
-    ids=["assumed_size", "external"],
+    ids=["assumed_size", "external", "nonblocking"],
 )
 @pytest.mark.parametrize("declarations", BINDING_DECLARATIONS[:2])
-def test_default_datatype_for_a_promoted_array_is_an_error_in_every_blocking_call(project, declarations, statement):
+def test_default_datatype_for_a_promoted_array_is_an_error_in_every_call(project, declarations, statement):
     source = f"""
 call pass_values([1.0, 2.0])
 end

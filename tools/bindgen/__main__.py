@@ -55,8 +55,8 @@ def generate_files(api_directory: Path, output_directory: Path) -> None:
     for path in "include/mpi.h", "include/mpix.h", "generated/functions.md":
         render_file(path, chapters=c_chapters, constant_groups=constant_groups)
     procedures = [procedure for chapter in chapters for procedure in fortran_model.list_procedures(chapter)]
-    nonblocking_procedures = fortran_model.select_adapted_procedures(procedures, includes_blocking=False)
-    buffer_procedures = fortran_model.select_adapted_procedures(procedures, includes_blocking=True)
+    nonblocking_procedures = fortran_model.select_adapted_procedures(procedures, is_promoted=False)
+    buffer_procedures = fortran_model.select_adapted_procedures(procedures, is_promoted=True)
     render_fortran_file = partial(
         render_file, procedures=procedures, constant_groups=fortran_model.list_constant_groups(constant_groups)
     )

@@ -1,7 +1,7 @@
 """Which functions and parameters Fortran has, and the names of its specific procedures."""
 
 import zlib
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 
 from bindgen.kinds import KINDS
 from bindgen.model import Chapter, ConstantGroup, Function, Parameter
@@ -17,6 +17,8 @@ class Procedure:
     """The Fortran view of a function."""
 
     function: Function
+    # Selects the adapter that only code with promoted real kinds calls.
+    is_promoted: bool = field(default=False, compare=False)
 
     @property
     def parameters(self) -> list[Parameter]:
@@ -76,15 +78,18 @@ class Procedure:
         is_standard = self.has_integer_form and self.has_f08_form and not self.function.is_extension
         return bool(self.function.glue and is_standard and self.has_descriptors)
 
+    def list_adapters(self) -> list["Procedure"]:
+        return [*select_adapted_procedures([self], False), *select_adapted_procedures([self], True)]
+
     @property
     def adapter_name(self) -> str:
         """The specific procedure of the module mpi."""
-        return f"{self.function.name}_fts"
+        return f"{self.function.name}{'_promoted' * self.is_promoted}_fts"
 
     @property
     def short_adapter_name(self) -> str:
         """The same for mpif.h, where it must fit on one line of 72 columns with all arguments."""
-        return f"MPI_D{zlib.crc32(self.function.name.encode()):08x}"
+        return f"MPI_D{zlib.crc32(self.adapter_name.encode()):08x}"
 
 
 def is_command_line(parameter: Parameter) -> bool:
@@ -104,8 +109,10 @@ def list_procedures(chapter: Chapter) -> list[Procedure]:
     ]
 
 
-def select_adapted_procedures(procedures: list[Procedure], includes_blocking: bool) -> list[Procedure]:
-    return [item for item in procedures if item.has_adapter and (includes_blocking or item.retains_address)]
+def select_adapted_procedures(procedures: list[Procedure], is_promoted: bool) -> list[Procedure]:
+    """Under promoted real kinds, the blocking calls pass descriptors too."""
+    selected = (item for item in procedures if item.has_adapter and (is_promoted or item.retains_address))
+    return [replace(item, is_promoted=is_promoted) for item in selected]
 
 
 def convert_constant(name: str, value: str) -> str:
