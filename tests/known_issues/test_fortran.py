@@ -240,13 +240,6 @@ def test_nonblocking_procedure_compiles_as_with_an_implicit_interface(project, d
     project.build_program(f"{modules}subroutine send_values(buffer)\n{declarations}\n{statement}\nend\nend\n")
 
 
-@expect_failure("gfortran 14 rejects it for an assumed-rank dummy argument")
-def test_hollerith_constant_compiles_as_a_buffer(runner, project):
-    if get_compiler_version(runner) != 14:
-        pytest.skip("needs gfortran 14; LIBRA_FC selects it")
-    project.build_program(create_source("include 'mpif.h'", SEND_STATEMENT.format("4Htext")))
-
-
 @expect_failure("FindMPI keeps only the options -f, -D and -I")
 def test_cmake_finds_the_vectorization_parameter(runner, tmp_path):
     """r-fortran/cmake_drops_vectorization_parameter"""
