@@ -27,9 +27,11 @@ NodeStore::NodeStore(const Environment& environment, JobMemory& memory)
       memory_(memory),
       directories_{options_.get_node_directory()} {}
 
-bool NodeStore::is_replaced() const {
+bool NodeStore::is_replaced() const { return has_successor_claim(directories_.front()); }
+
+bool NodeStore::has_successor_claim(const std::string& directory) const {
   std::vector<std::string> names;
-  capture_failure([&] { names = disk_.list_directory(directories_.front()); });
+  capture_failure([&] { names = disk_.list_directory(directory); });
   return std::ranges::any_of(names, std::bind_front(&NodeStore::is_successor_name, this));
 }
 
@@ -46,6 +48,8 @@ void NodeStore::remove_stale_temporary_files(const std::string& directory) {
       std::ranges::move(list_paths(disk_, attempt_path, is_temporary_name), std::back_inserter(paths));
   }
   check_has_no_successor();
+  // A successor has not claimed this node's own directory if that did not exist yet.
+  if (has_successor_claim(directory)) return;
   for (const std::string& path : paths) disk_.remove_path(path);
 }
 

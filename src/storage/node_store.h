@@ -70,6 +70,7 @@ class NodeStore {
   std::string get_temporary_path(const std::string& name) const;
   void update_attempt_record(const std::function<void(AttemptRecord&)>& change);
   void update_final_record(const std::function<void(AttemptRecord&)>& change);
+  bool has_successor_claim(const std::string& directory) const;
   bool is_successor_name(const std::string& name) const;
   bool is_claimed(const std::string& directory) const;
   void create_subdirectory(const std::string& parent, const std::string& name);

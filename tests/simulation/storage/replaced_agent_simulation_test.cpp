@@ -86,5 +86,27 @@ TEST(ReplacedAgentSimulation, NeverHarmsItsSuccessor) {
   for (const char* event : {"stopped predecessor", "repair by the successor"}) EXPECT_GT(coverage[event], 0) << event;
 }
 
+// The successor has one node, and has not seen the directory of node 1, which was paused before it created it.
+TEST(ReplacedAgent, KeepsTheTemporaryFilesInADirectoryOfItsSuccessor) {
+  const NodeOptions options{"/shared", StartMode::kFresh, 7, 2, 1, Placement::create_even(2, 2)};
+  SimulatedDisk disk{[](DiskOperation, const std::string&) { return true; }};
+  std::string path;
+  for (const std::string& name :
+       {std::string("shared"), format_node_name(0), format_series_name(options.job_id), format_attempt_name(3)}) {
+    path = join_path(path, name);
+    disk.create_directory(path);
+  }
+  disk.write_file(join_path(path, format_shard_name(0) + kTemporarySuffix), {}, Durability::kVolatile);
+  disk.write_file(join_path("/shared/node-0", format_owner_name(options.job_id, 3)), {}, Durability::kVolatile);
+  Random random(1);
+  JobMemory memory;
+  SimulatedAttempt attempt(random);
+  attempt.add_node(disk, options, memory);
+  NodeStore& store = attempt.get_node(0).get_store();
+  store.take_over_directory();
+  store.adopt_unclaimed_directories();
+  EXPECT_EQ(disk.list_directory(path).size(), 1U);
+}
+
 }  // namespace
 }  // namespace libra::storage
