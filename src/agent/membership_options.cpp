@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <fstream>
 #include <random>
 
@@ -24,9 +25,13 @@ std::uint64_t compute_parameter_digest(const JobDescription& job) {
   return compute_checksum(bytes);
 }
 
-// Only in join mode can a process of another job ask for admission.
+// Only in join mode can a process of another job ask for admission. `job.command` is set only with checkpoints.
 std::uint64_t compute_command_digest(const JobDescription& job) {
-  return job.is_join_mode ? storage::compute_command_digest(job.command) : 0;
+  if (!job.is_join_mode) return 0;
+  if (!job.command.empty()) return storage::compute_command_digest(job.command);
+  std::vector<storage::Command> commands;
+  std::ranges::transform(job.programs, std::back_inserter(commands), &Program::arguments);
+  return compute_checksum(encode(commands));
 }
 
 // Identifies the running kernel and the network namespace. Returns nothing without /proc.

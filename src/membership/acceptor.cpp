@@ -13,7 +13,8 @@ void Acceptor::load_record(ByteView bytes) {
   try {
     VoteRecord record = decode<VoteRecord>(bytes);
     const bool has_same_parameters = record.parameter_digest == context_.options.parameter_digest;
-    record_ = has_same_parameters ? std::move(record) : VoteRecord{.past_jobs = std::move(record.past_jobs)};
+    if (!has_same_parameters) record = {.past_jobs = std::move(record.past_jobs), .past_command = record.past_command};
+    record_ = std::move(record);
   } catch (const Error&) {
     record_ = {};
   }
@@ -65,7 +66,7 @@ void Acceptor::record_job_end(PastJobEnd end) {
   if (end.job_id != record_.vote.voter.job_id) return;
   const VoterRole role = get_role();
   end.outcome.profile.reset();
-  record_ = {.past_jobs = std::move(record_.past_jobs)};
+  record_ = {.past_jobs = std::move(record_.past_jobs), .past_command = {end.job_id, context_.options.command_digest}};
   if (record_.past_jobs.size() >= kMaxPastJobCount) record_.past_jobs.erase(record_.past_jobs.begin());
   record_.past_jobs.push_back(std::move(end));
   is_closed_ = true;
@@ -84,7 +85,8 @@ const PastJobEnd* Acceptor::find_past_job(const Header& header) const {
 
 VoteClaim Acceptor::create_claim() const {
   const Vote& vote = record_.vote;
-  return {vote.voter, record_.incarnation, vote.accepted_plan ? vote.accepted_plan->attempt_id : 0};
+  return {vote.voter, record_.incarnation, vote.accepted_plan ? vote.accepted_plan->attempt_id : 0,
+          record_.past_command};
 }
 
 VoterRole Acceptor::get_role() const {

@@ -15,8 +15,9 @@ struct VoteRecord {
   std::vector<std::string> peer_addresses;  // for rejoining when no rendezvous address answers
   std::vector<PastJobEnd> past_jobs;        // the last ones that have ended in this directory, oldest first
   std::uint64_t incarnation = 0;            // of the process that wrote it
+  PastCommand past_command;                 // until the next job begins
 
-  LIBRA_FIELDS(parameter_digest, vote, peer_addresses, past_jobs, incarnation)
+  LIBRA_FIELDS(parameter_digest, vote, peer_addresses, past_jobs, incarnation, past_command)
 };
 
 class Acceptor {

@@ -37,6 +37,7 @@ class Epoch {
   std::vector<Member> list_neighbors() const;
   std::vector<Member> list_polled_members() const { return coordinator_.list_responsive_members(); }
   bool should_follow_give_up(int coordinator_index) const { return !election_.has_other_quorum(coordinator_index); }
+  bool is_spare_without_nodes() const;
   // A spare's silence stops no attempt, so a spare that has lost its job must notice that by itself.
   std::optional<JobOutcome> check_spare_timeout() const;
 
@@ -46,7 +47,6 @@ class Epoch {
   void check_own_pause();
   bool needs_coordinator() const;
   bool may_take_over() const;
-  bool is_spare_without_nodes() const;
   bool is_neighbor_silent(int neighbor, double relative_silence) const;
   int choose_coordinator() const;
   void send_heartbeats(const std::vector<int>& neighbors);

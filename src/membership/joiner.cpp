@@ -27,6 +27,7 @@ Joiner::Joiner(Context& context, RequesterTable& requesters, const VoteClaim& cl
 
 void Joiner::start(const std::vector<std::string>& referrals) {
   has_seen_job_ = context_.get_header().job_id != 0;
+  record_superseded_command(context_.get_self(), request_.claim);
   missing_nodes_ = format_node_list(list_missing_nodes());
   create_job_if_complete();
   if (context_.options.get_slot_count() == 1) return;
@@ -39,12 +40,16 @@ void Joiner::handle_tick() {
   const Duration interval =
       std::clamp(kRequestIntervalPerSlot * context_.options.get_slot_count(), kMinRequestInterval, kMaxRequestInterval);
   if (context_.get_elapsed(request_time_) >= interval) send_requests();
+  if (has_job_lost_all_hosts()) forget_job();
   create_job_if_complete();
 }
 
 void Joiner::handle_request(const Member& sender, const JoinRequest& request) {
   has_contact_ = true;
   if (sender == context_.get_self()) return;
+  record_superseded_command(sender, request.claim);
+  if (belongs_to_past_job(sender, request.claim))
+    return context_.send(sender, Rejection{.outcome = describe_past_command(sender), .has_past_command = true});
   const bool is_new = requesters_.record_request(sender, request);
   if (is_new && sender.slot == 0) {
     add_referral(sender.address);
@@ -82,11 +87,33 @@ void Joiner::add_referral(const std::string& address, bool should_ask_now) {
 
 std::optional<JobOutcome> Joiner::check_timeout() const {
   const JobOptions& options = context_.options;
+  if (belongs_to_past_job()) return describe_past_command(context_.get_self());
   if (context_.get_elapsed(timeout_start_) < options.join_timeout) return std::nullopt;
   if (has_seen_job_) return describe_lost_contact(options, options.join_timeout);
   const bool has_own_list = !requesters_.get_requesters().empty() || options.slot == 0;
   const bool prefers_report = options.slot != 0 && (has_slot_zero_replied_ || !has_own_list);
   return describe_join_timeout(options, prefers_report ? reported_missing_nodes_ : missing_nodes_);
+}
+
+void Joiner::record_superseded_command(const Member& member, const VoteClaim& claim) {
+  const PastCommand& command = claim.past_command;
+  if (!superseded_command_ && command.job_id != 0 && command.command_digest != member.command_digest)
+    superseded_command_ = command;
+}
+
+// A late rerun or spare has that job's command, and has not seen its end. Other hosts may differ in their commands.
+bool Joiner::belongs_to_past_job(const Member& member, const VoteClaim& claim) const {
+  return !has_seen_job_ && superseded_command_ && member.command_digest == superseded_command_->command_digest &&
+         claim.past_command.job_id != superseded_command_->job_id;
+}
+
+// The hosts may reboot one after another, so that each new process has seen the job before its last agent died. Slot 0
+// records no request of a former member. The wait is a lease plus the failure timeout.
+bool Joiner::has_job_lost_all_hosts() const {
+  const JobOptions& options = context_.options;
+  return options.slot == 0 && options.can_join_next_job && context_.get_header().job_id == 0 &&
+         std::ssize(requesters_.get_requesters()) + 1 == options.get_slot_count() &&
+         context_.get_elapsed(timeout_start_) >= context_.get_silence_limit() * 5 / 2;
 }
 
 void Joiner::send_requests() {
@@ -109,11 +136,11 @@ void Joiner::send_reply(const Member& recipient) {
 // rendezvous host cannot tell whether there are any.
 void Joiner::create_job_if_complete() {
   const JobOptions& options = context_.options;
-  if (options.slot != 0 || has_seen_job_ || !list_missing_nodes().empty()) return;
+  if (options.slot != 0 || has_seen_job_ || belongs_to_past_job() || !list_missing_nodes().empty()) return;
   if (!has_contact_ && options.get_slot_count() > 1) return;
   std::vector<Candidate> candidates{{context_.get_self(), request_.stored_checkpoints}};
   for (const auto& [slot, requester] : requesters_.get_requesters()) {
-    if (requester.is_contested) return;
+    if (requester.is_contested || belongs_to_past_job(requester.member, requester.claim)) return;
     candidates.push_back({requester.member, requester.stored_checkpoints});
   }
   const int node_count = options.placement.get_node_count();

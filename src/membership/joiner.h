@@ -22,10 +22,15 @@ class Joiner {
   void forget_job() { has_seen_job_ = false; }
   void add_referral(const std::string& address, bool should_ask_now = true);
 
-  // Returns the outcome once the join timeout has passed without contact to a running job.
+  // Returns the outcome once the join timeout has passed without contact to a running job, or once this process has
+  // turned out to belong to a job that has ended.
   std::optional<JobOutcome> check_timeout() const;
+  bool belongs_to_past_job() const { return belongs_to_past_job(context_.get_self(), request_.claim); }
 
  private:
+  void record_superseded_command(const Member& member, const VoteClaim& claim);
+  bool belongs_to_past_job(const Member& member, const VoteClaim& claim) const;
+  bool has_job_lost_all_hosts() const;
   void send_requests();
   void create_job_if_complete();
   bool should_wait_for_spares() const;
@@ -38,9 +43,10 @@ class Joiner {
   TimePoint timeout_start_;
   TimePoint request_time_;
   std::optional<TimePoint> spare_wait_start_;
-  std::string missing_nodes_;           // according to this agent's own table
-  std::string reported_missing_nodes_;  // according to the agents that it asks
-  bool has_contact_;                    // with another agent, or with this one through a rendezvous address
+  std::string missing_nodes_;                      // according to this agent's own table
+  std::string reported_missing_nodes_;             // according to the agents that it asks
+  std::optional<PastCommand> superseded_command_;  // of a job whose host has since started another command
+  bool has_contact_;                               // with another agent, or with this one through a rendezvous address
   bool has_slot_zero_replied_ = false;
   bool has_seen_job_ = false;
 };

@@ -42,7 +42,8 @@ void Lifecycle::handle_tick() {
   } else if (joiner_) {
     joiner_->handle_tick();
     if (const auto outcome = joiner_->check_timeout()) {
-      if (context_.options.slot == 0 && context_.get_header().job_id == 0) requesters_.reject_all({*outcome});
+      if (context_.options.slot == 0 && context_.get_header().job_id == 0 && !joiner_->belongs_to_past_job())
+        requesters_.reject_all({*outcome});
       shut_down({*outcome}, true);
     } else {
       check_for_next_job();
@@ -210,6 +211,14 @@ void Lifecycle::check_for_next_job() {
   if (!should_join_next_job_) shut_down({describe_next_job(context_.options)}, true);
 }
 
+// The processes that this spare has invited would otherwise wait for its job.
+void Lifecycle::yield_to_next_job(const Member& process) {
+  const Rejection rejection{.outcome = describe_command_mismatch(process, context_.get_self()),
+                            .has_other_command = true};
+  for (const std::string& address : context_.options.rendezvous_addresses) context_.send_to_address(address, rejection);
+  shut_down({describe_next_job(context_.options)}, true);
+}
+
 void Lifecycle::handle_rejection(const Header& header, const Rejection& rejection) {
   const bool has_same_slot = header.sender.slot == context_.get_self().slot;
   const std::uint64_t job_id = context_.get_header().job_id;
@@ -219,6 +228,8 @@ void Lifecycle::handle_rejection(const Header& header, const Rejection& rejectio
     joiner_->forget_job();
     if (context_.get_elapsed(*command_rejection_time_) >= context_.get_silence_limit())
       shut_down({rejection.outcome}, true);
+  } else if (rejection.has_past_command) {
+    if (job_id == 0) shut_down({rejection.outcome}, true);
   } else if (rejection.has_job_succeeded && header.job_id != job_id) {
     if (job_id == 0) joiner_->forget_job();
   } else if (!rejection.is_slot_taken || job_id == 0) {
@@ -241,7 +252,11 @@ void Lifecycle::handle_misaddressed_message(const Message& message) {
 void Lifecycle::handle_address_reuse(const Member& sender, std::uint64_t incarnation) {
   const auto index = epoch_ ? epoch_->get_view().find_member(&Member::incarnation, incarnation) : std::nullopt;
   if (!index) return;
-  if (epoch_->get_view().get_member(*index).host_id == sender.host_id) {
+  // The job may have succeeded while this spare was cut off, so it must not restart that job by itself.
+  if (epoch_->is_spare_without_nodes() && !epoch_->get_stop_state().cause &&
+      !epoch_->get_view().admits_command(sender.command_digest)) {
+    yield_to_next_job(sender);
+  } else if (epoch_->get_view().get_member(*index).host_id == sender.host_id) {
     epoch_->handle_member_exit(*index);
   } else {
     epoch_->handle_refusal(*index);

@@ -39,6 +39,7 @@ class Lifecycle {
   void handle_join_request(const Header& header, const JoinRequest& request);
   void handle_join_reply(const Header& header, const JoinReply& reply);
   void check_for_next_job();
+  void yield_to_next_job(const Member& process);
   void handle_rejection(const Header& header, const Rejection& rejection);
   void handle_misaddressed_message(const Message& message);
   void handle_epoch_message(Message message);

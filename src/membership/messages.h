@@ -59,13 +59,22 @@ struct VoterId {
   LIBRA_FIELDS(job_id, epoch, member_index)
 };
 
+// The command with which a host took part in a job that has ended.
+struct PastCommand {
+  std::uint64_t job_id = 0;
+  std::uint64_t command_digest = 0;
+
+  LIBRA_FIELDS(job_id, command_digest)
+};
+
 // What a new process has found in its vote record.
 struct VoteClaim {
   VoterId voter;
   std::uint64_t incarnation = 0;          // of the process that wrote the record
   std::uint64_t accepted_attempt_id = 0;  // of the plan that it had accepted, or 0
+  PastCommand past_command;               // set if the host has seen the end of its last job
 
-  LIBRA_FIELDS(voter, incarnation, accepted_attempt_id)
+  LIBRA_FIELDS(voter, incarnation, accepted_attempt_id, past_command)
 };
 
 // Asks for admission. Repeated until a view includes the sender.
@@ -100,8 +109,9 @@ struct Rejection {
   // The recipient may belong to the next job at the same rendezvous address, and then goes on joining that one.
   bool has_other_command = false;
   bool has_job_succeeded = false;
+  bool has_past_command = false;  // of a job that has ended; concerns only a new process
 
-  LIBRA_FIELDS(outcome, is_slot_taken, has_other_command, has_job_succeeded)
+  LIBRA_FIELDS(outcome, is_slot_taken, has_other_command, has_job_succeeded, has_past_command)
 };
 
 // The sender received a message for `incarnation`, so that process has exited, or its address has moved to another

@@ -203,6 +203,12 @@ JobOutcome describe_command_mismatch(const Member& requester, const Member& rece
                          requester.slot, receiver.slot, receiver.host_name)};
 }
 
+JobOutcome describe_past_command(const Member& requester) {
+  return {1, format_text("--node-index {} has the program and arguments of a job that has ended, and the other hosts "
+                         "are starting another; run the same command on every host",
+                         requester.slot)};
+}
+
 JobOutcome describe_parameter_mismatch(const Member& requester, const Member& receiver) {
   return {1, format_text("the job parameters of --node-index {} differ from those of --node-index {} ({}); run the "
                          "same command on every host",

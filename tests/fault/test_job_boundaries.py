@@ -1,5 +1,7 @@
 """A process of one job does not become part of another with the same key, rendezvous address and layout."""
 
+from support.join_mode import create_join_options
+from support.paths import get_tool_path
 from support.supervised import SUPERVISED
 
 
@@ -18,3 +20,17 @@ def test_a_rerun_with_other_arguments_is_refused(join_job, tmp_path):
     join_job.arguments = first_arguments
     join_job.start_host(2)
     join_job.wait_for_success()
+
+
+def test_a_job_without_checkpoints_refuses_a_spare_with_other_arguments(join_job, tmp_path):
+    def start_host(host, *arguments):
+        options = create_join_options(1, host, join_job.rendezvous, join_job.key_file)
+        join_job.start_command(host, get_tool_path("mpiexec"), *options, "--spare-nodes", 1, SUPERVISED, *arguments)
+
+    stop_file = tmp_path / "stop"
+    start_host(0, "run", 0, stop_file)
+    join_job.wait_for_output("ready")
+    start_host(1, "identity")
+    assert "--node-index 1 cannot join the running job" in join_job.jobs[1].wait().stderr
+    stop_file.touch()
+    join_job.wait_for_success([0])

@@ -29,3 +29,15 @@ def test_overlapping_short_pauses_expire_no_lease(runner):
 def test_a_moved_address_on_each_side_lets_at_most_one_continue(runner):
     """rendezvous_address_takeover_skips_lease_wait, on both sides of an even split."""
     run_scenario(runner, "AMovedAddressOnEachSideLetsAtMostOneContinue", "two rosters for one epoch")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the next job looks like reruns of the finished one")
+def test_a_spare_that_missed_the_end_makes_room_for_the_same_command(runner):
+    """spare_that_missed_job_end_fails_next_job, with the same arguments and another directory."""
+    run_scenario(runner, "ASpareMakesRoomForTheSameCommand", "--restart-timeout of 120 s expired")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first hosts of a job may have different commands")
+def test_a_late_rerun_is_refused_without_the_record_of_the_end(runner):
+    """late_process_of_previous_job_runs_in_next_job, if the next job has another --checkpoint-dir or none."""
+    run_scenario(runner, "ALateRerunIsRefusedWithoutTheRecordOfTheEnd", "attempts.empty()")

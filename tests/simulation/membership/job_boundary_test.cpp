@@ -106,5 +106,93 @@ TEST_F(JobBoundary, AStandbyOfALostJobJoinsTheNextOneOrMakesRoom) {
   }
 }
 
+TEST_F(JobBoundary, ALateRerunOfThePreviousJobIsRefused) {
+  for (const int late_host : {0, 2}) {
+    Cluster& cluster = start_job({.node_count = 3, .spare_count = 1, .is_exit_provable = true, .work_time = 8s});
+    cluster.get_agent(late_host).kill();
+    cluster.run_to_end();
+    cluster.start_agent(late_host, late_host);
+    for (const int host : {2 - late_host, 1, 3}) start_other_command(host);
+    wait_for_exit(late_host);
+    expect_outcome(late_host, 1, "a job that has ended");
+    EXPECT_TRUE(cluster.get_agent(late_host).attempts.empty());
+    start_other_command(late_host);
+    cluster.run_to_end();
+    for (int host = 0; host < 3; ++host) expect_new_job(host);
+  }
+}
+
+TEST_F(JobBoundary, HostsThatSawTheEndMayDifferInTheirNextCommands) {
+  Cluster& cluster = start_job({.node_count = 3, .work_time = 8s});
+  cluster.run_to_end();
+  start_other_command(0);
+  for (const int host : {1, 2}) cluster.start_agent(host, host);
+  cluster.run_to_end();
+  for (int host = 0; host < 3; ++host) expect_new_job(host);
+}
+
+// The next job has another directory, so no record tells the spare of the end.
+class MissedJobEnd : public JobBoundary {
+ protected:
+  void run_next_job(int node_count, bool has_other_command) {
+    Cluster& cluster = start_job({.node_count = node_count, .spare_count = 1, .work_time = 20s});
+    cluster.isolate_hosts({node_count}, 40s);
+    cluster.scheduler.run_for(41s);
+    for (int host = 0; host < node_count; ++host) {
+      expect_outcome(host, 0, "");
+      cluster.get_disk(host).restore({});
+      has_other_command ? start_other_command(host) : void(cluster.start_agent(host, host));
+    }
+    cluster.run_to_end();
+    expect_new_job(0);
+    EXPECT_TRUE(cluster.get_agent(node_count).attempts.empty());
+  }
+};
+
+TEST_F(MissedJobEnd, ASpareMakesRoomForAnotherCommand) {
+  for (const int node_count : {1, 2, 3}) run_next_job(node_count, true);
+}
+
+TEST_F(MissedJobEnd, DISABLED_ASpareMakesRoomForTheSameCommand) { run_next_job(3, false); }
+
+TEST_F(JobBoundary, DISABLED_ALateRerunIsRefusedWithoutTheRecordOfTheEnd) {
+  Cluster& cluster = start_job({.node_count = 3, .spare_count = 1, .is_exit_provable = true, .work_time = 8s});
+  cluster.get_agent(2).kill();
+  cluster.run_to_end();
+  cluster.start_agent(2, 2);
+  for (const int host : {0, 1, 3}) {
+    cluster.get_disk(host).restore({});
+    start_other_command(host);
+  }
+  wait_for_exit(2);
+  EXPECT_TRUE(cluster.get_agent(2).attempts.empty());
+}
+
+class RollingReboot : public JobBoundary {
+ protected:
+  void reboot_hosts(const std::vector<int>& hosts, bool can_resume) {
+    Cluster& cluster = start_job({.node_count = 3, .rendezvous_count = 2, .can_join_next_job = can_resume});
+    for (const int host : hosts) {
+      cluster.cut_power(host);
+      cluster.start_agent(host, host);
+      cluster.scheduler.run_for(4s);
+    }
+    cluster.run_to_end();
+  }
+};
+
+TEST_F(RollingReboot, HostsThatCanResumeStartANewJob) {
+  for (const std::vector<int>& hosts : {std::vector{0, 1, 2}, {2, 1, 0}, {1, 0, 2}}) {
+    reboot_hosts(hosts, true);
+    for (const int host : hosts) expect_new_job(host);
+  }
+}
+
+TEST_F(RollingReboot, HostsThatCannotResumeStartNoJob) {
+  reboot_hosts({0, 1, 2}, false);
+  expect_outcome(0, 1, "to resume");
+  EXPECT_EQ(cluster_->count_attempts(), 1);
+}
+
 }  // namespace
 }  // namespace libra::simulation
