@@ -10,12 +10,13 @@ Found by a model tester. Cases: `busy_member_hides_deadlock_in_collective`, `pen
 an allgather, an alltoall, a block reduce-scatter and the root of a reduce or gather; the root for a broadcast or scatter. The next
 round asks every waiting rank how many calls it has started on those communicators, and a blocked member that has not started the
 call blocks it. The collectives of `MPI_Finalize` have no number, so there the member's current call decides. The v and w forms,
-scans and intercommunicators keep only their hop: the signature does not show on whom their result depends.
+scans and `MPI_Reduce_scatter` name the peers whose data is in this rank's result (`Collective::needs_peer`); the list is made only
+for a report. On an intercommunicator the members are those of the remote group.
 
 **Rejected.** The same edge for background tasks is unsound, since a task sends before all members have started. A further
 `PendingOperation` would have raised the message count that wakes a sleeping rank. Counts for all communicators in every report
 have no bound.
 
-**Tests.** `tests/fault/test_hidden_deadlocks.py`: `test_a_busy_member_*`, `test_a_pending_barrier_*`, and `started_member` for the converse.
+**Tests.** `tests/fault/test_hidden_deadlocks.py`: `test_a_busy_member_*`, `test_busy_members_*`, `test_a_pending_barrier_*`, and `started_member` for the converse.
 
 **Cost.** Such a deadlock takes one more round (1 to 4 s) than others.

@@ -99,6 +99,20 @@ struct Allgather {
   bool advance_in_stream(StreamCall& call) const {
     return advance_gather(call, input ? &*input : nullptr, output, std::nullopt);
   }
+
+  bool needs_peer(const Communicator& /*communicator*/, int rank) const { return output.get_byte_count(rank) > 0; }
+};
+
+struct IntercommunicatorAllgather {
+  RetainedBuffer input;
+  BlockBuffer output;
+
+  Routine create_routine(Call& call) const {
+    return exchange_pairwise(
+        call, [this](int /*rank*/) { return TypedBuffer(input); }, output);
+  }
+
+  bool needs_peer(const Communicator& /*communicator*/, int rank) const { return output.get_byte_count(rank) > 0; }
 };
 
 }  // namespace
@@ -107,11 +121,8 @@ Ref<Collective> create_allgather(Communicator& communicator, const std::optional
                                  BlockBuffer output) {
   CallSignature signature{.kind = output.select_kind(CollectiveKind::kAllgather)};
   if (communicator.is_intercommunicator()) {
-    return define_collective(communicator, signature,
-                             [input = RetainedBuffer(*input), output = std::move(output)](Call& call) {
-                               return exchange_pairwise(
-                                   call, [&](int /*rank*/) { return TypedBuffer(input); }, output);
-                             });
+    return define_collective<IntercommunicatorAllgather>(communicator, signature, Method::kMessages, *input,
+                                                         std::move(output));
   }
   bool has_data = input && input->get_byte_count() > 0;
   for (int rank = 0; rank < (output.is_uniform() ? 1 : communicator.get_size()); ++rank) {

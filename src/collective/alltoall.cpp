@@ -32,6 +32,8 @@ struct Alltoall {
     if (output.is_uniform()) return false;
     return has_long_block(output, communicator) || (input && has_long_block(*input, communicator));
   }
+
+  bool needs_peer(const Communicator& /*communicator*/, int rank) const { return output.get_byte_count(rank) > 0; }
 };
 
 Method select_method(const Communicator& communicator, const std::optional<BlockBuffer>& input,

@@ -124,15 +124,33 @@ void Collective::make_persistent() {
 std::optional<RequiredMembers> Collective::find_required_members() const {
   using enum CollectiveKind;
   const CollectiveKind kind = signature_.kind;
-  if (communicator_->is_intercommunicator() || (kind != kBarrier && signature_.byte_count <= 0)) return std::nullopt;
-  const bool is_root = signature_.root == communicator_->get_rank();
-  if ((kind == kBroadcast || kind == kScatter) && !is_root) {
-    return RequiredMembers{sequence_, communicator_->get_group().get_world_rank(signature_.root)};
+  const bool is_intercommunicator = communicator_->is_intercommunicator();
+  if (is_intercommunicator && !sequence_) return std::nullopt;
+  if (kind == kBarrier) return RequiredMembers{sequence_};
+  if (signature_.byte_count == 0) return std::nullopt;
+  if (signature_.byte_count < 0 || kind == kScan || kind == kExscan || kind == kReduceScatter) {
+    if (!sequence_) return std::nullopt;
+    return RequiredMembers{.sequence = sequence_, .list_world_ranks = [this] { return list_needed_world_ranks(); }};
   }
-  const bool needs_all = kind == kBarrier || kind == kAllreduce || kind == kExactSum || kind == kAgreementCheck ||
-                         kind == kAllgather || kind == kAlltoall || kind == kReduceScatterBlock ||
+  // The signature of an intercommunicator has the root's world rank.
+  const int root = signature_.root;
+  const bool is_root =
+      root == (is_intercommunicator ? communicator_->get_engine().get_rank() : communicator_->get_rank());
+  if ((kind == kBroadcast || kind == kScatter) && !is_root) {
+    return RequiredMembers{sequence_, is_intercommunicator ? root : communicator_->get_peer_world_rank(root)};
+  }
+  const bool needs_all = kind == kAllreduce || kind == kExactSum || kind == kAgreementCheck || kind == kAllgather ||
+                         kind == kAlltoall || kind == kReduceScatterBlock ||
                          ((kind == kReduce || kind == kGather) && is_root);
   return needs_all ? std::optional(RequiredMembers{sequence_}) : std::nullopt;
+}
+
+std::vector<int> Collective::list_needed_world_ranks() const {
+  std::vector<int> world_ranks;
+  for (int peer_rank = 0; peer_rank < communicator_->get_peer_count(); ++peer_rank) {
+    if (needs_peer(peer_rank)) world_ranks.push_back(communicator_->get_peer_world_rank(peer_rank));
+  }
+  return world_ranks;
 }
 
 Error Collective::create_different_call_error(int world_rank) const {

@@ -38,7 +38,7 @@ class Collective : public RefCounted, public PoolAllocated {
   const CallSignature& get_signature() const { return signature_; }
   bool is_empty() const { return method_ == Method::kEmpty; }
 
-  // Returns nothing if the result may depend on no other member, or on some that the signature does not show.
+  // Returns nothing if the result depends on no other member.
   std::optional<RequiredMembers> find_required_members() const;
 
   // Takes the communicator's next sequence number for all later starts, so that members may start their persistent
@@ -54,6 +54,8 @@ class Collective : public RefCounted, public PoolAllocated {
   virtual bool advance_in_stream(StreamCall& /*call*/) const { return true; }
   // Whether this member continues with the routine after its part in the stream.
   virtual bool has_long_blocks() const { return false; }
+  // Whether this member's result has data of that peer. Needed only where the signature does not show it.
+  virtual bool needs_peer(int /*peer_rank*/) const { return false; }
 
   // The errors of a mismatch.
   Error create_different_call_error(int world_rank) const;
@@ -62,6 +64,7 @@ class Collective : public RefCounted, public PoolAllocated {
  private:
   friend class SequencedStart;
 
+  std::vector<int> list_needed_world_ranks() const;
   Error create_mismatch_error(const std::string& detail) const;
 
   Ref<Communicator> communicator_;

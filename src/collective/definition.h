@@ -8,8 +8,8 @@
 
 namespace libra {
 
-// `Algorithms` holds the arguments. It has the method create_routine of Collective, and may have advance_in_stream and
-// has_long_blocks.
+// `Algorithms` holds the arguments. It has the method create_routine of Collective, and may have advance_in_stream,
+// has_long_blocks and needs_peer.
 template <typename Algorithms>
 class Definition final : public Collective {
  public:
@@ -26,6 +26,11 @@ class Definition final : public Collective {
 
   bool has_long_blocks() const override {
     if constexpr (requires { &Algorithms::has_long_blocks; }) return algorithms_.has_long_blocks(get_communicator());
+    return false;
+  }
+
+  bool needs_peer(int peer_rank) const override {
+    if constexpr (requires { &Algorithms::needs_peer; }) return algorithms_.needs_peer(get_communicator(), peer_rank);
     return false;
   }
 

@@ -32,6 +32,11 @@ struct RootedArguments {
     if (is_root(communicator, root)) return has_long_block(root_blocks, communicator);
     return own_block->get_byte_count() > compute_max_short_block_size(communicator.get_size());
   }
+
+  bool needs_peer(const Communicator& communicator, int rank) const {
+    if (is_root(communicator, root)) return is_gather && root_blocks.get_byte_count(rank) > 0;
+    return !is_gather && rank == root && own_block->get_byte_count() > 0;
+  }
 };
 
 void post_direct_transfer(Call& call, bool is_send, int peer_rank, const TypedBuffer& block) {

@@ -25,6 +25,10 @@ struct ReduceScatter {
         call, reduction, input, output,
         {.part = {offsets[call.get_rank()], output.get_byte_count()}, .max_part_size = max_part_size});
   }
+
+  bool needs_peer(const Communicator& communicator, int /*rank*/) const {
+    return offsets[communicator.get_rank() + 1] > offsets[communicator.get_rank()];
+  }
 };
 
 // `result` is significant on rank 0.

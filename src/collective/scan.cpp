@@ -134,6 +134,8 @@ struct Scan {
     const bool is_inclusive = call.get_collective().get_signature().kind == CollectiveKind::kScan;
     return advance_scan(call, reduction, input, output, is_inclusive);
   }
+
+  static bool needs_peer(const Communicator& communicator, int rank) { return rank < communicator.get_rank(); }
 };
 
 Ref<Collective> create_scan_of_kind(CollectiveKind kind, Communicator& communicator, const void* input,

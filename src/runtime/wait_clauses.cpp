@@ -43,9 +43,12 @@ class ClauseBuilder {
   void add_required_members(const Operations& operations) {
     for (const PendingOperation& operation : operations) {
       if (!operation.required_members) continue;
-      std::uint64_t& sequence =
-          required_sequences_[{operation.envelope.context, operation.required_members->world_rank}];
-      sequence = std::max(sequence, operation.required_members->sequence.value_or(kFinalizeSequence));
+      const RequiredMembers& members = *operation.required_members;
+      for (const int world_rank :
+           members.list_world_ranks ? members.list_world_ranks() : std::vector{members.world_rank}) {
+        std::uint64_t& sequence = required_sequences_[{operation.envelope.context, world_rank}];
+        sequence = std::max(sequence, members.sequence.value_or(kFinalizeSequence));
+      }
     }
   }
 
@@ -61,8 +64,9 @@ class ClauseBuilder {
       clause.reserve(operations_.size());
       for (const PendingOperation& operation : operations_) clause.push_back(create_edge(operation));
       compact_clause(clause);
-      for (const auto& [key, sequence] : required_sequences_)
-        append_member_edge(key.first, key.second, sequence, clause);
+      std::map<std::pair<ContextId, std::uint64_t>, std::set<int>> ranks_by_call;
+      for (const auto& [key, sequence] : required_sequences_) ranks_by_call[{key.first, sequence}].insert(key.second);
+      for (const auto& [call, ranks] : ranks_by_call) append_member_edge(call.first, call.second, ranks, clause);
     }
     required_sequences_.clear();
     operations_.clear();
@@ -74,16 +78,16 @@ class ClauseBuilder {
   using EdgeKeys = std::set<decltype(create_edge_key({}))>;
   using RequiredSequences = std::map<std::pair<ContextId, int>, std::uint64_t>;  // by RequiredMembers::world_rank
 
-  void append_member_edge(ContextId context, int world_rank, std::uint64_t sequence, WaitClause& clause) const {
+  void append_member_edge(ContextId context, std::uint64_t sequence, const std::set<int>& world_ranks,
+                          WaitClause& clause) const {
     if (find_communicator(engine_, context) == nullptr) return;
-    const bool needs_all = world_rank == RequiredMembers::kAll;
-    clause.push_back(
-        {.group = EdgeGroup::kAll,
-         .peer = -1,
-         .context = context,
-         .communicator_name = describe_context(engine_, context),
-         .alternatives = needs_all ? list_peer_ranges(engine_, context) : std::vector{RankRange{world_rank}},
-         .required_sequence = sequence});
+    const bool needs_all = world_ranks.contains(RequiredMembers::kAll);
+    clause.push_back({.group = EdgeGroup::kAll,
+                      .peer = -1,
+                      .context = context,
+                      .communicator_name = describe_context(engine_, context),
+                      .alternatives = needs_all ? list_peer_ranges(engine_, context) : create_rank_ranges(world_ranks),
+                      .required_sequence = sequence});
   }
 
   // Whether the send would fit into the send buffer once all other destinations have received their messages.

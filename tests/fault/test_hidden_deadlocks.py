@@ -9,6 +9,8 @@ from support.paths import get_program_path, get_tool_path
 from support.waiting import wait_until
 
 PAIR_CYCLE = "deadlock: rank 0 -> rank 1 -> rank 0"
+COLLECTIVES = ["allgatherv", "alltoallv", "gatherv", "scatterv", "reduce_scatter", "scan", "exscan"]
+COLLECTIVES += ["inter_barrier", "inter_allreduce", "inter_allgather", "inter_bcast"]
 
 
 def start_scenario(runner, scenario, rank_count=2, node_count=1, warmup_count=0):
@@ -25,6 +27,19 @@ def check_verdict(job, expected_text):
 @pytest.mark.parametrize("scenario", ["busy_member", "busy_member_in_finalize"])
 def test_a_busy_member_hides_no_deadlock_in_a_collective(runner, scenario, warmup_count):
     check_verdict(start_scenario(runner, scenario, 4, 2, warmup_count), "deadlock: rank 1 -> rank 3 -> rank 1")
+
+
+@pytest.mark.parametrize("collective", COLLECTIVES)
+def test_busy_members_hide_no_deadlock_in_other_collectives(runner, monkeypatch, collective):
+    monkeypatch.setenv("COLLECTIVE", collective)
+    check_verdict(start_scenario(runner, "busy_members", 4, 2), "deadlock: rank 1 -> rank 3 -> rank 1")
+
+
+@pytest.mark.parametrize("collective", ["gatherv", "scan", "inter_allreduce", "inter_bcast"])
+def test_late_members_are_no_deadlock(runner, monkeypatch, collective):
+    monkeypatch.setenv("COLLECTIVE", collective)
+    result = start_scenario(runner, "late_members", 4, 2).wait()
+    assert result.exit_status == 0 and "deadlock" not in result.stderr, result
 
 
 def test_a_pending_barrier_hides_no_deadlock_in_the_shared_memory_stage(runner):

@@ -33,6 +33,57 @@ static void run_busy_member_in_finalize(void) {
   if (rank == 3) receive_from(1);
 }
 
+// The result of rank 3 has data of rank 1. The environment variable COLLECTIVE selects the call.
+static void run_selected_collective(MPI_Comm halves) {
+  const char* name = getenv("COLLECTIVE");
+  const int counts[] = {1, 2, 1, 1};
+  const int own_counts[] = {counts[rank], counts[rank], counts[rank], counts[rank]};
+  const int offsets[] = {0, 2, 4, 6};
+  const int input[8] = {0};
+  int output[8];
+  MPI_Comm world = MPI_COMM_WORLD;
+  if (strcmp(name, "allgatherv") == 0)
+    MPI_Allgatherv(input, counts[rank], MPI_INT, output, counts, offsets, MPI_INT, world);
+  if (strcmp(name, "alltoallv") == 0)
+    MPI_Alltoallv(input, own_counts, offsets, MPI_INT, output, counts, offsets, MPI_INT, world);
+  if (strcmp(name, "gatherv") == 0)
+    MPI_Gatherv(input, counts[rank], MPI_INT, output, counts, offsets, MPI_INT, 3, world);
+  if (strcmp(name, "scatterv") == 0)
+    MPI_Scatterv(input, counts, offsets, MPI_INT, output, counts[rank], MPI_INT, 1, world);
+  if (strcmp(name, "reduce_scatter") == 0) MPI_Reduce_scatter(input, output, counts, MPI_INT, MPI_SUM, world);
+  if (strcmp(name, "scan") == 0) MPI_Scan(input, output, 1, MPI_INT, MPI_SUM, world);
+  if (strcmp(name, "exscan") == 0) MPI_Exscan(input, output, 1, MPI_INT, MPI_SUM, world);
+  if (strcmp(name, "inter_barrier") == 0) MPI_Barrier(halves);
+  if (strcmp(name, "inter_allreduce") == 0) MPI_Allreduce(input, output, 1, MPI_INT, MPI_SUM, halves);
+  if (strcmp(name, "inter_allgather") == 0) MPI_Allgather(input, 1, MPI_INT, output, 1, MPI_INT, halves);
+  const int roots[] = {MPI_PROC_NULL, MPI_ROOT, 1, 1};
+  if (strcmp(name, "inter_bcast") == 0) MPI_Bcast(output, 1, MPI_INT, roots[rank], halves);
+}
+
+static MPI_Comm connect_halves(void) {
+  MPI_Comm half = MPI_COMM_NULL;
+  MPI_Comm halves = MPI_COMM_NULL;
+  MPI_Comm_split(MPI_COMM_WORLD, rank / 2, rank, &half);
+  MPI_Intercomm_create(half, 0, MPI_COMM_WORLD, rank < 2 ? 2 : 0, 0, &halves);
+  return halves;
+}
+
+static void run_busy_members(void) {
+  MPI_Comm halves = connect_halves();
+  if (rank % 2 == 0) pause();
+  if (rank == 1) receive_from(3);
+  run_selected_collective(halves);
+}
+
+// Correct: rank 1 waits for rank 3 only after its own part.
+static void run_late_members(void) {
+  MPI_Comm halves = connect_halves();
+  if (rank % 2 == 0) sleep(kDetectionSeconds);
+  run_selected_collective(halves);
+  if (rank == 1) receive_from(3);
+  if (rank == 3) send_to(1);
+}
+
 static void run_pending_barrier(void) {
   if (rank >= 2) pause();
   MPI_Request request = MPI_REQUEST_NULL;
@@ -121,6 +172,8 @@ int main(int argc, char** argv) {
     int thread_level;
   } scenarios[] = {{"busy_member", run_busy_member, MPI_THREAD_SINGLE},
                    {"busy_member_in_finalize", run_busy_member_in_finalize, MPI_THREAD_SINGLE},
+                   {"busy_members", run_busy_members, MPI_THREAD_SINGLE},
+                   {"late_members", run_late_members, MPI_THREAD_SINGLE},
                    {"pending_barrier", run_pending_barrier, MPI_THREAD_SINGLE},
                    {"started_member", run_started_member, MPI_THREAD_SINGLE},
                    {"missing_partition", run_missing_partition, MPI_THREAD_MULTIPLE},
