@@ -9,3 +9,4 @@ Found by a model tester. Case: `finalize_succeeds_after_mismatch_deadlock`.
 **Test.** `test_an_ignored_deadlock_fails_finalize_and_the_job`.
 
 **Cost.** A program that handles a deadlock and returns 0 now ends with status 1.
+`test_scale_benchmark_reports_every_case` ends with such a deadlock and expected 0. It now expects 1, and no other message than the deadlock's.

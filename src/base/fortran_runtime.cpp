@@ -159,11 +159,14 @@ void FortranRuntime::move_to_end(int unit, std::int64_t file_size) const {
     InquireParameters parameters{.flags = InquireParameters::kHasStatus, .unit = unit, .status = &status};
     statement(&parameters);
   };
-  if (access == "SE") {
+  if (access != "SE" && access != "ST") return;
+  // The first ENDFILE may finish a nonadvancing record that the restore has undone.
+  for (int pass = 0; pass < 2; ++pass) {
+    seek_(&unit, &file_size, &whence, &status);
     run_statement(end_file_);
-    run_statement(backspace_);
-  } else if (access == "ST") {
-    run_statement(end_file_);
+    if (access == "SE") run_statement(backspace_);
+  }
+  if (access == "ST") {
     WriteParameters parameters{
         .flags = form == 'F' ? WriteParameters::kFormattedFlags : WriteParameters::kUnformattedFlags,
         .unit = unit,

@@ -38,10 +38,11 @@ struct InquireParameters {
 static_assert(offsetof(InquireParameters, status) == 40 && offsetof(InquireParameters, number) == 64 &&
               offsetof(InquireParameters, file) == 104 && offsetof(InquireParameters, name) == 232);
 
-// An empty WRITE(unit, POS=position). The formatted one has the format () and ADVANCE='no'.
+// An empty WRITE(unit, POS=position). The formatted one has the format ($), since ADVANCE='no' would leave a record
+// open.
 struct WriteParameters {
   static constexpr int kUnformattedFlags = InquireParameters::kHasStatus | 1 << 17;
-  static constexpr int kFormattedFlags = kUnformattedFlags | 1 << 12 | 1 << 13;
+  static constexpr int kFormattedFlags = kUnformattedFlags | 1 << 12;
 
   int flags = 0;
   int unit = 0;
@@ -49,11 +50,9 @@ struct WriteParameters {
   std::array<std::byte, 24> unused_common_parameters{};
   int* status = nullptr;
   std::array<std::byte, 32> unused_before_format{};
-  const char* format = "()";
-  std::size_t format_length = 2;
-  std::size_t advance_length = 2;
-  const char* advance = "no";
-  std::array<std::byte, 40> unused_before_position{};
+  const char* format = "($)";
+  std::size_t format_length = 3;
+  std::array<std::byte, 56> unused_before_position{};
   std::int64_t position = 0;
   std::array<std::byte, 1024> unused_trailing_parameters{};
 };

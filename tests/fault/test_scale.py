@@ -50,7 +50,9 @@ def test_forecast_survives_a_crash_and_its_timeline_accounts_for_it(runner, tmp_
 def test_scale_benchmark_reports_every_case(runner):
     cases = [f"start:{time.time()}", "idle:0.2", "blocked:0.2", "exchange:131072", "deadlock"]
     result = runner.run_mpiexec(*create_placement(2), SCALE_BENCHMARK, *cases)
-    assert result.exit_status == 0, result.stderr
+    # The deadlock gives the status. A rank with another result would abort, which adds a line.
+    assert result.exit_status == 1 and result.stderr.startswith("mpiexec: deadlock: rank 0 -> rank 1"), result.stderr
+    assert all(" in MPI_Recv: receive from " in line for line in result.stderr.splitlines()[1:]), result.stderr
     reports = [json.loads(line) for line in result.stdout.splitlines()]
     assert [(report["case"], report["error_count"]) for report in reports] == [
         (case.partition(":")[0], 0) for case in cases

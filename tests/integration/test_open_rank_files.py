@@ -211,3 +211,34 @@ write(writer, '(a)') 'later'
 call MPIX_Checkpoint_save(2_8)"""
     run_fortran_program(job, statements)
     assert read_saved_file(job, "series") == "first\nlater\n"
+
+
+@requires_fortran
+@pytest.mark.parametrize("access", ["sequential", "stream"])
+@pytest.mark.parametrize("advance", ["yes", "no"])
+def test_a_unit_that_is_closed_after_a_restore_adds_nothing(job, access, advance):
+    statements = f"""
+open(newunit=writer, file='series', access='{access}', form='formatted')
+write(writer, '(a)') 'first'
+call MPIX_Checkpoint_save(1_8)
+write(writer, '(a)', advance='{advance}') 'undone'
+call MPIX_Checkpoint_restore(step, found)
+close(writer)
+call MPIX_Checkpoint_save(2_8)"""
+    run_fortran_program(job, statements)
+    assert read_saved_file(job, "series") == "first\n"
+
+
+@requires_fortran
+@pytest.mark.parametrize("access", ["sequential", "stream"])
+def test_a_record_that_was_open_at_the_save_continues(job, access):
+    statements = f"""
+open(newunit=writer, file='series', access='{access}', form='formatted')
+write(writer, '(a)', advance='no') 'first,'
+call MPIX_Checkpoint_save(1_8)
+write(writer, '(a)', advance='no') 'undone'
+call MPIX_Checkpoint_restore(step, found)
+write(writer, '(a)') 'later'
+call MPIX_Checkpoint_save(2_8)"""
+    run_fortran_program(job, statements)
+    assert read_saved_file(job, "series") == "first,later\n"
