@@ -139,6 +139,7 @@ class Agent : public MembershipHost {
   void deliver_notice(ByteView notice) override {
     post_attempt_command([this, value = decode<Notice>(notice)] {
       if (const auto* report = std::get_if<SignalReport>(&value)) return signal_scope_.handle_report(*report);
+      if (const auto* delivery = std::get_if<SignalDelivery>(&value)) return signal_scope_.handle_delivery(*delivery);
       if (attempt_) attempt_->handle_remote_exit(std::get<StopCause>(value));
     });
   }
@@ -169,11 +170,7 @@ class Agent : public MembershipHost {
   }
 
   SignalScope::Handlers create_signal_handlers() {
-    return {.on_user_signal =
-                [this](int signal_number) {
-                  if (attempt_) return attempt_->get_ranks().send_signal(signal_number);
-                  processes_->signal_state.pending_signals[signal_number] = Clock::now();
-                },
+    return {.on_user_signal = std::bind_front(&Agent::handle_user_signal, this),
             .broadcast_report =
                 [this](const SignalReport& report) { membership_->broadcast_notice(encode(Notice(report))); },
             .on_interrupt =
@@ -181,6 +178,16 @@ class Agent : public MembershipHost {
                   membership_->report_cause(cause);
                   post_attempt_command([this] { attempt_ ? attempt_->report_result_if_complete() : void(); });
                 }};
+  }
+
+  void handle_user_signal(int signal_number) {
+    if (!attempt_) {
+      processes_->signal_state.pending_signals[signal_number] = Clock::now();
+      return;
+    }
+    attempt_->get_ranks().send_signal(signal_number);
+    if (signal_scope_.is_first_node() && !attempt_->has_failure())
+      membership_->broadcast_notice(encode(Notice(SignalDelivery{signal_number})));
   }
 
   RankInput::Handlers create_input_handlers() {

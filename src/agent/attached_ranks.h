@@ -27,6 +27,7 @@ class AttachedRanks : public RankProcesses {
   bool has_active_process() const override;
   void kill_remaining_processes() override;
   bool is_job_suspended() const override { return suspension_ && suspension_->is_suspended(); }
+  bool can_miss_slurm_signals() const override { return suspension_.has_value(); }
 
  private:
   struct Task {

@@ -7,6 +7,7 @@
 #include "agent/memory_headroom.h"
 #include "base/rank_list.h"
 #include "deadlock/status_text.h"
+#include "process/process_tree.h"
 
 namespace libra {
 namespace {
@@ -207,6 +208,18 @@ void Attempt::handle_ranks_ended(AttemptResult result) {
     result.profile = profiler_.create_profile(segment_, roster_.node_numbers[links_.node_index], get_host_name());
   result_ = std::move(result);
   have_ranks_ended_ = true;
+  // Ranks that save on Slurm's SIGTERM and return 0 must not mark the job as finished.
+  if (agent_.processes.can_miss_slurm_signals() && agent_.checkpoint_service != nullptr && links_.node_index == 0 &&
+      !is_stopping_)
+    cancellation_query_.emplace(agent_.loop, std::bind_front(&Attempt::handle_cancellation_answer, this));
+  report_result_if_complete();
+}
+
+void Attempt::handle_cancellation_answer(bool is_cancelled) {
+  if (is_cancelled) {
+    agent_.membership.report_cause({StopKind::kInterrupt, get_signal_exit_status(SIGTERM),
+                                    "interrupted: Slurm has cancelled the job or its time limit has passed"});
+  }
   report_result_if_complete();
 }
 
@@ -214,6 +227,7 @@ void Attempt::handle_ranks_ended(AttemptResult result) {
 void Attempt::report_result_if_complete() {
   if (host_failure_ && have_ranks_ended_) return agent_.leave_job(*host_failure_);
   if (!result_ || agent_.processes.signal_state.is_scope_undecided) return;
+  if (cancellation_query_ && cancellation_query_->is_pending()) return;
   if (redundancy_ && redundancy_->is_repairing && !is_stopping_) return;
   agent_.membership.handle_attempt_ended(*std::exchange(result_, std::nullopt));
 }

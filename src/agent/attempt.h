@@ -13,12 +13,13 @@
 #include "agent/link_broker.h"
 #include "agent/rank_supervisor.h"
 #include "agent/signal_scope.h"
+#include "agent/slurm_cancellation.h"
 #include "membership/membership.h"
 
 namespace libra {
 
 // What agents broadcast. A StopCause is a rank's exit before MPI_Init.
-using Notice = std::variant<StopCause, SignalReport>;
+using Notice = std::variant<StopCause, SignalReport, SignalDelivery>;
 
 // The parts of the agent that outlive an attempt.
 struct AgentContext {
@@ -44,6 +45,7 @@ class Attempt {
   void handle_remote_exit(const StopCause& cause) { early_exit_detector_.handle_remote_exit(cause); }
   void handle_checkpoint_acknowledged(std::uint64_t version);
   std::vector<int> list_linked_nodes() const;
+  bool has_failure() const { return segment_.has_failure(); }
   void report_result_if_complete();
   RankSupervisor& get_ranks() { return ranks_; }
 
@@ -62,6 +64,7 @@ class Attempt {
   std::string format_status(std::vector<WaitReport> reports) const;
   void print_job_message(const std::string& text) const;
   void handle_ranks_ended(AttemptResult result);
+  void handle_cancellation_answer(bool is_cancelled);
   void end_storage_attempt() const;
 
   AgentContext agent_;
@@ -75,6 +78,7 @@ class Attempt {
   RankSupervisor ranks_;
   DeadlockService deadlock_service_;
   std::optional<DiskWatchdog> disk_watchdog_;
+  std::optional<SlurmCancellationQuery> cancellation_query_;
   std::set<int> storage_peers_;
   CheckpointSummary checkpoint_;
   std::optional<RedundancyStatus> redundancy_;  // of checkpoint_

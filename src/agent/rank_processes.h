@@ -45,6 +45,8 @@ class RankProcesses {
   virtual void kill_remaining_processes() = 0;
   // Whether another launcher has stopped the ranks of all nodes.
   virtual bool is_job_suspended() const { return false; }
+  // Whether Slurm can signal the ranks without signalling this agent or its relay.
+  virtual bool can_miss_slurm_signals() const { return false; }
   // Only ranks whose stdin comes from the launcher request input.
   virtual void handle_input_reply(const InputReply& /*reply*/) {}
 

@@ -8,6 +8,7 @@ namespace libra {
 namespace {
 
 constexpr int kMaxWitnessCount = 7;
+constexpr int kSpareWitnessSlot = -1;
 
 }  // namespace
 
@@ -24,11 +25,15 @@ SignalScope::SignalScope(EventLoop& loop, const JobDescription& job, int slot, p
   state_.is_job_step = slurm_daemon_pid != 0;
 }
 
-// A spare cannot tell whether a signal was for ranks that ran or for those of a restart, so it keeps the recent ones.
+// A spare keeps the recent signals that no ranks are known to have got. A SignalDelivery can overtake its signal.
 void SignalScope::handle_attempt_start(int node_index, int node_count) {
-  if (!node_index_ && slot_ >= job_.placement.get_node_count()) {
+  if (is_spare()) {
     const TimePoint oldest_time = Clock::now() - convert_to_duration(job_.failure_timeout_s + job_.grace_period_s);
-    std::erase_if(state_.pending_signals, [&](const auto& entry) { return entry.second < oldest_time; });
+    std::erase_if(state_.pending_signals, [&](const auto& entry) {
+      const auto handled = handled_signal_times_.find(entry.first);
+      return entry.second < oldest_time ||
+             (handled != handled_signal_times_.end() && entry.second < handled->second + kDuplicateSignalInterval);
+    });
   }
   node_index_ = node_index;
   node_count_ = node_count;
@@ -64,7 +69,7 @@ void SignalScope::handle_host_signal(int signal_number) {
   host_signal_ = signal_number;
   state_.is_terminating = state_.is_scope_undecided = true;
   exit_timer_.start_after(kMaxSignalSkew);
-  if (is_witness()) handlers_.broadcast_report({slot_, signal_number});
+  if (is_witness()) handlers_.broadcast_report({is_spare() ? kSpareWitnessSlot : slot_, signal_number});
 }
 
 void SignalScope::handle_job_signal(int signal_number) {

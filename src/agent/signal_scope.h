@@ -15,10 +15,17 @@
 namespace libra {
 
 struct SignalReport {
-  int witness_slot = 0;
+  int witness_slot = 0;  // all spares share one value, so they count as one witness
   int signal_number = 0;
 
   LIBRA_FIELDS(witness_slot, signal_number)
+};
+
+// A user signal goes to the ranks of the current attempt, so the spares must not keep it for a restart.
+struct SignalDelivery {
+  int signal_number = 0;
+
+  LIBRA_FIELDS(signal_number)
 };
 
 class SignalScope {
@@ -39,6 +46,8 @@ class SignalScope {
   void handle_launcher_interrupt(const StopCause& cause);
   void handle_launcher_signal(int signal_number) { forward_user_signal(signal_number, false); }
   void handle_report(const SignalReport& report);
+  void handle_delivery(const SignalDelivery& delivery) { handled_signal_times_[delivery.signal_number] = Clock::now(); }
+  bool is_first_node() const { return node_index_ == 0; }
   // From now on the agent finishes its work, whatever signal arrives.
   void handle_job_end();
 
@@ -53,6 +62,7 @@ class SignalScope {
   void handle_job_signal(int signal_number);
   void interrupt_job(const StopCause& cause);
   void forward_user_signal(int signal_number, bool is_from_relay);
+  bool is_spare() const { return !node_index_ && slot_ >= job_.placement.get_node_count(); }
   bool is_witness() const;
   int get_witness_count() const;
 
@@ -64,8 +74,9 @@ class SignalScope {
   std::optional<int> node_index_;
   int node_count_;
   int host_signal_ = 0;
-  std::map<int, TimePoint> report_times_;  // by the slot of the witness
-  std::map<int, Delivery> deliveries_;     // the last one of each user signal
+  std::map<int, TimePoint> report_times_;          // by the slot of the witness
+  std::map<int, Delivery> deliveries_;             // the last one of each user signal
+  std::map<int, TimePoint> handled_signal_times_;  // of the last SignalDelivery of each user signal
   Timer exit_timer_;
   SignalReader reader_;
 };

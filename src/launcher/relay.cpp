@@ -34,7 +34,9 @@ class Relay {
         slot_(get_relay_slot(bootstrap)),
         listener_(loop_, bootstrap.key, std::move(endpoint.socket)),
         mesh_(loop_, listener_, endpoint.address,
-              {[this](const Address&, ByteView bytes) { handle_message(decode<RelayPacket>(bytes).message); },
+              {[this](const Address& source, ByteView bytes) {
+                 handle_message(source, decode<RelayPacket>(bytes).message);
+               },
                [this](const Address&, ConnectError error) { handle_connect_error(error); }}),
         timer_(loop_, kRelayRetryInterval, [this](Duration time) { handle_tick(time); }) {
     // A launcher may be suspended for any time, and only its orderly close proves that it has then been killed.
@@ -103,7 +105,8 @@ class Relay {
     mesh_.send(bootstrap_.launcher_address, encode(RelayPacket{slot_, message}));
   }
 
-  void handle_message(const RelayMessage& message) {
+  void handle_message(const Address& source, const RelayMessage& message) {
+    launcher_source_ = source;
     silence_ = {};
     connect_error_.reset();
     is_launcher_lost_ = false;
@@ -119,7 +122,7 @@ class Relay {
   void handle_connect_error(ConnectError error) {
     connect_error_ = error;
     if (error != ConnectError::kRefused || launcher_exit_time_) return;
-    if (!is_local_address(bootstrap_.launcher_address) && !mesh_.has_peer_closed(bootstrap_.launcher_address)) return;
+    if (!is_local_address(bootstrap_.launcher_address) && !mesh_.has_peer_closed(launcher_source_)) return;
     launcher_exit_time_ = Clock::now();
     handle_launcher_exit();
   }
@@ -167,6 +170,7 @@ class Relay {
   EventLoop loop_;
   Listener listener_;
   Mesh mesh_;
+  Address launcher_source_;  // what the launcher advertises, which may have the wildcard host
   std::optional<RelayMessage> request_;
   std::optional<Address> rendezvous_address_;
   std::optional<AgentRelay> agent_relay_;

@@ -128,3 +128,31 @@ def test_sigterm_on_one_host_is_the_loss_of_its_node(join_job):
     os.kill(join_job.jobs[1].find_rank(1).parent_pid, signal.SIGTERM)
     signal_processes([join_job.jobs[1]], signal.SIGTERM)
     join_job.wait_for_output("restarting the job")
+
+
+def test_sigterm_on_two_spares_does_not_interrupt_a_job_of_one_node(join_job):
+    join_job.start_hosts(1, 2, MODEL)
+    join_job.wait_for_output("ready")
+    spares = [join_job.jobs[1], join_job.jobs[2]]
+    for process in [process for job in spares for process in job.list_processes() if process.name == "libra-agent"]:
+        os.kill(process.pid, signal.SIGTERM)
+    for job in spares:
+        job.wait()
+    send_signal_if_alive(join_job.jobs[0].process.pid, signal.SIGUSR1)
+    result = join_job.jobs[0].wait()
+    assert result.exit_status == 0, result
+
+
+def test_spare_does_not_replay_a_handled_user_signal(runner, tmp_path):
+    # A pending signal reaches a rank that does not call MPI_Init after 10 s.
+    script = """trap 'echo signalled $LIBRA_RESTART_COUNT' USR1; echo ready
+        [ $LIBRA_RESTART_COUNT = 0 ] && while :; do sleep 0.02; done
+        sleep 11; :"""
+    options = ["-n", 2, "--virtual-nodes", 2, "--spare-nodes", 1, "--checkpoint-dir", tmp_path / "checkpoints"]
+    job = runner.start_mpiexec(*options, "--grace-period", 1, "--failure-timeout", 30, "sh", "-c", script)
+    job.wait_for_output("ready", 2)
+    job.process.send_signal(signal.SIGUSR1)
+    job.wait_for_output("signalled 0", 2)
+    os.kill(job.find_rank(1).parent_pid, signal.SIGKILL)
+    result = job.wait()
+    assert (result.exit_status, result.stdout.count("ready"), result.stdout.count("signalled")) == (0, 4, 2), result

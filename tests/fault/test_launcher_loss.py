@@ -20,13 +20,23 @@ READ_AFTER_RESTART = f"[ $LIBRA_RESTART_COUNT = 0 ] && {{ {WAIT_FOR_START}; exit
 
 
 class RemoteJob:
-    def __init__(self, runner, directory, script, stdin):
+    def __init__(self, runner, directory, script, stdin, host_name=None):
         self.network = NamespaceNetwork(runner, 2)
         self.directory = directory
         self.log_path = directory / "checkpoints/node-0/output.log"
         launcher_pid, node_pid = self.network.host_pids
-        (directory / "remote_shell").write_text(f'exec nsenter --target {node_pid} --net --uts sh -c "$2"\n')
-        options = ["--ssh-command", "sh remote_shell", "--hosts", get_host_address(1), "--failure-timeout", 4]
+        (directory / "remote_shell").write_text(
+            f"export SSH_CONNECTION='{get_host_address(LAUNCHER_HOST)} 1 {get_host_address(1)} 22'\n"
+            f'exec nsenter --target {node_pid} --net --uts sh -c "$2"\n'
+        )
+        options = [
+            "--ssh-command",
+            "sh remote_shell",
+            "--hosts",
+            host_name or get_host_address(1),
+            "--failure-timeout",
+            4,
+        ]
         options += ["--restart-timeout", 2, "--grace-period", 1, "--checkpoint-dir", "checkpoints"]
         command = *self.network.create_prefix(launcher_pid), get_tool_path("mpiexec"), *options, "sh", "-c", script
         self.launcher = runner.start_command(*command, cwd=directory, stdin=stdin)
@@ -52,8 +62,10 @@ def test_job_that_does_not_read_its_open_input_outlives_the_launcher(runner, tmp
     assert "done\n" in log and log.endswith("exit status 0\n")
 
 
-def test_killed_launcher_ends_the_job_on_another_host(runner, tmp_path):
-    job = RemoteJob(runner, tmp_path, WAIT_FOR_START, subprocess.DEVNULL)
+@pytest.mark.parametrize("host_name", [None, "a" * 64], ids=["address", "alias"])
+def test_killed_launcher_ends_the_job_on_another_host(runner, tmp_path, host_name):
+    """With an alias, as under Slurm, the launcher advertises the wildcard host. This one is too long for DNS."""
+    job = RemoteJob(runner, tmp_path, WAIT_FOR_START, subprocess.DEVNULL, host_name)
     rank_pid = int(job.launcher.read_stdout().split()[1])
     job.launcher.process.kill()
     wait_until(lambda: read_process_info(rank_pid) is None, "the rank to be killed")

@@ -165,6 +165,17 @@ def test_paused_rank_under_srun_is_a_failure(runner, slurm, tmp_path):
     assert result.exit_status != 0 and "no heartbeat" in result.stderr
 
 
+def test_job_that_saves_when_slurm_cancels_it_stays_resumable(runner, slurm, tmp_path):
+    environment = {**slurm, "LIBRA_OPTIONS": f"--checkpoint-dir {tmp_path}/saves --resume-or-start"}
+    output_path = tmp_path / "output"
+    run_client(environment, "sbatch", "-N2", "-Jcancelled", f"-o{output_path}", f"--wrap=srun --mpi=pmi2 {MODEL}")
+    wait_until(lambda: output_path.exists() and "ready" in output_path.read_text(), "the ranks")
+    run_client(slurm, "scancel", "--name=cancelled")
+    wait_until(lambda: not run_client(slurm, "squeue", "--noheader", "--name=cancelled"), "the end of the job")
+    result = runner.run_command("srun", "--mpi=pmi2", "-N", 2, MODEL, environment=environment)
+    assert (result.exit_status, result.stdout.count("restored ")) == (0, 1), result
+
+
 def test_srun_returns_the_code_of_an_abort(runner, slurm):
     command = ["srun", "--mpi=pmi2", "-N", 2, "--ntasks-per-node", 2, SUPERVISED, "abort", 3]
     assert runner.run_command(*command, environment=slurm).exit_status == 42

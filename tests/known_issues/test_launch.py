@@ -1,13 +1,18 @@
 """Open bugs of the launcher."""
 
+import os
+import signal
 import socket
 import struct
 import subprocess
 import sys
+import tempfile
+from pathlib import Path
 
 import pytest
 
-from support.paths import get_tool_path
+from support.daemons import run_slurm
+from support.paths import get_program_path, get_tool_path
 from support.toolchain import run_checked
 
 
@@ -33,3 +38,28 @@ def test_a_repeated_poll_of_unavailable_input_ends_the_job(runner):
         script = "import select\nwhile not select.select([0], [], [], 0.1)[0]: pass"
         job = runner.start_mpiexec(sys.executable, "-c", script, stdin=stdin)
         assert "rank 0 reads stdin" in job.wait(timeout_s=5).stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only Slurm's own signals are not forwarded again")
+def test_a_signal_to_every_process_reaches_a_rank_once(runner):
+    script = "trap 'echo signalled' TERM; echo ready; while :; do sleep 0.02; done"
+    job = runner.start_mpiexec("--grace-period", 3, "sh", "-c", script)
+    job.wait_for_output("ready")
+    rank = job.find_rank(0)
+    os.kill(rank.pid, signal.SIGTERM)
+    job.wait_for_output("signalled")  # Two pending signals would merge.
+    os.kill(rank.parent_pid, signal.SIGTERM)
+    job.process.terminate()
+    assert job.wait().stdout.count("signalled") == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Slurm signals only the ranks, and its job keeps running")
+def test_sigterm_to_a_running_step_under_srun_is_an_interrupt(runner, tmp_path):
+    """What remains of slurm_sigterm_under_pmi_marks_job_finished, whose script passes."""
+    with tempfile.TemporaryDirectory() as directory, run_slurm(Path(directory)) as slurm:
+        environment = {**slurm, "LIBRA_OPTIONS": f"--checkpoint-dir {tmp_path}/saves"}
+        command = ["srun", "--mpi=pmi2", "-N", 2, "--job-name=model", get_program_path("save_on_signal")]
+        job = runner.start_command(*command, environment=environment)
+        job.wait_for_output("ready")
+        subprocess.run(["scancel", "--signal=TERM", "--name=model"], env={**os.environ, **slurm}, check=True)
+        assert job.wait().exit_status != 0
