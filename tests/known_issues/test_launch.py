@@ -63,3 +63,15 @@ def test_sigterm_to_a_running_step_under_srun_is_an_interrupt(runner, tmp_path):
         job.wait_for_output("ready")
         subprocess.run(["scancel", "--signal=TERM", "--name=model"], env={**os.environ, **slurm}, check=True)
         assert job.wait().exit_status != 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="these settings are ignored without a warning")
+@pytest.mark.parametrize("setting", ["btl_tcp_if_include", "PBS_NODEFILE"])
+def test_an_unsupported_site_setting_is_reported(runner, tmp_path, setting):
+    """What remains of known_k66_site_settings_ignored."""
+    (tmp_path / "nodes").write_text("localhost\nlocalhost\n")
+    is_pbs = setting == "PBS_NODEFILE"
+    environment = {"PBS_JOBID": "1", "PBS_NODEFILE": str(tmp_path / "nodes")} if is_pbs else {}
+    options = [] if is_pbs else ["--mca", setting, "missing0"]
+    result = runner.run_command(get_tool_path("mpiexec"), *options, "echo", "rank", environment=environment)
+    assert result.stderr or result.stdout.count("rank") == 2
