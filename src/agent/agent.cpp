@@ -30,7 +30,11 @@ class Agent : public MembershipHost {
         options_(std::move(options)),
         launcher_(loop_, std::move(launcher), std::bind_front(&Agent::handle_launcher_message, this),
                   [this] { is_launcher_closed_ = true; }),
-        heartbeat_timer_(loop_, kLauncherHeartbeatInterval, [this](Duration) { send_heartbeat(); }),
+        heartbeat_timer_(loop_, kLauncherHeartbeatInterval,
+                         [this](Duration) {
+                           send_heartbeat();
+                           check_for_free_descriptor();
+                         }),
         has_shared_stderr_(!options_.task_sockets.empty()),
         processes_(create_rank_processes(options_)),
         signal_scope_(loop_, job, options_.slot, options_.slurm_daemon_pid, processes_->signal_state,
@@ -115,6 +119,8 @@ class Agent : public MembershipHost {
       const std::string text =
           format_text("{}\nrestarting the job (restart {})", roster.restart_text, roster.restart_count);
       send_to_launcher(Diagnostic{text, roster.epoch});
+    } else {
+      send_to_launcher(StartNotice());
     }
     // The previous attempt may be on the call stack, so the event loop replaces it.
     post_attempt_command([this, roster, node_index] { create_attempt(roster, node_index); });
@@ -270,6 +276,18 @@ class Agent : public MembershipHost {
     if (launcher_.is_flushed()) send_to_launcher(AgentHeartbeat());
   }
 
+  // Connections are retried without an error, so the job would stall or lose this node without a reason.
+  void check_for_free_descriptor() {
+    if (has_reported_descriptor_limit_) return;
+    const FileDescriptor probe(::fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0));
+    if (probe || errno != EMFILE) return;
+    has_reported_descriptor_limit_ = true;
+    send_to_launcher(
+        Diagnostic{format_text("warning: the agent of --node-index {} ({}) has no free file descriptor and can make no "
+                               "connection; raise ulimit -Hn",
+                               options_.slot, get_host_name())});
+  }
+
   void handle_launcher_message(ByteView message) {
     std::visit([this](const auto& request) { handle_request(request); }, decode<LauncherMessage>(message));
   }
@@ -311,6 +329,7 @@ class Agent : public MembershipHost {
   bool is_standing_by_ = true;  // until the first attempt
   bool is_suspended_ = false;
   bool has_disk_failed_ = false;
+  bool has_reported_descriptor_limit_ = false;
   bool should_join_next_job_ = false;
   bool is_shutting_down_ = false;
   TimePoint first_attempt_time_ = TimePoint::max();

@@ -68,9 +68,14 @@ struct ArchiveSuccess {
   LIBRA_FIELDS()
 };
 
+// The job has formed. Sent by each node of the first attempt.
+struct StartNotice {
+  LIBRA_FIELDS()
+};
+
 // Only heartbeats and an OutputLoss follow the JobOutcome. The agent exits once its output is written.
 using AgentMessage = std::variant<AgentHeartbeat, Diagnostic, InputRequest, JobOutcome, CheckpointNotice, OutputLoss,
-                                  ArchiveFailure, ArchiveSuccess>;
+                                  ArchiveFailure, ArchiveSuccess, StartNotice>;
 
 struct InputReply {
   std::uint64_t epoch = 0;

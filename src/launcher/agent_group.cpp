@@ -84,6 +84,7 @@ void AgentGroup::handle_message(int agent_index, const AgentMessage& message) {
   if (const auto* request = std::get_if<InputRequest>(&message)) handlers_.on_input_request(agent_index, *request);
   if (const auto* loss = std::get_if<OutputLoss>(&message)) handlers_.on_output_loss(*loss);
   if (const auto* failure = std::get_if<ArchiveFailure>(&message)) agent.archive_error_text = failure->text;
+  has_job_started_ |= std::holds_alternative<StartNotice>(message);
   is_archived_ |= std::holds_alternative<ArchiveSuccess>(message);
   is_checkpoint_known_ |= std::holds_alternative<CheckpointNotice>(message);
   if (const auto* outcome = std::get_if<JobOutcome>(&message)) {
@@ -184,8 +185,12 @@ void AgentGroup::kill_agent(AgentState& agent) {
 
 void AgentGroup::check_for_end() {
   // The others would wait for the join timeout. A launcher with several agents is not in join mode, so none can rerun.
-  const auto has_failed_to_start = [this](const AgentState& agent) {
-    return agent.has_exited() && !agent.has_sent_message && agent.slot < job_.placement.get_node_count();
+  // An agent that has sent a message may have joined, and then the job starts without further delay.
+  const bool is_forming = !has_job_started_ && last_restart_epoch_ == 0 && !has_outcome_;
+  const auto has_failed_to_start = [&](const AgentState& agent) {
+    const bool has_missed_start =
+        !agent.has_sent_message || (is_forming && agent.silence > get_launcher_silence_timeout(job_));
+    return agent.has_exited() && has_missed_start && agent.slot < job_.placement.get_node_count();
   };
   if (loss_outcome_ && std::ranges::any_of(agents_, has_failed_to_start)) std::ranges::for_each(agents_, kill_agent);
   if (has_ended_ || !std::ranges::all_of(agents_, &AgentState::has_exited)) return;

@@ -89,6 +89,7 @@ class AgentGroup {
   Duration time_since_job_end_{};
   bool is_checkpoint_known_ = false;
   bool is_archived_ = false;
+  bool has_job_started_ = false;
 
   std::optional<JobOutcome> fallback_outcome_;  // from kill_agents
   std::optional<JobOutcome> loss_outcome_;      // of the first agent that was lost since the last restart
