@@ -5,7 +5,9 @@ Found by model testers at 24d291d. Cases: `descriptor_limit_1024_stalls_join_of_
 Nothing compared the hard limit with the job's size, and storage took `EMFILE` for a disk error.
 
 Sampled peaks of an agent with checkpoints were 37 descriptors for 1 rank, 277 for 41 ranks, and 149 as node 0 of 40 nodes. The launcher now refuses a hard limit below 32, plus
-two per other node, up to 32 links, and three to six per rank, and names the required value. Survivors take only as many ranks as fit the coordinator's limit. `EMFILE` and
+two per other node, up to 32 links, and three to six per rank (one less if stdout and stderr are one file), and names the required value. Survivors take only as many ranks as fit the coordinator's limit. `EMFILE` and
 `ENFILE` are no disk errors. The estimate is a lower bound: direct links and many-to-many traffic need more.
 
-Tests: the first three in `tests/fault/test_host_limits.py`.
+The first version charged two pipes also for merged output, and refused 384 ranks at a limit of 1,024, which had run (`descriptor_check_refuses_jobs_that_ran`, found by a model tester).
+
+Tests: the first four in `tests/fault/test_host_limits.py`.

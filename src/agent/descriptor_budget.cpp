@@ -22,27 +22,29 @@ std::int64_t count_shared_descriptors(const JobDescription& job) {
   return kBaseCount + 2 * std::int64_t{peer_count} + std::min(peer_count, kTypicalLinkCount);
 }
 
-// Two pipes and the control socket; the GroupKiller; the staging file and the state that the rank submits.
-std::int64_t count_descriptors_per_rank(const JobDescription& job) {
-  return 3 + (job.max_restarts > 0 ? 1 : 0) + (job.checkpoint_directory.empty() ? 0 : 2);
+// The output pipes and the control socket; the GroupKiller; the staging file and the state that the rank submits.
+std::int64_t count_descriptors_per_rank(const JobDescription& job, bool has_merged_output) {
+  return (has_merged_output ? 2 : 3) + (job.max_restarts > 0 ? 1 : 0) + (job.checkpoint_directory.empty() ? 0 : 2);
 }
 
 }  // namespace
 
-void check_descriptor_limit(const JobDescription& job) {
+void check_descriptor_limit(const JobDescription& job, bool has_merged_output) {
   int rank_count = 0;
   for (int index = 0; index < job.placement.get_node_count(); ++index)
     rank_count = std::max(rank_count, job.placement.get_local_rank_count(index));
-  if (rank_count <= count_affordable_ranks(job)) return;
-  throw_error(
-      ErrorClass::kArgument,
-      "the hard limit on file descriptors (ulimit -Hn) on {} is {}, but {} nodes of up to {} ranks need at least {}",
-      get_host_name(), read_descriptor_limit(), job.get_slot_count(), rank_count,
-      count_shared_descriptors(job) + rank_count * count_descriptors_per_rank(job));
+  if (rank_count <= count_affordable_ranks(job, has_merged_output)) return;
+  throw_error(ErrorClass::kArgument,
+              "the hard limit on file descriptors (ulimit -Hn) on {} is {}, but a job with up to {} ranks on {} needs "
+              "at least {}",
+              get_host_name(), read_descriptor_limit(), rank_count,
+              job.get_slot_count() == 1 ? "1 node" : format_text("each of {} nodes", job.get_slot_count()),
+              count_shared_descriptors(job) + rank_count * count_descriptors_per_rank(job, has_merged_output));
 }
 
-int count_affordable_ranks(const JobDescription& job) {
-  return static_cast<int>((read_descriptor_limit() - count_shared_descriptors(job)) / count_descriptors_per_rank(job));
+int count_affordable_ranks(const JobDescription& job, bool has_merged_output) {
+  return static_cast<int>((read_descriptor_limit() - count_shared_descriptors(job)) /
+                          count_descriptors_per_rank(job, has_merged_output));
 }
 
 }  // namespace libra

@@ -6,9 +6,9 @@
 namespace libra {
 
 // Throws an Error that names the required limit if that of this process is too low for the first attempt.
-void check_descriptor_limit(const JobDescription& job);
+void check_descriptor_limit(const JobDescription& job, bool has_merged_output);
 
 // The number of ranks that fit the limit of this process.
-int count_affordable_ranks(const JobDescription& job);
+int count_affordable_ranks(const JobDescription& job, bool has_merged_output);
 
 }  // namespace libra

@@ -9,6 +9,7 @@
 #include "agent/descriptor_budget.h"
 #include "agent/disk_probe.h"
 #include "base/checksum.h"
+#include "process/standard_output.h"
 #include "storage/host_scan.h"
 #include "storage/posix_disk.h"
 #include "transport/mailbox.h"
@@ -50,24 +51,25 @@ std::optional<std::uint64_t> compute_host_id() {
 JobOptions create_membership_options(const JobDescription& job, const AgentOptions& agent) {
   std::random_device entropy("/dev/urandom");
   const auto draw_number = [&] { return std::uniform_int_distribution<std::uint64_t>()(entropy); };
-  JobOptions options{.placement = job.placement,
-                     .spare_count = job.spare_count,
-                     .slot = agent.slot,
-                     .address = format_address(agent.endpoint.address),
-                     .host_name = get_host_name(),
-                     .host_id = compute_host_id().value_or(draw_number()),
-                     .command_digest = compute_command_digest(job),
-                     .parameter_digest = compute_parameter_digest(job),
-                     .max_restarts = job.max_restarts,
-                     .should_restart_on_survivors = job.should_restart_on_survivors,
-                     .max_local_rank_count = std::min(kMaxLocalRankCount, count_affordable_ranks(job)),
-                     .needs_all_nodes_at_end = !job.archive_directory.empty(),
-                     .can_hosts_rejoin = job.is_join_mode,
-                     .failure_timeout = convert_to_duration(job.failure_timeout_s),
-                     .grace_period = convert_to_duration(job.grace_period_s),
-                     .join_timeout = convert_to_duration(job.join_timeout_s),
-                     .restart_timeout = convert_to_duration(job.restart_timeout_s),
-                     .random_seed = draw_number()};
+  JobOptions options{
+      .placement = job.placement,
+      .spare_count = job.spare_count,
+      .slot = agent.slot,
+      .address = format_address(agent.endpoint.address),
+      .host_name = get_host_name(),
+      .host_id = compute_host_id().value_or(draw_number()),
+      .command_digest = compute_command_digest(job),
+      .parameter_digest = compute_parameter_digest(job),
+      .max_restarts = job.max_restarts,
+      .should_restart_on_survivors = job.should_restart_on_survivors,
+      .max_local_rank_count = std::min(kMaxLocalRankCount, count_affordable_ranks(job, is_output_merged())),
+      .needs_all_nodes_at_end = !job.archive_directory.empty(),
+      .can_hosts_rejoin = job.is_join_mode,
+      .failure_timeout = convert_to_duration(job.failure_timeout_s),
+      .grace_period = convert_to_duration(job.grace_period_s),
+      .join_timeout = convert_to_duration(job.join_timeout_s),
+      .restart_timeout = convert_to_duration(job.restart_timeout_s),
+      .random_seed = draw_number()};
   for (const Address& address : agent.rendezvous_addresses) {
     options.rendezvous_addresses.push_back(format_address(address));
   }

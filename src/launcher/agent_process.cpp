@@ -57,7 +57,7 @@ void set_up_agent_descriptors(const JobDescription& job, const AgentOptions& opt
 }  // namespace
 
 AgentHandle fork_agent(const JobDescription& job, AgentOptions options, bool has_merged_output) {
-  check_descriptor_limit(job);
+  check_descriptor_limit(job, has_merged_output);
   auto [launcher_end, agent_end] = create_duplex_pair();
   OutputPipes pipes = create_output_pipes(has_merged_output);
   const int slot = options.slot;

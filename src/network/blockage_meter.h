@@ -2,7 +2,8 @@
 // show that: they are small, and their connections are old.
 //
 // Time counts while no connection can be made, or while segments are in flight and the peer's kernel acknowledges no
-// new byte of the stream. It does not count for a peer that is slow to read, nor while this process is paused.
+// new byte of the stream on the current connection. It does not count for a peer that is slow to read, nor while this
+// process is paused.
 #pragma once
 
 #include <algorithm>
@@ -24,7 +25,11 @@ class BlockageMeter {
 
   explicit BlockageMeter(TimePoint now) : sample_time_(now) {}
 
-  void record_connection() { connection_time_ = {}; }
+  // The connection resends from `acknowledged_offset`, and the delivery of resent bytes is progress too.
+  void record_connection(std::uint64_t acknowledged_offset) {
+    connection_time_ = {};
+    delivered_offset_ = acknowledged_offset;
+  }
 
   void record_sample(TimePoint now, const Sample& sample) {
     const Duration elapsed = std::min(now - sample_time_, 2 * kSampleInterval);

@@ -33,8 +33,9 @@ MutableByteView Link::append_message(std::size_t byte_count) {
 void Link::adopt_connection(Connection connection) {
   const TimePoint now = Clock::now();
   connector_.reset();
-  if (blockage_meter_) blockage_meter_->record_connection();
+  if (blockage_meter_) measure_blockage(now);  // The old connection may have delivered since the last sample.
   if (protocol_.adopt_connection(connection.identity, connection.keys, now)) {
+    if (blockage_meter_) blockage_meter_->record_connection(protocol_.get_acknowledged_offset());
     close_connection();
     reserved_descriptor_.reset();
     socket_ = std::move(connection.socket);

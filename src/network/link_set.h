@@ -27,8 +27,12 @@ struct LinkSetConfig {
   std::vector<Address> node_addresses;  // The listener of each node, by node index.
   BlockageHandler on_blocked;           // May be empty.
 
+  // The program progresses without kControl and kDiskCheck, so their blockage is no failure.
   LinkSetConfig select_plane(Plane plane) const {
-    return {listener, {plane, channel.job_id, channel.epoch}, node_index, node_addresses, on_blocked};
+    LinkSetConfig config = *this;
+    config.channel.plane = plane;
+    if (plane == Plane::kControl || plane == Plane::kDiskCheck) config.on_blocked = nullptr;
+    return config;
   }
 };
 

@@ -1,6 +1,7 @@
 #include "process/process_tree.h"
 
 #include <sys/prctl.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -21,17 +22,36 @@ namespace {
 constexpr auto kKillTimeout = std::chrono::seconds(2);
 constexpr auto kReapInterval = std::chrono::microseconds(500);
 
-// A sleeping process has the last-listed state of its children.
-enum class TreeState : std::uint8_t { kSleeping, kStopped, kRunning };
+struct TreeLeaves {
+  std::vector<pid_t> stopped_pids;
+  std::vector<pid_t> sleeping_pids;
+};
 
-TreeState read_tree_state(pid_t pid) {
+// A sleeping process with children is taken to wait for them. Returns false if a process runs.
+bool collect_leaves(pid_t pid, TreeLeaves& leaves) {
   const char state = read_process_status(pid).state;
-  if (state == 'T' || ((state == 'S' || state == 'D') && is_process_frozen(pid))) return TreeState::kStopped;
-  if (state == 0 || state == 'Z') return TreeState::kSleeping;
-  if (state != 'S') return TreeState::kRunning;
-  TreeState tree_state = TreeState::kSleeping;
-  for (const pid_t child : read_children_files(pid)) tree_state = std::max(tree_state, read_tree_state(child));
-  return tree_state;
+  if (state == 'T' || ((state == 'S' || state == 'D') && is_process_frozen(pid))) {
+    leaves.stopped_pids.push_back(pid);
+    return true;
+  }
+  if (state == 0 || state == 'Z') return read_thread_statuses(pid).size() <= 1;
+  if (state != 'S') return false;
+  const std::vector<pid_t> children = read_children_files(pid);
+  if (children.empty()) leaves.sleeping_pids.push_back(pid);
+  return std::ranges::all_of(children, [&](pid_t child) { return collect_leaves(child, leaves); });
+}
+
+std::optional<std::pair<dev_t, ino_t>> read_pipe_id(pid_t pid, int descriptor) {
+  struct stat status {};
+  if (::stat(format_text("/proc/{}/fd/{}", pid, descriptor).c_str(), &status) < 0 || !S_ISFIFO(status.st_mode))
+    return std::nullopt;
+  return std::pair(status.st_dev, status.st_ino);
+}
+
+bool is_piped_to(pid_t writer_pid, pid_t reader_pid) {
+  const auto pipe_id = read_pipe_id(reader_pid, STDIN_FILENO);
+  return pipe_id &&
+         (pipe_id == read_pipe_id(writer_pid, STDOUT_FILENO) || pipe_id == read_pipe_id(writer_pid, STDERR_FILENO));
 }
 
 bool reap_until(pid_t pid, TimePoint deadline) {
@@ -71,7 +91,21 @@ std::vector<pid_t> list_descendants(pid_t pid) {
   return descendants;
 }
 
-bool is_process_stopped(pid_t pid) { return read_tree_state(pid) == TreeState::kStopped; }
+bool is_process_stopped(pid_t pid) {
+  TreeLeaves leaves;
+  if (!collect_leaves(pid, leaves) || leaves.stopped_pids.empty()) return false;
+  std::vector<pid_t> blocked_pids = std::move(leaves.stopped_pids);
+  for (std::size_t index = 0; index < blocked_pids.size(); ++index) {
+    const pid_t blocked_pid = blocked_pids[index];
+    const auto first_piped =
+        std::partition(leaves.sleeping_pids.begin(), leaves.sleeping_pids.end(), [&](pid_t sleeping_pid) {
+          return !is_piped_to(blocked_pid, sleeping_pid) && !is_piped_to(sleeping_pid, blocked_pid);
+        });
+    blocked_pids.insert(blocked_pids.end(), first_piped, leaves.sleeping_pids.end());
+    leaves.sleeping_pids.erase(first_piped, leaves.sleeping_pids.end());
+  }
+  return leaves.sleeping_pids.empty();
+}
 
 bool is_process_dumping_core(pid_t pid) {
   return std::ranges::any_of(read_thread_statuses(pid), &TaskStatus::is_dumping_core);

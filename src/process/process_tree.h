@@ -29,7 +29,7 @@ std::vector<pid_t> list_descendants(pid_t pid);
 std::vector<pid_t> list_children();
 
 // Returns whether a signal or a frozen cgroup has stopped the process or, as under a wrapper script, a descendant
-// while all others sleep. A process that a debugger holds does not count.
+// while all others sleep in a pipeline with it. A process that a debugger holds does not count.
 bool is_process_stopped(pid_t pid);
 
 // SIGKILL would truncate the core.

@@ -147,7 +147,8 @@ bool DirectRouter::try_close_links() {
 bool DirectRouter::try_create_links() {
   try {
     if (links_.load() == nullptr) {
-      links_ = new RankLinkSet(connection_, std::bind_front(&DirectRouter::handle_message, this));
+      links_ = new RankLinkSet(connection_, std::bind_front(&DirectRouter::handle_message, this),
+                               std::bind_front(&DirectRouter::has_link, this));
     }
   } catch (const std::exception&) {
     may_switch_ = false;

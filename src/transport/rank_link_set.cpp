@@ -15,13 +15,16 @@ constexpr std::size_t kReadWindowSize = get_frame_size(sizeof(PacketHeader) + kM
 
 }  // namespace
 
-RankLinkSet::RankLinkSet(AgentConnection& connection, LinkSet::MessageHandler handler)
+RankLinkSet::RankLinkSet(AgentConnection& connection, LinkSet::MessageHandler handler,
+                         std::function<bool(int peer_rank)> is_link_in_use)
     : status_(connection.get_status()),
       doorbell_(connection.get_segment().get_doorbell(connection.get_local_index())),
       broker_(connection, loop_,
               [this](int peer_rank) { return links_.contains(peer_rank) ? &links_.at(peer_rank) : nullptr; }),
       context_{loop_, std::bind_front(&BrokerClient::create_connector, &broker_), std::move(handler), kReadWindowSize} {
-  context_.on_blocked = std::bind_front(&BrokerClient::report_blockage, &broker_);
+  context_.on_blocked = [this, is_link_in_use = std::move(is_link_in_use)](int peer_rank, Duration blocked_time) {
+    if (is_link_in_use(peer_rank)) broker_.report_blockage(peer_rank, blocked_time);
+  };
   start_library_thread([this] { run_thread(); });
 }
 

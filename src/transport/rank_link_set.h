@@ -21,7 +21,9 @@ class RankLinkSet {
 
   // `handler` runs on either thread, with the lock. The object must live until the process exits. Throws if the process
   // is out of descriptors or threads.
-  RankLinkSet(AgentConnection& connection, LinkSet::MessageHandler handler);
+  // The blockage of a link is reported only while `is_link_in_use`: until then its packets go through the agent.
+  RankLinkSet(AgentConnection& connection, LinkSet::MessageHandler handler,
+              std::function<bool(int peer_rank)> is_link_in_use);
 
   Lock acquire_lock() { return Lock(mutex_); }
 

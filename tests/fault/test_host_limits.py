@@ -33,6 +33,12 @@ def test_a_descriptor_limit_that_no_save_fits_is_refused_at_the_start(checkpoint
     assert (result.stdout, "ulimit -Hn" in result.stderr) == ("", True), result
 
 
+def test_ranks_with_merged_output_are_charged_one_pipe(runner):
+    command = ["sh", "-c", 'exec "$@" 2>&1', "sh", get_tool_path("mpiexec"), "-n", 80, "echo", "started"]
+    result = runner.run_command(*limit_descriptors(256), *command)
+    assert (result.exit_status, result.stdout) == (0, "started\n" * 80)
+
+
 def test_survivors_take_no_more_ranks_than_fit_their_descriptors(checkpoint_client, runner, tmp_path):
     client = replace(checkpoint_client, rank_count=48, node_count=2, byte_count=1000)
     job = runner.start_command(*limit_descriptors(256), *client.create_command("restore save=1 gate=1"), cwd=tmp_path)

@@ -4,6 +4,7 @@ import os
 import shutil
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -27,9 +28,18 @@ def test_pthread_exit_before_finalize_is_a_failure(runner):
     assert "rank 1 failed: exited with status 0 without MPI_Finalize" in result.stderr
 
 
-def test_a_stopped_program_in_a_pipeline_is_named(runner):
-    result = runner.run_mpiexec("-n", 2, "--failure-timeout", 2, "sh", "-c", f"{SUPERVISED} early_stop 1 | cat")
+@pytest.mark.parametrize("pipeline", ["{} | cat", "yes | {} | cat | cat"])
+def test_a_stopped_program_in_a_pipeline_is_named(runner, pipeline):
+    script = pipeline.format(f"{SUPERVISED} early_stop 1")
+    result = runner.run_mpiexec("-n", 2, "--failure-timeout", 2, "sh", "-c", script)
     assert_survivor_errors(result.stdout, [0], "rank 1 failed: no heartbeat")
+
+
+@pytest.mark.parametrize("command", ["sleep 4", "sleep 4 | cat"])
+def test_a_stopped_helper_does_not_fail_a_sleeping_rank(runner, command):
+    script = f"sleep 1000 & kill -STOP $!; {command}; kill -KILL $!"
+    result = runner.run_mpiexec("-n", 1, "--failure-timeout", 2, "sh", "-c", script)
+    assert result.exit_status == 0, result.stderr
 
 
 def test_a_crash_under_a_lingering_wrapper_is_reported_without_the_failure_timeout(runner):
@@ -76,6 +86,7 @@ def test_suspending_every_host_in_join_mode_is_no_failure(join_job, tmp_path):
     for job in join_job.jobs.values():
         job.process.send_signal(signal.SIGTSTP)
     wait_until(lambda: list_states() == {"T"}, "the launchers, the agents and the ranks to stop")
+    time.sleep(11)  # past the default --failure-timeout
     (tmp_path / "stop").touch()
     for job in join_job.jobs.values():
         job.process.send_signal(signal.SIGCONT)

@@ -8,6 +8,7 @@ import pytest
 from support.freezer import check_frozen_rank_without_cgroup_files
 from support.paths import get_program_path, is_sanitized_build
 from support.supervised import SUPERVISED
+from support.waiting import wait_until
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="in cgroup v1 only the cgroup files show a frozen sleep")
@@ -22,6 +23,8 @@ def test_a_rank_that_lowers_its_hard_descriptor_limit_survives_a_reset(runner):
     """K31"""
     options = ["-n", 2, "--virtual-nodes", 2, "--network", "direct"]
     result = runner.run_mpiexec(*options, get_program_path("direct_links"), "lowered_descriptor_limit", "reset")
+    if result.exit_status != 0 and "has no free file descriptor" not in result.stderr:
+        pytest.fail(f"the job failed for another reason: {result.stderr}")
     assert result.exit_status == 0
 
 
@@ -33,3 +36,13 @@ def test_a_rank_that_ends_at_an_interrupt_is_an_error_on_other_nodes(runner, tmp
     job.wait_for_output("ready", 2)
     os.kill(job.process.pid, signal.SIGTERM)
     assert "error on 0" in job.wait().stdout
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it looks like a stopped helper beside a sleeping program"
+)
+def test_a_program_stopped_before_init_beside_a_sleeping_helper_is_named(runner):
+    """The remainder of pipeline_wrapper_paused_rank_never_reported"""
+    script = f"sleep 1000 & {SUPERVISED} early_stop 0"
+    job = runner.start_mpiexec("-n", 1, "--failure-timeout", 1, "--grace-period", 0, "sh", "-c", script)
+    wait_until(lambda: job.process.poll() is not None, "the job to end", timeout_s=5)

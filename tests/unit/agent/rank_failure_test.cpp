@@ -80,20 +80,26 @@ TEST(RankFailure, NoRankStartsWhileTheJobIsSuspended) {
   while (node.processes.sockets.empty()) node.loop.run_once();
 }
 
-// The pause begins just after one observation and ends just before another. A late observation only lengthens it.
+// The pause begins just after one observation and ends just before another. Late observations lengthen it, so that it
+// is reported before it ends; such a trial is repeated.
 TEST(RankFailure, APauseThatEndsJustAfterTheTimeoutIsReported) {
   constexpr int kSilentObservationCount = 24;  // of 25 per timeout
-  Node node(1, 0.5);
-  node.start_ranks();
-  RankStatus& status = node.segment->get_rank_status(0);
-  status.phase = RankPhase::kRunning;
-  for (int count = 0; count < kSilentObservationCount && node.causes.empty(); ++count) node.loop.run_once();
-  for (int count = 0; count < 3 && node.causes.empty(); ++count) {
-    ++status.heartbeat_count;
-    node.loop.run_once();
+  constexpr int kMaxTrialCount = 10;
+  for (int trial = 0; trial < kMaxTrialCount; ++trial) {
+    Node node(1, 0.5);
+    node.start_ranks();
+    RankStatus& status = node.segment->get_rank_status(0);
+    status.phase = RankPhase::kRunning;
+    for (int count = 0; count < kSilentObservationCount && node.causes.empty(); ++count) node.loop.run_once();
+    const bool is_reported_early = !node.causes.empty();
+    for (int count = 0; count < 3 && node.causes.empty(); ++count) {
+      ++status.heartbeat_count;
+      node.loop.run_once();
+    }
+    ASSERT_EQ(node.causes.size(), 1);
+    EXPECT_THAT(node.causes.front().text, testing::HasSubstr("rank 0 failed: no heartbeat"));
+    if (!is_reported_early) break;
   }
-  ASSERT_EQ(node.causes.size(), 1);
-  EXPECT_THAT(node.causes.front().text, testing::HasSubstr("rank 0 failed: no heartbeat"));
 }
 
 }  // namespace

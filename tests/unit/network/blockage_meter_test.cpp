@@ -4,6 +4,8 @@
 
 #include <functional>
 
+#include "network/link_set.h"
+
 namespace libra {
 namespace {
 
@@ -20,7 +22,7 @@ Duration measure_blockage(const std::function<BlockageMeter::Sample(BlockageMete
 TEST(BlockageMeter, CountsTimeWithoutAConnectionOrWithLostSegments) {
   EXPECT_EQ(measure_blockage([](auto&, int) { return BlockageMeter::Sample{.is_connecting = true}; }), 20s);
   EXPECT_GE(measure_blockage([](auto& meter, int index) {
-              meter.record_connection();
+              meter.record_connection(0);
               return BlockageMeter::Sample{.has_segments_in_flight = index != 20};
             }),
             18s);
@@ -29,16 +31,32 @@ TEST(BlockageMeter, CountsTimeWithoutAConnectionOrWithLostSegments) {
 TEST(BlockageMeter, IgnoresASlowNetworkAndASlowPeer) {
   EXPECT_EQ(measure_blockage([](auto&, int index) { return BlockageMeter::Sample{index + 1U, true, true}; }), 0s);
   EXPECT_LE(measure_blockage([](auto& meter, int index) {
-              meter.record_connection();
+              meter.record_connection(0);
               return BlockageMeter::Sample{0, index % 4 == 0, true};
             }),
             BlockageMeter::kSampleInterval);
+}
+
+TEST(BlockageMeter, CountsTheDeliveryOfResentBytesAsProgress) {
+  constexpr int kSamplesPerConnection = 4;
+  EXPECT_LE(measure_blockage([](auto& meter, int index) {
+              if (index % kSamplesPerConnection == 0) meter.record_connection(0);
+              return BlockageMeter::Sample{index == 0 ? 100'000U : 1448U, true, false};
+            }),
+            kSamplesPerConnection * BlockageMeter::kSampleInterval);
 }
 
 TEST(BlockageMeter, IgnoresAPauseOfItsProcess) {
   BlockageMeter meter{TimePoint()};
   meter.record_sample(TimePoint(1h), {.is_connecting = true});
   EXPECT_LE(meter.get_blocked_time(), 1s);
+}
+
+TEST(BlockageMeter, ReportsOnlyThePlanesThatTheProgramNeeds) {
+  const LinkSetConfig config{.on_blocked = [](int /*peer_index*/, Duration /*blocked_time*/) {}};
+  for (const Plane plane : {Plane::kData, Plane::kStorage, Plane::kDirect})
+    EXPECT_TRUE(config.select_plane(plane).on_blocked);
+  for (const Plane plane : {Plane::kControl, Plane::kDiskCheck}) EXPECT_FALSE(config.select_plane(plane).on_blocked);
 }
 
 }  // namespace

@@ -1,0 +1,24 @@
+// Usage: late_traffic START_FILE SECONDS
+// Sends too few messages for a direct link until START_FILE exists, and then communicates for SECONDS.
+#include <mpi.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <unistd.h>
+
+int main(int argc, char** argv) {
+  MPI_Init(&argc, &argv);
+  int rank = 0;
+  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  MPI_Barrier(MPI_COMM_WORLD);
+  puts("ready");
+  fflush(stdout);
+  while (access(argv[1], F_OK) != 0) usleep(10000);
+  const double end_time = MPI_Wtime() + strtod(argv[2], NULL);
+  if (rank == 0) sleep(3);  // The wait of the other ranks starts the deadlock detector.
+  for (int is_done = 0; !is_done; usleep(10000)) {
+    is_done = MPI_Wtime() > end_time;
+    MPI_Allreduce(MPI_IN_PLACE, &is_done, 1, MPI_INT, MPI_LOR, MPI_COMM_WORLD);
+  }
+  MPI_Finalize();
+  return 0;
+}
