@@ -73,13 +73,14 @@ static void run_wide_wait(void) {
 static void run_started_and_missing_member(void) {
   MPI_Comm group = MPI_COMM_NULL;
   MPI_Comm_split(MPI_COMM_WORLD, rank / 4, rank, &group);
-  MPI_Comm_set_errhandler(group, rank < 4 ? MPI_ERRORS_ARE_FATAL : MPI_ERRORS_RETURN);
+  if (rank >= 4) MPI_Comm_set_errhandler(group, MPI_ERRORS_RETURN);
   int sum = 0;
   MPI_Request request = MPI_REQUEST_NULL;
   if (rank == 0) wait_for_release();
   if (rank != 4 && rank != 7) MPI_Iallreduce(&rank, &sum, 1, MPI_INT, MPI_SUM, group, &request);
   if (rank % 4 == 3) receive_from(1, group);
-  MPI_Wait(&request, MPI_STATUS_IGNORE);
+  // A wait for MPI_REQUEST_NULL would repeat rank 7's error, outside the group and so fatally.
+  if (request != MPI_REQUEST_NULL) MPI_Wait(&request, MPI_STATUS_IGNORE);
   if (rank == 1) MPI_Send(&rank, 1, MPI_INT, 3, 0, group);
   if (rank < 4) printf("sum %d\n", sum);
   fflush(stdout);
