@@ -11,3 +11,6 @@ Found by a model reviewer: `r-fortran/old_fortran_binary_dies_at_first_nonblocki
 **Test.** `test_binary_that_imports_a_removed_symbol_is_refused_at_its_start`.
 
 **Cost.** `MPI_Init` searches the dynamic string tables in memory; not measured. A library that `dlopen` loads later with `RTLD_LAZY` is not checked.
+
+A later model tester found that a weak reference, as a profiling layer may have, refused a fresh C program (`weak_reference_refuses_c_program`). Weak symbols no longer count.
+Test: `test_weak_reference_to_a_removed_symbol_is_accepted`.

@@ -22,3 +22,6 @@ the first 256 calls that return with pending output, and then at doubling interv
 `r-messages/waits_for_completed_sends_postpone_progress_thread`.
 
 **Cost.** One store per poll, and about 300 exit handlers at most. Once exit has begun, sends advance only within calls.
+
+A later model tester found that a fault in the thread killed the rank, since the thread blocked every signal (`progress_thread_bypasses_sigsegv_handler`). It now accepts `SIGSEGV` and `SIGBUS`,
+and counts as being inside a call, so a handler may exit or abort. Test: `test_messages_arrive[fault_in_thread]`.

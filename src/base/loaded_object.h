@@ -37,7 +37,7 @@ class LoadedObject {
   bool is_stripped() const;
   // Whether the name of a dynamic symbol may end in `suffix`. Unlike list_imported_symbols, this opens no file.
   bool may_have_symbol_suffix(std::string_view suffix) const;
-  std::vector<std::string_view> list_imported_symbols() const;
+  std::vector<std::string_view> list_imported_symbols(bool should_include_weak = true) const;
 
   // Runs the functions that the loader would run at exit.
   void run_destructors() const;

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <csignal>
 #include <cstdlib>
 #include <mutex>
 #include <thread>
@@ -99,6 +100,12 @@ void BackgroundProgress::enable_thread() {
 
 void BackgroundProgress::run_thread() {
   ::pthread_setname_np(::pthread_self(), "libra-progress");
+  // A fault in the program's buffers runs its handler here, whose calls must not wait for this thread's own poll.
+  caller_.depth = 1;
+  sigset_t fault_signals;
+  ::sigemptyset(&fault_signals);
+  for (const int signal_number : {SIGSEGV, SIGBUS}) ::sigaddset(&fault_signals, signal_number);
+  ::pthread_sigmask(SIG_UNBLOCK, &fault_signals, nullptr);
   for (Duration interval = kMaxPollInterval;;) {
     const std::uint64_t update_count = state_.load() / kUpdateUnit;
     std::this_thread::sleep_for(interval);

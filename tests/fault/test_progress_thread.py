@@ -12,7 +12,8 @@ def run_scenario(runner, tmp_path, scenario):
 
 
 @pytest.mark.parametrize(
-    "scenario", ["completed_waits", "fork", "protected_pages", pytest.param("longjmp", marks=leaks_memory)]
+    "scenario",
+    ["completed_waits", "fork", "protected_pages", "fault_in_thread", pytest.param("longjmp", marks=leaks_memory)],
 )
 def test_messages_arrive(runner, tmp_path, scenario):
     result = run_scenario(runner, tmp_path, scenario)

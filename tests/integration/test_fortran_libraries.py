@@ -121,3 +121,13 @@ end
     assert (
         f"the executable calls {symbol}, a Fortran procedure of an earlier release of Libra; rebuild" in result.stderr
     )
+
+
+def test_weak_reference_to_a_removed_symbol_is_accepted(runner, tmp_path):
+    (tmp_path / "program.c").write_text("""
+#include <mpi.h>
+__attribute__((weak)) void PMPI_Isend_f08ts(void);
+int main(void) { return MPI_Init(0, 0) || PMPI_Isend_f08ts != 0 || MPI_Finalize(); }
+""")
+    run_checked(runner, get_tool_path("mpicc"), "-fPIC", "program.c", "-o", "program", cwd=tmp_path)
+    run_checked(runner, tmp_path / "program")

@@ -126,6 +126,28 @@ void receive_into_protected_pages() {
   require(buffer[kByteCount - 1] == 1, "the message arrives");
 }
 
+// The pending send lets the progress thread of this rank deliver the receive.
+void receive_into_protected_pages_outside_mpi() {
+  static const std::string kPayload(kByteCount, 0);
+  std::signal(SIGSEGV, [](int) { ::mprotect(buffer, kByteCount, PROT_READ | PROT_WRITE); });
+  ::mprotect(buffer, kByteCount, PROT_READ);
+  MPI_Request receive = MPI_REQUEST_NULL;
+  MPI_Irecv(buffer, 1, MPI_BYTE, 1, 0, MPI_COMM_WORLD, &receive);
+  MPI_Issend(kPayload.data(), kByteCount, MPI_BYTE, 1, 0, MPI_COMM_WORLD, &request);
+  create_file();
+  for (const volatile char* first_byte = buffer; *first_byte == 0;) ::usleep(1000);
+  MPI_Wait(&receive, MPI_STATUS_IGNORE);
+  MPI_Send(nullptr, 0, MPI_BYTE, 1, 1, MPI_COMM_WORLD);
+}
+
+void send_byte_after_file() {
+  wait_for_file();
+  const char byte = 1;
+  MPI_Send(&byte, 1, MPI_BYTE, 0, 0, MPI_COMM_WORLD);
+  MPI_Recv(nullptr, 0, MPI_BYTE, 0, 1, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+  receive_message();
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
@@ -135,6 +157,7 @@ int main(int argc, char** argv) {
       {"exit", {send_and_exit<false>, receive_after_file}},
       {"exit_with_late_handler", {send_and_exit<true>, receive_after_file}},
       {"fork", {send_and_fork, receive_all_then_create_file}},
+      {"fault_in_thread", {receive_into_protected_pages_outside_mpi, send_byte_after_file}},
       {"protected_pages", {send_staged_message, receive_into_protected_pages}}};
   const std::string scenario = argv[1];
   file_path = argv[2];
