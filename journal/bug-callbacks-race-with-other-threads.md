@@ -16,7 +16,7 @@ holds references. Error handlers, the query and free callbacks and the operation
 
 **Tests.** `tests/mpi/threads/concurrent_callback_test.cpp`. That of `MPI_Reduce_local` needs AddressSanitizer to fail.
 
-**Cases.** `r-messages/concurrent_set_attr_deletes_value_twice`.
+**Cases.** `concurrent_set_attr_deletes_value_twice`.
 
 **Cost.** An allocation per attribute. A deferred delete callback runs after the deleting call has returned, and its error goes to
 the copying call.

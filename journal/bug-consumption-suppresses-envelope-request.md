@@ -11,7 +11,7 @@ never repay an overdraft. A receiver that takes one old message per second would
 
 **Tests.** `StalledSendTest.MessagesOfCollectivesDoNotSuppressTheRequestForAHeldEnvelope`.
 
-**Cases.** `r-messages/reductions_suppress_request_for_held_envelope`.
+**Cases.** `reductions_suppress_request_for_held_envelope`.
 
 **Cost.** Such a message may be 6 s late. A receiver that needs longer than that for the earlier messages, with a receive for a
 held one stalled, now gets all held envelopes, beyond its memory bound.

@@ -6,7 +6,7 @@ Found at 24d291d by a model tester of the clients: `fortran/assignment_from_cshi
 
 **Fix.** Fortran programs link with `--wrap=free`. The library learns of each block that the program's own code frees, and a save or restore
 of a region in such a block fails with `MPI_ERR_BUFFER` and names the remedies. This also covers a `DEALLOCATE`.
-An assignment of another size calls `realloc`, which a model reviewer showed to have the same effect (`r-fortran/assignment_with_realloc_saves_freed_memory`).
+An assignment of another size calls `realloc`, which a model reviewer showed to have the same effect (`assignment_with_realloc_saves_freed_memory`).
 It is wrapped too: a region counts as freed if its block moves or no longer contains all of it.
 
 **Why not follow the array.** gfortran passes a temporary copy of the descriptor, so the library never knows where the new address is stored.

@@ -1,6 +1,6 @@
 # A Fortran binary of an earlier release died at its first nonblocking call
 
-Found by a model reviewer: `r-fortran/old_fortran_binary_dies_at_first_nonblocking_call`.
+Found by a model reviewer: `old_fortran_binary_dies_at_first_nonblocking_call`.
 
 **Cause.** The `BIND(C)` entry points of f333647 and 24d291d are gone under the same soname, and the loader binds lazily.
 

@@ -7,4 +7,4 @@ Found at 24d291d by a model tester of the clients: `fortran/collective_overruns_
 **Fix.** `SectionBounds` gets the extent that each call accesses. Only noncontiguous sections pay for it. **Test.** `tests/mpi/fortran/section_bounds_test.f90`.
 
 The first version also checked the blocks of `MPI_PROC_NULL` neighbours, which no call accesses. A model reviewer found that:
-`r-fortran/neighbor_section_checks_block_of_proc_null`, `test_block_of_a_null_neighbor_may_lie_outside_a_section`.
+`neighbor_section_checks_block_of_proc_null`, `test_block_of_a_null_neighbor_may_lie_outside_a_section`.

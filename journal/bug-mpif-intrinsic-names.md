@@ -1,6 +1,6 @@
 # mpif.h did not compile beside a variable named dim, abs or kind
 
-Found by a model reviewer: `r-fortran/mpif_breaks_variable_named_dim`. `dim` and `abs` were a regression since 24d291d, `kind` since f333647.
+Found by a model reviewer: `mpif_breaks_variable_named_dim`. `dim` and `abs` were a regression since 24d291d, `kind` since f333647.
 
 **Cause.** The checks of the kinds called those intrinsics in the scope of the program.
 

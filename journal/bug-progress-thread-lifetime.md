@@ -18,8 +18,8 @@ the first 256 calls that return with pending output, and then at doubling interv
 
 **Tests.** `tests/fault/test_progress_thread.py`.
 
-**Cases.** `r-messages/forked_child_hangs_on_lock_of_progress_thread`, `r-messages/progress_thread_crashes_exiting_rank`,
-`r-messages/waits_for_completed_sends_postpone_progress_thread`.
+**Cases.** `forked_child_hangs_on_lock_of_progress_thread`, `progress_thread_crashes_exiting_rank`,
+`waits_for_completed_sends_postpone_progress_thread`.
 
 **Cost.** One store per poll, and about 300 exit handlers at most. Once exit has begun, sends advance only within calls.
 

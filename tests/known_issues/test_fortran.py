@@ -143,7 +143,7 @@ end subroutine"""
 
 @expect_failure("gfortran does not pack an associate name for a dummy argument without a descriptor")
 def test_strided_associate_name_in_a_blocking_call_is_noticed(project):
-    """r-fortran/associate_row_sends_wrong_elements"""
+    """associate_row_sends_wrong_elements"""
     statements = """
 grid(1, :) = [7, 8]
 associate(row => grid(1, :))
@@ -177,7 +177,7 @@ def test_pointer_to_components_works_with_mpi_f08(project):
     ids=["component", "contiguous_sibling", "assumed_rank"],
 )
 def test_nonblocking_receive_into_a_variable_works(project, statements):
-    """r-fortran/contiguous_array_refused_as_temporary"""
+    """contiguous_array_refused_as_temporary"""
     declarations = f"""use mpi_f08
 {CELL_TYPE}
 type model_state
@@ -242,7 +242,7 @@ def test_nonblocking_procedure_compiles_as_with_an_implicit_interface(project, d
 
 @expect_failure("FindMPI keeps only the options -f, -D and -I")
 def test_cmake_finds_the_vectorization_parameter(runner, tmp_path):
-    """r-fortran/cmake_drops_vectorization_parameter"""
+    """cmake_drops_vectorization_parameter"""
     if not shutil.which("cmake"):
         pytest.skip("cmake is not installed")
     text = "cmake_minimum_required(VERSION 3.22)\nproject(Example Fortran)\nfind_package(MPI REQUIRED)\n"
@@ -339,7 +339,7 @@ int main(int argc, char** argv) {
 
 @expect_failure("only MPI_Init checks the imports")
 def test_library_with_a_removed_symbol_is_refused_when_it_is_loaded_after_initialization(runner, tmp_path):
-    """The rest of r-fortran/old_fortran_binary_dies_at_first_nonblocking_call"""
+    """The rest of old_fortran_binary_dies_at_first_nonblocking_call"""
     (tmp_path / "old.c").write_text("void mpi_isend_cfi_(void);\nvoid start_send(void) { mpi_isend_cfi_(); }\n")
     (tmp_path / "main.c").write_text("""
 #include <dlfcn.h>

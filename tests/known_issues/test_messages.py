@@ -33,7 +33,7 @@ def test_broadcast_with_two_roots_gives_equal_results_or_an_error(runner):
 @pytest.mark.skipif(is_sanitized_build(), reason="sanitizers report the crash")
 @mark_open_bug("the progress thread polls during the exit handlers that were registered after its own")
 def test_exit_handler_registered_after_a_pending_send_may_free_its_buffer(runner, tmp_path):
-    """r-messages/progress_thread_crashes_exiting_rank, for a handler that is registered after the send"""
+    """progress_thread_crashes_exiting_rank, for a handler that is registered after the send"""
     arguments = (get_program_path("progress_thread"), "exit_with_late_handler", tmp_path / "flag")
     assert runner.run_mpiexec("-n", 2, *arguments, timeout_s=120).exit_status == 5
 
