@@ -19,3 +19,6 @@ spare that hears no node exits if a process with a foreign command answers for o
 
 **Open.** Both bugs remain where nothing tells the jobs apart: a late process if the next job has another directory or none, and the
 spare if that job also has the same command (`tests/known_issues/test_membership.py`).
+
+**Open.** A later model tester found that this also refuses a new host that keeps the old command while another host changes its own (`new_host_refused_as_late_process`). The two cannot be told apart, and
+admitting both brings back the wrong result. Expected to fail: `test_a_new_host_may_keep_the_command_that_another_changes`.

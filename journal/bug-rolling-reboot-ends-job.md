@@ -12,3 +12,7 @@ timeouts. Spares are required too, since the old job could be running on them al
 **Tests.** `RollingReboot.*` in the membership simulation.
 
 **Cost.** Such a job continues 25 s after its last agent died.
+
+**Open.** A later model tester found two forms that remain, and that 24d291d passed (`rolling_reboot_with_dead_spare_ends_job`): a spare is dead, or 2.5 failure timeouts exceed `--join-timeout`. No data is lost, and
+running the commands again resumes. The lease wait stays, since two live attempts are worse. Not attempted yet: skip absent spares that are too few for a quorum, and extend the join timeout by the wait.
+Expected to fail: `test_a_rolling_reboot_needs_no_dead_spare`.

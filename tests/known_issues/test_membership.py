@@ -41,3 +41,15 @@ def test_a_spare_that_missed_the_end_makes_room_for_the_same_command(runner):
 def test_a_late_rerun_is_refused_without_the_record_of_the_end(runner):
     """late_process_of_previous_job_runs_in_next_job, if the next job has another --checkpoint-dir or none."""
     run_scenario(runner, "ALateRerunIsRefusedWithoutTheRecordOfTheEnd", "attempts.empty()")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the old job could be running on its spares alone")
+def test_a_rolling_reboot_needs_no_dead_spare(runner):
+    """rolling_reboot_with_dead_spare_ends_job"""
+    run_scenario(runner, "HostsStartANewJobWithoutADeadSpare", "has had no contact with its job")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new host looks like a late process of the past job")
+def test_a_new_host_may_keep_the_command_that_another_changes(runner):
+    """new_host_refused_as_late_process"""
+    run_scenario(runner, "ANewHostMayKeepTheCommandThatAnotherChanges", "a job that has ended")

@@ -131,6 +131,16 @@ TEST_F(JobBoundary, HostsThatSawTheEndMayDifferInTheirNextCommands) {
   for (int host = 0; host < 3; ++host) expect_new_job(host);
 }
 
+TEST_F(JobBoundary, DISABLED_ANewHostMayKeepTheCommandThatAnotherChanges) {
+  Cluster& cluster = start_job({.node_count = 3, .work_time = 8s});
+  cluster.run_to_end();
+  cluster.get_disk(2).restore({});
+  start_other_command(0);
+  for (const int host : {1, 2}) cluster.start_agent(host, host);
+  cluster.run_to_end();
+  expect_new_job(2);
+}
+
 // The next job has another directory, so no record tells the spare of the end.
 class MissedJobEnd : public JobBoundary {
  protected:
@@ -170,8 +180,12 @@ TEST_F(JobBoundary, DISABLED_ALateRerunIsRefusedWithoutTheRecordOfTheEnd) {
 
 class RollingReboot : public JobBoundary {
  protected:
-  void reboot_hosts(const std::vector<int>& hosts, bool can_resume) {
-    Cluster& cluster = start_job({.node_count = 3, .rendezvous_count = 2, .can_join_next_job = can_resume});
+  void reboot_hosts(const std::vector<int>& hosts, bool can_resume, bool has_dead_spare = false) {
+    Cluster& cluster = start_job({.node_count = 3,
+                                  .spare_count = has_dead_spare ? 1 : 0,
+                                  .rendezvous_count = 2,
+                                  .can_join_next_job = can_resume});
+    if (has_dead_spare) cluster.cut_power(3);
     for (const int host : hosts) {
       cluster.cut_power(host);
       cluster.start_agent(host, host);
@@ -186,6 +200,11 @@ TEST_F(RollingReboot, HostsThatCanResumeStartANewJob) {
     reboot_hosts(hosts, true);
     for (const int host : hosts) expect_new_job(host);
   }
+}
+
+TEST_F(RollingReboot, DISABLED_HostsStartANewJobWithoutADeadSpare) {
+  reboot_hosts({0, 1, 2}, true, true);
+  expect_new_job(0);
 }
 
 TEST_F(RollingReboot, HostsThatCannotResumeStartNoJob) {
