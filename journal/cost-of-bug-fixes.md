@@ -1,0 +1,20 @@
+# What the fixes cost the message path
+
+24d291d against d2fb36e on an otherwise unused 32-core virtual machine, five alternating runs; median and range. The halo figures are the mean µs per step of
+`mpi_benchmark halo:small halo:juno --seconds 1`.
+
+| Layout | Faces | 24d291d | d2fb36e |
+|---|---|---|---|
+| 8 ranks | small | 6.1 (5.6–6.7) | 5.9 (5.6–6.7) |
+| 8 ranks | juno | 179 (160–245) | 163 (159–210) |
+| 32 ranks | small | 13.7 (12.0–21.5) | 14.3 (12.5–18.9) |
+| 32 ranks | juno | 1,083 (815–1,880) | 1,113 (1,003–1,426) |
+| 32 ranks on 4 nodes | small | 115 (107–127) | 108 (104–126) |
+| 32 ranks on 4 nodes | juno | 1,550 (1,352–1,971) | 1,349 (1,268–1,929) |
+| 256 ranks on 32 nodes | small | 1,430 (1,264–1,574) | 1,326 (1,223–1,614) |
+| 256 ranks on 32 nodes | juno | 23,846 (22,112–26,288) | 22,943 (22,448–26,803) |
+
+`coastal_model --grid 512x256x40 --steps 2000 --checkpoint-interval 500` on 32 ranks and 4 nodes took 1.91 s (1.83–2.73) and 1.98 s (1.87–2.01), with the same checksum.
+
+All ranges overlap, so no cost is measurable here. An earlier series of four runs, at 8796b10, gave 2.12 s (1.88–2.30) against 2.62 s (1.75–3.25), and halo steps up to nine times as long. In its three slow runs the machine's
+CPUs waited 29 to 60 s for their host, against at most 6 s in every other run of both series.
