@@ -11,3 +11,4 @@ The rest of K11 is outside the reach of a process: writes that a kernel has acce
 Test: `test_threads_that_started_just_before_the_pause_run_no_code`.
 
 Cost: 8 to 128 more POSIX timers per rank, which count towards `ulimit -i`, and one system call for each per renewal.
+The gap of a child process has an expected-to-fail test, `test_a_child_process_on_a_replaced_node_is_fenced`.

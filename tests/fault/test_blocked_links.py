@@ -5,10 +5,9 @@ import signal
 
 import pytest
 
+from support.blocked_connections import start_jobs_without_new_connections
 from support.halo_cluster import HaloCluster
-from support.join_mode import create_join_options
-from support.namespaces import NamespaceNetwork, find_namespace_error, get_host_address
-from support.paths import get_program_path, get_tool_path
+from support.namespaces import find_namespace_error
 
 NAMESPACE_ERROR = find_namespace_error()
 pytestmark = pytest.mark.skipif(NAMESPACE_ERROR is not None, reason=str(NAMESPACE_ERROR))
@@ -33,21 +32,6 @@ def test_a_restart_replaces_a_host_that_can_make_no_new_connection(runner, tmp_p
 
 def test_blocked_connections_that_the_program_does_not_need_are_no_failure(runner, tmp_path, key_file):
     """The direct link and the deadlock detector's link stay blocked for longer than the failure timeout plus 8 s."""
-    network = NamespaceNetwork(runner, 2)
-    jobs = [
-        runner.start_command(
-            *network.create_prefix(network.host_pids[host]),
-            get_tool_path("mpiexec"),
-            *create_join_options(2, host, f"{get_host_address(0)}:7000", key_file),
-            *("-n", 2, "--network", "direct", "--failure-timeout", 4),
-            *(get_program_path("late_traffic"), tmp_path / "start", 20),
-        )
-        for host in range(2)
-    ]
-    for job in jobs:
-        job.wait_for_output("ready")
-    network.add_rule(1, "iifname eth0 tcp flags & syn == syn drop")
-    (tmp_path / "start").touch()
-    for job in jobs:
+    for job in start_jobs_without_new_connections(runner, tmp_path, key_file):
         result = job.wait(timeout_s=90)
         assert result.exit_status == 0, result.stderr

@@ -1,11 +1,13 @@
 """Open bugs of failure detection."""
 
+import contextlib
 import os
 import signal
 
 import pytest
 
 from support.freezer import check_frozen_rank_without_cgroup_files
+from support.known_issues import require_setup
 from support.paths import get_program_path, is_sanitized_build
 from support.supervised import SUPERVISED
 from support.waiting import wait_until
@@ -46,3 +48,26 @@ def test_a_program_stopped_before_init_beside_a_sleeping_helper_is_named(runner)
     script = f"sleep 1000 & {SUPERVISED} early_stop 0"
     job = runner.start_mpiexec("-n", 1, "--failure-timeout", 1, "--grace-period", 0, "sh", "-c", script)
     wait_until(lambda: job.process.poll() is not None, "the job to end", timeout_s=5)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a process without the library has no lease timer")
+def test_a_child_process_on_a_replaced_node_is_fenced(runner, tmp_path):
+    """K11: the agent and the rank are paused, and the wrapper's background process is not."""
+    script = '(until [ -e release ]; do sleep 0.1; done; touch "output-$LIBRA_RESTART_COUNT") & exec "$@"'
+    options = ["--virtual-nodes", 3, "--spare-nodes", 1, "--max-restarts", 1, "--failure-timeout", 3]
+    state_path = tmp_path / "state"
+    state_path.write_bytes(bytes(64))
+    with require_setup():
+        job = runner.start_mpiexec(
+            *options, "sh", "-c", script, "sh", get_program_path("attempt_probe"), state_path, cwd=tmp_path
+        )
+        job.wait_for_output("ready", 3)
+        rank = job.find_rank(2)
+        for pid in (rank.parent_pid, rank.pid):
+            os.kill(pid, signal.SIGSTOP)
+        job.wait_for_output("ready", 6)
+        (tmp_path / "release").touch()
+        wait_until((tmp_path / "output-1").exists, "the output of the second attempt")
+    with contextlib.suppress(AssertionError):
+        wait_until((tmp_path / "output-0").exists, "the output of the first attempt", 5)
+    assert not (tmp_path / "output-0").exists()

@@ -49,3 +49,13 @@ def test_a_resume_on_fewer_nodes_reads_the_disks_of_spares(checkpoint_client, ru
         result = hosts.jobs[0].wait()
         assert result.exit_status == 0 or "2 hosts hold its files, but spares serve none" in result.stderr, result
     assert result.stdout.count("restore 1 intact") == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a deleted attempt record leaves no evidence")
+def test_a_deleted_record_of_a_rollback_does_not_revive_the_given_up_checkpoint(checkpoint_client):
+    with require_setup():
+        client = replace(checkpoint_client, rank_count=1, node_count=1, byte_count=1000)
+        client.collect_results("save=1 save=2")
+        client.collect_results("restore", "--resume-from", 1)
+        client.find_files(0, "attempt-2/record")[0].unlink()
+    assert "restore 2" not in client.run_script("restore", "--resume").stdout

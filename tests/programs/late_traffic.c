@@ -1,5 +1,6 @@
-// Usage: late_traffic START_FILE SECONDS
+// Usage: late_traffic START_FILE SECONDS [deadlock]
 // Sends too few messages for a direct link until START_FILE exists, and then communicates for SECONDS.
+// With `deadlock`, ranks 0 and 1 first receive from each other.
 #include <mpi.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -13,6 +14,7 @@ int main(int argc, char** argv) {
   puts("ready");
   fflush(stdout);
   while (access(argv[1], F_OK) != 0) usleep(10000);
+  if (argc > 3) MPI_Recv(NULL, 0, MPI_INT, 1 - rank, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
   const double end_time = MPI_Wtime() + strtod(argv[2], NULL);
   if (rank == 0) sleep(3);  // The wait of the other ranks starts the deadlock detector.
   for (int is_done = 0; !is_done; usleep(10000)) {
