@@ -13,6 +13,16 @@ endfunction()
 libra_add_simulation(membership_simulation membership_simulation_objects diagnosis_test.cpp exit_evidence_test.cpp
                      failure_handling_test.cpp idle_route_test.cpp job_boundary_test.cpp job_end_test.cpp join_test.cpp
                      scenarios_test.cpp vote_record_test.cpp)
+# Under AddressSanitizer, a single process would come close to the timeout of one CTest entry.
+foreach(shard_index RANGE 3)
+  set(test_name membership_simulation)
+  if(shard_index GREATER 0)
+    string(APPEND test_name _shard_${shard_index})
+    add_test(NAME ${test_name} COMMAND membership_simulation)
+  endif()
+  set_tests_properties(${test_name} PROPERTIES ENVIRONMENT "GTEST_TOTAL_SHARDS=4;GTEST_SHARD_INDEX=${shard_index}")
+endforeach()
+
 libra_add_membership_defect(without_quorum Invariants proposer.cpp "return twice_count > member_count" "return true"
                             "two rosters for one epoch")
 libra_add_membership_defect(without_plan_adoption Invariants proposer.cpp "!is_second_phase && vote.accepted_plan"
