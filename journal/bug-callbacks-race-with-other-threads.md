@@ -21,5 +21,8 @@ holds references. Error handlers, the query and free callbacks and the operation
 **Cost.** An allocation per attribute. A deferred delete callback runs after the deleting call has returned, and its error goes to
 the copying call.
 
-**Open.** A later model tester found that at `MPI_THREAD_MULTIPLE` a cancel callback does not see its own `MPI_Grequest_complete` (`cancel_callback_never_sees_own_completion`); 24d291d did. Undoing the deferral would let
-another thread's wait free the callback's state, which is worse. Expected to fail: `test_cancel_callback_sees_its_own_completion`.
+**A regression of that fix.** A later model tester found that at `MPI_THREAD_MULTIPLE` a cancel callback did not see its own
+`MPI_Grequest_complete` (`cancel_callback_never_sees_own_completion`); 24d291d did. Undoing the deferral would let another thread's
+wait free the callback's state. Instead, the tests and waits of a thread inside the callback use a completed copy of the request.
+`OnlyTheCancelCallbackSeesItsOwnCompletion` and `CancelCallbackCanFreeItsRequestWithATest` failed without that. It costs one branch
+per request in a completion call.

@@ -4,6 +4,8 @@
 
 #include <exception>
 #include <functional>
+#include <set>
+#include <thread>
 
 #include "bindings/call_guard.h"
 #include "bindings/error_dispatch.h"
@@ -30,23 +32,31 @@ class GeneralizedRequest final : public Request {
     const int is_completed = is_complete() || has_deferred_completion() ? 1 : 0;
     std::exception_ptr exception;
     int code = MPI_SUCCESS;
-    ++running_cancel_count_;
+    const auto caller = cancelling_threads_.insert(std::this_thread::get_id());
     try {
       code = invoke_callback(callbacks_.cancel, callbacks_.extra_state, is_completed);
     } catch (...) {
       exception = std::current_exception();
     }
-    if (--running_cancel_count_ == 0 && has_deferred_completion()) std::exchange(deferred_completion_, nullptr)();
+    cancelling_threads_.erase(caller);
+    if (cancelling_threads_.empty() && has_deferred_completion()) std::exchange(deferred_completion_, nullptr)();
     if (exception) std::rethrow_exception(exception);
     check_callback_result(code, "cancel");
   }
 
   // Calls `complete`, but only after a running cancel callback, whose state another thread's wait would free.
   void run_completion(std::function<void()> complete) {
-    if (running_cancel_count_ == 0 || !is_lock_enabled()) return complete();
+    if (cancelling_threads_.empty() || !is_lock_enabled()) return complete();
+    completed_copy_ = make_ref<GeneralizedRequest>(callbacks_);
+    completed_copy_->mark_complete();
     deferred_completion_ = std::move(complete);
   }
   bool has_deferred_completion() const { return deferred_completion_ != nullptr; }
+  // Returns the request that the calling thread tests or waits for. A cancel callback sees a deferred completion.
+  GeneralizedRequest* get_visible_request() {
+    const bool sees_completion = has_deferred_completion() && cancelling_threads_.contains(std::this_thread::get_id());
+    return sees_completion ? completed_copy_.get() : this;
+  }
 
   // As a send, it does not count among the messages that a sleeping rank needs.
   void collect_pending_operations(std::vector<PendingOperation>& operations) const override {
@@ -76,7 +86,8 @@ class GeneralizedRequest final : public Request {
  private:
   Callbacks callbacks_;
   std::function<void()> deferred_completion_;
-  int running_cancel_count_ = 0;
+  Ref<GeneralizedRequest> completed_copy_;
+  std::multiset<std::thread::id> cancelling_threads_;  // one entry per running cancel callback
   bool is_abandoned_ = false;
 };
 

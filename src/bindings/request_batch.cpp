@@ -18,6 +18,14 @@ Activity find_pending_activity(std::span<Request* const> requests) {
   return activity;
 }
 
+Request* get_visible_request(const RequestEntry& entry) {
+  Request* const request = entry.request.get();
+  if (entry.is_generalized()) [[unlikely]] {
+    return static_cast<GeneralizedRequest*>(request)->get_visible_request();
+  }
+  return request;
+}
+
 }  // namespace
 
 RequestBatch::RequestBatch(std::span<MPI_Request> handles, Progress progress)
@@ -36,7 +44,7 @@ RequestBatch::RequestBatch(std::span<const MPI_Request> handles) : handles_(hand
   requests_ = {get_size() > kInlineCount ? heap_requests_.data() : inline_requests_.data(), get_size()};
   for (std::size_t index = 0; index < get_size(); ++index) {
     const MPI_Request handle = handles_[index];
-    requests_[index] = handle == MPI_REQUEST_NULL ? nullptr : read_request(handle, "request").request.get();
+    requests_[index] = handle == MPI_REQUEST_NULL ? nullptr : get_visible_request(read_request(handle, "request"));
     active_count_ += is_active(index) ? 1 : 0;
   }
 }

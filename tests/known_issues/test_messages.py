@@ -1,10 +1,8 @@
 """Open bugs of the message path."""
 
-import subprocess
-
 import pytest
 
-from support.paths import get_program_path, get_tool_path, is_sanitized_build
+from support.paths import get_program_path, is_sanitized_build
 
 MIB = 1 << 20
 UNEXPECTED_LIMIT = 16 * MIB
@@ -65,27 +63,3 @@ def test_wait_for_a_cancelled_synchronous_send_is_local(runner, tmp_path):
     arguments = (get_program_path("message_progress"), "cancelled_synchronous_send", tmp_path / "tested")
     result = runner.run_mpiexec("-n", 2, *arguments)
     assert int(result.stdout) == 1
-
-
-@mark_open_bug("the completion is deferred until the cancel callback returns")
-def test_cancel_callback_sees_its_own_completion(runner, tmp_path):
-    """cancel_callback_never_sees_own_completion"""
-    (tmp_path / "program.c").write_text("""
-#include <mpi.h>
-MPI_Request request;
-int is_complete, level;
-int cancel_request(void* state, int was_complete) {
-  MPI_Grequest_complete(request);
-  return MPI_Request_get_status(request, &is_complete, MPI_STATUS_IGNORE);
-}
-int main(void) {
-  MPI_Init_thread(0, 0, MPI_THREAD_MULTIPLE, &level);
-  MPI_Grequest_start(0, 0, cancel_request, 0, &request);
-  MPI_Cancel(&request);
-  MPI_Wait(&request, MPI_STATUS_IGNORE);
-  return MPI_Finalize() || !is_complete;
-}
-""")
-    subprocess.run([get_tool_path("mpicc"), "program.c", "-o", "program"], cwd=tmp_path, check=True)
-    result = runner.run_command(tmp_path / "program")
-    assert result.exit_status == 0

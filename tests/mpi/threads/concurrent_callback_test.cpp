@@ -114,6 +114,44 @@ TEST(ConcurrentCancellationTest, RequestCompletesOnlyAfterItsCancelCallback) {
   EXPECT_EQ(is_complete, 1);
 }
 
+TEST(ConcurrentCancellationTest, OnlyTheCancelCallbackSeesItsOwnCompletion) {
+  const auto cancel_request = [](void* state, int) {
+    MPI_Request request = *static_cast<MPI_Request*>(state);
+    MPI_Grequest_complete(request);
+    int is_complete = 0;
+    MPI_Request_get_status(request, &is_complete, MPI_STATUS_IGNORE);
+    EXPECT_EQ(is_complete, 1);
+    std::jthread([&] { MPI_Request_get_status(request, &is_complete, MPI_STATUS_IGNORE); }).join();
+    EXPECT_EQ(is_complete, 0);
+    return int{MPI_SUCCESS};
+  };
+  MPI_Request request = MPI_REQUEST_NULL;
+  MPI_Grequest_start(nullptr, nullptr, cancel_request, static_cast<void*>(&request), &request);
+  MPI_Cancel(&request);
+  MPI_Wait(&request, MPI_STATUS_IGNORE);
+}
+
+TEST(ConcurrentCancellationTest, CancelCallbackCanFreeItsRequestWithATest) {
+  struct State {
+    MPI_Request request = MPI_REQUEST_NULL;
+    int is_complete = 0;
+    int free_count = 0;
+  } state;
+  const auto cancel_request = [](void* pointer, int) {
+    State& state = *static_cast<State*>(pointer);
+    MPI_Grequest_complete(state.request);
+    return MPI_Test(&state.request, &state.is_complete, MPI_STATUS_IGNORE);
+  };
+  const auto free_state = [](void* pointer) {
+    ++static_cast<State*>(pointer)->free_count;
+    return int{MPI_SUCCESS};
+  };
+  MPI_Grequest_start(nullptr, free_state, cancel_request, &state, &state.request);
+  MPI_Cancel(&state.request);
+  EXPECT_EQ(state.is_complete, 1);
+  EXPECT_EQ(state.free_count, 1);
+}
+
 // AddressSanitizer detects the use of a freed operation or datatype.
 TEST(ConcurrentReductionTest, LocalReductionKeepsItsOperationAndDatatype) {
   const auto add = [](void* input, void* inout, int*, MPI_Datatype* type) {
