@@ -22,5 +22,21 @@ Fortran runtime and of profilers, and needs a guess about which signals are asyn
 **Tests.** `tests/fault/test_uncertain_waits.py`. Its correct programs continue only after the detector has reported, so that load
 cannot make them pass unexamined. libomp has no test, since no code tells OpenMP runtimes apart.
 
-**Cost.** `wait_on_generalized_request_hangs_silently` and the mode `multiple` of `known_k24_idle_openmp_threads_prevent_verdict` are
-open again: they get the warning after 15 s and keep waiting (`tests/known_issues/test_deadlock_verdicts.py`).
+## The verdicts, with a proof
+
+The withdrawal reopened `wait_on_generalized_request_hangs_silently` and the mode `multiple` of
+`known_k24_idle_openmp_threads_prevent_verdict`.
+
+**Fix.** `IdleProgramCheck` asks the kernel instead of a runtime. Every other thread of the program must be in a wait without a timeout
+on a private futex, with the same CPU time as 3 s or more earlier. Only code of the same process can end such a wait, so there must also
+be no signal handler at all, which needs no guess about signals, and no pending user-defined operation, the one callback that a wait
+runs. Whatever cannot be read counts as able to run. The proof leaves out a debugger, another process that shares the address space,
+and a futex wake-up that was queued in an io_uring.
+
+**No fix is possible** for the rest. A rank with a handler, or with a thread that waits for time, input or another process, is in the
+same state as in the correct programs of `test_uncertain_waits.py` until their signal or input comes, which may be at any time.
+
+**Tests.** `test_a_generalized_request_that_nothing_completes_gets_an_error` and `test_a_cycle_beside_idle_openmp_workers_gets_an_error`
+were expected failures before. `test_a_blocked_thread_*` has a correct program for each condition.
+
+**Cost.** A stalled rank with other threads reads their state in `/proc` every 3 s. gfortran's default handlers keep the warning.

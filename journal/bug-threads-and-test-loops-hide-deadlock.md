@@ -1,12 +1,12 @@
 # OpenMP workers and computing loops hid a deadlock
 
 Known as K24 and K25, and reproduced by a model tester. Case: `known_k25_spinning_openmp_threads_hide_deadlock`.
-`known_k24_idle_openmp_threads_prevent_verdict` stays open.
+`known_k24_idle_openmp_threads_prevent_verdict` stays open for its loop of tests.
 
 **Cause.** Under `MPI_THREAD_MULTIPLE` any other thread prevented a verdict, and any CPU time prevented the warning.
 
 **Fix.** A cycle whose ranks use CPU time but complete nothing for 20 s gets one note per job, worded as a possibility. A verdict
-beside idle OpenMP workers was tried and [withdrawn](bug-false-deadlock-verdicts.md).
+beside idle OpenMP workers was [withdrawn and then replaced](bug-false-deadlock-verdicts.md).
 
 **Rejected on paper.** A parallel region of the library's own would list the workers, but may create threads in a correct program.
 A blocked thread's program counter in `/proc` says nothing about one that spins.

@@ -2,7 +2,7 @@
 
 Found by model testers. Cases: `missing_pready_under_thread_multiple_hangs_silently`,
 `null_wait_in_test_loop_suppresses_warning`, `slow_isave_in_waitany_warns_of_deadlock`, `status_during_stalled_save_says_no_rank_waits`.
-`wait_on_generalized_request_hangs_silently` gets the warning, and stays open since it expects the error.
+`wait_on_generalized_request_hangs_silently` was [fixed later](bug-false-deadlock-verdicts.md).
 
 **Cause.** A request without an edge meant two things: "ends without other ranks" (a save) and "only this rank can end it" (a
 generalized request, a partition that is not ready). The second hung without a report. The first did not keep `MPI_Waitany` from a

@@ -16,10 +16,13 @@ constexpr std::size_t kInitialTransferCapacity = 16;
 constexpr std::size_t kInitialScratchCapacity = 8;
 
 int active_call_count = 0;
+int user_operation_call_count = 0;
 
 }  // namespace
 
 int count_active_collectives() { return active_call_count; }
+
+bool has_pending_user_operation() { return user_operation_call_count > 0; }
 
 Call::Call(Ref<Collective> collective, int tag, std::uint64_t id, bool is_exclusive)
     : collective_(std::move(collective)),
@@ -30,6 +33,7 @@ Call::Call(Ref<Collective> collective, int tag, std::uint64_t id, bool is_exclus
                 .signature = static_cast<std::uint32_t>(id % (kFailedSignature - 1)) + 1} {
   ++active_call_count;
   if (collective_->get_signature().has_user_operation()) {
+    ++user_operation_call_count;
     caller_ = {std::this_thread::get_id(), {}};
     ::fegetmode(&caller_->floating_point_modes);
   }
@@ -162,6 +166,7 @@ bool Call::advance() {
   }
   scratch_.clear();
   --active_call_count;
+  if (caller_) --user_operation_call_count;
   mark_complete();
   return true;
 }

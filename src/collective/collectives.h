@@ -65,5 +65,7 @@ void check_collectives_agree(Communicator& world);
 
 // The number of collective calls that this rank has started and that are incomplete.
 int count_active_collectives();
+// Whether one of them has a user-defined operation, which any poll may call.
+bool has_pending_user_operation();
 
 }  // namespace libra

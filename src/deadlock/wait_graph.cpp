@@ -67,7 +67,9 @@ class WaitGraph {
   BlockedWaits list_blocked_waits() const {
     BlockedWaits waits;
     for (const auto& [report, edge, node] : call_edges_) {
-      if (graph_.is_released(report->rank) || graph_.is_released(node) || waits.contains(report->rank)) continue;
+      if (graph_.is_released(report->rank) || graph_.is_released(node)) continue;
+      // An edge to another rank replaces that of a generalized request, which would hide their cycle.
+      if (waits.contains(report->rank) && !waits.at(report->rank).edge->is_generalized) continue;
       waits[report->rank] = {report, edge, select_next_rank(report->rank, *edge)};
     }
     return waits;
@@ -113,7 +115,7 @@ class WaitGraph {
   int add_edge(int rank, const WaitEdge& edge) {
     if (edge.required_sequence) return is_certain_ ? add_required_members(edge) : graph_.add_node(0);
     // Another thread or a signal handler may call MPI_Grequest_complete, at any thread level.
-    if (edge.is_generalized && is_certain_) return graph_.add_node(0);
+    if (edge.is_generalized && is_certain_ && !reports_by_rank_[rank]->is_program_idle) return graph_.add_node(0);
     if (edge.is_matched) return graph_.add_node(stopped_ranks_.contains(edge.peer) ? 1 : 0);
     const int node = graph_.add_node(1);
     if (edge.peer >= 0) graph_.add_input(node, get_source_node(edge.peer, edge));

@@ -129,6 +129,7 @@ struct WaitReport {
   std::int64_t inactive_ms = 0;            // like stall_ms, but computing does not reset it
   bool has_staged_any = false;             // so its agent may deliver messages after the rank has stopped
   std::map<std::uint64_t, std::uint64_t> collective_counts;  // by context of the query: the calls started
+  bool is_program_idle = false;  // so nothing can complete its generalized requests; see IdleProgramCheck
 
   std::vector<const WaitEdge*> list_call_edges() const {
     std::vector<const WaitEdge*> edges;
@@ -145,7 +146,7 @@ struct WaitReport {
   }
 
   LIBRA_FIELDS(rank, activity_count, duration_ms, call, is_conclusive, call_clauses, task_clauses, packet_counts,
-               stall_ms, is_at_envelope_limit, limit_texts, inactive_ms, has_staged_any, collective_counts)
+               stall_ms, is_at_envelope_limit, limit_texts, inactive_ms, has_staged_any, collective_counts, is_program_idle)
 };
 
 }  // namespace libra

@@ -134,7 +134,11 @@ std::vector<WaitClause> create_call_clauses(const Engine& engine, const Wait& wa
   if (wait.probe != nullptr) builder.add_operations({{.envelope = *wait.probe}});
   Operations operations;
   for (const Request* request : wait.requests) {
-    if (request == nullptr || request->is_complete()) continue;
+    if (request == nullptr) continue;
+    if (request->is_complete()) {
+      if (wait.kind == WaitKind::kAny) builder.end_clause();
+      continue;
+    }
     operations.clear();
     request->collect_pending_operations(operations);
     builder.add_operations(operations);

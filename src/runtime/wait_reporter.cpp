@@ -37,10 +37,11 @@ WaitReport create_empty_report(const Engine& engine) {
           .activity_count = engine.get_agent_connection().get_status().activity_count.load()};
 }
 
-WaitReport create_report(Engine& engine, const Wait& wait, const WaitQuery& query) {
+WaitReport create_report(Engine& engine, IdleProgramCheck& idle_check, const Wait& wait, const WaitQuery& query) {
   WaitReport report = create_empty_report(engine);
   report.call = wait.call;
-  report.is_conclusive = wait.kind != WaitKind::kTest && !(engine.is_multithreaded() && has_several_program_threads());
+  const bool has_other_callers = engine.is_multithreaded() && has_several_program_threads();
+  report.is_conclusive = wait.kind != WaitKind::kTest && (!has_other_callers || idle_check.is_program_idle());
   report.packet_counts = count_packets(engine, query);
   report.is_at_envelope_limit = engine.take_envelope_limit_notice();
   report.has_staged_any = engine.get_send_buffer_usage().has_staged_any;
@@ -49,6 +50,11 @@ WaitReport create_report(Engine& engine, const Wait& wait, const WaitQuery& quer
     if (communicator != nullptr) report.collective_counts[context] = communicator->get_collective_count();
   }
   add_wait_clauses(engine, wait, report);
+  report.is_program_idle = report.is_conclusive &&
+                           std::ranges::any_of(report.list_call_edges(), &WaitEdge::is_generalized) &&
+                           idle_check.is_program_idle();
+  // A thread that has exited since may have completed the request.
+  if (report.is_program_idle) add_wait_clauses(engine, wait, report);
   return report;
 }
 
@@ -71,7 +77,7 @@ void WaitReporter::handle_idle_wait(const Wait& wait) {
 
 // The engine has just found its mailbox empty, so a single rank has nothing in flight.
 void WaitReporter::detect_own_deadlock(const Wait& wait) {
-  const WaitReport report = create_report(engine_, wait, {});
+  const WaitReport report = create_report(engine_, idle_check_, wait, {});
   if (report.is_at_envelope_limit) return engine_.relax_envelope_limit(report.is_conclusive);
   const BlockedWaits waits = find_blocked_waits({&report, 1}, 1, {}, WaitCriterion::kCertain);
   if (waits.empty()) return;
@@ -94,7 +100,7 @@ void WaitReporter::answer_query(const Wait& wait) {
   Bytes body;
   try {
     const auto query = decode<WaitQuery>(message->body);
-    WaitReport report = create_report(engine_, wait, query);
+    WaitReport report = create_report(engine_, idle_check_, wait, query);
     report.stall_ms = std::chrono::duration_cast<std::chrono::milliseconds>(stall_duration).count();
     report.inactive_ms = std::chrono::duration_cast<std::chrono::milliseconds>(inactive_duration).count();
     body = encode(report);

@@ -6,6 +6,7 @@
 #include "deadlock/stall_timer.h"
 #include "deadlock/wait_report.h"
 #include "p2p/engine.h"
+#include "runtime/idle_program_check.h"
 
 namespace libra {
 
@@ -24,6 +25,7 @@ class WaitReporter final : public WaitObserver {
   void reserve_address_space();
 
   Engine& engine_;
+  IdleProgramCheck idle_check_;
   StallTimer stall_timer_;
   StallTimer inactivity_timer_;  // It gets no CPU times.
   Duration reporting_time_{};    // CPU time

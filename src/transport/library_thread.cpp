@@ -98,15 +98,24 @@ void start_library_thread(std::function<void()> body) {
 }
 
 // The directory has two links and one for each thread. Listing it would need a descriptor.
-bool has_several_program_threads() {
+std::optional<int> count_program_threads() {
   const std::lock_guard lock(get_thread_list().mutex);
   struct stat status {};
-  return ::stat("/proc/self/task", &status) < 0 || status.st_nlink - 2 != 1 + get_thread_list().ids.size();
+  if (::stat("/proc/self/task", &status) < 0) return std::nullopt;
+  return static_cast<int>(status.st_nlink - 2 - get_thread_list().ids.size());
 }
 
 bool is_library_thread(pid_t thread_id) {
   const std::lock_guard lock(get_thread_list().mutex);
   return std::ranges::any_of(get_thread_list().ids, [&](const auto& id) { return id.get() == thread_id; });
+}
+
+// The clock id is the kernel's encoding, which pthread_getcpuclockid returns for a pthread_t.
+std::optional<Duration> read_thread_cpu_time(pid_t thread_id) {
+  constexpr clockid_t kThreadSchedulerClock = 6;
+  timespec time{};
+  if (::clock_gettime(~thread_id * 8 + kThreadSchedulerClock, &time) < 0) return std::nullopt;
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
 
 }  // namespace libra

@@ -4,6 +4,9 @@
 #include <sys/types.h>
 
 #include <functional>
+#include <optional>
+
+#include "base/clock.h"
 
 namespace libra {
 
@@ -12,8 +15,11 @@ namespace libra {
 // Throws std::system_error if the thread cannot start.
 void start_library_thread(std::function<void()> body);
 
-// The main thread counts also after its exit. Returns true without /proc.
-bool has_several_program_threads();
+// The main thread counts also after its exit. Returns nothing without /proc.
+std::optional<int> count_program_threads();
+inline bool has_several_program_threads() { return count_program_threads() != 1; }
 bool is_library_thread(pid_t thread_id);
+// Returns nothing unless `thread_id` is a thread of this process.
+std::optional<Duration> read_thread_cpu_time(pid_t thread_id);
 
 }  // namespace libra

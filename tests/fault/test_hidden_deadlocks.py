@@ -5,6 +5,7 @@ import sys
 import pytest
 
 from support.namespaces import find_namespace_error
+from support.openmp_cycle import start_openmp_cycle
 from support.paths import get_program_path, get_tool_path
 from support.waiting import wait_until
 
@@ -48,6 +49,19 @@ def test_a_pending_barrier_hides_no_deadlock_in_the_shared_memory_stage(runner):
 
 def test_a_request_that_only_its_rank_can_complete_is_a_deadlock(runner):
     check_verdict(start_scenario(runner, "missing_partition"), "deadlock: rank 0 -> rank 0")
+
+
+def test_a_generalized_request_that_nothing_completes_gets_an_error(runner):
+    check_verdict(start_scenario(runner, "generalized"), "deadlock: rank 0 -> rank 0")
+
+
+def test_a_cycle_beside_idle_openmp_workers_gets_an_error(runner, tmp_path):
+    check_verdict(start_openmp_cycle(runner, tmp_path / "release", "none"), PAIR_CYCLE)
+
+
+def test_a_thread_that_nothing_can_wake_hides_no_deadlock_without_mpiexec(runner, tmp_path):
+    result = runner.run_command(get_program_path("blocked_thread"), "none", tmp_path / "release")
+    assert result.exit_status != 0 and "deadlock: rank 0 -> rank 0" in result.stderr, result
 
 
 def test_a_message_for_a_busy_rank_hides_no_full_send_buffer(runner):

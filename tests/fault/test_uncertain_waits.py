@@ -27,6 +27,17 @@ def test_a_thread_that_can_send_prevents_a_verdict(runner, tmp_path, sender):
     release_after_warning(start_openmp_cycle(runner, tmp_path / "release", sender), tmp_path / "release")
 
 
+@pytest.mark.parametrize("waker", ["signal_handler", "child_process", "user_operation"])
+def test_a_blocked_thread_that_can_be_woken_prevents_a_verdict(runner, tmp_path, waker):
+    job = runner.start_mpiexec("-n", 2, get_program_path("blocked_thread"), waker, tmp_path / "release")
+    release_after_warning(job, tmp_path / "release")
+
+
+def test_a_blocked_thread_with_a_timeout_prevents_a_verdict(runner, tmp_path):
+    job = runner.start_mpiexec("-n", 1, get_program_path("blocked_thread"), "timeout", tmp_path / "release")
+    job.wait_for_output("warning: suspected deadlock")
+
+
 def test_a_generalized_request_hides_no_cycle_of_receives(runner):
     result = runner.run_mpiexec("-n", 2, get_program_path("uncertain_waits"), "cycle_beside_generalized")
     assert result.exit_status == 1 and "mpiexec: deadlock: rank 0 -> rank 1 -> rank 0" in result.stderr, result

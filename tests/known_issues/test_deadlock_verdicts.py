@@ -7,25 +7,12 @@ import pytest
 from support.blocked_connections import start_jobs_without_new_connections
 from support.known_issues import require_setup
 from support.namespaces import find_namespace_error
-from support.openmp_cycle import start_openmp_cycle
 from support.paths import get_program_path
 
 
 def check_first_report_is_verdict(job):
     job.wait_for_output("deadlock: rank")
     assert "mpiexec: deadlock: rank" in job.read_stderr()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an OpenMP worker cannot be shown to be idle")
-def test_a_cycle_beside_idle_openmp_workers_gets_an_error(runner, tmp_path):
-    """known_k24_idle_openmp_threads_prevent_verdict (its mode `multiple`)"""
-    check_first_report_is_verdict(start_openmp_cycle(runner, tmp_path / "release", "none"))
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a signal handler or a thread might complete it")
-def test_a_generalized_request_that_nothing_completes_gets_an_error(runner):
-    """wait_on_generalized_request_hangs_silently"""
-    check_first_report_is_verdict(runner.start_mpiexec("-n", 2, get_program_path("hidden_deadlocks"), "generalized"))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="any running destination counts as able to free space")

@@ -3,6 +3,7 @@
 #include <mpi.h>
 #include <mpix.h>
 #include <pthread.h>
+#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -114,6 +115,7 @@ static void run_missing_partition(void) {
 static void run_generalized(void) {
   MPI_Request request = MPI_REQUEST_NULL;
   if (rank > 0) pause();
+  for (int number = 1; number < NSIG; ++number) signal(number, SIG_DFL);  // Sanitizers install handlers.
   MPI_Grequest_start(NULL, NULL, NULL, NULL, &request);
   MPI_Wait(&request, MPI_STATUS_IGNORE);
 }

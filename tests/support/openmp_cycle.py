@@ -10,6 +10,7 @@ SOURCE = """
 #include <mpi.h>
 #include <omp.h>
 #include <pthread.h>
+#include <signal.h>
 #include <string.h>
 #include <unistd.h>
 
@@ -26,6 +27,7 @@ static void receive(void) { MPI_Recv(NULL, 0, MPI_BYTE, 1 - rank, 0, MPI_COMM_WO
 int main(int argc, char** argv) {
   int level;
   pthread_t thread;
+  for (int number = 1; number < NSIG; ++number) signal(number, SIG_DFL);  // Sanitizers install handlers.
   MPI_Init_thread(&argc, &argv, MPI_THREAD_MULTIPLE, &level);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   const int has_pthread = strcmp(argv[1], "pthread") == 0;
