@@ -11,12 +11,12 @@ namespace {
 
 class ThresholdGraph {
  public:
-  // The node is released once `threshold` of its inputs are.
+  // The node is released once the weights of its released inputs sum to `threshold`.
   int add_node(std::size_t threshold) {
     nodes_.push_back({static_cast<std::int64_t>(threshold)});
     return static_cast<int>(nodes_.size()) - 1;
   }
-  void add_input(int node, int input) { nodes_[input].dependents.push_back(node); }
+  void add_input(int node, int input, int weight = 1) { nodes_[input].dependents.emplace_back(node, weight); }
   bool is_released(int node) const { return nodes_[node].missing_count <= 0; }
 
   void propagate_releases() {
@@ -25,8 +25,10 @@ class ThresholdGraph {
       if (is_released(node)) released.push_back(node);
     }
     for (std::size_t index = 0; index < released.size(); ++index) {
-      for (const int dependent : nodes_[released[index]].dependents) {
-        if (--nodes_[dependent].missing_count == 0) released.push_back(dependent);
+      for (const auto& [dependent, weight] : nodes_[released[index]].dependents) {
+        if (is_released(dependent)) continue;
+        nodes_[dependent].missing_count -= weight;
+        if (is_released(dependent)) released.push_back(dependent);
       }
     }
   }
@@ -34,7 +36,7 @@ class ThresholdGraph {
  private:
   struct Node {
     std::int64_t missing_count;
-    std::vector<int> dependents;
+    std::vector<std::pair<int, int>> dependents;  // with the weights
   };
   std::vector<Node> nodes_;
 };
@@ -119,8 +121,23 @@ class WaitGraph {
     if (edge.is_matched) return graph_.add_node(stopped_ranks_.contains(edge.peer) ? 1 : 0);
     const int node = graph_.add_node(1);
     if (edge.peer >= 0) graph_.add_input(node, get_source_node(edge.peer, edge));
-    if (edge.peer < 0 || (is_certain_ && !edge.alternatives.empty())) graph_.add_input(node, add_group(rank, edge));
+    if (is_certain_ && edge.missing_byte_count > 0) {
+      graph_.add_input(node, get_free_space_node(rank, edge.missing_byte_count));
+    } else if (edge.peer < 0 || (is_certain_ && !edge.alternatives.empty())) {
+      graph_.add_input(node, add_group(rank, edge));
+    }
     return node;
+  }
+
+  // It is released once the released ranks can free `byte_count` bytes of the send buffer of `rank`.
+  int get_free_space_node(int rank, std::int64_t byte_count) {
+    const auto [entry, is_new] = free_space_nodes_.try_emplace({rank, byte_count});
+    if (!is_new) return entry->second;
+    entry->second = graph_.add_node(byte_count);
+    for (const auto& [destination, staged_byte_count] : reports_by_rank_[rank]->staged_byte_counts) {
+      graph_.add_input(entry->second, destination, staged_byte_count);
+    }
+    return entry->second;
   }
 
   bool is_known_not_started(int member, const WaitEdge& edge) const {
@@ -205,6 +222,7 @@ class WaitGraph {
   std::map<std::pair<int, CallKey>, int> call_nodes_;
   std::map<std::tuple<RankRange, CallKey, bool>, int> block_nodes_;
   std::map<std::tuple<std::vector<RankRange>, std::uint64_t, std::optional<std::uint64_t>>, int> member_nodes_;
+  std::map<std::pair<int, std::int64_t>, int> free_space_nodes_;
   std::vector<CallEdge> call_edges_;
 };
 

@@ -59,6 +59,8 @@ struct WaitEdge {
   // If set, the edge is no transfer: `alternatives` must all start the collective call with this number on `context`.
   std::optional<std::uint64_t> required_sequence;
   bool is_generalized = false;  // a generalized request; `peer` is the own rank
+  // If positive, the send fits into the send buffer only after this many of WaitReport::staged_byte_counts are received.
+  std::int64_t missing_byte_count = 0;
 
   bool is_wildcard() const { return peer < 0 && group == EdgeGroup::kNone; }
   CallKey get_call_key() const { return is_library ? CallKey({context, tag}) : std::nullopt; }
@@ -69,7 +71,7 @@ struct WaitEdge {
   }
 
   LIBRA_FIELDS(is_send, is_library, is_matched, group, peer, tag, context, byte_count, communicator_name, alternatives,
-               other_call, required_sequence, is_generalized)
+               other_call, required_sequence, is_generalized, missing_byte_count)
 };
 
 // Edges that must all complete. An empty clause can complete without other ranks.
@@ -130,6 +132,8 @@ struct WaitReport {
   bool has_staged_any = false;             // so its agent may deliver messages after the rank has stopped
   std::map<std::uint64_t, std::uint64_t> collective_counts;  // by context of the query: the calls started
   bool is_program_idle = false;  // so nothing can complete its generalized requests; see IdleProgramCheck
+  // The destinations with the most bytes in the send buffer, if a send waits for space.
+  std::vector<std::pair<int, int>> staged_byte_counts;
 
   std::vector<const WaitEdge*> list_call_edges() const {
     std::vector<const WaitEdge*> edges;
@@ -146,7 +150,7 @@ struct WaitReport {
   }
 
   LIBRA_FIELDS(rank, activity_count, duration_ms, call, is_conclusive, call_clauses, task_clauses, packet_counts,
-               stall_ms, is_at_envelope_limit, limit_texts, inactive_ms, has_staged_any, collective_counts, is_program_idle)
+               stall_ms, is_at_envelope_limit, limit_texts, inactive_ms, has_staged_any, collective_counts, is_program_idle, staged_byte_counts)
 };
 
 }  // namespace libra

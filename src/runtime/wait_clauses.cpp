@@ -12,6 +12,8 @@ namespace {
 
 using Operations = std::vector<PendingOperation>;
 
+constexpr std::size_t kMaxListedDestinationCount = 256;
+
 // Operations with equal keys are the same edge of the graph.
 auto create_edge_key(const PendingOperation& operation) {
   const Envelope& envelope = operation.envelope;
@@ -36,8 +38,7 @@ class ClauseBuilder {
   ClauseBuilder(const Engine& engine, WaitReport& report)
       : engine_(engine),
         report_(report),
-        staged_destinations_(create_rank_ranges(engine.list_staged_destinations())),
-        staged_byte_counts_(engine.get_send_buffer_usage().awaited_byte_counts) {}
+        staged_destinations_(create_rank_ranges(engine.list_staged_destinations())) {}
 
   // Not for a task, which can continue before all members have started. A later call implies the earlier ones.
   void add_required_members(const Operations& operations) {
@@ -55,6 +56,8 @@ class ClauseBuilder {
   void add_operations(const Operations& operations) {
     for (const PendingOperation& operation : operations) {
       if (keys_.insert(create_edge_key(operation)).second) operations_.push_back(operation);
+      if (operation.buffering != Buffering::kWaitingForSpace || operation.is_matched) continue;
+      min_waiting_byte_count_ = std::min(min_waiting_byte_count_.value_or(INT64_MAX), operation.byte_count);
     }
   }
 
@@ -73,6 +76,8 @@ class ClauseBuilder {
   }
 
   std::vector<WaitClause> take_clauses() { return std::move(clauses_); }
+  // Of the sends that wait for space in the send buffer, those that were left out included.
+  std::optional<std::int64_t> get_min_waiting_byte_count() const { return min_waiting_byte_count_; }
 
  private:
   using EdgeKeys = std::set<decltype(create_edge_key({}))>;
@@ -90,12 +95,6 @@ class ClauseBuilder {
                       .required_sequence = sequence});
   }
 
-  // Whether the send would fit into the send buffer once all other destinations have received their messages.
-  bool can_others_free_space(const PendingOperation& send) const {
-    const auto entry = staged_byte_counts_.find(send.envelope.peer);
-    return entry == staged_byte_counts_.end() || entry->second + send.byte_count <= kSendBufferLimit;
-  }
-
   WaitEdge create_edge(const PendingOperation& operation) {
     if (operation.is_generalized) return {.peer = engine_.get_rank(), .is_generalized = true};
     const Envelope& envelope = operation.envelope;
@@ -108,9 +107,7 @@ class ClauseBuilder {
                   .byte_count = operation.byte_count,
                   .communicator_name = describe_context(engine_, envelope.context)};
     if (envelope.peer == kAnySource) edge.alternatives = list_peer_ranges(engine_, envelope.context);
-    if (operation.buffering == Buffering::kWaitingForSpace && can_others_free_space(operation)) {
-      edge.alternatives = staged_destinations_;
-    }
+    if (operation.buffering == Buffering::kWaitingForSpace) edge.alternatives = staged_destinations_;
     if (operation.buffering != Buffering::kNotAllowed && !operation.is_matched) {
       report_.add_limit_text(envelope.peer, engine_.describe_buffering_limit(operation));
     }
@@ -120,13 +117,35 @@ class ClauseBuilder {
   const Engine& engine_;
   WaitReport& report_;
   const std::vector<RankRange> staged_destinations_;
-  const std::map<int, std::int64_t> staged_byte_counts_;
+  std::optional<std::int64_t> min_waiting_byte_count_;
   EdgeKeys keys_;  // this and the next two: of the open clause
   Operations operations_;
   RequiredSequences required_sequences_;
   std::set<std::pair<EdgeKeys, RequiredSequences>> seen_clauses_;
   std::vector<WaitClause> clauses_;
 };
+
+// Returns the free bytes of the send buffer. Those of the destinations that the report does not list count as free.
+std::int64_t add_staged_byte_counts(const Engine& engine, WaitReport& report) {
+  const auto counts_by_destination = engine.get_send_buffer_usage().awaited_byte_counts;
+  auto& counts = report.staged_byte_counts;
+  counts.assign(counts_by_destination.begin(), counts_by_destination.end());
+  std::ranges::sort(counts, std::greater(), &std::pair<int, int>::second);
+  counts.resize(std::min(counts.size(), kMaxListedDestinationCount));
+  std::int64_t free_byte_count = kSendBufferLimit;
+  for (const auto& entry : counts) free_byte_count -= entry.second;
+  return free_byte_count;
+}
+
+// A send counts with at most `max_byte_count`.
+void set_missing_byte_counts(std::vector<WaitClause>& clauses, std::int64_t free_byte_count, std::int64_t max_byte_count) {
+  for (WaitClause& clause : clauses) {
+    for (WaitEdge& edge : clause) {
+      if (!edge.is_send || edge.alternatives.empty()) continue;
+      edge.missing_byte_count = std::min(edge.byte_count, max_byte_count) - free_byte_count;
+    }
+  }
+}
 
 std::vector<WaitClause> create_call_clauses(const Engine& engine, const Wait& wait, WaitReport& report) {
   ClauseBuilder builder(engine, report);
@@ -147,6 +166,10 @@ std::vector<WaitClause> create_call_clauses(const Engine& engine, const Wait& wa
   }
   if (has_one_clause) builder.end_clause();
   std::vector<WaitClause> clauses = builder.take_clauses();
+  if (const std::optional<std::int64_t> min_byte_count = builder.get_min_waiting_byte_count()) {
+    // An edge stands for all sends to its peer, and the shortest send ends a wait for any.
+    set_missing_byte_counts(clauses, add_staged_byte_counts(engine, report), has_one_clause ? INT64_MAX : *min_byte_count);
+  }
   compact_call_clauses(clauses);
   return clauses;
 }

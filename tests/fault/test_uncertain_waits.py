@@ -38,6 +38,16 @@ def test_a_blocked_thread_with_a_timeout_prevents_a_verdict(runner, tmp_path):
     job.wait_for_output("warning: suspected deadlock")
 
 
+def test_a_short_send_that_can_get_buffer_space_prevents_a_verdict_for_a_wait_for_any(runner, tmp_path):
+    program = (get_program_path("uncertain_waits"), "short_send_after_long_send", tmp_path / "release")
+    release_after_warning(runner.start_mpiexec("-n", 3, *program), tmp_path / "release")
+
+
+def test_a_send_buffer_that_several_blocked_ranks_fill_gets_an_error(runner):
+    result = runner.run_mpiexec("-n", 4, get_program_path("uncertain_waits"), "shared_send_buffer")
+    assert result.exit_status == 1 and "send buffer limit" in result.stderr and "suspected" not in result.stderr, result
+
+
 def test_a_generalized_request_hides_no_cycle_of_receives(runner):
     result = runner.run_mpiexec("-n", 2, get_program_path("uncertain_waits"), "cycle_beside_generalized")
     assert result.exit_status == 1 and "mpiexec: deadlock: rank 0 -> rank 1 -> rank 0" in result.stderr, result

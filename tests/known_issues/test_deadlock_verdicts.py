@@ -10,18 +10,6 @@ from support.namespaces import find_namespace_error
 from support.paths import get_program_path
 
 
-def check_first_report_is_verdict(job):
-    job.wait_for_output("deadlock: rank")
-    assert "mpiexec: deadlock: rank" in job.read_stderr()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any running destination counts as able to free space")
-def test_a_send_buffer_that_several_blocked_ranks_fill_gets_an_error(runner):
-    """What remains of staged_send_to_busy_rank_downgrades_deadlock_to_warning"""
-    job = runner.start_mpiexec("-n", 4, get_program_path("uncertain_waits"), "shared_send_buffer")
-    check_first_report_is_verdict(job)
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the shared-memory stage sees no message of another call")
 def test_a_mismatch_in_the_shared_memory_stage_is_named(runner):
     """K52"""

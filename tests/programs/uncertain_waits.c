@@ -68,6 +68,26 @@ static void run_wide_wait(void) {
   pthread_join(thread, NULL);
 }
 
+// Of rank 0's last two sends, only the second fits into the send buffer once rank 2 has received.
+static void run_short_send_after_long_send(void) {
+  static char buffer[40 * kMiB];
+  if (rank > 0) {
+    rank == 1 ? receive_from(0, MPI_COMM_WORLD) : wait_for_release();
+    for (int index = 0; index < (rank == 1 ? 3 : 1); ++index) {
+      MPI_Recv(buffer, sizeof buffer, MPI_BYTE, 0, 1, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    }
+    return;
+  }
+  MPI_Send(buffer, 40 * kMiB, MPI_BYTE, 1, 1, MPI_COMM_WORLD);
+  MPI_Send(buffer, 20 * kMiB, MPI_BYTE, 2, 1, MPI_COMM_WORLD);
+  MPI_Request requests[2];
+  MPI_Isend(buffer, 40 * kMiB, MPI_BYTE, 1, 1, MPI_COMM_WORLD, &requests[0]);
+  MPI_Isend(buffer, 10 * kMiB, MPI_BYTE, 1, 1, MPI_COMM_WORLD, &requests[1]);
+  MPI_Waitany(2, requests, &value, MPI_STATUS_IGNORE);
+  MPI_Send(&value, 1, MPI_INT, 1, 0, MPI_COMM_WORLD);
+  MPI_Waitall(2, requests, MPI_STATUSES_IGNORE);
+}
+
 // In each group of four, member 3 waits for member 1, which waits in a reduction that member 0 delays. Only the first
 // group's member 3 has started the reduction, so only the second group is in a deadlock. No rank finalizes.
 static void run_started_and_missing_member(void) {
@@ -132,6 +152,7 @@ int main(int argc, char** argv) {
     void (*run)(void);
   } scenarios[] = {{"signal_handler", run_signal_handler},
                    {"wide_wait", run_wide_wait},
+                   {"short_send_after_long_send", run_short_send_after_long_send},
                    {"started_and_missing_member", run_started_and_missing_member},
                    {"cycle_beside_generalized", run_cycle_beside_generalized},
                    {"shared_send_buffer", run_shared_send_buffer},
