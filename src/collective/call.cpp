@@ -190,4 +190,10 @@ void Call::collect_pending_operations(std::vector<PendingOperation>& operations)
   }
 }
 
+std::optional<PendingCall> Call::describe_call() const {
+  const std::optional<std::uint64_t> sequence = collective_->get_sequence();
+  if (!sequence) return std::nullopt;
+  return PendingCall{envelope_.context, *sequence, id_, collective_->get_signature().describe()};
+}
+
 }  // namespace libra

@@ -132,6 +132,7 @@ class Call final : public Task, public PoolAllocated {
   Activity get_activity() const override { return Activity::kCollective; }
   bool advance() override;
   void collect_pending_operations(std::vector<PendingOperation>& operations) const override;
+  std::optional<PendingCall> describe_call() const override;
 
  private:
   struct Transfer {

@@ -36,6 +36,7 @@ class Collective : public RefCounted, public PoolAllocated {
 
   Communicator& get_communicator() const { return *communicator_; }
   const CallSignature& get_signature() const { return signature_; }
+  std::optional<std::uint64_t> get_sequence() const { return sequence_; }
   bool is_empty() const { return method_ == Method::kEmpty; }
 
   // Returns nothing if the result depends on no other member.

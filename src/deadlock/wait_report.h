@@ -115,6 +115,16 @@ struct PacketCounts {
                sent_to_other_ranks)
 };
 
+// See PendingCall.
+struct ReportedCall {
+  std::uint64_t context = 0;
+  std::uint64_t sequence = 0;
+  std::uint64_t id = 0;
+  std::string description;
+
+  LIBRA_FIELDS(context, sequence, id, description)
+};
+
 struct WaitReport {
   int rank = 0;
   // Equal in two reports only if the rank has started no operation and no blocking call between them.
@@ -134,6 +144,7 @@ struct WaitReport {
   bool is_program_idle = false;  // so nothing can complete its generalized requests; see IdleProgramCheck
   // The destinations with the most bytes in the send buffer, if a send waits for space.
   std::vector<std::pair<int, int>> staged_byte_counts;
+  std::vector<ReportedCall> collective_calls;  // the latest incomplete ones
 
   std::vector<const WaitEdge*> list_call_edges() const {
     std::vector<const WaitEdge*> edges;
@@ -150,7 +161,7 @@ struct WaitReport {
   }
 
   LIBRA_FIELDS(rank, activity_count, duration_ms, call, is_conclusive, call_clauses, task_clauses, packet_counts,
-               stall_ms, is_at_envelope_limit, limit_texts, inactive_ms, has_staged_any, collective_counts, is_program_idle, staged_byte_counts)
+               stall_ms, is_at_envelope_limit, limit_texts, inactive_ms, has_staged_any, collective_counts, is_program_idle, staged_byte_counts, collective_calls)
 };
 
 }  // namespace libra

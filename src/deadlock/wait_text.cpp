@@ -22,6 +22,23 @@ std::string find_limit_text(const std::vector<int>& cycle, const BlockedWaits& w
   return "";
 }
 
+// Calls with different algorithms may wait for each other without meeting each other's data. Disjoint communicators can
+// share a context, so only the two ends of an edge are compared.
+std::optional<std::string> find_mismatch_text(const std::vector<int>& cycle, const BlockedWaits& waits) {
+  for (const int rank : cycle) {
+    const BlockedWait& wait = waits.at(rank);
+    for (const ReportedCall& call : wait.report->collective_calls) {
+      if (call.context != wait.edge->context) continue;
+      for (const ReportedCall& other : waits.at(wait.next_rank).report->collective_calls) {
+        if (other.context != call.context || other.sequence != call.sequence || other.id == call.id) continue;
+        return format_text("; collective mismatch: {} of rank {} differs from {} of rank {}", call.description, rank,
+                           other.description, wait.next_rank);
+      }
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::string format_deadlock_error(const std::vector<int>& cycle, const BlockedWaits& waits) {
@@ -31,7 +48,7 @@ std::string format_deadlock_error(const std::vector<int>& cycle, const BlockedWa
     text += format_text("rank {} -> ", cycle[listed_count++]);
   }
   text += listed_count == cycle.size() ? format_text("rank {}", cycle[0]) : format_text("... ({} ranks)", cycle.size());
-  return text + find_limit_text(cycle, waits);
+  return text + find_mismatch_text(cycle, waits).value_or(find_limit_text(cycle, waits));
 }
 
 std::string format_cycle_details(const std::vector<int>& cycle, const BlockedWaits& waits) {

@@ -513,6 +513,15 @@ std::vector<std::vector<PendingOperation>> Engine::list_task_operations() const 
   return lists;
 }
 
+std::vector<PendingCall> Engine::list_pending_calls(std::size_t max_count) const {
+  const std::vector<Ref<Task>>& tasks = implementation_->tasks;
+  std::vector<PendingCall> calls;
+  for (auto task = tasks.rbegin(); task != tasks.rend() && calls.size() < max_count; ++task) {
+    if (std::optional<PendingCall> call = (*task)->describe_call()) calls.push_back(std::move(*call));
+  }
+  return calls;
+}
+
 std::set<int> Engine::list_staged_destinations() const {
   std::set<int> ranks;
   implementation_->peers.visit_peers([&](const Peer& peer) {

@@ -5,6 +5,7 @@
 #include <memory>
 #include <new>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "base/clock.h"
@@ -58,6 +59,14 @@ struct PendingOperation {
   Buffering buffering = Buffering::kNotAllowed;
   bool is_generalized = false;                      // Only this rank can complete it. It has no envelope.
   std::optional<RequiredMembers> required_members;  // set for one operation of a collective call
+};
+
+// An incomplete collective call. The members' calls with one `sequence` on `context` must have the same `id`.
+struct PendingCall {
+  ContextId context;  // that of the library
+  std::uint64_t sequence;
+  std::uint64_t id;
+  std::string description;
 };
 
 // An operation in progress. The engine keeps it alive until it completes, so its owner may drop it at any time.
@@ -118,6 +127,8 @@ class Task : public Request {
   // An incomplete request without which the task cannot advance, or null. Polls skip the task until that completes.
   // A task that starts library operations returns null.
   virtual Request* get_blocking_request() const { return nullptr; }
+  // Returns nothing unless the task is a sequenced collective call.
+  virtual std::optional<PendingCall> describe_call() const { return std::nullopt; }
 };
 
 // Throws Error instead of std::bad_alloc, which the engine takes for a loss of its state.

@@ -15,6 +15,7 @@ namespace libra {
 namespace {
 
 constexpr std::size_t kReservedRangeSize = 2 * kMiB;
+constexpr std::size_t kMaxReportedCallCount = 8;
 
 Duration read_cpu_time(clockid_t clock) {
   timespec time{};
@@ -48,6 +49,9 @@ WaitReport create_report(Engine& engine, IdleProgramCheck& idle_check, const Wai
   for (const ContextId context : query.contexts) {
     const Communicator* communicator = find_communicator(engine, context);
     if (communicator != nullptr) report.collective_counts[context] = communicator->get_collective_count();
+  }
+  for (PendingCall& call : engine.list_pending_calls(kMaxReportedCallCount)) {
+    report.collective_calls.push_back({call.context, call.sequence, call.id, std::move(call.description)});
   }
   add_wait_clauses(engine, wait, report);
   report.is_program_idle = report.is_conclusive &&

@@ -59,3 +59,9 @@ def test_only_a_member_that_has_not_started_blocks_a_collective(runner, tmp_path
     job.wait_for_output("deadlock: rank 5 -> rank 7 -> rank 5")
     (tmp_path / "release").touch()
     job.wait_for_output("sum 6", count=4)
+
+
+def test_a_mismatch_in_the_shared_memory_stage_is_named(runner):
+    result = runner.run_mpiexec("-n", 2, get_program_path("uncertain_waits"), "mismatch_in_stage")
+    expected_text = "collective mismatch: MPI_Barrier() of rank 0 differs from nonblocking MPI_Alltoallv() of rank 1"
+    assert result.exit_status == 1 and expected_text in result.stderr, result

@@ -10,12 +10,6 @@ from support.namespaces import find_namespace_error
 from support.paths import get_program_path
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the shared-memory stage sees no message of another call")
-def test_a_mismatch_in_the_shared_memory_stage_is_named(runner):
-    """K52"""
-    assert "mismatch" in runner.run_mpiexec("-n", 2, get_program_path("uncertain_waits"), "mismatch_in_stage").stderr
-
-
 @pytest.mark.large  # It needs an idle machine, since the length of the work decides.
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="short work between two tests counts as polling")
 def test_short_work_between_tests_gets_no_warning(runner):
