@@ -59,7 +59,8 @@ struct WaitEdge {
   // If set, the edge is no transfer: `alternatives` must all start the collective call with this number on `context`.
   std::optional<std::uint64_t> required_sequence;
   bool is_generalized = false;  // a generalized request; `peer` is the own rank
-  // If positive, the send fits into the send buffer only after this many of WaitReport::staged_byte_counts are received.
+  // If positive, the send fits into the send buffer only after this many of WaitReport::staged_byte_counts are
+  // received.
   std::int64_t missing_byte_count = 0;
 
   bool is_wildcard() const { return peer < 0 && group == EdgeGroup::kNone; }
@@ -161,7 +162,8 @@ struct WaitReport {
   }
 
   LIBRA_FIELDS(rank, activity_count, duration_ms, call, is_conclusive, call_clauses, task_clauses, packet_counts,
-               stall_ms, is_at_envelope_limit, limit_texts, inactive_ms, has_staged_any, collective_counts, is_program_idle, staged_byte_counts, collective_calls)
+               stall_ms, is_at_envelope_limit, limit_texts, inactive_ms, has_staged_any, collective_counts,
+               is_program_idle, staged_byte_counts, collective_calls)
 };
 
 }  // namespace libra

@@ -87,8 +87,8 @@ class Engine {
   // Names the MPI function in progress for deadlock reports and `libra status`. `name` must be a string literal.
   void set_current_call(const char* name) { current_call_ = name; }
   void set_wait_observer(WaitObserver& observer);
-  // For the observer: the pending operations of each collective task, the latest collective calls, the destinations of the messages in the send
-  // buffer, and the packet counts.
+  // For the observer: the pending operations of each collective task, the latest collective calls, the destinations of
+  // the messages in the send buffer, and the packet counts.
   std::vector<std::vector<PendingOperation>> list_task_operations() const;
   std::vector<PendingCall> list_pending_calls(std::size_t max_count) const;
   std::set<int> list_staged_destinations() const;

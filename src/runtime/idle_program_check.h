@@ -1,8 +1,8 @@
 // Proves that no code of the program can run before the calling thread's blocking call returns.
 //
-// Only a thread of this process can end a wait without a timeout on a private futex. If all other threads of the program
-// are in such waits, and there is neither a signal handler nor a pending callback, nothing but the caller can wake them.
-// The proof uses only the kernel's state, so it holds for any OpenMP runtime or thread pool.
+// Only a thread of this process can end a wait without a timeout on a private futex. If all other threads of the
+// program are in such waits, and there is neither a signal handler nor a pending callback, nothing but the caller can
+// wake them. The proof uses only the kernel's state, so it holds for any OpenMP runtime or thread pool.
 #pragma once
 
 #include <sys/types.h>

@@ -36,9 +36,7 @@ std::vector<RankRange> list_peer_ranges(const Engine& engine, ContextId context)
 class ClauseBuilder {
  public:
   ClauseBuilder(const Engine& engine, WaitReport& report)
-      : engine_(engine),
-        report_(report),
-        staged_destinations_(create_rank_ranges(engine.list_staged_destinations())) {}
+      : engine_(engine), report_(report), staged_destinations_(create_rank_ranges(engine.list_staged_destinations())) {}
 
   // Not for a task, which can continue before all members have started. A later call implies the earlier ones.
   void add_required_members(const Operations& operations) {
@@ -138,7 +136,8 @@ std::int64_t add_staged_byte_counts(const Engine& engine, WaitReport& report) {
 }
 
 // A send counts with at most `max_byte_count`.
-void set_missing_byte_counts(std::vector<WaitClause>& clauses, std::int64_t free_byte_count, std::int64_t max_byte_count) {
+void set_missing_byte_counts(std::vector<WaitClause>& clauses, std::int64_t free_byte_count,
+                             std::int64_t max_byte_count) {
   for (WaitClause& clause : clauses) {
     for (WaitEdge& edge : clause) {
       if (!edge.is_send || edge.alternatives.empty()) continue;
@@ -168,7 +167,8 @@ std::vector<WaitClause> create_call_clauses(const Engine& engine, const Wait& wa
   std::vector<WaitClause> clauses = builder.take_clauses();
   if (const std::optional<std::int64_t> min_byte_count = builder.get_min_waiting_byte_count()) {
     // An edge stands for all sends to its peer, and the shortest send ends a wait for any.
-    set_missing_byte_counts(clauses, add_staged_byte_counts(engine, report), has_one_clause ? INT64_MAX : *min_byte_count);
+    set_missing_byte_counts(clauses, add_staged_byte_counts(engine, report),
+                            has_one_clause ? INT64_MAX : *min_byte_count);
   }
   compact_call_clauses(clauses);
   return clauses;

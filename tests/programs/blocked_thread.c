@@ -1,6 +1,6 @@
 // Usage: blocked_thread WAKER RELEASE_PATH. Rank 0 receives a message that its second thread sends after a wait for a
-// semaphore. WAKER ends that wait once RELEASE_PATH exists: signal_handler, child_process or user_operation. It can also
-// be timeout, which takes an hour, or none.
+// semaphore. WAKER ends that wait once RELEASE_PATH exists: signal_handler, child_process or user_operation. It can
+// also be timeout, which takes an hour, or none.
 #include <mpi.h>
 #include <pthread.h>
 #include <semaphore.h>
