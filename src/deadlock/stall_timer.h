@@ -19,6 +19,7 @@ struct UsageSample {
   Duration polling_time{};
   std::int64_t sleep_count = 0;       // voluntary context switches
   std::int64_t preemption_count = 0;  // involuntary ones, and yields to another thread
+  Duration system_time{};             // the kernel's part of cpu_time
 };
 
 class StallTimer {

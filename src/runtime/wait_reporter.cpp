@@ -118,12 +118,14 @@ void WaitReporter::answer_query(const Wait& wait) {
 UsageSample WaitReporter::sample_usage() const {
   rusage usage{};
   ::getrusage(RUSAGE_SELF, &usage);
-  return {.time = Clock::now(),
-          .operation_count = engine_.count_operation_events(),
-          .cpu_time = read_cpu_time(CLOCK_PROCESS_CPUTIME_ID),
-          .polling_time = engine_.get_polling_time() + reporting_time_,
-          .sleep_count = usage.ru_nvcsw,
-          .preemption_count = usage.ru_nivcsw};
+  return {
+      .time = Clock::now(),
+      .operation_count = engine_.count_operation_events(),
+      .cpu_time = read_cpu_time(CLOCK_PROCESS_CPUTIME_ID),
+      .polling_time = engine_.get_polling_time() + reporting_time_,
+      .sleep_count = usage.ru_nvcsw,
+      .preemption_count = usage.ru_nivcsw,
+      .system_time = std::chrono::seconds(usage.ru_stime.tv_sec) + std::chrono::microseconds(usage.ru_stime.tv_usec)};
 }
 
 void WaitReporter::reserve_address_space() {

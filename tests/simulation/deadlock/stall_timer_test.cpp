@@ -20,6 +20,7 @@ class StallTimerTest : public testing::Test {
       total_.cpu_time += interval.cpu_time;
       total_.polling_time += interval.polling_time;
       total_.sleep_count += interval.sleep_count;
+      total_.system_time += interval.system_time;
       stall_duration = timer_.add_sample(total_);
     }
     return stall_duration;
@@ -33,6 +34,19 @@ class StallTimerTest : public testing::Test {
 TEST_F(StallTimerTest, SpinningAndSleepingAreOneStall) {
   EXPECT_EQ(run_intervals(10, {.cpu_time = 1s, .polling_time = 950ms}), 10s);
   EXPECT_EQ(run_intervals(10, {.cpu_time = 30ms, .polling_time = 2ms, .sleep_count = 1000}), 20s);
+}
+
+TEST_F(StallTimerTest, ExpensiveSleepsOfAnOverloadedKernelAreAStall) {
+  EXPECT_EQ(run_intervals(20, {.cpu_time = 180ms, .polling_time = 15ms, .sleep_count = 500, .system_time = 150ms}),
+            20s);
+}
+
+TEST_F(StallTimerTest, UserTimeBetweenFrequentSleepsIsComputation) {
+  EXPECT_EQ(run_intervals(20, {.cpu_time = 180ms, .polling_time = 15ms, .sleep_count = 500, .system_time = 15ms}), 0s);
+}
+
+TEST_F(StallTimerTest, SystemTimeBetweenRareSleepsIsComputation) {
+  EXPECT_LT(run_intervals(100, {.cpu_time = 5ms, .sleep_count = 10, .system_time = 5ms}), 10s);
 }
 
 TEST_F(StallTimerTest, EarlierPollingHidesNoComputation) {
