@@ -27,13 +27,25 @@ Two nodes without a spare get leases in join mode, since the second grade can re
 
 The only node of a job has no lease, so there the second grade also needs the member's host id or its vote file.
 
-Not covered: a moved address on each side of an even split. Each side then sees what it would see after a reboot, when it must continue.
+## A moved address on each side
+
+Both halves of an even split then had the second grade, and both continued. It now completes a half only if the rerun is on the member's machine (host name, `/etc/machine-id` and
+network namespace), or if that half has the last member. The tie-break alone would have ended every job of two nodes whose last node reboots with an empty disk. The last member breaks
+the tie because the address that moves is usually that of the first, the rendezvous host. Cost: the other half ends with a resume command if another machine takes over a dead host's address.
+`AMovedAddressOnEachSideLetsAtMostOneContinue` fails without the fix; `EitherOfTwoNodesIsReplacedAfterARebootWithAnEmptyDisk` guards the reboot.
+
+**No fix is possible** that keeps that reboot, if the rerun is a clone with the member's name and machine id, or the member's host itself after it has restarted the job on the other side and lost
+its disk. The half without the last member sees in both what it sees after a plain reboot with an empty disk. Expected to fail: `test_a_clone_on_each_side_lets_at_most_one_continue`.
 
 ## Tests
 
 `exit_evidence_test.cpp` adds a rejecting firewall and a moved address to the membership simulation, as scenarios and with seeds.
 `tests/fault/test_exit_evidence.py` has the two local causes. `Fencing.JobsThatCannotReplaceASilentNodeHaveNoLeases` expected no lease for two nodes
 in join mode, which is the bug; it now expects that for two nodes outside join mode.
+
+Another model checked that change. It was necessary: without leases, the two-node case of `TheLeaseOfANodeWhoseAddressHasMovedIsWaitedOut` cannot hold, and the test's limits are unchanged.
+But it dropped the check that the ranks of two nodes in join mode run on while an agent is paused. `TwoNodesInJoinModeHaveLeasesButReplaceNoSilentNode` restores what still
+applies: they run through a pause of 8 s and for 13 s of a longer one, have stopped at 16 s, and silence alone replaces neither node.
 
 ## Cost
 

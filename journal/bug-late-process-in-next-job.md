@@ -17,8 +17,28 @@ spare that hears no node exits if a process with a foreign command answers for o
 **Tests.** `JobBoundary.ALateRerunOfThePreviousJobIsRefused`, `HostsThatSawTheEndMayDifferInTheirNextCommands`, `MissedJobEnd.*`,
 `test_a_job_without_checkpoints_refuses_a_spare_with_other_arguments`.
 
-**Open.** Both bugs remain where nothing tells the jobs apart: a late process if the next job has another directory or none, and the
-spare if that job also has the same command (`tests/known_issues/test_membership.py`).
+## A next job in another directory, and new hosts
 
-**Open.** A later model tester found that this also refuses a new host that keeps the old command while another host changes its own (`new_host_refused_as_late_process`). The two cannot be told apart, and
-admitting both brings back the wrong result. Expected to fail: `test_a_new_host_may_keep_the_command_that_another_changes`.
+Model testers showed three more forms: the late rerun and the spare if the next job has another directory, and a new host that was refused
+because it kept a command that another host had changed (`new_host_refused_as_late_process`).
+
+**Fix.** Each member has a digest of its directory's path, and a vote record notes whether its job had one command on all hosts.
+
+- A process that still has that command is late if half of the nodes have another command and directory, and no record of that job. Each condition
+  protects a valid start: arguments per host, and a resume in which a new host has another program path.
+- A command that a host keeps although it has seen the end belongs to the next job too. So slot 0 decides once all nodes have applied, and any
+  joiner when two processes claim one slot.
+- A spare that hears no node exits once each node's slot has a process with another directory. One such process may be a valid rerun, so it suffices only
+  where the spares alone are a quorum and would run the finished job again.
+
+**Tests.** These fail without the fix: `ALateRerunIsRefusedByAJobInAnotherDirectory`, `ANewHostMayKeepTheCommandThatAnotherChanges`, `ASpareMakesRoomForTheSameCommand`
+and `test_a_late_rerun_is_refused_by_a_job_in_another_directory`. The simulation had modelled another directory as an empty disk; it now has another path too.
+An empty disk under the same path is a lost disk, beside which the spare must prevent a start from step 0.
+
+**Cost.** A late process holds its port until the other nodes have applied.
+
+**No fix is possible** for a late process without a record. Take a valid job whose hosts have the arguments B, B and A, as in
+`test_each_agent_runs_the_program_of_its_own_command_line`, and a job meant as B, B, B whose last slot a late process with A takes first. Command lines,
+disks and messages are equal in both, so any rule runs both or refuses both. If no host has a record of a job with A, both run
+(`test_a_late_process_is_refused_without_any_record`). If the other hosts have just ended such a job, both are refused, since the wrong result is
+worse (`test_a_new_host_may_keep_the_command_that_all_others_change`).

@@ -13,6 +13,14 @@ timeouts. Spares are required too, since the old job could be running on them al
 
 **Cost.** Such a job continues 25 s after its last agent died.
 
-**Open.** A later model tester found two forms that remain, and that 24d291d passed (`rolling_reboot_with_dead_spare_ends_job`): a spare is dead, or 2.5 failure timeouts exceed `--join-timeout`. No data is lost, and
-running the commands again resumes. The lease wait stays, since two live attempts are worse. Not attempted yet: skip absent spares that are too few for a quorum, and extend the join timeout by the wait.
-Expected to fail: `test_a_rolling_reboot_needs_no_dead_spare`.
+## A dead spare, or a long failure timeout
+
+A later model tester found two more forms, which 24d291d passed (`rolling_reboot_with_dead_spare_ends_job`): a spare is dead, or 2.5 failure timeouts exceed `--join-timeout`.
+
+**Fix.** Counting the absent spares against the configured slots would be wrong, since restarts can shrink a job to one spare. A vote record now has its epoch's member count. Spares may be
+absent if a majority of the newest epoch presents its records, and the absent ones are less than half of that epoch and of each accepted plan. While slot 0 waits for the leases, its
+replies suspend the join timeouts.
+
+**Tests.** `HostsStartANewJobWithoutADeadSpare` and `TheJoinTimeoutDoesNotInterruptTheWaitForTheLeases` fail without the fix. `HostsStartNoJobBesideASpareThatHasTakenOverAllRanks` guards the other side.
+
+**Cost.** With a dead spare the job continues after half of `--join-timeout`, as any resume does.

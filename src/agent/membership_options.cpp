@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <filesystem>
 #include <fstream>
 #include <random>
 
@@ -35,15 +36,17 @@ std::uint64_t compute_command_digest(const JobDescription& job) {
   return compute_checksum(encode(commands));
 }
 
-// Identifies the running kernel and the network namespace. Returns nothing without /proc.
-std::optional<std::uint64_t> compute_host_id() {
-  std::string boot_id;
+// Does not access the directory, whose disk may stall.
+std::uint64_t compute_directory_digest(const JobDescription& job) {
+  return compute_checksum(encode((std::filesystem::path(job.checkpoint_directory) / "").lexically_normal().string()));
+}
+
+// Covers the id in the file at `id_path`, `name` and the network namespace. Returns nothing without that id or /proc.
+std::optional<std::uint64_t> compute_system_id(const char* id_path, const std::string& name = "") {
+  std::string id;
   struct stat network_namespace {};
-  if (!(std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id) ||
-      ::stat("/proc/self/ns/net", &network_namespace) < 0) {
-    return std::nullopt;
-  }
-  return compute_checksum(encode(std::tuple(boot_id, std::uint64_t{network_namespace.st_ino})));
+  if (!(std::ifstream(id_path) >> id) || ::stat("/proc/self/ns/net", &network_namespace) < 0) return std::nullopt;
+  return compute_checksum(encode(std::tuple(id, name, std::uint64_t{network_namespace.st_ino})));
 }
 
 }  // namespace
@@ -57,8 +60,11 @@ JobOptions create_membership_options(const JobDescription& job, const AgentOptio
       .slot = agent.slot,
       .address = format_address(agent.endpoint.address),
       .host_name = get_host_name(),
-      .host_id = compute_host_id().value_or(draw_number()),
+      .host_id = compute_system_id("/proc/sys/kernel/random/boot_id").value_or(draw_number()),
+      // The hosts of one system image may share /etc/machine-id.
+      .machine_id = compute_system_id("/etc/machine-id", get_host_name()).value_or(draw_number()),
       .command_digest = compute_command_digest(job),
+      .directory_digest = compute_directory_digest(job),
       .parameter_digest = compute_parameter_digest(job),
       .max_restarts = job.max_restarts,
       .should_restart_on_survivors = job.should_restart_on_survivors,

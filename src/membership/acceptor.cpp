@@ -13,15 +13,21 @@ void Acceptor::load_record(ByteView bytes) {
   try {
     VoteRecord record = decode<VoteRecord>(bytes);
     const bool has_same_parameters = record.parameter_digest == context_.options.parameter_digest;
-    if (!has_same_parameters) record = {.past_jobs = std::move(record.past_jobs), .past_command = record.past_command};
+    if (!has_same_parameters)
+      record = {.past_jobs = std::move(record.past_jobs),
+                .past_command = record.past_command,
+                .common_command = record.common_command};
     record_ = std::move(record);
   } catch (const Error&) {
     record_ = {};
   }
 }
 
-void Acceptor::begin_epoch(const VoterId& voter, std::vector<std::string> peer_addresses) {
+void Acceptor::begin_epoch(const View& view, int member_index, std::vector<std::string> peer_addresses) {
+  const VoterId voter{view.roster.job_id, view.roster.epoch, member_index};
   record_ = {context_.options.parameter_digest, {voter}, std::move(peer_addresses), std::move(record_.past_jobs)};
+  if (view.has_common_command()) record_.common_command = {voter.job_id, context_.options.command_digest};
+  record_.member_count = view.get_member_count();
   is_closed_ = false;
   waiting_proposers_.clear();
   is_dirty_ = true;
@@ -66,7 +72,9 @@ void Acceptor::record_job_end(PastJobEnd end) {
   if (end.job_id != record_.vote.voter.job_id) return;
   const VoterRole role = get_role();
   end.outcome.profile.reset();
-  record_ = {.past_jobs = std::move(record_.past_jobs), .past_command = {end.job_id, context_.options.command_digest}};
+  record_ = {.past_jobs = std::move(record_.past_jobs),
+             .past_command = {end.job_id, context_.options.command_digest},
+             .common_command = record_.common_command};
   if (record_.past_jobs.size() >= kMaxPastJobCount) record_.past_jobs.erase(record_.past_jobs.begin());
   record_.past_jobs.push_back(std::move(end));
   is_closed_ = true;
@@ -85,8 +93,13 @@ const PastJobEnd* Acceptor::find_past_job(const Header& header) const {
 
 VoteClaim Acceptor::create_claim() const {
   const Vote& vote = record_.vote;
-  return {vote.voter, record_.incarnation, vote.accepted_plan ? vote.accepted_plan->attempt_id : 0,
-          record_.past_command};
+  int member_count = record_.member_count;
+  if (const std::optional<RestartPlan>& plan = vote.accepted_plan) {
+    const auto node_count = context_.options.placement.get_node_count() - std::ssize(plan->vacant_numbers);
+    member_count = std::min(member_count, static_cast<int>(node_count + std::ssize(plan->spares)));
+  }
+  return {vote.voter,           record_.incarnations,   vote.promised_ballot != Ballot(),
+          record_.past_command, record_.common_command, member_count};
 }
 
 VoterRole Acceptor::get_role() const {
@@ -99,7 +112,7 @@ void Acceptor::persist_and_reply() {
   if (is_dirty_) {
     is_dirty_ = false;
     context_.vote_write_time = context_.get_time();
-    record_.incarnation = context_.get_self().incarnation;
+    record_.incarnations.insert(context_.get_self().incarnation);
     context_.host.persist_record(encode(record_), get_role());
     return;
   }

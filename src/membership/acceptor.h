@@ -1,8 +1,9 @@
 // The Paxos acceptor for the round that ends the current epoch.
 //
 // Invariant: a vote is sent only once it is durable. A process that finds a record on its disk continues that vote; a
-// record of another job or epoch gives it no vote in the current round, unless it has the plan of this epoch. No member
-// both accepts a plan and the success of the attempt, so a quorum for one excludes a quorum for the other.
+// record of another job or epoch gives it no vote in the current round, unless it is from the round that began this
+// epoch. No member both accepts a plan and the success of the attempt, so a quorum for one excludes a quorum for the
+// other.
 #pragma once
 
 #include "membership/context.h"
@@ -14,10 +15,13 @@ struct VoteRecord {
   Vote vote;
   std::vector<std::string> peer_addresses;  // for rejoining when no rendezvous address answers
   std::vector<PastJobEnd> past_jobs;        // the last ones that have ended in this directory, oldest first
-  std::uint64_t incarnation = 0;            // of the process that wrote it
+  std::set<std::uint64_t> incarnations;     // of the processes that wrote it since one of them entered an epoch
   PastCommand past_command;                 // until the next job begins
+  PastCommand common_command;               // as in VoteClaim
+  int member_count = 0;                     // of the vote's epoch
 
-  LIBRA_FIELDS(parameter_digest, vote, peer_addresses, past_jobs, incarnation, past_command)
+  LIBRA_FIELDS(parameter_digest, vote, peer_addresses, past_jobs, incarnations, past_command, common_command,
+               member_count)
 };
 
 class Acceptor {
@@ -26,7 +30,7 @@ class Acceptor {
 
   // Ignores a damaged record, and the vote of a job with other parameters.
   void load_record(ByteView bytes);
-  void begin_epoch(const VoterId& voter, std::vector<std::string> peer_addresses);
+  void begin_epoch(const View& view, int member_index, std::vector<std::string> peer_addresses);
   void handle_request(const Header& header, const VoteRequest& request);
   void handle_record_persisted();
   // Returns false if this member has accepted a plan. Otherwise it casts no further vote in this epoch.

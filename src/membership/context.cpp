@@ -12,8 +12,9 @@ Context::Context(JobOptions job_options, MembershipHost& membership_host)
       random_(options.random_seed),
       tick_(std::clamp<Duration>(get_silence_limit() / 20, 10ms, 500ms)) {
   header_.parameter_digest = options.parameter_digest;
-  header_.sender = {options.slot,      draw_id(),       options.address,
-                    options.host_name, options.host_id, options.command_digest};
+  header_.sender = {
+      options.slot,           draw_id(),          options.address,         options.host_name, options.host_id,
+      options.command_digest, options.machine_id, options.directory_digest};
 }
 
 void Context::advance_time() {

@@ -193,6 +193,22 @@ bool Epoch::is_spare_without_nodes() const {
   });
 }
 
+// A rerun may have another directory, so that counts at once only if the spares could restart the job by their own
+// votes.
+bool Epoch::should_spare_yield(int member_index, const Member& process) const {
+  if (!is_spare_without_nodes() || get_stop_state().cause) return false;
+  return !view_.admits_command(process.command_digest) ||
+         (process.directory_digest != view_.get_member(member_index).directory_digest &&
+          std::ssize(view_.spares) >= view_.get_node_count());
+}
+
+bool Epoch::has_other_directory_on_all_nodes() const {
+  return is_spare_without_nodes() && std::ranges::all_of(view_.roster.nodes, [this](const Member& node) {
+           const Requester* requester = requesters_.find_requester(context_.options.get_original_slot(node.slot));
+           return requester != nullptr && requester->member.directory_digest != node.directory_digest;
+         });
+}
+
 bool Epoch::is_neighbor_silent(int neighbor, double relative_silence) const {
   return get_stop_state().exited_members.contains(neighbor) ||
          monitor_.get_relative_silence(neighbor) >= relative_silence;

@@ -25,8 +25,10 @@ struct JobOptions {
   int slot = 0;         // this agent's --node-index, below K + spare_count
   std::string address;  // where other agents reach this one, as "IP:PORT"
   std::string host_name;
-  std::uint64_t host_id = 0;         // equal only for processes that share a running kernel and its network stack
-  std::uint64_t command_digest = 0;  // of the programs and their arguments
+  std::uint64_t host_id = 0;           // equal only for processes that share a running kernel and its network stack
+  std::uint64_t machine_id = 0;        // as host_id, but a reboot keeps it
+  std::uint64_t command_digest = 0;    // of the programs and their arguments
+  std::uint64_t directory_digest = 0;  // of the path of --checkpoint-dir
   // Any of them may be down or be this agent. Start-up is fastest if the first one belongs to slot 0.
   std::vector<std::string> rendezvous_addresses;
   // Digest of the parameters that must be equal on all agents. It must not cover those that a rejoining host may
@@ -60,11 +62,13 @@ struct Member {
   std::string host_name;
   std::uint64_t host_id = 0;
   std::uint64_t command_digest = 0;
+  std::uint64_t machine_id = 0;
+  std::uint64_t directory_digest = 0;
 
   std::string_view get_ip_address() const { return std::string_view(address).substr(0, address.rfind(':')); }
 
   bool operator==(const Member& other) const = default;
-  LIBRA_FIELDS(slot, incarnation, address, host_name, host_id, command_digest)
+  LIBRA_FIELDS(slot, incarnation, address, host_name, host_id, command_digest, machine_id, directory_digest)
 };
 
 // What is known about the origin of a refused connection.

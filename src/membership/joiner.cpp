@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "membership/first_placement.h"
+#include "membership/late_processes.h"
 #include "membership/report.h"
 
 namespace libra::membership {
@@ -27,7 +28,6 @@ Joiner::Joiner(Context& context, RequesterTable& requesters, const VoteClaim& cl
 
 void Joiner::start(const std::vector<std::string>& referrals) {
   has_seen_job_ = context_.get_header().job_id != 0;
-  record_superseded_command(context_.get_self(), request_.claim);
   missing_nodes_ = format_node_list(list_missing_nodes());
   create_job_if_complete();
   if (context_.options.get_slot_count() == 1) return;
@@ -40,16 +40,20 @@ void Joiner::handle_tick() {
   const Duration interval =
       std::clamp(kRequestIntervalPerSlot * context_.options.get_slot_count(), kMinRequestInterval, kMaxRequestInterval);
   if (context_.get_elapsed(request_time_) >= interval) send_requests();
-  if (has_job_lost_all_hosts()) forget_job();
+  is_awaiting_leases_ = has_seen_job_ && has_job_lost_all_hosts();
+  // The wait is a lease plus the failure timeout.
+  if (is_awaiting_leases_ && context_.get_elapsed(timeout_start_) >= context_.get_silence_limit() * 5 / 2) {
+    forget_job();
+    spare_wait_start_ = std::exchange(timeout_start_, context_.get_time());
+  }
   create_job_if_complete();
 }
 
 void Joiner::handle_request(const Member& sender, const JoinRequest& request) {
   has_contact_ = true;
   if (sender == context_.get_self()) return;
-  record_superseded_command(sender, request.claim);
-  if (belongs_to_past_job(sender, request.claim))
-    return context_.send(sender, Rejection{.outcome = describe_past_command(sender), .has_past_command = true});
+  if (const Requester* holder = requesters_.find_requester(sender.slot); holder != nullptr && holder->member != sender)
+    resolve_slot_conflict(sender, request.claim);
   const bool is_new = requesters_.record_request(sender, request);
   if (is_new && sender.slot == 0) {
     add_referral(sender.address);
@@ -60,10 +64,13 @@ void Joiner::handle_request(const Member& sender, const JoinRequest& request) {
   if (std::ssize(requesters_.get_requesters()) + 1 == context_.options.get_slot_count()) create_job_if_complete();
 }
 
-void Joiner::handle_reply(const Member& sender, const JoinReply& reply) {
+void Joiner::handle_reply(const Header& header, const JoinReply& reply) {
+  const Member& sender = header.sender;
   has_contact_ = true;
+  if (reply.is_awaiting_leases) timeout_start_ = context_.get_time();
   if (reply.is_job_running) {
     has_seen_job_ = true;
+    seen_job_id_ = header.job_id;
     timeout_start_ = context_.get_time();
   } else if (sender.slot == 0 || !has_slot_zero_replied_) {
     has_slot_zero_replied_ = sender.slot == 0;
@@ -88,32 +95,65 @@ void Joiner::add_referral(const std::string& address, bool should_ask_now) {
 std::optional<JobOutcome> Joiner::check_timeout() const {
   const JobOptions& options = context_.options;
   if (belongs_to_past_job()) return describe_past_command(context_.get_self());
-  if (context_.get_elapsed(timeout_start_) < options.join_timeout) return std::nullopt;
+  if (is_awaiting_leases_ || context_.get_elapsed(timeout_start_) < options.join_timeout) return std::nullopt;
   if (has_seen_job_) return describe_lost_contact(options, options.join_timeout);
   const bool has_own_list = !requesters_.get_requesters().empty() || options.slot == 0;
   const bool prefers_report = options.slot != 0 && (has_slot_zero_replied_ || !has_own_list);
   return describe_join_timeout(options, prefers_report ? reported_missing_nodes_ : missing_nodes_);
 }
 
-void Joiner::record_superseded_command(const Member& member, const VoteClaim& claim) {
-  const PastCommand& command = claim.past_command;
-  if (!superseded_command_ && command.job_id != 0 && command.command_digest != member.command_digest)
-    superseded_command_ = command;
+void Joiner::resolve_slot_conflict(const Member& sender, const VoteClaim& claim) {
+  const Requester challenger{sender, claim};
+  std::vector<const Requester*> applicants = list_applicants();
+  applicants.push_back(&challenger);
+  if (!has_seen_job_) reject_late_processes(applicants);
 }
 
-// A late rerun or spare has that job's command, and has not seen its end. Other hosts may differ in their commands.
-bool Joiner::belongs_to_past_job(const Member& member, const VoteClaim& claim) const {
-  return !has_seen_job_ && superseded_command_ && member.command_digest == superseded_command_->command_digest &&
-         claim.past_command.job_id != superseded_command_->job_id;
+std::vector<const Requester*> Joiner::list_applicants() const {
+  std::vector<const Requester*> applicants{&self_};
+  for (const auto& [slot, requester] : requesters_.get_requesters()) applicants.push_back(&requester);
+  return applicants;
+}
+
+// Returns whether this process or a requester is late, according to the records of `applicants`.
+bool Joiner::reject_late_processes(const std::vector<const Requester*>& applicants) {
+  const std::set<std::uint64_t> digests = list_late_commands(applicants, context_.options.placement.get_node_count());
+  belongs_to_past_job_ |= digests.contains(context_.options.command_digest);
+  std::vector<Member> late_members;
+  for (const auto& [slot, requester] : requesters_.get_requesters()) {
+    if (digests.contains(requester.member.command_digest)) late_members.push_back(requester.member);
+  }
+  for (const Member& member : late_members) {
+    context_.send(member, Rejection{.outcome = describe_past_command(member), .has_past_command = true});
+    requesters_.remove_requester(member.slot);
+  }
+  return belongs_to_past_job_ || !late_members.empty();
 }
 
 // The hosts may reboot one after another, so that each new process has seen the job before its last agent died. Slot 0
-// records no request of a former member. The wait is a lease plus the failure timeout.
+// records no request of a former member.
 bool Joiner::has_job_lost_all_hosts() const {
   const JobOptions& options = context_.options;
   return options.slot == 0 && options.can_join_next_job && context_.get_header().job_id == 0 &&
-         std::ssize(requesters_.get_requesters()) + 1 == options.get_slot_count() &&
-         context_.get_elapsed(timeout_start_) >= context_.get_silence_limit() * 5 / 2;
+         list_missing_nodes().empty() && !can_absent_spares_form_quorum();
+}
+
+// Restarts may have left the job to its spares. If a majority of one epoch has no record of a later one, then any later
+// epoch has a plan that one of those records has accepted.
+bool Joiner::can_absent_spares_form_quorum() const {
+  const std::vector<const Requester*> applicants = list_applicants();
+  const auto absent_count = context_.options.get_slot_count() - std::ssize(applicants);
+  if (absent_count == 0) return false;
+  int voter_count = 0;
+  int member_count = 0;
+  for (const Requester* applicant : applicants) {
+    const VoteClaim& claim = applicant->claim;
+    if (claim.voter.job_id != seen_job_id_ || claim.voter.epoch < context_.get_highest_epoch(seen_job_id_)) continue;
+    if (2 * absent_count >= claim.member_count) return true;
+    ++voter_count;
+    member_count = std::max(member_count, claim.member_count);
+  }
+  return 2 * voter_count <= member_count;
 }
 
 void Joiner::send_requests() {
@@ -123,7 +163,7 @@ void Joiner::send_requests() {
 }
 
 void Joiner::send_reply(const Member& recipient) {
-  JoinReply reply{.missing_nodes = missing_nodes_};
+  JoinReply reply{.missing_nodes = missing_nodes_, .is_awaiting_leases = is_awaiting_leases_};
   if (has_seen_job_) {
     reply.referrals.assign(referrals_.begin(), referrals_.end());
   } else if (const Requester* slot_zero = requesters_.find_requester(0)) {
@@ -138,9 +178,10 @@ void Joiner::create_job_if_complete() {
   const JobOptions& options = context_.options;
   if (options.slot != 0 || has_seen_job_ || belongs_to_past_job() || !list_missing_nodes().empty()) return;
   if (!has_contact_ && options.get_slot_count() > 1) return;
+  if (reject_late_processes(list_applicants())) return;
   std::vector<Candidate> candidates{{context_.get_self(), request_.stored_checkpoints}};
   for (const auto& [slot, requester] : requesters_.get_requesters()) {
-    if (requester.is_contested || belongs_to_past_job(requester.member, requester.claim)) return;
+    if (requester.is_contested) return;
     candidates.push_back({requester.member, requester.stored_checkpoints});
   }
   const int node_count = options.placement.get_node_count();

@@ -15,9 +15,10 @@ class Joiner {
   // `referrals` are the addresses of former peers.
   void start(const std::vector<std::string>& referrals);
   void handle_tick();
+  void set_claim(const VoteClaim& claim) { self_.claim = request_.claim = claim; }
   void handle_request(const Member& sender, const JoinRequest& request);
   void send_reply(const Member& recipient);
-  void handle_reply(const Member& sender, const JoinReply& reply);
+  void handle_reply(const Header& header, const JoinReply& reply);
   // The job that has answered will not admit this process, which may belong to the next one.
   void forget_job() { has_seen_job_ = false; }
   void add_referral(const std::string& address, bool should_ask_now = true);
@@ -25,11 +26,14 @@ class Joiner {
   // Returns the outcome once the join timeout has passed without contact to a running job, or once this process has
   // turned out to belong to a job that has ended.
   std::optional<JobOutcome> check_timeout() const;
-  bool belongs_to_past_job() const { return belongs_to_past_job(context_.get_self(), request_.claim); }
+  bool belongs_to_past_job() const { return belongs_to_past_job_; }
+  // `sender` claims the slot of this process or of a requester. A late process of a past job gives way to it.
+  void resolve_slot_conflict(const Member& sender, const VoteClaim& claim);
 
  private:
-  void record_superseded_command(const Member& member, const VoteClaim& claim);
-  bool belongs_to_past_job(const Member& member, const VoteClaim& claim) const;
+  std::vector<const Requester*> list_applicants() const;
+  bool reject_late_processes(const std::vector<const Requester*>& applicants);
+  bool can_absent_spares_form_quorum() const;
   bool has_job_lost_all_hosts() const;
   void send_requests();
   void create_job_if_complete();
@@ -39,16 +43,19 @@ class Joiner {
   Context& context_;
   RequesterTable& requesters_;
   JoinRequest request_;
+  Requester self_{context_.get_self(), request_.claim};
   std::deque<std::string> referrals_;
   TimePoint timeout_start_;
   TimePoint request_time_;
   std::optional<TimePoint> spare_wait_start_;
-  std::string missing_nodes_;                      // according to this agent's own table
-  std::string reported_missing_nodes_;             // according to the agents that it asks
-  std::optional<PastCommand> superseded_command_;  // of a job whose host has since started another command
-  bool has_contact_;                               // with another agent, or with this one through a rendezvous address
+  std::string missing_nodes_;           // according to this agent's own table
+  std::string reported_missing_nodes_;  // according to the agents that it asks
+  bool has_contact_;                    // with another agent, or with this one through a rendezvous address
   bool has_slot_zero_replied_ = false;
   bool has_seen_job_ = false;
+  std::uint64_t seen_job_id_ = 0;
+  bool is_awaiting_leases_ = false;  // as in JoinReply
+  bool belongs_to_past_job_ = false;
 };
 
 }  // namespace libra::membership

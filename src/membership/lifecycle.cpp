@@ -103,6 +103,12 @@ void Lifecycle::handle_connection_refused(const std::string& address, RefusalKin
   }
 }
 
+// A rerun can accept a plan that still has its predecessor, whose vote it then continues in the next epoch too.
+void Lifecycle::handle_record_persisted() {
+  acceptor_.handle_record_persisted();
+  if (joiner_) joiner_->set_claim(acceptor_.create_claim());
+}
+
 void Lifecycle::report_cause(StopCause cause) {
   if (shutdown_) return;
   const bool is_interrupt = cause.kind == StopKind::kInterrupt;
@@ -176,7 +182,9 @@ void Lifecycle::handle_join_request(const Header& header, const JoinRequest& req
       (sender.slot >= options.get_slot_count() && header.job_id == 0)) {
     context_.send(sender, Rejection{describe_parameter_mismatch(sender, context_.get_self())});
   } else if (sender.slot == context_.get_self().slot) {
-    context_.send(sender, Rejection{describe_duplicate_slot(context_.get_self()), true});
+    if (joiner_) joiner_->resolve_slot_conflict(sender, request.claim);
+    if (!joiner_ || !joiner_->belongs_to_past_job())
+      context_.send(sender, Rejection{describe_duplicate_slot(context_.get_self()), true});
   } else if (epoch_ && is_of_other_job) {
     context_.send(sender, JoinReply{.is_job_running = true});
   } else if (joiner_ && is_of_other_job && options.slot == 0) {
@@ -190,6 +198,7 @@ void Lifecycle::handle_join_request(const Header& header, const JoinRequest& req
     if (is_standby && !epoch_->get_view().find_member(&Member::incarnation, sender.incarnation))
       non_members_.record_standby(sender);
     epoch_->handle_join_request(sender, request);
+    if (epoch_->has_other_directory_on_all_nodes()) yield_to_next_job(sender);
   } else if (joiner_) {
     if (next_job_detector_) next_job_detector_->handle_request(header);
     joiner_->handle_request(sender, request);
@@ -201,7 +210,7 @@ void Lifecycle::handle_join_reply(const Header& header, const JoinReply& reply) 
     next_job_detector_->handle_reply(header, reply);
     if (reply.is_job_running && header.job_id != context_.get_header().job_id) return;
   }
-  joiner_->handle_reply(header.sender, reply);
+  joiner_->handle_reply(header, reply);
 }
 
 // A standby that cannot join the next job makes room for a new process with its slot.
@@ -216,6 +225,7 @@ void Lifecycle::yield_to_next_job(const Member& process) {
   const Rejection rejection{.outcome = describe_command_mismatch(process, context_.get_self()),
                             .has_other_command = true};
   for (const std::string& address : context_.options.rendezvous_addresses) context_.send_to_address(address, rejection);
+  requesters_.reject_all(rejection);
   shut_down({describe_next_job(context_.options)}, true);
 }
 
@@ -253,8 +263,7 @@ void Lifecycle::handle_address_reuse(const Member& sender, std::uint64_t incarna
   const auto index = epoch_ ? epoch_->get_view().find_member(&Member::incarnation, incarnation) : std::nullopt;
   if (!index) return;
   // The job may have succeeded while this spare was cut off, so it must not restart that job by itself.
-  if (epoch_->is_spare_without_nodes() && !epoch_->get_stop_state().cause &&
-      !epoch_->get_view().admits_command(sender.command_digest)) {
+  if (epoch_->should_spare_yield(*index, sender)) {
     yield_to_next_job(sender);
   } else if (epoch_->get_view().get_member(*index).host_id == sender.host_id) {
     epoch_->handle_member_exit(*index);
@@ -381,7 +390,7 @@ void Lifecycle::enter_epoch(View view, int member_index) {
       context_.send(view.get_member(child), view);
     }
   }
-  acceptor_.begin_epoch({view.roster.job_id, view.roster.epoch, member_index}, peer_addresses_);
+  acceptor_.begin_epoch(view, member_index, peer_addresses_);
   epoch_.emplace(context_, std::move(view), member_index, attempt_, requesters_, acceptor_);
   if (epoch_->get_view().is_node(member_index)) epoch_->start_attempt();
 }

@@ -20,7 +20,7 @@ class Lifecycle {
   void handle_tick();
   void handle_message(Message message);
   void handle_connection_refused(const std::string& address, RefusalKind kind);
-  void handle_record_persisted() { acceptor_.handle_record_persisted(); }
+  void handle_record_persisted();
   void report_cause(StopCause cause);
   void report_failed_ranks(const std::vector<int>& ranks);
   void report_blocked_link(std::uint64_t epoch, int node_index, Duration blocked_time);

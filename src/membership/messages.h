@@ -70,11 +70,13 @@ struct PastCommand {
 // What a new process has found in its vote record.
 struct VoteClaim {
   VoterId voter;
-  std::uint64_t incarnation = 0;          // of the process that wrote the record
-  std::uint64_t accepted_attempt_id = 0;  // of the plan that it had accepted, or 0
-  PastCommand past_command;               // set if the host has seen the end of its last job
+  std::set<std::uint64_t> incarnations;  // of the processes that wrote the record
+  bool has_voted = false;                // in any phase of a ballot
+  PastCommand past_command;              // set if the host has seen the end of its last job
+  PastCommand common_command;            // set if all members of its last job had one command
+  int member_count = 0;                  // the lower of those of the voter's epoch and of the accepted plan
 
-  LIBRA_FIELDS(voter, incarnation, accepted_attempt_id, past_command)
+  LIBRA_FIELDS(voter, incarnations, has_voted, past_command, common_command, member_count)
 };
 
 // Asks for admission. Repeated until a view includes the sender.
@@ -91,8 +93,9 @@ struct JoinReply {
   bool is_job_running = false;
   std::vector<std::string> referrals;  // further addresses for JoinRequests
   std::string missing_nodes;           // such as "nodes 2-3"
+  bool is_awaiting_leases = false;     // the sender creates a job once those of the lost one have expired
 
-  LIBRA_FIELDS(is_job_running, referrals, missing_nodes)
+  LIBRA_FIELDS(is_job_running, referrals, missing_nodes, is_awaiting_leases)
 };
 
 // Tells the holder of a slot that `requester` claims it too. Only a live holder rejects the requester.

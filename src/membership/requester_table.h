@@ -20,6 +20,7 @@ class RequesterTable {
   // The first process keeps a slot until its requests stop. Returns whether `member` is new in the table.
   bool record_request(const Member& member, const JoinRequest& request);
   void remove_expired();
+  void remove_requester(int slot) { requesters_.erase(slot); }
   void clear() { requesters_.clear(); }
   void reject_all(const Rejection& rejection);
 

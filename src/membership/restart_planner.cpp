@@ -24,10 +24,13 @@ std::vector<int> RestartPlanner::list_unavailable_nodes() const {
 
 Electorate RestartPlanner::find_electorate() const {
   Electorate electorate{view_.get_member_count()};
+  // Each side of an even split may have taken over an address of the other, but only one has the last member.
+  const int last_index = view_.get_member_count() - 1;
+  const bool has_tie_breaker = statuses_.is_responsive(last_index) && !has_exited(last_index);
   for (int index = 0; index < view_.get_member_count(); ++index) {
     const Member& member = view_.get_member(index);
     if (has_exited(index)) {
-      electorate.has_exited_member = true;
+      electorate.has_exited_member |= has_tie_breaker || !may_address_have_moved(index);
       if (const Requester* successor = find_intact_successor(index))
         electorate.voters[index] = {successor->member, false};
     } else if (statuses_.is_responsive(index)) {
@@ -163,16 +166,16 @@ std::optional<Placement> RestartPlanner::place_ranks(const RestartPlan& plan) co
 }
 
 // The process that has rerun a member's join command, if no later epoch is known and its disk has that member's vote
-// record of this epoch. So does the record in which the member accepted this epoch's plan: it has not voted since.
+// record of this epoch. So does its record from the round that began this epoch: it has not voted since.
 const Requester* RestartPlanner::find_intact_successor(int index) const {
   const Member& member = view_.get_member(index);
   const Roster& roster = view_.roster;
   const Requester* successor = requesters_.find_successor(member);
   if (successor == nullptr || context_.get_highest_epoch(roster.job_id) > roster.epoch) return nullptr;
   const VoteClaim& claim = successor->claim;
-  const bool has_accepted_plan =
-      claim.incarnation == member.incarnation && claim.accepted_attempt_id == roster.attempt_id;
-  return has_accepted_plan || claim.voter == VoterId{roster.job_id, roster.epoch, index} ? successor : nullptr;
+  const bool has_voted_on_epoch = claim.has_voted && claim.incarnations.contains(member.incarnation) &&
+                                  claim.voter.job_id == roster.job_id && claim.voter.epoch + 1 == roster.epoch;
+  return has_voted_on_epoch || claim.voter == VoterId{roster.job_id, roster.epoch, index} ? successor : nullptr;
 }
 
 // A refusal alone may come from a firewall. Together with a new process at the member's IP address it completes a
@@ -185,6 +188,13 @@ bool RestartPlanner::has_exited(int index) const {
   if (successor == nullptr) return false;
   const bool is_only_node = view_.is_node(index) && view_.get_node_count() == 1;
   return !is_only_node || successor->member.host_id == member.host_id || find_intact_successor(index) != nullptr;
+}
+
+// Requires has_exited(index).
+bool RestartPlanner::may_address_have_moved(int index) const {
+  const Member& member = view_.get_member(index);
+  return !stop_state_.exited_members.contains(index) &&
+         requesters_.find_successor(member)->member.machine_id != member.machine_id;
 }
 
 bool RestartPlanner::is_lost(int index) const {

@@ -41,6 +41,7 @@ class RestartPlanner {
  private:
   const Requester* find_intact_successor(int index) const;
   bool has_exited(int index) const;
+  bool may_address_have_moved(int index) const;
   bool is_lost(int index) const;
   bool is_available(int index) const;
   bool is_attempt_fenced() const;

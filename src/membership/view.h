@@ -74,6 +74,12 @@ struct View {
     return history.command_digests.contains(command_digest) || find_member(&Member::command_digest, command_digest);
   }
 
+  bool has_common_command() const {
+    std::set<std::uint64_t> digests = history.command_digests;
+    for (int index = 0; index < get_member_count(); ++index) digests.insert(get_member(index).command_digest);
+    return digests.size() == 1;
+  }
+
   View apply_plan(const RestartPlan& plan, const Placement& first_placement) const {
     std::map<int, Member> nodes = plan.replacements;
     for (int index = 0; index < get_node_count(); ++index)

@@ -5,7 +5,7 @@
 namespace libra {
 namespace {
 
-constexpr std::uint64_t kProtocolVersion = 0x0400'0041'5242'494c;  // "LIBRA", 0, 0, 4
+constexpr std::uint64_t kProtocolVersion = 0x0500'0041'5242'494c;  // "LIBRA", 0, 0, 5
 
 struct Hello {
   std::uint64_t protocol_version;

@@ -34,3 +34,18 @@ def test_a_job_without_checkpoints_refuses_a_spare_with_other_arguments(join_job
     assert "--node-index 1 cannot join the running job" in join_job.jobs[1].wait().stderr
     stop_file.touch()
     join_job.wait_for_success([0])
+
+
+def test_a_late_rerun_is_refused_by_a_job_in_another_directory(join_job, tmp_path):
+    (tmp_path / "stop").touch()
+    join_job.start_hosts(3, 0, SUPERVISED, "run", 0, tmp_path / "stop")
+    join_job.wait_for_success()
+    join_job.start_host(2)
+    join_job.arguments = ["--spare-nodes", 0, SUPERVISED, "identity"]
+    for host in (0, 1):
+        join_job.start_host(host, disk=10 + host)
+    result = join_job.jobs[2].wait()
+    assert (result.exit_status, result.stdout) == (1, "")
+    assert "a job that has ended" in result.stderr
+    join_job.start_host(2, disk=12)
+    join_job.wait_for_success([10, 11, 12])

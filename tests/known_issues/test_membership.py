@@ -25,31 +25,24 @@ def test_overlapping_short_pauses_expire_no_lease(runner):
     run_scenario(runner, "OverlappingShortPausesExpireNoLease", "has_blocked_rank")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a moved address looks like a rebooted host")
-def test_a_moved_address_on_each_side_lets_at_most_one_continue(runner):
-    """rendezvous_address_takeover_skips_lease_wait, on both sides of an even split."""
-    run_scenario(runner, "AMovedAddressOnEachSideLetsAtMostOneContinue", "two rosters for one epoch")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the next job looks like reruns of the finished one")
-def test_a_spare_that_missed_the_end_makes_room_for_the_same_command(runner):
-    """spare_that_missed_job_end_fails_next_job, with the same arguments and another directory."""
-    run_scenario(runner, "ASpareMakesRoomForTheSameCommand", "--restart-timeout of 120 s expired")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a clone at a host's address looks like its reboot")
+def test_a_clone_on_each_side_lets_at_most_one_continue(runner):
+    """rendezvous_address_takeover_skips_lease_wait, with clones on both sides of an even split."""
+    run_scenario(runner, "ACloneOnEachSideLetsAtMostOneContinue", "two rosters for one epoch")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first hosts of a job may have different commands")
-def test_a_late_rerun_is_refused_without_the_record_of_the_end(runner):
-    """late_process_of_previous_job_runs_in_next_job, if the next job has another --checkpoint-dir or none."""
-    run_scenario(runner, "ALateRerunIsRefusedWithoutTheRecordOfTheEnd", "attempts.empty()")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the old job could be running on its spares alone")
-def test_a_rolling_reboot_needs_no_dead_spare(runner):
-    """rolling_reboot_with_dead_spare_ends_job"""
-    run_scenario(runner, "HostsStartANewJobWithoutADeadSpare", "has had no contact with its job")
+def test_a_late_process_is_refused_without_any_record(runner):
+    """late_process_of_previous_job_runs_in_next_job, if no host has a record of the finished job."""
+    run_scenario(runner, "ALateProcessIsRefusedWithoutAnyRecord", "attempts.empty()")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new host looks like a late process of the past job")
-def test_a_new_host_may_keep_the_command_that_another_changes(runner):
-    """new_host_refused_as_late_process"""
-    run_scenario(runner, "ANewHostMayKeepTheCommandThatAnotherChanges", "a job that has ended")
+def test_a_new_host_may_keep_the_command_that_all_others_change(runner):
+    """The remainder of new_host_refused_as_late_process"""
+    run_scenario(runner, "ANewHostMayKeepTheCommandThatAllOthersChange", "a job that has ended")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no record shows that the member has used this disk")
+def test_a_job_continues_if_a_rerun_loses_power_before_its_first_vote(runner):
+    run_scenario(runner, "AJobContinuesIfARerunLosesPowerBeforeItsFirstVote", "although all hosts have returned")

@@ -25,6 +25,7 @@ JobOptions Cluster::create_options(int host, int slot) {
                      .address = format_text("{}:{}", host, host < config.rendezvous_count ? 0 : agents.size() + 1),
                      .host_name = format_text("host{}", host),
                      .host_id = get_host_id(host),
+                     .machine_id = static_cast<std::uint64_t>(host),
                      .parameter_digest = 1,
                      .max_restarts = config.max_restarts,
                      .should_restart_on_survivors = config.should_restart_on_survivors,

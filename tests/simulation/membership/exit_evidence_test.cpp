@@ -59,17 +59,39 @@ TEST_F(Scenario, TheOnlyNodeIsNotReplacedWhenItsAddressMoves) {
   expect_outcome(1, 1, "node 0 missing");
 }
 
-// A known issue, which tests/known_issues/test_membership.py runs.
-TEST_F(Scenario, DISABLED_AMovedAddressOnEachSideLetsAtMostOneContinue) {
-  Cluster& cluster = start_job({.rendezvous_count = 4, .should_restart_on_survivors = true, .work_time = 200s});
+// Hosts 0 and 1 are cut off from hosts 2 and 3. Each side reruns a slot of the other at that slot's address.
+void move_one_address_to_each_side(Cluster& cluster, bool are_clones) {
   cluster.isolate_hosts({0, 1, 13}, kForever);
   for (const int slot : {1, 3}) {
     JobOptions options = cluster.create_options(10 + slot, slot);
     options.address = cluster.get_agent(slot).options.address;
+    if (are_clones) options.machine_id = cluster.get_agent(slot).options.machine_id;
     cluster.move_address(slot, 10 + slot);
     cluster.start_agent(10 + slot, options);
   }
   cluster.run_to_end();
+}
+
+const ClusterConfig kEvenSplitConfig{.rendezvous_count = 4, .should_restart_on_survivors = true, .work_time = 200s};
+
+TEST_F(Scenario, AMovedAddressOnEachSideLetsAtMostOneContinue) {
+  move_one_address_to_each_side(start_job(kEvenSplitConfig), false);
+  expect_outcome(0, 1, "only 2 of 4 agents can vote");
+  expect_outcome(2, 0, "");
+}
+
+// A known issue, which tests/known_issues/test_membership.py runs.
+TEST_F(Scenario, DISABLED_ACloneOnEachSideLetsAtMostOneContinue) {
+  move_one_address_to_each_side(start_job(kEvenSplitConfig), true);
+}
+
+TEST_F(Scenario, EitherOfTwoNodesIsReplacedAfterARebootWithAnEmptyDisk) {
+  for (const int host : {0, 1}) {
+    start_job({.node_count = 2}).cut_power(host);
+    cluster_->get_disk(host).restore({});
+    cluster_->start_agent(host, host);
+    expect_success(2);
+  }
 }
 
 TEST_F(Scenario, ARerunOnTheSameKernelProvesTheExit) {

@@ -151,6 +151,23 @@ TEST_F(Fencing, JobsThatCannotReplaceASilentNodeHaveNoLeases) {
   }
 }
 
+// A rerun at its address can replace one of two nodes in join mode, so they need leases. Silence alone replaces
+// neither.
+TEST_F(Fencing, TwoNodesInJoinModeHaveLeasesButReplaceNoSilentNode) {
+  for (const int host : {0, 1}) {
+    Cluster& cluster = start_job({.node_count = 2, .should_restart_on_survivors = true, .work_time = 2h});
+    cluster.get_agent(host).pause(8s);
+    expect_ranks_to_run_for({0, 1}, 1min);
+    cluster.get_agent(host).pause(1h);
+    expect_ranks_to_run_for({host}, 13s);
+    cluster.scheduler.run_for(3s);
+    EXPECT_FALSE(cluster.get_agent(host).can_ranks_run());
+    cluster.scheduler.run_for(10min);
+    expect_outcome(1 - host, 1, "only 1 of 2 agents can vote");
+    EXPECT_EQ(cluster.count_attempts(), 1);
+  }
+}
+
 TEST_F(Fencing, AReplacedAgentThatResumesAfterTheJobFindsTheOutcome) {
   start_job({.spare_count = 1, .work_time = 90s}).get_agent(2).pause(100s);
   cluster_->run_to_end(101s);

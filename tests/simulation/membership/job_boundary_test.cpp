@@ -6,10 +6,19 @@ namespace {
 
 class JobBoundary : public Scenario {
  protected:
-  void start_other_command(int host) {
-    JobOptions options = cluster_->create_options(host, host);
-    ++options.command_digest;
+  // Both digests are 0 in the first job.
+  void start_command(int host, int slot, std::uint64_t command_digest, std::uint64_t directory_digest) {
+    JobOptions options = cluster_->create_options(host, slot);
+    options.command_digest = command_digest;
+    options.directory_digest = directory_digest;
     cluster_->start_agent(host, options);
+  }
+
+  void start_other_command(int host) { start_command(host, host, 1, 0); }
+
+  void start_in_other_directory(int host, bool has_other_command) {
+    cluster_->get_disk(host).restore({});
+    start_command(host, host, has_other_command ? 1 : 0, 1);
   }
 
   void wait_for_exit(int host) {
@@ -131,7 +140,7 @@ TEST_F(JobBoundary, HostsThatSawTheEndMayDifferInTheirNextCommands) {
   for (int host = 0; host < 3; ++host) expect_new_job(host);
 }
 
-TEST_F(JobBoundary, DISABLED_ANewHostMayKeepTheCommandThatAnotherChanges) {
+TEST_F(JobBoundary, ANewHostMayKeepTheCommandThatAnotherChanges) {
   Cluster& cluster = start_job({.node_count = 3, .work_time = 8s});
   cluster.run_to_end();
   cluster.get_disk(2).restore({});
@@ -150,8 +159,7 @@ class MissedJobEnd : public JobBoundary {
     cluster.scheduler.run_for(41s);
     for (int host = 0; host < node_count; ++host) {
       expect_outcome(host, 0, "");
-      cluster.get_disk(host).restore({});
-      has_other_command ? start_other_command(host) : void(cluster.start_agent(host, host));
+      start_in_other_directory(host, has_other_command);
     }
     cluster.run_to_end();
     expect_new_job(0);
@@ -163,27 +171,107 @@ TEST_F(MissedJobEnd, ASpareMakesRoomForAnotherCommand) {
   for (const int node_count : {1, 2, 3}) run_next_job(node_count, true);
 }
 
-TEST_F(MissedJobEnd, DISABLED_ASpareMakesRoomForTheSameCommand) { run_next_job(3, false); }
+TEST_F(MissedJobEnd, ASpareMakesRoomForTheSameCommand) {
+  for (const int node_count : {1, 2, 3, 8}) run_next_job(node_count, false);
+}
 
-TEST_F(JobBoundary, DISABLED_ALateRerunIsRefusedWithoutTheRecordOfTheEnd) {
-  Cluster& cluster = start_job({.node_count = 3, .spare_count = 1, .is_exit_provable = true, .work_time = 8s});
-  cluster.get_agent(2).kill();
-  cluster.run_to_end();
-  cluster.start_agent(2, 2);
-  for (const int host : {0, 1, 3}) {
-    cluster.get_disk(host).restore({});
-    start_other_command(host);
+TEST_F(JobBoundary, ASpareRestartsItsJobAlthoughOneRerunHasAnotherDirectory) {
+  Cluster& cluster = start_job({.node_count = 3, .spare_count = 1});
+  for (int host = 0; host < 3; ++host) cluster.cut_power(host);
+  cluster.scheduler.run_for(5s);
+  start_in_other_directory(0, false);
+  for (const int host : {1, 2}) cluster.start_agent(host, host);
+  expect_success(2);
+}
+
+TEST_F(JobBoundary, ALateRerunIsRefusedByAJobInAnotherDirectory) {
+  for (const auto& [node_count, late_host] : {std::pair{3, 2}, {3, 0}, {2, 1}}) {
+    Cluster& cluster =
+        start_job({.node_count = node_count, .spare_count = 1, .is_exit_provable = true, .work_time = 8s});
+    cluster.get_agent(late_host).kill();
+    cluster.run_to_end();
+    cluster.start_agent(late_host, late_host);
+    for (int host = 0; host <= node_count; ++host) {
+      if (host != late_host) start_in_other_directory(host, true);
+    }
+    wait_for_exit(late_host);
+    expect_outcome(late_host, 1, "a job that has ended");
+    ASSERT_TRUE(cluster.get_agent(late_host).attempts.empty());
+    start_in_other_directory(late_host, true);
+    cluster.run_to_end();
+    for (int host = 0; host < node_count; ++host) expect_new_job(host);
   }
+}
+
+TEST_F(JobBoundary, HostsMayExchangeTheirCommands) {
+  Cluster& cluster = create_cluster({.node_count = 2, .work_time = 8s});
+  for (const int job_index : {0, 1}) {
+    for (const int host : {0, 1}) start_command(host, host, (host + job_index) % 2, 0);
+    cluster.run_to_end();
+    for (const int host : {0, 1}) expect_new_job(host);
+  }
+}
+
+// The spare, host 3, misses the second job and is late for it.
+TEST_F(JobBoundary, ALateSpareDoesNotRefuseAJobWithAnEarlierCommand) {
+  Cluster& cluster = start_job({.node_count = 3, .spare_count = 1, .work_time = 8s});
+  cluster.run_to_end();
+  for (const int host : {0, 1, 2}) start_other_command(host);
+  cluster.run_to_end();
+  start_other_command(3);
+  for (const int host : {0, 1, 2}) cluster.start_agent(host, host);
+  cluster.run_to_end();
+  expect_outcome(3, 1, "a job that has ended");
+  for (const int host : {0, 1, 2}) expect_new_job(host);
+}
+
+// Slot 1 is still missing when host 10 asks for the slot of the late process.
+TEST_F(JobBoundary, ALateProcessGivesItsSlotToAProcessOfTheNextJob) {
+  for (const int late_host : {0, 2}) {
+    Cluster& cluster = start_job({.rendezvous_count = 4, .work_time = 8s});
+    cluster.run_to_end();
+    cluster.get_disk(late_host).restore({});
+    cluster.start_agent(late_host, late_host);
+    for (const int host : {2 - late_host, 3}) start_other_command(host);
+    cluster.scheduler.run_for(2s);
+    start_command(10, late_host, 1, 0);
+    cluster.scheduler.run_for(2s);
+    start_other_command(1);
+    cluster.run_to_end();
+    expect_outcome(late_host, 1, "a job that has ended");
+    expect_new_job(10);
+  }
+}
+
+// Two known issues, which tests/known_issues/test_membership.py runs. In each, the process of host 2 has no record.
+TEST_F(JobBoundary, DISABLED_ALateProcessIsRefusedWithoutAnyRecord) {
+  Cluster& cluster = start_job({.node_count = 3, .work_time = 8s});
+  cluster.run_to_end();
+  cluster.get_disk(2).restore({});
+  cluster.start_agent(2, 2);
+  for (const int host : {0, 1}) start_in_other_directory(host, true);
   wait_for_exit(2);
   EXPECT_TRUE(cluster.get_agent(2).attempts.empty());
 }
 
+TEST_F(JobBoundary, DISABLED_ANewHostMayKeepTheCommandThatAllOthersChange) {
+  Cluster& cluster = start_job({.node_count = 3, .work_time = 8s});
+  cluster.run_to_end();
+  cluster.get_disk(2).restore({});
+  cluster.start_agent(2, 2);
+  for (const int host : {0, 1}) start_other_command(host);
+  cluster.run_to_end();
+  expect_new_job(2);
+}
+
 class RollingReboot : public JobBoundary {
  protected:
-  void reboot_hosts(const std::vector<int>& hosts, bool can_resume, bool has_dead_spare = false) {
+  void reboot_hosts(const std::vector<int>& hosts, bool can_resume, bool has_dead_spare = false,
+                    Duration failure_timeout = 10s) {
     Cluster& cluster = start_job({.node_count = 3,
                                   .spare_count = has_dead_spare ? 1 : 0,
                                   .rendezvous_count = 2,
+                                  .failure_timeout = failure_timeout,
                                   .can_join_next_job = can_resume});
     if (has_dead_spare) cluster.cut_power(3);
     for (const int host : hosts) {
@@ -202,9 +290,40 @@ TEST_F(RollingReboot, HostsThatCanResumeStartANewJob) {
   }
 }
 
-TEST_F(RollingReboot, DISABLED_HostsStartANewJobWithoutADeadSpare) {
+TEST_F(RollingReboot, HostsStartANewJobWithoutADeadSpare) {
   reboot_hosts({0, 1, 2}, true, true);
   expect_new_job(0);
+}
+
+TEST_F(RollingReboot, TheJoinTimeoutDoesNotInterruptTheWaitForTheLeases) {
+  for (const bool has_dead_spare : {false, true}) {
+    reboot_hosts({0, 1, 2}, true, has_dead_spare, 100s);
+    for (const int host : {0, 1, 2}) expect_new_job(host);
+    EXPECT_GT(cluster_->get_agent(0).attempts.at(0).start_time - fault_time_, 250s);
+  }
+}
+
+TEST_F(RollingReboot, HostsStartNoJobBesideASpareThatHasTakenOverAllRanks) {
+  Cluster& cluster = start_job({.node_count = 3,
+                                .spare_count = 1,
+                                .rendezvous_count = 4,
+                                .is_exit_provable = true,
+                                .should_restart_on_survivors = true,
+                                .restart_timeout = 1s,
+                                .work_time = 10min,
+                                .can_join_next_job = true});
+  for (const int host : {0, 1, 2}) {
+    cluster.get_agent(host).kill();
+    cluster.scheduler.run_for(10s);
+  }
+  for (const int host : {0, 1, 2}) {
+    cluster.start_agent(host, host);
+    cluster.scheduler.run_for(2s);
+  }
+  cluster.isolate_hosts({3}, kForever);
+  cluster.run_to_end();
+  expect_outcome(3, 0, "");
+  expect_outcome(0, 1, "has had no contact with its job");
 }
 
 TEST_F(RollingReboot, HostsThatCannotResumeStartNoJob) {

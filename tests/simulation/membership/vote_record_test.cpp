@@ -1,4 +1,5 @@
 // Hosts that return with the vote record of an earlier epoch.
+#include "simulation/framework/seeds.h"
 #include "simulation/job/vote_records.h"
 #include "simulation/membership/scenario_fixture.h"
 
@@ -45,6 +46,44 @@ TEST_F(VoteRecordScenario, HostsThatLosePowerBeforeTheFirstRecordOfAnEpochStillV
   }
   expect_success(3);
 }
+
+// Some member keeps its power. The others lose it around one write of a vote record, and return with their disks.
+void cut_power_during_ballot(std::uint64_t seed) {
+  Scheduler random(seed);
+  Cluster cluster({.node_count = random.draw_integer(2, 6),
+                   .spare_count = random.draw_integer(0, 1),
+                   .rendezvous_count = 2,
+                   .work_time = 60s},
+                  seed);
+  cluster.start_job();
+  cluster.scheduler.run_for(2s);
+  const int slot_count = cluster.get_slot_count();
+  const auto reboot_host = [&](int host) {
+    if (!cluster.get_agent(host).is_alive()) return;
+    cluster.cut_power(host);
+    cluster.scheduler.schedule(random.draw_duration(1s, 30s), [&cluster, host] { cluster.start_agent(host, host); });
+  };
+  const int survivor = random.draw_integer(0, cluster.config.node_count - 1);
+  int remaining_write_count = random.draw_integer(1, 3 * slot_count);
+  cluster.on_persist = [&](const SimulatedAgent&) {
+    if (--remaining_write_count != 0) return;
+    for (int host = 0; host < slot_count; ++host) {
+      if (host != survivor && random.draw_chance(0.7))
+        cluster.scheduler.schedule(random.draw_duration(0ms, 5ms), [&, host] { reboot_host(host); });
+    }
+  };
+  random.draw_chance(0.5) ? cluster.crash_rank(0) : reboot_host((survivor + 1) % cluster.config.node_count);
+  cluster.run_to_end();
+  const JobOutcome outcome = cluster.get_agent(survivor).outcome.value();
+  require(outcome.exit_status == 0, "the job ends although all hosts have returned: " + outcome.text);
+}
+
+TEST(SeededBallots, AJobContinuesIfAllHostsReturnFromAPowerLossDuringABallot) {
+  run_seeds(300, cut_power_during_ballot);
+}
+
+// A known issue, which tests/known_issues/test_membership.py runs.
+TEST(SeededBallots, DISABLED_AJobContinuesIfARerunLosesPowerBeforeItsFirstVote) { cut_power_during_ballot(1446); }
 
 TEST_F(VoteRecordScenario, AHostThatReturnsWithALaterRecordPreventsASecondPlan) {
   Cluster& cluster = roll_back_two_hosts();

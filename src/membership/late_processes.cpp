@@ -1,0 +1,50 @@
+#include "membership/late_processes.h"
+
+#include <algorithm>
+
+namespace libra::membership {
+namespace {
+
+// Whether half of the nodes have another command and directory than `holder`, and no record of its last job.
+bool has_other_job_begun(const Requester& holder, const std::vector<const Requester*>& applicants, int node_count) {
+  return node_count <= 2 * std::ranges::count_if(applicants, [&](const Requester* other) {
+                         return other->member.slot < node_count &&
+                                other->member.command_digest != holder.member.command_digest &&
+                                other->member.directory_digest != holder.member.directory_digest &&
+                                other->claim.common_command.job_id != holder.claim.common_command.job_id;
+                       });
+}
+
+}  // namespace
+
+std::set<std::uint64_t> list_late_commands(const std::vector<const Requester*>& applicants, int node_count) {
+  using JobCommand = std::pair<std::uint64_t, std::uint64_t>;  // job id and command digest
+  // Of the hosts that have seen the end of that job, in it and now.
+  std::set<JobCommand> past_commands;
+  std::set<JobCommand> next_commands;
+  std::map<std::uint64_t, int> applicant_counts;  // by command digest
+  std::set<std::uint64_t> checked_job_ids;
+  std::set<std::uint64_t> digests;
+  for (const Requester* applicant : applicants) {
+    const std::uint64_t digest = applicant->member.command_digest;
+    ++applicant_counts[digest];
+    if (const PastCommand& past = applicant->claim.past_command; past.job_id != 0) {
+      past_commands.emplace(past.job_id, past.command_digest);
+      next_commands.emplace(past.job_id, digest);
+    }
+    const PastCommand& common = applicant->claim.common_command;
+    if (common.job_id != 0 && common.command_digest == digest && checked_job_ids.insert(common.job_id).second &&
+        has_other_job_begun(*applicant, applicants, node_count))
+      digests.insert(digest);
+  }
+  for (const JobCommand& command : past_commands) {
+    if (!next_commands.contains(command) && applicant_counts.contains(command.second)) digests.insert(command.second);
+  }
+  // If jobs alternate between commands, the record of a late process names that of the next job.
+  if (digests.size() == applicant_counts.size())
+    digests.erase(
+        std::ranges::max_element(applicant_counts, {}, [](const auto& entry) { return entry.second; })->first);
+  return digests;
+}
+
+}  // namespace libra::membership
