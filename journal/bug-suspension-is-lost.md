@@ -8,3 +8,7 @@ In join mode SIGTSTP stopped the ranks but not their agent, which then named the
 are a suspended job. The hosts must be stopped, and continued, within 8 s of each other.
 
 Tests: `RankFailure.NoRankStartsWhileTheJobIsSuspended`, and the two suspension tests in `tests/fault/test_rank_supervision.py`.
+
+**The stated limit was wrong.** A model tester stopped host 0 first and continued it last, each time by 6 s
+(`suspend_and_continue_skews_add_up`). The others then ran for 12 s without it, which is a pause past the failure timeout. The manual
+limited only the skew of the stop; it now limits the sum. The product is unchanged, and 24d291d failed at every such suspension.
