@@ -1,6 +1,8 @@
 # Enables Fortran if gfortran 12 or later is available, and sets LIBRA_HAS_FORTRAN.
 option(LIBRA_BUILD_FORTRAN "Build the Fortran modules and mpifort if a compiler is available" ON)
 set(LIBRA_HAS_FORTRAN OFF)
+# Below the prefix. It has the script that gfortran runs for each source file.
+set(LIBRA_GFORTRAN_DIRECTORY lib/libra-gfortran)
 if(NOT LIBRA_BUILD_FORTRAN)
   return()
 endif()
@@ -26,6 +28,9 @@ if(CMAKE_Fortran_COMPILER_ID STREQUAL GNU AND CMAKE_Fortran_COMPILER_VERSION VER
   list(JOIN flush_functions " " LIBRA_FORTRAN_LINK_OPTIONS)
   # A save must notice that gfortran has moved a registered array.
   string(APPEND LIBRA_FORTRAN_LINK_OPTIONS " -Wl,--wrap=free -Wl,-u,__wrap_free -Wl,--wrap=realloc -Wl,-u,__wrap_realloc")
+  # A request must not outlive the copy of an array section.
+  set(unpack _gfortran_internal_unpack)
+  string(APPEND LIBRA_FORTRAN_LINK_OPTIONS " -Wl,--wrap=${unpack} -Wl,-u,__wrap_${unpack} -Wl,-u,${unpack}")
 else()
   message(STATUS "Found no gfortran 12 or later: building without the Fortran modules and mpifort")
   # A later configuration searches again.

@@ -5,6 +5,10 @@ install(DIRECTORY ${PROJECT_BINARY_DIR}/bin/ DESTINATION bin FILE_PERMISSIONS ${
 install(DIRECTORY ${PROJECT_BINARY_DIR}/include/ DESTINATION include)
 install(DIRECTORY ${PROJECT_BINARY_DIR}/lib/ DESTINATION lib
         FILES_MATCHING PATTERN "libmpi_*" PATTERN libra_loader_audit.so PATTERN "libisal.*" PATTERN "*.pc")
+if(LIBRA_HAS_FORTRAN)
+  install(DIRECTORY ${PROJECT_BINARY_DIR}/${LIBRA_GFORTRAN_DIRECTORY} DESTINATION lib
+          PATTERN f951 PERMISSIONS ${executable_permissions})
+endif()
 install(DIRECTORY docs/ DESTINATION share/doc/libra)
 install(FILES LICENSE DESTINATION share/doc/libra)
 

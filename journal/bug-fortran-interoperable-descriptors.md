@@ -38,7 +38,7 @@ at `-O0` and `-O2`, in all bindings. Three older tests required what is now refu
 - Programs must be recompiled: the symbols `mpi_*_cfi_` and `MPI_*_f08ts` are gone.
 
 ## Open
-Each has a test in `tests/known_issues/test_fortran.py`.
+`bug-fortran-interface-selection.md` has since fixed most of the last two, and lists what remains.
 - `contiguous_array_refused_as_temporary`: gfortran copies every array of a variable that has a pointer to components, for any dummy argument that is not `BIND(C)`. The message names the remedy.
 - `associate_row_sends_wrong_elements`: a blocking call of `mpif.h` or `mpi` gets only the first address.
 - The undefined span of gfortran 14. The intrinsic gets a copy of the descriptor, so a wrapper cannot set the span, and `-ftrivial-auto-var-init=zero` initializes no Fortran variable.

@@ -13,5 +13,4 @@ found (`unpack_check_ends_valid_program`; `test_request_that_does_not_access_a_c
 
 **Test.** `test_section_in_a_nonblocking_call_of_the_plain_include_file_is_an_error`. **Cost.** A thread-local record per nonblocking call; not measured.
 
-**Open.** gfortran copies `cells%depth` inline, and a build without `mpifort` lacks the options (`tests/known_issues/test_fortran.py`).
-For that reason `mpifort` does not fall back to the plain file where the interfaces do not compile: `fortran/mpif_rejects_type_with_bound_procedure` stays a compile error.
+Components, builds without `mpifort` and the fallback to the plain file: `bug-fortran-interface-selection.md`.

@@ -7,5 +7,9 @@ Found by model testers at 24d291d. Tests: `test_default_datatype_for_a_promoted_
   behind a `REAL buffer(*)`; `MPI_REAL4` works. The case's script looks for the text `MPI_ERR_TYPE`, which a fatal error does not print.
 - `fortran/promoted_real8_makes_mpif_wtime_wrong`. `-freal-8-real-N` changes every way of declaring the result of `MPI_WTIME`, so `mpif.h` now does not compile under it. The modules do.
 
-**Open.** A blocking call that gfortran compiles without `mpifort` passes only an address, and is the same call as one with `REAL(4)` data. A module cannot see
-the options of its user. Descriptors in every blocking call would break programs that have `CLASS` or `TYPE(*)` buffers. Assumed-size arrays stay exempt without `mpifort` and in `mpi_f08`.
+Builds without `mpifort` are checked since `bug-fortran-interface-selection.md`, which has the tests of these two and lists what remains:
+
+- **Assumed-size arrays in `mpi_f08`.** Its procedures must keep their names, so its variant for promoted code declares a common block, and the exemption ends in a process that has that symbol.
+  Cost: there, unpromoted code is not exempt either.
+- **An element of a `REAL*8` workspace** with `MPI_REAL` worked under f333647. `mpif.h` and `mpi` accept scalars again unless the code is promoted.
+  Cost: a mismatch of a scalar goes unnoticed there, as in the blocking calls.

@@ -21,4 +21,4 @@ writes `-I` and `-l` by hand does not get it.
 
 `-ftree-pta` restores the analysis for a file of kernels.
 
-**Open.** `cmake_drops_vectorization_parameter`: CMake's FindMPI keeps no `--param` option, so such builds pay the cost without it.
+CMake's FindMPI dropped the `--param` option (`cmake_drops_vectorization_parameter`) until `bug-fortran-interface-selection.md`.

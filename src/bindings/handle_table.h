@@ -57,7 +57,7 @@ class HandleTable {
   void erase(Handle handle) {
     const std::uint32_t index = get_handle_value(handle) & kIndexMask;
     Slot& slot = slots_[index];
-    if constexpr (kReuseDelay == 0) {
+    if (!should_delay_reuse_) {
       release_slot(index);
     } else {
       slot.handle_value = kIndexMask;
@@ -76,6 +76,7 @@ class HandleTable {
 
   // Returns the live handle that has this integer form. Any other value, predefined or invalid, is only widened.
   Handle convert_from_int(int value) const {
+    should_delay_reuse_ = true;
     const auto low_bits = static_cast<std::uint32_t>(value);
     const std::uint32_t index = low_bits & kIndexMask;
     const bool is_live = index < slots_.get_end_index() && (slots_[index].handle_value & UINT32_MAX) == low_bits;
@@ -86,8 +87,8 @@ class HandleTable {
   static constexpr int kIndexBits = 27;
   static constexpr std::uint32_t kIndexMask = (1U << kIndexBits) - 1;
   // The integer form has no serial number, so a slot stays free until this many others have been freed. Requests and
-  // messages reuse theirs at once, which keeps them in the cache.
-  static constexpr std::size_t kReuseDelay = kKind == HandleKind::kRequest || kKind == HandleKind::kMessage ? 0 : 1024;
+  // messages reuse theirs at once, which keeps them in the cache, until the program uses the integer form of one.
+  static constexpr std::size_t kReuseDelay = 1024;
 
   struct Slot {
     // A free slot holds the index of the next one instead. That is not its own index, so no handle matches it.
@@ -106,6 +107,7 @@ class HandleTable {
   IndexPool<Slot> slots_;
   std::uint32_t first_free_index_ = kIndexMask;
   std::uint32_t serial_number_ = 0;
+  mutable bool should_delay_reuse_ = kKind != HandleKind::kRequest && kKind != HandleKind::kMessage;
   std::array<std::uint32_t, kReuseDelay> delayed_indices_{};
   std::uint64_t erase_count_ = 0;
 };

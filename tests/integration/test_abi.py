@@ -48,7 +48,7 @@ def test_constants_have_the_standard_values(runner, tmp_path):
 def test_library_exports_every_function_with_its_pmpi_name_and_nothing_else(runner):
     symbols = list_exported_symbols(runner)
     names = {symbol for symbol in symbols if symbol.startswith(("MPI_", "MPIX_"))}
-    fortran_symbols = {symbol for symbol in symbols if re.fullmatch(r"p?mpix?_\w+_", symbol)}
+    fortran_symbols = {symbol for symbol in symbols if re.fullmatch(r"p?mpix?_\w+_|MPIX?_\w+_f08ts", symbol)}
     names -= fortran_symbols
     assert symbols - fortran_symbols == names | {f"P{name}" for name in names}
     standard_names = sorted(name for name in names - EXTRA_FUNCTIONS if name.startswith("MPI_"))
@@ -57,7 +57,7 @@ def test_library_exports_every_function_with_its_pmpi_name_and_nothing_else(runn
 
 def test_every_fortran_interface_has_a_symbol(runner):
     expected_symbols = set()
-    for module in "mpi", "all_buffers/mpi", "mpi_f08", "mpix", "libra_mpi_types":
+    for module in "mpi", "all_buffers/mpi", "descriptors/mpi", "mpi_f08", "mpix", "libra_mpi_types":
         text = (BUILD_DIRECTORY / "generated" / f"{module}.f90").read_text()
         expected_symbols |= {f"{name.lower()}_" for name in re.findall(r"(?:subroutine|function) (P?MPI\w+)\(", text)}
     assert {"mpi_send_", "pmpi_send_c_f08ts_", "mpi_isend_f08ts_", "mpi_isend_fts_", "mpi_sizeof_"} <= expected_symbols

@@ -139,13 +139,20 @@ def test_include_file_passes_sections_without_the_wrapper(runner, run_compiler, 
 
 
 @pytest.mark.parametrize("standard", ["-std=f95", "-std=f2003", "-std=f2008"])
-def test_older_standard_without_the_wrapper_names_the_remedy(run_compiler, tmp_path, standard):
+def test_older_standard_compiles_or_names_the_remedy_without_the_wrapper(runner, run_compiler, tmp_path, standard):
     (tmp_path / "program.f90").write_text("include 'mpif.h'\nend\n")
-    result = run_compiler(standard, "program.f90")
+    assert run_compiler(standard, "program.f90").exit_status == 0
+    compiler = run_checked(runner, get_tool_path("mpifort"), "-show").split()[0]
+
+    def compile_with_minimal_options(*options):
+        arguments = standard, *options, f"-I{BUILD_DIRECTORY}/include", "-c", "program.f90"
+        return runner.run_command(compiler, *arguments, cwd=tmp_path)
+
+    result = compile_with_minimal_options()
     assert result.exit_status == 1
     assert "use_std_f2018_or_libra_plain" in result.stderr
     for remedy in ("-std=f2018", f"-I{BUILD_DIRECTORY}/include/libra/plain"):
-        assert run_compiler(standard, remedy, "program.f90").exit_status == 0
+        assert compile_with_minimal_options(remedy).exit_status == 0
 
 
 @pytest.mark.parametrize("options", ["-O2", "-O3 -flto"])

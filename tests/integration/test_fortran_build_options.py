@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from support.fortran_programs import BINDING_DECLARATIONS, FortranProject
+from support.fortran_programs import BINDING_DECLARATIONS, FortranProject, build_with_minimal_options
 from support.paths import BUILD_DIRECTORY, get_tool_path
 from support.toolchain import requires_fortran, run_checked
 
@@ -103,9 +103,15 @@ def test_in_place_is_recognized(project, declarations, options):
     assert project.collect_output(source, *options.split(), rank_count=2) == "2\n" * 2
 
 
-def test_stripped_private_copy_of_the_constants_is_an_error_without_the_wrapper(project):
+def test_in_place_is_recognized_in_a_stripped_whole_program_without_the_wrapper(project):
     source = IN_PLACE_SOURCE.format(declarations="use mpi")
     assert project.build_without_wrapper(source, "-O2", "-fwhole-program", "-no-pie", "-s").exit_status == 0
+    assert project.run_program(rank_count=2).stdout == "2\n" * 2
+
+
+def test_stripped_private_copy_of_the_constants_is_an_error_with_minimal_options(project):
+    source = IN_PLACE_SOURCE.format(declarations="use mpi")
+    build_with_minimal_options(project, source, "-O2", "-fwhole-program", "-no-pie", "-s")
     result = project.run_program(rank_count=2)
     assert (result.exit_status, result.stdout) == (1, "")
     assert "hides and strips the symbol" in result.stderr
@@ -141,9 +147,10 @@ def test_save_flushes_units_of_a_static_runtime_without_the_wrapper(runner, proj
     assert resume_program(project) == "buffered\n"
 
 
-def test_last_standard_option_selects_the_include_file(runner):
-    command = get_tool_path("mpifort"), "-show", "-c"
-    assert "libra/plain" not in run_checked(runner, *command, "-std=f2008", "-std=gnu")
+def test_last_standard_option_selects_the_include_file(project):
+    source = "include 'mpif.h'\nprint '(l1)', MPI_SUBARRAYS_SUPPORTED\nend\n"
+    assert project.collect_output(source, "-std=f2008", "-std=gnu") == "T\n"
+    assert project.collect_output(source, "-std=gnu", "-std=f2008") == "F\n"
 
 
 def test_value_of_a_linker_option_is_not_an_option_of_the_wrapper(project):

@@ -49,7 +49,7 @@ end
     assert project.collect_output(source, "-fdefault-real-8", rank_count=2) == "8\n" * 2
 
 
-def test_nonblocking_procedure_as_an_actual_argument_works_or_does_not_compile(project):
+def test_nonblocking_procedure_as_an_actual_argument_works(project):
     source = """
 {declarations}
 call MPI_Init(ierror)
@@ -66,7 +66,7 @@ call start_send(number, 1, itype, 0, 0, icomm, irequest, ierror)
 end
 """
     assert project.collect_output(source.format(declarations="use mpi")) == "7\n"
-    assert project.compile_source(source.format(declarations="include 'mpif.h'")).exit_status == 1
+    assert project.collect_output(source.format(declarations="include 'mpif.h'\nexternal MPI_Isend")) == "7\n"
 
 
 @pytest.mark.parametrize("standard", ["f95", "f2003", "f2008", "f2018"])

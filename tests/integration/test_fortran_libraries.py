@@ -131,3 +131,20 @@ int main(void) { return MPI_Init(0, 0) || PMPI_Isend_f08ts != 0 || MPI_Finalize(
 """)
     run_checked(runner, get_tool_path("mpicc"), "-fPIC", "program.c", "-o", "program", cwd=tmp_path)
     run_checked(runner, tmp_path / "program")
+
+
+def test_library_with_a_removed_symbol_is_refused_when_it_is_loaded_after_initialization(runner, tmp_path):
+    (tmp_path / "old.c").write_text("void mpi_isend_cfi_(void);\nvoid start_send(void) { mpi_isend_cfi_(); }\n")
+    (tmp_path / "main.c").write_text("""
+#include <dlfcn.h>
+#include <mpi.h>
+int main(int argc, char** argv) {
+  MPI_Init(&argc, &argv);
+  ((void (*)(void))dlsym(dlopen("./old.so", RTLD_LAZY), "start_send"))();
+  return MPI_Finalize();
+}
+""")
+    mpicc = get_tool_path("mpicc")
+    run_checked(runner, mpicc, "-shared", "-fPIC", "-Wl,-z,lazy", "old.c", "-o", "old.so", cwd=tmp_path)
+    run_checked(runner, mpicc, "main.c", "-o", "main", cwd=tmp_path)
+    assert "rebuild" in runner.run_mpiexec("-n", 1, "./main", cwd=tmp_path).stderr

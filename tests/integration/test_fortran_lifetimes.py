@@ -2,7 +2,7 @@
 
 import pytest
 
-from support.fortran_programs import FortranProject
+from support.fortran_programs import FortranProject, create_source
 from support.toolchain import requires_fortran
 
 pytestmark = requires_fortran
@@ -236,3 +236,14 @@ call MPI_Finalize(ierror)
 end
 """
     assert project.collect_output(source) == "done\n"
+
+
+def test_freed_request_handle_does_not_name_the_next_request(project):
+    statements = """
+call MPI_Send_init(number, 1, MPI_INTEGER, 0, 0, MPI_COMM_SELF, irequest, ierror)
+ifreed = irequest
+call MPI_Request_free(irequest, ierror)
+call MPI_Send_init(number, 1, MPI_INTEGER, 0, 0, MPI_COMM_SELF, irequest, ierror)
+print '(l1)', irequest == ifreed
+"""
+    assert project.collect_output(create_source("use mpi", statements)) == "F\n"

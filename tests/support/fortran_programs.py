@@ -4,6 +4,72 @@ from support.paths import SOURCE_DIRECTORY, get_tool_path
 from support.toolchain import run_checked
 
 BINDING_DECLARATIONS = ["include 'mpif.h'", "use mpi", "use mpi_f08"]
+CELL_TYPE = "type cell\ninteger :: level = 0, depth = 0\nend type"
+
+
+def create_source(declarations, statements, procedures=""):
+    body = f"call MPI_Init(ierror)\n{statements}\ncall MPI_Finalize(ierror)"
+    return f"{declarations}\n{body}\ncontains\n{procedures}\nend\n"
+
+
+def format_receive(buffer):
+    """Returns statements that receive 7 and 8 into `buffer` with a nonblocking call, and print it."""
+    return f"""
+call MPI_Irecv({buffer}, 2, MPI_INTEGER, 0, 0, MPI_COMM_SELF, request, ierror)
+call MPI_Send([7, 8], 2, MPI_INTEGER, 0, 0, MPI_COMM_SELF, ierror)
+call MPI_Wait(request, MPI_STATUS_IGNORE, ierror)
+print '(2i2)', {buffer}
+"""
+
+
+def create_address_by_value_source(declarations):
+    """Returns a program that sends data with the header of a descriptor through %VAL, and prints T if it arrives."""
+    # The words are a base, an offset, an element size of 8, and the rank 0 with the type INTEGER.
+    statements = """
+words = [loc(other), 0_8, 8_8, 2_8**40, 8_8]
+call MPI_Isend(%val(loc(words)), 1, MPI_INTEGER8, 0, 0, MPI_COMM_SELF, irequest, ierror)
+call MPI_Recv(received, 1, MPI_INTEGER8, 0, 0, MPI_COMM_SELF, MPI_STATUS_IGNORE, ierror)
+call MPI_Wait(irequest, MPI_STATUS_IGNORE, ierror)
+print '(l1)', received == words(1)
+"""
+    return create_source(f"{declarations}\ninteger(8) :: words(5), received, other = 0", statements)
+
+
+def create_component_pointer_source(declarations):
+    """Returns a program that sums a pointer dummy argument whose target is 7 and 8, and prints the sums."""
+    statements = "cells%depth = [7, 8]\ndepths => cells%depth\ncall sum_values(depths)"
+    declarations += f"\n{CELL_TYPE}\ntype(cell), target :: cells(2)\ninteger, pointer :: depths(:)"
+    procedure = """subroutine sum_values(values)
+integer, pointer :: values(:)
+integer :: sums(2)
+call MPI_Allreduce(values, sums, 2, MPI_INTEGER, MPI_SUM, MPI_COMM_SELF, ierror)
+print '(2i2)', sums
+end subroutine"""
+    return create_source(declarations, statements, procedure)
+
+
+def create_reshape_source(declarations):
+    """Returns a program that receives 7 and 8 into a section of an array whose span is a stale word of the stack."""
+    procedures = f"""subroutine fill_stack()
+integer(8), volatile :: words(2000)
+words = 8
+end subroutine
+subroutine receive_column(values)
+integer :: values(:)
+integer, allocatable :: grid(:, :)
+grid = reshape(values, [2, size(values) / 2])
+{format_receive("grid(:, 2)")}
+end subroutine"""
+    return create_source(declarations, "call fill_stack()\ncall receive_column([1, 2, 3, 4])", procedures)
+
+
+def build_with_minimal_options(project, source, *options):
+    """Builds as a Makefile would that names only Libra's directories and libraries."""
+    (project.directory / "program.f90").write_text(source)
+    compiler, *words = run_checked(project.runner, get_tool_path("mpifort"), "-show").split()
+    paths = [word for word in words if word.startswith(("-I", "-L", "-l", "-Wl,-rpath", "-fsanitize"))]
+    arguments = "-fallow-argument-mismatch", *options, "program.f90", "-o", "program", *paths
+    run_checked(project.runner, compiler, *arguments, cwd=project.directory)
 
 
 def read_program_source(file_name):

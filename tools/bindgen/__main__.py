@@ -63,10 +63,15 @@ def generate_files(api_directory: Path, output_directory: Path) -> None:
     render_fortran_file("include/mpif.h", adapted_procedures=nonblocking_procedures)
     for name in FORTRAN_MODULES:
         render_fortran_file(f"generated/{name}.f90", adapted_procedures=nonblocking_procedures)
-    # mpifort selects among these variants by the compiler's options.
+    # src/wrappers/f951.sh selects among these variants.
     render_fortran_file("generated/all_buffers/mpi.f90", adapted_procedures=buffer_procedures)
     render_fortran_file("include/libra/all_buffers/mpif.h", adapted_procedures=buffer_procedures)
     render_fortran_file("include/libra/plain/mpif.h", adapted_procedures=[])
+    render_fortran_file("generated/plain_module/mpi.f90", adapted_procedures=[])
+    render_fortran_file("generated/all_buffers/mpi_f08.f90", is_promoted=True)
+    for path in "generated/descriptors/mpi.f90", "include/libra/descriptors/mpif.h":
+        render_fortran_file(path, adapted_procedures=[item for item in procedures if item.has_adapter])
+    render_fortran_file("lib/libra-gfortran/procedures.txt")
     for chapter, c_chapter in zip(chapters, c_chapters, strict=True):
         render_file(f"generated/{chapter.name}.cpp", "entry_points.cpp.j2", chapter=c_chapter)
         render_file(f"generated/{chapter.name}_fortran.cpp", "fortran_entry_points.cpp.j2", chapter=chapter)

@@ -96,3 +96,13 @@ def is_distinguishable(function: Function) -> bool:
     """A large-count form that only widens addresses has the same Fortran kinds as its base, and so is no overload."""
     kinds = [KINDS[item.kind] for item in function.parameters if item.kind in KINDS]
     return not function.is_large or any(kind.c_type == "int" and kind.large_type for kind in kinds)
+
+
+def list_descriptor_procedures(procedure: Procedure) -> list[str]:
+    """Returns the lower-case names of the specific procedures that read descriptors, except those for profiling."""
+    adapters = procedure.list_adapters() if procedure.has_adapter else []
+    names = [name for item in adapters for name in (item.adapter_name, item.short_adapter_name)]
+    function = procedure.function
+    if function.glue and procedure.has_descriptors and procedure.has_f08_form and is_distinguishable(function):
+        names += procedure.list_specific_names()
+    return [name.lower() for name in names]

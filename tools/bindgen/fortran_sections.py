@@ -78,6 +78,13 @@ def find_datatype(function: Function, parameter: Parameter) -> Parameter | None:
     return next((item for item in datatypes if item.name in parameter.arguments), None)
 
 
+def format_real_check(procedure: Procedure, form: str) -> str:
+    """Returns the RealCheck of an entry point, whose `form` is "descriptors" or "adapter"."""
+    if form != "adapter":
+        return "has_promoted_f08_code() ? RealCheck::kAll : RealCheck::kKnownSize"
+    return f"is_promoted ? RealCheck::kAll : RealCheck::{'kKnownShape' if procedure.retains_address else 'kNone'}"
+
+
 def list_described_sections(procedure: Procedure) -> list[Parameter]:
     """Returns the buffers of a send or receive, whose datatype may be replaced by one with the same signature."""
     if not any(item.kind in ("destination", "source") for item in procedure.parameters):

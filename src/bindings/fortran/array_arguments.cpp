@@ -29,7 +29,7 @@ void throw_real_size_mismatch(const char* parameter, std::size_t real_size, int 
   throw_error(
       ErrorClass::kType,
       "{} has real numbers of {} bytes, but those of {} have {} under every compiler option; pass a datatype of "
-      "the actual size, such as MPI_REAL8 or MPI_COMPLEX16",
+      "the actual size, such as MPI_REAL8 or MPI_COMPLEX16 (MPI_ERR_TYPE)",
       parameter, real_size, get_type_name(to_handle<MPI_Datatype>(datatype)), get_default_real_size(datatype));
 }
 

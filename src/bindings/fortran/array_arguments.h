@@ -6,6 +6,9 @@
 #include "bindings/fortran/descriptor_validation.h"
 #include "bindings/fortran/handles.h"
 
+// A common block of the module mpi_f08 for promoted reals, whose procedures keep the standard's names.
+extern "C" [[gnu::weak, gnu::visibility("default")]] int mpix_promoted_reals_;
+
 namespace libra::bindings::fortran {
 
 // Makes `storage` a scalar at `address`. That also stands for an array that the call does not access, which may be
@@ -39,6 +42,12 @@ namespace libra::bindings::fortran {
   return has_wide_span ? resolve_span(array, storage, parameter) : &array;
 }
 
+// For a descriptor that the caller has built for this call, of an array that is no pointer; see src/wrappers/f951.sh.
+inline void reset_span(const NativeDescriptor* array) {
+  if (array->rank == 0 || array->is_polymorphic()) return;
+  const_cast<NativeDescriptor*>(array)->span = static_cast<std::ptrdiff_t>(array->element_size);
+}
+
 [[noreturn, gnu::cold]] void throw_temporary_buffer(const char* parameter);
 
 // For an array whose address outlives the call.
@@ -69,16 +78,21 @@ inline std::size_t get_default_real_size(int datatype) {
   }
 }
 
+inline bool has_promoted_f08_code() { return &mpix_promoted_reals_ != nullptr; }
+
+// The buffers whose real kind is checked. Old programs keep data of all types in an assumed-size array or after an
+// element of a workspace, so only code with promoted reals has kAll. kKnownShape is kKnownSize without the scalars.
+enum class RealCheck { kNone, kKnownShape, kKnownSize, kAll };
+
 // Throws if the real numbers of `array` are wider than those of `datatype`, as with MPI_REAL under -fdefault-real-8.
-// Old programs declare an assumed-size array with an arbitrary type for buffers of all types, so it is exempt unless
-// the call `is_promoted`: known to come from code with promoted reals.
 [[gnu::always_inline]] inline void check_real_size(const NativeDescriptor& array, const char* parameter,
-                                                   const int* datatype, bool is_promoted) {
+                                                   const int* datatype, RealCheck check) {
   const std::size_t real_size = get_real_size(array);
-  if (real_size > 4 && real_size > get_default_real_size(*datatype) && (is_promoted || count_bytes(array) > 0))
-      [[unlikely]] {
-    throw_real_size_mismatch(parameter, real_size, *datatype);
+  if (real_size <= 4 || real_size <= get_default_real_size(*datatype)) [[likely]] {
+    return;
   }
+  if (check == RealCheck::kNone || (check == RealCheck::kKnownShape && array.rank == 0)) return;
+  if (check == RealCheck::kAll || count_bytes(array) > 0) throw_real_size_mismatch(parameter, real_size, *datatype);
 }
 
 }  // namespace libra::bindings::fortran

@@ -38,8 +38,14 @@ void pmpix_checkpoint_register_int_f08ts_(char* name, const NativeDescriptor* bu
 }
 [[gnu::weak, gnu::alias("pmpix_checkpoint_register_int_f08ts_")]] decltype(pmpix_checkpoint_register_int_f08ts_)
     mpix_checkpoint_register_int_f08ts_;
+void mpix_checkpoint_register_int_f08ts_dense_(char* name, const NativeDescriptor* buffer, const int* byte_count,
+                                               int* ierror, std::size_t name_length) {
+  reset_span(buffer);
+  mpix_checkpoint_register_int_f08ts_(name, buffer, byte_count, ierror, name_length);
+}
+void MPIX_Checkpoint_register_int_f08ts() { terminate_for_removed_symbol(__func__); }
 
-// For src/fortran_modules/wrap_*.f90.
+// For src/fortran_modules/wrap_*.
 void mpix_free_block_(void* block) {
   record_deallocation(block);
   std::free(block);

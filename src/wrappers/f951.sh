@@ -1,0 +1,157 @@
+#!/bin/sh
+# gfortran runs this in place of its compiler f951, because Libra's options name this directory with -B. It thus sees
+# the program's options in builds without mpifort too. For each source file, it selects the variant of mpif.h and the
+# modules under which the file compiles and passes its buffers correctly (journal/bug-fortran-interface-selection.md).
+directory=${0%/*}
+variants_directory=$directory/../../include/libra
+compiler=$("$COLLECT_GCC" -print-prog-name=f951)
+if [ "$compiler" -ef "$0" ]; then compiler=$(unset COMPILER_PATH; "$COLLECT_GCC" -print-prog-name=f951); fi
+source_file=$1
+
+output_file=
+standard=
+is_promoted=false
+is_plain=false
+is_preprocessing=false
+has_tree_dump=false
+extra_options=
+previous_argument=
+for argument; do
+  case $argument in
+    -fdefault-real-* | -freal-[48]-real-*) is_promoted=true ;;
+    -std=*) standard=${argument#*=} ;;
+    */libra/plain | */libra/plain/) is_plain=true ;;
+    -E) is_preprocessing=true ;;
+    -fdump-tree-*) has_tree_dump=true ;;
+    # It would give the program a private copy of the common block of MPI_IN_PLACE.
+    -fwhole-program) extra_options=-fno-whole-program ;;
+  esac
+  shift
+  if [ "$previous_argument" = -o ]; then output_file=$argument; elif [ "$argument" != -o ]; then set -- "$@" "$argument"; fi
+  previous_argument=$argument
+done
+
+# The subdirectories of include/libra that override the default bindings, in ascending precedence.
+variants=
+if $is_promoted; then variants=all_buffers; fi
+case $standard in f95 | f2003 | f2008) is_plain=true ;; esac
+if $is_plain; then
+  variants="$variants plain"
+  extra_options="$extra_options -fno-inline-arg-packing"
+fi
+
+# Arguments: the variants, then those of f951.
+run_compiler() {
+  selected_variants=$1
+  shift
+  for variant in $selected_variants; do set -- -I "$variants_directory/$variant" "$@"; done
+  "$compiler" "$@" $extra_options
+}
+
+# A pipe can be read only once.
+if $is_preprocessing || [ ! -f "$source_file" ]; then
+  run_compiler "$variants" "$@" ${output_file:+-o "$output_file"}
+  exit
+fi
+
+work_directory=$(mktemp -d 2>/dev/null || mktemp -d -p /tmp 2>/dev/null || mktemp -d -p .) || exit
+trap 'rm -rf "$work_directory"' EXIT
+trap 'exit 1' HUP INT PIPE TERM
+if [ -t 2 ] && [ "${TERM:-dumb}" != dumb ]; then set -- -fdiagnostics-color=always "$@"; fi
+
+# Like run_compiler, but writes only the .mod files and the requested dump.
+run_front_end() {
+  run_compiler "$@" -w -fsyntax-only -o /dev/null -dumpdir "$work_directory/" -dumpbase unused >/dev/null 2>&1
+}
+
+# Like run_compiler, after a name for the files that get the compiler's streams. Sets findings: see inspect_calls.awk.
+compile_source() {
+  log=$work_directory/$1
+  shift
+  dump=$work_directory/dump
+  : >"$dump"
+  if $has_tree_dump; then run_front_end "$@" "-fdump-tree-original=$dump"; else set -- "$@" "-fdump-tree-original=$dump"; fi
+  run_compiler "$@" ${output_file:+-o "$output_file"} >"$log.stdout" 2>"$log.stderr" || return
+  findings=
+  if grep -Eq 'mpix?_' "$dump"; then
+    findings=$(cat "$directory/procedures.txt" "$dump" | LC_ALL=C awk -f "$directory/inspect_calls.awk") || exit
+  fi
+}
+
+has_finding() {
+  case $findings in *"<$1>"*) return 0 ;; esac
+  return 1
+}
+
+# Exits with an error for each call with the finding $1. $2 is the rest of the message.
+reject_finding() {
+  has_finding "$1" || return 0
+  printf '%s\n' "$findings" | while read -r finding call procedure; do
+    if [ "$finding" = "<$1>" ]; then printf '%s\n' "$source_file: Error: in $procedure, a buffer of $call $2" >&2; fi
+  done
+  exit 1
+}
+
+# gfortran rejects some valid buffers for a dummy argument with a descriptor, so this tries the variants with fewer.
+# Those cannot notice MPI_REAL for a promoted REAL.
+compile_with_fewer_descriptors() {
+  if $is_promoted && ! $is_plain && compile_source fallback "" "$@"; then
+    variants=
+  elif $is_promoted && $is_plain && compile_source fallback plain "$@"; then
+    variants=plain
+  else
+    variants="plain plain_module"
+    compile_source fallback "$variants" "$@" || return
+  fi
+  ! has_finding missing_argument && ! { $is_promoted && has_finding default_real; }
+}
+
+# Compiles with the variants $1 if the result has none of the findings $2. The .mod files stay those of $variants, since
+# a name that two modules export from different variants is ambiguous.
+try_variants() {
+  candidate=$1
+  excluded_findings=$2
+  shift 2
+  is_accepted=true
+  compile_source candidate "$candidate" "$@" -w || is_accepted=false
+  for finding in $excluded_findings; do
+    if has_finding "$finding"; then is_accepted=false; fi
+  done
+  if $is_accepted; then run_front_end "$variants" "$@"; else compile_source candidate "$variants" "$@"; fi
+}
+
+exit_with_log() {
+  cat "$work_directory/$1.stderr" >&2
+  exit "$2"
+}
+
+compile_source first "$variants" "$@"
+status=$?
+if [ $status != 0 ]; then compile_with_fewer_descriptors "$@" || exit_with_log first $status; fi
+cat "$log.stderr" >&2
+
+if has_finding inline_copy || has_finding temporary; then
+  # The library notices a request on the copy of an array section when libgfortran unpacks that copy.
+  extra_options="$extra_options -fno-inline-arg-packing"
+  compile_source packed "$variants" "$@" -w || exit_with_log packed $?
+  reject_finding temporary "is a temporary copy that gfortran frees when the call returns, as it is for an expression \
+or a component section such as cells%depth; pass an array of its own, or the first element, such as cells(1)%depth, \
+with a derived datatype"
+fi
+
+if { has_finding associate_name || has_finding packed_pointer; } && ! $is_promoted; then
+  try_variants descriptors "" "$@" || exit_with_log candidate $?
+elif has_finding address_by_value && ! $is_promoted; then
+  try_variants "plain plain_module" "associate_name inline_copy packed_copy temporary" "$@" || exit_with_log candidate $?
+fi
+reject_finding strided_associate_name "is the ASSOCIATE name of a strided section, of which gfortran passes the wrong \
+elements; pass the section itself"
+cat "$log.stdout"
+
+# gfortran 14 passes the undefined span of an array that an intrinsic allocated. These entry points ignore it.
+print_dense_aliases() {
+  printf '%s\n' "$findings" | LC_ALL=C awk '$1 == "<unused_span>" { print tolower("\t.set " $2 "_, " $2 "_dense_") }'
+}
+if has_finding unused_span; then
+  if [ "$output_file" = - ]; then print_dense_aliases; else print_dense_aliases >>"${output_file:-/dev/null}"; fi
+fi

@@ -1,0 +1,143 @@
+# Reads procedures.txt and then gfortran's -fdump-tree-original of one source file, and prints how it passes buffers.
+# Each line is "<FINDING> CALL PROCEDURE". A call that keeps a buffer's address and gets no descriptor may have:
+#   temporary               a copy that ends with the call
+#   inline_copy             a copy if the array is noncontiguous, which the library cannot notice
+#   packed_copy             the same through libgfortran, which it can
+# Any call that gets no descriptor may have:
+#   associate_name          an ASSOCIATE name that may be noncontiguous; gfortran passes only its first address
+#   strided_associate_name  one whose selector has a stride in its first dimension
+#   packed_pointer          a pointer, whose distance between elements libgfortran ignores when it packs the array
+#   missing_argument        fewer arguments than the procedure has
+# The others are:
+#   address_by_value        %VAL(address) in place of a descriptor
+#   default_real            a use of the value of MPI_REAL or a relative
+#   unused_span             a procedure that gets a span which may be undefined, and never a pointer
+BEGIN { name_pattern = "[A-Za-z_][A-Za-z0-9_$]*(\\.[0-9]+)?" }
+
+$1 == "#datatype" { is_default_real[$2 ";"] = is_default_real[$2 "};"] = 1; next }
+# The fields are the name, "descriptor", "retained" or "address", the number of arguments, and the indices of buffers.
+$1 == "#procedure" { procedures[$2] = $0; next }
+
+/^[a-z].* \(/ {
+  procedure = $0
+  sub(/ \(.*/, "", procedure)
+  sub(/.* /, "", procedure)
+  needs_span[procedure] = 1
+  if (procedure == "MAIN__") procedure = "the main program"
+  split("", values)
+  split("", is_alias)
+  split("", is_strided)
+  next
+}
+
+# A local descriptor belongs to an ASSOCIATE name or a pointer, unless it starts unallocated.
+$1 == "struct" && $2 ~ /^array[0-9]/ && NF == 3 && $3 !~ /\./ {
+  name = remove_suffix($3, ";")
+  is_alias[name] = 1
+  is_strided[name] = 0
+  delete values[name]
+  next
+}
+
+{ last_value = $NF; sub(/.*=/, "", last_value) }
+last_value in is_default_real { report_finding("default_real") }
+$2 == "=" { record_assignment($1, remove_suffix(substr($0, index($0, " = ") + 3), ";")); next }
+{ call = $1; sub(/^pmpi_/, "mpi_", call) }
+call in procedures { inspect_call() }
+
+END { for (call in copies_span) if (!(call in needs_span)) report_finding("unused_span") }
+
+function remove_suffix(text, pattern) {
+  sub(pattern "$", "", text)
+  return text
+}
+
+function report_finding(finding,    line) {
+  line = "<" finding "> " toupper(call) " " procedure
+  if (!is_reported[line]++) print line
+}
+
+# Returns the local descriptor whose address field `expression` reads, or "".
+function find_descriptor(expression) {
+  if (!match(" " expression, " " name_pattern "\\.data")) return ""
+  return remove_suffix(substr(expression, RSTART, RLENGTH - 1), "\\.data")
+}
+
+function expand_value(expression) {
+  return expression in values ? values[expression] : expression
+}
+
+function record_assignment(variable, value,    name, parent) {
+  if (variable ~ /^D\.[0-9]+$/ || variable in is_alias) {
+    if (values[variable] !~ /_gfortran_internal_pack/) values[variable] = expand_value(value)
+  } else if (variable ~ /^parm\.[0-9]+\.(span|dtype)$/) {
+    values[variable] = value
+  } else if (variable ~ /\.dim\[0\]\.stride$/) {
+    name = remove_suffix(variable, "\\.dim.*")
+    value = expand_value(value)
+    if (name !~ /\./) is_strided[name] = value != "1" && value ~ /^-|(^| \* )-?[0-9]+$|\.dim\[[1-9]\]\.stride/
+  } else if (variable ~ /\.data$/) {
+    name = remove_suffix(variable, "\\.data")
+    if (value == "0B") is_alias[name] = 0
+    if (name !~ /^parm\./) return
+    values[variable] = value
+    parent = find_descriptor(value)
+    is_alias[name] = is_alias[parent]
+    is_strided[name] = is_strided[parent]
+  }
+}
+
+# Fills `arguments` from the current line, and returns their number.
+function split_arguments(arguments,    text, parts, part_count, part_index, count, depth) {
+  text = remove_suffix(substr($0, index($0, "(") + 1), "\\);")
+  part_count = split(text, parts, ", ")
+  for (part_index = 1; part_index <= part_count; part_index++) {
+    text = parts[part_index]
+    if (depth == 0) arguments[++count] = text
+    else arguments[count] = arguments[count] ", " text
+    depth += gsub(/\(/, "", text) - gsub(/\)/, "", text)
+  }
+  return count
+}
+
+function inspect_call(    fields, field_count, field_index, arguments) {
+  field_count = split(procedures[call], fields, " ")
+  if (split_arguments(arguments) < fields[4] + 0) return report_finding("missing_argument")
+  for (field_index = 5; field_index <= field_count; field_index++) inspect_buffer(arguments[fields[field_index]], fields[3])
+}
+
+# gfortran computes the address of a section of a pointer in bytes, and that of any other array with an index.
+function is_pointer_section(name) {
+  return values[name ".data"] ~ /(\.|->)data/ && values[name ".data"] !~ /^\(void \*\) &/
+}
+
+function inspect_descriptor(value,    name, span) {
+  if (value !~ /^&|struct array/) report_finding("address_by_value")
+  if (value ~ /^&(atmp|desc)\.[0-9]+$/) return
+  name = substr(value, 2)
+  span = values[name ".span"]
+  if (span == "" || is_alias[name] || is_pointer_section(name)) needs_span[call] = 1
+  else if (span ~ /span$/ && span !~ /_data\.span$/ && values[name ".data"] !~ /character/) copies_span[call] = 1
+  else if (!index(values[name ".dtype"], ".elem_len=" span ",")) needs_span[call] = 1
+}
+
+function inspect_packed_array(value) {
+  if (value ~ /&atmp\./) return
+  if (!match(value, /parm\.[0-9]+/) || is_pointer_section(substr(value, RSTART, RLENGTH))) report_finding("packed_pointer")
+}
+
+function inspect_buffer(argument, form,    value, name) {
+  value = expand_value(argument)
+  if (form == "descriptor") return inspect_descriptor(value)
+  if (value ~ /_gfortran_internal_pack/) inspect_packed_array(value)
+  name = value ~ /\.data$/ ? find_descriptor(value) : ""
+  # A copy of a whole descriptor that nothing may alias is that of an allocatable array.
+  if (is_alias[name] && !(values[name] != "" && !is_alias[values[name]] && value ~ /restrict\)/)) {
+    report_finding("associate_name")
+    if (is_strided[name]) report_finding("strided_associate_name")
+  }
+  if (form != "retained") return
+  if (name ~ /^atmp\./) report_finding("temporary")
+  if (value ~ /arg_ptr\./) report_finding("inline_copy")
+  if (value ~ /_gfortran_internal_pack| \? /) report_finding("packed_copy")
+}

@@ -1,0 +1,230 @@
+"""Each source file gets the variant of the bindings under which it compiles and passes its buffers correctly."""
+
+import pytest
+
+from support.fortran_programs import (
+    BINDING_DECLARATIONS,
+    CELL_TYPE,
+    FortranProject,
+    create_address_by_value_source,
+    create_component_pointer_source,
+    create_reshape_source,
+    create_source,
+    format_receive,
+)
+from support.paths import get_tool_path
+from support.toolchain import requires_fortran, run_checked
+
+pytestmark = requires_fortran
+
+INTEGER_BINDINGS = BINDING_DECLARATIONS[:2]
+PROMOTION_ERROR = "has real numbers of 8 bytes, but those of MPI_REAL have 4"
+REAL_SUM = "call MPI_Allreduce([1.5, 2.5], sums, 2, MPI_REAL, MPI_SUM, MPI_COMM_WORLD, ierror)"
+PARTICLE_MODULE = """
+module particles
+type particle
+  integer :: position = 0
+contains
+  procedure, nopass :: move_particle
+end type
+contains
+subroutine move_particle
+end subroutine
+end module
+"""
+PARTICLE_DECLARATIONS = f"{PARTICLE_MODULE}use particles\ninclude 'mpif.h'\ntype(particle) :: items(3)\ninteger request"
+ASSOCIATE_STATEMENTS = """
+grid = reshape([1, 2, 3, 4, 5, 6], [3, 2])
+associate(row => {selector})
+  call MPI_Allreduce(row, sums, 2, MPI_INTEGER, MPI_SUM, MPI_COMM_SELF, ierror)
+end associate
+print '(2i2)', sums
+"""
+
+at_each_optimization = pytest.mark.parametrize("optimization", ["-O0", "-O2"])
+
+
+@pytest.fixture
+def project(runner, tmp_path):
+    return FortranProject(runner, tmp_path)
+
+
+def create_associate_source(declarations, selector):
+    return create_source(
+        f"{declarations}\ninteger :: grid(3, 2), sums(2)", ASSOCIATE_STATEMENTS.format(selector=selector)
+    )
+
+
+@pytest.mark.parametrize("declarations", INTEGER_BINDINGS)
+def test_default_datatype_for_a_promoted_real_is_an_error_without_the_wrapper(project, declarations):
+    project.build_without_wrapper(create_source(f"{declarations}\nreal :: sums(2)", REAL_SUM), "-fdefault-real-8")
+    assert PROMOTION_ERROR in project.run_program().stderr
+
+
+def test_cmake_keeps_all_compile_options(runner, tmp_path):
+    (tmp_path / "CMakeLists.txt").write_text("""
+cmake_minimum_required(VERSION 3.22)
+project(Example Fortran)
+find_package(MPI REQUIRED)
+add_executable(program program.f90)
+target_compile_options(program PRIVATE -fdefault-real-8)
+target_link_libraries(program MPI::MPI_Fortran)
+""")
+    (tmp_path / "program.f90").write_text(create_source("use mpi\nreal :: sums(2)", REAL_SUM))
+    mpifort, build_directory = get_tool_path("mpifort"), tmp_path / "build"
+    flags = " ".join(word for word in run_checked(runner, mpifort, "-showme:link").split() if "-fsanitize" in word)
+    options = "-G", "Ninja", f"-DMPI_Fortran_COMPILER={mpifort}"
+    run_checked(runner, "cmake", "-S", tmp_path, "-B", build_directory, *options, environment={"FFLAGS": flags})
+    assert "vect-max-version-for-alias-checks" in (build_directory / "build.ninja").read_text()
+    run_checked(runner, "cmake", "--build", build_directory)
+    assert PROMOTION_ERROR in runner.run_mpiexec("-n", 1, build_directory / "program").stderr
+
+
+def test_default_datatype_for_a_wider_assumed_size_array_of_mpi_f08_is_an_error_only_under_promotion(project):
+    procedure = """subroutine broadcast_values(values)
+real(8) :: values(*)
+call MPI_Bcast(values, 2, MPI_REAL, 0, MPI_COMM_SELF)
+end subroutine"""
+    declarations = "use mpi_f08, only: MPI_Init, MPI_Finalize, MPI_Bcast, MPI_REAL, MPI_COMM_SELF\nreal(8) :: field(2)"
+    source = create_source(declarations, "call broadcast_values(field)", procedure)
+    assert project.collect_output(source) == ""
+    for options in "-O0", "-O2 -flto -Wl,--gc-sections -s":
+        project.build_program(source, "-fdefault-real-8", *options.split())
+        assert PROMOTION_ERROR in project.run_program().stderr
+
+
+@pytest.mark.parametrize("declarations", INTEGER_BINDINGS)
+def test_element_of_a_wider_workspace_is_an_error_only_under_promotion(project, declarations):
+    statements = """
+call MPI_Isend(work(2), 2, MPI_REAL, 0, 0, MPI_COMM_SELF, irequest, ierror)
+call MPI_Recv(work(1), 2, MPI_REAL, 0, 0, MPI_COMM_SELF, MPI_STATUS_IGNORE, ierror)
+call MPI_Wait(irequest, MPI_STATUS_IGNORE, ierror)
+print '(f3.1)', work(1)
+"""
+    source = create_source(f"{declarations}\nreal(8) :: work(2) = [1, 2]", statements)
+    assert project.collect_output(source) == "2.0\n"
+    project.build_without_wrapper(source, "-fdefault-real-8")
+    assert PROMOTION_ERROR in project.run_program().stderr
+
+
+@at_each_optimization
+@pytest.mark.parametrize(
+    ("declarations", "option"),
+    [
+        ("include 'mpif.h'", "-plain-mpif"),
+        ("include 'mpif.h'", "-std=f2008"),
+        ("use mpi, only: MPI_INTEGER, MPI_COMM_SELF, MPI_STATUS_IGNORE", "-fdump-tree-original"),
+    ],
+)
+def test_component_in_a_nonblocking_call_without_an_interface_does_not_compile(
+    project, declarations, option, optimization
+):
+    declarations += f"\n{CELL_TYPE}\ntype(cell) :: cells(2)\ninteger :: request"
+    result = project.compile_source(create_source(declarations, format_receive("cells%depth")), option, optimization)
+    assert result.exit_status == 1
+    assert "in the main program, a buffer of MPI_IRECV is a temporary copy" in result.stderr
+
+
+@at_each_optimization
+@pytest.mark.parametrize(
+    "declarations", ["include 'mpif.h'", "use mpi, only: MPI_INTEGER, MPI_COMM_SELF, MPI_STATUS_IGNORE"]
+)
+def test_nonblocking_call_without_an_interface_or_the_wrapper_refuses_only_a_strided_array(
+    project, declarations, optimization
+):
+    procedure = f"subroutine receive_values(values)\ninteger :: values(:), request{format_receive('values')}end"
+    statements = "call receive_values(grid(:, 1))\ncall receive_values(grid(1, :))"
+    source = create_source(f"{declarations}\ninteger :: grid(2, 2) = 0", statements, procedure)
+    assert project.build_without_wrapper(source, "-std=f2008", optimization).exit_status == 0
+    result = project.run_program()
+    assert (result.exit_status, result.stdout) == (1, " 7 8\n")
+    assert "the buffer is a copy of a noncontiguous array section" in result.stderr
+
+
+@at_each_optimization
+def test_include_file_accepts_a_contiguous_array_of_a_type_with_a_bound_procedure(project, optimization):
+    source = create_source(PARTICLE_DECLARATIONS, format_receive("items(:2)") + format_receive("items(::2)"))
+    project.build_program(source, optimization, "-pipe")
+    result = project.run_program()
+    assert (result.exit_status, result.stdout) == (1, " 7 8\n")
+    assert "the buffer is a copy of a noncontiguous array section" in result.stderr
+
+
+def test_promoted_file_with_a_default_datatype_keeps_its_descriptors(project):
+    statements = format_receive("items(:2)") + REAL_SUM
+    source = create_source(f"{PARTICLE_DECLARATIONS}\nreal :: sums(2)", statements)
+    assert project.compile_source(source, "-fdefault-real-8").exit_status == 1
+    assert project.collect_output(source.replace("MPI_REAL", "MPI_REAL8"), "-fdefault-real-8") == " 7 8\n"
+
+
+def test_module_accepts_an_assumed_type_buffer(project):
+    statements = format_receive("values").replace("', values", "', halo")
+    procedure = f"subroutine receive_values(values)\ntype(*) :: values(*)\ninteger :: request{statements}end"
+    source = create_source("use mpi\ninteger :: halo(2) = 0", "call receive_values(halo)", procedure)
+    assert project.collect_output(source, "-O2") == " 7 8\n"
+
+
+@pytest.mark.parametrize(
+    "statements",
+    [
+        "use first\nuse second\ncall MPI_Isend(buffer, 4, itype, 0, 0, icomm, irequest, ierror)",
+        "use first\nexternal buffer\ncall MPI_Isend(buffer, 4, itype, 0, 0, icomm, irequest, ierror)",
+        "include 'mpif.h'\nexternal MPI_Isend\ncall buffer(MPI_Isend)",
+    ],
+    ids=["two_modules", "procedure", "actual_argument"],
+)
+def test_nonblocking_procedure_compiles_as_with_an_implicit_interface(project, statements):
+    modules = "".join(f"module {name}\ninclude 'mpif.h'\nend\n" for name in ("first", "second"))
+    project.build_program(f"{modules}subroutine send_values(buffer, itype, icomm)\n{statements}\nend\nend\n")
+
+
+def test_error_in_the_source_is_reported_once(project):
+    result = project.compile_source("include 'mpif.h'\nnumber = \nend\n")
+    assert (result.exit_status, result.stderr.count("Error")) == (1, 1)
+
+
+@at_each_optimization
+@pytest.mark.parametrize("declarations", INTEGER_BINDINGS)
+@pytest.mark.parametrize("selector", ["grid(2, :)", "grid(2:2, :)"])
+def test_blocking_call_transfers_a_noncontiguous_associate_name(project, declarations, selector, optimization):
+    assert project.collect_output(create_associate_source(declarations, selector), optimization) == " 2 5\n"
+
+
+def test_only_a_strided_associate_name_does_not_compile_without_descriptors(project):
+    result = project.compile_source(create_associate_source("include 'mpif.h'", "grid(2, :)"), "-std=f2008")
+    assert result.exit_status == 1
+    assert "a buffer of MPI_ALLREDUCE is the ASSOCIATE name of a strided section" in result.stderr
+    assert project.collect_output(create_associate_source("include 'mpif.h'", "grid(:, 2)"), "-std=f2008") == " 4 5\n"
+
+
+def test_module_with_an_associate_name_exports_the_default_interfaces(project):
+    statements = ASSOCIATE_STATEMENTS.format(selector="grid(2, :)")
+    module = f"module rows\nuse mpi\ncontains\nsubroutine sum_row\ninteger :: grid(3, 2), sums(2){statements}end\nend\n"
+    assert project.compile_source(module, "-c", file_name="rows.f90").exit_status == 0
+    statements = "call MPI_Bcast(ierror, 0, MPI_INTEGER, 0, MPI_COMM_SELF, ierror)\ncall sum_row"
+    assert project.collect_output(create_source("use rows\nuse mpi", statements), "rows.o") == " 2 5\n"
+
+
+@at_each_optimization
+@pytest.mark.parametrize("declarations", INTEGER_BINDINGS)
+def test_buffer_by_value_that_resembles_a_descriptor_is_transferred(project, declarations, optimization):
+    assert project.collect_output(create_address_by_value_source(declarations), optimization) == "T\n"
+
+
+@at_each_optimization
+@pytest.mark.parametrize("declarations", INTEGER_BINDINGS)
+def test_pointer_to_components_in_a_blocking_call_is_an_error(project, declarations, optimization):
+    project.build_program(create_component_pointer_source(declarations), optimization)
+    assert "sendbuf has elements of 4 bytes at a distance of 8" in project.run_program().stderr
+
+
+@pytest.mark.parametrize("options", ["-O0", "-O2 -g -pipe"])
+@pytest.mark.parametrize("declarations", BINDING_DECLARATIONS)
+def test_section_of_a_reshape_result_works_whatever_the_stack_held(project, declarations, options):
+    declarations += "\ntype(MPI_Request) :: request" if "f08" in declarations else "\ninteger :: request"
+    assert project.collect_output(create_reshape_source(declarations), *options.split()) == " 7 8\n"
+
+
+def test_nonblocking_call_of_the_include_file_without_ierror_does_not_compile(project):
+    statement = "call MPI_Isend(number, 1, MPI_INTEGER, 0, 0, MPI_COMM_SELF, irequest)"
+    assert project.compile_source(create_source("include 'mpif.h'", statement)).exit_status == 1
