@@ -207,6 +207,8 @@ void Launcher::finish_job() {
   } catch (const Error& error) {
     report_output_loss(error.what());
   }
+  // Only status 0 claims that the output is complete, so no failure report waits for a disk.
+  if (get_exit_status() == 0) output_.request_sync();
   flush_output([this] {
     print_outcome();
     flush_output([this] { loop_.stop(); });

@@ -1,5 +1,7 @@
 #include "process/output_forwarder.h"
 
+#include <sys/stat.h>
+
 #include <cerrno>
 #include <climits>
 #include <optional>
@@ -19,6 +21,13 @@ constexpr Duration kPartialLineDelay = std::chrono::milliseconds(100);
 constexpr Duration kSplitBlockDelay = std::chrono::seconds(2);
 // stdio writes exact multiples of this size, and the rest of the line only with its next block.
 constexpr std::size_t kStdioBlockSize = 4 * kKiB;
+
+// A local file system reports a failed write-back only here. Returns false with errno set after such a failure.
+bool sync_regular_file(int descriptor) {
+  struct stat status {};
+  if (::fstat(descriptor, &status) < 0 || !S_ISREG(status.st_mode)) return true;
+  return ::fsync(descriptor) == 0 || errno == EINVAL || errno == ENOTSUP || errno == ENOSYS;
+}
 
 }  // namespace
 
@@ -67,8 +76,13 @@ void OutputForwarder::flush(std::function<void()> on_flushed) {
     for (std::size_t byte_count = 0; byte_count < kMiB; byte_count += kReadSize) read_all_sources();
     for (const auto& entry : sources_) write_partial_line(*entry.second);
     if (!confirm_writes(destination_)) report_error();
+    if (std::exchange(should_sync_, false) && !sync_regular_file(destination_)) report_error();
     on_flushed();
   });
+}
+
+void OutputForwarder::request_sync() {
+  loop_.post([this] { should_sync_ = true; });
 }
 
 void OutputForwarder::read_source(Source& source) {

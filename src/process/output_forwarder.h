@@ -33,6 +33,8 @@ class OutputForwarder {
   // Writes all that the sources hold now and checks for deferred errors, then runs `on_flushed` on the forwarder's
   // thread.
   void flush(std::function<void()> on_flushed);
+  // Makes the next flush wait until a destination that is a regular file is on its disk.
+  void request_sync();
 
  private:
   struct Source;
@@ -53,6 +55,7 @@ class OutputForwarder {
   std::size_t partial_byte_count_ = 0;
   bool is_at_line_start_ = true;
   bool has_failed_ = false;
+  bool should_sync_ = false;
   std::thread thread_;
 };
 

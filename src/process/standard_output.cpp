@@ -39,4 +39,9 @@ void StandardOutput::flush(std::function<void()> on_flushed) {
   output_forwarder_->flush([this, on_flushed = std::move(on_flushed)] { error_forwarder_.flush(on_flushed); });
 }
 
+void StandardOutput::request_sync() {
+  if (output_forwarder_) output_forwarder_->request_sync();
+  error_forwarder_.request_sync();
+}
+
 }  // namespace libra

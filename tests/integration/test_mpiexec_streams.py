@@ -1,5 +1,6 @@
 """Standard streams, signals and the exit status."""
 
+import errno
 import hashlib
 import os
 import random
@@ -108,6 +109,19 @@ def test_lost_output_fails_the_job_but_does_not_end_it(runner, tmp_path, fault, 
     command = [get_tool_path("mpiexec"), "-n", 2, "--virtual-nodes", node_count, "sh", "-c", script]
     assert_reported_fault(runner, tmp_path, fault, *command)
     assert len(list(tmp_path.glob("finished-*"))) == 2
+
+
+@pytest.mark.parametrize(("redirection", "stream"), [(">out", "stdout"), ("2>out", "stderr")])
+@pytest.mark.parametrize(("error_number", "expected"), [(errno.EIO, 1), (errno.EINVAL, 0)])
+def test_failed_write_back_of_output_fails_the_job(
+    runner, tmp_path, disk_faults, redirection, stream, error_number, expected
+):
+    """EINVAL comes from a file system that cannot sync, which is no loss."""
+    disk_faults.fail_calls("fsync", "out", error_number)
+    command = [get_tool_path("mpiexec"), "-n", 1, "sh", "-c", "echo a; echo b >&2"]
+    result = runner.run_command("sh", "-c", f'exec "$@" {redirection}', "sh", *command, cwd=tmp_path)
+    assert result.exit_status == expected
+    assert (result.stdout + result.stderr).count(f"cannot write to {stream}: ") == expected
 
 
 @pytest.mark.parametrize("fault", OUTPUT_FAULTS)
