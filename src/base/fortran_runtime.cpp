@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdio>
 
+#include "base/address_space.h"
 #include "base/fortran_statements.h"
 
 // The references make an executable with a static libgfortran export these functions.
@@ -17,6 +18,8 @@ extern "C" {
 [[gnu::weak]] void _gfortran_fnum_i4();
 [[gnu::weak]] void _gfortran_ftell_i8_sub();
 [[gnu::weak]] void _gfortran_fseek_sub();
+[[gnu::weak]] void _gfortran_st_read();
+[[gnu::weak]] void _gfortran_st_read_done();
 [[gnu::weak]] void _gfortran_st_write();
 [[gnu::weak]] void _gfortran_st_write_done();
 [[gnu::weak]] void _gfortran_st_endfile();
@@ -29,8 +32,9 @@ namespace libra {
 namespace {
 
 [[gnu::used]] const std::array kExportedFunctions{
-    _gfortran_flush_i4,  _gfortran_st_inquire, _gfortran_st_flush,      _gfortran_fnum_i4,    _gfortran_ftell_i8_sub,
-    _gfortran_fseek_sub, _gfortran_st_write,   _gfortran_st_write_done, _gfortran_st_endfile, _gfortran_st_backspace};
+    _gfortran_flush_i4,     _gfortran_st_inquire,   _gfortran_st_flush, _gfortran_fnum_i4,
+    _gfortran_ftell_i8_sub, _gfortran_fseek_sub,    _gfortran_st_write, _gfortran_st_write_done,
+    _gfortran_st_endfile,   _gfortran_st_backspace, _gfortran_st_read,  _gfortran_st_read_done};
 
 constexpr int kFirstNewUnit = -10;
 constexpr int kMaxUnitGap = 4096;
@@ -54,6 +58,8 @@ std::vector<FortranRuntime> FortranRuntime::list_runtimes() {
     load_function(object, "_gfortran_fnum_i4", runtime.get_descriptor_);
     load_function(object, "_gfortran_ftell_i8_sub", runtime.tell_);
     load_function(object, "_gfortran_fseek_sub", runtime.seek_);
+    load_function(object, "_gfortran_st_read", runtime.start_read_);
+    load_function(object, "_gfortran_st_read_done", runtime.finish_read_);
     load_function(object, "_gfortran_st_write", runtime.start_write_);
     load_function(object, "_gfortran_st_write_done", runtime.finish_write_);
     load_function(object, "_gfortran_st_endfile", runtime.end_file_);
@@ -160,21 +166,38 @@ void FortranRuntime::move_to_end(int unit, std::int64_t file_size) const {
     statement(&parameters);
   };
   if (access != "SE" && access != "ST") return;
-  // The first ENDFILE may finish a nonadvancing record that the restore has undone.
+  if (access == "ST") {
+    TransferParameters parameters{.flags = InquireParameters::kHasStatus | TransferParameters::kHasPosition |
+                                           (form == 'F' ? TransferParameters::kHasFormatAndAdvance : 0),
+                                  .unit = unit,
+                                  .status = &status,
+                                  .position = file_size + 1};
+    start_write_(&parameters);
+    finish_write_(&parameters);
+  }
+  // The first ENDFILE may finish a nonadvancing record: the one above, or one that the restore has undone.
   for (int pass = 0; pass < 2; ++pass) {
     seek_(&unit, &file_size, &whence, &status);
     run_statement(end_file_);
     if (access == "SE") run_statement(backspace_);
   }
-  if (access == "ST") {
-    WriteParameters parameters{
-        .flags = form == 'F' ? WriteParameters::kFormattedFlags : WriteParameters::kUnformattedFlags,
-        .unit = unit,
-        .status = &status,
-        .position = file_size + 1};
-    start_write_(&parameters);
-    finish_write_(&parameters);
-  }
+}
+
+// No statement sets the size for a direct or read-only unit. A READ with REC=0 fails for every unit before it has an
+// effect, but has then found and locked the unit.
+void FortranRuntime::set_file_size(int unit, int descriptor, std::int64_t file_size) const {
+  if (start_read_ == nullptr || finish_read_ == nullptr) return;
+  int status = 0;
+  TransferParameters parameters{
+      .flags = InquireParameters::kHasStatus | TransferParameters::kHasRecord, .unit = unit, .status = &status};
+  start_read_(&parameters);
+  const auto is_mapped = [](const auto* object) {
+    return object != nullptr && is_range_mapped(reinterpret_cast<std::uintptr_t>(object), sizeof(*object));
+  };
+  const TransferParameters::Unit* state = parameters.locked_unit;
+  if (is_mapped(state) && state->number == unit && is_mapped(state->stream) && state->stream->descriptor == descriptor)
+    state->stream->file_size = file_size;
+  finish_read_(&parameters);
 }
 
 bool FortranRuntime::flush_unit_by_index(int index) const {

@@ -27,7 +27,8 @@ class FortranRuntime {
   bool flush_unit(int unit) const;
   // The position in bytes of the program's next transfer, or -1 if it is unknown.
   std::int64_t get_offset(int unit) const;
-  // For a unit whose file has got this size behind its back.
+  // Both are for a unit whose file has got this size without libgfortran's knowledge.
+  void set_file_size(int unit, int descriptor, std::int64_t file_size) const;
   void move_to_end(int unit, std::int64_t file_size) const;
   // Flushes and closes the units without their locks, as at exit. Does nothing for a statically linked copy.
   void close_units() const;
@@ -46,6 +47,8 @@ class FortranRuntime {
   int (*get_descriptor_)(const int* unit) = nullptr;
   void (*tell_)(const int* unit, std::int64_t* offset) = nullptr;
   void (*seek_)(const int* unit, const std::int64_t* offset, const int* whence, int* status) = nullptr;
+  void (*start_read_)(void* parameters) = nullptr;
+  void (*finish_read_)(void* parameters) = nullptr;
   void (*start_write_)(void* parameters) = nullptr;
   void (*finish_write_)(void* parameters) = nullptr;
   void (*end_file_)(void* parameters) = nullptr;

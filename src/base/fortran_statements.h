@@ -38,24 +38,42 @@ struct InquireParameters {
 static_assert(offsetof(InquireParameters, status) == 40 && offsetof(InquireParameters, number) == 64 &&
               offsetof(InquireParameters, file) == 104 && offsetof(InquireParameters, name) == 232);
 
-// An empty WRITE(unit, POS=position). The formatted one has the format ($), since ADVANCE='no' would leave a record
-// open.
-struct WriteParameters {
-  static constexpr int kUnformattedFlags = InquireParameters::kHasStatus | 1 << 17;
-  static constexpr int kFormattedFlags = kUnformattedFlags | 1 << 12;
+// A READ or WRITE without items.
+struct TransferParameters {
+  static constexpr int kHasRecord = 1 << 9;
+  static constexpr int kHasFormatAndAdvance = 1 << 12 | 1 << 13;
+  static constexpr int kHasPosition = 1 << 17;
+
+  // The beginnings of libgfortran's private structures. Check `number` and `descriptor` before any other use.
+  struct Stream {
+    std::array<std::byte, 32> unused_before_size;
+    std::int64_t file_size;
+    std::array<std::byte, 16> unused_before_descriptor;
+    int descriptor;
+  };
+  struct Unit {
+    int number;
+    Stream* stream;
+  };
 
   int flags = 0;
   int unit = 0;
   const char* source_file = "";
   std::array<std::byte, 24> unused_common_parameters{};
   int* status = nullptr;
-  std::array<std::byte, 32> unused_before_format{};
-  const char* format = "($)";
-  std::size_t format_length = 3;
-  std::array<std::byte, 56> unused_before_position{};
+  std::int64_t record = 0;
+  std::array<std::byte, 24> unused_before_format{};
+  const char* format = "()";
+  std::size_t format_length = 2;
+  std::size_t advance_length = 2;
+  const char* advance = "no";
+  std::array<std::byte, 40> unused_before_position{};
   std::int64_t position = 0;
+  std::array<std::byte, 120> unused_before_locked_unit{};
+  Unit* locked_unit = nullptr;  // during the statement
   std::array<std::byte, 1024> unused_trailing_parameters{};
 };
-static_assert(offsetof(WriteParameters, format) == 80 && offsetof(WriteParameters, position) == 152);
+static_assert(offsetof(TransferParameters, format) == 80 && offsetof(TransferParameters, position) == 152 &&
+              offsetof(TransferParameters, locked_unit) == 280);
 
 }  // namespace libra

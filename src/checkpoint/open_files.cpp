@@ -77,6 +77,11 @@ void OpenFiles::prepare_restore() {
 
 // This process comes first in references_, and a child may share an offset with it.
 void OpenFiles::finish_restore() const {
+  for (const FileReference& reference : references_) {
+    const Unit* unit = find_unit(reference);
+    const off_t size = unit ? reference.read_file_size() : -1;
+    if (size >= 0) unit->runtime.set_file_size(unit->number, reference.descriptor, size);
+  }
   for (const auto& [index, position] : positions_) {
     const FileReference& reference = references_[index];
     const off_t size = reference.read_file_size();

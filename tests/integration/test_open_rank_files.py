@@ -242,3 +242,49 @@ write(writer, '(a)') 'later'
 call MPIX_Checkpoint_save(2_8)"""
     run_fortran_program(job, statements)
     assert read_saved_file(job, "series") == "first,later\n"
+
+
+@requires_fortran
+@pytest.mark.parametrize(
+    ("access", "specifiers"),
+    [
+        ("access='direct', recl=5", "rec=index"),
+        ("access='direct', recl=5, form='formatted'", "'(a)', rec=index"),
+        ("access='stream'", "pos=5 * index - 4"),
+    ],
+    ids=["direct", "formatted_direct", "stream"],
+)
+def test_a_unit_before_the_end_gets_the_restored_size(job, access, specifiers):
+    statements = f"""
+open(newunit=writer, file='series', {access})
+do index = 1, 3
+  write(writer, {specifiers}) 'saved'
+  if (index == 2) call MPIX_Checkpoint_save(1_8)
+end do
+index = 1
+write(writer, {specifiers}) 'wrong'
+call MPIX_Checkpoint_restore(step, found)
+inquire(writer, size=saved_size)
+close(writer)
+open(newunit=writer, file='series', status='replace')
+close(writer)
+open(newunit=reader, file='series', action='read', {access})
+call MPIX_Checkpoint_restore(step, found)
+inquire(reader, size=file_size)
+index = 2
+read(reader, {specifiers}) text
+print '(2i3, 1x, a)', saved_size, file_size, text"""
+    assert run_fortran_program(job, statements) == " 10 10 saved\n"
+
+
+@requires_fortran
+def test_a_restore_moves_a_stream_unit_of_a_program_that_forbids_extensions(job):
+    statements = """
+open(newunit=writer, file='series', access='stream', form='formatted')
+call MPIX_Checkpoint_save(1_8)
+write(writer, '(a)') 'undone'
+call MPIX_Checkpoint_restore(step, found)
+write(writer, '(a)') 'later'
+call MPIX_Checkpoint_save(2_8)"""
+    run_fortran_program(job, statements, "-std=f2018", "-pedantic", "-fall-intrinsics")
+    assert read_saved_file(job, "series") == "later\n"
