@@ -7,6 +7,7 @@
 #include <cstdlib>
 #include <fstream>
 
+#include "base/address_space.h"
 #include "base/memory_mapping.h"
 
 namespace libra {
@@ -174,6 +175,32 @@ std::vector<std::string_view> LoadedObject::list_imported_symbols(bool should_in
       names.emplace_back(strings + symbol.st_name);
   }
   return names;
+}
+
+// The loader has made the whole pages of PT_GNU_RELRO read-only.
+void LoadedObject::write_relocation(std::uintptr_t address, std::uintptr_t value) const {
+  const std::uintptr_t page_size = get_page_size();
+  const auto relro = std::ranges::find(segments_, ElfW(Word){PT_GNU_RELRO}, &ElfSegment::p_type);
+  const bool is_read_only = relro != segments_.end() && address >= base_ + relro->p_vaddr &&
+                            address < ((base_ + relro->p_vaddr + relro->p_memsz) & -page_size);
+  void* page = reinterpret_cast<void*>(address & -page_size);
+  if (is_read_only && ::mprotect(page, page_size, PROT_READ | PROT_WRITE) != 0) return;
+  *reinterpret_cast<std::uintptr_t*>(address) = value;
+  if (is_read_only) ::mprotect(page, page_size, PROT_READ);
+}
+
+void LoadedObject::redirect_calls(std::string_view name, std::uintptr_t target) const {
+  using Relocation = ElfW(Rela);
+  if (find_dynamic_value(DT_PLTREL) != DT_RELA) return;
+  const std::span relocations(find_dynamic_table<Relocation>(DT_JMPREL),
+                              find_dynamic_value(DT_PLTRELSZ) / sizeof(Relocation));
+  const auto* symbols = find_dynamic_table<ElfSymbol>(DT_SYMTAB);
+  const char* strings = find_dynamic_table<char>(DT_STRTAB);
+  for (const Relocation& relocation : relocations) {
+    const ElfSymbol& symbol = symbols[ELF64_R_SYM(relocation.r_info)];
+    // With a value, the entry is the function's address in all objects, so `target` might call itself through it.
+    if (symbol.st_value == 0 && strings + symbol.st_name == name) write_relocation(base_ + relocation.r_offset, target);
+  }
 }
 
 void LoadedObject::run_destructors() const {

@@ -39,10 +39,13 @@ class LoadedObject {
   bool may_have_symbol_suffix(std::string_view suffix) const;
   std::vector<std::string_view> list_imported_symbols(bool should_include_weak = true) const;
 
+  // Sends the object's calls of the imported function `name` to `target`, if they use the procedure linkage table.
+  void redirect_calls(std::string_view name, std::uintptr_t target) const;
   // Runs the functions that the loader would run at exit.
   void run_destructors() const;
 
  private:
+  void write_relocation(std::uintptr_t address, std::uintptr_t value) const;
   std::string find_file_path() const;
   std::uintptr_t find_dynamic_value(int tag) const;
   template <typename T>

@@ -10,6 +10,8 @@
 #include <mutex>
 #include <utility>
 
+#include "base/loaded_object.h"
+
 namespace libra {
 namespace {
 
@@ -19,6 +21,7 @@ constexpr std::size_t kFilterSize = 1 << 16;
 // Lets most deallocations skip the lock. An element is set once a region has started in a granule with that index.
 std::array<std::atomic<bool>, kFilterSize> granule_filter;
 std::atomic<bool> has_regions;
+std::atomic<bool> has_block_sizes;
 
 std::mutex mutex;
 std::map<std::string, std::uintptr_t> addresses_by_name;
@@ -33,12 +36,20 @@ bool may_contain_region(std::uintptr_t begin, std::uintptr_t end) {
   return false;
 }
 
-// Returns the address range of `block`, or zeros if no region starts in it.
+// A replacement of malloc need not have malloc_usable_size, and glibc's must not get its blocks.
+bool allocator_reports_sizes() {
+  for (const LoadedObject& object : list_loaded_objects()) {
+    if (object.find_exported_symbol("malloc") != 0) return object.find_exported_symbol("malloc_usable_size") != 0;
+  }
+  return true;
+}
+
+// Returns the address range of `block`, or zeros if no region starts in it. A block of unknown size counts as one byte.
 // Inlined, this would make GCC take a use of the range after realloc for a use of the block.
 [[gnu::noinline]] std::pair<std::uintptr_t, std::uintptr_t> find_watched_range(void* block) {
   if (block == nullptr || !has_regions.load(std::memory_order_relaxed)) return {};
   const auto begin = reinterpret_cast<std::uintptr_t>(block);
-  const std::uintptr_t end = begin + ::malloc_usable_size(block);
+  const std::uintptr_t end = begin + (has_block_sizes ? ::malloc_usable_size(block) : 1);
   if (!may_contain_region(begin, end)) return {};
   return {begin, end};
 }
@@ -54,6 +65,7 @@ void erase_regions(std::uintptr_t begin, std::uintptr_t end, std::uintptr_t reta
 }  // namespace
 
 void watch_region(const std::string& name, ByteView bytes) {
+  if (!has_regions) has_block_sizes = allocator_reports_sizes();
   const auto address = bytes.empty() ? 0 : reinterpret_cast<std::uintptr_t>(bytes.data());
   const std::lock_guard lock(mutex);
   allocated_regions.erase({std::exchange(addresses_by_name[name], address), name});

@@ -2,8 +2,9 @@
 
 import pytest
 
-from support.fortran_programs import FortranProject, create_source
-from support.toolchain import requires_fortran
+from support.fortran_programs import FortranProject, build_with_minimal_options, create_source
+from support.paths import get_tool_path
+from support.toolchain import requires_fortran, run_checked
 
 pytestmark = requires_fortran
 
@@ -247,3 +248,46 @@ call MPI_Send_init(number, 1, MPI_INTEGER, 0, 0, MPI_COMM_SELF, irequest, ierror
 print '(l1)', irequest == ifreed
 """
     assert project.collect_output(create_source("use mpi", statements)) == "F\n"
+
+
+@pytest.mark.parametrize("options", ["-O0 -Wl,-z,lazy", "-O2 -no-pie -Wl,-z,now,-z,relro"])
+def test_save_of_a_moved_array_is_noticed_with_minimal_options(project, options):
+    declarations = "use mpi\nuse mpix\ninteger, allocatable :: field(:)\ninteger :: mixed(100) = 1"
+    statements = """
+allocate(field(100))
+call MPIX_Checkpoint_register('field', field, 400)
+call MPIX_Checkpoint_save(0_8)
+print '(a)', 'saved'
+field = cshift(mixed, 1)
+call MPIX_Checkpoint_save(1_8)
+"""
+    build_with_minimal_options(project, create_source(declarations, statements), *options.split())
+    result = project.run_program("--checkpoint-dir", "checkpoints")
+    assert result.stdout == "saved\n"
+    assert "has freed the memory of region" in result.stderr
+
+
+def test_deallocation_works_under_an_allocator_without_block_sizes(runner, project):
+    if "-fsanitize" in run_checked(runner, get_tool_path("mpifort"), "-show"):
+        pytest.skip("the sanitizer replaces malloc")
+    (project.directory / "allocator.c").write_text("""
+#include <string.h>
+static _Alignas(16) char arena[1 << 28];
+static size_t arena_offset;
+void* malloc(size_t byte_count) {
+  size_t* words = (size_t*)&arena[__atomic_fetch_add(&arena_offset, (byte_count / 16 + 2) * 16, __ATOMIC_RELAXED)];
+  words[0] = byte_count;
+  words[1] = (size_t)1 << 60; /* where glibc expects the size */
+  return &words[2];
+}
+void free(void* block) {}
+void* calloc(size_t count, size_t element_size) { return malloc(count * element_size); }
+void* realloc(void* block, size_t byte_count) {
+  const size_t old_count = block ? ((size_t*)block)[-2] : 0;
+  return block && byte_count <= old_count ? block : memcpy(malloc(byte_count), block ? block : arena, old_count);
+}
+""")
+    statements = "allocate(wide(9))\ndeallocate(wide)\ncall MPIX_Checkpoint_register('field', field, 8)\n" + ASSIGNMENT
+    project.build_program(ASSIGNMENT_SOURCE.format(statements=statements, attribute=""), "allocator.c")
+    result = project.run_program("--checkpoint-dir", "checkpoints", "--max-restarts", 0)
+    assert "has freed the memory of region 'field'" in result.stderr

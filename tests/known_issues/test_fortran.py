@@ -134,17 +134,22 @@ def test_nonblocking_call_compiles_with_two_compiled_modules_that_export_the_inc
     project.build_program("use first\nuse second\ncall MPI_Isend(1, 1, itype, 0, 0, icomm, irequest, ierror)\nend\n")
 
 
-@expect_failure("only mpifort, pkg-config and CMake pass --wrap=free and -fno-tree-pta")
-def test_save_of_a_moved_array_is_noticed_with_minimal_options(project):
-    declarations = "use mpi\nuse mpix\ninteger, allocatable :: field(:)\ninteger :: mixed(100) = 1"
+@expect_failure("only mpifort, pkg-config and CMake pass -fno-tree-pta")
+def test_stale_variable_after_a_restore_is_noticed_with_minimal_options(project):
+    helper = "subroutine register_number(number)\nuse mpix\ncall MPIX_Checkpoint_register('number', number, 4)\nend\n"
+    project.compile_source(helper, "-c", file_name="helper.f90")
+    interface = "interface\nsubroutine register_number(number)\nend\nend interface"
     statements = """
-allocate(field(100))
-call MPIX_Checkpoint_register('field', field, 400)
-field = cshift(mixed, 1)
+number = 1
+call register_number(number)
 call MPIX_Checkpoint_save(1_8)
+number = 5
+call MPIX_Checkpoint_restore(step, is_found)
+print '(i0)', number + 10
 """
-    build_with_minimal_options(project, create_source(declarations, statements))
-    assert "has freed the memory of region" in project.run_program("--checkpoint-dir", "checkpoints").stderr
+    source = create_source(f"use mpi\nuse mpix\n{interface}\ninteger(8) :: step\nlogical :: is_found", statements)
+    build_with_minimal_options(project, source, "-O2", "helper.o")
+    check_right_or_refused(project.run_program("--checkpoint-dir", "checkpoints"), "11\n")
 
 
 @expect_failure("a hidden and stripped copy of the common block cannot be located")

@@ -1,6 +1,5 @@
 // The procedures that have no C function.
 #include "bindings/fortran/entry_point.h"
-#include "checkpoint/freed_regions.h"
 
 namespace libra::bindings::fortran {
 namespace {
@@ -45,12 +44,7 @@ void mpix_checkpoint_register_int_f08ts_dense_(char* name, const NativeDescripto
 }
 void MPIX_Checkpoint_register_int_f08ts() { terminate_for_removed_symbol(__func__); }
 
-// For src/fortran_modules/wrap_*.
-void mpix_free_block_(void* block) {
-  record_deallocation(block);
-  std::free(block);
-}
-void* mpix_reallocate_block_(void* block, std::size_t byte_count) { return reallocate_block(block, byte_count); }
+// For src/fortran_modules/wrap_unpack.cpp.
 void mpix_check_packed_argument_(const void* copy) { check_packed_argument(copy); }
 
 void pmpi_sizeof_(const NativeDescriptor* array, int* size, int* ierror) {

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "bindings/entry_point.h"
+#include "bindings/fortran/deallocation.h"
 #include "bindings/fortran/removed_symbols.h"
 #include "bindings/glue/info.h"
 
@@ -53,6 +54,7 @@ int initialize_library(int required_thread_level) {
   if (is_initialized()) throw_error(ErrorClass::kOther, "MPI can be initialized only once");
   const char* level_name = get_thread_level_name(required_thread_level);
   fortran::reject_removed_symbols();
+  fortran::redirect_deallocations();
   initialize_runtime();
   Runtime& runtime = get_runtime();
   get_state(runtime.get_world()).handle = MPI_COMM_WORLD;
