@@ -37,6 +37,7 @@ struct Broadcast {
   int root;
 
   Routine create_routine(Call& call) const {
+    if (call.get_collective().is_second_root()) call.fail(call.get_collective().create_second_root_error());
     const auto algorithm =
         call.get_communicator().is_intercommunicator() ? broadcast_to_remote_group : broadcast_locally;
     return algorithm(call, buffer, root);

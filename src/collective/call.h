@@ -126,6 +126,7 @@ class Call final : public Task, public PoolAllocated {
   // Fails the call unless the byte counts are equal.
   void check_byte_count(int source_rank, std::int64_t sent_byte_count, std::int64_t expected_byte_count);
 
+  void fail(const Error& error);
   void fail_with_different_call(int world_rank);
   bool has_failed() const { return get_completion().error.has_value(); }
 
@@ -155,7 +156,6 @@ class Call final : public Task, public PoolAllocated {
   bool retire_transfers();
   void check_completion(const Transfer& transfer);
   void check_routine();
-  void fail(const Error& error);
 
   Ref<Collective> collective_;
   std::uint64_t id_;

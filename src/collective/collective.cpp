@@ -6,6 +6,7 @@
 #include "collective/node_exchange_setup.h"
 #include "collective/stream_transfers.h"
 #include "p2p/engine.h"
+#include "transport/root_claims.h"
 
 namespace libra {
 namespace {
@@ -49,7 +50,7 @@ class SequencedStart {
   SequencedStart(Ref<Collective> collective, bool is_blocking)
       : collective_(std::move(collective)), communicator_(collective_->get_communicator()), is_blocking_(is_blocking) {
     communicator_.get_engine().throw_if_failed();
-    if (!is_persistent()) collective_->sequence_ = communicator_.take_collective_sequence();
+    if (!is_persistent()) collective_->take_sequence();
     sequence_ = collective_->sequence_.value_or(0);
     collective_->signature_.is_nonblocking = !is_blocking;
     id_ = record_call(communicator_, sequence_, collective_->get_signature());
@@ -118,7 +119,28 @@ class SequencedStart {
 
 void Collective::make_persistent() {
   is_persistent_ = true;
+  take_sequence();
+}
+
+// On an intercommunicator all receivers get the data through their rank 0, so they cannot follow different roots.
+void Collective::take_sequence() {
   sequence_ = communicator_->take_collective_sequence();
+  const bool is_claiming = needs_root_claim_ && signature_.root == communicator_->get_rank() && !is_empty() &&
+                           communicator_->get_size() > 1 && !communicator_->is_intercommunicator();
+  is_second_root_ = is_claiming && !try_claim_root(*sequence_);
+}
+
+// The calls of a communicator take consecutive words in each half of the table. Rank 0 tells apart the disjoint
+// communicators that share a context.
+bool Collective::try_claim_root(std::uint64_t sequence) const {
+  constexpr std::uint32_t kHalfSize = kRootClaimWordCount / 2;
+  const int first_world_rank = communicator_->get_group().get_world_rank(0);
+  const std::uint64_t communicator_hash = hash_words(communicator_->get_context(), first_world_rank);
+  const auto compute_index = [&](std::uint32_t half) {
+    return static_cast<std::uint32_t>(((communicator_hash >> 32 * half) + sequence) % kHalfSize) + half * kHalfSize;
+  };
+  return communicator_->get_engine().try_claim_root(
+      first_world_rank, {hash_words(communicator_hash, sequence), {compute_index(0), compute_index(1)}});
 }
 
 std::optional<RequiredMembers> Collective::find_required_members() const {
@@ -157,6 +179,11 @@ Error Collective::create_different_call_error(int world_rank) const {
   return create_mismatch_error(format_text(
       "differs from the call of rank {}, or of a rank that it depends on, in kind, root, byte count, op or datatype",
       world_rank));
+}
+
+Error Collective::create_second_root_error() const {
+  return create_mismatch_error(
+      "differs in root from the call of another rank, which has already started it as the root");
 }
 
 Error Collective::create_byte_count_error(int source_rank, std::int64_t sent_byte_count,

@@ -49,6 +49,10 @@ class Collective : public RefCounted, public PoolAllocated {
   // Distinguishes the call from any call of the program with the same arguments.
   void mark_as_construction() { signature_.is_construction = true; }
 
+  // For a broadcast of the program, whose root meets no data of other members: of two roots, only the first succeeds.
+  void require_root_claim() { needs_root_claim_ = true; }
+  bool is_second_root() const { return is_second_root_; }
+
   // Returns the algorithm, suspended at its beginning.
   virtual Routine create_routine(Call& call) const = 0;
   // The algorithm in a NodeStream; see StreamCall.
@@ -60,11 +64,14 @@ class Collective : public RefCounted, public PoolAllocated {
 
   // The errors of a mismatch.
   Error create_different_call_error(int world_rank) const;
+  Error create_second_root_error() const;
   Error create_byte_count_error(int source_rank, std::int64_t sent_byte_count, std::int64_t expected_byte_count) const;
 
  private:
   friend class SequencedStart;
 
+  void take_sequence();
+  bool try_claim_root(std::uint64_t sequence) const;
   std::vector<int> list_needed_world_ranks() const;
   Error create_mismatch_error(const std::string& detail) const;
 
@@ -72,6 +79,8 @@ class Collective : public RefCounted, public PoolAllocated {
   CallSignature signature_;
   Method method_;
   bool is_persistent_ = false;
+  bool needs_root_claim_ = false;
+  bool is_second_root_ = false;
   std::optional<std::uint64_t> sequence_;  // empty for an unsequenced call
 };
 

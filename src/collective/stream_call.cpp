@@ -7,6 +7,7 @@ namespace libra {
 bool StreamCall::advance() {
   if (!stream_.is_current(ticket_)) return has_finished_;
   try {
+    if (collective_.is_second_root()) throw collective_.create_second_root_error();
     if (!collective_.is_empty() && !collective_.advance_in_stream(*this)) return false;
   } catch (...) {
     record_failed_call(collective_.get_signature().kind);

@@ -11,6 +11,7 @@
 #include "transport/agent_connection.h"
 #include "transport/backoff.h"
 #include "transport/core_placement.h"
+#include "transport/root_claims.h"
 
 namespace libra {
 namespace {
@@ -241,6 +242,8 @@ class Engine::Implementation {
   std::vector<Ref<Task>> tasks;
   PollingMeter polling_meter{status.activity_count};
   std::vector<const Wait*> thread_waits;
+  std::map<std::uint64_t, bool>
+      root_answers;  // ClaimFields::is_granted by call_hash, until the claiming thread reads it
   WaitObserver* observer = nullptr;
   ThreadLock* thread_lock = nullptr;
   bool has_polled = false;
@@ -289,6 +292,9 @@ class Engine::Implementation {
     if (header.kind == PacketKind::kLinkControl) [[unlikely]] {
       return router ? router->handle_packet(header) : void();
     }
+    if (header.kind == PacketKind::kRootAnswer) [[unlikely]] {
+      return record_root_answer(header.claim);
+    }
     Peer& peer = peers.get_peer(header.source);
     peer.send_credit += static_cast<std::int32_t>(header.returned_credit);
     peer.received_packet_count += is_counted_packet(header.kind) ? 1 : 0;
@@ -296,6 +302,10 @@ class Engine::Implementation {
     if (peer.has_held_envelopes) [[unlikely]] {
       sender.release_held_envelopes(peer);
     }
+  }
+
+  [[gnu::noinline]] void record_root_answer(const ClaimFields& claim) {
+    root_answers[claim.call_hash] = claim.is_granted;
   }
 
   void handle_peer_packet(Peer& peer, Packet& packet) {
@@ -496,6 +506,22 @@ void Engine::wait_any(std::span<Request* const> requests) {
   const auto is_complete = [](const Request* request) { return request != nullptr && request->is_complete(); };
   implementation_->wait_until([&] { return std::any_of(requests.begin(), requests.end(), is_complete); },
                               {current_call_, WaitKind::kAny, requests});
+}
+
+// Neither packet reaches `rank`, so they carry no credit and are not counted.
+bool Engine::try_claim_root(int rank, const ClaimFields& claim) {
+  Implementation& state = *implementation_;
+  const Peer& peer = state.peers.get_peer(rank);
+  if (peer.is_local) return try_record_root_claim(state.segment, claim);
+  const PacketHeader header{.kind = PacketKind::kRootClaim, .source = get_rank(), .destination = rank, .claim = claim};
+  state.begin_operation();
+  state.run_or_fail([&] {
+    state.outbox.submit(peer, [&state, &peer, header] {
+      return state.port.try_send(peer.endpoint, header, 0, [](MutableByteView) {});
+    });
+  });
+  state.wait_until([&] { return state.root_answers.contains(claim.call_hash); }, {current_call_, WaitKind::kAll, {}});
+  return state.root_answers.extract(claim.call_hash).mapped();
 }
 
 bool Engine::has_raised_failure() const { return implementation_->has_raised_failure; }

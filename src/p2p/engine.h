@@ -18,6 +18,7 @@ namespace libra {
 
 class AgentConnection;
 class ThreadLock;
+struct ClaimFields;
 
 // This rank's part of the check that no message of the program crosses a save. None does if the balances of all
 // ranks sum to zero and no rank has a crossing message.
@@ -83,6 +84,9 @@ class Engine {
   void wait_all(std::span<Request* const> requests);
   // Returns once at least one request is complete; at least one must be non-null.
   void wait_any(std::span<Request* const> requests);
+
+  // Records `claim` on the node of `rank`; see root_claims.h. It may wait for that node's agent, but for no rank.
+  bool try_claim_root(int rank, const ClaimFields& claim);
 
   // Names the MPI function in progress for deadlock reports and `libra status`. `name` must be a string literal.
   void set_current_call(const char* name) { current_call_ = name; }

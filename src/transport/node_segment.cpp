@@ -16,7 +16,7 @@ namespace libra {
 namespace {
 
 // Changes with the layout of the segment, the mailboxes or the packets.
-constexpr std::uint64_t kLayoutVersion = 0x4c69'6272'6100'0003;
+constexpr std::uint64_t kLayoutVersion = 0x4c69'6272'6100'0004;
 constexpr std::size_t kPageAlignment = 64 * kKiB;
 // The first slots of all ranks are adjacent, so a receiver of many ranks' messages maps few pages.
 constexpr std::uint32_t kSlotsPerCacheLine = kCacheLineSize / sizeof(std::uint32_t);
@@ -44,13 +44,15 @@ struct NodeSegment::Layout {
     failed_rank_bits = round_up(header + sizeof(Header), kCacheLineSize);
     doorbells = round_up(failed_rank_bits + configuration.placement.get_rank_count() / 8 + 8, kCacheLineSize);
     rank_statuses = doorbells + (rank_count + 1) * sizeof(Doorbell);
-    transfer_slots = rank_statuses + rank_count * sizeof(RankStatus);
+    root_claim_words = rank_statuses + rank_count * sizeof(RankStatus);
+    transfer_slots = root_claim_words + kRootClaimWordCount * sizeof(std::uint64_t);
     mailboxes = round_up(transfer_slots + rank_count * kTransferSlotCount * sizeof(std::uint32_t), kPageAlignment);
     send_buffers = round_up(mailboxes + (rank_count + 1) * sizeof(Mailbox), kPageAlignment);
     end = send_buffers + rank_count * (kSendBufferRangeSize + kCollectiveRegionCount * kCollectiveRegionSize);
   }
 
-  std::size_t header, failed_rank_bits, doorbells, rank_statuses, transfer_slots, mailboxes, send_buffers, end;
+  std::size_t header, failed_rank_bits, doorbells, rank_statuses, root_claim_words, transfer_slots, mailboxes,
+      send_buffers, end;
 };
 
 NodeSegment NodeSegment::create(const NodeConfiguration& configuration) {
@@ -94,6 +96,7 @@ NodeSegment::NodeSegment(FileDescriptor memory, FileDescriptor agent_doorbell, N
   failed_rank_bits_ = reinterpret_cast<std::atomic<std::uint64_t>*>(start + layout.failed_rank_bits);
   doorbells_ = reinterpret_cast<Doorbell*>(start + layout.doorbells);
   rank_statuses_ = reinterpret_cast<RankStatus*>(start + layout.rank_statuses);
+  root_claim_words_ = reinterpret_cast<std::atomic<std::uint64_t>*>(start + layout.root_claim_words);
   transfer_slots_ = reinterpret_cast<std::atomic<std::uint32_t>*>(start + layout.transfer_slots);
   mailboxes_ = reinterpret_cast<Mailbox*>(start + layout.mailboxes);
 }

@@ -85,6 +85,7 @@ inline constexpr std::size_t kSendBufferRangeSize = 256 * kMiB;
 // The address ranges that each rank can give to communicators for their shared-memory collectives.
 inline constexpr int kCollectiveRegionCount = 8;
 inline constexpr std::size_t kCollectiveRegionSize = 144 * kMiB;
+inline constexpr std::uint32_t kRootClaimWordCount = 1 << 18;
 
 // The shared memory of one node for one attempt. It is a sparse memory file: pages are allocated on first use.
 // Endpoints 0 to local rank count - 1 are the ranks; the next one is the agent. All methods are thread-safe.
@@ -133,6 +134,10 @@ class NodeSegment {
   // Wakes the endpoint if it sleeps.
   void wake_endpoint(int endpoint) const;
   std::atomic<std::uint32_t>& get_transfer_slot(int local_index, std::uint32_t slot_index) const;
+  std::atomic<std::uint64_t>& get_root_claim_word(std::uint32_t index) const {
+    LIBRA_ASSERT(index < kRootClaimWordCount);
+    return root_claim_words_[index];
+  }
   // The position of a rank's send buffer in the memory file.
   std::size_t get_send_buffer_offset(int local_index) const;
   std::size_t get_collective_region_offset(int local_index, int region_index) const;
@@ -155,6 +160,7 @@ class NodeSegment {
   Doorbell* doorbells_;
   RankStatus* rank_statuses_;
   std::atomic<std::uint32_t>* transfer_slots_;
+  std::atomic<std::uint64_t>* root_claim_words_;
   Mailbox* mailboxes_;
 };
 

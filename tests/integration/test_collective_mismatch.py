@@ -70,10 +70,24 @@ def test_block_of_another_size_fails_on_its_receiver(runner, node_count, differe
 
 
 @pytest.mark.parametrize("barrier_count", [0, WARM_UP_COUNT])
-@pytest.mark.parametrize("difference", ["root", "extra_call", "unexpected_block", "unexpected_neighbor_block"])
+@pytest.mark.parametrize("difference", ["extra_call", "unexpected_block", "unexpected_neighbor_block"])
 def test_mismatch_that_no_receive_meets_fails_finalize(runner, node_count, difference, barrier_count):
     outcomes = run_mismatch(runner, node_count, difference, 1, barrier_count)
     assert not any(outcome["call_mismatch"] for outcome in outcomes)
+
+
+@pytest.mark.parametrize("barrier_count", [0, WARM_UP_COUNT])
+def test_one_of_two_concurrent_roots_fails(runner, node_count, barrier_count):
+    failures = [outcome["call_mismatch"] for outcome in run_mismatch(runner, node_count, "root", 1, barrier_count)]
+    assert failures[:-1] == [not failures[-1]] * (RANK_COUNT - 1)
+
+
+@pytest.mark.parametrize("barrier_count", [0, WARM_UP_COUNT])
+@pytest.mark.parametrize("form", ["blocking", "nonblocking", "persistent"])
+def test_only_the_first_root_succeeds_and_it_waits_for_no_member(runner, node_count, form, barrier_count):
+    program = (get_program_path("unchecked_mismatch"), form, barrier_count, 100)
+    result = runner.run_mpiexec("-n", 3, "--virtual-nodes", node_count, *program)
+    assert "result 2" in result.stdout and result.stdout.count("has already started it as the root") == 2, result
 
 
 @pytest.mark.parametrize("count", [2, LONG_COUNT])

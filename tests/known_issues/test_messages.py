@@ -21,11 +21,11 @@ def measure_receiver_growth(runner, rank_count, scenario):
     return 1024 * int(result.stdout)
 
 
-@mark_open_bug("the root of a short broadcast waits for no other member")
-def test_broadcast_with_two_roots_gives_equal_results_or_an_error(runner):
-    """messages/known_k18_mismatched_collective_succeeds, mode roots"""
-    result = runner.run_mpiexec("-n", 2, get_program_path("unchecked_mismatch"))
-    assert len(set(result.stdout.split())) <= 1
+@mark_open_bug("later broadcasts overwrite the claim of the first root")
+def test_a_second_root_fails_after_many_other_broadcasts(runner):
+    """What remains of messages/known_k18_mismatched_collective_succeeds"""
+    result = runner.run_mpiexec("-n", 2, get_program_path("unchecked_mismatch"), "blocking", 0, 1 << 17, timeout_s=300)
+    assert result.stdout.count("result") <= 1
 
 
 @pytest.mark.skipif(is_sanitized_build(), reason="sanitizers report the crash")

@@ -29,7 +29,9 @@ void check_neighbor_blocks(const TypedBuffer& input, const BlockBuffer& output, 
 void check_neighbor_blocks(const BlockBuffer& input, const BlockBuffer& output, const Communicator& communicator);
 
 inline Ref<Collective> describe_broadcast(const TypedBuffer& buffer, int root, Communicator& communicator) {
-  return create_broadcast(communicator, buffer, root);
+  Ref<Collective> broadcast = create_broadcast(communicator, buffer, root);
+  broadcast->require_root_claim();
+  return broadcast;
 }
 
 // `Blocks` is BlockBuffer, or TypedBuffer for the first of equal blocks.
