@@ -123,18 +123,23 @@ Receiver::~Receiver() {
 
 [[gnu::flatten]] Ref<Request> Receiver::start_receive(const TypedBuffer& buffer, const Envelope& envelope) {
   auto receive = create_request<Receive>(*this, buffer, envelope);
-  const std::uint32_t index = unexpected_.take_oldest(receive->get_key());
-  if (index == kNoEntry) {
-    posted_.append(*receive);
-  } else {
-    receive_unexpected(*receive, index);
+  for (std::uint32_t index = 0; (index = unexpected_.take_oldest(receive->get_key())) != kNoEntry;) {
+    if (try_reserve_unexpected(index)) [[likely]] {
+      receive_unexpected(*receive, index);
+      return receive;
+    }
+    discard_cancelled_message(index);
   }
+  posted_.append(*receive);
   return receive;
 }
 
 std::optional<Completion> Receiver::probe(const Envelope& envelope) {
-  const std::uint32_t index = unexpected_.find_oldest(create_key(envelope));
-  if (index != kNoEntry) return describe_message(index);
+  for (std::uint32_t index = 0; (index = unexpected_.find_oldest(create_key(envelope))) != kNoEntry;) {
+    if (try_reserve_unexpected(index)) return describe_message(index);
+    unexpected_.unlink(index);
+    discard_cancelled_message(index);
+  }
   if (credits_.has_shortage()) envelope_requests_.record_failed_probe(create_key(envelope));
   return std::nullopt;
 }
@@ -199,6 +204,9 @@ Receiver::Message Receiver::read_message(const Packet& packet) {
 
   const Ref receive(static_cast<Receive*>(posted_.find_oldest(key)));
   if (!receive) return store_unexpected(peer, packet);
+  if (!try_reserve_message(peer.rank, message)) [[unlikely]] {
+    return confirm_cancellation(peer, key.context, message.slot_index);
+  }
   posted_.remove(*receive);
   accept_envelope(*receive, peer, key, message);
   if (!message.is_eager) return start_transfer(*receive, message.slot_index);
@@ -238,10 +246,24 @@ void Receiver::handle_cancel(Peer& peer, const Packet& packet) {
   if (index == kNoEntry) return;
   // The sender of a staged message has stopped waiting for the cancellation.
   if (peer.is_local && TransferSlot(segment_, peer.rank, slot_index).claim_unless_staged()) return;
-  meter_.add_unexpected_bytes(-unexpected_.get_message(index).get_memory_size());
   unexpected_.unlink(index);
+  discard_cancelled_message(index);
+}
+
+[[gnu::noinline]] bool Receiver::try_reserve_slot(int source, std::uint32_t slot_index) {
+  return !peers_.get_peer(source).is_local || TransferSlot(segment_, source, slot_index).try_reserve();
+}
+
+[[gnu::noinline]] void Receiver::discard_cancelled_message(std::uint32_t index) {
+  const MatchKey key = unexpected_.get_key(index);
+  const Message message = unexpected_.get_message(index);
+  meter_.add_unexpected_bytes(-message.get_memory_size());
   unexpected_.free(index);
-  arrived_user_message_count_ -= is_library_context(key.context) ? 0 : 1;
+  confirm_cancellation(peers_.get_peer(key.source), key.context, message.slot_index);
+}
+
+[[gnu::noinline]] void Receiver::confirm_cancellation(Peer& peer, ContextId context, std::uint32_t slot_index) {
+  arrived_user_message_count_ -= is_library_context(context) ? 0 : 1;
   credits_.record_consumption(peer, false, 0);
   outbox_.send_control(peer, {.kind = PacketKind::kCancelled, .transfer = {slot_index}});
 }

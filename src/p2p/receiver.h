@@ -91,6 +91,17 @@ class Receiver {
   void handle_eager_data(Peer& peer, Packet& packet);
   void handle_data(const Packet& packet);
   void handle_cancel(Peer& peer, const Packet& packet);
+  void confirm_cancellation(Peer& peer, ContextId context, std::uint32_t slot_index);
+  // `index` is that of an unlinked unexpected message.
+  void discard_cancelled_message(std::uint32_t index);
+  // Must precede a match or a probe. Returns false if the sender has withdrawn the message; see TransferSlot.
+  bool try_reserve_message(int source, const Message& message) {
+    return message.is_eager || try_reserve_slot(source, message.slot_index);
+  }
+  bool try_reserve_unexpected(std::uint32_t index) {
+    return try_reserve_message(unexpected_.get_key(index).source, unexpected_.get_message(index));
+  }
+  bool try_reserve_slot(int source, std::uint32_t slot_index);
   void receive_unexpected(Receive& receive, std::uint32_t index);
   void accept_envelope(Receive& receive, Peer& peer, const MatchKey& key, const Message& message);
   void continue_eager(Receive& receive);

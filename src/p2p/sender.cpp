@@ -15,7 +15,8 @@ constexpr int kMaxPacingDelay = 1000;
 // acknowledgement. If the program waits this many copy times for that, the bytes are copied after all.
 constexpr std::int64_t kMinInPlaceSize = 192 * kKiB;
 constexpr int kInPlaceCopyDelayFactor = 16;
-// If a receiver on this node has not confirmed a cancellation by then, the send is staged and the cancellation fails.
+// If a receiver on this node has not confirmed a cancellation by then, a synchronous send is withdrawn. Any other
+// is staged, and its cancellation fails.
 constexpr Duration kCancellationTimeout = std::chrono::seconds(1);
 
 class CompletedRequest final : public Request {
@@ -66,6 +67,8 @@ class Sender::Send final : public Request, public Recycled<Send> {
 
   bool is_stageable() const { return mode != SendMode::kSynchronous && mode != SendMode::kLibrary; }
 
+  bool is_withdrawable() const { return mode == SendMode::kSynchronous && peer.is_local; }
+
   // Such a message needs no copy to advance while this rank computes, so it stays in the program's attached buffer.
   bool is_buffered_to_self() const { return mode == SendMode::kBuffered && peer.rank == sender.rank_; }
 
@@ -81,6 +84,7 @@ class Sender::Send final : public Request, public Recycled<Send> {
   void handle_stall(TimePoint now) override {
     if (stall_start == TimePoint()) stall_start = now;
     if (is_cancel_requested && now - stall_start < kCancellationTimeout && link_router == nullptr) return;
+    if (is_cancel_requested && is_withdrawable()) return sender.try_withdraw(*this);
     const Duration copy_time = estimate_copy_time(get_byte_count());
     if (now - stall_start >= copy_time || is_held()) sender.try_stage(*this, sender.stall_overdraft_);
     if (link_router != nullptr && now - stall_start >= kInPlaceCopyDelayFactor * copy_time) {
@@ -211,7 +215,8 @@ bool Sender::write_message(Send& send) {
 
 bool Sender::write_rendezvous(Send& send) {
   const std::uint32_t slot_index = transfers_.allocate();
-  TransferSlot(segment_, rank_, slot_index).open();
+  TransferSlot slot(segment_, rank_, slot_index);
+  send.is_withdrawable() ? slot.open_withdrawable() : slot.open();
   const bool is_held = should_hold(send.peer, send.header.message.context);
   if (is_held) {
     held_envelopes_.hold(send.peer, send.header, slot_index);
@@ -329,11 +334,19 @@ void Sender::cancel(Send& send) {
   } else if (send.state == Send::State::kAnnounced) {
     send.stall_start = {};
     outbox_.submit(send.peer, [this, send = Ref(&send)] {
-      // After a clearance, slot_index may belong to a later send.
-      if (send->is_complete() || send->state != Send::State::kAnnounced) return true;
+      // After a clearance, slot_index may belong to a later send. A withdrawn envelope must still be removed,
+      // and any later one with its index follows this packet.
+      const bool has_failed = send->is_complete() && !send->get_completion().is_cancelled;
+      if (has_failed || send->state != Send::State::kAnnounced) return true;
       return write_slot_packet(send->peer, send->header, PacketKind::kCancel, send->slot_index);
     });
   }
+}
+
+// The slot stays allocated until the receiver's kCancelled.
+void Sender::try_withdraw(Send& send) {
+  if (send.is_complete() || send.state != Send::State::kAnnounced) return;
+  if (TransferSlot(segment_, rank_, send.slot_index).try_withdraw()) complete_cancellation(send);
 }
 
 void Sender::complete_cancellation(Send& send) {
@@ -346,7 +359,7 @@ void Sender::handle_packet(Peer& peer, const PacketHeader& header) {
   if (header.kind == PacketKind::kClearance) return stream_range(peer, header);
   const Transfer& transfer = transfers_[header.transfer.slot_index];
   if (header.kind == PacketKind::kCancelled) {
-    complete_cancellation(*transfer.send);
+    if (!transfer.send->is_complete()) complete_cancellation(*transfer.send);
   } else if (transfer.send) {
     transfer.send->complete();
   } else if (header.is_last_range) {

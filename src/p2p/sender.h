@@ -122,6 +122,7 @@ class Sender {
   // `required_overdraft` is kForbidden if the program does not wait for the send.
   void try_stage(Send& send, Overdraft required_overdraft);
   void cancel(Send& send);
+  void try_withdraw(Send& send);
   void complete_cancellation(Send& send);
 
   const NodeSegment& segment_;

@@ -25,6 +25,12 @@ def test_open_sends_to_another_node_leave_buffer_space_for_an_exchange(runner):
     check_completed(run_scenario(runner, TWO_NODES, "exchange_beside_open_sends"))
 
 
+def test_wait_for_a_cancelled_synchronous_send_is_local(runner, tmp_path):
+    result = run_scenario(runner, ONE_NODE, "cancelled_synchronous_send", tmp_path / "tested")
+    check_completed(result)
+    assert int(result.stdout) == 1
+
+
 def test_safe_phase_completes_after_an_overdraft(runner):
     check_completed(run_scenario(runner, ONE_NODE, "safe_phase_after_overdraft"))
 

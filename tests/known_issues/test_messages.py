@@ -57,9 +57,9 @@ def test_open_sends_with_distinct_tags_stay_within_the_memory_bound(runner):
     assert measure_receiver_growth(runner, 2, "distinct_tags") <= UNEXPECTED_LIMIT + 530_000 * BYTES_PER_OPEN_SEND
 
 
-@mark_open_bug("only the receiver can cancel a synchronous send")
-def test_wait_for_a_cancelled_synchronous_send_is_local(runner, tmp_path):
+@mark_open_bug("only the receiver can cancel a send from another node")
+def test_wait_for_a_cancelled_send_to_another_node_is_local(runner, tmp_path):
     """messages/cancelled_send_wait_depends_on_receiver, for the sends that cannot be staged"""
     arguments = (get_program_path("message_progress"), "cancelled_synchronous_send", tmp_path / "tested")
-    result = runner.run_mpiexec("-n", 2, *arguments)
+    result = runner.run_mpiexec("-n", 2, "--virtual-nodes", 2, *arguments)
     assert int(result.stdout) == 1

@@ -108,6 +108,66 @@ TEST_F(StalledSendTest, CancelledSendCompletesWithoutItsReceiver) {
   EXPECT_TRUE(output == long_payload_);
 }
 
+class WithdrawnSendTest : public StalledSendTest {
+ protected:
+  // Returns whether the send is cancelled without a poll of the receiver.
+  bool try_cancel_locally() const {
+    send_->cancel();
+    send_->handle_stall(Clock::now());
+    send_->handle_stall(TimePoint::max());
+    return send_->is_complete() && send_->get_completion().is_cancelled;
+  }
+
+  Ref<Request> start_receive() { return receiver_.start_receive(view_buffer(output_), {0, 1, 1}); }
+
+  void expect_only_next_message(const Request& receive) {
+    Bytes payload = create_payload(kRendezvousSize, 2);
+    node_.wait(*start_send(payload, 1, SendMode::kSynchronous));
+    node_.wait(receive);
+    EXPECT_TRUE(output_ == payload);
+    EXPECT_FALSE(has_arrived(1));
+    EXPECT_EQ(sender_.get_envelope_balance() + receiver_.get_envelope_balance(), 0);
+  }
+
+  Bytes output_ = Bytes(kRendezvousSize);
+  const Ref<Request> send_ = start_send(long_payload_, 1, SendMode::kSynchronous);
+};
+
+TEST_F(WithdrawnSendTest, PostedReceiveSkipsIt) {
+  const auto receive = start_receive();
+  ASSERT_TRUE(try_cancel_locally());
+  expect_only_next_message(*receive);
+}
+
+TEST_F(WithdrawnSendTest, LaterReceiveSkipsIt) {
+  node_.deliver_packets();
+  ASSERT_TRUE(try_cancel_locally());
+  expect_only_next_message(*start_receive());
+}
+
+TEST_F(WithdrawnSendTest, ProbeSkipsItWhileItsCancellationIsInTheBacklog) {
+  for (int index = 0; index < 4000; ++index) start_send(short_payload_, 0);
+  ASSERT_TRUE(try_cancel_locally());
+  EXPECT_FALSE(receiver_.test_probe({0, 1, 1}));
+  expect_only_next_message(*start_receive());
+}
+
+TEST_F(WithdrawnSendTest, CancellationFromTheBacklogRemovesItsEnvelope) {
+  for (int index = 0; index < 4000; ++index) start_send(short_payload_, 0);
+  ASSERT_TRUE(try_cancel_locally());
+  node_.deliver_packets();
+  EXPECT_EQ(receiver_.list_unreceived_messages().size(), 4000);
+}
+
+TEST_F(WithdrawnSendTest, ProbedMessageIsNotWithdrawn) {
+  ASSERT_TRUE(receiver_.test_probe({0, 1, 1}));
+  const MatchedMessage message = receiver_.take_message({0, 1, 1});
+  ASSERT_FALSE(try_cancel_locally());
+  node_.wait(*receiver_.start_matched_receive(view_buffer(output_), message));
+  EXPECT_TRUE(output_ == long_payload_);
+  EXPECT_FALSE(send_->get_completion().is_cancelled);
+}
+
 TEST_F(StalledSendTest, CancellationThatTheReceiverConfirmedSucceeds) {
   const auto send = start_send(long_payload_, 1);
   send->cancel();
