@@ -6,6 +6,7 @@
 
 #include "base/index_pool.h"
 #include "p2p/envelope.h"
+#include "p2p/table_growth_policy.h"
 
 namespace libra {
 
@@ -60,6 +61,9 @@ class QueueIndex {
   std::uint32_t get_next(std::uint32_t index) const { return get_links(index).next; }
 
   void append(std::uint32_t index) {
+    if (heads_.size() == kDenseKeyCount) [[unlikely]] {
+      heads_.max_load_factor(kDenseLoadFactor);
+    }
     const std::uint32_t head = heads_.insert(Head{index}).first->index;
     const std::uint32_t tail = head == index ? index : get_links(head).previous;
     get_links(index) = {tail, head};
@@ -133,7 +137,7 @@ class QueueIndex {
   };
 
   KeyTraits traits_;
-  tsl::robin_set<Head, KeyHash, KeyEqual> heads_;
+  tsl::robin_set<Head, KeyHash, KeyEqual, std::allocator<Head>, false, TableGrowthPolicy> heads_;
 };
 
 }  // namespace libra

@@ -57,6 +57,7 @@ class UnexpectedQueue {
   // Unlinked messages come last.
   std::vector<std::uint32_t> list_in_arrival_order() const {
     std::vector<std::uint32_t> indices;
+    indices.reserve(entries_.get_size());
     for (std::uint32_t index = 0; index < entries_.get_end_index(); ++index) {
       if (entries_[index].arrival_number != 0) indices.push_back(index);
     }

@@ -85,6 +85,15 @@ def test_data_of_many_posted_receives_does_not_accumulate_in_the_agent(runner):
     assert growth_kib <= 64 * 1024
 
 
+@pytest.mark.skipif(is_sanitized_build(), reason="sanitizers change the resident set")
+@pytest.mark.parametrize("send_count", [530_000, 860_000])  # The second is just after a rehash.
+def test_open_sends_with_distinct_tags_stay_within_the_memory_bound(runner, send_count):
+    arguments = (*ONE_NODE, get_program_path("receiver_memory"), f"distinct_tags_{send_count}")
+    result = runner.run_mpiexec(*arguments, timeout_s=300)
+    check_completed(result)
+    assert 1024 * int(result.stdout) <= (16 << 20) + 128 * send_count
+
+
 def test_truncation_of_a_freed_receive_is_reported(runner):
     result = run_scenario(runner, ("-n", 1), "truncated_freed_receive")
     assert "a request that rank 0 freed has failed: message truncated" in result.stderr

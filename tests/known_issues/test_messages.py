@@ -50,13 +50,6 @@ def test_completed_nonblocking_sends_stay_within_the_memory_bound(runner):
     assert measure_receiver_growth(runner, 6, "completed_sends") <= UNEXPECTED_LIMIT + 100_000 * BYTES_PER_OPEN_SEND
 
 
-@measures_memory
-@mark_open_bug("each wildcard class with distinct keys adds a hash table")
-def test_open_sends_with_distinct_tags_stay_within_the_memory_bound(runner):
-    """messages/open_sends_with_distinct_tags_exceed_memory_bound"""
-    assert measure_receiver_growth(runner, 2, "distinct_tags") <= UNEXPECTED_LIMIT + 530_000 * BYTES_PER_OPEN_SEND
-
-
 @mark_open_bug("only the receiver can cancel a send from another node")
 def test_wait_for_a_cancelled_send_to_another_node_is_local(runner, tmp_path):
     """messages/cancelled_send_wait_depends_on_receiver, for the sends that cannot be staged"""

@@ -77,8 +77,8 @@ void run_threaded_overtaking() {
   MPI_Send(nullptr, 0, MPI_BYTE, 0, kLastTag, MPI_COMM_WORLD);
 }
 
+template <int kMessageCount>
 void run_distinct_tags() {
-  constexpr int kMessageCount = 530'000;
   std::vector<MPI_Request> requests(rank == 1 ? kMessageCount : 0);
   int tag = 0;
   for (MPI_Request& request : requests) MPI_Issend(nullptr, 0, MPI_BYTE, 0, tag++, MPI_COMM_WORLD, &request);
@@ -96,7 +96,8 @@ int main(int argc, char** argv) {
   const std::map<std::string, void (*)()> scenarios{{"posted_incast", run_posted_incast},
                                                     {"completed_sends", run_completed_sends},
                                                     {"threaded_overtaking", run_threaded_overtaking},
-                                                    {"distinct_tags", run_distinct_tags}};
+                                                    {"distinct_tags_530000", run_distinct_tags<530'000>},
+                                                    {"distinct_tags_860000", run_distinct_tags<860'000>}};
   const std::string scenario = argv[1];
   int thread_level = scenario.starts_with("threaded") ? MPI_THREAD_MULTIPLE : MPI_THREAD_SINGLE;
   MPI_Init_thread(&argc, &argv, thread_level, &thread_level);
