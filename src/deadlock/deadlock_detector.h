@@ -14,8 +14,6 @@
 
 namespace libra {
 
-inline constexpr Duration kDeadlockTickInterval = std::chrono::milliseconds(500);
-
 class DeadlockDetector {
  public:
   DeadlockDetector(DeadlockHost& host, const Placement& placement, int node_index);

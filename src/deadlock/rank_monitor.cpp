@@ -11,6 +11,7 @@ constexpr Duration kAnswerTimeout = std::chrono::milliseconds(1500);
 constexpr Duration kMaxAnswerTimeout = std::chrono::seconds(6);
 constexpr Duration kStatusAnswerTimeout = std::chrono::milliseconds(300);
 constexpr Duration kMaxReportAge = std::chrono::seconds(8);
+constexpr Duration kSurveyTimeout = std::chrono::seconds(20);
 
 }  // namespace
 
@@ -56,7 +57,19 @@ void RankMonitor::handle_tick() {
     sample_activity(rank, host_.read_activity_count(rank.rank));
     if (is_idle(rank) && !rank.has_answered) query(rank, {});
   }
+  survey_delay_ = has_long_wait() ? survey_delay_ + kDeadlockTickInterval : Duration();
+  if (survey_delay_ >= kSurveyTimeout) relax_limits_without_survey();
   finish_collections();
+}
+
+// The surveys need connections that the program does not. Without them, a lack of credit must not block it for ever.
+void RankMonitor::relax_limits_without_survey() {
+  survey_delay_ = {};
+  for (Rank& rank : ranks_) {
+    if (!is_idle(rank)) continue;
+    rank.relaxation = Relaxation::kSuspected;
+    query(rank, {});
+  }
 }
 
 void RankMonitor::handle_report(WaitReport report) {
@@ -89,6 +102,7 @@ bool RankMonitor::has_long_wait() const {
 void RankMonitor::collect_long_waits(const WaitQuery& wait_query, ReportHandler handler) {
   Collection collection{
       .deadline = host_.get_time() + kAnswerTimeout, .handler = std::move(handler), .query = wait_query};
+  survey_delay_ = {};
   const std::vector<int>& candidates = wait_query.candidates;
   for (Rank& rank : ranks_) {
     sample_activity(rank, host_.read_activity_count(rank.rank));

@@ -11,6 +11,8 @@
 
 namespace libra {
 
+inline constexpr Duration kDeadlockTickInterval = std::chrono::milliseconds(500);
+
 using ReportHandler = std::function<void(std::vector<WaitReport> reports)>;
 
 class RankMonitor {
@@ -65,6 +67,7 @@ class RankMonitor {
   std::int64_t get_idle_ms(const Rank& rank) const;
   static Duration get_answer_timeout(const Rank& rank, const WaitQuery& query);
   void query(Rank& rank, WaitQuery query);
+  void relax_limits_without_survey();
   void add_substitute_report(Collection& collection, const Rank& rank) const;
   void finish_collections();
 
@@ -72,6 +75,8 @@ class RankMonitor {
   const int first_rank_;
   std::vector<Rank> ranks_;
   std::list<Collection> collections_;
+  // For how long a rank has waited without a survey. It is counted in ticks, so a suspension does not add to it.
+  Duration survey_delay_{};
 };
 
 }  // namespace libra

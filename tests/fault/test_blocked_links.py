@@ -30,6 +30,12 @@ def test_a_restart_replaces_a_host_that_can_make_no_new_connection(runner, tmp_p
     cluster.finish([0, 1, 3])
 
 
+def test_an_exchange_beyond_the_credit_needs_no_new_connection(runner, tmp_path, key_file):
+    for job in start_jobs_without_new_connections(runner, tmp_path, key_file, "exchange"):
+        result = job.wait(timeout_s=150)
+        assert result.exit_status == 0, result.stderr
+
+
 def test_blocked_connections_that_the_program_does_not_need_are_no_failure(runner, tmp_path, key_file):
     """The direct link and the deadlock detector's link stay blocked for longer than the failure timeout plus 8 s."""
     for job in start_jobs_without_new_connections(runner, tmp_path, key_file):
