@@ -15,7 +15,7 @@ Libra's compile options include `-B`, so gfortran runs `src/wrappers/f951.sh` fo
 | has promoted reals, an old `-std` or `-fwhole-program` | does what only `mpifort` did |
 | does not compile | tries fewer descriptors. Not if a call lacks arguments, or a promoted file has the value of `MPI_REAL`, `MPI_COMPLEX` or `MPI_2REAL` |
 | passes a temporary by address to a nonblocking call | is a compile error; a copy that depends on contiguity is checked at run time. This covers calls without any interface too |
-| passes an `ASSOCIATE` name or a pointer by address to a blocking call | compiles it again with descriptors in all calls, and keeps the first `.mod` files. If that has no effect, a stride in the name's first dimension is a compile error |
+| passes an `ASSOCIATE` name, a pointer or a `CLASS(*)` array by address to a blocking call | compiles it again with descriptors in all calls, and keeps the first `.mod` files. If that has no effect, a stride in the name's first dimension is a compile error |
 | passes `%VAL` in place of a descriptor | compiles it again with addresses, if no nonblocking call then gets a copy |
 | passes no pointer to a procedure, but copies a span | appends `.set` to the assembly, so that the calls reach an entry point that resets the span |
 

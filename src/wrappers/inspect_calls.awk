@@ -6,7 +6,7 @@
 # Any call that gets no descriptor may have:
 #   associate_name          an ASSOCIATE name that may be noncontiguous; gfortran passes only its first address
 #   strided_associate_name  one whose selector has a stride in its first dimension
-#   packed_pointer          a pointer, whose distance between elements libgfortran ignores when it packs the array
+#   packed_pointer          a pointer or CLASS(*) array, whose span libgfortran ignores when it packs the array
 #   missing_argument        fewer arguments than the procedure has
 # The others are:
 #   address_by_value        %VAL(address) in place of a descriptor
@@ -121,9 +121,10 @@ function inspect_descriptor(value,    name, span) {
   else if (!index(values[name ".dtype"], ".elem_len=" span ",")) needs_span[call] = 1
 }
 
-function inspect_packed_array(value) {
+function inspect_packed_array(value,    name) {
   if (value ~ /&atmp\./) return
-  if (!match(value, /parm\.[0-9]+/) || is_pointer_section(substr(value, RSTART, RLENGTH))) report_finding("packed_pointer")
+  if (match(value, /parm\.[0-9]+/)) name = substr(value, RSTART, RLENGTH)
+  if (name == "" || is_pointer_section(name) || values[name ".dtype"] ~ /\.type=10/) report_finding("packed_pointer")
 }
 
 function inspect_buffer(argument, form,    value, name) {

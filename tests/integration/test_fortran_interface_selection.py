@@ -228,3 +228,17 @@ def test_section_of_a_reshape_result_works_whatever_the_stack_held(project, decl
 def test_nonblocking_call_of_the_include_file_without_ierror_does_not_compile(project):
     statement = "call MPI_Isend(number, 1, MPI_INTEGER, 0, 0, MPI_COMM_SELF, irequest)"
     assert project.compile_source(create_source("include 'mpif.h'", statement)).exit_status == 1
+
+
+def test_blocking_call_refuses_only_a_strided_polymorphic_array_in_a_file_with_a_pointer(project):
+    procedure = """subroutine gather_values(values)
+class(*) :: values(:)
+call MPI_Allgather(values, 8, MPI_BYTE, output, 8, MPI_BYTE, MPI_COMM_SELF, ierror)
+print '(2i2)', output
+end subroutine"""
+    statements = "allocate(output(2))\ncall gather_values(input(:2))\ncall gather_values(input(::2))"
+    declarations = "use mpi\ninteger :: input(3) = [7, 8, 9]\ninteger, pointer :: output(:)"
+    project.build_program(create_source(declarations, statements, procedure))
+    result = project.run_program()
+    assert result.stdout == " 7 8\n"
+    assert "sendbuf is polymorphic" in result.stderr

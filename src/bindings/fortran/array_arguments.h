@@ -30,6 +30,11 @@ namespace libra::bindings::fortran {
 // Accepts a polymorphic array only if it is contiguous with the extent of `datatype` as its element size.
 [[gnu::cold]] void check_polymorphic_array(const NativeDescriptor& array, const char* parameter, const int* datatype);
 
+// For a blocking call that passes an address in other files: a polymorphic array without gaps suits every datatype.
+inline const NativeDescriptor* accept_dense_polymorphic(const NativeDescriptor& array, NativeDescriptor& storage) {
+  return array.is_polymorphic() && has_dense_layout(array, array.span) ? describe_address(array.base, storage) : &array;
+}
+
 // Returns a descriptor whose strides are right: `array` or `storage`. `datatype` is null if the array has none.
 [[gnu::always_inline]] inline const NativeDescriptor* resolve_layout(const NativeDescriptor& array,
                                                                      NativeDescriptor& storage, const char* parameter,
