@@ -8,7 +8,14 @@ given-up checkpoints beside the fetched one. The last copy trusted an earlier on
 
 **Fix.** Node 0 deletes before each copy: temporary files of earlier generations, void and uncommitted versions below the new one,
 and the shards of series without any commit record. D drops the given-up checkpoints that A has. A failed commit after a skipped
-copy is followed by a real one. Still open: if A has neither given-up checkpoint, D keeps both, since they are the only copies.
+copy is followed by a real one.
+
+**A has neither given-up checkpoint.** D keeps both, since they are the only copies and the manual promises the undo until the next confirmed save. Deleting one at the rollback would break that promise
+without need. Instead a save that lacks space deletes the older one and is repeated; its confirmation would delete both anyway. If the repetition fails or is interrupted, the undo reaches only the newer one.
+`test_going_back_to_an_old_archive_needs_space_for_three_checkpoints` uses a file system for 3.5 checkpoints and fails without the fix. It replaces an expected-to-fail test that counted directories.
+
+**Series without a commit record** (K60) kept their directories in A for ever. A commit now deletes them, unless they record a discard that the job's own record lacks.
+`test_series_without_a_commit_record_is_deleted_from_the_archive` fails without that.
 
 **Tests.** `tests/fault/test_storage_space.py` and `tests/integration/test_archive_ownership.py`.
 

@@ -10,4 +10,8 @@ Found by a model tester of the operator's tools. **Case:** `damaged_attempt_reco
 
 **Tests.** `test_a_damaged_record_of_a_rollback_does_not_revive_the_given_up_checkpoint` and `test_a_damaged_attempt_record_that_hides_no_rollback_is_ignored` in `tests/fault/test_storage_history.py`.
 
-**Cost.** That refusal also follows a resume that did not go back. A deleted record is still taken for an interrupted start.
+**Cost.** That refusal also follows a resume that did not go back.
+
+**A deleted record** was taken for an interrupted start. Once all nodes have the decision, each now syncs an empty `rollback-H` in the resumed checkpoint. A marker above the last decided generation
+refuses the resume. Obeying it was rejected: the records of a later undo may be lost too. It costs one sync per rollback.
+`test_a_deleted_record_of_a_rollback_does_not_revive_the_given_up_checkpoint` fails without it.

@@ -9,8 +9,12 @@ directories.
 **Fix.** A discard counts only in the directory that records it, so the other series is a conflict. A discarding job writes its
 pending discards to A at its start; they count once D's record of the same series shows them applied. A copy fails if A has
 discarded its series, and a job that could not read A at its start passes no foreign discard on to it. A last version per
-discarded id was rejected: it changes the format, and still deletes a run that saves no more. Still open: a backup that is copied
-over a D which has discarded it looks like the remains of that discard.
+discarded id was rejected: it changes the format, and still deletes a run that saves no more.
+
+**A backup over its discard.** It looked like the remains of that discard, and the next job deleted it, in A as in D. Each node directory and the archive now list in `removed-ID` the
+discarded series whose deletion is durable there. A listed series with a commit record was put back: a new job refuses the conflict, a running one leaves it, and the listing shows it. An old disk
+returns without the list, so its remains are still deleted. Never deleting remains was rejected, because spares would keep every discarded run. A discard of an earlier release gets its list from
+the next job. The list costs three syncs per directory and series that has discards. `test_backup_that_is_copied_over_its_discard_is_not_deleted` fails without the fix.
 
 **Tests.** `tests/integration/test_archive_ownership.py`, and `ReusedDirectorySimulation`.
 

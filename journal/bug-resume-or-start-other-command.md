@@ -6,9 +6,13 @@ Found by model testers of restarts and of storage. The first case is K21.
 absolute path of each argument that names a file. Either form of an argument matches, so that an output file which appears or disappears refuses nothing, and
 older records still match. Test: `test_resume_or_start_compares_the_files_that_arguments_name`. It costs one `stat` per argument.
 
-**Still open.** Inputs that no argument names are not compared (`tests/known_issues/test_resume.py`), nor is anything for a checkpoint of format version 1. Comparing the working directory
+**No fix is possible.** Inputs that no argument names are not compared (`tests/known_issues/test_resume.py`), nor is anything for a checkpoint of format version 1. Comparing the working directory
 would catch most of the former, but it refuses a resubmission from another directory, which the manual allows and
-`test_an_unfinished_job_resumes_with_its_step_and_time` requires. The launcher cannot tell the two apart.
+`test_an_unfinished_job_resumes_with_its_step_and_time` requires. The launcher cannot tell the two apart: in the known issue's test and in
+`test_a_script_with_a_working_directory_per_submission_resumes`, one command runs with one D in two directories whose `namelist` differs. In the first that file selects the case, and in
+the second it names the submission, which is an ordinary resume. Only the program knows what the contents mean, so even a record of the files that it reads would refuse the second.
+Refusing only if both directories hold different files of one name was considered and not built, since it refuses that resume too. A checkpoint of format 1 has no command, so its own job and another one
+give the same survey.
 
 **`other_command_marks_version_1_checkpoint_finished`.** Such a checkpoint has no command, so any job that ended with it finished it. That job now leaves the digest of
 its command in a file's name, and only that command is refused. Test: `test_another_command_does_not_finish_the_job_of_a_version_1_checkpoint`.

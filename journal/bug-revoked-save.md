@@ -10,5 +10,10 @@ Found by model testers of storage and of restarts, and by the simulations (K45, 
 
 Combining the nodes' flags with AND was rejected: one disk that returns to an earlier state would hide a confirmation. The fixes cost nothing in a save that succeeds.
 
-**Still open.** `interrupted_first_save_of_previous_release_is_refused`: format version 1 has no such flag, so its interrupted first save looks like lost commit records. Only
-a `commit.tmp` would prove the interruption, and a recovery deletes temporary files before its survey to free their space. No fix was built; the refusal names `--discard-checkpoints`.
+**The rest of K45**, found by a model that read the fix. The commit record was removed before the flag was cleared, so a kill between the two still refused the next start. So did an interrupted second save if the
+void range could not be written. The range is now written first, and again before the next save if that failed. `RevokedSave.AnInterruptionAfterAFailedFirstCommitRefusesNoStart` interrupts at every
+disk operation and fails without the fix. A disk that has accepted no write since the failure keeps the flag, and equals one that has lost a confirmed record.
+
+**`interrupted_first_save_of_previous_release_is_refused`.** Format version 1 has no such flag, so its interrupted first save looked like lost commit records. A temporary shard or commit record whose name the
+only checkpoint of its attempt lacks proves the interruption. A recovery now truncates that file instead of deleting it, and the survey reads it. `test_starts_after_an_interrupted_first_save` fails without
+the fix. A kill after the last node has published its shards and before the first creates `commit.tmp` leaves the same files as a loss of the commit records, so that is still refused.

@@ -2,6 +2,7 @@
 
 #include <limits>
 
+#include "storage/removal_record.h"
 #include "storage/retention.h"
 
 namespace libra::storage {
@@ -10,6 +11,16 @@ namespace {
 // It differs from the temporary path that the storage thread uses for the same file.
 std::string get_temporary_path(const std::string& directory, const std::string& name) {
   return join_path(directory, "copy-" + name + kTemporarySuffix);
+}
+
+bool has_commit_file(const SeriesInventory& series) {
+  return !series.commits.empty() || !series.damaged_commits.empty() || !series.given_up_commits.empty();
+}
+
+// Whether `series` records a discard that `attempt` does not, or may be about to discard the series of `attempt`.
+bool has_other_discards(const SeriesInventory& series, const AttemptRecord& attempt) {
+  return series.pending_discards.contains(attempt.series) ||
+         !std::ranges::includes(attempt.discarded_series, series.discarded_series);
 }
 
 [[noreturn]] void throw_concurrent_use() {
@@ -26,7 +37,13 @@ Inventory ArchiveStore::scan_records() const {
 
 void ArchiveStore::check_exists() const {
   if (!disk_.list_directory(directory_).empty()) return;
-  throw_error(ErrorClass::kIo, "an earlier job has sealed {}, which is now deleted or not mounted", directory_);
+  throw DamageError(format_text("an earlier job has sealed {}, which is now deleted or not mounted", directory_));
+}
+
+void ArchiveStore::remove_stale_seal(const AttemptRecord& attempt) {
+  check_exists();
+  if (scan_records().series[attempt.series].is_sealed())
+    remove_seals({attempt.series, attempt.generation, attempt.job_id}, true);
 }
 
 void ArchiveStore::check_has_no_later_checkpoint(const AttemptRecord& attempt) const {
@@ -149,8 +166,7 @@ void ArchiveStore::free_space(const AttemptRecord& attempt, Version version) {
   }
   remove_unneeded_files(attempt.series, attempt.generation, version, kept_versions);
   for (const auto& [id, series] : inventory.series) {
-    if (id != attempt.series && series.commits.empty() && series.damaged_commits.empty() &&
-        series.given_up_commits.empty())
+    if (id != attempt.series && !has_commit_file(series))
       remove_unneeded_files(id, std::numeric_limits<Generation>::max(), std::numeric_limits<Version>::max(), {});
   }
 }
@@ -204,15 +220,28 @@ void ArchiveStore::remove_incomplete_copies(const AttemptRecord& attempt, Versio
 }
 
 void ArchiveStore::remove_obsolete_files(const AttemptRecord& attempt, const std::optional<CommitRecord>& checkpoint) {
-  for (const SeriesId id : attempt.discarded_series) remove_committed_directory(disk_, get_series_path(id));
+  Inventory inventory = scan_records();
+  remove_other_series(attempt, inventory);
   if (!checkpoint) return;
-  const SeriesInventory series = scan_records().series[attempt.series];
+  const SeriesInventory& series = inventory.series[attempt.series];
   const std::optional<KeptCheckpoint> previous = series.find_previous_checkpoint(*checkpoint);
   const std::string path = get_series_path(attempt.series);
   for (const std::string& name : disk_.list_directory(path)) {
     if (is_obsolete_name(name, attempt.generation, checkpoint->version, {previous ? previous->version : 0}))
       remove_committed_directory(disk_, join_path(path, name));
   }
+}
+
+void ArchiveStore::remove_other_series(const AttemptRecord& attempt, const Inventory& inventory) {
+  const std::set<SeriesId> restored_ids = read_removal_record(disk_, directory_, attempt.series);
+  for (const auto& [id, series] : inventory.series) {
+    if (id == attempt.series || restored_ids.contains(id)) continue;
+    if (!attempt.discarded_series.contains(id) && (has_commit_file(series) || has_other_discards(series, attempt)))
+      continue;
+    remove_committed_directory(disk_, get_series_path(id));
+    disk_.remove_path(join_path(directory_, format_removal_name(id)));
+  }
+  update_removal_record(disk_, directory_, attempt);
 }
 
 std::string ArchiveStore::get_attempt_path(const AttemptRecord& attempt) const {

@@ -20,7 +20,10 @@ class ArchiveStore {
       : disk_(disk), directory_(join_path(archive_directory, kArchiveName)), on_progress_(std::move(on_progress)) {}
 
   Inventory scan_records() const;
+  // Throws DamageError if the archive is missing or empty.
   void check_exists() const;
+  // For an archive that was missing earlier. It changes no checkpoint.
+  void remove_stale_seal(const AttemptRecord& attempt);
   // Throws if the archive has a checkpoint above the one that `attempt` starts from, unless that was given up.
   void check_has_no_later_checkpoint(const AttemptRecord& attempt) const;
   // Needs no free space. Where there is some, it also records `attempt`, which overrules a seal that arrives late.
@@ -47,7 +50,8 @@ class ArchiveStore {
   void write_seal(const AttemptRecord& attempt, Version version);
   // Frees the space of the copies up to `version` that have no commit record.
   void remove_incomplete_copies(const AttemptRecord& attempt, Version version);
-  // Keeps `checkpoint` and one before it. Removes the earlier attempts and the discarded series.
+  // Keeps `checkpoint` and one before it. Removes the earlier attempts, and the series that are discarded or have no
+  // commit record.
   void remove_obsolete_files(const AttemptRecord& attempt, const std::optional<CommitRecord>& checkpoint);
 
  private:
@@ -57,6 +61,7 @@ class ArchiveStore {
   int rename_seals(const AttemptRecord& attempt, const std::string& checkpoint_path);
   void remove_unneeded_files(SeriesId series, Generation generation, Version horizon,
                              const std::set<Version>& kept_versions);
+  void remove_other_series(const AttemptRecord& attempt, const Inventory& inventory);
   std::string create_attempt_directory(const AttemptRecord& attempt);
   void create_directory(const std::string& path);
   void copy_shard(BlockReader reader, int rank, const std::string& temporary_directory, const std::string& destination);

@@ -28,11 +28,13 @@ bool is_in_unsealed_archive(const Survey& survey, SeriesId id, Version version) 
          archived->second.commits.contains(version);
 }
 
-Failure describe_unsealed_archive(const CommitRecord& checkpoint, const NodeOptions& options) {
+Failure describe_unsealed_archive(const RecoveryPlan& plan, const NodeOptions& options) {
+  const bool is_purged = plan.purged_versions.contains(plan.checkpoint->version);
   return {ErrorClass::kIo,
           format_text("cannot resume: --archive-dir {} is not sealed and --checkpoint-dir {} does not hold the end of "
                       "its job, so a later checkpoint may be lost{}",
-                      options.archive_directory, options.directory, format_step_hint(checkpoint))};
+                      options.archive_directory, options.directory,
+                      is_purged ? plan.format_rollback_hint() : format_step_hint(*plan.checkpoint))};
 }
 
 // A restart waits for the host that had the last checkpoint, even with --allow-older-checkpoint.
@@ -74,6 +76,19 @@ void check_has_last_decision(const Survey& survey, const RecoveryPlan& plan) {
               plan.checkpoint->step, damaged->second, plan.series.commits.at(plan.older_versions.front()).step);
 }
 
+// A rollback marker is written once every node has the decision, so a marker without that decision shows a lost record.
+void check_has_last_rollback(const RecoveryPlan& plan) {
+  const auto [generation, version] = plan.series.last_rollback;
+  if (!plan.checkpoint || generation <= plan.series.get_decided_generation() || version >= plan.checkpoint->version)
+    return;
+  const auto base = plan.series.commits.find(version);
+  throw_error(ErrorClass::kIo,
+              "cannot resume: no node has an intact {0}/{1} in {2}, and that attempt has given up step {3}; pass "
+              "--resume-from {3}{4}",
+              format_attempt_name(generation), kAttemptFileName, plan.series.example_path, plan.checkpoint->step,
+              base == plan.series.commits.end() ? "" : format_text(" or --resume-from {}", base->second.step));
+}
+
 }  // namespace
 
 void select_checkpoint(const Survey& survey, const NodeOptions& options, RecoveryPlan& plan) {
@@ -84,11 +99,14 @@ void select_checkpoint(const Survey& survey, const NodeOptions& options, Recover
   if (version != 0) plan.select_version(version);
   check_has_last_commit(options, plan);
   if (is_new_job(survey, options) && !plan.rollback.is_set()) check_has_no_voided_confirmation(plan);
-  if (is_new_job(survey, options) && !plan.rollback.step) check_has_last_decision(survey, plan);
+  if (is_new_job(survey, options) && !plan.rollback.step) {
+    check_has_last_decision(survey, plan);
+    check_has_last_rollback(plan);
+  }
   const bool may_go_back = plan.rollback.is_set() && plan.checkpoint;
   // A running job knows its last checkpoint.
   const bool is_stale = plan.checkpoint && survey.confirmed_version == 0 && may_be_stale(survey, plan.attempt.series);
-  if (is_stale && !may_go_back) throw describe_unsealed_archive(*plan.checkpoint, options).convert_to_error();
+  if (is_stale && !may_go_back) throw describe_unsealed_archive(plan, options).convert_to_error();
   const bool lacks_hosts = is_new_job(survey, options) && may_unknown_hosts_be_newer(survey, options);
   if (lacks_hosts && !plan.rollback.is_set()) {
     throw_error(ErrorClass::kIo, "cannot resume: {}{}", describe_unknown_hosts(options),
@@ -98,9 +116,10 @@ void select_checkpoint(const Survey& survey, const NodeOptions& options, Recover
   if (const auto archived = survey.archive.series.find(plan.attempt.series); archived != survey.archive.series.end())
     plan.archived_versions = archived->second.list_valid_versions();
   if (!may_go_back && is_new_job(survey, options) && is_in_unsealed_archive(survey, plan.attempt.series, version))
-    plan.unsealed_archive_refusal = describe_unsealed_archive(*plan.checkpoint, options);
+    plan.unsealed_archive_refusal = describe_unsealed_archive(plan, options);
   plan.attempt.void_range = series.void_range;
   plan.attempt.rollbacks = series.rollbacks;
+  plan.attempt.missing_archives = series.missing_archives;
   plan.attempt.generation = series.max_generation;
   plan.attempt.finished_version = series.finished_version;
   if (is_stale || lacks_hosts) plan.attempt.generation += std::min(kUnknownGenerationCount, ~series.max_generation);

@@ -41,6 +41,8 @@ std::set<SeriesId> list_effective_discards(const Survey& survey) {
   for (const SeriesId id : archived_ids) {
     if (!survey.inventory.has_checkpoint(id)) ids.insert(id);
   }
+  for (const SeriesId id : survey.inventory.list_restored_series(local_ids)) ids.erase(id);
+  for (const SeriesId id : survey.archive.list_restored_series(archived_ids)) ids.erase(id);
   return ids;
 }
 
@@ -56,9 +58,10 @@ void check_is_not_discarded(const Survey& survey, SeriesId id, const NodeOptions
   const bool is_local = survey.inventory.list_discarded_series().contains(id);
   if (!is_local && !list_archive_discards(survey).contains(id)) return;
   throw_error(ErrorClass::kIo,
-              "cannot resume: conflicting job ids: another job has discarded {0} in {1} {2}; pass an empty {1}",
+              "cannot resume: conflicting job ids: another job has discarded {0} in {1} {2}; {3} an empty {1}",
               format_series_name(id), is_local ? "--checkpoint-dir" : "--archive-dir",
-              is_local ? options.directory : options.archive_directory);
+              is_local ? options.directory : options.archive_directory,
+              (is_local ? survey.inventory : survey.archive).has_checkpoint(id) ? "restore the backup into" : "pass");
 }
 
 std::string describe_discards(const Survey& survey, const std::set<SeriesId>& candidates) {

@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <tuple>
 
+#include "storage/first_save.h"
+#include "storage/removal_record.h"
+
 namespace libra::storage {
 namespace {
 
@@ -15,6 +18,8 @@ void merge_decision(SeriesInventory& series, const VoidRange& range, const Rollb
   series.rollbacks = rollbacks;
 }
 
+bool is_shard_name(const std::string& name) { return parse_shard_name(name).has_value(); }
+
 void scan_checkpoint(Disk& disk, const std::string& path, SeriesId id, Version version, SeriesInventory& series) {
   const std::vector<std::string> names = disk.list_directory(path);
   for (const std::string& name : names) {
@@ -25,6 +30,10 @@ void scan_checkpoint(Disk& disk, const std::string& path, SeriesId id, Version v
     }
     if (const auto attempt = parse_unseal_name(name)) series.unsealing_job_ids.insert(attempt->second);
     if (const auto digest = parse_finish_name(name)) series.finished_commands.insert(*digest);
+    if (const std::optional<Generation> generation = parse_rollback_name(name)) {
+      series.last_rollback = std::max(series.last_rollback, {*generation, version});
+      series.max_generation = std::max(series.max_generation, *generation);
+    }
     if (name == kConfirmationFileName) {
       series.confirmed_versions.insert(version);
       series.last_marked_version = std::max(series.last_marked_version, version);
@@ -39,6 +48,8 @@ void scan_checkpoint(Disk& disk, const std::string& path, SeriesId id, Version v
   } else if (const Outcome failure =
                  capture_failure([&] { series.add_commit(read_commit_record(disk, path, id, version)); })) {
     series.damaged_commits.emplace(version, failure->text);
+  } else if (std::ranges::count_if(names, is_shard_name) < series.commits.at(version).get_rank_count()) {
+    series.incomplete_versions.insert(version);
   }
 }
 
@@ -64,9 +75,17 @@ void scan_series(Disk& disk, const std::string& path, SeriesId id, SeriesInvento
     } else if (const std::optional<Generation> attempt = parse_attempt_name(name)) {
       generation = *attempt;
       scan_attempt(disk, join_path(path, name), id, generation, series);
+      if (find_unpublished_first_save_file(disk, path, generation))
+        series.interrupted_versions.insert(compose_version(generation, 1));
     }
     series.max_generation = std::max(series.max_generation, generation);
   }
+}
+
+bool has_commit_record(Disk& disk, const std::string& series_path, SeriesId id) {
+  SeriesInventory series;
+  scan_series(disk, series_path, id, series);
+  return !series.commits.empty();
 }
 
 void merge_series(SeriesInventory& series, SeriesInventory other) {
@@ -76,6 +95,8 @@ void merge_series(SeriesInventory& series, SeriesInventory other) {
   merge_decision(series, other.void_range, other.rollbacks);
   series.started_job_ids.merge(other.started_job_ids);
   series.sealed_archives.merge(other.sealed_archives);
+  series.missing_archives.merge(other.missing_archives);
+  series.incomplete_versions.merge(other.incomplete_versions);
   series.seals.merge(other.seals);
   series.unsealing_job_ids.merge(other.unsealing_job_ids);
   series.damaged_attempts.merge(other.damaged_attempts);
@@ -90,6 +111,8 @@ void merge_series(SeriesInventory& series, SeriesInventory other) {
   series.confirmed_versions.merge(other.confirmed_versions);
   series.finished_commands.merge(other.finished_commands);
   series.last_marked_version = std::max(series.last_marked_version, other.last_marked_version);
+  series.last_rollback = std::max(series.last_rollback, other.last_rollback);
+  series.interrupted_versions.merge(other.interrupted_versions);
   series.attempts.merge(other.attempts);
   merge(series.conflict, std::move(other.conflict));
 }
@@ -103,6 +126,7 @@ void SeriesInventory::add_attempt(const AttemptRecord& record) {
   merge_decision(*this, record.void_range, record.rollbacks);
   if (get_generation(record.void_range.horizon) == record.generation) started_job_ids.insert(record.job_id);
   if (!record.sealed_archive.empty()) sealed_archives.emplace(record.sealed_archive, record.generation);
+  missing_archives.insert(record.missing_archives.begin(), record.missing_archives.end());
   discarded_series.insert(record.discarded_series.begin(), record.discarded_series.end());
   pending_discards.insert(record.pending_discards.begin(), record.pending_discards.end());
   finished_version = std::max(finished_version, record.finished_version);
@@ -132,6 +156,7 @@ void SeriesInventory::restore_given_up_commits(std::int64_t step) {
 }
 
 bool SeriesInventory::may_be_confirmed(Version version) const {
+  if (interrupted_versions.contains(version)) return false;
   const auto entry = may_have_confirmed.find(get_generation(version));
   return !is_void(version) && (entry == may_have_confirmed.end() || entry->second);
 }
@@ -187,7 +212,16 @@ std::optional<std::string> SeriesInventory::find_lost_commit() const {
 
 void Inventory::scan_node_directory(Disk& disk, const std::string& directory) {
   const bool is_archive = directory.ends_with(join_path("", kArchiveName));
-  for (const std::string& name : disk.list_directory(directory)) {
+  const std::vector<std::string> names = disk.list_directory(directory);
+  for (const std::string& name : names) {
+    if (const std::optional<SeriesId> discarding_id = parse_removal_name(name)) {
+      for (const SeriesId id : read_removal_record(disk, directory, *discarding_id)) {
+        const std::string series_name = format_series_name(id);
+        if (std::ranges::count(names, series_name) > 0 &&
+            has_commit_record(disk, join_path(directory, series_name), id))
+          undone_removals.emplace(*discarding_id, id);
+      }
+    }
     const std::optional<SeriesId> id = parse_series_name(name);
     if (!id) continue;
     SeriesInventory& entry = series[*id];
@@ -205,7 +239,16 @@ std::set<SeriesId> Inventory::list_discarded_series() const {
   return ids;
 }
 
+std::set<SeriesId> Inventory::list_restored_series(const std::set<SeriesId>& discarded_ids) const {
+  std::set<SeriesId> ids;
+  for (const auto& [discarding_id, id] : undone_removals) {
+    if (series.contains(discarding_id) && !discarded_ids.contains(discarding_id)) ids.insert(id);
+  }
+  return ids;
+}
+
 void merge(Inventory& inventory, Inventory other) {
+  inventory.undone_removals.merge(other.undone_removals);
   inventory.series.merge(other.series);
   for (auto& [id, series] : other.series) merge_series(inventory.series[id], std::move(series));
 }

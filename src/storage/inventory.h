@@ -18,6 +18,7 @@ struct SeriesInventory {
   VoidRange void_range;
   RollbackHistory rollbacks;
   std::set<std::pair<std::string, Generation>> sealed_archives;
+  std::set<std::string> missing_archives;
   std::set<std::uint64_t> unsealing_job_ids;       // of the jobs that were the last to rename a seal
   std::set<std::pair<Version, Generation>> seals;  // only an archive has any
   std::set<SeriesId> discarded_series;
@@ -30,11 +31,15 @@ struct SeriesInventory {
   std::map<Version, std::string> damaged_commits;      // the error of one damaged copy
   std::map<Version, CommitRecord> given_up_commits;    // renamed by a rollback on a full archive
   std::set<Version> uncommitted_versions;  // some node has the checkpoint's directory without a commit record
+  std::set<Version> interrupted_versions;  // first saves of format 1 that some node has not finished
+  std::set<Version> incomplete_versions;   // some directory has the commit record without the shards of all ranks
   // Those that were confirmed or resumed from, by other evidence than a commit record. An archive has none, since it
   // skips versions.
   std::set<Version> confirmed_versions;
   Version last_marked_version = 0;  // the highest one with a confirmation file
-  Outcome conflict;                 // two jobs have committed the same version
+  // The highest generation with a rollback marker, and the version to which it has gone back.
+  std::pair<Generation, Version> last_rollback;
+  Outcome conflict;  // two jobs have committed the same version
 
   void add_attempt(const AttemptRecord& record);
   void add_commit(CommitRecord record);
@@ -64,18 +69,26 @@ struct SeriesInventory {
   LIBRA_FIELDS(example_path, job_ids, started_job_ids, max_generation, void_range, rollbacks, sealed_archives, seals,
                discarded_series, pending_discards, finished_version, may_have_confirmed, commits, damaged_commits,
                given_up_commits, uncommitted_versions, confirmed_versions, last_marked_version, attempts,
-               finished_commands, unsealing_job_ids, damaged_attempts, conflict)
+               finished_commands, unsealing_job_ids, damaged_attempts, last_rollback, interrupted_versions,
+               incomplete_versions, missing_archives, conflict)
 };
 
 struct Inventory {
   std::map<SeriesId, SeriesInventory> series;
+  // Each pair is a series and one that it has deleted from a directory, which holds its checkpoints again.
+  std::set<std::pair<SeriesId, SeriesId>> undone_removals;
 
   // Throws only if a directory cannot be listed.
   void scan_node_directory(Disk& disk, const std::string& directory);
   std::set<SeriesId> list_discarded_series() const;
+  // The discarded series that were put back after their deletion, unless a later discard has followed.
+  std::set<SeriesId> list_restored_series(const std::set<SeriesId>& discarded_ids) const;
+  bool has_commit(SeriesId id, Version version) const {
+    return series.contains(id) && series.at(id).commits.contains(version);
+  }
   bool has_checkpoint(SeriesId id) const { return series.contains(id) && series.at(id).has_checkpoint(); }
 
-  LIBRA_FIELDS(series)
+  LIBRA_FIELDS(series, undone_removals)
 };
 
 void merge(Inventory& inventory, Inventory other);

@@ -28,8 +28,10 @@ std::optional<Number> parse_name(const std::string& name, std::string (*format_n
 
 std::string format_node_name(int node_index) { return format_text("node-{}", node_index); }
 std::string format_series_name(SeriesId series) { return format_text("job-{:016x}", series); }
+std::string format_removal_name(SeriesId series) { return format_text("removed-{:016x}", series); }
 std::string format_attempt_name(Generation generation) { return format_text("attempt-{}", generation); }
 std::string format_finish_name(std::uint64_t command_digest) { return format_text("finished-{}", command_digest); }
+std::string format_rollback_name(Generation generation) { return format_text("rollback-{}", generation); }
 std::string format_seal_name(Generation generation) { return format_text("seal-{}", generation); }
 std::string format_shard_name(int rank) { return format_text("rank-{}", rank); }
 
@@ -56,6 +58,14 @@ std::optional<Generation> parse_attempt_name(const std::string& name) { return p
 std::optional<std::uint64_t> parse_finish_name(const std::string& name) { return parse_name(name, format_finish_name); }
 std::optional<Generation> parse_seal_name(const std::string& name) { return parse_name(name, format_seal_name); }
 std::optional<int> parse_shard_name(const std::string& name) { return parse_name(name, format_shard_name); }
+
+std::optional<SeriesId> parse_removal_name(const std::string& name) {
+  return parse_name(name, format_removal_name, 16);
+}
+
+std::optional<Generation> parse_rollback_name(const std::string& name) {
+  return parse_name(name, format_rollback_name);
+}
 
 std::optional<Version> parse_checkpoint_name(const std::string& name) {
   const Version version =

@@ -1,9 +1,11 @@
 // The names in a checkpoint directory D. docs/checkpoints.md describes them.
 //
 //   D/node-I/owner-E-ID                         epoch E of job ID uses this node directory
+//   D/node-I/removed-ID                         see removal_record.h
 //   D/node-I/job-ID/attempt-G/record            AttemptRecord; temporary files are beside it
 //   D/node-I/job-ID/checkpoint-G-S/commit       CommitRecord
 //   D/node-I/job-ID/checkpoint-G-S/confirmed    empty; the save was confirmed
+//   D/node-I/job-ID/checkpoint-G-S/rollback-H   empty; generation H has gone back to this checkpoint
 //   D/node-I/job-ID/checkpoint-G-S/rank-R       a shard
 //   D/node-I/job-ID/checkpoint-G-S/fragment-R-J-H   fragment J of the shards from rank R on, written in generation H
 //
@@ -57,10 +59,12 @@ inline std::string join_path(const std::string& directory, const std::string& na
 std::string format_node_name(int node_index);
 std::string format_owner_name(std::uint64_t job_id, std::uint64_t epoch);
 std::string format_series_name(SeriesId series);
+std::string format_removal_name(SeriesId series);
 std::string format_attempt_name(Generation generation);
 std::string format_checkpoint_name(Version version);
 std::string format_shard_name(int rank);
 std::string format_finish_name(std::uint64_t command_digest);
+std::string format_rollback_name(Generation generation);
 std::string format_seal_name(Generation generation);
 std::string format_unseal_name(Generation generation, std::uint64_t job_id);
 // The name of a shard does not depend on `generation`.
@@ -70,10 +74,12 @@ std::string format_file_name(const FileId& file, Generation generation);
 std::optional<int> parse_node_name(const std::string& name);
 std::optional<std::pair<std::uint64_t, std::uint64_t>> parse_owner_name(const std::string& name);
 std::optional<SeriesId> parse_series_name(const std::string& name);
+std::optional<SeriesId> parse_removal_name(const std::string& name);
 std::optional<Generation> parse_attempt_name(const std::string& name);
 std::optional<Version> parse_checkpoint_name(const std::string& name);
 std::optional<int> parse_shard_name(const std::string& name);
 std::optional<std::uint64_t> parse_finish_name(const std::string& name);
+std::optional<Generation> parse_rollback_name(const std::string& name);
 std::optional<Generation> parse_seal_name(const std::string& name);
 std::optional<std::pair<Generation, std::uint64_t>> parse_unseal_name(const std::string& name);
 std::optional<std::pair<FileId, Generation>> parse_fragment_name(const std::string& name);

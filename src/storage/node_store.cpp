@@ -1,7 +1,9 @@
 #include "storage/node_store.h"
 
 #include "storage/failure.h"
+#include "storage/first_save.h"
 #include "storage/inventory.h"
+#include "storage/removal_record.h"
 #include "storage/space_reserve.h"
 
 namespace libra::storage {
@@ -43,14 +45,21 @@ void NodeStore::take_over_directory() {
 // A successor claims the directory before it creates a file, so the listing has none of its files if the check passes.
 void NodeStore::remove_stale_temporary_files(const std::string& directory) {
   std::vector<std::string> paths;
+  std::set<std::string> evidence_paths;  // the survey needs their names
   for (const std::string& series_path : list_paths(disk_, directory, parse_series_name)) {
-    for (const std::string& attempt_path : list_paths(disk_, series_path, parse_attempt_name))
-      std::ranges::move(list_paths(disk_, attempt_path, is_temporary_name), std::back_inserter(paths));
+    for (const std::string& name : disk_.list_directory(series_path)) {
+      const std::optional<Generation> generation = parse_attempt_name(name);
+      if (!generation) continue;
+      std::ranges::move(list_paths(disk_, join_path(series_path, name), is_temporary_name), std::back_inserter(paths));
+      if (const auto path = find_unpublished_first_save_file(disk_, series_path, *generation))
+        evidence_paths.insert(*path);
+    }
   }
   check_has_no_successor();
   // A successor has not claimed this node's own directory if that did not exist yet.
   if (has_successor_claim(directory)) return;
-  for (const std::string& path : paths) disk_.remove_path(path);
+  for (const std::string& path : paths)
+    evidence_paths.contains(path) ? disk_.write_file(path, {}, Durability::kVolatile) : disk_.remove_path(path);
 }
 
 // Another job succeeds this one only if it has taken it for dead, which needs a file system without locks.
@@ -207,9 +216,17 @@ void NodeStore::write_commit_record(const CommitRecord& record) {
   publish_files(record.version, {kCommitFileName});
 }
 
-void NodeStore::mark_confirmed(Version version) {
-  const std::string path = join_path(get_version_path(version), kConfirmationFileName);
-  capture_failure([&] { disk_.write_file(path, {}, Durability::kVolatile); });
+void NodeStore::mark_confirmed(Version version) { write_marker(version, kConfirmationFileName); }
+
+void NodeStore::mark_rollback(Version version) {
+  write_marker(version, format_rollback_name(get_attempt().generation));
+}
+
+void NodeStore::write_marker(Version version, const std::string& name) {
+  capture_failure([&] {
+    disk_.write_file(join_path(get_version_path(version), name), {}, Durability::kVolatile);
+    disk_.sync_directory(get_version_path(version));
+  });
 }
 
 void NodeStore::remove_commit_record(Version version) {
@@ -238,6 +255,13 @@ void NodeStore::remove_shared_files(const std::vector<std::string>& paths) {
 
 void NodeStore::remove_checkpoint(Version version) { remove_committed_directory(disk_, get_version_path(version)); }
 
+void NodeStore::evict_checkpoints(const std::set<Version>& versions) {
+  for (const std::string& directory : directories_) {
+    for (const Version version : versions)
+      remove_committed_directory(disk_, get_checkpoint_path(directory, get_attempt().series, version));
+  }
+}
+
 void NodeStore::remove_checkpoint_files(Version version,
                                         const std::function<bool(const std::string& name)>& is_obsolete) {
   capture_failure([&] {
@@ -257,7 +281,9 @@ void NodeStore::remove_series(const std::set<SeriesId>& series_ids) {
         disk_.sync_directory(series_path);
         disk_.remove_path(series_path);
       });
+      capture_failure([&] { disk_.remove_path(join_path(directory, format_removal_name(series))); });
     }
+    update_removal_record(disk_, directory, get_attempt());
   }
 }
 

@@ -47,13 +47,16 @@ class NodeStore {
   // Moves the named temporary files, whose contents are durable, to the directory of the checkpoint.
   void publish_files(Version version, const std::vector<std::string>& names);
   void write_commit_record(const CommitRecord& record);
-  // Tells a later loss of the commit records from an interrupted save. It is not durable, and ignores errors.
+  // Tells a later loss of the commit records from an interrupted save. Ignores errors.
   void mark_confirmed(Version version);
+  // Shows that this attempt has gone back to `version`, even if its records are lost. Ignores errors.
+  void mark_rollback(Version version);
   void remove_commit_record(Version version);
 
   // Deletions ignore errors: the files stay until the next deletion.
   void remove_temporary_file(const std::string& name);
   void remove_checkpoint(Version version);
+  void evict_checkpoints(const std::set<Version>& versions);  // also from the adopted directories
   void remove_checkpoint_files(Version version, const std::function<bool(const std::string& name)>& is_obsolete);
   void remove_series(const std::set<SeriesId>& series_ids);
   // Removes the earlier attempts, and the checkpoints below `horizon` that are not in `kept_versions`.
@@ -61,6 +64,7 @@ class NodeStore {
 
  private:
   void remove_stale_temporary_files(const std::string& directory);
+  void write_marker(Version version, const std::string& name);
   void claim_own_directory();
   void claim_directory(const std::string& directory);
   void check_has_no_successor() const;

@@ -46,6 +46,7 @@ struct ProtocolContext {
   int tolerated_loss_count = 0;            // the number of disks that it can lose now
   std::string recorded_archive_directory;  // the --archive-dir of node 0, which writes and removes seals
   std::optional<KeptCheckpoint> previous_checkpoint;
+  std::set<Version> evictable_versions;  // see RecoveryPlan
 };
 
 }  // namespace libra::storage

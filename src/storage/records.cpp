@@ -13,6 +13,7 @@ namespace {
 // Keeps the sum over a set far below 2^64.
 constexpr std::uint64_t kMaxEncodedSize = std::uint64_t{1} << 46;
 constexpr std::size_t kMaxSetRankCount = std::size_t{1} << 16;
+constexpr std::size_t kMaxAncestorCount = 1024;
 
 bool is_valid_set(const FragmentSet& set) {
   return 0 < set.data_count && set.data_count <= set.checksums.size() && set.checksums.size() <= kMaxFragmentCount &&
@@ -23,6 +24,14 @@ bool is_valid_set(const FragmentSet& set) {
 template <typename... Fields>
 void decode_fields(ByteView body, Fields&... fields) {
   std::tie(fields...) = decode<std::tuple<Fields...>>(body);
+}
+
+// Format version 3 has appended one collection to each record.
+template <typename Record>
+Record decode_with_empty_collection(ByteView body) {
+  Bytes bytes(body.begin(), body.end());
+  codec::write_bytes(bytes, encode(std::uint32_t{0}));
+  return decode<Record>(bytes);
 }
 
 }  // namespace
@@ -42,6 +51,8 @@ CommitRecord CommitRecord::decode_version_1(ByteView body) {
                 record.mapping_rank_counts, record.shards);
   return record;
 }
+
+CommitRecord CommitRecord::decode_version_2(ByteView body) { return decode_with_empty_collection<CommitRecord>(body); }
 
 void CommitRecord::check_fields() const {
   if (block_size == 0 || block_size > kMaxBlockSize) {
@@ -65,6 +76,21 @@ void CommitRecord::check_fields() const {
 
 bool CommitRecord::has_same_contents(const CommitRecord& other) const {
   return job_id == other.job_id && step == other.step && block_size == other.block_size && shards == other.shards;
+}
+
+void CommitRecord::inherit_ancestors(const CommitRecord& parent) {
+  ancestors = parent.ancestors;
+  if (get_generation(parent.version) != get_generation(version)) ancestors.emplace(parent.version, parent.job_id);
+  if (ancestors.size() > kMaxAncestorCount) ancestors.erase(ancestors.begin());
+}
+
+std::optional<bool> CommitRecord::is_descendant_of(const CommitRecord& other) const {
+  std::map<Version, std::uint64_t> lineage = ancestors;
+  lineage.emplace(version, job_id);
+  const auto entry = lineage.lower_bound(other.version);
+  if (entry == lineage.end()) return false;
+  if (get_generation(entry->first) == get_generation(other.version)) return entry->second == other.job_id;
+  return entry == lineage.begin() ? std::nullopt : std::optional(false);
 }
 
 std::vector<FileId> CommitRecord::list_fragments(int rank) const {
@@ -113,6 +139,10 @@ AttemptRecord AttemptRecord::decode_version_1(ByteView body) {
   decode_fields(body, record.series, record.generation, record.job_id, record.void_range, record.discarded_series,
                 record.pending_discards);
   return record;
+}
+
+AttemptRecord AttemptRecord::decode_version_2(ByteView body) {
+  return decode_with_empty_collection<AttemptRecord>(body);
 }
 
 void AttemptRecord::check_fields() const {

@@ -1,4 +1,4 @@
-// The records on disk. Their encodings are format version 2: a change needs a new version and a reader for this one.
+// The records on disk. Their encodings are format version 3: a change needs a new version and a reader for this one.
 #pragma once
 
 #include <map>
@@ -50,13 +50,20 @@ struct CommitRecord {
   Command command;
   Generation revision = 0;                   // of the last repair; the highest one of a version counts
   std::map<int, FragmentSet> fragment_sets;  // by first rank
+  // Since format version 3: the last version of each earlier generation that this checkpoint descends from, with the id
+  // of its job. The oldest ones may be missing.
+  std::map<Version, std::uint64_t> ancestors;
 
   static CommitRecord decode_version_1(ByteView body);
+  static CommitRecord decode_version_2(ByteView body);
   void check_fields() const;
 
   int get_rank_count() const { return static_cast<int>(shards.size()); }
   // Whether both are revisions of one checkpoint.
   bool has_same_contents(const CommitRecord& other) const;
+  void inherit_ancestors(const CommitRecord& parent);
+  // Whether this checkpoint is `other` or continues it. Returns nothing if `other` precedes the recorded ancestors.
+  std::optional<bool> is_descendant_of(const CommitRecord& other) const;
   // The fragments that cover the shard of `rank`, in ascending order.
   std::vector<FileId> list_fragments(int rank) const;
   // Returns nothing unless `name` is that of a shard or fragment of this revision.
@@ -65,7 +72,7 @@ struct CommitRecord {
   ShardDigest get_digest(const FileId& file) const;
 
   LIBRA_FIELDS(series, version, job_id, step, block_size, mapping_rank_counts, shards, unix_time_s, command, revision,
-               fragment_sets)
+               fragment_sets, ancestors)
 };
 
 // The versions above `base` and below `horizon` were never confirmed, and their shards may have been deleted.
@@ -106,11 +113,14 @@ struct AttemptRecord {
   Version finished_version = 0;     // the last checkpoint of a job that has ended with status 0
   RollbackHistory rollbacks;
   std::string sealed_archive;  // the --archive-dir that this attempt may have sealed
+  // Since format version 3: the sealed archives that were missing when a job continued the series without them.
+  std::set<std::string> missing_archives;
 
   static AttemptRecord decode_version_1(ByteView body);
+  static AttemptRecord decode_version_2(ByteView body);
   void check_fields() const;
   LIBRA_FIELDS(series, generation, job_id, void_range, discarded_series, pending_discards, may_have_confirmed,
-               finished_version, rollbacks, sealed_archive)
+               finished_version, rollbacks, sealed_archive, missing_archives)
 };
 
 // Each also checks that the record belongs in the directory that holds it.

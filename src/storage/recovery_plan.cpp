@@ -25,7 +25,12 @@ void select_archives_to_unseal(const Survey& survey, const NodeOptions& options,
         plan.required_archives.insert(directory);
     }
   }
-  if (survey.archive.series.contains(attempt.series)) plan.unsurveyed_archives.erase(options.archive_directory);
+  if (survey.archive.series.contains(attempt.series)) {
+    plan.unsurveyed_archives.erase(options.archive_directory);
+    attempt.missing_archives.erase(options.archive_directory);
+  }
+  // One that hangs would block the copies to a named archive.
+  if (options.archive_directory.empty()) plan.archives_to_retry = attempt.missing_archives;
   for (const auto& [id, series] : survey.archive.series) {
     if (id == attempt.series || attempt.pending_discards.contains(id) || attempt.discarded_series.contains(id))
       plan.archives_to_unseal.insert(options.archive_directory);
@@ -45,6 +50,24 @@ std::set<Version> list_surplus_versions(const Survey& survey, const RecoveryPlan
   std::erase_if(versions, [&](Version version) { return !local->second.commits.contains(version); });
   if (versions.size() < 2) return {};
   std::erase_if(versions, [&](Version version) { return !archived->second.commits.contains(version); });
+  return versions;
+}
+
+// The newest of the other kept checkpoints stays, so that a rollback can be undone in any case.
+std::set<Version> list_evictable_versions(const Survey& survey, const RecoveryPlan& plan) {
+  if (!plan.checkpoint) return {};
+  std::set<Version> versions = plan.list_kept_versions();
+  std::erase_if(versions, [&](Version version) {
+    return version == plan.checkpoint->version || !survey.inventory.has_commit(plan.attempt.series, version);
+  });
+  if (!versions.empty()) versions.erase(std::prev(versions.end()));
+  return versions;
+}
+
+std::set<Version> list_purged_versions(const Survey& survey, SeriesId id) {
+  if (!survey.archive.series.contains(id)) return {};
+  std::set<Version> versions = survey.archive.series.at(id).incomplete_versions;
+  std::erase_if(versions, [&](Version version) { return survey.inventory.has_commit(id, version); });
   return versions;
 }
 
@@ -89,7 +112,11 @@ void RecoveryPlan::skip_unknown_generations() {
 }
 
 std::string RecoveryPlan::format_rollback_hint() const {
-  return older_versions.empty() ? "" : format_step_hint(series.commits.at(older_versions.front()));
+  for (const Version version : older_versions) {
+    if (!purged_versions.contains(version)) return format_step_hint(series.commits.at(version));
+  }
+  if (!checkpoint || rollback.step || !purged_versions.contains(checkpoint->version)) return "";
+  return "; --archive-dir has no complete checkpoint: restore its files, or pass --discard-checkpoints";
 }
 
 RecoveryPlan create_recovery_plan(const Survey& survey, const NodeOptions& options) {
@@ -109,6 +136,7 @@ RecoveryPlan create_recovery_plan(const Survey& survey, const NodeOptions& optio
   if (inventory.series.contains(plan.attempt.series)) plan.series = inventory.series.at(plan.attempt.series);
   if (is_new_job(survey, options)) check_has_one_branch(survey, plan, options);
   if (plan.rollback.step) plan.series.restore_given_up_commits(*plan.rollback.step);
+  plan.purged_versions = list_purged_versions(survey, plan.attempt.series);
   select_checkpoint(survey, options, plan);
   if (is_new_job(survey, options)) select_archives_to_unseal(survey, options, plan);
   // The epoch keeps generations distinct even if every disk of the previous attempt is gone.
@@ -118,6 +146,7 @@ RecoveryPlan create_recovery_plan(const Survey& survey, const NodeOptions& optio
   }
   plan.attempt.generation = static_cast<Generation>(generation);
   plan.surplus_versions = list_surplus_versions(survey, plan);
+  plan.evictable_versions = list_evictable_versions(survey, plan);
   return plan;
 }
 

@@ -18,6 +18,9 @@ struct RecoveryPlan {
   // there.
   std::set<std::string> unsurveyed_archives;
   std::set<std::string> required_archives;  // those of them whose absence refuses the resume
+  std::set<std::string> archives_to_retry;  // those of attempt.missing_archives that this job looks for
+  std::set<Version> purged_versions;        // only the archive has them, and it lacks shards
+  std::set<Version> evictable_versions;     // kept in D only while the next save has enough space
   std::set<Version> surplus_versions;       // given up, and kept in the archive alone
   // The refusal that applies if D has too few shards to show that the archive's copy of `checkpoint` is the last.
   Outcome unsealed_archive_refusal;

@@ -109,6 +109,7 @@ void RecoveryProtocol::inspect_next_archive(std::set<std::string> directories) {
   const auto handle_result = [this, directory, directories](ArchiveInspection result) {
     merge(result.failure, capture_failure([&] { plan_.raise_generation(result.max_generation); }));
     if (!result.failure) plan_.archives_to_unseal.insert(directory);
+    if (result.failure && result.failure->is_damage) plan_.attempt.missing_archives.insert(directory);
     if (!result.failure ||
         tolerate_archive_failure(directory, *result.failure, plan_.rollback.is_set(), kStaleSealText))
       inspect_next_archive(directories);
@@ -270,7 +271,7 @@ void RecoveryProtocol::write_commit_record(Outcome rebuild_failure) {
 }
 
 void RecoveryProtocol::remove_next_seal() {
-  if (plan_.archives_to_unseal.empty()) return write_decision();
+  if (plan_.archives_to_unseal.empty()) return retry_next_missing_archive();
   // The named archive comes first, since another path may lead to it too.
   const std::string directory = plan_.archives_to_unseal.contains(options_.archive_directory)
                                     ? options_.archive_directory
@@ -297,6 +298,23 @@ void RecoveryProtocol::remove_next_seal() {
       reduce_outcome);
 }
 
+// An archive that stalls or fails is not tried again, since it would delay every resume.
+void RecoveryProtocol::retry_next_missing_archive() {
+  if (plan_.archives_to_retry.empty()) return write_decision();
+  const std::string directory = plan_.archives_to_retry.extract(plan_.archives_to_retry.begin()).value();
+  const auto reduce_outcome = [this, directory](Outcome local_failure) {
+    context_.reducer.start_round(std::move(local_failure), [this, directory](const Outcome& failure) {
+      const bool is_missing = failure && failure->is_damage;
+      if (!is_missing) plan_.attempt.missing_archives.erase(directory);
+      if (failure && !is_missing) tolerate_archive_failure(directory, *failure, true, kStaleSealText);
+      retry_next_missing_archive();
+    });
+  };
+  if (options_.node_index != 0) return reduce_outcome(std::nullopt);
+  context_.run_archive_task(
+      directory, [attempt = plan_.attempt](ArchiveStore& store) { store.remove_stale_seal(attempt); }, reduce_outcome);
+}
+
 void RecoveryProtocol::write_decision() {
   Outcome failure = context_.run_locally([this] { context_.store.write_attempt_record(plan_.create_decision()); });
   context_.reducer.start_round(std::move(failure), [this](const Outcome& result) { finish_recovery(result); });
@@ -309,8 +327,10 @@ void RecoveryProtocol::finish_recovery(const Outcome& failure) {
   context_.server.clear();
   context_.checkpoint = plan_.checkpoint;
   context_.previous_checkpoint = plan_.previous_checkpoint;
+  context_.evictable_versions = plan_.evictable_versions;
   context_.writer.enable_shard_caching();
   if (plan_.checkpoint) context_.store.get_memory().confirmed_version = plan_.checkpoint->version;
+  if (plan_.checkpoint && plan_.rollback.is_set()) context_.store.mark_rollback(plan_.checkpoint->version);
   handler_({.unprotected_nodes = unprotected_nodes_, .warnings = warnings_});
   context_.store.remove_obsolete_files(get_horizon(), plan_.list_kept_versions());
   context_.store.remove_series(plan_.obsolete_series);

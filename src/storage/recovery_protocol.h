@@ -75,6 +75,7 @@ class RecoveryProtocol {
   void remove_next_seal();
   bool tolerate_archive_failure(const std::string& directory, const Failure& failure, bool is_allowed,
                                 const char* consequence);
+  void retry_next_missing_archive();
   void write_decision();
   void finish_recovery(const Outcome& failure);
   void handle_rebuild_failure(const Failure& failure);

@@ -23,7 +23,19 @@ void merge(RevocationReport& report, RevocationReport other) {
 }
 
 void SaveProtocol::start(std::vector<RankShard> shards, VerdictHandler handler) {
+  if (context_.evictable_versions.empty()) return store_shards(std::move(shards), std::move(handler));
+  store_shards(shards, [this, shards, handler = std::move(handler)](const SaveVerdict& verdict) {
+    const bool lacks_space = verdict.failure && verdict.failure->error_class == ErrorClass::kNoSpace &&
+                             !verdict.failure->disk_errors.empty();
+    if (!lacks_space || verdict.may_be_committed) return handler(verdict);
+    context_.store.evict_checkpoints(std::exchange(context_.evictable_versions, {}));
+    context_.reducer.start_round(Outcome(), [this, shards, handler](const Outcome&) { store_shards(shards, handler); });
+  });
+}
+
+void SaveProtocol::store_shards(std::vector<RankShard> shards, VerdictHandler handler) {
   handler_ = std::move(handler);
+  if (needs_void_range_) void_save();
   ++sequence_;
   SaveVote vote;
   ShardBatch batch{get_version(), options_.block_size, true};
@@ -71,6 +83,7 @@ CommitRecord SaveProtocol::create_commit_record(const StoreReport& report) const
                       .fragment_sets = report.files.fragment_sets};
   record.mapping_rank_counts =
       context_.checkpoint ? context_.checkpoint->mapping_rank_counts : list_rank_counts(options_.placement);
+  if (context_.checkpoint) record.inherit_ancestors(*context_.checkpoint);
   for (const auto& [rank, digest] : report.files.digests) record.shards.push_back(digest);
   return record;
 }
@@ -83,6 +96,8 @@ void SaveProtocol::confirm_save() {
   if (context_.previous_checkpoint) earlier_checkpoints.push_back(*context_.previous_checkpoint);
   context_.previous_checkpoint = select_previous_checkpoint(record_.step, earlier_checkpoints);
   context_.checkpoint = std::move(record_);
+  context_.evictable_versions.clear();
+  needs_void_range_ = false;
   context_.tolerated_loss_count = options_.get_layout().get_loss_count();
   context_.store.get_memory().confirmed_version = version;
   context_.store.mark_confirmed(version);
@@ -93,8 +108,9 @@ void SaveProtocol::confirm_save() {
 // The range also covers a record that returns on an old disk, and a full disk has space for it once the shards are
 // gone. If a faulty disk keeps its record, the shards stay too, so that a restart which finds that record can use it.
 void SaveProtocol::revoke_commit(const Failure& failure) {
+  const bool has_void_range = void_save();  // first, or an interruption would leave what looks like a lost record
   const Outcome removal_failure = capture_failure([this] { context_.store.remove_commit_record(get_version()); });
-  const RevocationReport report{removal_failure.has_value(), void_save()};
+  const RevocationReport report{removal_failure.has_value(), has_void_range || void_save()};
   context_.reducer.start_round(report, [this, failure, report](const RevocationReport& result) {
     if (!result.may_have_commit_record) {
       context_.store.remove_checkpoint(get_version());
@@ -106,7 +122,9 @@ void SaveProtocol::revoke_commit(const Failure& failure) {
 }
 
 bool SaveProtocol::void_save() {
-  return !capture_failure([this] { context_.store.write_void_range({get_confirmed_version(), get_version() + 1}); });
+  const VoidRange range{get_confirmed_version(), get_version() + 1};
+  needs_void_range_ = capture_failure([&] { context_.store.write_void_range(range); }).has_value();
+  return !needs_void_range_;
 }
 
 void SaveProtocol::abort_save(const SaveVerdict& verdict) {

@@ -4,7 +4,10 @@
 //   2. Commit: if the save is valid, each node makes the commit record durable. The result confirms the save.
 //   3. Revoke, only if round 2 failed on some node: each node removes its commit record and voids the version.
 //
-// Invariants: a commit record exists only while all its shards and fragments do; an earlier checkpoint is deleted only
+// After a rollback D may hold more than two checkpoints. A save that lacks space then evicts the excess and is
+// repeated.
+//
+// Invariants: a commit record exists only while all its shards and fragments do; any other checkpoint is deleted only
 // after a later one is confirmed. Cost per node: writes of its ranks' state and of as many fragments as it sends, and
 // about 30 bytes per rank and 100 per node on each tree edge.
 #pragma once
@@ -56,6 +59,7 @@ class SaveProtocol {
   const SaveVote& get_vote() const { return vote_; }
 
  private:
+  void store_shards(std::vector<RankShard> shards, VerdictHandler handler);
   void commit_shards(const StoreReport& report);
   CommitRecord create_commit_record(const StoreReport& report) const;
   void write_commit_record();
@@ -69,6 +73,7 @@ class SaveProtocol {
   ProtocolContext& context_;
   const NodeOptions& options_;
   std::uint32_t sequence_ = 0;
+  bool needs_void_range_ = false;  // this node could not record the last revocation
   VerdictHandler handler_;
   CommitRecord record_;
   SaveVote vote_;

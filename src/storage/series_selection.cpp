@@ -25,11 +25,19 @@ std::string describe_location(const SeriesInventory& series, const NodeOptions& 
 
 // Whether the job that saved `checkpoint` in one directory was unknown to the jobs that continued in the `other`.
 bool is_on_other_branch(const CommitRecord& checkpoint, const SeriesInventory& other, const CommitRecord& last) {
-  if (other.job_ids.contains(checkpoint.job_id)) return false;
+  if (other.job_ids.contains(checkpoint.job_id) || last.is_descendant_of(checkpoint).value_or(false)) return false;
   if (checkpoint.unix_time_s && last.unix_time_s && checkpoint.unix_time_s > last.unix_time_s) return true;
   return std::ranges::any_of(other.list_valid_versions(), [&](Version version) {
     return get_generation(version) == get_generation(checkpoint.version);
   });
+}
+
+// The last save in D may be one that was interrupted, which no job has to continue.
+Version find_last_confirmed_version(const SeriesInventory& local) {
+  for (const Version version : local.list_valid_versions()) {
+    if (local.confirmed_versions.contains(version) || version == local.finished_version) return version;
+  }
+  return 0;
 }
 
 SeriesId select_series_to_resume(const Survey& survey, const Inventory& inventory, const std::set<SeriesId>& candidates,
@@ -147,13 +155,22 @@ void check_has_one_branch(const Survey& survey, const RecoveryPlan& plan, const 
   const auto archived = survey.archive.series.find(plan.attempt.series);
   const Version last_version = plan.series.get_last_version();
   if (local == survey.inventory.series.end() || archived == survey.archive.series.end() || last_version == 0) return;
-  const auto has_other_branch = [&](const SeriesInventory& series, const SeriesInventory& other) {
-    const Version version = series.get_last_version();
-    return version != 0 && version != last_version && !plan.series.rollbacks.contains(version) &&
-           other.commits.contains(last_version) &&
-           is_on_other_branch(series.commits.at(version), other, other.commits.at(last_version));
+  const auto is_at_risk = [&](Version version) {
+    return version != 0 && version != last_version && !plan.series.rollbacks.contains(version);
   };
-  if (!has_other_branch(local->second, archived->second) && !has_other_branch(archived->second, local->second)) return;
+  const auto has_other_branch = [&](const SeriesInventory& series, Version confirmed_version,
+                                    const SeriesInventory& other) {
+    if (!other.commits.contains(last_version)) return false;
+    const CommitRecord& last = other.commits.at(last_version);
+    const Version version = series.get_last_version();
+    if (is_at_risk(version) && is_on_other_branch(series.commits.at(version), other, last)) return true;
+    const bool is_being_given_up = plan.rollback.is_set() && confirmed_version > last_version;
+    return version != last_version && is_at_risk(confirmed_version) && !is_being_given_up &&
+           !last.is_descendant_of(series.commits.at(confirmed_version)).value_or(true);
+  };
+  if (!has_other_branch(local->second, find_last_confirmed_version(local->second), archived->second) &&
+      !has_other_branch(archived->second, archived->second.get_last_version(), local->second))
+    return;
   throw_error(ErrorClass::kIo,
               "cannot resume: conflicting job ids: different jobs have continued to {} and to {}; pass an empty "
               "--archive-dir instead of {} or an empty --checkpoint-dir instead of {}",

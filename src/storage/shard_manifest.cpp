@@ -82,6 +82,8 @@ std::vector<FileRange> FileEntry::list_data_ranges() const {
   return ranges;
 }
 
+ShardManifest ShardManifest::decode_version_2(ByteView body) { return decode<ShardManifest>(body); }
+
 ShardManifest ShardManifest::decode_version_1(ByteView body) {
   auto original = decode<Version1Manifest>(body);
   ShardManifest manifest{original.rank, original.step, std::move(original.regions)};

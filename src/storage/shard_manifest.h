@@ -71,6 +71,7 @@ struct ShardManifest {
   std::optional<FileTime> directory_time;  // the modification time of the rank's directory
 
   static ShardManifest decode_version_1(ByteView body);
+  static ShardManifest decode_version_2(ByteView body);
   // The bytes that follow the manifest.
   std::uint64_t compute_data_size() const;
   // The parent of each valid entry is a directory entry, so no path leads through a link.

@@ -43,7 +43,11 @@ CheckpointDirectory::CheckpointDirectory(const std::string& directory) {
                 directory);
   }
   for (const std::string& node_directory : node_directories_) inventory_.scan_node_directory(disk_, node_directory);
-  for (const storage::SeriesId id : inventory_.list_discarded_series()) inventory_.series.erase(id);
+  const std::set<storage::SeriesId> discarded_ids = inventory_.list_discarded_series();
+  const std::set<storage::SeriesId> restored_ids = inventory_.list_restored_series(discarded_ids);
+  for (const storage::SeriesId id : discarded_ids) {
+    if (!restored_ids.contains(id)) inventory_.series.erase(id);
+  }
   std::erase_if(inventory_.series, [](const auto& entry) { return !entry.second.has_checkpoint(); });
 }
 

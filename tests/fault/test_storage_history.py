@@ -46,6 +46,17 @@ def test_a_damaged_record_of_a_rollback_does_not_revive_the_given_up_checkpoint(
     assert client.list_checkpoints().exit_status == 0
 
 
+@pytest.mark.parametrize("keeps_directory", [True, False])
+def test_a_deleted_record_of_a_rollback_does_not_revive_the_given_up_checkpoint(client, keeps_directory):
+    client.collect_results("save=1 save=2")
+    client.collect_results("restore", "--resume-from", 1)
+    (path,) = client.find_files(0, "attempt-2/record")
+    path.unlink() if keeps_directory else shutil.rmtree(path.parent)
+    assert "pass --resume-from 2 or --resume-from 1" in client.get_refusal("--resume")
+    for options in (["--resume-from", 2], ["--resume"]):
+        assert client.collect_results("restore", *options) == ["restore 2 intact"]
+
+
 @pytest.mark.parametrize(("node_count", "script"), [(2, "restore"), (1, "save=2")], ids=["other_copy", "later_save"])
 def test_a_damaged_attempt_record_that_hides_no_rollback_is_ignored(client, node_count, script):
     client = replace(client, rank_count=node_count, node_count=node_count)

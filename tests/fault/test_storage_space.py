@@ -1,5 +1,6 @@
 """The checkpoint directory and the archive need no more space than the manual says, and a full one blocks no resume."""
 
+import errno
 import os
 import shlex
 import shutil
@@ -108,3 +109,39 @@ def test_going_back_to_an_archived_step_keeps_two_checkpoints(client, archive):
     client.collect_results("restore", "--resume-from", 1, *archive.options)
     assert [path.name for path in client.find_files(0, "checkpoint-*")] == ["checkpoint-1-1", "checkpoint-2-1"]
     assert client.collect_results("restore", "--resume-from", 3, *archive.options) == ["restore 3 intact"]
+
+
+@pytest.mark.parametrize("node_count", [1, 2])
+def test_going_back_to_an_old_archive_needs_space_for_three_checkpoints(client, archive, node_count):
+    client = replace(client, rank_count=node_count, node_count=node_count, byte_count=2 << 20)
+    options = ("--checkpoint-redundancy", 0)  # The size of a fragment depends on its compression.
+    result = run_on_file_system(
+        client,
+        "-Urm",
+        ["-t", "tmpfs", "-o", f"size={7 * node_count}m", "tmpfs"],
+        client.create_command("save=1", *archive.options, *options),
+        client.create_command("save=2 save=3", "--resume", *options),
+        client.create_command("restore", "--resume-from", 1, *archive.options, *options),
+        f"test $(ls -d {client.directory}/node-0/job-*/checkpoint-* | wc -l) = 3",
+        client.create_command("save=4", "--resume", *options),
+        client.create_command("restore", "--resume", *options),
+    )
+    assert client.get_results(result)[3:] == ["restore 1 intact", "save 4 ok", "restore 4 intact"]
+
+
+def test_a_save_that_evicts_and_still_fails_keeps_the_newest_given_up_checkpoint(client, archive):
+    client.collect_results("save=1", *archive.options)
+    client.collect_results("save=2 save=3", "--resume")
+    client.collect_results("restore", "--resume-from", 1, *archive.options)
+    archive.faults.fail_calls("open_new", f"{client.directory.name}/*/rank-0.tmp", errno.ENOSPC)
+    assert "No space left" in client.collect_results("save=4", "--resume")[0]
+    assert client.collect_results("restore", "--resume-from", 3) == ["restore 3 intact"]
+
+
+def test_series_without_a_commit_record_is_deleted_from_the_archive(client, archive):
+    start_blocked_copy(client, archive, "save=1").kill_processes()
+    archive.faults.clear_rules()
+    shutil.rmtree(client.directory)
+    (series_path,) = archive.directory.glob("archive/job-*")
+    client.collect_results("save=2", *archive.options)
+    assert (series_path.exists(), archive.is_sealed()) == (False, True)

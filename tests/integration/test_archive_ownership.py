@@ -179,3 +179,83 @@ def test_last_copy_fills_an_archive_that_was_moved_away(client, archive, tmp_pat
 def test_archive_is_refused_as_a_checkpoint_directory(client, archive):
     client.collect_results("save=1", *archive.options)
     assert "is an archive" in replace(client, directory=archive.directory).get_refusal("--resume-or-start")
+
+
+@pytest.mark.parametrize("scripts", [["restore save=2"], ["restore"], ["restore save=2", "restore save=3"]])
+@pytest.mark.parametrize("is_archive", [False, True])
+def test_backup_that_is_copied_over_its_discard_is_not_deleted(client, archive, tmp_path, scripts, is_archive):
+    directory, options = (archive.directory, archive.options) if is_archive else (client.directory, ())
+    client.collect_results("save=1", *options)
+    shutil.copytree(directory, tmp_path / "backup")
+    for script in scripts:
+        client.collect_results(script, "--discard-checkpoints", *options)
+    shutil.copytree(tmp_path / "backup", directory, dirs_exist_ok=True)
+    for option in ("--resume", "--resume-or-start"):
+        assert "conflicting job ids" in client.get_refusal(option, *options)
+    assert "already holds a checkpoint" in client.get_refusal(*options)
+    assert 1 in replace(client, directory=directory).list_kept_steps()
+    client.collect_results("restore save=9", "--discard-checkpoints", *options)
+    assert client.collect_results("restore", "--resume", *options) == ["restore 9 intact"]
+    assert len({path.name for path in directory.glob("*/job-*")}) == 1
+    assert len({path.name for path in directory.glob("*/removed-*")}) == 1
+
+
+def test_remains_of_a_discard_on_an_old_disk_are_deleted(client, tmp_path):
+    client.collect_results("save=1")
+    shutil.copytree(client.directory / "node-1", tmp_path / "old")
+    client.collect_results("restore save=2", "--discard-checkpoints")
+    client.erase_disks(1)
+    (tmp_path / "old").rename(client.directory / "node-1")
+    assert client.collect_results("restore", "--resume") == ["restore 2 intact"]
+    assert len(list(client.directory.glob("node-1/job-*"))) == 1
+
+
+def test_branch_with_an_earlier_save_is_not_deleted(client, other_client, archive):
+    client.collect_results("save=1")
+    shutil.copytree(client.directory, other_client.directory)
+    client.collect_results("restore save=9", "--resume")
+    for step in (2, 3, 4):
+        other_client.collect_results(f"restore save={step}", "--resume", *archive.options)
+    assert "different jobs have continued to step 9" in client.get_refusal("--resume", *archive.options)
+    assert client.collect_results("restore", "--resume") == ["restore 9 intact"]
+
+
+def test_branch_from_a_backup_of_a_running_job_does_not_delete_its_later_save(client, other_client, archive):
+    job = client.start_script("save=1 gate=1 save=9")
+    job.wait_for_output("save 1 ok", client.rank_count)
+    shutil.copytree(client.directory, other_client.directory, ignore=shutil.ignore_patterns("lock-*", "probe", "vote*"))
+    client.open_gate(1)
+    client.get_results(job.wait())
+    other_client.collect_results("restore save=2", "--resume")
+    other_client.collect_results("restore save=3", "--resume", *archive.options)
+    assert "different jobs have continued to step 9" in client.get_refusal("--resume", *archive.options)
+
+
+def test_old_directory_with_an_ancestor_of_the_archive_resumes(client, other_client, archive):
+    client.collect_results("save=1 save=2", *archive.options)
+    for step in (3, 4, 5):
+        other_client.collect_results(f"restore save={step}", "--resume", *archive.options)
+    assert client.collect_results("restore", "--resume", *archive.options) == ["restore 5 intact"]
+
+
+def test_archive_that_is_mounted_again_loses_its_stale_seal(client, archive, tmp_path):
+    client.collect_results("save=1", *archive.options)
+    archive.directory.rename(tmp_path / "unmounted")
+    client.collect_results("restore save=2", "--allow-older-checkpoint")
+    assert "warning" not in client.run_script("restore save=3", "--resume").stderr
+    (tmp_path / "unmounted").rename(archive.directory)
+    assert client.collect_results("restore", "--resume") == ["restore 3 intact"]
+    shutil.rmtree(client.directory)
+    assert "is not sealed" in client.get_refusal("--resume", *archive.options)
+
+
+@pytest.mark.parametrize("patterns", [["rank-1"], ["rank-*", "seal-*"]], ids=["sealed", "unsealed"])
+def test_refusal_of_a_purged_archive_names_no_purged_step(client, archive, patterns):
+    client.collect_results("save=1", *archive.options)
+    client.collect_results("restore save=2", "--resume", *archive.options)
+    shutil.rmtree(client.directory)
+    for pattern in patterns:
+        for path in archive.directory.glob(f"archive/*/*/{pattern}"):
+            path.unlink()
+    refusal = client.get_refusal("--resume", *archive.options)
+    assert "has no complete checkpoint" in refusal and "to go back" not in refusal

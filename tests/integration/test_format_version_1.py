@@ -76,3 +76,27 @@ def test_resume_or_start_says_what_the_checkpoint_does_not_record(client):
     assert client.get_results(result) == ["restore 42 intact"]
     assert "resuming from step 42; this checkpoint does not record its time, its job's command or" in result.stderr
     assert "a job that has finished" in client.get_refusal("--resume-or-start", script="files restore")
+
+
+def remove_commit_records(client, keeps_second_checkpoint):
+    for path in client.directory.glob("node-*/job-*/checkpoint-*/commit"):
+        path.unlink()
+    for path in [] if keeps_second_checkpoint else client.directory.glob("node-*/job-*/checkpoint-1-2"):
+        shutil.rmtree(path)
+
+
+@pytest.mark.parametrize("options", [[], ["--resume-or-start"]])
+@pytest.mark.parametrize("name", ["commit", "rank-0"])
+def test_starts_after_an_interrupted_first_save(client, name, options):
+    (path,) = client.find_files(0, f"checkpoint-1-1/{name}")
+    path.rename(path.parents[1] / "attempt-1" / f"{name}.tmp")
+    remove_commit_records(client, keeps_second_checkpoint=False)
+    assert "holds no checkpoint" in client.get_refusal("--resume")
+    assert client.collect_results("restore", *options) == ["restore none"]
+
+
+@pytest.mark.parametrize(("name", "keeps_second_checkpoint"), [("commit", True), ("rank-0", False)])
+def test_an_interrupted_second_save_does_not_hide_lost_commit_records(client, name, keeps_second_checkpoint):
+    (client.find_files(0, "attempt-1")[0] / f"{name}.tmp").touch()
+    remove_commit_records(client, keeps_second_checkpoint)
+    assert "holds an incomplete checkpoint" in client.get_refusal("--resume-or-start")

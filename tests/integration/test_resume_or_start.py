@@ -49,6 +49,13 @@ def test_an_unfinished_job_resumes_with_its_step_and_time(client, run_program):
     assert start_time <= datetime.fromisoformat(f"{match[1]}+00:00") <= end_time
 
 
+def test_a_script_with_a_working_directory_per_submission_resumes(run_program, tmp_path):
+    for name in ("a", "b"):
+        (tmp_path / name / "namelist").write_text(f"job_name = {name}")
+    run_program(f"{tmp_path}/a/model save=7", "a")
+    assert run_program(f"{tmp_path}/a/model save=7", "b").stdout.count("restore 7 intact") == 2
+
+
 @pytest.mark.parametrize("lost_nodes", [[], [0], [1]])
 def test_a_finished_job_is_refused(client, run_program, lost_nodes):
     client.open_gate(1)
@@ -86,14 +93,15 @@ def test_another_command_is_refused(run_program, tmp_path, command, directory):
 
 
 @pytest.mark.parametrize(("call", "name"), [("fsync", "rank-4.tmp"), ("rename", "rank-4"), ("write", "fragment-*")])
-def test_an_interrupted_first_save_is_no_checkpoint(client, disk_faults, call, name):
+@pytest.mark.parametrize("options", [[], ["--resume-or-start"]], ids=["fresh", "resume_or_start"])
+def test_an_interrupted_first_save_is_no_checkpoint(client, disk_faults, call, name, options):
     disk_faults.hang_calls(call, f"checkpoints/node-2/*/{name}")
-    job = client.start_script("restore save=1", "--resume-or-start")
+    job = client.start_script("restore save=1", *options)
     disk_faults.wait_for_injection()
     wait_until(lambda: list(client.directory.glob("*/*/checkpoint-*/*")), "a file of the save")
     job.kill_processes()
     disk_faults.clear_rules()
-    assert client.collect_results("restore save=1", "--resume-or-start") == ["restore none", "save 1 ok"]
+    assert client.collect_results("restore save=1", *options) == ["restore none", "save 1 ok"]
 
 
 def test_an_empty_save_gets_one_warning(runner, tmp_path):

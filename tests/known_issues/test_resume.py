@@ -1,13 +1,9 @@
 """Open bugs in the choice between a resume, a start and a refusal."""
 
-import shutil
-from dataclasses import replace
-
 import pytest
 
 from support.join_job import JoinJob
 from support.known_issues import require_setup
-from support.paths import SOURCE_DIRECTORY
 
 
 @pytest.mark.xfail(
@@ -24,20 +20,6 @@ def test_resume_or_start_refuses_the_same_command_in_the_directory_of_another_ca
     assert "restore 7" not in runner.run_command(*command, cwd=tmp_path / "b").stdout
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="format version 1 does not record a save's confirmation")
-def test_resume_or_start_starts_after_an_interrupted_first_save_of_format_version_1(checkpoint_client):
-    """interrupted_first_save_of_previous_release_is_refused"""
-    with require_setup():
-        directory = checkpoint_client.directory
-        shutil.copytree(SOURCE_DIRECTORY / "tests" / "fixtures" / "checkpoint_format_1_three_nodes", directory)
-        for series_path in directory.glob("node-*/job-*"):
-            shutil.rmtree(series_path / "checkpoint-1-2")
-            (series_path / "checkpoint-1-1" / "commit").rename(series_path / "attempt-1" / "commit.tmp")
-        result = replace(checkpoint_client, rank_count=4).run_script("restore", "--resume-or-start")
-        assert result.exit_status == 0 or "holds an incomplete checkpoint" in result.stderr, result
-    assert result.stdout.count("restore none") == 4
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only nodes serve their checkpoint files")
 def test_a_resume_on_fewer_nodes_reads_the_disks_of_spares(checkpoint_client, runner, tmp_path, rendezvous, key_file):
     """resume_on_fewer_nodes_ignores_disks_of_spares"""
@@ -49,13 +31,3 @@ def test_a_resume_on_fewer_nodes_reads_the_disks_of_spares(checkpoint_client, ru
         result = hosts.jobs[0].wait()
         assert result.exit_status == 0 or "2 hosts hold its files, but spares serve none" in result.stderr, result
     assert result.stdout.count("restore 1 intact") == 2
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a deleted attempt record leaves no evidence")
-def test_a_deleted_record_of_a_rollback_does_not_revive_the_given_up_checkpoint(checkpoint_client):
-    with require_setup():
-        client = replace(checkpoint_client, rank_count=1, node_count=1, byte_count=1000)
-        client.collect_results("save=1 save=2")
-        client.collect_results("restore", "--resume-from", 1)
-        client.find_files(0, "attempt-2/record")[0].unlink()
-    assert "restore 2" not in client.run_script("restore", "--resume").stdout

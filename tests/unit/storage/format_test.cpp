@@ -31,7 +31,8 @@ CommitRecord create_example() {
           1'700'000'000,
           {"/bin/model", "-v"},
           2,
-          {{0, {2, 1, {28, 38}, {4}}}, {2, {1, 2, {48}, {5, 6, 7}}}}};
+          {{0, {2, 1, {28, 38}, {4}}}, {2, {1, 2, {48}, {5, 6, 7}}}},
+          {{compose_version(1, 4), 7}}};
 }
 template <>
 AttemptRecord create_example() {
@@ -88,9 +89,9 @@ TYPED_TEST(RecordTest, BoundsEveryLengthOfAMutatedBody) {
 
 TYPED_TEST(RecordTest, NamesAnUnknownFormatVersion) {
   Bytes bytes = encode_record(create_example<TypeParam>());
-  bytes[sizeof(Magic)] = std::byte{3};
+  bytes[sizeof(Magic)] = std::byte{4};
   EXPECT_THAT([&] { read_record<TypeParam>(*create_file(bytes)); },
-              throws_error(ErrorClass::kIo, "has format version 3"));
+              throws_error(ErrorClass::kIo, "has format version 4"));
 }
 
 TEST(ShardManifest, RejectsPathsOutsideTheDirectory) {

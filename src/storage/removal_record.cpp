@@ -1,0 +1,37 @@
+#include "storage/removal_record.h"
+
+#include <algorithm>
+
+#include "storage/failure.h"
+
+namespace libra::storage {
+
+std::set<SeriesId> read_removal_record(Disk& disk, const std::string& directory, SeriesId id) {
+  std::set<SeriesId> removed_ids;
+  capture_failure([&] {
+    const std::unique_ptr<ReadableFile> file = disk.open_file(join_path(directory, format_removal_name(id)));
+    Bytes contents(std::min<std::uint64_t>(file->get_byte_count(), kMaxRecordSize));
+    file->read_bytes(0, contents);
+    removed_ids = decode<std::set<SeriesId>>(contents);
+  });
+  return removed_ids;
+}
+
+void update_removal_record(Disk& disk, const std::string& directory, const AttemptRecord& attempt) {
+  if (attempt.discarded_series.empty()) return;
+  capture_failure([&] {
+    std::set<SeriesId> absent_ids = attempt.discarded_series;
+    for (const std::string& name : disk.list_directory(directory)) {
+      if (const std::optional<SeriesId> id = parse_series_name(name)) absent_ids.erase(*id);
+    }
+    std::set<SeriesId> removed_ids = read_removal_record(disk, directory, attempt.series);
+    if (std::ranges::includes(removed_ids, absent_ids)) return;
+    removed_ids.merge(absent_ids);
+    disk.sync_directory(directory);
+    disk.write_file(join_path(directory, format_removal_name(attempt.series)), encode(removed_ids),
+                    Durability::kDurable);
+    disk.sync_directory(directory);
+  });
+}
+
+}  // namespace libra::storage
