@@ -11,4 +11,4 @@ of the first disk, it named a checkpoint without a commit record, which counts a
 
 **Cost.** One more round per recovery; not timed.
 
-**Model.** Seed 18408 of the archive simulation was no bug: `--resume-from` named a step that an adopted save had displaced, and whose deletion was interrupted. The model now accepts that refusal's text too.
+**Model.** Seed 18408 of the archive simulation was no bug: `--resume-from` named a step that an adopted save had displaced, and whose deletion was interrupted. The model now accepts that refusal's text too; [the trace](changed-storage-tests.md) confirms it.

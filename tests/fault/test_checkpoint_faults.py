@@ -80,6 +80,7 @@ def test_names_the_damaged_file_of_a_single_node(client, name):
 
 
 def test_restore_detects_damage_after_the_start(client):
+    """test_a_shard_that_is_damaged_after_the_start_is_rebuilt covers a job that may restart."""
     job = client.start_script("save=1 pause@0 restore", "--max-restarts", 0)
     pid = wait_for_pause(job, 0)
     (path,) = client.find_files(0, "checkpoint-1-1/rank-0")

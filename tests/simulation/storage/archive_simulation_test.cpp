@@ -134,8 +134,25 @@ class ArchiveScenario final : private ArchiveExecutor {
         format_text("cannot resume: the checkpoint of step {} is missing", *options_.rollback.step));
     check_promise(refusal_text_.ends_with(kept_steps) || is_partly_deleted,
                   "a refusal that does not end with the steps{}: {}", kept_steps, refusal_text_);
+    check_adoption_is_recorded();
     has_saved_ = false;
     record_step(*allowed_steps_.rbegin());
+  }
+
+  // Only the decision to resume from the unconfirmed save allows the deletion, and the confirmed step must stay.
+  void check_adoption_is_recorded() {
+    Inventory inventory;
+    for (const std::string& name : disk_.list_directory(options_.directory))
+      inventory.scan_node_directory(disk_, join_path(options_.directory, name));
+    const auto has_adopted = [this](const auto& entry) {
+      const SeriesInventory& series = entry.second;
+      const std::vector<Version> versions = series.list_valid_versions();
+      return versions.size() >= 2 && series.void_range.base == versions[0] &&
+             series.commits.at(versions[0]).step == *allowed_steps_.rbegin() &&
+             series.commits.at(versions[1]).step == *steps_.rbegin();
+    };
+    check_promise(std::ranges::any_of(inventory.series, has_adopted), "a refusal without an adopted save: {}",
+                  refusal_text_);
   }
 
   void handle_recovery(int node_index, const std::optional<Refusal>& refusal) {
