@@ -9,6 +9,7 @@
 #include "base/clock.h"
 #include "base/codec.h"
 #include "base/placement.h"
+#include "base/resume_evidence.h"
 #include "process/environment.h"
 #include "storage/command.h"
 #include "storage/redundancy_layout.h"
@@ -30,6 +31,7 @@ struct Program {
 struct JobDescription {
   Placement placement;
   int spare_count = 0;
+  OmittedHosts omitted_hosts;
   std::vector<Program> programs;     // in rank order
   std::string checkpoint_directory;  // may be empty
   std::string archive_directory;     // may be empty
@@ -76,11 +78,11 @@ struct JobDescription {
     return "this job may have saved no checkpoint; to resume or else start afresh, run: " + resume_or_start_command;
   }
 
-  LIBRA_FIELDS(placement, spare_count, programs, checkpoint_directory, archive_directory, start_mode, rollback,
-               checkpoint_redundancy, max_restarts, should_restart_on_survivors, is_join_mode, storage_timeout_s,
-               command, argument_paths, failure_timeout_s, grace_period_s, join_timeout_s, restart_timeout_s,
-               is_strict_send, network_mode, resume_command, resume_or_start_command, original_command, binding,
-               should_print_bindings, should_print_report, report_path, input_copy)
+  LIBRA_FIELDS(placement, spare_count, omitted_hosts, programs, checkpoint_directory, archive_directory, start_mode,
+               rollback, checkpoint_redundancy, max_restarts, should_restart_on_survivors, is_join_mode,
+               storage_timeout_s, command, argument_paths, failure_timeout_s, grace_period_s, join_timeout_s,
+               restart_timeout_s, is_strict_send, network_mode, resume_command, resume_or_start_command,
+               original_command, binding, should_print_bindings, should_print_report, report_path, input_copy)
 };
 
 inline Duration convert_to_duration(double seconds) {

@@ -83,8 +83,9 @@ JobOptions create_membership_options(const JobDescription& job, const AgentOptio
   options.can_join_next_job = job.is_join_mode && may_resume && !job.rollback.is_set();
   if (may_resume || job.start_mode == StartMode::kDiscard) {
     storage::PosixDisk disk;
-    options.stored_checkpoints = storage::scan_host_directory(disk, job.checkpoint_directory, agent.slot,
-                                                              job.placement.get_node_count(), job.get_slot_count());
+    options.stored_checkpoints =
+        storage::scan_host_directory(disk, job.checkpoint_directory, agent.slot, job.placement.get_node_count(),
+                                     job.get_slot_count(), job.omitted_hosts);
     if (!may_resume) options.stored_checkpoints = storage::convert_to_pending_discards(*options.stored_checkpoints);
   }
   if (job.is_join_mode && !job.checkpoint_directory.empty())

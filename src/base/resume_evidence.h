@@ -38,20 +38,29 @@ inline void merge(SeriesSummary& summary, const SeriesSummary& other) {
   summary.max_generation = std::max(summary.max_generation, other.max_generation);
 }
 
+// The hosts that the launcher has left out of the job, since its allocation has lost them.
+struct OmittedHosts {
+  int host_count = 0;
+  int node_count = 0;  // by which the job has fewer nodes therefore
+
+  LIBRA_FIELDS(host_count, node_count)
+};
+
 struct ResumeEvidence {
   std::uint64_t series = 0;  // 0 if no host has one
   SeriesSummary summary;
   std::set<std::uint64_t> discarded_series;
   std::optional<int> discarding_slot;  // of a spare that has discarded `series` in a job that the nodes do not know
   std::vector<int> unknown_slots;      // of the hosts with private disks that are absent or cannot read them
+  bool has_omitted_hosts = false;      // whose slots follow those of the job
   int last_attempt_host_count = 0;     // of the hosts that have summary.max_generation
   bool has_all_last_nodes = false;     // whether those are as many as the job has nodes
   int holder_count = 0;                // of the hosts whose private disks have summary.last_version
   std::set<std::uint64_t> pending_discards;  // those of all hosts
 
   bool operator==(const ResumeEvidence& other) const = default;
-  LIBRA_FIELDS(series, summary, discarded_series, discarding_slot, unknown_slots, last_attempt_host_count,
-               has_all_last_nodes, holder_count, pending_discards)
+  LIBRA_FIELDS(series, summary, discarded_series, discarding_slot, unknown_slots, has_omitted_hosts,
+               last_attempt_host_count, has_all_last_nodes, holder_count, pending_discards)
 };
 
 // One series on the disk of one host.
@@ -59,8 +68,9 @@ struct StoredSeries {
   SeriesSummary summary;
   std::uint64_t newest_version = 0;  // of any checkpoint directory, also a void or uncommitted one
   int node_index = -1;               // of the node directory that holds it
+  int last_attempt_node_count = 0;   // of summary.max_generation, if one of its saves shows that
 
-  LIBRA_FIELDS(summary, newest_version, node_index)
+  LIBRA_FIELDS(summary, newest_version, node_index, last_attempt_node_count)
 };
 
 // What one host finds in --checkpoint-dir before it joins.
@@ -71,8 +81,9 @@ struct StoredCheckpoints {
   std::set<std::uint64_t> pending_discards;
   bool is_shared = false;  // with the other hosts
   bool is_unreadable = false;
+  OmittedHosts omitted_hosts;  // the same on every host
 
-  LIBRA_FIELDS(series, discarded_series, pending_discards, is_shared, is_unreadable)
+  LIBRA_FIELDS(series, discarded_series, pending_discards, is_shared, is_unreadable, omitted_hosts)
 };
 
 }  // namespace libra

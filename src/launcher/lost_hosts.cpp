@@ -20,6 +20,7 @@ void place_on_fewer_nodes(JobDescription& job, int node_count, const std::string
   }
   if (rank_count > node_count * kMaxLocalRankCount)
     throw_error(ErrorClass::kArgument, "{}, and -n={} exceeds the limit of the remaining nodes", finding, rank_count);
+  job.omitted_hosts.node_count += job.placement.get_node_count() - node_count;
   job.placement = Placement::create_even(rank_count, node_count);
 }
 
@@ -53,6 +54,7 @@ bool replace_lost_hosts(JobPlan& plan, const std::vector<Host>& remaining_hosts)
                                     : void(lost_names += (lost_names.empty() ? "" : ",") + name);
   }
   if (lost_names.empty() || remaining_hosts.empty()) return false;
+  plan.job.omitted_hosts.host_count += static_cast<int>(plan.host_names.size() - names.size());
   names.insert(names.end(), remaining_names.begin(), remaining_names.end());
   names.resize(std::min(names.size(), plan.host_names.size()));
   plan.host_names = std::move(names);

@@ -70,6 +70,17 @@ std::vector<int> list_unknown_slots(const std::vector<Candidate>& candidates, in
   return slots;
 }
 
+// The last attempt has had the nodes that the command asks for, unless it has already continued without omitted hosts.
+int estimate_last_node_count(const std::vector<Candidate>& candidates, const ResumeEvidence& evidence, int node_count) {
+  if (!evidence.has_omitted_hosts) return node_count;
+  for (const Candidate& candidate : candidates) {
+    const StoredSeries stored = get_series(candidate, evidence.series);
+    if (stored.summary.max_generation == evidence.summary.max_generation && stored.last_attempt_node_count > 0)
+      return stored.last_attempt_node_count;
+  }
+  return node_count + candidates.front().stored_checkpoints.omitted_hosts.node_count;
+}
+
 ResumeEvidence collect_evidence(std::vector<Candidate>& candidates, int node_count, int slot_count) {
   ResumeEvidence evidence{.discarded_series = remove_discarded_series(candidates, node_count)};
   evidence.series = find_common_series(candidates, node_count);
@@ -82,15 +93,18 @@ ResumeEvidence collect_evidence(std::vector<Candidate>& candidates, int node_cou
     evidence.pending_discards.insert(pending_discards.begin(), pending_discards.end());
     unreadable_count += candidate.stored_checkpoints.is_unreadable ? 1 : 0;
   }
+  const OmittedHosts omitted_hosts = candidates.front().stored_checkpoints.omitted_hosts;
+  evidence.has_omitted_hosts = omitted_hosts.host_count > 0;
   // Empty disks on the hosts of the nodes are a first start, which needs no spare.
   if (evidence.series != 0 || unreadable_count >= node_count)
-    evidence.unknown_slots = list_unknown_slots(candidates, slot_count);
+    evidence.unknown_slots = list_unknown_slots(candidates, slot_count + omitted_hosts.host_count);
   if (evidence.series == 0) return evidence;
   evidence.last_attempt_host_count =
       static_cast<int>(std::ranges::count_if(candidates, [&](const Candidate& candidate) {
         return get_series(candidate, evidence.series).summary.max_generation == evidence.summary.max_generation;
       }));
-  evidence.has_all_last_nodes = evidence.last_attempt_host_count >= node_count;
+  evidence.has_all_last_nodes =
+      evidence.last_attempt_host_count >= estimate_last_node_count(candidates, evidence, node_count);
   evidence.holder_count = static_cast<int>(std::ranges::count_if(candidates, [&](const Candidate& candidate) {
     return !candidate.stored_checkpoints.is_shared &&
            get_series(candidate, evidence.series).summary.last_version == evidence.summary.last_version;

@@ -22,6 +22,16 @@ SeriesSummary summarize_series(const SeriesInventory& series) {
           series.max_generation};
 }
 
+// A save has one fragment set per node, unless it has no redundancy. Returns 0 if the count is unknown.
+int count_last_attempt_nodes(const SeriesInventory& series) {
+  const Version version = series.get_last_version();
+  if (version == 0 || get_generation(version) != series.max_generation) return 0;
+  const CommitRecord& checkpoint = series.commits.at(version);
+  if (!checkpoint.fragment_sets.empty()) return static_cast<int>(checkpoint.fragment_sets.size());
+  const bool has_whole_copies = !checkpoint.unix_time_s;  // of format version 1
+  return has_whole_copies || series.incomplete_versions.contains(version) ? 0 : 1;
+}
+
 bool contains_first_indices(const std::set<int>& indices, int count) {
   return std::distance(indices.lower_bound(0), indices.lower_bound(count)) == count;
 }
@@ -45,6 +55,7 @@ void scan_node_directories(Disk& disk, const std::string& directory, const std::
   }
   for (const auto& [id, series] : inventory.series) {
     stored.series[id].summary = summarize_series(series);
+    stored.series[id].last_attempt_node_count = count_last_attempt_nodes(series);
     stored.is_shared |= directory_counts[{id, series.max_generation}] > 1;
   }
   stored.discarded_series = inventory.list_discarded_series();
@@ -53,8 +64,8 @@ void scan_node_directories(Disk& disk, const std::string& directory, const std::
 }  // namespace
 
 StoredCheckpoints scan_host_directory(Disk& disk, const std::string& directory, int slot, int node_count,
-                                      int slot_count) {
-  StoredCheckpoints stored;
+                                      int slot_count, const OmittedHosts& omitted_hosts) {
+  StoredCheckpoints stored{.omitted_hosts = omitted_hosts};
   const Outcome failure = capture_failure([&] {
     std::set<int> node_indices;
     for (const std::string& name : disk.list_directory(directory)) {
@@ -62,10 +73,11 @@ StoredCheckpoints scan_host_directory(Disk& disk, const std::string& directory, 
     }
     const bool is_large = node_count > kMaxScannedNodeCount && contains_first_indices(node_indices, node_count);
     // A spare also has the directories of the nodes that it has replaced.
-    stored.is_shared = is_large || (slot < node_count && contains_first_indices(node_indices, slot_count));
+    stored.is_shared =
+        is_large || (slot < node_count && contains_first_indices(node_indices, slot_count + omitted_hosts.host_count));
     scan_node_directories(disk, directory, is_large ? std::set{slot} : node_indices, slot, stored);
   });
-  return failure ? StoredCheckpoints{.is_unreadable = true} : stored;
+  return failure ? StoredCheckpoints{.is_unreadable = true, .omitted_hosts = omitted_hosts} : stored;
 }
 
 StoredCheckpoints convert_to_pending_discards(const StoredCheckpoints& stored) {

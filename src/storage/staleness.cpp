@@ -44,6 +44,8 @@ bool may_unknown_hosts_be_newer(const Survey& survey, const NodeOptions& options
 }
 
 std::string describe_unknown_hosts(const NodeOptions& options) {
+  if (options.resume_evidence.has_omitted_hosts)
+    return "the hosts that the allocation has lost may hold a later checkpoint";
   std::string slots;
   for (const int slot : options.resume_evidence.unknown_slots)
     slots += format_text("{}{}", slots.empty() ? "" : ",", slot);

@@ -3,10 +3,12 @@
 import contextlib
 import os
 import re
+import shlex
 import signal
 import subprocess
 import tempfile
 import time
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
@@ -121,6 +123,28 @@ def test_later_mpiexec_keeps_its_rank_count_without_a_lost_node(runner):
         result = start_in_allocation(runner, slurm, "-N 3 --ntasks-per-node 2 --no-kill", *command)[0].wait()
     assert_identities(result, [3, 3])
     assert "the allocation has lost node2" in result.stderr
+
+
+def test_later_mpiexec_resumes_only_if_a_lost_node_has_no_later_checkpoint(runner, checkpoint_client, tmp_path):
+    """Without node-1, a directory is the private disk of the remaining host."""
+    clients = {
+        name: replace(checkpoint_client, directory=tmp_path / name, rank_count=2, node_count=2, byte_count=1000)
+        for name in ("private", "survivor", "shared")
+    }
+    lines = ["scontrol update NodeName=node2 State=DOWN Reason=test"]
+    for name, client in clients.items():
+        client.collect_results("save=1")
+        if name != "shared":
+            client.erase_disks(1)
+        options = ["-n", 2, "--checkpoint-dir", client.directory, "--resume"]
+        command = [MPIEXEC, *options, *client.create_program_arguments("restore")]
+        lines.append(f"{shlex.join(map(str, command))} >{client.directory}.log 2>&1")
+    replace(clients["survivor"], node_count=1).collect_results("restore save=2", "--resume")
+    with run_cluster() as slurm:
+        start_in_allocation(runner, slurm, "-N 2 -w node1,node2 --no-kill", "sh", "-c", "\n".join(lines))[0].wait()
+    assert "the hosts that the allocation has lost may hold a later" in (tmp_path / "private.log").read_text()
+    assert "restore 2 intact" in (tmp_path / "survivor.log").read_text()
+    assert "restore 1 intact" in (tmp_path / "shared.log").read_text()
 
 
 @pytest.mark.parametrize(
