@@ -16,3 +16,7 @@ give the same survey.
 
 **`other_command_marks_version_1_checkpoint_finished`.** Such a checkpoint has no command, so any job that ended with it finished it. That job now leaves the digest of
 its command in a file's name, and only that command is refused. Test: `test_another_command_does_not_finish_the_job_of_a_version_1_checkpoint`.
+
+**Links and `--input=FILE`.** A model tester of these fixes found that a link to one input from each submission's own directory was refused, and that `--input=namelist` in the directory of another case was continued.
+The record now also has each argument with its links resolved, either form matches, and a regular file after `=` counts. `test_resume_or_start_follows_the_links_of_arguments` fails without that.
+The cost is that a copy of that file in another directory needs `--resume`. A link that is pointed at another case still matches, since a program may move a link such as `restart.latest` itself.

@@ -111,8 +111,8 @@ void CheckpointAttempt::record_job_success() {
   const std::optional<storage::CommitRecord>& checkpoint = node_.get_checkpoint();
   const storage::NodeOptions& options = node_.get_options();
   if (!checkpoint || checkpoint->get_rank_count() != options.placement.get_rank_count()) return;
-  if (checkpoint->command.empty() ||
-      storage::is_same_command(checkpoint->command, options.command, options.argument_paths))
+  if (checkpoint->command.empty() || storage::is_same_command(checkpoint->command, checkpoint->argument_targets,
+                                                              options.command, options.argument_paths))
     finished_version_ = checkpoint->version;
   // A job whose last copy fails ends with status 1, and --resume-or-start must continue it.
   if (!is_archiving_) record_job_finish();

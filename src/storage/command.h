@@ -13,24 +13,28 @@ namespace libra::storage {
 // The programs of a job with their arguments.
 using Command = std::vector<std::string>;
 
-// An argument as a path from its program's working directory.
+// An argument as a path from its program's working directory. In NAME=FILE, the paths keep the prefix NAME=.
 struct ArgumentPath {
   std::string path;
   bool exists = false;
+  std::string target;  // `path` with its symbolic links resolved, if it has any
 
   auto operator<=>(const ArgumentPath& other) const = default;  // NOLINT(modernize-use-nullptr)
-  LIBRA_FIELDS(path, exists)
+  LIBRA_FIELDS(path, exists, target)
 };
 
 using ArgumentPaths = std::map<std::uint32_t, ArgumentPath>;  // by index in the command
+using ArgumentTargets = std::map<std::uint32_t, std::string>;
 
 // Adds the words of `command` from `first_index` on. An empty `working_directory` is that of this process.
 void add_argument_paths(const Command& command, std::size_t first_index, const std::string& working_directory,
                         ArgumentPaths& paths);
 // Returns what a checkpoint records: an argument that names a file is replaced with its path.
 Command resolve_arguments(Command command, const ArgumentPaths& paths);
-// Either form of an argument matches, since the job may have created or deleted its file.
-bool is_same_command(const Command& recorded_command, const Command& command, const ArgumentPaths& paths);
+ArgumentTargets list_argument_targets(const ArgumentPaths& paths);
+// Any form of an argument matches, since the job may have created or deleted its file, or changed a link.
+bool is_same_command(const Command& recorded_command, const ArgumentTargets& recorded_targets, const Command& command,
+                     const ArgumentPaths& paths);
 std::uint64_t compute_command_digest(const Command& command);
 
 }  // namespace libra::storage

@@ -26,11 +26,11 @@ void decode_fields(ByteView body, Fields&... fields) {
   std::tie(fields...) = decode<std::tuple<Fields...>>(body);
 }
 
-// Format version 3 has appended one collection to each record.
+// Format version 3 has appended `collection_count` collections to the record.
 template <typename Record>
-Record decode_with_empty_collection(ByteView body) {
+Record decode_with_empty_collections(ByteView body, std::size_t collection_count) {
   Bytes bytes(body.begin(), body.end());
-  codec::write_bytes(bytes, encode(std::uint32_t{0}));
+  bytes.resize(bytes.size() + collection_count * sizeof(std::uint32_t));
   return decode<Record>(bytes);
 }
 
@@ -52,7 +52,9 @@ CommitRecord CommitRecord::decode_version_1(ByteView body) {
   return record;
 }
 
-CommitRecord CommitRecord::decode_version_2(ByteView body) { return decode_with_empty_collection<CommitRecord>(body); }
+CommitRecord CommitRecord::decode_version_2(ByteView body) {
+  return decode_with_empty_collections<CommitRecord>(body, 2);
+}
 
 void CommitRecord::check_fields() const {
   if (block_size == 0 || block_size > kMaxBlockSize) {
@@ -142,7 +144,7 @@ AttemptRecord AttemptRecord::decode_version_1(ByteView body) {
 }
 
 AttemptRecord AttemptRecord::decode_version_2(ByteView body) {
-  return decode_with_empty_collection<AttemptRecord>(body);
+  return decode_with_empty_collections<AttemptRecord>(body, 1);
 }
 
 void AttemptRecord::check_fields() const {

@@ -53,6 +53,7 @@ struct CommitRecord {
   // Since format version 3: the last version of each earlier generation that this checkpoint descends from, with the id
   // of its job. The oldest ones may be missing.
   std::map<Version, std::uint64_t> ancestors;
+  ArgumentTargets argument_targets;  // of `command`
 
   static CommitRecord decode_version_1(ByteView body);
   static CommitRecord decode_version_2(ByteView body);
@@ -72,7 +73,7 @@ struct CommitRecord {
   ShardDigest get_digest(const FileId& file) const;
 
   LIBRA_FIELDS(series, version, job_id, step, block_size, mapping_rank_counts, shards, unix_time_s, command, revision,
-               fragment_sets, ancestors)
+               fragment_sets, ancestors, argument_targets)
 };
 
 // The versions above `base` and below `horizon` were never confirmed, and their shards may have been deleted.

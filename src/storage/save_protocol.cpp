@@ -47,7 +47,8 @@ void SaveProtocol::store_shards(std::vector<RankShard> shards, VerdictHandler ha
   const StoreReport report{vote,
                            {},
                            context_.environment.scheduler.get_unix_time_s(),
-                           resolve_arguments(options_.command, options_.argument_paths)};
+                           resolve_arguments(options_.command, options_.argument_paths),
+                           list_argument_targets(options_.argument_paths)};
   context_.sender.start_batch(std::move(batch), [this, report](BatchReport files) {
     StoreReport own_report = report;
     own_report.files = std::move(files);
@@ -80,7 +81,8 @@ CommitRecord SaveProtocol::create_commit_record(const StoreReport& report) const
                       .block_size = options_.block_size,
                       .unix_time_s = report.unix_time_s,
                       .command = report.command,
-                      .fragment_sets = report.files.fragment_sets};
+                      .fragment_sets = report.files.fragment_sets,
+                      .argument_targets = report.argument_targets};
   record.mapping_rank_counts =
       context_.checkpoint ? context_.checkpoint->mapping_rank_counts : list_rank_counts(options_.placement);
   if (context_.checkpoint) record.inherit_ancestors(*context_.checkpoint);

@@ -30,8 +30,9 @@ struct StoreReport {
   BatchReport files;
   std::int64_t unix_time_s = 0;  // of node 0, like the command
   Command command;
+  ArgumentTargets argument_targets;
 
-  LIBRA_FIELDS(vote, files, unix_time_s, command)
+  LIBRA_FIELDS(vote, files, unix_time_s, command, argument_targets)
 };
 
 void merge(StoreReport& report, StoreReport other);

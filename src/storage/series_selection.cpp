@@ -86,10 +86,12 @@ bool has_job_finished(const SeriesInventory& series, Version version, const Surv
 void check_is_same_unfinished_job(const SeriesInventory& series, const Survey& survey, const NodeOptions& options) {
   const std::vector<Version> versions = series.list_valid_versions();
   if (versions.empty()) return;
-  const Command& command = series.commits.at(versions.front()).command;
-  const bool has_same_command = command.empty() || std::ranges::any_of(survey.commands, [&](const auto& entry) {
-                                  return is_same_command(command, entry.first, entry.second);
-                                });
+  const CommitRecord& checkpoint = series.commits.at(versions.front());
+  const Command& command = checkpoint.command;
+  const bool has_same_command =
+      command.empty() || std::ranges::any_of(survey.commands, [&](const auto& entry) {
+        return is_same_command(command, checkpoint.argument_targets, entry.first, entry.second);
+      });
   if (has_same_command && !has_job_finished(series, versions.front(), survey)) return;
   throw_error(
       ErrorClass::kIo, "--resume-or-start: {} holds a checkpoint ({}) of {}: {}", describe_location(series, options),

@@ -172,6 +172,26 @@ def test_resume_or_start_compares_the_files_that_arguments_name(client, runner, 
     assert "restore 7 intact" in run_case("a").stdout
 
 
+def run_with_argument(client, directory, argument):
+    program = shlex.join(map(str, client.create_program_arguments("restore save=7 kill")))
+    options = ["--checkpoint-dir", client.directory, "--max-restarts", 0, "--resume-or-start"]
+    return client.runner.run_mpiexec(*options, "sh", "-c", f"exec {program}", "sh", argument, cwd=directory)
+
+
+@pytest.mark.parametrize("argument", ["namelist", "--input=namelist"])
+def test_resume_or_start_follows_the_links_of_arguments(client, tmp_path, argument):
+    for name, target in (("first", "storm"), ("second", "storm"), ("third", "calm")):
+        (tmp_path / target).touch()
+        (tmp_path / name).mkdir()
+        (tmp_path / name / "namelist").symlink_to(tmp_path / target)
+    run_with_argument(client, tmp_path / "first", argument)
+    shutil.rmtree(tmp_path / "first")
+    assert "restore 7 intact" in run_with_argument(client, tmp_path / "second", argument).stdout
+    assert "another command" in run_with_argument(client, tmp_path / "third", argument).stderr
+    (tmp_path / "third" / "namelist").rename(tmp_path / "second" / "namelist")  # as a link to the latest output
+    assert "restore 7 intact" in run_with_argument(client, tmp_path / "second", argument).stdout
+
+
 def test_another_command_does_not_finish_the_job_of_a_version_1_checkpoint(client):
     shutil.copytree(SOURCE_DIRECTORY / "tests" / "fixtures" / "checkpoint_format_1", client.directory)
     client = replace(client, rank_count=3)
