@@ -334,10 +334,8 @@ void Sender::cancel(Send& send) {
   } else if (send.state == Send::State::kAnnounced) {
     send.stall_start = {};
     outbox_.submit(send.peer, [this, send = Ref(&send)] {
-      // After a clearance, slot_index may belong to a later send. A withdrawn envelope must still be removed,
-      // and any later one with its index follows this packet.
-      const bool has_failed = send->is_complete() && !send->get_completion().is_cancelled;
-      if (has_failed || send->state != Send::State::kAnnounced) return true;
+      // While this job waits, a clearance or the answer to a withdrawal may pass the slot to another send.
+      if (transfers_[send->slot_index].send.get() != send.get() || send->state != Send::State::kAnnounced) return true;
       return write_slot_packet(send->peer, send->header, PacketKind::kCancel, send->slot_index);
     });
   }

@@ -159,6 +159,17 @@ TEST_F(WithdrawnSendTest, CancellationFromTheBacklogRemovesItsEnvelope) {
   EXPECT_EQ(receiver_.list_unreceived_messages().size(), 4000);
 }
 
+TEST_F(WithdrawnSendTest, CancellationFromTheBacklogSparesAQueuedSendThatReusesItsSlot) {
+  const auto receive = start_receive();
+  std::vector<Ref<Request>> sends(4000);
+  for (Ref<Request>& send : sends) send = start_send(short_payload_, 1, SendMode::kSynchronous);
+  ASSERT_TRUE(try_cancel_locally());
+  node_.deliver_packets();
+  EXPECT_TRUE(
+      std::ranges::none_of(sends, [](const Ref<Request>& send) { return send->get_completion().is_cancelled; }));
+  EXPECT_EQ(receiver_.list_unreceived_messages().size(), sends.size() - 1);
+}
+
 TEST_F(WithdrawnSendTest, ProbedMessageIsNotWithdrawn) {
   ASSERT_TRUE(receiver_.test_probe({0, 1, 1}));
   const MatchedMessage message = receiver_.take_message({0, 1, 1});
