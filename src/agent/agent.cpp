@@ -79,6 +79,7 @@ class Agent : public MembershipHost {
   }
 
   void wait_for_output() { processes_.reset(); }
+  bool is_output_reported_pending() const { return pending_flush_count_ > 0; }
   bool has_left_job() const { return has_disk_failed_ && !outcome_; }
 
   TimePoint get_time() override { return Clock::now(); }
@@ -217,6 +218,14 @@ class Agent : public MembershipHost {
     membership_->start(vote_file_->read_record());
   }
 
+  void report_pending_output() {
+    ++pending_flush_count_;
+    send_to_launcher(FlushNotice{.is_pending = true});
+    processes_->flush_output([this] {
+      loop_.post([this] { send_to_launcher(FlushNotice{.is_pending = --pending_flush_count_ > 0}); });
+    });
+  }
+
   void archive_last_checkpoint() {
     const std::optional<std::string> error_text = checkpoint_service_->archive_last_checkpoint(
         outcome_->exit_status == 0, [this] { return is_launcher_closed_; });
@@ -239,7 +248,7 @@ class Agent : public MembershipHost {
     first_attempt_time_ = std::min(first_attempt_time_, Clock::now());
     try {
       attempt_.emplace(AgentContext{loop_, job_, listener_, *membership_, *processes_, storage, print_diagnostic,
-                                    std::bind_front(&Agent::leave_job, this), first_attempt_time_},
+                                    std::bind_front(&Agent::leave_job, this), first_attempt_time_, std::bind_front(&Agent::report_pending_output, this)},
                        roster, node_index);
       if (is_suspended_) attempt_->get_ranks().send_signal(SIGSTOP, true);
     } catch (const Error& error) {
@@ -332,6 +341,7 @@ class Agent : public MembershipHost {
   bool has_reported_descriptor_limit_ = false;
   bool should_join_next_job_ = false;
   bool is_shutting_down_ = false;
+  int pending_flush_count_ = 0;
   TimePoint first_attempt_time_ = TimePoint::max();
   std::optional<Attempt> attempt_;
   std::optional<JobOutcome> outcome_;
@@ -359,6 +369,8 @@ void run_agent(const JobDescription& job, AgentOptions options, DuplexDescriptor
   // Stdout may be blocked, and the agent's destructor waits for a slow disk.
   heartbeat_thread = std::jthread(send_heartbeats, heartbeat_pipe.get());
   agent.wait_for_output();
+  if (agent.is_output_reported_pending())
+    write_blocking(heartbeat_pipe.get(), frame_message(encode(AgentMessage(FlushNotice{.is_pending = false}))));
   if (agent.has_left_job()) std::_Exit(1);
   exit_timer.emplace(job, 0, "");
 }

@@ -206,6 +206,7 @@ void Attempt::handle_ranks_ended(AttemptResult result) {
   result.memory = {agent_.processes.size_meter.get_peak_size(), measure_available_memory() + staging_size};
   if (agent_.job.is_profiled() && (agent_.checkpoint_service == nullptr || is_storage_prepared_))
     result.profile = profiler_.create_profile(segment_, roster_.node_numbers[links_.node_index], get_host_name());
+  if (result.exit_status == 0) agent_.report_pending_output();
   result_ = std::move(result);
   have_ranks_ended_ = true;
   // Ranks that save on Slurm's SIGTERM and return 0 must not mark the job as finished.

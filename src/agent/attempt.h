@@ -33,6 +33,7 @@ struct AgentContext {
   // Ends the agent, whose host is unusable, once its ranks have ended.
   std::function<void(const std::string& reason)> leave_job;
   TimePoint first_attempt_time;
+  std::function<void()> report_pending_output;
 };
 
 class Attempt {

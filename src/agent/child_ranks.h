@@ -32,6 +32,7 @@ class ChildRanks : public RankProcesses {
   void signal_all_processes(int signal_number) override;
   bool has_active_process() const override;
   void kill_remaining_processes() override;
+  void flush_output(const std::function<void()>& on_flushed) override { output_.flush(on_flushed); }
   void handle_input_reply(const InputReply& reply) override;
 
  private:

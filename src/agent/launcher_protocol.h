@@ -73,9 +73,17 @@ struct StartNotice {
   LIBRA_FIELDS()
 };
 
-// Only heartbeats and an OutputLoss follow the JobOutcome. The agent exits once its output is written.
+// From a node whose ranks have returned 0: whether a part of their output may still be in the agent. The job can
+// succeed without that node from then on.
+struct FlushNotice {
+  bool is_pending = false;
+
+  LIBRA_FIELDS(is_pending)
+};
+
+// Only heartbeats, FlushNotice and OutputLoss follow the JobOutcome. The agent exits once its output is written.
 using AgentMessage = std::variant<AgentHeartbeat, Diagnostic, InputRequest, JobOutcome, CheckpointNotice, OutputLoss,
-                                  ArchiveFailure, ArchiveSuccess, StartNotice>;
+                                  ArchiveFailure, ArchiveSuccess, StartNotice, FlushNotice>;
 
 struct InputReply {
   std::uint64_t epoch = 0;

@@ -47,6 +47,8 @@ class RankProcesses {
   virtual bool is_job_suspended() const { return false; }
   // Whether Slurm can signal the ranks without signalling this agent or its relay.
   virtual bool can_miss_slurm_signals() const { return false; }
+  // Runs `on_flushed`, on any thread, once this process has passed on the ranks' output so far.
+  virtual void flush_output(const std::function<void()>& on_flushed) { on_flushed(); }
   // Only ranks whose stdin comes from the launcher request input.
   virtual void handle_input_reply(const InputReply& /*reply*/) {}
 

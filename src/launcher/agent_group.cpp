@@ -84,6 +84,7 @@ void AgentGroup::handle_message(int agent_index, const AgentMessage& message) {
   if (const auto* request = std::get_if<InputRequest>(&message)) handlers_.on_input_request(agent_index, *request);
   if (const auto* loss = std::get_if<OutputLoss>(&message)) handlers_.on_output_loss(*loss);
   if (const auto* failure = std::get_if<ArchiveFailure>(&message)) agent.archive_error_text = failure->text;
+  if (const auto* state = std::get_if<FlushNotice>(&message)) agent.has_pending_output = state->is_pending;
   has_job_started_ |= std::holds_alternative<StartNotice>(message);
   is_archived_ |= std::holds_alternative<ArchiveSuccess>(message);
   is_checkpoint_known_ |= std::holds_alternative<CheckpointNotice>(message);
@@ -139,6 +140,7 @@ bool AgentGroup::is_last_attempt_node(const AgentState& agent) const {
 void AgentGroup::abandon_agent(AgentState& agent) {
   const bool is_remote = agent.pid == 0;
   if (is_last_attempt_node(agent) && is_remote && select_outcome()->exit_status == 0) {
+    agent.has_pending_output = false;
     handlers_.on_output_loss(
         {format_text("node {} ({}) is unreachable, so its last output is missing; see the log on that host", agent.slot,
                      agent.host_name)});
@@ -195,10 +197,18 @@ void AgentGroup::check_for_end() {
   if (loss_outcome_ && std::ranges::any_of(agents_, has_failed_to_start)) std::ranges::for_each(agents_, kill_agent);
   if (has_ended_ || !std::ranges::all_of(agents_, &AgentState::has_exited)) return;
   has_ended_ = true;
+  if (has_outcome_ && select_outcome()->exit_status == 0) report_unwritten_output();
   record_loss(agents_.front(), 1, "exited without a result");
   // An agent's exit can be reaped before its CheckpointNotice is read, so the hint is added only now.
   loss_outcome_ = add_resume_hint(*loss_outcome_);
   handlers_.on_ended(add_archive_failure(select_outcome().value_or(fallback_outcome_.value_or(*loss_outcome_))));
+}
+
+void AgentGroup::report_unwritten_output() const {
+  for (const AgentState& agent : agents_) {
+    if (!agent.has_pending_output || !is_in_last_attempt(agent)) continue;
+    handlers_.on_output_loss({format_text("node {} ({}) was lost before it had written its last output", agent.slot, agent.host_name)});
+  }
 }
 
 JobOutcome AgentGroup::add_archive_failure(JobOutcome outcome) const {

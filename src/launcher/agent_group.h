@@ -54,6 +54,7 @@ class AgentGroup {
     bool has_sent_message = false;
     bool is_closed = false;
     bool has_relay_exited = false;
+    bool has_pending_output = false;
     Duration silence{};
     std::uint64_t restart_epoch = 0;  // of the last restart in which it was a node
     std::optional<JobOutcome> outcome;
@@ -75,6 +76,7 @@ class AgentGroup {
   void record_loss(const AgentState& agent, int exit_status, const std::string& reason);
   static void kill_agent(AgentState& agent);
   void check_for_end();
+  void report_unwritten_output() const;
   JobOutcome describe_loss_of_all_agents(Duration timeout) const;
   JobOutcome add_resume_hint(JobOutcome outcome) const;
   std::optional<JobOutcome> select_outcome() const;

@@ -120,7 +120,7 @@ RestartPlanner Coordinator::create_planner() const {
 // A rank can return 0 after it has handled the error of a failure, so only complete results outweigh a cause.
 bool Coordinator::have_all_ranks_succeeded() const {
   const StopState& stop_state = gossip_.get_stop_state();
-  if (stop_state.cause && context_.options.needs_all_nodes_at_end && context_.options.max_restarts > 0) return false;
+  if (stop_state.cause && context_.options.needs_all_nodes_at_end) return false;
   for (int index = 0; index < view_.get_node_count(); ++index) {
     const AttemptResult* result = statuses_->find_result(index);
     if (result == nullptr && stop_state.cause && complete_nodes_.contains(index)) continue;
