@@ -51,6 +51,7 @@ class Agent : public MembershipHost {
         membership_(std::in_place, create_membership_options(job, options_), *this),
         membership_timer_(loop_, [this] { membership_->handle_timer(); }),
         slow_vote_timer_(loop_, [this] { checkpoint_service_->probe_disk([] {}); }) {
+    processes_->watchdog_lease = options_.watchdog_lease;
     if (job.checkpoint_directory.empty()) return;
     vote_file_.emplace(loop_, job.get_node_directory(options_.slot));
     checkpoint_service_.emplace(loop_, job);

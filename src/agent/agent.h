@@ -8,6 +8,7 @@
 #include "network/address.h"
 #include "network/job_key.h"
 #include "process/message_stream.h"
+#include "transport/lease_page.h"
 
 namespace libra {
 
@@ -26,6 +27,7 @@ struct AgentOptions {
   // By local index, the sockets of ranks that a foreign launcher has started. Empty if the agent starts the ranks.
   std::vector<int> task_sockets;
   pid_t slurm_daemon_pid = 0;  // the slurmstepd that has started this agent's relay, if any
+  std::shared_ptr<LeaseMapping> watchdog_lease;  // shared with the parent's LeaseWatchdog, if the job can replace a node
 };
 
 // Returns when the job has ended or the launcher has closed `launcher`. The process must have no other thread.

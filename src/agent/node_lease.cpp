@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <csignal>
+#include <limits>
 
 #include "agent/job_description.h"
 
@@ -14,6 +15,7 @@ NodeLease::NodeLease(EventLoop& loop, RankProcesses& processes, std::function<vo
 void NodeLease::renew(const Lease& lease) {
   lease_ = lease;
   for (const auto& [local_index, mapping] : mappings_) mapping.get_page().expiry_time_s.store(lease.expiry_time_s);
+  update_watchdog();
   apply_lease();
 }
 
@@ -31,7 +33,25 @@ FileDescriptor NodeLease::add_rank(int local_index) {
   if (std::isinf(lease_.expiry_time_s)) return {};
   FileDescriptor file = create_memory_file("libra-lease", sizeof(LeasePage));
   mappings_.try_emplace(local_index, file.get()).first->second.get_page().expiry_time_s.store(lease_.expiry_time_s);
+  update_watchdog();
   return file;
+}
+
+void NodeLease::remove_rank(int local_index) {
+  mappings_.erase(local_index);
+  update_watchdog();
+}
+
+void NodeLease::remove_all_ranks() {
+  mappings_.clear();
+  update_watchdog();
+}
+
+void NodeLease::update_watchdog() {
+  if (!processes_.watchdog_lease) return;
+  LeasePage& page = processes_.watchdog_lease->get_page();
+  page.expiry_time_s.store(mappings_.empty() ? std::numeric_limits<double>::infinity() : lease_.expiry_time_s);
+  should_continue_ |= page.blocked_thread_count.exchange(0) > 0 && !mappings_.empty();
 }
 
 void NodeLease::apply_lease() {

@@ -1,6 +1,6 @@
 // Applies the lease from the membership protocol to the ranks of one attempt. Each rank gets the expiry time and stops
 // itself then (runtime/lease_guard.h). The agent stops all other processes of the ranks, and continues them if the
-// lease is renewed.
+// lease is renewed. The agent's parent stops them too (launcher/lease_watchdog.h).
 #pragma once
 
 #include <map>
@@ -15,6 +15,7 @@ class NodeLease {
  public:
   // `on_valid` runs whenever the lease starts or is renewed.
   NodeLease(EventLoop& loop, RankProcesses& processes, std::function<void()> on_valid);
+  ~NodeLease() { remove_all_ranks(); }
 
   void renew(const Lease& lease);
   // Whether ranks may run now.
@@ -27,11 +28,12 @@ class NodeLease {
 
   // Returns the file for the rank to map, or none if the lease never expires.
   FileDescriptor add_rank(int local_index);
-  void remove_rank(int local_index) { mappings_.erase(local_index); }
-  void remove_all_ranks() { mappings_.clear(); }
+  void remove_rank(int local_index);
+  void remove_all_ranks();
 
  private:
   void apply_lease();
+  void update_watchdog();
   bool has_blocked_rank() const;
 
   RankProcesses& processes_;

@@ -7,6 +7,7 @@
 #include "agent/node_signal_state.h"
 #include "agent/rank_size_meter.h"
 #include "transport/control_socket.h"
+#include "transport/lease_page.h"
 #include "transport/node_segment.h"
 
 namespace libra {
@@ -55,6 +56,7 @@ class RankProcesses {
   NodeSignalState signal_state;
   RankSizeMeter size_meter;
   bool has_started_rank = false;
+  std::shared_ptr<LeaseMapping> watchdog_lease;  // as in AgentOptions
 };
 
 }  // namespace libra

@@ -4,6 +4,7 @@
 
 #include <csignal>
 #include <cstdio>
+#include <limits>
 
 #include "agent/descriptor_budget.h"
 #include "process/descriptors.h"
@@ -36,6 +37,13 @@ void set_up_agent_descriptors(const JobDescription& job, const AgentOptions& opt
   reserve_descriptor_table(kBaseDescriptorCount + kDescriptorsPerRank * job.placement.get_local_rank_count(0));
 }
 
+std::shared_ptr<LeaseMapping> create_watchdog_lease(const JobDescription& job) {
+  if (job.max_restarts == 0 || job.placement.get_node_count() == 1) return nullptr;
+  auto lease = std::make_shared<LeaseMapping>(create_memory_file("libra-lease", sizeof(LeasePage)).get());
+  lease->get_page().expiry_time_s.store(std::numeric_limits<double>::infinity());
+  return lease;
+}
+
 // The objects on the launcher's stack must not be destroyed in this process.
 [[noreturn]] void run_agent_process(const JobDescription& job, AgentOptions options, DuplexDescriptors control,
                                     const OutputDescriptors& output) {
@@ -61,10 +69,11 @@ AgentHandle fork_agent(const JobDescription& job, AgentOptions options, bool has
   auto [launcher_end, agent_end] = create_duplex_pair();
   OutputPipes pipes = create_output_pipes(has_merged_output);
   const int slot = options.slot;
+  const std::shared_ptr<LeaseMapping> lease = options.watchdog_lease = create_watchdog_lease(job);
   get_inherited_descriptors();  // before the fork, so that the agents share the list
   const pid_t pid = check_system_call(::fork(), "create an agent process");
   if (pid == 0) run_agent_process(job, std::move(options), std::move(agent_end), pipes.write_ends);
-  return {slot, get_host_name(), pid, std::move(launcher_end), std::move(pipes.read_ends)};
+  return {slot, get_host_name(), pid, std::move(launcher_end), std::move(pipes.read_ends), lease};
 }
 
 }  // namespace libra

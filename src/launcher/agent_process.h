@@ -14,6 +14,7 @@ struct AgentHandle {
   pid_t pid = 0;  // 0 if the agent runs on another host
   DuplexDescriptors control;
   OutputDescriptors output;
+  std::shared_ptr<LeaseMapping> lease;  // as in AgentOptions
 };
 
 // Runs an agent in a child process with a process group of its own. The caller must have no other thread.

@@ -51,6 +51,7 @@ Launcher::Launcher(EventLoop& loop, const JobDescription& job, std::vector<Agent
   if (std::ranges::any_of(agents, [](const AgentHandle& agent) { return agent.pid != 0; })) become_subreaper();
   ::signal(SIGTTIN, SIG_IGN);
   for (AgentHandle& agent : agents) {
+    lease_watchdogs_.emplace_back(loop, agent);
     output_.add_child(std::move(agent.output));
     agents_.add_agent(std::move(agent));
   }

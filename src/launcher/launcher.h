@@ -6,6 +6,7 @@
 
 #include "launcher/agent_group.h"
 #include "launcher/input_reader.h"
+#include "launcher/lease_watchdog.h"
 #include "process/signal_reader.h"
 
 namespace libra {
@@ -58,6 +59,7 @@ class Launcher {
   StandardOutput output_;
   InputReader input_;
   AgentGroup agents_;
+  std::deque<LeaseWatchdog> lease_watchdogs_;
   std::map<pid_t, std::function<void(int)>> helpers_;
   std::map<int, ReceivedSignal> received_signals_;  // the last one of each number
   std::uint64_t diagnostic_epoch_ = 0;

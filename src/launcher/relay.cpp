@@ -7,6 +7,7 @@
 #include "agent/launcher_protocol.h"
 #include "launcher/agent_endpoint.h"
 #include "launcher/agent_relay.h"
+#include "launcher/lease_watchdog.h"
 #include "launcher/relay_setup.h"
 #include "network/mesh.h"
 #include "network/socket.h"
@@ -55,6 +56,7 @@ class Relay {
                                      std::bind_front(&Relay::handle_signal, this));
     AgentHandle handle = fork_agent(bootstrap_.job, std::move(agent), bootstrap_.has_merged_output);
     agent_pid_ = handle.pid;
+    LeaseWatchdog lease_watchdog(loop_, handle);
     agent_relay_.emplace(loop_, bootstrap_.job, std::move(handle),
                          [this](const RelayMessage& message) { send_message(message); });
     while (!is_job_over_ && !agent_relay_->is_finished()) loop_.run_once();

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 
 import pytest
 
+from support.child_fencing import release_child_processes, replace_node_with_child_process
 from support.job import AGENT_PROCESS_NAME
 from support.join_mode import create_join_options
 from support.namespaces import NamespaceNetwork, find_namespace_error, get_host_address
@@ -291,3 +292,10 @@ def test_ranks_run_on_without_their_agent_under_a_failure_timeout_of_0(runner, s
     assert read_process_info(rank_pids[0]).state != "T"
     signal_processes(agent_pids, signal.SIGCONT)
     finish_job(job, state, 0)
+
+
+def test_a_child_process_on_a_replaced_node_is_fenced(runner, tmp_path):
+    _, child_pid = replace_node_with_child_process(runner, tmp_path)
+    wait_until(lambda: read_process_info(child_pid).state == "T", "the wrapper's child to stop")
+    release_child_processes(tmp_path)
+    assert not (tmp_path / "output-0").exists()

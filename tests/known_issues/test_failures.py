@@ -6,6 +6,7 @@ import signal
 
 import pytest
 
+from support.child_fencing import release_child_processes, replace_node_with_child_process
 from support.freezer import check_frozen_rank_without_cgroup_files
 from support.known_issues import require_setup
 from support.paths import get_program_path, is_sanitized_build
@@ -51,23 +52,13 @@ def test_a_program_stopped_before_init_beside_a_sleeping_helper_is_named(runner)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a process without the library has no lease timer")
-def test_a_child_process_on_a_replaced_node_is_fenced(runner, tmp_path):
-    """K11: the agent and the rank are paused, and the wrapper's background process is not."""
-    script = '(until [ -e release ]; do sleep 0.1; done; touch "output-$LIBRA_RESTART_COUNT") & exec "$@"'
-    options = ["--virtual-nodes", 3, "--spare-nodes", 1, "--max-restarts", 1, "--failure-timeout", 3]
-    state_path = tmp_path / "state"
-    state_path.write_bytes(bytes(64))
+def test_a_child_process_that_is_resumed_first_is_fenced(runner, tmp_path):
+    """The remainder of K11: the launcher, the agent and the rank stay paused, and the wrapper's child is resumed."""
     with require_setup():
-        job = runner.start_mpiexec(
-            *options, "sh", "-c", script, "sh", get_program_path("attempt_probe"), state_path, cwd=tmp_path
-        )
-        job.wait_for_output("ready", 3)
-        rank = job.find_rank(2)
-        for pid in (rank.parent_pid, rank.pid):
-            os.kill(pid, signal.SIGSTOP)
-        job.wait_for_output("ready", 6)
-        (tmp_path / "release").touch()
-        wait_until((tmp_path / "output-1").exists, "the output of the second attempt")
+        job, child_pid = replace_node_with_child_process(runner, tmp_path)
+        os.kill(job.process.pid, signal.SIGSTOP)
+        os.kill(child_pid, signal.SIGCONT)
+        release_child_processes(tmp_path)
     with contextlib.suppress(AssertionError):
         wait_until((tmp_path / "output-0").exists, "the output of the first attempt", 5)
     assert not (tmp_path / "output-0").exists()
