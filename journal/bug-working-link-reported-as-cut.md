@@ -10,6 +10,14 @@ sampled once more before it is replaced. The job then survived 150 s of that los
 A host that could make no new connection was failed although the job needed none. The blocked links were the deadlock detector's, and direct links that were
 still being set up while their packets went through the agents. Exempting only the former did not pass the case. Neither kind is reported now, nor the disk check's.
 
-Cost: on such a network a deadlock or a stalled disk may go unreported, as at 24d291d.
-
 Tests: `CountsTheDeliveryOfResentBytesAsProgress` and `ReportsOnlyThePlanesThatTheProgramNeeds` in `blockage_meter_test.cpp`; the unneeded connections in `tests/fault/test_blocked_links.py`.
+
+## Deadlocks and stalled disks on such a network
+
+Both went unreported, as at 24d291d, since their links were opened on first use. A model tester also showed that a symmetric exchange hangs when it needs the detector's permission to exceed its
+credit (`blocked_detector_link_hangs_symmetric_exchange`).
+
+Each node now opens the link to its parent in the detector's tree, and one link of the disk check, when an attempt starts. Heartbeats follow the former only once the detector has used it,
+so an unused link between two nodes still fails no job. Cost: two more connections per node. A firewall that also resets these two, but none that the program uses, has the old effect.
+
+`test_a_deadlock_is_reported_while_new_connections_are_blocked` and `test_a_stalled_disk_is_reported_while_new_connections_are_blocked` fail without the fix.

@@ -8,10 +8,19 @@ DeadlockService::DeadlockService(EventLoop& loop, const NodeSegment& segment, co
       handlers_(std::move(handlers)),
       detector_(*this, segment.get_configuration().placement, links.node_index),
       links_(loop, links.select_plane(Plane::kControl),
-             [this](int, ByteView message) { detector_.handle_message(message); }),
+             std::bind_front(&DeadlockService::handle_link_message, this)),
       status_server_(loop, links.channel.job_id, [this](const auto& reply) { collect_status(reply); }),
       tick_timer_(loop, [this] { handle_tick(); }) {
   tick_timer_.start_after(kDeadlockTickInterval);
+  // An empty message opens the link now, since the network may block new connections by the time of a deadlock.
+  if (links.node_index != 0) links_.send(detector_.get_parent_node(), {});
+  links_.flush();
+}
+
+void DeadlockService::handle_link_message(int node_index, ByteView message) {
+  if (message.empty()) return;
+  linked_nodes_.insert(node_index);
+  detector_.handle_message(message);
 }
 
 void DeadlockService::handle_tick() {
@@ -26,6 +35,7 @@ void DeadlockService::handle_rank_message(int local_index, ByteView body) {
 }
 
 void DeadlockService::send_message(int node_index, const Bytes& message) {
+  linked_nodes_.insert(node_index);
   links_.send(node_index, message);
   links_.flush();
 }

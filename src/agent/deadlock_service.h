@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 
 #include "agent/status_server.h"
 #include "deadlock/deadlock_detector.h"
@@ -26,7 +27,7 @@ class DeadlockService final : private DeadlockHost {
   DeadlockService(EventLoop& loop, const NodeSegment& segment, const LinkSetConfig& links, Handlers handlers);
 
   void handle_rank_message(int local_index, ByteView body);
-  std::vector<int> list_linked_nodes() const { return links_.list_linked_nodes(); }
+  std::vector<int> list_linked_nodes() const { return {linked_nodes_.begin(), linked_nodes_.end()}; }
 
  private:
   TimePoint get_time() override { return Clock::now(); }
@@ -38,11 +39,13 @@ class DeadlockService final : private DeadlockHost {
   void print_diagnostic(const std::string& text) override { handlers_.on_diagnostic(text); }
 
   void handle_tick();
+  void handle_link_message(int node_index, ByteView message);
   void collect_status(const StatusServer::ReplyHandler& reply);
 
   const NodeSegment& segment_;
   Handlers handlers_;
   DeadlockDetector detector_;
+  std::set<int> linked_nodes_;  // those whose links the detector has used
   LinkSet links_;
   StatusServer status_server_;
   Timer tick_timer_;

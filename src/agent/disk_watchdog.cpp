@@ -19,7 +19,10 @@ DiskWatchdog::DiskWatchdog(EventLoop& loop, const LinkSetConfig& links, Checkpoi
       links_(loop, links.select_plane(Plane::kDiskCheck),
              [this](int source, ByteView message) { handle_message(source, decode<Message>(message)); }),
       timer_(loop, [this] { check_disk(); }) {
-  if (timeout > Duration::zero()) timer_.start_after({});
+  if (timeout == Duration::zero()) return;
+  timer_.start_after({});
+  // One open link suffices for a verdict if the network blocks new connections later.
+  if (node_count_ > 1) send_message(list_sample().front(), {MessageKind::kGreeting, 0});
 }
 
 void DiskWatchdog::check_disk() {
@@ -47,6 +50,7 @@ void DiskWatchdog::check_disk() {
 
 void DiskWatchdog::handle_message(int source, const Message& message) {
   const std::uint64_t stall_number = message.second;
+  if (message.first == MessageKind::kGreeting) return;
   if (message.first == MessageKind::kProbeRequest) {
     send_message(source, {MessageKind::kRequestAcknowledgement, stall_number});
     storage_.probe_disk([this, lifetime = std::weak_ptr(lifetime_), source, stall_number] {

@@ -2,7 +2,7 @@
 //
 // Half way to the timeout a stalled node asks a sample of the others to write to their disks. It has failed if at least
 // half of the sample's live nodes, itself included, has done so, and its own disk is still stalled a quarter of the
-// timeout later. Otherwise the job warns and waits. Without a stall it sends nothing.
+// timeout later. Otherwise the job warns and waits. Without a stall it sends only one greeting.
 #pragma once
 
 #include "agent/checkpoint_service.h"
@@ -22,7 +22,7 @@ class DiskWatchdog {
                Handlers handlers);
 
  private:
-  enum class MessageKind : std::uint8_t { kProbeRequest, kProbeReply, kOutageNotice, kRequestAcknowledgement };
+  enum class MessageKind : std::uint8_t { kProbeRequest, kProbeReply, kOutageNotice, kRequestAcknowledgement, kGreeting };
   using Message = std::pair<MessageKind, std::uint64_t>;  // with the number of the requester's stall
 
   struct Stall {

@@ -22,6 +22,8 @@ class DeadlockDetector {
   void handle_tick();
   void handle_message(ByteView message) { tree_.handle_message(message); }
   void handle_report(WaitReport report) { monitor_.handle_report(std::move(report)); }
+  // The node to which this one, which is not node 0, sends its alerts.
+  int get_parent_node() const { return tree_.get_parent(0); }
   // Gathers a report of every rank of the job. Any node can ask.
   void collect_status(ReportHandler handler);
 

@@ -37,6 +37,8 @@ class SurveyTree {
   void raise_alert();
   bool has_alert() const { return has_alert_; }
   void handle_message(ByteView message);
+  // Requires that this node is not `root`.
+  int get_parent(int root) const;
 
  private:
   using SurveyId = std::pair<int, std::uint64_t>;  // the root node and its count of surveys
@@ -49,7 +51,6 @@ class SurveyTree {
     std::map<int, Bytes> encoded_reports;  // by child: the fragments so far
   };
 
-  int get_parent(int root) const;
   void run_survey(SurveyId id, const SurveyCommand& command, ReportHandler handler);
   void run_local_command(const SurveyCommand& command, ReportHandler handler);
   void add_fragment(const Message& message);

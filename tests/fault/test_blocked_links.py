@@ -5,7 +5,7 @@ import signal
 
 import pytest
 
-from support.blocked_connections import start_jobs_without_new_connections
+from support.blocked_connections import start_jobs_and_block_connections, start_jobs_without_new_connections
 from support.halo_cluster import HaloCluster
 from support.namespaces import find_namespace_error
 
@@ -37,7 +37,21 @@ def test_an_exchange_beyond_the_credit_needs_no_new_connection(runner, tmp_path,
 
 
 def test_blocked_connections_that_the_program_does_not_need_are_no_failure(runner, tmp_path, key_file):
-    """The direct link and the deadlock detector's link stay blocked for longer than the failure timeout plus 8 s."""
+    """The direct link stays blocked for longer than the failure timeout plus 8 s."""
     for job in start_jobs_without_new_connections(runner, tmp_path, key_file):
         result = job.wait(timeout_s=90)
         assert result.exit_status == 0, result.stderr
+
+
+def test_a_deadlock_is_reported_while_new_connections_are_blocked(runner, tmp_path, key_file):
+    result = start_jobs_without_new_connections(runner, tmp_path, key_file, "deadlock")[0].wait(timeout_s=60)
+    assert result.exit_status != 0 and "deadlock: rank" in result.stderr, result
+
+
+def test_a_stalled_disk_is_reported_while_new_connections_are_blocked(runner, tmp_path, key_file, checkpoint_client, disk_faults):
+    options = ["--checkpoint-dir", tmp_path / "checkpoints", "--storage-timeout", 4, "--grace-period", 1]
+    command = checkpoint_client.create_program_arguments("save=1 gate=1 save=2")
+    jobs = start_jobs_and_block_connections(runner, key_file, "save 1 ok", *options, *command)
+    disk_faults.hang_calls("fsync", "checkpoints/node-1/*")
+    checkpoint_client.open_gate(1)
+    jobs[1].wait_for_output("the disk of node 1")
