@@ -222,9 +222,8 @@ class Agent : public MembershipHost {
   void report_pending_output() {
     ++pending_flush_count_;
     send_to_launcher(FlushNotice{.is_pending = true});
-    processes_->flush_output([this] {
-      loop_.post([this] { send_to_launcher(FlushNotice{.is_pending = --pending_flush_count_ > 0}); });
-    });
+    processes_->flush_output(
+        [this] { loop_.post([this] { send_to_launcher(FlushNotice{.is_pending = --pending_flush_count_ > 0}); }); });
   }
 
   void archive_last_checkpoint() {
@@ -249,7 +248,8 @@ class Agent : public MembershipHost {
     first_attempt_time_ = std::min(first_attempt_time_, Clock::now());
     try {
       attempt_.emplace(AgentContext{loop_, job_, listener_, *membership_, *processes_, storage, print_diagnostic,
-                                    std::bind_front(&Agent::leave_job, this), first_attempt_time_, std::bind_front(&Agent::report_pending_output, this)},
+                                    std::bind_front(&Agent::leave_job, this), first_attempt_time_,
+                                    std::bind_front(&Agent::report_pending_output, this)},
                        roster, node_index);
       if (is_suspended_) attempt_->get_ranks().send_signal(SIGSTOP, true);
     } catch (const Error& error) {

@@ -27,7 +27,8 @@ struct AgentOptions {
   // By local index, the sockets of ranks that a foreign launcher has started. Empty if the agent starts the ranks.
   std::vector<int> task_sockets;
   pid_t slurm_daemon_pid = 0;  // the slurmstepd that has started this agent's relay, if any
-  std::shared_ptr<LeaseMapping> watchdog_lease;  // shared with the parent's LeaseWatchdog, if the job can replace a node
+  std::shared_ptr<LeaseMapping>
+      watchdog_lease;  // shared with the parent's LeaseWatchdog, if the job can replace a node
 };
 
 // Returns when the job has ended or the launcher has closed `launcher`. The process must have no other thread.

@@ -7,8 +7,7 @@ DeadlockService::DeadlockService(EventLoop& loop, const NodeSegment& segment, co
     : segment_(segment),
       handlers_(std::move(handlers)),
       detector_(*this, segment.get_configuration().placement, links.node_index),
-      links_(loop, links.select_plane(Plane::kControl),
-             std::bind_front(&DeadlockService::handle_link_message, this)),
+      links_(loop, links.select_plane(Plane::kControl), std::bind_front(&DeadlockService::handle_link_message, this)),
       status_server_(loop, links.channel.job_id, [this](const auto& reply) { collect_status(reply); }),
       tick_timer_(loop, [this] { handle_tick(); }) {
   tick_timer_.start_after(kDeadlockTickInterval);

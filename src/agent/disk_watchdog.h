@@ -22,7 +22,13 @@ class DiskWatchdog {
                Handlers handlers);
 
  private:
-  enum class MessageKind : std::uint8_t { kProbeRequest, kProbeReply, kOutageNotice, kRequestAcknowledgement, kGreeting };
+  enum class MessageKind : std::uint8_t {
+    kProbeRequest,
+    kProbeReply,
+    kOutageNotice,
+    kRequestAcknowledgement,
+    kGreeting
+  };
   using Message = std::pair<MessageKind, std::uint64_t>;  // with the number of the requester's stall
 
   struct Stall {

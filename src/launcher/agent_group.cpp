@@ -207,7 +207,8 @@ void AgentGroup::check_for_end() {
 void AgentGroup::report_unwritten_output() const {
   for (const AgentState& agent : agents_) {
     if (!agent.has_pending_output || !is_in_last_attempt(agent)) continue;
-    handlers_.on_output_loss({format_text("node {} ({}) was lost before it had written its last output", agent.slot, agent.host_name)});
+    handlers_.on_output_loss(
+        {format_text("node {} ({}) was lost before it had written its last output", agent.slot, agent.host_name)});
   }
 }
 

@@ -31,7 +31,8 @@ void LeaseWatchdog::check_lease() {
   if (has_child_exited(agent_pid_)) return;
   const double remaining_s = get_remaining_time_s();
   if (remaining_s <= 0) stop_processes();
-  timer_.start_after(convert_to_duration(remaining_s > 0 ? std::min(remaining_s, kMaxCheckIntervalS) : kMaxCheckIntervalS));
+  timer_.start_after(
+      convert_to_duration(remaining_s > 0 ? std::min(remaining_s, kMaxCheckIntervalS) : kMaxCheckIntervalS));
 }
 
 void LeaseWatchdog::stop_processes() const {

@@ -48,7 +48,9 @@ def test_a_deadlock_is_reported_while_new_connections_are_blocked(runner, tmp_pa
     assert result.exit_status != 0 and "deadlock: rank" in result.stderr, result
 
 
-def test_a_stalled_disk_is_reported_while_new_connections_are_blocked(runner, tmp_path, key_file, checkpoint_client, disk_faults):
+def test_a_stalled_disk_is_reported_while_new_connections_are_blocked(
+    runner, tmp_path, key_file, checkpoint_client, disk_faults
+):
     options = ["--checkpoint-dir", tmp_path / "checkpoints", "--storage-timeout", 4, "--grace-period", 1]
     command = checkpoint_client.create_program_arguments("save=1 gate=1 save=2")
     jobs = start_jobs_and_block_connections(runner, key_file, "save 1 ok", *options, *command)

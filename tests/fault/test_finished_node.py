@@ -13,7 +13,9 @@ PROGRAM = get_program_path("finished_node")
 
 def kill_finished_node(directory):
     path = directory / "pids"
-    wait_until(lambda: (directory / "finalized").exists() and path.exists() and path.read_text(), "the ranks to finalize")
+    wait_until(
+        lambda: (directory / "finalized").exists() and path.exists() and path.read_text(), "the ranks to finalize"
+    )
     rank_pid, agent_pid = map(int, path.read_text().split())
     wait_until(lambda: not Path(f"/proc/{rank_pid}").exists(), "rank 1 to be reaped")
     time.sleep(0.5)  # Without the node's result the job fails anyway.

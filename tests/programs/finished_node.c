@@ -1,7 +1,7 @@
 // Usage: finished_node LINE_COUNT
 // After MPI_Finalize, rank 1 prints LINE_COUNT lines of 32 bytes, and writes its own pid and that of its agent to the
 // file "pids". Rank 0 creates the file "finalized" and waits for the file "release".
-#define _GNU_SOURCE
+#define _GNU_SOURCE  // NOLINT(bugprone-reserved-identifier)
 #include <fcntl.h>
 #include <mpi.h>
 #include <stdio.h>

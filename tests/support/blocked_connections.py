@@ -18,6 +18,7 @@ def start_jobs_and_block_connections(runner: JobRunner, key_file: Path, text: st
             *create_join_options(2, host, f"{get_host_address(0)}:7000", key_file),
             *("-n", 2, "--network", "direct", "--failure-timeout", 4),
             *arguments,
+            cwd=key_file.parent,
         )
         for host in range(2)
     ]
