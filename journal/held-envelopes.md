@@ -36,3 +36,15 @@ also held the buffer's address for a send to the own rank, which the receiver no
 Reaching the limit was not enough. `MPI_Waitall` visited every request each time it stalled, and 200,000 synchronous sends did not
 finish in 25 s on a crowded host. Long waits now spend at most an eighth of their time on that. A fixed 200 ns per request
 was no limit under ThreadSanitizer, where a visit takes longer.
+
+**Two breaches of the receiver's bound stay open** (`known_k43_second_suspicion_exceeds_memory_bound`,
+`known_k69_waitall_overdraft_exceeds_memory_bound`). In both, the program may be correct without buffering until its last call, so any
+receive must be able to reach any envelope. Within the bound, that needs matching at the sender. A fix is possible, and I worked one out
+on paper, but did not build it:
+
+- The sender offers the oldest held envelope for a stalled key, and the receiver accepts it only for a receive with a specific tag. An
+  overtaken envelope could otherwise go to the wrong `MPI_ANY_TAG` receive, after a probe, a cancellation or another source's message.
+- An overdraft of open sends recalls their envelopes, newest first, while receives may be matching them.
+- Offers and recalls race with staging, cancellation and the clearances that travel through the agents beside a direct link.
+
+A mistake there misorders or loses a message, whereas the breach costs about 90 B per message and changes no result.

@@ -27,16 +27,18 @@ void merge_edges(std::vector<Element>& elements, EdgeGroup group, const GetEdge&
 
 }  // namespace
 
+void append_rank(std::vector<RankRange>& ranges, int rank) {
+  if (!ranges.empty() && ranges.back().count == 1) ranges.back().stride = rank - ranges.back().first;
+  if (!ranges.empty() && rank == ranges.back().first + ranges.back().count * ranges.back().stride) {
+    ++ranges.back().count;
+  } else {
+    ranges.push_back({rank});
+  }
+}
+
 std::vector<RankRange> create_rank_ranges(const std::set<int>& ranks) {
   std::vector<RankRange> ranges;
-  for (const int rank : ranks) {
-    if (!ranges.empty() && ranges.back().count == 1) ranges.back().stride = rank - ranges.back().first;
-    if (!ranges.empty() && rank == ranges.back().first + ranges.back().count * ranges.back().stride) {
-      ++ranges.back().count;
-    } else {
-      ranges.push_back({rank});
-    }
-  }
+  for (const int rank : ranks) append_rank(ranges, rank);
   return ranges;
 }
 

@@ -11,6 +11,8 @@ namespace libra {
 inline constexpr std::size_t kMaxListedEdgeCount = 16;
 
 std::vector<RankRange> create_rank_ranges(const std::set<int>& ranks);
+// `rank` must exceed all ranks in `ranges`.
+void append_rank(std::vector<RankRange>& ranges, int rank);
 // Merges edges within the clause.
 void compact_clause(WaitClause& clause);
 // Merges clauses of one edge, of which the call needs any one.

@@ -53,6 +53,7 @@ class ClauseBuilder {
 
   void add_operations(const Operations& operations) {
     for (const PendingOperation& operation : operations) {
+      if (try_merge_receive(operation)) continue;
       if (keys_.insert(create_edge_key(operation)).second) operations_.push_back(operation);
       if (operation.buffering != Buffering::kWaitingForSpace || operation.is_matched) continue;
       min_waiting_byte_count_ = std::min(min_waiting_byte_count_.value_or(INT64_MAX), operation.byte_count);
@@ -60,17 +61,20 @@ class ClauseBuilder {
   }
 
   void end_clause() {
-    if (seen_clauses_.emplace(std::exchange(keys_, {}), required_sequences_).second) {
+    if (!is_merged_source_.empty() || seen_clauses_.emplace(std::exchange(keys_, {}), required_sequences_).second) {
       WaitClause& clause = clauses_.emplace_back();
       clause.reserve(operations_.size());
       for (const PendingOperation& operation : operations_) clause.push_back(create_edge(operation));
       compact_clause(clause);
+      if (!is_merged_source_.empty()) clause.push_back(create_merged_edge());
       std::map<std::pair<ContextId, std::uint64_t>, std::set<int>> ranks_by_call;
       for (const auto& [key, sequence] : required_sequences_) ranks_by_call[{key.first, sequence}].insert(key.second);
       for (const auto& [call, ranks] : ranks_by_call) append_member_edge(call.first, call.second, ranks, clause);
     }
     required_sequences_.clear();
+    keys_.clear();
     operations_.clear();
+    is_merged_source_.clear();
   }
 
   std::vector<WaitClause> take_clauses() { return std::move(clauses_); }
@@ -80,6 +84,28 @@ class ClauseBuilder {
  private:
   using EdgeKeys = std::set<decltype(create_edge_key({}))>;
   using RequiredSequences = std::map<std::pair<ContextId, int>, std::uint64_t>;  // by RequiredMembers::world_rank
+
+  // compact_clause would merge these receives too, but building an edge for each costs a crowded host seconds per
+  // survey.
+  bool try_merge_receive(const PendingOperation& operation) {
+    const Envelope& envelope = operation.envelope;
+    if (operations_.size() < kMaxListedEdgeCount || operation.is_send || operation.is_matched ||
+        envelope.peer == kAnySource || is_library_context(envelope.context) ||
+        keys_.contains(create_edge_key(operation))) {
+      return false;
+    }
+    if (is_merged_source_.empty()) is_merged_source_.resize(engine_.get_placement().get_rank_count());
+    is_merged_source_[envelope.peer] = true;
+    return true;
+  }
+
+  WaitEdge create_merged_edge() const {
+    WaitEdge edge{.group = EdgeGroup::kAll, .peer = -1};
+    for (int rank = 0; rank < std::ssize(is_merged_source_); ++rank) {
+      if (is_merged_source_[rank]) append_rank(edge.alternatives, rank);
+    }
+    return edge;
+  }
 
   void append_member_edge(ContextId context, std::uint64_t sequence, const std::set<int>& world_ranks,
                           WaitClause& clause) const {
@@ -116,8 +142,9 @@ class ClauseBuilder {
   WaitReport& report_;
   const std::vector<RankRange> staged_destinations_;
   std::optional<std::int64_t> min_waiting_byte_count_;
-  EdgeKeys keys_;  // this and the next two: of the open clause
+  EdgeKeys keys_;  // this and the next three: of the open clause
   Operations operations_;
+  std::vector<bool> is_merged_source_;  // by world rank; empty without any
   RequiredSequences required_sequences_;
   std::set<std::pair<EdgeKeys, RequiredSequences>> seen_clauses_;
   std::vector<WaitClause> clauses_;

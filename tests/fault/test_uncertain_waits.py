@@ -65,3 +65,9 @@ def test_a_mismatch_in_the_shared_memory_stage_is_named(runner):
     result = runner.run_mpiexec("-n", 2, get_program_path("uncertain_waits"), "mismatch_in_stage")
     expected_text = "collective mismatch: MPI_Barrier() of rank 0 differs from nonblocking MPI_Alltoallv() of rank 1"
     assert result.exit_status == 1 and expected_text in result.stderr, result
+
+
+def test_a_cycle_through_a_receive_beyond_the_listed_ones_gets_an_error(runner):
+    result = runner.run_mpiexec("-n", 20, get_program_path("uncertain_waits"), "cycle_through_last_receive")
+    assert result.exit_status == 1 and "mpiexec: deadlock: rank 0 -> rank 19 -> rank 0" in result.stderr, result
+    assert "operations with 3 ranks beyond the first 16" in result.stderr, result

@@ -113,6 +113,16 @@ static void run_cycle_beside_generalized(void) {
   MPI_Waitall(2, requests, MPI_STATUSES_IGNORE);
 }
 
+// Rank 0 waits for all others, of which only the last is not busy.
+static void run_cycle_through_last_receive(void) {
+  if (rank == rank_count - 1) receive_from(0, MPI_COMM_WORLD);
+  if (rank > 0) pause();
+  MPI_Request requests[kMaxRankCount];
+  for (int peer = 1; peer < rank_count; ++peer)
+    MPI_Irecv(NULL, 0, MPI_BYTE, peer, 0, MPI_COMM_WORLD, &requests[peer - 1]);
+  MPI_Waitall(rank_count - 1, requests, MPI_STATUSES_IGNORE);
+}
+
 // The third long send of ranks 0 to 2 would not fit into the send buffer even after the busy rank 3 has received.
 static void run_shared_send_buffer(void) {
   static char buffer[24 * kMiB];
@@ -155,6 +165,7 @@ int main(int argc, char** argv) {
                    {"short_send_after_long_send", run_short_send_after_long_send},
                    {"started_and_missing_member", run_started_and_missing_member},
                    {"cycle_beside_generalized", run_cycle_beside_generalized},
+                   {"cycle_through_last_receive", run_cycle_through_last_receive},
                    {"shared_send_buffer", run_shared_send_buffer},
                    {"mismatch_in_stage", run_mismatch_in_stage},
                    {"short_work_between_tests", run_short_work_between_tests}};
