@@ -4,7 +4,9 @@
 
 **Symptom.** A model registers one of two arrays and swaps their pointers in each step. A save at an odd step holds the previous step.
 
-**Why no fix is possible.** `MPIX_Checkpoint_register` gets an address. Both arrays stay mapped and both change, so the calls and the memory are the same as those of a correct program that means the first array.
+**No fix is possible.** `MPIX_Checkpoint_register` gets an address. Take two programs that register `current` and swap it with `next` in each step. The first means the latest field.
+The second means the first array, for example because it copies its restart data there before a save, or restores the parity from the step. Both can have the same calls and the same memory
+at the save, pointers included. Following the pointer that held the address, or refusing the save when that pointer changes, breaks the second. The pointer may also exist only in a register.
 Only a new call that takes the pointer's address could differ. The manual requires registering the name again.
 
 **Test.** Expected to fail: `tests/known_issues/test_saves.py::test_a_save_follows_a_swapped_pointer`.

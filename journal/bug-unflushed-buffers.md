@@ -4,14 +4,23 @@
 
 **Symptom.** A confirmed save lacks the bytes that are still in a `std::ofstream`.
 
-**Why it is not fixed.** The bytes are in an object of the program. glibc lists its streams and libgfortran can be asked for a file's unit, but libstdc++, Python and HDF5
-keep no list that leads from a descriptor to its buffer. Interposing `std::basic_filebuf::open` was considered and not built: it misses a static libstdc++, libc++, Python and HDF5, and would export a C++
-symbol from the MPI library. Failing the save would refuse every program that flushes as the manual asks.
+**Cause.** Only glibc and libgfortran were asked for their buffers. A first change added a warning, which is no fix.
 
-**What changed.** The first confirmed save of an attempt warns if a file is open for writing through neither a C stream with a buffer nor a Fortran unit. That is a warning, not a fix.
+**Fix.**
 
-**Tests.** `test_a_file_that_a_save_cannot_flush_gets_one_warning`; expected to fail: `tests/known_issues/test_saves.py::test_a_save_holds_the_buffer_of_a_cpp_stream`.
+- libstdc++ keeps no list of its buffers, but each holds the address of a C stream from glibc's list. The save searches the rank's memory for that address, and checks the
+  object's type through its RTTI. A buffer has no lock, so with several threads its bytes are copied into the checkpoint and the stream stays untouched.
+- Python's file objects come from `gc.get_objects()`, without the library lock, for which a holder of the interpreter's lock may wait.
+- HDF5 lists its files for `H5Fflush`. NetCDF's identifiers are indices, which are tried for `nc_sync`.
 
-**Case.** `known_k10_cpp_stream_missing_from_save` passes only because it accepts the warning. A model tester who checked this entry agrees that no general fix exists, and notes that the partial one for libstdc++ is untried.
+**Rejected.** Interposing `basic_filebuf::open` misses moved streams and a static libstdc++. `nc_sync` of a NetCDF-4 file can end its define mode.
 
-**Cost.** A correct program with such a descriptor, or with a C stream that it has not used yet, gets one line per attempt.
+**No fix is possible** for an arbitrary buffer, such as zlib's or the program's own: a descriptor with data waiting in private memory and one without look the same, so
+failing the save would refuse every program that calls `write`. A library that is not thread-safe cannot be called while another thread may be inside it.
+Not tried: libc++, and statically linked HDF5 and NetCDF. Expected to fail: `test_a_save_holds_a_buffer_of_the_program`.
+
+**Tests.** `tests/integration/test_buffered_rank_files.py`; all fail without the fix. `test_a_file_that_a_save_cannot_flush_gets_one_warning` now opens a bare descriptor.
+
+**Case.** `known_k10_cpp_stream_missing_from_save`.
+
+**Cost.** One search of at most 4 GiB at the first save after a C++ stream, or a C stream that is still unused, was opened. A correct program with a bare descriptor or an HDF5 file gets one warning per attempt.

@@ -10,7 +10,7 @@ list_packages() {
       libhwloc-dev libisal-dev libpng-dev zlib1g-dev robin-map-dev ;;
     package) echo dpkg-dev file ;;
     test) echo libgtest-dev libgmock-dev librapidcheck-dev libbenchmark-dev python3-pytest \
-      python3-pytest-xdist iproute2 nftables pkg-config ;;
+      python3-pytest-xdist iproute2 nftables pkg-config libhdf5-dev libnetcdf-dev ;;
     # Debian starts a system-wide sshd with these, so `make test` leaves them out and skips their tests.
     launchers) echo openssh-client openssh-server slurmctld slurmd slurm-client munge ;;
     lint) echo clang-format clang-tidy mypy ;;

@@ -84,8 +84,8 @@ void check_save_boundary(const Engine& engine, const SaveBoundary& boundary, Ope
 
 std::string describe_unflushed_file(int rank, const std::string& path) {
   return format_text(
-      "rank {} has its file '{:.200}' open for writing, but a save flushes only C streams and Fortran units; "
-      "flush any other buffer before each save, or close the file to avoid this warning",
+      "rank {} has its file '{:.200}' open for writing, possibly through a buffer that a save cannot flush; "
+      "flush it before each save, or close the file to avoid this warning",
       rank, path);
 }
 
@@ -244,6 +244,8 @@ void Checkpointer::save(std::int64_t step, OpenRequestCounts open_requests) {
   request->mark_error_reported();
   if (request->get_completion().error) throw Error(*request->get_completion().error);
 }
+
+void Checkpointer::flush_interpreter_files() { implementation_->get_state().get_directory().flush_interpreter_files(); }
 
 Ref<Request> Checkpointer::start_save(std::int64_t step, OpenRequestCounts open_requests) {
   return implementation_->start_save(step, open_requests);

@@ -31,6 +31,8 @@ class Checkpointer {
   // The absolute path of this rank's own files. The first call creates it with the files of the checkpoint.
   std::string get_directory();
 
+  // Call it before each save and restore, without the library lock.
+  void flush_interpreter_files();
   // Returns once the save is confirmed.
   void save(std::int64_t step, OpenRequestCounts open_requests);
   // Returns once the regions and files are copied. The request completes with the confirmation or with an error.

@@ -151,6 +151,18 @@ void copy_regular_file(const std::string& path, const FileEntry& entry, const st
   if (failure) throw failure->convert_to_error();
 }
 
+// `write` lies within one data range of `entry`.
+void copy_with_pending_write(const std::string& path, FileEntry entry, const PendingWrite& write,
+                             const storage::FileUses& uses, MutableByteView& output) {
+  std::uint64_t output_index = write.offset;
+  for (const auto& [offset, byte_count] : entry.holes) output_index -= offset < write.offset ? byte_count : 0;
+  const MutableByteView destination = output.subspan(output_index);
+  const std::uint64_t added_size = std::exchange(entry.byte_count, write.file_size) - write.file_size;
+  copy_regular_file(path, entry, uses, output);
+  std::ranges::fill(std::exchange(output, output.subspan(added_size)).first(added_size), std::byte{0});
+  std::ranges::copy(write.bytes, destination.begin());
+}
+
 bool has_identical_data(const std::string& path, const FileEntry& entry, storage::ShardReader& shard) {
   const auto file = storage::adopt_file(storage::open_regular_file(path), path, storage::ReadMode::kCached);
   bool is_identical = true;
@@ -171,10 +183,34 @@ void list_file_tree(const std::string& directory, const std::vector<std::string>
   manifest.directory_time = FileTime::from_timespec(status.st_mtim);
 }
 
+PendingWrites add_pending_writes(const PendingWrites& writes, storage::FileEntries& files) {
+  PendingWrites added_writes;
+  for (auto [path, write] : writes) {
+    auto file = files.find(path);
+    if (file != files.end() && file->second.type == FileType::kHardLink) file = files.find(file->second.link_target);
+    if (file == files.end() || file->second.type != FileType::kRegular)
+      throw_error(ErrorClass::kIo, "{} was replaced during the save", path);
+    FileEntry& entry = file->second;
+    const std::uint64_t end_offset = write.offset + write.bytes.size();
+    write.file_size = std::exchange(entry.byte_count, std::max(entry.byte_count, end_offset));
+    for (const auto& [offset, byte_count] : std::exchange(entry.holes, {})) {
+      if (offset < write.offset) entry.holes.push_back({offset, std::min(byte_count, write.offset - offset)});
+      const std::uint64_t tail_offset = std::max(offset, end_offset);
+      if (tail_offset < offset + byte_count) entry.holes.push_back({tail_offset, offset + byte_count - tail_offset});
+    }
+    added_writes[file->first] = std::move(write);
+  }
+  return added_writes;
+}
+
 void copy_file_data(const std::string& directory, const storage::FileEntries& files, MutableByteView output,
-                    const storage::FileUses& uses) {
+                    const storage::FileUses& uses, const PendingWrites& pending_writes) {
   for (const auto& [path, entry] : files) {
-    if (entry.type == FileType::kRegular) copy_regular_file(storage::join_path(directory, path), entry, uses, output);
+    if (const auto write = pending_writes.find(path); write != pending_writes.end()) {
+      copy_with_pending_write(storage::join_path(directory, path), entry, write->second, uses, output);
+    } else if (entry.type == FileType::kRegular) {
+      copy_regular_file(storage::join_path(directory, path), entry, uses, output);
+    }
   }
 }
 

@@ -6,9 +6,12 @@
 
 #include <algorithm>
 
+#include "checkpoint/cpp_streams.h"
+#include "checkpoint/dataset_files.h"
 #include "storage/failure.h"
 #include "storage/layout.h"
 #include "storage/posix_disk.h"
+#include "transport/library_thread.h"
 
 // glibc's list of streams. fflush(nullptr) would wait for every stream, such as a stdin that another thread reads.
 // NOLINTBEGIN(bugprone-reserved-identifier)
@@ -46,23 +49,78 @@ void OpenFiles::find_units() {
   }
 }
 
-std::optional<std::string> OpenFiles::flush_output() const {
-  const std::set<int> buffered_descriptors = flush_c_streams(false);
+OpenFileSummary OpenFiles::prepare_save(const FlushResults& python_results) const {
+  return flush_output(python_results, has_several_program_threads());
+}
+
+OpenFileSummary OpenFiles::flush_output(const FlushResults& python_results, bool should_copy_cpp_buffers) const {
+  const std::map<int, CStream> c_streams = flush_c_streams(false);
   std::set<ino_t> flushed_inodes;
+  std::map<FILE*, const FileReference*> unbuffered_streams;
   for (const FileReference& reference : references_) {
     if (!reference.is_written()) continue;
     flush_unit(reference);
-    if (!reference.is_own_descriptor() || find_unit(reference) || buffered_descriptors.contains(reference.descriptor))
+    if (!reference.is_own_descriptor() || find_unit(reference)) {
       flushed_inodes.insert(reference.inode);
+    } else if (const auto result = python_results.find(reference.descriptor); result != python_results.end()) {
+      errno = result->second;
+      if (errno != 0) throw_write_error(reference.path);
+      flushed_inodes.insert(reference.inode);
+    } else if (const auto entry = c_streams.find(reference.descriptor); entry != c_streams.end()) {
+      if (entry->second.has_buffer) flushed_inodes.insert(reference.inode);
+      if (!entry->second.has_buffer) unbuffered_streams[entry->second.stream] = &reference;
+    }
   }
-  const auto unflushed = std::ranges::find_if(references_, [&](const FileReference& reference) {
+  OpenFileSummary summary{get_uses()};
+  flushed_inodes.merge(
+      flush_cpp_streams(unbuffered_streams, should_copy_cpp_buffers ? &summary.pending_writes : nullptr));
+  const auto is_unflushed = [&](const FileReference& reference) {
     return reference.is_written() && !flushed_inodes.contains(reference.inode);
-  });
-  return unflushed == references_.end() ? std::nullopt : std::optional(unflushed->path);
+  };
+  std::set<ino_t> other_inodes;
+  for (const FileReference& reference : references_) {
+    if (is_unflushed(reference)) other_inodes.insert(reference.inode);
+  }
+  flushed_inodes.merge(flush_dataset_files(directory_, other_inodes));
+  if (const auto unflushed = std::ranges::find_if(references_, is_unflushed); unflushed != references_.end())
+    summary.unflushed_path = unflushed->path;
+  return summary;
 }
 
-void OpenFiles::prepare_restore() {
-  flush_output();
+std::set<ino_t> OpenFiles::flush_cpp_streams(const std::map<FILE*, const FileReference*>& streams,
+                                             PendingWrites* pending_writes) const {
+  std::map<FILE*, ino_t> inodes;
+  for (const auto& [stream, reference] : streams) inodes[stream] = reference->inode;
+  const CppStreams cpp_streams(inodes);
+  std::set<ino_t> flushed_inodes;
+  for (const auto& [stream, reference] : streams) {
+    if (!cpp_streams.has_buffer(stream)) continue;
+    if (pending_writes != nullptr) {
+      // The offset comes first, so that a flush by another thread puts the same bytes there.
+      const off_t offset =
+          (reference->open_flags & O_APPEND) != 0 ? reference->read_file_size() : reference->read_offset();
+      std::optional<Bytes> bytes = cpp_streams.copy_pending_bytes(stream);
+      if (offset < 0 || !bytes) continue;
+      if (!bytes->empty() &&
+          !pending_writes->emplace(reference->path, PendingWrite{static_cast<std::uint64_t>(offset), std::move(*bytes)})
+               .second) {
+        flushed_inodes.erase(reference->inode);  // The order of two buffers of one file is unknown.
+        continue;
+      }
+    } else if (!cpp_streams.flush_buffer(stream)) {
+      throw_write_error(reference->path);
+    }
+    flushed_inodes.insert(reference->inode);
+  }
+  return flushed_inodes;
+}
+
+void OpenFiles::throw_write_error(const std::string& path) const {
+  storage::throw_file_error("write", storage::join_path(directory_, path));
+}
+
+void OpenFiles::prepare_restore(const FlushResults& python_results) {
+  flush_output(python_results, false);
   flush_c_streams(true);
   for (std::size_t index = 0; index < references_.size(); ++index) {
     const FileReference& reference = references_[index];
@@ -103,33 +161,32 @@ void OpenFiles::move_to_offset(const FileReference& reference, off_t offset) con
   }
 }
 
-std::set<int> OpenFiles::flush_c_streams(bool should_discard_input) const {
+std::map<int, OpenFiles::CStream> OpenFiles::flush_c_streams(bool should_discard_input) const {
   std::map<int, std::string> paths;
   for (const FileReference& reference : references_) {
     if (reference.is_own_descriptor()) paths[reference.descriptor] = reference.path;
   }
-  std::set<int> buffered_descriptors;
-  if (paths.empty()) return buffered_descriptors;
+  std::map<int, CStream> streams;
+  if (paths.empty()) return streams;
   _IO_list_lock();
   const storage::Outcome failure = storage::capture_failure([&] {
     for (FILE* stream = _IO_iter_begin(); stream != nullptr; stream = _IO_iter_next(stream)) {
       const auto path = paths.find(::fileno(stream));
       if (path == paths.end()) continue;
       // libstdc++ opens a C stream too, but writes to its descriptor, so that stream never gets a buffer.
-      if (::__fbufsize(stream) > 0) buffered_descriptors.insert(path->first);
+      if (!streams[path->first].has_buffer) streams[path->first] = {stream, ::__fbufsize(stream) > 0};
       if ((should_discard_input || ::__fpending(stream) > 0) && std::fflush(stream) != 0)
-        storage::throw_file_error("write", storage::join_path(directory_, path->second));
+        throw_write_error(path->second);
     }
   });
   _IO_list_unlock();
   if (failure) throw failure->convert_to_error();
-  return buffered_descriptors;
+  return streams;
 }
 
 void OpenFiles::flush_unit(const FileReference& reference) const {
   const Unit* unit = find_unit(reference);
-  if (unit && !unit->runtime.flush_unit(unit->number))
-    storage::throw_file_error("write", storage::join_path(directory_, reference.path));
+  if (unit && !unit->runtime.flush_unit(unit->number)) throw_write_error(reference.path);
 }
 
 const OpenFiles::Unit* OpenFiles::find_unit(const FileReference& reference) const {

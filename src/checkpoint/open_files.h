@@ -6,23 +6,30 @@
 #include <string>
 
 #include "base/fortran_runtime.h"
+#include "checkpoint/file_capture.h"
 #include "checkpoint/file_references.h"
+#include "checkpoint/python_files.h"
 
 namespace libra {
 
-// The files below a directory that are open or mapped, with their C streams and Fortran units. Other buffers, such as
-// a C++ stream's or HDF5's, are out of its reach.
+struct OpenFileSummary {
+  storage::FileUses uses;
+  PendingWrites pending_writes;
+  std::optional<std::string> unflushed_path;  // of a written file that may have a buffer out of reach
+};
+
+// The files below a directory that are open or mapped, with the buffers of the language run times and I/O libraries.
 class OpenFiles {
  public:
   OpenFiles(std::string directory, ReferenceScope scope);
 
   storage::FileUses get_uses() const { return merge_file_references(references_); }
 
-  // Writes out the buffers. Returns a file that is written through neither a C stream nor a Fortran unit, if any.
-  std::optional<std::string> flush_output() const;
+  // Writes out the buffers. Those of C++ streams have no lock, so with several threads they become pending writes.
+  OpenFileSummary prepare_save(const FlushResults& python_results) const;
 
   // Also discards the input buffers, and notes which writers are at the end of their file.
-  void prepare_restore();
+  void prepare_restore(const FlushResults& python_results);
   // Moves those writers, and those that are now beyond the end, to the end of the restored file.
   void finish_restore() const;
 
@@ -37,9 +44,19 @@ class OpenFiles {
     bool is_at_end;
   };
 
+  struct CStream {
+    FILE* stream = nullptr;
+    bool has_buffer = false;
+  };
+
   void find_units();
-  // Returns the descriptors whose streams have a buffer.
-  std::set<int> flush_c_streams(bool should_discard_input) const;
+  OpenFileSummary flush_output(const FlushResults& python_results, bool should_copy_cpp_buffers) const;
+  // Adds to `pending_writes` instead, unless that is null. Returns the inodes of the buffers that it has reached.
+  std::set<ino_t> flush_cpp_streams(const std::map<FILE*, const FileReference*>& streams,
+                                    PendingWrites* pending_writes) const;
+  [[noreturn]] void throw_write_error(const std::string& path) const;
+  // Returns the streams by descriptor.
+  std::map<int, CStream> flush_c_streams(bool should_discard_input) const;
   void flush_unit(const FileReference& reference) const;
   const Unit* find_unit(const FileReference& reference) const;
   void move_to_offset(const FileReference& reference, off_t offset) const;

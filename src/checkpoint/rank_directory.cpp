@@ -8,7 +8,6 @@
 #include <filesystem>
 
 #include "checkpoint/file_capture.h"
-#include "checkpoint/open_files.h"
 #include "storage/failure.h"
 #include "storage/layout.h"
 #include "storage/posix_disk.h"
@@ -29,10 +28,10 @@ void RankDirectory::publish_path() {
   is_published_ = true;
 }
 
-OpenFileSummary RankDirectory::list_files(storage::ShardManifest& manifest) const {
+OpenFileSummary RankDirectory::list_files(storage::ShardManifest& manifest) {
   if (!is_in_use()) return {};
   const OpenFiles open_files(path_, ReferenceScope::kProcess);
-  OpenFileSummary summary{open_files.get_uses(), open_files.flush_output()};
+  OpenFileSummary summary = open_files.prepare_save(std::exchange(python_results_, {}));
   list_file_tree(path_, former_paths_, manifest);
   check_identity();
   return summary;
@@ -41,7 +40,7 @@ OpenFileSummary RankDirectory::list_files(storage::ShardManifest& manifest) cons
 void RankDirectory::restore_files(storage::ShardReader& shard, storage::UnsavedData unsaved_data) {
   if (!is_in_use() && shard.get_manifest().files.empty()) return;
   OpenFiles open_files(path_, is_published_ ? ReferenceScope::kProcessGroup : ReferenceScope::kProcess);
-  open_files.prepare_restore();
+  open_files.prepare_restore(std::exchange(python_results_, {}));
   if (is_in_use() && has_identical_files(path_, shard)) return adopt_directory(path_);
   write_with_overflow([&](const std::string& directory) {
     storage::write_file_tree(shard, directory, directory == path_ ? open_files.get_uses() : storage::FileUses(),

@@ -1,14 +1,10 @@
 #pragma once
 
+#include "checkpoint/open_files.h"
 #include "storage/file_tree_writer.h"
 #include "storage/overflow_directory.h"
 
 namespace libra {
-
-struct OpenFileSummary {
-  storage::FileUses uses;
-  std::optional<std::string> unflushed_path;  // see OpenFiles::flush_output
-};
 
 // The directory of one rank's own files. If its disk is full when the files are created, they go to another one.
 class RankDirectory {
@@ -21,8 +17,10 @@ class RankDirectory {
   void publish_path();
   bool is_published() const { return is_published_; }
 
+  // Precedes each save and restore; see flush_python_files.
+  void flush_interpreter_files() { python_results_ = flush_python_files(path_); }
   // Flushes the open files, and sets the files and the directory_time of `manifest`.
-  OpenFileSummary list_files(storage::ShardManifest& manifest) const;
+  OpenFileSummary list_files(storage::ShardManifest& manifest);
   // Replaces the files with those of `shard`, which it reads to the end.
   void restore_files(storage::ShardReader& shard, storage::UnsavedData unsaved_data);
 
@@ -36,6 +34,7 @@ class RankDirectory {
   std::string path_;
   FileDescriptor parent_descriptor_;  // once the directory is created; keeps the inode number from being reused
   bool is_published_ = false;
+  FlushResults python_results_;
   std::vector<std::string> former_paths_;              // other spellings of path_, or links to it
   std::vector<storage::OverflowDirectory> overflows_;  // behind path_ and former_paths_
 };

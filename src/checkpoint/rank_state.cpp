@@ -36,13 +36,14 @@ CapturedShard RankState::capture_shard(std::int64_t step) {
   for (const auto& [name, bytes] : regions_) manifest.regions[name] = bytes.size();
   unsaved_data_ = storage::UnsavedData::kDiscard;
   const OpenFileSummary open_files = directory_.list_files(manifest);
+  const PendingWrites pending_writes = add_pending_writes(open_files.pending_writes, manifest.files);
   manifest.check_fields();
   const Bytes header = storage::encode_record(manifest);
   const std::uint64_t shard_size = header.size() + manifest.compute_data_size();
   MutableByteView output = staging_.reserve_bytes(shard_size);
   append_bytes(output, header);
   for (const auto& [name, bytes] : regions_) append_bytes(output, bytes);
-  copy_file_data(directory_.get_path(), manifest.files, output, open_files.uses);
+  copy_file_data(directory_.get_path(), manifest.files, output, open_files.uses, pending_writes);
   return {shard_size, !manifest.regions.empty() || !manifest.files.empty(), open_files.unflushed_path};
 }
 

@@ -171,6 +171,7 @@ void run_command(const std::string& name, const std::string& value) {
       {"read", print_first_line},
       {"pipe", [&] { stream = ::popen(value.c_str(), "w"); }},
       {"close-pipe", [] { check_success(::pclose(stream) == 0, "pclose"); }},
+      {"open-descriptor", [&] { check_success(::creat(value.c_str(), 0600) >= 0, value); }},
       {"cpp-open", [&] { cpp_stream.open(value); }},
       {"cpp-print", [&] { cpp_stream << value; }},
       {"map", [&] { map_file(value); }},

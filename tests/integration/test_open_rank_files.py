@@ -107,7 +107,7 @@ def test_a_write_in_progress_is_saved_whole(job):
 
 def test_a_file_that_a_save_cannot_flush_gets_one_warning(job):
     job.rank_count = 2
-    result = job.run_commands("directory", "open=flushed", "print=1", "1@cpp-open=series", "save=1", "save=2")
+    result = job.run_commands("directory", "open=flushed", "print=1", "1@open-descriptor=series", "save=1", "save=2")
     assert result.exit_status == 0 and result.stderr.count("warning:") == 1, result
     assert "rank 1 has its file 'series' open for writing" in result.stderr
 

@@ -3,6 +3,7 @@
 #include <string_view>
 #include <utility>
 
+#include "bindings/call_guard.h"
 #include "bindings/request_handles.h"
 #include "runtime/runtime.h"
 
@@ -37,14 +38,23 @@ inline OpenRequestCounts count_open_requests() {
   return counts;
 }
 
-inline void save_checkpoint(std::int64_t step) { get_runtime().get_checkpointer().save(step, count_open_requests()); }
+inline void flush_interpreter_files() {
+  invoke_callback(+[] { get_runtime().get_checkpointer().flush_interpreter_files(); });
+}
+
+inline void save_checkpoint(std::int64_t step) {
+  flush_interpreter_files();
+  get_runtime().get_checkpointer().save(step, count_open_requests());
+}
 
 inline Ref<Request> start_checkpoint_save(std::int64_t step) {
+  flush_interpreter_files();
   return get_runtime().get_checkpointer().start_save(step, count_open_requests());
 }
 
 // Returns the step, which is 0 on a fresh start, and whether a checkpoint was found.
 inline std::pair<std::int64_t, bool> restore_checkpoint() {
+  flush_interpreter_files();
   const std::optional<std::int64_t> step = get_runtime().get_checkpointer().restore();
   return {step.value_or(0), step.has_value()};
 }

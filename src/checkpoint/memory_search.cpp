@@ -1,0 +1,89 @@
+#include "checkpoint/memory_search.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+#include <cinttypes>
+#include <cstring>
+#include <fstream>
+
+#include "base/address_space.h"
+
+namespace libra {
+namespace {
+
+constexpr std::size_t kChunkSize = 256 * kKiB;
+constexpr std::size_t kMaxSearchedSize = std::size_t{4} << 30;
+// Larger mappings are reservations, such as the shadow memory of a sanitizer.
+constexpr std::size_t kMaxMappingSize = std::size_t{64} << 30;
+
+struct Mapping {
+  std::uintptr_t begin = 0;
+  std::uintptr_t end = 0;
+
+  std::size_t get_size() const { return end - begin; }
+};
+
+std::vector<Mapping> list_private_mappings() {
+  std::vector<Mapping> mappings;
+  std::ifstream file("/proc/thread-self/maps");
+  for (std::string line; std::getline(file, line);) {
+    Mapping mapping;
+    char permissions[5] = "";
+    std::sscanf(line.c_str(), "%" SCNxPTR "-%" SCNxPTR " %4s", &mapping.begin, &mapping.end, permissions);
+    if (permissions[1] == 'w' && permissions[3] == 'p' && mapping.get_size() <= kMaxMappingSize)
+      mappings.push_back(mapping);
+  }
+  std::ranges::sort(mappings, {}, &Mapping::get_size);
+  return mappings;
+}
+
+bool may_have_used_page(const FileDescriptor& page_map, std::uintptr_t address, std::size_t byte_count) {
+  constexpr std::uint64_t kPresentOrSwapped = std::uint64_t{3} << 62;
+  std::vector<std::uint64_t> entries(byte_count / get_page_size());
+  const auto offset = static_cast<off_t>(address / get_page_size() * sizeof(std::uint64_t));
+  return ::pread(page_map.get(), entries.data(), std::span(entries).size_bytes(), offset) <= 0 ||
+         std::ranges::any_of(entries, [](std::uint64_t entry) { return (entry & kPresentOrSwapped) != 0; });
+}
+
+}  // namespace
+
+MemorySearch::MemorySearch() : memory_(::open("/proc/thread-self/mem", O_RDONLY | O_CLOEXEC)) {}
+
+bool MemorySearch::read_bytes(std::uintptr_t address, MutableByteView output) const {
+  return ::pread(memory_.get(), output.data(), output.size(), static_cast<off_t>(address)) == std::ssize(output);
+}
+
+std::uintptr_t MemorySearch::read_pointer(std::uintptr_t address) const {
+  std::uintptr_t pointer = 0;
+  return read_bytes(address, std::as_writable_bytes(std::span(&pointer, 1))) ? pointer : 0;
+}
+
+void MemorySearch::find_pointers(std::set<std::uintptr_t> pointers, const Acceptor& accept) const {
+  if (pointers.empty()) return;
+  const std::uintptr_t lowest = *pointers.begin(), highest = *pointers.rbegin();
+  const FileDescriptor page_map(::open("/proc/thread-self/pagemap", O_RDONLY | O_CLOEXEC));
+  std::vector<std::uintptr_t> buffer(kChunkSize / sizeof(std::uintptr_t));
+  std::size_t searched_size = 0;
+  for (const Mapping& mapping : list_private_mappings()) {
+    for (std::uintptr_t address = mapping.begin; address < mapping.end; address += kChunkSize) {
+      const std::span chunk(buffer.data(), std::min(kChunkSize, mapping.end - address) / sizeof(std::uintptr_t));
+      if (!may_have_used_page(page_map, address, chunk.size_bytes())) continue;
+      read_bytes(address, std::as_writable_bytes(chunk));
+      std::vector<std::pair<std::uintptr_t, std::uintptr_t>> matches;
+      for (std::size_t index = 0; index < chunk.size(); ++index) {
+        if (chunk[index] - lowest <= highest - lowest && pointers.contains(chunk[index]))
+          matches.emplace_back(chunk[index], address + index * sizeof(std::uintptr_t));
+      }
+      // No search must take this copy of an object for the object.
+      ::explicit_bzero(chunk.data(), chunk.size_bytes());
+      for (const auto& [pointer, match_address] : matches) {
+        if (pointers.contains(pointer) && accept(pointer, match_address)) pointers.erase(pointer);
+      }
+      searched_size += chunk.size_bytes();
+      if (pointers.empty() || searched_size >= kMaxSearchedSize) return;
+    }
+  }
+}
+
+}  // namespace libra
