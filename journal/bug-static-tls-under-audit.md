@@ -1,9 +1,13 @@
-# A script cannot run a program with large static thread-local storage (open)
+# A script could not run a program with large static thread-local storage
 
 **Found by** the project's records (K33) and a model tester, at 24d291d.
 
 **Cause.** For a script `mpiexec` selects its library with `LD_AUDIT`, under which glibc sizes static TLS before it loads the libraries.
 
-**Not fixed.** `LD_LIBRARY_PATH` alone would let a `DT_RPATH` select another MPI in silence, which is worse. `LD_PRELOAD` would load the library into every shell. A larger tunable only moves the limit. None was built.
+**Fix.** The audit library adds up the TLS of the initial libraries. Above the tunable's value it raises that, and executes the program again before any constructor has run.
 
-**Test.** Expected to fail: `test_a_script_can_run_a_program_with_large_static_tls`. **Case.** `known_k33_script_with_static_tls_library_fails`.
+**Rejected.** `LD_LIBRARY_PATH` alone would let a `DT_RPATH` select another MPI in silence. `LD_PRELOAD` would load the library into every shell. A larger fixed tunable only moves the limit.
+
+**Test.** `tests/integration/test_static_tls.py` fails without the fix. **Case.** `known_k33_script_with_static_tls_library_fails`.
+
+**Cost.** Further `execve` calls for such a program, whose threads reserve up to twice the TLS of a direct start.

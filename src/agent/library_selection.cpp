@@ -12,6 +12,7 @@
 #include "base/file_descriptor.h"
 #include "base/foreign_library_names.h"
 #include "base/loader_variables.h"
+#include "loader_audit/static_storage_tunable.h"
 #include "process/spawn.h"
 
 namespace libra {
@@ -21,10 +22,10 @@ constexpr std::size_t kMaxLibraryPrefixLength = 16;
 constexpr std::size_t kMaxDynamicEntryCount = 4096;
 #ifdef __SANITIZE_THREAD__
 // This build's library loads ThreadSanitizer's run time.
-constexpr const char* kStaticStorageTunable = "glibc.rtld.optional_static_tls=1048576";
+constexpr std::size_t kStaticStorageSize = 1 << 20;
 #else
 // Enough for the libraries of memory allocators and OpenMP run times. Every thread pays for it in stack space.
-constexpr const char* kStaticStorageTunable = "glibc.rtld.optional_static_tls=8192";
+constexpr std::size_t kStaticStorageSize = 8192;
 #endif
 
 // Reads the dynamic section of an executable. Whatever lies outside the file reads as zeros.
@@ -98,7 +99,8 @@ void select_mpi_library(const std::string& executable_path, Environment& environ
   }
   environment["LIBRA_LIBRARY_DIR"] = kLibraryDirectory;
   add_loader_element(environment, "LD_AUDIT", kLibraryDirectory + "/libra_loader_audit.so");
-  add_loader_element(environment, "GLIBC_TUNABLES", kStaticStorageTunable);
+  add_loader_element(environment, "GLIBC_TUNABLES",
+                     format_text("{}{:0{}x}", kStaticStoragePrefix, kStaticStorageSize, kStaticStorageDigitCount));
 }
 
 }  // namespace libra

@@ -2,7 +2,7 @@
 //
 // LD_LIBRARY_PATH is enough for an executable that names the library and has no DT_RPATH. Any other program, such as a
 // wrapper script, gets the audit library of src/loader_audit. That is the second choice because under LD_AUDIT glibc
-// sizes static thread-local storage before it loads the program's libraries, so one with a large block fails to load.
+// sizes static thread-local storage before it loads the program's libraries, so a large block needs a second exec.
 //
 // LD_LIBRARY_PATH names lib/libra, which holds only a link to the library. The directory above it may be shared, as
 // /usr/local/lib is, and its other libraries would replace those that the program's run path selects.

@@ -5,15 +5,11 @@
 #include <linux/limits.h>
 
 #include "base/foreign_library_names.h"
+#include "loader_audit/text.h"
 
 namespace {
 
-bool has_prefix(const char* text, const char* prefix) {
-  while (*prefix != '\0') {
-    if (*text++ != *prefix++) return false;
-  }
-  return true;
-}
+using libra::has_prefix;
 
 const char* find_file_name(const char* path) {
   const char* file_name = path;
@@ -39,11 +35,8 @@ char* copy_text(char* destination, const char* text) {
 
 // The loader passes these arguments to constructors.
 [[gnu::constructor]] void read_library_directory(int /*argument_count*/, char** /*arguments*/, char** environment) {
-  constexpr char kPrefix[] = "LIBRA_LIBRARY_DIR=";
-  for (; *environment != nullptr; ++environment) {
-    if (!has_prefix(*environment, kPrefix)) continue;
-    library_file_name = copy_text(copy_text(library_path, *environment + sizeof kPrefix - 1), "/");
-  }
+  if (const char* directory = libra::find_value(environment, "LIBRA_LIBRARY_DIR="))
+    library_file_name = copy_text(copy_text(library_path, directory), "/");
 }
 
 }  // namespace
