@@ -9,4 +9,8 @@ Found by model testers at 24d291d. Tests: three tests at the end of `tests/fault
 
 **Rejected.** Sending the notice before the flush: the other nodes would end their ranks, and then a foreign launcher the flushing one.
 
-**Open.** A stream whose reader needs more than 2 s still loses output, since it looks like one that never ends (`tests/known_issues/test_fortran.py`).
+**A slow stream.** The 2 s now count from the last time at which a flushing thread ran, as it does whenever a reader takes a page. The whole flush ends after 25 s, since the other ranks wait meanwhile.
+`test_abort_waits_for_a_flush_that_makes_progress` fails without that. Cost: an abort with a stuck flush, as inside an I/O statement, takes 2 s instead of 1 s.
+
+**No fix is possible** for a reader that takes nothing for 2 s, as in the case of K54, while a stuck flush is promised to be abandoned within 2 s: until then
+the execution equals one whose reader never reads (`test_abort_waits_for_a_slow_stream`).

@@ -129,7 +129,7 @@ void RankSupervisor::stop_ranks(const StopCause& cause) {
     send_signal(SIGCONT, true);
     delay += signals_.get_delivery_delay();
   } else {
-    delay = kAbortDelay + kOutputFlushTimeout;
+    delay = kAbortDelay + std::max<Duration>(delay, kOutputFlushTimeout);
     abort_timer_.start_no_later_than(Clock::now() + kAbortDelay);
   }
   kill_timer_.start_no_later_than(Clock::now() + delay);

@@ -11,7 +11,9 @@
 #include <functional>
 #include <future>
 #include <thread>
+#include <utility>
 
+#include "base/clock.h"
 #include "base/fortran_runtime.h"
 
 namespace libra {
@@ -19,6 +21,9 @@ namespace {
 
 constexpr std::array kCrashSignals{SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGABRT, SIGTRAP, SIGSYS};
 constexpr std::chrono::seconds kStepTimeout = kOutputFlushTimeout / 2;
+// The other ranks learn of the abort only after the flush, and are due an error within 30 s.
+constexpr Duration kMaxFlushDuration = std::chrono::seconds(25);
+constexpr Duration kProgressPollInterval = std::chrono::milliseconds(10);
 // Each unit with an unfinished I/O statement blocks one thread.
 constexpr int kUnitFlushThreadCount = 4;
 
@@ -42,43 +47,69 @@ void suspend_failing_threads() {
   ::on_exit([](int /*status*/, void* /*argument*/) { suspend_other_thread(); }, nullptr);
 }
 
-// Without a free thread, the caller runs `function`.
-std::future<void> start_thread(const std::function<void()>& function) {
-  const auto task = std::make_shared<std::packaged_task<void()>>(function);
-  std::future<void> completion = task->get_future();
-  try {
-    std::thread([task] {
-      // The kernel ends the process for a crash whose signal is blocked, as it is inside a signal handler.
-      sigset_t signals;
-      ::sigfillset(&signals);
-      for (const int signal_number : kCrashSignals) ::sigdelset(&signals, signal_number);
-      ::pthread_sigmask(SIG_SETMASK, &signals, nullptr);
+// A flush in a thread of its own. It makes progress while that thread gets CPU time, which a write to a pipe does
+// whenever the reader has taken a page, and a wait for a lock never does.
+class Flush {
+ public:
+  // Without a free thread, the caller runs `function`.
+  explicit Flush(const std::function<void()>& function) {
+    const auto task = std::make_shared<std::packaged_task<void()>>(function);
+    completion_ = task->get_future();
+    try {
+      std::thread thread([task] {
+        // The kernel ends the process for a crash whose signal is blocked, as it is inside a signal handler.
+        sigset_t signals;
+        ::sigfillset(&signals);
+        for (const int signal_number : kCrashSignals) ::sigdelset(&signals, signal_number);
+        ::pthread_sigmask(SIG_SETMASK, &signals, nullptr);
+        (*task)();
+      });
+      if (clockid_t clock = 0; ::pthread_getcpuclockid(thread.native_handle(), &clock) == 0) clock_ = clock;
+      thread.detach();
+    } catch (const std::system_error&) {
       (*task)();
-    }).detach();
-  } catch (const std::system_error&) {
-    (*task)();
+    }
   }
-  return completion;
+
+  bool wait_for_completion(Duration timeout = {}) const {
+    return completion_.wait_for(timeout) == std::future_status::ready;
+  }
+
+  // Returns whether the thread has run since the last call.
+  bool poll_progress() {
+    timespec time{};
+    if (!clock_ || ::clock_gettime(*clock_, &time) != 0) return false;
+    const Duration cpu_time = std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+    return std::exchange(cpu_time_, cpu_time) != cpu_time;
+  }
+
+ private:
+  std::future<void> completion_;
+  std::optional<clockid_t> clock_;
+  Duration cpu_time_{};
+};
+
+// Returns when all are complete, when none has made progress for kStepTimeout, or at `deadline`.
+void wait_for_flushes(std::vector<Flush>& flushes, TimePoint deadline) {
+  TimePoint progress_time = Clock::now();
+  for (const Flush& awaited_flush : flushes) {
+    while (!awaited_flush.wait_for_completion(kProgressPollInterval)) {
+      for (Flush& flush : flushes) {
+        if (flush.poll_progress()) progress_time = Clock::now();
+      }
+      if (Clock::now() >= std::min(progress_time + kStepTimeout, deadline)) return;
+    }
+  }
 }
 
-// Runs the functions concurrently. Returns the indices of those that exceed kStepTimeout.
-std::vector<std::size_t> run_with_timeout(const std::vector<std::function<void()>>& functions) {
-  std::vector<std::future<void>> completions;
-  completions.reserve(functions.size());
-  for (const auto& function : functions) completions.push_back(start_thread(function));
-  const auto deadline = std::chrono::steady_clock::now() + kStepTimeout;
-  std::vector<std::size_t> late_indices;
-  for (std::size_t index = 0; index < completions.size(); ++index) {
-    if (completions[index].wait_until(deadline) != std::future_status::ready) late_indices.push_back(index);
-  }
-  return late_indices;
-}
-
-void flush_unlocked_units(const FortranRuntime& runtime) {
+void start_unit_fallback(const FortranRuntime& runtime, std::vector<Flush>& flushes) {
+  if (runtime.is_shared()) return void(flushes.emplace_back([runtime] { runtime.close_units(); }));
   const auto next_index = std::make_shared<std::atomic<int>>(0);
-  run_with_timeout({kUnitFlushThreadCount, [runtime, next_index] {
-                      while (runtime.flush_unit_by_index((*next_index)++)) continue;
-                    }});
+  for (int count = 0; count < kUnitFlushThreadCount; ++count) {
+    flushes.emplace_back([runtime, next_index] {
+      while (runtime.flush_unit_by_index((*next_index)++)) continue;
+    });
+  }
 }
 
 }  // namespace
@@ -88,16 +119,18 @@ void flush_program_output() {
     return suspend_other_thread();
   }
   suspend_failing_threads();
+  const TimePoint deadline = Clock::now() + kMaxFlushDuration;
+  const std::vector<FortranRuntime> runtimes = FortranRuntime::list_runtimes();
+  std::vector<Flush> flushes;
+  flushes.emplace_back([] { std::fflush(nullptr); });
+  for (const FortranRuntime& runtime : runtimes) flushes.emplace_back([runtime] { runtime.flush_units(); });
+  wait_for_flushes(flushes, deadline - kStepTimeout);
   // A flush waits for the lock of each stream or unit, which an unfinished I/O call holds. Its fallback takes none.
-  std::vector<std::function<void()>> flushes{[] { std::fflush(nullptr); }};
-  std::vector<std::function<void()>> fallbacks{[] { ::fflush_unlocked(stdout); }};
-  for (const FortranRuntime& runtime : FortranRuntime::list_runtimes()) {
-    flushes.emplace_back([runtime] { runtime.flush_units(); });
-    fallbacks.emplace_back([runtime] { runtime.is_shared() ? runtime.close_units() : flush_unlocked_units(runtime); });
+  if (!flushes.front().wait_for_completion()) flushes.emplace_back([] { ::fflush_unlocked(stdout); });
+  for (std::size_t index = 0; index < runtimes.size(); ++index) {
+    if (!flushes[1 + index].wait_for_completion()) start_unit_fallback(runtimes[index], flushes);
   }
-  std::vector<std::function<void()>> needed_fallbacks;
-  for (const std::size_t index : run_with_timeout(flushes)) needed_fallbacks.push_back(fallbacks[index]);
-  run_with_timeout(needed_fallbacks);
+  wait_for_flushes(flushes, deadline);
 }
 
 }  // namespace libra

@@ -95,3 +95,9 @@ def test_abort_inside_a_write_flushes_the_other_units_of_a_static_runtime(runner
 def test_abort_of_another_rank_waits_for_the_flush(runner, tmp_path):
     result = runner.run_mpiexec("-n", 2, get_program_path("abort_during_flush"), cwd=tmp_path)
     assert (result.exit_status, result.stdout) == (3, "the reason for the abort\n"), result.stderr
+
+
+def test_abort_waits_for_a_flush_that_makes_progress(runner, tmp_path):
+    result = run_restartable_job(runner, tmp_path, get_program_path("failing_flush"), "slow")
+    check_outcome(result)
+    assert result.stdout == 30 * "." + "the reason for the abort\n"
