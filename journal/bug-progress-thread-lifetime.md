@@ -9,12 +9,11 @@
 | A send stalled while its rank waited for other, complete sends | Every wait postponed the thread, even without a poll | Only a call that has polled postpones it |
 | Sends stalled after a `longjmp` from an error handler | The call's depth never returned to 0 | A callback counts as outside the library |
 
-**Tried and failed.** A `thread_local` destructor would precede all exit handlers, but the library may register none
-([static-destructors.md](static-destructors.md)). A handler precedes only earlier ones and cannot be removed, so it is registered by
-the first 256 calls that return with pending output, and then at doubling intervals.
+**Later handlers.** An exit handler precedes only earlier ones and cannot be removed, so it is registered by the first 256 calls that return with pending output, and then at
+doubling intervals. A handler that the program registered after its send still crashed. `exit` first runs its caller's thread-local destructors, so the thread of `MPI_Init` and each
+sending thread now register one that blocks polls; a key's destructor unblocks them if only the thread ends. The scenario `exit_with_late_handler` fails without that.
 
-**Still open.** The thread polls during handlers and destructors that were registered after its latest handler:
-`test_exit_handler_registered_after_a_pending_send_may_free_its_buffer`. Without the thread, correct programs hang, which is worse.
+**Still open.** `exit` in any other thread, for which the library can register nothing: `test_exit_in_a_thread_without_mpi_calls_may_free_the_buffer_of_a_send`.
 
 **Tests.** `tests/fault/test_progress_thread.py`.
 

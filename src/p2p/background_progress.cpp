@@ -15,6 +15,9 @@
 #include "p2p/thread_lock.h"
 #include "transport/library_thread.h"
 
+// glibc's function behind the destructors of thread_local objects. NOLINTNEXTLINE(bugprone-reserved-identifier)
+extern "C" [[gnu::visibility("default")]] int __cxa_thread_atexit_impl(void (*)(void*), void*, void* library_address);
+
 namespace libra {
 namespace {
 
@@ -41,6 +44,7 @@ bool has_pending_output() { return attached_engine != nullptr && attached_engine
 void BackgroundProgress::attach_engine(Engine& engine, ThreadLock* lock) {
   attached_engine = &engine;
   engine_lock = lock;
+  block_polls_at_own_exit();
   // A child has no thread that would end a poll and release the lock.
   ::pthread_atfork(block_polls, unblock_polls, [] {
     attached_engine = nullptr;
@@ -57,8 +61,22 @@ void BackgroundProgress::block_polls() {
 
 void BackgroundProgress::unblock_polls() { state_.fetch_sub(kActiveCallUnit); }
 
+// exit runs the thread-local destructors of its caller before all exit handlers. If only the thread ends, the
+// destructors of its keys follow.
+void BackgroundProgress::block_polls_at_own_exit() {
+  static pthread_key_t key;
+  static const int status = ::pthread_key_create(&key, [](void* /*value*/) { unblock_polls(); });
+  static thread_local bool is_registered = false;
+  if (status != 0 || std::exchange(is_registered, true)) return;
+  const auto handle_exit = [](void* /*argument*/) {
+    if (::pthread_setspecific(key, &key) == 0) block_polls();
+  };
+  __cxa_thread_atexit_impl(handle_exit, nullptr, &key);
+}
+
 // An exit handler precedes only the destructors of earlier static objects, so it is registered again for later sends.
 void BackgroundProgress::block_polls_at_exit() {
+  block_polls_at_own_exit();
   if (++pending_update_count > kMaxConsecutiveExitHandlerCount && !std::has_single_bit(pending_update_count)) return;
   ::on_exit([](int /*status*/, void* /*argument*/) { block_polls(); }, nullptr);
 }

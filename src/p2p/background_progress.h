@@ -66,6 +66,7 @@ class BackgroundProgress {
 
   static void block_polls();
   static void unblock_polls();
+  static void block_polls_at_own_exit();
   static void block_polls_at_exit();
   static void exclude_thread();
   static void run_exit_actions();

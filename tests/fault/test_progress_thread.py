@@ -20,7 +20,8 @@ def test_messages_arrive(runner, tmp_path, scenario):
     assert (result.exit_status, result.stderr) == (0, "")
 
 
-def test_exit_with_a_pending_send_keeps_its_status(runner, tmp_path):
-    result = run_scenario(runner, tmp_path, "exit")
+@pytest.mark.parametrize("scenario", ["exit", "exit_with_late_handler"])
+def test_exit_with_a_pending_send_keeps_its_status(runner, tmp_path, scenario):
+    result = run_scenario(runner, tmp_path, scenario)
     assert result.exit_status == 5
     assert "exited with status 5" in result.stderr

@@ -30,9 +30,9 @@ def test_a_second_root_fails_after_many_other_broadcasts(runner):
 
 @pytest.mark.skipif(is_sanitized_build(), reason="sanitizers report the crash")
 @mark_open_bug("the progress thread polls during the exit handlers that were registered after its own")
-def test_exit_handler_registered_after_a_pending_send_may_free_its_buffer(runner, tmp_path):
+def test_exit_in_a_thread_without_mpi_calls_may_free_the_buffer_of_a_send(runner, tmp_path):
     """progress_thread_crashes_exiting_rank, for a handler that is registered after the send"""
-    arguments = (get_program_path("progress_thread"), "exit_with_late_handler", tmp_path / "flag")
+    arguments = (get_program_path("progress_thread"), "exit_in_other_thread", tmp_path / "flag")
     assert runner.run_mpiexec("-n", 2, *arguments, timeout_s=120).exit_status == 5
 
 

@@ -12,6 +12,7 @@
 #include <fstream>
 #include <map>
 #include <string>
+#include <thread>
 
 namespace {
 
@@ -78,15 +79,16 @@ void send_after_longjmp() {
 }
 
 // The handler stands for the destructor of a static object.
-template <bool kRegistersAfterSend>
+template <bool kRegistersAfterSend, bool kExitsInOtherThread = false>
 void send_and_exit() {
   if (kRegistersAfterSend) start_send();
   std::atexit([] {
     ::munmap(buffer, kByteCount);
     create_file();
-    ::sleep(kRegistersAfterSend ? kCrashTimeoutSeconds : kExitDurationSeconds);
+    ::sleep(kExitsInOtherThread ? kCrashTimeoutSeconds : kExitDurationSeconds);
   });
   if (!kRegistersAfterSend) start_send();
+  if (kExitsInOtherThread) std::thread([] { std::exit(kExitStatus); }).join();
   std::exit(kExitStatus);
 }
 
@@ -156,6 +158,7 @@ int main(int argc, char** argv) {
       {"longjmp", {send_after_longjmp, receive_then_create_file}},
       {"exit", {send_and_exit<false>, receive_after_file}},
       {"exit_with_late_handler", {send_and_exit<true>, receive_after_file}},
+      {"exit_in_other_thread", {send_and_exit<true, true>, receive_after_file}},
       {"fork", {send_and_fork, receive_all_then_create_file}},
       {"fault_in_thread", {receive_into_protected_pages_outside_mpi, send_byte_after_file}},
       {"protected_pages", {send_staged_message, receive_into_protected_pages}}};
