@@ -54,10 +54,27 @@ bool is_select_without_timeout(const SystemCall& call) {
   return call.number == SYS_pselect6 && call.arguments[4] == 0;
 }
 
+bool is_epoll_without_timeout(const SystemCall& call) {
+#ifdef SYS_epoll_wait
+  if (call.number == SYS_epoll_wait) return static_cast<int>(call.arguments[3]) < 0;
+#endif
+  return call.number == SYS_epoll_pwait && static_cast<int>(call.arguments[3]) < 0;
+}
+
+std::optional<int> find_only_epoll_target(pid_t pid, int epoll_descriptor) {
+  std::ifstream file(format_text("/proc/{}/fdinfo/{}", pid, epoll_descriptor));
+  std::optional<int> target;
+  for (std::string word; file >> word;) {
+    if (word == "tfd:" && (target || !(file >> target.emplace()))) return std::nullopt;
+  }
+  return target;
+}
+
 // Returns the descriptor whose input alone can end the call.
 std::optional<int> find_awaited_descriptor(pid_t pid, const SystemCall& call) {
   const int first_argument = static_cast<int>(call.arguments[0]);
   if (call.number == SYS_read || call.number == SYS_readv || call.number == SYS_splice) return first_argument;
+  if (is_epoll_without_timeout(call)) return find_only_epoll_target(pid, first_argument);
   if (pollfd request{}; is_poll_without_timeout(call) && call.arguments[1] == 1 &&
                         read_memory(pid, call.arguments[0], &request, sizeof request))
     return request.fd;

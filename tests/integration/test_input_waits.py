@@ -8,7 +8,7 @@ import pytest
 from support.paths import get_program_path
 
 
-@pytest.mark.parametrize("method", ["poll", "select", "thread"])
+@pytest.mark.parametrize("method", ["poll", "epoll", "select", "thread"])
 def test_wait_for_unavailable_input_ends_the_job(runner, method):
     with socket.create_server(("127.0.0.1", 0)) as server, socket.create_connection(server.getsockname()) as stdin:
         with server.accept()[0] as writer:

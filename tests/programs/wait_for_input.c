@@ -1,7 +1,8 @@
-// Usage: wait_for_input poll|select|thread. Waits for stdin in that way.
+// Usage: wait_for_input poll|epoll|select|thread. Waits for stdin in that way.
 #include <poll.h>
 #include <pthread.h>
 #include <string.h>
+#include <sys/epoll.h>
 #include <sys/select.h>
 #include <unistd.h>
 
@@ -15,6 +16,11 @@ int main(int argument_count, char** arguments) {
     FD_ZERO(&descriptors);
     FD_SET(STDIN_FILENO, &descriptors);
     return select(STDIN_FILENO + 1, &descriptors, NULL, NULL, NULL) < 0;
+  }
+  if (strcmp(arguments[1], "epoll") == 0) {
+    const int descriptor = epoll_create1(0);
+    struct epoll_event event = {.events = EPOLLIN};
+    return epoll_ctl(descriptor, EPOLL_CTL_ADD, STDIN_FILENO, &event) < 0 || epoll_wait(descriptor, &event, 1, -1) < 0;
   }
   char byte = 0;
   pthread_t thread;
