@@ -173,7 +173,8 @@ class Agent : public MembershipHost {
 
  private:
   std::unique_ptr<RankProcesses> create_rank_processes(const AgentOptions& options) {
-    if (!options.task_sockets.empty()) return std::make_unique<AttachedRanks>(loop_, options.task_sockets);
+    if (!options.task_sockets.empty())
+      return std::make_unique<AttachedRanks>(loop_, options.task_sockets, options.signal_recorder_pid);
     return std::make_unique<ChildRanks>(loop_, job_, options.rank_descriptor_limit, create_input_handlers());
   }
 

@@ -28,7 +28,8 @@ struct AgentOptions {
   std::vector<int> task_sockets;
   pid_t slurm_daemon_pid = 0;  // the slurmstepd that has started this agent's relay, if any
   std::shared_ptr<LeaseMapping>
-      watchdog_lease;  // shared with the parent's LeaseWatchdog, if the job can replace a node
+      watchdog_lease;             // shared with the parent's LeaseWatchdog, if the job can replace a node
+  pid_t signal_recorder_pid = 0;  // see process/signal_recorder.h
 };
 
 // Returns when the job has ended or the launcher has closed `launcher`. The process must have no other thread.

@@ -12,7 +12,8 @@ namespace libra {
 AttachedRanks::Task::Task(FileDescriptor descriptor)
     : socket(std::move(descriptor)), pid(get_peer_credentials(socket.get_descriptor()).pid) {}
 
-AttachedRanks::AttachedRanks(EventLoop& loop, const std::vector<int>& sockets) : loop_(loop) {
+AttachedRanks::AttachedRanks(EventLoop& loop, const std::vector<int>& sockets, pid_t recorder_pid)
+    : loop_(loop), recorder_pid_(recorder_pid) {
   for (const int socket : sockets) tasks_.emplace_back(FileDescriptor(socket));
   if (!find_variable("SLURM_JOB_ID")) return;
   suspension_.emplace(loop, [this] {

@@ -6,6 +6,7 @@
 #include "agent/rank_processes.h"
 #include "agent/slurm_suspension.h"
 #include "network/event_loop.h"
+#include "process/signal_recorder.h"
 #include "transport/control_socket.h"
 
 namespace libra {
@@ -18,7 +19,7 @@ namespace libra {
 class AttachedRanks : public RankProcesses {
  public:
   // Takes ownership of `sockets`, which is ordered by local index.
-  AttachedRanks(EventLoop& loop, const std::vector<int>& sockets);
+  AttachedRanks(EventLoop& loop, const std::vector<int>& sockets, pid_t recorder_pid);
 
   void start_rank(RankStart start, RankHandlers handlers) override;
   void send_signal(int local_index, int signal_number) override;
@@ -28,6 +29,7 @@ class AttachedRanks : public RankProcesses {
   void kill_remaining_processes() override;
   bool is_job_suspended() const override { return suspension_ && suspension_->is_suspended(); }
   bool can_miss_slurm_signals() const override { return suspension_.has_value(); }
+  int find_missed_signal() const override { return find_recorded_signal(recorder_pid_); }
 
  private:
   struct Task {
@@ -42,6 +44,7 @@ class AttachedRanks : public RankProcesses {
   static bool is_active(const Task& task);
 
   EventLoop& loop_;
+  pid_t recorder_pid_;
   std::deque<Task> tasks_;
   std::optional<SlurmSuspension> suspension_;
 };

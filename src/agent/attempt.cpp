@@ -207,6 +207,10 @@ void Attempt::handle_ranks_ended(AttemptResult result) {
   if (agent_.job.is_profiled() && (agent_.checkpoint_service == nullptr || is_storage_prepared_))
     result.profile = profiler_.create_profile(segment_, roster_.node_numbers[links_.node_index], get_host_name());
   if (result.exit_status == 0) agent_.report_pending_output();
+  if (const int signal_number = agent_.processes.find_missed_signal(); signal_number != 0 && !is_stopping_) {
+    agent_.membership.report_cause({StopKind::kInterrupt, get_signal_exit_status(signal_number),
+                                    format_text("interrupted by signal {}", signal_number)});
+  }
   result_ = std::move(result);
   have_ranks_ended_ = true;
   // Ranks that save on Slurm's SIGTERM and return 0 must not mark the job as finished.

@@ -103,8 +103,8 @@ void end_stopped_tasks(std::vector<FileDescriptor> task_sockets, int exit_status
 }
 
 int run_node(PmiClient& pmi, const JobDescription& job, int node_index, const ControlSocket& task_socket,
-             TimePoint deadline) {
-  AgentOptions agent{.slot = node_index};
+             pid_t recorder_pid, TimePoint deadline) {
+  AgentOptions agent{.slot = node_index, .signal_recorder_pid = recorder_pid};
   const TaskCollector collector;
   pmi.put_value(format_text("libra-node-{}", node_index), collector.get_name());
   if (node_index == 0) publish_job(pmi, job, agent);
@@ -131,7 +131,7 @@ std::vector<std::string> read_command(pid_t pid) {
   return words;
 }
 
-int attach_task(const ControlSocket& task_socket, pid_t task_pid) {
+int attach_task(const ControlSocket& task_socket, pid_t task_pid, pid_t recorder_pid) {
   JobDescription job = read_job_options();
   job.command = read_command(task_pid);
   storage::add_argument_paths(job.command, 1, "", job.argument_paths);
@@ -143,7 +143,7 @@ int attach_task(const ControlSocket& task_socket, pid_t task_pid) {
     throw_error(ErrorClass::kOther, "PMI_RANK={} is not below PMI_SIZE", rank);
   const int node_index = job.placement.get_node_index(rank);
   const int local_index = rank - job.placement.get_first_rank(node_index);
-  if (local_index == 0) return run_node(pmi, job, node_index, task_socket, deadline);
+  if (local_index == 0) return run_node(pmi, job, node_index, task_socket, recorder_pid, deadline);
   pass_barrier(pmi, job, rank, task_socket);
   submit_task(pmi.get_value(format_text("libra-node-{}", node_index)), local_index, task_socket.get_descriptor());
   pmi.finalize();
@@ -152,16 +152,16 @@ int attach_task(const ControlSocket& task_socket, pid_t task_pid) {
 
 }  // namespace
 
-int run_task_helper(FileDescriptor task_socket) {
+int run_task_helper(FileDescriptor task_socket, pid_t recorder_pid, int recorder_descriptor) {
   const pid_t task_pid = ::getppid();
   if (check_system_call(::fork(), "create the helper process") > 0) return 0;
   ::setpgid(0, 0);
   const ControlSocket socket(std::move(task_socket));
   try {
     // The rank may wait for the end of a pipe that it opened before MPI_Init.
-    close_other_descriptors(
-        {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO, socket.get_descriptor(), read_count_variable("PMI_FD")});
-    const int exit_status = attach_task(socket, task_pid);
+    close_other_descriptors({STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO, socket.get_descriptor(), recorder_descriptor,
+                             read_count_variable("PMI_FD")});
+    const int exit_status = attach_task(socket, task_pid, recorder_pid);
     if (exit_status != 0) send_setup(socket, std::string("the job has failed"));
     return exit_status;
   } catch (const Error& error) {

@@ -11,6 +11,6 @@
 namespace libra {
 
 // Returns the exit status.
-int run_task_helper(FileDescriptor task_socket);
+int run_task_helper(FileDescriptor task_socket, pid_t recorder_pid, int recorder_descriptor);
 
 }  // namespace libra

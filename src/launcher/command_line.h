@@ -26,6 +26,7 @@ struct CommandLine {
   std::optional<int> node_index;
   std::optional<std::string> rendezvous;
   std::optional<std::string> key_file;
+  std::vector<std::string> mca_names;
   // The text that --help or --version asks for. No other field is valid if it is set.
   std::optional<std::string> information;
 };

@@ -4,6 +4,7 @@
 #include "agent/child_ranks.h"
 #include "base/output_descriptors.h"
 #include "launcher/attached_launch.h"
+#include "launcher/ignored_settings.h"
 #include "launcher/inherited_children.h"
 #include "launcher/job_plan.h"
 #include "launcher/local_launch.h"
@@ -14,6 +15,7 @@
 #include "launcher/remote_shell.h"
 #include "process/descriptors.h"
 #include "process/signal_reader.h"
+#include "process/signal_recorder.h"
 #include "transport/foreign_launcher.h"
 
 namespace libra {
@@ -31,6 +33,7 @@ void check_resumed_directory(const JobDescription& job) {
 int run_job(const CommandLine& command, rlim_t rank_descriptor_limit) {
   block_signals({SIGUSR1, SIGUSR2});  // until the launcher reads them
   const JobPlan plan = plan_job(command, list_slurm_hosts());
+  report_ignored_settings(command);
   const bool is_remote = plan.mode == LaunchMode::kSsh || plan.mode == LaunchMode::kSlurm;
   if (is_remote) return run_remote_job(plan, command.ssh_command);
   for (const Program& program : plan.job.programs) locate_program(program);
@@ -56,9 +59,10 @@ int run_mpiexec(const std::vector<std::string>& arguments) {
   }
   if (arguments.size() > 2 && arguments[1] == kRemoteShellOption)
     return run_remote_shell({arguments.begin() + 2, arguments.end()});
-  if (arguments.size() == 3 && arguments[1] == kAttachTaskOption) {
-    return run_task_helper(FileDescriptor(parse_count(kAttachTaskOption, arguments[2], 0)));
-  }
+  const auto parse_argument = [&](int index) { return parse_count(arguments[1], arguments[index], 0); };
+  if (arguments.size() == 3 && arguments[1] == kRecordSignalsOption) run_signal_recorder(parse_argument(2));
+  if (arguments.size() == 5 && arguments[1] == kAttachTaskOption)
+    return run_task_helper(FileDescriptor(parse_argument(2)), parse_argument(3), parse_argument(4));
   record_inherited_children();
   const CommandLine command = parse_command_line(arguments);
   return command.information ? print_information(*command.information) : run_job(command, rank_descriptor_limit);

@@ -187,9 +187,12 @@ void define_network_option(CLI::App& parser, JobDescription& job) {
 }
 
 // These ask for what Libra does anyway, or tune another library.
-void define_ignored_options(CLI::App& parser) {
+void define_ignored_options(CLI::App& parser, CommandLine& command) {
   parser.add_flag("--oversubscribe,--allow-run-as-root,--use-hwthread-cpus,--genvall,--envall")->group("");
-  add_text(parser, "--mca,--genvlist,--envlist", "NAME", "", [](const std::string&) {})->take_all();
+  add_text(parser, "--mca", "NAME", "", [&command](const std::string& setting) {
+    command.mca_names.push_back(setting.substr(0, setting.find('=')));
+  })->take_all();
+  add_text(parser, "--genvlist,--envlist", "NAME", "", [](const std::string&) {})->take_all();
 }
 
 }  // namespace
@@ -207,7 +210,7 @@ void define_options(CLI::App& parser, CommandLine& command, Environment& job_env
   add_variable(parser, "-x", "Set a variable for all programs", job_environment);
   add_variable(parser, "--genv", "The same, also as -genv NAME VALUE", job_environment);
   add_variable(parser, "--env", "Set a variable for this program", program.environment);
-  define_ignored_options(parser);
+  define_ignored_options(parser, command);
   parser.set_version_flag("-V,--version", "mpiexec (Libra) " LIBRA_VERSION);
 }
 

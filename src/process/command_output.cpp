@@ -29,11 +29,16 @@ std::optional<std::string> read_until_end(int descriptor, TimePoint deadline) {
 std::optional<std::string> read_command_output(const std::vector<std::string>& command) {
   Pipe pipe = create_pipe();
   const FileDescriptor null_device = open_null_device();
+  Environment environment = copy_environment();
+  // These hold the user's default filters and formats.
+  std::erase_if(environment, [](const auto& entry) {
+    return entry.first.starts_with("SQUEUE_") || entry.first.starts_with("SINFO_");
+  });
   pid_t pid = 0;
   try {
     pid = spawn_process({.executable_path = find_executable(command.front()),
                          .arguments = command,
-                         .environment = list_environment_entries(copy_environment()),
+                         .environment = list_environment_entries(environment),
                          .standard_descriptors = {null_device.get(), pipe.write_end.get(), null_device.get()}});
   } catch (const Error&) {
     return std::nullopt;

@@ -92,6 +92,8 @@ std::string read_process_name(pid_t pid) {
 
 bool is_signal_caught(pid_t pid, int signal_number) { return is_signal_in_mask(pid, "SigCgt:", signal_number); }
 
+bool is_signal_pending(pid_t pid, int signal_number) { return is_signal_in_mask(pid, "ShdPnd:", signal_number); }
+
 bool is_signal_handled(pid_t pid, int signal_number) {
   return is_signal_caught(pid, signal_number) || is_signal_in_mask(pid, "SigBlk:", signal_number) ||
          is_signal_in_mask(pid, "SigIgn:", signal_number);

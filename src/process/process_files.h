@@ -27,6 +27,7 @@ std::vector<pid_t> list_all_processes();
 std::vector<pid_t> read_children_files(pid_t pid);
 std::string read_process_name(pid_t pid);
 bool is_signal_caught(pid_t pid, int signal_number);
+bool is_signal_pending(pid_t pid, int signal_number);
 // Returns whether the process catches, blocks or ignores the signal.
 bool is_signal_handled(pid_t pid, int signal_number);
 // Returns the pid that the process has in its own namespace, or 0.

@@ -5,6 +5,7 @@
 #include <poll.h>
 #include <spawn.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <array>
@@ -14,6 +15,7 @@
 #include <cstdlib>
 #include <filesystem>
 
+#include "base/signal_blocker.h"
 #include "transport/control_socket.h"
 #include "transport/rank_inheritance.h"
 
@@ -54,11 +56,30 @@ std::string locate_mpiexec() {
   return std::filesystem::canonical(library.dli_fname, error).parent_path() / LIBRA_RELATIVE_BINARY_DIR / "mpiexec";
 }
 
+// The recorder is a sibling, so the program never sees it as a child. Returns 0 if it is not needed or cannot start.
+pid_t start_signal_recorder(std::string& path, FileDescriptor& write_end) {
+  std::array<int, 2> ends{};
+  if (!std::getenv("SLURM_LOCALID") || read_number("SLURM_LOCALID") != 0 || ::pipe(ends.data()) < 0) return 0;
+  const FileDescriptor read_end(ends[0]);
+  write_end.reset(ends[1]);
+  std::string descriptor_text = std::to_string(read_end.get());
+  const std::array<char*, 4> arguments{path.data(), const_cast<char*>(kRecordSignalsOption), descriptor_text.data()};
+  const SignalBlocker blocker;
+  const long pid = ::syscall(SYS_clone, CLONE_PARENT | CLONE_VFORK | SIGCHLD, 0, 0, 0, 0);
+  if (pid != 0) return pid > 0 ? static_cast<pid_t>(pid) : 0;
+  ::execv(path.c_str(), arguments.data());
+  std::_Exit(EXIT_FAILURE);
+}
+
 // The helper forks and exits at once, so the program never sees a child that it did not start.
 void start_helper(int descriptor) {
   std::string path = locate_mpiexec();
   std::string descriptor_text = std::to_string(descriptor);
-  const std::array<char*, 4> arguments{path.data(), const_cast<char*>(kAttachTaskOption), descriptor_text.data()};
+  FileDescriptor recorder_pipe;
+  std::string pid_text = std::to_string(start_signal_recorder(path, recorder_pipe));
+  std::string pipe_text = std::to_string(recorder_pipe ? recorder_pipe.get() : 0);
+  const std::array<char*, 6> arguments{path.data(), const_cast<char*>(kAttachTaskOption), descriptor_text.data(),
+                                       pid_text.data(), pipe_text.data()};
   ::fcntl(descriptor, F_SETFD, 0);
   pid_t pid = 0;
   errno = ::posix_spawn(&pid, path.c_str(), nullptr, nullptr, arguments.data(), environ);

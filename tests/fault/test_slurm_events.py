@@ -200,6 +200,21 @@ def test_job_that_saves_when_slurm_cancels_it_stays_resumable(runner, slurm, tmp
     assert (result.exit_status, result.stdout.count("restored ")) == (0, 1), result
 
 
+@pytest.mark.parametrize("tracker", ["pgid", "linuxproc"])
+@pytest.mark.parametrize("signal_name", ["TERM", "USR1"])
+def test_only_a_termination_signal_to_a_step_is_an_interrupt(runner, tmp_path, tracker, signal_name):
+    with run_cluster(ProctrackType=f"proctrack/{tracker}") as slurm:
+        environment = {**slurm, "LIBRA_OPTIONS": f"--checkpoint-dir {tmp_path}/saves --resume-or-start"}
+        command = ["srun", "--mpi=pmi2", "-N", 2, "--job-name=model", MODEL]
+        job = runner.start_command(*command, environment=environment)
+        job.wait_for_output("ready")
+        run_client(slurm, "scancel", f"--signal={signal_name}", "--name=model")
+        result = job.wait()
+        assert "saved" in result.stdout and (result.exit_status != 0) == (signal_name == "TERM"), result
+        result = runner.run_command(*command, environment=environment)
+        assert ("restored" in result.stdout) == (signal_name == "TERM"), result
+
+
 def test_srun_returns_the_code_of_an_abort(runner, slurm):
     command = ["srun", "--mpi=pmi2", "-N", 2, "--ntasks-per-node", 2, SUPERVISED, "abort", 3]
     assert runner.run_command(*command, environment=slurm).exit_status == 42

@@ -1,0 +1,36 @@
+#include "process/signal_recorder.h"
+
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include "process/descriptors.h"
+#include "process/job_signals.h"
+#include "process/process_files.h"
+
+namespace libra {
+
+void run_signal_recorder(int descriptor) {
+  ::prctl(PR_SET_NAME, "libra-signals");
+  close_other_descriptors({descriptor});
+  const pid_t child_pid = ::fork();
+  // slurmstepd waits for the end of the task's process group, but reaps only tasks.
+  if (child_pid != 0) ::setpgid(0, 0);
+  char byte = 0;
+  while (::read(descriptor, &byte, 1) > 0) continue;
+  if (child_pid > 0) ::waitpid(child_pid, nullptr, 0);
+  std::_Exit(0);
+}
+
+int find_recorded_signal(pid_t recorder_pid) {
+  std::vector<pid_t> pids = read_children_files(recorder_pid);
+  pids.push_back(recorder_pid);
+  for (const pid_t pid : pids) {
+    for (const int signal_number : list_job_signals({})) {
+      if (is_termination_signal(signal_number) && is_signal_pending(pid, signal_number)) return signal_number;
+    }
+  }
+  return 0;
+}
+
+}  // namespace libra
