@@ -16,6 +16,8 @@ a branch that shares no kept generation and is not later by the recorded times.
 ancestor of the selected one nor given up. An unconfirmed last save in D is no branch, so the `confirmed` file is now synced before the verdict: one more directory sync per node and save.
 `test_branch_with_an_earlier_save_is_not_deleted` and `test_branch_from_a_backup_of_a_running_job_does_not_delete_its_later_save` fail without the fix; `BranchSimulation` also checks that an old D is no branch.
 Its first version interrupted rollbacks too, and 3 of 2,000 seeds were refused. The traces show real branches: a plain resume took the checkpoint that the interrupted rollback had fetched, and no record gave up the later step.
+The first version of the fix refused `interrupt_during_commit_blocks_resume_from_sealed_archive`: it trusted `confirmed_versions`, to which the hosts' evidence adds an unconfirmed last save.
+`RecoveryPlanTest.TakesOnlyAConfirmedSaveAboveASealForABranch` fails with that version.
 
 **No fix is possible** for branches whose first saves both precede the recorded ancestors, as after jobs of an earlier release. A has then deleted every record of the generation that D ends with. So D and A
 hold the same records as when that generation is an ancestor of A's, which is the ordinary return to hosts with an old D.

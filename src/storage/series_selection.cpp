@@ -32,10 +32,11 @@ bool is_on_other_branch(const CommitRecord& checkpoint, const SeriesInventory& o
   });
 }
 
-// The last save in D may be one that was interrupted, which no job has to continue.
+// The last save in D may be one that was interrupted, which no job has to continue. Resume evidence puts that one
+// into confirmed_versions too.
 Version find_last_confirmed_version(const SeriesInventory& local) {
   for (const Version version : local.list_valid_versions()) {
-    if (local.confirmed_versions.contains(version) || version == local.finished_version) return version;
+    if (version <= std::max({local.last_marked_version, local.finished_version, local.void_range.base})) return version;
   }
   return 0;
 }

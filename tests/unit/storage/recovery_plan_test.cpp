@@ -74,6 +74,25 @@ TEST_F(RecoveryPlanTest, IgnoresASaveThatASealShowsUnconfirmed) {
   EXPECT_EQ(create_plan(StartMode::kResume).checkpoint->step, 4);
 }
 
+TEST_F(RecoveryPlanTest, TakesOnlyAConfirmedSaveAboveASealForABranch) {
+  SeriesInventory& archived = survey.archive.series[kOldSeries];
+  archived = add_commit(kOldSeries, 1, 4);
+  archived.seals.emplace(compose_version(1, 4), 1);
+  SeriesInventory& local = add_commit(kOldSeries, 1, 5);
+  add_resume_evidence(survey, {.job_id = kJobId, .resume_evidence = {kOldSeries, {compose_version(1, 5)}}});
+  EXPECT_EQ(create_plan(StartMode::kResume).checkpoint->step, 4);
+  archived.add_commit({.series = kOldSeries,
+                       .version = compose_version(2, 1),
+                       .job_id = kJobId + 1,
+                       .step = 6,
+                       .ancestors = {{compose_version(1, 4), kOldSeries}}});
+  archived.max_generation = 2;
+  archived.seals = {{compose_version(2, 1), 2}};
+  EXPECT_EQ(create_plan(StartMode::kResume).checkpoint->step, 6);
+  local.last_marked_version = compose_version(1, 5);
+  expect_refusal(StartMode::kResume, "different jobs");
+}
+
 TEST_F(RecoveryPlanTest, IgnoresAVoidCommit) {
   add_commit(kOldSeries, 1, 4);
   add_commit(kOldSeries, 1, 5).add_attempt({kOldSeries, 2, kOldSeries, {compose_version(1, 4), compose_version(2, 0)}});
