@@ -25,7 +25,8 @@ std::vector<std::string> sample_addresses(const View& view, int first_index) {
 
 void Lifecycle::start(ByteView record) {
   acceptor_.load_record(record);
-  start_joining(acceptor_.get_record().peer_addresses);
+  // Outside join mode they belong to an ended job, and a relay or the launcher of this one may have their ports.
+  start_joining(context_.options.can_hosts_rejoin ? acceptor_.get_record().peer_addresses : std::vector<std::string>());
 }
 
 void Lifecycle::handle_tick() {

@@ -34,6 +34,22 @@ TEST_F(Scenario, TheJoinTimeoutNamesASilentRendezvous) {
   expect_outcome(1, 1, "node 0 did not answer through --rendezvous 0:0");
 }
 
+// A paused agent stands for the relay or the launcher that has got the port of a killed job's agent.
+TEST_F(Scenario, OnlyJoinModeUsesTheAddressesOfAKilledJob) {
+  for (const bool is_join_mode : {false, true}) {
+    Cluster& cluster = start_job({.node_count = 3, .can_hosts_rejoin = is_join_mode});
+    const JobOptions old_options = cluster.get_agent(2).options;
+    for (int host = 0; host < 3; ++host) cluster.get_agent(host).kill();
+    SimulatedAgent& port_owner = cluster.start_agent(2, old_options);
+    port_owner.pause(kForever);
+    cluster.scheduler.run_for(5s);
+    const std::size_t event_count = port_owner.count_deferred_events();
+    cluster.start_agent(1, 1);
+    cluster.scheduler.run_for(30s);
+    EXPECT_EQ(port_owner.count_deferred_events() > event_count, is_join_mode);
+  }
+}
+
 TEST_F(Scenario, AMissingSpareDoesNotPreventTheStart) {
   Cluster& cluster = create_cluster({.node_count = 2, .spare_count = 1});
   for (const int host : {0, 1}) cluster.start_agent(host, host);
