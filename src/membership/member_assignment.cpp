@@ -49,15 +49,16 @@ void MemberAssignment::replace_cut_nodes(const std::set<std::pair<int, int>>& cu
     const int number = view_.roster.node_numbers[index];
     return plan_.replacements.contains(number) || plan_.vacant_numbers.contains(number);
   };
-  const auto was_cut_before = [this](int index) {
-    return view_.history.cut_slots.contains(options_.get_original_slot(view_.get_member(index).slot));
+  const auto count_earlier_cuts = [this](int index) {
+    const auto entry = view_.history.cut_slots.find(options_.get_original_slot(view_.get_member(index).slot));
+    return entry == view_.history.cut_slots.end() ? 0 : entry->second;
   };
-  const auto get_suspicion = [&](int index) { return std::pair(cut_counts[index], was_cut_before(index)); };
+  const auto get_suspicion = [&](int index) { return std::pair(cut_counts[index], count_earlier_cuts(index)); };
   for (const auto& [first_index, second_index] : cut_links) {
     if (is_removed(first_index) || is_removed(second_index)) continue;
     const int index = get_suspicion(first_index) > get_suspicion(second_index) ? first_index : second_index;
     const bool is_repeated =
-        plan_.history.retry_count > 0 && was_cut_before(first_index) && was_cut_before(second_index);
+        plan_.history.retry_count > 0 && count_earlier_cuts(first_index) > 0 && count_earlier_cuts(second_index) > 0;
     if (!candidates_.empty()) {
       record_former_host(index);
       plan_.replacements[view_.roster.node_numbers[index]] = candidates_.front();

@@ -240,8 +240,12 @@ void RestartPlanner::record_lost_slots(RestartHistory& history) const {
   for (int index = 0; index < view_.get_node_count(); ++index) {
     const int slot = context_.options.get_original_slot(view_.get_member(index).slot);
     if (!is_available(index)) history.lost_slots.insert(slot);
-    if (verdict != nullptr && verdict->nodes.contains(index))
-      (verdict->kind == VerdictKind::kLinkCut ? history.cut_slots : history.lost_slots).insert(slot);
+    if (verdict == nullptr || !verdict->nodes.contains(index)) continue;
+    if (verdict->kind == VerdictKind::kLinkCut) {
+      ++history.cut_slots[slot];
+    } else {
+      history.lost_slots.insert(slot);
+    }
   }
 }
 

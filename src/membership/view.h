@@ -13,7 +13,7 @@ struct RestartHistory {
   int retry_count = 0;                       // the restarts since the last progress that count against --max-restarts
   std::optional<std::int64_t> highest_step;  // of any checkpoint; only a later one is progress
   std::set<int> lost_slots;                  // since that progress
-  std::set<int> cut_slots;                   // the ends of cut links since that progress
+  std::map<int, int> cut_slots;              // the ends of cut links since that progress, with their verdict counts
 
   std::map<int, int> former_node_numbers;       // by the slot of a host that was replaced, and may have files
   std::set<std::uint64_t> silent_incarnations;  // replaced agents that may still answer again

@@ -11,12 +11,12 @@ class Diagnosis : public Scenario {
     cluster_->cut_between({second_host}, {first_host}, duration);
   }
 
-  // Reports as the links of `host` in the first attempt do.
-  void block_links(int host, const std::vector<int>& peers, Duration duration) {
+  // Reports as the links of `host` in the attempt of `epoch` do.
+  void block_links(int host, const std::vector<int>& peers, Duration duration, std::uint64_t epoch = 1) {
     for (Duration time = 2s; time < duration; time += 500ms) {
       cluster_->scheduler.schedule(time, [=, this] {
         cluster_->get_agent(host).post_event([=](Membership& membership) {
-          for (const int peer : peers) membership.report_blocked_link(1, peer, time);
+          for (const int peer : peers) membership.report_blocked_link(epoch, peer, time);
         });
       });
     }
@@ -93,6 +93,20 @@ TEST_F(Diagnosis, ALinkThatStaysCutWithoutASpareCostsOneOfItsEnds) {
   expect_outcome(0, 0, "");
   EXPECT_EQ(cluster.get_agent(0).attempts.at(1).roster.node_numbers, std::vector({0, 1, 2, 3}));
   EXPECT_EQ(cluster.get_agent(0).attempts.at(2).roster.node_numbers, std::vector({0, 1, 2}));
+}
+
+// Ranks stop at their first blocked link, so each verdict has only one of the links of host 0.
+TEST_F(Diagnosis, TheHostThatAllBlockedLinksShareLeavesTheJob) {
+  Cluster& cluster = start_job({.node_count = 3, .should_restart_on_survivors = true, .work_time = 200s});
+  for (int attempt_count = 1; const int peer_index : {2, 2, 1, 2}) {
+    block_links(0, {peer_index}, 30s, cluster.get_agent(0).attempts.back().roster.epoch);
+    ++attempt_count;
+    ASSERT_TRUE(cluster.scheduler.run_until([&] { return cluster.count_attempts() == attempt_count; }, 200s));
+    cluster.scheduler.run_for(1s);
+  }
+  EXPECT_EQ(cluster.get_agent(1).attempts.back().roster.node_numbers, std::vector({1, 2}));
+  cluster.run_to_end();
+  expect_outcome(1, 0, "");
 }
 
 TEST_F(Diagnosis, TheRestartTimeoutDoesNotInterruptTheVerdictOnASilentSpare) {
