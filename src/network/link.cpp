@@ -105,8 +105,9 @@ void Link::measure_blockage(TimePoint now) {
   const std::uint64_t written_offset = protocol_.get_written_offset();
   const std::uint64_t delivered_offset =
       written_offset - std::min<std::uint64_t>(written_offset, output.unacknowledged_byte_count);
-  blockage_meter_->record_sample(now, {std::max(delivered_offset, protocol_.get_acknowledged_offset()),
-                                       output.has_segments_in_flight, connector_ != nullptr});
+  blockage_meter_->record_sample(
+      now, {std::max(delivered_offset, protocol_.get_acknowledged_offset()), output.has_segments_in_flight,
+            connector_ != nullptr, protocol_.get_resend_count()});
   const Duration blocked_time = blockage_meter_->get_blocked_time();
   if (blocked_time >= kMinReportedBlockage && context_.on_blocked) context_.on_blocked(peer_index_, blocked_time);
 }

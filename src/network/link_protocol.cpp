@@ -50,6 +50,7 @@ bool LinkProtocol::handle_frame(const Frame& frame, TimePoint now) {
   if (!std::exchange(session_->is_resumed, true)) {
     session_->sealed = acknowledged_;
     session_->written_offset = acknowledged_.offset;
+    if (!is_acknowledged()) ++resend_count_;
   }
   if (frame.header.sequence_number == 0) return true;
   if (frame.header.sequence_number != received_message_count_ + 1) return false;
@@ -69,6 +70,7 @@ bool LinkProtocol::handle_acknowledgement(std::uint64_t message_count, TimePoint
   }
   if (position.message_count < message_count || position.offset > written_offset) return false;
   acknowledged_ = position;
+  resend_count_ = 0;
   queue_.release_before(position.offset);
   stall_detector_.record_acknowledgement(now, is_acknowledged());
   return true;

@@ -42,6 +42,8 @@ class LinkProtocol {
   // Offsets in the stream of frames.
   std::uint64_t get_end_offset() const { return queue_.get_end_offset(); }
   std::uint64_t get_acknowledged_offset() const { return acknowledged_.offset; }
+  // The number of connections on which the peer has answered since it last acknowledged a message.
+  std::uint64_t get_resend_count() const { return resend_count_; }
   // On the current connection, or 0.
   std::uint64_t get_written_offset() const { return session_ ? session_->written_offset : 0; }
 
@@ -104,6 +106,7 @@ class LinkProtocol {
   std::size_t read_window_size_;
   SendQueue queue_;
   Position acknowledged_;
+  std::uint64_t resend_count_ = 0;
   std::uint64_t max_written_offset_ = 0;  // Over all connections.
   std::uint64_t received_message_count_ = 0;
   std::uint64_t generation_ = 0;

@@ -41,6 +41,16 @@ TEST_F(LinkFaultTest, CorruptedBitsLoseNothing) {
   EXPECT_GT(links_[0]->get_counters().corrupted_frame_count + links_[1]->get_counters().corrupted_frame_count, 10);
 }
 
+TEST_F(LinkFaultTest, ALinkThatCorruptsEveryResendOfAFrameIsBlocked) {
+  bool is_blocked = false;
+  const auto record_blockage = [&](int, Duration) { is_blocked = true; };
+  links_[0].emplace(loop_, LinkSetConfig{listeners_.data(), {}, 0, addresses_, record_blockage}, [](int, ByteView) {});
+  for (FaultProxy& proxy : proxies_) proxy.set_corruption_interval(5'000);
+  links_[0]->send(1, Bytes(200'000));
+  links_[0]->flush();
+  EXPECT_TRUE(run_until([&] { return is_blocked; }));
+}
+
 // TCP alone would retransmit 6.2 s and 12.6 s after the start of the cut, and so miss the timeout by 1.6 s.
 TEST_F(LinkFaultTest, LinkAndMeshRecoverFromAnEightSecondCutBeforeTcpDoes) {
   if (!FaultProxy::is_cut_permitted()) GTEST_SKIP() << "SO_ATTACH_FILTER needs CAP_NET_ADMIN or a user namespace";
