@@ -11,7 +11,9 @@ reason if the receiver had the message from `MPI_Mprobe`.
 before it withdraws an envelope, so exactly one of the two happens.
 
 A synchronous send within a node is withdrawn instead, by a compare-and-swap on its slot. The receiver makes the opposite one before
-each match or probe, and discards an envelope for which it loses.
+each match or probe, and discards an envelope for which it loses. Until the receiver has answered, the withdrawal stays in the
+envelope balance of `MPI_Finalize`: a model tester noticed that it could otherwise make that negative, and
+`WithdrawnSendTest.EnvelopeBalanceDoesNotBecomeNegative` confirmed it.
 
 **What remains.** An unstaged send to another node still needs its receiver, as do one that does not fit into the send buffer and a
 synchronous one that a probe has found. Between nodes no word is shared. If the sender decided, the receiver would have to undo a match

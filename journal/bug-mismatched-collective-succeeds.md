@@ -56,4 +56,5 @@ asserted that both succeed. Expected to fail: `test_a_second_root_fails_after_ma
 | rank 0, of 2 virtual nodes | 6.0, 1.1, 3.3 | 1.1, 0.9, 2.3 |
 | rank 1, of 2 virtual nodes | 3.5, 0.6, 1.1 | 44, 73, 56 |
 
-Two packet kinds, and 2 MiB of address space per process.
+Two packet kinds, and 2 MiB of address space per process. A short broadcast's root sends to rank 0 anyway. Above 32 KiB the claim may
+open a connection to that rank's node, so a firewall that blocks new connections can now end a job whose tree already had its own.

@@ -605,8 +605,11 @@ SaveBoundary Engine::pass_save_boundary() {
           state.receiver.increment_save_count()};
 }
 
+// A withdrawal counts once for the envelope, which the receiver may still count, and once for its pending removal.
 std::int64_t Engine::get_envelope_balance() const {
-  return implementation_->sender.get_user_message_count() - implementation_->receiver.get_arrived_user_message_count();
+  const Sender& sender = implementation_->sender;
+  return sender.get_user_message_count() + 2 * sender.get_withdrawal_count() -
+         implementation_->receiver.get_arrived_user_message_count();
 }
 
 std::vector<UnreceivedMessage> Engine::list_unreceived_messages() const {

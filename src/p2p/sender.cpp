@@ -344,7 +344,9 @@ void Sender::cancel(Send& send) {
 // The slot stays allocated until the receiver's kCancelled.
 void Sender::try_withdraw(Send& send) {
   if (send.is_complete() || send.state != Send::State::kAnnounced) return;
-  if (TransferSlot(segment_, rank_, send.slot_index).try_withdraw()) complete_cancellation(send);
+  if (!TransferSlot(segment_, rank_, send.slot_index).try_withdraw()) return;
+  ++withdrawal_count_;
+  complete_cancellation(send);
 }
 
 void Sender::complete_cancellation(Send& send) {
@@ -357,7 +359,11 @@ void Sender::handle_packet(Peer& peer, const PacketHeader& header) {
   if (header.kind == PacketKind::kClearance) return stream_range(peer, header);
   const Transfer& transfer = transfers_[header.transfer.slot_index];
   if (header.kind == PacketKind::kCancelled) {
-    if (!transfer.send->is_complete()) complete_cancellation(*transfer.send);
+    if (transfer.send->is_complete()) {
+      --withdrawal_count_;
+    } else {
+      complete_cancellation(*transfer.send);
+    }
   } else if (transfer.send) {
     transfer.send->complete();
   } else if (header.is_last_range) {

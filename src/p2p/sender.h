@@ -71,6 +71,8 @@ class Sender {
   void increment_save_count() { ++save_count_; }
   // The program's messages that were started and not cancelled.
   std::int64_t get_user_message_count() const { return user_message_count_; }
+  // The withdrawn sends whose receivers have not answered yet.
+  std::int64_t get_withdrawal_count() const { return withdrawal_count_; }
   std::int64_t get_completed_user_send_count() const { return user_message_count_ - open_user_send_count_; }
 
  private:
@@ -138,6 +140,7 @@ class Sender {
   Ref<Request> completed_request_;
   std::uint16_t save_count_ = 0;
   std::int64_t user_message_count_ = 0;
+  std::int64_t withdrawal_count_ = 0;
   std::uint32_t open_send_count_ = 0;
   std::uint32_t open_user_send_count_ = 0;
   int pacing_delay_ = 0;  // grows with each pacing timeout and shrinks with each paced message

@@ -170,6 +170,15 @@ TEST_F(WithdrawnSendTest, CancellationFromTheBacklogSparesAQueuedSendThatReusesI
   EXPECT_EQ(receiver_.list_unreceived_messages().size(), sends.size() - 1);
 }
 
+// A negative sum would hide another envelope in flight from MPI_Finalize.
+TEST_F(WithdrawnSendTest, EnvelopeBalanceDoesNotBecomeNegative) {
+  node_.deliver_packets();
+  ASSERT_TRUE(try_cancel_locally());
+  EXPECT_EQ(sender_.get_envelope_balance() + receiver_.get_envelope_balance(), 1);
+  node_.deliver_packets();
+  EXPECT_EQ(sender_.get_envelope_balance() + receiver_.get_envelope_balance(), 0);
+}
+
 TEST_F(WithdrawnSendTest, ProbedMessageIsNotWithdrawn) {
   ASSERT_TRUE(receiver_.test_probe({0, 1, 1}));
   const MatchedMessage message = receiver_.take_message({0, 1, 1});
