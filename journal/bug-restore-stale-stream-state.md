@@ -11,11 +11,13 @@ units move through `FSEEK`, because an `lseek` behind libgfortran would leave wr
 be moved, so that is an error. 
 A model tester of this fix found two forms that it missed. A read-write descriptor at offset 0 of an empty file was left alone, in case it was about to read; but that is every `status='replace'` unit, and its next
 write destroyed the restored records (`restore_leaves_read_write_unit_at_offset_0`). libgfortran also keeps a stream's position and the file's size, which `FSEEK` does not set
-(`restore_leaves_stale_stream_position_of_unit`); `ENDFILE` and an empty `WRITE(POS=)` now do. A third tester found that these statements added an empty record (`restore_appends_blank_line_to_formatted_unit`); the `WRITE` is now nonadvancing and comes first,
+(`restore_leaves_stale_stream_position_of_unit`); `ENDFILE` and an empty `WRITE(POS=)` now do. A third tester found that these statements added an empty record (`restore_appends_blank_line_to_formatted_unit`); the `WRITE` is now marked as failed before it can end its record,
 and `ENDFILE` runs twice (`test_a_unit_that_is_closed_after_a_restore_adds_nothing`).
 
-A fourth model tester found two more at 4c0c8a6; both tests fail there.
+A fourth model tester found three more at 4c0c8a6; each test fails without its fix.
+- `ENDFILE` changed the restored modification time, which is now set again (`test_the_file_of_a_moved_unit_keeps_its_restored_modification_time`).
 - The `WRITE` first had the format `($)`, an extension that ends a program built with `-std=f2018 -pedantic` (`test_a_restore_moves_a_stream_unit_of_a_program_that_forbids_extensions`).
+  A nonadvancing `WRITE` before `ENDFILE`, the first fix, left a write-only unit of libgfortran 12 one byte ahead, as another model tester found (`write_only_stream` in `test_a_unit_at_the_end_continues_at_the_restored_end`).
 - A direct unit, or one before its end, kept the old size, so a program that appends by `INQUIRE(SIZE=)` overwrote saved records (`test_a_unit_before_the_end_gets_the_restored_size`).
   `ENDFILE` is invalid for direct and read-only units, so the restore writes the size into libgfortran's private structure, after checking the unit number and descriptor in it. With another layout the size stays stale.
 

@@ -166,20 +166,22 @@ void FortranRuntime::move_to_end(int unit, std::int64_t file_size) const {
     statement(&parameters);
   };
   if (access != "SE" && access != "ST") return;
-  if (access == "ST") {
-    TransferParameters parameters{.flags = InquireParameters::kHasStatus | TransferParameters::kHasPosition |
-                                           (form == 'F' ? TransferParameters::kHasFormatAndAdvance : 0),
-                                  .unit = unit,
-                                  .status = &status,
-                                  .position = file_size + 1};
-    start_write_(&parameters);
-    finish_write_(&parameters);
-  }
-  // The first ENDFILE may finish a nonadvancing record: the one above, or one that the restore has undone.
+  // The first ENDFILE may finish a nonadvancing record that the restore has undone.
   for (int pass = 0; pass < 2; ++pass) {
     seek_(&unit, &file_size, &whence, &status);
     run_statement(end_file_);
     if (access == "SE") run_statement(backspace_);
+  }
+  if (access == "ST") {
+    TransferParameters parameters{.flags = InquireParameters::kHasStatus | TransferParameters::kHasPosition |
+                                           (form == 'F' ? TransferParameters::kHasFormat : 0),
+                                  .unit = unit,
+                                  .status = &status,
+                                  .position = file_size + 1};
+    start_write_(&parameters);
+    // A statement that has failed does not end its record.
+    parameters.flags |= TransferParameters::kHasFailed;
+    finish_write_(&parameters);
   }
 }
 

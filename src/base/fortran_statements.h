@@ -40,8 +40,9 @@ static_assert(offsetof(InquireParameters, status) == 40 && offsetof(InquireParam
 
 // A READ or WRITE without items.
 struct TransferParameters {
+  static constexpr int kHasFailed = 1;
   static constexpr int kHasRecord = 1 << 9;
-  static constexpr int kHasFormatAndAdvance = 1 << 12 | 1 << 13;
+  static constexpr int kHasFormat = 1 << 12;
   static constexpr int kHasPosition = 1 << 17;
 
   // The beginnings of libgfortran's private structures. Check `number` and `descriptor` before any other use.
@@ -65,9 +66,7 @@ struct TransferParameters {
   std::array<std::byte, 24> unused_before_format{};
   const char* format = "()";
   std::size_t format_length = 2;
-  std::size_t advance_length = 2;
-  const char* advance = "no";
-  std::array<std::byte, 40> unused_before_position{};
+  std::array<std::byte, 56> unused_before_position{};
   std::int64_t position = 0;
   std::array<std::byte, 120> unused_before_locked_unit{};
   Unit* locked_unit = nullptr;  // during the statement

@@ -2,9 +2,11 @@
 
 #include <fcntl.h>
 #include <stdio_ext.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 
 #include "checkpoint/cpp_streams.h"
 #include "checkpoint/dataset_files.h"
@@ -150,8 +152,14 @@ void OpenFiles::finish_restore() const {
 
 void OpenFiles::move_to_offset(const FileReference& reference, off_t offset) const {
   const std::string path = storage::join_path(directory_, reference.path);
-  if (const Unit* unit = find_unit(reference)) return unit->runtime.move_to_end(unit->number, offset);
-  if (reference.is_own_descriptor()) {
+  if (const Unit* unit = find_unit(reference)) {
+    // The statements that move a unit change the restored modification time.
+    struct stat status {};
+    if (::fstat(reference.descriptor, &status) != 0) storage::throw_file_error("stat", path);
+    unit->runtime.move_to_end(unit->number, offset);
+    const std::array times{status.st_atim, status.st_mtim};
+    ::futimens(reference.descriptor, times.data());
+  } else if (reference.is_own_descriptor()) {
     if (::lseek(reference.descriptor, offset, SEEK_SET) < 0) storage::throw_file_error("seek in", path);
   } else if (const off_t current_offset = reference.read_offset(); current_offset >= 0 && current_offset != offset) {
     throw_error(ErrorClass::kIo,

@@ -173,8 +173,9 @@ call MPIX_Checkpoint_save(1_8)"""
         ("form='unformatted'", ""),
         ("access='stream'", ""),
         ("access='stream', form='formatted'", ", '(a)'"),
+        ("access='stream', form='formatted', action='write'", ", '(a)'"),
     ],
-    ids=["formatted", "unformatted", "stream", "formatted_stream"],
+    ids=["formatted", "unformatted", "stream", "formatted_stream", "write_only_stream"],
 )
 def test_a_unit_at_the_end_continues_at_the_restored_end(job, access, format_specifier):
     statements = f"""
@@ -188,7 +189,7 @@ inquire(writer, size=file_size, pos=position)
 if (file_size /= saved_size .or. ({"stream" in access:d} == 1 .and. position /= saved_position)) error stop
 write(writer{format_specifier}) 'later'
 close(writer)
-open(newunit=reader, file='series', {access.replace("append", "rewind")})
+open(newunit=reader, file='series', {access.replace("append", "rewind").replace("write", "read")})
 do
   read(reader{format_specifier}, iostat=index) text
   if (index /= 0) exit
@@ -288,3 +289,15 @@ write(writer, '(a)') 'later'
 call MPIX_Checkpoint_save(2_8)"""
     run_fortran_program(job, statements, "-std=f2018", "-pedantic", "-fall-intrinsics")
     assert read_saved_file(job, "series") == "later\n"
+
+
+@requires_fortran
+def test_the_file_of_a_moved_unit_keeps_its_restored_modification_time(job):
+    statements = """
+open(newunit=writer, file='series')
+call execute_command_line('touch -d @1000000 series')
+call MPIX_Checkpoint_save(1_8)
+write(writer, '(a)') 'undone'
+call MPIX_Checkpoint_restore(step, found)
+call execute_command_line('stat -c %Y series')"""
+    assert run_fortran_program(job, statements) == "1000000\n"
