@@ -26,11 +26,13 @@ if(CMAKE_Fortran_COMPILER_ID STREQUAL GNU AND CMAKE_Fortran_COMPILER_VERSION VER
   set(flush_functions flush_i4 st_inquire st_flush fnum_i4 ftell_i8_sub fseek_sub)
   list(TRANSFORM flush_functions PREPEND -Wl,-u,_gfortran_)
   list(JOIN flush_functions " " LIBRA_FORTRAN_LINK_OPTIONS)
+  # --as-needed ignores -u, and would leave them undefined in a shared library that makes no other use of libgfortran.
+  string(APPEND LIBRA_FORTRAN_LINK_OPTIONS " -Wl,--no-as-needed")
   # A save must notice that gfortran has moved a registered array.
   string(APPEND LIBRA_FORTRAN_LINK_OPTIONS " -Wl,--wrap=free -Wl,-u,__wrap_free -Wl,--wrap=realloc -Wl,-u,__wrap_realloc")
   # A request must not outlive the copy of an array section.
   set(unpack _gfortran_internal_unpack)
-  string(APPEND LIBRA_FORTRAN_LINK_OPTIONS " -Wl,--wrap=${unpack} -Wl,-u,__wrap_${unpack} -Wl,-u,${unpack}")
+  string(APPEND LIBRA_FORTRAN_LINK_OPTIONS " -Wl,--wrap=${unpack} -Wl,-u,__wrap_${unpack}")
 else()
   message(STATUS "Found no gfortran 12 or later: building without the Fortran modules and mpifort")
   # A later configuration searches again.

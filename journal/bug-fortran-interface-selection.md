@@ -31,7 +31,15 @@ That also keeps the `--param` of `bug-fortran-registration-in-helper.md`. The er
 `tests/integration/test_fortran_interface_selection.py`, with gfortran 12.2 and 14.4. With 14.4 and 4c0c8a6, all fail except the two that guard against hidden errors and the optimized `RESHAPE` ones.
 Three older tests required a compile error or a refusal where the program now works; they require the result, and the refusals remain tested with hand-written options.
 
+A model tester of the first version found these faults, whose tests are in the same file and fail without the fixes:
+- `-u _gfortran_internal_unpack` broke the link of a C target. Only `mpifort` passes it now, and Libra unpacks for other programs with a static libgfortran, element by element.
+- The older `-u` options left undefined symbols in a shared library from which `--as-needed` dropped libgfortran. The link options now have `--no-as-needed`, so later libraries are kept even if unused.
+- The stride of an allocatable array's row went unnoticed. Such a name is now refused without descriptors even if the array has one row.
+- The second compilation rewrote unchanged `.mod` files. It now writes them elsewhere, unless the file has `%VAL` or takes the bindings from its own module.
+- A source on stdin, or with an expanded `#include "mpif.h"` as under CMake with Ninja, got no variant. The script keeps the input, and restores the inclusion from the line markers.
+
 ## Cost
+- A scope that gets `mpi` from a promoted and an unpromoted module no longer compiles with pkg-config or CMake, as with `mpifort` since 24d291d. Exporting the default interfaces would lose the check in every user of such a module.
 - Each compilation runs a shell script and writes a dump. 116 builds of MPICH's Fortran tests took 78 s instead of 71 s, with the same results, and a file of 1,500 array procedures at `-O0` 15.4-17.2 s instead of 12.7-14.9 s.
   A file of rows 2 to 5 is compiled two to four times.
 - An array expression in a nonblocking call without an interface no longer compiles. It used to work while the message was sent at once.
@@ -48,5 +56,5 @@ Each has a test in `tests/known_issues/test_fortran.py`.
 - `modes(2:3)%im` with `mpi_f08` and gfortran 12: the compiler crashes for `TYPE(*)` and passes other numbers for `CLASS(*)`.
 
 **Tried.** The selection cannot replace interfaces that come from the program's own compiled modules, and `mpif.h` has no descriptors under an old `-std`. There, an `ASSOCIATE` name with gaps
-and a pointer to components still give wrong elements, as they do for any procedure; whether they are contiguous is known only at run time. For the same reason two compiled modules
+and a pointer to components still give wrong elements, as they do for any procedure; whether they are contiguous is known only at run time. `MPI_REAL` for a promoted `REAL` goes unnoticed there too. For the same reason two compiled modules
 that export `mpif.h` stay ambiguous. `%VAL` is still told by its contents in `mpi_f08` and beside sections. `.set` has no effect under `-flto`, and applies to all calls of a procedure in a file.

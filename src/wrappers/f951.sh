@@ -9,6 +9,9 @@ if [ "$compiler" -ef "$0" ]; then compiler=$(unset COMPILER_PATH; "$COLLECT_GCC"
 source_file=$1
 
 output_file=
+module_directory=
+private_module_directory=
+unexpanded_file=
 standard=
 is_promoted=false
 is_plain=false
@@ -27,7 +30,13 @@ for argument; do
     -fwhole-program) extra_options=-fno-whole-program ;;
   esac
   shift
-  if [ "$previous_argument" = -o ]; then output_file=$argument; elif [ "$argument" != -o ]; then set -- "$@" "$argument"; fi
+  if [ "$previous_argument" = -o ]; then
+    output_file=$argument
+  elif [ "$previous_argument" = -J ]; then
+    module_directory=$argument
+  elif [ "$argument" != -o ] && [ "$argument" != -J ]; then
+    set -- "$@" "$argument"
+  fi
   previous_argument=$argument
 done
 
@@ -44,12 +53,25 @@ fi
 run_compiler() {
   selected_variants=$1
   shift
+  if [ -n "$unexpanded_file" ] && [ -n "$selected_variants" ]; then
+    for argument; do
+      shift
+      if [ "$argument" = "$source_file" ]; then argument=$unexpanded_file; fi
+      set -- "$@" "$argument"
+    done
+    set -- -I "$(dirname "$source_file")" "$@"
+  fi
+  if [ -n "$private_module_directory" ]; then
+    set -- "$@" -I "${module_directory:-.}" -J "$private_module_directory" -MF /dev/null
+  elif [ -n "$module_directory" ]; then
+    set -- "$@" -J "$module_directory"
+  fi
   for variant in $selected_variants; do set -- -I "$variants_directory/$variant" "$@"; done
   "$compiler" "$@" $extra_options
 }
 
 # A pipe can be read only once.
-if $is_preprocessing || [ ! -f "$source_file" ]; then
+if $is_preprocessing || { [ "$source_file" != - ] && [ ! -f "$source_file" ]; }; then
   run_compiler "$variants" "$@" ${output_file:+-o "$output_file"}
   exit
 fi
@@ -59,9 +81,21 @@ trap 'rm -rf "$work_directory"' EXIT
 trap 'exit 1' HUP INT PIPE TERM
 if [ -t 2 ] && [ "${TERM:-dumb}" != dumb ]; then set -- -fdiagnostics-color=always "$@"; fi
 
+input_file=/dev/null
+if [ "$source_file" = - ] || [ "$source_file" -ef /dev/stdin ]; then
+  input_file=$work_directory/input
+  cat >"$input_file" || exit
+elif grep -q "^! Libra's Fortran include file" "$source_file" 2>/dev/null; then
+  # A separate preprocessor has expanded #include "mpif.h". Its line markers show where a variant must be included.
+  unexpanded_file=$work_directory/${source_file##*/}
+  LC_ALL=C awk '/^# [0-9]+ "/ { was_header = is_header; is_header = /[\/"]mpif\.h"/ }
+    /^# 1 "/ && is_header && !was_header { print "      Include \"mpif.h\"" }
+    !is_header' <"$source_file" >"$unexpanded_file" || exit
+fi
+
 # Like run_compiler, but writes only the .mod files and the requested dump.
 run_front_end() {
-  run_compiler "$@" -w -fsyntax-only -o /dev/null -dumpdir "$work_directory/" -dumpbase unused >/dev/null 2>&1
+  run_compiler "$@" -w -fsyntax-only -o /dev/null -dumpdir "$work_directory/" -dumpbase unused <"$input_file" >/dev/null 2>&1
 }
 
 # Like run_compiler, after a name for the files that get the compiler's streams. Sets findings: see inspect_calls.awk.
@@ -71,7 +105,7 @@ compile_source() {
   dump=$work_directory/dump
   : >"$dump"
   if $has_tree_dump; then run_front_end "$@" "-fdump-tree-original=$dump"; else set -- "$@" "-fdump-tree-original=$dump"; fi
-  run_compiler "$@" ${output_file:+-o "$output_file"} >"$log.stdout" 2>"$log.stderr" || return
+  run_compiler "$@" ${output_file:+-o "$output_file"} <"$input_file" >"$log.stdout" 2>"$log.stderr" || return
   findings=
   if grep -Eq 'mpix?_' "$dump"; then
     findings=$(cat "$directory/procedures.txt" "$dump" | LC_ALL=C awk -f "$directory/inspect_calls.awk") || exit
@@ -120,6 +154,19 @@ try_variants() {
   if $is_accepted; then run_front_end "$variants" "$@"; else compile_source candidate "$variants" "$@"; fi
 }
 
+needs_descriptors() {
+  has_finding associate_name || has_finding packed_pointer
+}
+
+# Does not rewrite the .mod files, and so fails if a scope gets the bindings from another module of the same file.
+try_descriptors_privately() {
+  private_module_directory=$work_directory
+  compile_source candidate descriptors "$@" -w && ! needs_descriptors
+  status=$?
+  private_module_directory=
+  return $status
+}
+
 exit_with_log() {
   cat "$work_directory/$1.stderr" >&2
   exit "$2"
@@ -139,8 +186,8 @@ or a component section such as cells%depth; pass an array of its own, or the fir
 with a derived datatype"
 fi
 
-if { has_finding associate_name || has_finding packed_pointer; } && ! $is_promoted; then
-  try_variants descriptors "" "$@" || exit_with_log candidate $?
+if needs_descriptors && ! $is_promoted; then
+  try_descriptors_privately "$@" || try_variants descriptors "" "$@" || exit_with_log candidate $?
 elif has_finding address_by_value && ! $is_promoted; then
   try_variants "plain plain_module" "associate_name inline_copy packed_copy temporary" "$@" || exit_with_log candidate $?
 fi

@@ -64,6 +64,7 @@ function find_descriptor(expression) {
 }
 
 function expand_value(expression) {
+  if (sub(/^NON_LVALUE_EXPR </, "", expression)) sub(/>$/, "", expression)
   return expression in values ? values[expression] : expression
 }
 

@@ -242,3 +242,60 @@ end subroutine"""
     result = project.run_program()
     assert result.stdout == " 7 8\n"
     assert "sendbuf is polymorphic" in result.stderr
+
+
+@pytest.mark.parametrize("options", [[], ["-Jmodules"]])
+def test_unchanged_module_with_a_pointer_buffer_keeps_its_file(project, tmp_path, options):
+    statement = "call MPI_Bcast(values, 1, MPI_INTEGER, 0, MPI_COMM_SELF, ierror)"
+    source = (
+        f"module halo\nuse mpi\ncontains\nsubroutine send(values)\ninteger, pointer :: values(:)\n{statement}\nend\nend"
+    )
+    module_path = "modules/" * len(options) + "halo.mod"
+    (tmp_path / "modules").mkdir()
+    modification_times = set()
+    for _ in range(2):
+        assert project.compile_source(source, "-c", "-MD", *options).exit_status == 0
+        modification_times.add((tmp_path / module_path).stat().st_mtime_ns)
+    assert len(modification_times) == 1
+    assert module_path in (tmp_path / "program.d").read_text().split()
+    assert b"mpi_bcast_fts_" in (tmp_path / "program.o").read_bytes()
+
+
+@pytest.mark.parametrize(
+    "command",
+    ['"$0" -E program.F90 -o expanded.f90 && "$0" -fpreprocessed expanded.f90', '"$0" -ffree-form -x f95-cpp-input -'],
+    ids=["preprocessed", "stdin"],
+)
+def test_associate_name_is_transferred_from_a_source_that_another_command_wrote(runner, project, tmp_path, command):
+    (tmp_path / "program.F90").write_text(create_associate_source('#include "mpif.h"', "grid(2:2, :)"))
+    run_checked(runner, "sh", "-c", f"cat program.F90 | {command} -o program", get_tool_path("mpifort"), cwd=tmp_path)
+    assert project.run_program().stdout == " 2 5\n"
+
+
+def test_c_program_links_with_the_fortran_options(runner, tmp_path):
+    (tmp_path / "main.c").write_text("int main(void) {}\n")
+    options = run_checked(runner, get_tool_path("mpifort"), "-showme:link").split()
+    run_checked(runner, get_tool_path("mpicc"), "main.c", *options, cwd=tmp_path)
+
+
+def test_section_is_unpacked_with_a_static_runtime_without_the_wrapper(project):
+    statements = """
+call MPI_Allgather([1, 2, 3, 4], 4, MPI_INTEGER, grid(3:1:-2, :), 4, MPI_INTEGER, MPI_COMM_SELF, ierror)
+print '(6i2)', grid
+"""
+    project.build_without_wrapper(
+        create_source("use mpi\ninteger :: grid(3, 2) = 0", statements), "-static-libgfortran"
+    )
+    assert project.run_program().stdout == " 2 0 1 4 0 3\n"
+
+
+def test_c_program_links_to_a_fortran_library_that_makes_no_runtime_call(runner, project, tmp_path):
+    project.compile_source("subroutine solve() bind(C)\nend\n", "-shared", "-fPIC", "-o", "libsolver.so")
+    (tmp_path / "main.c").write_text("void solve(void);\nint main(void) { solve(); }\n")
+    run_checked(runner, get_tool_path("mpicc"), "main.c", "libsolver.so", cwd=tmp_path)
+
+
+def test_row_of_an_allocatable_array_as_an_associate_name_does_not_compile_without_descriptors(project):
+    source = create_associate_source("include 'mpif.h'\nallocatable grid", "grid(2, :)")
+    result = project.compile_source(source.replace("grid(3, 2)", "grid(:, :)"), "-std=f2008")
+    assert "ASSOCIATE name of a strided section" in result.stderr

@@ -134,6 +134,15 @@ def test_nonblocking_call_compiles_with_two_compiled_modules_that_export_the_inc
     project.build_program("use first\nuse second\ncall MPI_Isend(1, 1, itype, 0, 0, icomm, irequest, ierror)\nend\n")
 
 
+@expect_failure("the two modules export different procedures under one name")
+def test_call_compiles_with_a_promoted_and_an_unpromoted_module_that_export_mpi(project):
+    for name, options in ("first", []), ("second", ["-fdefault-real-8"]):
+        project.compile_source(f"module {name}\nuse mpi\nend\n", "-c", *options, file_name=f"{name}.f90")
+    project.build_program(
+        "use first\nuse second\ncall MPI_Bcast(number, 1, MPI_INTEGER, 0, MPI_COMM_SELF, ierror)\nend\n"
+    )
+
+
 @expect_failure("only mpifort, pkg-config and CMake pass -fno-tree-pta")
 def test_stale_variable_after_a_restore_is_noticed_with_minimal_options(project):
     helper = "subroutine register_number(number)\nuse mpix\ncall MPIX_Checkpoint_register('number', number, 4)\nend\n"

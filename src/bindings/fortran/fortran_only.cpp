@@ -46,6 +46,7 @@ void MPIX_Checkpoint_register_int_f08ts() { terminate_for_removed_symbol(__func_
 
 // For src/fortran_modules/wrap_unpack.cpp.
 void mpix_check_packed_argument_(const void* copy) { check_packed_argument(copy); }
+void mpix_unpack_elements_(const NativeDescriptor* array, const std::byte* copy) { unpack_elements(*array, copy); }
 
 void pmpi_sizeof_(const NativeDescriptor* array, int* size, int* ierror) {
   *size = static_cast<int>(array->element_size);

@@ -1,5 +1,6 @@
 #include "bindings/fortran/packed_arguments.h"
 
+#include <cstring>
 #include <utility>
 
 #include "bindings/entry_point.h"
@@ -11,7 +12,26 @@ constexpr const char* kFreedCopyText =
     "the buffer is a copy of a noncontiguous array section, which gfortran frees before the request completes; pass a "
     "contiguous array, or use the module mpi and assumed-shape dummy arguments";
 
+// Returns the address after the elements of `copy` that fill the first `rank` dimensions at `base`.
+const std::byte* unpack_dimensions(const NativeDescriptor& array, int rank, std::byte* base, const std::byte* copy) {
+  if (rank == 0) {
+    std::memcpy(base, copy, array.element_size);
+    return copy + array.element_size;
+  }
+  const auto& [stride, lower_bound, upper_bound] = array.dimensions[rank - 1];
+  const std::ptrdiff_t byte_stride = stride * static_cast<std::ptrdiff_t>(array.element_size);
+  for (std::ptrdiff_t index = 0; index <= upper_bound - lower_bound; ++index) {
+    copy = unpack_dimensions(array, rank - 1, base + index * byte_stride, copy);
+  }
+  return copy;
+}
+
 }  // namespace
+
+void unpack_elements(const NativeDescriptor& array, const std::byte* copy) {
+  if (copy != nullptr && copy != array.base)
+    unpack_dimensions(array, array.rank, static_cast<std::byte*>(array.base), copy);
+}
 
 void check_packed_argument(const void* copy) {
   if (copy == nullptr || std::ranges::count(last_started_call.buffers, copy) == 0) return;

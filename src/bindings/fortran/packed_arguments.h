@@ -4,6 +4,7 @@
 
 #include <array>
 
+#include "bindings/fortran/descriptors.h"
 #include "bindings/fortran/handles.h"
 
 namespace libra::bindings::fortran {
@@ -29,5 +30,8 @@ template <typename Function>
 // If `copy` is a buffer of the thread's last request, ends the job if that request is incomplete, and otherwise makes
 // its next MPI_Start fail.
 void check_packed_argument(const void* copy);
+
+// Replaces _gfortran_internal_unpack in a program that lacks it. Like that function, it ignores the span.
+void unpack_elements(const NativeDescriptor& array, const std::byte* copy);
 
 }  // namespace libra::bindings::fortran
