@@ -1,7 +1,8 @@
-"""A checkpoint directory and a sealed archive of release 24d291d resume whole.
+"""A checkpoint directory and a sealed archive of format version 2 (release 24d291d) or 3 resume whole.
 
 Never regenerate the fixtures: they stand for what users already have. Each is from a job of its own, with 5 ranks on
-4 nodes, that has saved steps 41 and 42 and has finished.
+4 nodes, that has saved steps 41 and 42 and has finished. In version 3 a second job has saved step 42, the argument
+`files` was a symbolic link, and the directory has discarded a run and records a missing archive.
 """
 
 import shutil
@@ -12,7 +13,10 @@ import pytest
 from support.archive import Archive
 from support.paths import SOURCE_DIRECTORY
 
-FIXTURE_DIRECTORY = SOURCE_DIRECTORY / "tests" / "fixtures" / "checkpoint_format_2"
+
+@pytest.fixture(params=["checkpoint_format_2", "checkpoint_format_3"])
+def fixture_directory(request):
+    return SOURCE_DIRECTORY / "tests" / "fixtures" / request.param
 
 
 @pytest.fixture
@@ -21,13 +25,13 @@ def client(checkpoint_client):
 
 
 @pytest.fixture
-def archive(runner, tmp_path):
-    return Archive(runner, shutil.copytree(FIXTURE_DIRECTORY / "project", tmp_path / "project"))
+def archive(runner, tmp_path, fixture_directory):
+    return Archive(runner, shutil.copytree(fixture_directory / "project", tmp_path / "project"))
 
 
 @pytest.mark.parametrize(("node_count", "lost_nodes"), [(4, []), (4, [0, 2]), (2, [3])])
-def test_resumes_from_the_checkpoint_directory(client, node_count, lost_nodes):
-    shutil.copytree(FIXTURE_DIRECTORY / "scratch", client.directory)
+def test_resumes_from_the_checkpoint_directory(client, fixture_directory, node_count, lost_nodes):
+    shutil.copytree(fixture_directory / "scratch", client.directory)
     assert client.list_kept_steps() == [42, 41]
     client.erase_disks(*lost_nodes)
     client = replace(client, node_count=node_count)
