@@ -16,6 +16,8 @@ discarded series whose deletion is durable there. A listed series with a commit 
 returns without the list, so its remains are still deleted. Never deleting remains was rejected, because spares would keep every discarded run. A discard of an earlier release gets its list from
 the next job. The list costs three syncs per directory and series that has discards. `test_backup_that_is_copied_over_its_discard_is_not_deleted` fails without the fix.
 
+**No fix is possible** for a backup that arrives before the list, as a model tester showed after a discard of an earlier release. Those releases ignore a failed deletion, which leaves the same files, and that resume must continue.
+
 **Tests.** `tests/integration/test_archive_ownership.py`, and `ReusedDirectorySimulation`.
 
 **Cases.** `resume_on_reused_scratch_takes_other_run_and_deletes_archive`,

@@ -20,3 +20,4 @@ its command in a file's name, and only that command is refused. Test: `test_anot
 **Links and `--input=FILE`.** A model tester of these fixes found that a link to one input from each submission's own directory was refused, and that `--input=namelist` in the directory of another case was continued.
 The record now also has each argument with its links resolved, either form matches, and a regular file after `=` counts. `test_resume_or_start_follows_the_links_of_arguments` fails without that.
 The cost is that a copy of that file in another directory needs `--resume`. A link that is pointed at another case still matches, since a program may move a link such as `restart.latest` itself.
+Another model tester showed the other cost: two cases whose only file argument is a link to one mesh now match, which 4c0c8a6 refused. They differ only in inputs that no argument names, like the two submissions.

@@ -36,3 +36,16 @@ def test_branch_that_an_earlier_release_has_saved_is_not_deleted(client, archive
         assert 9 in client.list_kept_steps()
         replace(client, byte_count=100).run_script("restore", "--resume", *archive.options)
     assert 9 in client.list_kept_steps()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the backup looks like the remains of the discard")
+def test_backup_over_a_discard_of_an_earlier_release_is_not_deleted(client, tmp_path):
+    with require_setup():
+        client.collect_results("save=1")
+        shutil.copytree(client.directory, tmp_path / "backup")
+        client.collect_results("restore save=2", "--discard-checkpoints")
+        (record_path,) = client.directory.glob("node-0/removed-*")
+        record_path.unlink()  # Earlier releases do not write it.
+        shutil.copytree(tmp_path / "backup", client.directory, dirs_exist_ok=True)
+        client.run_script("restore", "--resume")
+    assert len(list(client.directory.glob("node-0/job-*"))) == 2
