@@ -98,11 +98,13 @@ std::set<ino_t> OpenFiles::flush_cpp_streams(const std::map<FILE*, const FileRef
   for (const auto& [stream, reference] : streams) {
     if (!cpp_streams.has_buffer(stream)) continue;
     if (pending_writes != nullptr) {
-      // The offset comes first, so that a flush by another thread puts the same bytes there.
-      const off_t offset =
-          (reference->open_flags & O_APPEND) != 0 ? reference->read_file_size() : reference->read_offset();
+      const auto read_write_offset = [](const FileReference& file) -> off_t {
+        return (file.open_flags & O_APPEND) != 0 ? file.read_file_size() : file.read_offset();
+      };
+      const off_t offset = read_write_offset(*reference);
       std::optional<Bytes> bytes = cpp_streams.copy_pending_bytes(stream);
-      if (offset < 0 || !bytes) continue;
+      // After a flush by another thread, the copied bytes may belong to a later offset.
+      if (offset < 0 || !bytes || read_write_offset(*reference) != offset) continue;
       if (!bytes->empty() &&
           !pending_writes->emplace(reference->path, PendingWrite{static_cast<std::uint64_t>(offset), std::move(*bytes)})
                .second) {
