@@ -33,7 +33,7 @@ because it kept a command that another host had changed (`new_host_refused_as_la
 
 **Tests.** These fail without the fix: `ALateRerunIsRefusedByAJobInAnotherDirectory`, `ANewHostMayKeepTheCommandThatAnotherChanges`, `ASpareMakesRoomForTheSameCommand`
 and `test_a_late_rerun_is_refused_by_a_job_in_another_directory`. The simulation had modelled another directory as an empty disk; it now has another path too.
-An empty disk under the same path is a lost disk, beside which the spare must prevent a start from step 0.
+That change also gave `ASpareMakesRoomForAnotherCommand` another path, so nothing tested another command alone. It has its original form again, and passes.
 
 **Cost.** A late process holds its port until the other nodes have applied.
 
@@ -42,3 +42,8 @@ An empty disk under the same path is a lost disk, beside which the spare must pr
 disks and messages are equal in both, so any rule runs both or refuses both. If no host has a record of a job with A, both run
 (`test_a_late_process_is_refused_without_any_record`). If the other hosts have just ended such a job, both are refused, since the wrong result is
 worse (`test_a_new_host_may_keep_the_command_that_all_others_change`).
+
+**No fix is possible** for a spare that was cut off at the end, if the next job has the same key, command and path of an emptied directory. In a second execution the job saves during the cut,
+all nodes then lose their disks, and their hosts rerun the command. The spare's state, the new processes and the disks are equal in both. If the spare made room, the second execution would
+start from step 0 without a word although it had confirmed a checkpoint (`NodesThatReturnWithEmptyOrOldDisksNeverGoBehindWhatTheSparesKnow`). So both end with an error, or, with as many spares
+as nodes and no checkpoint that the spares know, run the command as a restart. Expected to fail: `test_a_spare_that_missed_the_end_makes_room_for_an_emptied_directory`.

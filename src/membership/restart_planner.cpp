@@ -234,16 +234,19 @@ std::deque<Member> RestartPlanner::list_candidates() const {
   return candidates;
 }
 
-// A node that a verdict names counts although it has returned. A cut link is no loss of either end.
+// A node that a verdict names counts although it has returned, unless others are lost: the nodes that outlive a
+// majority name themselves. A cut link is no loss of either end.
 void RestartPlanner::record_lost_slots(RestartHistory& history) const {
   const auto* verdict = std::get_if<Verdict>(&*stop_state_.cause);
+  const auto is_named = [&](int index) { return verdict != nullptr && verdict->nodes.contains(index); };
+  const bool are_all_losses_named = std::ranges::all_of(list_unavailable_nodes(), is_named);
   for (int index = 0; index < view_.get_node_count(); ++index) {
     const int slot = context_.options.get_original_slot(view_.get_member(index).slot);
     if (!is_available(index)) history.lost_slots.insert(slot);
-    if (verdict == nullptr || !verdict->nodes.contains(index)) continue;
+    if (!is_named(index)) continue;
     if (verdict->kind == VerdictKind::kLinkCut) {
       ++history.cut_slots[slot];
-    } else {
+    } else if (are_all_losses_named) {
       history.lost_slots.insert(slot);
     }
   }

@@ -46,3 +46,9 @@ def test_a_new_host_may_keep_the_command_that_all_others_change(runner):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no record shows that the member has used this disk")
 def test_a_job_continues_if_a_rerun_loses_power_before_its_first_vote(runner):
     run_scenario(runner, "AJobContinuesIfARerunLosesPowerBeforeItsFirstVote", "although all hosts have returned")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the next job looks like reruns on hosts with lost disks")
+def test_a_spare_that_missed_the_end_makes_room_for_an_emptied_directory(runner):
+    """spare_that_missed_job_end_fails_next_job, with the same arguments and the same path of --checkpoint-dir."""
+    run_scenario(runner, "ASpareMakesRoomForTheSameCommandAndAnEmptiedDirectory", "--restart-timeout of 120 s expired")

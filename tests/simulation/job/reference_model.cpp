@@ -94,7 +94,12 @@ void ReferenceModel::record_disturbance(Duration duration) {
 void ReferenceModel::record_host_loss(int host) {
   loss_time_ = cluster_.scheduler.get_time();
   if (!lost_hosts_.insert(cluster_.get_agent(host).options.slot).second) ++retry_count_;
-  // The nodes that remain without a majority name themselves as lost.
+}
+
+void ReferenceModel::record_pause(int host, Duration duration) {
+  record_host_loss(host);
+  record_disturbance(duration);
+  // The nodes that remain without a majority name themselves as lost, and count if the others answer again.
   const auto is_remaining_node = [&](const auto& entry) {
     return entry.second < node_count_ && entry.first->is_alive() && entry.first->host != host;
   };

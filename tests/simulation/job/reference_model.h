@@ -29,6 +29,7 @@ class ReferenceModel {
   void record_disturbance(Duration duration);
   void record_retries(int count) { retry_count_ += count; }
   void record_host_loss(int host);
+  void record_pause(int host, Duration duration);
   void record_rerun(int host, int slot) { returning_slots_[host] = slot; }
   void record_agent_start(int host) { returning_slots_.erase(host); }
   bool is_returning(int host) const { return returning_slots_.contains(host); }

@@ -38,6 +38,17 @@ TEST_F(JobScenario, FourNodesThatDieWithinASecondDoNotUseUpTheRestarts) {
   EXPECT_EQ(job.model.get_start_steps().back(), 1);
 }
 
+// The verdict names hosts 0 to 2 as a minority.
+TEST_F(JobScenario, NodesThatOutliveTheMajorityDoNotUseUpTheirFirstLosses) {
+  SimulatedJob& job = start_job({.cluster = {.node_count = 6, .spare_count = 1, .max_restarts = 1}, .save_count = 20});
+  for (const int host : {3, 4, 5, 6}) reboot_host(host, 20s);
+  wait_for_start_count(2);
+  job.crash_rank(0);
+  wait_for_start_count(3);
+  reboot_host(1, 20s);
+  expect_success({0, 1, 1, 1});
+}
+
 TEST_F(JobScenario, APausedNodeWhoseSlotWasRerunStandsByAndTakesOverLater) {
   SimulatedJob& job = start_job({.save_count = 30});
   job.pause_agent(2, 30s);

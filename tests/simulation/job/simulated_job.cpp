@@ -94,8 +94,7 @@ void SimulatedJob::fail_disk(int host, ErrorClass error) {
 }
 
 void SimulatedJob::pause_agent(int host, Duration duration) {
-  model.record_host_loss(host);
-  model.record_disturbance(duration);
+  model.record_pause(host, duration);
   cluster.get_agent(host).pause(duration);
 }
 

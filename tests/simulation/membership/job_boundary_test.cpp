@@ -150,16 +150,17 @@ TEST_F(JobBoundary, ANewHostMayKeepTheCommandThatAnotherChanges) {
   expect_new_job(2);
 }
 
-// The next job has another directory, so no record tells the spare of the end.
+// The next job has an emptied or another directory, so no record tells the spare of the end.
 class MissedJobEnd : public JobBoundary {
  protected:
-  void run_next_job(int node_count, bool has_other_command) {
+  void run_next_job(int node_count, std::uint64_t command_digest, std::uint64_t directory_digest) {
     Cluster& cluster = start_job({.node_count = node_count, .spare_count = 1, .work_time = 20s});
     cluster.isolate_hosts({node_count}, 40s);
     cluster.scheduler.run_for(41s);
     for (int host = 0; host < node_count; ++host) {
       expect_outcome(host, 0, "");
-      start_in_other_directory(host, has_other_command);
+      cluster.get_disk(host).restore({});
+      start_command(host, host, command_digest, directory_digest);
     }
     cluster.run_to_end();
     expect_new_job(0);
@@ -168,12 +169,19 @@ class MissedJobEnd : public JobBoundary {
 };
 
 TEST_F(MissedJobEnd, ASpareMakesRoomForAnotherCommand) {
-  for (const int node_count : {1, 2, 3}) run_next_job(node_count, true);
+  for (const int node_count : {1, 2, 3}) run_next_job(node_count, 1, 0);
+}
+
+TEST_F(MissedJobEnd, ASpareMakesRoomForAnotherCommandAndDirectory) {
+  for (const int node_count : {1, 2, 3}) run_next_job(node_count, 1, 1);
 }
 
 TEST_F(MissedJobEnd, ASpareMakesRoomForTheSameCommand) {
-  for (const int node_count : {1, 2, 3, 8}) run_next_job(node_count, false);
+  for (const int node_count : {1, 2, 3, 8}) run_next_job(node_count, 0, 1);
 }
+
+// A known issue, which tests/known_issues/test_membership.py runs.
+TEST_F(MissedJobEnd, DISABLED_ASpareMakesRoomForTheSameCommandAndAnEmptiedDirectory) { run_next_job(3, 0, 0); }
 
 TEST_F(JobBoundary, ASpareRestartsItsJobAlthoughOneRerunHasAnotherDirectory) {
   Cluster& cluster = start_job({.node_count = 3, .spare_count = 1});
