@@ -13,6 +13,9 @@
 doubling intervals. A handler that the program registered after its send still crashed. `exit` first runs its caller's thread-local destructors, so the thread of `MPI_Init` and each
 sending thread now register one that blocks polls; a key's destructor unblocks them if only the thread ends. The scenario `exit_with_late_handler` fails without that.
 
+glibc keeps a record of 32 bytes for that destructor, and neither runs nor frees it when `main` calls `pthread_exit`. LeakSanitizer reported it, which failed two tests of
+`test_rank_supervision.py` in CI. The sanitized build excludes this one allocation from the leak check.
+
 **Still open.** `exit` in any other thread, for which the library can register nothing: `test_exit_in_a_thread_without_mpi_calls_may_free_the_buffer_of_a_send`.
 
 **Tests.** `tests/fault/test_progress_thread.py`.

@@ -2,6 +2,9 @@
 
 #include <pthread.h>
 #include <sched.h>
+#ifdef __SANITIZE_ADDRESS__
+#include <sanitizer/lsan_interface.h>
+#endif
 
 #include <algorithm>
 #include <bit>
@@ -71,6 +74,9 @@ void BackgroundProgress::block_polls_at_own_exit() {
   const auto handle_exit = [](void* /*argument*/) {
     if (::pthread_setspecific(key, &key) == 0) block_polls();
   };
+#ifdef __SANITIZE_ADDRESS__
+  const __lsan::ScopedDisabler disabler;  // glibc never frees the record of a main thread that calls pthread_exit.
+#endif
   __cxa_thread_atexit_impl(handle_exit, nullptr, &key);
 }
 

@@ -1,9 +1,11 @@
 #include "runtime/lease_guard.h"
 
 #include <fcntl.h>
+#include <pthread.h>
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <atomic>
 #include <csignal>
 #include <cstdlib>
 #include <optional>
@@ -26,6 +28,15 @@ constexpr timespec kRetryInterval{.tv_nsec = 1'000'000};
 
 LeasePage* lease_page = nullptr;
 pid_t guarded_pid = 0;
+// Excludes a fork from the start of the thread and from its updates. Both allocate, and an allocator without fork
+// handlers, such as AddressSanitizer's, would stay locked in the child. Unlike a mutex, any thread may release it.
+std::atomic_flag update_lock;
+
+void acquire_update_lock() {
+  while (update_lock.test_and_set()) ::nanosleep(&kRetryInterval, nullptr);
+}
+
+void release_update_lock() { update_lock.clear(); }
 
 bool has_lease_expired() { return read_lease_clock_s() >= lease_page->expiry_time_s.load(); }
 
@@ -41,14 +52,29 @@ void wait_for_lease() {
   --lease_page->blocked_thread_count;
 }
 
+// The thread starts with update_lock held.
 [[noreturn]] void update_timers(ThreadTimers& timers) {
   for (;;) {
     const double expiry_time_s = lease_page->expiry_time_s.load();
     timers.start_all_at(expiry_time_s);
+    release_update_lock();
     const double interval_s = (expiry_time_s - read_lease_clock_s()) / kUpdatesPerLease;
     std::this_thread::sleep_for(
         std::chrono::duration<double>(std::clamp(interval_s, kMinUpdateIntervalS, kMaxUpdateIntervalS)));
     wait_for_lease();
+    acquire_update_lock();
+  }
+}
+
+void start_update_thread(const std::shared_ptr<ThreadTimers>& timers) {
+  [[maybe_unused]] static const int status =
+      ::pthread_atfork(acquire_update_lock, release_update_lock, release_update_lock);
+  acquire_update_lock();
+  try {
+    start_library_thread([timers] { update_timers(*timers); });
+  } catch (const std::exception&) {
+    release_update_lock();
+    throw;
   }
 }
 
@@ -72,7 +98,7 @@ void start_guard(int descriptor) {
   lease_page = &mapping->get_page();
   const auto timers = std::make_shared<ThreadTimers>(kLeaseClock, wait_for_lease);
   timers->start_all_at(lease_page->expiry_time_s.load());
-  start_library_thread([timers] { update_timers(*timers); });
+  start_update_thread(timers);
   guarded_pid = ::getpid();
   wait_for_lease();
 }

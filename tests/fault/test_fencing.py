@@ -13,7 +13,7 @@ from support.child_fencing import release_child_processes, replace_node_with_chi
 from support.job import AGENT_PROCESS_NAME
 from support.join_mode import create_join_options
 from support.namespaces import NamespaceNetwork, find_namespace_error, get_host_address
-from support.paths import get_program_path, get_tool_path
+from support.paths import get_program_path, get_tool_path, is_sanitized_build
 from support.processes import read_process_info, send_signal_if_alive
 from support.waiting import wait_until
 
@@ -299,3 +299,9 @@ def test_a_child_process_on_a_replaced_node_is_fenced(runner, tmp_path):
     wait_until(lambda: read_process_info(child_pid).state == "T", "the wrapper's child to stop")
     release_child_processes(tmp_path)
     assert not (tmp_path / "output-0").exists()
+
+
+@pytest.mark.skipif(is_sanitized_build(), reason="the sanitizer replaces malloc")
+def test_a_fork_waits_for_an_allocation_of_the_lease_thread(runner):
+    result = runner.run_mpiexec("--virtual-nodes", 3, *RESTART_OPTIONS, get_program_path("fork_during_allocation"))
+    assert (result.exit_status, result.stderr) == (0, "")

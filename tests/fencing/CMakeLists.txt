@@ -1,5 +1,5 @@
 find_package(OpenMP REQUIRED COMPONENTS C)
-foreach(name attempt_probe slow_exit)
+foreach(name attempt_probe fork_during_allocation slow_exit)
   add_executable(${name} ${name}.c)
   target_compile_definitions(${name} PRIVATE _GNU_SOURCE)
   target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
