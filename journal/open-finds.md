@@ -15,6 +15,5 @@ Model testers found most of the README's table "Without a test" in the newest fi
 
 Not diagnosed:
 
-- At 4c0c8a6, with six large tests at once on 8 cores, `test_incast_memory_is_bounded[direct-4001-1-65536-1]` measured 17,820 KiB, and the ring of
-  4,096 ranks got its verdict after 14.6 s instead of 10. Both passed in a later run, which explains neither.
+- At 4c0c8a6, with six large tests at once on 8 cores, the ring of 4,096 ranks got its verdict after 14.6 s instead of 10. It passed in a later run.
 - In 2 of 581 faults at a job's end, status 1 for the last copy was followed by a refused `--resume-or-start`.

@@ -41,7 +41,11 @@ long read_kib(const std::string& path, const std::string& key) {
   return value;
 }
 
-long read_peak_kib(int process_id) { return read_kib("/proc/" + std::to_string(process_id) + "/status", "VmHWM:"); }
+long read_status_kib(int process_id, const std::string& key) {
+  return read_kib("/proc/" + std::to_string(process_id) + "/status", key);
+}
+
+long read_peak_kib(int process_id) { return read_status_kib(process_id, "VmHWM:"); }
 
 void run_ring(int word_count) {
   const int source = (rank + rank_count - 1) % rank_count;
@@ -58,7 +62,9 @@ void run_ring(int word_count) {
 // computes again halfway, when the senders have their full credit and their links.
 void run_incast(int word_count, int message_count, bool has_pause) {
   const long initial_kib = read_peak_kib(::getpid());
-  const long initial_agent_kib = read_peak_kib(::getppid());
+  // The agent grows with each rank that it starts, so its baseline follows the last start and precedes the first send.
+  MPI_Barrier(MPI_COMM_WORLD);
+  const long initial_agent_kib = read_status_kib(::getppid(), "VmRSS:");
   MPI_Barrier(MPI_COMM_WORLD);
   for (int index = 0; rank != 0 && index < message_count; ++index) {
     MPI_Send(create_words(word_count, rank, index).data(), word_count, MPI_UINT64_T, 0, 0, MPI_COMM_WORLD);
