@@ -1,5 +1,7 @@
 #include "agent/attached_ranks.h"
 
+#include <sys/wait.h>
+
 #include <algorithm>
 #include <csignal>
 
@@ -8,6 +10,16 @@
 #include "process/process_tree.h"
 
 namespace libra {
+namespace {
+
+// Before MPI_Finalize every exit is a failure, whatever its status.
+std::optional<int> receive_wait_status(ControlSocket& socket, const RankStatus& status) {
+  const std::optional<ControlMessage> message = socket.receive_message();
+  if (!message || status.phase.load() != RankPhase::kFinalized) return std::nullopt;
+  return W_EXITCODE(decode<int>(message->body), 0);
+}
+
+}  // namespace
 
 AttachedRanks::Task::Task(FileDescriptor descriptor)
     : socket(std::move(descriptor)), pid(get_peer_credentials(socket.get_descriptor()).pid) {}
@@ -29,10 +41,11 @@ void AttachedRanks::start_rank(RankStart start, RankHandlers handlers) {
                                start.control_socket.get_descriptor()}) {
     task.socket.send_message(ControlService::kAttachment, {}, descriptor);
   }
+  const RankStatus& status = start.segment.get_rank_status(start.local_index);
   task.exit_watch.emplace(loop_, task.socket.get_descriptor(), EPOLLIN,
-                          [&task, on_exit = std::move(handlers.on_exit)](std::uint32_t) {
+                          [&task, &status, on_exit = std::move(handlers.on_exit)](std::uint32_t) {
                             task.exit_watch.reset();
-                            on_exit(std::nullopt);
+                            on_exit(receive_wait_status(task.socket, status));
                           });
   handlers.on_start();
 }

@@ -12,7 +12,7 @@
 namespace libra {
 
 // Ranks that a foreign launcher has started and that wait in MPI_Init (see transport/foreign_launcher.h). They serve
-// one attempt. A rank has exited when it closes its socket.
+// one attempt. A rank has exited when it sends its exit status or closes its socket.
 //
 // A foreign launcher kills the agent once the tasks of its node have ended, and reports the signal of a killed task as
 // the job's status. So SIGKILL only stops a rank here, and the helper ends it after the job's last copy.

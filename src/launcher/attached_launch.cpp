@@ -17,6 +17,7 @@
 #include "network/socket.h"
 #include "process/descriptors.h"
 #include "process/process_tree.h"
+#include "process/signal_recorder.h"
 #include "transport/control_socket.h"
 #include "transport/foreign_launcher.h"
 
@@ -155,6 +156,11 @@ int attach_task(const ControlSocket& task_socket, pid_t task_pid, pid_t recorder
 int run_task_helper(FileDescriptor task_socket, pid_t recorder_pid, int recorder_descriptor) {
   const pid_t task_pid = ::getppid();
   if (check_system_call(::fork(), "create the helper process") > 0) return 0;
+  FileDescriptor recorder_pipe;
+  if (recorder_pid == 0 && needs_signal_recorder()) {
+    recorder_pid = fork_signal_recorder(recorder_pipe);
+    if (recorder_pipe) recorder_descriptor = recorder_pipe.release();
+  }
   ::setpgid(0, 0);
   const ControlSocket socket(std::move(task_socket));
   try {

@@ -107,6 +107,11 @@ bool is_process_stopped(pid_t pid) {
   return leaves.sleeping_pids.empty();
 }
 
+bool has_own_input_pipe(pid_t pid, pid_t ancestor_pid) {
+  const auto pipe_id = read_pipe_id(pid, STDIN_FILENO);
+  return pipe_id && pipe_id != read_pipe_id(ancestor_pid, STDIN_FILENO);
+}
+
 bool is_process_dumping_core(pid_t pid) {
   return std::ranges::any_of(read_thread_statuses(pid), &TaskStatus::is_dumping_core);
 }

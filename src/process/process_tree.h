@@ -32,6 +32,9 @@ std::vector<pid_t> list_children();
 // while all others sleep in a pipeline with it. A process that a debugger holds does not count.
 bool is_process_stopped(pid_t pid);
 
+// Returns whether the stdin of `pid` is a pipe other than that of `ancestor_pid`, so that it ends with its writer.
+bool has_own_input_pipe(pid_t pid, pid_t ancestor_pid);
+
 // SIGKILL would truncate the core.
 bool is_process_dumping_core(pid_t pid);
 

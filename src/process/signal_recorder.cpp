@@ -1,9 +1,14 @@
 #include "process/signal_recorder.h"
 
+#include <fcntl.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
+
+#include "base/signal_blocker.h"
 #include "process/descriptors.h"
 #include "process/job_signals.h"
 #include "process/process_files.h"
@@ -20,6 +25,17 @@ void run_signal_recorder(int descriptor) {
   while (::read(descriptor, &byte, 1) > 0) continue;
   if (child_pid > 0) ::waitpid(child_pid, nullptr, 0);
   std::_Exit(0);
+}
+
+pid_t fork_signal_recorder(FileDescriptor& write_end) {
+  std::array<int, 2> ends{};
+  if (::pipe2(ends.data(), O_CLOEXEC) < 0) return 0;
+  const FileDescriptor read_end(ends[0]);
+  write_end.reset(ends[1]);
+  const SignalBlocker blocker;
+  const pid_t pid = ::fork();
+  if (pid == 0) run_signal_recorder(read_end.get());
+  return std::max(pid, 0);
 }
 
 int find_recorded_signal(pid_t recorder_pid) {

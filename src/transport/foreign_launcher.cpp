@@ -28,6 +28,7 @@ constexpr std::array kRankVariables{"PMIX_RANK", "PMI_RANK", "PMI_PORT", "PALS_R
 int attached_descriptor = -1;
 pid_t attached_pid = 0;
 std::atomic<bool> is_waiting = false;
+int own_exit_status = 0;  // the argument of exit
 
 int read_number(const char* variable) {
   const char* value = std::getenv(variable);
@@ -56,10 +57,11 @@ std::string locate_mpiexec() {
   return std::filesystem::canonical(library.dli_fname, error).parent_path() / LIBRA_RELATIVE_BINARY_DIR / "mpiexec";
 }
 
-// The recorder is a sibling, so the program never sees it as a child. Returns 0 if it is not needed or cannot start.
+// The recorder is a sibling, so the program never sees it as a child. Returns 0 if it is not needed or cannot start,
+// and below a wrapper, whose wait() would take the recorder's exit for that of the program.
 pid_t start_signal_recorder(std::string& path, FileDescriptor& write_end) {
   std::array<int, 2> ends{};
-  if (!std::getenv("SLURM_LOCALID") || read_number("SLURM_LOCALID") != 0 || ::pipe(ends.data()) < 0) return 0;
+  if (!needs_signal_recorder() || read_number("SLURM_TASK_PID") != ::getpid() || ::pipe(ends.data()) < 0) return 0;
   const FileDescriptor read_end(ends[0]);
   write_end.reset(ends[1]);
   std::string descriptor_text = std::to_string(read_end.get());
@@ -141,6 +143,8 @@ void replace_success_status(int exit_status, void* /*argument*/) {
 
 }  // namespace
 
+bool needs_signal_recorder() { return std::getenv("SLURM_LOCALID") != nullptr && read_number("SLURM_LOCALID") == 0; }
+
 void attach_to_foreign_launcher() {
   // An agent has started this process. After a rank's MPI_Init the value is empty, and any launcher variable is new.
   const char* segment_descriptor = std::getenv(kSegmentDescriptorVariable);
@@ -155,6 +159,7 @@ void attach_to_foreign_launcher() {
   }
   attached_descriptor = check_system_call(::fcntl(socket.get_descriptor(), F_DUPFD_CLOEXEC, 0), "duplicate a socket");
   attached_pid = ::getpid();
+  ::on_exit([](int exit_status, void* /*argument*/) { own_exit_status = exit_status & UINT8_MAX; }, nullptr);
 }
 
 void remove_launcher_variables() {
@@ -166,8 +171,9 @@ void remove_launcher_variables() {
 void wait_for_foreign_job_end() {
   if (attached_pid != ::getpid() || is_waiting.exchange(true)) return;
   std::fflush(nullptr);
-  ::shutdown(attached_descriptor, SHUT_WR);
   ControlSocket socket{FileDescriptor(attached_descriptor)};
+  if (own_exit_status != 0) socket.send_message(ControlService::kAttachment, encode(own_exit_status));
+  ::shutdown(attached_descriptor, SHUT_WR);
   // Unlike atexit, on_exit defers the handler until the destructors of the other libraries have flushed their files.
   if (wait_for_message(socket)) ::on_exit(replace_success_status, nullptr);
 }

@@ -8,15 +8,18 @@
 
 namespace libra {
 
-// The helper's command line is "mpiexec --attach-task DESCRIPTOR RECORDER_PID RECORDER_PIPE", with zeros if there is no
-// signal recorder (see process/signal_recorder.h). Over that ControlSocket the rank receives four
+// The helper's command line is "mpiexec --attach-task DESCRIPTOR RECORDER_PID RECORDER_PIPE", with zeros if the rank
+// has started no signal recorder (see process/signal_recorder.h). Over that ControlSocket the rank receives four
 // kAttachment messages: its variables, the segment, the doorbell and its control socket. An error text can replace
 // each. One at the end of the job keeps the rank from exiting with status 0. A rank that is still running then
-// gets the exit status with which it must end.
+// gets the exit status with which it must end. A rank that calls exit with a nonzero status sends that status.
 inline constexpr const char* kAttachTaskOption = "--attach-task";
 inline constexpr const char* kRecordSignalsOption = "--record-signals";
 using TaskVariables = std::map<std::string, int>;
 using TaskSetup = std::variant<TaskVariables, std::string, int>;
+
+// Returns whether this process belongs to the first Slurm task of its node.
+bool needs_signal_recorder();
 
 // Sets the environment variables that an agent would have set, if a foreign launcher started this process as one of
 // several ranks, or with LIBRA_OPTIONS. Throws Error if that launcher is not supported.

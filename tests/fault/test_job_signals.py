@@ -13,6 +13,11 @@ from support.supervised import SUPERVISED
 MODEL = get_program_path("save_on_signal")
 WRAPPER = ("bash", "-c", '"$@"; echo "wrapper saw $?"', "bash")
 PIPELINE = ("sh", "-c", '"$@" | cat', "sh")
+# bash makes these readers children of the program, or of the shell that becomes it.
+READERS = {
+    "substitution": '"$@" > >(cat | cat); status=$?; wait; exit $status',
+    "exec": 'exec > >(cat); exec "$@"',
+}
 
 
 def list_job_options(directory):
@@ -53,6 +58,16 @@ def test_forwarded_signal_spares_a_wrapper(runner, tmp_path, wrapper, signal_num
     job.process.send_signal(signal_number)
     result = job.wait()
     assert (result.exit_status, result.stdout.count("wrapper saw 0")) == (exit_status, 4 if wrapper == WRAPPER else 0)
+    check_resume(runner, tmp_path, result)
+
+
+@pytest.mark.parametrize("reader", READERS)
+@pytest.mark.parametrize(("signal_number", "exit_status"), [(signal.SIGTERM, 143), (signal.SIGUSR1, 0)])
+def test_forwarded_signal_spares_a_child_that_reads_the_output(runner, tmp_path, reader, signal_number, exit_status):
+    job = start_model(runner, tmp_path, "bash", "-c", READERS[reader], "bash", MODEL)
+    job.process.send_signal(signal_number)
+    result = job.wait()
+    assert result.exit_status == exit_status, result
     check_resume(runner, tmp_path, result)
 
 

@@ -16,7 +16,7 @@ import pytest
 from support.daemons import run_slurm
 from support.paths import get_program_path, get_tool_path
 from support.processes import read_process_info
-from support.supervised import SUPERVISED, assert_identities
+from support.supervised import SUPERVISED, TRAPPING_WRAPPER, assert_identities
 from support.waiting import wait_until
 
 MPIEXEC = get_tool_path("mpiexec")
@@ -213,6 +213,28 @@ def test_only_a_termination_signal_to_a_step_is_an_interrupt(runner, tmp_path, t
         assert "saved" in result.stdout and (result.exit_status != 0) == (signal_name == "TERM"), result
         result = runner.run_command(*command, environment=environment)
         assert ("restored" in result.stdout) == (signal_name == "TERM"), result
+
+
+def test_a_wrapper_under_srun_has_no_child_besides_the_program(runner, slurm, tmp_path):
+    """The exit of another child would end its wait() with status 0."""
+    environment = {**slurm, "LIBRA_OPTIONS": f"--checkpoint-dir {tmp_path}/saves"}
+    command = ["srun", "--mpi=pmi2", "-N", 2, "--job-name=wrapped", *TRAPPING_WRAPPER, MODEL]
+    job = runner.start_command(*command, environment=environment)
+    job.wait_for_output("ready")
+    wrapper_pids = {process.parent_pid for process in list_processes(job, MODEL.name)}
+    assert [process.name for process in job.list_processes() if process.parent_pid in wrapper_pids] == 2 * [MODEL.name]
+    run_client(slurm, "scancel", "--signal=TERM", "--name=wrapped")
+    result = job.wait()
+    assert "saved" in result.stdout and result.exit_status != 0, result
+
+
+def test_a_job_under_srun_that_returns_a_nonzero_status_has_not_finished(runner, slurm, checkpoint_client):
+    environment = {**slurm, "LIBRA_OPTIONS": f"--checkpoint-dir {checkpoint_client.directory} --resume-or-start"}
+    program = checkpoint_client.create_program_arguments("restore save=1 finalize exit=3@3 exit=0")
+    command = ["srun", "--mpi=pmi2", "-N", 2, "--ntasks-per-node", 2, *program]
+    assert runner.run_command(*command, environment=environment).exit_status == 3
+    result = runner.run_command(*command, environment=environment)
+    assert result.stdout.count("restore 1 intact") == 4, result
 
 
 def test_srun_returns_the_code_of_an_abort(runner, slurm):

@@ -5,8 +5,20 @@ import signal
 import socket
 import struct
 import sys
+import tempfile
+from pathlib import Path
 
 import pytest
+
+from support.daemons import run_slurm
+from support.paths import get_program_path
+from support.supervised import TRAPPING_WRAPPER
+
+
+@pytest.fixture(scope="module")
+def slurm():
+    with tempfile.TemporaryDirectory() as name, run_slurm(Path(name), ProctrackType="proctrack/linuxproc") as variables:
+        yield variables
 
 
 @pytest.mark.xfail(
@@ -33,3 +45,21 @@ def test_a_signal_to_every_process_reaches_a_rank_once(runner):
     os.kill(rank.parent_pid, signal.SIGTERM)
     job.process.terminate()
     assert job.wait().stdout.count("signalled") == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only Slurm gets the wait status of its tasks")
+def test_a_job_under_srun_that_is_killed_after_finalize_has_not_finished(runner, slurm, checkpoint_client):
+    environment = {**slurm, "LIBRA_OPTIONS": f"--checkpoint-dir {checkpoint_client.directory} --resume-or-start"}
+    program = checkpoint_client.create_program_arguments("restore save=1 finalize kill")
+    results = [runner.run_command("srun", "--mpi=pmi2", "-N", 2, *program, environment=environment) for _ in range(2)]
+    assert "has finished" not in results[1].stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the recorder cannot be a descendant of a wrapper")
+def test_sigterm_to_a_wrapped_step_under_linuxproc_is_an_interrupt(runner, slurm, tmp_path):
+    environment = {**slurm, "LIBRA_OPTIONS": f"--checkpoint-dir {tmp_path}/saves"}
+    command = ["srun", "--mpi=pmi2", "-N", 2, "--job-name=model", *TRAPPING_WRAPPER, get_program_path("save_on_signal")]
+    job = runner.start_command(*command, environment=environment)
+    job.wait_for_output("ready")
+    runner.run_command("scancel", "--signal=TERM", "--name=model", environment=slurm)
+    assert job.wait().exit_status != 0

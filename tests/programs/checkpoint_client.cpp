@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <cstdlib>
 #include <filesystem>
 #include <fstream>
 #include <functional>
@@ -191,6 +192,8 @@ void run_command(const std::string& name, int value) {
       {"pause", [] { std::raise(SIGSTOP); }},
       {"sleep", ::pause},
       {"abort", [] { MPI_Abort(MPI_COMM_WORLD, 3); }},
+      {"finalize", MPI_Finalize},
+      {"exit", [&] { std::exit(value); }},
       {"crash", crash_in_first_attempt},
       {"kill", [] { std::raise(SIGKILL); }},
   };

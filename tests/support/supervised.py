@@ -8,6 +8,8 @@ from support.job import JobResult
 from support.paths import get_program_path
 
 SUPERVISED = get_program_path("supervised")
+# Outlives SIGTERM, and returns the status of its program.
+TRAPPING_WRAPPER = ("sh", "-c", 'trap : TERM; "$@"; exit $?', "sh")
 HOST_NAME = socket.gethostname()
 
 

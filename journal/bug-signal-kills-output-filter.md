@@ -1,0 +1,9 @@
+# A forwarded signal killed the `tee` of a process substitution, and with it the save
+
+**Found by** a model tester (`signal_kills_tee_of_process_substitution`).
+
+**Cause.** bash makes the reader of `> >(tee log)` a child of the program, and all descendants of the program got the signal. The rank then died of `SIGPIPE` before its save.
+
+**Fix.** A descendant that reads from a pipe of its own gets the signal only if it handles it. It ends with its writer. Other descendants still get it, so that an interrupt ends a `system` call.
+
+**Test.** `test_forwarded_signal_spares_a_child_that_reads_the_output` fails without the fix. **Cost.** One scan of the rank's descendants per signal.
