@@ -6,7 +6,8 @@ A known limit of 24d291d (K11), which a model showed on real processes. With the
 
 **Fix.** The agent shares the expiry time with its parent, `mpiexec` or the relay, which stops the agent's descendants then (`LeaseWatchdog`). The agent continues them at a renewal.
 
-**Test.** `test_a_child_process_on_a_replaced_node_is_fenced` fails without the fix.
+**Test.** `test_a_child_process_on_a_replaced_node_is_fenced` fails without the fix. A model tester found that a first version of it waited for the stop before it released the child, so that a late stop
+would pass. It releases the child as soon as the next attempt runs.
 
 **Cost.** One shared page and two timer events per second for each agent of a job that can restart.
 

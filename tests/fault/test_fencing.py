@@ -296,8 +296,8 @@ def test_ranks_run_on_without_their_agent_under_a_failure_timeout_of_0(runner, s
 
 def test_a_child_process_on_a_replaced_node_is_fenced(runner, tmp_path):
     _, child_pid = replace_node_with_child_process(runner, tmp_path)
-    wait_until(lambda: read_process_info(child_pid).state == "T", "the wrapper's child to stop")
     release_child_processes(tmp_path)
+    wait_until(lambda: read_process_info(child_pid).state == "T", "the wrapper's child to stop")
     assert not (tmp_path / "output-0").exists()
 
 
