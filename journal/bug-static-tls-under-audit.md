@@ -10,4 +10,4 @@
 
 **Test.** `tests/integration/test_static_tls.py` fails without the fix. **Case.** `known_k33_script_with_static_tls_library_fails`.
 
-**Cost.** Further `execve` calls for such a program, whose threads reserve up to twice the TLS of a direct start.
+**Cost.** Further `execve` calls for such a program. The first version [doubled the size](bug-second-execution-doubles-tls.md).

@@ -3,6 +3,7 @@
 #include <link.h>
 #include <linux/fcntl.h>
 #include <linux/limits.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 
 #include "loader_audit/static_storage_tunable.h"
@@ -13,6 +14,8 @@ namespace {
 
 constexpr char kDigits[] = "0123456789abcdef";
 constexpr unsigned kDigitBitCount = 4;
+constexpr size_t kSpareSize = 8192;  // for libraries from dlopen
+constexpr char kProgramLink[] = "/proc/self/exe";
 
 char** program_arguments = nullptr;
 char** program_environment = nullptr;
@@ -54,21 +57,42 @@ void write_size(const char* variable_prefix, size_t size) {
     digits[index] = kDigits[size % (1 << kDigitBitCount)];
 }
 
-// /proc/self/exe is not the program if the loader or valgrind was run as a command.
-bool is_started_by_kernel(char** environment) {
-  if (find_text(find_value(environment, "LD_PRELOAD="), "vgpreload") != nullptr) return false;
+long get_auxiliary_value(unsigned type) {
+  char** environment = program_environment;
   while (*environment != nullptr) ++environment;
   for (auto* entry = reinterpret_cast<ElfW(auxv_t)*>(environment + 1); entry->a_type != AT_NULL; ++entry) {
-    if (entry->a_type == AT_BASE) return entry->a_un.a_val != 0;
+    if (entry->a_type == type) return static_cast<long>(entry->a_un.a_val);
   }
-  return false;
+  return 0;
+}
+
+// /proc/self/exe is not the program if the loader or valgrind was run as a command.
+bool is_started_by_kernel() {
+  return find_text(find_value(program_environment, "LD_PRELOAD="), "vgpreload") == nullptr &&
+         get_auxiliary_value(AT_BASE) != 0;
+}
+
+bool is_same_file(long first_path, long second_path) {
+  static struct stat first, second;
+  return call_kernel(SYS_newfstatat, AT_FDCWD, first_path, reinterpret_cast<long>(&first)) == 0 &&
+         call_kernel(SYS_newfstatat, AT_FDCWD, second_path, reinterpret_cast<long>(&second)) == 0 &&
+         first.st_dev == second.st_dev && first.st_ino == second.st_ino;
+}
+
+// The path gives the process its name, so it is that of the first execution, unless that was a script.
+long find_program_path() {
+  static char target[PATH_MAX];
+  const auto link_path = reinterpret_cast<long>(kProgramLink);
+  if (const long path = get_auxiliary_value(AT_EXECFN); is_same_file(path, link_path)) return path;
+  call_kernel(SYS_readlinkat, AT_FDCWD, link_path, reinterpret_cast<long>(target), sizeof target - 1);
+  return reinterpret_cast<long>(target);
 }
 
 [[gnu::constructor]] void read_configured_size(int /*argument_count*/, char** arguments, char** environment) {
   program_arguments = arguments;
   program_environment = environment;
   const char* digits = find_size_digits("GLIBC_TUNABLES=");
-  can_execute = digits != nullptr && is_started_by_kernel(environment);
+  can_execute = digits != nullptr && is_started_by_kernel();
   for (int index = 0; can_execute && index < kStaticStorageDigitCount; ++index)
     configured_size = (configured_size << kDigitBitCount) + digits[index] - (digits[index] <= '9' ? '0' : 'a' - 10);
 }
@@ -89,14 +113,11 @@ size_t get_storage_size(const link_map& library) {
 
 // After a failure the loader continues, and reports its own error if the storage is too small.
 void execute_program(size_t size) {
-  static char path[PATH_MAX];
   can_execute = false;
   if (size >> (kDigitBitCount * kStaticStorageDigitCount) != 0) return;
   write_size("GLIBC_TUNABLES=", size);
   write_size("LIBRA_ADDED_GLIBC_TUNABLES=", size);
-  call_kernel(SYS_readlinkat, AT_FDCWD, reinterpret_cast<long>("/proc/self/exe"), reinterpret_cast<long>(path),
-              sizeof path - 1);
-  call_kernel(SYS_execve, reinterpret_cast<long>(path), reinterpret_cast<long>(program_arguments),
+  call_kernel(SYS_execve, find_program_path(), reinterpret_cast<long>(program_arguments),
               reinterpret_cast<long>(program_environment));
 }
 
@@ -108,7 +129,7 @@ extern "C" {
 [[gnu::visibility("default")]] unsigned int la_objopen(link_map* map, Lmid_t /*lmid*/, uintptr_t* /*cookie*/) {
   if (!can_execute || map->l_name[0] == '\0') return 0;
   required_size += get_storage_size(*map);
-  if (required_size > configured_size) execute_program(required_size + configured_size);
+  if (required_size > configured_size) execute_program(required_size + kSpareSize);
   return 0;
 }
 
