@@ -5,7 +5,7 @@ Found by model testers at 24d291d. Cases: `pipeline_wrapper_paused_rank_never_re
 Outside `MPI_Init` and `MPI_Finalize`, a wrapper counted as stopped only if all of its children were, and `tee` merely sleeps. Now one stopped process
 suffices if all others wait for children or sleep in a pipeline with it (`/proc/PID/fd`). The first version let any others sleep, and so failed a rank that
 slept, or computed in a second thread, beside a stopped helper (`stopped_helper_fails_sleeping_rank`, found by a model tester). The reverse, a stopped program beside
-a sleeping background helper, looks the same and stays unreported in those phases, as at 24d291d.
+a sleeping background helper, is in [its own entry](bug-stopped-program-beside-helpers.md).
 
 A wrapper whose program had ended got the whole failure timeout to exit with that program's status, and for ever with a timeout of 0. It now gets 1 s.
 

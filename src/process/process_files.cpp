@@ -90,6 +90,14 @@ std::string read_process_name(pid_t pid) {
   return name;
 }
 
+bool has_mapped_file(pid_t pid, std::string_view path_part) {
+  std::ifstream file(format_text("/proc/{}/maps", pid));
+  for (std::string line; std::getline(file, line);) {
+    if (line.find(path_part) != std::string::npos) return true;
+  }
+  return false;
+}
+
 bool is_signal_caught(pid_t pid, int signal_number) { return is_signal_in_mask(pid, "SigCgt:", signal_number); }
 
 bool is_signal_pending(pid_t pid, int signal_number) { return is_signal_in_mask(pid, "ShdPnd:", signal_number); }

@@ -26,6 +26,7 @@ std::vector<pid_t> list_all_processes();
 // Returns none if the kernel does not list them.
 std::vector<pid_t> read_children_files(pid_t pid);
 std::string read_process_name(pid_t pid);
+bool has_mapped_file(pid_t pid, std::string_view path_part);
 bool is_signal_caught(pid_t pid, int signal_number);
 bool is_signal_pending(pid_t pid, int signal_number);
 // Returns whether the process catches, blocks or ignores the signal.

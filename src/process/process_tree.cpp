@@ -27,10 +27,14 @@ struct TreeLeaves {
   std::vector<pid_t> sleeping_pids;
 };
 
+bool is_stopped_or_frozen(pid_t pid, char state) {
+  return state == 'T' || ((state == 'S' || state == 'D') && is_process_frozen(pid));
+}
+
 // A sleeping process with children is taken to wait for them. Returns false if a process runs.
 bool collect_leaves(pid_t pid, TreeLeaves& leaves) {
   const char state = read_process_status(pid).state;
-  if (state == 'T' || ((state == 'S' || state == 'D') && is_process_frozen(pid))) {
+  if (is_stopped_or_frozen(pid, state)) {
     leaves.stopped_pids.push_back(pid);
     return true;
   }
@@ -52,6 +56,20 @@ bool is_piped_to(pid_t writer_pid, pid_t reader_pid) {
   const auto pipe_id = read_pipe_id(reader_pid, STDIN_FILENO);
   return pipe_id &&
          (pipe_id == read_pipe_id(writer_pid, STDOUT_FILENO) || pipe_id == read_pipe_id(writer_pid, STDERR_FILENO));
+}
+
+// Collects the outermost processes that have loaded the library.
+void collect_mpi_programs(pid_t pid, std::vector<pid_t>& program_pids) {
+  if (has_mapped_file(pid, "/libmpi_abi.so")) return program_pids.push_back(pid);
+  for (const pid_t child : read_children_files(pid)) collect_mpi_programs(child, program_pids);
+}
+
+bool are_mpi_programs_stopped(pid_t root_pid) {
+  const auto is_stopped = [](pid_t pid) { return is_stopped_or_frozen(pid, read_process_status(pid).state); };
+  if (std::ranges::none_of(list_descendants(root_pid), is_stopped)) return false;
+  std::vector<pid_t> program_pids;
+  collect_mpi_programs(root_pid, program_pids);
+  return !program_pids.empty() && std::ranges::all_of(program_pids, is_stopped);
 }
 
 bool reap_until(pid_t pid, TimePoint deadline) {
@@ -92,6 +110,7 @@ std::vector<pid_t> list_descendants(pid_t pid) {
 }
 
 bool is_process_stopped(pid_t pid) {
+  if (are_mpi_programs_stopped(pid)) return true;
   TreeLeaves leaves;
   if (!collect_leaves(pid, leaves) || leaves.stopped_pids.empty()) return false;
   std::vector<pid_t> blocked_pids = std::move(leaves.stopped_pids);

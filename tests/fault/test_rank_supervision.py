@@ -28,7 +28,9 @@ def test_pthread_exit_before_finalize_is_a_failure(runner):
     assert "rank 1 failed: exited with status 0 without MPI_Finalize" in result.stderr
 
 
-@pytest.mark.parametrize("pipeline", ["{} | cat", "yes | {} | cat | cat"])
+@pytest.mark.parametrize(
+    "pipeline", ["{} | cat", "yes | {} | cat | cat", "sleep 1000 & {}", "{} | bash -c 'tee >(wc)'"]
+)
 def test_a_stopped_program_in_a_pipeline_is_named(runner, pipeline):
     script = pipeline.format(f"{SUPERVISED} early_stop 1")
     result = runner.run_mpiexec("-n", 2, "--failure-timeout", 2, "sh", "-c", script)

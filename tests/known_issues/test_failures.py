@@ -41,16 +41,6 @@ def test_a_rank_that_ends_at_an_interrupt_is_an_error_on_other_nodes(runner, tmp
     assert "error on 0" in job.wait().stdout
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="it looks like a stopped helper beside a sleeping program"
-)
-def test_a_program_stopped_before_init_beside_a_sleeping_helper_is_named(runner):
-    """The remainder of pipeline_wrapper_paused_rank_never_reported"""
-    script = f"sleep 1000 & {SUPERVISED} early_stop 0"
-    job = runner.start_mpiexec("-n", 1, "--failure-timeout", 1, "--grace-period", 0, "sh", "-c", script)
-    wait_until(lambda: job.process.poll() is not None, "the job to end", timeout_s=5)
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a process without the library has no lease timer")
 def test_a_child_process_that_is_resumed_first_is_fenced(runner, tmp_path):
     """The remainder of K11: the launcher, the agent and the rank stay paused, and the wrapper's child is resumed."""
