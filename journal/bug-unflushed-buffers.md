@@ -9,7 +9,7 @@
 **Fix.**
 
 - libstdc++ keeps no list of its buffers, but each holds the address of a C stream from glibc's list. The save searches the rank's memory for that address, and checks the
-  object's type through its RTTI. A buffer has no lock, so with several threads its bytes are copied into the checkpoint and the stream stays untouched.
+  object's type through its RTTI. A buffer has no lock, so with several threads its bytes are [copied into the checkpoint](bug-torn-copy-of-cpp-buffer.md) and the stream stays untouched.
 - Python's file objects come from `gc.get_objects()`, without the library lock, for which a holder of the interpreter's lock may wait.
 - HDF5 lists its files for `H5Fflush`. NetCDF's identifiers are indices, which are tried for `nc_sync`.
 

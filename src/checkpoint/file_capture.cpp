@@ -151,16 +151,37 @@ void copy_regular_file(const std::string& path, const FileEntry& entry, const st
   if (failure) throw failure->convert_to_error();
 }
 
-// `write` lies within one data range of `entry`.
-void copy_with_pending_write(const std::string& path, FileEntry entry, const PendingWrite& write,
-                             const storage::FileUses& uses, MutableByteView& output) {
-  std::uint64_t output_index = write.offset;
-  for (const auto& [offset, byte_count] : entry.holes) output_index -= offset < write.offset ? byte_count : 0;
-  const MutableByteView destination = output.subspan(output_index);
-  const std::uint64_t added_size = std::exchange(entry.byte_count, write.file_size) - write.file_size;
-  copy_regular_file(path, entry, uses, output);
-  std::ranges::fill(std::exchange(output, output.subspan(added_size)).first(added_size), std::byte{0});
-  std::ranges::copy(write.bytes, destination.begin());
+// Removes the range from the holes of `entry`.
+void add_data_range(FileEntry& entry, std::uint64_t begin_offset, std::uint64_t end_offset) {
+  for (const auto& [offset, byte_count] : std::exchange(entry.holes, {})) {
+    if (offset < begin_offset) entry.holes.push_back({offset, std::min(byte_count, begin_offset - offset)});
+    const std::uint64_t tail_offset = std::max(offset, end_offset);
+    if (tail_offset < offset + byte_count) entry.holes.push_back({tail_offset, offset + byte_count - tail_offset});
+  }
+}
+
+void add_pending_write(FileEntry& entry, const PendingWrite& write) {
+  const std::uint64_t end_offset = write.offset + write.bytes.size();
+  if (write.offset > entry.byte_count) entry.holes.push_back({entry.byte_count, write.offset - entry.byte_count});
+  entry.byte_count = std::max(entry.byte_count, end_offset);
+  add_data_range(entry, write.offset, end_offset);
+}
+
+// Each write lies within one data range of `entry`, and the writes cover all data beyond the end of the file.
+void copy_with_pending_writes(const std::string& path, const FileEntry& entry, const PendingFile& file,
+                              const storage::FileUses& uses, MutableByteView& output) {
+  const auto get_output_index = [&](std::uint64_t file_offset) {
+    std::uint64_t index = file_offset;
+    for (const auto& [offset, byte_count] : entry.holes) index -= offset < file_offset ? byte_count : 0;
+    return index;
+  };
+  FileEntry written_part = entry;
+  add_data_range(written_part, file.file_size, std::exchange(written_part.byte_count, file.file_size));
+  MutableByteView written_output = output;
+  copy_regular_file(path, written_part, uses, written_output);
+  for (const PendingWrite& write : file.writes)
+    std::ranges::copy(write.bytes, output.subspan(get_output_index(write.offset)).begin());
+  output = output.subspan(get_output_index(entry.byte_count));
 }
 
 bool has_identical_data(const std::string& path, const FileEntry& entry, storage::ShardReader& shard) {
@@ -183,22 +204,22 @@ void list_file_tree(const std::string& directory, const std::vector<std::string>
   manifest.directory_time = FileTime::from_timespec(status.st_mtim);
 }
 
-PendingWrites add_pending_writes(const PendingWrites& writes, storage::FileEntries& files) {
+// The path of a descriptor may be a name that has been unlinked, so it compares inodes.
+PendingWrites add_pending_writes(const std::string& directory, PendingFiles pending_files,
+                                 storage::FileEntries& files) {
   PendingWrites added_writes;
-  for (auto [path, write] : writes) {
-    auto file = files.find(path);
-    if (file != files.end() && file->second.type == FileType::kHardLink) file = files.find(file->second.link_target);
-    if (file == files.end() || file->second.type != FileType::kRegular)
-      throw_error(ErrorClass::kIo, "{} was replaced during the save", path);
-    FileEntry& entry = file->second;
-    const std::uint64_t end_offset = write.offset + write.bytes.size();
-    write.file_size = std::exchange(entry.byte_count, std::max(entry.byte_count, end_offset));
-    for (const auto& [offset, byte_count] : std::exchange(entry.holes, {})) {
-      if (offset < write.offset) entry.holes.push_back({offset, std::min(byte_count, write.offset - offset)});
-      const std::uint64_t tail_offset = std::max(offset, end_offset);
-      if (tail_offset < offset + byte_count) entry.holes.push_back({tail_offset, offset + byte_count - tail_offset});
-    }
-    added_writes[file->first] = std::move(write);
+  for (auto& [path, entry] : files) {
+    if (pending_files.empty() || entry.type != FileType::kRegular) continue;
+    const std::string full_path = storage::join_path(directory, path);
+    struct stat status {};
+    if (::lstat(full_path.c_str(), &status) < 0) storage::throw_file_error("read", full_path);
+    auto node = pending_files.extract(status.st_ino);
+    if (!node) continue;
+    PendingFile& file = node.mapped();
+    if (entry.byte_count != file.file_size || entry.modification_time != file.modification_time)
+      throw_error(ErrorClass::kIo, "{} was written during the save", full_path);
+    for (const PendingWrite& write : file.writes) add_pending_write(entry, write);
+    added_writes[path] = std::move(file);
   }
   return added_writes;
 }
@@ -207,7 +228,7 @@ void copy_file_data(const std::string& directory, const storage::FileEntries& fi
                     const storage::FileUses& uses, const PendingWrites& pending_writes) {
   for (const auto& [path, entry] : files) {
     if (const auto write = pending_writes.find(path); write != pending_writes.end()) {
-      copy_with_pending_write(storage::join_path(directory, path), entry, write->second, uses, output);
+      copy_with_pending_writes(storage::join_path(directory, path), entry, write->second, uses, output);
     } else if (entry.type == FileType::kRegular) {
       copy_regular_file(storage::join_path(directory, path), entry, uses, output);
     }

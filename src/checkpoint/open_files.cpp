@@ -8,7 +8,7 @@
 #include <algorithm>
 #include <array>
 
-#include "checkpoint/cpp_streams.h"
+#include "checkpoint/buffer_copies.h"
 #include "checkpoint/dataset_files.h"
 #include "storage/failure.h"
 #include "storage/layout.h"
@@ -58,7 +58,6 @@ OpenFileSummary OpenFiles::prepare_save(const FlushResults& python_results) cons
 OpenFileSummary OpenFiles::flush_output(const FlushResults& python_results, bool should_copy_cpp_buffers) const {
   const std::map<int, CStream> c_streams = flush_c_streams(false);
   std::set<ino_t> flushed_inodes;
-  std::map<FILE*, const FileReference*> unbuffered_streams;
   for (const FileReference& reference : references_) {
     if (!reference.is_written()) continue;
     flush_unit(reference);
@@ -70,12 +69,14 @@ OpenFileSummary OpenFiles::flush_output(const FlushResults& python_results, bool
       flushed_inodes.insert(reference.inode);
     } else if (const auto entry = c_streams.find(reference.descriptor); entry != c_streams.end()) {
       if (entry->second.has_buffer) flushed_inodes.insert(reference.inode);
-      if (!entry->second.has_buffer) unbuffered_streams[entry->second.stream] = &reference;
     }
   }
   OpenFileSummary summary{get_uses()};
-  flushed_inodes.merge(
-      flush_cpp_streams(unbuffered_streams, should_copy_cpp_buffers ? &summary.pending_writes : nullptr));
+  for (const auto& [inode, is_complete] :
+       flush_cpp_streams(c_streams, should_copy_cpp_buffers ? &summary.pending_files : nullptr)) {
+    if (is_complete) flushed_inodes.insert(inode);
+    if (!is_complete) flushed_inodes.erase(inode);
+  }
   const auto is_unflushed = [&](const FileReference& reference) {
     return reference.is_written() && !flushed_inodes.contains(reference.inode);
   };
@@ -89,34 +90,32 @@ OpenFileSummary OpenFiles::flush_output(const FlushResults& python_results, bool
   return summary;
 }
 
-std::set<ino_t> OpenFiles::flush_cpp_streams(const std::map<FILE*, const FileReference*>& streams,
-                                             PendingWrites* pending_writes) const {
-  std::map<FILE*, ino_t> inodes;
-  for (const auto& [stream, reference] : streams) inodes[stream] = reference->inode;
-  const CppStreams cpp_streams(inodes);
-  std::set<ino_t> flushed_inodes;
-  for (const auto& [stream, reference] : streams) {
-    if (!cpp_streams.has_buffer(stream)) continue;
-    if (pending_writes != nullptr) {
-      const auto read_write_offset = [](const FileReference& file) -> off_t {
-        return (file.open_flags & O_APPEND) != 0 ? file.read_file_size() : file.read_offset();
-      };
-      const off_t offset = read_write_offset(*reference);
-      std::optional<Bytes> bytes = cpp_streams.copy_pending_bytes(stream);
-      // After a flush by another thread, the copied bytes may belong to a later offset.
-      if (offset < 0 || !bytes || read_write_offset(*reference) != offset) continue;
-      if (!bytes->empty() &&
-          !pending_writes->emplace(reference->path, PendingWrite{static_cast<std::uint64_t>(offset), std::move(*bytes)})
-               .second) {
-        flushed_inodes.erase(reference->inode);  // The order of two buffers of one file is unknown.
-        continue;
-      }
-    } else if (!cpp_streams.flush_buffer(stream)) {
-      throw_write_error(reference->path);
-    }
-    flushed_inodes.insert(reference->inode);
+std::map<ino_t, bool> OpenFiles::flush_cpp_streams(const std::map<int, CStream>& c_streams,
+                                                   PendingFiles* pending_files) const {
+  std::map<FILE*, const FileReference*> written_streams;
+  std::map<FILE*, ino_t> unbuffered_streams;
+  for (const FileReference& reference : references_) {
+    const auto entry = c_streams.find(reference.descriptor);
+    if (!reference.is_written() || !reference.is_own_descriptor() || entry == c_streams.end()) continue;
+    written_streams[entry->second.stream] = &reference;
+    if (!entry->second.has_buffer) unbuffered_streams[entry->second.stream] = reference.inode;
   }
-  return flushed_inodes;
+  const CppStreams cpp_streams(unbuffered_streams);
+  std::vector<BufferedReference> buffers;
+  for (const auto& [stream, reference] : written_streams) {
+    for (const CppBuffer& buffer : cpp_streams.list_buffers(stream, reference->descriptor))
+      buffers.push_back({buffer, reference});
+  }
+  std::map<ino_t, bool> results;
+  for (const auto& [buffer, reference] : buffers) {
+    if (pending_files == nullptr && !cpp_streams.flush_buffer(buffer)) throw_write_error(reference->path);
+    results[reference->inode] = true;
+  }
+  if (pending_files == nullptr) return results;
+  BufferCopies copies = copy_cpp_buffers(cpp_streams, std::move(buffers));
+  for (const ino_t inode : copies.incomplete_inodes) results[inode] = false;
+  *pending_files = std::move(copies.files);
+  return results;
 }
 
 void OpenFiles::throw_write_error(const std::string& path) const {

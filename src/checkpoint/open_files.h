@@ -14,7 +14,7 @@ namespace libra {
 
 struct OpenFileSummary {
   storage::FileUses uses;
-  PendingWrites pending_writes;
+  PendingFiles pending_files;
   std::optional<std::string> unflushed_path;  // of a written file that may have a buffer out of reach
 };
 
@@ -51,9 +51,9 @@ class OpenFiles {
 
   void find_units();
   OpenFileSummary flush_output(const FlushResults& python_results, bool should_copy_cpp_buffers) const;
-  // Adds to `pending_writes` instead, unless that is null. Returns the inodes of the buffers that it has reached.
-  std::set<ino_t> flush_cpp_streams(const std::map<FILE*, const FileReference*>& streams,
-                                    PendingWrites* pending_writes) const;
+  // Adds to `pending_files` instead, unless that is null. Returns for each file with C++ buffers whether it has reached
+  // all of them.
+  std::map<ino_t, bool> flush_cpp_streams(const std::map<int, CStream>& c_streams, PendingFiles* pending_files) const;
   [[noreturn]] void throw_write_error(const std::string& path) const;
   // Returns the streams by descriptor.
   std::map<int, CStream> flush_c_streams(bool should_discard_input) const;

@@ -2,6 +2,7 @@
 
 #include <cerrno>
 #include <memory>
+#include <set>
 #include <sstream>
 
 #include "checkpoint/file_references.h"
@@ -19,6 +20,11 @@ extern "C" {
 [[gnu::weak]] void PyDict_Clear(void* dictionary);
 [[gnu::weak]] void* PyDict_GetItemString(void* dictionary, const char* key);
 [[gnu::weak]] void* PyRun_StringFlags(const char* source, int start, void* globals, void* locals, void* flags);
+[[gnu::weak]] void* PyObject_CallObject(void* function, void* arguments);
+[[gnu::weak]] void* PyObject_Type(void* object);
+[[gnu::weak]] ssize_t PyList_Size(void* list);
+[[gnu::weak]] void* PyList_GetItem(void* list, ssize_t index);
+[[gnu::weak]] int PyList_Append(void* list, void* item);
 [[gnu::weak]] const char* PyUnicode_AsUTF8(void* text);
 [[gnu::weak]] void PyErr_Fetch(void** type, void** value, void** traceback);
 [[gnu::weak]] void PyErr_Restore(void* type, void* value, void* traceback);
@@ -30,23 +36,25 @@ namespace {
 
 constexpr int kFileInput = 257;  // Py_file_input
 
+constexpr const char* kSetupSource = R"(
+import errno
+from _io import BufferedRandom, BufferedWriter, FileIO, TextIOWrapper
+from gc import get_objects
+files = []
+)";
+
 // It tests exact types, so that it calls no method of the program. ValueError means a closed or detached object, and
 // RuntimeError a save from a signal handler that has interrupted a write.
 constexpr const char* kFlushSource = R"(
-import _io, errno, gc
 result = ""
-binary_types = (_io.BufferedWriter, _io.BufferedRandom)
-type_ids = set(map(id, (_io.TextIOWrapper, *binary_types)))
-for file in gc.get_objects():
-    if id(type(file)) not in type_ids:
-        continue
+for file in files:
     try:
-        raw = file.buffer if type(file) is _io.TextIOWrapper else file
-        raw = raw.raw if type(raw) in binary_types else raw
-        descriptor = raw.fileno() if type(raw) is _io.FileIO else -1
+        raw = file.buffer if type(file) is TextIOWrapper else file
+        raw = raw.raw if type(raw) is BufferedWriter or type(raw) is BufferedRandom else raw
+        descriptor = raw.fileno() if type(raw) is FileIO else -1
         if descriptor in descriptors:
             file.flush()
-            if type(file) is _io.TextIOWrapper:
+            if type(file) is TextIOWrapper:
                 result += f"{descriptor} 0 "
     except (ValueError, AttributeError):
         pass
@@ -73,13 +81,39 @@ void defer_exception() {
   Py_AddPendingCall(raise_exception, exception);
 }
 
-// Returns the variable `result`, or nothing after an exception.
-std::optional<std::string> run_source(const std::string& source) {
+// Each of these two returns false after an exception.
+bool run_source(const std::string& source, void* variables) {
+  void* none = PyRun_StringFlags(source.c_str(), kFileInput, variables, variables, nullptr);
+  Py_DecRef(none);
+  return none != nullptr;
+}
+
+// No bytecode may run while the list of all objects exists: it would let another thread continue, which cannot resize
+// an incomplete tuple that has a second reference.
+bool collect_file_objects(void* variables) {
+  const auto get_variable = [&](const char* name) { return PyDict_GetItemString(variables, name); };
+  const std::set<void*> types{get_variable("TextIOWrapper"), get_variable("BufferedWriter"),
+                              get_variable("BufferedRandom")};
+  void* files = get_variable("files");
+  void* objects = PyObject_CallObject(get_variable("get_objects"), nullptr);
+  bool is_complete = objects != nullptr;
+  for (ssize_t index = 0; is_complete && index < PyList_Size(objects); ++index) {
+    void* object = PyList_GetItem(objects, index);
+    void* type = PyObject_Type(object);
+    is_complete = !types.contains(type) || PyList_Append(files, object) == 0;
+    Py_DecRef(type);
+  }
+  Py_DecRef(objects);
+  return is_complete;
+}
+
+// `descriptors` is the source of a tuple. Returns the variable `result`, or nothing after an exception.
+std::optional<std::string> flush_file_objects(const std::string& descriptors) {
   const int lock_state = PyGILState_Ensure();
   void* variables = PyDict_New();
   std::optional<std::string> result;
-  if (void* none = PyRun_StringFlags(source.c_str(), kFileInput, variables, variables, nullptr)) {
-    Py_DecRef(none);
+  if (run_source(kSetupSource, variables) && collect_file_objects(variables) &&
+      run_source(format_text("descriptors = {}{}", descriptors, kFlushSource), variables)) {
     result = PyUnicode_AsUTF8(PyDict_GetItemString(variables, "result"));
   } else {
     defer_exception();
@@ -105,7 +139,7 @@ FlushResults flush_python_files(const std::string& directory) {
     descriptors += format_text("{},", reference.descriptor);
   }
   if (results.empty()) return results;
-  const std::optional<std::string> text = run_source(format_text("descriptors = {}{}", descriptors, kFlushSource));
+  const std::optional<std::string> text = flush_file_objects(descriptors);
   if (!text) return results;
   results.clear();
   std::istringstream numbers(*text);

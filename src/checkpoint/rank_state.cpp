@@ -35,8 +35,9 @@ CapturedShard RankState::capture_shard(std::int64_t step) {
   storage::ShardManifest manifest{rank_, step};
   for (const auto& [name, bytes] : regions_) manifest.regions[name] = bytes.size();
   unsaved_data_ = storage::UnsavedData::kDiscard;
-  const OpenFileSummary open_files = directory_.list_files(manifest);
-  const PendingWrites pending_writes = add_pending_writes(open_files.pending_writes, manifest.files);
+  OpenFileSummary open_files = directory_.list_files(manifest);
+  const PendingWrites pending_writes =
+      add_pending_writes(directory_.get_path(), std::move(open_files.pending_files), manifest.files);
   manifest.check_fields();
   const Bytes header = storage::encode_record(manifest);
   const std::uint64_t shard_size = header.size() + manifest.compute_data_size();

@@ -18,6 +18,8 @@ namespace libra {
 namespace {
 
 constexpr auto kExitPollInterval = std::chrono::milliseconds(200);
+constexpr clockid_t kThreadUserClock = 5;
+constexpr clockid_t kThreadSchedulerClock = 6;
 
 struct ThreadList {
   std::mutex mutex;
@@ -61,11 +63,7 @@ void start_thread(std::function<void()> body) {
   get_thread_list().ids.push_back(future_id);
 }
 
-// The main thread stays in /proc/self/task after its exit, but takes /proc/self/exe with it.
-bool have_program_threads_exited() {
-  char target = 0;
-  return ::readlink("/proc/self/exe", &target, 1) < 0 && errno == ENOENT && !has_several_program_threads();
-}
+bool have_program_threads_exited() { return has_main_thread_exited() && !has_several_program_threads(); }
 
 // A process exits with its last thread, which the library's threads would prevent after pthread_exit in main.
 void start_exit_thread(void* /*key_value*/) {
@@ -90,6 +88,13 @@ void watch_calling_thread() {
   if (status == 0) ::pthread_setspecific(key, &key);
 }
 
+// The clock id is the kernel's encoding, which pthread_getcpuclockid returns for a pthread_t.
+std::optional<Duration> read_thread_clock(pid_t thread_id, clockid_t clock_type) {
+  timespec time{};
+  if (::clock_gettime(~thread_id * 8 + clock_type, &time) < 0) return std::nullopt;
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
 }  // namespace
 
 void start_library_thread(std::function<void()> body) {
@@ -110,12 +115,18 @@ bool is_library_thread(pid_t thread_id) {
   return std::ranges::any_of(get_thread_list().ids, [&](const auto& id) { return id.get() == thread_id; });
 }
 
-// The clock id is the kernel's encoding, which pthread_getcpuclockid returns for a pthread_t.
+// The main thread stays in /proc/self/task after its exit, but takes /proc/self/exe with it.
+bool has_main_thread_exited() {
+  char target = 0;
+  return ::readlink("/proc/self/exe", &target, 1) < 0 && errno == ENOENT;
+}
+
 std::optional<Duration> read_thread_cpu_time(pid_t thread_id) {
-  constexpr clockid_t kThreadSchedulerClock = 6;
-  timespec time{};
-  if (::clock_gettime(~thread_id * 8 + kThreadSchedulerClock, &time) < 0) return std::nullopt;
-  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+  return read_thread_clock(thread_id, kThreadSchedulerClock);
+}
+
+std::optional<Duration> read_thread_user_time(pid_t thread_id) {
+  return read_thread_clock(thread_id, kThreadUserClock);
 }
 
 }  // namespace libra

@@ -19,7 +19,10 @@ void start_library_thread(std::function<void()> body);
 std::optional<int> count_program_threads();
 inline bool has_several_program_threads() { return count_program_threads() != 1; }
 bool is_library_thread(pid_t thread_id);
-// Returns nothing unless `thread_id` is a thread of this process.
+bool has_main_thread_exited();
+// Each returns nothing unless `thread_id` is a thread of this process.
 std::optional<Duration> read_thread_cpu_time(pid_t thread_id);
+// It advances only while the thread is in user mode.
+std::optional<Duration> read_thread_user_time(pid_t thread_id);
 
 }  // namespace libra

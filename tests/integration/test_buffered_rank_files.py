@@ -7,8 +7,11 @@ import pytest
 from support.buffered_files import save_data_file, save_from_cpp
 from support.checkpoint_commands import CommandJob
 from support.paths import get_tool_path, is_sanitized_build
+from support.toolchain import run_checked
 
 IDLE_THREAD = "std::thread([] { for (;;) pause(); }).detach();"
+# Like an idle thread of OpenMP with an active wait policy.
+SPINNING_THREAD = 'std::thread([] { write(2, "", 0); for (volatile int value = 0;;) value = 1; }).detach();'
 STREAM_CASES = {
     "moved": (
         """std::vector<std::ofstream> files;
@@ -37,7 +40,72 @@ STREAM_CASES = {
         bytes(1 << 19) + b"middle".ljust(1 << 19, b"\0") + b"end",
     ),
     "past_end": ('std::ofstream file("data"); file.seekp(3) << "end"; MPIX_Checkpoint_save(1);', b"\0\0\0end"),
+    "unlinked_name": (
+        """std::ofstream file("old");
+        file << "saved";
+        assert(link("old", "data") == 0 && unlink("old") == 0);
+        MPIX_Checkpoint_save(1);""",
+        b"saved",
+    ),
+    "three_streams": (
+        """std::ofstream first("data"), second("data"), third("data");
+        first.seekp(8) << "three";
+        second << "one";
+        third.seekp(4) << "two";
+        MPIX_Checkpoint_save(1);""",
+        b"one\0two\0three",
+    ),
+    "three_appending_streams": (
+        """std::vector<std::ofstream> files;
+        for (int index = 0; index < 3; ++index) files.emplace_back("data", std::ios::app) << "line ";
+        MPIX_Checkpoint_save(1);""",
+        b"line line line ",
+    ),
+    "unsynchronized_cout": (
+        """assert(freopen("data", "w", stdout));
+        std::ios::sync_with_stdio(false);
+        printf("one ");
+        std::cout << "two";
+        MPIX_Checkpoint_save(1);""",
+        b"one two",
+    ),
 }
+
+# The first write of "record" stores its bytes, but does not return to libstdc++ before the save has ended.
+SLOW_WRITE_SOURCE = """
+#include <sys/syscall.h>
+#include <atomic>
+#include <cstring>
+std::atomic<bool> is_written, is_saved;
+extern "C" ssize_t write(int descriptor, const void* bytes, size_t byte_count) {
+  const ssize_t result = syscall(SYS_write, descriptor, bytes, byte_count);
+  if (byte_count == 6 && memcmp(bytes, "record", 6) == 0 && !is_written.exchange(true)) {
+    while (!is_saved) syscall(SYS_write, descriptor, bytes, 0);
+  }
+  return result;
+}
+"""
+
+# It prints how many MiB the rank has read, which includes a search of its memory.
+UNUSED_STREAM_SOURCE = """
+#include <mpix.h>
+#include <stdio.h>
+#include <string.h>
+#include <unistd.h>
+char array[256 << 20];
+int main(void) {
+  char directory[4096];
+  long byte_count = -1;
+  MPI_Init(NULL, NULL);
+  MPIX_Checkpoint_get_directory(directory, sizeof directory);
+  memset(array, 1, sizeof array);
+  if (chdir(directory) != 0 || !fopen("data", "w")) return 1;
+  MPIX_Checkpoint_save(1);
+  if (fscanf(fopen("/proc/self/io", "r"), "rchar: %ld", &byte_count) != 1) return 1;
+  printf("%ld", byte_count >> 20);
+  return MPI_Finalize();
+}
+"""
 
 PYTHON_SOURCE = """
 import ctypes, os, sys
@@ -50,6 +118,16 @@ with open("data", sys.argv[2]) as file:
     file.write(b"saved" if "b" in sys.argv[2] else "saved")
     mpi.MPIX_Checkpoint_save(ctypes.c_int64(1))
 mpi.MPI_Finalize()
+"""
+PYTHON_THREAD_SOURCE = """
+import os, sys, threading
+def create_tuples():
+    while True:
+        tuple(index for index in range(1000))
+objects = [[] for _ in range(1_000_000)]
+sys.setswitchinterval(1e-4)
+threading.excepthook = lambda arguments: os._exit(9)
+threading.Thread(target=create_tuples, daemon=True).start()
 """
 
 
@@ -66,11 +144,42 @@ def test_a_restore_rolls_back_the_buffer_of_a_cpp_stream(runner, tmp_path):
     assert job.collect_output("directory", "shell=cat series", resume=True) == "13"
 
 
-@pytest.mark.parametrize("prefix", ["", IDLE_THREAD], ids=["one_thread", "two_threads"])
+@pytest.mark.parametrize("prefix", ["", IDLE_THREAD, SPINNING_THREAD], ids=["one_thread", "two_threads", "spinning"])
 @pytest.mark.parametrize("case", STREAM_CASES)
 def test_a_cpp_buffer_is_saved_at_its_offset(runner, tmp_path, case, prefix):
     statements, expected = STREAM_CASES[case]
     assert save_from_cpp(runner, tmp_path, prefix + statements) == (expected, "")
+
+
+def test_a_flush_in_another_thread_is_not_saved_twice(runner, tmp_path):
+    statements = """
+        std::ofstream file("data");
+        std::thread writer([&] { file << "record" << std::flush; });
+        while (!is_written) usleep(1000);
+        MPIX_Checkpoint_save(1);
+        is_saved = true;
+        writer.join();"""
+    data, stderr = save_from_cpp(runner, tmp_path, statements, includes=SLOW_WRITE_SOURCE)
+    assert data == b"record" and "has its file 'data' open for writing" in stderr
+
+
+def test_a_cpp_buffer_is_saved_after_the_main_thread_has_exited(runner, tmp_path):
+    statements = """
+        std::thread([main_thread = pthread_self()] {
+          pthread_join(main_thread, nullptr);
+          std::ofstream file("data");
+          file << "saved";
+          MPIX_Checkpoint_save(1);
+          _exit(MPI_Finalize());
+        }).detach();
+        pthread_exit(nullptr);"""
+    assert save_from_cpp(runner, tmp_path, statements) == (b"saved", "")
+
+
+def test_a_pending_write_past_the_end_leaves_a_hole(runner, tmp_path):
+    statements = 'std::ofstream file("data"); file.seekp(1 << 24).put(1); MPIX_Checkpoint_save(1);'
+    assert save_from_cpp(runner, tmp_path, IDLE_THREAD + statements) == (bytes(1 << 24) + b"\1", "")
+    assert (tmp_path / "copy/rank-0/files/data").stat().st_blocks < 4096
 
 
 @pytest.mark.skipif(is_sanitized_build(), reason="a sanitizer needs the shared libstdc++")
@@ -84,6 +193,21 @@ def test_a_wide_stream_of_a_static_libstdcxx_is_saved(runner, tmp_path):
 def test_a_save_holds_the_buffer_of_a_python_file(runner, tmp_path, mode):
     library = get_tool_path("mpiexec").parent.parent / "lib/libmpi_abi.so.1"
     assert save_data_file(runner, tmp_path, sys.executable, "-c", PYTHON_SOURCE, library, mode)[0] == b"saved"
+
+
+@pytest.mark.skipif(is_sanitized_build(), reason="the interpreter cannot load a sanitized library")
+def test_a_save_does_not_break_the_tuple_of_another_python_thread(runner, tmp_path):
+    library = get_tool_path("mpiexec").parent.parent / "lib/libmpi_abi.so.1"
+    source = PYTHON_THREAD_SOURCE + PYTHON_SOURCE
+    assert save_data_file(runner, tmp_path, sys.executable, "-c", source, library, "w")[0] == b"saved"
+
+
+@pytest.mark.skipif(is_sanitized_build(), reason="a sanitizer uses libstdc++")
+def test_a_c_program_with_an_unused_stream_is_not_searched(runner, tmp_path):
+    (tmp_path / "model.c").write_text(UNUSED_STREAM_SOURCE)
+    run_checked(runner, get_tool_path("mpicc"), "model.c", "-o", "model", cwd=tmp_path)
+    output = run_checked(runner, get_tool_path("mpiexec"), "--checkpoint-dir", "saves", "./model", cwd=tmp_path)
+    assert int(output) < 128
 
 
 def query_package_options(runner, package):

@@ -8,6 +8,7 @@ SOURCE = """
 #include <unistd.h>
 #include <cassert>
 #include <fstream>
+#include <iostream>
 #include <thread>
 #include <vector>
 {includes}
