@@ -10,6 +10,7 @@
 
 #include "checkpoint/buffer_copies.h"
 #include "checkpoint/dataset_files.h"
+#include "checkpoint/dataset_formats.h"
 #include "storage/failure.h"
 #include "storage/layout.h"
 #include "storage/posix_disk.h"
@@ -52,7 +53,12 @@ void OpenFiles::find_units() {
 }
 
 OpenFileSummary OpenFiles::prepare_save(const FlushResults& python_results) const {
-  return flush_output(python_results, has_several_program_threads());
+  OpenFileSummary summary = flush_output(python_results, has_several_program_threads());
+  for (const FileReference& reference : references_) {
+    if (std::optional<PendingFile> superblock = DatasetFile(reference).create_closed_superblock())
+      summary.pending_files.emplace(reference.inode, std::move(*superblock));
+  }
+  return summary;
 }
 
 OpenFileSummary OpenFiles::flush_output(const FlushResults& python_results, bool should_copy_cpp_buffers) const {
@@ -68,7 +74,8 @@ OpenFileSummary OpenFiles::flush_output(const FlushResults& python_results, bool
       if (errno != 0) throw_write_error(reference.path);
       flushed_inodes.insert(reference.inode);
     } else if (const auto entry = c_streams.find(reference.descriptor); entry != c_streams.end()) {
-      if (entry->second.has_buffer) flushed_inodes.insert(reference.inode);
+      // HDF5 may write through a C stream.
+      if (entry->second.has_buffer && !DatasetFile(reference).is_hdf5()) flushed_inodes.insert(reference.inode);
     }
   }
   OpenFileSummary summary{get_uses()};
@@ -136,8 +143,16 @@ void OpenFiles::prepare_restore(const FlushResults& python_results) {
   }
 }
 
+OpenFiles::DatasetChecksums OpenFiles::compute_dataset_checksums() const {
+  DatasetChecksums checksums;
+  checksums.reserve(references_.size());
+  for (const FileReference& reference : references_)
+    checksums.push_back(find_unit(reference) ? std::nullopt : DatasetFile(reference).compute_content_checksum());
+  return checksums;
+}
+
 // This process comes first in references_, and a child may share an offset with it.
-void OpenFiles::finish_restore() const {
+void OpenFiles::finish_restore(const DatasetChecksums& previous_checksums) const {
   for (const FileReference& reference : references_) {
     const Unit* unit = find_unit(reference);
     const off_t size = unit ? reference.read_file_size() : -1;
@@ -148,6 +163,14 @@ void OpenFiles::finish_restore() const {
     const off_t size = reference.read_file_size();
     if (size >= 0 && position.offset != size && (position.is_at_end || position.offset > size))
       move_to_offset(reference, size);
+  }
+  const DatasetChecksums checksums = compute_dataset_checksums();
+  for (std::size_t index = 0; index < references_.size(); ++index) {
+    if (checksums[index] == previous_checksums[index]) continue;
+    throw_error(ErrorClass::kIo,
+                "the restore has changed {}, which HDF5 or NetCDF has open for writing and would corrupt; close it "
+                "before the restore, or open it afterwards",
+                storage::join_path(directory_, references_[index].path));
   }
 }
 

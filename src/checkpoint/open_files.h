@@ -30,8 +30,11 @@ class OpenFiles {
 
   // Also discards the input buffers, and notes which writers are at the end of their file.
   void prepare_restore(const FlushResults& python_results);
-  // Moves those writers, and those that are now beyond the end, to the end of the restored file.
-  void finish_restore() const;
+  using DatasetChecksums = std::vector<std::optional<std::uint64_t>>;  // by index in references_
+  DatasetChecksums compute_dataset_checksums() const;
+  // Moves those writers, and those that are now beyond the end, to the end of the restored file. Throws if an HDF5 or
+  // NetCDF file has changed, since its library still holds the previous metadata.
+  void finish_restore(const DatasetChecksums& previous_checksums) const;
 
  private:
   struct Unit {

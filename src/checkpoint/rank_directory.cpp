@@ -42,11 +42,12 @@ void RankDirectory::restore_files(storage::ShardReader& shard, storage::UnsavedD
   OpenFiles open_files(path_, is_published_ ? ReferenceScope::kProcessGroup : ReferenceScope::kProcess);
   open_files.prepare_restore(std::exchange(python_results_, {}));
   if (is_in_use() && has_identical_files(path_, shard)) return adopt_directory(path_);
+  const OpenFiles::DatasetChecksums checksums = open_files.compute_dataset_checksums();
   write_with_overflow([&](const std::string& directory) {
     storage::write_file_tree(shard, directory, directory == path_ ? open_files.get_uses() : storage::FileUses(),
                              unsaved_data);
   });
-  open_files.finish_restore();
+  open_files.finish_restore(checksums);
 }
 
 // A directory that was created and has vanished counts, so that a save fails instead of confirming that it is empty.

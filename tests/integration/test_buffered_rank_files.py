@@ -4,7 +4,7 @@ import sys
 
 import pytest
 
-from support.buffered_files import save_data_file, save_from_cpp
+from support.buffered_files import query_package_options, save_data_file, save_from_cpp
 from support.checkpoint_commands import CommandJob
 from support.paths import get_tool_path, is_sanitized_build
 from support.toolchain import run_checked
@@ -208,13 +208,6 @@ def test_a_c_program_with_an_unused_stream_is_not_searched(runner, tmp_path):
     run_checked(runner, get_tool_path("mpicc"), "model.c", "-o", "model", cwd=tmp_path)
     output = run_checked(runner, get_tool_path("mpiexec"), "--checkpoint-dir", "saves", "./model", cwd=tmp_path)
     assert int(output) < 128
-
-
-def query_package_options(runner, package):
-    result = runner.run_command("pkg-config", "--cflags", "--libs", package)
-    if result.exit_status != 0:
-        pytest.skip(f"{package} is not installed")
-    return result.stdout.split()
 
 
 def test_a_save_holds_the_cache_of_hdf5(runner, tmp_path):

@@ -1,5 +1,7 @@
 """Runs a program that saves while a buffer holds data of its file `data`, and returns the saved file."""
 
+import pytest
+
 from support.paths import get_tool_path
 from support.toolchain import run_checked
 
@@ -32,7 +34,18 @@ def save_data_file(runner, directory, *command):
     return (directory / "copy/rank-0/files/data").read_bytes(), result.stderr
 
 
-def save_from_cpp(runner, directory, statements, *options, includes=""):
+def query_package_options(runner, package):
+    result = runner.run_command("pkg-config", "--cflags", "--libs", package)
+    if result.exit_status != 0:
+        pytest.skip(f"{package} is not installed")
+    return result.stdout.split()
+
+
+def build_cpp_program(runner, directory, statements, *options, includes=""):
     (directory / "model.cpp").write_text(SOURCE.format(includes=includes, statements=statements))
     run_checked(runner, get_tool_path("mpicxx"), "-O2", "model.cpp", *options, "-o", "model", cwd=directory)
+
+
+def save_from_cpp(runner, directory, statements, *options, includes=""):
+    build_cpp_program(runner, directory, statements, *options, includes=includes)
     return save_data_file(runner, directory, directory / "model")
