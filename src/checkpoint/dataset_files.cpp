@@ -16,10 +16,10 @@ struct FileSelection {
   dev_t device;
   std::set<ino_t> inodes;
 
-  // Removes the file `path`. Returns its inode, or 0 if it is not selected.
-  ino_t take_file(const char* path) {
+  // Returns the inode of `path`, or 0 if it is not selected.
+  ino_t find_file(const char* path) const {
     struct stat status {};
-    return ::stat(path, &status) == 0 && status.st_dev == device && inodes.erase(status.st_ino) > 0 ? status.st_ino : 0;
+    return ::stat(path, &status) == 0 && status.st_dev == device && inodes.contains(status.st_ino) ? status.st_ino : 0;
   }
 };
 
@@ -44,21 +44,25 @@ void flush_hdf5_files(const LoadedObject& library, FileSelection selection) {
   std::vector<Id> ids(std::max<ssize_t>(count_ids(kAllFiles, kFilesDatasetsAndGroups), 0));
   if (ids.empty()) return;
   ids.resize(std::max<ssize_t>(list_ids(kAllFiles, kFilesDatasetsAndGroups, ids.size(), ids.data()), 0));
+  // All identifiers of one file share its cache.
   for (const Id id : ids) {
     char path[PATH_MAX];
-    if (get_name(id, path, sizeof path) <= 0 || selection.take_file(path) == 0) continue;
+    if (get_name(id, path, sizeof path) <= 0 || selection.inodes.erase(selection.find_file(path)) == 0) continue;
     errno = EIO;
     if (flush_file(id, 0) < 0) storage::throw_file_error("write", path);
   }
 }
 
-void flush_classic_netcdf_files(const LoadedObject& library, FileSelection selection, std::set<ino_t>& flushed_inodes) {
+// Each identifier of a file has a buffer of its own.
+void flush_classic_netcdf_files(const LoadedObject& library, const FileSelection& selection,
+                                std::set<ino_t>& flushed_inodes) {
   constexpr int kIdShift = 16;        // the upper half of an ncid is an index into the table of files
   constexpr int kClassicFormats = 1;  // NC_FORMATX_NC3
   const auto get_format = find_function<int(int, int*, int*)>(library, "nc_inq_format_extended");
   if (get_format == nullptr || has_several_program_threads()) return;
   const auto get_path = find_function<int(int, std::size_t*, char*)>(library, "nc_inq_path");
   const auto flush_file = find_function<int(int)>(library, "nc_sync");
+  std::set<ino_t> unflushed_inodes;
   for (int index = 1; index <= INT16_MAX; ++index) {
     const int id = index << kIdShift;
     int format = 0, mode = 0;
@@ -67,13 +71,14 @@ void flush_classic_netcdf_files(const LoadedObject& library, FileSelection selec
       continue;
     std::string path(length, '\0');
     get_path(id, nullptr, path.data());
-    const ino_t inode = selection.take_file(path.c_str());
+    const ino_t inode = selection.find_file(path.c_str());
     if (inode == 0) continue;
     // A negative result is an error of NetCDF itself, such as that of a file in define mode.
     errno = flush_file(id);
     if (errno > 0) storage::throw_file_error("write", path);
-    if (errno == 0) flushed_inodes.insert(inode);
+    (errno == 0 ? flushed_inodes : unflushed_inodes).insert(inode);
   }
+  for (const ino_t inode : unflushed_inodes) flushed_inodes.erase(inode);
 }
 
 }  // namespace

@@ -88,3 +88,18 @@ def test_a_netcdf_file_can_be_opened_before_the_restore(runner, tmp_path, mode, 
     save_from_cpp(runner, tmp_path, statements, *query_package_options(runner, "netcdf"), includes=NETCDF_SOURCE)
     result = run_program(runner, tmp_path, "--resume")
     assert (result.exit_status, result.stdout.strip()) == (0, "2"), result
+
+
+def test_a_save_flushes_a_netcdf_writer_that_was_opened_after_a_reader(runner, tmp_path):
+    statements = """
+        int reader;
+        if (access("data", F_OK) != 0) create_file(NC_64BIT_OFFSET), nc_close(file);
+        assert(nc_open("data", NC_NOWRITE, &reader) == 0 && nc_open("data", NC_WRITE, &file) == 0);
+        MPIX_Checkpoint_restore(&step, &found);
+        append_record();
+        MPIX_Checkpoint_save(step + 1);
+        printf("%zu", count_records());
+        nc_close(reader), nc_close(file);"""
+    save_from_cpp(runner, tmp_path, statements, *query_package_options(runner, "netcdf"), includes=NETCDF_SOURCE)
+    result = run_program(runner, tmp_path, "--resume")
+    assert (result.exit_status, result.stdout.strip()) == (0, "2"), result
