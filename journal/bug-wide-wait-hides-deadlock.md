@@ -29,5 +29,5 @@ receives. The 10 s of the manual are missed with so many ranks per core.
 **On 3 cores of another machine** the verdict for 4,096 ranks took 94 s (one run). A profile showed the ranks building reports: each
 made an edge and two tree nodes for each of its 4,095 receives before it merged them. Receives beyond the listed ones now only set a bit.
 The verdict then took 14, 27 and 22 s, so the margin to 30 s stays small at 1,365 ranks per core. These runs needed
-`--failure-timeout 100`: with the default, the 512 agents timed out during the start, also before this change. No test fails without
-the change, since tests assert no speed; `test_a_cycle_through_a_receive_beyond_the_listed_ones_gets_an_error` checks the merged edge.
+`--failure-timeout 100`: with the default, the 512 agents timed out during the start, also before this change. Without the change
+`test_the_report_of_a_wide_wait_allocates_no_edge_for_each_receive` counts 16,136 allocations for 2,000 receives, and fails; `test_a_cycle_through_a_receive_beyond_the_listed_ones_gets_an_error` checks the merged edge.
