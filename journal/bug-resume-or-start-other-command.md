@@ -20,4 +20,11 @@ its command in a file's name, and only that command is refused. Test: `test_anot
 **Links and `--input=FILE`.** A model tester of these fixes found that a link to one input from each submission's own directory was refused, and that `--input=namelist` in the directory of another case was continued.
 The record now also has each argument with its links resolved, either form matches, and a regular file after `=` counts. `test_resume_or_start_follows_the_links_of_arguments` fails without that.
 The cost is that a copy of that file in another directory needs `--resume`. A link that is pointed at another case still matches, since a program may move a link such as `restart.latest` itself.
-Another model tester showed the other cost: two cases whose only file argument is a link to one mesh now match, which 4c0c8a6 refused. They differ only in inputs that no argument names, like the two submissions.
+
+**`cases_that_link_one_input_continue_each_other`.** Another model tester showed a wrong answer from that change: two cases whose only file argument is a link to one mesh continued each other, which 4c0c8a6 refused.
+A submission's directory can be told from a case's only if nothing in it could select a case. Targets are therefore recorded and compared only if the working directory holds nothing but the program, the
+arguments' files, stdout and stderr, and only a target matches a target. Accepting a target once the earlier directory is deleted was rejected, since a case's directory can be deleted or on another host too.
+`test_cases_that_link_one_input_do_not_continue_each_other` fails without the fix. The cost is that a submission's directory with further files is refused, as by 4c0c8a6, and needs absolute arguments or `--resume`.
+
+**A file whose name has `=`.** The word `dt=5` was read either as a file or as `NAME=FILE`, depending on which file existed, so deleting the file `dt=5` refused the resubmission.
+Both readings now match. `test_resume_or_start_continues_after_the_file_of_a_word_with_an_equals_sign_is_deleted` fails without that.

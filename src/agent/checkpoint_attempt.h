@@ -41,6 +41,10 @@ class CheckpointAttempt final : private storage::Network, private storage::Sched
   void record_job_success();
   // Archives and seals the last checkpoint. Call it after stop(), once the job has ended.
   void start_final_copy(FinalCopyHandlers handlers);
+  // Call it if the final copy has no result because a node is silent.
+  void read_final_copy_outcome() {
+    if (is_archiving_) node_.get_archive().read_final_outcome();
+  }
   // Succeeds if the disk makes a small file durable, or answers that it is full.
   storage::Outcome probe_disk();
   bool is_archiving() const { return is_archiving_; }

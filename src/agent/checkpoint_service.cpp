@@ -19,7 +19,7 @@ namespace {
 
 constexpr int kStallObservationsPerTimeout = 32;
 constexpr Duration kFinalCopyObservationInterval = std::chrono::milliseconds(100);
-// For the messages that tell the other nodes the result of the final copy.
+// For the messages that tell the other nodes the result of the final copy, or for reading it from the archive.
 constexpr Duration kReleaseTimeout = std::chrono::seconds(2);
 
 // Ranks may change their working directory, and get paths below this one.
@@ -125,11 +125,13 @@ class CheckpointService::Implementation {
     Duration timeout = select_round_timeout(job_, has_attempt_failed_);
     Duration silence{};
     std::string error_text = format_text("not every node has answered for {:g} s", convert_to_seconds(timeout));
+    bool has_result = false;
     bool is_released = false;
     attempt_lifetime_ = std::make_shared<bool>();
     const CheckpointAttempt::FinalCopyHandlers handlers{forward_handler(std::function([&] { silence = {}; })),
                                                         forward_handler(std::function([&](const std::string& text) {
                                                           error_text = text;
+                                                          has_result = true;
                                                           timeout = kReleaseTimeout;
                                                         })),
                                                         forward_handler(std::function([&] { is_released = true; }))};
@@ -140,7 +142,16 @@ class CheckpointService::Implementation {
     });
     const ObserverTimer timer(control_loop_, kFinalCopyObservationInterval,
                               [&](Duration observed_time) { silence += observed_time; });
-    while (!is_released && silence < timeout && !is_cancelled()) control_loop_.run_once();
+    const auto wait_for_release = [&] {
+      while (!is_released && silence < timeout && !is_cancelled()) control_loop_.run_once();
+    };
+    wait_for_release();
+    if (!has_result && !is_cancelled()) {
+      silence = {};
+      timeout = kReleaseTimeout;
+      post_to_attempt(&CheckpointAttempt::read_final_copy_outcome);
+      wait_for_release();
+    }
     attempt_lifetime_.reset();
     if (error_text.empty()) return std::nullopt;
     return format_text("cannot copy the last checkpoint to --archive-dir {}, so only --checkpoint-dir {} has it: {}",

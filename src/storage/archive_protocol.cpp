@@ -38,6 +38,19 @@ void ArchiveProtocol::report_liveness() {
   if (continuation_) send_step_status();
 }
 
+void ArchiveProtocol::read_final_outcome() {
+  const ArchiveTask task = [attempt = context_.store.get_attempt(), version = finished_version_](ArchiveStore& store) {
+    const SeriesInventory series = store.scan_records().series[attempt.series];
+    if (!series.is_sealed() || series.max_generation != attempt.generation ||
+        !series.attempts.contains({attempt.generation, attempt.job_id}) || series.finished_version < version)
+      throw_error(ErrorClass::kIo, "generation {} has not completed its last copy", attempt.generation);
+  };
+  context_.run_archive_task(options_.archive_directory, task, [this](const Outcome& failure) {
+    if (!failure) handlers_.on_finished(std::nullopt);
+    handlers_.on_released();
+  });
+}
+
 void ArchiveProtocol::select_if_ready() {
   if (!is_idle_ || (!is_finishing_ && get_version(context_.checkpoint) <= get_version(selection_.checkpoint))) return;
   is_idle_ = false;

@@ -36,6 +36,9 @@ class ArchiveProtocol {
   void finish(Version finished_version = 0);
   // Call it periodically after finish(), so that rounds continue during a long copy.
   void report_liveness();
+  // Call it if the rounds have stopped after finish(). Node 0 may have completed the copy without being able to say so.
+  // It calls on_finished() if the archive shows that, and then on_released().
+  void read_final_outcome();
   void handle_part(int source, const ReductionPart& part, ByteView payload) {
     reducer_.handle_part(source, part, payload);
   }

@@ -1,5 +1,6 @@
 #include "storage/command.h"
 
+#include <algorithm>
 #include <filesystem>
 
 #include "base/checksum.h"
@@ -15,6 +16,16 @@ ArgumentPath locate_argument(const std::string& prefix, const std::filesystem::p
   return argument;
 }
 
+// Whether `directory` may hold an entry that leads to none of `files`.
+bool has_other_entries(const std::filesystem::path& directory, const std::vector<std::filesystem::path>& files) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error), end; entry != end; entry.increment(error)) {
+    const auto is_entry = [&](const auto& file) { return std::filesystem::equivalent(*entry, file, error); };
+    if (std::ranges::none_of(files, is_entry)) return true;
+  }
+  return static_cast<bool>(error);
+}
+
 }  // namespace
 
 void add_argument_paths(const Command& command, std::size_t first_index, const std::string& working_directory,
@@ -23,17 +34,30 @@ void add_argument_paths(const Command& command, std::size_t first_index, const s
   const std::filesystem::path directory =
       std::filesystem::canonical(working_directory.empty() ? "." : working_directory, error);
   if (error) return;
+  std::vector<std::filesystem::path> known_files{command.at(first_index - 1), "/proc/self/fd/1", "/proc/self/fd/2"};
   for (std::size_t index = first_index; index < command.size(); ++index) {
     const std::string& word = command[index];
     if (word.empty() || word.front() == '/') continue;
     ArgumentPath& argument = paths[static_cast<std::uint32_t>(index)] = locate_argument("", directory / word);
+    std::filesystem::path file = directory / word;
     const std::size_t separator_index = word.find('=');
-    if (argument.exists || separator_index == std::string::npos) continue;
-    const std::filesystem::path value = word.substr(separator_index + 1);
-    if (value.empty() || value.is_absolute()) continue;
-    argument = locate_argument(word.substr(0, separator_index + 1), directory / value);
-    argument.exists = std::filesystem::is_regular_file(directory / value, error);
+    const std::filesystem::path value = separator_index == std::string::npos ? "" : word.substr(separator_index + 1);
+    if (!value.empty() && value.is_relative()) {
+      ArgumentPath alternative = locate_argument(word.substr(0, separator_index + 1), directory / value);
+      alternative.exists = std::filesystem::is_regular_file(directory / value, error);
+      if (!argument.exists) {
+        std::swap(argument, alternative);
+        file = directory / value;
+      }
+      argument.alternative_path = alternative.path;
+    }
+    if (argument.exists) known_files.push_back(file);
   }
+  // Different cases link to one mesh, for example, and then another file of the directory selects the case.
+  const auto first_argument = paths.lower_bound(static_cast<std::uint32_t>(first_index));
+  const auto has_target = [](const auto& entry) { return !entry.second.target.empty(); };
+  if (std::none_of(first_argument, paths.end(), has_target) || !has_other_entries(directory, known_files)) return;
+  std::for_each(first_argument, paths.end(), [](auto& entry) { entry.second.target.clear(); });
 }
 
 Command resolve_arguments(Command command, const ArgumentPaths& paths) {
@@ -56,13 +80,10 @@ bool is_same_command(const Command& recorded_command, const ArgumentTargets& rec
   if (recorded_command.size() != command.size()) return false;
   for (std::uint32_t index = 0; index < command.size(); ++index) {
     const ArgumentPath argument = paths.contains(index) ? paths.at(index) : ArgumentPath();
-    const auto matches_argument = [&](const std::string& word) {
-      return word == command[index] || (!word.empty() && (word == argument.path || word == argument.target));
-    };
-    const auto target = recorded_targets.find(index);
-    if (!matches_argument(recorded_command[index]) &&
-        (target == recorded_targets.end() || !matches_argument(target->second)))
-      return false;
+    const std::string& word = recorded_command[index];
+    const bool has_same_path = !word.empty() && (word == argument.path || word == argument.alternative_path);
+    const bool has_same_target = recorded_targets.contains(index) && recorded_targets.at(index) == argument.target;
+    if (word != command[index] && !has_same_path && !has_same_target) return false;
   }
   return true;
 }

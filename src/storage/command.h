@@ -14,19 +14,22 @@ namespace libra::storage {
 using Command = std::vector<std::string>;
 
 // An argument as a path from its program's working directory. In NAME=FILE, the paths keep the prefix NAME=.
+// Such a word may also be the name of a file, so the reading that `path` does not have is in `alternative_path`.
 struct ArgumentPath {
   std::string path;
   bool exists = false;
-  std::string target;  // `path` with its symbolic links resolved, if it has any
+  std::string target;  // `path` with its symbolic links resolved, if it has any and the directory has no other input
+  std::string alternative_path;
 
   auto operator<=>(const ArgumentPath& other) const = default;  // NOLINT(modernize-use-nullptr)
-  LIBRA_FIELDS(path, exists, target)
+  LIBRA_FIELDS(path, exists, target, alternative_path)
 };
 
 using ArgumentPaths = std::map<std::uint32_t, ArgumentPath>;  // by index in the command
 using ArgumentTargets = std::map<std::uint32_t, std::string>;
 
-// Adds the words of `command` from `first_index` on. An empty `working_directory` is that of this process.
+// Adds the words of `command` from `first_index` on, which follow their program. An empty `working_directory` is that
+// of this process.
 void add_argument_paths(const Command& command, std::size_t first_index, const std::string& working_directory,
                         ArgumentPaths& paths);
 // Returns what a checkpoint records: an argument that names a file is replaced with its path.

@@ -192,6 +192,28 @@ def test_resume_or_start_follows_the_links_of_arguments(client, tmp_path, argume
     assert "restore 7 intact" in run_with_argument(client, tmp_path / "second", argument).stdout
 
 
+@pytest.mark.parametrize("argument", ["mesh", "--input=mesh"])
+@pytest.mark.parametrize("cases_with_namelist", [["storm", "calm"], ["storm"], ["calm"]], ids="+".join)
+def test_cases_that_link_one_input_do_not_continue_each_other(client, tmp_path, argument, cases_with_namelist):
+    (tmp_path / "mesh").touch()
+    for name in ("storm", "calm"):
+        (tmp_path / name).mkdir()
+        (tmp_path / name / "mesh").symlink_to(tmp_path / "mesh")
+    for name in cases_with_namelist:
+        (tmp_path / name / "namelist").write_text(name)
+    run_with_argument(client, tmp_path / "storm", argument)
+    assert "another command" in run_with_argument(client, tmp_path / "calm", argument).stderr
+    assert "restore 7 intact" in run_with_argument(client, tmp_path / "storm", argument).stdout
+
+
+@pytest.mark.parametrize("names", [("dt=5", "5"), ("5", "dt=5")], ids=["whole_word", "value"])
+def test_resume_or_start_continues_after_the_file_of_a_word_with_an_equals_sign_is_deleted(client, tmp_path, names):
+    (tmp_path / names[0]).touch()
+    run_with_argument(client, tmp_path, "dt=5")
+    (tmp_path / names[0]).rename(tmp_path / names[1])
+    assert "restore 7 intact" in run_with_argument(client, tmp_path, "dt=5").stdout
+
+
 def test_another_command_does_not_finish_the_job_of_a_version_1_checkpoint(client):
     shutil.copytree(SOURCE_DIRECTORY / "tests" / "fixtures" / "checkpoint_format_1", client.directory)
     client = replace(client, rank_count=3)
