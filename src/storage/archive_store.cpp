@@ -75,12 +75,25 @@ void ArchiveStore::remove_seals(const AttemptRecord& attempt, bool was_sealed) {
     }
   }
   if (was_sealed && seal_count == 0) throw_concurrent_use();
+  for (const auto& [id, series] : inventory.series) {
+    if (id != attempt.series && series.pending_discards.contains(attempt.series) && !has_commit_file(series))
+      remove_attempt_records(id);
+  }
   if (!is_affected || !capture_failure([&] { write_attempt_record(attempt); })) return;
   // Without that record, the checkpoints that the job has given up would remain valid.
   for (const auto& [version, record] : own_series.commits) {
     if (!attempt.rollbacks.contains(version)) continue;
     const std::string path = get_checkpoint_path(directory_, attempt.series, version);
     disk_.rename_file(join_path(path, kCommitFileName), join_path(path, kGivenUpCommitFileName));
+    disk_.sync_directory(path);
+  }
+}
+
+void ArchiveStore::remove_attempt_records(SeriesId series) {
+  for (const std::string& name : disk_.list_directory(get_series_path(series))) {
+    if (!parse_attempt_name(name)) continue;
+    const std::string path = join_path(get_series_path(series), name);
+    disk_.remove_path(join_path(path, kAttemptFileName));
     disk_.sync_directory(path);
   }
 }

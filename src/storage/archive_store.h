@@ -27,6 +27,7 @@ class ArchiveStore {
   // Throws if the archive has a checkpoint above the one that `attempt` starts from, unless that was given up.
   void check_has_no_later_checkpoint(const AttemptRecord& attempt) const;
   // Needs no free space. Where there is some, it also records `attempt`, which overrules a seal that arrives late.
+  // It cancels the pending discards of that series, which the job continues.
   // Throws ErrorClass::kOther if another job has started on the archive since it was read, with a seal if `was_sealed`.
   void remove_seals(const AttemptRecord& attempt, bool was_sealed);
   // Copies a shard to the checkpoint directory `destination`, through a file in `temporary_directory`.
@@ -59,6 +60,7 @@ class ArchiveStore {
   std::string get_attempt_path(const AttemptRecord& attempt) const;
   // Returns the number of seals. The names that earlier jobs have left in place of theirs change too.
   int rename_seals(const AttemptRecord& attempt, const std::string& checkpoint_path);
+  void remove_attempt_records(SeriesId series);
   void remove_unneeded_files(SeriesId series, Generation generation, Version horizon,
                              const std::set<Version>& kept_versions);
   void remove_other_series(const AttemptRecord& attempt, const Inventory& inventory);

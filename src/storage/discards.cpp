@@ -6,14 +6,18 @@ namespace libra::storage {
 namespace {
 
 // A job records its discards in the archive as pending when it starts. They count once D shows that they took effect.
-// On a full archive, its id in the name of the former seal is the only record.
+// On a full archive, its id in the name of the former seal is the only record. It removes the seals first, so a series
+// that has one has been continued since.
 std::set<SeriesId> list_archive_discards(const Survey& survey) {
   std::set<SeriesId> ids = survey.archive.list_discarded_series();
   for (const auto& [id, series] : survey.archive.series) {
     const auto local = survey.inventory.series.find(id);
     if (local == survey.inventory.series.end()) continue;
-    std::ranges::set_intersection(series.pending_discards, local->second.discarded_series,
-                                  std::inserter(ids, ids.end()));
+    for (const SeriesId other : series.pending_discards) {
+      const auto archived = survey.archive.series.find(other);
+      const bool is_sealed = archived != survey.archive.series.end() && archived->second.is_sealed();
+      if (!is_sealed && local->second.discarded_series.contains(other)) ids.insert(other);
+    }
   }
   for (const auto& entry : survey.inventory.series) {
     const SeriesInventory& series = entry.second;

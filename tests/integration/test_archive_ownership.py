@@ -56,6 +56,28 @@ def test_discard_applies_to_the_named_archive_before_the_first_copy(client, arch
     assert len(list(archive.directory.glob("archive/job-*"))) == 1
 
 
+@pytest.mark.parametrize("continuation", ["killed", "sealed", "sealed_by_an_earlier_release"])
+def test_resume_from_the_archive_cancels_a_discard_that_has_not_reached_it(client, other_client, archive, continuation):
+    client.collect_results("save=1", *archive.options)
+    job = client.start_script("restore sleep", "--discard-checkpoints", *archive.options)
+    job.wait_for_output("restore none", client.rank_count)
+    job.kill_processes()
+    (record_path,) = (path for path in archive.directory.glob("*/*/*/record") if not any(path.parents[1].glob("ch*")))
+    record = record_path.read_bytes()
+    job = other_client.start_script("restore save=2 gate=1", "--resume-from", 1, *archive.options)
+    wait_until(lambda: len(list(archive.directory.glob("archive/*/*/commit"))) == 2, "the copy of step 2")
+    if continuation == "killed":
+        job.kill_processes()
+    else:
+        other_client.open_gate(1)
+        assert job.wait().exit_status == 0
+    if continuation == "sealed_by_an_earlier_release":
+        record_path.parent.mkdir(parents=True, exist_ok=True)
+        record_path.write_bytes(record)
+    assert "conflicting job ids" in client.get_refusal("--resume-or-start", *archive.options, script="restore save=9")
+    assert "step 2, 2 ranks" in archive.list_checkpoints()
+
+
 def test_mistyped_discard_on_a_reused_directory_loses_nothing(client, archive, runner):
     client.collect_results("save=1", *archive.options)
     client.collect_results("restore save=2", "--discard-checkpoints")
