@@ -23,6 +23,30 @@ bool has_other_discards(const SeriesInventory& series, const AttemptRecord& atte
          !std::ranges::includes(attempt.discarded_series, series.discarded_series);
 }
 
+// `path` is the directory of a checkpoint or of a series.
+bool contains_commit_file(Disk& disk, const std::string& path) {
+  return std::ranges::any_of(disk.list_directory(path), [&](const std::string& name) {
+    return name == kCommitFileName ||
+           (parse_checkpoint_name(name) && contains_commit_file(disk, join_path(path, name)));
+  });
+}
+
+// Another job may commit in `path` at any time, but not once it has its temporary name. `path` may already have that,
+// after an interrupted call. Ignores errors.
+void remove_unless_committed(Disk& disk, const std::string& path) {
+  const bool is_renamed = path.ends_with(kTemporarySuffix);
+  const std::string original_path = is_renamed ? path.substr(0, path.rfind(kTemporarySuffix)) : path;
+  const std::string temporary_path = original_path + kTemporarySuffix;
+  // Some file systems need space for the new name.
+  const bool is_in_place = !is_renamed && capture_failure([&] { disk.rename_file(path, temporary_path); });
+  capture_failure([&] {
+    const std::string& current_path = is_in_place ? path : temporary_path;
+    if (!contains_commit_file(disk, current_path)) return disk.remove_path(current_path);
+    if (!is_in_place) disk.rename_file(temporary_path, original_path);
+    disk.sync_directory(path.substr(0, path.rfind('/')));
+  });
+}
+
 [[noreturn]] void throw_concurrent_use() {
   throw_error(ErrorClass::kOther, "another job has resumed from it since this job read it");
 }
@@ -179,8 +203,16 @@ void ArchiveStore::free_space(const AttemptRecord& attempt, Version version) {
   }
   remove_unneeded_files(attempt.series, attempt.generation, version, kept_versions);
   for (const auto& [id, series] : inventory.series) {
-    if (id != attempt.series && !has_commit_file(series))
-      remove_unneeded_files(id, std::numeric_limits<Generation>::max(), std::numeric_limits<Version>::max(), {});
+    if (id == attempt.series || has_commit_file(series)) continue;
+    for (const std::string& name : disk_.list_directory(get_series_path(id))) {
+      if (parse_checkpoint_name(name) || name.ends_with(kTemporarySuffix))
+        remove_unless_committed(disk_, join_path(get_series_path(id), name));
+    }
+    remove_unneeded_files(id, std::numeric_limits<Generation>::max(), 0, {});
+  }
+  for (const std::string& name : disk_.list_directory(directory_)) {
+    if (name.ends_with(kTemporarySuffix) && parse_series_name(name.substr(0, name.rfind(kTemporarySuffix))))
+      remove_unless_committed(disk_, join_path(directory_, name));
   }
 }
 
@@ -220,8 +252,16 @@ void ArchiveStore::write_seal(const AttemptRecord& attempt, Version version) {
                 "--checkpoint-dir; to continue this job instead, pass --allow-older-checkpoint once",
                 directory_);
   }
-  write_record(attempt, {}, get_checkpoint_path(directory_, attempt.series, version),
-               format_seal_name(attempt.generation));
+  const std::string path = get_checkpoint_path(directory_, attempt.series, version);
+  write_record(attempt, {}, path, format_seal_name(attempt.generation));
+  // Another job may have moved the directory away just before the commit, and a write creates it again.
+  const Outcome failure = capture_failure([&] {
+    for (const std::string& name : {std::string(kCommitFileName), format_shard_name(0)})
+      disk_.open_file(join_path(path, name));
+  });
+  if (!failure) return;
+  capture_failure([&] { disk_.remove_path(join_path(path, format_seal_name(attempt.generation))); });
+  throw_error(ErrorClass::kIo, "{}; give each job an --archive-dir of its own", failure->text);
 }
 
 void ArchiveStore::remove_incomplete_copies(const AttemptRecord& attempt, Version version) {
@@ -249,9 +289,9 @@ void ArchiveStore::remove_other_series(const AttemptRecord& attempt, const Inven
   const std::set<SeriesId> restored_ids = read_removal_record(disk_, directory_, attempt.series);
   for (const auto& [id, series] : inventory.series) {
     if (id == attempt.series || restored_ids.contains(id)) continue;
-    if (!attempt.discarded_series.contains(id) && (has_commit_file(series) || has_other_discards(series, attempt)))
-      continue;
-    remove_committed_directory(disk_, get_series_path(id));
+    const bool is_discarded = attempt.discarded_series.contains(id);
+    if (!is_discarded && (has_commit_file(series) || has_other_discards(series, attempt))) continue;
+    (is_discarded ? remove_committed_directory : remove_unless_committed)(disk_, get_series_path(id));
     disk_.remove_path(join_path(directory_, format_removal_name(id)));
   }
   update_removal_record(disk_, directory_, attempt);

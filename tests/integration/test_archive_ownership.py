@@ -97,6 +97,41 @@ def test_discard_in_a_shared_archive_leaves_the_running_jobs_directory(client, o
     assert client.collect_results("restore", "--resume") == ["restore 2 intact"]
 
 
+def test_cleanup_keeps_a_checkpoint_that_another_job_commits_meanwhile(client, other_client, archive):
+    jobs = [
+        client.start_script("restore gate=1 save=1 gate=2 save=2", *archive.options),
+        other_client.start_script("restore gate=3 save=9", *archive.options),
+    ]
+    for job in jobs:
+        job.wait_for_output("restore none", client.rank_count)
+    first_id, second_id = (next(entry.directory.glob("*/job-*")).name[4:] for entry in (client, other_client))
+    client.open_gate(1)
+    archive.wait_for_commit("checkpoint-1-1")
+    for gate, pattern in ((2, f"{first_id}/checkpoint-1-2/commit"), (3, f"{second_id}/checkpoint-1-1/commit")):
+        archive.faults.hang_calls("rename", f"*/archive/job-{pattern}")
+        client.open_gate(gate)
+        archive.faults.wait_for_injection(pattern)
+    # The first job reads this file between its scan of the archive and its deletions.
+    archive.faults.hang_calls("open", f"*/archive/removed-{first_id}")
+    archive.faults.write_rules(archive.faults.rules[1:])
+    archive.faults.wait_for_injection("removed-")
+    archive.faults.write_rules(archive.faults.rules[1:])
+    assert jobs[1].wait().exit_status == 0
+    archive.faults.clear_rules()
+    assert jobs[0].wait().exit_status == 0
+    assert "step 9," in replace(client, directory=archive.directory).list_checkpoints().stdout
+
+
+def test_seal_of_a_checkpoint_that_another_job_has_deleted_fails(client, archive):
+    archive.faults.hang_calls("open_new", "*/archive/*seal-1*")
+    job = client.start_script("save=1", *archive.options)
+    archive.faults.wait_for_injection()
+    shutil.rmtree(next(archive.directory.glob("archive/job-*/checkpoint-1-1")))
+    archive.faults.clear_rules()
+    result = job.wait()
+    assert (result.exit_status, "cannot copy the last checkpoint" in result.stderr) == (1, True), result
+
+
 def test_only_one_of_two_jobs_resumes_from_a_seal(client, other_client, archive):
     client.collect_results("save=1", *archive.options)
     archive.faults.hang_calls("open_new", f"{other_client.directory.name}/*/record.tmp")
