@@ -16,6 +16,10 @@ A model tester of this fix found that it truncated a retained file to 0, which d
 overwritten, with its holes punched (`test_a_private_mapping_keeps_its_stores`). The same tester's `restore_shrinks_mapped_file_sigbus` is left as it is: a file that is rolled back to a smaller size cannot
 back the longer mapping, and failing the restore would refuse a program that maps it again afterwards. The manual says so.
 
+A model tester suspected that hard links leave a descriptor on another inode. They did if one inode was written under two names that are two files in the checkpoint, or under a deleted name beside two such names:
+the restore chose one, so writes went to the wrong file. It now fails (`test_a_written_file_whose_hard_links_are_two_saved_files_is_an_error`, which fails without that). A single descriptor follows the name that it was opened with,
+also if only another link is in the checkpoint: giving it that link's data would merge `out.2` into `out.1` when a link `latest` has moved on.
+
 **Rejected.** Restoring every file in place rewrites libraries that are mapped privately, and files that a background `cp` is reading. Failing for a file that
 the checkpoint lacks would fail every restart of a program with a log per attempt.
 

@@ -112,6 +112,7 @@ storage::FileUses merge_file_references(const std::vector<FileReference>& refere
   for (const FileReference& reference : references) {
     storage::FileUse& use = uses[reference.inode];
     if (!use.is_written) use.path = reference.path;
+    if (reference.is_written()) use.written_paths.insert(reference.path);
     use.is_written = use.is_written || reference.is_written();
     use.is_mapped = use.is_mapped || reference.descriptor == FileReference::kMapping;
   }

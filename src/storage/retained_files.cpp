@@ -52,6 +52,8 @@ class RetainedFileSelector {
     const std::string entry_path = find_entry_path(path);
     const char* conflict = names.link_count > names.paths.size() ? "it has a hard link outside the rank's directory"
                                                                  : find_conflict(path, entry_path);
+    if (conflict == nullptr && is_ambiguous(use, names, entry_path))
+      conflict = "its hard links are not one file in the checkpoint";
     if (conflict != nullptr && use.is_written) {
       throw_error(ErrorClass::kIo, "cannot restore {} while it is open for writing: {}; close it before the restore",
                   join_path(directory_, path), conflict);
@@ -59,6 +61,14 @@ class RetainedFileSelector {
     if (conflict != nullptr || (entry_path.empty() && !use.is_written)) return;
     result_[path] = {use, entry_path};
     if (!entry_path.empty()) assigned_entry_paths_.insert(entry_path);
+  }
+
+  // Whether a writer may mean another entry than `entry_path`. If its own name is gone, it may mean any of `names`.
+  bool is_ambiguous(const FileUse& use, const Names& names, const std::string& entry_path) const {
+    const auto has_other_entry = [&](const std::string& path) { return find_entry_path(path) != entry_path; };
+    return std::ranges::any_of(use.written_paths, [&](const std::string& path) {
+      return names.paths.contains(path) ? has_other_entry(path) : std::ranges::any_of(names.paths, has_other_entry);
+    });
   }
 
   std::string find_entry_path(const std::string& path) const {

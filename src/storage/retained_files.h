@@ -4,6 +4,7 @@
 #include <sys/types.h>
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "storage/shard_manifest.h"
@@ -15,6 +16,7 @@ struct FileUse {
   std::string path;  // relative, as it was opened; that name may be gone
   bool is_written = false;
   bool is_mapped = false;
+  std::set<std::string> written_paths;  // like `path`, of each reference that writes
 };
 
 using FileUses = std::map<ino_t, FileUse>;

@@ -50,6 +50,16 @@ def test_an_open_file_with_a_hard_link_is_restored_in_place(job, link):
     assert read_saved_file(job, f"log {link}") == "1212"
 
 
+@pytest.mark.parametrize(
+    "commands",
+    [["open=a", "shell=ln -f a b", "open=b"], ["open=new", "shell=ln -f new a; ln -f new b; rm new"]],
+    ids=["two_descriptors", "deleted_name"],
+)
+def test_a_written_file_whose_hard_links_are_two_saved_files_is_an_error(job, commands):
+    output = job.collect_output("directory", "shell=printf 1 > a; printf 2 > b", "save=1", *commands, "restore")
+    assert "its hard links are not one file in the checkpoint" in output
+
+
 def test_a_file_that_is_opened_before_the_first_restore_keeps_its_header(job):
     job.collect_output("directory", "shell=touch first", "save=1")
     commands = ["shell=mkdir d", "open=d/log", "print=header,", "restore", "print=step", "save=2"]
