@@ -28,3 +28,9 @@ arguments' files, stdout and stderr, and only a target matches a target. Accepti
 
 **A file whose name has `=`.** The word `dt=5` was read either as a file or as `NAME=FILE`, depending on which file existed, so deleting the file `dt=5` refused the resubmission.
 Both readings now match. `test_resume_or_start_continues_after_the_file_of_a_word_with_an_equals_sign_is_deleted` fails without that.
+
+**`cases_with_name_equals_directory_continue_each_other`.** Found by a model tester: only a regular file counted after `=`. A directory now does too, as it does for a whole word.
+`test_cases_with_an_input_directory_after_an_equals_sign_do_not_continue_each_other` fails without that. The cost is that `--output=.` from another directory needs `--resume`, like `--output .`.
+
+**`absolute_argument_through_link_is_another_command` (open).** The same tester found that two absolute spellings of one file are refused, as by every release. Resolving them would make `$PWD/mesh` of two cases match again.
+Resolving only a prefix that is the working directory is sound, but needs a second recorded form and was not built. Test: `test_resume_or_start_accepts_an_absolute_argument_through_a_link`.

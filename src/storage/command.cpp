@@ -44,7 +44,6 @@ void add_argument_paths(const Command& command, std::size_t first_index, const s
     const std::filesystem::path value = separator_index == std::string::npos ? "" : word.substr(separator_index + 1);
     if (!value.empty() && value.is_relative()) {
       ArgumentPath alternative = locate_argument(word.substr(0, separator_index + 1), directory / value);
-      alternative.exists = std::filesystem::is_regular_file(directory / value, error);
       if (!argument.exists) {
         std::swap(argument, alternative);
         file = directory / value;

@@ -206,6 +206,13 @@ def test_cases_that_link_one_input_do_not_continue_each_other(client, tmp_path, 
     assert "restore 7 intact" in run_with_argument(client, tmp_path / "storm", argument).stdout
 
 
+def test_cases_with_an_input_directory_after_an_equals_sign_do_not_continue_each_other(client, tmp_path):
+    for name in ("storm", "calm"):
+        (tmp_path / name / "input").mkdir(parents=True)
+    run_with_argument(client, tmp_path / "storm", "--input=input")
+    assert "another command" in run_with_argument(client, tmp_path / "calm", "--input=input").stderr
+
+
 @pytest.mark.parametrize("names", [("dt=5", "5"), ("5", "dt=5")], ids=["whole_word", "value"])
 def test_resume_or_start_continues_after_the_file_of_a_word_with_an_equals_sign_is_deleted(client, tmp_path, names):
     (tmp_path / names[0]).touch()

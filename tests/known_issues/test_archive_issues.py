@@ -49,3 +49,13 @@ def test_backup_over_a_discard_of_an_earlier_release_is_not_deleted(client, tmp_
         shutil.copytree(tmp_path / "backup", client.directory, dirs_exist_ok=True)
         client.run_script("restore", "--resume")
     assert len(list(client.directory.glob("node-0/job-*"))) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the archive may be sealed and not mounted")
+def test_resume_needs_no_archive_that_an_earlier_release_has_not_written(client):
+    """Release 24d291d was interrupted between the commit and the confirmation of its first save."""
+    with require_setup():
+        shutil.copytree(SOURCE_DIRECTORY / "tests" / "fixtures" / "checkpoint_format_2_unarchived", client.directory)
+        result = replace(client, rank_count=2, node_count=2, byte_count=100).run_script("restore", "--resume")
+        assert result.exit_status == 0 or "deleted or not mounted" in result.stderr, result
+    assert "restore 1 intact" in result.stdout
