@@ -60,6 +60,26 @@ void check_has_no_voided_confirmation(const RecoveryPlan& plan) {
               format_checkpoint_name(version), plan.checkpoint->step, format_step_hint(*plan.checkpoint));
 }
 
+// Jobs on different hosts may have continued one checkpoint independently. The higher version then only belongs to the
+// branch with more attempts, and the resume would delete the other one.
+void check_has_no_later_branch(const RecoveryPlan& plan) {
+  if (!plan.checkpoint) return;
+  const SeriesInventory& series = plan.series;
+  const CommitRecord& last = *plan.checkpoint;
+  for (auto entry = series.commits.rbegin(); entry != series.commits.rend(); ++entry) {
+    const auto& [version, other] = *entry;
+    const bool is_later = other.step > last.step || (last.unix_time_s && other.unix_time_s > last.unix_time_s);
+    if (version >= last.version || !is_later || !series.confirmed_versions.contains(version) ||
+        series.rollbacks.contains(version) || last.is_descendant_of(other).value_or(true))
+      continue;
+    throw_error(ErrorClass::kIo,
+                "cannot resume: conflicting job ids: different jobs have continued to step {0} and to step {1}; for "
+                "step {0}, move {2} away on the nodes that have {3}{4}",
+                other.step, last.step, format_series_name(plan.attempt.series), format_checkpoint_name(last.version),
+                format_step_hint(last));
+  }
+}
+
 // Until the next save, only the attempt record shows that a job has gone back to an older checkpoint. An attempt that
 // has got that far has deleted the earlier attempts' records.
 void check_has_last_decision(const Survey& survey, const RecoveryPlan& plan) {
@@ -98,7 +118,10 @@ void select_checkpoint(const Survey& survey, const NodeOptions& options, Recover
       plan.rollback.step ? find_version_of_step(series, *plan.rollback.step) : series.get_last_version();
   if (version != 0) plan.select_version(version);
   check_has_last_commit(options, plan);
-  if (is_new_job(survey, options) && !plan.rollback.is_set()) check_has_no_voided_confirmation(plan);
+  if (is_new_job(survey, options) && !plan.rollback.is_set()) {
+    check_has_no_voided_confirmation(plan);
+    check_has_no_later_branch(plan);
+  }
   if (is_new_job(survey, options) && !plan.rollback.step) {
     check_has_last_decision(survey, plan);
     check_has_last_rollback(plan);

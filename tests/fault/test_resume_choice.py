@@ -275,3 +275,29 @@ def test_a_confirmed_checkpoint_that_a_job_on_an_old_disk_has_voided_refuses_the
     assert "checkpoint-1-2 was confirmed" in client.get_refusal("--resume")
     for option in ("--allow-older-checkpoint", "--resume"):
         assert client.collect_results("restore", option) == ["restore 1 intact"]
+
+
+def mix_branches(client, tmp_path, own_steps, other_steps):
+    """Continues step 1 in two copies of the directory, with one job per list of steps, and exchanges node 1's disk."""
+    other_client = replace(client, directory=tmp_path / "other")
+    client.collect_results("save=1")
+    shutil.copytree(client.directory, other_client.directory)
+    for branch_client, jobs in ((other_client, other_steps), (client, own_steps)):
+        for steps in jobs:
+            branch_client.collect_results("restore " + " ".join(f"save={step}" for step in steps), "--resume")
+    client.erase_disks(1)
+    shutil.copytree(other_client.directory / "node-1", client.directory / "node-1")
+
+
+@pytest.mark.parametrize("option", [None, "--allow-older-checkpoint"])
+def test_a_disk_with_an_abandoned_branch_does_not_replace_a_later_step(client, tmp_path, option):
+    mix_branches(client, tmp_path, [[48, 49, 50]], [[4], [], [5]])
+    assert "different jobs have continued to step 50" in client.get_refusal("--resume")
+    if option is None:
+        client.erase_disks(1)
+    assert client.collect_results("restore", option or "--resume") == [f"restore {5 if option else 50} intact"]
+
+
+def test_a_disk_with_an_abandoned_earlier_step_does_not_prevent_a_resume(client, tmp_path):
+    mix_branches(client, tmp_path, [[], [], [49, 50]], [[4, 5]])
+    assert client.collect_results("restore", "--resume") == ["restore 50 intact"]

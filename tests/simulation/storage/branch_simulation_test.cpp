@@ -44,6 +44,20 @@ class BranchScenario {
     check_promise(failure.find("conflicting job ids") != std::string::npos, "two branches give '{}'", failure);
   }
 
+  // The backup saves the later steps, and then gets a node directory of the original.
+  void mix_node_directories() {
+    run_job("/first", "", StartMode::kFresh);
+    disk_.restore_snapshot("second", disk_.take_snapshot("first"));
+    for (const char* directory : {"/first", "/second"}) {
+      for (int count = 1 + draw(4); count > 0; --count) run_job(directory, "");
+    }
+    const std::int64_t last_step = next_step_ - 1;
+    disk_.rename_file("/first/node-0", "/second/" + format_node_name(kRankCount));
+    const std::string failure = run_job("/second", "");
+    check_promise(!failure.empty() || resumed_step_ == last_step, "resumed from step {} instead of {}", resumed_step_,
+                  last_step);
+  }
+
  private:
   int draw(std::size_t limit) { return draw_below(random_, limit); }
 
@@ -57,12 +71,14 @@ class BranchScenario {
     AttemptDriver job(random_, disk_, options, std::exchange(next_step_, next_step_ + save_count), save_count);
     for (int count = is_interrupted_ ? draw(300) : 0; count > 0; --count) job.run_next_event();
     if (!is_interrupted_) job.run_all_events();
+    resumed_step_ = job.get_resumed_step();
     return job.get_failure().value_or(Failure()).text;
   }
 
   Random random_;
   SimulatedDisk disk_{[](DiskOperation, const std::string&) { return true; }};
   std::int64_t next_step_ = 1;
+  std::int64_t resumed_step_ = 0;
   bool is_interrupted_ = false;
 };
 
@@ -72,6 +88,10 @@ TEST(BranchSimulation, TakesNoOldDirectoryForABranch) {
 
 TEST(BranchSimulation, RefusesTwoContinuationsOfOneCheckpoint) {
   simulation::run_seeds(kDefaultSeedCount, [](std::uint64_t seed) { BranchScenario(seed).continue_backup(); });
+}
+
+TEST(BranchSimulation, TakesNoEarlierStepFromAnotherNodeDirectory) {
+  simulation::run_seeds(kDefaultSeedCount, [](std::uint64_t seed) { BranchScenario(seed).mix_node_directories(); });
 }
 
 }  // namespace

@@ -1,0 +1,12 @@
+# A resume on the disks of two continuations took the abandoned one and deleted the other
+
+**Found by** a model tester (`branches_on_node_local_disks_resume_older_step`, with and without a backup). 24d291d has it too. A resume went from step 50 back to step 5, and deleted step 50.
+
+**Cause.** Jobs on different hosts can continue one checkpoint without knowing of each other. The highest version then belongs to the branch with more attempts, and branches were compared only between D and A.
+
+**Fix.** A new job is refused if a confirmed checkpoint that no rollback has given up is no ancestor of the selected one, and has a later step or time. Libra cannot know which branch the operator wants; the error names both choices.
+An abandoned branch with an earlier step and time does not prevent a resume, since a repaired host with old data is ordinary.
+
+**Tests.** `test_a_disk_with_an_abandoned_branch_does_not_replace_a_later_step` and `BranchSimulation.TakesNoEarlierStepFromAnotherNodeDirectory` fail without the fix. 1,500 seeds of the latter pass with it.
+
+**Cost.** That refusal. Checkpoints of formats 1 and 2 have no ancestors, so the known issue on continuations that an earlier release saved holds for the disks of D too.
