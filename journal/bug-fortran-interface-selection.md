@@ -17,7 +17,7 @@ Libra's compile options include `-B`, so gfortran runs `src/wrappers/f951.sh` fo
 | passes a temporary by address to a nonblocking call | is a compile error; a copy that depends on contiguity is checked at run time. This covers calls without any interface too |
 | passes an `ASSOCIATE` name, a pointer or a `CLASS(*)` array by address to a blocking call | compiles it again with descriptors in all calls, and keeps the first `.mod` files. If that has no effect, a stride in the name's first dimension is a compile error |
 | passes `%VAL` in place of a descriptor | compiles it again with addresses, if no nonblocking call then gets a copy |
-| passes no pointer to a procedure, but copies a span | appends `.set` to the assembly, so that the calls reach an entry point that resets the span |
+| passes no pointer to a procedure, but copies a span | replaces its symbol in the assembly, so that the calls reach an entry point that resets the span |
 
 CMake's FindMPI keeps only `-f`, `-D` and `-I` words and then splits them at semicolons, so `mpifort -showme:compile` prints a CMake list if its parent is CMake.
 That also keeps the `--param` of `bug-fortran-registration-in-helper.md`. The error text for a promoted `REAL` now names `MPI_ERR_TYPE`, which the K14 script looks for.
@@ -39,7 +39,7 @@ A model tester of the first version found these faults, whose tests are in the s
 - A source on stdin, or with an expanded `#include "mpif.h"` as under CMake with Ninja, got no variant. The script keeps the input, and restores the inclusion from the line markers.
 
 ## Cost
-- A scope that gets `mpi` from a promoted and an unpromoted module no longer compiles with pkg-config or CMake, as with `mpifort` since 24d291d. Exporting the default interfaces would lose the check in every user of such a module.
+- A scope that gets `mpi` from a promoted and an unpromoted module stopped compiling with pkg-config or CMake; see `bug-fortran-mixed-promoted-modules.md`.
 - Each compilation runs a shell script and writes a dump. 116 builds of MPICH's Fortran tests took 78 s instead of 71 s, with the same results, and a file of 1,500 array procedures at `-O0` 15.4-17.2 s instead of 12.7-14.9 s.
   A file of rows 2 to 5 is compiled two to four times.
 - An array expression in a nonblocking call without an interface no longer compiles. It used to work while the message was sent at once.
@@ -57,4 +57,4 @@ Each has a test in `tests/known_issues/test_fortran.py`.
 
 **Tried.** The selection cannot replace interfaces that come from the program's own compiled modules, and `mpif.h` has no descriptors under an old `-std`. There, an `ASSOCIATE` name with gaps
 and a pointer to components still give wrong elements, as they do for any procedure; whether they are contiguous is known only at run time. `MPI_REAL` for a promoted `REAL` goes unnoticed there too. For the same reason two compiled modules
-that export `mpif.h` stay ambiguous. `%VAL` is still told by its contents in `mpi_f08` and beside sections. `.set` has no effect under `-flto`, and applies to all calls of a procedure in a file.
+that export `mpif.h` stay ambiguous. `%VAL` is still told by its contents in `mpi_f08` and beside sections. The replaced symbol has no effect under `-flto`, and applies to all calls of a procedure in a file.

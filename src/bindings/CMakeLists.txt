@@ -5,7 +5,7 @@ list(TRANSFORM api_files REPLACE ".*/(.*)\\.api$" "${PROJECT_BINARY_DIR}/generat
 list(TRANSFORM entry_points REPLACE "\\.cpp$" _fortran.cpp OUTPUT_VARIABLE fortran_entry_points)
 list(APPEND entry_points ${fortran_entry_points})
 set(headers ${PROJECT_BINARY_DIR}/include/mpi.h ${PROJECT_BINARY_DIR}/include/mpix.h ${PROJECT_BINARY_DIR}/include/mpif.h)
-foreach(variant all_buffers descriptors plain)
+foreach(variant all_buffers descriptors external plain)
   list(APPEND headers ${PROJECT_BINARY_DIR}/include/libra/${variant}/mpif.h)
 endforeach()
 set(fortran_modules libra_mpi_types libra_mpi_callbacks mpi mpi_f08 mpix)

@@ -95,7 +95,8 @@ fi
 
 # Like run_compiler, but writes only the .mod files and the requested dump.
 run_front_end() {
-  run_compiler "$@" -w -fsyntax-only -o /dev/null -dumpdir "$work_directory/" -dumpbase unused <"$input_file" >/dev/null 2>&1
+  run_compiler "$@" -w -fsyntax-only -o /dev/null -dumpdir "$work_directory/" -dumpbase unused <"$input_file" \
+    >"$work_directory/front_end.stdout" 2>/dev/null
 }
 
 # Like run_compiler, after a name for the files that get the compiler's streams. Sets findings: see inspect_calls.awk.
@@ -104,7 +105,8 @@ compile_source() {
   shift
   dump=$work_directory/dump
   : >"$dump"
-  if $has_tree_dump; then run_front_end "$@" "-fdump-tree-original=$dump"; else set -- "$@" "-fdump-tree-original=$dump"; fi
+  dump_option=-fdump-tree-original-asmname=$dump
+  if $has_tree_dump; then run_front_end "$@" "$dump_option"; else set -- "$@" "$dump_option"; fi
   run_compiler "$@" ${output_file:+-o "$output_file"} <"$input_file" >"$log.stdout" 2>"$log.stderr" || return
   findings=
   if grep -Eq 'mpix?_' "$dump"; then
@@ -133,6 +135,9 @@ compile_with_fewer_descriptors() {
     variants=
   elif $is_promoted && $is_plain && compile_source fallback plain "$@"; then
     variants=plain
+  elif grep -q GENERIC "$work_directory/first.stderr" && compile_source fallback "external plain_module" "$@"; then
+    # A generic name cannot be an actual argument, and under the plain mpif.h an undeclared name is a variable.
+    variants="external plain_module"
   else
     variants="plain plain_module"
     compile_source fallback "$variants" "$@" || return
@@ -177,6 +182,16 @@ status=$?
 if [ $status != 0 ]; then compile_with_fewer_descriptors "$@" || exit_with_log first $status; fi
 cat "$log.stderr" >&2
 
+# A scope that gets the module mpi through modules with and without promoted reals has the interfaces of the first.
+if $is_promoted && has_finding default_real && has_finding unchecked_real; then
+  run_front_end "$variants" "$@" -fdump-fortran-original
+  if grep -q "symtree: 'libra_real_variant' *Ambiguous" "$work_directory/front_end.stdout"; then
+    reject_finding unchecked_real "cannot be checked for a promoted REAL, because its scope first gets the module mpi \
+from a module without promoted reals; put the other USE statement first, or replace MPI_REAL, MPI_COMPLEX and \
+MPI_2REAL in this file with datatypes such as MPI_REAL4 or MPI_REAL8"
+  fi
+fi
+
 if has_finding inline_copy || has_finding temporary; then
   # The library notices a request on the copy of an array section when libgfortran unpacks that copy.
   extra_options="$extra_options -fno-inline-arg-packing"
@@ -193,12 +208,26 @@ elif has_finding address_by_value && ! $is_promoted; then
 fi
 reject_finding strided_associate_name "is the ASSOCIATE name of a strided section, of which gfortran passes the wrong \
 elements; pass the section itself"
-cat "$log.stdout"
 
-# gfortran 14 passes the undefined span of an array that an intrinsic allocated. These entry points ignore it.
-print_dense_aliases() {
-  printf '%s\n' "$findings" | LC_ALL=C awk '$1 == "<unused_span>" { print tolower("\t.set " $2 "_, " $2 "_dense_") }'
+list_symbols() {
+  printf '%s\n' "$findings" | LC_ALL=C awk -v finding="<$1>" '$1 == finding { print $2 }'
 }
-if has_finding unused_span; then
-  if [ "$output_file" = - ]; then print_dense_aliases; else print_dense_aliases >>"${output_file:-/dev/null}"; fi
+
+# Arguments: a regular file with the compiler's assembly output.
+edit_assembly() {
+  # gfortran 14 passes the undefined span of an array that an intrinsic allocated. These entry points ignore it.
+  if has_finding unused_span; then
+    script=$(for symbol in $(list_symbols unused_span); do printf '%s\n' "s/\\b$symbol\\b/${symbol%_}_dense_/g"; done)
+    LC_ALL=C sed -e '/^[[:blank:]]*\.\(ascii\|string\)/b' -e "$script" <"$1" >"$work_directory/assembly" || return
+    cat "$work_directory/assembly" >"$1" || return
+  fi
+  # Without a reference to one of its symbols, the linker omits a profiling library.
+  printf '\t.globl %s\n' $(list_symbols unused_span) $(list_symbols replaceable_symbol) >>"$1"
+}
+
+assembly_file=$output_file
+case $output_file in - | /dev/stdout) assembly_file=$log.stdout ;; esac
+if { has_finding unused_span || has_finding replaceable_symbol; } && [ -f "$assembly_file" ]; then
+  edit_assembly "$assembly_file" || exit
 fi
+cat "$log.stdout"

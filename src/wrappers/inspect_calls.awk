@@ -1,4 +1,4 @@
-# Reads procedures.txt and then gfortran's -fdump-tree-original of one source file, and prints how it passes buffers.
+# Reads procedures.txt and then gfortran's -fdump-tree-original-asmname of a source file, and prints how it passes buffers.
 # Each line is "<FINDING> CALL PROCEDURE". A call that keeps a buffer's address and gets no descriptor may have:
 #   temporary               a copy that ends with the call
 #   inline_copy             a copy if the array is noncontiguous, which the library cannot notice
@@ -11,18 +11,22 @@
 # The others are:
 #   address_by_value        %VAL(address) in place of a descriptor
 #   default_real            a use of the value of MPI_REAL or a relative
+#   unchecked_real          a call of mpif.h or mpi that may not notice MPI_REAL for a promoted REAL
+# These have a symbol in place of CALL:
 #   unused_span             a procedure that gets a span which may be undefined, and never a pointer
+#   replaceable_symbol      one that the call reaches only through the library, and a profiling library may define
 BEGIN { name_pattern = "[A-Za-z_][A-Za-z0-9_$]*(\\.[0-9]+)?" }
 
 $1 == "#datatype" { is_default_real[$2 ";"] = is_default_real[$2 "};"] = 1; next }
-# The fields are the name, "descriptor", "retained" or "address", the number of arguments, and the indices of buffers.
+# The fields are the symbol, the name of the call, its form, the number of arguments, and the indices of buffers.
+# The forms "adapter" and "descriptor" (mpi_f08) pass descriptors; "retained" and "address" do not.
 $1 == "#procedure" { procedures[$2] = $0; next }
 
 /^[a-z].* \(/ {
   procedure = $0
   sub(/ \(.*/, "", procedure)
   sub(/.* /, "", procedure)
-  needs_span[procedure] = 1
+  needs_span[procedure "_"] = 1
   if (procedure == "MAIN__") procedure = "the main program"
   split("", values)
   split("", is_alias)
@@ -42,10 +46,13 @@ $1 == "struct" && $2 ~ /^array[0-9]/ && NF == 3 && $3 !~ /\./ {
 { last_value = $NF; sub(/.*=/, "", last_value) }
 last_value in is_default_real { report_finding("default_real") }
 $2 == "=" { record_assignment($1, remove_suffix(substr($0, index($0, " = ") + 3), ";")); next }
-{ call = $1; sub(/^pmpi_/, "mpi_", call) }
-call in procedures { inspect_call() }
+{ symbol = $1; is_profiling_call = sub(/pmpi_/, "mpi_", symbol) }
+symbol in procedures { inspect_call() }
 
-END { for (call in copies_span) if (!(call in needs_span)) report_finding("unused_span") }
+END {
+  for (symbol in copies_span) if (!(symbol in needs_span)) print "<unused_span> " symbol
+  for (symbol in is_replaceable) print "<replaceable_symbol> " symbol
+}
 
 function remove_suffix(text, pattern) {
   sub(pattern "$", "", text)
@@ -102,9 +109,12 @@ function split_arguments(arguments,    text, parts, part_count, part_index, coun
 }
 
 function inspect_call(    fields, field_count, field_index, arguments) {
-  field_count = split(procedures[call], fields, " ")
-  if (split_arguments(arguments) < fields[4] + 0) return report_finding("missing_argument")
-  for (field_index = 5; field_index <= field_count; field_index++) inspect_buffer(arguments[fields[field_index]], fields[3])
+  field_count = split(procedures[symbol], fields, " ")
+  call = fields[3]
+  if (split_arguments(arguments) < fields[5] + 0) return report_finding("missing_argument")
+  if (fields[4] == "adapter" && !is_profiling_call) is_replaceable[call "_"] = 1
+  if (symbol == call "_" || symbol == call "_fts_") report_finding("unchecked_real")
+  for (field_index = 6; field_index <= field_count; field_index++) inspect_buffer(arguments[fields[field_index]], fields[4])
 }
 
 # gfortran computes the address of a section of a pointer in bytes, and that of any other array with an index.
@@ -117,9 +127,9 @@ function inspect_descriptor(value,    name, span) {
   if (value ~ /^&(atmp|desc)\.[0-9]+$/) return
   name = substr(value, 2)
   span = values[name ".span"]
-  if (span == "" || is_alias[name] || is_pointer_section(name)) needs_span[call] = 1
-  else if (span ~ /span$/ && span !~ /_data\.span$/ && values[name ".data"] !~ /character/) copies_span[call] = 1
-  else if (!index(values[name ".dtype"], ".elem_len=" span ",")) needs_span[call] = 1
+  if (span == "" || is_alias[name] || is_pointer_section(name)) needs_span[symbol] = 1
+  else if (span ~ /span$/ && span !~ /_data\.span$/ && values[name ".data"] !~ /character/) copies_span[symbol] = 1
+  else if (!index(values[name ".dtype"], ".elem_len=" span ",")) needs_span[symbol] = 1
 }
 
 function inspect_packed_array(value,    name) {
@@ -130,7 +140,7 @@ function inspect_packed_array(value,    name) {
 
 function inspect_buffer(argument, form,    value, name) {
   value = expand_value(argument)
-  if (form == "descriptor") return inspect_descriptor(value)
+  if (form == "adapter" || form == "descriptor") return inspect_descriptor(value)
   if (value ~ /_gfortran_internal_pack/) inspect_packed_array(value)
   name = value ~ /\.data$/ ? find_descriptor(value) : ""
   # A copy of a whole descriptor that nothing may alias is that of an allocatable array.

@@ -48,7 +48,9 @@ def test_constants_have_the_standard_values(runner, tmp_path):
 def test_library_exports_every_function_with_its_pmpi_name_and_nothing_else(runner):
     symbols = list_exported_symbols(runner)
     names = {symbol for symbol in symbols if symbol.startswith(("MPI_", "MPIX_"))}
-    fortran_symbols = {symbol for symbol in symbols if re.fullmatch(r"p?mpix?_\w+_|MPIX?_\w+_f08ts", symbol)}
+    fortran_symbols = {
+        symbol for symbol in symbols if re.fullmatch(r"p?mpix?_\w+_|MPIX?_\w+_f08ts|__\w+_MOD_p?mpi_\w+", symbol)
+    }
     names -= fortran_symbols
     assert symbols - fortran_symbols == names | {f"P{name}" for name in names}
     standard_names = sorted(name for name in names - EXTRA_FUNCTIONS if name.startswith("MPI_"))
@@ -60,6 +62,10 @@ def test_every_fortran_interface_has_a_symbol(runner):
     for module in "mpi", "all_buffers/mpi", "descriptors/mpi", "mpi_f08", "mpix", "libra_mpi_types":
         text = (BUILD_DIRECTORY / "generated" / f"{module}.f90").read_text()
         expected_symbols |= {f"{name.lower()}_" for name in re.findall(r"(?:subroutine|function) (P?MPI\w+)\(", text)}
+    text = (BUILD_DIRECTORY / "generated" / "all_buffers" / "mpi.f90").read_text()
+    for procedures, module in re.findall(r"^contains$(.*?)^end module (\w+)", text, re.MULTILINE | re.DOTALL):
+        expected_symbols |= {f"__{module}_MOD_{name.lower()}" for name in re.findall(r"subroutine (\w+)", procedures)}
+    assert {"__mpi_MOD_pmpi_send", "__libra_mpi_adapters_MOD_mpi_isend_fts"} <= expected_symbols
     assert {"mpi_send_", "pmpi_send_c_f08ts_", "mpi_isend_f08ts_", "mpi_isend_fts_", "mpi_sizeof_"} <= expected_symbols
     assert expected_symbols - list_exported_symbols(runner) == set()
 

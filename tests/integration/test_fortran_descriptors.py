@@ -49,7 +49,17 @@ end
     assert project.collect_output(source, "-fdefault-real-8", rank_count=2) == "8\n" * 2
 
 
-def test_nonblocking_procedure_as_an_actual_argument_works(project):
+@pytest.mark.parametrize("options", [[], ["-fdefault-real-8"]])
+@pytest.mark.parametrize(
+    "declarations",
+    [
+        "use mpi",
+        "include 'mpif.h'",
+        "include 'mpif.h'\nexternal MPI_Isend",
+        "implicit none\ninclude 'mpif.h'\ninteger ierror, irequest, number",
+    ],
+)
+def test_nonblocking_procedure_as_an_actual_argument_works(project, declarations, options):
     source = """
 {declarations}
 call MPI_Init(ierror)
@@ -65,8 +75,7 @@ integer, save :: number = 7
 call start_send(number, 1, itype, 0, 0, icomm, irequest, ierror)
 end
 """
-    assert project.collect_output(source.format(declarations="use mpi")) == "7\n"
-    assert project.collect_output(source.format(declarations="include 'mpif.h'\nexternal MPI_Isend")) == "7\n"
+    assert project.collect_output(source.format(declarations=declarations), *options) == "7\n"
 
 
 @pytest.mark.parametrize("standard", ["f95", "f2003", "f2008", "f2018"])

@@ -6,6 +6,8 @@ from support.fortran_programs import (
     BINDING_DECLARATIONS,
     CELL_TYPE,
     FortranProject,
+    build_with_mixed_modules,
+    build_with_profiling_library,
     create_address_by_value_source,
     create_component_pointer_source,
     create_reshape_source,
@@ -170,8 +172,9 @@ def test_module_accepts_an_assumed_type_buffer(project):
         "use first\nuse second\ncall MPI_Isend(buffer, 4, itype, 0, 0, icomm, irequest, ierror)",
         "use first\nexternal buffer\ncall MPI_Isend(buffer, 4, itype, 0, 0, icomm, irequest, ierror)",
         "include 'mpif.h'\nexternal MPI_Isend\ncall buffer(MPI_Isend)",
+        "use first\ncall buffer(MPI_Isend)",
     ],
-    ids=["two_modules", "procedure", "actual_argument"],
+    ids=["two_modules", "procedure", "actual_argument", "undeclared_actual_argument"],
 )
 def test_nonblocking_procedure_compiles_as_with_an_implicit_interface(project, statements):
     modules = "".join(f"module {name}\ninclude 'mpif.h'\nend\n" for name in ("first", "second"))
@@ -299,3 +302,61 @@ def test_row_of_an_allocatable_array_as_an_associate_name_does_not_compile_witho
     source = create_associate_source("include 'mpif.h'\nallocatable grid", "grid(2, :)")
     result = project.compile_source(source.replace("grid(3, 2)", "grid(:, :)"), "-std=f2008")
     assert "ASSOCIATE name of a strided section" in result.stderr
+
+
+@pytest.mark.parametrize("library", ["libprofiler.a", "libprofiler.so"])
+@pytest.mark.parametrize(
+    ("declarations", "call", "options"),
+    [
+        ("use mpi", "MPI_Bcast", "-O2"),
+        ("include 'mpif.h'", "MPI_Bcast", "-pipe -Wl,--gc-sections"),
+        ("use mpi", "MPI_Bcast", "-fdefault-real-8"),
+        ("use mpi", "MPI_Ibcast", "-O2"),
+    ],
+)
+def test_call_with_a_descriptor_reaches_a_profiling_library(project, declarations, call, options, library):
+    build_with_profiling_library(project, declarations, call, library, *options.split())
+    assert project.run_program().stdout == "intercepted\n"
+
+
+def test_section_of_an_allocatable_array_reaches_a_profiling_library_of_mpi_f08(runner, project, tmp_path):
+    """With gfortran 14, the script replaces the symbol of the call, and must not change the string."""
+    profiler = "subroutine MPI_Bcast_f08ts\nprint '(a)', 'intercepted'\nend\n"
+    project.compile_source(profiler, "-c", file_name="profiler.f90")
+    run_checked(runner, "ar", "rc", "libprofiler.a", "profiler.o", cwd=tmp_path)
+    statements = """
+allocate(grid(2, 2), source=0)
+call MPI_Bcast(grid(:, 2), 2, MPI_INTEGER, 0, MPI_COMM_SELF)
+print '(a)', 'mpi_bcast_f08ts_'
+"""
+    source = create_source("use mpi_f08\ninteger, allocatable :: grid(:, :)", statements)
+    assert project.collect_output(source, "libprofiler.a") == "intercepted\nmpi_bcast_f08ts_\n"
+
+
+@pytest.mark.parametrize("options", [[], ["-fdefault-real-8", "-O2"]])
+@pytest.mark.parametrize("modules", ["library model", "model library", "library mpi", "mpi model"])
+def test_calls_work_with_a_promoted_and_an_unpromoted_module_that_export_mpi(project, modules, options):
+    statements = f"""
+call MPI_Allreduce([1.5_8, 2.5_8], sums, 2, MPI_REAL8, MPI_SUM, MPI_COMM_WORLD, ierror)
+print '(2f4.1)', sums
+{format_receive("grid(1, :)")}"""
+    declarations = "real(8) :: sums(2)\ninteger :: grid(2, 2) = 0, request"
+    result = build_with_mixed_modules(project, modules, declarations, statements, *options)
+    assert result.exit_status == 0, result.stderr
+    assert project.run_program().stdout == " 1.5 2.5\n 7 8\n"
+
+
+def test_default_datatype_does_not_compile_if_the_unpromoted_module_is_first(project):
+    result = build_with_mixed_modules(project, "library model", "real :: sums(2)", REAL_SUM, "-fdefault-real-8")
+    assert result.exit_status == 1
+    assert "a buffer of MPI_ALLREDUCE cannot be checked for a promoted REAL" in result.stderr
+
+
+def test_default_datatype_is_checked_if_the_promoted_module_is_first(project):
+    result = build_with_mixed_modules(project, "model library", "real :: sums(2)", REAL_SUM, "-fdefault-real-8")
+    assert result.exit_status == 0, result.stderr
+    assert PROMOTION_ERROR in project.run_program().stderr
+
+
+def test_section_of_a_reshape_result_works_under_promotion(project):
+    assert project.collect_output(create_reshape_source("use mpi\ninteger :: request"), "-fdefault-real-8") == " 7 8\n"

@@ -6,6 +6,8 @@ from support.fortran_programs import (
     CELL_TYPE,
     FortranProject,
     build_with_minimal_options,
+    build_with_mixed_modules,
+    build_with_profiling_library,
     create_address_by_value_source,
     create_component_pointer_source,
     create_reshape_source,
@@ -134,13 +136,17 @@ def test_nonblocking_call_compiles_with_two_compiled_modules_that_export_the_inc
     project.build_program("use first\nuse second\ncall MPI_Isend(1, 1, itype, 0, 0, icomm, irequest, ierror)\nend\n")
 
 
-@expect_failure("the two modules export different procedures under one name")
-def test_call_compiles_with_a_promoted_and_an_unpromoted_module_that_export_mpi(project):
-    for name, options in ("first", []), ("second", ["-fdefault-real-8"]):
-        project.compile_source(f"module {name}\nuse mpi\nend\n", "-c", *options, file_name=f"{name}.f90")
-    project.build_program(
-        "use first\nuse second\ncall MPI_Bcast(number, 1, MPI_INTEGER, 0, MPI_COMM_SELF, ierror)\nend\n"
-    )
+@expect_failure("the call has no descriptor, so it cannot be told from one with a promoted REAL")
+def test_default_datatype_compiles_after_an_unpromoted_module_that_exports_mpi(project):
+    statement = "call MPI_Bcast(number, 1, MPI_REAL, 0, MPI_COMM_SELF, ierror)"
+    result = build_with_mixed_modules(project, "library model", "real(4) :: number", statement, "-fdefault-real-8")
+    assert result.exit_status == 0
+
+
+@expect_failure("the linker ignores the references that f951.sh appends to an object for link-time optimization")
+def test_call_with_a_descriptor_reaches_a_profiling_library_with_link_time_optimization(project):
+    build_with_profiling_library(project, "use mpi", "MPI_Bcast", "libprofiler.a", "-flto")
+    assert project.run_program().stdout == "intercepted\n"
 
 
 @expect_failure("only mpifort, pkg-config and CMake pass -fno-tree-pta")

@@ -72,6 +72,26 @@ def build_with_minimal_options(project, source, *options):
     run_checked(project.runner, compiler, *arguments, cwd=project.directory)
 
 
+def build_with_mixed_modules(project, modules, declarations, statements, *options):
+    """Builds a program that uses `modules`. "library" and "model" export mpi; only "model" has promoted reals."""
+    for name, module_options in ("library", []), ("model", ["-fdefault-real-8"]):
+        project.compile_source(f"module {name}\nuse mpi\nend\n", "-c", *module_options, file_name=f"{name}.f90")
+    use_statements = "".join(f"use {name}\n" for name in modules.split())
+    return project.build_without_wrapper(create_source(use_statements + declarations, statements), *options)
+
+
+def build_with_profiling_library(project, declarations, call, library, *options):
+    """Builds a program that passes a pointer to `call`, a broadcast, which `library` replaces with a PRINT."""
+    profiler = f"subroutine {call}\nprint '(a)', 'intercepted'\nend\n"
+    project.compile_source(profiler, "-c", "-fPIC", file_name="profiler.f90")
+    command = ("ar", "rc") if library.endswith(".a") else (get_tool_path("mpicc"), "-shared", "-o")
+    run_checked(project.runner, *command, library, "profiler.o", cwd=project.directory)
+    arguments = "values, 2, MPI_INTEGER, 0, MPI_COMM_SELF" + ", irequest" * (call == "MPI_Ibcast")
+    statements = f"allocate(values(2), source=0)\ncall {call}({arguments}, ierror)\ndeallocate(values)"
+    source = create_source(f"{declarations}\ninteger, pointer :: values(:)", statements)
+    project.build_program(source, *options, "-Wl,--as-needed", project.directory / library)
+
+
 def read_program_source(file_name):
     return (SOURCE_DIRECTORY / "tests" / "programs" / file_name).read_text()
 

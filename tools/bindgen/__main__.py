@@ -64,13 +64,15 @@ def generate_files(api_directory: Path, output_directory: Path) -> None:
     for name in FORTRAN_MODULES:
         render_fortran_file(f"generated/{name}.f90", adapted_procedures=nonblocking_procedures)
     # src/wrappers/f951.sh selects among these variants.
-    render_fortran_file("generated/all_buffers/mpi.f90", adapted_procedures=buffer_procedures)
+    adapted_procedures = [item for item in procedures if item.has_adapter]
+    render_fortran_file("generated/all_buffers/mpi.f90", adapted_procedures=adapted_procedures, is_promoted=True)
     render_fortran_file("include/libra/all_buffers/mpif.h", adapted_procedures=buffer_procedures)
     render_fortran_file("include/libra/plain/mpif.h", adapted_procedures=[])
+    render_fortran_file("include/libra/external/mpif.h", adapted_procedures=[], externals=nonblocking_procedures)
     render_fortran_file("generated/plain_module/mpi.f90", adapted_procedures=[])
     render_fortran_file("generated/all_buffers/mpi_f08.f90", is_promoted=True)
     for path in "generated/descriptors/mpi.f90", "include/libra/descriptors/mpif.h":
-        render_fortran_file(path, adapted_procedures=[item for item in procedures if item.has_adapter])
+        render_fortran_file(path, adapted_procedures=adapted_procedures)
     render_fortran_file("lib/libra-gfortran/procedures.txt")
     for chapter, c_chapter in zip(chapters, c_chapters, strict=True):
         render_file(f"generated/{chapter.name}.cpp", "entry_points.cpp.j2", chapter=c_chapter)

@@ -98,11 +98,18 @@ def is_distinguishable(function: Function) -> bool:
     return not function.is_large or any(kind.c_type == "int" and kind.large_type for kind in kinds)
 
 
-def list_descriptor_procedures(procedure: Procedure) -> list[str]:
-    """Returns the lower-case names of the specific procedures that read descriptors, except those for profiling."""
-    adapters = procedure.list_adapters() if procedure.has_adapter else []
-    names = [name for item in adapters for name in (item.adapter_name, item.short_adapter_name)]
+def list_adapter_symbols(procedure: Procedure) -> list[str]:
+    """Returns the symbols through which mpif.h and the module mpi pass descriptors, except those for profiling."""
+    if not procedure.has_adapter:
+        return []
+    names = [name for item in procedure.list_adapters() for name in (item.adapter_name, item.short_adapter_name)]
+    return [f"{name.lower()}_" for name in names] + [procedure.format_module_symbol()]
+
+
+def list_descriptor_symbols(procedure: Procedure) -> list[str]:
+    """Returns the symbols of all procedures that read descriptors, except those for profiling."""
+    symbols = list_adapter_symbols(procedure)
     function = procedure.function
     if function.glue and procedure.has_descriptors and procedure.has_f08_form and is_distinguishable(function):
-        names += procedure.list_specific_names()
-    return [name.lower() for name in names]
+        symbols += [f"{name.lower()}_" for name in procedure.list_specific_names()]
+    return symbols

@@ -92,6 +92,11 @@ class Procedure:
         """The specific procedure of the module mpi."""
         return f"{self.function.name}{'_promoted' * self.is_promoted}_fts"
 
+    def format_module_symbol(self, prefix: str = "") -> str:
+        """Returns the symbol of the adapter under promoted real kinds, where it is a module procedure (mpi.f90.j2)."""
+        name = prefix + self.function.name.lower()
+        return f"__libra_mpi_adapters_MOD_{name}_fts" if self.retains_address else f"__mpi_MOD_{name}"
+
     @property
     def short_adapter_name(self) -> str:
         """The same for mpif.h, where it must fit on one line of 72 columns with all arguments."""

@@ -1,0 +1,26 @@
+# Modules with and without promoted reals were ambiguous
+
+Found by a model tester (`mixed-options-make-modules-ambiguous`). A library's module exports `mpi`, a model's module does too under `-fdefault-real-8`,
+and a third file uses both: "Name 'mpi_allreduce' is an ambiguous reference". With pkg-config and CMake that compiled at 4c0c8a6.
+
+## Cause
+gfortran identifies an entity by its original name and module. The promoted `MPI_Allreduce` was a renamed `mpi_allreduce_promoted_fts`.
+
+## Fix
+The promoted variant has the names and modules of the default one, but declares its adapters as module procedures. They get other symbols, such as
+`__mpi_MOD_mpi_allreduce`, which the library defines. gfortran keeps the declaration that it reads first, together with its symbol.
+`inspect_calls.awk` reads symbols instead of names from the dump to tell the two apart.
+
+If the default declaration wins, `MPI_REAL` for a promoted `REAL` would go unnoticed where it used to be a compile error. So one constant stays
+ambiguous, and `f951.sh` rejects a promoted file in which it is, if the file has the value of `MPI_REAL` and a call of the default variant.
+A direct `use mpi` after the unpromoted module does not make it ambiguous, since gfortran skips the names that it has from that module. That scope has the checks of the unpromoted module alone.
+
+## Rejected
+- Writing the `.mod` files of promoted code from the default variant loses the check in all their users.
+- Patched copies of the program's `.mod` files: gfortran reads the working directory before any `-I`.
+
+## Tests
+`test_calls_work_with_a_promoted_and_an_unpromoted_module_that_export_mpi` (5 of 8 cases fail without the fix) and the two tests after it (both fail without it).
+
+## Cost and what is open
+Promoted modules of 4c0c8a6 must be recompiled. `MPI_REAL` for a `REAL(4)` is still refused in that order of `USE` statements (`tests/known_issues/test_fortran.py`).

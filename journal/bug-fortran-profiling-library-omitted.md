@@ -1,0 +1,20 @@
+# The linker omitted a Fortran profiling library
+
+Found by a model tester at a4f439c (`pointer-buffer-drops-profiling-library`); 4c0c8a6 was right for that program.
+A file that passed a pointer to `MPI_Bcast` never reached the `MPI_Bcast` of a static or as-needed library, without a message.
+
+## Cause
+The call refers to an adapter, `mpi_bcast_fts_`, and only Libra refers to `mpi_bcast_`. The linker takes a library only for a symbol that is undefined so far.
+The same held for all nonblocking and promoted calls. With gfortran 14, `.set` also removed the reference to `mpi_bcast_f08ts_` from a file that passes a section of an allocatable array.
+
+## Fix
+`f951.sh` appends `.globl` to the assembly for each symbol that the file reaches only through Libra, which makes it undefined in the object.
+A symbol cannot be both undefined and an alias, so the script now replaces the name in the assembly, outside strings, instead of using `.set`.
+
+## Tests
+`test_call_with_a_descriptor_reaches_a_profiling_library` (all 8 cases fail without the fix) and, with gfortran 14.4,
+`test_section_of_an_allocatable_array_reaches_a_profiling_library_of_mpi_f08` (fails without it).
+
+## Open
+Under `-flto` the linker reads the compiler's own symbol table and ignores the appended references; the test is in `tests/known_issues/test_fortran.py`.
+A library that also replaces a call without a buffer, such as `MPI_Init`, in the same object is always linked.
