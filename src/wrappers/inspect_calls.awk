@@ -35,8 +35,8 @@ $1 == "#procedure" { procedures[$2] = $0; next }
 }
 
 # A local descriptor belongs to an ASSOCIATE name or a pointer, unless it starts unallocated.
-$1 == "struct" && $2 ~ /^array[0-9]/ && NF == 3 && $3 !~ /\./ {
-  name = remove_suffix($3, ";")
+/^ *(static )?struct array[0-9][^ ]* [^ .]+$/ {
+  name = remove_suffix($NF, ";")
   is_alias[name] = 1
   is_strided[name] = 0
   delete values[name]

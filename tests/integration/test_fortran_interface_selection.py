@@ -193,6 +193,13 @@ def test_blocking_call_transfers_a_noncontiguous_associate_name(project, declara
     assert project.collect_output(create_associate_source(declarations, selector), optimization) == " 2 5\n"
 
 
+@pytest.mark.parametrize("option", ["-fno-automatic", "-fmax-stack-var-size=0"])
+def test_blocking_call_transfers_an_associate_name_with_a_static_descriptor(project, option):
+    procedure = f"subroutine sum_row\ninteger :: grid(3, 2), sums(2){ASSOCIATE_STATEMENTS}end"
+    source = create_source("use mpi", "call sum_row", procedure.format(selector="grid(2, :)"))
+    assert project.collect_output(source, option) == " 2 5\n"
+
+
 def test_only_a_strided_associate_name_does_not_compile_without_descriptors(project):
     result = project.compile_source(create_associate_source("include 'mpif.h'", "grid(2, :)"), "-std=f2008")
     assert result.exit_status == 1
