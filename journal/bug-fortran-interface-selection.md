@@ -20,7 +20,7 @@ Libra's compile options include `-B`, so gfortran runs `src/wrappers/f951.sh` fo
 | passes no pointer to a procedure, but copies a span | replaces its symbol in the assembly, so that the calls reach an entry point that resets the span |
 
 CMake's FindMPI keeps only `-f`, `-D` and `-I` words and then splits them at semicolons, so `mpifort -showme:compile` prints a CMake list if its parent is CMake.
-That also keeps the `--param` of `bug-fortran-registration-in-helper.md`. The error text for a promoted `REAL` now names `MPI_ERR_TYPE`, which the K14 script looks for.
+The script adds the other options (`bug-fortran-build-system-options.md`). The error text for a promoted `REAL` now names `MPI_ERR_TYPE`, which the K14 script looks for.
 
 ## Tried
 - **`CLASS(*), DIMENSION(..)`** accepts bound procedures. In a probe of 38 buffer forms, gfortran 12.2 passed the whole cells for `cells%depth` and the complex numbers for
@@ -55,6 +55,6 @@ Each has a test in `tests/known_issues/test_fortran.py`.
 - A nonblocking receive into `cells%depth` or `model%halo`: the library gets only the copy's address. The interfaces that avoid the copy, `BIND(C)` and `CLASS(*)`, pass wrong bytes for other forms.
 - `modes(2:3)%im` with `mpi_f08` and gfortran 12: the compiler crashes for `TYPE(*)` and passes other numbers for `CLASS(*)`.
 
-**Tried.** The selection cannot replace interfaces that come from the program's own compiled modules, and `mpif.h` has no descriptors under an old `-std`. There, an `ASSOCIATE` name with gaps
+**Tried.** The selection cannot replace interfaces that come from the program's own compiled modules, nor give a call one that it lacks (for an old `-std`, see `bug-fortran-old-standard-descriptors.md`). There, an `ASSOCIATE` name with gaps
 and a pointer to components still give wrong elements, as they do for any procedure; whether they are contiguous is known only at run time. `MPI_REAL` for a promoted `REAL` goes unnoticed there too. For the same reason two compiled modules
 that export `mpif.h` stay ambiguous. `%VAL` is still told by its contents in `mpi_f08` and beside sections. The replaced symbol has no effect under `-flto`, and applies to all calls of a procedure in a file.

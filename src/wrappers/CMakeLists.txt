@@ -21,7 +21,7 @@ if(LIBRA_HAS_FORTRAN)
   libra_add_compiler_wrapper(mpifort ${fortran_compiler} LIBRA_FC -fc
                              "${LIBRA_FORTRAN_LINK_OPTIONS} -lmpi_fortran -lmpi_abi" ${LIBRA_FORTRAN_COMPILE_OPTIONS})
   set(directory ${PROJECT_BINARY_DIR}/${LIBRA_GFORTRAN_DIRECTORY})
-  configure_file(f951.sh ${directory}/f951 COPYONLY)
+  configure_file(f951.sh ${directory}/f951 @ONLY)
   configure_file(inspect_calls.awk ${directory}/inspect_calls.awk COPYONLY)
   foreach(alias mpif77 mpif90)
     file(CREATE_LINK mpifort ${PROJECT_BINARY_DIR}/bin/${alias} SYMBOLIC)

@@ -7,6 +7,8 @@ variants_directory=$directory/../../include/libra
 compiler=$("$COLLECT_GCC" -print-prog-name=f951)
 if [ "$compiler" -ef "$0" ]; then compiler=$(unset COMPILER_PATH; "$COLLECT_GCC" -print-prog-name=f951); fi
 source_file=$1
+# Build systems get only -B from mpifort, or drop some of these options. The program's own options take precedence.
+set -- @LIBRA_FORTRAN_COMPILE_OPTIONS@ "$@"
 
 output_file=
 module_directory=
@@ -30,20 +32,22 @@ for argument; do
     -fwhole-program) extra_options=-fno-whole-program ;;
   esac
   shift
-  if [ "$previous_argument" = -o ]; then
-    output_file=$argument
-  elif [ "$previous_argument" = -J ]; then
-    module_directory=$argument
-  elif [ "$argument" != -o ] && [ "$argument" != -J ]; then
-    set -- "$@" "$argument"
-  fi
+  case $previous_argument,$argument in
+    -o,*) output_file=$argument ;;
+    -J,*) module_directory=$argument ;;
+    # "-I -I" is for Meson (compiler_wrapper.sh.in), and gfortran would warn that the directory does not exist.
+    -I,-I) argument= ;;
+    -I,*) set -- "$@" -I "$argument" ;;
+    *) case $argument in -o | -J | -I) ;; *) set -- "$@" "$argument" ;; esac ;;
+  esac
   previous_argument=$argument
 done
 
 # The subdirectories of include/libra that override the default bindings, in ascending precedence.
 variants=
 if $is_promoted; then variants=all_buffers; fi
-case $standard in f95 | f2003 | f2008) is_plain=true ;; esac
+has_old_standard=false
+case $standard in f95 | f2003 | f2008) has_old_standard=true is_plain=true ;; esac
 if $is_plain; then
   variants="$variants plain"
   extra_options="$extra_options -fno-inline-arg-packing"
@@ -163,13 +167,35 @@ needs_descriptors() {
   has_finding associate_name || has_finding packed_pointer
 }
 
+has_unchecked_promoted_real() {
+  $is_promoted && has_finding default_real && has_finding unchecked_real
+}
+
 # Does not rewrite the .mod files, and so fails if a scope gets the bindings from another module of the same file.
 try_descriptors_privately() {
   private_module_directory=$work_directory
-  compile_source candidate descriptors "$@" -w && ! needs_descriptors
+  compile_source candidate "$@" -w && ! needs_descriptors
   status=$?
   private_module_directory=
   return $status
+}
+
+# Arguments: a variant with descriptors in all calls, then those of f951.
+try_descriptors() {
+  descriptor_variant=$1
+  shift
+  try_descriptors_privately "$descriptor_variant" "$@" || try_variants "$descriptor_variant" "" "$@"
+}
+
+# Leaves out the numbers of temporaries, and the constant that names the standard.
+hash_dump() {
+  LC_ALL=C sed -E '/^ *static integer.* options\.[0-9]+\[/d; s/\<([A-Z])\.[0-9]+/\1/g' <"$1" | cksum
+}
+
+# Fortran 2018 has deleted some features, and its intrinsics would replace external procedures of the same names.
+is_unchanged_in_f2018() {
+  run_front_end "$variants" "$@" -std=f2018 "$dump_option.f2018" &&
+    [ "$(hash_dump "$dump")" = "$(hash_dump "$dump.f2018")" ]
 }
 
 exit_with_log() {
@@ -183,7 +209,7 @@ if [ $status != 0 ]; then compile_with_fewer_descriptors "$@" || exit_with_log f
 cat "$log.stderr" >&2
 
 # A scope that gets the module mpi through modules with and without promoted reals has the interfaces of the first.
-if $is_promoted && has_finding default_real && has_finding unchecked_real; then
+if has_unchecked_promoted_real; then
   run_front_end "$variants" "$@" -fdump-fortran-original
   if grep -q "symtree: 'libra_real_variant' *Ambiguous" "$work_directory/front_end.stdout"; then
     reject_finding unchecked_real "cannot be checked for a promoted REAL, because its scope first gets the module mpi \
@@ -201,8 +227,14 @@ or a component section such as cells%depth; pass an array of its own, or the fir
 with a derived datatype"
 fi
 
+# mpif.h can pass descriptors only under Fortran 2018. The file has already been checked against its own standard.
+if $has_old_standard && { needs_descriptors || has_unchecked_promoted_real; } && is_unchanged_in_f2018 "$@"; then
+  set -- "$@" -std=f2018 -w
+  if $is_promoted; then try_descriptors all_buffers "$@" || exit_with_log candidate $?; fi
+fi
+
 if needs_descriptors && ! $is_promoted; then
-  try_descriptors_privately "$@" || try_variants descriptors "" "$@" || exit_with_log candidate $?
+  try_descriptors descriptors "$@" || exit_with_log candidate $?
 elif has_finding address_by_value && ! $is_promoted; then
   try_variants "plain plain_module" "associate_name inline_copy packed_copy temporary" "$@" || exit_with_log candidate $?
 fi

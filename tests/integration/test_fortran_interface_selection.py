@@ -1,10 +1,13 @@
 """Each source file gets the variant of the bindings under which it compiles and passes its buffers correctly."""
 
+import sys
+
 import pytest
 
 from support.fortran_programs import (
     BINDING_DECLARATIONS,
     CELL_TYPE,
+    IMPLICIT_INTERFACE_DECLARATIONS,
     FortranProject,
     build_with_mixed_modules,
     build_with_profiling_library,
@@ -66,20 +69,47 @@ def test_default_datatype_for_a_promoted_real_is_an_error_without_the_wrapper(pr
 def test_cmake_keeps_all_compile_options(runner, tmp_path):
     (tmp_path / "CMakeLists.txt").write_text("""
 cmake_minimum_required(VERSION 3.22)
-project(Example Fortran)
-find_package(MPI REQUIRED)
-add_executable(program program.f90)
-target_compile_options(program PRIVATE -fdefault-real-8)
+project(Example C Fortran)
+find_package(MPI REQUIRED COMPONENTS Fortran)
+add_executable(program program.f90 library.c)
+set_source_files_properties(program.f90 PROPERTIES COMPILE_OPTIONS "-fdefault-real-8;-g")
+set_source_files_properties(library.c PROPERTIES COMPILE_OPTIONS -Werror)
 target_link_libraries(program MPI::MPI_Fortran)
 """)
     (tmp_path / "program.f90").write_text(create_source("use mpi\nreal :: sums(2)", REAL_SUM))
+    (tmp_path / "library.c").write_text("int number;\n")
     mpifort, build_directory = get_tool_path("mpifort"), tmp_path / "build"
     flags = " ".join(word for word in run_checked(runner, mpifort, "-showme:link").split() if "-fsanitize" in word)
     options = "-G", "Ninja", f"-DMPI_Fortran_COMPILER={mpifort}"
-    run_checked(runner, "cmake", "-S", tmp_path, "-B", build_directory, *options, environment={"FFLAGS": flags})
-    assert "vect-max-version-for-alias-checks" in (build_directory / "build.ninja").read_text()
+    environment = {"CFLAGS": flags, "FFLAGS": flags}
+    run_checked(runner, "cmake", "-S", tmp_path, "-B", build_directory, *options, environment=environment)
     run_checked(runner, "cmake", "--build", build_directory)
+    # The debugging information records the compiler's options.
+    for option in b"-fallow-argument-mismatch", b"-fno-tree-pta", b"vect-max-version-for-alias-checks=100":
+        assert option in (build_directory / "CMakeFiles/program.dir/program.f90.o").read_bytes()
     assert PROMOTION_ERROR in runner.run_mpiexec("-n", 1, build_directory / "program").stderr
+
+
+def test_options_that_meson_keeps_select_the_interfaces(runner, project, tmp_path):
+    """The script stands in for dependency('mpi') of Meson, which the tests do not need."""
+    (tmp_path / "meson.py").write_text("""
+import subprocess, sys
+keeps_next_word = False
+for word in subprocess.check_output([sys.argv[1], "--showme:compile"], text=True).split():
+    if word.startswith(("-D", "-f", "-I", "-W")):
+        print(word)
+        keeps_next_word |= word == "-I"
+    elif keeps_next_word:
+        print(word)
+        keeps_next_word = False
+""")
+    mpifort = get_tool_path("mpifort")
+    options = run_checked(runner, sys.executable, "meson.py", mpifort, cwd=tmp_path).split()
+    options += run_checked(runner, mpifort, "--showme:link").split()
+    (tmp_path / "program.f90").write_text(create_associate_source("use mpi", "grid(2, :)"))
+    compiler = run_checked(runner, mpifort, "-show").split()[0]
+    run_checked(runner, compiler, "-Werror", "program.f90", "-o", "program", *options, cwd=tmp_path)
+    assert project.run_program().stdout == " 2 5\n"
 
 
 def test_default_datatype_for_a_wider_assumed_size_array_of_mpi_f08_is_an_error_only_under_promotion(project):
@@ -201,10 +231,10 @@ def test_blocking_call_transfers_an_associate_name_with_a_static_descriptor(proj
 
 
 def test_only_a_strided_associate_name_does_not_compile_without_descriptors(project):
-    result = project.compile_source(create_associate_source("include 'mpif.h'", "grid(2, :)"), "-std=f2008")
+    result = project.compile_source(create_associate_source(IMPLICIT_INTERFACE_DECLARATIONS, "grid(2, :)"))
     assert result.exit_status == 1
     assert "a buffer of MPI_ALLREDUCE is the ASSOCIATE name of a strided section" in result.stderr
-    assert project.collect_output(create_associate_source("include 'mpif.h'", "grid(:, 2)"), "-std=f2008") == " 4 5\n"
+    assert project.collect_output(create_associate_source(IMPLICIT_INTERFACE_DECLARATIONS, "grid(:, 2)")) == " 4 5\n"
 
 
 def test_module_with_an_associate_name_exports_the_default_interfaces(project):
@@ -306,8 +336,8 @@ def test_c_program_links_to_a_fortran_library_that_makes_no_runtime_call(runner,
 
 
 def test_row_of_an_allocatable_array_as_an_associate_name_does_not_compile_without_descriptors(project):
-    source = create_associate_source("include 'mpif.h'\nallocatable grid", "grid(2, :)")
-    result = project.compile_source(source.replace("grid(3, 2)", "grid(:, :)"), "-std=f2008")
+    source = create_associate_source(f"{IMPLICIT_INTERFACE_DECLARATIONS}\nallocatable grid", "grid(2, :)")
+    result = project.compile_source(source.replace("grid(3, 2)", "grid(:, :)"))
     assert "ASSOCIATE name of a strided section" in result.stderr
 
 
@@ -367,3 +397,29 @@ def test_default_datatype_is_checked_if_the_promoted_module_is_first(project):
 
 def test_section_of_a_reshape_result_works_under_promotion(project):
     assert project.collect_output(create_reshape_source("use mpi\ninteger :: request"), "-fdefault-real-8") == " 7 8\n"
+
+
+@pytest.mark.parametrize("options", ["-std=f2003", "-std=f2008 -O2 -Werror", "-std=f2008 -fdefault-real-8"])
+@pytest.mark.parametrize("selector", ["grid(2, :)", "grid(2:2, :)"])
+def test_include_file_transfers_an_associate_name_under_an_old_standard(project, selector, options):
+    source = create_associate_source("include 'mpif.h'", selector).replace("contains", "")
+    assert project.collect_output(source, *options.split()) == " 2 5\n"
+
+
+def test_pointer_to_components_is_an_error_under_an_old_standard(project):
+    project.build_program(create_component_pointer_source("include 'mpif.h'"), "-std=f2008")
+    assert "sendbuf has elements of 4 bytes at a distance of 8" in project.run_program().stderr
+
+
+def test_default_datatype_for_a_promoted_real_is_an_error_under_an_old_standard(project):
+    source = create_source("include 'mpif.h'\nreal :: sums(2)", REAL_SUM)
+    project.build_program(source, "-std=f2008", "-fdefault-real-8")
+    assert PROMOTION_ERROR in project.run_program().stderr
+
+
+def test_file_with_an_associate_name_keeps_the_meaning_of_its_old_standard(project):
+    source = create_associate_source("include 'mpif.h'\ninteger :: rank", "grid(:, 2)")
+    source = source.replace("end associate", "end associate\nsums(1) = rank(1)")
+    function = "integer function rank(number)\nrank = number + 6\nend\n"
+    project.compile_source(function, "-c", "-std=f2008", file_name="rank.f90")
+    assert project.collect_output(source, "-std=f2008", "rank.o") == " 7 5\n"

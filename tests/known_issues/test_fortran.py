@@ -4,6 +4,7 @@ import pytest
 
 from support.fortran_programs import (
     CELL_TYPE,
+    IMPLICIT_INTERFACE_DECLARATIONS,
     FortranProject,
     build_with_minimal_options,
     build_with_mixed_modules,
@@ -66,24 +67,26 @@ def test_section_in_a_nonblocking_call_of_the_plain_include_file_is_noticed_with
 
 
 @expect_failure("gfortran does not pack an associate name for a dummy argument without a descriptor")
-def test_associate_name_with_gaps_in_a_blocking_call_is_noticed_with_the_plain_include_file(project):
+@pytest.mark.parametrize(
+    "call",
+    [
+        "call MPI_Allreduce(row, sums, 2, MPI_INTEGER, MPI_SUM, MPI_COMM_SELF, ierror)",
+        """call MPI_Iallreduce(row, sums, 2, MPI_INTEGER, MPI_SUM, MPI_COMM_SELF, irequest, ierror)
+call MPI_Wait(irequest, MPI_STATUS_IGNORE, ierror)""",
+    ],
+    ids=["blocking", "nonblocking"],
+)
+def test_associate_name_with_gaps_is_noticed_without_an_interface(project, call):
     """associate_row_sends_wrong_elements"""
-    statements = """
-grid(1, :) = [7, 8]
-associate(row => grid(1:1, :))
-  call MPI_Allreduce(row, sums, 2, MPI_INTEGER, MPI_SUM, MPI_COMM_SELF, ierror)
-end associate
-print '(2i2)', sums
-"""
-    project.build_program(
-        create_source("include 'mpif.h'\ninteger :: grid(2, 2) = 0, sums(2)", statements), "-std=f2008"
-    )
+    statements = f"grid(1, :) = [7, 8]\nassociate(row => grid(1:1, :))\n{call}\nend associate\nprint '(2i2)', sums"
+    declarations = f"{IMPLICIT_INTERFACE_DECLARATIONS}\ninteger :: grid(2, 2) = 0, sums(2)"
+    project.build_program(create_source(declarations, statements))
     check_right_or_refused(project.run_program(), " 7 8\n")
 
 
 @expect_failure("gfortran packs a pointer dummy argument without its span")
-def test_pointer_to_components_in_a_blocking_call_is_noticed_with_the_plain_include_file(project):
-    project.build_program(create_component_pointer_source("include 'mpif.h'"), "-std=f2008")
+def test_pointer_to_components_is_noticed_without_an_interface(project):
+    project.build_program(create_component_pointer_source(IMPLICIT_INTERFACE_DECLARATIONS))
     check_right_or_refused(project.run_program(), " 7 8\n")
 
 

@@ -4,6 +4,7 @@ from support.paths import SOURCE_DIRECTORY, get_tool_path
 from support.toolchain import run_checked
 
 BINDING_DECLARATIONS = ["include 'mpif.h'", "use mpi", "use mpi_f08"]
+IMPLICIT_INTERFACE_DECLARATIONS = "use mpi, only: MPI_INTEGER, MPI_SUM, MPI_COMM_SELF, MPI_STATUS_IGNORE"
 CELL_TYPE = "type cell\ninteger :: level = 0, depth = 0\nend type"
 
 
