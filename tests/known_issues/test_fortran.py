@@ -132,6 +132,19 @@ def test_section_of_a_reshape_result_works_with_link_time_optimization(runner, p
     assert project.collect_output(source, "-O0", "-flto") == " 7 8\n"
 
 
+@expect_failure("the name copies the undefined span of the array, and may also stand for components")
+def test_associate_name_of_a_reshape_result_works(runner, project):
+    """associate-of-reshape-result-is-refused"""
+    if get_compiler_version(runner) != 14:
+        pytest.skip("needs gfortran 14; LIBRA_FC selects it")
+    statements = """associate(column => grid(:, 2))
+call MPI_Bcast(column, 2, MPI_INTEGER, 0, MPI_COMM_SELF, ierror)
+print '(2i2)', column
+end associate"""
+    source = create_reshape_source("use mpi").replace(format_receive("grid(:, 2)"), statements)
+    assert project.collect_output(source, "-O0") == " 3 4\n"
+
+
 @expect_failure("the generic interfaces of the two modules are ambiguous")
 def test_nonblocking_call_compiles_with_two_compiled_modules_that_export_the_include_file(project):
     modules = "".join(f"module {name}\ninclude 'mpif.h'\nend\n" for name in ("first", "second"))
