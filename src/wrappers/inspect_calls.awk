@@ -6,7 +6,7 @@
 # Any call that gets no descriptor may have:
 #   associate_name          an ASSOCIATE name that may be noncontiguous; gfortran passes only its first address
 #   strided_associate_name  one whose selector has a stride in its first dimension
-#   packed_pointer          a pointer or CLASS(*) array, whose span libgfortran ignores when it packs the array
+#   packed_pointer          a pointer or CLASS(*) array, whose span gfortran ignores when it packs the array
 #   missing_argument        fewer arguments than the procedure has
 # The others are:
 #   address_by_value        %VAL(address) in place of a descriptor
@@ -80,6 +80,9 @@ function record_assignment(variable, value,    name, parent) {
     if (values[variable] !~ /_gfortran_internal_pack/) values[variable] = expand_value(value)
   } else if (variable ~ /^parm\.[0-9]+\.(span|dtype)$/) {
     values[variable] = value
+  } else if (variable ~ /^arg_ptr\.[0-9]+$/) {
+    # An optimizing gfortran packs inline, and assigns the address of the array or that of its copy.
+    if (value !~ /atmp\./ && is_packed_pointer(value)) is_pointer_copy[variable] = 1
   } else if (variable ~ /\.dim\[0\]\.stride$/) {
     name = remove_suffix(variable, "\\.dim.*")
     value = expand_value(value)
@@ -132,16 +135,17 @@ function inspect_descriptor(value,    name, span) {
   else if (!index(values[name ".dtype"], ".elem_len=" span ",")) needs_span[symbol] = 1
 }
 
-function inspect_packed_array(value,    name) {
-  if (value ~ /&atmp\./) return
+function is_packed_pointer(value,    name) {
+  if (value ~ /&atmp\./) return 0
   if (match(value, /parm\.[0-9]+/)) name = substr(value, RSTART, RLENGTH)
-  if (name == "" || is_pointer_section(name) || values[name ".dtype"] ~ /\.type=10/) report_finding("packed_pointer")
+  return name == "" || is_pointer_section(name) || values[name ".dtype"] ~ /\.type=10/
 }
 
 function inspect_buffer(argument, form,    value, name) {
   value = expand_value(argument)
   if (form == "adapter" || form == "descriptor") return inspect_descriptor(value)
-  if (value ~ /_gfortran_internal_pack/) inspect_packed_array(value)
+  if (value ~ /_gfortran_internal_pack/ && is_packed_pointer(value)) report_finding("packed_pointer")
+  if (match(value, /arg_ptr\.[0-9]+/) && substr(value, RSTART, RLENGTH) in is_pointer_copy) report_finding("packed_pointer")
   name = value ~ /\.data$/ ? find_descriptor(value) : ""
   # A copy of a whole descriptor that nothing may alias is that of an allocatable array.
   if (is_alias[name] && !(values[name] != "" && !is_alias[values[name]] && value ~ /restrict\)/)) {

@@ -258,6 +258,24 @@ def test_pointer_to_components_in_a_blocking_call_is_an_error(project, declarati
     assert "sendbuf has elements of 4 bytes at a distance of 8" in project.run_program().stderr
 
 
+@pytest.mark.parametrize("buffer", ["field%values", "field%values(2:3)"])
+def test_pointer_component_that_points_to_components_is_an_error_in_optimized_code(project, buffer):
+    declarations = f"""include 'mpif.h'
+{CELL_TYPE}
+type view
+  integer, pointer :: values(:)
+end type
+type(cell), target :: cells(3)
+type(view) :: depths"""
+    procedure = f"""subroutine broadcast_field(field)
+type(view) :: field
+call MPI_Bcast({buffer}, 2, MPI_INTEGER, 0, MPI_COMM_SELF, ierror)
+end subroutine"""
+    statements = "depths%values => cells%depth\ncall broadcast_field(depths)"
+    project.build_program(create_source(declarations, statements, procedure), "-O2")
+    assert "buffer has elements of 4 bytes at a distance of 8" in project.run_program().stderr
+
+
 @pytest.mark.parametrize("options", ["-O0", "-O2 -g -pipe"])
 @pytest.mark.parametrize("declarations", BINDING_DECLARATIONS)
 def test_section_of_a_reshape_result_works_whatever_the_stack_held(project, declarations, options):
