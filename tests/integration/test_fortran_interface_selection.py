@@ -383,6 +383,7 @@ def test_section_of_an_allocatable_array_reaches_a_profiling_library_of_mpi_f08(
 allocate(grid(2, 2), source=0)
 call MPI_Bcast(grid(:, 2), 2, MPI_INTEGER, 0, MPI_COMM_SELF)
 print '(a)', 'mpi_bcast_f08ts_'
+deallocate(grid)
 """
     source = create_source("use mpi_f08\ninteger, allocatable :: grid(:, :)", statements)
     assert project.collect_output(source, "libprofiler.a") == "intercepted\nmpi_bcast_f08ts_\n"
