@@ -37,6 +37,13 @@ the tie because the address that moves is usually that of the first, the rendezv
 **No fix is possible** that keeps that reboot, if the rerun is a clone with the member's name and machine id, or the member's host itself after it has restarted the job on the other side and lost
 its disk. The half without the last member sees in both what it sees after a plain reboot with an empty disk. Expected to fail: `test_a_clone_on_each_side_lets_at_most_one_continue`.
 
+Without `/etc/machine-id`, or with an empty one, the machine id was random, so such a host's reboot counted as a moved address. A model found that by reading. The id now covers the host name and the network
+namespace alone there (`MachineId.IsStableWithoutAnIdFile`, whose function is new; the previous code returned no id for a missing file).
+
+**No fix is possible** for a model tester's `container_restart_with_empty_disk_ends_job`: the last of two nodes returns with an empty disk in a new network namespace, or with a machine id that is generated at each boot.
+The other node sees the same as when a second container with that host name has taken the address while the first runs on beyond a partition, where continuing would run two attempts. Such a job ends with its resume command.
+Expected to fail: `test_the_last_of_two_nodes_may_return_as_a_new_container`.
+
 ## Tests
 
 `exit_evidence_test.cpp` adds a rejecting firewall and a moved address to the membership simulation, as scenarios and with seeds.

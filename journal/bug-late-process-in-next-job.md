@@ -47,3 +47,17 @@ worse (`test_a_new_host_may_keep_the_command_that_all_others_change`).
 all nodes then lose their disks, and their hosts rerun the command. The spare's state, the new processes and the disks are equal in both. If the spare made room, the second execution would
 start from step 0 without a word although it had confirmed a checkpoint (`NodesThatReturnWithEmptyOrOldDisksNeverGoBehindWhatTheSparesKnow`). So both end with an error, or, with as many spares
 as nodes and no checkpoint that the spares know, run the command as a restart. Expected to fail: `test_a_spare_that_missed_the_end_makes_room_for_an_emptied_directory`.
+
+## Valid starts that the rules on directories broke
+
+Both are regressions of the section above. A model's reading gave the leads, and a model tester showed the first on real processes (`resume_with_new_host_refused_as_late`).
+
+- **A resume with new hosts on half of the nodes**, with another program path and directory, refused the hosts that had the checkpoint as late. A process with `--resume`, no archive and no checkpoint
+  cannot begin another job, so it no longer counts against a resuming holder of a checkpoint. With an archive it can, and the two starts look the same; the refusal stays there, since a mix of arguments is worse.
+- **Reruns that name their directories by another path**, such as a symbolic link, made a spare leave its job. A process whose vote record is of that job now has the same directory, whatever its path.
+  Comparing resolved paths was rejected: a link that is pointed to a replacement disk would pass for another job, which then starts from step 0.
+
+**Tests.** `HalfOfTheNodesOfAResumeMayBeNewHostsWithOtherPaths`, `test_one_of_two_nodes_of_a_resume_may_be_a_new_host_with_another_command` and
+`ASpareRestartsItsJobAlthoughAllRerunsHaveAnotherPathToTheirDirectories` fail without the fixes.
+
+**Cost.** One more field in two messages of protocol version 5.

@@ -41,15 +41,26 @@ std::uint64_t compute_directory_digest(const JobDescription& job) {
   return compute_checksum(encode((std::filesystem::path(job.checkpoint_directory) / "").lexically_normal().string()));
 }
 
-// Covers the id in the file at `id_path`, `name` and the network namespace. Returns nothing without that id or /proc.
-std::optional<std::uint64_t> compute_system_id(const char* id_path, const std::string& name = "") {
+// Returns an empty string if the file is missing or empty.
+std::string read_id_file(const std::string& path) {
   std::string id;
+  std::ifstream(path) >> id;
+  return id;
+}
+
+// Covers `id` and the network namespace. Returns nothing for an empty `id`, and without /proc.
+std::optional<std::uint64_t> compute_system_id(const std::string& id) {
   struct stat network_namespace {};
-  if (!(std::ifstream(id_path) >> id) || ::stat("/proc/self/ns/net", &network_namespace) < 0) return std::nullopt;
-  return compute_checksum(encode(std::tuple(id, name, std::uint64_t{network_namespace.st_ino})));
+  if (id.empty() || ::stat("/proc/self/ns/net", &network_namespace) < 0) return std::nullopt;
+  return compute_checksum(encode(std::tuple(id, std::uint64_t{network_namespace.st_ino})));
 }
 
 }  // namespace
+
+// The hosts of one system image may share that file, or lack it.
+std::optional<std::uint64_t> compute_machine_id(const std::string& id_path) {
+  return compute_system_id(get_host_name() + " " + read_id_file(id_path));
+}
 
 JobOptions create_membership_options(const JobDescription& job, const AgentOptions& agent) {
   std::random_device entropy("/dev/urandom");
@@ -60,9 +71,8 @@ JobOptions create_membership_options(const JobDescription& job, const AgentOptio
       .slot = agent.slot,
       .address = format_address(agent.endpoint.address),
       .host_name = get_host_name(),
-      .host_id = compute_system_id("/proc/sys/kernel/random/boot_id").value_or(draw_number()),
-      // The hosts of one system image may share /etc/machine-id.
-      .machine_id = compute_system_id("/etc/machine-id", get_host_name()).value_or(draw_number()),
+      .host_id = compute_system_id(read_id_file("/proc/sys/kernel/random/boot_id")).value_or(draw_number()),
+      .machine_id = compute_machine_id("/etc/machine-id").value_or(draw_number()),
       .command_digest = compute_command_digest(job),
       .directory_digest = compute_directory_digest(job),
       .parameter_digest = compute_parameter_digest(job),
@@ -81,6 +91,7 @@ JobOptions create_membership_options(const JobDescription& job, const AgentOptio
   }
   const bool may_resume = job.start_mode == StartMode::kResume || job.start_mode == StartMode::kResumeOrStart;
   options.can_join_next_job = job.is_join_mode && may_resume && !job.rollback.is_set();
+  options.needs_stored_checkpoint = job.start_mode == StartMode::kResume && job.archive_directory.empty();
   if (may_resume || job.start_mode == StartMode::kDiscard) {
     storage::PosixDisk disk;
     options.stored_checkpoints =

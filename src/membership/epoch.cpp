@@ -195,18 +195,23 @@ bool Epoch::is_spare_without_nodes() const {
 
 // A rerun may have another directory, so that counts at once only if the spares could restart the job by their own
 // votes.
-bool Epoch::should_spare_yield(int member_index, const Member& process) const {
+bool Epoch::should_spare_yield(int member_index, const Member& process, std::uint64_t recorded_job_id) const {
   if (!is_spare_without_nodes() || get_stop_state().cause) return false;
   return !view_.admits_command(process.command_digest) ||
-         (process.directory_digest != view_.get_member(member_index).directory_digest &&
+         (has_other_directory(view_.get_member(member_index), process, recorded_job_id) &&
           std::ssize(view_.spares) >= view_.get_node_count());
 }
 
 bool Epoch::has_other_directory_on_all_nodes() const {
   return is_spare_without_nodes() && std::ranges::all_of(view_.roster.nodes, [this](const Member& node) {
            const Requester* requester = requesters_.find_requester(context_.options.get_original_slot(node.slot));
-           return requester != nullptr && requester->member.directory_digest != node.directory_digest;
+           return requester != nullptr && has_other_directory(node, requester->member, requester->claim.voter.job_id);
          });
+}
+
+// Another path may name the same directory, for example through a symbolic link. It then has a vote of this job.
+bool Epoch::has_other_directory(const Member& member, const Member& process, std::uint64_t recorded_job_id) const {
+  return process.directory_digest != member.directory_digest && recorded_job_id != view_.roster.job_id;
 }
 
 bool Epoch::is_neighbor_silent(int neighbor, double relative_silence) const {

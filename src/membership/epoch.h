@@ -38,7 +38,7 @@ class Epoch {
   std::vector<Member> list_polled_members() const { return coordinator_.list_responsive_members(); }
   bool should_follow_give_up(int coordinator_index) const { return !election_.has_other_quorum(coordinator_index); }
   // Whether this is a spare that hears no node, and `process`, which has the address of a member, is of another job.
-  bool should_spare_yield(int member_index, const Member& process) const;
+  bool should_spare_yield(int member_index, const Member& process, std::uint64_t recorded_job_id) const;
   // Whether this is such a spare, and a process with another --checkpoint-dir asks for the slot of each node.
   bool has_other_directory_on_all_nodes() const;
   // A spare's silence stops no attempt, so a spare that has lost its job must notice that by itself.
@@ -51,6 +51,7 @@ class Epoch {
   bool needs_coordinator() const;
   bool may_take_over() const;
   bool is_spare_without_nodes() const;
+  bool has_other_directory(const Member& member, const Member& process, std::uint64_t recorded_job_id) const;
   bool is_neighbor_silent(int neighbor, double relative_silence) const;
   int choose_coordinator() const;
   void send_heartbeats(const std::vector<int>& neighbors);

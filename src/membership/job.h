@@ -40,6 +40,7 @@ struct JobOptions {
   bool needs_all_nodes_at_end = false;                  // for the last copy to the archive
   bool can_hosts_rejoin = true;                         // by rerunning the join command
   bool can_join_next_job = false;                       // the start options suit a job that resumes this one
+  bool needs_stored_checkpoint = false;                 // the job cannot start unless a host's directory has one
   Duration failure_timeout = std::chrono::seconds(10);  // zero disables verdicts on silent nodes
   Duration grace_period = std::chrono::seconds(30);
   Duration join_timeout = std::chrono::seconds(120);

@@ -22,7 +22,8 @@ constexpr std::size_t kMaxReferralCount = 8;
 Joiner::Joiner(Context& context, RequesterTable& requesters, const VoteClaim& claim)
     : context_(context),
       requesters_(requesters),
-      request_{claim, context.options.stored_checkpoints.value_or(StoredCheckpoints()), context.options.disk_error},
+      request_{claim, context.options.stored_checkpoints.value_or(StoredCheckpoints()), context.options.disk_error,
+               context.options.needs_stored_checkpoint},
       timeout_start_(context.get_time()),
       has_contact_(std::ranges::count(context.options.rendezvous_addresses, context.options.address) > 0) {}
 
@@ -53,7 +54,7 @@ void Joiner::handle_request(const Member& sender, const JoinRequest& request) {
   has_contact_ = true;
   if (sender == context_.get_self()) return;
   if (const Requester* holder = requesters_.find_requester(sender.slot); holder != nullptr && holder->member != sender)
-    resolve_slot_conflict(sender, request.claim);
+    resolve_slot_conflict(sender, request);
   const bool is_new = requesters_.record_request(sender, request);
   if (is_new && sender.slot == 0) {
     add_referral(sender.address);
@@ -102,8 +103,8 @@ std::optional<JobOutcome> Joiner::check_timeout() const {
   return describe_join_timeout(options, prefers_report ? reported_missing_nodes_ : missing_nodes_);
 }
 
-void Joiner::resolve_slot_conflict(const Member& sender, const VoteClaim& claim) {
-  const Requester challenger{sender, claim};
+void Joiner::resolve_slot_conflict(const Member& sender, const JoinRequest& request) {
+  const Requester challenger{sender, request.claim, request.stored_checkpoints, request.needs_stored_checkpoint};
   std::vector<const Requester*> applicants = list_applicants();
   applicants.push_back(&challenger);
   if (!has_seen_job_) reject_late_processes(applicants);

@@ -28,7 +28,7 @@ class Joiner {
   std::optional<JobOutcome> check_timeout() const;
   bool belongs_to_past_job() const { return belongs_to_past_job_; }
   // `sender` claims the slot of this process or of a requester. A late process of a past job gives way to it.
-  void resolve_slot_conflict(const Member& sender, const VoteClaim& claim);
+  void resolve_slot_conflict(const Member& sender, const JoinRequest& request);
 
  private:
   std::vector<const Requester*> list_applicants() const;
@@ -43,7 +43,7 @@ class Joiner {
   Context& context_;
   RequesterTable& requesters_;
   JoinRequest request_;
-  Requester self_{context_.get_self(), request_.claim};
+  Requester self_{context_.get_self(), request_.claim, request_.stored_checkpoints, request_.needs_stored_checkpoint};
   std::deque<std::string> referrals_;
   TimePoint timeout_start_;
   TimePoint request_time_;

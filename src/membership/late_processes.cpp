@@ -5,10 +5,18 @@
 namespace libra::membership {
 namespace {
 
-// Whether half of the nodes have another command and directory than `holder`, and no record of its last job.
+bool has_checkpoint(const Requester& requester) {
+  return std::ranges::any_of(requester.stored_checkpoints.series,
+                             [](const auto& entry) { return entry.second.summary.last_version != 0; });
+}
+
+// Whether half of the nodes have another command and directory than `holder`, and no record of its last job. A new
+// host that must resume may be waiting for the checkpoint of `holder`; storage refuses a mix with another job's.
 bool has_other_job_begun(const Requester& holder, const std::vector<const Requester*>& applicants, int node_count) {
   return node_count <= 2 * std::ranges::count_if(applicants, [&](const Requester* other) {
-                         return other->member.slot < node_count &&
+                         const bool may_resume_holder =
+                             other->needs_stored_checkpoint && !has_checkpoint(*other) && has_checkpoint(holder);
+                         return other->member.slot < node_count && !may_resume_holder &&
                                 other->member.command_digest != holder.member.command_digest &&
                                 other->member.directory_digest != holder.member.directory_digest &&
                                 other->claim.common_command.job_id != holder.claim.common_command.job_id;

@@ -69,7 +69,7 @@ void Lifecycle::handle_message(Message message) {
   } else if (const auto* rejection = std::get_if<Rejection>(&message.payload)) {
     if (joiner_) handle_rejection(header, *rejection);
   } else if (const auto* reuse = std::get_if<AddressReused>(&message.payload)) {
-    handle_address_reuse(header.sender, reuse->incarnation);
+    handle_address_reuse(header.sender, *reuse);
   } else if (past_end != nullptr) {
     if (past_end->job_id != context_.get_header().job_id) return;
     handle_job_end({.job_id = past_end->job_id, .epoch = past_end->epoch, .sender = header.sender},
@@ -183,7 +183,7 @@ void Lifecycle::handle_join_request(const Header& header, const JoinRequest& req
       (sender.slot >= options.get_slot_count() && header.job_id == 0)) {
     context_.send(sender, Rejection{describe_parameter_mismatch(sender, context_.get_self())});
   } else if (sender.slot == context_.get_self().slot) {
-    if (joiner_) joiner_->resolve_slot_conflict(sender, request.claim);
+    if (joiner_) joiner_->resolve_slot_conflict(sender, request);
     if (!joiner_ || !joiner_->belongs_to_past_job())
       context_.send(sender, Rejection{describe_duplicate_slot(context_.get_self()), true});
   } else if (epoch_ && is_of_other_job) {
@@ -253,18 +253,18 @@ void Lifecycle::handle_rejection(const Header& header, const Rejection& rejectio
 void Lifecycle::handle_misaddressed_message(const Message& message) {
   if (std::holds_alternative<AddressReused>(message.payload)) return;
   const Header& header = message.header;
-  context_.send(header.sender, AddressReused{header.recipient});
+  context_.send(header.sender, AddressReused{header.recipient, acceptor_.get_record().vote.voter.job_id});
   if (joiner_ && header.parameter_digest == context_.options.parameter_digest) {
     joiner_->add_referral(header.sender.address);
   }
 }
 
 // Only the member's own kernel proves its exit. On another host, the address may have moved while the member runs.
-void Lifecycle::handle_address_reuse(const Member& sender, std::uint64_t incarnation) {
-  const auto index = epoch_ ? epoch_->get_view().find_member(&Member::incarnation, incarnation) : std::nullopt;
+void Lifecycle::handle_address_reuse(const Member& sender, const AddressReused& reuse) {
+  const auto index = epoch_ ? epoch_->get_view().find_member(&Member::incarnation, reuse.incarnation) : std::nullopt;
   if (!index) return;
   // The job may have succeeded while this spare was cut off, so it must not restart that job by itself.
-  if (epoch_->should_spare_yield(*index, sender)) {
+  if (epoch_->should_spare_yield(*index, sender, reuse.recorded_job_id)) {
     yield_to_next_job(sender);
   } else if (epoch_->get_view().get_member(*index).host_id == sender.host_id) {
     epoch_->handle_member_exit(*index);

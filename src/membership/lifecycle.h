@@ -44,7 +44,7 @@ class Lifecycle {
   void handle_misaddressed_message(const Message& message);
   void handle_epoch_message(Message message);
   void handle_view(View view);
-  void handle_address_reuse(const Member& sender, std::uint64_t incarnation);
+  void handle_address_reuse(const Member& sender, const AddressReused& reuse);
   void handle_job_end(const Header& header, const JobEnd& end);
   void announce_job_end(const Header& header, const JobEnd& end);
   void defer_job_end(const Header& header, const JobEnd& end);

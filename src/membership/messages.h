@@ -83,9 +83,10 @@ struct VoteClaim {
 struct JoinRequest {
   VoteClaim claim;
   StoredCheckpoints stored_checkpoints;
-  std::string disk_error;  // as in JobOptions
+  std::string disk_error;                // as in JobOptions
+  bool needs_stored_checkpoint = false;  // as in JobOptions
 
-  LIBRA_FIELDS(claim, stored_checkpoints, disk_error)
+  LIBRA_FIELDS(claim, stored_checkpoints, disk_error, needs_stored_checkpoint)
 };
 
 // Answers a JoinRequest, or invites a process that may listen at a rendezvous address.
@@ -121,8 +122,9 @@ struct Rejection {
 // host.
 struct AddressReused {
   std::uint64_t incarnation = 0;
+  std::uint64_t recorded_job_id = 0;  // of the vote in the sender's record
 
-  LIBRA_FIELDS(incarnation)
+  LIBRA_FIELDS(incarnation, recorded_job_id)
 };
 
 struct Heartbeat {

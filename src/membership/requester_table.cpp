@@ -15,7 +15,8 @@ bool RequesterTable::record_request(const Member& member, const JoinRequest& req
     return false;
   }
   const bool is_new = holder == nullptr || holder->member != member;
-  requesters_[member.slot] = {member, request.claim, request.stored_checkpoints, context_.get_time()};
+  requesters_[member.slot] = {member, request.claim, request.stored_checkpoints, request.needs_stored_checkpoint,
+                              context_.get_time()};
   return is_new;
 }
 

@@ -9,6 +9,7 @@ struct Requester {
   Member member;
   VoteClaim claim;
   StoredCheckpoints stored_checkpoints;
+  bool needs_stored_checkpoint = false;  // as in JobOptions
   TimePoint request_time;
   bool is_contested = false;  // another process claimed the slot after this one's last request
 };

@@ -49,3 +49,14 @@ def test_a_late_rerun_is_refused_by_a_job_in_another_directory(join_job, tmp_pat
     assert "a job that has ended" in result.stderr
     join_job.start_host(2, disk=12)
     join_job.wait_for_success([10, 11, 12])
+
+
+def test_one_of_two_nodes_of_a_resume_may_be_a_new_host_with_another_command(join_job, checkpoint_client):
+    program = checkpoint_client.create_program_arguments("restore save=1")
+    join_job.start_hosts(2, 0, *program)
+    join_job.wait_for_success()
+    join_job.arguments = ["--resume", *program]
+    join_job.start_host(0)
+    join_job.arguments = ["--resume", "env", *program]
+    join_job.start_host(1, disk=11)
+    join_job.wait_for_success([0, 11])

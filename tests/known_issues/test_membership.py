@@ -5,9 +5,9 @@ import pytest
 from support.paths import get_program_path
 
 
-def run_scenario(runner, name, violation):
+def run_scenario(runner, name, violation, simulation="membership_simulation"):
     options = ["--gtest_also_run_disabled_tests", f"--gtest_filter=*.DISABLED_{name}"]
-    result = runner.run_command(get_program_path("membership_simulation"), *options)
+    result = runner.run_command(get_program_path(simulation), *options)
     if "[  PASSED  ] 1 test" not in result.stdout and violation not in result.stdout:
         pytest.fail(f"the scenario has another result than {violation!r}: {result.stdout}")
     assert result.exit_status == 0
@@ -52,3 +52,15 @@ def test_a_job_continues_if_a_rerun_loses_power_before_its_first_vote(runner):
 def test_a_spare_that_missed_the_end_makes_room_for_an_emptied_directory(runner):
     """spare_that_missed_job_end_fails_next_job, with the same arguments and the same path of --checkpoint-dir."""
     run_scenario(runner, "ASpareMakesRoomForTheSameCommandAndAnEmptiedDirectory", "--restart-timeout of 120 s expired")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="another machine id looks like a moved address")
+def test_the_last_of_two_nodes_may_return_as_a_new_container(runner):
+    """container_restart_with_empty_disk_ends_job"""
+    name = "TheLastOfTwoNodesIsReplacedAfterARebootWithAnEmptyDiskAndAnotherMachineId"
+    run_scenario(runner, name, "only 1 of 2 agents can vote")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the search for hosts with files is greedy")
+def test_a_resume_finds_the_only_set_of_hosts_with_all_files(runner):
+    run_scenario(runner, "AResumeFindsTheOnlySetOfHostsWithAllFiles", "the resume command fails", "job_simulation")

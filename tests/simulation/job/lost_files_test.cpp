@@ -125,6 +125,26 @@ TEST_F(JobScenario, AResumeFindsFilesOnTheHostOfASpare) {
   EXPECT_THAT(list_node_hosts(0), ElementsAre(0, 3, 2));
 }
 
+// A known issue, which tests/known_issues/test_membership.py runs. Hosts 0 and 2 together have all four shards.
+TEST_F(JobScenario, DISABLED_AResumeFindsTheOnlySetOfHostsWithAllFiles) {
+  SimulatedJob& job = start_job({.cluster = {.node_count = 2, .spare_count = 1}, .redundancy = 0});
+  auto& node_disk = job.disks.get_disk(0);
+  auto& spare_disk = job.disks.get_disk(2);
+  spare_disk.restore_snapshot("checkpoints", job.disks.get_disk(1).take_snapshot("checkpoints"));
+  const std::string node_path = job.disks.list_checkpoint_paths(0).front();
+  const std::string spare_path = job.disks.list_checkpoint_paths(2).front();
+  const auto file = node_disk.open_file(node_path + "/rank-1");
+  Bytes shard(file->get_byte_count());
+  file->read_bytes(0, shard);
+  spare_disk.write_file(spare_path + "/rank-1", shard, storage::Durability::kDurable);
+  spare_disk.sync_directory(spare_path);
+  node_disk.remove_path(node_path + "/rank-1");
+  node_disk.sync_directory(node_path);
+  for (int host = 0; host < 3; ++host) job.cut_power(host);
+  EXPECT_FALSE(job.run_to_end());
+  expect_resume(1);
+}
+
 TEST_F(JobScenario, ASpareCoordinatesTheRestartOfBothNodesFromTheirCheckpoint) {
   for (const int spare_count : {1, 2, 3}) {
     for (const DiskDamage damage : {DiskDamage::kNone, DiskDamage::kEmpty}) {

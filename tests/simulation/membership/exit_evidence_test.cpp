@@ -94,6 +94,17 @@ TEST_F(Scenario, EitherOfTwoNodesIsReplacedAfterARebootWithAnEmptyDisk) {
   }
 }
 
+// A known issue, which tests/known_issues/test_membership.py runs.
+TEST_F(Scenario, DISABLED_TheLastOfTwoNodesIsReplacedAfterARebootWithAnEmptyDiskAndAnotherMachineId) {
+  Cluster& cluster = start_job({.node_count = 2});
+  cluster.cut_power(1);
+  cluster.get_disk(1).restore({});
+  JobOptions options = cluster.create_options(1, 1);
+  ++options.machine_id;
+  cluster.start_agent(1, options);
+  expect_success(2);
+}
+
 TEST_F(Scenario, ARerunOnTheSameKernelProvesTheExit) {
   Cluster& cluster = start_job({.node_count = 3});
   cluster.get_agent(0).kill();

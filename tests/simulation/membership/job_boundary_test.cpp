@@ -192,6 +192,37 @@ TEST_F(JobBoundary, ASpareRestartsItsJobAlthoughOneRerunHasAnotherDirectory) {
   expect_success(2);
 }
 
+// The vote records show that the paths name the same directories as before.
+TEST_F(JobBoundary, ASpareRestartsItsJobAlthoughAllRerunsHaveAnotherPathToTheirDirectories) {
+  for (const int node_count : {1, 3}) {
+    Cluster& cluster = start_job({.node_count = node_count, .spare_count = 1});
+    for (int host = 0; host < node_count; ++host) cluster.cut_power(host);
+    cluster.scheduler.run_for(5s);
+    for (int host = 0; host < node_count; ++host) start_command(host, host, 0, 1);
+    expect_success(2);
+    EXPECT_EQ(cluster.get_agent(0).attempts.at(0).roster.epoch, 2);
+  }
+}
+
+TEST_F(JobBoundary, HalfOfTheNodesOfAResumeMayBeNewHostsWithOtherPaths) {
+  for (const int node_count : {2, 4}) {
+    Cluster& cluster = start_job({.node_count = node_count, .work_time = 8s});
+    cluster.run_to_end();
+    for (int slot = 0; slot < node_count; ++slot) {
+      const bool is_new = 2 * slot >= node_count;
+      const int host = is_new ? 10 + slot : slot;
+      JobOptions options = cluster.create_options(host, slot);
+      options.command_digest = options.directory_digest = is_new ? 1 : 0;
+      options.needs_stored_checkpoint = true;
+      options.stored_checkpoints.emplace();
+      if (!is_new) options.stored_checkpoints->series[1] = {{.last_version = 1}, 1, slot};
+      cluster.start_agent(host, options);
+    }
+    cluster.run_to_end();
+    expect_new_job(0);
+  }
+}
+
 TEST_F(JobBoundary, ALateRerunIsRefusedByAJobInAnotherDirectory) {
   for (const auto& [node_count, late_host] : {std::pair{3, 2}, {3, 0}, {2, 1}}) {
     Cluster& cluster =
