@@ -11,3 +11,7 @@ two per other node, up to 32 links, and three to six per rank (one less if stdou
 The first version charged two pipes also for merged output, and refused 384 ranks at a limit of 1,024, which had run (`descriptor_check_refuses_jobs_that_ran`, found by a model tester).
 
 Tests: the first four in `tests/fault/test_host_limits.py`.
+
+**Open.** A model tester reached that bound (`descriptor_budget_omits_data_links_to_all_nodes`): with broadcasts from every root, node 0 of 100 needs 333 descriptors, and the job fails at an accepted limit of 270.
+The start cannot know the program's traffic, and charging a link per node would refuse jobs that run. Needing fewer means one membership connection per pair instead of two, or closing idle links; neither was tried.
+Expected to fail: `test_an_accepted_descriptor_limit_suffices_for_links_to_all_nodes`.

@@ -1,8 +1,9 @@
-"""Open bugs of membership and fencing. Each needs an exact order of faults, so it is a scenario of the simulation."""
+"""Open bugs of membership and fencing. Those that need an exact order of faults are scenarios of the simulation."""
 
 import pytest
 
-from support.paths import get_program_path
+from support.join_mode import create_join_options
+from support.paths import get_program_path, get_tool_path
 
 
 def run_scenario(runner, name, violation, simulation="membership_simulation"):
@@ -64,3 +65,20 @@ def test_the_last_of_two_nodes_may_return_as_a_new_container(runner):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the search for hosts with files is greedy")
 def test_a_resume_finds_the_only_set_of_hosts_with_all_files(runner):
     run_scenario(runner, "AResumeFindsTheOnlySetOfHostsWithAllFiles", "the resume command fails", "job_simulation")
+
+
+@pytest.mark.large
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the check at the start allows for only 32 links")
+def test_an_accepted_descriptor_limit_suffices_for_links_to_all_nodes(runner, rendezvous, key_file):
+    """descriptor_budget_omits_data_links_to_all_nodes"""
+    node_count = 100
+    command = ["sh", "-c", 'ulimit -n 270 && exec "$@"', "sh", get_tool_path("mpiexec"), "--grace-period", 2]
+    program = get_program_path("rotating_broadcast")
+    jobs = [
+        runner.start_command(*command, *create_join_options(node_count, index, rendezvous, key_file), program)
+        for index in range(node_count)
+    ]
+    result = jobs[0].wait()
+    if result.exit_status != 0 and "no free file descriptor" not in result.stderr:
+        pytest.fail(f"the job fails for another reason: {result.stderr}")
+    assert result.exit_status == 0
