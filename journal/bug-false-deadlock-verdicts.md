@@ -38,5 +38,6 @@ same state as in the correct programs of `test_uncertain_waits.py` until their s
 
 **Tests.** `test_a_generalized_request_that_nothing_completes_gets_an_error` and `test_a_cycle_beside_idle_openmp_workers_gets_an_error`
 were expected failures before. `test_a_blocked_thread_*` has a correct program for each condition.
+Their programs reset the signal handlers only in sanitized builds: a model tester noticed that a reset in every build would hide a handler that Libra installs.
 
 **Cost.** A stalled rank with other threads reads their state in `/proc` every 3 s. gfortran's default handlers keep the warning.

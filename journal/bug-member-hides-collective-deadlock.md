@@ -20,3 +20,21 @@ have no bound.
 **Tests.** `tests/fault/test_hidden_deadlocks.py`: `test_a_busy_member_*`, `test_busy_members_*`, `test_a_pending_barrier_*`, and `started_member` for the converse.
 
 **Cost.** Such a deadlock takes one more round (1 to 4 s) than others.
+
+## Persistent collectives
+
+Found by a later model tester. Case: `persistent_collective_hides_deadlock_behind_busy_member`.
+
+**Symptom.** The same deadlock got no report with `MPI_Allreduce_init`, `MPI_Start` and `MPI_Wait`.
+
+**Cause.** A persistent collective takes its number once, so a member that had initialized the request counted as having started every execution.
+
+**Fix.** A communicator counts the starts of each live persistent collective. A wait names the execution as well, in one edge per request, and the next round
+asks for the counts of those requests. One count per communicator would be unsound, since members may start their requests in different orders. A member
+that is ahead, or has freed the request, blocks nobody.
+
+**Tests.** The program of `test_busy_members_hide_no_deadlock_in_a_persistent_collective` got no report in 25 s without the fix.
+`test_persistent_collectives_in_different_orders_and_executions_are_no_deadlock` is the converse.
+
+**Cost.** A map lookup per `MPI_Start`, and new fields in queries and reports. To bound them, a wait for all names its first 16 incomplete persistent collectives, and a
+round asks for 256. The others have only the edges of their current hop, as before.

@@ -186,7 +186,9 @@ void Call::collect_pending_operations(std::vector<PendingOperation>& operations)
     if (!request.is_complete()) request.collect_pending_operations(operations);
   }
   if (operations.size() > first_index && !has_failed()) {
-    operations[first_index].required_members = collective_->find_required_members();
+    std::optional<RequiredMembers>& members = operations[first_index].required_members;
+    members = collective_->find_required_members();
+    if (members) members->execution_index = collective_->get_execution_index();
   }
 }
 

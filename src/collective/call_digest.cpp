@@ -1,7 +1,6 @@
 #include "collective/call_digest.h"
 
 #include <algorithm>
-#include <optional>
 
 #include "collective/word_hash.h"
 #include "p2p/engine.h"
@@ -35,11 +34,13 @@ std::int64_t compute_weight(const Communicator& communicator, int root, int anch
 
 }  // namespace
 
-std::uint64_t record_call(const Communicator& communicator, std::uint64_t sequence, const CallSignature& signature) {
+std::uint64_t record_call(const Communicator& communicator, std::uint64_t sequence, const CallSignature& signature,
+                          std::optional<std::uint64_t> execution_index) {
   const int anchor_world_rank = find_anchor_world_rank(communicator);
   const std::uint64_t id =
       hash_words(communicator.get_context(), anchor_world_rank, sequence, signature.compute_hash());
-  record_term(signature.kind, id * compute_weight(communicator, signature.root, anchor_world_rank));
+  const std::uint64_t term = execution_index ? hash_words(id, *execution_index) : id;
+  record_term(signature.kind, term * compute_weight(communicator, signature.root, anchor_world_rank));
   last_calls[static_cast<std::size_t>(signature.kind)] = CallRecord{communicator.get_context(), signature};
   return id;
 }

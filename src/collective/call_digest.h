@@ -8,6 +8,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <string>
 
 #include "collective/call_signature.h"
@@ -18,7 +19,9 @@ namespace libra {
 using CallDigest = std::array<std::uint64_t, kCollectiveKindCount>;
 
 // Returns the call's id. On an intercommunicator, signature.root is a world rank, or kProcNull on an idle member.
-std::uint64_t record_call(const Communicator& communicator, std::uint64_t sequence, const CallSignature& signature);
+// The executions of a persistent call share the id, but not the term, or else unequal counts could cancel.
+std::uint64_t record_call(const Communicator& communicator, std::uint64_t sequence, const CallSignature& signature,
+                          std::optional<std::uint64_t> execution_index);
 
 // For a call that skips empty blocks, where only the digest can tell that one end of a transfer takes it for empty. The
 // source of a block passes the `sign` 1, and its destination -1.

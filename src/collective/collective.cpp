@@ -52,8 +52,9 @@ class SequencedStart {
     communicator_.get_engine().throw_if_failed();
     if (!is_persistent()) collective_->take_sequence();
     sequence_ = collective_->sequence_.value_or(0);
+    if (is_persistent()) collective_->execution_index_ = communicator_.get_execution_counts().at(sequence_)++;
     collective_->signature_.is_nonblocking = !is_blocking;
-    id_ = record_call(communicator_, sequence_, collective_->get_signature());
+    id_ = record_call(communicator_, sequence_, collective_->get_signature(), collective_->execution_index_);
   }
 
   Ref<Call> start_task() const {
@@ -117,9 +118,14 @@ class SequencedStart {
   std::uint64_t id_;
 };
 
+Collective::~Collective() {
+  if (is_persistent_) communicator_->get_execution_counts().erase(*sequence_);
+}
+
 void Collective::make_persistent() {
-  is_persistent_ = true;
   take_sequence();
+  is_persistent_ = true;
+  communicator_->get_execution_counts()[*sequence_] = 0;
 }
 
 // On an intercommunicator all receivers get the data through their rank 0, so they cannot follow different roots.

@@ -33,10 +33,13 @@ class Collective : public RefCounted, public PoolAllocated {
  public:
   Collective(Communicator& communicator, const CallSignature& signature, Method method = Method::kMessages)
       : communicator_(&communicator), signature_(signature), method_(method) {}
+  ~Collective() override;
 
   Communicator& get_communicator() const { return *communicator_; }
   const CallSignature& get_signature() const { return signature_; }
   std::optional<std::uint64_t> get_sequence() const { return sequence_; }
+  // That of the latest start of a persistent call.
+  std::optional<std::uint64_t> get_execution_index() const { return execution_index_; }
   bool is_empty() const { return method_ == Method::kEmpty; }
 
   // Returns nothing if the result depends on no other member.
@@ -82,6 +85,7 @@ class Collective : public RefCounted, public PoolAllocated {
   bool needs_root_claim_ = false;
   bool is_second_root_ = false;
   std::optional<std::uint64_t> sequence_;  // empty for an unsequenced call
+  std::optional<std::uint64_t> execution_index_;
 };
 
 // Waits for `request` and throws the error of its completion.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <string>
 
 #include "base/ref.h"
@@ -62,6 +63,8 @@ class Communicator : public RefCounted {
   // Numbers the collective calls on this communicator from 0; the n-th call has the same number on every member.
   std::uint64_t take_collective_sequence() { return collective_count_++; }
   std::uint64_t get_collective_count() const { return collective_count_; }
+  // The number of starts of each live persistent collective, by the sequence number of its initialization.
+  std::map<std::uint64_t, std::uint64_t>& get_execution_counts() { return execution_counts_; }
 
   // State of the layers above, null until they set it. It must not hold a reference to this communicator.
   Ref<RefCounted>& get_collective_cache() { return collective_cache_; }
@@ -78,6 +81,7 @@ class Communicator : public RefCounted {
   bool is_intercommunicator_;
   bool is_under_construction_ = false;
   std::uint64_t collective_count_ = 0;
+  std::map<std::uint64_t, std::uint64_t> execution_counts_;
   Ref<Communicator> union_communicator_;
   Ref<const Topology> topology_;
   std::string name_;

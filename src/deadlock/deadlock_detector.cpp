@@ -16,6 +16,7 @@ constexpr std::int64_t kNoteDurationMs = 20'000;
 // These keep the messages within the size limit.
 constexpr std::size_t kMaxVerdictCount = 1500;
 constexpr std::size_t kMaxContextCount = 256;
+constexpr std::size_t kMaxPersistentCallCount = 256;
 
 // The communicators of the collective calls that ranks wait in.
 std::vector<std::uint64_t> list_awaited_contexts(const std::vector<WaitReport>& reports) {
@@ -26,6 +27,17 @@ std::vector<std::uint64_t> list_awaited_contexts(const std::vector<WaitReport>& 
     }
   }
   return {contexts.begin(), contexts.end()};
+}
+
+std::vector<PersistentCallKey> list_awaited_persistent_calls(const std::vector<WaitReport>& reports) {
+  std::set<PersistentCallKey> calls;
+  for (const WaitReport& report : reports) {
+    for (const WaitEdge* edge : report.list_call_edges()) {
+      if (edge->required_sequence && edge->required_execution_index && calls.size() < kMaxPersistentCallCount)
+        calls.emplace(edge->context, *edge->required_sequence);
+    }
+  }
+  return {calls.begin(), calls.end()};
 }
 
 bool is_unchanged(const WaitReport& earlier, const WaitReport& later) {
@@ -70,7 +82,11 @@ void DeadlockDetector::collect_status(ReportHandler handler) {
 void DeadlockDetector::survey_waits(const std::vector<int>& candidates, const ReportHandler& handler,
                                     Relaxation relaxation) {
   const std::set<int>& stopped_ranks = stopped_ranks_.get_ranks();
-  const WaitQuery query{candidates, {stopped_ranks.begin(), stopped_ranks.end()}, relaxation, awaited_contexts_};
+  const WaitQuery query{candidates,
+                        {stopped_ranks.begin(), stopped_ranks.end()},
+                        relaxation,
+                        awaited_contexts_,
+                        awaited_persistent_calls_};
   tree_.start_survey({SurveyCommand::Kind::kCollectLongWaits, query}, [this, handler](Reports reports) {
     std::erase_if(reports,
                   [&](const WaitReport& report) { return stopped_ranks_.may_reach(report, host_.get_time()); });
@@ -87,6 +103,7 @@ void DeadlockDetector::select_candidates(Reports reports) {
   const BlockedWaits waits = find_certain_waits(reports);
   if (!waits.empty()) return survey_candidates(waits);
   awaited_contexts_ = list_awaited_contexts(reports);
+  awaited_persistent_calls_ = list_awaited_persistent_calls(reports);
   warn_of_suspected_cycles(std::move(reports));
 }
 

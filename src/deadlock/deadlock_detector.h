@@ -48,7 +48,8 @@ class DeadlockDetector {
   SurveyTree tree_;
   TimePoint next_round_time_;  // the maximum during a round and on other nodes than node 0
   StoppedRanks stopped_ranks_;
-  std::vector<std::uint64_t> awaited_contexts_;  // as of the previous round
+  std::vector<std::uint64_t> awaited_contexts_;              // as of the previous round
+  std::vector<PersistentCallKey> awaited_persistent_calls_;  // likewise
   bool has_printed_note_ = false;
   std::set<std::vector<int>> suspected_cycles_;
 };

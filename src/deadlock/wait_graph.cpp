@@ -144,13 +144,18 @@ class WaitGraph {
     const WaitReport* report = reports_by_rank_[member];
     if (report == nullptr) return false;
     if (edge.required_sequence == kFinalizeSequence) return report->call != "MPI_Finalize";
+    if (edge.required_sequence && edge.required_execution_index) {
+      const auto entry = report->execution_counts.find({edge.context, *edge.required_sequence});
+      if (entry != report->execution_counts.end()) return entry->second <= edge.required_execution_index;
+    }
     const auto entry = report->collective_counts.find(edge.context);
     return entry != report->collective_counts.end() && entry->second <= edge.required_sequence;
   }
 
   // Only a member's program can start a collective call.
   int add_required_members(const WaitEdge& edge) {
-    const auto [entry, is_new] = member_nodes_.try_emplace({edge.alternatives, edge.context, edge.required_sequence});
+    const auto [entry, is_new] = member_nodes_.try_emplace(
+        {edge.alternatives, edge.context, edge.required_sequence, edge.required_execution_index});
     if (!is_new) return entry->second;
     std::vector<int> members;
     visit_ranks(edge.alternatives, [&](int member) {
@@ -221,7 +226,10 @@ class WaitGraph {
   std::set<int> ranks_with_ready_task_;  // An empty clause names no call, so it releases all.
   std::map<std::pair<int, CallKey>, int> call_nodes_;
   std::map<std::tuple<RankRange, CallKey, bool>, int> block_nodes_;
-  std::map<std::tuple<std::vector<RankRange>, std::uint64_t, std::optional<std::uint64_t>>, int> member_nodes_;
+  std::map<
+      std::tuple<std::vector<RankRange>, std::uint64_t, std::optional<std::uint64_t>, std::optional<std::uint64_t>>,
+      int>
+      member_nodes_;
   std::map<std::pair<int, std::int64_t>, int> free_space_nodes_;
   std::vector<CallEdge> call_edges_;
 };

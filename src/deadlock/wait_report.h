@@ -38,6 +38,9 @@ enum class EdgeGroup : std::uint8_t { kNone, kAny, kAll };
 // The context and the tag of a collective call; empty for a message of the program.
 using CallKey = std::optional<std::pair<std::uint64_t, int>>;
 
+// The context of a persistent collective and the sequence number of its initialization.
+using PersistentCallKey = std::pair<std::uint64_t, std::uint64_t>;
+
 // The sequence number of the collective calls in MPI_Finalize, which have none on their communicator.
 inline constexpr std::uint64_t kFinalizeSequence = UINT64_MAX;
 
@@ -62,6 +65,8 @@ struct WaitEdge {
   // If positive, the send fits into the send buffer only after this many of WaitReport::staged_byte_counts are
   // received.
   std::int64_t missing_byte_count = 0;
+  // If set, `required_sequence` initializes a persistent collective, and they must start this execution of it.
+  std::optional<std::uint64_t> required_execution_index;
 
   bool is_wildcard() const { return peer < 0 && group == EdgeGroup::kNone; }
   CallKey get_call_key() const { return is_library ? CallKey({context, tag}) : std::nullopt; }
@@ -72,7 +77,7 @@ struct WaitEdge {
   }
 
   LIBRA_FIELDS(is_send, is_library, is_matched, group, peer, tag, context, byte_count, communicator_name, alternatives,
-               other_call, required_sequence, is_generalized, missing_byte_count)
+               other_call, required_sequence, is_generalized, missing_byte_count, required_execution_index)
 };
 
 // Edges that must all complete. An empty clause can complete without other ranks.
@@ -83,12 +88,13 @@ enum class Relaxation : std::uint8_t { kNone, kCertain, kSuspected };
 
 // The body of ControlService::kDeadlock from the agent. The rank answers with a WaitReport once it waits.
 struct WaitQuery {
-  std::vector<int> candidates;                // ascending; without any, the report has no packet counts
-  std::vector<int> stopped_ranks;             // ascending
-  Relaxation relaxation = Relaxation::kNone;  // for the candidates
-  std::vector<std::uint64_t> contexts;        // for WaitReport::collective_counts
+  std::vector<int> candidates;                      // ascending; without any, the report has no packet counts
+  std::vector<int> stopped_ranks;                   // ascending
+  Relaxation relaxation = Relaxation::kNone;        // for the candidates
+  std::vector<std::uint64_t> contexts;              // for WaitReport::collective_counts
+  std::vector<PersistentCallKey> persistent_calls;  // for WaitReport::execution_counts
 
-  LIBRA_FIELDS(candidates, stopped_ranks, relaxation, contexts)
+  LIBRA_FIELDS(candidates, stopped_ranks, relaxation, contexts, persistent_calls)
 };
 
 // A rank's packets, modulo 2^32, by the role of the other end in a query.
@@ -146,6 +152,8 @@ struct WaitReport {
   // The destinations with the most bytes in the send buffer, if a send waits for space.
   std::vector<std::pair<int, int>> staged_byte_counts;
   std::vector<ReportedCall> collective_calls;  // the latest incomplete ones
+  std::map<PersistentCallKey, std::uint64_t>
+      execution_counts;  // the starts of the query's calls, unless they are freed
 
   std::vector<const WaitEdge*> list_call_edges() const {
     std::vector<const WaitEdge*> edges;
@@ -163,7 +171,7 @@ struct WaitReport {
 
   LIBRA_FIELDS(rank, activity_count, duration_ms, call, is_conclusive, call_clauses, task_clauses, packet_counts,
                stall_ms, is_at_envelope_limit, limit_texts, inactive_ms, has_staged_any, collective_counts,
-               is_program_idle, staged_byte_counts, collective_calls)
+               is_program_idle, staged_byte_counts, collective_calls, execution_counts)
 };
 
 }  // namespace libra

@@ -48,6 +48,7 @@ struct RequiredMembers {
   std::optional<std::uint64_t> sequence;  // of the call on its communicator; empty in MPI_Finalize
   int world_rank = kAll;
   std::function<std::vector<int>()> list_world_ranks;  // replaces `world_rank` if set; valid while the call is pending
+  std::optional<std::uint64_t> execution_index;  // of a persistent call, whose `sequence` is that of its initialization
 };
 
 // One incomplete send or receive that a request needs: an edge of the wait-for graph.

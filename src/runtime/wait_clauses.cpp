@@ -43,10 +43,15 @@ class ClauseBuilder {
     for (const PendingOperation& operation : operations) {
       if (!operation.required_members) continue;
       const RequiredMembers& members = *operation.required_members;
-      for (const int world_rank :
-           members.list_world_ranks ? members.list_world_ranks() : std::vector{members.world_rank}) {
+      const auto world_ranks = members.list_world_ranks ? members.list_world_ranks() : std::vector{members.world_rank};
+      for (const int world_rank : world_ranks) {
         std::uint64_t& sequence = required_sequences_[{operation.envelope.context, world_rank}];
         sequence = std::max(sequence, members.sequence.value_or(kFinalizeSequence));
+      }
+      // Persistent calls start in any order, so each needs an edge of its own.
+      if (members.sequence && members.execution_index && execution_edges_.size() < kMaxListedEdgeCount) {
+        append_member_edge(operation.envelope.context, *members.sequence, members.execution_index,
+                           {world_ranks.begin(), world_ranks.end()}, execution_edges_);
       }
     }
   }
@@ -69,8 +74,11 @@ class ClauseBuilder {
       if (!is_merged_source_.empty()) clause.push_back(create_merged_edge());
       std::map<std::pair<ContextId, std::uint64_t>, std::set<int>> ranks_by_call;
       for (const auto& [key, sequence] : required_sequences_) ranks_by_call[{key.first, sequence}].insert(key.second);
-      for (const auto& [call, ranks] : ranks_by_call) append_member_edge(call.first, call.second, ranks, clause);
+      for (const auto& [call, ranks] : ranks_by_call)
+        append_member_edge(call.first, call.second, std::nullopt, ranks, clause);
+      clause.insert(clause.end(), execution_edges_.begin(), execution_edges_.end());
     }
+    execution_edges_.clear();
     required_sequences_.clear();
     keys_.clear();
     operations_.clear();
@@ -107,16 +115,17 @@ class ClauseBuilder {
     return edge;
   }
 
-  void append_member_edge(ContextId context, std::uint64_t sequence, const std::set<int>& world_ranks,
-                          WaitClause& clause) const {
-    if (find_communicator(engine_, context) == nullptr) return;
+  void append_member_edge(ContextId context, std::uint64_t sequence, std::optional<std::uint64_t> execution_index,
+                          const std::set<int>& world_ranks, WaitClause& clause) const {
+    if (world_ranks.empty() || find_communicator(engine_, context) == nullptr) return;
     const bool needs_all = world_ranks.contains(RequiredMembers::kAll);
     clause.push_back({.group = EdgeGroup::kAll,
                       .peer = -1,
                       .context = context,
                       .communicator_name = describe_context(engine_, context),
                       .alternatives = needs_all ? list_peer_ranges(engine_, context) : create_rank_ranges(world_ranks),
-                      .required_sequence = sequence});
+                      .required_sequence = sequence,
+                      .required_execution_index = execution_index});
   }
 
   WaitEdge create_edge(const PendingOperation& operation) {
@@ -142,10 +151,11 @@ class ClauseBuilder {
   WaitReport& report_;
   const std::vector<RankRange> staged_destinations_;
   std::optional<std::int64_t> min_waiting_byte_count_;
-  EdgeKeys keys_;  // this and the next three: of the open clause
+  EdgeKeys keys_;  // this and the next four: of the open clause
   Operations operations_;
   std::vector<bool> is_merged_source_;  // by world rank; empty without any
   RequiredSequences required_sequences_;
+  std::vector<WaitEdge> execution_edges_;
   std::set<std::pair<EdgeKeys, RequiredSequences>> seen_clauses_;
   std::vector<WaitClause> clauses_;
 };

@@ -50,6 +50,13 @@ WaitReport create_report(Engine& engine, IdleProgramCheck& idle_check, const Wai
     const Communicator* communicator = find_communicator(engine, context);
     if (communicator != nullptr) report.collective_counts[context] = communicator->get_collective_count();
   }
+  for (const auto& [context, sequence] : query.persistent_calls) {
+    Communicator* communicator = find_communicator(engine, context);
+    if (communicator == nullptr) continue;
+    const auto& counts = communicator->get_execution_counts();
+    if (const auto entry = counts.find(sequence); entry != counts.end())
+      report.execution_counts[{context, sequence}] = entry->second;
+  }
   for (PendingCall& call : engine.list_pending_calls(kMaxReportedCallCount)) {
     report.collective_calls.push_back({call.context, call.sequence, call.id, std::move(call.description)});
   }

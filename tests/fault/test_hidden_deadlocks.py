@@ -43,6 +43,25 @@ def test_late_members_are_no_deadlock(runner, monkeypatch, collective):
     assert result.exit_status == 0 and "deadlock" not in result.stderr, result
 
 
+@pytest.mark.parametrize("execution_count", [0, 2])
+def test_busy_members_hide_no_deadlock_in_a_persistent_collective(runner, monkeypatch, execution_count):
+    monkeypatch.setenv("EXECUTION_COUNT", str(execution_count))
+    check_verdict(start_scenario(runner, "persistent_busy_members", 4, 2), "deadlock: rank 1 -> rank 3 -> rank 1")
+
+
+@pytest.mark.parametrize("frees_request", [False, True])
+def test_persistent_collectives_in_different_orders_and_executions_are_no_deadlock(runner, monkeypatch, frees_request):
+    if frees_request:
+        monkeypatch.setenv("FREE_REQUEST", "1")
+    result = start_scenario(runner, "persistent_late_members", 4, 2).wait()
+    assert (result.exit_status, result.stdout, result.stderr) == (0, "", "")
+
+
+def test_unequal_execution_counts_of_a_persistent_collective_fail_finalize(runner):
+    result = start_scenario(runner, "unequal_executions", 3).wait()
+    assert result.stdout.count("made calls of MPI_Bcast that differ") == 3, result
+
+
 def test_a_pending_barrier_hides_no_deadlock_in_the_shared_memory_stage(runner):
     check_verdict(start_scenario(runner, "pending_barrier", 3, warmup_count=10), PAIR_CYCLE)
 

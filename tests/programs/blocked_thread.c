@@ -10,6 +10,8 @@
 #include <time.h>
 #include <unistd.h>
 
+#include "support/sanitizer_handlers.h"
+
 static const char* waker;
 static const char* release_path;
 static sem_t* semaphore;
@@ -63,7 +65,7 @@ static void receive_from_thread(void) {
 int main(int argc, char** argv) {
   waker = argv[1];
   release_path = argv[2];
-  for (int number = 1; number < NSIG; ++number) signal(number, SIG_DFL);  // Sanitizers install handlers.
+  reset_sanitizer_handlers();
   semaphore = mmap(NULL, sizeof *semaphore, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   sem_init(semaphore, is_waker("child_process"), 0);
   int thread_level = 0;

@@ -3,13 +3,13 @@
 #include <mpi.h>
 #include <mpix.h>
 #include <pthread.h>
-#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <unistd.h>
 
 #include "support/error_description.h"
+#include "support/sanitizer_handlers.h"
 
 // kDetectionSeconds lets the detector examine a wait several times.
 enum { kMiB = 1 << 20, kDetectionSeconds = 5 };
@@ -104,6 +104,60 @@ static void run_started_member(void) {
   if (rank == 1) send_to(3);
 }
 
+static void execute_request(MPI_Request* request, int execution_count) {
+  for (int index = 0; index < execution_count; ++index) {
+    MPI_Start(request);
+    MPI_Wait(request, MPI_STATUS_IGNORE);
+  }
+}
+
+// Rank 1 has executed another request more often than rank 3 has started the one that it waits for.
+static void run_persistent_busy_members(void) {
+  MPI_Request requests[2];
+  for (int index = 0; index < 2; ++index)
+    MPI_Allreduce_init(&rank, &value, 1, MPI_INT, MPI_SUM, MPI_COMM_WORLD, MPI_INFO_NULL, &requests[index]);
+  execute_request(&requests[0], atoi(getenv("EXECUTION_COUNT")));
+  execute_request(&requests[1], 5);
+  if (rank % 2 == 0) pause();
+  if (rank == 1) receive_from(3);
+  execute_request(&requests[0], 1);
+}
+
+// Correct: rank 1 has started both reductions in the other order. As the root of the broadcast it is several executions
+// ahead, and has freed that request if FREE_REQUEST is set.
+static void run_persistent_late_members(void) {
+  int results[3] = {0};
+  MPI_Request requests[3];
+  for (int index = 0; index < 2; ++index)
+    MPI_Allreduce_init(&rank, &results[index], 1, MPI_INT, MPI_SUM, MPI_COMM_WORLD, MPI_INFO_NULL, &requests[index]);
+  MPI_Bcast_init(&results[2], 1, MPI_INT, 1, MPI_COMM_WORLD, MPI_INFO_NULL, &requests[2]);
+  execute_request(&requests[0], 2);
+  if (rank % 2 == 0) sleep(kDetectionSeconds);
+  for (int index = 0; index < 2; ++index) MPI_Start(&requests[rank == 1 ? 1 - index : index]);
+  if (rank != 1) MPI_Start(&requests[2]);
+  if (rank == 1) {
+    execute_request(&requests[2], 3);
+    if (getenv("FREE_REQUEST") != NULL) MPI_Request_free(&requests[2]);
+    receive_from(3);
+  }
+  MPI_Waitall(3, requests, MPI_STATUSES_IGNORE);
+  if (rank != 1) execute_request(&requests[2], 2);
+  if (rank == 3) send_to(1);
+  for (int index = 0; index < 3; ++index) {
+    if (requests[index] != MPI_REQUEST_NULL) MPI_Request_free(&requests[index]);
+  }
+}
+
+// The count of rank 0 is the mean of all counts.
+static void run_unequal_executions(void) {
+  const int execution_counts[] = {2, 3, 1};
+  MPI_Request request = MPI_REQUEST_NULL;
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+  MPI_Bcast_init(&value, 1, MPI_INT, 1, MPI_COMM_WORLD, MPI_INFO_NULL, &request);
+  execute_request(&request, execution_counts[rank]);
+  MPI_Request_free(&request);
+}
+
 static void run_missing_partition(void) {
   MPI_Request request = MPI_REQUEST_NULL;
   if (rank > 0) pause();
@@ -115,7 +169,7 @@ static void run_missing_partition(void) {
 static void run_generalized(void) {
   MPI_Request request = MPI_REQUEST_NULL;
   if (rank > 0) pause();
-  for (int number = 1; number < NSIG; ++number) signal(number, SIG_DFL);  // Sanitizers install handlers.
+  reset_sanitizer_handlers();
   MPI_Grequest_start(NULL, NULL, NULL, NULL, &request);
   MPI_Wait(&request, MPI_STATUS_IGNORE);
 }
@@ -178,6 +232,9 @@ int main(int argc, char** argv) {
                    {"late_members", run_late_members, MPI_THREAD_SINGLE},
                    {"pending_barrier", run_pending_barrier, MPI_THREAD_SINGLE},
                    {"started_member", run_started_member, MPI_THREAD_SINGLE},
+                   {"persistent_busy_members", run_persistent_busy_members, MPI_THREAD_SINGLE},
+                   {"persistent_late_members", run_persistent_late_members, MPI_THREAD_SINGLE},
+                   {"unequal_executions", run_unequal_executions, MPI_THREAD_SINGLE},
                    {"missing_partition", run_missing_partition, MPI_THREAD_MULTIPLE},
                    {"generalized", run_generalized, MPI_THREAD_SINGLE},
                    {"generalized_with_thread", run_generalized_with_thread, MPI_THREAD_MULTIPLE},

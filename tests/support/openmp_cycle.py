@@ -10,9 +10,10 @@ SOURCE = """
 #include <mpi.h>
 #include <omp.h>
 #include <pthread.h>
-#include <signal.h>
 #include <string.h>
 #include <unistd.h>
+
+#include "sanitizer_handlers.h"
 
 static int rank;
 
@@ -27,7 +28,7 @@ static void receive(void) { MPI_Recv(NULL, 0, MPI_BYTE, 1 - rank, 0, MPI_COMM_WO
 int main(int argc, char** argv) {
   int level;
   pthread_t thread;
-  for (int number = 1; number < NSIG; ++number) signal(number, SIG_DFL);  // Sanitizers install handlers.
+  reset_sanitizer_handlers();
   MPI_Init_thread(&argc, &argv, MPI_THREAD_MULTIPLE, &level);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   const int has_pthread = strcmp(argv[1], "pthread") == 0;
@@ -54,6 +55,8 @@ def start_openmp_cycle(runner: JobRunner, release_path: Path, sender: str) -> Jo
     """Once `release_path` exists, `sender` ends the cycle: worker, worker_beside_target, pthread, or none."""
     directory = release_path.parent
     (directory / "main.c").write_text(SOURCE)
-    run_checked(runner, get_tool_path("mpicc"), "-fopenmp", "main.c", "-o", "main", cwd=directory)
+    run_checked(
+        runner, get_tool_path("mpicc"), "-fopenmp", f"-I{Path(__file__).parent}", "main.c", "-o", "main", cwd=directory
+    )
     environment = {"OMP_WAIT_POLICY": "passive"}
     return runner.start_mpiexec("-n", 2, directory / "main", sender, release_path, environment=environment)
