@@ -38,3 +38,22 @@ that is ahead, or has freed the request, blocks nobody.
 
 **Cost.** A map lookup per `MPI_Start`, and new fields in queries and reports. To bound them, a wait for all names its first 16 incomplete persistent collectives, and a
 round asks for 256. The others have only the edges of their current hop, as before.
+
+## A member without the communicator
+
+Found by the same model tester. Case: `missing_communicator_hides_deadlock_behind_busy_member`.
+
+**Symptom.** No report if the blocked member had not called `MPI_Comm_dup` yet, had freed the duplicate, or had not yet needed the union of an intercommunicator.
+
+**Cause.** Its report had no count for that context, which meant that it might have started the call.
+
+**Fix.** A rank keeps the final counts of its last 256 destroyed communicators, and the highest context that this ring has overwritten. Contexts are never reused, so a higher
+one that is neither live nor in the ring has the count 0. For a lower one the report still has no count. Reporting 0 for every missing context would be unsound: the root of a
+broadcast can free the communicator before the others have the data.
+
+**Tests.** The three programs of `test_a_member_without_the_communicator_hides_no_deadlock` got no report in 20 s without the fix. `test_a_root_that_has_freed_the_communicator_is_no_deadlock` is the converse.
+
+**Cost.** 6 KiB per rank, and up to 16 more counts per report, since a rank cannot tell whether it is a member of a communicator that it lacks.
+
+**Still open.** The constructors from a group have no communicator and no call number, so a report cannot show whether the group's rank 0 has already sent its context. That needs a count per
+group and tag, which I did not build: `test_a_busy_member_hides_no_deadlock_in_a_group_construction`. A freed persistent request keeps no count either.

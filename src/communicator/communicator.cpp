@@ -1,6 +1,7 @@
 #include "communicator/communicator.h"
 
 #include <algorithm>
+#include <array>
 #include <map>
 #include <mutex>
 
@@ -10,10 +11,21 @@
 namespace libra {
 namespace {
 
-// The live communicators. One process may run several engines, each on its own thread.
+constexpr std::size_t kDestroyedRecordCount = 256;
+
+struct DestroyedCommunicator {
+  const Engine* engine = nullptr;
+  ContextId context = 0;
+  std::uint64_t collective_count = 0;
+};
+
+// The live communicators and the latest destroyed ones. One process may run several engines, each on its own thread.
 struct Registry {
   std::mutex mutex;
   std::map<std::pair<const Engine*, ContextId>, Communicator*> communicators;
+  std::array<DestroyedCommunicator, kDestroyedRecordCount> destroyed;  // a ring, so that a destructor allocates nothing
+  std::uint64_t destroyed_count = 0;
+  ContextId max_overwritten_context = 0;
 };
 
 // The registry is never destroyed, so that it outlives communicators with static storage duration.
@@ -38,8 +50,12 @@ Communicator::Communicator(Engine& engine, ContextId context, Ref<const Group> g
 }
 
 Communicator::~Communicator() {
-  const std::lock_guard lock(get_registry().mutex);
-  get_registry().communicators.erase({&engine_, context_});
+  Registry& registry = get_registry();
+  const std::lock_guard lock(registry.mutex);
+  registry.communicators.erase({&engine_, context_});
+  DestroyedCommunicator& record = registry.destroyed[registry.destroyed_count++ % kDestroyedRecordCount];
+  registry.max_overwritten_context = std::max(registry.max_overwritten_context, record.context);
+  record = {&engine_, context_, collective_count_};
 }
 
 void Communicator::finish_construction(ContextId context) {
@@ -85,6 +101,17 @@ Communicator* find_communicator(const Engine& engine, ContextId context) {
   const std::lock_guard lock(registry.mutex);
   const auto entry = registry.communicators.find({&engine, context & ~ContextId{1}});
   return entry == registry.communicators.end() ? nullptr : entry->second;
+}
+
+std::optional<std::uint64_t> find_final_collective_count(const Engine& engine, ContextId context) {
+  const ContextId program_context = context & ~ContextId{1};
+  Registry& registry = get_registry();
+  const std::lock_guard lock(registry.mutex);
+  for (const DestroyedCommunicator& record : registry.destroyed) {
+    if (record.engine == &engine && record.context == program_context) return record.collective_count;
+  }
+  if (program_context <= registry.max_overwritten_context) return std::nullopt;
+  return 0;
 }
 
 std::string describe_context(const Engine& engine, ContextId context) {

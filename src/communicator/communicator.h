@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 
 #include "base/ref.h"
@@ -96,6 +97,10 @@ Comparison compare_communicators(const Communicator& first, const Communicator& 
 
 // Returns the live communicator that has `context` as its program or library context, or null.
 Communicator* find_communicator(const Engine& engine, ContextId context);
+
+// For a `context` without a live communicator: the collective calls that this rank has started on it, which is 0 before
+// the construction. Returns nothing if the record of a destroyed communicator may have been overwritten.
+std::optional<std::uint64_t> find_final_collective_count(const Engine& engine, ContextId context);
 
 // Names the communicator of `context` in diagnostics, also if it has no name, was freed or does not exist here yet.
 std::string describe_context(const Engine& engine, ContextId context);

@@ -16,6 +16,7 @@ namespace {
 
 constexpr std::size_t kReservedRangeSize = 2 * kMiB;
 constexpr std::size_t kMaxReportedCallCount = 8;
+constexpr std::size_t kMaxMissingCommunicatorCount = 16;
 
 Duration read_cpu_time(clockid_t clock) {
   timespec time{};
@@ -28,6 +29,20 @@ PacketCounts count_packets(const Engine& engine, const WaitQuery& query) {
   for (const PeerTraffic& peer : engine.list_peer_traffic()) {
     counts.add_peer(query, peer.rank, peer.sent_packet_count, peer.received_packet_count,
                     peer.has_backlog || peer.has_active_receive);
+  }
+  return counts;
+}
+
+// A rank cannot tell whether it is a member of a communicator that it lacks, so those entries have a limit.
+std::map<std::uint64_t, std::uint64_t> count_collectives(const Engine& engine, const WaitQuery& query) {
+  std::map<std::uint64_t, std::uint64_t> counts;
+  std::size_t missing_count = 0;
+  for (const ContextId context : query.contexts) {
+    if (const Communicator* communicator = find_communicator(engine, context)) {
+      counts[context] = communicator->get_collective_count();
+    } else if (missing_count++ < kMaxMissingCommunicatorCount) {
+      if (const auto count = find_final_collective_count(engine, context)) counts[context] = *count;
+    }
   }
   return counts;
 }
@@ -46,10 +61,7 @@ WaitReport create_report(Engine& engine, IdleProgramCheck& idle_check, const Wai
   report.packet_counts = count_packets(engine, query);
   report.is_at_envelope_limit = engine.take_envelope_limit_notice();
   report.has_staged_any = engine.get_send_buffer_usage().has_staged_any;
-  for (const ContextId context : query.contexts) {
-    const Communicator* communicator = find_communicator(engine, context);
-    if (communicator != nullptr) report.collective_counts[context] = communicator->get_collective_count();
-  }
+  report.collective_counts = count_collectives(engine, query);
   for (const auto& [context, sequence] : query.persistent_calls) {
     Communicator* communicator = find_communicator(engine, context);
     if (communicator == nullptr) continue;

@@ -62,6 +62,19 @@ def test_unequal_execution_counts_of_a_persistent_collective_fail_finalize(runne
     assert result.stdout.count("made calls of MPI_Bcast that differ") == 3, result
 
 
+@pytest.mark.parametrize("reason", ["not_created", "freed", "no_union"])
+def test_a_member_without_the_communicator_hides_no_deadlock(runner, monkeypatch, reason):
+    monkeypatch.setenv("MISSING_REASON", reason)
+    check_verdict(start_scenario(runner, "missing_communicator", 4, 2), "deadlock: rank 1 -> rank 3 -> rank 1")
+
+
+@pytest.mark.parametrize("freed_count", [0, 1000])
+def test_a_root_that_has_freed_the_communicator_is_no_deadlock(runner, monkeypatch, freed_count):
+    monkeypatch.setenv("FREED_COUNT", str(freed_count))
+    result = start_scenario(runner, "freed_by_root", 4, 2).wait()
+    assert (result.exit_status, result.stdout, result.stderr) == (0, "", "")
+
+
 def test_a_pending_barrier_hides_no_deadlock_in_the_shared_memory_stage(runner):
     check_verdict(start_scenario(runner, "pending_barrier", 3, warmup_count=10), PAIR_CYCLE)
 

@@ -3,6 +3,7 @@
 import pytest
 
 from support.paths import get_program_path, is_sanitized_build
+from support.waiting import wait_until
 
 MIB = 1 << 20
 UNEXPECTED_LIMIT = 16 * MIB
@@ -56,3 +57,10 @@ def test_wait_for_a_cancelled_send_to_another_node_is_local(runner, tmp_path):
     arguments = (get_program_path("message_progress"), "cancelled_synchronous_send", tmp_path / "tested")
     result = runner.run_mpiexec("-n", 2, "--virtual-nodes", 2, *arguments)
     assert int(result.stdout) == 1
+
+
+@mark_open_bug("the broadcast of MPI_Comm_create_group has no sequence number and names only its current hop")
+def test_a_busy_member_hides_no_deadlock_in_a_group_construction(runner):
+    """What remains of missing_communicator_hides_deadlock_behind_busy_member"""
+    job = runner.start_mpiexec("-n", 10, get_program_path("hidden_deadlocks"), "blocked_group_leader")
+    wait_until(lambda: "deadlock: rank 0 -> rank 9 -> rank 0" in job.read_stderr(), "the deadlock error", 15)

@@ -158,6 +158,46 @@ static void run_unequal_executions(void) {
   MPI_Request_free(&request);
 }
 
+// Rank 3 waits on a communicator that rank 1 lacks. The environment variable MISSING_REASON selects why.
+static void run_missing_communicator(void) {
+  const char* reason = getenv("MISSING_REASON");
+  MPI_Comm halves = connect_halves();
+  MPI_Comm duplicate = MPI_COMM_NULL;
+  MPI_Comm merged = MPI_COMM_NULL;
+  if (rank != 1 || strcmp(reason, "not_created") != 0) MPI_Comm_dup(MPI_COMM_WORLD, &duplicate);
+  if (rank % 2 == 0) pause();
+  if (rank == 1 && strcmp(reason, "freed") == 0) MPI_Comm_free(&duplicate);
+  if (rank == 1) receive_from(3);
+  strcmp(reason, "no_union") == 0 ? MPI_Intercomm_merge(halves, 0, &merged) : MPI_Barrier(duplicate);
+}
+
+// Correct: the root has made its broadcast, and has then freed that communicator and FREED_COUNT others.
+static void run_freed_by_root(void) {
+  MPI_Comm duplicate = MPI_COMM_NULL;
+  MPI_Comm_dup(MPI_COMM_WORLD, &duplicate);
+  if (rank % 2 == 0) sleep(kDetectionSeconds);
+  MPI_Bcast(&value, 1, MPI_INT, 1, duplicate);
+  MPI_Comm_free(&duplicate);
+  for (int count = atoi(getenv("FREED_COUNT")); count > 0; --count) {
+    MPI_Comm_dup(MPI_COMM_SELF, &duplicate);
+    MPI_Comm_free(&duplicate);
+  }
+  if (rank == 1) receive_from(3);
+  if (rank == 3) send_to(1);
+}
+
+// Needs more than 9 ranks, so that the last one is no child of rank 0 in the tree.
+static void run_blocked_group_leader(void) {
+  MPI_Group group = MPI_GROUP_NULL;
+  MPI_Comm communicator = MPI_COMM_NULL;
+  int size = 0;
+  MPI_Comm_group(MPI_COMM_WORLD, &group);
+  MPI_Group_size(group, &size);
+  if (rank == 0) receive_from(size - 1);
+  if (rank < size - 1) pause();
+  MPI_Comm_create_group(MPI_COMM_WORLD, group, 0, &communicator);
+}
+
 static void run_missing_partition(void) {
   MPI_Request request = MPI_REQUEST_NULL;
   if (rank > 0) pause();
@@ -235,6 +275,9 @@ int main(int argc, char** argv) {
                    {"persistent_busy_members", run_persistent_busy_members, MPI_THREAD_SINGLE},
                    {"persistent_late_members", run_persistent_late_members, MPI_THREAD_SINGLE},
                    {"unequal_executions", run_unequal_executions, MPI_THREAD_SINGLE},
+                   {"missing_communicator", run_missing_communicator, MPI_THREAD_SINGLE},
+                   {"freed_by_root", run_freed_by_root, MPI_THREAD_SINGLE},
+                   {"blocked_group_leader", run_blocked_group_leader, MPI_THREAD_SINGLE},
                    {"missing_partition", run_missing_partition, MPI_THREAD_MULTIPLE},
                    {"generalized", run_generalized, MPI_THREAD_SINGLE},
                    {"generalized_with_thread", run_generalized_with_thread, MPI_THREAD_MULTIPLE},
