@@ -10,3 +10,7 @@ An abandoned branch with an earlier step and time does not prevent a resume, sin
 **Tests.** `test_a_disk_with_an_abandoned_branch_does_not_replace_a_later_step` and `BranchSimulation.TakesNoEarlierStepFromAnotherNodeDirectory` fail without the fix. 1,500 seeds of the latter pass with it.
 
 **Cost.** That refusal. Checkpoints of formats 1 and 2 have no ancestors, so the known issue on continuations that an earlier release saved holds for the disks of D too.
+
+**After a rollback.** A model tester of this fix (`rollback_on_one_branch_deletes_later_branch`) showed that a rollback's range also covers the versions of a branch that it never saw. A checkpoint in that range now counts if it was saved after the selected one.
+The case `rollback` of `test_an_old_host_does_not_delete_a_run_that_has_continued_elsewhere` fails without that. **Open:** with no save after the rollback there is no time to compare, and the records look like those after `--allow-older-checkpoint` has given up
+the checkpoints of absent hosts (`test_an_old_decision_does_not_delete_a_restored_backup`). Recording the time of a rollback would tell them apart, and was not built.

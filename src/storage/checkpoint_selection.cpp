@@ -68,9 +68,11 @@ void check_has_no_later_branch(const RecoveryPlan& plan) {
   const CommitRecord& last = *plan.checkpoint;
   for (auto entry = series.commits.rbegin(); entry != series.commits.rend(); ++entry) {
     const auto& [version, other] = *entry;
-    const bool is_later = other.step > last.step || (last.unix_time_s && other.unix_time_s > last.unix_time_s);
+    // A rollback before `last` cannot have given up a later save, although its range may cover that version.
+    const bool is_later = (other.step > last.step && !series.rollbacks.contains(version)) ||
+                          (last.unix_time_s && other.unix_time_s > last.unix_time_s);
     if (version >= last.version || !is_later || !series.confirmed_versions.contains(version) ||
-        series.rollbacks.contains(version) || last.is_descendant_of(other).value_or(true))
+        last.is_descendant_of(other).value_or(true))
       continue;
     throw_error(ErrorClass::kIo,
                 "cannot resume: conflicting job ids: different jobs have continued to step {0} and to step {1}; for "

@@ -46,6 +46,7 @@ std::set<SeriesId> list_effective_discards(const Survey& survey) {
     if (!survey.inventory.has_checkpoint(id)) ids.insert(id);
   }
   for (const SeriesId id : survey.inventory.list_restored_series(local_ids)) ids.erase(id);
+  std::erase_if(ids, [&](SeriesId id) { return survey.inventory.has_saved_after_discard(id); });
   for (const SeriesId id : survey.archive.list_restored_series(archived_ids)) ids.erase(id);
   return ids;
 }
@@ -58,6 +59,12 @@ void check_is_not_discarded(const Survey& survey, SeriesId id, const NodeOptions
         "cannot resume: conflicting job ids: another job has discarded {} on the spare with --node-index {}; give "
         "that job's hosts the lowest indices to resume it, or empty --checkpoint-dir on them",
         format_series_name(options.resume_evidence.series), *slot);
+  }
+  if (survey.inventory.has_saved_after_discard(id)) {
+    throw_error(ErrorClass::kIo,
+                "cannot resume: conflicting job ids: {} has continued after another job discarded it on some hosts; "
+                "empty --checkpoint-dir {} on those that have another job's directory",
+                format_series_name(id), options.directory);
   }
   const bool is_local = survey.inventory.list_discarded_series().contains(id);
   if (!is_local && !list_archive_discards(survey).contains(id)) return;

@@ -18,6 +18,10 @@ void merge_decision(SeriesInventory& series, const VoidRange& range, const Rollb
   series.rollbacks = rollbacks;
 }
 
+void merge_discard_times(DiscardTimes& times, const DiscardTimes& other) {
+  for (const auto& [id, time_s] : other) times[id] = std::max(times[id], time_s);
+}
+
 bool is_shard_name(const std::string& name) { return parse_shard_name(name).has_value(); }
 
 void scan_checkpoint(Disk& disk, const std::string& path, SeriesId id, Version version, SeriesInventory& series) {
@@ -77,6 +81,8 @@ void scan_series(Disk& disk, const std::string& path, SeriesId id, SeriesInvento
       scan_attempt(disk, join_path(path, name), id, generation, series);
       if (find_unpublished_first_save_file(disk, path, generation))
         series.interrupted_versions.insert(compose_version(generation, 1));
+    } else if (name == kDiscardTimesFileName) {
+      merge_discard_times(series.discard_times, read_discard_times(disk, path));
     }
     series.max_generation = std::max(series.max_generation, generation);
   }
@@ -111,6 +117,7 @@ void merge_series(SeriesInventory& series, SeriesInventory other) {
   series.confirmed_versions.merge(other.confirmed_versions);
   series.finished_commands.merge(other.finished_commands);
   series.last_marked_version = std::max(series.last_marked_version, other.last_marked_version);
+  merge_discard_times(series.discard_times, other.discard_times);
   series.last_rollback = std::max(series.last_rollback, other.last_rollback);
   series.interrupted_versions.merge(other.interrupted_versions);
   series.attempts.merge(other.attempts);
@@ -128,6 +135,7 @@ void SeriesInventory::add_attempt(const AttemptRecord& record) {
   if (!record.sealed_archive.empty()) sealed_archives.emplace(record.sealed_archive, record.generation);
   missing_archives.insert(record.missing_archives.begin(), record.missing_archives.end());
   discarded_series.insert(record.discarded_series.begin(), record.discarded_series.end());
+  merge_discard_times(discard_times, record.discard_times);
   pending_discards.insert(record.pending_discards.begin(), record.pending_discards.end());
   finished_version = std::max(finished_version, record.finished_version);
   may_have_confirmed[record.generation] |= record.may_have_confirmed;
@@ -237,6 +245,19 @@ std::set<SeriesId> Inventory::list_discarded_series() const {
   std::set<SeriesId> ids;
   for (const auto& [id, entry] : series) ids.insert(entry.discarded_series.begin(), entry.discarded_series.end());
   return ids;
+}
+
+DiscardTimes Inventory::list_discard_times() const {
+  DiscardTimes times;
+  for (const auto& [id, entry] : series) merge_discard_times(times, entry.discard_times);
+  return times;
+}
+
+bool Inventory::has_saved_after_discard(SeriesId id) const {
+  const Version version = series.contains(id) ? series.at(id).get_last_version() : 0;
+  if (version == 0) return false;
+  const DiscardTimes times = list_discard_times();
+  return times.contains(id) && series.at(id).commits.at(version).unix_time_s > times.at(id);
 }
 
 std::set<SeriesId> Inventory::list_restored_series(const std::set<SeriesId>& discarded_ids) const {

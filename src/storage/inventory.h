@@ -22,6 +22,7 @@ struct SeriesInventory {
   std::set<std::uint64_t> unsealing_job_ids;       // of the jobs that were the last to rename a seal
   std::set<std::pair<Version, Generation>> seals;  // only an archive has any
   std::set<SeriesId> discarded_series;
+  DiscardTimes discard_times;
   std::set<SeriesId> pending_discards;
   Version finished_version = 0;
   std::set<std::uint64_t> finished_commands;  // the digests of those that have finished with a checkpoint of format 1
@@ -70,7 +71,7 @@ struct SeriesInventory {
                discarded_series, pending_discards, finished_version, may_have_confirmed, commits, damaged_commits,
                given_up_commits, uncommitted_versions, confirmed_versions, last_marked_version, attempts,
                finished_commands, unsealing_job_ids, damaged_attempts, last_rollback, interrupted_versions,
-               incomplete_versions, missing_archives, conflict)
+               incomplete_versions, missing_archives, discard_times, conflict)
 };
 
 struct Inventory {
@@ -81,6 +82,9 @@ struct Inventory {
   // Throws only if a directory cannot be listed.
   void scan_node_directory(Disk& disk, const std::string& directory);
   std::set<SeriesId> list_discarded_series() const;
+  DiscardTimes list_discard_times() const;
+  // Whether series `id` has saved after its last discard, which it can on disks that did not know of that.
+  bool has_saved_after_discard(SeriesId id) const;
   // The discarded series that were put back after their deletion, unless a later discard has followed.
   std::set<SeriesId> list_restored_series(const std::set<SeriesId>& discarded_ids) const;
   bool has_commit(SeriesId id, Version version) const {

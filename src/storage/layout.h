@@ -53,6 +53,7 @@ inline constexpr const char* kAttemptFileName = "record";
 inline constexpr const char* kCommitFileName = "commit";
 inline constexpr const char* kGivenUpCommitFileName = "commit-given-up";
 inline constexpr const char* kConfirmationFileName = "confirmed";
+inline constexpr const char* kDiscardTimesFileName = "discard-times";
 
 inline std::string join_path(const std::string& directory, const std::string& name) { return directory + '/' + name; }
 

@@ -24,6 +24,7 @@ std::vector<std::string> list_paths(Disk& disk, const std::string& directory, co
 
 NodeStore::NodeStore(const Environment& environment, JobMemory& memory)
     : disk_(environment.disk),
+      scheduler_(environment.scheduler),
       options_(environment.options),
       adoption_checks_(environment.adoption_checks),
       memory_(memory),
@@ -150,6 +151,7 @@ void NodeStore::write_attempt_record(AttemptRecord record) {
   create_subdirectory(directories_.front(), format_series_name(get_attempt().series));
   create_subdirectory(get_series_path(directories_.front()), format_attempt_name(get_attempt().generation));
   disk_.write_file(get_temporary_path(kAttemptFileName), encode_record(get_attempt()), Durability::kDurable);
+  update_discard_times(disk_, get_series_path(directories_.front()), get_attempt().discard_times);
   move_temporary_files({kAttemptFileName}, get_attempt_path());
 }
 
@@ -189,8 +191,10 @@ void NodeStore::repair_attempt_directory() {
 void NodeStore::apply_pending_discards() {
   const std::set<SeriesId> series_ids = get_attempt().pending_discards;
   if (series_ids.empty()) return;
-  update_attempt_record(
-      [](AttemptRecord& record) { record.discarded_series.merge(std::exchange(record.pending_discards, {})); });
+  update_attempt_record([this](AttemptRecord& record) {
+    for (const SeriesId id : record.pending_discards) record.discard_times[id] = scheduler_.get_unix_time_s();
+    record.discarded_series.merge(std::exchange(record.pending_discards, {}));
+  });
   remove_series(series_ids);
 }
 

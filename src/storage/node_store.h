@@ -81,6 +81,7 @@ class NodeStore {
   void move_temporary_files(const std::vector<std::string>& names, const std::string& destination);
 
   Disk& disk_;
+  const Scheduler& scheduler_;
   const NodeOptions& options_;
   AdoptionChecks adoption_checks_;
   JobMemory& memory_;

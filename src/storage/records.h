@@ -100,6 +100,9 @@ struct RollbackHistory {
   LIBRA_FIELDS(ranges, retained_versions)
 };
 
+// The Unix time of the last discard of each series, where it is known.
+using DiscardTimes = std::map<SeriesId, std::int64_t>;
+
 struct AttemptRecord {
   static constexpr Magic kMagic{'L', 'I', 'B', 'R', 'A', 'A', 'T', 'T'};
 
@@ -116,6 +119,7 @@ struct AttemptRecord {
   std::string sealed_archive;  // the --archive-dir that this attempt may have sealed
   // Since format version 3: the sealed archives that were missing when a job continued the series without them.
   std::set<std::string> missing_archives;
+  DiscardTimes discard_times;  // stored in a file of its own, see removal_record.h
 
   static AttemptRecord decode_version_1(ByteView body);
   static AttemptRecord decode_version_2(ByteView body);

@@ -132,6 +132,9 @@ RecoveryPlan create_recovery_plan(const Survey& survey, const NodeOptions& optio
   if (plan.attempt.discarded_series.size() > kMaxDiscardedSeriesCount) {
     std::erase_if(plan.attempt.discarded_series, [&](SeriesId id) { return !inventory.series.contains(id); });
   }
+  plan.attempt.discard_times = inventory.list_discard_times();
+  std::erase_if(plan.attempt.discard_times,
+                [&](const auto& entry) { return !plan.attempt.discarded_series.contains(entry.first); });
   plan.rollback = get_rollback_request(survey, options);
   if (inventory.series.contains(plan.attempt.series)) plan.series = inventory.series.at(plan.attempt.series);
   if (is_new_job(survey, options)) check_has_one_branch(survey, plan, options);

@@ -5,16 +5,24 @@
 #include "storage/failure.h"
 
 namespace libra::storage {
+namespace {
 
-std::set<SeriesId> read_removal_record(Disk& disk, const std::string& directory, SeriesId id) {
-  std::set<SeriesId> removed_ids;
+template <typename Collection>
+Collection read_collection(Disk& disk, const std::string& path) {
+  Collection collection;
   capture_failure([&] {
-    const std::unique_ptr<ReadableFile> file = disk.open_file(join_path(directory, format_removal_name(id)));
+    const std::unique_ptr<ReadableFile> file = disk.open_file(path);
     Bytes contents(std::min<std::uint64_t>(file->get_byte_count(), kMaxRecordSize));
     file->read_bytes(0, contents);
-    removed_ids = decode<std::set<SeriesId>>(contents);
+    collection = decode<Collection>(contents);
   });
-  return removed_ids;
+  return collection;
+}
+
+}  // namespace
+
+std::set<SeriesId> read_removal_record(Disk& disk, const std::string& directory, SeriesId id) {
+  return read_collection<std::set<SeriesId>>(disk, join_path(directory, format_removal_name(id)));
 }
 
 void update_removal_record(Disk& disk, const std::string& directory, const AttemptRecord& attempt) {
@@ -31,6 +39,18 @@ void update_removal_record(Disk& disk, const std::string& directory, const Attem
     disk.write_file(join_path(directory, format_removal_name(attempt.series)), encode(removed_ids),
                     Durability::kDurable);
     disk.sync_directory(directory);
+  });
+}
+
+DiscardTimes read_discard_times(Disk& disk, const std::string& series_path) {
+  return read_collection<DiscardTimes>(disk, join_path(series_path, kDiscardTimesFileName));
+}
+
+void update_discard_times(Disk& disk, const std::string& series_path, const DiscardTimes& times) {
+  if (times.empty() || read_discard_times(disk, series_path) == times) return;
+  capture_failure([&] {
+    disk.write_file(join_path(series_path, kDiscardTimesFileName), encode(times), Durability::kDurable);
+    disk.sync_directory(series_path);
   });
 }
 

@@ -1,12 +1,14 @@
 """Resumes and listings after a history of jobs that have changed hosts, paths or node counts."""
 
 import shutil
+import time
 from dataclasses import replace
 
 import pytest
 
 from support.checkpoint_client import corrupt_file
 from support.join_job import JoinJob
+from support.waiting import wait_until
 
 
 @pytest.fixture
@@ -160,3 +162,45 @@ def test_a_conflict_names_the_run_that_was_discarded(client, archive, tmp_path):
     other_client.collect_results("restore save=9", "--discard-checkpoints", *archive.options)
     refusal = client.get_refusal("--resume", *archive.options)
     assert f"--archive-dir records that {series_path.name} was discarded" in refusal
+
+
+def run_on_disks(hosts, client, script, *options):
+    hosts.start_hosts(2, 0, *options, *client.create_program_arguments(script))
+    return [job.wait() for job in hosts.jobs.values()][0]
+
+
+def wait_for_next_second():
+    """Records have times in seconds, from a clock that can lag by a tick."""
+    end_time_s = int(time.time()) + 1.05
+    wait_until(lambda: time.time() > end_time_s, "the next second")
+
+
+def restore_backup_beside_old_host(hosts, client, old_jobs):
+    """A backup continues to step 50 on two new hosts. Then one of them is exchanged for an old one."""
+    run_on_disks(hosts, client, "save=3")
+    for host in range(2):
+        shutil.copytree(hosts.get_disk_path(host), hosts.get_disk_path(host + 2))
+    for script, option in old_jobs:
+        assert run_on_disks(hosts, client, script, option).exit_status == 0
+    for host in range(2):
+        hosts.swap_disks(host, host + 2)
+    wait_for_next_second()
+    assert "save 50 ok" in run_on_disks(hosts, client, "restore save=47 save=48 save=49 save=50", "--resume").stdout
+    hosts.swap_disks(1, 3)
+
+
+@pytest.mark.parametrize(
+    "old_jobs",
+    [
+        [("restore save=4 save=5", "--resume"), ("restore save=5", "--resume-from=4")],
+        [("restore", "--discard-checkpoints")],
+        [("restore save=1", "--discard-checkpoints")],
+        [("restore", "--discard-checkpoints")] * 2,
+    ],
+    ids=["rollback", "discard", "discard_with_save", "two_discards"],
+)
+def test_an_old_host_does_not_delete_a_run_that_has_continued_elsewhere(client, hosts, old_jobs):
+    restore_backup_beside_old_host(hosts, client, old_jobs)
+    assert "conflicting job ids" in run_on_disks(hosts, client, "restore save=6", "--resume").stderr
+    hosts.erase_disk(1)
+    assert "restore 50 intact" in run_on_disks(hosts, client, "restore", "--resume").stdout

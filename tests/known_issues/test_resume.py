@@ -1,6 +1,8 @@
 """Open bugs in the choice between a resume, a start and a refusal."""
 
 import shlex
+import shutil
+from dataclasses import replace
 
 import pytest
 
@@ -56,3 +58,26 @@ def test_a_job_whose_output_is_lost_is_continued(checkpoint_client, runner):
     with require_setup():
         assert runner.run_command("sh", "-c", 'exec "$@" > /dev/full', "sh", *command).exit_status == 1
     assert "restore 7 intact" in runner.run_command(*command).stdout
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the records do not show which came first")
+@pytest.mark.parametrize(
+    ("old_options", "backup_script"),
+    [(["--resume-from", 1], "restore save=3 save=50"), (["--discard-checkpoints"], "restore")],
+    ids=["rollback", "discard"],
+)
+def test_an_old_decision_does_not_delete_a_restored_backup(checkpoint_client, tmp_path, old_options, backup_script):
+    """No save follows the rollback, or none follows the discard in the restored run."""
+    client = replace(checkpoint_client, rank_count=2, node_count=2)
+    backup_client = replace(client, directory=tmp_path / "backup")
+    with require_setup():
+        client.collect_results("save=1 save=2")
+        shutil.copytree(client.directory, backup_client.directory)
+        client.collect_results("restore", "--resume")
+        client.collect_results("restore", *old_options)
+        backup_client.collect_results(backup_script, "--resume")
+        last_step = max(backup_client.list_kept_steps())
+        backup_client.erase_disks(1)
+        shutil.copytree(client.directory / "node-1", backup_client.directory / "node-1")
+        backup_client.run_script("restore", "--resume-or-start" if last_step == 2 else "--resume")
+    assert f"step {last_step}," in backup_client.list_checkpoints().stdout
