@@ -56,6 +56,11 @@ All were rebuilt, and each ran on one node and across virtual nodes with `--netw
 
 The same binaries gave the same results with the library of 7698cd7.
 
+## Repeat at 9bfdf82
+
+Only MPICH's tests (63a898ed69, `--enable-strictmpi`, `-O2`) were rebuilt, without MPICH's own `-mpi-fortran` and `-lmpifort`, and with `-fcray-pointer` for `allocmem*`.
+230 of 237 pass on one node and on two or three virtual nodes in both network modes. The failures are the seven named above.
+
 ## Faults that they found
 
 | Found by | Fault | Test |
