@@ -53,11 +53,12 @@ as nodes and no checkpoint that the spares know, run the command as a restart. E
 Both are regressions of the section above. A model's reading gave the leads, and a model tester showed the first on real processes (`resume_with_new_host_refused_as_late`).
 
 - **A resume with new hosts on half of the nodes**, with another program path and directory, refused the hosts that had the checkpoint as late. A process with `--resume`, no archive and no checkpoint
-  cannot begin another job, so it no longer counts against a resuming holder of a checkpoint. With an archive it can, and the two starts look the same; the refusal stays there, since a mix of arguments is worse.
+  cannot begin another job, so it no longer counts against a resuming holder of a checkpoint. With an archive it can, and the two starts look the same; the refusal stays there, since a mix of arguments is worse
+  (`test_half_of_a_resume_with_an_archive_may_have_other_paths`).
 - **Reruns that name their directories by another path**, such as a symbolic link, made a spare leave its job. A process whose vote record is of that job now has the same directory, whatever its path.
   Comparing resolved paths was rejected: a link that is pointed to a replacement disk would pass for another job, which then starts from step 0.
 
-**Tests.** `HalfOfTheNodesOfAResumeMayBeNewHostsWithOtherPaths`, `test_one_of_two_nodes_of_a_resume_may_be_a_new_host_with_another_command` and
+**Tests.** `HalfOfTheNodesMayHaveOtherPaths`, `test_one_of_two_nodes_of_a_resume_may_be_a_new_host_with_another_command` and
 `ASpareRestartsItsJobAlthoughAllRerunsHaveAnotherPathToTheirDirectories` fail without the fixes.
 
 **Cost.** One more field in two messages of protocol version 5.

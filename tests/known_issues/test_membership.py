@@ -67,6 +67,12 @@ def test_a_resume_finds_the_only_set_of_hosts_with_all_files(runner):
     run_scenario(runner, "AResumeFindsTheOnlySetOfHostsWithAllFiles", "the resume command fails", "job_simulation")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the new hosts may be starting a job from the archive")
+def test_half_of_a_resume_with_an_archive_may_have_other_paths(runner):
+    """The remainder of resume_with_new_host_refused_as_late"""
+    run_scenario(runner, "HalfOfTheNodesMayHaveOtherPathsWithAnArchive", "a job that has ended")
+
+
 @pytest.mark.large
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the check at the start allows for only 32 links")
 def test_an_accepted_descriptor_limit_suffices_for_links_to_all_nodes(runner, rendezvous, key_file):

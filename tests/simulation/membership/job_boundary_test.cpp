@@ -204,8 +204,9 @@ TEST_F(JobBoundary, ASpareRestartsItsJobAlthoughAllRerunsHaveAnotherPathToTheirD
   }
 }
 
-TEST_F(JobBoundary, HalfOfTheNodesOfAResumeMayBeNewHostsWithOtherPaths) {
-  for (const int node_count : {2, 4}) {
+class ResumeWithNewHosts : public JobBoundary {
+ protected:
+  void resume_job(int node_count, bool has_archive) {
     Cluster& cluster = start_job({.node_count = node_count, .work_time = 8s});
     cluster.run_to_end();
     for (int slot = 0; slot < node_count; ++slot) {
@@ -213,7 +214,7 @@ TEST_F(JobBoundary, HalfOfTheNodesOfAResumeMayBeNewHostsWithOtherPaths) {
       const int host = is_new ? 10 + slot : slot;
       JobOptions options = cluster.create_options(host, slot);
       options.command_digest = options.directory_digest = is_new ? 1 : 0;
-      options.needs_stored_checkpoint = true;
+      options.needs_stored_checkpoint = !has_archive;
       options.stored_checkpoints.emplace();
       if (!is_new) options.stored_checkpoints->series[1] = {{.last_version = 1}, 1, slot};
       cluster.start_agent(host, options);
@@ -221,7 +222,14 @@ TEST_F(JobBoundary, HalfOfTheNodesOfAResumeMayBeNewHostsWithOtherPaths) {
     cluster.run_to_end();
     expect_new_job(0);
   }
+};
+
+TEST_F(ResumeWithNewHosts, HalfOfTheNodesMayHaveOtherPaths) {
+  for (const int node_count : {2, 4}) resume_job(node_count, false);
 }
+
+// A known issue, which tests/known_issues/test_membership.py runs.
+TEST_F(ResumeWithNewHosts, DISABLED_HalfOfTheNodesMayHaveOtherPathsWithAnArchive) { resume_job(2, true); }
 
 TEST_F(JobBoundary, ALateRerunIsRefusedByAJobInAnotherDirectory) {
   for (const auto& [node_count, late_host] : {std::pair{3, 2}, {3, 0}, {2, 1}}) {
