@@ -6,9 +6,9 @@
 
 **Cause.** With several threads the save copies the buffer. A flush is a `write` and then a reset of the buffer. Between the two, no reading of the buffer and the offset shows that the bytes are in the file already.
 
-**Fix.** `write_free_interval.h` has the protocol. A copy counts only if the process has completed no write call from before it until after it, and every other thread has advanced both before and after it.
-Otherwise the buffer is left out, with the warning. A file that changes between the copy and the listing fails the save, like one that changes later.
-The one assumption: between the return of `write` and the reset, a thread neither blocks in a system call nor runs for 20 ms in user mode. libstdc++ does not; a signal handler or a replaced `write` could.
+**Fix.** `write_free_interval.h` has the protocol. A copy counts only if there was no write to the file from before it until after it, and every other thread has advanced both before and after it.
+Otherwise the buffer is left out, with a warning. A file that changes between the copy and the listing fails the save, like one that changes later.
+The one assumption: between the return of `write` and the reset, a thread neither blocks in a system call, nor reads or writes, nor runs for 20 ms in user mode. libstdc++ does not; a signal handler or a replaced `write` could.
 
 **Rejected.** Copying only while all other threads sleep loses the buffers under `OMP_WAIT_POLICY=active`. A thread's total CPU time proves nothing, since one `write` can use it.
 Comparing the buffer with the end of the file takes repeated records for a flush.
@@ -16,4 +16,4 @@ Comparing the buffer with the end of the file takes repeated records for a flush
 **Test.** `test_a_flush_in_another_thread_is_not_saved_twice` fails without the fix. The `spinning` cases of `test_a_cpp_buffer_is_saved_at_its_offset` check that a running thread loses nothing.
 
 **Cost.** A save with buffered C++ data waits twice for 20 ms of each running thread's user time, and up to 8 times as long while threads write.
-A thread that writes all the time, to any file, makes the save leave the buffers out, with the warning.
+A thread that writes all the time to a stream's file makes the save leave that buffer out, with a warning.

@@ -32,22 +32,36 @@ bool copy_buffer(const CppStreams& streams, const BufferedReference& buffered, P
   return true;
 }
 
-}  // namespace
-
-BufferCopies copy_cpp_buffers(const CppStreams& streams, std::vector<BufferedReference> buffers) {
-  std::erase_if(buffers, [&](const auto& entry) { return streams.copy_pending_bytes(entry.buffer) == Bytes(); });
+std::optional<BufferCopies> try_copy_buffers(const CppStreams& streams, const std::vector<BufferedReference>& buffers) {
   std::set<int> descriptors;
   for (const BufferedReference& entry : buffers) descriptors.insert(entry.buffer.descriptor);
   BufferCopies copies;
   const auto read_buffers = [&] {
     copies = {};
     for (const BufferedReference& entry : buffers) {
-      if (!copy_buffer(streams, entry, copies.files)) copies.incomplete_inodes.insert(entry.reference->inode);
+      if (!copy_buffer(streams, entry, copies.files)) copies.omitted_paths.insert(entry.reference->path);
     }
   };
   if (buffers.empty() || run_in_write_free_interval(descriptors, read_buffers)) return copies;
-  copies = {};
-  for (const BufferedReference& entry : buffers) copies.incomplete_inodes.insert(entry.reference->inode);
+  return std::nullopt;
+}
+
+}  // namespace
+
+BufferCopies copy_cpp_buffers(const CppStreams& streams, std::vector<BufferedReference> buffers) {
+  std::erase_if(buffers, [&](const auto& entry) { return streams.copy_pending_bytes(entry.buffer) == Bytes(); });
+  if (std::optional<BufferCopies> copies = try_copy_buffers(streams, buffers)) return std::move(*copies);
+  // A file that another thread writes must not cost the others their buffers.
+  std::map<ino_t, std::vector<BufferedReference>> buffers_by_inode;
+  for (const BufferedReference& entry : buffers) buffers_by_inode[entry.reference->inode].push_back(entry);
+  BufferCopies copies;
+  for (const auto& [inode, file_buffers] : buffers_by_inode) {
+    std::optional<BufferCopies> part =
+        buffers_by_inode.size() > 1 ? try_copy_buffers(streams, file_buffers) : std::nullopt;
+    if (!part) part = BufferCopies{.omitted_paths = {file_buffers.front().reference->path}};
+    copies.files.merge(part->files);
+    copies.omitted_paths.merge(part->omitted_paths);
+  }
   return copies;
 }
 

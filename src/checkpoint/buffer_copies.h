@@ -17,7 +17,7 @@ struct BufferedReference {
 
 struct BufferCopies {
   PendingFiles files;
-  std::set<ino_t> incomplete_inodes;  // of the files with a buffer that could not be copied
+  std::set<std::string> omitted_paths;  // of the files with a buffer that could not be copied
 };
 
 BufferCopies copy_cpp_buffers(const CppStreams& streams, std::vector<BufferedReference> buffers);

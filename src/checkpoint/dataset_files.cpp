@@ -7,7 +7,6 @@
 
 #include "base/loaded_object.h"
 #include "storage/posix_disk.h"
-#include "transport/library_thread.h"
 
 namespace libra {
 namespace {
@@ -28,7 +27,7 @@ Function* find_function(const LoadedObject& object, std::string_view name) {
   return reinterpret_cast<Function*>(object.find_exported_symbol(name));
 }
 
-void flush_hdf5_files(const LoadedObject& library, FileSelection selection) {
+void flush_hdf5_files(const LoadedObject& library, FileSelection selection, bool may_be_in_use) {
   using Id = std::int64_t;
   constexpr Id kAllFiles = 0x1f;                   // H5F_OBJ_ALL
   constexpr unsigned kFilesDatasetsAndGroups = 7;  // a dataset or a group keeps its closed file open
@@ -36,7 +35,7 @@ void flush_hdf5_files(const LoadedObject& library, FileSelection selection) {
   if (library.find_exported_symbol("H5Fstart_swmr_write") == 0) return;
   unsigned is_thread_safe = 0;  // hbool_t is bool or unsigned
   find_function<int(unsigned*)>(library, "H5is_library_threadsafe")(&is_thread_safe);
-  if (!is_thread_safe && has_several_program_threads()) return;
+  if (!is_thread_safe && may_be_in_use) return;
   const auto count_ids = find_function<ssize_t(Id, unsigned)>(library, "H5Fget_obj_count");
   const auto list_ids = find_function<ssize_t(Id, unsigned, std::size_t, Id*)>(library, "H5Fget_obj_ids");
   const auto get_name = find_function<ssize_t(Id, char*, std::size_t)>(library, "H5Fget_name");
@@ -59,7 +58,7 @@ void flush_classic_netcdf_files(const LoadedObject& library, const FileSelection
   constexpr int kIdShift = 16;        // the upper half of an ncid is an index into the table of files
   constexpr int kClassicFormats = 1;  // NC_FORMATX_NC3
   const auto get_format = find_function<int(int, int*, int*)>(library, "nc_inq_format_extended");
-  if (get_format == nullptr || has_several_program_threads()) return;
+  if (get_format == nullptr) return;
   const auto get_path = find_function<int(int, std::size_t*, char*)>(library, "nc_inq_path");
   const auto flush_file = find_function<int(int)>(library, "nc_sync");
   std::set<ino_t> unflushed_inodes;
@@ -83,13 +82,13 @@ void flush_classic_netcdf_files(const LoadedObject& library, const FileSelection
 
 }  // namespace
 
-std::set<ino_t> flush_dataset_files(const std::string& directory, const std::set<ino_t>& inodes) {
+std::set<ino_t> flush_dataset_files(const std::string& directory, const std::set<ino_t>& inodes, bool may_be_in_use) {
   std::set<ino_t> flushed_inodes;
   struct stat status {};
   if (inodes.empty() || ::stat(directory.c_str(), &status) < 0) return flushed_inodes;
   for (const LoadedObject& object : list_loaded_objects()) {
-    if (object.get_file_name().starts_with("libhdf5")) flush_hdf5_files(object, {status.st_dev, inodes});
-    if (object.get_file_name().starts_with("libnetcdf"))
+    if (object.get_file_name().starts_with("libhdf5")) flush_hdf5_files(object, {status.st_dev, inodes}, may_be_in_use);
+    if (object.get_file_name().starts_with("libnetcdf") && !may_be_in_use)
       flush_classic_netcdf_files(object, {status.st_dev, inodes}, flushed_inodes);
   }
   return flushed_inodes;

@@ -75,9 +75,12 @@ bool DatasetFile::has_signature(std::uint64_t offset, std::string_view signature
   return std::ranges::equal(read_bytes(offset, signature.size()), std::as_bytes(std::span(signature)));
 }
 
+bool DatasetFile::has_known_format() const {
+  return is_hdf5() || std::ranges::any_of(kNetcdfSignatures, [&](auto text) { return has_signature(0, text); });
+}
+
 std::optional<std::uint64_t> DatasetFile::compute_content_checksum() const {
-  if (!is_hdf5() && std::ranges::none_of(kNetcdfSignatures, [&](auto text) { return has_signature(0, text); }))
-    return std::nullopt;
+  if (!has_known_format()) return std::nullopt;
   std::uint64_t checksum = 0;
   for (std::uint64_t offset = is_hdf5() ? *superblock_offset_ + kMaxSuperblockSize : 0;
        std::cmp_less(offset, status_.st_size); offset += kChunkSize)

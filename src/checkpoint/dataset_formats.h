@@ -17,6 +17,7 @@ class DatasetFile {
   explicit DatasetFile(const FileReference& reference);
 
   bool is_hdf5() const { return superblock_offset_.has_value(); }
+  bool has_known_format() const;
   // Returns nothing for another format. It omits the start of an HDF5 superblock, which opening the file changes.
   std::optional<std::uint64_t> compute_content_checksum() const;
   // HDF5 refuses a file whose superblock of version 3 says that it is open. Returns the write that clears those flags.

@@ -79,11 +79,7 @@ OpenFileSummary OpenFiles::flush_output(const FlushResults& python_results, bool
     }
   }
   OpenFileSummary summary{get_uses()};
-  for (const auto& [inode, is_complete] :
-       flush_cpp_streams(c_streams, should_copy_cpp_buffers ? &summary.pending_files : nullptr)) {
-    if (is_complete) flushed_inodes.insert(inode);
-    if (!is_complete) flushed_inodes.erase(inode);
-  }
+  flushed_inodes.merge(flush_cpp_streams(c_streams, should_copy_cpp_buffers ? &summary : nullptr));
   const auto is_unflushed = [&](const FileReference& reference) {
     return reference.is_written() && !flushed_inodes.contains(reference.inode);
   };
@@ -91,14 +87,13 @@ OpenFileSummary OpenFiles::flush_output(const FlushResults& python_results, bool
   for (const FileReference& reference : references_) {
     if (is_unflushed(reference)) other_inodes.insert(reference.inode);
   }
-  flushed_inodes.merge(flush_dataset_files(directory_, other_inodes));
+  flushed_inodes.merge(flush_dataset_files(directory_, other_inodes, has_several_program_threads()));
   if (const auto unflushed = std::ranges::find_if(references_, is_unflushed); unflushed != references_.end())
     summary.unflushed_path = unflushed->path;
   return summary;
 }
 
-std::map<ino_t, bool> OpenFiles::flush_cpp_streams(const std::map<int, CStream>& c_streams,
-                                                   PendingFiles* pending_files) const {
+std::set<ino_t> OpenFiles::flush_cpp_streams(const std::map<int, CStream>& c_streams, OpenFileSummary* summary) const {
   std::map<FILE*, const FileReference*> written_streams;
   std::map<FILE*, ino_t> unbuffered_streams;
   for (const FileReference& reference : references_) {
@@ -113,24 +108,30 @@ std::map<ino_t, bool> OpenFiles::flush_cpp_streams(const std::map<int, CStream>&
     for (const CppBuffer& buffer : cpp_streams.list_buffers(stream, reference->descriptor))
       buffers.push_back({buffer, reference});
   }
-  std::map<ino_t, bool> results;
+  std::set<ino_t> inodes;
   for (const auto& [buffer, reference] : buffers) {
-    if (pending_files == nullptr && !cpp_streams.flush_buffer(buffer)) throw_write_error(reference->path);
-    results[reference->inode] = true;
+    if (summary == nullptr && !cpp_streams.flush_buffer(buffer)) throw_write_error(reference->path);
+    inodes.insert(reference->inode);
   }
-  if (pending_files == nullptr) return results;
+  if (summary == nullptr) return inodes;
   BufferCopies copies = copy_cpp_buffers(cpp_streams, std::move(buffers));
-  for (const ino_t inode : copies.incomplete_inodes) results[inode] = false;
-  *pending_files = std::move(copies.files);
-  return results;
+  summary->pending_files = std::move(copies.files);
+  summary->omitted_paths = std::move(copies.omitted_paths);
+  return inodes;
 }
 
 void OpenFiles::throw_write_error(const std::string& path) const {
   storage::throw_file_error("write", storage::join_path(directory_, path));
 }
 
-void OpenFiles::prepare_restore(const FlushResults& python_results) {
+void OpenFiles::prepare_restore(const FlushResults& python_results, bool is_rollback) {
   flush_output(python_results, false);
+  // Only a flush shows whether a library holds records from after the checkpoint, so no thread may use it now.
+  std::set<ino_t> dataset_inodes;
+  for (const FileReference& reference : references_) {
+    if (is_rollback && DatasetFile(reference).has_known_format()) dataset_inodes.insert(reference.inode);
+  }
+  flush_dataset_files(directory_, dataset_inodes, false);
   flush_c_streams(true);
   for (std::size_t index = 0; index < references_.size(); ++index) {
     const FileReference& reference = references_[index];

@@ -15,6 +15,7 @@ namespace libra {
 struct OpenFileSummary {
   storage::FileUses uses;
   PendingFiles pending_files;
+  std::set<std::string> omitted_paths;        // of the files with a C++ buffer that could not be copied
   std::optional<std::string> unflushed_path;  // of a written file that may have a buffer out of reach
 };
 
@@ -29,7 +30,8 @@ class OpenFiles {
   OpenFileSummary prepare_save(const FlushResults& python_results) const;
 
   // Also discards the input buffers, and notes which writers are at the end of their file.
-  void prepare_restore(const FlushResults& python_results);
+  // `is_rollback` means that this process has saved or restored before.
+  void prepare_restore(const FlushResults& python_results, bool is_rollback);
   using DatasetChecksums = std::vector<std::optional<std::uint64_t>>;  // by index in references_
   DatasetChecksums compute_dataset_checksums() const;
   // Moves those writers, and those that are now beyond the end, to the end of the restored file. Throws if an HDF5 or
@@ -54,9 +56,8 @@ class OpenFiles {
 
   void find_units();
   OpenFileSummary flush_output(const FlushResults& python_results, bool should_copy_cpp_buffers) const;
-  // Adds to `pending_files` instead, unless that is null. Returns for each file with C++ buffers whether it has reached
-  // all of them.
-  std::map<ino_t, bool> flush_cpp_streams(const std::map<int, CStream>& c_streams, PendingFiles* pending_files) const;
+  // Copies them to `summary` instead, unless that is null. Returns the inodes of the files with C++ buffers.
+  std::set<ino_t> flush_cpp_streams(const std::map<int, CStream>& c_streams, OpenFileSummary* summary) const;
   [[noreturn]] void throw_write_error(const std::string& path) const;
   // Returns the streams by descriptor.
   std::map<int, CStream> flush_c_streams(bool should_discard_input) const;

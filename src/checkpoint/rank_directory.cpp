@@ -34,13 +34,21 @@ OpenFileSummary RankDirectory::list_files(storage::ShardManifest& manifest) {
   OpenFileSummary summary = open_files.prepare_save(std::exchange(python_results_, {}));
   list_file_tree(path_, former_paths_, manifest);
   check_identity();
+  for (const std::string& path : summary.omitted_paths) {
+    if (!reported_paths_.insert(path).second) continue;
+    std::fprintf(
+        stderr,
+        "libra: warning: a save lacks the data in the buffer of a C++ stream for %s, because of other threads; "
+        "flush it before each save\n",
+        storage::join_path(path_, path).c_str());
+  }
   return summary;
 }
 
 void RankDirectory::restore_files(storage::ShardReader& shard, storage::UnsavedData unsaved_data) {
   if (!is_in_use() && shard.get_manifest().files.empty()) return;
   OpenFiles open_files(path_, is_published_ ? ReferenceScope::kProcessGroup : ReferenceScope::kProcess);
-  open_files.prepare_restore(std::exchange(python_results_, {}));
+  open_files.prepare_restore(std::exchange(python_results_, {}), unsaved_data == storage::UnsavedData::kDiscard);
   if (is_in_use() && has_identical_files(path_, shard)) return adopt_directory(path_);
   const OpenFiles::DatasetChecksums checksums = open_files.compute_dataset_checksums();
   write_with_overflow([&](const std::string& directory) {

@@ -37,6 +37,7 @@ class RankDirectory {
   FlushResults python_results_;
   std::vector<std::string> former_paths_;              // other spellings of path_, or links to it
   std::vector<storage::OverflowDirectory> overflows_;  // behind path_ and former_paths_
+  std::set<std::string> reported_paths_;               // of the files whose C++ buffer a save has omitted
 };
 
 }  // namespace libra

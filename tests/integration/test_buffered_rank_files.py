@@ -4,12 +4,11 @@ import sys
 
 import pytest
 
-from support.buffered_files import query_package_options, save_data_file, save_from_cpp
+from support.buffered_files import IDLE_THREAD, query_package_options, save_data_file, save_from_cpp
 from support.checkpoint_commands import CommandJob
 from support.paths import get_tool_path, is_sanitized_build
 from support.toolchain import run_checked
 
-IDLE_THREAD = "std::thread([] { for (;;) pause(); }).detach();"
 # Like an idle thread of OpenMP with an active wait policy.
 SPINNING_THREAD = 'std::thread([] { write(2, "", 0); for (volatile int value = 0;;) value = 1; }).detach();'
 STREAM_CASES = {
@@ -71,16 +70,20 @@ STREAM_CASES = {
     ),
 }
 
-# The first write of "record" stores its bytes, but does not return to libstdc++ before the save has ended.
+# The first write of "record" stores its bytes, and then stays in the kernel for 0.5 s of CPU time, or until the
+# save has ended.
 SLOW_WRITE_SOURCE = """
 #include <sys/syscall.h>
 #include <atomic>
 #include <cstring>
 std::atomic<bool> is_written, is_saved;
+char random_bytes[4 << 20];
 extern "C" ssize_t write(int descriptor, const void* bytes, size_t byte_count) {
   const ssize_t result = syscall(SYS_write, descriptor, bytes, byte_count);
-  if (byte_count == 6 && memcmp(bytes, "record", 6) == 0 && !is_written.exchange(true)) {
-    while (!is_saved) syscall(SYS_write, descriptor, bytes, 0);
+  if (byte_count != 6 || memcmp(bytes, "record", 6) != 0 || is_written.exchange(true)) return result;
+  for (timespec time{}; !is_saved && time.tv_sec == 0 && time.tv_nsec < 500'000'000;) {
+    syscall(SYS_getrandom, random_bytes, sizeof random_bytes, 0);
+    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
   }
   return result;
 }
@@ -159,8 +162,33 @@ def test_a_flush_in_another_thread_is_not_saved_twice(runner, tmp_path):
         MPIX_Checkpoint_save(1);
         is_saved = true;
         writer.join();"""
-    data, stderr = save_from_cpp(runner, tmp_path, statements, includes=SLOW_WRITE_SOURCE)
-    assert data == b"record" and "has its file 'data' open for writing" in stderr
+    assert save_from_cpp(runner, tmp_path, statements, includes=SLOW_WRITE_SOURCE) == (b"record", "")
+
+
+@pytest.mark.parametrize(
+    "call", ['write(descriptor, "", 0)', "read(descriptor, bytes.data(), bytes.size())"], ids=["write", "read"]
+)
+def test_a_cpp_buffer_is_saved_while_a_thread_uses_another_file(runner, tmp_path, call):
+    statements = f"""
+        std::thread([] {{
+          static std::vector<char>& bytes = *new std::vector<char>(16 << 20);
+          for (const int descriptor = open("/dev/zero", O_RDWR);;) assert({call} >= 0);
+        }}).detach();
+        std::ofstream file("data");
+        file << "saved";
+        MPIX_Checkpoint_save(1);"""
+    assert save_from_cpp(runner, tmp_path, statements, includes="#include <fcntl.h>") == (b"saved", "")
+
+
+def test_an_omitted_cpp_buffer_has_its_own_warning(runner, tmp_path):
+    statements = """
+        assert(creat("bare", 0600) >= 0);
+        std::wofstream file("data");
+        file << L"omitted";
+        MPIX_Checkpoint_save(1);
+        MPIX_Checkpoint_save(2);"""
+    _, stderr = save_from_cpp(runner, tmp_path, IDLE_THREAD + statements, includes="#include <fcntl.h>")
+    assert "has its file 'bare' open" in stderr and stderr.count("/data, because of other threads") == 1
 
 
 def test_a_cpp_buffer_is_saved_after_the_main_thread_has_exited(runner, tmp_path):

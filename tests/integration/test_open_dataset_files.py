@@ -2,7 +2,7 @@
 
 import pytest
 
-from support.buffered_files import build_cpp_program, query_package_options, save_from_cpp
+from support.buffered_files import IDLE_THREAD, build_cpp_program, query_package_options, save_from_cpp
 
 NETCDF_SOURCE = """
 #include <netcdf.h>
@@ -31,6 +31,11 @@ HDF5_OPTIONS = {
     "stdio": "H5Pset_fapl_stdio(access);",
 }
 NETCDF_MODES = ["NC_64BIT_OFFSET", "NC_NETCDF4"]
+NETCDF_CHANGES = {
+    "append": "append_record();",
+    "create": "nc_close(file); create_file(MODE);",
+    "append_with_threads": IDLE_THREAD + "append_record();",
+}
 
 
 def run_program(runner, directory, *options):
@@ -60,13 +65,13 @@ def test_a_saved_hdf5_file_can_be_opened_and_survives_a_restore(runner, tmp_path
 
 
 @pytest.mark.parametrize("mode", NETCDF_MODES)
-@pytest.mark.parametrize("change", ["append_record();", "nc_close(file); create_file({});"], ids=["append", "create"])
+@pytest.mark.parametrize("change", NETCDF_CHANGES)
 def test_a_restore_that_changes_an_open_netcdf_file_fails(runner, tmp_path, mode, change):
     statements = f"""
         create_file({mode});
         append_record();
         MPIX_Checkpoint_save(1);
-        {change.format(mode)}
+        {NETCDF_CHANGES[change].replace("MODE", mode)}
         MPIX_Checkpoint_restore(&step, &found);"""
     build_cpp_program(runner, tmp_path, statements, *query_package_options(runner, "netcdf"), includes=NETCDF_SOURCE)
     result = run_program(runner, tmp_path)
@@ -102,4 +107,21 @@ def test_a_save_flushes_a_netcdf_writer_that_was_opened_after_a_reader(runner, t
         nc_close(reader), nc_close(file);"""
     save_from_cpp(runner, tmp_path, statements, *query_package_options(runner, "netcdf"), includes=NETCDF_SOURCE)
     result = run_program(runner, tmp_path, "--resume")
+    assert (result.exit_status, result.stdout.strip()) == (0, "2"), result
+
+
+@pytest.mark.parametrize("mode", NETCDF_MODES)
+def test_a_rollback_with_threads_accepts_an_unchanged_netcdf_file(runner, tmp_path, mode):
+    statements = f"""
+        create_file({mode});
+        append_record();
+        nc_sync(file);
+        MPIX_Checkpoint_save(1);
+        MPIX_Checkpoint_restore(&step, &found);
+        append_record();
+        printf("%zu", count_records());
+        nc_close(file);"""
+    options = query_package_options(runner, "netcdf")
+    build_cpp_program(runner, tmp_path, IDLE_THREAD + statements, *options, includes=NETCDF_SOURCE)
+    result = run_program(runner, tmp_path)
     assert (result.exit_status, result.stdout.strip()) == (0, "2"), result

@@ -2,8 +2,9 @@
 
 import pytest
 
-from support.buffered_files import save_from_cpp
+from support.buffered_files import query_package_options, save_from_cpp
 from support.checkpoint_commands import CommandJob, list_results
+from support.known_issues import require_setup
 
 
 @pytest.fixture
@@ -23,3 +24,22 @@ def test_a_save_follows_a_swapped_pointer(job):
 def test_a_save_holds_a_buffer_of_the_program(runner, tmp_path):
     statements = 'gzputs(gzopen("data", "wT"), "saved"); MPIX_Checkpoint_save(1); MPI_Finalize(); _exit(0);'
     assert save_from_cpp(runner, tmp_path, statements, "-lz", includes="#include <zlib.h>")[0] == b"saved"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a date in the file looks like any other change")
+def test_an_unused_netcdf_file_with_a_date_may_be_created_before_the_restore(runner, tmp_path):
+    """unused_hdf5_file_created_before_restore_fails_restart"""
+    statements = """
+        int file, found;
+        int64_t step;
+        const double date = std::chrono::system_clock::now().time_since_epoch().count();
+        nc_create("data", NC_CLOBBER, &file);
+        nc_put_att_double(file, NC_GLOBAL, "date", NC_DOUBLE, 1, &date);
+        nc_enddef(file);
+        MPIX_Checkpoint_restore(&step, &found);
+        MPIX_Checkpoint_save(step + 1);
+        nc_close(file);"""
+    options = query_package_options(runner, "netcdf")
+    with require_setup():
+        save_from_cpp(runner, tmp_path, statements, *options, includes="#include <netcdf.h>")
+    assert runner.run_mpiexec("--checkpoint-dir", tmp_path / "saves", "--resume", tmp_path / "model").exit_status == 0

@@ -5,6 +5,7 @@ import pytest
 from support.paths import get_tool_path
 from support.toolchain import run_checked
 
+IDLE_THREAD = "std::thread([] { for (;;) pause(); }).detach();"
 SOURCE = """
 #include <mpix.h>
 #include <unistd.h>
