@@ -11,3 +11,6 @@
 **Test.** `tests/integration/test_static_tls.py` fails without the fix. **Case.** `known_k33_script_with_static_tls_library_fails`.
 
 **Cost.** Further `execve` calls for such a program. The first version [doubled the size](bug-second-execution-doubles-tls.md).
+
+**Open, not tried.** Initial-exec storage that is aligned to more than 64 bytes still fails, at any size (`script_cannot_run_program_with_aligned_tls`, from a model tester). glibc has no tunable for the alignment.
+Expected to fail: `test_a_script_can_run_a_program_with_aligned_static_tls`.
