@@ -17,6 +17,7 @@ PIPELINE = ("sh", "-c", '"$@" | cat', "sh")
 READERS = {
     "substitution": '"$@" > >(cat | cat); status=$?; wait; exit $status',
     "exec": 'exec > >(cat); exec "$@"',
+    "handler": """exec > >(trap exit TERM USR1; while read -r line; do echo "$line"; done); exec "$@" """,
 }
 
 
