@@ -14,3 +14,6 @@ An abandoned branch with an earlier step and time does not prevent a resume, sin
 **After a rollback.** A model tester of this fix (`rollback_on_one_branch_deletes_later_branch`) showed that a rollback's range also covers the versions of a branch that it never saw. A checkpoint in that range now counts if it was saved after the selected one.
 The case `rollback` of `test_an_old_host_does_not_delete_a_run_that_has_continued_elsewhere` fails without that. **Open:** with no save after the rollback there is no time to compare, and the records look like those after `--allow-older-checkpoint` has given up
 the checkpoints of absent hosts (`test_an_old_decision_does_not_delete_a_restored_backup`). Recording the time of a rollback would tell them apart, and was not built.
+
+**On a spare.** The same tester (`later_branch_on_a_spare_is_deleted`) showed that the host with the later step becomes the spare, whose records no survey reads. The resume evidence now has each spare's last confirmed save.
+`test_a_later_continuation_on_a_spare_refuses_the_resume` fails without that. A spare keeps its files after `--allow-older-checkpoint`, so the refusal returns until they are removed or the run has passed their step.

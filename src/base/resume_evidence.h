@@ -38,6 +38,17 @@ inline void merge(SeriesSummary& summary, const SeriesSummary& other) {
   summary.max_generation = std::max(summary.max_generation, other.max_generation);
 }
 
+// The fields of a confirmed commit record that show whether it belongs to another, later continuation.
+struct ConfirmedSave {
+  std::uint64_t version = 0;
+  std::uint64_t job_id = 0;
+  std::int64_t step = 0;
+  std::int64_t unix_time_s = 0;
+
+  auto operator<=>(const ConfirmedSave& other) const = default;  // NOLINT(modernize-use-nullptr)
+  LIBRA_FIELDS(version, job_id, step, unix_time_s)
+};
+
 // The hosts that the launcher has left out of the job, since its allocation has lost them.
 struct OmittedHosts {
   int host_count = 0;
@@ -57,10 +68,11 @@ struct ResumeEvidence {
   bool has_all_last_nodes = false;     // whether those are as many as the job has nodes
   int holder_count = 0;                // of the hosts whose private disks have summary.last_version
   std::set<std::uint64_t> pending_discards;  // those of all hosts
+  std::set<ConfirmedSave> spare_saves;       // the last one of each host that has become a spare
 
   bool operator==(const ResumeEvidence& other) const = default;
   LIBRA_FIELDS(series, summary, discarded_series, discarding_slot, unknown_slots, has_omitted_hosts,
-               last_attempt_host_count, has_all_last_nodes, holder_count, pending_discards)
+               last_attempt_host_count, has_all_last_nodes, holder_count, pending_discards, spare_saves)
 };
 
 // One series on the disk of one host.
@@ -69,8 +81,9 @@ struct StoredSeries {
   std::uint64_t newest_version = 0;  // of any checkpoint directory, also a void or uncommitted one
   int node_index = -1;               // of the node directory that holds it
   int last_attempt_node_count = 0;   // of summary.max_generation, if one of its saves shows that
+  std::optional<ConfirmedSave> last_confirmed_save;
 
-  LIBRA_FIELDS(summary, newest_version, node_index, last_attempt_node_count)
+  LIBRA_FIELDS(summary, newest_version, node_index, last_attempt_node_count, last_confirmed_save)
 };
 
 // What one host finds in --checkpoint-dir before it joins.

@@ -152,8 +152,10 @@ View place_candidates(std::vector<Candidate> candidates, int node_count, int slo
   view.roster.nodes = assign_node_indices(std::span(candidates).first(node_count), series);
   for (const Candidate& spare : std::span(candidates).subspan(node_count)) {
     view.spares.push_back(spare.member);
-    if (const StoredSeries stored = get_series(spare, series); stored.newest_version != 0)
+    const StoredSeries stored = get_series(spare, series);
+    if (stored.newest_version != 0)
       view.history.former_node_numbers[spare.member.slot] = stored.node_index % node_count;
+    if (stored.last_confirmed_save) view.roster.resume_evidence.spare_saves.insert(*stored.last_confirmed_save);
   }
   return view;
 }

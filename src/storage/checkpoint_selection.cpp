@@ -60,20 +60,31 @@ void check_has_no_voided_confirmation(const RecoveryPlan& plan) {
               format_checkpoint_name(version), plan.checkpoint->step, format_step_hint(*plan.checkpoint));
 }
 
+// Highest version first. The records of spares have only the fields of a ConfirmedSave.
+std::multimap<Version, CommitRecord, std::greater<>> list_confirmed_saves(const RecoveryPlan& plan,
+                                                                          const ResumeEvidence& evidence) {
+  std::multimap<Version, CommitRecord, std::greater<>> saves;
+  for (const auto& [version, record] : plan.series.commits) {
+    if (plan.series.confirmed_versions.contains(version)) saves.emplace(version, record);
+  }
+  if (evidence.series != plan.attempt.series) return saves;
+  for (const auto& [version, job_id, step, unix_time_s] : evidence.spare_saves)
+    saves.emplace(version,
+                  CommitRecord{.version = version, .job_id = job_id, .step = step, .unix_time_s = unix_time_s});
+  return saves;
+}
+
 // Jobs on different hosts may have continued one checkpoint independently. The higher version then only belongs to the
 // branch with more attempts, and the resume would delete the other one.
-void check_has_no_later_branch(const RecoveryPlan& plan) {
+void check_has_no_later_branch(const RecoveryPlan& plan, const ResumeEvidence& evidence) {
   if (!plan.checkpoint) return;
   const SeriesInventory& series = plan.series;
   const CommitRecord& last = *plan.checkpoint;
-  for (auto entry = series.commits.rbegin(); entry != series.commits.rend(); ++entry) {
-    const auto& [version, other] = *entry;
+  for (const auto& [version, other] : list_confirmed_saves(plan, evidence)) {
     // A rollback before `last` cannot have given up a later save, although its range may cover that version.
     const bool is_later = (other.step > last.step && !series.rollbacks.contains(version)) ||
                           (last.unix_time_s && other.unix_time_s > last.unix_time_s);
-    if (version >= last.version || !is_later || !series.confirmed_versions.contains(version) ||
-        last.is_descendant_of(other).value_or(true))
-      continue;
+    if (version >= last.version || !is_later || last.is_descendant_of(other).value_or(true)) continue;
     throw_error(ErrorClass::kIo,
                 "cannot resume: conflicting job ids: different jobs have continued to step {0} and to step {1}; for "
                 "step {0}, move {2} away on the nodes that have {3}{4}",
@@ -122,7 +133,7 @@ void select_checkpoint(const Survey& survey, const NodeOptions& options, Recover
   check_has_last_commit(options, plan);
   if (is_new_job(survey, options) && !plan.rollback.is_set()) {
     check_has_no_voided_confirmation(plan);
-    check_has_no_later_branch(plan);
+    check_has_no_later_branch(plan, options.resume_evidence);
   }
   if (is_new_job(survey, options) && !plan.rollback.step) {
     check_has_last_decision(survey, plan);

@@ -22,6 +22,13 @@ SeriesSummary summarize_series(const SeriesInventory& series) {
           series.max_generation};
 }
 
+std::optional<ConfirmedSave> find_last_confirmed_save(const SeriesInventory& series) {
+  const auto entry = series.commits.find(series.last_marked_version);
+  if (entry == series.commits.end()) return std::nullopt;
+  const CommitRecord& record = entry->second;
+  return ConfirmedSave{record.version, record.job_id, record.step, record.unix_time_s.value_or(0)};
+}
+
 // A save has one fragment set per node, unless it has no redundancy. Returns 0 if the count is unknown.
 int count_last_attempt_nodes(const SeriesInventory& series) {
   const Version version = series.get_last_version();
@@ -56,6 +63,7 @@ void scan_node_directories(Disk& disk, const std::string& directory, const std::
   for (const auto& [id, series] : inventory.series) {
     stored.series[id].summary = summarize_series(series);
     stored.series[id].last_attempt_node_count = count_last_attempt_nodes(series);
+    stored.series[id].last_confirmed_save = find_last_confirmed_save(series);
     stored.is_shared |= directory_counts[{id, series.max_generation}] > 1;
   }
   stored.discarded_series = inventory.list_discarded_series();
