@@ -55,10 +55,15 @@ Both are regressions of the section above. A model's reading gave the leads, and
 - **A resume with new hosts on half of the nodes**, with another program path and directory, refused the hosts that had the checkpoint as late. A process with `--resume`, no archive and no checkpoint
   cannot begin another job, so it no longer counts against a resuming holder of a checkpoint. With an archive it can, and the two starts look the same; the refusal stays there, since a mix of arguments is worse
   (`test_half_of_a_resume_with_an_archive_may_have_other_paths`).
-- **Reruns that name their directories by another path**, such as a symbolic link, made a spare leave its job. A process whose vote record is of that job now has the same directory, whatever its path.
+- **Reruns that name their directories by another path**, such as a symbolic link, made a spare leave its job. A process whose vote record is of that job now has the same directory. That record is valid only under its canonical path, so a renamed directory still counts as another
+  (`spare_leaves_job_if_directories_are_moved`): the job ends, and needs `--resume`.
   Comparing resolved paths was rejected: a link that is pointed to a replacement disk would pass for another job, which then starts from step 0.
 
 **Tests.** `HalfOfTheNodesMayHaveOtherPaths`, `test_one_of_two_nodes_of_a_resume_may_be_a_new_host_with_another_command` and
 `ASpareRestartsItsJobAlthoughAllRerunsHaveAnotherPathToTheirDirectories` fail without the fixes.
 
 **Cost.** One more field in two messages of protocol version 5.
+
+A model tester then showed that the first rule admitted a late process although a host of the next job had applied with its own checkpoint (`new_host_admits_late_process_of_other_job`). The rule now needs
+that no host with the new one's command has another series; `ALateProcessIsRefusedIfAnotherHostHasTheCheckpoint` fails without that. If the late process resumes and takes the slot of the next job's only host with
+a checkpoint, the applicants equal those of the valid resume, and both run with mixed arguments, as in 4c0c8a6. That is the price of accepting the resume, and belongs to the known issue of late processes.

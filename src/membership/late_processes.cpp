@@ -5,22 +5,33 @@
 namespace libra::membership {
 namespace {
 
-bool has_checkpoint(const Requester& requester) {
-  return std::ranges::any_of(requester.stored_checkpoints.series,
-                             [](const auto& entry) { return entry.second.summary.last_version != 0; });
+std::set<std::uint64_t> list_saved_series(const Requester& requester) {
+  std::set<std::uint64_t> ids;
+  for (const auto& [id, series] : requester.stored_checkpoints.series) {
+    if (series.summary.last_version != 0) ids.insert(id);
+  }
+  return ids;
 }
 
 // Whether half of the nodes have another command and directory than `holder`, and no record of its last job. A new
-// host that must resume may be waiting for the checkpoint of `holder`; storage refuses a mix with another job's.
+// host that must resume may be waiting for the checkpoint of `holder`, unless a host with its command has another.
 bool has_other_job_begun(const Requester& holder, const std::vector<const Requester*>& applicants, int node_count) {
-  return node_count <= 2 * std::ranges::count_if(applicants, [&](const Requester* other) {
-                         const bool may_resume_holder =
-                             other->needs_stored_checkpoint && !has_checkpoint(*other) && has_checkpoint(holder);
-                         return other->member.slot < node_count && !may_resume_holder &&
-                                other->member.command_digest != holder.member.command_digest &&
-                                other->member.directory_digest != holder.member.directory_digest &&
-                                other->claim.common_command.job_id != holder.claim.common_command.job_id;
-                       });
+  const std::set<std::uint64_t> holder_series = list_saved_series(holder);
+  std::set<std::uint64_t> commands_with_other_series;
+  for (const Requester* other : applicants) {
+    if (!std::ranges::includes(holder_series, list_saved_series(*other)))
+      commands_with_other_series.insert(other->member.command_digest);
+  }
+  const auto is_of_other_job = [&](const Requester* other) {
+    const bool may_await_holder = other->needs_stored_checkpoint && !holder_series.empty() &&
+                                  list_saved_series(*other).empty() &&
+                                  !commands_with_other_series.contains(other->member.command_digest);
+    return other->member.slot < node_count && !may_await_holder &&
+           other->member.command_digest != holder.member.command_digest &&
+           other->member.directory_digest != holder.member.directory_digest &&
+           other->claim.common_command.job_id != holder.claim.common_command.job_id;
+  };
+  return node_count <= 2 * std::ranges::count_if(applicants, is_of_other_job);
 }
 
 }  // namespace

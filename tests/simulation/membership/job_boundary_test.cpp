@@ -228,6 +228,23 @@ TEST_F(ResumeWithNewHosts, HalfOfTheNodesMayHaveOtherPaths) {
   for (const int node_count : {2, 4}) resume_job(node_count, false);
 }
 
+// Host 2 is late. Of the next job's hosts, only host 0 has its checkpoint.
+TEST_F(ResumeWithNewHosts, ALateProcessIsRefusedIfAnotherHostHasTheCheckpoint) {
+  Cluster& cluster = start_job({.node_count = 3, .work_time = 8s});
+  cluster.run_to_end();
+  for (const int host : {2, 0, 1}) {
+    JobOptions options = cluster.create_options(host, host);
+    options.command_digest = options.directory_digest = host == 2 ? 0 : 1;
+    options.needs_stored_checkpoint = true;
+    options.stored_checkpoints.emplace();
+    if (host != 1) options.stored_checkpoints->series[1 + host] = {{.last_version = 1}, 1, host};
+    if (host != 2) cluster.get_disk(host).restore({});
+    cluster.start_agent(host, options);
+  }
+  wait_for_exit(2);
+  expect_outcome(2, 1, "a job that has ended");
+}
+
 // A known issue, which tests/known_issues/test_membership.py runs.
 TEST_F(ResumeWithNewHosts, DISABLED_HalfOfTheNodesMayHaveOtherPathsWithAnArchive) { resume_job(2, true); }
 
