@@ -52,6 +52,7 @@ one that is neither live nor in the ring has the count 0. For a lower one the re
 broadcast can free the communicator before the others have the data.
 
 **Tests.** The three programs of `test_a_member_without_the_communicator_hides_no_deadlock` got no report in 20 s without the fix. `test_a_root_that_has_freed_the_communicator_is_no_deadlock` is the converse.
+This converse and that of the persistent collectives both fail in a build that reports the count 0 instead.
 
 **Cost.** 6 KiB per rank, and up to 16 more counts per report, since a rank cannot tell whether it is a member of a communicator that it lacks.
 

@@ -431,6 +431,8 @@ Ref<Request> Engine::start_matched_receive(const TypedBuffer& buffer, const Matc
 
 void Engine::cancel(Request& request) {
   implementation_->run_or_fail([&] { request.cancel(); });
+  // The wait for a cancelled request does not poll, so a loop of cancelled receives would never read the mailbox.
+  if (request.is_complete() && request.get_completion().is_cancelled && !has_error_.load()) poll();
 }
 
 void Engine::start_task(Ref<Task> task) {

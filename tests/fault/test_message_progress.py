@@ -31,6 +31,10 @@ def test_wait_for_a_cancelled_synchronous_send_is_local(runner, tmp_path):
     assert int(result.stdout) == 1
 
 
+def test_a_loop_of_cancelled_receives_gets_an_arrived_message(runner, tmp_path):
+    check_completed(run_scenario(runner, ONE_NODE, "cancelled_receives", tmp_path / "sent"))
+
+
 def test_safe_phase_completes_after_an_overdraft(runner):
     check_completed(run_scenario(runner, ONE_NODE, "safe_phase_after_overdraft"))
 

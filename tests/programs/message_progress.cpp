@@ -219,6 +219,27 @@ void run_cancelled_synchronous_send() {
   wait_all(requests);
 }
 
+// Rank 0 makes no call that waits or tests, and FILE tells it that the send has returned.
+void run_cancelled_receives() {
+  if (rank == 1) {
+    wait_for_file((std::string(file_path) + ".ready").c_str());
+    MPI_Send(nullptr, 0, MPI_INT, 0, 0, MPI_COMM_WORLD);
+    return create_file();
+  }
+  create_file((std::string(file_path) + ".ready").c_str());
+  wait_for_file();
+  int is_cancelled = 1;
+  for (int index = 0; index < 100 && is_cancelled != 0; ++index) {
+    MPI_Request request = MPI_REQUEST_NULL;
+    MPI_Status status;
+    MPI_Irecv(nullptr, 0, MPI_INT, 1, 0, MPI_COMM_WORLD, &request);
+    MPI_Cancel(&request);
+    MPI_Wait(&request, &status);
+    MPI_Test_cancelled(&status, &is_cancelled);
+  }
+  require(is_cancelled == 0, "a receive matches the message in the mailbox");
+}
+
 // Ranks 0 and 1 wait for each other, and the others compute and send to rank 0 for ever.
 template <bool kUsesTests>
 void run_deadlock_with_heartbeats() {
@@ -292,6 +313,7 @@ int main(int argc, char** argv) {
       {"held_sends_before_leaving", run_held_sends_before_leaving},
       {"receive_beside_paused_sender", run_receive_beside_paused_sender},
       {"cancelled_synchronous_send", run_cancelled_synchronous_send},
+      {"cancelled_receives", run_cancelled_receives},
       {"blocking_deadlock_with_heartbeats", run_deadlock_with_heartbeats<false>},
       {"polling_deadlock_with_heartbeats", run_deadlock_with_heartbeats<true>},
       {"arrivals_without_memory", run_arrivals_without_memory},
