@@ -4,6 +4,6 @@
 
 **Cause.** bash makes the reader of `> >(tee log)` a child of the program, and all descendants of the program got the signal. The rank then died of `SIGPIPE` before its save.
 
-**Fix.** A descendant that reads from a pipe of its own does not get the signal. The first version sent it to one with a handler, which killed `gzip` (`signal_kills_compressing_output_filter`, from a model tester). It ends with its writer. Other descendants still get it, so that an interrupt ends a `system` call.
+**Fix.** A process of the rank that reads from a pipe of its own, also in a wrapper's pipeline, does not get the signal. The first version sent it to one with a handler, which killed `gzip` (`signal_kills_compressing_output_filter`, from a model tester). It ends with its writer. The program's other descendants still get it, so that an interrupt ends a `system` call.
 
-**Test.** `test_forwarded_signal_spares_a_child_that_reads_the_output` fails without the fix. **Cost.** One scan of the rank's descendants per signal.
+**Test.** `test_forwarded_signal_spares_a_process_that_reads_the_output` fails without the fix. **Cost.** One scan of the rank's descendants per signal.

@@ -100,20 +100,20 @@ void RankSignals::signal_rank(int local_index, int signal_number) {
   const pid_t program_pid = find_mpi_process(root_pid, status);
   if (program_pid == 0) return processes_.send_signal(local_index, signal_number);
   // A filter, such as the tee of a log, must outlive the program's save. gzip catches a signal only to exit.
-  std::set<pid_t> child_pids;
-  std::set<pid_t> filter_pids;
-  for (const pid_t pid : list_descendants(program_pid))
-    (has_own_input_pipe(pid, program_pid) ? filter_pids : child_pids).insert(pid);
-  if (program_pid == root_pid && filter_pids.empty()) return processes_.send_signal(local_index, signal_number);
+  const auto is_filter = [=](pid_t pid) {
+    return has_own_input_pipe(pid, program_pid) && has_own_input_pipe(pid, root_pid);
+  };
+  std::vector<pid_t> pids = list_descendants(root_pid);
+  const std::size_t filter_count = std::erase_if(pids, is_filter);
+  if (program_pid == root_pid && filter_count == 0) return processes_.send_signal(local_index, signal_number);
 
   if (program_pid != root_pid && is_user_signal(signal_number) && !is_signal_handled(program_pid, signal_number))
     uncaught_signals_[local_index] = {signal_number, status.heartbeat_count.load()};
-  std::vector<pid_t> pids = list_descendants(root_pid);
   pids.push_back(root_pid);
-  std::erase_if(pids, [&](pid_t pid) { return filter_pids.contains(pid) || !is_signal_handled(pid, signal_number); });
+  std::erase_if(pids, [=](pid_t pid) { return !is_signal_handled(pid, signal_number); });
   std::set<pid_t> recipients(pids.begin(), pids.end());
   recipients.insert(program_pid);
-  recipients.insert(child_pids.begin(), child_pids.end());
+  std::ranges::remove_copy_if(list_descendants(program_pid), std::inserter(recipients, recipients.end()), is_filter);
   for (const pid_t pid : recipients) {
     if (::getpgid(pid) == root_pid || pid == program_pid) ::kill(pid, signal_number);
   }

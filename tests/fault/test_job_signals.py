@@ -13,11 +13,12 @@ from support.supervised import SUPERVISED
 MODEL = get_program_path("save_on_signal")
 WRAPPER = ("bash", "-c", '"$@"; echo "wrapper saw $?"', "bash")
 PIPELINE = ("sh", "-c", '"$@" | cat', "sh")
-# bash makes these readers children of the program, or of the shell that becomes it.
+# bash makes the first three readers children of the program, or of the shell that becomes it.
 READERS = {
     "substitution": '"$@" > >(cat | cat); status=$?; wait; exit $status',
     "exec": 'exec > >(cat); exec "$@"',
     "handler": """exec > >(trap exit TERM USR1; while read -r line; do echo "$line"; done); exec "$@" """,
+    "pipeline": """ "$@" | (trap exit TERM USR1; while read -r line; do echo "$line"; done)""",
 }
 
 
@@ -64,7 +65,7 @@ def test_forwarded_signal_spares_a_wrapper(runner, tmp_path, wrapper, signal_num
 
 @pytest.mark.parametrize("reader", READERS)
 @pytest.mark.parametrize(("signal_number", "exit_status"), [(signal.SIGTERM, 143), (signal.SIGUSR1, 0)])
-def test_forwarded_signal_spares_a_child_that_reads_the_output(runner, tmp_path, reader, signal_number, exit_status):
+def test_forwarded_signal_spares_a_process_that_reads_the_output(runner, tmp_path, reader, signal_number, exit_status):
     job = start_model(runner, tmp_path, "bash", "-c", READERS[reader], "bash", MODEL)
     job.process.send_signal(signal_number)
     result = job.wait()
