@@ -17,3 +17,6 @@ the checkpoints of absent hosts (`test_an_old_decision_does_not_delete_a_restore
 
 **On a spare.** The same tester (`later_branch_on_a_spare_is_deleted`) showed that the host with the later step becomes the spare, whose records no survey reads. The resume evidence now has each spare's last confirmed save.
 `test_a_later_continuation_on_a_spare_refuses_the_resume` fails without that. A spare keeps its files after `--allow-older-checkpoint`, so the refusal returns until they are removed or the run has passed their step.
+
+**A rollback after the other branch's saves** (`rollback_after_the_later_branch_deletes_it`, same tester). A higher step in a rollback's range also counts if the selected checkpoint descends from another job of that generation.
+`test_a_rollback_does_not_give_up_another_jobs_save_of_the_same_generation` fails without that. A branch of another generation in that range stays open: `--allow-older-checkpoint` gives up such checkpoints of absent hosts on purpose.

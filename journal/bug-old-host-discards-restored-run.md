@@ -7,6 +7,7 @@ Found by a model tester; 24d291d and 4c0c8a6 have it too. **Case:** `one_host_wi
 **Cause.** A discard names only a series, so the continued run looked like the remains on hosts that had missed the discard.
 
 **Fix.** The nodes keep the time of each discard in `discard-times`, and pass it on with the ids. A series whose last save is later is not deleted, and the resume is refused as a conflict.
+The archive has the file too: a model tester of the fix showed that a resume from it passed on the ids alone (`test_a_discard_keeps_its_time_through_the_archive`, which fails without that).
 Times are in seconds, and a save in the second of the discard counts as earlier. The tester's script does both within one second, so it passes only with a pause between them.
 
 **Rejected.** Generations do not order the two, since a backup continues from a low one. An optional last field of the attempt record was built first; it broke the format test's bound on decoded sizes.

@@ -8,6 +8,8 @@
 namespace libra::storage {
 namespace {
 
+constexpr const char* kRemovalSuffix = ".being-removed";
+
 // It differs from the temporary path that the storage thread uses for the same file.
 std::string get_temporary_path(const std::string& directory, const std::string& name) {
   return join_path(directory, "copy-" + name + kTemporarySuffix);
@@ -34,9 +36,9 @@ bool contains_commit_file(Disk& disk, const std::string& path) {
 // Another job may commit in `path` at any time, but not once it has its temporary name. `path` may already have that,
 // after an interrupted call. Ignores errors.
 void remove_unless_committed(Disk& disk, const std::string& path) {
-  const bool is_renamed = path.ends_with(kTemporarySuffix);
-  const std::string original_path = is_renamed ? path.substr(0, path.rfind(kTemporarySuffix)) : path;
-  const std::string temporary_path = original_path + kTemporarySuffix;
+  const bool is_renamed = path.ends_with(kRemovalSuffix);
+  const std::string original_path = is_renamed ? path.substr(0, path.rfind(kRemovalSuffix)) : path;
+  const std::string temporary_path = original_path + kRemovalSuffix;
   // Some file systems need space for the new name.
   const bool is_in_place = !is_renamed && capture_failure([&] { disk.rename_file(path, temporary_path); });
   capture_failure([&] {
@@ -205,13 +207,13 @@ void ArchiveStore::free_space(const AttemptRecord& attempt, Version version) {
   for (const auto& [id, series] : inventory.series) {
     if (id == attempt.series || has_commit_file(series)) continue;
     for (const std::string& name : disk_.list_directory(get_series_path(id))) {
-      if (parse_checkpoint_name(name) || name.ends_with(kTemporarySuffix))
+      if (parse_checkpoint_name(name) || name.ends_with(kRemovalSuffix))
         remove_unless_committed(disk_, join_path(get_series_path(id), name));
     }
     remove_unneeded_files(id, std::numeric_limits<Generation>::max(), 0, {});
   }
   for (const std::string& name : disk_.list_directory(directory_)) {
-    if (name.ends_with(kTemporarySuffix) && parse_series_name(name.substr(0, name.rfind(kTemporarySuffix))))
+    if (name.ends_with(kRemovalSuffix) && parse_series_name(name.substr(0, name.rfind(kRemovalSuffix))))
       remove_unless_committed(disk_, join_path(directory_, name));
   }
 }
@@ -231,6 +233,7 @@ void ArchiveStore::remove_unneeded_files(SeriesId series, Generation generation,
 
 void ArchiveStore::write_attempt_record(const AttemptRecord& attempt) {
   write_record(attempt, encode_record(attempt), create_attempt_directory(attempt), kAttemptFileName);
+  update_discard_times(disk_, get_series_path(attempt.series), attempt.discard_times);
 }
 
 // A network file system may answer a listing from its cache, but not an open.

@@ -74,6 +74,13 @@ std::multimap<Version, CommitRecord, std::greater<>> list_confirmed_saves(const 
   return saves;
 }
 
+// If `last` descends from another job's save in the generation of `other`, its rollbacks were on another branch.
+bool may_be_given_up(const SeriesInventory& series, const CommitRecord& last, const CommitRecord& other) {
+  return series.rollbacks.contains(other.version) && std::ranges::none_of(last.ancestors, [&](const auto& ancestor) {
+           return get_generation(ancestor.first) == get_generation(other.version) && ancestor.second != other.job_id;
+         });
+}
+
 // Jobs on different hosts may have continued one checkpoint independently. The higher version then only belongs to the
 // branch with more attempts, and the resume would delete the other one.
 void check_has_no_later_branch(const RecoveryPlan& plan, const ResumeEvidence& evidence) {
@@ -82,7 +89,7 @@ void check_has_no_later_branch(const RecoveryPlan& plan, const ResumeEvidence& e
   const CommitRecord& last = *plan.checkpoint;
   for (const auto& [version, other] : list_confirmed_saves(plan, evidence)) {
     // A rollback before `last` cannot have given up a later save, although its range may cover that version.
-    const bool is_later = (other.step > last.step && !series.rollbacks.contains(version)) ||
+    const bool is_later = (other.step > last.step && !may_be_given_up(series, last, other)) ||
                           (last.unix_time_s && other.unix_time_s > last.unix_time_s);
     if (version >= last.version || !is_later || last.is_descendant_of(other).value_or(true)) continue;
     throw_error(ErrorClass::kIo,

@@ -220,3 +220,27 @@ def test_a_later_continuation_on_a_spare_refuses_the_resume(client, hosts):
     assert "continued to step 50 and to step 5" in run_hosts(1, "restore", "--resume").stderr
     hosts.erase_disk(1)
     assert "restore 50 intact" in run_hosts(1, "restore", "--resume").stdout
+
+
+def test_a_rollback_does_not_give_up_another_jobs_save_of_the_same_generation(client, tmp_path):
+    other_client = replace(client, directory=tmp_path / "other")
+    client.collect_results("save=3")
+    shutil.copytree(client.directory, other_client.directory)
+    other_client.collect_results("restore save=47 save=48 save=49 save=50", "--resume")
+    client.collect_results("restore save=4 save=5", "--resume")
+    client.collect_results("restore save=5", "--resume-from", 4)
+    (other_client.directory / "node-0").rename(client.directory / "node-1")
+    assert "continued to step 50 and to step 5" in client.get_refusal("--resume")
+
+
+def test_a_discard_keeps_its_time_through_the_archive(client, archive, tmp_path):
+    backup_client = replace(client, directory=tmp_path / "backup")
+    client.collect_results("save=3")
+    shutil.copytree(client.directory, backup_client.directory)
+    client.collect_results("restore save=1", "--discard-checkpoints", *archive.options)
+    client.erase_disks(0)
+    client.collect_results("restore", "--resume", *archive.options)
+    wait_for_next_second()
+    backup_client.collect_results("restore save=50", "--resume")
+    (backup_client.directory / "node-0").rename(client.directory / "node-1")
+    assert "conflicting job ids" in client.get_refusal("--resume")

@@ -122,6 +122,25 @@ def test_cleanup_keeps_a_checkpoint_that_another_job_commits_meanwhile(client, o
     assert "step 9," in replace(client, directory=archive.directory).list_checkpoints().stdout
 
 
+def test_run_that_is_moved_to_a_temporary_name_stays_there(client, other_client, archive):
+    client.collect_results("save=1", *archive.options)
+    (path,) = archive.directory.glob("archive/job-*")
+    moved_path = path.rename(path.with_suffix(".tmp"))
+    other_client.collect_results("save=2", *archive.options)
+    assert (moved_path.exists(), path.exists()) == (True, False)
+
+
+@pytest.mark.parametrize("has_commit", [False, True])
+def test_interrupted_removal_of_another_run_is_completed(client, other_client, archive, has_commit):
+    client.collect_results("save=1", *archive.options)
+    (path,) = archive.directory.glob("archive/job-*")
+    if not has_commit:
+        (path / "checkpoint-1-1" / "commit").unlink()
+    moved_path = path.rename(path.with_suffix(".being-removed"))
+    other_client.collect_results("save=2", *archive.options)
+    assert (moved_path.exists(), path.exists()) == (False, has_commit)
+
+
 def test_seal_of_a_checkpoint_that_another_job_has_deleted_fails(client, archive):
     archive.faults.hang_calls("open_new", "*/archive/*seal-1*")
     job = client.start_script("save=1", *archive.options)
