@@ -13,6 +13,7 @@ from support.fortran_programs import (
     build_with_profiling_library,
     create_address_by_value_source,
     create_component_pointer_source,
+    create_constant_section_source,
     create_reshape_source,
     create_source,
     format_receive,
@@ -442,3 +443,7 @@ def test_file_with_an_associate_name_keeps_the_meaning_of_its_old_standard(proje
     function = "integer function rank(number)\nrank = number + 6\nend\n"
     project.compile_source(function, "-c", "-std=f2008", file_name="rank.f90")
     assert project.collect_output(source, "-std=f2008", "rank.o") == " 7 5\n"
+
+
+def test_module_sends_a_strided_section_of_a_constant(project):
+    assert project.collect_output(create_constant_section_source("use mpi"), "-O0") == " 7 8\n"

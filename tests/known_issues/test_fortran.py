@@ -11,6 +11,7 @@ from support.fortran_programs import (
     build_with_profiling_library,
     create_address_by_value_source,
     create_component_pointer_source,
+    create_constant_section_source,
     create_reshape_source,
     create_source,
     format_receive,
@@ -56,6 +57,13 @@ def test_imaginary_parts_of_a_section_compile(runner, project):
         pytest.skip("needs gfortran 12")
     statement = "call MPI_Bcast(modes(2:3)%im, 2, MPI_REAL8, 0, MPI_COMM_SELF)"
     project.build_program(create_source("use mpi_f08\ncomplex(8) :: modes(4)", statement))
+
+
+@expect_failure("without an interface, gfortran 12 copies the section back into the constant")
+def test_include_file_sends_a_strided_section_of_a_constant(runner, project):
+    if get_compiler_version(runner) != 12:
+        pytest.skip("needs gfortran 12")
+    assert project.collect_output(create_constant_section_source("include 'mpif.h'"), "-O0") == " 7 8\n"
 
 
 @expect_failure("without Libra's options, nothing intercepts the unpacking of the copy")

@@ -49,6 +49,16 @@ end subroutine"""
     return create_source(declarations, statements, procedure)
 
 
+def create_constant_section_source(declarations):
+    """Returns a program that sums a strided section of a named constant, and prints the sums 7 and 8."""
+    statements = """
+call MPI_Allreduce(table(irow, :), sums, 2, MPI_INTEGER, MPI_SUM, MPI_COMM_SELF, ierror)
+print '(2i2)', sums
+"""
+    table = "integer, parameter :: table(2, 2) = reshape([7, 0, 8, 0], [2, 2])"
+    return create_source(f"{declarations}\n{table}\ninteger :: irow = 1, sums(2)", statements)
+
+
 def create_reshape_source(declarations):
     """Returns a program that receives 7 and 8 into a section of an array whose span is a stale word of the stack."""
     procedures = f"""subroutine fill_stack()

@@ -67,7 +67,11 @@ def declare_integer_form(parameter: Parameter, procedure: Procedure, uses_adapte
     if is_choice(parameter) and uses_adapter:
         return [f"{format_adapter_attributes(parameter, procedure)} :: {name}"]
     if is_choice(parameter) or parameter.kind == "pointer":
-        return [f"!GCC$ ATTRIBUTES NO_ARG_CHECK :: {name}", f"type(*), dimension(*) :: {name}"]
+        # Without an intent, gfortran 12 copies a section back even into a constant. The library needs that copy back
+        # to notice a request that outlives the section.
+        is_blocking_buffer = parameter.kind in ("buffer", "blocks") and not procedure.retains_address
+        intent = format_input_intent(parameter) * is_blocking_buffer
+        return [f"!GCC$ ATTRIBUTES NO_ARG_CHECK :: {name}", f"type(*), dimension(*){intent} :: {name}"]
     if parameter.kind == "callback":
         return [f"external :: {name}"]
     if parameter.kind in STRING_ARRAY_SHAPES:
