@@ -12,3 +12,5 @@ The find's script passes with Meson 1.0.1 and 1.12.0. If a later Meson changes i
 
 Tests: `test_options_that_meson_keeps_select_the_interfaces`, with a stand-in for the filter, and `test_cmake_keeps_all_compile_options`, which now has a C file and reads the
 options from the object instead of `build.ninja`. Both fail without the fixes. CMake with a space in the prefix has no `-B`, and still gives the options to C files.
+
+**Open**, a regression that a model tester found: Meson's `pkgconfig.generate` does drop the second `-I`. The test is in `tests/known_issues`.

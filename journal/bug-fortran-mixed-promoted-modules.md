@@ -24,3 +24,6 @@ A direct `use mpi` after the unpromoted module does not make it ambiguous, since
 
 ## Cost and what is open
 Promoted modules of 4c0c8a6 must be recompiled. `MPI_REAL` for a `REAL(4)` is still refused in that order of `USE` statements (`tests/known_issues/test_fortran.py`).
+
+A model tester showed that an `ONLY` list hid the constant (`only-list-hides-mixed-promoted-modules`). The script now also rejects the default declaration beside the promoted constant.
+With the list on the promoted module, `MPI_REAL` still goes unnoticed, where `mpifort` used to give a compile error; that has a test in `tests/known_issues`.

@@ -17,3 +17,5 @@ Two tests of the compile error for a strided name used `-std=f2008`, where the p
 ## Cost
 Such a file is compiled up to two more times, and gets the refusals of calls with descriptors, as under the default standard.
 If it has the main program, libgfortran accepts the input and formats of Fortran 2018. A file with a feature that Fortran 2018 deleted stays as before.
+
+A model tester showed that `compiler_options()` and `__TIME__` made the dumps differ (`old-standard-comparison-fails-on-build-strings`), so the comparison now ignores strings.

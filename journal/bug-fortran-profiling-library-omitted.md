@@ -18,3 +18,4 @@ A symbol cannot be both undefined and an alias, so the script now replaces the n
 ## Open
 Under `-flto` the linker reads the compiler's own symbol table and ignores the appended references; the test is in `tests/known_issues/test_fortran.py`.
 A library that also replaces a call without a buffer, such as `MPI_Init`, in the same object is always linked.
+A model tester found that `--wrap=mpi_bcast_` misses a call through an adapter, which 4c0c8a6 did not use for a pointer. It has a test there too.

@@ -171,6 +171,21 @@ has_unchecked_promoted_real() {
   $is_promoted && has_finding default_real && has_finding unchecked_real
 }
 
+list_symbols() {
+  printf '%s\n' "$findings" | LC_ALL=C awk -v finding="<$1>" '$1 == finding { print $2 }'
+}
+
+# Reads -fdump-fortran-original. Succeeds if a scope has both variants of the module mpi: the marker constant is
+# ambiguous, or it is the promoted one beside the default declaration of an unchecked call, which an ONLY list passed on.
+has_mixed_modules() {
+  LC_ALL=C awk -F "'" -v calls=" $(echo $(list_symbols unchecked_real)) " '
+    /Namespace:/ { has_marker = 0 }
+    /symtree:/ { name = toupper($2); if (name == "LIBRA_REAL_VARIANT" && /Ambiguous/) is_mixed = 1 }
+    name == "LIBRA_REAL_VARIANT" && /value: 1/ { has_marker = 1 }
+    has_marker && /EXTERNAL-PROC.*USE-ASSOC\(mpi\)/ && index(calls, " " name " ") { is_mixed = 1 }
+    END { exit !is_mixed }'
+}
+
 # Does not rewrite the .mod files, and so fails if a scope gets the bindings from another module of the same file.
 try_descriptors_privately() {
   private_module_directory=$work_directory
@@ -187,9 +202,9 @@ try_descriptors() {
   try_descriptors_privately "$descriptor_variant" "$@" || try_variants "$descriptor_variant" "" "$@"
 }
 
-# Leaves out the numbers of temporaries, and the constant that names the standard.
+# Leaves out the numbers of temporaries, the constant that names the standard, and strings such as __TIME__.
 hash_dump() {
-  LC_ALL=C sed -E '/^ *static integer.* options\.[0-9]+\[/d; s/\<([A-Z])\.[0-9]+/\1/g' <"$1" | cksum
+  LC_ALL=C sed -E '/^ *static integer.* options\.[0-9]+\[/d; s/&".*//; s/\<([A-Z])\.[0-9]+/\1/g' <"$1" | cksum
 }
 
 # Fortran 2018 has deleted some features, and its intrinsics would replace external procedures of the same names.
@@ -211,7 +226,7 @@ cat "$log.stderr" >&2
 # A scope that gets the module mpi through modules with and without promoted reals has the interfaces of the first.
 if has_unchecked_promoted_real; then
   run_front_end "$variants" "$@" -fdump-fortran-original
-  if grep -q "symtree: 'libra_real_variant' *Ambiguous" "$work_directory/front_end.stdout"; then
+  if has_mixed_modules <"$work_directory/front_end.stdout"; then
     reject_finding unchecked_real "cannot be checked for a promoted REAL, because its scope first gets the module mpi \
 from a module without promoted reals; put the other USE statement first, or replace MPI_REAL, MPI_COMPLEX and \
 MPI_2REAL in this file with datatypes such as MPI_REAL4 or MPI_REAL8"
@@ -240,10 +255,6 @@ elif has_finding address_by_value && ! $is_promoted; then
 fi
 reject_finding strided_associate_name "is the ASSOCIATE name of a strided section, of which gfortran passes the wrong \
 elements; pass the section itself"
-
-list_symbols() {
-  printf '%s\n' "$findings" | LC_ALL=C awk -v finding="<$1>" '$1 == finding { print $2 }'
-}
 
 # Arguments: a regular file with the compiler's assembly output.
 edit_assembly() {

@@ -447,3 +447,15 @@ def test_file_with_an_associate_name_keeps_the_meaning_of_its_old_standard(proje
 
 def test_module_sends_a_strided_section_of_a_constant(project):
     assert project.collect_output(create_constant_section_source("use mpi"), "-O0") == " 7 8\n"
+
+
+def test_default_datatype_does_not_compile_after_an_only_list_of_the_unpromoted_module(project):
+    modules = "library,only:MPI_Allreduce model"
+    result = build_with_mixed_modules(project, modules, "real :: sums(2)", REAL_SUM, "-fdefault-real-8")
+    assert "a buffer of MPI_ALLREDUCE cannot be checked for a promoted REAL" in result.stderr
+
+
+def test_associate_name_is_transferred_beside_the_compiler_options_of_an_old_standard(project):
+    source = create_associate_source("use iso_fortran_env\ninclude 'mpif.h'", "grid(2:2, :)")
+    source = source.replace("end associate", "end associate\nwrite(error_unit, *) compiler_options()")
+    assert project.collect_output(source, "-std=f2008") == " 2 5\n"

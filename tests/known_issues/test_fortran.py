@@ -1,5 +1,7 @@
 """Open bugs of the Fortran bindings and of the flush at an abort."""
 
+import sys
+
 import pytest
 
 from support.fortran_programs import (
@@ -171,6 +173,36 @@ def test_default_datatype_compiles_after_an_unpromoted_module_that_exports_mpi(p
 def test_call_with_a_descriptor_reaches_a_profiling_library_with_link_time_optimization(project):
     build_with_profiling_library(project, "use mpi", "MPI_Bcast", "libprofiler.a", "-flto")
     assert project.run_program().stdout == "intercepted\n"
+
+
+@expect_failure("the ONLY list leaves out the constant that marks the promoted module")
+def test_default_datatype_is_noticed_before_an_only_list_of_the_promoted_module(project):
+    statements = (
+        "call MPI_Allreduce([1.5, 2.5], sums, 2, MPI_REAL, MPI_SUM, MPI_COMM_SELF, ierror)\nprint '(2f4.1)', sums"
+    )
+    modules = "library model,only:MPI_Allreduce"
+    if (
+        build_with_mixed_modules(project, modules, "real :: sums(2) = 0", statements, "-fdefault-real-8").exit_status
+        == 0
+    ):
+        check_right_or_refused(project.run_program(), " 1.5 2.5\n")
+
+
+@expect_failure("--wrap does not apply to the library's own call of mpi_bcast_")
+def test_call_with_a_descriptor_reaches_a_linker_wrapper(project):
+    wrapper = "subroutine wrap() bind(C, name='__wrap_mpi_bcast_')\nprint '(a)', 'intercepted'\nend\n"
+    project.compile_source(wrapper, "-c", file_name="wrapper.f90")
+    statements = "values => numbers\ncall MPI_Bcast(values, 2, MPI_INTEGER, 0, MPI_COMM_SELF, ierror)"
+    source = create_source("use mpi\ninteger, target :: numbers(2) = 0\ninteger, pointer :: values(:)", statements)
+    assert project.collect_output(source, "wrapper.o", "-Wl,--wrap=mpi_bcast_") == "intercepted\n"
+
+
+@expect_failure("Meson's pkgconfig.generate drops the repeated -I that carries -B through its filter")
+def test_options_for_meson_have_no_repeated_word(runner, tmp_path):
+    script = "import subprocess, sys\nsubprocess.run([sys.argv[1], '--showme:compile'])\n"
+    (tmp_path / "meson.py").write_text(script)
+    words = run_checked(runner, sys.executable, "meson.py", get_tool_path("mpifort"), cwd=tmp_path).split()
+    assert len(words) == len(set(words))
 
 
 @expect_failure("only mpifort, pkg-config and CMake pass -fno-tree-pta")
