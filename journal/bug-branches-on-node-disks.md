@@ -16,7 +16,7 @@ The case `rollback` of `test_an_old_host_does_not_delete_a_run_that_has_continue
 the checkpoints of absent hosts (`test_an_old_decision_does_not_delete_a_restored_backup`). Recording the time of a rollback would tell them apart, and was not built.
 
 **On a spare.** The same tester (`later_branch_on_a_spare_is_deleted`) showed that the host with the later step becomes the spare, whose records no survey reads. The resume evidence now has each spare's last confirmed save.
-`test_a_later_continuation_on_a_spare_refuses_the_resume` fails without that. A spare keeps its files after `--allow-older-checkpoint`, so the refusal returns until they are removed or the run has passed their step.
+`test_a_later_continuation_on_a_spare_refuses_the_resume` fails without that. The first version missed a spare's void save with an equal or higher version (`voided_later_save_on_a_spare_is_deleted`), which the test now covers. A spare keeps its files after `--allow-older-checkpoint`, so the refusal returns until they are removed or the run has passed their step.
 
 **A rollback after the other branch's saves** (`rollback_after_the_later_branch_deletes_it`, same tester). A higher step in a rollback's range also counts if the selected checkpoint descends from another job of that generation.
 `test_a_rollback_does_not_give_up_another_jobs_save_of_the_same_generation` fails without that. A branch of another generation in that range stays open: `--allow-older-checkpoint` gives up such checkpoints of absent hosts on purpose.

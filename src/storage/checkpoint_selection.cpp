@@ -51,10 +51,14 @@ void check_has_last_commit(const NodeOptions& options, const RecoveryPlan& plan)
 }
 
 // A job that had only old or empty disks has voided checkpoints that it could not know of.
-void check_has_no_voided_confirmation(const RecoveryPlan& plan) {
+void check_has_no_voided_confirmation(const RecoveryPlan& plan, const ResumeEvidence& evidence) {
   const SeriesInventory& series = plan.series;
-  const Version version = series.last_marked_version;
-  if (!plan.checkpoint || version <= plan.checkpoint->version || series.rollbacks.contains(version)) return;
+  Version version = series.rollbacks.contains(series.last_marked_version) ? 0 : series.last_marked_version;
+  for (const ConfirmedSave& save : evidence.spare_saves) {
+    if (evidence.series == plan.attempt.series && !series.rollbacks.contains(save.version))
+      version = std::max(version, save.version);
+  }
+  if (!plan.checkpoint || version <= plan.checkpoint->version) return;
   throw_error(ErrorClass::kIo,
               "cannot resume: {} was confirmed, but a job without its disks has resumed from step {}{}",
               format_checkpoint_name(version), plan.checkpoint->step, format_step_hint(*plan.checkpoint));
@@ -91,7 +95,7 @@ void check_has_no_later_branch(const RecoveryPlan& plan, const ResumeEvidence& e
     // A rollback before `last` cannot have given up a later save, although its range may cover that version.
     const bool is_later = (other.step > last.step && !may_be_given_up(series, last, other)) ||
                           (last.unix_time_s && other.unix_time_s > last.unix_time_s);
-    if (version >= last.version || !is_later || last.is_descendant_of(other).value_or(true)) continue;
+    if (version > last.version || !is_later || last.is_descendant_of(other).value_or(true)) continue;
     throw_error(ErrorClass::kIo,
                 "cannot resume: conflicting job ids: different jobs have continued to step {0} and to step {1}; for "
                 "step {0}, move {2} away on the nodes that have {3}{4}",
@@ -139,7 +143,7 @@ void select_checkpoint(const Survey& survey, const NodeOptions& options, Recover
   if (version != 0) plan.select_version(version);
   check_has_last_commit(options, plan);
   if (is_new_job(survey, options) && !plan.rollback.is_set()) {
-    check_has_no_voided_confirmation(plan);
+    check_has_no_voided_confirmation(plan, options.resume_evidence);
     check_has_no_later_branch(plan, options.resume_evidence);
   }
   if (is_new_job(survey, options) && !plan.rollback.step) {

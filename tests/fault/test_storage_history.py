@@ -206,18 +206,27 @@ def test_an_old_host_does_not_delete_a_run_that_has_continued_elsewhere(client, 
     assert "restore 50 intact" in run_on_disks(hosts, client, "restore", "--resume").stdout
 
 
-def test_a_later_continuation_on_a_spare_refuses_the_resume(client, hosts):
+@pytest.mark.parametrize(
+    ("old_scripts", "expected_text"),
+    [
+        (["restore save=4", "restore save=5"], "continued to step 50 and to step 5"),
+        (["restore save=4 save=5", "restore"], "continued to step 50 and to step 5"),
+        (["restore save=4", "restore"], "checkpoint-2-2 was confirmed"),
+    ],
+    ids=["lower_version", "equal_version", "higher_version"],
+)
+def test_a_later_continuation_on_a_spare_refuses_the_resume(client, hosts, old_scripts, expected_text):
     def run_hosts(spare_count, script, *options):
         hosts.start_hosts(1, spare_count, *options, *client.create_program_arguments(script))
         return [job.wait() for job in hosts.jobs.values()][0]
 
     run_hosts(0, "save=3")
     shutil.copytree(hosts.get_disk_path(0), hosts.get_disk_path(1))
-    for script in ("restore save=4", "restore save=5"):
+    for script in old_scripts:
         run_hosts(0, script, "--resume")
     hosts.swap_disks(0, 1)
-    assert "save 50 ok" in run_hosts(0, "restore save=50", "--resume").stdout
-    assert "continued to step 50 and to step 5" in run_hosts(1, "restore", "--resume").stderr
+    assert "save 50 ok" in run_hosts(0, "restore save=49 save=50", "--resume").stdout
+    assert expected_text in run_hosts(1, "restore", "--resume").stderr
     hosts.erase_disk(1)
     assert "restore 50 intact" in run_hosts(1, "restore", "--resume").stdout
 
