@@ -10,8 +10,11 @@ two per other node, up to 32 links, and three to six per rank (one less if stdou
 
 The first version charged two pipes also for merged output, and refused 384 ranks at a limit of 1,024, which had run (`descriptor_check_refuses_jobs_that_ran`, found by a model tester).
 
-Tests: the first four in `tests/fault/test_host_limits.py`.
+The links that be04450 and 5efab56 open at the start were not charged, so `descriptor_limit_in_save_fails_healthy_node` failed again. Node 0's sampled peak had grown by 4 sockets
+with 3 nodes, and by 10 with 12 and with 40. The check now charges two per other node, up to 10.
 
-**Open.** A model tester reached that bound (`descriptor_budget_omits_data_links_to_all_nodes`): with broadcasts from every root, node 0 of 100 needs 333 descriptors, and the job fails at an accepted limit of 270.
+Tests: the first five in `tests/fault/test_host_limits.py`.
+
+**Open.** A model tester reached that bound (`descriptor_budget_omits_data_links_to_all_nodes`): with broadcasts from every root, node 0 of 100 needs 333 descriptors, and the job fails at an accepted limit, then 270 and now 280.
 The start cannot know the program's traffic, and charging a link per node would refuse jobs that run. Needing fewer means one membership connection per pair instead of two, or closing idle links; neither was tried.
 Expected to fail: `test_an_accepted_descriptor_limit_suffices_for_links_to_all_nodes`.

@@ -33,6 +33,12 @@ def test_a_descriptor_limit_that_no_save_fits_is_refused_at_the_start(checkpoint
     assert (result.stdout, "ulimit -Hn" in result.stderr) == ("", True), result
 
 
+def test_the_links_that_nodes_open_at_the_start_are_charged(checkpoint_client, runner, tmp_path):
+    client = replace(checkpoint_client, rank_count=3 * 43, node_count=3, byte_count=1000)
+    result = runner.run_command(*limit_descriptors(298), *client.create_command("restore save=1"), cwd=tmp_path)
+    assert (result.stdout, "ulimit -Hn" in result.stderr) == ("", True), result
+
+
 def test_ranks_with_merged_output_are_charged_one_pipe(runner):
     command = ["sh", "-c", 'exec "$@" 2>&1', "sh", get_tool_path("mpiexec"), "-n", 80, "echo", "started"]
     result = runner.run_command(*limit_descriptors(256), *command)

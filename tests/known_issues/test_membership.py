@@ -78,7 +78,7 @@ def test_half_of_a_resume_with_an_archive_may_have_other_paths(runner):
 def test_an_accepted_descriptor_limit_suffices_for_links_to_all_nodes(runner, rendezvous, key_file):
     """descriptor_budget_omits_data_links_to_all_nodes"""
     node_count = 100
-    command = ["sh", "-c", 'ulimit -n 270 && exec "$@"', "sh", get_tool_path("mpiexec"), "--grace-period", 2]
+    command = ["sh", "-c", 'ulimit -n 280 && exec "$@"', "sh", get_tool_path("mpiexec"), "--grace-period", 2]
     program = get_program_path("rotating_broadcast")
     jobs = [
         runner.start_command(*command, *create_join_options(node_count, index, rendezvous, key_file), program)
