@@ -63,7 +63,7 @@ The seeds are those of the injector at the time; it has changed since, so each f
 | 10279, 18693 | With `--resume-or-start`, a restart that had lost all attempt records took its own unconfirmed first shards for an incomplete checkpoint. | The job's own series is exempt. |
 
 The search for hosts ends: each exchange puts a node with a lower count among the standbys than the host that it takes from them. It is greedy, so it could
-miss a set that suffices; the model tries every set, and has found two such cases (see Limits).
+miss a set that suffices; the model tries every set, and has found three such cases (see Limits).
 
 ## Wrong guesses
 
@@ -91,10 +91,11 @@ commit record as final. The rule that tries the second spare is the agent's, so 
   that has accepted the chosen plan, but with no member left, a process outside the view would have to coordinate.
 - Seed 5719: after a first save whose commit failed and a second one that was interrupted, `--resume-or-start` cannot prove that nothing was confirmed. It refuses, and names
   `--discard-checkpoints`.
-- Seeds 8843 and 50247: with two corrupted disks, the greedy search misses the one set of hosts that decodes the checkpoint. It replaces only incomplete nodes, by their file counts, and a refusal for a
+- Seeds 8843, 50247 and 91513: with several corrupted or old disks, the greedy search misses the one set of hosts that decodes the checkpoint. It replaces only incomplete nodes, by their file counts, and a refusal for a
   damaged commit record counts every host as empty. Recalling those hosts again could alternate without end, and trying every set costs one attempt each; the fix is to let spares serve files.
   Expected to fail: `test_a_resume_finds_the_only_set_of_hosts_with_all_files`.
-- The model rejects three right results. Seed 1824: a job on an old and an empty disk has gone behind a confirmed checkpoint, and the next resume, which has that checkpoint again, asks for `--allow-older-checkpoint`.
+- The model rejects four right results. Seed 71331: the only record of the last attempt is damaged, and the resume asks for `--resume-from`.
+  Seed 1824: a job on an old and an empty disk has gone behind a confirmed checkpoint, and the next resume, which has that checkpoint again, asks for `--allow-older-checkpoint`.
   Seeds 19490 and 34482: a second job starts in the shared directory of a paused one, since locks are not simulated, and the first one's next save fails. Seed 21617: the job ends for an emptied disk, whose files a later rollback brings back.
 - From reading, since the injector's cuts all end: if links stay cut and replacing one end of each loses more disks than the checkpoint tolerates, the job alternates between the
   cut hosts and the spares until `--max-restarts`. By default that takes three links.
@@ -103,3 +104,5 @@ commit record as final. The rule that tries the second spare is the agent's, so 
 
 Seeds 1 to 100,000 of this simulation pass at `57fac30`. The three `SeededFaults` tests of the membership simulation passed seeds 1 to 100,000 at `ee83553`. Neither run has
 the fix of the referrals. The default set takes 9 s.
+
+With the fixes of `bug-survivors-use-up-first-losses.md`, 8 of the seeds 1 to 100,000 fail, all of them liveness checks that are listed under Limits.
