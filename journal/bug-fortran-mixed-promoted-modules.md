@@ -27,3 +27,4 @@ Promoted modules of 4c0c8a6 must be recompiled. `MPI_REAL` for a `REAL(4)` is st
 
 A model tester showed that an `ONLY` list hid the constant (`only-list-hides-mixed-promoted-modules`). The script now also rejects the default declaration beside the promoted constant.
 With the list on the promoted module, `MPI_REAL` still goes unnoticed, where `mpifort` used to give a compile error; that has a test in `tests/known_issues`.
+That rejection also refuses a valid `REAL(4)` after such a list and a direct `use mpi`, which 4c0c8a6 compiled (`only-list-refuses-valid-real4-call`).

@@ -19,3 +19,4 @@ Such a file is compiled up to two more times, and gets the refusals of calls wit
 If it has the main program, libgfortran accepts the input and formats of Fortran 2018. A file with a feature that Fortran 2018 deleted stays as before.
 
 A model tester showed that `compiler_options()` and `__TIME__` made the dumps differ (`old-standard-comparison-fails-on-build-strings`), so the comparison now ignores strings.
+The tester also saw wrong elements beside a deleted `DO` form, which has a test in `tests/known_issues`, and with gfortran 14 beside the constructor of a finalizable type, which has none.

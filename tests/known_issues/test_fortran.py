@@ -94,6 +94,21 @@ def test_associate_name_with_gaps_is_noticed_without_an_interface(project, call)
     check_right_or_refused(project.run_program(), " 7 8\n")
 
 
+@expect_failure("only Fortran 2018 gives mpif.h descriptors, and it has deleted this form of DO")
+def test_associate_name_with_gaps_is_noticed_beside_a_deleted_feature(project):
+    statements = """
+do 10 index = 1, 2
+10 grid(1, index) = 6 + index
+associate(row => grid(1:1, :))
+  call MPI_Allreduce(row, sums, 2, MPI_INTEGER, MPI_SUM, MPI_COMM_SELF, ierror)
+end associate
+print '(2i2)', sums
+"""
+    source = create_source("include 'mpif.h'\ninteger :: grid(2, 2) = 0, sums(2)", statements)
+    project.build_program(source, "-std=f2008")
+    check_right_or_refused(project.run_program(), " 7 8\n")
+
+
 @expect_failure("gfortran packs a pointer dummy argument without its span")
 def test_pointer_to_components_is_noticed_without_an_interface(project):
     project.build_program(create_component_pointer_source(IMPLICIT_INTERFACE_DECLARATIONS))
@@ -163,9 +178,10 @@ def test_nonblocking_call_compiles_with_two_compiled_modules_that_export_the_inc
 
 
 @expect_failure("the call has no descriptor, so it cannot be told from one with a promoted REAL")
-def test_default_datatype_compiles_after_an_unpromoted_module_that_exports_mpi(project):
+@pytest.mark.parametrize("modules", ["library model", "library,only:MPI_Bcast mpi"])
+def test_default_datatype_compiles_after_an_unpromoted_module_that_exports_mpi(project, modules):
     statement = "call MPI_Bcast(number, 1, MPI_REAL, 0, MPI_COMM_SELF, ierror)"
-    result = build_with_mixed_modules(project, "library model", "real(4) :: number", statement, "-fdefault-real-8")
+    result = build_with_mixed_modules(project, modules, "real(4) :: number", statement, "-fdefault-real-8")
     assert result.exit_status == 0
 
 
