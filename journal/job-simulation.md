@@ -78,6 +78,17 @@ miss a set that suffices; the model tries every set, and has found three such ca
 - Seeds 237 and 455 start from step 0 beside spares that know better: the only node is rerun on another host while the only rendezvous host is down. No
   process can reach another then.
 
+## Five seeds that the reference model judged wrongly
+
+A second language model, which had not written the fixes, checked these traces against the promises and the manual. In each the product does what the manual says.
+
+| Seeds | Trace and verdict | Correction of the reference model |
+|---|---|---|
+| 1824 | A job on an old and an empty disk starts from step 1, with no evidence of the confirmed step 2. A resume that has step 2 again is refused, as the manual says of a continuation that meets a later step. Both disks of two were unavailable, which exceeds P6. See Limits. | The refusal is accepted only if the hosts have the record of a checkpoint that a start has skipped. The resume must then succeed with `--resume-from`. |
+| 71331 | All three remaining attempt records are corrupted, and the last attempt has saved nothing. The manual requires `--resume-from` then. | The refusal is accepted only if every record of the highest generation is corrupted, on spares too. The resume must then succeed with `--resume-from`. |
+| 19490, 34482 | A second job resumes in the shared directory of a live one. The directory lock, which refuses that, is not simulated. The failed saves of the first job are the documented result of a takeover. | That error of a save is accepted only on a shared disk on which another job has started later. |
+| 21617 | Without redundancy, a disk is emptied, and the job ends at once since no host has the files. The injector then restores them from a snapshot, which the job cannot foresee. The resume succeeds. | "Too few files" also holds if, after a refusal in the last epoch and before a disk's rollback, all disks together could not decode the checkpoint. |
+
 ## Seeded defects
 
 Ten defects are compiled in, and each must be detected. By seed: no wait for hosts with files, no recall, no checkpoint in the plan, first losses that count as
@@ -94,9 +105,7 @@ commit record as final. The rule that tries the second spare is the agent's, so 
 - Seeds 8843, 50247 and 91513: with several corrupted or old disks, the greedy search misses the one set of hosts that decodes the checkpoint. It replaces only incomplete nodes, by their file counts, and a refusal for a
   damaged commit record counts every host as empty. Recalling those hosts again could alternate without end, and trying every set costs one attempt each; the fix is to let spares serve files.
   Expected to fail: `test_a_resume_finds_the_only_set_of_hosts_with_all_files`.
-- The model rejects four right results. Seed 71331: the only record of the last attempt is damaged, and the resume asks for `--resume-from`.
-  Seed 1824: a job on an old and an empty disk has gone behind a confirmed checkpoint, and the next resume, which has that checkpoint again, asks for `--allow-older-checkpoint`.
-  Seeds 19490 and 34482: a second job starts in the shared directory of a paused one, since locks are not simulated, and the first one's next save fails. Seed 21617: the job ends for an emptied disk, whose files a later rollback brings back.
+- Seed 1824: no option selects the skipped checkpoint, although one host has its files. `--resume-from 2` answers that only step 1 is kept, and the refusal names only the way back.
 - From reading, since the injector's cuts all end: if links stay cut and replacing one end of each loses more disks than the checkpoint tolerates, the job alternates between the
   cut hosts and the spares until `--max-restarts`. By default that takes three links.
 
@@ -105,4 +114,5 @@ commit record as final. The rule that tries the second spare is the agent's, so 
 Seeds 1 to 100,000 of this simulation pass at `57fac30`. The three `SeededFaults` tests of the membership simulation passed seeds 1 to 100,000 at `ee83553`. Neither run has
 the fix of the referrals. The default set takes 9 s.
 
-With the fixes of `bug-survivors-use-up-first-losses.md`, 8 of the seeds 1 to 100,000 fail, all of them liveness checks that are listed under Limits.
+With the fixes of `bug-survivors-use-up-first-losses.md`, 8 of the seeds 1 to 100,000 fail, all of them liveness checks. Five were errors of the reference model, and pass since its
+correction; after that, seeds 1 to 3,000 were run again. The other three are listed under Limits.

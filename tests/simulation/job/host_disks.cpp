@@ -13,9 +13,9 @@ constexpr std::array kDamageNames{"intact", "empty", "old", "corrupted"};
 
 }  // namespace
 
-std::vector<std::string> HostDisks::list_checkpoint_paths(int host) {
+std::vector<std::string> HostDisks::list_series_entries(int host, const char* name_prefix) {
   std::vector<std::string> paths{kCheckpointDirectory};
-  for (const char* prefix : {"node-", "job-", "checkpoint-"}) {
+  for (const char* prefix : {"node-", "job-", name_prefix}) {
     for (const std::string& parent : std::exchange(paths, {})) {
       for (const std::string& name : get_disk(host).list_directory(parent)) {
         if (name.starts_with(prefix)) paths.push_back(storage::join_path(parent, name));

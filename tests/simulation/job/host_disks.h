@@ -17,7 +17,8 @@ class HostDisks {
   bool is_shared() const { return is_shared_; }
   storage::SimulatedDisk& get_disk(int host) { return get_entry(host).disk; }
   // The paths of all checkpoints' directories that `host` sees.
-  std::vector<std::string> list_checkpoint_paths(int host);
+  std::vector<std::string> list_checkpoint_paths(int host) { return list_series_entries(host, "checkpoint-"); }
+  std::vector<std::string> list_attempt_paths(int host) { return list_series_entries(host, "attempt-"); }
 
   // Records the state that kOld returns to, the vote record included.
   void take_snapshot(int host);
@@ -42,6 +43,7 @@ class HostDisks {
     std::optional<ErrorClass> error;
   };
 
+  std::vector<std::string> list_series_entries(int host, const char* name_prefix);
   Entry& get_entry(int host);
   void restore_snapshot(int host, const Snapshot& snapshot);
   bool intercept_operation(int host, storage::DiskOperation operation, const std::string& path);

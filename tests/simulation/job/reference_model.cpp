@@ -35,9 +35,24 @@ void ReferenceModel::check_start(const SimulatedAgent& agent, const std::optiona
   start_steps_.push_back(step);
   require(step >= confirmed_step_ || !has_evidence(roster),
           format_text("ranks start from step {} although step {} was confirmed", step, confirmed_step_));
+  if (step < confirmed_step_) skipped_ids_.insert(confirmed_id_);
   confirmed_step_ = 0;
   confirmed_id_ = {};
   if (checkpoint) record_confirmation(*checkpoint);
+}
+
+// The job cannot foresee that DiskDamage::kOld restores files that no disk has now.
+void ReferenceModel::record_disk_rollback() {
+  if (!is_epoch_refused_ || confirmed_step_ == 0) return;
+  std::set<int> hosts;
+  for (const SimulatedAgent& agent : cluster_.agents) hosts.insert(agent.host);
+  were_files_lost_ |= !list_stored_files(disks_, hosts)[confirmed_id_].can_decode();
+}
+
+bool ReferenceModel::has_skipped_checkpoint(const std::set<int>& hosts) const {
+  return std::ranges::any_of(list_stored_files(disks_, hosts), [this](const auto& entry) {
+    return entry.second.record && skipped_ids_.contains(entry.first);
+  });
 }
 
 // Of the confirmed checkpoint: a record on a node's disk, or an agent that knows of it and can be asked.
@@ -76,6 +91,8 @@ void ReferenceModel::record_vote(const SimulatedAgent& agent) {
     last_epoch_ = vote.voter;
     epoch_start_time_ = cluster_.scheduler.get_time();
     members_.clear();
+    is_epoch_refused_ = false;
+    were_files_lost_ = false;
     first_ballot_time_ = TimePoint::max();
   }
   if (vote.promised_ballot == membership::Ballot()) {
@@ -154,7 +171,7 @@ std::optional<std::string> ReferenceModel::find_obstacle() const {
     return "too many faulty disks";
   const int ranks_per_host = config.should_restart_on_survivors ? config.max_ranks_per_host : config.ranks_per_node;
   if (std::ssize(distinct_slots) * ranks_per_host < config.node_count * config.ranks_per_node) return "too few hosts";
-  if (!can_decode(hosts)) return "too few files";
+  if (were_files_lost_ || !can_decode(hosts)) return "too few files";
   return std::nullopt;
 }
 

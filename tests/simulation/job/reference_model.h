@@ -19,6 +19,10 @@ class ReferenceModel {
   void record_resume(const std::set<int>& hosts);
   void record_knowledge(const SimulatedAgent& agent, std::int64_t step);
   void check_start(const SimulatedAgent& agent, const std::optional<storage::CommitRecord>& checkpoint);
+  // A recovery has refused the attempt for missing files.
+  void record_refusal() { is_epoch_refused_ = true; }
+  // DiskDamage::kOld is about to be applied.
+  void record_disk_rollback();
   std::int64_t get_confirmed_step() const { return confirmed_step_; }
   // Of each attempt whose ranks have started.
   const std::vector<std::int64_t>& get_start_steps() const { return start_steps_; }
@@ -42,6 +46,8 @@ class ReferenceModel {
   std::optional<std::string> find_obstacle() const;
   // Whether `hosts` can decode each checkpoint that a recovery may have to choose.
   bool can_decode(const std::set<int>& hosts) const;
+  // Whether `hosts` have the record of a confirmed checkpoint that a later start without evidence of it has skipped.
+  bool has_skipped_checkpoint(const std::set<int>& hosts) const;
   bool was_recently_disturbed() const;
 
  private:
@@ -58,6 +64,7 @@ class ReferenceModel {
   std::int64_t confirmed_step_ = 0;                        // or resumed from; 0 is no checkpoint
   CheckpointId confirmed_id_;
   std::optional<CheckpointId> shown_id_;  // the confirmed one, if a host of the resumed job had its record
+  std::set<CheckpointId> skipped_ids_;
   std::map<std::uint64_t, std::size_t> start_indices_;  // into start_steps_, by attempt id
   std::vector<std::int64_t> start_steps_;
   // By step, when each agent learned of its checkpoint.
@@ -71,6 +78,8 @@ class ReferenceModel {
   int node_count_ = cluster_.config.node_count;
   int member_count_ = cluster_.get_slot_count();
   membership::Vote highest_vote_;  // of the last epoch, by its accepted ballot
+  bool is_epoch_refused_ = false;
+  bool were_files_lost_ = false;  // on all hosts, after the refusal of the last epoch
 
   std::map<int, int> returning_slots_;  // by host, of the reruns that are scheduled
   std::set<int> lost_hosts_;

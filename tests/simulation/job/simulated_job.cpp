@@ -55,6 +55,10 @@ bool SimulatedJob::resume() {
   if (has_succeeded) return true;
   if (lost_host) return resume();
   const std::string text = cluster.get_agent(0).outcome.value_or(JobOutcome()).text;
+  if (can_resume && !rollback_.is_set() && is_step_required(hosts, text)) {
+    rollback_.step = model.get_confirmed_step();
+    return resume();
+  }
   // Damaged records can leave it open whether the shards of a first save are a checkpoint.
   const bool is_undecidable = model.get_confirmed_step() == 0 && disks.has_had_fault() &&
                               text.find("pass --discard-checkpoints") != std::string::npos;
@@ -83,6 +87,7 @@ void SimulatedJob::kill_agent(int host) {
 
 void SimulatedJob::cut_power(int host, DiskDamage damage) {
   model.record_host_loss(host);
+  if (damage == DiskDamage::kOld) model.record_disk_rollback();
   cluster.cut_power(host);
   disks.lose_power(host, damage);
 }
@@ -113,6 +118,14 @@ void SimulatedJob::schedule_rerun(int host, int slot, Duration delay) {
     --pending_rerun_count_;
     if (!has_succeeded_) start_agent(host, slot);
   });
+}
+
+bool SimulatedJob::is_taken_over(const SimulatedAgent& agent) const {
+  const AttemptRecord& attempt = agent.attempts.back();
+  return disks.is_shared() && std::ranges::any_of(cluster.agents, [&](const SimulatedAgent& other) {
+           return !other.attempts.empty() && other.attempts.back().roster.job_id != attempt.roster.job_id &&
+                  other.attempts.back().start_time > attempt.start_time;
+         });
 }
 
 void SimulatedJob::run_on_node(SimulatedNode& node, const std::function<void()>& event) {
@@ -164,6 +177,14 @@ void SimulatedJob::handle_job_end(SimulatedAgent& agent) {
           "the job ends without a resume command: " + text);
   is_checkpoint_known_ |= processes_[&agent].is_checkpoint_known;
   record_give_up(text);
+}
+
+// The two cases in which docs/checkpoints.md requires --resume-from although `hosts` can decode the checkpoint.
+bool SimulatedJob::is_step_required(const std::set<int>& hosts, const std::string& refusal_text) {
+  if (refusal_text.find("was confirmed, but a job without its disks") != std::string::npos)
+    return model.has_skipped_checkpoint(hosts);
+  return refusal_text.find("no node has an intact record of the last attempt") != std::string::npos &&
+         is_last_attempt_corrupted(disks, hosts);
 }
 
 // The hosts have shown the job their records, so it must not start from an earlier step after losing one of them.

@@ -29,7 +29,8 @@ class SimulatedJob : Workload {
   // The same without that check.
   bool run_agents();
   // Repairs the disks' errors, and runs the printed command on the last host of each slot. Returns whether that
-  // succeeded. Fails if it did not although the hosts can decode the checkpoint.
+  // succeeded. Fails if it did not although the hosts can decode the checkpoint. Adds --resume-from after a refusal
+  // that rightly asks for it.
   bool resume();
   // Only starts that command, except in `absent_slots`. Every agent must have exited.
   void start_resume(StartMode mode, const std::set<int>& absent_slots = {}, RollbackRequest rollback = {});
@@ -47,6 +48,8 @@ class SimulatedJob : Workload {
 
   bool has_given_up() const { return give_up_text_.has_value(); }
   const std::optional<std::string>& get_obstacle() const { return obstacle_; }
+  // Whether another job has started later on the shared disk of `agent`. The directory lock is not simulated.
+  bool is_taken_over(const SimulatedAgent& agent) const;
   void run_on_node(SimulatedNode& node, const std::function<void()>& event);
 
   const JobConfig config;
@@ -77,6 +80,7 @@ class SimulatedJob : Workload {
   void handle_checkpoint(const SimulatedAgent& agent, const CheckpointSummary& checkpoint) override;
   void handle_job_end(SimulatedAgent& agent) override;
 
+  bool is_step_required(const std::set<int>& hosts, const std::string& refusal_text);
   void schedule_resume_loss(const std::set<int>& hosts, std::optional<int>& lost_host);
   void start_agent(int host, int slot);
   void handle_vote_write(SimulatedAgent& agent);

@@ -102,6 +102,7 @@ void SimulatedNode::deliver_next_message(int node_index) {
 void SimulatedNode::handle_recovery(const std::optional<storage::Refusal>& refusal) {
   if (refusal) {
     if (handle_disk_errors(refusal->failure, true)) return;
+    if (refusal->incomplete_nodes) job_.model.record_refusal();
     const StopKind kind = refusal->incomplete_nodes ? StopKind::kFailure : StopKind::kInterrupt;
     return report_cause({kind, 1, refusal->failure.text, {}, refusal->incomplete_nodes});
   }
@@ -141,7 +142,10 @@ void SimulatedNode::start_save() {
 void SimulatedNode::handle_verdict(const storage::SaveVerdict& verdict) {
   if (verdict.failure && handle_disk_errors(*verdict.failure, false)) return;
   if (verdict.failure) {
-    require(!verdict.failure->disk_errors.empty(), "a save fails without a disk error: " + verdict.failure->text);
+    const bool is_taken_over =
+        job_.is_taken_over(agent_) && verdict.failure->text.find("another job has resumed") != std::string::npos;
+    require(is_taken_over || !verdict.failure->disk_errors.empty(),
+            "a save fails without a disk error: " + verdict.failure->text);
   } else {
     if (agent_.can_ranks_run()) {
       job_.model.record_confirmation(*node_.get_checkpoint());

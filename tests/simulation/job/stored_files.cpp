@@ -50,4 +50,18 @@ std::map<CheckpointId, StoredFiles> list_stored_files(HostDisks& disks, const st
   return checkpoints;
 }
 
+bool is_last_attempt_corrupted(HostDisks& disks, const std::set<int>& hosts) {
+  std::map<storage::Generation, bool> has_intact_record;
+  for (const int host : hosts) {
+    storage::SimulatedDisk& disk = disks.get_disk(host);
+    for (const std::string& path : disks.list_attempt_paths(host)) {
+      if (std::ranges::count(disk.list_directory(path), storage::kAttemptFileName) == 0) continue;
+      const storage::Generation generation = *storage::parse_attempt_name(std::filesystem::path(path).filename());
+      const bool is_intact = !disk.is_corrupted(storage::join_path(path, storage::kAttemptFileName));
+      has_intact_record[generation] |= is_intact;
+    }
+  }
+  return !has_intact_record.empty() && !has_intact_record.rbegin()->second;
+}
+
 }  // namespace libra::simulation

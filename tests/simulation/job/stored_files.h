@@ -19,4 +19,7 @@ struct StoredFiles {
 
 std::map<CheckpointId, StoredFiles> list_stored_files(HostDisks& disks, const std::set<int>& hosts);
 
+// Whether every attempt record of the highest generation on `hosts` is corrupted.
+bool is_last_attempt_corrupted(HostDisks& disks, const std::set<int>& hosts);
+
 }  // namespace libra::simulation
