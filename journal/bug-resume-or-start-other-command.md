@@ -32,5 +32,5 @@ Both readings now match. `test_resume_or_start_continues_after_the_file_of_a_wor
 **`cases_with_name_equals_directory_continue_each_other`.** Found by a model tester: only a regular file counted after `=`. A directory now does too, as it does for a whole word.
 `test_cases_with_an_input_directory_after_an_equals_sign_do_not_continue_each_other` fails without that. The cost is that `--output=.` from another directory needs `--resume`, like `--output .`.
 
-**`absolute_argument_through_link_is_another_command` (open).** The same tester found that two absolute spellings of one file are refused, as by every release. Resolving them would make `$PWD/mesh` of two cases match again.
-Resolving only a prefix that is the working directory is sound, but needs a second recorded form and was not built. Test: `test_resume_or_start_accepts_an_absolute_argument_through_a_link`.
+**`absolute_argument_through_link_is_another_command`.** The same tester found that two absolute spellings of one file are refused, as by every release. Resolving them fully would make `$PWD/mesh` of two cases match again,
+so only the directory is resolved, and recorded as the argument's target. `test_absolute_arguments_match_through_a_link_to_their_directory` fails without that. The cost is one `realpath` per absolute argument.

@@ -26,9 +26,7 @@ bool has_other_entries(const std::filesystem::path& directory, const std::vector
   return static_cast<bool>(error);
 }
 
-}  // namespace
-
-void add_argument_paths(const Command& command, std::size_t first_index, const std::string& working_directory,
+void add_relative_paths(const Command& command, std::size_t first_index, const std::string& working_directory,
                         ArgumentPaths& paths) {
   std::error_code error;
   const std::filesystem::path directory =
@@ -57,6 +55,28 @@ void add_argument_paths(const Command& command, std::size_t first_index, const s
   const auto has_target = [](const auto& entry) { return !entry.second.target.empty(); };
   if (std::none_of(first_argument, paths.end(), has_target) || !has_other_entries(directory, known_files)) return;
   std::for_each(first_argument, paths.end(), [](auto& entry) { entry.second.target.clear(); });
+}
+
+// The last component stays unresolved, since the directories of different cases may link to one file. `exists` stays
+// false, so a checkpoint records the argument as written.
+void add_absolute_path(const std::string& word, std::uint32_t index, ArgumentPaths& paths) {
+  const std::size_t value_index = word.starts_with('/') ? 0 : word.find('=') + 1;
+  const std::filesystem::path path = word.substr(value_index);
+  if (!path.is_absolute()) return;
+  std::error_code error;
+  const std::filesystem::path directory = std::filesystem::canonical(path.parent_path(), error);
+  if (error) return;
+  ArgumentPath& argument = paths[index];
+  argument.target = argument.alternative_path = word.substr(0, value_index) + (directory / path.filename()).string();
+}
+
+}  // namespace
+
+void add_argument_paths(const Command& command, std::size_t first_index, const std::string& working_directory,
+                        ArgumentPaths& paths) {
+  add_relative_paths(command, first_index, working_directory, paths);
+  for (std::size_t index = first_index; index < command.size(); ++index)
+    add_absolute_path(command[index], static_cast<std::uint32_t>(index), paths);
 }
 
 Command resolve_arguments(Command command, const ArgumentPaths& paths) {

@@ -1,6 +1,7 @@
 """--resume-or-start continues only an unfinished job of the same command, and every resume says so."""
 
 import re
+import shlex
 from datetime import datetime, timezone
 
 import pytest
@@ -109,3 +110,21 @@ def test_an_empty_save_gets_one_warning(runner, tmp_path):
     result = job.run_commands("save=1", "save=2")
     assert result.exit_status == 0, result
     assert result.stderr.count("warning") == result.stderr.count("step 1 holds no region and no file") == 1
+
+
+@pytest.mark.parametrize("prefix", ["", "--input="])
+@pytest.mark.parametrize(("first", "second"), [("link", "case"), ("case", "link"), ("case", "other")])
+def test_absolute_arguments_match_through_a_link_to_their_directory(client, runner, tmp_path, prefix, first, second):
+    def run_with_input(name):
+        program = shlex.join(map(str, client.create_program_arguments("restore save=7 kill")))
+        options = ["--checkpoint-dir", client.directory, "--max-restarts", 0, "--resume-or-start"]
+        return runner.run_mpiexec(*options, "sh", "-c", f"exec {program}", "sh", f"{prefix}{tmp_path}/{name}/mesh")
+
+    (tmp_path / "mesh").touch()
+    (tmp_path / "link").symlink_to("case")
+    for name in ("case", "other"):
+        (tmp_path / name).mkdir()
+        (tmp_path / name / "mesh").symlink_to("../mesh")
+    assert "save 7 ok" in run_with_input(first).stdout
+    result = run_with_input(second)
+    assert "another command" in result.stderr if second == "other" else "restore 7 intact" in result.stdout, result

@@ -1,6 +1,5 @@
 """Open bugs in the choice between a resume, a start and a refusal."""
 
-import shlex
 import shutil
 from dataclasses import replace
 
@@ -35,21 +34,6 @@ def test_a_resume_on_fewer_nodes_reads_the_disks_of_spares(checkpoint_client, ru
         result = hosts.jobs[0].wait()
         assert result.exit_status == 0 or "2 hosts hold its files, but spares serve none" in result.stderr, result
     assert result.stdout.count("restore 1 intact") == 2
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="absolute arguments are compared as written")
-def test_resume_or_start_accepts_an_absolute_argument_through_a_link(checkpoint_client, runner, tmp_path):
-    def run_with_input(path):
-        program = shlex.join(map(str, checkpoint_client.create_program_arguments("restore save=7 kill")))
-        options = ["--checkpoint-dir", checkpoint_client.directory, "--max-restarts", 0, "--resume-or-start"]
-        return runner.run_mpiexec(*options, "sh", "-c", f"exec {program}", "sh", path, cwd=path.parent)
-
-    with require_setup():
-        (tmp_path / "case").mkdir()
-        (tmp_path / "case" / "namelist").touch()
-        (tmp_path / "link").symlink_to("case")
-        assert "save 7 ok" in run_with_input(tmp_path / "link" / "namelist").stdout
-    assert "restore 7 intact" in run_with_input(tmp_path / "case" / "namelist").stdout
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the finish is recorded before the output is written")
