@@ -26,5 +26,6 @@ A direct `use mpi` after the unpromoted module does not make it ambiguous, since
 Promoted modules of 4c0c8a6 must be recompiled. `MPI_REAL` for a `REAL(4)` is still refused in that order of `USE` statements (`tests/known_issues/test_fortran.py`).
 
 A model tester showed that an `ONLY` list hid the constant (`only-list-hides-mixed-promoted-modules`). The script now also rejects the default declaration beside the promoted constant.
-With the list on the promoted module, `MPI_REAL` still goes unnoticed, where `mpifort` used to give a compile error; that has a test in `tests/known_issues`.
-That rejection also refuses a valid `REAL(4)` after such a list and a direct `use mpi`, which 4c0c8a6 compiled (`only-list-refuses-valid-real4-call`).
+With the list on the promoted module, the dump shows nothing of that module, and `MPI_REAL` gave wrong sums where `mpifort` used to give a compile error. The default declaration is therefore also rejected
+if an `ONLY` list of the source file names the call; a list in an included file is not seen. The second case of `test_default_datatype_does_not_compile_if_an_only_list_hides_a_variant` fails without that.
+These rejections also refuse a valid `REAL(4)` in a promoted file that takes the call from an unpromoted module through such a list, which 4c0c8a6 compiled (`only-list-refuses-valid-real4-call`).

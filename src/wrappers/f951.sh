@@ -175,14 +175,25 @@ list_symbols() {
   printf '%s\n' "$findings" | LC_ALL=C awk -v finding="<$1>" '$1 == finding { print $2 }'
 }
 
-# Reads -fdump-fortran-original. Succeeds if a scope has both variants of the module mpi: the marker constant is
-# ambiguous, or it is the promoted one beside the default declaration of an unchecked call, which an ONLY list passed on.
+# Reads Fortran source, and prints the words of its ONLY lists in upper case.
+list_imported_names() {
+  LC_ALL=C awk '{ line = toupper($0); sub(/!.*/, "", line) }
+    line ~ /^[ \t]*$/ { next }
+    { is_list = line ~ /USE.*,[ \t]*ONLY[ \t]*:/ || (is_list && (is_continued || line ~ /^     [^ ]/)) }
+    { is_continued = line ~ /&[ \t\r]*$/ }
+    is_list { gsub(/[^A-Z0-9_]+/, " ", line); print line }'
+}
+
+# Reads -fdump-fortran-original. Succeeds if a scope may have both variants of the module mpi: the marker constant is
+# ambiguous, or an unchecked call has the default declaration beside the promoted constant or an ONLY list that names it.
+# Such a list hides the constant of its module.
 has_mixed_modules() {
-  LC_ALL=C awk -F "'" -v calls=" $(echo $(list_symbols unchecked_real)) " '
+  imported_names=$(cat -- "$source_file" <"$input_file" | list_imported_names)
+  LC_ALL=C awk -F "'" -v calls=" $(echo $(list_symbols unchecked_real)) " -v imports=" $(echo $imported_names) " '
     /Namespace:/ { has_marker = 0 }
     /symtree:/ { name = toupper($2); if (name == "LIBRA_REAL_VARIANT" && /Ambiguous/) is_mixed = 1 }
     name == "LIBRA_REAL_VARIANT" && /value: 1/ { has_marker = 1 }
-    has_marker && /EXTERNAL-PROC.*USE-ASSOC\(mpi\)/ && index(calls, " " name " ") { is_mixed = 1 }
+    (has_marker || index(imports, " " name " ")) && /EXTERNAL-PROC.*USE-ASSOC\(mpi\)/ && index(calls, " " name " ") { is_mixed = 1 }
     END { exit !is_mixed }'
 }
 

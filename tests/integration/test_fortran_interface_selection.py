@@ -449,8 +449,8 @@ def test_module_sends_a_strided_section_of_a_constant(project):
     assert project.collect_output(create_constant_section_source("use mpi"), "-O0") == " 7 8\n"
 
 
-def test_default_datatype_does_not_compile_after_an_only_list_of_the_unpromoted_module(project):
-    modules = "library,only:MPI_Allreduce model"
+@pytest.mark.parametrize("modules", ["library,only:MPI_Allreduce model", "library model,only:MPI_Allreduce"])
+def test_default_datatype_does_not_compile_if_an_only_list_hides_a_variant(project, modules):
     result = build_with_mixed_modules(project, modules, "real :: sums(2)", REAL_SUM, "-fdefault-real-8")
     assert "a buffer of MPI_ALLREDUCE cannot be checked for a promoted REAL" in result.stderr
 

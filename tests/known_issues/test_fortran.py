@@ -191,19 +191,6 @@ def test_call_with_a_descriptor_reaches_a_profiling_library_with_link_time_optim
     assert project.run_program().stdout == "intercepted\n"
 
 
-@expect_failure("the ONLY list leaves out the constant that marks the promoted module")
-def test_default_datatype_is_noticed_before_an_only_list_of_the_promoted_module(project):
-    statements = (
-        "call MPI_Allreduce([1.5, 2.5], sums, 2, MPI_REAL, MPI_SUM, MPI_COMM_SELF, ierror)\nprint '(2f4.1)', sums"
-    )
-    modules = "library model,only:MPI_Allreduce"
-    if (
-        build_with_mixed_modules(project, modules, "real :: sums(2) = 0", statements, "-fdefault-real-8").exit_status
-        == 0
-    ):
-        check_right_or_refused(project.run_program(), " 1.5 2.5\n")
-
-
 @expect_failure("--wrap does not apply to the library's own call of mpi_bcast_")
 def test_call_with_a_descriptor_reaches_a_linker_wrapper(project):
     wrapper = "subroutine wrap() bind(C, name='__wrap_mpi_bcast_')\nprint '(a)', 'intercepted'\nend\n"
