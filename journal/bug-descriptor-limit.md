@@ -13,7 +13,9 @@ The first version charged two pipes also for merged output, and refused 384 rank
 The links that be04450 and 5efab56 open at the start were not charged, so `descriptor_limit_in_save_fails_healthy_node` failed again. Node 0's sampled peak had grown by 4 sockets
 with 3 nodes, and by 10 with 12 and with 40. The check now charges two per other node, up to 10.
 
-Tests: the first five in `tests/fault/test_host_limits.py`.
+At that minimum, saves still lacked up to 6 descriptors on 3 nodes (`accepted_descriptor_limit_fails_saves`, from a model tester), and the peak on 12 nodes was 13 above it. A job with checkpoints is now charged 16 more.
+
+Tests: the first six in `tests/fault/test_host_limits.py`.
 
 **Open.** A model tester reached that bound (`descriptor_budget_omits_data_links_to_all_nodes`): with broadcasts from every root, node 0 of 100 needs 333 descriptors, and the job fails at an accepted limit, then 270 and now 280.
 The start cannot know the program's traffic, and charging a link per node would refuse jobs that run. Needing fewer means one membership connection per pair instead of two, or closing idle links; neither was tried.

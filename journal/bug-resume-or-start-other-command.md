@@ -33,4 +33,6 @@ Both readings now match. `test_resume_or_start_continues_after_the_file_of_a_wor
 `test_cases_with_an_input_directory_after_an_equals_sign_do_not_continue_each_other` fails without that. The cost is that `--output=.` from another directory needs `--resume`, like `--output .`.
 
 **`absolute_argument_through_link_is_another_command`.** The same tester found that two absolute spellings of one file are refused, as by every release. Resolving them fully would make `$PWD/mesh` of two cases match again,
-so only the directory is resolved, and recorded as the argument's target. `test_absolute_arguments_match_through_a_link_to_their_directory` fails without that. The cost is one `realpath` per absolute argument.
+so only a prefix that is the working directory is resolved, and recorded as the argument's target. A first version resolved the file's directory, and a model tester showed that two cases with `$PWD/mesh/grid` and a linked
+`mesh` then continued each other (`cases_with_absolute_path_through_shared_link_continue_each_other`). `test_absolute_arguments_match_through_a_link_to_the_working_directory` has both cases.
+The cost is two `stat` calls per component of an absolute argument. Other spellings look like those two cases and still need `--resume`, so the tester's script fails; `tests/known_issues/test_resume.py` has that case.

@@ -12,6 +12,8 @@ constexpr std::int64_t kBaseCount = 32;
 constexpr int kTypicalLinkCount = 32;
 // Of the links that the deadlock detector and the disk check open at the start.
 constexpr int kInitialLinkCount = 10;
+// The fragments that a save receives, and the files of its records and of a copy to the archive.
+constexpr int kStorageFileCount = 16;
 
 std::int64_t read_descriptor_limit() {
   rlimit limit{};
@@ -21,8 +23,8 @@ std::int64_t read_descriptor_limit() {
 
 std::int64_t count_shared_descriptors(const JobDescription& job) {
   const int peer_count = job.get_slot_count() - 1;
-  return kBaseCount + 2 * std::int64_t{peer_count} + std::min(peer_count, kTypicalLinkCount) +
-         std::min(2 * peer_count, kInitialLinkCount);
+  return kBaseCount + (job.checkpoint_directory.empty() ? 0 : kStorageFileCount) + 2 * std::int64_t{peer_count} +
+         std::min(peer_count, kTypicalLinkCount) + std::min(2 * peer_count, kInitialLinkCount);
 }
 
 // The output pipes and the control socket; the GroupKiller; the staging file and the state that the rank submits.

@@ -101,7 +101,8 @@ void RankSignals::signal_rank(int local_index, int signal_number) {
   if (program_pid == 0) return processes_.send_signal(local_index, signal_number);
   // A filter, such as the tee of a log, must outlive the program's save. gzip catches a signal only to exit.
   const auto is_filter = [=](pid_t pid) {
-    return has_own_input_pipe(pid, program_pid) && has_own_input_pipe(pid, root_pid);
+    return has_own_input_pipe(pid, program_pid) && has_own_input_pipe(pid, root_pid) &&
+           std::ranges::count(list_descendants(pid), program_pid) == 0;
   };
   std::vector<pid_t> pids = list_descendants(root_pid);
   const std::size_t filter_count = std::erase_if(pids, is_filter);

@@ -26,12 +26,8 @@ bool has_other_entries(const std::filesystem::path& directory, const std::vector
   return static_cast<bool>(error);
 }
 
-void add_relative_paths(const Command& command, std::size_t first_index, const std::string& working_directory,
+void add_relative_paths(const Command& command, std::size_t first_index, const std::filesystem::path& directory,
                         ArgumentPaths& paths) {
-  std::error_code error;
-  const std::filesystem::path directory =
-      std::filesystem::canonical(working_directory.empty() ? "." : working_directory, error);
-  if (error) return;
   std::vector<std::filesystem::path> known_files{command.at(first_index - 1), "/proc/self/fd/1", "/proc/self/fd/2"};
   for (std::size_t index = first_index; index < command.size(); ++index) {
     const std::string& word = command[index];
@@ -57,26 +53,34 @@ void add_relative_paths(const Command& command, std::size_t first_index, const s
   std::for_each(first_argument, paths.end(), [](auto& entry) { entry.second.target.clear(); });
 }
 
-// The last component stays unresolved, since the directories of different cases may link to one file. `exists` stays
-// false, so a checkpoint records the argument as written.
-void add_absolute_path(const std::string& word, std::uint32_t index, ArgumentPaths& paths) {
+// Only a prefix that is the working directory is resolved, since the directories of different cases may link to one
+// input. `exists` stays false, so a checkpoint records the argument as written.
+void add_absolute_path(const std::string& word, std::uint32_t index, const std::filesystem::path& directory,
+                       ArgumentPaths& paths) {
   const std::size_t value_index = word.starts_with('/') ? 0 : word.find('=') + 1;
   const std::filesystem::path path = word.substr(value_index);
   if (!path.is_absolute()) return;
   std::error_code error;
-  const std::filesystem::path directory = std::filesystem::canonical(path.parent_path(), error);
-  if (error) return;
-  ArgumentPath& argument = paths[index];
-  argument.target = argument.alternative_path = word.substr(0, value_index) + (directory / path.filename()).string();
+  for (std::filesystem::path prefix = path; prefix.has_relative_path(); prefix = prefix.parent_path()) {
+    if (!std::filesystem::equivalent(prefix, directory, error)) continue;
+    ArgumentPath& argument = paths[index];
+    argument.target = word.substr(0, value_index) + (directory / path.lexically_relative(prefix)).string();
+    argument.alternative_path = argument.target;
+    return;
+  }
 }
 
 }  // namespace
 
 void add_argument_paths(const Command& command, std::size_t first_index, const std::string& working_directory,
                         ArgumentPaths& paths) {
-  add_relative_paths(command, first_index, working_directory, paths);
+  std::error_code error;
+  const std::filesystem::path directory =
+      std::filesystem::canonical(working_directory.empty() ? "." : working_directory, error);
+  if (error) return;
+  add_relative_paths(command, first_index, directory, paths);
   for (std::size_t index = first_index; index < command.size(); ++index)
-    add_absolute_path(command[index], static_cast<std::uint32_t>(index), paths);
+    add_absolute_path(command[index], static_cast<std::uint32_t>(index), directory, paths);
 }
 
 Command resolve_arguments(Command command, const ArgumentPaths& paths) {

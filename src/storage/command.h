@@ -15,7 +15,7 @@ using Command = std::vector<std::string>;
 
 // An argument as a path from its program's working directory. In NAME=FILE, the paths keep the prefix NAME=.
 // Such a word may also be the name of a file, so the reading that `path` does not have is in `alternative_path`.
-// For an absolute path, that and `target` have the links of its directory resolved.
+// For an absolute path below the working directory, that and `target` have this directory resolved.
 struct ArgumentPath {
   std::string path;
   bool exists = false;

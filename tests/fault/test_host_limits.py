@@ -11,7 +11,7 @@ import pytest
 
 from support.freezer import check_frozen_rank_without_cgroup_files
 from support.namespaces import ADMINISTRATION_PATH, find_namespace_error
-from support.paths import get_tool_path
+from support.paths import get_tool_path, is_sanitized_build
 from support.supervised import SUPERVISED
 from support.waiting import wait_until
 
@@ -37,6 +37,16 @@ def test_the_links_that_nodes_open_at_the_start_are_charged(checkpoint_client, r
     client = replace(checkpoint_client, rank_count=3 * 43, node_count=3, byte_count=1000)
     result = runner.run_command(*limit_descriptors(298), *client.create_command("restore save=1"), cwd=tmp_path)
     assert (result.stdout, "ulimit -Hn" in result.stderr) == ("", True), result
+
+
+@pytest.mark.skipif(is_sanitized_build(), reason="UBSan and LeakSanitizer open descriptors")
+def test_saves_succeed_under_the_descriptor_limit_that_a_refusal_names(checkpoint_client, runner, tmp_path):
+    script = " ".join(f"save={step}" for step in range(1, 21))
+    command = checkpoint_client.create_command(script, "--archive-dir", tmp_path / "archive")
+    refusal = runner.run_command(*limit_descriptors(36), *command, cwd=tmp_path).stderr
+    limit = int(re.search(r"at least (\d+)", refusal)[1])
+    result = runner.run_command(*limit_descriptors(limit), *command, cwd=tmp_path)
+    assert checkpoint_client.get_results(result) == [f"save {step} ok" for step in range(1, 21)]
 
 
 def test_ranks_with_merged_output_are_charged_one_pipe(runner):

@@ -79,6 +79,13 @@ def test_wrapper_with_a_trap_gets_the_signal(runner, tmp_path):
     assert job.wait().stdout.count("trapped") == 4
 
 
+def test_wrapper_with_a_trap_gets_the_signal_although_it_reads_a_pipe(runner, tmp_path):
+    wrapper = ("bash", "-c", 'trap "echo trapped" TERM; "$@" </dev/null; :', "bash")
+    job = start_model(runner, tmp_path, "sh", "-c", 'echo | "$@"', "sh", *wrapper, MODEL)
+    job.process.terminate()
+    assert job.wait().stdout.count("trapped") == 4
+
+
 def test_sigterm_to_one_wrapper_is_a_failure(runner, tmp_path):
     job = start_model(runner, tmp_path, *WRAPPER, MODEL)
     os.kill(job.find_rank(1).pid, signal.SIGTERM)

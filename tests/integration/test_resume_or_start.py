@@ -114,13 +114,17 @@ def test_an_empty_save_gets_one_warning(runner, tmp_path):
 
 @pytest.mark.parametrize("prefix", ["", "--input="])
 @pytest.mark.parametrize(("first", "second"), [("link", "case"), ("case", "link"), ("case", "other")])
-def test_absolute_arguments_match_through_a_link_to_their_directory(client, runner, tmp_path, prefix, first, second):
+def test_absolute_arguments_match_through_a_link_to_the_working_directory(
+    client, runner, tmp_path, prefix, first, second
+):
     def run_with_input(name):
         program = shlex.join(map(str, client.create_program_arguments("restore save=7 kill")))
         options = ["--checkpoint-dir", client.directory, "--max-restarts", 0, "--resume-or-start"]
-        return runner.run_mpiexec(*options, "sh", "-c", f"exec {program}", "sh", f"{prefix}{tmp_path}/{name}/mesh")
+        argument = f"{prefix}{tmp_path}/{name}/mesh/grid"
+        return runner.run_mpiexec(*options, "sh", "-c", f"exec {program}", "sh", argument, cwd=tmp_path / name)
 
-    (tmp_path / "mesh").touch()
+    (tmp_path / "mesh").mkdir()
+    (tmp_path / "mesh" / "grid").touch()
     (tmp_path / "link").symlink_to("case")
     for name in ("case", "other"):
         (tmp_path / name).mkdir()

@@ -1,5 +1,6 @@
 """Open bugs in the choice between a resume, a start and a refusal."""
 
+import shlex
 import shutil
 from dataclasses import replace
 
@@ -7,6 +8,17 @@ import pytest
 
 from support.join_job import JoinJob
 from support.known_issues import require_setup
+from support.paths import is_sanitized_build
+
+FAST_CLOCK_SOURCE = """
+#include <time.h>
+time_t time(time_t* result) {
+  struct timespec now;
+  clock_gettime(CLOCK_REALTIME, &now);
+  if (result) *result = now.tv_sec + 600;
+  return now.tv_sec + 600;
+}
+"""
 
 
 @pytest.mark.xfail(
@@ -65,3 +77,57 @@ def test_an_old_decision_does_not_delete_a_restored_backup(checkpoint_client, tm
         shutil.copytree(client.directory / "node-1", backup_client.directory / "node-1")
         backup_client.run_script("restore", "--resume-or-start" if last_step == 2 else "--resume")
     assert f"step {last_step}," in backup_client.list_checkpoints().stdout
+
+
+def run_without_first_disk(client, run_job):
+    """Node 0 has an empty disk during `run_job`, and its old one afterwards."""
+    disk = client.directory / "node-0"
+    old_disk = disk.rename(client.directory.parent / "old-disk")
+    run_job()
+    client.erase_disks(0)
+    old_disk.rename(disk)
+
+
+@pytest.mark.skipif(is_sanitized_build(), reason="a sanitizer must be the first library")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the times of two hosts order a save and a rollback")
+def test_a_given_up_save_of_a_host_with_a_fast_clock_is_no_conflict(checkpoint_client, runner, tmp_path):
+    client = checkpoint_client
+    with require_setup():
+        (tmp_path / "clock.c").write_text(FAST_CLOCK_SOURCE)
+        assert runner.run_command("cc", "-shared", "-fPIC", "clock.c", "-o", "clock.so", cwd=tmp_path).exit_status == 0
+        environment = {"LD_PRELOAD": str(tmp_path / "clock.so")}
+        client.get_results(runner.run_command(*client.create_command("save=2 save=3"), environment=environment))
+        run_without_first_disk(client, lambda: client.collect_results("restore save=4", "--resume-from", 2))
+    assert "restore 4 intact" in client.run_script("restore", "--resume").stdout
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the highest finished version counts, even if given up")
+def test_a_job_that_finishes_after_a_rollback_is_finished_beside_an_old_disk(checkpoint_client, runner, tmp_path):
+    client = checkpoint_client
+
+    def run_job(script, *options):
+        (tmp_path / "model.sh").write_text("exec " + shlex.join(map(str, client.create_program_arguments(script))))
+        layout = ["-n", client.rank_count, "--virtual-nodes", client.node_count, "--checkpoint-dir", client.directory]
+        return runner.run_mpiexec(*layout, *options, "sh", tmp_path / "model.sh")
+
+    with require_setup():
+        client.get_results(run_job("save=2 save=3"))
+        run_without_first_disk(client, lambda: client.get_results(run_job("restore", "--resume-from", 2)))
+    assert "has finished" in run_job("restore", "--resume-or-start").stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the directories of two cases can link to one input too")
+def test_resume_or_start_accepts_another_path_to_an_input_outside_the_working_directory(
+    checkpoint_client, runner, tmp_path
+):
+    def run_with_input(name):
+        program = shlex.join(map(str, checkpoint_client.create_program_arguments("restore save=7 kill")))
+        options = ["--checkpoint-dir", checkpoint_client.directory, "--max-restarts", 0, "--resume-or-start"]
+        return runner.run_mpiexec(*options, "sh", "-c", f"exec {program}", "sh", tmp_path / name / "namelist")
+
+    with require_setup():
+        (tmp_path / "case").mkdir()
+        (tmp_path / "case" / "namelist").touch()
+        (tmp_path / "link").symlink_to("case")
+        assert "save 7 ok" in run_with_input("link").stdout
+    assert "restore 7 intact" in run_with_input("case").stdout
