@@ -18,3 +18,21 @@
 
 All ranges overlap, so no cost is measurable here. An earlier series of four runs, at 8796b10, gave 2.12 s (1.88–2.30) against 2.62 s (1.75–3.25), and halo steps up to nine times as long. In its three slow runs the machine's
 CPUs waited 29 to 60 s for their host, against at most 6 s in every other run of both series.
+
+## After the later fixes
+
+The same method at 6ce5fc0, on a noisier host (its CPUs waited 3 to 17 s per run).
+
+| Layout | Faces | 24d291d | 6ce5fc0 |
+|---|---|---|---|
+| 8 ranks | small | 6.1 (5.9–7.4) | 6.8 (6.4–7.0) |
+| 8 ranks | juno | 235 (187–265) | 195 (177–323) |
+| 32 ranks | small | 15.7 (13.5–21.1) | 17.6 (13.9–18.9) |
+| 32 ranks | juno | 1,335 (1,125–1,624) | 1,525 (1,380–2,647) |
+| 32 ranks on 4 nodes | small | 124 (118–256) | 160 (129–293) |
+| 32 ranks on 4 nodes | juno | 1,940 (1,635–2,206) | 1,965 (1,670–2,626) |
+| 256 ranks on 32 nodes | small | 1,728 (1,459–2,449) | 1,680 (1,375–3,030) |
+| 256 ranks on 32 nodes | juno | 24,959 (23,884–26,135) | 25,566 (23,836–26,251) |
+
+The coastal model took 2.40 s (1.96–4.40) and 2.02 s (1.96–3.19), and in a series of its own 2.23 s (1.74–3.66) and 2.26 s (1.77–2.58), always with the same checksum.
+All ranges overlap. The medians of the small halo on up to 32 ranks are 12 to 30% higher, so a cost of that size is not excluded.
