@@ -116,3 +116,5 @@ the fix of the referrals. The default set takes 9 s.
 
 With the fixes of `bug-survivors-use-up-first-losses.md`, 8 of the seeds 1 to 100,000 fail, all of them liveness checks. Five were errors of the reference model, and pass since its
 correction; after that, seeds 1 to 3,000 were run again. The other three are listed under Limits.
+
+At `6ce5fc0`, seeds 1 to 100,000 pass except 8843, 50247 and 91513, the known issue of the search for hosts.

@@ -80,7 +80,9 @@ std::atomic<bool> is_written, is_saved;
 char random_bytes[4 << 20];
 extern "C" ssize_t write(int descriptor, const void* bytes, size_t byte_count) {
   const ssize_t result = syscall(SYS_write, descriptor, bytes, byte_count);
-  if (byte_count != 6 || memcmp(bytes, "record", 6) != 0 || is_written.exchange(true)) return result;
+  if (byte_count != 6 || memcmp(bytes, "record", 6) != 0 || is_written) return result;
+  memset(random_bytes, 1, sizeof random_bytes);  // A page fault could block getrandom, and a flush never blocks here.
+  is_written = true;
   for (timespec time{}; !is_saved && time.tv_sec == 0 && time.tv_nsec < 500'000'000;) {
     syscall(SYS_getrandom, random_bytes, sizeof random_bytes, 0);
     clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);

@@ -43,3 +43,31 @@ def test_an_unused_netcdf_file_with_a_date_may_be_created_before_the_restore(run
     with require_setup():
         save_from_cpp(runner, tmp_path, statements, *options, includes="#include <netcdf.h>")
     assert runner.run_mpiexec("--checkpoint-dir", tmp_path / "saves", "--resume", tmp_path / "model").exit_status == 0
+
+
+BLOCKING_WRITE_SOURCE = """
+#include <sys/syscall.h>
+#include <atomic>
+#include <cstring>
+std::atomic<bool> is_written, is_saved;
+extern "C" ssize_t write(int descriptor, const void* bytes, size_t byte_count) {
+  const ssize_t result = syscall(SYS_write, descriptor, bytes, byte_count);
+  if (byte_count != 6 || memcmp(bytes, "record", 6) != 0 || is_written.exchange(true)) return result;
+  while (!is_saved) usleep(100000);
+  return result;
+}
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a blocked thread counts as outside its flush")
+def test_a_flush_that_blocks_after_its_write_is_not_saved_twice(runner, tmp_path):
+    statements = """
+        std::ofstream file("data");
+        std::thread writer([&] { file << "record" << std::flush; });
+        while (!is_written) usleep(1000);
+        MPIX_Checkpoint_save(1);
+        is_saved = true;
+        writer.join();"""
+    with require_setup():
+        contents, _ = save_from_cpp(runner, tmp_path, statements, includes=BLOCKING_WRITE_SOURCE)
+    assert contents == b"record"
