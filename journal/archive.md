@@ -65,3 +65,5 @@ shards for a damaged checkpoint. The attempt records now go last.
 ## Five failing seeds in 100,000
 
 See `bug-interrupted-rollback-in-archive.md`.
+
+At `6ce5fc0`, seeds 1 to 100,000 of all seven seeded storage and archive simulations pass.

@@ -29,3 +29,7 @@ A model tester showed that an `ONLY` list hid the constant (`only-list-hides-mix
 With the list on the promoted module, the dump shows nothing of that module, and `MPI_REAL` gave wrong sums where `mpifort` used to give a compile error. The default declaration is therefore also rejected
 if an `ONLY` list of the source file names the call; a list in an included file is not seen. The second case of `test_default_datatype_does_not_compile_if_an_only_list_hides_a_variant` fails without that.
 These rejections also refuse a valid `REAL(4)` in a promoted file that takes the call from an unpromoted module through such a list, which 4c0c8a6 compiled (`only-list-refuses-valid-real4-call`).
+
+A model tester showed that the search missed a list after a continuation, a fixed-form comment or a preprocessor line (`only-list-scan-misses-interrupted-statement`), and proposed the fix.
+`test_an_only_list_is_noticed_on_a_continuation_line` fails without it. A list in an included file still gives wrong sums, where 4c0c8a6's `mpifort` gave a compile error: `test_default_datatype_is_noticed_before_an_included_only_list`.
+The search also refuses a valid `REAL(4)` if the list is in another scope, or if free form is indented by five spaces after a list.

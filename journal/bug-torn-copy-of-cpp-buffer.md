@@ -20,6 +20,7 @@ A thread that writes all the time to a stream's file makes the save leave that b
 
 **The test failed once** under AddressSanitizer. Its replacement of `write` spends kernel time in `getrandom`, whose first page faults can block, which breaks the assumption above. The thread blocked in 267 of 288 loaded runs,
 and with a third thread that forced such faults the save ended during the flush in 57 of 96. The test now touches that array first, and the thread blocked in none of 96 runs. Its timing and its assertion are unchanged.
+A model that did not write the change confirmed the cause, and that the test fails for three weakened versions of the protocol.
 
 **Open.** A real wrapper of `write`, such as an I/O profiler with a lock, or a signal handler can block there too. From outside, that thread looks like an idle one. Leaving the buffer out whenever another thread is blocked
 would lose it in every OpenMP program. Expected to fail: `test_a_flush_that_blocks_after_its_write_is_not_saved_twice`.

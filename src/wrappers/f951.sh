@@ -178,8 +178,8 @@ list_symbols() {
 # Reads Fortran source, and prints the words of its ONLY lists in upper case.
 list_imported_names() {
   LC_ALL=C awk '{ line = toupper($0); sub(/!.*/, "", line) }
-    line ~ /^[ \t]*$/ { next }
-    { is_list = line ~ /USE.*,[ \t]*ONLY[ \t]*:/ || (is_list && (is_continued || line ~ /^     [^ ]/)) }
+    line ~ /^([ \t\r]*$|#)/ || (line ~ /^[C*]/ && !is_continued) { next }
+    { is_list = line ~ /ONLY[ \t]*:/ || (is_list && (is_continued || line ~ /^     [^ ]/)) }
     { is_continued = line ~ /&[ \t\r]*$/ }
     is_list { gsub(/[^A-Z0-9_]+/, " ", line); print line }'
 }

@@ -455,6 +455,12 @@ def test_default_datatype_does_not_compile_if_an_only_list_hides_a_variant(proje
     assert "a buffer of MPI_ALLREDUCE cannot be checked for a promoted REAL" in result.stderr
 
 
+def test_an_only_list_is_noticed_on_a_continuation_line(project):
+    declarations = "use model, &\n  only: MPI_Allreduce\nreal :: sums(2)"
+    result = build_with_mixed_modules(project, "library", declarations, REAL_SUM, "-fdefault-real-8")
+    assert "a buffer of MPI_ALLREDUCE cannot be checked for a promoted REAL" in result.stderr
+
+
 def test_associate_name_is_transferred_beside_the_compiler_options_of_an_old_standard(project):
     source = create_associate_source("use iso_fortran_env\ninclude 'mpif.h'", "grid(2:2, :)")
     source = source.replace("end associate", "end associate\nwrite(error_unit, *) compiler_options()")

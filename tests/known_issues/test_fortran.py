@@ -275,3 +275,14 @@ int main(int argc, char** argv) {
 """)
     run_checked(runner, get_tool_path("mpicc"), "slow.c", "-o", "slow", cwd=tmp_path)
     assert runner.run_mpiexec("-n", 1, tmp_path / "slow").stdout == "text"
+
+
+@expect_failure("only the source file itself is searched for ONLY lists")
+def test_default_datatype_is_noticed_before_an_included_only_list(project):
+    (project.directory / "imports.inc").write_text("use model, only: MPI_Allreduce\n")
+    declarations = "include 'imports.inc'\nreal :: sums(2) = 0"
+    statements = (
+        "call MPI_Allreduce([1.5, 2.5], sums, 2, MPI_REAL, MPI_SUM, MPI_COMM_SELF, ierror)\nprint '(2f4.1)', sums"
+    )
+    if build_with_mixed_modules(project, "library", declarations, statements, "-fdefault-real-8").exit_status == 0:
+        check_right_or_refused(project.run_program(), " 1.5 2.5\n")

@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 
 from support.daemons import run_slurm
+from support.known_issues import require_setup
 from support.paths import get_program_path
 from support.supervised import TRAPPING_WRAPPER
 
@@ -63,3 +64,15 @@ def test_sigterm_to_a_wrapped_step_under_linuxproc_is_an_interrupt(runner, slurm
     job.wait_for_output("ready")
     runner.run_command("scancel", "--signal=TERM", "--name=model", environment=slurm)
     assert job.wait().exit_status != 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a wrapper that the signal kills awaits the program")
+def test_a_nested_wrapper_with_an_exit_trap_leaves_time_to_save(runner, tmp_path):
+    outer_wrapper = ("bash", "-c", '"$@"; exit $?', "bash")
+    inner_wrapper = ("bash", "-c", 'trap : EXIT; "$@"; exit $?', "bash")
+    program = (get_program_path("save_on_signal"), "slow")
+    job = runner.start_mpiexec("--checkpoint-dir", tmp_path, *outer_wrapper, *inner_wrapper, *program)
+    with require_setup():
+        job.wait_for_output("ready")
+    job.process.terminate()
+    assert "saved" in job.wait().stdout
