@@ -12,7 +12,7 @@ import pytest
 
 from support.daemons import run_slurm
 from support.known_issues import require_setup
-from support.paths import get_program_path
+from support.paths import BUILD_DIRECTORY, get_program_path
 from support.supervised import TRAPPING_WRAPPER
 
 
@@ -76,3 +76,14 @@ def test_a_nested_wrapper_with_an_exit_trap_leaves_time_to_save(runner, tmp_path
         job.wait_for_output("ready")
     job.process.terminate()
     assert "saved" in job.wait().stdout
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the compiler splits -Wl,-rpath,PATH at each comma")
+def test_pkg_config_links_a_program_under_a_prefix_with_a_comma(runner, tmp_path):
+    prefix = tmp_path / "a,b"
+    with require_setup():
+        assert runner.run_command("cmake", "--install", BUILD_DIRECTORY, "--prefix", prefix).exit_status == 0
+    (tmp_path / "model.c").write_text("#include <mpi.h>\nint main(void) { return MPI_Init(0, 0); }\n")
+    script = 'eval cc model.c "$(pkg-config --cflags --libs libra)"'
+    environment = {"PKG_CONFIG_PATH": str(prefix / "lib" / "pkgconfig")}
+    assert runner.run_command("sh", "-c", script, environment=environment, cwd=tmp_path).exit_status == 0
