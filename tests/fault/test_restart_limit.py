@@ -3,6 +3,7 @@
 import pytest
 
 CRASH = "barrier kill@1 barrier"
+UNCONFIRMED_ISAVE = f"restore isave=20 {CRASH}"
 
 
 @pytest.mark.parametrize(
@@ -12,7 +13,7 @@ CRASH = "barrier kill@1 barrier"
         pytest.param(f"restore save=20 {CRASH}", id="top_of_step"),
         pytest.param(f"restore save=20 save=20 save=20 {CRASH}", id="repeated"),
         pytest.param(f"restore isave=20 wait {CRASH}", id="isave"),
-        pytest.param(f"restore isave=20 {CRASH}", id="unconfirmed_isave"),
+        pytest.param(UNCONFIRMED_ISAVE, id="unconfirmed_isave"),
         pytest.param(f"save=20 {CRASH}", id="no_restore"),
         pytest.param(f"restore save=10 save=20 {CRASH}", id="recomputed_steps"),
     ],
@@ -22,6 +23,10 @@ def test_a_repeated_crash_ends_the_job_and_keeps_the_earlier_checkpoint(checkpoi
     result = checkpoint_client.start_script(script, "--resume").wait(timeout_s=60)
     assert result.exit_status != 0 and "--max-restarts 3 reached" in result.stderr
     assert result.stderr.count("restarting the job") == 3
+    # A save deletes nothing before its confirmation, and the job can end between its commit and that.
+    allowed_steps = [[20, 10], [20, 20, 10]] if script == UNCONFIRMED_ISAVE else [[20, 10]]
+    assert checkpoint_client.list_kept_steps() in allowed_steps
+    assert checkpoint_client.collect_results("restore", "--resume") == ["restore 20 intact"]
     assert checkpoint_client.list_kept_steps() == [20, 10]
 
 
