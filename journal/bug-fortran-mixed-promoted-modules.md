@@ -11,25 +11,23 @@ The promoted variant has the names and modules of the default one, but declares 
 `__mpi_MOD_mpi_allreduce`, which the library defines. gfortran keeps the declaration that it reads first, together with its symbol.
 `inspect_calls.awk` reads symbols instead of names from the dump to tell the two apart.
 
-If the default declaration wins, `MPI_REAL` for a promoted `REAL` would go unnoticed where it used to be a compile error. So one constant stays
-ambiguous, and `f951.sh` rejects a promoted file in which it is, if the file has the value of `MPI_REAL` and a call of the default variant.
-A direct `use mpi` after the unpromoted module does not make it ambiguous, since gfortran skips the names that it has from that module. That scope has the checks of the unpromoted module alone.
+If the default declaration wins, `MPI_REAL` for a promoted `REAL` would go unnoticed where it used to be a compile error. So the promoted module has a common block,
+which gfortran loads and re-exports whatever `ONLY` and `PRIVATE` say. If the front end's dump has its variable and the file has the value of `MPI_REAL`,
+`inspect_promoted_calls.awk` rejects each call of the default variant, unless all its datatypes are other constants or all its buffers are variables no wider than `REAL(4)`.
 
 ## Rejected
 - Writing the `.mod` files of promoted code from the default variant loses the check in all their users.
 - Patched copies of the program's `.mod` files: gfortran reads the working directory before any `-I`.
+- An ambiguous constant as the marker. An `ONLY` list hides it (`only-list-hides-mixed-promoted-modules`), and a direct `use mpi` after the unpromoted module skips it.
+- Searching the source for `ONLY` lists. It missed lists after continuations (`only-list-scan-misses-interrupted-statement`), in included files and in macros, and refused a valid `REAL(4)`
+  (`only-list-refuses-valid-real4-call`). Model testers found these three cases, whose scripts now pass.
+- Rejecting such a call without the marker. A file that has only the unpromoted module and selects its datatype at run time compiled with every release.
 
 ## Tests
-`test_calls_work_with_a_promoted_and_an_unpromoted_module_that_export_mpi` (5 of 8 cases fail without the fix) and the two tests after it (both fail without it).
+`test_calls_work_with_a_promoted_and_an_unpromoted_module_that_export_mpi` (5 of 8 cases fail without the shared names) and the two tests after it (both fail without them).
+With the search of the source in place of the common block, all 6 cases of `test_default_datatype_is_noticed_however_the_promoted_module_is_imported` fail, and both of
+`test_default_datatype_compiles_after_an_unpromoted_module_that_exports_mpi`. They pass with gfortran 12.2 and 14.4.
 
 ## Cost and what is open
-Promoted modules of 4c0c8a6 must be recompiled. `MPI_REAL` for a `REAL(4)` is still refused in that order of `USE` statements (`tests/known_issues/test_fortran.py`).
-
-A model tester showed that an `ONLY` list hid the constant (`only-list-hides-mixed-promoted-modules`). The script now also rejects the default declaration beside the promoted constant.
-With the list on the promoted module, the dump shows nothing of that module, and `MPI_REAL` gave wrong sums where `mpifort` used to give a compile error. The default declaration is therefore also rejected
-if an `ONLY` list of the source file names the call; a list in an included file is not seen. The second case of `test_default_datatype_does_not_compile_if_an_only_list_hides_a_variant` fails without that.
-These rejections also refuse a valid `REAL(4)` in a promoted file that takes the call from an unpromoted module through such a list, which 4c0c8a6 compiled (`only-list-refuses-valid-real4-call`).
-
-A model tester showed that the search missed a list after a continuation, a fixed-form comment or a preprocessor line (`only-list-scan-misses-interrupted-statement`), and proposed the fix.
-`test_an_only_list_is_noticed_on_a_continuation_line` fails without it. A list in an included file still gives wrong sums, where 4c0c8a6's `mpifort` gave a compile error: `test_default_datatype_is_noticed_before_an_included_only_list`.
-The search also refuses a valid `REAL(4)` if the list is in another scope, or if free form is indented by five spaces after a list.
+Promoted modules of 4c0c8a6 must be recompiled. A valid call is still refused in such a file if it has a wide buffer, an expression or a derived type, and a datatype that is a variable or
+`MPI_REAL` (`tests/known_issues/test_fortran.py`). That now includes a file whose `ONLY` list takes other names from the promoted module, since the dump does not show the lists.

@@ -175,28 +175,6 @@ list_symbols() {
   printf '%s\n' "$findings" | LC_ALL=C awk -v finding="<$1>" '$1 == finding { print $2 }'
 }
 
-# Reads Fortran source, and prints the words of its ONLY lists in upper case.
-list_imported_names() {
-  LC_ALL=C awk '{ line = toupper($0); sub(/!.*/, "", line) }
-    line ~ /^([ \t\r]*$|#)/ || (line ~ /^[C*]/ && !is_continued) { next }
-    { is_list = line ~ /ONLY[ \t]*:/ || (is_list && (is_continued || line ~ /^     [^ ]/)) }
-    { is_continued = line ~ /&[ \t\r]*$/ }
-    is_list { gsub(/[^A-Z0-9_]+/, " ", line); print line }'
-}
-
-# Reads -fdump-fortran-original. Succeeds if a scope may have both variants of the module mpi: the marker constant is
-# ambiguous, or an unchecked call has the default declaration beside the promoted constant or an ONLY list that names it.
-# Such a list hides the constant of its module.
-has_mixed_modules() {
-  imported_names=$(cat -- "$source_file" <"$input_file" | list_imported_names)
-  LC_ALL=C awk -F "'" -v calls=" $(echo $(list_symbols unchecked_real)) " -v imports=" $(echo $imported_names) " '
-    /Namespace:/ { has_marker = 0 }
-    /symtree:/ { name = toupper($2); if (name == "LIBRA_REAL_VARIANT" && /Ambiguous/) is_mixed = 1 }
-    name == "LIBRA_REAL_VARIANT" && /value: 1/ { has_marker = 1 }
-    (has_marker || index(imports, " " name " ")) && /EXTERNAL-PROC.*USE-ASSOC\(mpi\)/ && index(calls, " " name " ") { is_mixed = 1 }
-    END { exit !is_mixed }'
-}
-
 # Does not rewrite the .mod files, and so fails if a scope gets the bindings from another module of the same file.
 try_descriptors_privately() {
   private_module_directory=$work_directory
@@ -237,11 +215,12 @@ cat "$log.stderr" >&2
 # A scope that gets the module mpi through modules with and without promoted reals has the interfaces of the first.
 if has_unchecked_promoted_real; then
   run_front_end "$variants" "$@" -fdump-fortran-original
-  if has_mixed_modules <"$work_directory/front_end.stdout"; then
-    reject_finding unchecked_real "cannot be checked for a promoted REAL, because its scope first gets the module mpi \
+  findings="$findings
+$(cat "$directory/procedures.txt" "$work_directory/front_end.stdout" |
+    LC_ALL=C awk -f "$directory/inspect_promoted_calls.awk")" || exit
+  reject_finding mixed_variants "cannot be checked for a promoted REAL, because its scope first gets the module mpi \
 from a module without promoted reals; put the other USE statement first, or replace MPI_REAL, MPI_COMPLEX and \
 MPI_2REAL in this file with datatypes such as MPI_REAL4 or MPI_REAL8"
-  fi
 fi
 
 if has_finding inline_copy || has_finding temporary; then

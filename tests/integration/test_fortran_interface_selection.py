@@ -465,3 +465,68 @@ def test_associate_name_is_transferred_beside_the_compiler_options_of_an_old_sta
     source = create_associate_source("use iso_fortran_env\ninclude 'mpif.h'", "grid(2:2, :)")
     source = source.replace("end associate", "end associate\nwrite(error_unit, *) compiler_options()")
     assert project.collect_output(source, "-std=f2008") == " 2 5\n"
+
+
+@pytest.mark.parametrize(
+    "imports",
+    [
+        "include 'imports.inc'",
+        '#include "imports.inc"',
+        "use model, on&\n&ly: MPI_All&\n&reduce",
+        "#define NAME MPI_Allreduce\nuse model, only: NAME",
+        "use facade",
+        "use mpi",
+    ],
+    ids=["include", "preprocessor_include", "split_token", "macro", "private_module", "direct"],
+)
+def test_default_datatype_is_noticed_however_the_promoted_module_is_imported(project, imports):
+    (project.directory / "imports.inc").write_text("use model, only: MPI_Allreduce\n")
+    facade = "module facade\nuse mpi\nprivate\npublic MPI_Allreduce\nend\n"
+    project.compile_source(facade, "-c", "-fdefault-real-8", file_name="facade.f90")
+    result = build_with_mixed_modules(project, "library", f"{imports}\nreal :: sums(2)", REAL_SUM, "-fdefault-real-8")
+    assert "in the main program, a buffer of MPI_ALLREDUCE cannot be checked for a promoted REAL" in result.stderr
+
+
+MIXED_KINDS = """type sample
+  real(4) :: single
+  real :: promoted
+end type
+type(sample) :: item = sample(1, 1)
+real(4) :: singles(2) = 1
+real :: values(2) = 1
+integer :: datatype = MPI_REAL"""
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "call MPI_Bcast(values, 2, datatype, 0, MPI_COMM_SELF, ierror)",
+        "call PMPI_Bcast(item%promoted, 1, root=0, datatype=MPI_REAL, comm=MPI_COMM_SELF, ierror=ierror)",
+        "call MPI_Allgather(singles, 2, MPI_REAL4, values, 2, MPI_REAL, MPI_COMM_SELF, ierror)",
+        "call MPI_Allreduce(singles * values, singles, 2, MPI_REAL, MPI_SUM, MPI_COMM_SELF, ierror)",
+        "call MPI_Ibcast(values(1), 2, MPI_REAL, 0, MPI_COMM_SELF, irequest, ierror)",
+    ],
+    ids=["variable_datatype", "component", "second_buffer", "expression", "nonblocking"],
+)
+def test_call_that_may_have_a_promoted_real_does_not_compile_if_the_unpromoted_module_is_first(project, statement):
+    result = build_with_mixed_modules(project, "library model", MIXED_KINDS, statement, "-fdefault-real-8")
+    assert "cannot be checked for a promoted REAL" in result.stderr
+
+
+@pytest.mark.parametrize("modules", ["library model", "library,only:MPI_Bcast mpi"])
+def test_default_datatype_compiles_after_an_unpromoted_module_that_exports_mpi(project, modules):
+    statements = """
+call MPI_Bcast(singles(1:size(values)), 2, MPI_REAL, 0, MPI_COMM_SELF, ierror)
+call MPI_Bcast(item%single, 1, datatype, 0, MPI_COMM_SELF, ierror)
+call MPI_Bcast(values, 2, MPI_REAL8, 0, MPI_COMM_SELF, ierror)
+"""
+    result = build_with_mixed_modules(project, modules, MIXED_KINDS, statements, "-fdefault-real-8")
+    assert result.exit_status == 0, result.stderr
+    assert project.run_program().exit_status == 0
+
+
+def test_variable_datatype_compiles_in_a_promoted_file_that_has_only_the_unpromoted_module(project):
+    statements = (
+        "if (kind(values) == 8) datatype = MPI_REAL8\ncall MPI_Bcast(values, 2, datatype, 0, MPI_COMM_SELF, ierror)"
+    )
+    assert build_with_mixed_modules(project, "library", MIXED_KINDS, statements, "-fdefault-real-8").exit_status == 0

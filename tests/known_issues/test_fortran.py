@@ -177,11 +177,12 @@ def test_nonblocking_call_compiles_with_two_compiled_modules_that_export_the_inc
     project.build_program("use first\nuse second\ncall MPI_Isend(1, 1, itype, 0, 0, icomm, irequest, ierror)\nend\n")
 
 
-@expect_failure("the call has no descriptor, so it cannot be told from one with a promoted REAL")
-@pytest.mark.parametrize("modules", ["library model", "library,only:MPI_Bcast mpi"])
-def test_default_datatype_compiles_after_an_unpromoted_module_that_exports_mpi(project, modules):
-    statement = "call MPI_Bcast(number, 1, MPI_REAL, 0, MPI_COMM_SELF, ierror)"
-    result = build_with_mixed_modules(project, modules, "real(4) :: number", statement, "-fdefault-real-8")
+@expect_failure("the call has no descriptor, and the value of its datatype is known only at run time")
+def test_variable_datatype_compiles_after_an_unpromoted_module_that_exports_mpi(project):
+    statements = "if (kind(value) == 8) itype = MPI_REAL8\ncall MPI_Bcast(value, 1, itype, 0, MPI_COMM_SELF, ierror)"
+    result = build_with_mixed_modules(
+        project, "library model", "integer :: itype = MPI_REAL", statements, "-fdefault-real-8"
+    )
     assert result.exit_status == 0
 
 
@@ -275,14 +276,3 @@ int main(int argc, char** argv) {
 """)
     run_checked(runner, get_tool_path("mpicc"), "slow.c", "-o", "slow", cwd=tmp_path)
     assert runner.run_mpiexec("-n", 1, tmp_path / "slow").stdout == "text"
-
-
-@expect_failure("only the source file itself is searched for ONLY lists")
-def test_default_datatype_is_noticed_before_an_included_only_list(project):
-    (project.directory / "imports.inc").write_text("use model, only: MPI_Allreduce\n")
-    declarations = "include 'imports.inc'\nreal :: sums(2) = 0"
-    statements = (
-        "call MPI_Allreduce([1.5, 2.5], sums, 2, MPI_REAL, MPI_SUM, MPI_COMM_SELF, ierror)\nprint '(2f4.1)', sums"
-    )
-    if build_with_mixed_modules(project, "library", declarations, statements, "-fdefault-real-8").exit_status == 0:
-        check_right_or_refused(project.run_program(), " 1.5 2.5\n")
