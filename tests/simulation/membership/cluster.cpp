@@ -142,7 +142,9 @@ void Cluster::handle_attempt_start(SimulatedAgent& agent) {
   const Roster& roster = agent.attempts.back().roster;
   const auto [entry, is_new] = attempts_.try_emplace({roster.job_id, roster.epoch});
   Attempt& attempt = entry->second;
-  require(!is_new || !succeeded_job_ids_.contains(roster.job_id), "a job restarts after its success");
+  // An agent that resumes from a pause may still prepare an earlier epoch. handle_running_ranks checks its ranks.
+  const bool is_restart = is_new && std::next(entry) == attempts_.upper_bound({roster.job_id, UINT64_MAX});
+  require(!is_restart || !succeeded_job_ids_.contains(roster.job_id), "a job restarts after its success");
   if (is_new) attempt.roster = roster;
   require(attempt.roster == roster, "two rosters for one epoch");
   attempt.agents.push_back(&agent);

@@ -154,34 +154,36 @@ void inject_any_fault(Cluster& cluster, int host) {
 }
 
 // Half of the faults hit while a vote is being written, when a consensus round is most exposed.
-TEST(SeededFaults, InvariantsHoldUnderAnyFaults) {
-  run_seeds(400, [](std::uint64_t seed) {
-    Scheduler random(seed);
-    ClusterConfig config = draw_config(random, 1);
-    config.spare_count = random.draw_integer(0, config.node_count < 4 ? 4 : 2);
-    config.has_checkpoints = random.draw_chance(0.7);
-    config.should_restart_on_survivors = random.draw_chance(0.5);
-    config.restart_timeout = 40s;
-    config.work_time = 70s;
-    config.conditions.loss_probability = random.draw_chance(0.3) ? 0.1 : 0;
-    config.conditions.duplicate_probability = config.conditions.long_delay_probability = 0.02;
-    Cluster cluster(config, seed);
-    cluster.start_job();
-    const int fault_count = random.draw_integer(1, 6);
-    for (int count = 0; count < fault_count; ++count) {
-      const int host = random.draw_integer(0, cluster.get_slot_count() - 1);
-      cluster.scheduler.schedule(random.draw_duration(0s, 72s), [&, host] { inject_any_fault(cluster, host); });
-    }
-    int remaining_count = fault_count;
-    cluster.on_persist = [&](const SimulatedAgent& agent) {
-      if (!random.draw_chance(1.0 / cluster.get_slot_count()) || --remaining_count < 0) return;
-      const Duration delay = random.draw_duration(0s, config.max_sync_time + 2 * config.conditions.max_delay);
-      cluster.scheduler.schedule(delay, [&, host = agent.host] { inject_any_fault(cluster, host); });
-    };
-    cluster.scheduler.run_for(100s);
-    cluster.run_to_end();
-  });
+void run_with_any_faults(std::uint64_t seed) {
+  Scheduler random(seed);
+  ClusterConfig config = draw_config(random, 1);
+  config.spare_count = random.draw_integer(0, config.node_count < 4 ? 4 : 2);
+  config.has_checkpoints = random.draw_chance(0.7);
+  config.should_restart_on_survivors = random.draw_chance(0.5);
+  config.restart_timeout = 40s;
+  config.work_time = 70s;
+  config.conditions.loss_probability = random.draw_chance(0.3) ? 0.1 : 0;
+  config.conditions.duplicate_probability = config.conditions.long_delay_probability = 0.02;
+  Cluster cluster(config, seed);
+  cluster.start_job();
+  const int fault_count = random.draw_integer(1, 6);
+  for (int count = 0; count < fault_count; ++count) {
+    const int host = random.draw_integer(0, cluster.get_slot_count() - 1);
+    cluster.scheduler.schedule(random.draw_duration(0s, 72s), [&, host] { inject_any_fault(cluster, host); });
+  }
+  int remaining_count = fault_count;
+  cluster.on_persist = [&](const SimulatedAgent& agent) {
+    if (!random.draw_chance(1.0 / cluster.get_slot_count()) || --remaining_count < 0) return;
+    const Duration delay = random.draw_duration(0s, config.max_sync_time + 2 * config.conditions.max_delay);
+    cluster.scheduler.schedule(delay, [&, host = agent.host] { inject_any_fault(cluster, host); });
+  };
+  cluster.scheduler.run_for(100s);
+  cluster.run_to_end();
 }
+
+TEST(SeededFaults, InvariantsHoldUnderAnyFaults) { run_seeds(400, run_with_any_faults); }
+
+TEST(SeededFaults, AnAgentThatLearnsOfAnEarlierEpochAfterTheSuccessRunsNoRank) { run_with_any_faults(15906); }
 
 }  // namespace
 }  // namespace libra::simulation
