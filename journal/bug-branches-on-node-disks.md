@@ -12,8 +12,14 @@ An abandoned branch with an earlier step and time does not prevent a resume, sin
 **Cost.** That refusal. Checkpoints of formats 1 and 2 have no ancestors, so the known issue on continuations that an earlier release saved holds for the disks of D too.
 
 **After a rollback.** A model tester of this fix (`rollback_on_one_branch_deletes_later_branch`) showed that a rollback's range also covers the versions of a branch that it never saw. A checkpoint in that range now counts if it was saved after the selected one.
-The case `rollback` of `test_an_old_host_does_not_delete_a_run_that_has_continued_elsewhere` fails without that. **Open:** with no save after the rollback there is no time to compare, and the records look like those after `--allow-older-checkpoint` has given up
-the checkpoints of absent hosts (`test_an_old_decision_does_not_delete_a_restored_backup`). Recording the time of a rollback would tell them apart, and was not built.
+The case `rollback` of `test_an_old_host_does_not_delete_a_run_that_has_continued_elsewhere` fails without that.
+
+**With no save after the rollback** there was no time to compare. The attempt record now has the time of the last rollback. A checkpoint in its range is a conflict if it was saved later, or if an attempt that cannot have known of the rollback has decided later.
+That time is raised to the latest one that the job has read, so a slow clock never contests what the rollback has seen (`RollbackHistory.ARollbackWithASlowClockIsLaterThanTheRecordsThatItHasRead`).
+The two rollback cases of `test_an_old_decision_does_not_delete_a_restored_backup` fail without the fix. A rollback of an earlier release has no time, and still covers its whole range. Of a spare, only the time of the last save is known.
+
+**The listing** omitted a confirmed checkpoint that the other continuation had voided, and a run that had continued after its discard. **The conflict of equal versions** named no remedy. Both were noted by a model tester.
+`test_the_listing_has_both_continuations` and `test_the_conflict_of_equal_versions_names_its_remedy` fail without their fixes.
 
 **On a spare.** The same tester (`later_branch_on_a_spare_is_deleted`) showed that the host with the later step becomes the spare, whose records no survey reads. The resume evidence now has each spare's last confirmed save.
 `test_a_later_continuation_on_a_spare_refuses_the_resume` fails without that. The first version missed a spare's void save with an equal or higher version (`voided_later_save_on_a_spare_is_deleted`), which the test now covers. A spare keeps its files after `--allow-older-checkpoint`, so the refusal returns until they are removed or the run has passed their step.

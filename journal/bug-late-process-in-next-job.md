@@ -56,7 +56,8 @@ Both are regressions of the section above. A model's reading gave the leads, and
   cannot begin another job, so it no longer counts against a resuming holder of a checkpoint. With an archive it can, and the two starts look the same; the refusal stays there, since a mix of arguments is worse
   (`test_half_of_a_resume_with_an_archive_may_have_other_paths`).
 - **Reruns that name their directories by another path**, such as a symbolic link, made a spare leave its job. A process whose vote record is of that job now has the same directory. That record is valid only under its canonical path, so a renamed directory still counts as another
-  (`spare_leaves_job_if_directories_are_moved`): the job ends, and needs `--resume`.
+  (`spare_leaves_job_if_directories_are_moved`): the job ends, and needs `--resume`. Expected to fail: `test_a_spare_stays_if_all_nodes_rename_their_directories`.
+  The path stays in the record's identity: a snapshot that is mounted elsewhere has the same inode and creation time, and must give no vote.
   Comparing resolved paths was rejected: a link that is pointed to a replacement disk would pass for another job, which then starts from step 0.
 
 **Tests.** `HalfOfTheNodesMayHaveOtherPaths`, `test_one_of_two_nodes_of_a_resume_may_be_a_new_host_with_another_command` and

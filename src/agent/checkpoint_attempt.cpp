@@ -168,6 +168,10 @@ int CheckpointAttempt::get_rank(int local_index) const {
 
 std::int64_t CheckpointAttempt::get_unix_time_s() const { return std::time(nullptr); }
 
+std::int64_t CheckpointAttempt::get_unix_time_ns() const {
+  return std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
+}
+
 void CheckpointAttempt::handle_recovery(const std::optional<storage::Refusal>& refusal) {
   if (refusal && handle_disk_errors(refusal->failure, true)) return;
   has_space_reserve_ = storage::create_space_reserve(disk_, node_.get_options());

@@ -60,6 +60,7 @@ class CheckpointAttempt final : private storage::Network, private storage::Sched
   void post_archive_task(std::function<void()> task) override;
   TimePoint get_time() const override { return Clock::now(); }
   std::int64_t get_unix_time_s() const override;
+  std::int64_t get_unix_time_ns() const override;
 
   void handle_recovery(const std::optional<storage::Refusal>& refusal);
   void handle_repair(const storage::Outcome& failure);

@@ -80,6 +80,7 @@ std::multimap<Version, CommitRecord, std::greater<>> list_confirmed_saves(const 
 
 // If `last` descends from another job's save in the generation of `other`, its rollbacks were on another branch.
 bool may_be_given_up(const SeriesInventory& series, const CommitRecord& last, const CommitRecord& other) {
+  if (series.has_continued_after_rollback(other)) return false;
   return series.rollbacks.contains(other.version) && std::ranges::none_of(last.ancestors, [&](const auto& ancestor) {
            return get_generation(ancestor.first) == get_generation(other.version) && ancestor.second != other.job_id;
          });
@@ -101,6 +102,22 @@ void check_has_no_later_branch(const RecoveryPlan& plan, const ResumeEvidence& e
                 "step {0}, move {2} away on the nodes that have {3}{4}",
                 other.step, last.step, format_series_name(plan.attempt.series), format_checkpoint_name(last.version),
                 format_step_hint(last));
+  }
+}
+
+// The range of a rollback also covers the versions of a job that has continued on other disks since.
+void check_has_no_continuation_after_rollback(const RecoveryPlan& plan, const ResumeEvidence& evidence) {
+  if (!plan.checkpoint) return;
+  const CommitRecord& last = *plan.checkpoint;
+  auto saves = list_confirmed_saves(plan, evidence);
+  saves.insert(plan.series.commits.begin(), plan.series.commits.end());  // An archive has no confirmation files.
+  for (const auto& [version, other] : saves) {
+    if (version <= last.version || !plan.series.has_continued_after_rollback(other)) continue;
+    throw_error(ErrorClass::kIo,
+                "cannot resume: conflicting job ids: a job has continued with step {0} after another went back to step "
+                "{1}; for step {0}, move {2} away wherever it has {3}{4}",
+                other.step, last.step, format_series_name(plan.attempt.series),
+                format_attempt_name(plan.series.get_decided_generation()), format_step_hint(last));
   }
 }
 
@@ -145,6 +162,7 @@ void select_checkpoint(const Survey& survey, const NodeOptions& options, Recover
   if (is_new_job(survey, options) && !plan.rollback.is_set()) {
     check_has_no_voided_confirmation(plan, options.resume_evidence);
     check_has_no_later_branch(plan, options.resume_evidence);
+    check_has_no_continuation_after_rollback(plan, options.resume_evidence);
   }
   if (is_new_job(survey, options) && !plan.rollback.step) {
     check_has_last_decision(survey, plan);
@@ -166,6 +184,7 @@ void select_checkpoint(const Survey& survey, const NodeOptions& options, Recover
     plan.unsealed_archive_refusal = describe_unsealed_archive(plan, options);
   plan.attempt.void_range = series.void_range;
   plan.attempt.rollbacks = series.rollbacks;
+  plan.attempt.rollback_time_ns = series.rollback_time_ns;
   plan.attempt.missing_archives = series.missing_archives;
   plan.attempt.generation = series.max_generation;
   plan.attempt.finished_version = series.finished_version;

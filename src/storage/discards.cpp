@@ -46,7 +46,7 @@ std::set<SeriesId> list_effective_discards(const Survey& survey) {
     if (!survey.inventory.has_checkpoint(id)) ids.insert(id);
   }
   for (const SeriesId id : survey.inventory.list_restored_series(local_ids)) ids.erase(id);
-  std::erase_if(ids, [&](SeriesId id) { return survey.inventory.has_saved_after_discard(id); });
+  std::erase_if(ids, [&](SeriesId id) { return survey.inventory.has_continued_after_discard(id); });
   for (const SeriesId id : survey.archive.list_restored_series(archived_ids)) ids.erase(id);
   return ids;
 }
@@ -60,7 +60,7 @@ void check_is_not_discarded(const Survey& survey, SeriesId id, const NodeOptions
         "that job's hosts the lowest indices to resume it, or empty --checkpoint-dir on them",
         format_series_name(options.resume_evidence.series), *slot);
   }
-  if (survey.inventory.has_saved_after_discard(id)) {
+  if (survey.inventory.has_continued_after_discard(id)) {
     throw_error(ErrorClass::kIo,
                 "cannot resume: conflicting job ids: {} has continued after another job discarded it on some hosts; "
                 "empty --checkpoint-dir {} on those that have another job's directory",

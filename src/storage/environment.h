@@ -35,6 +35,7 @@ class Scheduler {
   virtual TimePoint get_time() const = 0;
   // Only to record the time of a save.
   virtual std::int64_t get_unix_time_s() const = 0;
+  virtual std::int64_t get_unix_time_ns() const = 0;
 };
 
 class ArchiveStore;

@@ -10,16 +10,31 @@ namespace libra::storage {
 namespace {
 
 // The rollbacks count together with the void range: a decision that did not know of an interrupted rollback cancels it.
-void merge_decision(SeriesInventory& series, const VoidRange& range, const RollbackHistory& rollbacks) {
-  if (std::tuple(range.horizon, range.base, rollbacks.get_horizon()) <=
-      std::tuple(series.void_range.horizon, series.void_range.base, series.rollbacks.get_horizon()))
+void merge_decision(SeriesInventory& series, const VoidRange& range, const RollbackHistory& rollbacks,
+                    std::int64_t rollback_time_ns) {
+  if (std::tuple(range.horizon, range.base, rollbacks.get_horizon(), rollback_time_ns) <=
+      std::tuple(series.void_range.horizon, series.void_range.base, series.rollbacks.get_horizon(),
+                 series.rollback_time_ns))
     return;
   series.void_range = range;
   series.rollbacks = rollbacks;
+  series.rollback_time_ns = rollback_time_ns;
 }
 
-void merge_discard_times(DiscardTimes& times, const DiscardTimes& other) {
-  for (const auto& [id, time_s] : other) times[id] = std::max(times[id], time_s);
+// Call it before merge_decision(). A finish beside the later decision replaces one that this decision has given up.
+void merge_finished_version(SeriesInventory& series, Version version, const VoidRange& range,
+                            const RollbackHistory& rollbacks) {
+  Version& own_version = series.finished_version;
+  const bool is_higher_given_up =
+      version < own_version
+          ? version != 0 && range.horizon >= series.void_range.horizon && rollbacks.contains(own_version)
+          : own_version != 0 && series.void_range.horizon >= range.horizon && series.rollbacks.contains(version);
+  own_version = is_higher_given_up ? std::min(own_version, version) : std::max(own_version, version);
+}
+
+template <typename Key>
+void merge_times(std::map<Key, std::int64_t>& times, const std::map<Key, std::int64_t>& other) {
+  for (const auto& [key, time_ns] : other) times[key] = std::max(times[key], time_ns);
 }
 
 bool is_shard_name(const std::string& name) { return parse_shard_name(name).has_value(); }
@@ -82,7 +97,7 @@ void scan_series(Disk& disk, const std::string& path, SeriesId id, SeriesInvento
       if (find_unpublished_first_save_file(disk, path, generation))
         series.interrupted_versions.insert(compose_version(generation, 1));
     } else if (name == kDiscardTimesFileName) {
-      merge_discard_times(series.discard_times, read_discard_times(disk, path));
+      merge_times(series.discard_times, read_discard_times(disk, path));
     }
     series.max_generation = std::max(series.max_generation, generation);
   }
@@ -98,7 +113,9 @@ void merge_series(SeriesInventory& series, SeriesInventory other) {
   if (series.example_path.empty()) series.example_path = std::move(other.example_path);
   series.job_ids.merge(other.job_ids);
   series.max_generation = std::max(series.max_generation, other.max_generation);
-  merge_decision(series, other.void_range, other.rollbacks);
+  merge_finished_version(series, other.finished_version, other.void_range, other.rollbacks);
+  merge_decision(series, other.void_range, other.rollbacks, other.rollback_time_ns);
+  merge_times(series.decision_times_ns, other.decision_times_ns);
   series.started_job_ids.merge(other.started_job_ids);
   series.sealed_archives.merge(other.sealed_archives);
   series.missing_archives.merge(other.missing_archives);
@@ -108,7 +125,6 @@ void merge_series(SeriesInventory& series, SeriesInventory other) {
   series.damaged_attempts.merge(other.damaged_attempts);
   series.discarded_series.merge(other.discarded_series);
   series.pending_discards.merge(other.pending_discards);
-  series.finished_version = std::max(series.finished_version, other.finished_version);
   for (const auto& [generation, is_set] : other.may_have_confirmed) series.may_have_confirmed[generation] |= is_set;
   for (auto& [version, record] : other.commits) series.add_commit(std::move(record));
   series.damaged_commits.merge(other.damaged_commits);
@@ -117,7 +133,7 @@ void merge_series(SeriesInventory& series, SeriesInventory other) {
   series.confirmed_versions.merge(other.confirmed_versions);
   series.finished_commands.merge(other.finished_commands);
   series.last_marked_version = std::max(series.last_marked_version, other.last_marked_version);
-  merge_discard_times(series.discard_times, other.discard_times);
+  merge_times(series.discard_times, other.discard_times);
   series.last_rollback = std::max(series.last_rollback, other.last_rollback);
   series.interrupted_versions.merge(other.interrupted_versions);
   series.attempts.merge(other.attempts);
@@ -130,14 +146,15 @@ void SeriesInventory::add_attempt(const AttemptRecord& record) {
   attempts.emplace(record.generation, record.job_id);
   job_ids.insert(record.job_id);
   max_generation = std::max(max_generation, record.generation);
-  merge_decision(*this, record.void_range, record.rollbacks);
+  merge_finished_version(*this, record.finished_version, record.void_range, record.rollbacks);
+  merge_decision(*this, record.void_range, record.rollbacks, record.rollback_time_ns);
+  merge_times(decision_times_ns, {{record.generation, record.decision_time_ns}});
   if (get_generation(record.void_range.horizon) == record.generation) started_job_ids.insert(record.job_id);
   if (!record.sealed_archive.empty()) sealed_archives.emplace(record.sealed_archive, record.generation);
   missing_archives.insert(record.missing_archives.begin(), record.missing_archives.end());
   discarded_series.insert(record.discarded_series.begin(), record.discarded_series.end());
-  merge_discard_times(discard_times, record.discard_times);
+  merge_times(discard_times, record.discard_times);
   pending_discards.insert(record.pending_discards.begin(), record.pending_discards.end());
-  finished_version = std::max(finished_version, record.finished_version);
   may_have_confirmed[record.generation] |= record.may_have_confirmed;
 }
 
@@ -150,8 +167,10 @@ void SeriesInventory::add_commit(CommitRecord record) {
     commits.emplace(record.version, std::move(record));
   } else if (!existing->second.has_same_contents(record)) {
     conflict = Failure{ErrorClass::kIo,
-                       format_text("conflicting job ids: jobs {:016x} and {:016x} have each written a {}",
-                                   existing->second.job_id, record.job_id, format_checkpoint_name(record.version))};
+                       format_text("conflicting job ids: jobs {:016x} and {:016x} have each written a {}, of steps {} "
+                                   "and {}; keep one continuation, and move {} away wherever it holds the other",
+                                   existing->second.job_id, record.job_id, format_checkpoint_name(record.version),
+                                   existing->second.step, record.step, format_series_name(record.series))};
   } else if (record.revision > existing->second.revision) {
     existing->second = std::move(record);
   }
@@ -185,6 +204,23 @@ Version SeriesInventory::get_last_version() const {
 
 Generation SeriesInventory::get_decided_generation() const {
   return get_generation(std::max(void_range.horizon, get_last_version()));
+}
+
+std::int64_t SeriesInventory::find_last_decision_time_ns(Generation first_generation,
+                                                         Generation last_generation) const {
+  std::int64_t last_time_ns = 0;
+  for (const auto& [generation, time_ns] : decision_times_ns) {
+    if (first_generation <= generation && generation <= last_generation) last_time_ns = std::max(last_time_ns, time_ns);
+  }
+  return last_time_ns;
+}
+
+// A job that knows of the rollback has a higher generation.
+bool SeriesInventory::has_continued_after_rollback(const CommitRecord& checkpoint) const {
+  if (rollback_time_ns == 0 || !rollbacks.contains(checkpoint.version)) return false;
+  const std::int64_t decision_time_ns =
+      find_last_decision_time_ns(get_generation(checkpoint.version), get_generation(rollbacks.get_horizon()));
+  return std::max(checkpoint.get_unix_time_ns(), decision_time_ns) > rollback_time_ns;
 }
 
 std::set<Version> SeriesInventory::list_retained_versions() const {
@@ -249,15 +285,17 @@ std::set<SeriesId> Inventory::list_discarded_series() const {
 
 DiscardTimes Inventory::list_discard_times() const {
   DiscardTimes times;
-  for (const auto& [id, entry] : series) merge_discard_times(times, entry.discard_times);
+  for (const auto& [id, entry] : series) merge_times(times, entry.discard_times);
   return times;
 }
 
-bool Inventory::has_saved_after_discard(SeriesId id) const {
+bool Inventory::has_continued_after_discard(SeriesId id) const {
   const Version version = series.contains(id) ? series.at(id).get_last_version() : 0;
   if (version == 0) return false;
   const DiscardTimes times = list_discard_times();
-  return times.contains(id) && series.at(id).commits.at(version).unix_time_s > times.at(id);
+  const SeriesInventory& entry = series.at(id);
+  return times.contains(id) &&
+         std::max(entry.commits.at(version).get_unix_time_ns(), entry.find_last_decision_time_ns()) > times.at(id);
 }
 
 std::set<SeriesId> Inventory::list_restored_series(const std::set<SeriesId>& discarded_ids) const {

@@ -17,6 +17,8 @@ struct SeriesInventory {
   Generation max_generation = 0;
   VoidRange void_range;
   RollbackHistory rollbacks;
+  std::int64_t rollback_time_ns = 0;
+  std::map<Generation, std::int64_t> decision_times_ns;  // the latest of each generation
   std::set<std::pair<std::string, Generation>> sealed_archives;
   std::set<std::string> missing_archives;
   std::set<std::uint64_t> unsealing_job_ids;       // of the jobs that were the last to rename a seal
@@ -56,6 +58,11 @@ struct SeriesInventory {
   // The last one that has decided what it starts from.
   Generation get_decided_generation() const;
 
+  // The Unix time of the last decision in the generations from `first_generation` to `last_generation`, or 0.
+  std::int64_t find_last_decision_time_ns(Generation first_generation = 0,
+                                          Generation last_generation = ~Generation{0}) const;
+  // Whether a job that did not know of the last rollback has saved or resumed `checkpoint` after that gave it up.
+  bool has_continued_after_rollback(const CommitRecord& checkpoint) const;
   // The versions that the last rollback has given up, while no later save is confirmed.
   std::set<Version> list_retained_versions() const;
   std::optional<KeptCheckpoint> find_previous_checkpoint(const CommitRecord& checkpoint) const;
@@ -71,7 +78,7 @@ struct SeriesInventory {
                discarded_series, pending_discards, finished_version, may_have_confirmed, commits, damaged_commits,
                given_up_commits, uncommitted_versions, confirmed_versions, last_marked_version, attempts,
                finished_commands, unsealing_job_ids, damaged_attempts, last_rollback, interrupted_versions,
-               incomplete_versions, missing_archives, discard_times, conflict)
+               incomplete_versions, missing_archives, discard_times, rollback_time_ns, decision_times_ns, conflict)
 };
 
 struct Inventory {
@@ -83,8 +90,8 @@ struct Inventory {
   void scan_node_directory(Disk& disk, const std::string& directory);
   std::set<SeriesId> list_discarded_series() const;
   DiscardTimes list_discard_times() const;
-  // Whether series `id` has saved after its last discard, which it can on disks that did not know of that.
-  bool has_saved_after_discard(SeriesId id) const;
+  // Whether series `id` has saved or resumed after its last discard, on disks that did not know of that.
+  bool has_continued_after_discard(SeriesId id) const;
   // The discarded series that were put back after their deletion, unless a later discard has followed.
   std::set<SeriesId> list_restored_series(const std::set<SeriesId>& discarded_ids) const;
   bool has_commit(SeriesId id, Version version) const {

@@ -192,7 +192,7 @@ void NodeStore::apply_pending_discards() {
   const std::set<SeriesId> series_ids = get_attempt().pending_discards;
   if (series_ids.empty()) return;
   update_attempt_record([this](AttemptRecord& record) {
-    for (const SeriesId id : record.pending_discards) record.discard_times[id] = scheduler_.get_unix_time_s();
+    for (const SeriesId id : record.pending_discards) record.discard_times[id] = scheduler_.get_unix_time_ns();
     record.discarded_series.merge(std::exchange(record.pending_discards, {}));
   });
   remove_series(series_ids);

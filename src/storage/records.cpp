@@ -1,7 +1,9 @@
 #include "storage/records.h"
 
 #include <algorithm>
+#include <limits>
 #include <numeric>
+#include <ratio>
 #include <utility>
 
 #include "base/checksum.h"
@@ -26,11 +28,11 @@ void decode_fields(ByteView body, Fields&... fields) {
   std::tie(fields...) = decode<std::tuple<Fields...>>(body);
 }
 
-// Format version 3 has appended `collection_count` collections to the record.
+// Format version 3 has appended `collection_count` collections and `time_count` times to the record.
 template <typename Record>
-Record decode_with_empty_collections(ByteView body, std::size_t collection_count) {
+Record decode_with_empty_fields(ByteView body, std::size_t collection_count, std::size_t time_count) {
   Bytes bytes(body.begin(), body.end());
-  bytes.resize(bytes.size() + collection_count * sizeof(std::uint32_t));
+  bytes.resize(bytes.size() + collection_count * sizeof(std::uint32_t) + time_count * sizeof(std::int64_t));
   return decode<Record>(bytes);
 }
 
@@ -53,7 +55,7 @@ CommitRecord CommitRecord::decode_version_1(ByteView body) {
 }
 
 CommitRecord CommitRecord::decode_version_2(ByteView body) {
-  return decode_with_empty_collections<CommitRecord>(body, 2);
+  return decode_with_empty_fields<CommitRecord>(body, 2, 0);
 }
 
 void CommitRecord::check_fields() const {
@@ -74,6 +76,11 @@ void CommitRecord::check_fields() const {
     if (!is_disjoint || end_rank > get_rank_count() || !is_valid_set(set))
       throw_error(ErrorClass::kIo, "its fragment set at rank {} is invalid", first_rank);
   }
+}
+
+std::int64_t CommitRecord::get_unix_time_ns() const {
+  constexpr std::int64_t kMaxTimeS = std::numeric_limits<std::int64_t>::max() / std::nano::den;
+  return std::clamp<std::int64_t>(unix_time_s.value_or(0), 0, kMaxTimeS) * std::nano::den;
 }
 
 bool CommitRecord::has_same_contents(const CommitRecord& other) const {
@@ -144,7 +151,7 @@ AttemptRecord AttemptRecord::decode_version_1(ByteView body) {
 }
 
 AttemptRecord AttemptRecord::decode_version_2(ByteView body) {
-  return decode_with_empty_collections<AttemptRecord>(body, 1);
+  return decode_with_empty_fields<AttemptRecord>(body, 1, 2);
 }
 
 void AttemptRecord::check_fields() const {

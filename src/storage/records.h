@@ -60,6 +60,8 @@ struct CommitRecord {
   void check_fields() const;
 
   int get_rank_count() const { return static_cast<int>(shards.size()); }
+  // The start of the second of the save, or 0 if that is unknown.
+  std::int64_t get_unix_time_ns() const;
   // Whether both are revisions of one checkpoint.
   bool has_same_contents(const CommitRecord& other) const;
   void inherit_ancestors(const CommitRecord& parent);
@@ -100,7 +102,7 @@ struct RollbackHistory {
   LIBRA_FIELDS(ranges, retained_versions)
 };
 
-// The Unix time of the last discard of each series, where it is known.
+// The Unix time in nanoseconds of the last discard of each series, where it is known.
 using DiscardTimes = std::map<SeriesId, std::int64_t>;
 
 struct AttemptRecord {
@@ -119,13 +121,16 @@ struct AttemptRecord {
   std::string sealed_archive;  // the --archive-dir that this attempt may have sealed
   // Since format version 3: the sealed archives that were missing when a job continued the series without them.
   std::set<std::string> missing_archives;
-  DiscardTimes discard_times;  // stored in a file of its own, see removal_record.h
+  // Unix times, or 0 if unknown. They order the decisions of jobs that did not know of each other.
+  std::int64_t decision_time_ns = 0;  // 0 until this attempt has decided what it starts from
+  std::int64_t rollback_time_ns = 0;  // of the last range in `rollbacks`
+  DiscardTimes discard_times;         // stored in a file of its own, see removal_record.h
 
   static AttemptRecord decode_version_1(ByteView body);
   static AttemptRecord decode_version_2(ByteView body);
   void check_fields() const;
   LIBRA_FIELDS(series, generation, job_id, void_range, discarded_series, pending_discards, may_have_confirmed,
-               finished_version, rollbacks, sealed_archive, missing_archives)
+               finished_version, rollbacks, sealed_archive, missing_archives, decision_time_ns, rollback_time_ns)
 };
 
 // Each also checks that the record belongs in the directory that holds it.

@@ -93,7 +93,12 @@ AttemptRecord RecoveryPlan::create_decision() const {
   AttemptRecord record = attempt;
   record.sealed_archive.clear();
   record.void_range = {checkpoint ? checkpoint->version : 0, compose_version(attempt.generation, 0)};
+  record.decision_time_ns = unix_time_ns;
   if (!rollback.is_set() || !checkpoint) return record;
+  // A rollback is later than all records that it has read, whatever the clocks were.
+  record.rollback_time_ns = std::max(unix_time_ns, series.find_last_decision_time_ns());
+  for (const auto& [version, commit] : series.commits)
+    record.rollback_time_ns = std::max(record.rollback_time_ns, commit.get_unix_time_ns());
   std::set<Version> versions = series.list_retained_versions();
   std::ranges::copy(series.list_valid_versions(), std::inserter(versions, versions.end()));
   record.rollbacks.add_range(record.void_range);
@@ -135,6 +140,7 @@ RecoveryPlan create_recovery_plan(const Survey& survey, const NodeOptions& optio
   plan.attempt.discard_times = inventory.list_discard_times();
   std::erase_if(plan.attempt.discard_times,
                 [&](const auto& entry) { return !plan.attempt.discarded_series.contains(entry.first); });
+  plan.unix_time_ns = survey.unix_time_ns;
   plan.rollback = get_rollback_request(survey, options);
   if (inventory.series.contains(plan.attempt.series)) plan.series = inventory.series.at(plan.attempt.series);
   if (is_new_job(survey, options)) check_has_one_branch(survey, plan, options);

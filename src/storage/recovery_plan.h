@@ -12,7 +12,8 @@ struct RecoveryPlan {
   std::optional<KeptCheckpoint> previous_checkpoint;
   std::set<SeriesId> obsolete_series;
 
-  RollbackRequest rollback;  // unset in a restart
+  std::int64_t unix_time_ns = 0;  // of the survey
+  RollbackRequest rollback;       // unset in a restart
   std::set<std::string> archives_to_unseal;
   // Those that an earlier job has sealed and whose records the plan does not cover. The decision is never written
   // there.

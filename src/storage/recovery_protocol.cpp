@@ -38,7 +38,10 @@ void RecoveryProtocol::survey_directories(const Outcome& claim_failure) {
                 .rollback_requests = {options_.rollback},
                 .commands = {{options_.command, options_.argument_paths}},
                 .confirmed_version = memory.confirmed_version};
-  if (options_.node_index == 0) survey.archive_directory = options_.archive_directory;
+  if (options_.node_index == 0) {
+    survey.archive_directory = options_.archive_directory;
+    survey.unix_time_ns = context_.environment.scheduler.get_unix_time_ns();
+  }
   survey.failure = context_.run_locally([this] { context_.store.adopt_unclaimed_directories(); });
   merge(survey.failure, read_directories([&](const std::string& directory) {
           survey.inventory.scan_node_directory(context_.environment.disk, directory);

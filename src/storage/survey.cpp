@@ -13,6 +13,7 @@ void merge(Survey& survey, Survey other) {
   survey.commands.merge(other.commands);
   survey.confirmed_version = std::max(survey.confirmed_version, other.confirmed_version);
   if (survey.archive_directory.empty()) survey.archive_directory = std::move(other.archive_directory);
+  survey.unix_time_ns = std::max(survey.unix_time_ns, other.unix_time_ns);
   merge(survey.inventory, std::move(other.inventory));
   merge(survey.archive, std::move(other.archive));
 }

@@ -15,10 +15,12 @@ struct Survey {
   std::set<std::pair<Command, ArgumentPaths>> commands;
   Version confirmed_version = 0;
   std::string archive_directory;  // as node 0 names it
+  std::int64_t unix_time_ns = 0;  // of node 0, like the time of a save
   Inventory inventory;            // of D
   Inventory archive;              // empty unless needs_archive_survey()
 
-  LIBRA_FIELDS(failure, modes, rollback_requests, commands, confirmed_version, archive_directory, inventory, archive)
+  LIBRA_FIELDS(failure, modes, rollback_requests, commands, confirmed_version, archive_directory, unix_time_ns,
+               inventory, archive)
 };
 
 void merge(Survey& survey, Survey other);

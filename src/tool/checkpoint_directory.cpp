@@ -46,7 +46,7 @@ CheckpointDirectory::CheckpointDirectory(const std::string& directory) {
   const std::set<storage::SeriesId> discarded_ids = inventory_.list_discarded_series();
   const std::set<storage::SeriesId> restored_ids = inventory_.list_restored_series(discarded_ids);
   for (const storage::SeriesId id : discarded_ids) {
-    if (!restored_ids.contains(id)) inventory_.series.erase(id);
+    if (!restored_ids.contains(id) && !inventory_.has_continued_after_discard(id)) inventory_.series.erase(id);
   }
   std::erase_if(inventory_.series, [](const auto& entry) { return !entry.second.has_checkpoint(); });
 }

@@ -42,10 +42,23 @@ class CheckpointLister {
       for (const std::string& damage : directory_.verify_checkpoint({id, version}).damage_texts)
         report_problem(format_text("  {}: {}", storage::format_checkpoint_name(version), damage));
     }
+    list_other_continuations(series);
     for (const storage::Version version : series.list_retained_versions()) {
       if (!series.commits.contains(version)) continue;
       output_ << format_text("  {0}: step {1}, given up; --resume-from {1} returns to it until the next save\n",
                              storage::format_checkpoint_name(version), series.commits.at(version).step);
+    }
+  }
+
+  // The confirmed checkpoints that a job without their disks has voided, and that no rollback has given up.
+  void list_other_continuations(const storage::SeriesInventory& series) {
+    for (const auto& [version, commit] : series.commits) {
+      const bool is_voided = series.confirmed_versions.contains(version) && series.void_range.contains(version) &&
+                             !series.rollbacks.contains(version);
+      if (!is_voided && !series.has_continued_after_rollback(commit)) continue;
+      output_ << format_text("  {}: step {}, of another continuation; a resume from these disks does not use it\n",
+                             storage::format_checkpoint_name(version), commit.step);
+      has_problem_ |= version > series.get_last_version();
     }
   }
 

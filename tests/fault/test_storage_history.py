@@ -1,5 +1,6 @@
 """Resumes and listings after a history of jobs that have changed hosts, paths or node counts."""
 
+import shlex
 import shutil
 import time
 from dataclasses import replace
@@ -253,3 +254,115 @@ def test_a_discard_keeps_its_time_through_the_archive(client, archive, tmp_path)
     backup_client.collect_results("restore save=50", "--resume")
     (backup_client.directory / "node-0").rename(client.directory / "node-1")
     assert "conflicting job ids" in client.get_refusal("--resume")
+
+
+@pytest.mark.parametrize(
+    ("old_options", "backup_script", "last_step"),
+    [
+        (["--resume-from", 1], "restore save=3 save=50", 50),
+        (["--resume-from", 1], "restore", 2),
+        (["--discard-checkpoints"], "restore", 2),
+    ],
+    ids=["rollback", "rollback_without_save", "discard"],
+)
+def test_an_old_decision_does_not_delete_a_restored_backup(client, tmp_path, old_options, backup_script, last_step):
+    """No save follows the rollback, or none follows the discard in the restored run."""
+    client = replace(client, rank_count=2, node_count=2)
+    backup_client = replace(client, directory=tmp_path / "backup")
+    client.collect_results("save=1 save=2")
+    shutil.copytree(client.directory, backup_client.directory)
+    client.collect_results("restore", "--resume")
+    client.collect_results("restore", *old_options)
+    backup_client.collect_results(backup_script, "--resume")
+    backup_client.erase_disks(1)
+    shutil.copytree(client.directory / "node-1", backup_client.directory / "node-1")
+    option = "--resume-or-start" if "--discard-checkpoints" in old_options else "--resume"
+    assert "conflicting job ids" in backup_client.get_refusal(option)
+    assert f"step {last_step}," in backup_client.list_checkpoints().stdout
+    backup_client.erase_disks(1)
+    assert backup_client.collect_results("restore", "--resume") == [f"restore {last_step} intact"]
+
+
+@pytest.mark.parametrize(
+    ("options", "script", "step"), [(["--resume-from", 1], "restore", 1), (["--discard-checkpoints"], "save=9", 9)]
+)
+def test_a_decision_covers_an_earlier_resume_on_a_disk_that_missed_it(client, tmp_path, options, script, step):
+    client = replace(client, rank_count=2, node_count=2)
+    client.collect_results("save=1 save=2")
+    client.collect_results("restore", "--resume")
+    old_disk = (client.directory / "node-0").rename(tmp_path / "old-disk")
+    client.collect_results(script, *options)
+    client.erase_disks(0)
+    old_disk.rename(client.directory / "node-0")
+    assert client.collect_results("restore", "--resume") == [f"restore {step} intact"]
+
+
+@pytest.fixture
+def run_model(checkpoint_client, runner, tmp_path):
+    """Runs any script of the client under one command, as --resume-or-start requires."""
+    client = checkpoint_client
+
+    def run_job(script, *options):
+        (tmp_path / "model.sh").write_text("exec " + shlex.join(map(str, client.create_program_arguments(script))))
+        layout = ["-n", client.rank_count, "--virtual-nodes", client.node_count, "--checkpoint-dir", client.directory]
+        return runner.run_mpiexec(*layout, *options, "sh", tmp_path / "model.sh")
+
+    return run_job
+
+
+def test_a_job_that_finishes_after_a_rollback_is_finished_beside_an_old_disk(checkpoint_client, run_model, tmp_path):
+    client = checkpoint_client
+    client.get_results(run_model("save=2 save=3"))
+    old_disk = (client.directory / "node-0").rename(tmp_path / "old-disk")
+    client.get_results(run_model("restore", "--resume-from", 2))
+    client.erase_disks(0)
+    old_disk.rename(client.directory / "node-0")
+    assert "has finished" in run_model("restore", "--resume-or-start").stderr
+
+
+def test_a_job_that_undoes_a_rollback_is_finished_in_the_archive(checkpoint_client, run_model, archive):
+    client = checkpoint_client
+    client.get_results(run_model("save=2", *archive.options))
+    client.get_results(run_model("restore save=3", "--resume", *archive.options))
+    for step in (2, 3):
+        client.get_results(run_model("restore", "--resume-from", step, *archive.options))
+        assert "has finished" in run_model("restore", "--resume-or-start", *archive.options).stderr
+    client.erase_disks(0, 1, 2)
+    assert "has finished" in run_model("restore", "--resume-or-start", *archive.options).stderr
+
+
+def test_an_old_finish_does_not_end_a_job_that_goes_back_to_it(checkpoint_client, run_model, tmp_path):
+    client = checkpoint_client
+    client.get_results(run_model("save=2"))
+    old_disk = (client.directory / "node-0").rename(tmp_path / "old-disk")
+    client.get_results(run_model("restore save=3", "--resume"))
+    assert run_model("restore kill", "--resume-from", 2, "--max-restarts", 0).exit_status != 0
+    client.erase_disks(0)
+    old_disk.rename(client.directory / "node-0")
+    assert client.get_results(run_model("restore", "--resume-or-start")) == ["restore 2 intact"]
+
+
+def merge_two_continuations(client, tmp_path, scripts):
+    """Node 0 has continued step 3 with `scripts`, and node 1 to step 50."""
+    other_client = replace(client, directory=tmp_path / "other")
+    client.collect_results("save=3")
+    shutil.copytree(client.directory, other_client.directory)
+    for script in scripts:
+        client.collect_results(script, "--resume")
+    other_client.collect_results("restore save=50", "--resume")
+    (other_client.directory / "node-0").rename(client.directory / "node-1")
+
+
+def test_the_listing_has_both_continuations(client, tmp_path):
+    merge_two_continuations(client, tmp_path, ["restore", "restore save=5"])
+    listing = client.list_checkpoints().stdout
+    assert "checkpoint-3-1: step 5, 1 ranks" in listing
+    assert "checkpoint-2-1: step 50, of another continuation" in listing
+
+
+def test_the_conflict_of_equal_versions_names_its_remedy(client, tmp_path):
+    merge_two_continuations(client, tmp_path, ["restore save=5"])
+    series_name = client.find_files(0, "checkpoint-2-1")[0].parent.name
+    assert f"of steps 5 and 50; keep one continuation, and move {series_name} away" in client.get_refusal("--resume")
+    (client.directory / "node-0" / series_name).rename(tmp_path / series_name)
+    assert client.collect_results("restore", "--resume") == ["restore 50 intact"]

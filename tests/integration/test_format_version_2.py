@@ -3,6 +3,7 @@
 Never regenerate the fixtures: they stand for what users already have. Each is from a job of its own, with 5 ranks on
 4 nodes, that has saved steps 41 and 42 and has finished. In version 3 a second job has saved step 42, the argument
 `files` was a symbolic link, and the directory has discarded a run and records a missing archive.
+The times of its attempt records are 0.
 """
 
 import shutil

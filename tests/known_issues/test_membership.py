@@ -88,3 +88,9 @@ def test_an_accepted_descriptor_limit_suffices_for_links_to_all_nodes(runner, re
     if result.exit_status != 0 and "no free file descriptor" not in result.stderr:
         pytest.fail(f"the job fails for another reason: {result.stderr}")
     assert result.exit_status == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a vote file counts only under its canonical path")
+def test_a_spare_stays_if_all_nodes_rename_their_directories(runner):
+    """spare_leaves_job_if_directories_are_moved"""
+    run_scenario(runner, "ASpareRestartsItsJobAlthoughAllRerunsHaveRenamedTheirDirectories", "have started another")

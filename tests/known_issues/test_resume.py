@@ -56,27 +56,18 @@ def test_a_job_whose_output_is_lost_is_continued(checkpoint_client, runner):
     assert "restore 7 intact" in runner.run_command(*command).stdout
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the records do not show which came first")
-@pytest.mark.parametrize(
-    ("old_options", "backup_script"),
-    [(["--resume-from", 1], "restore save=3 save=50"), (["--discard-checkpoints"], "restore")],
-    ids=["rollback", "discard"],
-)
-def test_an_old_decision_does_not_delete_a_restored_backup(checkpoint_client, tmp_path, old_options, backup_script):
-    """No save follows the rollback, or none follows the discard in the restored run."""
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the disks are those of hosts that missed the discard")
+def test_an_old_discard_does_not_delete_a_backup_that_was_only_copied(checkpoint_client, tmp_path):
     client = replace(checkpoint_client, rank_count=2, node_count=2)
     backup_client = replace(client, directory=tmp_path / "backup")
     with require_setup():
         client.collect_results("save=1 save=2")
         shutil.copytree(client.directory, backup_client.directory)
-        client.collect_results("restore", "--resume")
-        client.collect_results("restore", *old_options)
-        backup_client.collect_results(backup_script, "--resume")
-        last_step = max(backup_client.list_kept_steps())
+        client.collect_results("restore", "--discard-checkpoints")
         backup_client.erase_disks(1)
         shutil.copytree(client.directory / "node-1", backup_client.directory / "node-1")
-        backup_client.run_script("restore", "--resume-or-start" if last_step == 2 else "--resume")
-    assert f"step {last_step}," in backup_client.list_checkpoints().stdout
+        backup_client.run_script("restore", "--resume-or-start")
+    assert "step 2," in backup_client.list_checkpoints().stdout
 
 
 def run_without_first_disk(client, run_job):
@@ -99,21 +90,6 @@ def test_a_given_up_save_of_a_host_with_a_fast_clock_is_no_conflict(checkpoint_c
         client.get_results(runner.run_command(*client.create_command("save=2 save=3"), environment=environment))
         run_without_first_disk(client, lambda: client.collect_results("restore save=4", "--resume-from", 2))
     assert "restore 4 intact" in client.run_script("restore", "--resume").stdout
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the highest finished version counts, even if given up")
-def test_a_job_that_finishes_after_a_rollback_is_finished_beside_an_old_disk(checkpoint_client, runner, tmp_path):
-    client = checkpoint_client
-
-    def run_job(script, *options):
-        (tmp_path / "model.sh").write_text("exec " + shlex.join(map(str, client.create_program_arguments(script))))
-        layout = ["-n", client.rank_count, "--virtual-nodes", client.node_count, "--checkpoint-dir", client.directory]
-        return runner.run_mpiexec(*layout, *options, "sh", tmp_path / "model.sh")
-
-    with require_setup():
-        client.get_results(run_job("save=2 save=3"))
-        run_without_first_disk(client, lambda: client.get_results(run_job("restore", "--resume-from", 2)))
-    assert "has finished" in run_job("restore", "--resume-or-start").stderr
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the directories of two cases can link to one input too")

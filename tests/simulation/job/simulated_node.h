@@ -30,6 +30,9 @@ class SimulatedNode final : storage::Network, storage::Scheduler {
   void post_task(std::function<void()> task) override;
   TimePoint get_time() const override { return agent_.get_time(); }
   std::int64_t get_unix_time_s() const override { return 0; }
+  std::int64_t get_unix_time_ns() const override {
+    return std::chrono::nanoseconds(get_time().time_since_epoch()).count();
+  }
 
   bool is_active() const;
   Duration draw_delay() const;

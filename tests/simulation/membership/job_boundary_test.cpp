@@ -204,6 +204,17 @@ TEST_F(JobBoundary, ASpareRestartsItsJobAlthoughAllRerunsHaveAnotherPathToTheirD
   }
 }
 
+// A known issue, which tests/known_issues/test_membership.py runs. A vote file counts only under its canonical path, so
+// membership sees a renamed directory as an empty one.
+TEST_F(JobBoundary, DISABLED_ASpareRestartsItsJobAlthoughAllRerunsHaveRenamedTheirDirectories) {
+  Cluster& cluster = start_job({.node_count = 3, .spare_count = 1});
+  for (int host = 0; host < 3; ++host) cluster.cut_power(host);
+  cluster.scheduler.run_for(5s);
+  for (int host = 0; host < 3; ++host) start_in_other_directory(host, false);
+  cluster.run_to_end();
+  expect_outcome(3, 0, "");
+}
+
 class ResumeWithNewHosts : public JobBoundary {
  protected:
   void resume_job(int node_count, bool has_archive) {

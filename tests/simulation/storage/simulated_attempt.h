@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 
 #include "simulation/storage/simulated_disk.h"
@@ -33,6 +34,11 @@ class SimulatedAttempt {
     void post_task(std::function<void()> task) override { attempt.post_task(node_index, std::move(task)); }
     TimePoint get_time() const override { return {}; }
     std::int64_t get_unix_time_s() const override { return 0; }
+    // Only the order of these times matters, so one counter serves all seeds.
+    std::int64_t get_unix_time_ns() const override {
+      static std::atomic<std::int64_t> time_ns = 0;
+      return ++time_ns;
+    }
 
     SimulatedAttempt& attempt;
     int node_index;

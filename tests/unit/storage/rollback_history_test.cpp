@@ -31,5 +31,17 @@ TEST(RollbackHistory, ALaterSaveWithALowerVersionIsAnotherBranch) {
   EXPECT_THAT([&] { create_recovery_plan(survey, options); }, throws_error(ErrorClass::kIo, "different jobs"));
 }
 
+TEST(RollbackHistory, ARollbackWithASlowClockIsLaterThanTheRecordsThatItHasRead) {
+  RecoveryPlan plan{.attempt = {1, 2, 20}, .unix_time_ns = 1, .rollback = {.step = 0}};
+  plan.series.add_attempt({.series = 1, .generation = 1, .job_id = 10, .decision_time_ns = 100});
+  const CommitRecord given_up{.series = 1, .version = compose_version(1, 2), .job_id = 10, .unix_time_s = 200};
+  plan.series.add_commit({.series = 1, .version = compose_version(1, 1), .job_id = 10});
+  plan.series.add_commit(given_up);
+  plan.select_version(compose_version(1, 1));
+  plan.series.add_attempt(plan.create_decision());
+  EXPECT_TRUE(plan.series.is_void(given_up.version));
+  EXPECT_FALSE(plan.series.has_continued_after_rollback(given_up));
+}
+
 }  // namespace
 }  // namespace libra::storage
