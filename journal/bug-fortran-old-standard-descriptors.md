@@ -16,7 +16,18 @@ Two tests of the compile error for a strided name used `-std=f2008`, where the p
 
 ## Cost
 Such a file is compiled up to two more times, and gets the refusals of calls with descriptors, as under the default standard.
-If it has the main program, libgfortran accepts the input and formats of Fortran 2018. A file with a feature that Fortran 2018 deleted stays as before.
+If it has the main program, libgfortran accepts the input and formats of Fortran 2018.
 
 A model tester showed that `compiler_options()` and `__TIME__` made the dumps differ (`old-standard-comparison-fails-on-build-strings`), so the comparison now ignores strings.
-The tester also saw wrong elements beside a deleted `DO` form, which has a test in `tests/known_issues`, and with gfortran 14 beside the constructor of a finalizable type, which has none.
+
+## Files that differ in Fortran 2018
+The tester also saw wrong elements beside a deleted `DO` form, and with gfortran 14 beside the constructor of a finalizable type.
+
+The script now tries `-std=gnu` too, which has both the deleted features and assumed rank. If that changes the code as well, `inspect_selectors.awk` makes each `ASSOCIATE` name
+a compile error whose contiguity does not follow from its selector. That refuses a name that is contiguous only at run time, such as one of an assumed-shape array, in those files.
+
+`test_associate_name_with_gaps_is_transferred_beside_a_deleted_feature`, the five noncontiguous cases of `test_only_a_contiguous_associate_name_compiles_in_a_file_that_needs_its_old_standard` and,
+with gfortran 14.4, `test_associate_name_with_gaps_is_noticed_beside_the_constructor_of_a_finalizable_type` fail without the fix.
+
+**Tried.** No standard of gfortran 14.4 has both assumed rank and that finalization: `f2018`, `gnu` and `legacy` all omit it, with or without `-w`. Omitting it in silence would change a valid program.
+A pointer to components and `MPI_REAL` for a promoted `REAL` stay unnoticed in such a file, as in any call without descriptors: whether they are wrong is known only at run time.

@@ -196,10 +196,26 @@ hash_dump() {
   LC_ALL=C sed -E '/^ *static integer.* options\.[0-9]+\[/d; s/&".*//; s/\<([A-Z])\.[0-9]+/\1/g' <"$1" | cksum
 }
 
-# Fortran 2018 has deleted some features, and its intrinsics would replace external procedures of the same names.
-is_unchanged_in_f2018() {
-  run_front_end "$variants" "$@" -std=f2018 "$dump_option.f2018" &&
-    [ "$(hash_dump "$dump")" = "$(hash_dump "$dump.f2018")" ]
+# Sets new_standard to one with assumed rank under which the file compiles to the same code. Fortran 2018 has deleted some
+# features and finalizations, and new intrinsics would replace external procedures of the same names.
+find_equivalent_standard() {
+  private_module_directory=$work_directory
+  for new_standard in f2018 gnu ""; do
+    if [ -n "$new_standard" ] && run_front_end "$variants" "$@" "-std=$new_standard" "$dump_option.new" &&
+      [ "$(hash_dump "$dump")" = "$(hash_dump "$dump.new")" ]; then break; fi
+  done
+  private_module_directory=
+  [ -n "$new_standard" ]
+}
+
+# Arguments: an awk script that reads the front end's dump, then those of f951. Appends its output to findings.
+inspect_front_end() {
+  script=$directory/$1
+  shift
+  run_front_end "$variants" "$@" -fdump-fortran-original
+  findings="$findings
+$(printf '%s\n' "$findings" | cat "$directory/procedures.txt" "$work_directory/front_end.stdout" - |
+    LC_ALL=C awk -f "$script")" || exit
 }
 
 exit_with_log() {
@@ -214,10 +230,7 @@ cat "$log.stderr" >&2
 
 # A scope that gets the module mpi through modules with and without promoted reals has the interfaces of the first.
 if has_unchecked_promoted_real; then
-  run_front_end "$variants" "$@" -fdump-fortran-original
-  findings="$findings
-$(cat "$directory/procedures.txt" "$work_directory/front_end.stdout" |
-    LC_ALL=C awk -f "$directory/inspect_promoted_calls.awk")" || exit
+  inspect_front_end inspect_promoted_calls.awk "$@"
   reject_finding mixed_variants "cannot be checked for a promoted REAL, because its scope first gets the module mpi \
 from a module without promoted reals; put the other USE statement first, or replace MPI_REAL, MPI_COMPLEX and \
 MPI_2REAL in this file with datatypes such as MPI_REAL4 or MPI_REAL8"
@@ -233,8 +246,9 @@ with a derived datatype"
 fi
 
 # mpif.h can pass descriptors only under Fortran 2018. The file has already been checked against its own standard.
-if $has_old_standard && { needs_descriptors || has_unchecked_promoted_real; } && is_unchanged_in_f2018 "$@"; then
-  set -- "$@" -std=f2018 -w
+if $has_old_standard && { needs_descriptors || has_unchecked_promoted_real; } && find_equivalent_standard "$@"; then
+  has_old_standard=false
+  set -- "$@" "-std=$new_standard" -w
   if $is_promoted; then try_descriptors all_buffers "$@" || exit_with_log candidate $?; fi
 fi
 
@@ -245,6 +259,11 @@ elif has_finding address_by_value && ! $is_promoted; then
 fi
 reject_finding strided_associate_name "is the ASSOCIATE name of a strided section, of which gfortran passes the wrong \
 elements; pass the section itself"
+if $has_old_standard && has_finding associate_name; then
+  inspect_front_end inspect_selectors.awk "$@"
+  reject_finding unproven_associate_name "is an ASSOCIATE name that may be noncontiguous, of which gfortran would pass \
+the wrong elements under -std=$standard; pass its selector, use the module mpi, or compile with -std=f2018"
+fi
 
 # Arguments: a regular file with the compiler's assembly output.
 edit_assembly() {

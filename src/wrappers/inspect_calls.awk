@@ -15,6 +15,7 @@
 # These have a symbol in place of CALL:
 #   unused_span             a procedure that gets a span which may be undefined, and never a pointer
 #   replaceable_symbol      one that the call reaches only through the library, and a profiling library may define
+# Each associate_name also has a line "<alias> NAME unit_stride|other_stride CALL PROCEDURE" for inspect_selectors.awk.
 BEGIN { name_pattern = "[A-Za-z_][A-Za-z0-9_$]*(\\.[0-9]+)?" }
 
 $1 == "#datatype" { is_default_real[$2 ";"] = is_default_real[$2 "};"] = 1; next }
@@ -31,6 +32,7 @@ $1 == "#procedure" { procedures[$2] = $0; next }
   split("", values)
   split("", is_alias)
   split("", is_strided)
+  split("", origins)
   next
 }
 
@@ -39,6 +41,7 @@ $1 == "#procedure" { procedures[$2] = $0; next }
   name = remove_suffix($NF, ";")
   is_alias[name] = 1
   is_strided[name] = 0
+  origins[name] = name " other_stride"
   delete values[name]
   next
 }
@@ -86,7 +89,9 @@ function record_assignment(variable, value,    name, parent) {
   } else if (variable ~ /\.dim\[0\]\.stride$/) {
     name = remove_suffix(variable, "\\.dim.*")
     value = expand_value(value)
-    if (name !~ /\./) is_strided[name] = value != "1" && value ~ /^-|(^| \* )-?[0-9]+$|\.dim\[[1-9]\]\.stride/
+    if (name ~ /\./) return
+    origins[name] = name (value == "1" ? " unit_stride" : " other_stride")
+    is_strided[name] = value != "1" && value ~ /^-|(^| \* )-?[0-9]+$|\.dim\[[1-9]\]\.stride/
   } else if (variable ~ /\.data$/) {
     name = remove_suffix(variable, "\\.data")
     if (value == "0B") is_alias[name] = 0
@@ -95,6 +100,7 @@ function record_assignment(variable, value,    name, parent) {
     parent = find_descriptor(value)
     is_alias[name] = is_alias[parent]
     is_strided[name] = is_strided[parent]
+    origins[name] = origins[parent]
   }
 }
 
@@ -150,6 +156,7 @@ function inspect_buffer(argument, form,    value, name) {
   # A copy of a whole descriptor that nothing may alias is that of an allocatable array.
   if (is_alias[name] && !(values[name] != "" && !is_alias[values[name]] && value ~ /restrict\)/)) {
     report_finding("associate_name")
+    print "<alias> " origins[name] " " toupper(call) " " procedure
     if (is_strided[name]) report_finding("strided_associate_name")
   }
   if (form != "retained") return

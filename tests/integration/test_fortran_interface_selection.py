@@ -25,6 +25,7 @@ pytestmark = requires_fortran
 
 INTEGER_BINDINGS = BINDING_DECLARATIONS[:2]
 PROMOTION_ERROR = "has real numbers of 8 bytes, but those of MPI_REAL have 4"
+UNPROVEN_NAME_ERROR = "is an ASSOCIATE name that may be noncontiguous"
 REAL_SUM = "call MPI_Allreduce([1.5, 2.5], sums, 2, MPI_REAL, MPI_SUM, MPI_COMM_WORLD, ierror)"
 PARTICLE_MODULE = """
 module particles
@@ -530,3 +531,64 @@ def test_variable_datatype_compiles_in_a_promoted_file_that_has_only_the_unpromo
         "if (kind(values) == 8) datatype = MPI_REAL8\ncall MPI_Bcast(values, 2, datatype, 0, MPI_COMM_SELF, ierror)"
     )
     assert build_with_mixed_modules(project, "library", MIXED_KINDS, statements, "-fdefault-real-8").exit_status == 0
+
+
+@pytest.mark.parametrize("options", ["-std=f2003", "-std=f2008 -O2", "-std=f2008 -fdefault-real-8"])
+def test_associate_name_with_gaps_is_transferred_beside_a_deleted_feature(project, options):
+    source = create_associate_source("include 'mpif.h'", "grid(2:2, :)").replace("contains", "")
+    source = source.replace("end associate", "end associate\ndo 10 index = 1, 2\n10 sums(index) = sums(index) + 1")
+    assert project.collect_output(source, *options.split()) == " 3 6\n"
+
+
+def test_associate_name_with_gaps_is_noticed_beside_the_constructor_of_a_finalizable_type(project):
+    """gfortran 14 finalizes the constructor only under an old standard, which has no descriptors."""
+    module = """module handles
+type handle
+  integer :: number
+contains
+  final :: release_handle
+end type
+contains
+subroutine release_handle(item)
+type(handle) :: item
+end subroutine
+end module
+"""
+    source = create_associate_source(f"{module}use handles\ninclude 'mpif.h'\ntype(handle) :: item", "grid(2:2, :)")
+    source = source.replace("end associate", "end associate\nitem = handle(1)")
+    result = project.compile_source(source, "-std=f2008", "-o", "program")
+    assert UNPROVEN_NAME_ERROR in result.stderr or project.run_program().stdout == " 2 5\n"
+
+
+@pytest.mark.parametrize(
+    ("selector", "is_contiguous"),
+    [
+        ("field", True),
+        ("field(:, :, level + 1)", True),
+        ("field(:, 2:level, 1)", True),
+        ("field(level:, 1, 1)", True),
+        ("field(2:level, :, 1)", False),
+        ("field(:, 1, :)", False),
+        ("field(:, ::level, 1)", False),
+        ("values", False),
+        ("values(:, 1)", False),
+    ],
+)
+def test_only_a_contiguous_associate_name_compiles_in_a_file_that_needs_its_old_standard(
+    project, selector, is_contiguous
+):
+    """RANK is an intrinsic in Fortran 2018. A contiguous pointer is passed like an ASSOCIATE name."""
+    source = f"""subroutine broadcast_field(field, values, level)
+include 'mpif.h'
+real, allocatable, target :: field(:, :, :)
+real, pointer, contiguous :: plane(:, :)
+real :: values(:, :)
+plane => field(:, :, 1)
+call MPI_Bcast(plane, 1, MPI_REAL, 0, MPI_COMM_SELF, ierror)
+associate(unused => field(1, :, :), part => {selector})
+  call MPI_Bcast(part, int(rank(level)), MPI_REAL, 0, MPI_COMM_SELF, ierror)
+end associate
+end
+"""
+    result = project.compile_source(source, "-std=f2008", "-c")
+    assert (result.exit_status, UNPROVEN_NAME_ERROR in result.stderr) == (int(not is_contiguous), not is_contiguous)

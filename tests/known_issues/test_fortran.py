@@ -94,21 +94,6 @@ def test_associate_name_with_gaps_is_noticed_without_an_interface(project, call)
     check_right_or_refused(project.run_program(), " 7 8\n")
 
 
-@expect_failure("only Fortran 2018 gives mpif.h descriptors, and it has deleted this form of DO")
-def test_associate_name_with_gaps_is_noticed_beside_a_deleted_feature(project):
-    statements = """
-do 10 index = 1, 2
-10 grid(1, index) = 6 + index
-associate(row => grid(1:1, :))
-  call MPI_Allreduce(row, sums, 2, MPI_INTEGER, MPI_SUM, MPI_COMM_SELF, ierror)
-end associate
-print '(2i2)', sums
-"""
-    source = create_source("include 'mpif.h'\ninteger :: grid(2, 2) = 0, sums(2)", statements)
-    project.build_program(source, "-std=f2008")
-    check_right_or_refused(project.run_program(), " 7 8\n")
-
-
 @expect_failure("gfortran packs a pointer dummy argument without its span")
 def test_pointer_to_components_is_noticed_without_an_interface(project):
     project.build_program(create_component_pointer_source(IMPLICIT_INTERFACE_DECLARATIONS))
