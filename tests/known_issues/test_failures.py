@@ -10,6 +10,7 @@ from support.child_fencing import release_child_processes, replace_node_with_chi
 from support.freezer import check_frozen_rank_without_cgroup_files
 from support.known_issues import require_setup
 from support.paths import get_program_path, is_sanitized_build
+from support.processes import read_process_info
 from support.supervised import SUPERVISED
 from support.waiting import wait_until
 
@@ -47,6 +48,7 @@ def test_a_child_process_that_is_resumed_first_is_fenced(runner, tmp_path):
     with require_setup():
         job, child_pid = replace_node_with_child_process(runner, tmp_path)
         os.kill(job.process.pid, signal.SIGSTOP)
+        wait_until(lambda: read_process_info(job.process.pid).state == "T", "the launcher to stop")
         os.kill(child_pid, signal.SIGCONT)
         release_child_processes(tmp_path)
     with contextlib.suppress(AssertionError):
