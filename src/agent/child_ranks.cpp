@@ -11,7 +11,6 @@
 #include "process/cgroup_freezer.h"
 #include "process/descriptors.h"
 #include "process/process_files.h"
-#include "process/process_tree.h"
 #include "transport/control_socket.h"
 #include "transport/lease_page.h"
 
@@ -152,6 +151,7 @@ std::optional<CpuMask> ChildRanks::select_affinity(const RankStart& start, int e
 FileDescriptor ChildRanks::open_input(const RankStart& start) {
   if (start.segment.get_first_rank() + start.local_index != 0) return open_null_device();
   Pipe pipe = create_pipe();
+  input_pipe_id_ = read_pipe_id(::getpid(), pipe.read_end.get());
   input_.emplace(loop_, job_, start.roster, start.segment.get_configuration().node_index, std::move(pipe.write_end),
                  input_handlers_);
   return std::move(pipe.read_end);
@@ -193,6 +193,27 @@ void ChildRanks::kill_remaining_processes() {
   input_.reset();
   kill_descendants(is_process_dumping_core);
   if (std::ranges::none_of(list_processes(), is_process_dumping_core)) group_killers_.clear();
+}
+
+// The other processes may hold a write end of a filter's pipe. A filter's descendants belong to it.
+bool ChildRanks::drain_filters(TimePoint deadline) {
+  std::set<pid_t> filter_pids;
+  for (const pid_t pid : list_descendants(::getpid())) {
+    const std::optional<PipeId> pipe_id = read_pipe_id(pid, STDIN_FILENO);
+    if ((pipe_id && pipe_id != input_pipe_id_) || filter_pids.contains(read_process_status(pid).parent_pid)) {
+      filter_pids.insert(pid);
+    } else if (!is_process_dumping_core(pid)) {
+      ::kill(pid, SIGKILL);
+    }
+  }
+  if (filter_pids.empty()) return false;
+  if (Clock::now() < deadline) return true;
+  const pid_t pid = *filter_pids.begin();
+  output_.print_message(
+      format_text("killing process {} ({}) on {}, which has not ended with its input pipe within "
+                  "--grace-period {:g}; its output may be incomplete",
+                  pid, read_process_name(pid), get_host_name(), job_.grace_period_s));
+  return false;
 }
 
 void ChildRanks::handle_input_reply(const InputReply& reply) {

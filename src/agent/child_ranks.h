@@ -9,6 +9,7 @@
 #include "agent/rank_processes.h"
 #include "process/background_spawner.h"
 #include "process/group_killer.h"
+#include "process/process_tree.h"
 #include "process/signal_reader.h"
 #include "process/spawn.h"
 #include "process/standard_output.h"
@@ -32,6 +33,7 @@ class ChildRanks : public RankProcesses {
   void signal_all_processes(int signal_number) override;
   bool has_active_process() const override;
   void kill_remaining_processes() override;
+  bool drain_filters(TimePoint deadline) override;
   void flush_output(const std::function<void()>& on_flushed) override { output_.flush(on_flushed); }
   void handle_input_reply(const InputReply& reply) override;
 
@@ -69,6 +71,7 @@ class ChildRanks : public RankProcesses {
   StandardOutput output_;
   std::optional<CpuAssignment> cpu_assignment_;  // from the first rank that is bound
   std::optional<RankInput> input_;
+  std::optional<PipeId> input_pipe_id_;  // of the stdin of rank 0
   std::map<pid_t, Child> children_;
   std::map<int, pid_t> pids_;
   std::vector<GroupKiller> group_killers_;

@@ -47,6 +47,7 @@ RankSupervisor::RankSupervisor(EventLoop& loop, const JobDescription& job, const
       start_timer_(loop, [this] { start_next_rank(); }),
       kill_timer_(loop, [this] { kill_ranks(); }),
       abort_timer_(loop, [this] { kill_ranks_once_flushed(); }),
+      drain_timer_(loop, [this] { kill_ranks_once_drained(); }),
       end_timer_(loop, [this] { end_attempt_once_inactive(); }) {}
 
 RankSupervisor::~RankSupervisor() {
@@ -185,7 +186,8 @@ void RankSupervisor::finish_exit(int local_index, std::optional<int> wait_status
   if (has_ended_) return;
   running_ranks_.erase(local_index);
   heartbeat_monitor_.remove_rank(local_index);
-  lease_.remove_rank(local_index);
+  // The last rank keeps its lease until kill_ranks(), so that the filters stay fenced.
+  if (!running_ranks_.empty()) lease_.remove_rank(local_index);
   report_exit(local_index, {wait_status});
 }
 
@@ -285,7 +287,18 @@ void RankSupervisor::check_for_end() {
   if (has_ended_ || start_state_ == StartState::kInProgress) return;
   if (kill_deadline_ && running_ranks_.empty()) return end_timer_.start_after({});
   const bool has_survivor = !std::ranges::includes(silent_ranks_, running_ranks_);
-  if (is_stopping_ ? !has_survivor : start_state_ == StartState::kOver && running_ranks_.empty()) kill_ranks();
+  if (is_stopping_ ? !has_survivor : start_state_ == StartState::kOver && running_ranks_.empty()) {
+    kill_ranks_once_drained();
+  }
+}
+
+// The end of the ranks' output may still be in the pipe of a filter, such as tee. A restart does not wait for it.
+void RankSupervisor::kill_ranks_once_drained() {
+  if (kill_deadline_) return;
+  if (!drain_deadline_) drain_deadline_ = Clock::now() + convert_to_duration(job_.grace_period_s);
+  const bool is_draining =
+      running_ranks_.empty() && !segment_.has_failure() && processes_.drain_filters(*drain_deadline_);
+  is_draining ? drain_timer_.start_after(kKillPollInterval) : kill_ranks();
 }
 
 void RankSupervisor::end_attempt_once_inactive() {

@@ -70,6 +70,7 @@ class RankSupervisor {
   void kill_ranks_once_flushed();
   void kill_ranks();
   void check_for_end();
+  void kill_ranks_once_drained();
   void end_attempt_once_inactive();
 
   EventLoop& loop_;
@@ -91,12 +92,14 @@ class RankSupervisor {
   bool is_suspended_ = false;
   std::set<int> sent_signals_;
   bool was_stopped_before_finalize_ = false;
+  std::optional<TimePoint> drain_deadline_;
   std::optional<TimePoint> kill_deadline_;  // set once the ranks have been killed
   bool has_ended_ = false;
   RankSignals signals_;
   Timer start_timer_;
   Timer kill_timer_;
   Timer abort_timer_;
+  Timer drain_timer_;
   Timer end_timer_;
 };
 

@@ -45,13 +45,6 @@ bool collect_leaves(pid_t pid, TreeLeaves& leaves) {
   return std::ranges::all_of(children, [&](pid_t child) { return collect_leaves(child, leaves); });
 }
 
-std::optional<std::pair<dev_t, ino_t>> read_pipe_id(pid_t pid, int descriptor) {
-  struct stat status {};
-  if (::stat(format_text("/proc/{}/fd/{}", pid, descriptor).c_str(), &status) < 0 || !S_ISFIFO(status.st_mode))
-    return std::nullopt;
-  return std::pair(status.st_dev, status.st_ino);
-}
-
 bool is_piped_to(pid_t writer_pid, pid_t reader_pid) {
   const auto pipe_id = read_pipe_id(reader_pid, STDIN_FILENO);
   return pipe_id &&
@@ -124,6 +117,13 @@ bool is_process_stopped(pid_t pid) {
     leaves.sleeping_pids.erase(first_piped, leaves.sleeping_pids.end());
   }
   return leaves.sleeping_pids.empty();
+}
+
+std::optional<PipeId> read_pipe_id(pid_t pid, int descriptor) {
+  struct stat status {};
+  if (::stat(format_text("/proc/{}/fd/{}", pid, descriptor).c_str(), &status) < 0 || !S_ISFIFO(status.st_mode))
+    return std::nullopt;
+  return PipeId(status.st_dev, status.st_ino);
 }
 
 bool has_own_input_pipe(pid_t pid, pid_t ancestor_pid) {

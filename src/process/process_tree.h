@@ -8,6 +8,7 @@
 #include <functional>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 namespace libra {
@@ -31,6 +32,11 @@ std::vector<pid_t> list_children();
 // Returns whether a signal or a frozen cgroup has stopped the process or, as under a wrapper script, a descendant
 // while all others sleep in a pipeline with it. A process that a debugger holds does not count.
 bool is_process_stopped(pid_t pid);
+
+using PipeId = std::pair<dev_t, ino_t>;
+
+// Returns nothing unless the process has a pipe at `descriptor`.
+std::optional<PipeId> read_pipe_id(pid_t pid, int descriptor);
 
 // Returns whether the stdin of `pid` is a pipe other than that of `ancestor_pid`, so that it ends with its writer.
 bool has_own_input_pipe(pid_t pid, pid_t ancestor_pid);

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <csignal>
 #include <limits>
 
 namespace libra {
@@ -18,10 +19,13 @@ class ManualProcesses : public RankProcesses {
   }
   void send_signal(int /*local_index*/, int /*signal_number*/) override {}
   pid_t get_pid(int /*local_index*/) const override { return 0; }
-  void signal_all_processes(int /*signal_number*/) override {}
+  void signal_all_processes(int signal_number) override { signals.push_back(signal_number); }
   bool has_active_process() const override { return false; }
   void kill_remaining_processes() override {}
+  bool drain_filters(TimePoint /*deadline*/) override { return has_filter; }
 
+  bool has_filter = false;
+  std::vector<int> signals;
   std::optional<ControlSocket> rank_socket;
   RankHandlers handlers;
 };
@@ -75,6 +79,25 @@ TEST(RankSupervisor, AResultIsCompleteOnlyIfTheRanksHadFinalizedBeforeTheStop) {
     EXPECT_EQ(result->exit_status, 0);
     EXPECT_EQ(result->is_complete, phase_at_stop == RankPhase::kFinalized);
   }
+}
+
+TEST(RankSupervisor, AFilterIsStoppedWhenTheLeaseExpiresAfterTheLastExit) {
+  EventLoop loop;
+  const JobDescription job{.placement = Placement::create_even(1, 1)};
+  const Roster roster;
+  const NodeSegment segment = NodeSegment::create({job.placement});
+  ManualProcesses processes;
+  processes.has_filter = true;
+  RankSupervisor supervisor(loop, job, roster, segment, processes, {});
+  supervisor.renew_lease({.expiry_time_s = read_lease_clock_s() + 1000});
+  supervisor.start_ranks();
+  while (!processes.rank_socket) loop.run_once();
+  processes.handlers.on_start();
+  segment.get_rank_status(0).phase = RankPhase::kFinalized;
+  processes.handlers.on_exit(0);
+
+  supervisor.renew_lease({.expiry_time_s = read_lease_clock_s()});
+  EXPECT_EQ(processes.signals, std::vector{SIGSTOP});
 }
 
 }  // namespace

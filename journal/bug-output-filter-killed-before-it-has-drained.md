@@ -1,0 +1,17 @@
+# A rank's output filter was killed before it had written the end of the output
+
+**Found by** a helper (a model) who looked for intermittent tests. With `exec > >(tee log); exec ./model` as a rank, the job ended with status 0
+and without its last lines: in 25 of 50 runs with `tee` and 49 of 50 with `gzip`, on 4 loaded CPUs. Release 4c0c8a6 has it too.
+It settles `output_filter_is_killed_before_it_has_drained`.
+
+**Cause.** The agent killed every remaining process as soon as the node's last rank had exited, and no process waits for a process substitution.
+
+**Fix.** `ChildRanks::drain_filters` first kills only the processes that are not filters, since they may hold a write end of the pipe. A filter is a
+process whose stdin is a pipe other than that of rank 0, or a descendant of one. The agent waits for the filters for up to the grace period, and then names one and kills them.
+The last rank's lease stays in force meanwhile, so a filter is fenced like any other child. After a failure nothing waits, so that a restart is as fast as before.
+
+**Tests.** `tests/integration/test_output_filters.py`: five of its eight cases fail without the fix; the others check that nothing else delays the end.
+`RankSupervisor.AFilterIsStoppedWhenTheLeaseExpiresAfterTheLastExit` fails if the last rank's lease is removed at its exit.
+
+**Cost.** One more listing of the agent's descendants at the end, and steps of 20 ms while a filter runs. A background process with a pipe as its stdin that
+ignores the end of file now delays the end by the grace period.
