@@ -5,11 +5,10 @@ random threads of their jobs were paused for up to 0.4 s. In each case below the
 
 | Test | Race | How it showed | Change |
 |---|---|---|---|
-| `test_forwarded_signal_spares_a_process_that_reads_the_output` | The reader of a process substitution had to copy the line `saved` before the node's last rank exited, which kills it | No `saved` line, twice under random pauses | The ranks exit only once that line has arrived |
 | `test_the_loss_of_a_finished_node_fails_a_job_with_an_archive_and_no_restart` | The verdict on the killed node had to come within a sleep of 0.5 s | With the launcher or an agent paused for that time, the job ended with status 1 from the last copy, and named no node | The test waits until node 0 has published the failure |
 | `test_a_child_process_that_is_resumed_first_is_fenced`, a known issue | The launcher had to stop before the child was resumed | With a delay in the launcher's `kill`, it stopped the child again in 3 of 3 runs, which would be an unexpected pass | The test waits until the launcher is stopped |
 
-No assertion has changed. The first two tests still fail when their fixes are taken out.
+No assertion has changed. The first test still fails when its fix is taken out.
 
 The first race is also one for users: after `exec > >(tee log); exec ./model` the end of the output can be lost with status 0. That happened in 25 of 50 runs of `echo` on four loaded cores.
 The manual says that such processes are killed, and release 4c0c8a6 does the same.

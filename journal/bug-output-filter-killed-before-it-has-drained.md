@@ -2,7 +2,7 @@
 
 **Found by** a helper (a model) who looked for intermittent tests. With `exec > >(tee log); exec ./model` as a rank, the job ended with status 0
 and without its last lines: in 25 of 50 runs with `tee` and 49 of 50 with `gzip`, on 4 loaded CPUs. Release 4c0c8a6 has it too.
-It settles `output_filter_is_killed_before_it_has_drained`.
+It settles `output_filter_is_killed_before_it_has_drained`, and made `test_forwarded_signal_spares_a_process_that_reads_the_output` intermittent.
 
 **Cause.** The agent killed every remaining process as soon as the node's last rank had exited, and no process waits for a process substitution.
 

@@ -66,11 +66,8 @@ def test_forwarded_signal_spares_a_wrapper(runner, tmp_path, wrapper, signal_num
 @pytest.mark.parametrize("reader", READERS)
 @pytest.mark.parametrize(("signal_number", "exit_status"), [(signal.SIGTERM, 143), (signal.SIGUSR1, 0)])
 def test_forwarded_signal_spares_a_process_that_reads_the_output(runner, tmp_path, reader, signal_number, exit_status):
-    """The ranks wait for the reader, which is killed when the last rank of its node has exited."""
-    job = start_model(runner, tmp_path, "bash", "-c", READERS[reader], "bash", MODEL, "linger", tmp_path / "release")
+    job = start_model(runner, tmp_path, "bash", "-c", READERS[reader], "bash", MODEL)
     job.process.send_signal(signal_number)
-    job.wait_for_output("saved ")
-    (tmp_path / "release").touch()
     result = job.wait()
     assert result.exit_status == exit_status, result
     check_resume(runner, tmp_path, result)

@@ -1,6 +1,6 @@
 // Steps until a rank has handled SIGTERM, SIGINT or SIGUSR1, then saves and ends. After a restore it only checks its
 // state. Rank 0 prints "ready", "saved STEP" and "restored STEP". The save takes longer than the agent's decision on a
-// signal if the argument is "slow". With "linger PATH", the ranks exit after their save only once PATH exists.
+// signal if the argument is "slow".
 #include <mpix.h>
 #include <signal.h>
 #include <stdio.h>
@@ -47,7 +47,5 @@ int main(int argument_count, char** arguments) {
   }
   MPIX_Checkpoint_save(step);
   print_event("saved %d\n", step);
-  const int should_linger = argument_count > 2 && strcmp(arguments[1], "linger") == 0;
-  while (should_linger && access(arguments[2], F_OK) != 0) usleep(kStepDelayUs);
   return MPI_Finalize();
 }
