@@ -13,7 +13,9 @@ import pytest
 from support.daemons import run_slurm
 from support.known_issues import require_setup
 from support.paths import BUILD_DIRECTORY, get_program_path
+from support.processes import read_process_info
 from support.supervised import TRAPPING_WRAPPER
+from support.waiting import wait_until
 
 
 @pytest.fixture(scope="module")
@@ -87,3 +89,16 @@ def test_pkg_config_links_a_program_under_a_prefix_with_a_comma(runner, tmp_path
     script = 'eval cc model.c "$(pkg-config --cflags --libs libra)"'
     environment = {"PKG_CONFIG_PATH": str(prefix / "lib" / "pkgconfig")}
     assert runner.run_command("sh", "-c", script, environment=environment, cwd=tmp_path).exit_status == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the launcher and the agent inherit orphans")
+def test_a_background_process_ends_if_mpiexec_and_its_agent_are_killed_together(runner):
+    job = runner.start_mpiexec("sh", "-c", "sleep 1000 & echo $! ready; wait")
+    job.wait_for_output("ready")
+    child_pid = int(job.read_stdout().split()[0])
+    agent_pid = read_process_info(read_process_info(child_pid).parent_pid).parent_pid
+    job.process.send_signal(signal.SIGSTOP)
+    wait_until(lambda: read_process_info(job.process.pid).state == "T", "the launcher to stop")
+    os.kill(agent_pid, signal.SIGKILL)
+    job.process.kill()
+    job.wait()
