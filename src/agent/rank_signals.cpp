@@ -23,6 +23,9 @@ bool has_signal_since(const std::map<int, TimePoint>& signal_times, int signal_n
   return entry != signal_times.end() && entry->second >= time;
 }
 
+// A shell reports the signal that has killed its command as an exit status. The result is negative for a lower status.
+int get_exit_signal(int wait_status) { return convert_to_exit_status(wait_status) - get_signal_exit_status(0); }
+
 }  // namespace
 
 RankSignals::RankSignals(EventLoop& loop, const NodeSegment& segment, RankProcesses& processes,
@@ -37,6 +40,7 @@ RankSignals::RankSignals(EventLoop& loop, const NodeSegment& segment, RankProces
       exit_timer_(loop, [this] { check_deferred_exits(); }) {}
 
 void RankSignals::send_signal(int signal_number) {
+  has_sent_termination_signal_ |= is_termination_signal(signal_number);
   const auto is_unprepared = [&](int local_index) { return is_starting(local_index, signal_number); };
   if (is_user_signal(signal_number) && !state_.is_terminating && std::ranges::any_of(running_ranks_, is_unprepared)) {
     state_.pending_signals[signal_number] = Clock::now();
@@ -135,10 +139,15 @@ int RankSignals::find_fatal_signal(int local_index, int exit_status) const {
 }
 
 bool RankSignals::defer_exit(int local_index, std::optional<int> wait_status) {
-  const int signal_number = wait_status && WIFSIGNALED(*wait_status) ? WTERMSIG(*wait_status) : 0;
-  if (!is_termination_signal(signal_number) && !is_user_signal(signal_number)) return false;
-  const pid_t program_pid = find_mpi_process(::getpid(), segment_.get_rank_status(local_index));
+  if (!wait_status) return false;
+  const int signal_number = get_exit_signal(*wait_status);
+  const bool is_job_signal = is_termination_signal(signal_number) || is_user_signal(signal_number);
+  if (!is_job_signal && !is_interrupted()) return false;
+  const RankStatus& status = segment_.get_rank_status(local_index);
+  const pid_t program_pid = find_mpi_process(::getpid(), status);
   if (program_pid == 0 || program_pid == ::getpid()) return false;
+  // A wrapper usually exits after its program, whose pid in a container may also be that of another rank's program.
+  if (program_pid != status.pid.load() && !(is_job_signal && WIFSIGNALED(*wait_status))) return false;
   deferred_exits_[local_index] = {program_pid, *wait_status, Clock::now() + kMaxSignalSkew};
   exit_timer_.start_after({});
   return true;
@@ -148,7 +157,7 @@ void RankSignals::check_deferred_exits() {
   for (const auto& [local_index, exit] : std::map(deferred_exits_)) {
     const bool has_ended = read_thread_statuses(exit.program_pid).empty();
     const bool is_recent = Clock::now() < exit.deadline;
-    const bool is_job_wide = state_.is_terminating || has_got_user_signal(WTERMSIG(exit.wait_status));
+    const bool is_job_wide = is_interrupted() || has_got_user_signal(get_exit_signal(exit.wait_status));
     if (!has_ended && (is_job_wide || is_recent)) continue;
     deferred_exits_.erase(local_index);
     const bool has_finalized = segment_.get_rank_status(local_index).phase.load() == RankPhase::kFinalized;

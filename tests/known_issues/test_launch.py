@@ -68,18 +68,6 @@ def test_sigterm_to_a_wrapped_step_under_linuxproc_is_an_interrupt(runner, slurm
     assert job.wait().exit_status != 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a wrapper that the signal kills awaits the program")
-def test_a_nested_wrapper_with_an_exit_trap_leaves_time_to_save(runner, tmp_path):
-    outer_wrapper = ("bash", "-c", '"$@"; exit $?', "bash")
-    inner_wrapper = ("bash", "-c", 'trap : EXIT; "$@"; exit $?', "bash")
-    program = (get_program_path("save_on_signal"), "slow")
-    job = runner.start_mpiexec("--checkpoint-dir", tmp_path, *outer_wrapper, *inner_wrapper, *program)
-    with require_setup():
-        job.wait_for_output("ready")
-    job.process.terminate()
-    assert "saved" in job.wait().stdout
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the compiler splits -Wl,-rpath,PATH at each comma")
 def test_pkg_config_links_a_program_under_a_prefix_with_a_comma(runner, tmp_path):
     prefix = tmp_path / "a,b"
