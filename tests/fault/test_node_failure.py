@@ -193,10 +193,8 @@ SHORT_CUTS = {
 @pytest.mark.parametrize("cut", SHORT_CUTS)
 def test_cut_of_8_seconds_is_no_failure(runner, tmp_path, cut):
     cluster = HaloCluster(runner, tmp_path, 3, 0)
-    heal_time = time.monotonic() + 8
-    SHORT_CUTS[cut](cluster.network)
-    time.sleep(max(heal_time - time.monotonic(), 0))
-    cluster.network.heal()
+    with cluster.network.expire_rules_after(8):
+        SHORT_CUTS[cut](cluster.network)
     time.sleep(4)
     finish_without_report(cluster)
 
@@ -206,9 +204,11 @@ def test_cut_of_8_seconds_is_no_failure(runner, tmp_path, cut):
 )
 def test_pause_of_a_node_or_suspension_of_the_job_is_no_failure(runner, tmp_path, hosts, duration_s):
     cluster = HaloCluster(runner, tmp_path, 3, 0)
+    # A scan of /proc can take seconds on a loaded machine, so none lies within the pause.
+    pids = [process.pid for host in hosts for process in cluster.jobs[host].list_processes()]
     for signal_number, delay_s in ((signal.SIGSTOP, duration_s), (signal.SIGCONT, 4)):
-        for host in hosts:
-            cluster.signal_host(host, signal_number)
+        for pid in pids:
+            os.kill(pid, signal_number)
         time.sleep(delay_s)
     finish_without_report(cluster)
 
@@ -234,8 +234,7 @@ def test_short_cut_is_not_reported_when_tcp_has_a_long_retransmission_timeout(ru
     monkeypatch.setattr(NamespaceNetwork, "create_host", create_slow_host)
     cluster = HaloCluster(runner, tmp_path, 3, 0)
     time.sleep(2)  # Agents connect to their overlay neighbors with the first heartbeat.
-    cluster.network.isolate_hosts([0])
-    time.sleep(7)
-    cluster.network.heal()
+    with cluster.network.expire_rules_after(7):
+        cluster.network.isolate_hosts([0])
     time.sleep(8)  # Any report is due within 15 s of the cut.
     finish_without_report(cluster)

@@ -2,7 +2,9 @@
 
 import shutil
 import subprocess
-from collections.abc import Iterable
+import time
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 
 from support.job import JobRunner
 
@@ -33,6 +35,7 @@ class NamespaceNetwork:
 
     def __init__(self, runner: JobRunner, host_count: int) -> None:
         self.runner = runner
+        self.expiry_time: float | None = None
         self.bridge_pid = self.start_namespace("unshare", "-Urnu")
         self.run_script(self.bridge_pid, "ip link add name bridge0 up type bridge")
         self.host_pids = [self.create_host(host) for host in range(host_count)]
@@ -64,7 +67,24 @@ class NamespaceNetwork:
         subprocess.run([*self.create_prefix(pid), "sh", "-ec", script], env={"PATH": ADMINISTRATION_PATH}, check=True)
 
     def add_rule(self, destination: int, rule: str) -> None:
-        self.run_script(self.host_pids[destination], f"nft 'add rule ip faults input {rule}'")
+        commands = []
+        if self.expiry_time is not None:
+            timeout_ms = max(round(1000 * (self.expiry_time - time.monotonic())), 1)  # 0 would mean no timeout.
+            commands = [
+                "add set ip faults unexpired { type ipv4_addr; flags timeout; }",
+                f"add element ip faults unexpired {{ {get_host_address(destination)} timeout {timeout_ms}ms }}",
+            ]
+            rule = f"ip daddr @unexpired {rule}"
+        commands.append(f"add rule ip faults input {rule}")
+        self.run_script(self.host_pids[destination], f"nft '{'; '.join(commands)}'")
+
+    @contextmanager
+    def expire_rules_after(self, duration_s: float) -> Iterator[None]:
+        """The kernel disables the rules of the block, so a slow heal() cannot prolong them. Returns after that."""
+        self.expiry_time = time.monotonic() + duration_s
+        yield
+        time.sleep(max(self.expiry_time - time.monotonic(), 0))
+        self.expiry_time = None
 
     def cut_one_way(self, sources: Iterable[int], destinations: Iterable[int], action: str = "drop") -> None:
         rule = f"ip saddr {format_address_set(sources)} {action}"
