@@ -41,7 +41,7 @@ int main(int argument_count, char** arguments) {
   while (remaining_count > 0) {
     usleep(kStepDelayUs);
     state = ++step;
-    int should_stop = has_signal;
+    int should_stop = has_signal != 0;  // MPI_LOR leaves the value of a single rank unchanged.
     MPI_Allreduce(MPI_IN_PLACE, &should_stop, 1, MPI_INT, MPI_LOR, MPI_COMM_WORLD);
     remaining_count -= should_stop;
   }
