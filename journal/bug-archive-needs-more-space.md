@@ -17,6 +17,9 @@ without need. Instead a save that lacks space deletes the older one and is repea
 **Series without a commit record** (K60) kept their directories in A for ever. A commit now deletes them, unless they record a discard that the job's own record lacks.
 `test_series_without_a_commit_record_is_deleted_from_the_archive` fails without that.
 
+**After a discard** (`discard_after_killed_copy_never_fits_archive`, by a model tester; 4c0c8a6 has it too) the remains of the discarded run's killed copy stayed, so no copy of the new run ever fitted.
+The deletions before a copy now cover the series that its commit would delete. Their last two checkpoints stay until that commit, as before. `test_remains_of_a_discarded_run_are_deleted_before_a_copy` fails without that.
+
 **Tests.** `tests/fault/test_storage_space.py` and `tests/integration/test_archive_ownership.py`.
 
 **Cases.** `killed_copy_leaves_temporary_files_that_block_archive`, `going_back_to_unarchived_step_fills_archive_permanently`,

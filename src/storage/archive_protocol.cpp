@@ -74,9 +74,10 @@ void ArchiveProtocol::prepare_copy(const Selection& selection) {
          rank < placement.get_first_rank(options_.node_index + 1); ++rank)
       shards[rank] = context_.environment.disk.open_file(context_.store.get_shard_path(checkpoint.version, rank));
   });
-  const ArchiveTask task = [attempt = context_.store.get_attempt(), version = checkpoint.version](ArchiveStore& store) {
+  const ArchiveTask task = [attempt = context_.store.get_attempt(), version = checkpoint.version,
+                            mode = options_.mode](ArchiveStore& store) {
     store.check_is_current(attempt);
-    capture_failure([&] { store.free_space(attempt, version); });
+    capture_failure([&] { store.free_space(create_archive_record(store, attempt, mode), version); });
   };
   run_step(options_.node_index == 0 && !failure ? task : ArchiveTask(), failure,
            [this, shards = std::move(shards)](const Outcome& result) mutable {

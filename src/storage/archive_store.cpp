@@ -9,6 +9,8 @@ namespace libra::storage {
 namespace {
 
 constexpr const char* kRemovalSuffix = ".being-removed";
+constexpr Generation kMaxGeneration = std::numeric_limits<Generation>::max();
+constexpr Version kMaxVersion = std::numeric_limits<Version>::max();
 
 // It differs from the temporary path that the storage thread uses for the same file.
 std::string get_temporary_path(const std::string& directory, const std::string& name) {
@@ -47,6 +49,19 @@ void remove_unless_committed(Disk& disk, const std::string& path) {
     if (!is_in_place) disk.rename_file(temporary_path, original_path);
     disk.sync_directory(path.substr(0, path.rfind('/')));
   });
+}
+
+// The checkpoints that stay while `version` is copied.
+std::set<Version> list_kept_versions(const SeriesInventory& series, Version version) {
+  std::set<Version> kept_versions;
+  for (const auto& [other, text] : series.damaged_commits) kept_versions.insert(other);
+  const std::vector<Version> valid_versions = series.list_valid_versions();
+  const auto last = std::ranges::find_if(valid_versions, [&](Version other) { return other < version; });
+  if (last != valid_versions.end()) {
+    const auto previous = series.find_previous_checkpoint(series.commits.at(*last));
+    kept_versions.insert({*last, previous.value_or(KeptCheckpoint()).version});
+  }
+  return kept_versions;
 }
 
 [[noreturn]] void throw_concurrent_use() {
@@ -195,22 +210,21 @@ void ArchiveStore::free_space(const AttemptRecord& attempt, Version version) {
   Inventory inventory = scan_records();
   SeriesInventory& own_series = inventory.series[attempt.series];
   own_series.add_attempt(attempt);
-  std::set<Version> kept_versions;
-  for (const auto& [other, text] : own_series.damaged_commits) kept_versions.insert(other);
-  const std::vector<Version> valid_versions = own_series.list_valid_versions();
-  const auto last = std::ranges::find_if(valid_versions, [&](Version other) { return other < version; });
-  if (last != valid_versions.end()) {
-    const auto previous = own_series.find_previous_checkpoint(own_series.commits.at(*last));
-    kept_versions.insert({*last, previous.value_or(KeptCheckpoint()).version});
-  }
-  remove_unneeded_files(attempt.series, attempt.generation, version, kept_versions);
+  remove_unneeded_files(attempt.series, attempt.generation, version, list_kept_versions(own_series, version));
+  const std::set<SeriesId> restored_ids = read_removal_record(disk_, directory_, attempt.series);
   for (const auto& [id, series] : inventory.series) {
-    if (id == attempt.series || has_commit_file(series)) continue;
+    if (id == attempt.series) continue;
+    if (has_commit_file(series)) {
+      // The commit of this copy deletes all of it, but an interrupted copy may have left too little space for that.
+      if (attempt.discarded_series.contains(id) && !restored_ids.contains(id))
+        remove_unneeded_files(id, kMaxGeneration, kMaxVersion, list_kept_versions(series, kMaxVersion));
+      continue;
+    }
     for (const std::string& name : disk_.list_directory(get_series_path(id))) {
       if (parse_checkpoint_name(name) || name.ends_with(kRemovalSuffix))
         remove_unless_committed(disk_, join_path(get_series_path(id), name));
     }
-    remove_unneeded_files(id, std::numeric_limits<Generation>::max(), 0, {});
+    remove_unneeded_files(id, kMaxGeneration, 0, {});
   }
   for (const std::string& name : disk_.list_directory(directory_)) {
     if (name.ends_with(kRemovalSuffix) && parse_series_name(name.substr(0, name.rfind(kRemovalSuffix))))

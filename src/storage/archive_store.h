@@ -44,6 +44,7 @@ class ArchiveStore {
   // Omits the discarded series that have a checkpoint here, unless a job that named this archive has discarded them.
   AttemptRecord remove_foreign_discards(AttemptRecord attempt) const;
   // Call it before `version` is copied. It keeps two valid checkpoints below that, and all above.
+  // Of a series that `attempt` has discarded, it keeps the last two.
   void free_space(const AttemptRecord& attempt, Version version);
   void write_attempt_record(const AttemptRecord& attempt);
   // Throws unless this node sees every shard.

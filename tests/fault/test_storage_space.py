@@ -145,3 +145,16 @@ def test_series_without_a_commit_record_is_deleted_from_the_archive(client, arch
     (series_path,) = archive.directory.glob("archive/job-*")
     client.collect_results("save=2", *archive.options)
     assert (series_path.exists(), archive.is_sealed()) == (False, True)
+
+
+def test_remains_of_a_discarded_run_are_deleted_before_a_copy(client, archive):
+    client.collect_results("save=1", *archive.options)
+    client.collect_results("restore save=2", "--resume", *archive.options)
+    (series_path,) = archive.directory.glob("archive/job-*")
+    paths = [series_path / "attempt-2/copy-rank-1.tmp", series_path / "checkpoint-2-2/rank-0"]
+    for path in paths:
+        path.parent.mkdir(exist_ok=True)
+        path.touch()
+    start_blocked_copy(client, archive, "save=9", "--discard-checkpoints")
+    assert [path for path in paths if path.exists()] == []
+    assert sorted(path.parent.name for path in series_path.glob("*/commit")) == ["checkpoint-1-1", "checkpoint-2-1"]
