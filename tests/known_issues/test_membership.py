@@ -20,6 +20,11 @@ def test_hosts_with_rolled_back_devices_do_not_repeat_an_attempt(runner):
     run_scenario(runner, "HostsWithRolledBackDevicesDoNotRepeatAnEpoch", "two rosters for one epoch")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an agent keeps an accepted success only in memory")
+def test_a_rerun_and_spares_that_missed_the_end_do_not_repeat_the_job(runner):
+    run_scenario(runner, "ARerunAndSparesThatMissedTheEndDoNotRepeatTheJob", "a job restarts after its success")
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a pause ages the lease evidence of the other nodes")
 def test_overlapping_short_pauses_expire_no_lease(runner):
     """rolling_short_pauses_expire_leases"""

@@ -185,5 +185,8 @@ TEST(SeededFaults, InvariantsHoldUnderAnyFaults) { run_seeds(400, run_with_any_f
 
 TEST(SeededFaults, AnAgentThatLearnsOfAnEarlierEpochAfterTheSuccessRunsNoRank) { run_with_any_faults(15906); }
 
+// A known issue, which tests/known_issues/test_membership.py runs.
+TEST(SeededFaults, DISABLED_ARerunAndSparesThatMissedTheEndDoNotRepeatTheJob) { run_with_any_faults(79686); }
+
 }  // namespace
 }  // namespace libra::simulation
