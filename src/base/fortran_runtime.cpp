@@ -6,7 +6,6 @@
 #include <cstdio>
 
 #include "base/address_space.h"
-#include "base/fortran_statements.h"
 
 // The references make an executable with a static libgfortran export these functions.
 // NOLINTBEGIN(bugprone-reserved-identifier)
@@ -39,6 +38,7 @@ namespace {
 constexpr int kFirstNewUnit = -10;
 constexpr int kMaxUnitGap = 4096;
 constexpr int kMaxSearchedUnit = 100'000;
+constexpr std::int64_t kUnknownOffset = -2;  // -1 is what a failed write at offset 0 leaves
 
 template <typename Function>
 void load_function(const LoadedObject& object, std::string_view name, Function*& function) {
@@ -128,14 +128,23 @@ std::map<int, int> FortranRuntime::find_units(const std::string& path, const std
   return units;
 }
 
-bool FortranRuntime::flush_unit(int unit) const {
+bool FortranRuntime::flush_unit(int unit, int descriptor) const {
   int status = 0;
   InquireParameters parameters{.flags = InquireParameters::kHasStatus, .unit = unit, .status = &status};
   // Neither function reports the error of its write. Only the statement waits for asynchronous transfers.
   errno = 0;
   flush_statement_ != nullptr ? flush_statement_(&parameters) : flush_(&unit);
   if (status != 0 && (errno == 0 || errno == EINTR)) errno = EIO;
-  return errno == 0 || errno == EINTR;
+  if (errno == 0 || errno == EINTR) return true;
+  const int error_number = errno;
+  // libgfortran takes the -1 of a failed write for a byte count, so its next flush would write one byte too many.
+  update_stream(unit, descriptor, [](TransferParameters::Stream& stream) {
+    if (stream.descriptor_offset != stream.buffer_offset - 1 || stream.dirty_byte_count < 2) return;
+    stream.descriptor_offset = kUnknownOffset;
+    --stream.dirty_byte_count;
+  });
+  errno = error_number;
+  return false;
 }
 
 std::int64_t FortranRuntime::get_offset(int unit) const {
@@ -185,20 +194,28 @@ void FortranRuntime::move_to_end(int unit, std::int64_t file_size) const {
   }
 }
 
-// No statement sets the size for a direct or read-only unit. A READ with REC=0 fails for every unit before it has an
-// effect, but has then found and locked the unit.
+// No statement sets the size for a direct or read-only unit.
 void FortranRuntime::set_file_size(int unit, int descriptor, std::int64_t file_size) const {
+  update_stream(unit, descriptor, [=](TransferParameters::Stream& stream) { stream.file_size = file_size; });
+}
+
+// A READ with REC=0 fails for every unit before it has an effect, but has then found and locked the unit.
+// With EOR= it also fails before the flush of an unformatted unit.
+void FortranRuntime::update_stream(int unit, int descriptor,
+                                   const std::function<void(TransferParameters::Stream&)>& update) const {
   if (start_read_ == nullptr || finish_read_ == nullptr) return;
   int status = 0;
-  TransferParameters parameters{
-      .flags = InquireParameters::kHasStatus | TransferParameters::kHasRecord, .unit = unit, .status = &status};
+  TransferParameters parameters{.flags = InquireParameters::kHasStatus | TransferParameters::kHasRecord |
+                                         TransferParameters::kHasEndOfRecordLabel,
+                                .unit = unit,
+                                .status = &status};
   start_read_(&parameters);
   const auto is_mapped = [](const auto* object) {
     return object != nullptr && is_range_mapped(reinterpret_cast<std::uintptr_t>(object), sizeof(*object));
   };
   const TransferParameters::Unit* state = parameters.locked_unit;
   if (is_mapped(state) && state->number == unit && is_mapped(state->stream) && state->stream->descriptor == descriptor)
-    state->stream->file_size = file_size;
+    update(*state->stream);
   finish_read_(&parameters);
 }
 

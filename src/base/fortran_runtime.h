@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "base/fortran_statements.h"
 #include "base/loaded_object.h"
 
 namespace libra {
@@ -24,7 +25,7 @@ class FortranRuntime {
   // that file. With only one, it locks no other unit.
   std::map<int, int> find_units(const std::string& path, const std::set<int>& descriptors) const;
   // Waits for asynchronous transfers, and discards buffered input. Returns false with errno after an error.
-  bool flush_unit(int unit) const;
+  bool flush_unit(int unit, int descriptor) const;
   // The position in bytes of the program's next transfer, or -1 if it is unknown.
   std::int64_t get_offset(int unit) const;
   // Both are for a unit whose file has got this size without libgfortran's knowledge.
@@ -39,6 +40,8 @@ class FortranRuntime {
  private:
   bool is_named_unit(int unit) const;
   void visit_new_units(const std::function<void(int unit)>& visit) const;
+  // Does nothing unless the unit's private state has the expected layout.
+  void update_stream(int unit, int descriptor, const std::function<void(TransferParameters::Stream&)>& update) const;
 
   void (*flush_)(const int* unit) = nullptr;
   // These may be null in a statically linked copy.

@@ -41,16 +41,22 @@ static_assert(offsetof(InquireParameters, status) == 40 && offsetof(InquireParam
 // A READ or WRITE without items.
 struct TransferParameters {
   static constexpr int kHasFailed = 1;
+  static constexpr int kHasEndOfRecordLabel = 1 << 4;
   static constexpr int kHasRecord = 1 << 9;
   static constexpr int kHasFormat = 1 << 12;
   static constexpr int kHasPosition = 1 << 17;
 
   // The beginnings of libgfortran's private structures. Check `number` and `descriptor` before any other use.
   struct Stream {
-    std::array<std::byte, 32> unused_before_size;
+    const void* functions;
+    std::int64_t buffer_offset;
+    std::int64_t descriptor_offset;
+    std::int64_t logical_offset;
     std::int64_t file_size;
     std::array<std::byte, 16> unused_before_descriptor;
     int descriptor;
+    int valid_byte_count;
+    int dirty_byte_count;
   };
   struct Unit {
     int number;

@@ -11,6 +11,7 @@
 #include "checkpoint/buffer_copies.h"
 #include "checkpoint/dataset_files.h"
 #include "checkpoint/dataset_formats.h"
+#include "checkpoint/stream_flush.h"
 #include "storage/failure.h"
 #include "storage/layout.h"
 #include "storage/posix_disk.h"
@@ -110,7 +111,7 @@ std::set<ino_t> OpenFiles::flush_cpp_streams(const std::map<int, CStream>& c_str
   }
   std::set<ino_t> inodes;
   for (const auto& [buffer, reference] : buffers) {
-    if (summary == nullptr && !cpp_streams.flush_buffer(buffer)) throw_write_error(reference->path);
+    if (summary == nullptr && !flush_cpp_buffer(cpp_streams, buffer)) throw_write_error(reference->path);
     inodes.insert(reference->inode);
   }
   if (summary == nullptr) return inodes;
@@ -208,7 +209,7 @@ std::map<int, OpenFiles::CStream> OpenFiles::flush_c_streams(bool should_discard
       if (path == paths.end()) continue;
       // libstdc++ opens a C stream too, but writes to its descriptor, so that stream never gets a buffer.
       if (!streams[path->first].has_buffer) streams[path->first] = {stream, ::__fbufsize(stream) > 0};
-      if ((should_discard_input || ::__fpending(stream) > 0) && std::fflush(stream) != 0)
+      if ((should_discard_input || ::__fpending(stream) > 0) && !flush_c_stream(stream))
         throw_write_error(path->second);
     }
   });
@@ -219,7 +220,7 @@ std::map<int, OpenFiles::CStream> OpenFiles::flush_c_streams(bool should_discard
 
 void OpenFiles::flush_unit(const FileReference& reference) const {
   const Unit* unit = find_unit(reference);
-  if (unit && !unit->runtime.flush_unit(unit->number)) throw_write_error(reference.path);
+  if (unit && !unit->runtime.flush_unit(unit->number, reference.descriptor)) throw_write_error(reference.path);
 }
 
 const OpenFiles::Unit* OpenFiles::find_unit(const FileReference& reference) const {

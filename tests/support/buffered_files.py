@@ -25,6 +25,25 @@ int main() {{
   return MPI_Finalize();
 }}
 """
+# Two saves fail as on a full disk, since no file may exceed 8 bytes and then 10.
+FILE_SIZE_LIMIT_SOURCE = """
+#include <assert.h>
+#include <mpix.h>
+#include <signal.h>
+#include <sys/resource.h>
+extern "C" void fail_saves_() {
+  rlimit original_limit;
+  getrlimit(RLIMIT_FSIZE, &original_limit);
+  signal(SIGXFSZ, SIG_IGN);
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+  for (rlimit limit{8, original_limit.rlim_max}; limit.rlim_cur <= 10; limit.rlim_cur += 2) {
+    setrlimit(RLIMIT_FSIZE, &limit);
+    assert(MPIX_Checkpoint_save(2) != MPI_SUCCESS);
+  }
+  setrlimit(RLIMIT_FSIZE, &original_limit);
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_ARE_FATAL);
+}
+"""
 
 
 def save_data_file(runner, directory, *command):

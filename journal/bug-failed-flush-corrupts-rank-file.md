@@ -1,0 +1,18 @@
+# A failed save corrupted a buffered rank file
+
+**Found by** a model tester (`save_on_full_disk_corrupts_buffered_rank_file`). 4c0c8a6 has the C and Fortran forms.
+
+**Symptom.** A save failed on a full disk. Its repetition was confirmed with lost bytes (C), repeated bytes (C++) or a stray byte (Fortran).
+
+**Cause.** The save flushes the buffers, and no run time survives a failed write. glibc drops the rest of its buffer. libstdc++ keeps all of it although the offset has advanced.
+libgfortran subtracts the -1 of the write from its count of dirty bytes.
+
+**Fix.** After a failed flush the save undoes the damage: it puts the missing bytes back into the C stream, moves the C++ stream's descriptor back (and truncates the file if it appends), and corrects the Fortran count.
+
+**Rejected.** `fallocate` before the flush needs the size of a Fortran buffer and a file system that supports it. Failing all later saves would end a job for a disk that was full once.
+
+**Wrong first version.** The failing READ that finds a unit's state flushed an unformatted unit again, which added another byte. With `EOR=` it fails earlier.
+
+**Tests.** `test_failed_flush.py` provokes short writes with a file size limit. Its cases fail without the fix; the one of a direct unit was added later and not run without it.
+
+**Cost.** A save copies the pending bytes of each C stream, and reads the offset of each C and C++ stream.

@@ -1,0 +1,14 @@
+// Flushes after which the program can continue even if they have failed, as on a full disk.
+#pragma once
+
+#include <cstdio>
+
+#include "checkpoint/cpp_streams.h"
+
+namespace libra {
+
+// Both return false with errno after an error. The stream's next flush then writes the missing bytes, each once.
+bool flush_c_stream(FILE* stream);
+bool flush_cpp_buffer(const CppStreams& streams, const CppBuffer& buffer);
+
+}  // namespace libra
