@@ -28,6 +28,8 @@ if(CMAKE_Fortran_COMPILER_ID STREQUAL GNU AND CMAKE_Fortran_COMPILER_VERSION VER
   list(JOIN flush_functions " " LIBRA_FORTRAN_LINK_OPTIONS)
   # --as-needed ignores -u, and would leave them undefined in a shared library that makes no other use of libgfortran.
   string(APPEND LIBRA_FORTRAN_LINK_OPTIONS " -Wl,--no-as-needed")
+  # The library must find a hidden copy of the common block of MPI_IN_PLACE.
+  string(APPEND LIBRA_FORTRAN_LINK_OPTIONS " -Wl,-u,mpix_block_pointer_")
   # A save must notice that gfortran has moved a registered array.
   string(APPEND LIBRA_FORTRAN_LINK_OPTIONS " -Wl,--wrap=free -Wl,-u,__wrap_free -Wl,--wrap=realloc -Wl,-u,__wrap_realloc")
   # A request must not outlive the copy of an array section.

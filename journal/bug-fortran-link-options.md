@@ -11,3 +11,4 @@ Found at 24d291d by model testers. Tests: `tests/integration/test_fortran_build_
 | `saves/static_libgfortran_without_mpifort_saves_without_records` | Only `mpifort` referenced the functions that flush units | `-showme:link` and `libra-fortran.pc` do too |
 
 The `-u` is not in the options for build systems: with `-fwhole-program` there, it could hide a private copy from the guard.
+An ELF note has since replaced it (`bug-fortran-private-mpi-dependency.md`).

@@ -12,7 +12,7 @@ loaded after a C extension therefore summed the variable `MPI_IN_PLACE`, which i
 - **A constructor that registers each copy.** It needs a new link, so existing binaries would stay wrong. Not built.
 - **Chosen, in two parts.**
   1. The definition is in `.data`. GNU ld merges a common symbol with a shared library's `.bss` definition into a new copy, but
-     resolves it to an initialized one. New links thus have no copy, under any version script.
+     resolves it to an initialized one. New links thus have no copy, under any version script. An ELF note has since replaced this part (`bug-fortran-private-mpi-dependency.md`).
   2. For old binaries and other linkers, the library finds the object that contains the address, and that object's copy by its
      dynamic symbol, or else in the file's symbol table. The result is cached until any object is unloaded.
 

@@ -157,7 +157,34 @@ std::uintptr_t LoadedObject::find_local_symbol(std::string_view name) const {
   return strings.empty() ? 0 : find_definition(symbols, strings.data(), name);
 }
 
-bool LoadedObject::is_stripped() const { return ElfFile(find_file_path()).get_section<char>(".symtab").empty(); }
+// "strip -x" keeps the table. The C runtime's start files give every object a local variable.
+bool LoadedObject::is_stripped() const {
+  const ElfFile file(find_file_path());
+  return std::ranges::none_of(file.get_section<ElfSymbol>(".symtab"), [](const ElfSymbol& symbol) {
+    return symbol.st_info == ELF64_ST_INFO(STB_LOCAL, STT_OBJECT);
+  });
+}
+
+const void* LoadedObject::find_note_target(std::string_view name) const {
+  for (const ElfSegment& segment : segments_) {
+    if (segment.p_type != PT_NOTE || segment.p_align != 4 || find_segment(base_ + segment.p_vaddr) == nullptr) continue;
+    const auto pad_size = [](std::size_t byte_count) { return (byte_count + 3) / 4 * 4; };
+    std::string_view notes(reinterpret_cast<const char*>(base_ + segment.p_vaddr), segment.p_filesz);
+    while (notes.size() >= sizeof(ElfW(Nhdr))) {
+      const auto& header = *reinterpret_cast<const ElfW(Nhdr)*>(notes.data());
+      const std::size_t value_offset = sizeof(header) + pad_size(header.n_namesz);
+      const std::size_t note_size = value_offset + pad_size(header.n_descsz);
+      if (note_size > notes.size()) break;
+      if (header.n_namesz == name.size() + 1 && notes.substr(sizeof(header)).starts_with(name) &&
+          header.n_descsz == sizeof(std::int32_t)) {
+        const char* value = notes.data() + value_offset;
+        return value + *reinterpret_cast<const std::int32_t*>(value);
+      }
+      notes.remove_prefix(note_size);
+    }
+  }
+  return nullptr;
+}
 
 bool LoadedObject::may_have_symbol_suffix(std::string_view suffix) const {
   const std::string_view strings(find_dynamic_table<char>(DT_STRTAB), find_dynamic_value(DT_STRSZ));

@@ -5,8 +5,8 @@ endif()
 
 set(sources ${LIBRA_FORTRAN_MODULES})
 set_source_files_properties(${sources} PROPERTIES GENERATED ON)
-# The archive holds the comparison operators and the type information of the handles, and the targets of --wrap.
-add_library(mpi_fortran STATIC ${sources} wrap_free.f90 wrap_realloc.f90 wrap_unpack.cpp)
+# The archive holds the comparison operators and the type information of the handles, the targets of --wrap, and a note.
+add_library(mpi_fortran STATIC ${sources} block_note.cpp wrap_free.f90 wrap_realloc.f90 wrap_unpack.cpp)
 add_dependencies(mpi_fortran generated_bindings)
 # The standard's default INTEGER and LOGICAL arguments are interoperable in gfortran, though not by definition.
 target_compile_options(mpi_fortran PRIVATE $<$<COMPILE_LANGUAGE:Fortran>:-Wno-c-binding-type>

@@ -9,14 +9,17 @@
 #include "base/error.h"
 #include "base/loaded_object.h"
 
-// For a definition in .data, unlike one in .bss, GNU ld links a program's common block to it instead of making a copy.
+// gfortran emits the block in each user of a module that has it. With a definition in .data, GNU ld would resolve the
+// block to this library, and fail if that is only an indirect dependency. The explicit section avoids ASan's redzones.
 // gfortran may align a common block for the widest vector, and the linker warns if the definition has less.
-[[gnu::aligned(64), gnu::section(".data")]] MPI_ABI_Special_arguments mpi_special_arguments_;
+[[gnu::aligned(64), gnu::section(".bss")]] MPI_ABI_Special_arguments mpi_special_arguments_;
 
 namespace libra::bindings::fortran {
 namespace {
 
 constexpr std::string_view kBlockSymbol = "mpi_special_arguments_";
+// See src/fortran_modules/block_note.cpp.
+constexpr std::string_view kBlockNoteName = "Libra block";
 
 // What is known about the copy of the block in one loaded object.
 class BlockCopy {
@@ -24,8 +27,14 @@ class BlockCopy {
   explicit BlockCopy(LoadedObject object) : object_(std::move(object)) {
     address_ = object_.find_exported_symbol(kBlockSymbol);
     if (address_ != 0) return;
+    const auto* pointer = static_cast<const void* const*>(object_.find_note_target(kBlockNoteName));
+    if (pointer != nullptr && has_address(*pointer)) {
+      address_ = reinterpret_cast<std::uintptr_t>(*pointer);
+      return;
+    }
     const std::vector<std::string_view> imports = object_.list_imported_symbols();
-    if (std::ranges::count(imports, kBlockSymbol) > 0) return;
+    // The note imports the block even if -fwhole-program has given the program a private copy.
+    if (pointer == nullptr && std::ranges::count(imports, kBlockSymbol) > 0) return;
     address_ = object_.find_local_symbol(kBlockSymbol);
     may_be_hidden_ = address_ == 0 && std::ranges::any_of(imports, is_fortran_procedure) && object_.is_stripped();
   }
@@ -55,7 +64,7 @@ class BlockCopy {
       throw_error(
           ErrorClass::kArgument,
           "an argument may be a constant such as MPI_IN_PLACE or MPI_STATUS_IGNORE, but {} hides and strips the "
-          "symbol {}; link it again with mpifort and GNU ld, or export that symbol",
+          "symbol {}; link it again with mpifort, or export that symbol",
           object_.get_path().empty() ? "the executable" : object_.get_path(), kBlockSymbol);
     }
   }
