@@ -39,7 +39,8 @@ bool create_space_reserve(Disk& disk, const NodeOptions& options) {
     disk.create_directory(path);
     for (int index = 0; index < kEmptyFileCount; ++index)
       disk.write_file(join_path(path, format_text("file-{}", index)), {}, Durability::kVolatile);
-    disk.write_file(join_path(path, "bytes"), contents, Durability::kVolatile);
+    // A delayed allocation would not outlast a power loss.
+    disk.write_file(join_path(path, "bytes"), contents, Durability::kDurable);
   });
 }
 

@@ -158,3 +158,9 @@ def test_remains_of_a_discarded_run_are_deleted_before_a_copy(client, archive):
     start_blocked_copy(client, archive, "save=9", "--discard-checkpoints")
     assert [path for path in paths if path.exists()] == []
     assert sorted(path.parent.name for path in series_path.glob("*/commit")) == ["checkpoint-1-1", "checkpoint-2-1"]
+
+
+def test_the_space_reserve_is_synced(client, disk_faults):
+    disk_faults.delay_calls("fsync", "checkpoints/node-0/reserve/bytes", 1)
+    client.collect_results("save=1")
+    assert any("reserve/bytes" in line for line in disk_faults.list_injections())
