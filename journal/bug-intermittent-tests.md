@@ -10,5 +10,4 @@ random threads of their jobs were paused for up to 0.4 s. In each case below the
 
 No assertion has changed. The first test still fails when its fix is taken out.
 
-The first race is also one for users: after `exec > >(tee log); exec ./model` the end of the output can be lost with status 0. That happened in 25 of 50 runs of `echo` on four loaded cores.
-The manual says that such processes are killed, and release 4c0c8a6 does the same.
+A third failure, of `test_forwarded_signal_spares_a_process_that_reads_the_output`, was [a bug of the agent](bug-output-filter-killed-before-it-has-drained.md).
