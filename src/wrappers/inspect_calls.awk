@@ -33,17 +33,25 @@ $1 == "#procedure" { procedures[$2] = $0; next }
   split("", is_alias)
   split("", is_strided)
   split("", origins)
+  split("", shadows_alias)
   next
 }
 
 # A local descriptor belongs to an ASSOCIATE name or a pointer, unless it starts unallocated.
 /^ *(static )?struct array[0-9][^ ]* [^ .]+$/ {
   name = remove_suffix($NF, ";")
+  # The dump does not show where a BLOCK ends, so a name that shadows an alias stays one.
+  if (is_alias[name]) shadows_alias[name] = 1
   is_alias[name] = 1
   is_strided[name] = 0
   origins[name] = name " other_stride"
   delete values[name]
   next
+}
+
+$1 ~ /^(__builtin_)?free$/ {
+  freed_value = match($0, /D\.[0-9]+/) ? expand_value(substr($0, RSTART, RLENGTH)) : $0
+  if (match(freed_value, /atmp\.[0-9]+/)) delete result_findings[substr(freed_value, RSTART, RLENGTH)]
 }
 
 { last_value = $NF; sub(/.*=/, "", last_value) }
@@ -53,6 +61,7 @@ $2 == "=" { record_assignment($1, remove_suffix(substr($0, index($0, " = ") + 3)
 symbol in procedures { inspect_call() }
 
 END {
+  for (name in result_findings) printf "%s", result_findings[name]
   for (symbol in copies_span) if (!(symbol in needs_span)) print "<unused_span> " symbol
   for (symbol in is_replaceable) print "<replaceable_symbol> " symbol
 }
@@ -65,6 +74,11 @@ function remove_suffix(text, pattern) {
 function report_finding(finding,    line) {
   line = "<" finding "> " toupper(call) " " procedure
   if (!is_reported[line]++) print line
+}
+
+function format_alias_findings(name,    location) {
+  location = toupper(call) " " procedure "\n"
+  return "<associate_name> " location "<alias> " origins[name] " " location
 }
 
 # Returns the local descriptor whose address field `expression` reads, or "".
@@ -94,7 +108,8 @@ function record_assignment(variable, value,    name, parent) {
     is_strided[name] = value != "1" && value ~ /^-|(^| \* )-?[0-9]+$|\.dim\[[1-9]\]\.stride/
   } else if (variable ~ /\.data$/) {
     name = remove_suffix(variable, "\\.data")
-    if (value == "0B") is_alias[name] = 0
+    if (value == "0B") is_alias[name] = name in shadows_alias
+    if (value == "0B" && name ~ /^atmp\./) is_function_result[name] = 1
     if (name !~ /^parm\./) return
     values[variable] = value
     parent = find_descriptor(value)
@@ -155,9 +170,11 @@ function inspect_buffer(argument, form,    value, name) {
   name = value ~ /\.data$/ ? find_descriptor(value) : ""
   # A copy of a whole descriptor that nothing may alias is that of an allocatable array.
   if (is_alias[name] && !(values[name] != "" && !is_alias[values[name]] && value ~ /restrict\)/)) {
-    report_finding("associate_name")
-    print "<alias> " origins[name] " " toupper(call) " " procedure
+    printf "%s", format_alias_findings(name)
     if (is_strided[name]) report_finding("strided_associate_name")
+  } else if (is_alias[name] && values[name] in is_function_result) {
+    # gfortran 12 treats a function's pointer result in the same way, except that it does not free it afterwards.
+    result_findings[values[name]] = result_findings[values[name]] format_alias_findings(name)
   }
   if (form != "retained") return
   if (name ~ /^atmp\./) report_finding("temporary")

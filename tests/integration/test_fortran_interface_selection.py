@@ -592,3 +592,39 @@ end
 """
     result = project.compile_source(source, "-std=f2008", "-c")
     assert (result.exit_status, UNPROVEN_NAME_ERROR in result.stderr) == (int(not is_contiguous), not is_contiguous)
+
+
+ROW_FUNCTIONS = """function get_row() result(row)
+integer, pointer :: row(:)
+row => grid(2, :)
+end function
+function copy_row() result(row)
+integer, allocatable :: row(:)
+row = grid(2, :)
+end function"""
+ROW_SUM = "call MPI_Allreduce(row, sums, 2, MPI_INTEGER, MPI_SUM, MPI_COMM_SELF, ierror)"
+
+
+def create_row_source(statements):
+    declarations = "use mpi\ninteger, target :: grid(3, 2) = reshape([1, 2, 3, 4, 5, 6], [3, 2])\ninteger :: sums(2)"
+    return create_source(declarations, f"{statements}\nend associate\nprint '(2i2)', sums", ROW_FUNCTIONS)
+
+
+@at_each_optimization
+@pytest.mark.parametrize(
+    "statements",
+    [
+        f"associate(row => get_row())\n{ROW_SUM}",
+        f"associate(outer => get_row())\nassociate(row => outer)\n{ROW_SUM}\nend associate",
+        f"associate(row => grid(2, :))\nblock\ninteger, allocatable :: row(:)\nrow = [1]\nend block\n{ROW_SUM}",
+    ],
+    ids=["pointer_result", "nested", "shadowed"],
+)
+def test_blocking_call_transfers_an_indirect_or_shadowed_associate_name(project, statements, optimization):
+    assert project.collect_output(create_row_source(statements), optimization) == " 2 5\n"
+
+
+@pytest.mark.parametrize("selector", ["copy_row()", "pack(grid, mod(grid, 3) == 2)", "grid(2, :) + 0"])
+def test_associate_name_of_a_temporary_needs_no_descriptor(project, selector):
+    assert project.collect_output(create_row_source(f"associate(row => {selector})\n{ROW_SUM}")) == " 2 5\n"
+    assert b"mpi_allreduce_fts_" not in (project.directory / "program").read_bytes()
