@@ -20,7 +20,8 @@ void run_signal_recorder(int descriptor) {
   close_other_descriptors({descriptor});
   const pid_t child_pid = ::fork();
   // slurmstepd waits for the end of the task's process group, but reaps only tasks.
-  if (child_pid != 0) ::setpgid(0, 0);
+  // A task that leads its session must stay in an orphaned group, or else SIGTSTP would stop only this one.
+  if (child_pid != 0 && (::getsid(0) != ::getpgrp() || ::setsid() < 0)) ::setpgid(0, 0);
   char byte = 0;
   while (::read(descriptor, &byte, 1) > 0) continue;
   if (child_pid > 0) ::waitpid(child_pid, nullptr, 0);

@@ -1,6 +1,7 @@
 // Unless it tracks processes by cgroup, Slurm signals a task of `srun --mpi=pmi2` but not its agent. So the task starts
 // two processes in which Slurm's signals stay pending: a sibling for proctrack/linuxproc, and that one's child, in the
-// task's process group, for proctrack/pgid. Below a wrapper they descend from the agent instead.
+// task's process group, for proctrack/pgid. Below a wrapper they descend from the agent instead, and so they do
+// under MPICH's mpiexec, which signals the process groups of its tasks.
 #pragma once
 
 #include <sys/types.h>

@@ -8,6 +8,7 @@
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <csignal>
@@ -24,6 +25,7 @@ namespace {
 
 constexpr std::array kSizeVariables{"OMPI_COMM_WORLD_SIZE", "MV2_COMM_WORLD_SIZE", "PMI_SIZE", "SLURM_STEP_NUM_TASKS"};
 constexpr std::array kRankVariables{"PMIX_RANK", "PMI_RANK", "PMI_PORT", "PALS_RANKID", "ALPS_APP_PE"};
+constexpr std::array kLocalRankVariables{"SLURM_LOCALID", "MPI_LOCALRANKID"};
 
 int attached_descriptor = -1;
 pid_t attached_pid = 0;
@@ -143,7 +145,11 @@ void replace_success_status(int exit_status, void* /*argument*/) {
 
 }  // namespace
 
-bool needs_signal_recorder() { return std::getenv("SLURM_LOCALID") != nullptr && read_number("SLURM_LOCALID") == 0; }
+bool needs_signal_recorder() {
+  return std::ranges::any_of(kLocalRankVariables, [](const char* variable) {
+    return std::getenv(variable) != nullptr && read_number(variable) == 0;
+  });
+}
 
 void attach_to_foreign_launcher() {
   // An agent has started this process. After a rank's MPI_Init the value is empty, and any launcher variable is new.

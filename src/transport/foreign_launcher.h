@@ -18,7 +18,7 @@ inline constexpr const char* kRecordSignalsOption = "--record-signals";
 using TaskVariables = std::map<std::string, int>;
 using TaskSetup = std::variant<TaskVariables, std::string, int>;
 
-// Returns whether this process belongs to the first Slurm task of its node.
+// Returns whether this process belongs to the first task of its node under Slurm or MPICH's mpiexec.
 bool needs_signal_recorder();
 
 // Sets the environment variables that an agent would have set, if a foreign launcher started this process as one of
