@@ -82,7 +82,8 @@ class CheckpointService::Implementation {
         {[this, node_numbers = roster.node_numbers](int node_number) {
            return std::ranges::binary_search(node_numbers, node_number) || probe_lost_directory(node_number);
          },
-         std::bind_front(&Implementation::check_adopted_directory, this, roster.epoch <= 1)}};
+         std::bind_front(&Implementation::check_adopted_directory, this, roster.epoch <= 1),
+         [this] { return lock_ && lock_->is_conclusive(); }}};
     has_attempt_failed_ = false;
     attempt_lifetime_ = std::make_shared<bool>();
     storage_loop_.post([this, options = std::move(options), version = roster.checkpoint.version,

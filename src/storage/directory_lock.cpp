@@ -114,10 +114,11 @@ void check_is_unlocked(const FileDescriptor& directory, const std::string& path)
   }
 }
 
-void remove_released_lock(const std::string& path, StartMode mode) {
+// Returns false if its holder had no lock, and so may only be suspended.
+bool remove_released_lock(const std::string& path, StartMode mode) {
   FileDescriptor file(::open(path.c_str(), O_RDWR | O_CLOEXEC | O_NONBLOCK));
   if (!file && errno == EROFS) file.reset(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
-  if (!file && errno == ENOENT) return;
+  if (!file && errno == ENOENT) return true;
   if (!file) throw_file_error("open", path);
   int lock_error = 0;
   std::optional<Holder> holder;
@@ -142,6 +143,7 @@ void remove_released_lock(const std::string& path, StartMode mode) {
                 std::generic_category().message(lock_error));
   }
   ::unlink(path.c_str());
+  return !holder || holder->has_lock;
 }
 
 }  // namespace
@@ -153,6 +155,7 @@ DirectoryLock::DirectoryLock(std::string node_directory, std::uint64_t job_id)
   file_.reset(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, kPrivateFileMode));
   if (!file_) throw_file_error("create", path);
   const Holder holder{try_lock(file_, LOCK_SH) == 0, ::getpid(), file_.get(), 0, compute_process_table_id()};
+  is_conclusive_ = holder.has_lock;
   // A job must be able to resume on a full disk.
   const Outcome failure = capture_failure([&] { write_holder(path, holder); });
   if (failure && failure->error_class != ErrorClass::kNoSpace) throw failure->convert_to_error();
@@ -186,7 +189,8 @@ void DirectoryLock::check_is_unused(const std::string& node_directory, StartMode
 
 void DirectoryLock::remove_released_locks(const std::string& node_directory, StartMode mode) const {
   for (const std::string& name : PosixDisk().list_directory(node_directory)) {
-    if (name.starts_with(kLockPrefix) && name != name_) remove_released_lock(join_path(node_directory, name), mode);
+    if (name.starts_with(kLockPrefix) && name != name_)
+      is_conclusive_ &= remove_released_lock(join_path(node_directory, name), mode);
   }
 }
 

@@ -28,6 +28,8 @@ class DirectoryLock {
   void check_is_exclusive(StartMode mode) const;
   // The same for a directory that this job adopts.
   void check_is_unused(const std::string& node_directory, StartMode mode) const;
+  // Whether flock has shown so far that no other job can continue in the checked directories, even a suspended one.
+  bool is_conclusive() const { return is_conclusive_; }
 
  private:
   void remove_released_locks(const std::string& node_directory, StartMode mode) const;
@@ -36,6 +38,7 @@ class DirectoryLock {
   std::string name_;
   FileDescriptor file_;
   FileDescriptor directory_descriptor_;
+  mutable bool is_conclusive_ = false;
   std::jthread refresher_;
 };
 

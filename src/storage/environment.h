@@ -84,6 +84,8 @@ struct AdoptionChecks {
   std::function<bool(int node_number)> is_responsive = [](int) { return true; };
   // Throws if the job must not use the directory, which none of its nodes has claimed.
   std::function<void(int node_number)> check_is_usable = [](int) {};
+  // False if a suspended job may continue in this node's own or adopted directories.
+  std::function<bool()> are_other_jobs_excluded = [] { return true; };
 };
 
 struct Environment {

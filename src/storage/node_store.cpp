@@ -266,6 +266,21 @@ void NodeStore::evict_checkpoints(const std::set<Version>& versions) {
   }
 }
 
+// A directory with this attempt or a later one belongs to a node, although its claim was not seen.
+void NodeStore::remove_adopted_files(Version version) {
+  const auto is_current_attempt = [this](const std::string& name) {
+    return parse_attempt_name(name).value_or(0) >= get_attempt().generation;
+  };
+  const auto is_data_name = [](const std::string& name) { return parse_shard_name(name) || parse_fragment_name(name); };
+  for (const std::string& directory : std::span(directories_).subspan(1)) {
+    capture_failure([&] {
+      if (!list_paths(disk_, get_series_path(directory), is_current_attempt).empty()) return;
+      remove_shared_files(
+          list_paths(disk_, get_checkpoint_path(directory, get_attempt().series, version), is_data_name));
+    });
+  }
+}
+
 void NodeStore::remove_checkpoint_files(Version version,
                                         const std::function<bool(const std::string& name)>& is_obsolete) {
   capture_failure([&] {

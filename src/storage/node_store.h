@@ -57,6 +57,8 @@ class NodeStore {
   void remove_temporary_file(const std::string& name);
   void remove_checkpoint(Version version);
   void evict_checkpoints(const std::set<Version>& versions);  // also from the adopted directories
+  // Removes the shards and fragments of `version` from the adopted directories. Ignores errors.
+  void remove_adopted_files(Version version);
   void remove_checkpoint_files(Version version, const std::function<bool(const std::string& name)>& is_obsolete);
   void remove_series(const std::set<SeriesId>& series_ids);
   // Removes the earlier attempts, and the checkpoints below `horizon` that are not in `kept_versions`.

@@ -47,6 +47,7 @@ struct ProtocolContext {
   std::string recorded_archive_directory;  // the --archive-dir of node 0, which writes and removes seals
   std::optional<KeptCheckpoint> previous_checkpoint;
   std::set<Version> evictable_versions;  // see RecoveryPlan
+  bool has_misplaced_files = false;      // whether `checkpoint` may have files outside their assigned directories
 };
 
 }  // namespace libra::storage

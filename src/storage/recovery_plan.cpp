@@ -82,6 +82,22 @@ std::set<Version> RecoveryPlan::list_kept_versions() const {
   return versions;
 }
 
+// A confirmed save has a commit record on every node. A rollback that is refused must leave every choice.
+std::set<Version> RecoveryPlan::list_interrupted_save_versions() const {
+  if (!checkpoint || rollback.is_set()) return {};
+  std::set<Version> versions;
+  for (const Version version : series.uncommitted_versions) {
+    if (version > checkpoint->version && !series.commits.contains(version) &&
+        !series.damaged_commits.contains(version) && !series.given_up_commits.contains(version) &&
+        !series.confirmed_versions.contains(version))
+      versions.insert(version);
+  }
+  for (const Version version : older_versions) {
+    if (previous_checkpoint && version < previous_checkpoint->version) versions.insert(version);
+  }
+  return versions;
+}
+
 void RecoveryPlan::select_version(Version version) {
   checkpoint = series.commits.at(version);
   previous_checkpoint = series.find_previous_checkpoint(*checkpoint);

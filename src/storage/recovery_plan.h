@@ -30,6 +30,8 @@ struct RecoveryPlan {
   std::vector<Version> older_versions;  // the valid ones below `checkpoint`, highest first
 
   std::set<Version> list_kept_versions() const;
+  // What an interrupted save leaves beside the kept checkpoints: its uncommitted files, or the checkpoint it replaces.
+  std::set<Version> list_interrupted_save_versions() const;
   void select_version(Version version);
   // The record that voids all versions above `checkpoint`.
   AttemptRecord create_decision() const;

@@ -256,6 +256,8 @@ void RecoveryProtocol::rebuild_shards(const CopyMap& copies) {
   capture_failure([this] { context_.store.remove_stale_rank_files(); });
   context_.tolerated_loss_count = state.tolerated_loss_count;
   unprotected_nodes_ = std::move(state.unprotected_nodes);
+  context_.has_misplaced_files = std::ranges::any_of(
+      copies.files, [](const auto& entry) { return entry.second.count > (entry.second.is_in_place ? 1 : 0); });
   copies_ = copies;
   std::vector<int> ranks;
   for (int rank = options_.placement.get_first_rank(options_.node_index);
@@ -269,7 +271,15 @@ void RecoveryProtocol::rebuild_shards(const CopyMap& copies) {
 void RecoveryProtocol::write_commit_record(Outcome rebuild_failure) {
   merge(rebuild_failure, context_.run_locally([this] { context_.store.write_commit_record(*plan_.checkpoint); }));
   context_.reducer.start_round(std::move(rebuild_failure), [this](const Outcome& failure) {
-    failure ? finish_recovery(failure) : remove_next_seal();
+    if (!failure) return remove_next_seal();
+    const bool may_evict = failure->error_class == ErrorClass::kNoSpace && options_.epoch <= 1 && !has_evicted_;
+    if (!may_evict || plan_.list_interrupted_save_versions().empty()) return finish_recovery(failure);
+    has_evicted_ = true;
+    context_.server.clear();
+    // A suspended job could still commit those files.
+    if (context_.environment.adoption_checks.are_other_jobs_excluded())
+      context_.store.evict_checkpoints(plan_.list_interrupted_save_versions());
+    context_.reducer.start_round(Outcome(), [this](const Outcome&) { verify_checkpoint(); });
   });
 }
 

@@ -9,9 +9,12 @@
 // An archive adds rounds: node 0 reads its records after the survey of a new job, the nodes fetch from it the shards
 // that they cannot decode, and node 0 removes its seal once D has the checkpoint and before any version is voided.
 //
-// Invariants: no checkpoint is deleted before round 5 has ended, so an interruption or a refusal loses nothing. A void
-// range is written only once every node has its generation, so a later attempt that sees any of those disks saves above
-// it. Cost: one read of the node's files, and O(ranks) bytes per tree edge.
+// If the first attempt of a job lacks space in round 4, it evicts what an interrupted save has left and repeats
+// round 3.
+//
+// Invariants: no kept checkpoint is deleted before round 5 has ended, so an interruption or a refusal loses nothing. A
+// void range is written only once every node has its generation, so a later attempt that sees any of those disks saves
+// above it. Cost: one read of the node's files, and O(ranks) bytes per tree edge.
 #pragma once
 
 #include "storage/protocol_context.h"
@@ -92,6 +95,7 @@ class RecoveryProtocol {
   CopyMap local_copies_;
   CopyMap copies_;                  // of all nodes, from the start of the rebuild
   bool has_tried_archive_ = false;  // for the shards of plan_.checkpoint
+  bool has_evicted_ = false;
   bool has_skipped_archive_ = false;
   std::vector<std::string> warnings_;
   std::set<int> unprotected_nodes_;

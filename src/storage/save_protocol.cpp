@@ -1,5 +1,7 @@
 #include "storage/save_protocol.h"
 
+#include "storage/redundancy_state.h"
+
 namespace libra::storage {
 namespace {
 
@@ -23,14 +25,31 @@ void merge(RevocationReport& report, RevocationReport other) {
 }
 
 void SaveProtocol::start(std::vector<RankShard> shards, VerdictHandler handler) {
-  if (context_.evictable_versions.empty()) return store_shards(std::move(shards), std::move(handler));
+  if (context_.evictable_versions.empty() && !has_evictable_files())
+    return store_shards(std::move(shards), std::move(handler));
   store_shards(shards, [this, shards, handler = std::move(handler)](const SaveVerdict& verdict) {
     const bool lacks_space = verdict.failure && verdict.failure->error_class == ErrorClass::kNoSpace &&
                              !verdict.failure->disk_errors.empty();
     if (!lacks_space || verdict.may_be_committed) return handler(verdict);
     context_.store.evict_checkpoints(std::exchange(context_.evictable_versions, {}));
+    if (has_evictable_files()) evict_misplaced_files();
     context_.reducer.start_round(Outcome(), [this, shards, handler](const Outcome&) { store_shards(shards, handler); });
   });
+}
+
+// With its full redundancy, the checkpoint has every file in the directory of the assigned node.
+bool SaveProtocol::has_evictable_files() const {
+  return context_.has_misplaced_files && context_.tolerated_loss_count == options_.get_layout().get_loss_count();
+}
+
+void SaveProtocol::evict_misplaced_files() {
+  context_.has_misplaced_files = false;
+  const CommitRecord& checkpoint = *context_.checkpoint;
+  context_.store.remove_checkpoint_files(checkpoint.version, [&](const std::string& name) {
+    const std::optional<FileId> file = checkpoint.find_file(name);
+    return file && find_assigned_node(checkpoint, options_, *file) != options_.node_index;
+  });
+  context_.store.remove_adopted_files(checkpoint.version);
 }
 
 void SaveProtocol::store_shards(std::vector<RankShard> shards, VerdictHandler handler) {
@@ -99,6 +118,7 @@ void SaveProtocol::confirm_save() {
   context_.previous_checkpoint = select_previous_checkpoint(record_.step, earlier_checkpoints);
   context_.checkpoint = std::move(record_);
   context_.evictable_versions.clear();
+  context_.has_misplaced_files = false;
   needs_void_range_ = false;
   context_.tolerated_loss_count = options_.get_layout().get_loss_count();
   context_.store.get_memory().confirmed_version = version;

@@ -4,8 +4,8 @@
 //   2. Commit: if the save is valid, each node makes the commit record durable. The result confirms the save.
 //   3. Revoke, only if round 2 failed on some node: each node removes its commit record and voids the version.
 //
-// After a rollback D may hold more than two checkpoints. A save that lacks space then evicts the excess and is
-// repeated.
+// After a rollback D may hold more than two checkpoints, and after a change of the placement two copies of a file. A
+// save that lacks space then evicts the excess and is repeated.
 //
 // Invariants: a commit record exists only while all its shards and fragments do; any other checkpoint is deleted only
 // after a later one is confirmed. Cost per node: writes of its ranks' state and of as many fragments as it sends, and
@@ -60,6 +60,8 @@ class SaveProtocol {
   const SaveVote& get_vote() const { return vote_; }
 
  private:
+  bool has_evictable_files() const;
+  void evict_misplaced_files();
   void store_shards(std::vector<RankShard> shards, VerdictHandler handler);
   void commit_shards(const StoreReport& report);
   CommitRecord create_commit_record(const StoreReport& report) const;

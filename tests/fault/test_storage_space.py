@@ -164,3 +164,44 @@ def test_the_space_reserve_is_synced(client, disk_faults):
     disk_faults.delay_calls("fsync", "checkpoints/node-0/reserve/bytes", 1)
     client.collect_results("save=1")
     assert any("reserve/bytes" in line for line in disk_faults.list_injections())
+
+
+@pytest.fixture
+def large_client(client):
+    """One checkpoint without redundancy takes 8 MiB."""
+    return replace(client, rank_count=4, node_count=4, byte_count=2 << 20)
+
+
+def run_with_space_for_three_checkpoints(client, *commands):
+    return run_on_file_system(client, "-Urm", ["-t", "tmpfs", "-o", "size=26m", "tmpfs"], *commands)
+
+
+def test_a_save_evicts_the_copies_of_shards_that_have_moved(large_client):
+    options = ("--checkpoint-redundancy", 0)
+    result = run_with_space_for_three_checkpoints(
+        large_client,
+        large_client.create_command("save=1 save=2", *options),
+        replace(large_client, node_count=2).create_command("restore save=3", "--resume", *options),
+        replace(large_client, node_count=2).create_command("restore", "--resume-from", 2, *options),
+    )
+    assert large_client.get_results(result)[2:] == ["restore 2 intact", "save 3 ok", "restore 2 intact"]
+
+
+@pytest.mark.parametrize("is_committed", [False, True], ids=["before_commit", "before_deletion"])
+def test_a_resume_evicts_what_an_interrupted_save_has_left(large_client, is_committed):
+    """Copies put the files of step 1 back, or those of a fourth save without its records."""
+    options = ("--checkpoint-redundancy", 0)
+    directory = large_client.directory.name
+    restore_files = (
+        "cp -a copy/$path $path" if is_committed else "mkdir ${path%1-1}2-2; cp copy/$path/rank-* ${path%1-1}2-2"
+    )
+    result = run_with_space_for_three_checkpoints(
+        large_client,
+        large_client.create_command("save=1 save=2", *options),
+        f"paths=$(echo {directory}/*/*/checkpoint-1-1); mkdir copy; cp -a {directory} copy",
+        large_client.create_command("save=3", "--resume", *options),
+        f"for path in $paths; do {restore_files}; done",
+        replace(large_client, node_count=2).create_command("restore", "--resume", *options),
+        f"ls {directory}/node-3/*/checkpoint-1-2/rank-3",
+    )
+    assert large_client.get_results(result)[3:] == ["restore 3 intact"]
