@@ -5,6 +5,15 @@ install(DIRECTORY ${PROJECT_BINARY_DIR}/bin/ DESTINATION bin FILE_PERMISSIONS ${
 install(DIRECTORY ${PROJECT_BINARY_DIR}/include/ DESTINATION include)
 install(DIRECTORY ${PROJECT_BINARY_DIR}/lib/ DESTINATION lib
         FILES_MATCHING PATTERN "libmpi_*" PATTERN libra_loader_audit.so PATTERN "libisal.*" PATTERN "*.pc")
+# The compiler splits the value of -Wl at commas. Other prefixes keep that form, which more build systems understand.
+install(CODE [[
+  if(CMAKE_INSTALL_PREFIX MATCHES ",")
+    set(path "$ENV{DESTDIR}${CMAKE_INSTALL_PREFIX}/lib/pkgconfig/libra.pc")
+    file(READ "${path}" text)
+    string(REPLACE "-Wl,-rpath," "-Xlinker -rpath=" text "${text}")
+    file(WRITE "${path}" "${text}")
+  endif()
+]])
 if(LIBRA_HAS_FORTRAN)
   install(DIRECTORY ${PROJECT_BINARY_DIR}/${LIBRA_GFORTRAN_DIRECTORY} DESTINATION lib
           PATTERN f951 PERMISSIONS ${executable_permissions})

@@ -13,4 +13,9 @@ The find's script passes with Meson 1.0.1 and 1.12.0. If a later Meson changes i
 Tests: `test_options_that_meson_keeps_select_the_interfaces`, with a stand-in for the filter, and `test_cmake_keeps_all_compile_options`, which now has a C file and reads the
 options from the object instead of `build.ninja`. Both fail without the fixes. CMake with a space in the prefix has no `-B`, and still gives the options to C files.
 
-**Open**, a regression that a model tester found: Meson's `pkgconfig.generate` does drop the second `-I`. The test is in `tests/known_issues`.
+A model tester found a regression: Meson's `pkgconfig.generate` does drop the second `-I`, and the first then took `-B` or another dependency's directory.
+A spare `-IPREFIX/include/libra` now follows the pair and becomes the value in that case, and `f951.sh` restores a directory that a lone `-I` has taken.
+The find's script passes, also with 8 orders of the dependencies, and the `drops_duplicates` case of the first test fails without the fix.
+
+**Open.** A target that has the dependency twice loses the second spare word. The lone `-I` then took `-fdiagnostics-color`, with a warning. No word but `-I` itself both passes Meson's filter
+and is moved to the front without deduplication. The test is in `tests/known_issues`.

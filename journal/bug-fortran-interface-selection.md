@@ -57,4 +57,4 @@ Each has a test in `tests/known_issues/test_fortran.py`.
 
 **Tried.** The selection cannot replace interfaces that come from the program's own compiled modules, nor give a call one that it lacks (for an old `-std`, see `bug-fortran-old-standard-descriptors.md`). There, an `ASSOCIATE` name with gaps
 and a pointer to components still give wrong elements, as they do for any procedure; whether they are contiguous is known only at run time. `MPI_REAL` for a promoted `REAL` goes unnoticed there too. For the same reason two compiled modules
-that export `mpif.h` stay ambiguous. `%VAL` is still told by its contents in `mpi_f08` and beside sections. The replaced symbol has no effect under `-flto`, and applies to all calls of a procedure in a file.
+that export `mpif.h` stay ambiguous. `%VAL` is still told by its contents in `mpi_f08` and beside sections. The replaced symbol applies to all calls of a procedure in a file.

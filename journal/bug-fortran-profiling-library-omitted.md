@@ -15,7 +15,11 @@ A symbol cannot be both undefined and an alias, so the script now replaces the n
 `test_call_with_a_descriptor_reaches_a_profiling_library` (all 8 cases fail without the fix) and, with gfortran 14.4,
 `test_section_of_an_allocatable_array_reaches_a_profiling_library_of_mpi_f08` (fails without it).
 
+## Link-time optimization
+Under `-flto` the linker reads the compiler's own symbol table and ignores both edits, so gfortran 14's undefined span was refused too. The script now compiles a file that needs an edit again with `-fno-lto`.
+The `-flto` cases of the first test and, with gfortran 14.4, of `test_section_of_a_reshape_result_works_whatever_the_stack_held` were expected failures before.
+Cost: one more compilation, and no inlining into or out of such a file. The effect on run time was not measured.
+
 ## Open
-Under `-flto` the linker reads the compiler's own symbol table and ignores the appended references; the test is in `tests/known_issues/test_fortran.py`.
 A library that also replaces a call without a buffer, such as `MPI_Init`, in the same object is always linked.
-A model tester found that `--wrap=mpi_bcast_` misses a call through an adapter, which 4c0c8a6 did not use for a pointer. It has a test there too.
+A model tester found that `--wrap=mpi_bcast_` misses a call through an adapter, which 4c0c8a6 did not use for a pointer. Its test is in `tests/known_issues/test_fortran.py`.

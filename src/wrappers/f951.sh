@@ -19,6 +19,7 @@ is_promoted=false
 is_plain=false
 is_preprocessing=false
 has_tree_dump=false
+has_lto=false
 extra_options=
 previous_argument=
 for argument; do
@@ -28,6 +29,7 @@ for argument; do
     */libra/plain | */libra/plain/) is_plain=true ;;
     -E) is_preprocessing=true ;;
     -fdump-tree-*) has_tree_dump=true ;;
+    -flto | -flto=*) has_lto=true ;;
     # It would give the program a private copy of the common block of MPI_IN_PLACE.
     -fwhole-program) extra_options=-fno-whole-program ;;
   esac
@@ -35,8 +37,9 @@ for argument; do
   case $previous_argument,$argument in
     -o,*) output_file=$argument ;;
     -J,*) module_directory=$argument ;;
-    # "-I -I" is for Meson (compiler_wrapper.sh.in), and gfortran would warn that the directory does not exist.
+    # These come from Meson (compiler_wrapper.sh.in), and gfortran would warn that the directory does not exist.
     -I,-I) argument= ;;
+    -I,-I*) set -- "$@" -I "${argument#-I}" ;;
     -I,*) set -- "$@" -I "$argument" ;;
     *) case $argument in -o | -J | -I) ;; *) set -- "$@" "$argument" ;; esac ;;
   esac
@@ -116,6 +119,16 @@ compile_source() {
   if grep -Eq 'mpix?_' "$dump"; then
     findings=$(cat "$directory/procedures.txt" "$dump" | LC_ALL=C awk -f "$directory/inspect_calls.awk") || exit
   fi
+  # The linker would ignore the edits in an object for link-time optimization.
+  if $has_lto && needs_assembly_edits; then
+    has_lto=false
+    extra_options="$extra_options -fno-lto"
+    run_compiler "$@" ${output_file:+-o "$output_file"} <"$input_file" >"$log.stdout" 2>"$log.stderr"
+  fi
+}
+
+needs_assembly_edits() {
+  has_finding unused_span || has_finding replaceable_symbol
 }
 
 has_finding() {
@@ -279,7 +292,7 @@ edit_assembly() {
 
 assembly_file=$output_file
 case $output_file in - | /dev/stdout) assembly_file=$log.stdout ;; esac
-if { has_finding unused_span || has_finding replaceable_symbol; } && [ -f "$assembly_file" ]; then
+if needs_assembly_edits && [ -f "$assembly_file" ]; then
   edit_assembly "$assembly_file" || exit
 fi
 cat "$log.stdout"

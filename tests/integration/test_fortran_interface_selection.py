@@ -92,8 +92,9 @@ target_link_libraries(program MPI::MPI_Fortran)
     assert PROMOTION_ERROR in runner.run_mpiexec("-n", 1, build_directory / "program").stderr
 
 
-def test_options_that_meson_keeps_select_the_interfaces(runner, project, tmp_path):
-    """The script stands in for dependency('mpi') of Meson, which the tests do not need."""
+@pytest.mark.parametrize("drops_duplicates", [False, True])
+def test_options_that_meson_keeps_select_the_interfaces(runner, project, tmp_path, drops_duplicates):
+    """The script stands in for dependency('mpi') of Meson, whose pkgconfig.generate drops duplicates."""
     (tmp_path / "meson.py").write_text("""
 import subprocess, sys
 keeps_next_word = False
@@ -107,6 +108,8 @@ for word in subprocess.check_output([sys.argv[1], "--showme:compile"], text=True
 """)
     mpifort = get_tool_path("mpifort")
     options = run_checked(runner, sys.executable, "meson.py", mpifort, cwd=tmp_path).split()
+    if drops_duplicates:
+        options = list(dict.fromkeys(options))
     options += run_checked(runner, mpifort, "--showme:link").split()
     (tmp_path / "program.f90").write_text(create_associate_source("use mpi", "grid(2, :)"))
     compiler = run_checked(runner, mpifort, "-show").split()[0]
@@ -278,7 +281,7 @@ end subroutine"""
     assert "buffer has elements of 4 bytes at a distance of 8" in project.run_program().stderr
 
 
-@pytest.mark.parametrize("options", ["-O0", "-O2 -g -pipe"])
+@pytest.mark.parametrize("options", ["-O0", "-O2 -g -pipe", "-O0 -flto"])
 @pytest.mark.parametrize("declarations", BINDING_DECLARATIONS)
 def test_section_of_a_reshape_result_works_whatever_the_stack_held(project, declarations, options):
     declarations += "\ntype(MPI_Request) :: request" if "f08" in declarations else "\ninteger :: request"
@@ -369,6 +372,8 @@ def test_row_of_an_allocatable_array_as_an_associate_name_does_not_compile_witho
         ("include 'mpif.h'", "MPI_Bcast", "-pipe -Wl,--gc-sections"),
         ("use mpi", "MPI_Bcast", "-fdefault-real-8"),
         ("use mpi", "MPI_Ibcast", "-O2"),
+        ("use mpi", "MPI_Bcast", "-flto"),
+        ("include 'mpif.h'", "MPI_Ibcast", "-O2 -flto=auto -pipe"),
     ],
 )
 def test_call_with_a_descriptor_reaches_a_profiling_library(project, declarations, call, options, library):

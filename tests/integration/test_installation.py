@@ -156,3 +156,12 @@ def test_debian_package(runner, run_as_user, work_directory, tmp_path):
     assert_model_runs(runner, run_as_user, root / "usr/bin/mpiexec.libra", root / "usr/lib/libra/bin/coastal_model")
     run_as_user(root / "usr/bin/mpicc.libra", "program.c", "-o", "program")
     assert run_as_user(root / "usr/bin/mpirun.libra", "-n", 2, "./program").stdout == "size=2\n" * 2
+
+
+def test_pkg_config_links_a_program_under_a_prefix_with_a_comma(tmp_path):
+    prefix = tmp_path / "a,b"
+    run_checked("cmake", "--install", BUILD_DIRECTORY, "--prefix", prefix)
+    (tmp_path / "program.c").write_text(SOURCES["program.c"])
+    script = 'eval cc program.c "$(pkg-config --cflags --libs libra)" && ldd a.out'
+    environment = {"PATH": os.environ["PATH"], "PKG_CONFIG_PATH": str(prefix / "lib" / "pkgconfig")}
+    assert f"libmpi_abi.so.1 => {prefix}/" in run_checked("sh", "-c", script, env=environment, cwd=tmp_path)

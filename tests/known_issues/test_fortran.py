@@ -10,7 +10,6 @@ from support.fortran_programs import (
     FortranProject,
     build_with_minimal_options,
     build_with_mixed_modules,
-    build_with_profiling_library,
     create_address_by_value_source,
     create_component_pointer_source,
     create_constant_section_source,
@@ -134,14 +133,6 @@ end subroutine"""
     assert project.collect_output(create_source(declarations, statements, procedure)) == " 7 8\n"
 
 
-@expect_failure("the span of the array is undefined, and may equal that of a pointer to components")
-def test_section_of_a_reshape_result_works_with_link_time_optimization(runner, project):
-    if get_compiler_version(runner) != 14:
-        pytest.skip("needs gfortran 14; LIBRA_FC selects it")
-    source = create_reshape_source("include 'mpif.h'\ninteger :: request")
-    assert project.collect_output(source, "-O0", "-flto") == " 7 8\n"
-
-
 @expect_failure("the name copies the undefined span of the array, and may also stand for components")
 def test_associate_name_of_a_reshape_result_works(runner, project):
     """associate-of-reshape-result-is-refused"""
@@ -169,12 +160,6 @@ def test_variable_datatype_compiles_after_an_unpromoted_module_that_exports_mpi(
         project, "library model", "integer :: itype = MPI_REAL", statements, "-fdefault-real-8"
     )
     assert result.exit_status == 0
-
-
-@expect_failure("the linker ignores the references that f951.sh appends to an object for link-time optimization")
-def test_call_with_a_descriptor_reaches_a_profiling_library_with_link_time_optimization(project):
-    build_with_profiling_library(project, "use mpi", "MPI_Bcast", "libprofiler.a", "-flto")
-    assert project.run_program().stdout == "intercepted\n"
 
 
 @expect_failure("--wrap does not apply to the library's own call of mpi_bcast_")
@@ -261,3 +246,10 @@ int main(int argc, char** argv) {
 """)
     run_checked(runner, get_tool_path("mpicc"), "slow.c", "-o", "slow", cwd=tmp_path)
     assert runner.run_mpiexec("-n", 1, tmp_path / "slow").stdout == "text"
+
+
+@expect_failure("the targets of --wrap in libmpi_fortran.a have default visibility")
+def test_shared_library_exports_no_wrapper_symbol(runner, project, tmp_path):
+    """shared-library-exports-wrap-symbols"""
+    project.compile_source("subroutine solve\nend\n", "-shared", "-fPIC", "-o", "libsolver.so")
+    assert "__wrap_" not in run_checked(runner, "nm", "-D", "--defined-only", "libsolver.so", cwd=tmp_path)

@@ -68,15 +68,20 @@ def test_sigterm_to_a_wrapped_step_under_linuxproc_is_an_interrupt(runner, slurm
     assert job.wait().exit_status != 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the compiler splits -Wl,-rpath,PATH at each comma")
-def test_pkg_config_links_a_program_under_a_prefix_with_a_comma(runner, tmp_path):
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="CMake passes -Wl,-rpath,PATH, which is split at each comma"
+)
+def test_cmake_links_a_program_under_a_prefix_with_a_comma(runner, tmp_path):
     prefix = tmp_path / "a,b"
     with require_setup():
         assert runner.run_command("cmake", "--install", BUILD_DIRECTORY, "--prefix", prefix).exit_status == 0
     (tmp_path / "model.c").write_text("#include <mpi.h>\nint main(void) { return MPI_Init(0, 0); }\n")
-    script = 'eval cc model.c "$(pkg-config --cflags --libs libra)"'
-    environment = {"PKG_CONFIG_PATH": str(prefix / "lib" / "pkgconfig")}
-    assert runner.run_command("sh", "-c", script, environment=environment, cwd=tmp_path).exit_status == 0
+    (tmp_path / "CMakeLists.txt").write_text(
+        "cmake_minimum_required(VERSION 3.22)\nproject(Model C)\nfind_package(MPI REQUIRED)\n"
+        "add_executable(model model.c)\ntarget_link_libraries(model MPI::MPI_C)\n"
+    )
+    script = 'cmake -B build -DMPI_HOME="$0" && cmake --build build'
+    assert runner.run_command("sh", "-c", script, prefix, cwd=tmp_path).exit_status == 0
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the launcher and the agent inherit orphans")
