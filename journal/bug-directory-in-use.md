@@ -18,3 +18,6 @@ with an error. Other starts are refused.
 
 **Cost.** One idle thread and one descriptor per agent. Without `flock`, a discard after a kill on other hosts needs the lock
 files deleted.
+
+**A zeroed lock file** (`zeroed_lock_file_refuses_discard`, by a model tester; 4c0c8a6 has it too) read as a holder without `flock` on another host, which refused every start but a resume.
+A process id of 0 now means no holder. `test_a_zeroed_lock_file_has_no_holder` fails without that.

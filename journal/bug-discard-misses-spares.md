@@ -12,3 +12,6 @@ A conflict between D and an archive now also says which run was discarded.
 **Tests.** `test_a_discard_covers_a_run_that_only_a_spare_holds` and `test_a_conflict_names_the_run_that_was_discarded` in `tests/fault/test_storage_history.py`.
 
 **Cost.** A discarding job reads its records before it joins, and waits for a missing spare for half of `--join-timeout` instead of 5 s. A spare that is still absent keeps its run.
+
+**Open.** A model tester counts that conflict as a refused valid resume (`present_spare_keeps_discarded_run_and_blocks_resume`). A spare writes nothing at a discard, so its disk looks like that of an unrelated job's host, whose run must not be deleted.
+A fix would have spares record discards, and was not built. Expected to fail: `test_a_former_spare_may_be_the_node_after_a_discard`; a fix would also change the refusal that the first test above expects.

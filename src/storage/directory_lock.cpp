@@ -66,7 +66,9 @@ std::optional<Holder> read_holder(const std::string& path) {
   if (byte_count == 0 || byte_count > contents.size()) return std::nullopt;
   file->read_bytes(0, MutableByteView(contents).first(byte_count));
   Holder holder;
-  return capture_failure([&] { holder = decode<Holder>(contents); }) ? std::nullopt : std::optional(holder);
+  // A power loss can leave zeros.
+  if (capture_failure([&] { holder = decode<Holder>(contents); }) || holder.pid == 0) return std::nullopt;
+  return holder;
 }
 
 void run_periodically(const std::stop_token& stop, Duration interval, const std::function<void()>& operation) {

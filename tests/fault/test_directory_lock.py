@@ -61,3 +61,9 @@ def test_accepts_the_directory_of_a_killed_job(client, disk_faults):
     start_holder(client).kill_processes()
     assert client.collect_results("restore", "--resume") == ["restore 1 intact"]
     assert disk_faults.list_injections()
+
+
+def test_a_zeroed_lock_file_has_no_holder(checkpoint_client):
+    checkpoint_client.collect_results("save=1")
+    (checkpoint_client.directory / "node-0" / "lock-0000000000000001").write_bytes(bytes(25))
+    assert checkpoint_client.collect_results("restore", "--discard-checkpoints") == ["restore none"]

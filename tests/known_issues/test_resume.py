@@ -107,3 +107,20 @@ def test_resume_or_start_accepts_another_path_to_an_input_outside_the_working_di
         (tmp_path / "link").symlink_to("case")
         assert "save 7 ok" in run_with_input("link").stdout
     assert "restore 7 intact" in run_with_input("case").stdout
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a spare does not record a discard")
+def test_a_former_spare_may_be_the_node_after_a_discard(checkpoint_client, runner, tmp_path, rendezvous, key_file):
+    """present_spare_keeps_discarded_run_and_blocks_resume"""
+    hosts = JoinJob(runner, tmp_path, rendezvous, key_file)
+
+    def run_hosts(script, *options):
+        hosts.start_hosts(1, 1, *options, *checkpoint_client.create_program_arguments(script))
+        return "".join(job.wait().stdout for job in hosts.jobs.values())
+
+    with require_setup():
+        assert "save 1 ok" in run_hosts("save=1")
+        hosts.swap_disks(0, 1)
+        assert "save 9 ok" in run_hosts("save=9", "--discard-checkpoints")
+        hosts.swap_disks(0, 1)
+    assert "restore 9 intact" in run_hosts("restore", "--resume")
