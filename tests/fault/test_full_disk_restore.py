@@ -79,7 +79,10 @@ def test_a_returned_path_stays_valid_when_the_files_move(job):
 def test_a_killed_job_leaves_no_overflow_directory(job, victim):
     job.rank_count = 1
     find_processes = "rank=$PPID; agent=$(cut -d' ' -f4 /proc/$rank/stat); launcher=$(cut -d' ' -f4 /proc/$agent/stat)"
-    result = resume_on_full_disk(job, "directory", CHECK_FILES, f"shell={find_processes}; kill -9 {victim}; sleep 60")
+    # The agent and the launcher forward the warning, so both must live until it is in the stderr file.
+    wait_for_warning = "until grep -q 'files are in' /proc/$launcher/fd/2; do sleep 0.01; done"
+    script = f"{find_processes}; {wait_for_warning}; kill -9 {victim}; sleep 60"
+    result = resume_on_full_disk(job, "directory", CHECK_FILES, f"shell={script}")
     assert result.exit_status != 0 and "the rank's files are in" in result.stderr
     assert not list(get_overflow_parent(job).iterdir())
 
