@@ -128,7 +128,7 @@ void RequestBatch::finish_generalized(std::size_t index, MPI_Status* status) {
 }
 
 inline void RequestBatch::release(std::size_t index, RequestEntry& entry) {
-  if (releasable_handles_ == nullptr) return;
+  if (releasable_handles_ == nullptr) return entry.request->mark_inspected();
   if (entry.persistent_operation) {
     entry.request = {};
   } else {

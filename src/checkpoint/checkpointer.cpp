@@ -66,11 +66,12 @@ Ref<Communicator> create_private_communicator(Communicator& world) {
 }
 
 void check_save_boundary(const Engine& engine, const SaveBoundary& boundary, OpenRequestCounts open_requests) {
-  if (const std::optional<Envelope>& message = boundary.crossing_message) {
+  if (boundary.later_messages.count > open_requests.later_receive_count) {
+    const Envelope& message = boundary.later_messages.last_envelope;
     throw_error(
         ErrorClass::kOther,
         "a message crosses the save: it was received before the save, but rank {} sent it afterwards (tag {} on {})",
-        message->peer, message->tag, describe_context(engine, message->context));
+        message.peer, message.tag, describe_context(engine, message.context));
   }
   if (open_requests.finished_receive_count > 0) {
     throw_error(ErrorClass::kOther,
@@ -188,7 +189,7 @@ class Checkpointer::Implementation {
     storage::SaveSubmission submission;
     submission.vote.step_ranks[step] = engine_.get_rank();
     submission.vote.is_repeated_failure = earlier_failure.has_value();
-    submission.vote.message_balance = boundary.message_balance;
+    submission.vote.message_balance = boundary.message_balance + open_requests.finished_later_receive_count;
     submission.vote.call_digest.assign(get_call_digest().begin(), get_call_digest().end());
     const storage::Outcome outcome = storage::capture_failure([&] {
       if (earlier_failure) throw earlier_failure->convert_to_error();

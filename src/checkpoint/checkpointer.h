@@ -17,6 +17,9 @@ namespace libra {
 struct OpenRequestCounts {
   int collective_count = 0;
   int finished_receive_count = 0;
+  // Receives with an unreported message that was sent after the save. For the program they have not received it yet.
+  int later_receive_count = 0;
+  int finished_later_receive_count = 0;
 };
 
 class Checkpointer {

@@ -21,12 +21,11 @@ class ThreadLock;
 struct ClaimFields;
 
 // This rank's part of the check that no message of the program crosses a save. None does if the balances of all
-// ranks sum to zero and no rank has a crossing message.
+// ranks sum to zero and no call has reported a later message.
 struct SaveBoundary {
   // Messages sent minus messages completely received, since MPI_Init.
   std::int64_t message_balance = 0;
-  // A message that this rank received although its source sent it after the same save.
-  std::optional<Envelope> crossing_message;
+  LaterMessages later_messages;
 };
 
 // The point-to-point layer of one rank. It knows world ranks and contexts, and nothing of communicators.

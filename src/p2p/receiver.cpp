@@ -78,6 +78,12 @@ class Receiver::Receive final : public PostedReceive, public Recycled<Receive> {
     delivered_byte_count += size;
   }
 
+  bool has_unreported_later_message() const override {
+    return later_save_count && receiver.is_after_next_save(*later_save_count);
+  }
+
+  void mark_inspected() override { later_save_count.reset(); }
+
   void cancel() override {
     if (is_complete() || source != nullptr) return;
     get_mutable_completion().is_cancelled = true;
@@ -99,6 +105,7 @@ class Receiver::Receive final : public PostedReceive, public Recycled<Receive> {
   const std::uint32_t signature;
   std::uint32_t active_index = kNoEntry;
   std::uint32_t slot_index = 0;
+  std::optional<std::uint16_t> later_save_count;  // of a message that was matched before that save
   std::int64_t message_byte_count = 0;
   std::int64_t delivered_byte_count = 0;
   std::int64_t cleared_byte_count = 0;
@@ -286,8 +293,9 @@ void Receiver::handle_cancel(Peer& peer, const Packet& packet) {
 void Receiver::accept_envelope(Receive& receive, Peer& peer, const MatchKey& key, const Message& message) {
   receive.source = &peer;
   receive.accept(key, message);
-  if (static_cast<std::int16_t>(message.save_count - save_count_) > 0 && !is_library_context(key.context)) {
-    crossing_message_ = Envelope{key.context, key.source, key.tag};
+  if (is_after_next_save(message.save_count) && !is_library_context(key.context)) {
+    receive.later_save_count = message.save_count;
+    later_messages_ = {later_messages_.count + 1, {key.context, key.source, key.tag}};
   }
 }
 
@@ -430,9 +438,9 @@ std::vector<UnreceivedMessage> Receiver::list_unreceived_messages() const {
   return messages;
 }
 
-std::optional<Envelope> Receiver::increment_save_count() {
+LaterMessages Receiver::increment_save_count() {
   ++save_count_;
-  return std::exchange(crossing_message_, std::nullopt);
+  return std::exchange(later_messages_, {});
 }
 
 }  // namespace libra

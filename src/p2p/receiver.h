@@ -57,8 +57,7 @@ class Receiver {
   // Counts the fragments that reached a receive after its envelope.
   std::int64_t get_delivered_fragment_count() const { return delivered_fragment_count_; }
   std::int64_t get_received_user_message_count() const { return received_user_message_count_; }
-  // Returns a message that was matched since the last call although it was sent after the save that begins now.
-  std::optional<Envelope> increment_save_count();
+  LaterMessages increment_save_count();
 
  private:
   class Receive;
@@ -104,6 +103,9 @@ class Receiver {
   bool try_reserve_slot(int source, std::uint32_t slot_index);
   void receive_unexpected(Receive& receive, std::uint32_t index);
   void accept_envelope(Receive& receive, Peer& peer, const MatchKey& key, const Message& message);
+  bool is_after_next_save(std::uint16_t save_count) const {
+    return static_cast<std::int16_t>(save_count - save_count_) > 0;
+  }
   void continue_eager(Receive& receive);
   void start_transfer(Receive& receive, std::uint32_t slot_index);
   bool try_read_payload(Receive& receive);
@@ -131,7 +133,7 @@ class Receiver {
   std::map<int, RemoteSource> remote_sources_;  // by rank
   std::size_t share_limited_count_ = 0;
   std::uint16_t save_count_ = 0;
-  std::optional<Envelope> crossing_message_;
+  LaterMessages later_messages_;
   std::int64_t arrived_user_message_count_ = 0;
   std::int64_t received_user_message_count_ = 0;
   std::int64_t delivered_fragment_count_ = 0;

@@ -38,6 +38,12 @@ struct UnreceivedMessage {
   std::int64_t byte_count = 0;
 };
 
+// The messages that a rank has matched before a save although their sources sent them after it.
+struct LaterMessages {
+  std::int64_t count = 0;
+  Envelope last_envelope;
+};
+
 // Why an unmatched send has not completed from the send buffer.
 enum class Buffering { kNotAllowed, kOverLimit, kWaitingForSpace };
 
@@ -80,6 +86,10 @@ class Request : public RefCounted {
   virtual Activity get_activity() const { return Activity::kPointToPoint; }
   // Whether this request, or a part of it, has received a message. A task completes later than its parts.
   virtual bool has_finished_receive() const { return is_complete_ && completion_.source >= 0; }
+  // Whether this receive has matched a message that was sent after the next save, and mark_inspected was not called.
+  virtual bool has_unreported_later_message() const { return false; }
+  // Called when the program learns of the completion and keeps the request active.
+  virtual void mark_inspected() {}
   // Asks for cancellation. The request still has to complete, and its completion has the outcome.
   virtual void cancel() {}
   // Appends the sends and receives that must all complete before this request can. If it appends none, the request

@@ -31,6 +31,9 @@ inline OpenRequestCounts count_open_requests() {
     if (!entry.request) return;
     if (entry.request->get_activity() == Activity::kCollective) {
       ++counts.collective_count;
+    } else if (entry.request->has_unreported_later_message()) {
+      ++counts.later_receive_count;
+      if (entry.request->has_finished_receive()) ++counts.finished_later_receive_count;
     } else if (entry.request->has_finished_receive()) {
       ++counts.finished_receive_count;
     }

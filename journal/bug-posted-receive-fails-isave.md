@@ -1,0 +1,16 @@
+# A posted receive for a later message failed an isave
+
+**Found by** a model tester (`posted_receive_for_later_message_fails_save`): a loop of `MPI_Irecv`, `MPI_Allreduce`, `MPIX_Checkpoint_isave`, `MPI_Send` and
+`MPI_Wait` ended within 4 steps with `a message crosses the save`. Release 4c0c8a6 has it too.
+
+**Cause.** `MPIX_Checkpoint_isave` waits for no other rank, so a neighbour's later message can match a receive before this rank's call.
+`Receiver::accept_envelope` recorded a crossing at the match, although the program had not seen the message.
+
+**Fix.** The receiver counts such matches, and the save counts the open requests that hold one and that no call has reported. It fails only if the first
+count is higher, so any request that it does not find, such as a freed, completed or composite one, is still a crossing. `MPI_Request_get_status` counts as a report.
+The accepted receives stay out of the balance of messages. Partitioned receives and those of `MPI_Isendrecv` are not accepted.
+
+**Tests.** `tests/integration/test_later_messages.py`. Its program fails without the fix in the three accepted modes; three others must still fail. The find's script passes,
+as do six seeds each of the two random programs.
+
+**Cost.** Four more bytes and one more store per receive; see cost-of-bug-fixes.md.
