@@ -89,6 +89,8 @@ def test_a_background_process_ends_if_mpiexec_and_its_agent_are_killed_together(
     job = runner.start_mpiexec("sh", "-c", "sleep 1000 & echo $! ready; wait")
     job.wait_for_output("ready")
     child_pid = int(job.read_stdout().split()[0])
+    # A process has no environment during its exec, so job.wait() would miss it.
+    wait_until(lambda: "sleep" in [process.name for process in job.list_processes()], "the child to execute sleep")
     agent_pid = read_process_info(read_process_info(child_pid).parent_pid).parent_pid
     job.process.send_signal(signal.SIGSTOP)
     wait_until(lambda: read_process_info(job.process.pid).state == "T", "the launcher to stop")
