@@ -16,3 +16,9 @@ libgfortran subtracts the -1 of the write from its count of dirty bytes.
 **Tests.** `test_failed_flush.py` provokes short writes with a file size limit. Its cases fail without the fix; the one of a direct unit was added later and not run without it.
 
 **Cost.** A save copies the pending bytes of each C stream, and reads the offset of each C and C++ stream.
+
+**Python.** The fixer, a model, found the same loss in `TextIOWrapper`: it clears its pending text before the binary buffer's `write` fails. The repeated save had 8 of 6,000 bytes.
+The binary buffer is flushed first, so that an empty one after the error proves the loss. Saves then fail until a restore. The `dropped` case of `test_no_save_confirms_a_python_file_that_has_dropped_text` fails without that.
+
+**Open.** The text itself is gone, and 4c0c8a6, which flushes no Python file, kept it. A replacement of the buffer's `write` could hold it back, but would run bytecode in every flush, where the exception of a signal handler would drop the text too.
+That was not built. Expected to fail: `test_a_failed_save_leaves_a_python_text_file_intact`.

@@ -19,3 +19,6 @@ flushes the library whatever the threads do. Failing every such rollback would r
 **Open.** A file that is created again before the restore, and differs only in a date, is refused although the result would be right (`unused_hdf5_file_created_before_restore_fails_restart`, from a model tester;
 4c0c8a6 passes). HDF5 stores dates by default. Equal sizes do not prove equal metadata, and the checkpoint does not say whether the file was written after its creation.
 The check stays, since the same order with records in the file loses them in silence. Expected to fail: `test_an_unused_netcdf_file_with_a_date_may_be_created_before_the_restore`.
+
+**Open.** A statically linked library exports no function that flushes it, so a rollback keeps data that was only in its cache. Failing every rollback with such a file open would refuse one whose file is unchanged,
+and from outside the two differ only in the library's private memory. Expected to fail: `test_a_rollback_under_a_static_hdf5_keeps_no_later_data`.

@@ -44,22 +44,28 @@ files = []
 )";
 
 // It tests exact types, so that it calls no method of the program. ValueError means a closed or detached object, and
-// RuntimeError a save from a signal handler that has interrupted a write.
+// RuntimeError a save from a signal handler that has interrupted a write. A text file drops its pending text if the
+// binary buffer cannot take it, and only then is that buffer empty after the error.
 constexpr const char* kFlushSource = R"(
 result = ""
 for file in files:
+    is_text_at_risk = False
     try:
         raw = file.buffer if type(file) is TextIOWrapper else file
         raw = raw.raw if type(raw) is BufferedWriter or type(raw) is BufferedRandom else raw
         descriptor = raw.fileno() if type(raw) is FileIO else -1
         if descriptor in descriptors:
+            if type(file) is TextIOWrapper:
+                file.buffer.flush()
+                is_text_at_risk = True
             file.flush()
             if type(file) is TextIOWrapper:
-                result += f"{descriptor} 0 "
+                result += f"{descriptor} 0 0 "
     except (ValueError, AttributeError):
         pass
     except (OSError, RuntimeError) as error:
-        result += f"{descriptor} {getattr(error, 'errno', None) or errno.EBUSY} "
+        has_lost_text = is_text_at_risk and file.buffer.tell() == raw.tell()
+        result += f"{descriptor} {getattr(error, 'errno', None) or errno.EBUSY} {has_lost_text:d} "
 )";
 
 struct PythonException {
@@ -126,7 +132,7 @@ std::optional<std::string> flush_file_objects(const std::string& descriptors) {
 
 }  // namespace
 
-FlushResults flush_python_files(const std::string& directory) {
+FlushResults flush_python_files(const std::string& directory, bool& has_lost_text) {
   if (!PyRun_StringFlags || !Py_IsInitialized() || PyGILState_GetThisThreadState() == nullptr) return {};
   std::vector<FileReference> references;
   // The save lists them again, and reports the error.
@@ -143,8 +149,10 @@ FlushResults flush_python_files(const std::string& directory) {
   if (!text) return results;
   results.clear();
   std::istringstream numbers(*text);
-  for (int descriptor = 0, error = 0; numbers >> descriptor >> error;)
+  for (int descriptor = 0, error = 0, is_lost = 0; numbers >> descriptor >> error >> is_lost;) {
     results[descriptor] = std::max(results[descriptor], error);
+    has_lost_text |= is_lost != 0;
+  }
   return results;
 }
 

@@ -12,6 +12,7 @@ using FlushResults = std::map<int, int>;
 
 // Flushes the objects of the io module that write a file below `directory`. Does nothing unless the calling thread
 // belongs to an interpreter. It waits for the interpreter's lock, so the caller must not hold the library's.
-FlushResults flush_python_files(const std::string& directory);
+// Sets `has_lost_text` if an error has made a text file drop data.
+FlushResults flush_python_files(const std::string& directory, bool& has_lost_text);
 
 }  // namespace libra

@@ -32,6 +32,10 @@ OpenFileSummary RankDirectory::list_files(storage::ShardManifest& manifest) {
   if (!is_in_use()) return {};
   const OpenFiles open_files(path_, ReferenceScope::kProcess);
   OpenFileSummary summary = open_files.prepare_save(std::exchange(python_results_, {}));
+  if (has_lost_text_) {
+    throw_error(ErrorClass::kIo,
+                "a Python text file in {} has dropped data at an earlier write error; restore a checkpoint", path_);
+  }
   list_file_tree(path_, former_paths_, manifest);
   check_identity();
   for (const std::string& path : summary.omitted_paths) {
@@ -49,13 +53,17 @@ void RankDirectory::restore_files(storage::ShardReader& shard, storage::UnsavedD
   if (!is_in_use() && shard.get_manifest().files.empty()) return;
   OpenFiles open_files(path_, is_published_ ? ReferenceScope::kProcessGroup : ReferenceScope::kProcess);
   open_files.prepare_restore(std::exchange(python_results_, {}), unsaved_data == storage::UnsavedData::kDiscard);
-  if (is_in_use() && has_identical_files(path_, shard)) return adopt_directory(path_);
+  if (is_in_use() && has_identical_files(path_, shard)) {
+    has_lost_text_ = false;
+    return adopt_directory(path_);
+  }
   const OpenFiles::DatasetChecksums checksums = open_files.compute_dataset_checksums();
   write_with_overflow([&](const std::string& directory) {
     storage::write_file_tree(shard, directory, directory == path_ ? open_files.get_uses() : storage::FileUses(),
                              unsaved_data);
   });
   open_files.finish_restore(checksums);
+  has_lost_text_ = false;
 }
 
 // A directory that was created and has vanished counts, so that a save fails instead of confirming that it is empty.

@@ -2,8 +2,8 @@
 
 import pytest
 
-from support.buffered_files import FILE_SIZE_LIMIT_SOURCE, save_data_file, save_from_cpp
-from support.paths import get_tool_path
+from support.buffered_files import FILE_SIZE_LIMIT_SOURCE, repeat_failed_python_save, save_data_file, save_from_cpp
+from support.paths import get_tool_path, is_sanitized_build
 from support.toolchain import run_checked
 
 # The statements that open `data`, and that write `text` to it.
@@ -67,3 +67,13 @@ def test_a_failed_save_leaves_a_fortran_unit_intact(runner, tmp_path, connection
     run_checked(runner, get_tool_path("mpicxx"), "-c", "-fno-exceptions", "limit.cpp", cwd=tmp_path)
     run_checked(runner, get_tool_path("mpifort"), "model.f90", "limit.o", "-o", "model", cwd=tmp_path)
     assert save_data_file(runner, tmp_path, tmp_path / "model")[0] == expected
+
+
+@pytest.mark.skipif(is_sanitized_build(), reason="the interpreter cannot load a sanitized library")
+@pytest.mark.parametrize(
+    ("text_size", "expected"),
+    [(100, "repeated True 100\nrestored True 100\n"), (6000, "repeated False 8\nrestored True 0\n")],
+    ids=["kept", "dropped"],
+)
+def test_no_save_confirms_a_python_file_that_has_dropped_text(runner, tmp_path, text_size, expected):
+    assert repeat_failed_python_save(runner, tmp_path, text_size) == expected

@@ -1,5 +1,7 @@
 """Runs a program that saves while a buffer holds data of its file `data`, and returns the saved file."""
 
+import sys
+
 import pytest
 
 from support.paths import get_tool_path
@@ -44,6 +46,34 @@ extern "C" void fail_saves_() {
   MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_ARE_FATAL);
 }
 """
+FAILED_PYTHON_FLUSH_SOURCE = """
+import ctypes, os, resource, sys
+mpi = ctypes.CDLL(sys.argv[1])
+mpi.MPI_Init(None, None)
+comm_world, errors_return = ctypes.c_void_p(0x101), ctypes.c_void_p(0x143)
+mpi.MPI_Comm_set_errhandler(comm_world, errors_return)
+directory = ctypes.create_string_buffer(4096)
+mpi.MPIX_Checkpoint_get_directory(directory, 4096)
+os.chdir(directory.value)
+with open("data", "w", buffering=4096) as file:
+    assert mpi.MPIX_Checkpoint_save(ctypes.c_int64(0)) == 0
+    file.write("x" * int(sys.argv[2]))
+    original_limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (8, original_limits[1]))
+    assert mpi.MPIX_Checkpoint_save(ctypes.c_int64(1)) != 0
+    resource.setrlimit(resource.RLIMIT_FSIZE, original_limits)
+    print("repeated", mpi.MPIX_Checkpoint_save(ctypes.c_int64(1)) == 0, os.path.getsize("data"))
+    assert mpi.MPIX_Checkpoint_restore(ctypes.byref(ctypes.c_int64()), ctypes.byref(ctypes.c_int())) == 0
+    print("restored", mpi.MPIX_Checkpoint_save(ctypes.c_int64(2)) == 0, os.path.getsize("data"))
+mpi.MPI_Finalize()
+"""
+
+
+def repeat_failed_python_save(runner, directory, text_size):
+    """Returns whether the repeated save succeeds and one after a restore does, each with the file's size."""
+    library = get_tool_path("mpiexec").parent.parent / "lib/libmpi_abi.so.1"
+    command = [sys.executable, "-c", FAILED_PYTHON_FLUSH_SOURCE, library, text_size]
+    return run_checked(runner, get_tool_path("mpiexec"), "--checkpoint-dir", directory / "saves", *command)
 
 
 def save_data_file(runner, directory, *command):
