@@ -7,11 +7,14 @@
 **Cause.** A moved shard stayed in its old directory: only a repair deleted such copies, only in the node's own directory, and redundancy 0 has no repair.
 The recovery also copied shards before it deleted the files of an unconfirmed save, or the third checkpoint.
 
-**Fix.** Both now delete only after a lack of space, and then repeat once, so that a job with enough space runs as before.
+**Fix.** Both now delete after a lack of space, and then repeat once.
 
 - A save deletes the misplaced files of the checkpoint that it continues, once that has its full redundancy in the assigned directories. It skips an adopted directory that has the current attempt or a later one.
 - The first attempt of a job without a rollback option deletes the versions without any commit record above the selected one, and those below the previous one.
   It does not if a lock lacked `flock`, since a suspended job could still commit those files.
+
+A model tester of that fix showed that the first save fits if the run has only one checkpoint, whose copies then blocked the second (`moved_shards_of_only_checkpoint_block_second_save`).
+The first confirmed save now deletes them too, under the same conditions. `test_the_previous_checkpoint_keeps_no_copies_of_shards_that_have_moved` fails without that. A kill between the confirmation and this deletion leaves them.
 
 **Rejected.** Deleting at every recovery. An absent host may have a commit record of the interrupted save, and only the decision voids that.
 

@@ -32,7 +32,7 @@ void SaveProtocol::start(std::vector<RankShard> shards, VerdictHandler handler) 
                              !verdict.failure->disk_errors.empty();
     if (!lacks_space || verdict.may_be_committed) return handler(verdict);
     context_.store.evict_checkpoints(std::exchange(context_.evictable_versions, {}));
-    if (has_evictable_files()) evict_misplaced_files();
+    if (has_evictable_files()) evict_misplaced_files(*context_.checkpoint);
     context_.reducer.start_round(Outcome(), [this, shards, handler](const Outcome&) { store_shards(shards, handler); });
   });
 }
@@ -42,9 +42,8 @@ bool SaveProtocol::has_evictable_files() const {
   return context_.has_misplaced_files && context_.tolerated_loss_count == options_.get_layout().get_loss_count();
 }
 
-void SaveProtocol::evict_misplaced_files() {
+void SaveProtocol::evict_misplaced_files(const CommitRecord& checkpoint) {
   context_.has_misplaced_files = false;
-  const CommitRecord& checkpoint = *context_.checkpoint;
   context_.store.remove_checkpoint_files(checkpoint.version, [&](const std::string& name) {
     const std::optional<FileId> file = checkpoint.find_file(name);
     return file && find_assigned_node(checkpoint, options_, *file) != options_.node_index;
@@ -116,6 +115,8 @@ void SaveProtocol::confirm_save() {
   if (context_.checkpoint) earlier_checkpoints.push_back({context_.checkpoint->version, context_.checkpoint->step});
   if (context_.previous_checkpoint) earlier_checkpoints.push_back(*context_.previous_checkpoint);
   context_.previous_checkpoint = select_previous_checkpoint(record_.step, earlier_checkpoints);
+  // No later save or job looks for the misplaced files of the previous checkpoint.
+  const std::optional<CommitRecord> moved_checkpoint = has_evictable_files() ? context_.checkpoint : std::nullopt;
   context_.checkpoint = std::move(record_);
   context_.evictable_versions.clear();
   context_.has_misplaced_files = false;
@@ -125,6 +126,7 @@ void SaveProtocol::confirm_save() {
   context_.store.mark_confirmed(version);
   std::exchange(handler_, nullptr)({});
   context_.store.remove_obsolete_files(version, {context_.previous_checkpoint.value_or(KeptCheckpoint()).version});
+  if (moved_checkpoint) evict_misplaced_files(*moved_checkpoint);
 }
 
 // The range also covers a record that returns on an old disk, and a full disk has space for it once the shards are

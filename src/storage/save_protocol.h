@@ -61,7 +61,7 @@ class SaveProtocol {
 
  private:
   bool has_evictable_files() const;
-  void evict_misplaced_files();
+  void evict_misplaced_files(const CommitRecord& checkpoint);
   void store_shards(std::vector<RankShard> shards, VerdictHandler handler);
   void commit_shards(const StoreReport& report);
   CommitRecord create_commit_record(const StoreReport& report) const;

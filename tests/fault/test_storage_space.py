@@ -205,3 +205,16 @@ def test_a_resume_evicts_what_an_interrupted_save_has_left(large_client, is_comm
         f"ls {directory}/node-3/*/checkpoint-1-2/rank-3",
     )
     assert large_client.get_results(result)[3:] == ["restore 3 intact"]
+
+
+def test_the_previous_checkpoint_keeps_no_copies_of_shards_that_have_moved(large_client):
+    options = ("--checkpoint-redundancy", 0)
+    two_node_client = replace(large_client, node_count=2)
+    result = run_with_space_for_three_checkpoints(
+        large_client,
+        large_client.create_command("save=1", *options),
+        two_node_client.create_command("save=2", "--resume", *options),
+        two_node_client.create_command("restore", "--resume-from", 1, *options),
+        two_node_client.create_command("restore save=3", "--resume-from", 2, *options),
+    )
+    assert large_client.get_results(result)[2:] == ["restore 1 intact", "restore 2 intact", "save 3 ok"]
