@@ -4,11 +4,11 @@
 
 **Cause.** For an `EXIT` trap, bash catches the signal only to die of it. The outer script then exits, and `RankSignals::defer_exit` awaited the program only for a wrapper that a signal had killed.
 
-**Fix.** It also awaits a running program after an exit with 128 plus a job's signal, and after any exit during an interrupt, since the outer script may end with another command.
+**Fix.** It also awaits a running program after an exit with 128 plus a job's signal, and after any exit during an interrupt or after a user signal (`nested_wrapper_exit_0_at_sigusr1_restarts_job`, from a model tester), since the outer script may end with another command.
 That does not apply to a program in a PID namespace: the pid of one that has ended can be that of another rank's program there.
 
 **Wrong first version.** It took `is_terminating` for the interrupt, and the `exit 0` case lost its save in 2 of about 45 loaded runs. By reading, a node can learn the interrupt from another node before the launcher's request sets that flag.
 
-**Test.** The three cases of `test_a_nested_wrapper_with_an_exit_trap_leaves_time_to_save` fail without the fix.
+**Test.** The first three cases of `test_a_nested_wrapper_with_an_exit_trap_leaves_time_to_save` fail without the fix. The fourth is the tester's case.
 
 **Cost.** If one wrapper exits with such a status while its program runs, and the job got no signal, the failure is reported 2 s later.

@@ -128,6 +128,10 @@ bool RankSignals::has_got_user_signal(int signal_number) const {
   return has_signal_since(state_.user_signal_times, signal_number, creation_time_);
 }
 
+bool RankSignals::is_exit_after_user_signal(int wait_status) const {
+  return WIFEXITED(wait_status) && (has_got_user_signal(SIGUSR1) || has_got_user_signal(SIGUSR2));
+}
+
 // A program whose heartbeat has continued has survived the signal, as one that waits in sigwait() does.
 int RankSignals::find_fatal_signal(int local_index, int exit_status) const {
   const int signal_number = exit_status - get_signal_exit_status(0);
@@ -142,7 +146,7 @@ bool RankSignals::defer_exit(int local_index, std::optional<int> wait_status) {
   if (!wait_status) return false;
   const int signal_number = get_exit_signal(*wait_status);
   const bool is_job_signal = is_termination_signal(signal_number) || is_user_signal(signal_number);
-  if (!is_job_signal && !is_interrupted()) return false;
+  if (!is_job_signal && !is_interrupted() && !is_exit_after_user_signal(*wait_status)) return false;
   const RankStatus& status = segment_.get_rank_status(local_index);
   const pid_t program_pid = find_mpi_process(::getpid(), status);
   if (program_pid == 0 || program_pid == ::getpid()) return false;
@@ -157,7 +161,8 @@ void RankSignals::check_deferred_exits() {
   for (const auto& [local_index, exit] : std::map(deferred_exits_)) {
     const bool has_ended = read_thread_statuses(exit.program_pid).empty();
     const bool is_recent = Clock::now() < exit.deadline;
-    const bool is_job_wide = is_interrupted() || has_got_user_signal(get_exit_signal(exit.wait_status));
+    const bool is_job_wide = is_interrupted() || is_exit_after_user_signal(exit.wait_status) ||
+                             has_got_user_signal(get_exit_signal(exit.wait_status));
     if (!has_ended && (is_job_wide || is_recent)) continue;
     deferred_exits_.erase(local_index);
     const bool has_finalized = segment_.get_rank_status(local_index).phase.load() == RankPhase::kFinalized;

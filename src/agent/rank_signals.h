@@ -27,7 +27,7 @@ class RankSignals {
   void handle_start_end();
   // Returns the user signal that has ended the rank, or 0.
   int find_fatal_signal(int local_index, int exit_status) const;
-  // Returns true for a wrapper that ends at a job's signal or during an interrupt while its program runs. That exit is
+  // Returns true for a wrapper that ends at or after a signal for the job while its program runs. That exit is
   // reported when the program ends, or after kMaxSignalSkew if the signal was not one for the whole job.
   bool defer_exit(int local_index, std::optional<int> wait_status);
 
@@ -50,6 +50,7 @@ class RankSignals {
   bool is_starting(int local_index, int signal_number) const;
   bool has_handler(int local_index, int signal_number) const;
   bool has_got_user_signal(int signal_number) const;
+  bool is_exit_after_user_signal(int wait_status) const;
   // Another node can pass an interrupt on before the launcher's request has arrived.
   bool is_interrupted() const { return state_.is_terminating || has_sent_termination_signal_; }
   void check_deferred_exits();

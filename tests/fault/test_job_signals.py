@@ -87,16 +87,23 @@ def test_wrapper_with_a_trap_gets_the_signal_although_it_reads_a_pipe(runner, tm
 
 
 @pytest.mark.parametrize(
-    ("last_command", "signal_number"),
-    [("exit $?", signal.SIGTERM), ("exit 0", signal.SIGTERM), ("exit $?", signal.SIGUSR1)],
+    ("last_command", "signal_number", "exit_status"),
+    [
+        ("exit $?", signal.SIGTERM, 143),
+        ("exit 0", signal.SIGTERM, 143),
+        ("exit $?", signal.SIGUSR1, 138),
+        ("exit 0", signal.SIGUSR1, 0),
+    ],
 )
-def test_a_nested_wrapper_with_an_exit_trap_leaves_time_to_save(runner, tmp_path, last_command, signal_number):
+def test_a_nested_wrapper_with_an_exit_trap_leaves_time_to_save(
+    runner, tmp_path, last_command, signal_number, exit_status
+):
     outer_wrapper = ("bash", "-c", f'"$@"; {last_command}', "bash")
     inner_wrapper = ("bash", "-c", 'trap : EXIT; "$@"; exit $?', "bash")
     job = start_model(runner, tmp_path, "--grace-period", 60, *outer_wrapper, *inner_wrapper, MODEL)
     job.process.send_signal(signal_number)
     result = job.wait()
-    assert result.exit_status == 128 + signal_number, result
+    assert result.exit_status == exit_status, result
     check_resume(runner, tmp_path, result)
 
 
