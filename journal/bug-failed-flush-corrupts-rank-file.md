@@ -22,3 +22,7 @@ The binary buffer is flushed first, so that an empty one after the error proves 
 
 **Open.** The text itself is gone, and 4c0c8a6, which flushes no Python file, kept it. A replacement of the buffer's `write` could hold it back, but would run bytecode in every flush, where the exception of a signal handler would drop the text too.
 That was not built. Expected to fail: `test_a_failed_save_leaves_a_python_text_file_intact`.
+
+**HDF5, NetCDF and wide C streams** (`failed_flush_corrupts_netcdf_file` and `failed_flush_corrupts_wide_c_stream`, from a model tester) lost data in the same way, and their state cannot be repaired from outside.
+Saves fail until a restore after such a flush too. If the disk has no free block, a save with an open HDF5 or NetCDF file fails before its flush, and can be repeated.
+`test_no_save_follows_a_flush_that_cannot_be_undone` covers the first rule; only the tester's case covers the second.

@@ -3,10 +3,12 @@
 #include <fcntl.h>
 #include <stdio_ext.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
+#include <cwchar>
 
 #include "checkpoint/buffer_copies.h"
 #include "checkpoint/dataset_files.h"
@@ -30,9 +32,20 @@ FILE* _IO_iter_next(FILE* stream);
 // NOLINTEND(bugprone-reserved-identifier)
 
 namespace libra {
+namespace {
 
-OpenFiles::OpenFiles(std::string directory, ReferenceScope scope)
-    : directory_(std::move(directory)), references_(list_file_references(directory_, scope)) {
+bool is_disk_full(const std::string& path) {
+  struct statvfs status {};
+  return ::statvfs(path.c_str(), &status) == 0 && status.f_blocks > 0 &&
+         (::geteuid() == 0 ? status.f_bfree : status.f_bavail) == 0;
+}
+
+}  // namespace
+
+OpenFiles::OpenFiles(std::string directory, ReferenceScope scope, bool& has_lost_data)
+    : directory_(std::move(directory)),
+      has_lost_data_(has_lost_data),
+      references_(list_file_references(directory_, scope)) {
   find_units();
 }
 
@@ -54,6 +67,12 @@ void OpenFiles::find_units() {
 }
 
 OpenFileSummary OpenFiles::prepare_save(const FlushResults& python_results) const {
+  // The flush of such a file would fail, and damage it.
+  for (const FileReference& reference : references_) {
+    if (!DatasetFile(reference).has_known_format() || !is_disk_full(directory_)) continue;
+    errno = ENOSPC;
+    throw_write_error(reference.path);
+  }
   OpenFileSummary summary = flush_output(python_results, has_several_program_threads());
   for (const FileReference& reference : references_) {
     if (std::optional<PendingFile> superblock = DatasetFile(reference).create_closed_superblock())
@@ -88,7 +107,7 @@ OpenFileSummary OpenFiles::flush_output(const FlushResults& python_results, bool
   for (const FileReference& reference : references_) {
     if (is_unflushed(reference)) other_inodes.insert(reference.inode);
   }
-  flushed_inodes.merge(flush_dataset_files(directory_, other_inodes, has_several_program_threads()));
+  flushed_inodes.merge(flush_datasets(other_inodes, has_several_program_threads()));
   if (const auto unflushed = std::ranges::find_if(references_, is_unflushed); unflushed != references_.end())
     summary.unflushed_path = unflushed->path;
   return summary;
@@ -121,6 +140,16 @@ std::set<ino_t> OpenFiles::flush_cpp_streams(const std::map<int, CStream>& c_str
   return inodes;
 }
 
+// Neither HDF5 nor NetCDF recovers from a failed write.
+std::set<ino_t> OpenFiles::flush_datasets(const std::set<ino_t>& inodes, bool may_be_in_use) const {
+  try {
+    return flush_dataset_files(directory_, inodes, may_be_in_use);
+  } catch (...) {
+    has_lost_data_ = true;
+    throw;
+  }
+}
+
 void OpenFiles::throw_write_error(const std::string& path) const {
   storage::throw_file_error("write", storage::join_path(directory_, path));
 }
@@ -132,7 +161,7 @@ void OpenFiles::prepare_restore(const FlushResults& python_results, bool is_roll
   for (const FileReference& reference : references_) {
     if (is_rollback && DatasetFile(reference).has_known_format()) dataset_inodes.insert(reference.inode);
   }
-  flush_dataset_files(directory_, dataset_inodes, false);
+  flush_datasets(dataset_inodes, false);
   flush_c_streams(true);
   for (std::size_t index = 0; index < references_.size(); ++index) {
     const FileReference& reference = references_[index];
@@ -209,8 +238,10 @@ std::map<int, OpenFiles::CStream> OpenFiles::flush_c_streams(bool should_discard
       if (path == paths.end()) continue;
       // libstdc++ opens a C stream too, but writes to its descriptor, so that stream never gets a buffer.
       if (!streams[path->first].has_buffer) streams[path->first] = {stream, ::__fbufsize(stream) > 0};
-      if ((should_discard_input || ::__fpending(stream) > 0) && !flush_c_stream(stream))
-        throw_write_error(path->second);
+      const bool has_output = ::__fpending(stream) > 0;
+      if ((!should_discard_input && !has_output) || flush_c_stream(stream)) continue;
+      has_lost_data_ |= has_output && std::fwide(stream, 0) > 0;
+      throw_write_error(path->second);
     }
   });
   _IO_list_unlock();

@@ -22,7 +22,8 @@ struct OpenFileSummary {
 // The files below a directory that are open or mapped, with the buffers of the language run times and I/O libraries.
 class OpenFiles {
  public:
-  OpenFiles(std::string directory, ReferenceScope scope);
+  // Sets `has_lost_data` after a failed flush that cannot be undone.
+  OpenFiles(std::string directory, ReferenceScope scope, bool& has_lost_data);
 
   storage::FileUses get_uses() const { return merge_file_references(references_); }
 
@@ -58,6 +59,7 @@ class OpenFiles {
   OpenFileSummary flush_output(const FlushResults& python_results, bool should_copy_cpp_buffers) const;
   // Copies them to `summary` instead, unless that is null. Returns the inodes of the files with C++ buffers.
   std::set<ino_t> flush_cpp_streams(const std::map<int, CStream>& c_streams, OpenFileSummary* summary) const;
+  std::set<ino_t> flush_datasets(const std::set<ino_t>& inodes, bool may_be_in_use) const;
   [[noreturn]] void throw_write_error(const std::string& path) const;
   // Returns the streams by descriptor.
   std::map<int, CStream> flush_c_streams(bool should_discard_input) const;
@@ -66,6 +68,7 @@ class OpenFiles {
   void move_to_offset(const FileReference& reference, off_t offset) const;
 
   std::string directory_;
+  bool& has_lost_data_;
   std::vector<FileReference> references_;
   std::map<int, Unit> units_;                  // by descriptor
   std::map<std::size_t, Position> positions_;  // before the restore, by index in references_

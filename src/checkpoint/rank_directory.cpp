@@ -30,11 +30,11 @@ void RankDirectory::publish_path() {
 
 OpenFileSummary RankDirectory::list_files(storage::ShardManifest& manifest) {
   if (!is_in_use()) return {};
-  const OpenFiles open_files(path_, ReferenceScope::kProcess);
+  const OpenFiles open_files(path_, ReferenceScope::kProcess, has_lost_data_);
   OpenFileSummary summary = open_files.prepare_save(std::exchange(python_results_, {}));
-  if (has_lost_text_) {
-    throw_error(ErrorClass::kIo,
-                "a Python text file in {} has dropped data at an earlier write error; restore a checkpoint", path_);
+  if (has_lost_data_) {
+    throw_error(ErrorClass::kIo, "a file in {} may have lost data when an earlier flush failed; restore a checkpoint",
+                path_);
   }
   list_file_tree(path_, former_paths_, manifest);
   check_identity();
@@ -51,10 +51,10 @@ OpenFileSummary RankDirectory::list_files(storage::ShardManifest& manifest) {
 
 void RankDirectory::restore_files(storage::ShardReader& shard, storage::UnsavedData unsaved_data) {
   if (!is_in_use() && shard.get_manifest().files.empty()) return;
-  OpenFiles open_files(path_, is_published_ ? ReferenceScope::kProcessGroup : ReferenceScope::kProcess);
+  OpenFiles open_files(path_, is_published_ ? ReferenceScope::kProcessGroup : ReferenceScope::kProcess, has_lost_data_);
   open_files.prepare_restore(std::exchange(python_results_, {}), unsaved_data == storage::UnsavedData::kDiscard);
   if (is_in_use() && has_identical_files(path_, shard)) {
-    has_lost_text_ = false;
+    has_lost_data_ = false;
     return adopt_directory(path_);
   }
   const OpenFiles::DatasetChecksums checksums = open_files.compute_dataset_checksums();
@@ -63,7 +63,7 @@ void RankDirectory::restore_files(storage::ShardReader& shard, storage::UnsavedD
                              unsaved_data);
   });
   open_files.finish_restore(checksums);
-  has_lost_text_ = false;
+  has_lost_data_ = false;
 }
 
 // A directory that was created and has vanished counts, so that a save fails instead of confirming that it is empty.

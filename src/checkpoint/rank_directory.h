@@ -18,7 +18,7 @@ class RankDirectory {
   bool is_published() const { return is_published_; }
 
   // Precedes each save and restore; see flush_python_files.
-  void flush_interpreter_files() { python_results_ = flush_python_files(path_, has_lost_text_); }
+  void flush_interpreter_files() { python_results_ = flush_python_files(path_, has_lost_data_); }
   // Flushes the open files, and sets the files and the directory_time of `manifest`.
   OpenFileSummary list_files(storage::ShardManifest& manifest);
   // Replaces the files with those of `shard`, which it reads to the end.
@@ -35,7 +35,7 @@ class RankDirectory {
   FileDescriptor parent_descriptor_;  // once the directory is created; keeps the inode number from being reused
   bool is_published_ = false;
   FlushResults python_results_;
-  bool has_lost_text_ = false;                         // since the last restore
+  bool has_lost_data_ = false;                         // since the last restore
   std::vector<std::string> former_paths_;              // other spellings of path_, or links to it
   std::vector<storage::OverflowDirectory> overflows_;  // behind path_ and former_paths_
   std::set<std::string> reported_paths_;               // of the files whose C++ buffer a save has omitted

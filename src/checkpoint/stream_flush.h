@@ -7,7 +7,8 @@
 
 namespace libra {
 
-// Both return false with errno after an error. The stream's next flush then writes the missing bytes, each once.
+// Both return false with errno after an error. The stream's next flush then writes the missing bytes, each once,
+// unless it is a wide C stream.
 bool flush_c_stream(FILE* stream);
 bool flush_cpp_buffer(const CppStreams& streams, const CppBuffer& buffer);
 

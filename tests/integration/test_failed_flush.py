@@ -2,7 +2,14 @@
 
 import pytest
 
-from support.buffered_files import FILE_SIZE_LIMIT_SOURCE, repeat_failed_python_save, save_data_file, save_from_cpp
+from support.buffered_files import (
+    FILE_SIZE_LIMIT_SOURCE,
+    build_cpp_program,
+    query_package_options,
+    repeat_failed_python_save,
+    save_data_file,
+    save_from_cpp,
+)
 from support.paths import get_tool_path, is_sanitized_build
 from support.toolchain import run_checked
 
@@ -77,3 +84,23 @@ def test_a_failed_save_leaves_a_fortran_unit_intact(runner, tmp_path, connection
 )
 def test_no_save_confirms_a_python_file_that_has_dropped_text(runner, tmp_path, text_size, expected):
     assert repeat_failed_python_save(runner, tmp_path, text_size) == expected
+
+
+@pytest.mark.parametrize("library", ["netcdf", "wide"])
+def test_no_save_follows_a_flush_that_cannot_be_undone(runner, tmp_path, library):
+    netcdf_statements = """
+        int file, dimension, variable;
+        nc_create("data", 0, &file);
+        nc_def_dim(file, "x", 5, &dimension);
+        nc_def_var(file, "x", NC_CHAR, 1, &dimension, &variable);
+        nc_enddef(file);
+        nc_put_var_text(file, variable, "saved");"""
+    is_netcdf = library == "netcdf"
+    statements = netcdf_statements if is_netcdf else 'fputws(L"first second", fopen("data", "w"));'
+    options = query_package_options(runner, "netcdf") if is_netcdf else []
+    includes = FILE_SIZE_LIMIT_SOURCE + ("#include <netcdf.h>" if is_netcdf else "")
+    build_cpp_program(
+        runner, tmp_path, statements + "fail_saves_(); MPIX_Checkpoint_save(2);", *options, includes=includes
+    )
+    result = runner.run_mpiexec("--checkpoint-dir", tmp_path / "saves", tmp_path / "model")
+    assert result.exit_status == 1 and "when an earlier flush failed" in result.stderr, result
