@@ -13,4 +13,7 @@ The accepted receives stay out of the balance of messages. Partitioned receives 
 **Tests.** `tests/integration/test_later_messages.py`. Its program fails without the fix in the three accepted modes; three others must still fail. The find's script passes,
 as do six seeds each of the two random programs.
 
+**A regression of the fix**, from a model tester (`imrecv_of_later_message_confirms_save`): `MPI_Mprobe` has reported the message of an `MPI_Imrecv`, so that receive now counts as reported. The `probed` case fails without that.
+An accepted message can also be in a registered buffer at the save (`later_message_enters_registered_receive_buffer`). Refusing that would refuse halos inside a registered array again, and MPI leaves such a buffer undefined, as the manual now says.
+
 **Cost.** Four more bytes and one more store per receive; see cost-of-bug-fixes.md.

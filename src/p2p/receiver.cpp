@@ -161,6 +161,7 @@ Ref<Request> Receiver::start_matched_receive(const TypedBuffer& buffer, const Ma
   const MatchKey& key = unexpected_.get_key(message.index);
   auto receive = create_request<Receive>(*this, buffer, Envelope{key.context, key.source, key.tag});
   receive_unexpected(*receive, message.index);
+  receive->mark_inspected();  // The matched probe has reported the message.
   return receive;
 }
 

@@ -21,6 +21,7 @@ def test_an_open_receive_of_a_later_message_fails_no_save(runner, tmp_path, mode
     ("mode", "text"),
     [
         ("inspected", "rank 0 sent it afterwards"),
+        ("probed", "rank 0 sent it afterwards"),
         ("freed", "rank 0 sent it afterwards"),
         ("unreceived", "1 sent before it had not been received"),
     ],
