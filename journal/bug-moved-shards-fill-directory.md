@@ -16,6 +16,10 @@ The recovery also copied shards before it deleted the files of an unconfirmed sa
 A model tester of that fix showed that the first save fits if the run has only one checkpoint, whose copies then blocked the second (`moved_shards_of_only_checkpoint_block_second_save`).
 The first confirmed save now deletes them too, under the same conditions. `test_the_previous_checkpoint_keeps_no_copies_of_shards_that_have_moved` fails without that. A kill between the confirmation and this deletion leaves them.
 
+**A regression of the first version**, by the same tester (`refused_resume_evicts_checkpoint_committed_on_absent_host`): a resume that evicted and was still refused had deleted a save that an absent host had committed, so the next resume was refused too.
+An uncommitted save is now evicted only if all nodes of its attempt were read: every shard of the selected checkpoint is there, and no later attempt can have copied one (`InterruptedSave.IsNotEvictedIfAnAbsentNodeMayHaveCommittedIt`).
+**Open** therefore: the first save of an attempt. Voiding it before the eviction was not built. Expected to fail: `test_a_resume_evicts_the_interrupted_first_save_of_a_resumed_job`.
+
 **Rejected.** Deleting at every recovery. An absent host may have a commit record of the interrupted save, and only the decision voids that.
 
 **Tests.** `test_a_save_evicts_the_copies_of_shards_that_have_moved` and both cases of `test_a_resume_evicts_what_an_interrupted_save_has_left` fail without the fix.

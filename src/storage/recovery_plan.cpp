@@ -83,11 +83,15 @@ std::set<Version> RecoveryPlan::list_kept_versions() const {
 }
 
 // A confirmed save has a commit record on every node. A rollback that is refused must leave every choice.
-std::set<Version> RecoveryPlan::list_interrupted_save_versions() const {
+std::set<Version> RecoveryPlan::list_interrupted_save_versions(bool has_found_all_shards) const {
   if (!checkpoint || rollback.is_set()) return {};
   std::set<Version> versions;
+  // An absent node may have a commit record. Until a later attempt copies a shard, only the node that saved it has it,
+  // except in format version 1.
+  const bool has_read_all_nodes =
+      has_found_all_shards && checkpoint->unix_time_s && get_generation(checkpoint->version) == series.max_generation;
   for (const Version version : series.uncommitted_versions) {
-    if (version > checkpoint->version && !series.commits.contains(version) &&
+    if (has_read_all_nodes && version > checkpoint->version && !series.commits.contains(version) &&
         !series.damaged_commits.contains(version) && !series.given_up_commits.contains(version) &&
         !series.confirmed_versions.contains(version))
       versions.insert(version);

@@ -31,7 +31,7 @@ struct RecoveryPlan {
 
   std::set<Version> list_kept_versions() const;
   // What an interrupted save leaves beside the kept checkpoints: its uncommitted files, or the checkpoint it replaces.
-  std::set<Version> list_interrupted_save_versions() const;
+  std::set<Version> list_interrupted_save_versions(bool has_found_all_shards) const;
   void select_version(Version version);
   // The record that voids all versions above `checkpoint`.
   AttemptRecord create_decision() const;

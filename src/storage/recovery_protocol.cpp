@@ -273,12 +273,16 @@ void RecoveryProtocol::write_commit_record(Outcome rebuild_failure) {
   context_.reducer.start_round(std::move(rebuild_failure), [this](const Outcome& failure) {
     if (!failure) return remove_next_seal();
     const bool may_evict = failure->error_class == ErrorClass::kNoSpace && options_.epoch <= 1 && !has_evicted_;
-    if (!may_evict || plan_.list_interrupted_save_versions().empty()) return finish_recovery(failure);
+    if (!may_evict) return finish_recovery(failure);
+    const auto is_intact_shard = [](const auto& entry) { return entry.first.is_shard() && entry.second.count > 0; };
+    const std::set<Version> versions = plan_.list_interrupted_save_versions(
+        !has_tried_archive_ &&
+        std::ranges::count_if(copies_.files, is_intact_shard) == plan_.checkpoint->get_rank_count());
+    if (versions.empty()) return finish_recovery(failure);
     has_evicted_ = true;
     context_.server.clear();
     // A suspended job could still commit those files.
-    if (context_.environment.adoption_checks.are_other_jobs_excluded())
-      context_.store.evict_checkpoints(plan_.list_interrupted_save_versions());
+    if (context_.environment.adoption_checks.are_other_jobs_excluded()) context_.store.evict_checkpoints(versions);
     context_.reducer.start_round(Outcome(), [this](const Outcome&) { verify_checkpoint(); });
   });
 }

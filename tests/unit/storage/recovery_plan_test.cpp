@@ -154,5 +154,17 @@ TEST_F(RecoveryPlanTest, RefusesDifferentModesInANewJob) {
                  ErrorClass::kArgument);
 }
 
+TEST(InterruptedSave, IsNotEvictedIfAnAbsentNodeMayHaveCommittedIt) {
+  RecoveryPlan plan;
+  plan.series.max_generation = 1;
+  plan.series.add_commit({.series = 1, .version = compose_version(1, 1), .unix_time_s = 1});
+  plan.series.uncommitted_versions = {compose_version(1, 2)};
+  plan.select_version(compose_version(1, 1));
+  EXPECT_EQ(plan.list_interrupted_save_versions(true), plan.series.uncommitted_versions);
+  EXPECT_TRUE(plan.list_interrupted_save_versions(false).empty());
+  plan.series.max_generation = 2;  // That attempt may have copied the absent node's shards.
+  EXPECT_TRUE(plan.list_interrupted_save_versions(true).empty());
+}
+
 }  // namespace
 }  // namespace libra::storage
