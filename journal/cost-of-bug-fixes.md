@@ -36,3 +36,18 @@ The same method at 6ce5fc0, on a noisier host (its CPUs waited 3 to 17 s per run
 
 The coastal model took 2.40 s (1.96–4.40) and 2.02 s (1.96–3.19), and in a series of its own 2.23 s (1.74–3.66) and 2.26 s (1.77–2.58), always with the same checksum.
 All ranges overlap. The medians of the small halo on up to 32 ranks are 12 to 30% higher, so a cost of that size is not excluded.
+
+## After the last change to the message path
+
+The same method at abbfd6d, on a quiet host (waits of at most 1.3 s per run), without the largest layout.
+
+| Layout | Faces | 24d291d | abbfd6d |
+|---|---|---|---|
+| 8 ranks | small | 6.0 (5.7–6.6) | 5.9 (5.6–6.3) |
+| 8 ranks | juno | 166 (151–184) | 175 (150–215) |
+| 32 ranks | small | 13.5 (13.2–15.2) | 12.4 (11.5–13.4) |
+| 32 ranks | juno | 989 (864–1,312) | 1,092 (1,027–1,392) |
+| 32 ranks on 4 nodes | small | 108 (100–114) | 103 (100–120) |
+| 32 ranks on 4 nodes | juno | 1,328 (1,311–1,507) | 1,397 (1,371–1,534) |
+
+The coastal model took 1.68 s (1.61–1.77) and 1.68 s (1.59–1.70), with the same checksum. All ranges overlap. The higher medians of the small halo did not recur; those of the large faces are 5 to 10% higher.
