@@ -9,6 +9,8 @@ That does not apply to a program in a PID namespace: the pid of one that has end
 
 **Wrong first version.** It took `is_terminating` for the interrupt, and the `exit 0` case lost its save in 2 of about 45 loaded runs. By reading, a node can learn the interrupt from another node before the launcher's request sets that flag.
 
+**A regression** (`deferred_wrapper_exit_0_hides_program_failure`, from a model tester): after SIGUSR1 the wrapper's 0 hid the program's later failure. Such an exit now counts as 128 plus the signal, as if the signal had killed the wrapper.
+
 **Test.** The first three cases of `test_a_nested_wrapper_with_an_exit_trap_leaves_time_to_save` fail without the fix. The fourth is the tester's case.
 
 **Cost.** If one wrapper exits with such a status while its program runs, and the job got no signal, the failure is reported 2 s later.

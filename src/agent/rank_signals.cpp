@@ -152,6 +152,9 @@ bool RankSignals::defer_exit(int local_index, std::optional<int> wait_status) {
   if (program_pid == 0 || program_pid == ::getpid()) return false;
   // A wrapper usually exits after its program, whose pid in a container may also be that of another rank's program.
   if (program_pid != status.pid.load() && !(is_job_signal && WIFSIGNALED(*wait_status))) return false;
+  // The wrapper has not seen the program's status, so its own must not claim a success.
+  if (*wait_status == 0 && is_exit_after_user_signal(0))
+    wait_status = W_EXITCODE(get_signal_exit_status(has_got_user_signal(SIGUSR1) ? SIGUSR1 : SIGUSR2), 0);
   deferred_exits_[local_index] = {program_pid, *wait_status, Clock::now() + kMaxSignalSkew};
   exit_timer_.start_after({});
   return true;

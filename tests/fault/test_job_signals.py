@@ -86,24 +86,15 @@ def test_wrapper_with_a_trap_gets_the_signal_although_it_reads_a_pipe(runner, tm
     assert job.wait().stdout.count("trapped") == 4
 
 
-@pytest.mark.parametrize(
-    ("last_command", "signal_number", "exit_status"),
-    [
-        ("exit $?", signal.SIGTERM, 143),
-        ("exit 0", signal.SIGTERM, 143),
-        ("exit $?", signal.SIGUSR1, 138),
-        ("exit 0", signal.SIGUSR1, 0),
-    ],
-)
-def test_a_nested_wrapper_with_an_exit_trap_leaves_time_to_save(
-    runner, tmp_path, last_command, signal_number, exit_status
-):
+@pytest.mark.parametrize("last_command", ["exit $?", "exit 0"])
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGUSR1])
+def test_a_nested_wrapper_with_an_exit_trap_leaves_time_to_save(runner, tmp_path, last_command, signal_number):
     outer_wrapper = ("bash", "-c", f'"$@"; {last_command}', "bash")
     inner_wrapper = ("bash", "-c", 'trap : EXIT; "$@"; exit $?', "bash")
-    job = start_model(runner, tmp_path, "--grace-period", 60, *outer_wrapper, *inner_wrapper, MODEL)
+    job = start_model(runner, tmp_path, "--grace-period", 60, *outer_wrapper, *inner_wrapper, MODEL, "slow")
     job.process.send_signal(signal_number)
     result = job.wait()
-    assert result.exit_status == exit_status, result
+    assert result.exit_status == 128 + signal_number, result
     check_resume(runner, tmp_path, result)
 
 
