@@ -24,3 +24,8 @@ A model that did not write the change confirmed the cause, and that the test fai
 
 **Open.** A real wrapper of `write`, such as an I/O profiler with a lock, or a signal handler can block there too. From outside, that thread looks like an idle one. Leaving the buffer out whenever another thread is blocked
 would lose it in every OpenMP program. Expected to fail: `test_a_flush_that_blocks_after_its_write_is_not_saved_twice`.
+
+**Tried.** A blocked thread did not count as advanced if its stack held a trace of a flush (a return address in `overflow`, or the `iovec` of a large write) and the file ended with the buffer's bytes.
+That passed the test, also with `writev` and with a handler on an alternate stack, and omitted no buffer in 80 combinations of repeated records and ways to wait.
+But a thread that had flushed earlier and then blocked below an unused array kept the old return address. With a repeated record, that valid program lost its buffer, with a warning and after 10 s, so the change was not kept.
+Only unwinding tells a live frame from an old one, and `/proc` gives just the stack pointer and the program counter of a blocked thread.
