@@ -8,10 +8,13 @@ It settles `output_filter_is_killed_before_it_has_drained`, and made `test_forwa
 
 **Fix.** `ChildRanks::drain_filters` first kills only the processes that are not filters, since they may hold a write end of the pipe. A filter is a
 process whose stdin is a pipe other than that of rank 0, or a descendant of one. The agent waits for the filters for up to the grace period, and then names one and kills them.
-The last rank's lease stays in force meanwhile, so a filter is fenced like any other child. After a failure nothing waits, so that a restart is as fast as before.
+The last rank's lease stays in force meanwhile, so a filter is fenced like any other child. After a failure only a node whose ranks had finished waits, so that a restart is as fast as before.
+
+A model tester found two gaps in the first version: a reader of stdout that paused for the grace period (`slow_reader_truncates_filtered_output`), and the loss of a finished node
+(`lost_finished_node_kills_filter_with_status_0`), each killed a filter with status 0. The grace period now counts polls in which the agent's output is not blocked.
 
 **Tests.** `tests/integration/test_output_filters.py`: five of its eight cases fail without the fix; the others check that nothing else delays the end.
-`RankSupervisor.AFilterIsStoppedWhenTheLeaseExpiresAfterTheLastExit` fails if the last rank's lease is removed at its exit.
+Each of the three `DrainingSupervisor` unit tests fails without its part: the kept lease, and the two gaps.
 
 **Cost.** One more listing of the agent's descendants at the end, and steps of 20 ms while a filter runs. A background process with a pipe as its stdin that
 ignores the end of file now delays the end by the grace period.

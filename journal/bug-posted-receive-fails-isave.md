@@ -10,10 +10,12 @@
 count is higher, so any request that it does not find, such as a freed, completed or composite one, is still a crossing. `MPI_Request_get_status` counts as a report.
 The accepted receives stay out of the balance of messages. Partitioned receives and those of `MPI_Isendrecv` are not accepted.
 
-**Tests.** `tests/integration/test_later_messages.py`. Its program fails without the fix in the three accepted modes; three others must still fail. The find's script passes,
+**Tests.** `tests/integration/test_later_messages.py`. Its program fails without the fix in the three accepted modes; the others must still fail. The find's script passes,
 as do six seeds each of the two random programs.
 
 **A regression of the fix**, from a model tester (`imrecv_of_later_message_confirms_save`): `MPI_Mprobe` has reported the message of an `MPI_Imrecv`, so that receive now counts as reported. The `probed` case fails without that.
-An accepted message can also be in a registered buffer at the save (`later_message_enters_registered_receive_buffer`). Refusing that would refuse halos inside a registered array again, and MPI leaves such a buffer undefined, as the manual now says.
+**A second one** (`later_message_enters_registered_receive_buffer`): the save held the later message if its buffer was registered, which gave a resumed run that cancels the receive a wrong result.
+Now only a contiguous buffer outside the regions is accepted; the `registered` case fails without that. The others are refused by chance as before, since the bytes that the save needs are overwritten.
+That stays open: `test_a_receive_into_a_region_may_be_posted_before_an_isave`. Keeping a copy of the old bytes for the save was not tried.
 
 **Cost.** Four more bytes and one more store per receive; see cost-of-bug-fixes.md.

@@ -196,7 +196,7 @@ void ChildRanks::kill_remaining_processes() {
 }
 
 // The other processes may hold a write end of a filter's pipe. A filter's descendants belong to it.
-bool ChildRanks::drain_filters(TimePoint deadline) {
+bool ChildRanks::drain_filters(bool is_overdue) {
   std::set<pid_t> filter_pids;
   for (const pid_t pid : list_descendants(::getpid())) {
     const std::optional<PipeId> pipe_id = read_pipe_id(pid, STDIN_FILENO);
@@ -207,7 +207,7 @@ bool ChildRanks::drain_filters(TimePoint deadline) {
     }
   }
   if (filter_pids.empty()) return false;
-  if (Clock::now() < deadline) return true;
+  if (!is_overdue) return true;
   const pid_t pid = *filter_pids.begin();
   output_.print_message(
       format_text("killing process {} ({}) on {}, which has not ended with its input pipe within "

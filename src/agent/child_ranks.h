@@ -33,7 +33,8 @@ class ChildRanks : public RankProcesses {
   void signal_all_processes(int signal_number) override;
   bool has_active_process() const override;
   void kill_remaining_processes() override;
-  bool drain_filters(TimePoint deadline) override;
+  bool drain_filters(bool is_overdue) override;
+  bool is_output_blocked() const override { return output_.is_blocked(); }
   void flush_output(const std::function<void()>& on_flushed) override { output_.flush(on_flushed); }
   void handle_input_reply(const InputReply& reply) override;
 

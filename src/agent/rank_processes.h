@@ -45,8 +45,10 @@ class RankProcesses {
   // Kills what remains of the ranks and their descendants, like signal_all_processes. No handler runs afterwards.
   virtual void kill_remaining_processes() = 0;
   // For use once all ranks have exited. Kills their descendants except the filters, which read from a pipe of their own
-  // and end at its end of file. Returns whether to wait for a filter. From `deadline` on it warns instead.
-  virtual bool drain_filters(TimePoint /*deadline*/) { return false; }
+  // and end at its end of file. Returns whether to wait for a filter. With `is_overdue` it warns instead.
+  virtual bool drain_filters(bool /*is_overdue*/) { return false; }
+  // Whether this process is waiting for the reader of the ranks' output.
+  virtual bool is_output_blocked() const { return false; }
   // Whether another launcher has stopped the ranks of all nodes.
   virtual bool is_job_suspended() const { return false; }
   // Whether Slurm can signal the ranks without signalling this agent or its relay.

@@ -264,6 +264,11 @@ bool RankSupervisor::have_all_ranks_finalized() const {
   return true;
 }
 
+bool RankSupervisor::is_result_complete() const {
+  return result_.exit_status == 0 && running_ranks_.empty() && !was_stopped_before_finalize_ &&
+         have_all_ranks_finalized();
+}
+
 // The next attempt should not overlap a system call of this one, so a job that can restart waits longer.
 void RankSupervisor::kill_ranks_once_flushed() {
   const bool has_flushing_rank = std::ranges::any_of(running_ranks_, [this](int local_index) {
@@ -292,13 +297,15 @@ void RankSupervisor::check_for_end() {
   }
 }
 
-// The end of the ranks' output may still be in the pipe of a filter, such as tee. A restart does not wait for it.
+// The end of the ranks' output may still be in the pipe of a filter, such as tee. Ranks that a restart repeats do not
+// wait for it. Counting polls leaves out the time in which this agent is paused or its output is not read.
 void RankSupervisor::kill_ranks_once_drained() {
   if (kill_deadline_) return;
-  if (!drain_deadline_) drain_deadline_ = Clock::now() + convert_to_duration(job_.grace_period_s);
-  const bool is_draining =
-      running_ranks_.empty() && !segment_.has_failure() && processes_.drain_filters(*drain_deadline_);
-  is_draining ? drain_timer_.start_after(kKillPollInterval) : kill_ranks();
+  const bool should_drain = segment_.has_failure() ? is_result_complete() : running_ranks_.empty();
+  const bool is_overdue = drain_time_ >= convert_to_duration(job_.grace_period_s);
+  if (!should_drain || !processes_.drain_filters(is_overdue)) return kill_ranks();
+  if (!processes_.is_output_blocked()) drain_time_ += kKillPollInterval;
+  drain_timer_.start_after(kKillPollInterval);
 }
 
 void RankSupervisor::end_attempt_once_inactive() {
@@ -307,8 +314,7 @@ void RankSupervisor::end_attempt_once_inactive() {
     return end_timer_.start_after(kKillPollInterval);
   }
   has_ended_ = true;
-  result_.is_complete =
-      result_.exit_status == 0 && running_ranks_.empty() && !was_stopped_before_finalize_ && have_all_ranks_finalized();
+  result_.is_complete = is_result_complete();
   for (const int local_index : std::exchange(running_ranks_, {})) heartbeat_monitor_.remove_rank(local_index);
   processes_.kill_remaining_processes();
   handlers_.on_ended(std::move(result_));

@@ -67,6 +67,7 @@ class RankSupervisor {
   void report_failure(const StopCause& cause, bool is_crash);
   StopCause create_failure(const std::vector<int>& local_indices, int exit_status, const std::string& reason) const;
   bool have_all_ranks_finalized() const;
+  bool is_result_complete() const;
   void kill_ranks_once_flushed();
   void kill_ranks();
   void check_for_end();
@@ -92,7 +93,7 @@ class RankSupervisor {
   bool is_suspended_ = false;
   std::set<int> sent_signals_;
   bool was_stopped_before_finalize_ = false;
-  std::optional<TimePoint> drain_deadline_;
+  Duration drain_time_{};
   std::optional<TimePoint> kill_deadline_;  // set once the ranks have been killed
   bool has_ended_ = false;
   RankSignals signals_;

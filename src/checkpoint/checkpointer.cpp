@@ -237,6 +237,10 @@ void Checkpointer::register_region(const std::string& name, void* buffer, std::i
                                                {static_cast<std::byte*>(buffer), static_cast<std::size_t>(byte_count)});
 }
 
+bool Checkpointer::overlaps_region(ByteView buffer) const {
+  return implementation_->get_state().overlaps_region(buffer);
+}
+
 std::string Checkpointer::get_directory() { return implementation_->get_directory(); }
 
 void Checkpointer::save(std::int64_t step, OpenRequestCounts open_requests) {

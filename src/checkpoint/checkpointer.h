@@ -17,7 +17,7 @@ namespace libra {
 struct OpenRequestCounts {
   int collective_count = 0;
   int finished_receive_count = 0;
-  // Receives with an unreported message that was sent after the save. For the program they have not received it yet.
+  // Receives with an unreported message that was sent after the save. The save holds none of its bytes.
   int later_receive_count = 0;
   int finished_later_receive_count = 0;
 };
@@ -31,6 +31,7 @@ class Checkpointer {
 
   // Adds a region to later saves and restores, or replaces the region that has this name.
   void register_region(const std::string& name, void* buffer, std::int64_t byte_count);
+  bool overlaps_region(ByteView buffer) const;
   // The absolute path of this rank's own files. The first call creates it with the files of the checkpoint.
   std::string get_directory();
 

@@ -30,6 +30,13 @@ void RankState::register_region(const std::string& name, MutableByteView bytes) 
   watch_region(name, bytes);
 }
 
+bool RankState::overlaps_region(ByteView buffer) const {
+  return std::ranges::any_of(regions_, [&](const auto& region) {
+    const ByteView bytes = region.second;
+    return std::max(buffer.data(), bytes.data()) < std::min(buffer.data() + buffer.size(), bytes.data() + bytes.size());
+  });
+}
+
 CapturedShard RankState::capture_shard(std::int64_t step) {
   check_region_memory(MemoryAccess::kRead);
   storage::ShardManifest manifest{rank_, step};

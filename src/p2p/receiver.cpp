@@ -78,8 +78,11 @@ class Receiver::Receive final : public PostedReceive, public Recycled<Receive> {
     delivered_byte_count += size;
   }
 
-  bool has_unreported_later_message() const override {
-    return later_save_count && receiver.is_after_next_save(*later_save_count);
+  std::optional<ByteView> find_later_message_buffer() const override {
+    if (!later_save_count || !receiver.is_after_next_save(*later_save_count)) return std::nullopt;
+    if (get_accepted_byte_count() == 0) return ByteView();
+    const std::byte* data = buffer.get_contiguous_data();
+    return data != nullptr ? std::optional(ByteView(data, get_accepted_byte_count())) : std::nullopt;
   }
 
   void mark_inspected() override { later_save_count.reset(); }

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/bytes.h"
 #include "base/clock.h"
 #include "base/error.h"
 #include "base/ref.h"
@@ -86,8 +87,9 @@ class Request : public RefCounted {
   virtual Activity get_activity() const { return Activity::kPointToPoint; }
   // Whether this request, or a part of it, has received a message. A task completes later than its parts.
   virtual bool has_finished_receive() const { return is_complete_ && completion_.source >= 0; }
-  // Whether this receive has matched a message that was sent after the next save, and mark_inspected was not called.
-  virtual bool has_unreported_later_message() const { return false; }
+  // Returns the contiguous buffer of a receive that has matched a message which was sent after the next save, unless
+  // mark_inspected was called.
+  virtual std::optional<ByteView> find_later_message_buffer() const { return std::nullopt; }
   // Called when the program learns of the completion and keeps the request active.
   virtual void mark_inspected() {}
   // Asks for cancellation. The request still has to complete, and its completion has the outcome.

@@ -145,7 +145,9 @@ void OutputForwarder::write_partial_line(Source& source) {
 void OutputForwarder::write_bytes(std::string_view bytes) {
   if (bytes.empty()) return;
   is_at_line_start_ = bytes.back() == '\n';
+  is_writing_ = true;
   if (!write_blocking(destination_, bytes)) report_error();
+  is_writing_ = false;
 }
 
 void OutputForwarder::report_error() {

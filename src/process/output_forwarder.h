@@ -6,6 +6,7 @@
 // fails loses its bytes, but later ones are tried, since a full disk may have space again.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <memory>
@@ -35,6 +36,7 @@ class OutputForwarder {
   void flush(std::function<void()> on_flushed);
   // Makes the next flush wait until a destination that is a regular file is on its disk.
   void request_sync();
+  bool is_writing() const { return is_writing_; }
 
  private:
   struct Source;
@@ -56,6 +58,7 @@ class OutputForwarder {
   bool is_at_line_start_ = true;
   bool has_failed_ = false;
   bool should_sync_ = false;
+  std::atomic<bool> is_writing_ = false;
   std::thread thread_;
 };
 

@@ -45,6 +45,9 @@ class StandardOutput {
   void flush(std::function<void()> on_flushed);
   // Makes the next flush wait until the streams that are regular files are on their disks.
   void request_sync();
+  bool is_blocked() const {
+    return error_forwarder_.is_writing() || (output_forwarder_ && output_forwarder_->is_writing());
+  }
 
  private:
   OutputForwarder& get_forwarder(int descriptor);

@@ -5,7 +5,7 @@ import pytest
 from support.buffered_files import query_package_options, repeat_failed_python_save, save_from_cpp
 from support.checkpoint_commands import CommandJob, list_results
 from support.known_issues import require_setup
-from support.paths import is_sanitized_build
+from support.paths import get_program_path, is_sanitized_build
 
 
 @pytest.fixture
@@ -119,3 +119,12 @@ def test_a_flush_that_blocks_after_its_write_is_not_saved_twice(runner, tmp_path
     with require_setup():
         contents, _ = save_from_cpp(runner, tmp_path, statements, includes=BLOCKING_WRITE_SOURCE)
     assert contents == b"record"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the message has overwritten bytes that the save needs")
+def test_a_receive_into_a_region_may_be_posted_before_an_isave(runner, tmp_path):
+    options = ["-n", 2, "--checkpoint-dir", tmp_path / "checkpoints"]
+    result = runner.run_mpiexec(*options, get_program_path("later_message"), "registered", 1)
+    with require_setup():
+        assert result.exit_status == 0 or "a message crosses the save" in result.stderr, result
+    assert result.exit_status == 0

@@ -1,7 +1,7 @@
 // later_message MODE COUNT, on two ranks: a posted receive of rank 1 matches COUNT integers that rank 0 sends after its
 // isave, before rank 1 calls its own. Errors are fatal. MODE is what happens to the receive before that call:
-// "open", "persistent", "inspected", "probed" or "freed". With "unreceived" it stays open, and an earlier message is
-// not received.
+// "open", "persistent", "registered", "inspected", "probed" or "freed". With "unreceived" it stays open, and an earlier
+// message is not received.
 #include <mpix.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -20,6 +20,7 @@ static void send_after_save(const char* mode, int count, MPI_Request requests[2]
 }
 
 static void match_before_save(const char* mode, int count, MPI_Request requests[2]) {
+  if (strcmp(mode, "registered") == 0) MPIX_Checkpoint_register("values", values, sizeof values);
   if (strcmp(mode, "persistent") == 0) {
     MPI_Recv_init(values, count, MPI_INT, 0, kDataTag, MPI_COMM_WORLD, &requests[1]);
     MPI_Start(&requests[1]);

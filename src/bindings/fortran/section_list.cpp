@@ -23,8 +23,6 @@ class StagedRequest final : public Task {
 
   Activity get_activity() const override { return request_->get_activity(); }
   bool has_finished_receive() const override { return request_->has_finished_receive(); }
-  bool has_unreported_later_message() const override { return request_->has_unreported_later_message(); }
-  void mark_inspected() override { request_->mark_inspected(); }
   void cancel() override { request_->cancel(); }
   void collect_pending_operations(std::vector<PendingOperation>& operations) const override {
     if (!request_->is_complete()) request_->collect_pending_operations(operations);

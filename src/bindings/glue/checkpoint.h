@@ -25,13 +25,15 @@ inline std::string get_checkpoint_directory(int max_length) {
 
 // The wait for the previous save comes first, because it can finish receives.
 inline OpenRequestCounts count_open_requests() {
-  get_runtime().get_checkpointer().wait_for_pending_save();
+  Checkpointer& checkpointer = get_runtime().get_checkpointer();
+  checkpointer.wait_for_pending_save();
   OpenRequestCounts counts;
   request_table.visit_entries([&](const RequestEntry& entry) {
     if (!entry.request) return;
+    const std::optional<ByteView> later_buffer = entry.request->find_later_message_buffer();
     if (entry.request->get_activity() == Activity::kCollective) {
       ++counts.collective_count;
-    } else if (entry.request->has_unreported_later_message()) {
+    } else if (later_buffer && !checkpointer.overlaps_region(*later_buffer)) {
       ++counts.later_receive_count;
       if (entry.request->has_finished_receive()) ++counts.finished_later_receive_count;
     } else if (entry.request->has_finished_receive()) {

@@ -22,9 +22,15 @@ class ManualProcesses : public RankProcesses {
   void signal_all_processes(int signal_number) override { signals.push_back(signal_number); }
   bool has_active_process() const override { return false; }
   void kill_remaining_processes() override {}
-  bool drain_filters(TimePoint /*deadline*/) override { return has_filter; }
+  bool drain_filters(bool is_overdue) override {
+    ++drain_poll_count;
+    return has_filter && !is_overdue;
+  }
+  bool is_output_blocked() const override { return has_blocked_output; }
 
   bool has_filter = false;
+  bool has_blocked_output = false;
+  int drain_poll_count = 0;
   std::vector<int> signals;
   std::optional<ControlSocket> rank_socket;
   RankHandlers handlers;
@@ -81,23 +87,56 @@ TEST(RankSupervisor, AResultIsCompleteOnlyIfTheRanksHadFinalizedBeforeTheStop) {
   }
 }
 
-TEST(RankSupervisor, AFilterIsStoppedWhenTheLeaseExpiresAfterTheLastExit) {
-  EventLoop loop;
-  const JobDescription job{.placement = Placement::create_even(1, 1)};
-  const Roster roster;
-  const NodeSegment segment = NodeSegment::create({job.placement});
-  ManualProcesses processes;
-  processes.has_filter = true;
-  RankSupervisor supervisor(loop, job, roster, segment, processes, {});
-  supervisor.renew_lease({.expiry_time_s = read_lease_clock_s() + 1000});
-  supervisor.start_ranks();
-  while (!processes.rank_socket) loop.run_once();
-  processes.handlers.on_start();
-  segment.get_rank_status(0).phase = RankPhase::kFinalized;
-  processes.handlers.on_exit(0);
+// The only rank has finalized and returned 0, and has left a filter.
+class DrainingSupervisor : public testing::Test {
+ protected:
+  void finish_rank(double grace_period_s) {
+    job_.grace_period_s = grace_period_s;
+    processes_.has_filter = true;
+    supervisor_.renew_lease({.expiry_time_s = read_lease_clock_s() + 1000});
+    supervisor_.start_ranks();
+    while (!processes_.rank_socket) loop_.run_once();
+    processes_.handlers.on_start();
+    segment_.get_rank_status(0).phase = RankPhase::kFinalized;
+    processes_.handlers.on_exit(0);
+  }
 
-  supervisor.renew_lease({.expiry_time_s = read_lease_clock_s()});
-  EXPECT_EQ(processes.signals, std::vector{SIGSTOP});
+  void run_polls(int poll_count) {
+    const int final_count = processes_.drain_poll_count + poll_count;
+    while (processes_.drain_poll_count < final_count && !has_ended_) loop_.run_once();
+  }
+
+  EventLoop loop_;
+  JobDescription job_{.placement = Placement::create_even(1, 1)};
+  const Roster roster_;
+  const NodeSegment segment_ = NodeSegment::create({job_.placement});
+  ManualProcesses processes_;
+  bool has_ended_ = false;
+  RankSupervisor supervisor_{loop_,    job_,       roster_,
+                             segment_, processes_, {.on_ended = [this](const AttemptResult&) { has_ended_ = true; }}};
+};
+
+TEST_F(DrainingSupervisor, AFilterIsStoppedWhenTheLeaseExpires) {
+  finish_rank(1000);
+  supervisor_.renew_lease({.expiry_time_s = read_lease_clock_s()});
+  EXPECT_EQ(processes_.signals, std::vector{SIGSTOP});
+}
+
+TEST_F(DrainingSupervisor, TheGracePeriodDoesNotRunWhileTheOutputIsBlocked) {
+  processes_.has_blocked_output = true;
+  finish_rank(0.01);
+  run_polls(5);
+  EXPECT_FALSE(has_ended_);
+  processes_.has_blocked_output = false;
+  run_polls(5);
+  EXPECT_TRUE(has_ended_);
+}
+
+TEST_F(DrainingSupervisor, AFailureDoesNotKillTheFilterOfFinishedRanks) {
+  finish_rank(1000);
+  supervisor_.stop_ranks({StopKind::kFailure, 1, "node 1 failed"});
+  run_polls(3);
+  EXPECT_FALSE(has_ended_);
 }
 
 }  // namespace
