@@ -31,3 +31,11 @@ with gfortran 14.4, `test_associate_name_with_gaps_is_noticed_beside_the_constru
 
 **Tried.** No standard of gfortran 14.4 has both assumed rank and that finalization: `f2018`, `gnu` and `legacy` all omit it, with or without `-w`. Omitting it in silence would change a valid program.
 A pointer to components and `MPI_REAL` for a promoted `REAL` stay unnoticed in such a file, as in any call without descriptors: whether they are wrong is known only at run time.
+
+## Regressions of that fix
+A model tester found both; 4c0c8a6 has neither.
+
+- `old-standard-comparison-ignores-code-after-a-string`: the comparison dropped the rest of a line after a string, so `-std=gnu` could replace the program's `RAND` with the intrinsic.
+  It now drops only the literals and the integer arguments of that line, which include the lengths. `test_function_call_after_a_string_keeps_the_meaning_of_its_old_standard` fails without the fix.
+- `contiguous-associate-name-refused-beside-finalizable-variable`: a column of a `CONTIGUOUS` dummy argument was refused. That attribute now proves the first stride,
+  and the cases `matrix` and `matrix(:, level)` of the test of selectors fail without the fix. With gfortran 14, default initialization of a finalizable object also makes a file differ.

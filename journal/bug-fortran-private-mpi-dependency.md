@@ -26,3 +26,9 @@ In `tests/integration/test_fortran_libraries.py`, `test_program_links_without_mp
 ## Cost
 A hidden and stripped library that is linked with hand-written options has `MPI_IN_PLACE` refused with GNU ld too, as it had with other linkers. So has such a program under `-flto -fwhole-program -s`.
 C code in another library sees another `MPI_F_STATUS_IGNORE` than a Fortran library that hides the symbol or is loaded in another scope.
+
+## Open
+A model tester found two regressions against 4c0c8a6. Both have tests in `tests/known_issues/test_fortran.py`. The fix stays, because the link that it repairs is the more common case.
+
+- `mpicc-linked-hidden-library-refuses-in-place`: `mpicc` and `mpicxx` add no note, so a hidden and stripped library that they link has `MPI_IN_PLACE` refused. With `MPI_BOTTOM`, the tester's rank died of SIGSEGV.
+- `static-array-above-2-gib-no-longer-links`: the block now follows the program's `.bss`, out of the range of the small code model. Such a program linked only while its large array was last.

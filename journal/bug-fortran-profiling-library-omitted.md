@@ -20,6 +20,9 @@ Under `-flto` the linker reads the compiler's own symbol table and ignores both 
 The `-flto` cases of the first test and, with gfortran 14.4, of `test_section_of_a_reshape_result_works_whatever_the_stack_held` were expected failures before.
 Cost: one more compilation, and no inlining into or out of such a file. The effect on run time was not measured.
 
+A model tester found that such an object no longer entered a shared library if only the link had `-fPIC` (`lto-object-without-fpic-no-longer-links-into-library`).
+The script now adds `-fPIC -fno-semantic-interposition` unless the file has `-fPIC` or `-fpic`. `test_object_for_link_time_optimization_needs_no_pic_option_to_enter_a_shared_library` fails without that.
+
 ## Open
 A library that also replaces a call without a buffer, such as `MPI_Init`, in the same object is always linked.
 A model tester found that `--wrap=mpi_bcast_` misses a call through an adapter, which 4c0c8a6 did not use for a pointer. Its test is in `tests/known_issues/test_fortran.py`.

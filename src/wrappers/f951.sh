@@ -20,6 +20,7 @@ is_plain=false
 is_preprocessing=false
 has_tree_dump=false
 has_lto=false
+is_pic=false
 extra_options=
 previous_argument=
 for argument; do
@@ -30,6 +31,7 @@ for argument; do
     -E) is_preprocessing=true ;;
     -fdump-tree-*) has_tree_dump=true ;;
     -flto | -flto=*) has_lto=true ;;
+    -fpic | -fPIC) is_pic=true ;;
     # It would give the program a private copy of the common block of MPI_IN_PLACE.
     -fwhole-program) extra_options=-fno-whole-program ;;
   esac
@@ -123,6 +125,8 @@ compile_source() {
   if $has_lto && needs_assembly_edits; then
     has_lto=false
     extra_options="$extra_options -fno-lto"
+    # With -flto, the link could still have asked for position-independent code.
+    if ! $is_pic; then extra_options="$extra_options -fPIC -fno-semantic-interposition"; fi
     run_compiler "$@" ${output_file:+-o "$output_file"} <"$input_file" >"$log.stdout" 2>"$log.stderr"
   fi
 }
@@ -204,9 +208,10 @@ try_descriptors() {
   try_descriptors_privately "$descriptor_variant" "$@" || try_variants "$descriptor_variant" "" "$@"
 }
 
-# Leaves out the numbers of temporaries, the constant that names the standard, and strings such as __TIME__.
+# Leaves out the numbers of temporaries, the constant that names the standard, and strings such as __TIME__ with their lengths.
 hash_dump() {
-  LC_ALL=C sed -E '/^ *static integer.* options\.[0-9]+\[/d; s/&".*//; s/\<([A-Z])\.[0-9]+/\1/g' <"$1" | cksum
+  LC_ALL=C sed -E -e '/^ *static integer.* options\.[0-9]+\[/d; s/\<([A-Z])\.[0-9]+/\1/g' \
+    -e '/&"/ { s/"([^"\\]|\\.)*"//g; s/, [0-9]+//g; }' <"$1" | cksum
 }
 
 # Sets new_standard to one with assumed rank under which the file compiles to the same code. Fortran 2018 has deleted some

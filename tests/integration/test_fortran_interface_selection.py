@@ -451,6 +451,17 @@ def test_file_with_an_associate_name_keeps_the_meaning_of_its_old_standard(proje
     assert project.collect_output(source, "-std=f2008", "rank.o") == " 7 5\n"
 
 
+def test_function_call_after_a_string_keeps_the_meaning_of_its_old_standard(project):
+    """RAND is an intrinsic under -std=gnu, which the DO loop needs in place of -std=f2018."""
+    source = create_associate_source("include 'mpif.h'", "grid(:, 2)").replace("contains", "")
+    statements = "do 10 index = 1, 2\n10 sums(index) = int(count_letters('abc') * rand(index))"
+    source = source.replace("end associate", f"end associate\n{statements}")
+    functions = "function count_letters(text)\ncharacter(*) :: text\ncount_letters = len(text)\nend\n"
+    functions += "function rand(number)\nrand = number + 1\nend\n"
+    project.compile_source(functions, "-c", "-std=f2008", file_name="functions.f90")
+    assert project.collect_output(source, "-std=f2008", "functions.o") == " 6 9\n"
+
+
 def test_module_sends_a_strided_section_of_a_constant(project):
     assert project.collect_output(create_constant_section_source("use mpi"), "-O0") == " 7 8\n"
 
@@ -577,21 +588,31 @@ end module
         ("field(:, ::level, 1)", False),
         ("values", False),
         ("values(:, 1)", False),
+        ("matrix", True),
+        ("matrix(:, level)", True),
+        ("plane(:, 2:level)", True),
+        ("matrix(level, :)", False),
+        ("matrix(::level, 1)", False),
+        ("matrix(2:level, :)", False),
+        ("rows(:, 1)", False),
     ],
 )
 def test_only_a_contiguous_associate_name_compiles_in_a_file_that_needs_its_old_standard(
     project, selector, is_contiguous
 ):
     """RANK is an intrinsic in Fortran 2018. A contiguous pointer is passed like an ASSOCIATE name."""
-    source = f"""subroutine broadcast_field(field, values, level)
+    source = f"""subroutine broadcast_field(field, values, matrix, level)
 include 'mpif.h'
 real, allocatable, target :: field(:, :, :)
 real, pointer, contiguous :: plane(:, :)
 real :: values(:, :)
+real, contiguous :: matrix(:, :)
 plane => field(:, :, 1)
 call MPI_Bcast(plane, 1, MPI_REAL, 0, MPI_COMM_SELF, ierror)
+associate(rows => matrix(::level, :))
 associate(unused => field(1, :, :), part => {selector})
   call MPI_Bcast(part, int(rank(level)), MPI_REAL, 0, MPI_COMM_SELF, ierror)
+end associate
 end associate
 end
 """
@@ -633,3 +654,18 @@ def test_blocking_call_transfers_an_indirect_or_shadowed_associate_name(project,
 def test_associate_name_of_a_temporary_needs_no_descriptor(project, selector):
     assert project.collect_output(create_row_source(f"associate(row => {selector})\n{ROW_SUM}")) == " 2 5\n"
     assert b"mpi_allreduce_fts_" not in (project.directory / "program").read_bytes()
+
+
+def test_object_for_link_time_optimization_needs_no_pic_option_to_enter_a_shared_library(project):
+    source = """module fields
+use mpi
+integer :: totals(2) = 1
+contains
+subroutine start_broadcast(irequest)
+call MPI_Ibcast(totals, 2, MPI_INTEGER, 0, MPI_COMM_SELF, irequest, ierror)
+end subroutine
+end module
+"""
+    assert project.compile_source(source, "-flto", "-O2", "-c", file_name="fields.f90").exit_status == 0
+    result = project.compile_source("module empty\nend\n", "-flto", "-shared", "-fPIC", "fields.o")
+    assert result.exit_status == 0, result.stderr

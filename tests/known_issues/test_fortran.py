@@ -1,5 +1,6 @@
 """Open bugs of the Fortran bindings and of the flush at an abort."""
 
+import platform
 import sys
 
 import pytest
@@ -207,6 +208,33 @@ print '(i0)', number
 """
     build_with_minimal_options(project, create_source("use mpi", statements), "-O2", "-fwhole-program", "-no-pie", "-s")
     assert project.run_program().stdout == "1\n"
+
+
+@expect_failure("only the link options for Fortran add the note that locates a hidden and stripped copy")
+def test_in_place_works_in_a_stripped_private_copy_that_mpicc_has_linked(project):
+    source = """subroutine run_solver() bind(C)
+use mpi
+call MPI_Init(ierror)
+number = 1
+call MPI_Allreduce(MPI_IN_PLACE, number, 1, MPI_INTEGER, MPI_SUM, MPI_COMM_WORLD, ierror)
+call MPI_Finalize(ierror)
+end
+"""
+    project.compile_source(source, "-c", "-fPIC", file_name="solver.f90")
+    (project.directory / "exports.map").write_text("{ global: run_solver; local: *; };\n")
+    (project.directory / "main.c").write_text("void run_solver(void);\nint main(void) { run_solver(); }\n")
+    library_arguments = "-shared", "-s", "-Wl,--version-script=exports.map", "solver.o", "-o", "libsolver.so"
+    for arguments in library_arguments, ("main.c", "./libsolver.so", "-o", "program"):
+        run_checked(project.runner, get_tool_path("mpicc"), *arguments, cwd=project.directory)
+    result = project.run_program()
+    assert result.exit_status == 0, result.stderr
+
+
+@pytest.mark.skipif(platform.machine() != "x86_64", reason="the range of 2 GiB is that of the x86-64 small code model")
+@expect_failure("the linker puts the common block of the constants after the array, out of the range of a relocation")
+def test_static_array_above_2_gib_links_in_the_small_code_model(project):
+    statements = "call MPI_Allreduce(MPI_IN_PLACE, field, 1, MPI_REAL8, MPI_SUM, MPI_COMM_WORLD, ierror)"
+    project.build_program(create_source("use mpi\nreal(8), save :: field(300000000)", statements))
 
 
 @expect_failure("a default INTEGER has 32 bits")
