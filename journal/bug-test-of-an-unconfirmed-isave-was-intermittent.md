@@ -1,7 +1,7 @@
 # The test of a crash during an isave was intermittent
 
 **Found by** CI, under ASan: `test_a_repeated_crash_ends_the_job_and_keeps_the_earlier_checkpoint[unconfirmed_isave]` listed the
-steps 20, 20 and 10 where it expected 20 and 10.
+steps 20, 20 and 10 where it expected 20 and 10. One of four later runs of the fault tests on a loaded machine failed in the same way.
 
 **Cause.** The test was wrong. It kills a rank while an `MPIX_Checkpoint_isave` runs, and so may end the job after the commit
 records are written and before the save is confirmed. A save must not delete anything at that point, and the manual says that such

@@ -42,7 +42,9 @@ bool read_memory(pid_t pid, std::uint64_t address, void* destination, std::size_
 
 bool is_poll_without_timeout(const SystemCall& call) {
 #ifdef SYS_poll
-  if (call.number == SYS_poll) return static_cast<int>(call.arguments[2]) < 0;
+  // After a pause, poll continues as restart_syscall with the same arguments. The other calls that do so, sleeps and
+  // futex waits, never have 1 as their second argument.
+  if (call.number == SYS_poll || call.number == SYS_restart_syscall) return static_cast<int>(call.arguments[2]) < 0;
 #endif
   return call.number == SYS_ppoll && call.arguments[2] == 0;
 }

@@ -11,7 +11,7 @@ from support.buffered_files import (
     save_from_cpp,
 )
 from support.paths import get_tool_path, is_sanitized_build
-from support.toolchain import run_checked
+from support.toolchain import requires_fortran, run_checked
 
 # The statements that open `data`, and that write `text` to it.
 C_WRITE = "assert(fputs(text, file) >= 0 && !ferror(file));"
@@ -68,6 +68,7 @@ def test_a_failed_save_leaves_a_stream_intact(runner, tmp_path, stream):
     ],
     ids=["stream", "records", "nonadvancing", "direct"],
 )
+@requires_fortran
 def test_a_failed_save_leaves_a_fortran_unit_intact(runner, tmp_path, connection, specifiers, expected):
     (tmp_path / "limit.cpp").write_text(FILE_SIZE_LIMIT_SOURCE)
     (tmp_path / "model.f90").write_text(FORTRAN_SOURCE.format(connection=connection, specifiers=specifiers))

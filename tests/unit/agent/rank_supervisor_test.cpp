@@ -108,7 +108,7 @@ class DrainingSupervisor : public testing::Test {
 
   EventLoop loop_;
   JobDescription job_{.placement = Placement::create_even(1, 1)};
-  const Roster roster_;
+  const Roster roster_{};
   const NodeSegment segment_ = NodeSegment::create({job_.placement});
   ManualProcesses processes_;
   bool has_ended_ = false;
