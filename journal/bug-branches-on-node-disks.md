@@ -14,7 +14,8 @@ An abandoned branch with an earlier step and time does not prevent a resume, sin
 **After a rollback.** A model tester of this fix (`rollback_on_one_branch_deletes_later_branch`) showed that a rollback's range also covers the versions of a branch that it never saw. A checkpoint in that range now counts if it was saved after the selected one.
 The case `rollback` of `test_an_old_host_does_not_delete_a_run_that_has_continued_elsewhere` fails without that.
 
-**With no save after the rollback** there was no time to compare. The attempt record now has the time of the last rollback. A checkpoint in its range is a conflict if it was saved later, or if an attempt that cannot have known of the rollback has decided later.
+**With no save after the rollback** there was no time to compare. The attempt record now has the time of the last rollback. A checkpoint in its range is a conflict if it was saved later, or if an attempt that cannot have known of the rollback has started later and has saved or resumed it.
+The first version counted any later attempt, which a model tester showed to refuse a valid resume (`test_a_resume_of_the_base_of_a_rollback_on_an_old_disk_is_no_conflict`, which fails with that version).
 That time is raised to the latest one that the job has read, so a slow clock never contests what the rollback has seen (`RollbackHistory.ARollbackWithASlowClockIsLaterThanTheRecordsThatItHasRead`).
 The two rollback cases of `test_an_old_decision_does_not_delete_a_restored_backup` fail without the fix. A rollback of an earlier release has no time, and still covers its whole range. Of a spare, only the time of the last save is known.
 

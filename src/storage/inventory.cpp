@@ -148,7 +148,8 @@ void SeriesInventory::add_attempt(const AttemptRecord& record) {
   max_generation = std::max(max_generation, record.generation);
   merge_finished_version(*this, record.finished_version, record.void_range, record.rollbacks);
   merge_decision(*this, record.void_range, record.rollbacks, record.rollback_time_ns);
-  merge_times(decision_times_ns, {{record.generation, record.decision_time_ns}});
+  merge_times(decision_times_ns,
+              {{{record.generation, record.job_id, record.void_range.base}, record.decision_time_ns}});
   if (get_generation(record.void_range.horizon) == record.generation) started_job_ids.insert(record.job_id);
   if (!record.sealed_archive.empty()) sealed_archives.emplace(record.sealed_archive, record.generation);
   missing_archives.insert(record.missing_archives.begin(), record.missing_archives.end());
@@ -206,21 +207,22 @@ Generation SeriesInventory::get_decided_generation() const {
   return get_generation(std::max(void_range.horizon, get_last_version()));
 }
 
-std::int64_t SeriesInventory::find_last_decision_time_ns(Generation first_generation,
-                                                         Generation last_generation) const {
+std::int64_t SeriesInventory::find_last_decision_time_ns() const {
   std::int64_t last_time_ns = 0;
-  for (const auto& [generation, time_ns] : decision_times_ns) {
-    if (first_generation <= generation && generation <= last_generation) last_time_ns = std::max(last_time_ns, time_ns);
-  }
+  for (const auto& [decision, time_ns] : decision_times_ns) last_time_ns = std::max(last_time_ns, time_ns);
   return last_time_ns;
 }
 
 // A job that knows of the rollback has a higher generation.
 bool SeriesInventory::has_continued_after_rollback(const CommitRecord& checkpoint) const {
   if (rollback_time_ns == 0 || !rollbacks.contains(checkpoint.version)) return false;
-  const std::int64_t decision_time_ns =
-      find_last_decision_time_ns(get_generation(checkpoint.version), get_generation(rollbacks.get_horizon()));
-  return std::max(checkpoint.get_unix_time_ns(), decision_time_ns) > rollback_time_ns;
+  const auto is_later_use = [&](const auto& entry) {
+    const auto& [generation, job_id, base] = entry.first;
+    const bool has_saved = generation == get_generation(checkpoint.version) && job_id == checkpoint.job_id;
+    return entry.second > rollback_time_ns && generation <= get_generation(rollbacks.get_horizon()) &&
+           (has_saved || base == checkpoint.version);
+  };
+  return checkpoint.get_unix_time_ns() > rollback_time_ns || std::ranges::any_of(decision_times_ns, is_later_use);
 }
 
 std::set<Version> SeriesInventory::list_retained_versions() const {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <tuple>
 
 #include "storage/failure.h"
 #include "storage/records.h"
@@ -18,7 +19,8 @@ struct SeriesInventory {
   VoidRange void_range;
   RollbackHistory rollbacks;
   std::int64_t rollback_time_ns = 0;
-  std::map<Generation, std::int64_t> decision_times_ns;  // the latest of each generation
+  // By generation, job id and the base of the void range.
+  std::map<std::tuple<Generation, std::uint64_t, Version>, std::int64_t> decision_times_ns;
   std::set<std::pair<std::string, Generation>> sealed_archives;
   std::set<std::string> missing_archives;
   std::set<std::uint64_t> unsealing_job_ids;       // of the jobs that were the last to rename a seal
@@ -58,9 +60,8 @@ struct SeriesInventory {
   // The last one that has decided what it starts from.
   Generation get_decided_generation() const;
 
-  // The Unix time of the last decision in the generations from `first_generation` to `last_generation`, or 0.
-  std::int64_t find_last_decision_time_ns(Generation first_generation = 0,
-                                          Generation last_generation = ~Generation{0}) const;
+  // The Unix time of the last decision, or 0.
+  std::int64_t find_last_decision_time_ns() const;
   // Whether a job that did not know of the last rollback has saved or resumed `checkpoint` after that gave it up.
   bool has_continued_after_rollback(const CommitRecord& checkpoint) const;
   // The versions that the last rollback has given up, while no later save is confirmed.

@@ -366,3 +366,14 @@ def test_the_conflict_of_equal_versions_names_its_remedy(client, tmp_path):
     assert f"of steps 5 and 50; keep one continuation, and move {series_name} away" in client.get_refusal("--resume")
     (client.directory / "node-0" / series_name).rename(tmp_path / series_name)
     assert client.collect_results("restore", "--resume") == ["restore 50 intact"]
+
+
+def test_a_resume_of_the_base_of_a_rollback_on_an_old_disk_is_no_conflict(client, tmp_path):
+    old_client = replace(client, directory=tmp_path / "old")
+    client.collect_results("save=2")
+    shutil.copytree(client.directory, old_client.directory)
+    client.collect_results("restore save=3", "--resume")
+    client.collect_results("restore", "--resume-from", 2)
+    old_client.collect_results("restore", "--resume")
+    (old_client.directory / "node-0").rename(client.directory / "node-1")
+    assert client.collect_results("restore", "--resume") == ["restore 2 intact"]
