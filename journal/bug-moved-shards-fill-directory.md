@@ -20,6 +20,9 @@ The first confirmed save now deletes them too, under the same conditions. `test_
 An uncommitted save is now evicted only if all nodes of its attempt were read: every shard of the selected checkpoint is there, and no later attempt can have copied one (`InterruptedSave.IsNotEvictedIfAnAbsentNodeMayHaveCommittedIt`).
 **Open** therefore: the first save of an attempt. Voiding it before the eviction was not built. Expected to fail: `test_a_resume_evicts_the_interrupted_first_save_of_a_resumed_job`.
 
+**Open** too, from the same tester: a second change of the node count before a save (`second_node_count_change_without_save_lacks_space`). The recovery could evict duplicates of verified files; that was not tried.
+Expected to fail: `test_a_resume_evicts_the_copies_of_shards_that_have_moved`.
+
 **Rejected.** Deleting at every recovery. An absent host may have a commit record of the interrupted save, and only the decision voids that.
 
 **Tests.** `test_a_save_evicts_the_copies_of_shards_that_have_moved` and both cases of `test_a_resume_evicts_what_an_interrupted_save_has_left` fail without the fix.

@@ -126,26 +126,45 @@ def test_a_former_spare_may_be_the_node_after_a_discard(checkpoint_client, runne
     assert "restore 9 intact" in run_hosts("restore", "--resume")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an absent host may have committed the interrupted save")
-def test_a_resume_evicts_the_interrupted_first_save_of_a_resumed_job(checkpoint_client, runner):
-    """A copy stands for the files of that save. One checkpoint takes 8 MiB."""
-    client = replace(checkpoint_client, rank_count=4, node_count=4, byte_count=2 << 20)
-    options = ("--checkpoint-redundancy", 0)
-    with require_setup():
-        client.collect_results("save=1 save=2", *options)
-        client.collect_results("restore", "--resume", *options)
-        for path in list(client.directory.glob("*/*/checkpoint-1-2")):
-            shutil.copytree(path, path.with_name("checkpoint-2-1"), ignore=shutil.ignore_patterns("co*"))
-        copy = client.directory.rename(client.directory.with_name("copy"))
-        client.directory.mkdir()
+NO_REDUNDANCY = ("--checkpoint-redundancy", 0)
+
+
+@pytest.fixture
+def large_client(checkpoint_client):
+    """One checkpoint without redundancy takes 8 MiB."""
+    return replace(checkpoint_client, rank_count=4, node_count=4, byte_count=2 << 20)
+
+
+def resume_with_space_for_three_checkpoints(client, node_count):
+    copy = client.directory.rename(client.directory.with_name("copy"))
+    client.directory.mkdir()
     mount = ["mount", "-t", "tmpfs", "-o", "size=26m", "tmpfs", client.directory]
-    if runner.run_command("unshare", "-Urm", *mount).exit_status != 0:
+    if client.runner.run_command("unshare", "-Urm", *mount).exit_status != 0:
         pytest.skip("this file system cannot be mounted")
-    resume = replace(client, node_count=2).create_command("restore", "--resume", *options)
-    script = "\n".join(
-        shlex.join(map(str, line)) for line in (mount, ["cp", "-a", f"{copy}/.", client.directory], resume)
-    )
-    result = runner.run_command("unshare", "-Urm", "sh", "-ec", script)
+    resume = replace(client, node_count=node_count).create_command("restore", "--resume", *NO_REDUNDANCY)
+    commands = (mount, ["cp", "-a", f"{copy}/.", client.directory], resume)
+    script = "\n".join(shlex.join(map(str, command)) for command in commands)
+    result = client.runner.run_command("unshare", "-Urm", "sh", "-ec", script)
     with require_setup():
         assert result.exit_status == 0 or "cannot repair" in result.stderr, result
-    assert "restore 2 intact" in result.stdout
+    return result.stdout
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an absent host may have committed the interrupted save")
+def test_a_resume_evicts_the_interrupted_first_save_of_a_resumed_job(large_client):
+    """A copy stands for the files of that save."""
+    with require_setup():
+        large_client.collect_results("save=1 save=2", *NO_REDUNDANCY)
+        large_client.collect_results("restore", "--resume", *NO_REDUNDANCY)
+        for path in list(large_client.directory.glob("*/*/checkpoint-1-2")):
+            shutil.copytree(path, path.with_name("checkpoint-2-1"), ignore=shutil.ignore_patterns("co*"))
+    assert "restore 2 intact" in resume_with_space_for_three_checkpoints(large_client, 2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a save evicts the copies of moved shards")
+def test_a_resume_evicts_the_copies_of_shards_that_have_moved(large_client):
+    """second_node_count_change_without_save_lacks_space"""
+    with require_setup():
+        large_client.collect_results("save=1 save=2", *NO_REDUNDANCY)
+        replace(large_client, node_count=2).collect_results("restore", "--resume", *NO_REDUNDANCY)
+    assert "restore 2 intact" in resume_with_space_for_three_checkpoints(large_client, 1)
