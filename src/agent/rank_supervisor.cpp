@@ -186,7 +186,7 @@ void RankSupervisor::finish_exit(int local_index, std::optional<int> wait_status
   if (has_ended_) return;
   running_ranks_.erase(local_index);
   heartbeat_monitor_.remove_rank(local_index);
-  // The last rank keeps its lease until kill_ranks(), so that the filters stay fenced.
+  // The last rank keeps its lease until the kill, so that the filters stay fenced.
   if (!running_ranks_.empty()) lease_.remove_rank(local_index);
   report_exit(local_index, {wait_status});
 }
@@ -283,7 +283,6 @@ void RankSupervisor::kill_ranks() {
   const Duration timeout = job_.max_restarts > 0 ? convert_to_duration(job_.grace_period_s) : Duration::zero();
   kill_deadline_ = Clock::now() + std::max(timeout, kMinKillTimeout);
   cancel_start();
-  lease_.remove_all_ranks();
   end_timer_.start_after({});
 }
 
@@ -310,6 +309,8 @@ void RankSupervisor::kill_ranks_once_drained() {
 
 void RankSupervisor::end_attempt_once_inactive() {
   processes_.signal_all_processes(SIGKILL);
+  // Without a lease, the watchdog may continue processes that it has stopped, so this follows the kill.
+  lease_.remove_all_ranks();
   if (processes_.has_active_process() && Clock::now() < *kill_deadline_) {
     return end_timer_.start_after(kKillPollInterval);
   }

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <cmath>
 #include <csignal>
 #include <limits>
 
@@ -19,7 +20,10 @@ class ManualProcesses : public RankProcesses {
   }
   void send_signal(int /*local_index*/, int /*signal_number*/) override {}
   pid_t get_pid(int /*local_index*/) const override { return 0; }
-  void signal_all_processes(int signal_number) override { signals.push_back(signal_number); }
+  void signal_all_processes(int signal_number) override {
+    if (signals.empty() && watchdog_lease) expiry_at_first_signal_s = watchdog_lease->get_page().expiry_time_s;
+    signals.push_back(signal_number);
+  }
   bool has_active_process() const override { return false; }
   void kill_remaining_processes() override {}
   bool drain_filters(bool is_overdue) override {
@@ -32,6 +36,7 @@ class ManualProcesses : public RankProcesses {
   bool has_blocked_output = false;
   int drain_poll_count = 0;
   std::vector<int> signals;
+  double expiry_at_first_signal_s = 0;
   std::optional<ControlSocket> rank_socket;
   RankHandlers handlers;
 };
@@ -130,6 +135,16 @@ TEST_F(DrainingSupervisor, TheGracePeriodDoesNotRunWhileTheOutputIsBlocked) {
   processes_.has_blocked_output = false;
   run_polls(5);
   EXPECT_TRUE(has_ended_);
+}
+
+// The watchdog continues the processes that it has just stopped if it then finds a valid lease, or none.
+TEST_F(DrainingSupervisor, TheWatchdogKeepsTheLeaseUntilTheProcessesAreKilled) {
+  processes_.watchdog_lease = std::make_shared<LeaseMapping>(create_memory_file("lease", sizeof(LeasePage)).get());
+  finish_rank(0);
+  run_polls(1);
+  EXPECT_EQ(processes_.signals, std::vector{SIGKILL});
+  EXPECT_TRUE(std::isfinite(processes_.expiry_at_first_signal_s));
+  EXPECT_TRUE(std::isinf(processes_.watchdog_lease->get_page().expiry_time_s));
 }
 
 TEST_F(DrainingSupervisor, AFailureDoesNotKillTheFilterOfFinishedRanks) {
