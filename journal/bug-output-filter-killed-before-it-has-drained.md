@@ -13,6 +13,9 @@ The last rank's lease stays in force meanwhile, so a filter is fenced like any o
 A model tester found two gaps in the first version: a reader of stdout that paused for the grace period (`slow_reader_truncates_filtered_output`), and the loss of a finished node
 (`lost_finished_node_kills_filter_with_status_0`), each killed a filter with status 0. The grace period now counts polls in which the agent's output is not blocked.
 
+**Open, a regression of that.** A filter that writes for ever, faster than the reader, is then not killed. A bound on the bytes after the last rank's exit was not tried.
+Expected to fail: `test_an_endless_filter_with_a_slow_reader_is_killed`.
+
 **Tests.** `tests/integration/test_output_filters.py`: five of its eight cases fail without the fix; the others check that nothing else delays the end.
 Each of the three `DrainingSupervisor` unit tests fails without its part: the kept lease, and the two gaps.
 

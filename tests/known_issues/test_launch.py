@@ -12,7 +12,7 @@ import pytest
 
 from support.daemons import run_slurm
 from support.known_issues import require_setup
-from support.paths import BUILD_DIRECTORY, get_program_path
+from support.paths import BUILD_DIRECTORY, get_program_path, get_tool_path
 from support.processes import read_process_info
 from support.supervised import TRAPPING_WRAPPER
 from support.waiting import wait_until
@@ -97,3 +97,12 @@ def test_a_background_process_ends_if_mpiexec_and_its_agent_are_killed_together(
     os.kill(agent_pid, signal.SIGKILL)
     job.process.kill()
     job.wait()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the grace period does not run while output is blocked")
+def test_an_endless_filter_with_a_slow_reader_is_killed(runner, tmp_path):
+    """endless_filter_with_slow_reader_hangs_job"""
+    rank_script = "{ touch ready; cat; } < <(yes) & until [ -e ready ]; do sleep 0.01; done"
+    script = 'timeout 5 "$@" | while [ -n "$(head -c 65536)" ]; do sleep 0.1; done; exit "${PIPESTATUS[0]}"'
+    command = [get_tool_path("mpiexec"), "--grace-period", 2, "bash", "-c", rank_script]
+    assert runner.run_command("bash", "-c", script, "bash", *command, cwd=tmp_path).exit_status == 0
