@@ -15,7 +15,7 @@ as do six seeds each of the two random programs.
 
 **A regression of the fix**, from a model tester (`imrecv_of_later_message_confirms_save`): `MPI_Mprobe` has reported the message of an `MPI_Imrecv`, so that receive now counts as reported. The `probed` case fails without that.
 **A second one** (`later_message_enters_registered_receive_buffer`): the save held the later message if its buffer was registered, which gave a resumed run that cancels the receive a wrong result.
-Now only a contiguous buffer outside the regions is accepted; the `registered` case fails without that. The others are refused by chance as before, since the bytes that the save needs are overwritten.
+Now only a contiguous buffer outside the regions is accepted; the `registered` case fails without that. The tester then showed the same with a mapped rank file, so a rank with one accepts none (the `mapped` case). The others are refused by chance as before, since the bytes that the save needs are overwritten.
 That stays open: `test_a_receive_into_a_region_may_be_posted_before_an_isave`. Keeping a copy of the old bytes for the save was not tried.
 
 **Cost.** Four more bytes and one more store per receive; see cost-of-bug-fixes.md.

@@ -193,6 +193,9 @@ class Checkpointer::Implementation {
     submission.vote.call_digest.assign(get_call_digest().begin(), get_call_digest().end());
     const storage::Outcome outcome = storage::capture_failure([&] {
       if (earlier_failure) throw earlier_failure->convert_to_error();
+      // The buffer of a later message may lie in such a file.
+      if (open_requests.later_receive_count > 0 && state_.has_writable_file_mapping())
+        open_requests.later_receive_count = 0;
       check_save_boundary(engine_, boundary, open_requests);
       restore_initial_files();
       CapturedShard shard;

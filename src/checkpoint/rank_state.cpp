@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "checkpoint/file_capture.h"
+#include "checkpoint/file_references.h"
 #include "checkpoint/freed_regions.h"
 #include "storage/failure.h"
 
@@ -35,6 +36,13 @@ bool RankState::overlaps_region(ByteView buffer) const {
     const ByteView bytes = region.second;
     return std::max(buffer.data(), bytes.data()) < std::min(buffer.data() + buffer.size(), bytes.data() + bytes.size());
   });
+}
+
+bool RankState::has_writable_file_mapping() const {
+  return std::ranges::any_of(list_file_references(directory_.get_path(), ReferenceScope::kProcess),
+                             [](const FileReference& reference) {
+                               return reference.descriptor == FileReference::kMapping && reference.is_written();
+                             });
 }
 
 CapturedShard RankState::capture_shard(std::int64_t step) {

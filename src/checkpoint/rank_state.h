@@ -24,6 +24,7 @@ class RankState {
   RankDirectory& get_directory() { return directory_; }
   void register_region(const std::string& name, MutableByteView bytes);
   bool overlaps_region(ByteView buffer) const;
+  bool has_writable_file_mapping() const;
 
   // Writes a shard to the start of the staging buffer.
   CapturedShard capture_shard(std::int64_t step);

@@ -31,6 +31,7 @@ def test_a_message_that_crosses_the_save_still_fails_it(runner, tmp_path, mode, 
     assert result.exit_status == 1 and text in result.stderr, result
 
 
-def test_a_later_message_in_a_region_is_not_saved(runner, tmp_path):
-    result = run_job(runner, tmp_path, "registered")
+@pytest.mark.parametrize("mode", ["registered", "mapped"])
+def test_a_later_message_is_not_saved(runner, tmp_path, mode):
+    result = run_job(runner, tmp_path, mode)
     assert result.exit_status == 1 and "rank 0 sent it afterwards" in result.stderr, result

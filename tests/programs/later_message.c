@@ -1,15 +1,28 @@
 // later_message MODE COUNT, on two ranks: a posted receive of rank 1 matches COUNT integers that rank 0 sends after its
 // isave, before rank 1 calls its own. Errors are fatal. MODE is what happens to the receive before that call:
-// "open", "persistent", "registered", "inspected", "probed" or "freed". With "unreceived" it stays open, and an earlier
-// message is not received.
+// "open", "persistent", "registered", "mapped", "inspected", "probed" or "freed". With "unreceived" it stays open, and
+// an earlier message is not received.
+#include <fcntl.h>
 #include <mpix.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/mman.h>
+#include <unistd.h>
 
 enum { kDataTag, kMarkerTag, kEarlierTag, kMaxCount = 1 << 20 };
 
-static int values[kMaxCount];
+static int storage[kMaxCount];
+static int* values = storage;
+
+static int* map_rank_file(void) {
+  char directory[4096];
+  MPIX_Checkpoint_get_directory(directory, sizeof directory);
+  if (chdir(directory) != 0) abort();
+  const int descriptor = open("values", O_RDWR | O_CREAT, 0600);
+  if (ftruncate(descriptor, sizeof storage) != 0) abort();
+  return mmap(NULL, sizeof storage, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
+}
 
 static void send_after_save(const char* mode, int count, MPI_Request requests[2]) {
   if (strcmp(mode, "unreceived") == 0) MPI_Send(NULL, 0, MPI_INT, 1, kEarlierTag, MPI_COMM_WORLD);
@@ -20,7 +33,8 @@ static void send_after_save(const char* mode, int count, MPI_Request requests[2]
 }
 
 static void match_before_save(const char* mode, int count, MPI_Request requests[2]) {
-  if (strcmp(mode, "registered") == 0) MPIX_Checkpoint_register("values", values, sizeof values);
+  if (strcmp(mode, "registered") == 0) MPIX_Checkpoint_register("values", values, sizeof storage);
+  if (strcmp(mode, "mapped") == 0) values = map_rank_file();
   if (strcmp(mode, "persistent") == 0) {
     MPI_Recv_init(values, count, MPI_INT, 0, kDataTag, MPI_COMM_WORLD, &requests[1]);
     MPI_Start(&requests[1]);
