@@ -8,7 +8,7 @@
 
 **Fix.** The receiver counts such matches, and the save counts the open requests that hold one and that no call has reported. It fails only if the first
 count is higher, so any request that it does not find, such as a freed, completed or composite one, is still a crossing. `MPI_Request_get_status` counts as a report.
-The accepted receives stay out of the balance of messages. Partitioned receives and those of `MPI_Isendrecv` are not accepted.
+The accepted receives stay out of the balance of messages. Partitioned receives, Fortran sections and the receive of an `MPI_Isendrecv` that also sends are not accepted.
 
 **Tests.** `tests/integration/test_later_messages.py`. Its program fails without the fix in the three accepted modes; the others must still fail. The find's script passes,
 as do six seeds each of the two random programs.
