@@ -9,3 +9,7 @@
 **Test.** `test_mpich_launcher.py` has a model of the launcher, and fails without the fix. With the real one and 3 ranks, SIGTERM (also below a wrapper) and SIGINT gave status 1 and a resume, SIGUSR1 gave status 0, and SIGTSTP stopped no rank.
 
 **Cost.** Two idle processes per node.
+
+**A regression of the fix.** The rerun of `abort_code_lost_under_pmi_launchers` gave status 9 or 1 in 21 of 40 runs. At the job's end the helper killed the recorder's parent, inherited the child,
+and so made the task's process group unorphaned for a moment; the child's exit then sent SIGHUP to the stopped rank. The helper now leaves the recorder to end with its pipe, and the case passes 40 of 40.
+`test_the_end_of_the_signal_recorder_sends_no_sighup_to_a_stopped_rank` failed in 1 to 3 of its 4 repetitions in each of 8 runs without that.

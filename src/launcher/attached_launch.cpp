@@ -8,6 +8,7 @@
 #include <fstream>
 
 #include "launcher/agent_endpoint.h"
+#include "launcher/inherited_children.h"
 #include "launcher/job_plan.h"
 #include "launcher/local_launch.h"
 #include "launcher/parse_number.h"
@@ -160,6 +161,9 @@ int run_task_helper(FileDescriptor task_socket, pid_t recorder_pid, int recorder
   if (recorder_pid == 0 && needs_signal_recorder()) {
     recorder_pid = fork_signal_recorder(recorder_pipe);
     if (recorder_pipe) recorder_descriptor = recorder_pipe.release();
+    // The recorder must end with its pipe. If it were killed, its child would pass to this process and then orphan the
+    // task's process group, which sends SIGHUP to a stopped rank.
+    record_inherited_children();
   }
   ::setpgid(0, 0);
   const ControlSocket socket(std::move(task_socket));

@@ -6,7 +6,7 @@
 
 namespace libra {
 
-// Call it before the first fork.
+// Call it before the first fork of a process that belongs to the job.
 void record_inherited_children();
 
 // Also true for the orphans of those children, which are recognized by their process group.

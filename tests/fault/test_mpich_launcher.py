@@ -5,36 +5,47 @@ import signal
 import socket
 import threading
 
+import pytest
+
 from support.paths import get_program_path
 
 MODEL = get_program_path("save_on_signal")
 
 
-def serve_pmi_requests(connection):
-    values = {"PMI_process_mapping": "(vector,(0,1,1))"}
+def serve_pmi_requests(connection, values, barrier):
     with connection, connection.makefile() as lines:
         for line in lines:
             fields = dict(word.split("=", 1) for word in line.split())
             if fields["cmd"] == "put":
                 values[fields["key"]] = fields["value"]
+            if fields["cmd"] == "barrier_in":
+                barrier.wait()
             value = values.get(fields.get("key"), "")
             connection.sendall(f"cmd=result rc=0 kvsname=job appnum=0 value={value}\n".encode())
 
 
+def start_tasks(runner, directory, rank_count, *command):
+    values = {"PMI_process_mapping": f"(vector,(0,1,{rank_count}))"}
+    barrier = threading.Barrier(rank_count)
+    tasks = []
+    for rank in range(rank_count):
+        launcher_end, task_end = socket.socketpair()
+        threading.Thread(target=serve_pmi_requests, args=(launcher_end, values, barrier), daemon=True).start()
+        with task_end:
+            environment = {
+                "LIBRA_OPTIONS": f"--checkpoint-dir {directory} --resume-or-start",
+                "MPI_LOCALRANKID": str(rank),
+                "PMI_FD": str(task_end.fileno()),
+                "PMI_RANK": str(rank),
+                "PMI_SIZE": str(rank_count),
+            }
+            options = {"environment": environment, "pass_fds": [task_end.fileno()], "start_new_session": True}
+            tasks.append(runner.start_command(*command, **options))
+    return tasks
+
+
 def start_task(runner, directory):
-    launcher_end, task_end = socket.socketpair()
-    threading.Thread(target=serve_pmi_requests, args=(launcher_end,), daemon=True).start()
-    with task_end:
-        environment = {
-            "LIBRA_OPTIONS": f"--checkpoint-dir {directory} --resume-or-start",
-            "MPI_LOCALRANKID": "0",
-            "PMI_FD": str(task_end.fileno()),
-            "PMI_RANK": "0",
-            "PMI_SIZE": "1",
-        }
-        return runner.start_command(
-            MODEL, environment=environment, pass_fds=[task_end.fileno()], start_new_session=True
-        )
+    return start_tasks(runner, directory, 1, MODEL)[0]
 
 
 def test_a_job_that_saves_at_a_signal_has_not_finished(runner, tmp_path):
@@ -44,3 +55,13 @@ def test_a_job_that_saves_at_a_signal_has_not_finished(runner, tmp_path):
     result = job.wait()
     assert result.exit_status != 0 and "interrupted by signal 15" in result.stderr, result
     assert start_task(runner, tmp_path).wait().stdout == f"restored {result.stdout.split()[-1]}\n"
+
+
+@pytest.mark.parametrize("repetition", range(4))
+def test_the_end_of_the_signal_recorder_sends_no_sighup_to_a_stopped_rank(runner, tmp_path, repetition):
+    """The bug needs one order of two exits, which about half of the runs have."""
+    command = [get_program_path("checkpoint_client"), 1, "barrier", "abort@1", "barrier"]
+    stopped_task, aborting_task = start_tasks(runner, tmp_path, 2, *command)
+    assert stopped_task.wait().exit_status in (3, -signal.SIGKILL)  # The kill is for a rank that exits too slowly.
+    assert "MPI_Abort" in stopped_task.read_stderr()
+    aborting_task.wait()
