@@ -12,3 +12,6 @@ random threads of their jobs were paused for up to 0.8 s. In each case below the
 No assertion has changed. The first test still fails when its fix is taken out.
 
 Another failure, of `test_forwarded_signal_spares_a_process_that_reads_the_output`, was [a bug of the agent](bug-output-filter-killed-before-it-has-drained.md).
+
+`test_suspension_under_srun_is_no_failure` failed once before any Libra process had started: `salloc` reported an empty connection to its port, and `srun` then found the job expired.
+The allocation had taken 2 s, so it was probably queued behind the previous test's job, and only a queued allocation needs that port. Tests on a shared cluster now first wait for idle nodes. The failure was not reproduced, so that is not proven to be its cause.

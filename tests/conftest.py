@@ -1,5 +1,6 @@
 """Fixtures of the tests that drive real processes."""
 
+import contextlib
 import os
 from collections.abc import Iterator
 from pathlib import Path
@@ -8,15 +9,27 @@ import pytest
 
 from support.archive import Archive
 from support.checkpoint_client import CheckpointClient
+from support.daemons import SLURM_NODE_COUNT, count_idle_nodes
 from support.disk_faults import DiskFaults
 from support.job import JobRunner
 from support.join_job import JoinJob
 from support.join_mode import create_key_file, reserve_port
+from support.waiting import wait_until
 
 
 def pytest_runtest_setup(item: pytest.Item) -> None:
     if item.get_closest_marker("large") and os.environ.get("LIBRA_LARGE_TESTS") != "1":
         pytest.skip("set LIBRA_LARGE_TESTS=1 to run large tests")
+
+
+@pytest.fixture(autouse=True)
+def wait_for_idle_cluster(request: pytest.FixtureRequest) -> None:
+    """Slurm can lose a queued allocation, so the job of the previous test should have left the shared cluster."""
+    if "slurm" not in request.fixturenames:
+        return
+    environment = request.getfixturevalue("slurm")
+    with contextlib.suppress(AssertionError):  # The test then uses the other nodes, or queues.
+        wait_until(lambda: count_idle_nodes(environment) == SLURM_NODE_COUNT, "idle Slurm nodes", timeout_s=10)
 
 
 @pytest.fixture
