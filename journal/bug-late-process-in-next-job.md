@@ -48,6 +48,12 @@ all nodes then lose their disks, and their hosts rerun the command. The spare's 
 start from step 0 without a word although it had confirmed a checkpoint (`NodesThatReturnWithEmptyOrOldDisksNeverGoBehindWhatTheSparesKnow`). So both end with an error, or, with as many spares
 as nodes and no checkpoint that the spares know, run the command as a restart. Expected to fail: `test_a_spare_that_missed_the_end_makes_room_for_an_emptied_directory`.
 
+**A silent start from step 0**, a regression of that rule, showed in the controls of `known_k4_rerun_without_rendezvous_host_starts_from_step_0` and
+`known_k5_disk_lost_before_spare_hears_of_save`: the only node is replaced by a host with another directory, the spare makes room, and the rerun starts a new job. The released versions end with an error.
+The spare cannot tell this from a next job after an end that it has missed. If it knows a checkpoint, it now still exits, but a process without a resume or discard option ends with an error that names the step.
+Both controls pass, and `ASpareThatKnowsACheckpointAdmitsNoStartInOtherDirectoriesWithoutAnOption` fails without the fix. The cost: after a spare has missed the end of a job that saved, a next job with the same command
+and another directory must be started twice, or once more for each such spare that it reaches later.
+
 ## Valid starts that the rules on directories broke
 
 Both are regressions of the section above. A model's reading gave the leads, and a model tester showed the first on real processes (`resume_with_new_host_refused_as_late`).

@@ -223,8 +223,13 @@ void Lifecycle::check_for_next_job() {
 
 // The processes that this spare has invited would otherwise wait for its job.
 void Lifecycle::yield_to_next_job(const Member& process) {
-  const Rejection rejection{.outcome = describe_command_mismatch(process, context_.get_self()),
-                            .has_other_command = true};
+  Rejection rejection{.outcome = describe_command_mismatch(process, context_.get_self()), .has_other_command = true};
+  const CheckpointSummary& checkpoint = epoch_->get_stop_state().checkpoint;
+  if (checkpoint.version != 0 && epoch_->get_view().admits_command(process.command_digest)) {
+    rejection.outcome = describe_directory_mismatch(context_.get_self(), checkpoint.step);
+    rejection.may_lose_checkpoint = true;
+    context_.send(process, rejection);
+  }
   for (const std::string& address : context_.options.rendezvous_addresses) context_.send_to_address(address, rejection);
   requesters_.reject_all(rejection);
   shut_down({describe_next_job(context_.options)}, true);
@@ -233,7 +238,9 @@ void Lifecycle::yield_to_next_job(const Member& process) {
 void Lifecycle::handle_rejection(const Header& header, const Rejection& rejection) {
   const bool has_same_slot = header.sender.slot == context_.get_self().slot;
   const std::uint64_t job_id = context_.get_header().job_id;
-  if (rejection.has_other_command) {
+  if (rejection.may_lose_checkpoint && job_id == 0 && !context_.options.stored_checkpoints) {
+    shut_down({rejection.outcome}, true);
+  } else if (rejection.has_other_command) {
     // A member that has missed the end of its job learns of it within the failure timeout.
     if (!command_rejection_time_) command_rejection_time_ = context_.get_time();
     joiner_->forget_job();

@@ -114,8 +114,10 @@ struct Rejection {
   bool has_other_command = false;
   bool has_job_succeeded = false;
   bool has_past_command = false;  // of a job that has ended; concerns only a new process
+  // With has_other_command: the recipient may be a rerun of the sender's job, which has a checkpoint.
+  bool may_lose_checkpoint = false;
 
-  LIBRA_FIELDS(outcome, is_slot_taken, has_other_command, has_job_succeeded, has_past_command)
+  LIBRA_FIELDS(outcome, is_slot_taken, has_other_command, has_job_succeeded, has_past_command, may_lose_checkpoint)
 };
 
 // The sender received a message for `incarnation`, so that process has exited, or its address has moved to another

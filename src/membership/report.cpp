@@ -203,6 +203,13 @@ JobOutcome describe_command_mismatch(const Member& requester, const Member& rece
                          requester.slot, receiver.slot, receiver.host_name)};
 }
 
+JobOutcome describe_directory_mismatch(const Member& spare, std::int64_t step) {
+  return {1, format_text("the spare with --node-index {} ({}) belonged to a job that has saved step {} in another "
+                         "--checkpoint-dir: resume that job with its directories, or run this command again to start "
+                         "from the beginning",
+                         spare.slot, spare.host_name, step)};
+}
+
 JobOutcome describe_past_command(const Member& requester) {
   return {1, format_text("--node-index {} has the program and arguments of a job that has ended, and the other hosts "
                          "are starting another; run the same command on every host",

@@ -37,6 +37,7 @@ JobOutcome describe_next_job(const JobOptions& options);
 JobOutcome describe_failed_disk(const Member& requester, const std::string& error);
 JobOutcome describe_duplicate_slot(const Member& holder);
 JobOutcome describe_command_mismatch(const Member& requester, const Member& receiver);
+JobOutcome describe_directory_mismatch(const Member& spare, std::int64_t step);
 JobOutcome describe_past_command(const Member& requester);
 JobOutcome describe_parameter_mismatch(const Member& requester, const Member& receiver);
 

@@ -183,6 +183,30 @@ TEST_F(MissedJobEnd, ASpareMakesRoomForTheSameCommand) {
 // A known issue, which tests/known_issues/test_membership.py runs.
 TEST_F(MissedJobEnd, DISABLED_ASpareMakesRoomForTheSameCommandAndAnEmptiedDirectory) { run_next_job(3, 0, 0); }
 
+// The new processes may as well be reruns on hosts with other paths, whose checkpoint is lost.
+TEST_F(JobBoundary, ASpareThatKnowsACheckpointAdmitsNoStartInOtherDirectoriesWithoutAnOption) {
+  for (const int node_count : {1, 2, 3}) {
+    for (const bool has_option : {false, true}) {
+      Cluster& cluster = start_job({.node_count = node_count, .spare_count = 1, .has_checkpoints = true});
+      cluster.crash_rank(0);  // The simulated ranks save when they are stopped.
+      cluster.scheduler.run_for(5s);
+      for (int host = 0; host < node_count; ++host) cluster.cut_power(host);
+      cluster.scheduler.run_for(20s);
+      for (int host = 0; host < node_count; ++host) {
+        cluster.get_disk(host).restore({});
+        JobOptions options = cluster.create_options(host, host);
+        options.directory_digest = 1;
+        if (has_option) options.stored_checkpoints.emplace();
+        cluster.start_agent(host, options);
+      }
+      cluster.run_to_end();
+      for (int host = 0; host < node_count; ++host) {
+        expect_outcome(host, has_option ? 0 : 1, has_option ? "" : "that has saved step 1");
+      }
+    }
+  }
+}
+
 TEST_F(JobBoundary, ASpareRestartsItsJobAlthoughOneRerunHasAnotherDirectory) {
   Cluster& cluster = start_job({.node_count = 3, .spare_count = 1});
   for (int host = 0; host < 3; ++host) cluster.cut_power(host);
