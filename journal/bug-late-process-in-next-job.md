@@ -51,8 +51,11 @@ as nodes and no checkpoint that the spares know, run the command as a restart. E
 **A silent start from step 0**, a regression of that rule, showed in the controls of `known_k4_rerun_without_rendezvous_host_starts_from_step_0` and
 `known_k5_disk_lost_before_spare_hears_of_save`: the only node is replaced by a host with another directory, the spare makes room, and the rerun starts a new job. The released versions end with an error.
 The spare cannot tell this from a next job after an end that it has missed. If it knows a checkpoint, it now still exits, but a process without a resume or discard option ends with an error that names the step.
-Both controls pass, and `ASpareThatKnowsACheckpointAdmitsNoStartInOtherDirectoriesWithoutAnOption` fails without the fix. The cost: after a spare has missed the end of a job that saved, a next job with the same command
-and another directory must be started twice, or once more for each such spare that it reaches later.
+Both controls pass, and `SpareWithCheckpoint.RefusesAStartWithoutAnOption` fails without the fix. The cost: after a spare has missed the end of a job that saved, a next job with the same command
+and another directory must be started twice, or once more for each such spare that it reaches later. Hosts that the refusal does not reach wait for `--join-timeout`.
+
+**Open**, from a model tester of that fix (`rerun_with_start_option_in_other_directory_starts_from_step_0`): with `--resume-or-start` or `--discard-checkpoints` the reruns still start from the beginning, which 4c0c8a6 refused.
+Refusing a host with an empty directory would also refuse an ordinary next job, and a resume with one new host; it was not tried. Expected to fail: `test_reruns_with_resume_or_start_in_empty_directories_are_refused`.
 
 ## Valid starts that the rules on directories broke
 

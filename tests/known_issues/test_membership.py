@@ -25,6 +25,12 @@ def test_a_rerun_and_spares_that_missed_the_end_do_not_repeat_the_job(runner):
     run_scenario(runner, "ARerunAndSparesThatMissedTheEndDoNotRepeatTheJob", "a job restarts after its success")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the reruns look like a next job in another directory")
+def test_reruns_with_resume_or_start_in_empty_directories_are_refused(runner):
+    """rerun_with_start_option_in_other_directory_starts_from_step_0"""
+    run_scenario(runner, "RefusesResumeOrStartWithoutACheckpoint", "that has saved step 1")
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a pause ages the lease evidence of the other nodes")
 def test_overlapping_short_pauses_expire_no_lease(runner):
     """rolling_short_pauses_expire_leases"""

@@ -183,28 +183,64 @@ TEST_F(MissedJobEnd, ASpareMakesRoomForTheSameCommand) {
 // A known issue, which tests/known_issues/test_membership.py runs.
 TEST_F(MissedJobEnd, DISABLED_ASpareMakesRoomForTheSameCommandAndAnEmptiedDirectory) { run_next_job(3, 0, 0); }
 
-// The new processes may as well be reruns on hosts with other paths, whose checkpoint is lost.
-TEST_F(JobBoundary, ASpareThatKnowsACheckpointAdmitsNoStartInOtherDirectoriesWithoutAnOption) {
-  for (const int node_count : {1, 2, 3}) {
-    for (const bool has_option : {false, true}) {
-      Cluster& cluster = start_job({.node_count = node_count, .spare_count = 1, .has_checkpoints = true});
-      cluster.crash_rank(0);  // The simulated ranks save when they are stopped.
-      cluster.scheduler.run_for(5s);
-      for (int host = 0; host < node_count; ++host) cluster.cut_power(host);
-      cluster.scheduler.run_for(20s);
-      for (int host = 0; host < node_count; ++host) {
-        cluster.get_disk(host).restore({});
-        JobOptions options = cluster.create_options(host, host);
-        options.directory_digest = 1;
-        if (has_option) options.stored_checkpoints.emplace();
-        cluster.start_agent(host, options);
-      }
-      cluster.run_to_end();
-      for (int host = 0; host < node_count; ++host) {
-        expect_outcome(host, has_option ? 0 : 1, has_option ? "" : "that has saved step 1");
-      }
+// The new processes may be a next job, or reruns on hosts with other paths, whose checkpoint is lost.
+class SpareWithCheckpoint : public JobBoundary {
+ protected:
+  void start_in_other_directories(int node_count, const std::function<void(JobOptions&)>& set_start_mode) {
+    Cluster& cluster = start_job({.node_count = node_count, .spare_count = 1, .has_checkpoints = true});
+    cluster.crash_rank(0);  // The simulated ranks save when they are stopped.
+    cluster.scheduler.run_for(5s);
+    for (int host = 0; host < node_count; ++host) cluster.cut_power(host);
+    cluster.scheduler.run_for(20s);
+    for (int host = 0; host < node_count; ++host) {
+      cluster.get_disk(host).restore({});
+      JobOptions options = cluster.create_options(host, host);
+      options.directory_digest = 1;
+      set_start_mode(options);
+      cluster.start_agent(host, options);
     }
+    cluster.run_to_end();
   }
+};
+
+TEST_F(SpareWithCheckpoint, RefusesAStartWithoutAnOption) {
+  for (const int node_count : {1, 2, 3}) {
+    start_in_other_directories(node_count, [](JobOptions&) {});
+    for (int host = 0; host < node_count; ++host) expect_outcome(host, 1, "that has saved step 1");
+  }
+}
+
+TEST_F(SpareWithCheckpoint, MakesRoomForADiscard) {
+  for (const int node_count : {1, 2, 3}) {
+    start_in_other_directories(node_count, [](JobOptions& options) { options.stored_checkpoints.emplace(); });
+    for (int host = 0; host < node_count; ++host) expect_outcome(host, 0, "");
+  }
+}
+
+// A known issue, which tests/known_issues/test_membership.py runs.
+TEST_F(SpareWithCheckpoint, DISABLED_RefusesResumeOrStartWithoutACheckpoint) {
+  start_in_other_directories(1, [](JobOptions& options) {
+    options.stored_checkpoints.emplace();
+    options.can_join_next_job = true;
+  });
+  expect_outcome(0, 1, "that has saved step 1");
+}
+
+// Only the surviving spare knows the job, and the nodes ask only the rerun of the other spare.
+TEST_F(JobBoundary, RerunsFindTheirJobThroughARendezvousHostThatIsASpare) {
+  Cluster& cluster = create_cluster({.node_count = 2, .spare_count = 2, .rendezvous_count = 1});
+  const std::array slots{2, 0, 1, 3};
+  for (int host = 0; host < 4; ++host) cluster.start_agent(host, slots[host]);
+  cluster.scheduler.run_for(3s);
+  for (int host = 0; host < 3; ++host) cluster.cut_power(host);
+  cluster.scheduler.run_for(20s);
+  for (int host = 0; host < 3; ++host) {
+    cluster.get_disk(host).restore({});
+    cluster.start_agent(host, slots[host]);
+  }
+  cluster.run_to_end();
+  for (const AttemptRecord& attempt : cluster.get_agent(1).attempts) EXPECT_GT(attempt.roster.epoch, 1);
+  expect_outcome(1, 1, "");
 }
 
 TEST_F(JobBoundary, ASpareRestartsItsJobAlthoughOneRerunHasAnotherDirectory) {
