@@ -31,6 +31,11 @@ def test_reruns_with_resume_or_start_in_empty_directories_are_refused(runner):
     run_scenario(runner, "RefusesResumeOrStartWithoutACheckpoint", "that has saved step 1")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the spare looks like one of a past job")
+def test_reruns_find_a_surviving_spare_with_another_command(runner):
+    run_scenario(runner, "RerunsFindASurvivingSpareWithAnotherCommand", "attempt.roster.epoch")
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a pause ages the lease evidence of the other nodes")
 def test_overlapping_short_pauses_expire_no_lease(runner):
     """rolling_short_pauses_expire_leases"""

@@ -226,21 +226,50 @@ TEST_F(SpareWithCheckpoint, DISABLED_RefusesResumeOrStartWithoutACheckpoint) {
   expect_outcome(0, 1, "that has saved step 1");
 }
 
-// Only the surviving spare knows the job, and the nodes ask only the rerun of the other spare.
-TEST_F(JobBoundary, RerunsFindTheirJobThroughARendezvousHostThatIsASpare) {
-  Cluster& cluster = create_cluster({.node_count = 2, .spare_count = 2, .rendezvous_count = 1});
-  const std::array slots{2, 0, 1, 3};
-  for (int host = 0; host < 4; ++host) cluster.start_agent(host, slots[host]);
-  cluster.scheduler.run_for(3s);
-  for (int host = 0; host < 3; ++host) cluster.cut_power(host);
-  cluster.scheduler.run_for(20s);
-  for (int host = 0; host < 3; ++host) {
+// Host 0 is a spare and the only rendezvous host. Host 3 is the other spare.
+class SpareAsRendezvous : public JobBoundary {
+ protected:
+  static constexpr std::array kSlots{2, 0, 1, 3};
+
+  Cluster& start_hosts(std::uint64_t last_command_digest) {
+    Cluster& cluster = create_cluster({.node_count = 2, .spare_count = 2, .rendezvous_count = 1, .work_time = 20s});
+    for (int host = 0; host < 4; ++host) start_command(host, kSlots[host], host == 3 ? last_command_digest : 0, 0);
+    cluster.scheduler.run_for(3s);
+    return cluster;
+  }
+
+  void rerun_all_but_the_last_host(Cluster& cluster) {
+    for (int host = 0; host < 3; ++host) cluster.cut_power(host);
+    cluster.scheduler.run_for(20s);
+    for (int host = 0; host < 3; ++host) {
+      cluster.get_disk(host).restore({});
+      cluster.start_agent(host, kSlots[host]);
+    }
+    cluster.run_to_end();
+    for (const AttemptRecord& attempt : cluster.get_agent(1).attempts) EXPECT_GT(attempt.roster.epoch, 1);
+    expect_outcome(1, 1, "");
+  }
+};
+
+TEST_F(SpareAsRendezvous, RerunsFindASurvivingSpare) { rerun_all_but_the_last_host(start_hosts(0)); }
+
+// A known issue, which tests/known_issues/test_membership.py runs.
+TEST_F(SpareAsRendezvous, DISABLED_RerunsFindASurvivingSpareWithAnotherCommand) {
+  rerun_all_but_the_last_host(start_hosts(1));
+}
+
+TEST_F(SpareAsRendezvous, ANextJobWithAnotherCommandIgnoresASpareThatMissedTheEnd) {
+  Cluster& cluster = start_hosts(0);
+  cluster.isolate_hosts({3}, 40s);
+  cluster.scheduler.run_for(41s);
+  for (const int host : {0, 1, 2}) {
     cluster.get_disk(host).restore({});
-    cluster.start_agent(host, slots[host]);
+    start_command(host, kSlots[host], 1, 1);
+    if (host == 0) cluster.scheduler.run_for(14s);
   }
   cluster.run_to_end();
-  for (const AttemptRecord& attempt : cluster.get_agent(1).attempts) EXPECT_GT(attempt.roster.epoch, 1);
-  expect_outcome(1, 1, "");
+  expect_new_job(1);
+  expect_outcome(0, 0, "");
 }
 
 TEST_F(JobBoundary, ASpareRestartsItsJobAlthoughOneRerunHasAnotherDirectory) {
