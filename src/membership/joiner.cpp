@@ -72,8 +72,6 @@ void Joiner::handle_reply(const Header& header, const JoinReply& reply) {
   if (reply.is_job_running) {
     has_seen_job_ = true;
     seen_job_id_ = header.job_id;
-    // The sender of an invitation may be the job's only live agent. With another command it would reject a next job.
-    if (sender.command_digest == context_.options.command_digest) add_referral(sender.address);
     timeout_start_ = context_.get_time();
   } else if (sender.slot == 0 || !has_slot_zero_replied_) {
     has_slot_zero_replied_ = sender.slot == 0;

@@ -31,9 +31,10 @@ def test_reruns_with_resume_or_start_in_empty_directories_are_refused(runner):
     run_scenario(runner, "RefusesResumeOrStartWithoutACheckpoint", "that has saved step 1")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the spare looks like one of a past job")
-def test_reruns_find_a_surviving_spare_with_another_command(runner):
-    run_scenario(runner, "RerunsFindASurvivingSpareWithAnotherCommand", "attempt.roster.epoch")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the invitation refers only to a dead node")
+def test_reruns_find_a_surviving_spare(runner):
+    """reruns_at_a_spare_rendezvous_host_start_from_step_0"""
+    run_scenario(runner, "RerunsFindASurvivingSpare", "attempt.roster.epoch")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a pause ages the lease evidence of the other nodes")

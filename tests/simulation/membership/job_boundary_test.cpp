@@ -231,35 +231,30 @@ class SpareAsRendezvous : public JobBoundary {
  protected:
   static constexpr std::array kSlots{2, 0, 1, 3};
 
-  Cluster& start_hosts(std::uint64_t last_command_digest) {
+  Cluster& start_hosts() {
     Cluster& cluster = create_cluster({.node_count = 2, .spare_count = 2, .rendezvous_count = 1, .work_time = 20s});
-    for (int host = 0; host < 4; ++host) start_command(host, kSlots[host], host == 3 ? last_command_digest : 0, 0);
+    for (int host = 0; host < 4; ++host) cluster.start_agent(host, kSlots[host]);
     cluster.scheduler.run_for(3s);
     return cluster;
   }
-
-  void rerun_all_but_the_last_host(Cluster& cluster) {
-    for (int host = 0; host < 3; ++host) cluster.cut_power(host);
-    cluster.scheduler.run_for(20s);
-    for (int host = 0; host < 3; ++host) {
-      cluster.get_disk(host).restore({});
-      cluster.start_agent(host, kSlots[host]);
-    }
-    cluster.run_to_end();
-    for (const AttemptRecord& attempt : cluster.get_agent(1).attempts) EXPECT_GT(attempt.roster.epoch, 1);
-    expect_outcome(1, 1, "");
-  }
 };
 
-TEST_F(SpareAsRendezvous, RerunsFindASurvivingSpare) { rerun_all_but_the_last_host(start_hosts(0)); }
-
 // A known issue, which tests/known_issues/test_membership.py runs.
-TEST_F(SpareAsRendezvous, DISABLED_RerunsFindASurvivingSpareWithAnotherCommand) {
-  rerun_all_but_the_last_host(start_hosts(1));
+TEST_F(SpareAsRendezvous, DISABLED_RerunsFindASurvivingSpare) {
+  Cluster& cluster = start_hosts();
+  for (int host = 0; host < 3; ++host) cluster.cut_power(host);
+  cluster.scheduler.run_for(20s);
+  for (int host = 0; host < 3; ++host) {
+    cluster.get_disk(host).restore({});
+    cluster.start_agent(host, kSlots[host]);
+  }
+  cluster.run_to_end();
+  for (const AttemptRecord& attempt : cluster.get_agent(1).attempts) EXPECT_GT(attempt.roster.epoch, 1);
+  expect_outcome(1, 1, "");
 }
 
 TEST_F(SpareAsRendezvous, ANextJobWithAnotherCommandIgnoresASpareThatMissedTheEnd) {
-  Cluster& cluster = start_hosts(0);
+  Cluster& cluster = start_hosts();
   cluster.isolate_hosts({3}, 40s);
   cluster.scheduler.run_for(41s);
   for (const int host : {0, 1, 2}) {
