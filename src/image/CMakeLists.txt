@@ -1,0 +1,1 @@
+libra_add_module(image libra_base)

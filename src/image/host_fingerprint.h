@@ -1,0 +1,29 @@
+// What a host must offer to the images of another.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "base/codec.h"
+
+namespace libra {
+
+struct HostFingerprint {
+  std::uint64_t instruction_sets = 0;     // one bit for each extension that a program may have selected
+  std::uint64_t register_components = 0;  // the XCR0 bits that every program can use
+
+  bool operator==(const HostFingerprint&) const = default;
+  LIBRA_FIELDS(instruction_sets, register_components)
+};
+
+HostFingerprint read_host_fingerprint();
+
+// Returns why an image from `source` cannot run on `target`, such as "the processor lacks avx512f".
+std::optional<std::string> find_host_mismatch(const HostFingerprint& source, const HostFingerprint& target);
+
+// Returns why this build or this host can neither save nor restore images.
+std::optional<std::string> find_image_obstacle();
+
+}  // namespace libra

@@ -1,0 +1,83 @@
+// The protocol between an agent and a rank that is saved as a process image.
+//
+//   agent                          rank
+//                                  kReady                 at the end of MPI_Init; or kRefused if it can never be saved
+//   kFreeze                        kFrozen or kRefused    no thread runs after kFrozen
+//   kCapture, with a file          kCaptured or kRefused  the file has the image
+//   kThaw                          no answer
+//
+//   agent                          restorer
+//   kRestore, with a file          kRestored or kRefused  the process is frozen after kRestored, and exits after
+//   kRefused kThaw                          no answer
+//
+// The agent need not wait for an answer before it sends the next request, and may send kThaw at any time. A rank that
+// refuses runs on at once, and ignores the other requests of that round.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string_view>
+#include <utility>
+
+#include "base/file_descriptor.h"
+
+namespace libra {
+
+// The executable of the agent restores an image if this is its first argument, the name of the program.
+inline constexpr const char* kRestorerProcessName = "libra-restore";
+
+enum class ImageMessageKind : std::uint32_t {
+  kFreeze,
+  kCapture,
+  kThaw,
+  kRestore,
+  kReady,
+  kFrozen,
+  kCaptured,
+  kRestored,
+  kRefused
+};
+
+// It has a fixed size, since a frozen process cannot allocate.
+struct ImageMessage {
+  std::string_view get_text() const { return text.data(); }
+
+  ImageMessageKind kind = ImageMessageKind::kReady;
+  // kRefused: no later round can succeed. Otherwise the cause, such as a child process, may end.
+  bool is_permanent = false;
+  // The agent numbers its rounds from 1, and each answer repeats the number of its request.
+  std::uint64_t round = 0;
+  // kCapture, kRestore: the start of the image in the file.
+  std::uint64_t file_offset = 0;
+  // kCaptured, kRestore: the size of the image. kFrozen: an upper bound of it.
+  std::uint64_t byte_count = 0;
+  // kRefused: the cause, such as "descriptor 7 is a socket". kRestored: a warning for the user, or empty.
+  std::array<char, 512> text{};
+};
+
+// One end of a socket pair for ImageMessage. Only create_pair allocates or throws.
+class ImageSocket {
+ public:
+  struct Delivery {
+    ImageMessage message;
+    FileDescriptor file;
+  };
+
+  static std::pair<ImageSocket, ImageSocket> create_pair();
+  explicit ImageSocket(FileDescriptor socket) : socket_(std::move(socket)) {}
+
+  int get_descriptor() const { return socket_.get(); }
+  // Never blocks. Returns false if the other end is closed or the socket is full. `file` is duplicated, unless it is
+  // -1.
+  bool send_message(const ImageMessage& message, int file = -1) const;
+  // Never blocks. Returns nothing if no message is queued or the other end is closed.
+  std::optional<Delivery> receive_message();
+  bool is_closed() const { return is_closed_; }
+
+ private:
+  FileDescriptor socket_;
+  bool is_closed_ = false;
+};
+
+}  // namespace libra

@@ -1,0 +1,33 @@
+// The files that an agent passes to a rank. An image names them and does not contain them: the restorer puts the new
+// agent's file of the same name behind each descriptor and each shared mapping of the old one.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace libra {
+
+// Its value comes from format_inherited_files. A rank can be saved as an image only if it is set.
+inline constexpr const char* kInheritedFilesVariable = "LIBRA_IMAGE_FILES";
+
+// The names with a meaning for this module. The agent chooses the others, without spaces.
+inline constexpr std::string_view kImageSocketName = "image";
+inline constexpr std::string_view kStandardStreamNames[] = {"stdin", "stdout", "stderr"};
+
+struct InheritedFile {
+  std::string name;
+  int descriptor = -1;  // in the child
+  std::uint64_t device = 0;
+  std::uint64_t inode = 0;
+};
+
+// `descriptor` is open in the caller. It has the same number in the child, unless `name` is that of a standard stream.
+InheritedFile describe_inherited_file(std::string_view name, int descriptor);
+
+std::string format_inherited_files(std::span<const InheritedFile> files);
+std::vector<InheritedFile> parse_inherited_files(const std::string& text);
+
+}  // namespace libra
