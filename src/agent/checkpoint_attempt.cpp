@@ -31,7 +31,7 @@ std::string describe_resume(const storage::CommitRecord& checkpoint) {
 
 }  // namespace
 
-CheckpointAttempt::CheckpointAttempt(EventLoop& loop, storage::Disk& disk, Options options, storage::JobMemory& memory,
+CheckpointAttempt::CheckpointAttempt(EventLoop& loop, storage::Disk& disk, Options options, storage::AgentCache& cache,
                                      StagingFiles& staging_files, storage::Outcome local_failure,
                                      StorageHandlers handlers)
     : loop_(loop),
@@ -40,7 +40,7 @@ CheckpointAttempt::CheckpointAttempt(EventLoop& loop, storage::Disk& disk, Optio
       disk_(disk),
       disk_error_policy_(options.disk_error_policy),
       node_({disk, *this, *this, std::move(options.node), options.archive_executor, std::move(options.adoption_checks)},
-            memory),
+            cache),
       links_(std::in_place, loop, std::move(options.links),
              [this](int source, ByteView message) { node_.handle_peer_message(source, message); }) {
   node_.start_recovery(std::move(local_failure),
@@ -211,7 +211,7 @@ void CheckpointAttempt::report_redundancy() const {
 // If the discard fails, the next save repeats it and reports the error.
 void CheckpointAttempt::apply_pending_discards() {
   storage::NodeStore& store = node_.get_store();
-  if (store.get_memory().attempt) storage::capture_failure([&] { store.apply_pending_discards(); });
+  if (store.get_cache().attempt) storage::capture_failure([&] { store.apply_pending_discards(); });
 }
 
 void CheckpointAttempt::send_message(int node_index, ByteView header, ByteView payload) {

@@ -32,7 +32,7 @@ class CheckpointAttempt final : private storage::Network, private storage::Sched
   };
 
   // Starts the recovery. `local_failure` refuses the attempt on every node.
-  CheckpointAttempt(EventLoop& loop, storage::Disk& disk, Options options, storage::JobMemory& memory,
+  CheckpointAttempt(EventLoop& loop, storage::Disk& disk, Options options, storage::AgentCache& cache,
                     StagingFiles& staging_files, storage::Outcome local_failure, StorageHandlers handlers);
 
   void handle_rank_message(int local_index, ControlMessage message);

@@ -92,8 +92,8 @@ class CheckpointService::Implementation {
       attempt_.reset();
       is_recovering_ = true;
       storage::remove_unused_overflow_directories();
-      memory_.confirmed_version = std::max(memory_.confirmed_version, version);
-      attempt_.emplace(storage_loop_, disk_, options, memory_, staging_files_, lock_directory(options.node), handlers);
+      cache_.confirmed_version = std::max(cache_.confirmed_version, version);
+      attempt_.emplace(storage_loop_, disk_, options, cache_, staging_files_, lock_directory(options.node), handlers);
       // Only now, so that the reserve gets the pages of an interrupted save's files. The ranks would get those first.
       if (is_recovering_) reserve_memory(options.node.placement.get_local_rank_count(options.node.node_index));
     });
@@ -267,7 +267,7 @@ class CheckpointService::Implementation {
 
   // Used by the storage thread only.
   storage::PosixDisk disk_;
-  storage::JobMemory memory_;
+  storage::AgentCache cache_;
   std::uint64_t median_shard_size_ = 0;  // of the last checkpoint that this agent knows
   bool is_recovering_ = false;
   StagingFiles staging_files_;

@@ -1,4 +1,4 @@
-// What the disks of all hosts show when a job is resumed. A survey reads only the disks of one attempt's nodes, so
+// What the disks of all hosts show when a job is resumed. A scan reads only the disks of one attempt's nodes, so
 // without this a job that loses or exchanges a host before its first decision would take older records for the last.
 #pragma once
 

@@ -6,7 +6,7 @@
 // other.
 #pragma once
 
-#include "membership/context.h"
+#include "membership/agent_runtime.h"
 
 namespace libra::membership {
 
@@ -26,7 +26,7 @@ struct VoteRecord {
 
 class Acceptor {
  public:
-  explicit Acceptor(Context& context) : context_(context) {}
+  explicit Acceptor(AgentRuntime& runtime) : runtime_(runtime) {}
 
   // Ignores a damaged record, and the vote of a job with other parameters.
   void load_record(ByteView bytes);
@@ -47,7 +47,7 @@ class Acceptor {
   void persist_and_reply();
   VoterRole get_role() const;
 
-  Context& context_;
+  AgentRuntime& runtime_;
   VoteRecord record_;
   std::map<int, Member> waiting_proposers_;  // by member index
   bool is_dirty_ = false;

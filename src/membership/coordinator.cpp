@@ -25,12 +25,12 @@ std::string explain_restart_timeout(const RestartPlanner& planner, const View& v
 
 }  // namespace
 
-Coordinator::Coordinator(Context& context, const View& view, const Gossip& gossip, const RequesterTable& requesters,
-                         Leases& leases)
-    : context_(context), view_(view), gossip_(gossip), requesters_(requesters), leases_(leases), proposer_(context) {}
+Coordinator::Coordinator(AgentRuntime& runtime, const View& view, const Gossip& gossip,
+                         const RequesterTable& requesters, Leases& leases)
+    : runtime_(runtime), view_(view), gossip_(gossip), requesters_(requesters), leases_(leases), proposer_(runtime) {}
 
 void Coordinator::begin_term() {
-  statuses_.emplace(context_, view_.get_member_count());
+  statuses_.emplace(runtime_, view_.get_member_count());
   link_cut_tick_count_ = 0;
   send_polls();
 }
@@ -67,12 +67,12 @@ void Coordinator::announce_plan(const RestartPlan& plan) {
   for (int index = 0; index < view_.get_member_count(); ++index) {
     const Member& member = view_.get_member(index);
     incarnations.insert(member.incarnation);
-    if (!gossip_.get_stop_state().exited_members.contains(index)) context_.send(member, ChosenPlan{plan});
+    if (!gossip_.get_stop_state().exited_members.contains(index)) runtime_.send(member, ChosenPlan{plan});
   }
-  const View next_view = view_.apply_plan(plan, context_.options.placement);
+  const View next_view = view_.apply_plan(plan, runtime_.options.placement);
   for (int index = 0; index < next_view.get_member_count(); ++index) {
     const Member& member = next_view.get_member(index);
-    if (!incarnations.contains(member.incarnation)) context_.send(member, next_view);
+    if (!incarnations.contains(member.incarnation)) runtime_.send(member, next_view);
   }
 }
 
@@ -85,10 +85,10 @@ void Coordinator::send_polls() {
   const StopState& stop_state = gossip_.get_stop_state();
   leases_.prepare_offers();
   const bool can_restart = stop_state.cause && has_quorum();
-  const bool is_complete = complete_nodes_.contains(context_.get_header().sender_index);
+  const bool is_complete = complete_nodes_.contains(runtime_.get_header().sender_index);
   for (const int index : list_poll_order(view_.get_node_count(), view_.get_member_count())) {
     if (stop_state.exited_members.contains(index)) continue;
-    context_.send(view_.get_member(index), Poll{statuses_->get_silence(index) < statuses_->get_reply_window(),
+    runtime_.send(view_.get_member(index), Poll{statuses_->get_silence(index) < statuses_->get_reply_window(),
                                                 stop_state, leases_.create_offer(index), can_restart, is_complete});
   }
 }
@@ -96,7 +96,7 @@ void Coordinator::send_polls() {
 void Coordinator::decide_next_step() {
   if (!statuses_ || decide_on_success()) return;
   if (const std::optional<Cause>& cause = gossip_.get_stop_state().cause) {
-    decide_after_stop(describe_cause_for_job(*cause, view_, context_.get_header().sender_index));
+    decide_after_stop(describe_cause_for_job(*cause, view_, runtime_.get_header().sender_index));
     return;
   }
   for (int index = 0; index < view_.get_node_count(); ++index) {
@@ -114,13 +114,13 @@ std::vector<Member> Coordinator::list_responsive_members() const {
 }
 
 RestartPlanner Coordinator::create_planner() const {
-  return {context_, view_, *statuses_, gossip_.get_stop_state(), requesters_};
+  return {runtime_, view_, *statuses_, gossip_.get_stop_state(), requesters_};
 }
 
 // A rank can return 0 after it has handled the error of a failure, so only complete results outweigh a cause.
 bool Coordinator::have_all_ranks_succeeded() const {
   const StopState& stop_state = gossip_.get_stop_state();
-  if (stop_state.cause && context_.options.needs_all_nodes_at_end) return false;
+  if (stop_state.cause && runtime_.options.needs_all_nodes_at_end) return false;
   for (int index = 0; index < view_.get_node_count(); ++index) {
     const AttemptResult* result = statuses_->find_result(index);
     if (result == nullptr && stop_state.cause && complete_nodes_.contains(index)) continue;
@@ -134,20 +134,20 @@ bool Coordinator::have_all_ranks_succeeded() const {
 bool Coordinator::decide_on_success() {
   const StopState& stop_state = gossip_.get_stop_state();
   if (stop_state.cause && get_stop_kind(*stop_state.cause) != StopKind::kFailure) return false;
-  if (context_.options.do_standbys_await_last_copy() && !view_.is_node(context_.get_header().sender_index))
+  if (runtime_.options.do_standbys_await_last_copy() && !view_.is_node(runtime_.get_header().sender_index))
     return false;
   if (statuses_->get_success_count() == 0 && !stop_state.has_succeeded && !have_all_ranks_succeeded()) return false;
-  if (context_.options.max_restarts == 0 || create_planner().is_success_final()) {
+  if (runtime_.options.max_restarts == 0 || create_planner().is_success_final()) {
     JobOutcome outcome = summarize_attempt(view_, std::nullopt, list_results());
     if (stop_state.has_deadlock && outcome.exit_status == 0) outcome.exit_status = 1;
-    context_.send(context_.get_self(), JobEnd{std::move(outcome), EndScope::kJob});
+    runtime_.send(runtime_.get_self(), JobEnd{std::move(outcome), EndScope::kJob});
     return true;
   }
   if (!success_time_) {
-    success_time_ = context_.get_time();
-    context_.send(context_.get_self(), GossipUpdate{{.has_succeeded = true}});
+    success_time_ = runtime_.get_time();
+    runtime_.send(runtime_.get_self(), GossipUpdate{{.has_succeeded = true}});
   }
-  return context_.get_elapsed(*success_time_) < statuses_->get_reply_window();
+  return runtime_.get_elapsed(*success_time_) < statuses_->get_reply_window();
 }
 
 bool Coordinator::is_needed() const {
@@ -168,24 +168,24 @@ bool Coordinator::has_stalled_node() const {
 void Coordinator::check_for_failure() {
   const StopState& stop_state = gossip_.get_stop_state();
   if (!should_detect_failures()) return;
-  std::optional<Verdict> verdict = diagnose_failure(context_, view_, *statuses_, stop_state.exited_members);
+  std::optional<Verdict> verdict = diagnose_failure(runtime_, view_, *statuses_, stop_state.exited_members);
   const bool is_link_cut = verdict && verdict->kind == VerdictKind::kLinkCut;
   link_cut_tick_count_ = is_link_cut ? link_cut_tick_count_ + 1 : 0;
   if (!verdict || (is_link_cut && link_cut_tick_count_ < kLinkCutConfirmationTicks)) return;
-  if (!stop_state.cause) return context_.send(context_.get_self(), GossipUpdate{{std::move(*verdict)}});
-  const std::vector<int> ranks = describe_cause(*verdict, view_, context_.get_header().sender_index).failed_ranks;
-  context_.send(context_.get_self(), GossipUpdate{{.failed_ranks = {ranks.begin(), ranks.end()}}});
+  if (!stop_state.cause) return runtime_.send(runtime_.get_self(), GossipUpdate{{std::move(*verdict)}});
+  const std::vector<int> ranks = describe_cause(*verdict, view_, runtime_.get_header().sender_index).failed_ranks;
+  runtime_.send(runtime_.get_self(), GossipUpdate{{.failed_ranks = {ranks.begin(), ranks.end()}}});
 }
 
 void Coordinator::decide_after_stop(const StopCause& cause) {
-  const JobOptions& options = context_.options;
+  const JobOptions& options = runtime_.options;
   const RestartPlanner planner = create_planner();
   const bool has_ended = planner.has_attempt_ended();
   // The restart timeout starts when the ranks have ended, or when they should have.
-  const Duration stop_time = has_ended ? Duration::zero() : options.grace_period + context_.get_silence_limit();
-  const TimePoint deadline = context_.get_time() + stop_time + options.restart_timeout;
+  const Duration stop_time = has_ended ? Duration::zero() : options.grace_period + runtime_.get_silence_limit();
+  const TimePoint deadline = runtime_.get_time() + stop_time + options.restart_timeout;
   restart_deadline_ = std::min(restart_deadline_.value_or(deadline), deadline);
-  if (!has_ended && context_.get_time() < *restart_deadline_) return;
+  if (!has_ended && runtime_.get_time() < *restart_deadline_) return;
 
   JobOutcome outcome = summarize_attempt(view_, cause, list_results());
   append_line(outcome.text, format_further_failures(cause));
@@ -219,13 +219,13 @@ std::string Coordinator::format_further_failures(const StopCause& cause) const {
   std::erase_if(state.exited_members, [&](int index) {
     return cause.kind != StopKind::kFailure || statuses_->find_result(index) != nullptr;
   });
-  return describe_further_failures(state, view_, context_.get_header().sender_index).value_or(StopCause()).text;
+  return describe_further_failures(state, view_, runtime_.get_header().sender_index).value_or(StopCause()).text;
 }
 
 // After an interrupt, ranks may wait for a lost node in their final save.
 bool Coordinator::should_detect_failures() const {
   const StopState& stop_state = gossip_.get_stop_state();
-  if (context_.options.failure_timeout == Duration::zero()) return false;
+  if (runtime_.options.failure_timeout == Duration::zero()) return false;
   if (!stop_state.cause) return true;
   if (get_stop_kind(*stop_state.cause) != StopKind::kInterrupt || !stop_state.failed_ranks.empty()) return false;
   for (int index = 0; index < view_.get_node_count(); ++index) {
@@ -236,8 +236,8 @@ bool Coordinator::should_detect_failures() const {
 
 void Coordinator::restart_or_time_out(const RestartPlanner& planner, const StopCause& cause, const JobOutcome& outcome,
                                       RestartHistory history) {
-  const JobOptions& options = context_.options;
-  const bool has_timed_out = context_.get_time() > *restart_deadline_;
+  const JobOptions& options = runtime_.options;
+  const bool has_timed_out = runtime_.get_time() > *restart_deadline_;
   std::optional<MemberAssignment> assignment = planner.assign_members(std::move(history));
   if (assignment && cause.incomplete_nodes && !assignment->recall_former_hosts(*cause.incomplete_nodes)) {
     if (!planner.may_former_host_return()) return end_job(add_restart_refusal(outcome, ""));
@@ -250,14 +250,14 @@ void Coordinator::restart_or_time_out(const RestartPlanner& planner, const StopC
   Electorate electorate = assignment ? planner.find_electorate() : Electorate{view_.get_member_count()};
   const bool can_restart = assignment && electorate.can_form_quorum();
   // A node whose disk has failed exits. Until then, or if most disks stall, the job waits for the votes.
-  if (can_restart && has_stalled_node()) restart_deadline_ = std::max(*restart_deadline_, context_.get_time());
+  if (can_restart && has_stalled_node()) restart_deadline_ = std::max(*restart_deadline_, runtime_.get_time());
   // The timeout limits the wait for hosts. It interrupts neither a ballot among those that are present, nor the
   // verdict on one that leaves meanwhile or on a silent spare.
   could_restart_ |= can_restart;
   const bool is_spare_awaited = planner.has_undecided_spare() || !planner.list_suspected_spares().empty();
   const Duration ballot_allowance =
-      could_restart_ || is_spare_awaited ? 3 * context_.get_silence_limit() : Duration::zero();
-  if (context_.get_time() > *restart_deadline_ + ballot_allowance) {
+      could_restart_ || is_spare_awaited ? 3 * runtime_.get_silence_limit() : Duration::zero();
+  if (runtime_.get_time() > *restart_deadline_ + ballot_allowance) {
     end_job(add_restart_refusal(outcome, explain_restart_timeout(planner, view_, cause, options.restart_timeout)));
   } else if (can_restart && proposer_.is_idle()) {
     propose_plan(planner, assignment->create_plan(), std::move(electorate), outcome);
@@ -272,20 +272,20 @@ void Coordinator::propose_plan(const RestartPlanner& planner, RestartPlan plan, 
   if (!plan.vacant_numbers.empty()) {
     plan.placement = planner.place_ranks(plan);
     if (!plan.placement) {
-      const Placement& placement = context_.options.placement;
+      const Placement& placement = runtime_.options.placement;
       const std::int64_t node_count = placement.get_node_count() - std::ssize(plan.vacant_numbers);
-      const bool fits_limit = node_count * context_.options.max_local_rank_count >= placement.get_rank_count();
+      const bool fits_limit = node_count * runtime_.options.max_local_rank_count >= placement.get_rank_count();
       return end_job(add_restart_refusal(
           outcome, format_text("no spare is left, and the remaining nodes lack the {} for the ranks of {}",
                                fits_limit ? "memory" : "file descriptors",
                                format_node_list({plan.vacant_numbers.begin(), plan.vacant_numbers.end()}))));
     }
-    append_line(plan.restart_text, describe_survivor_placement(plan, context_.options.placement));
+    append_line(plan.restart_text, describe_survivor_placement(plan, runtime_.options.placement));
   }
   const std::optional<double> start_delay_s = fence_lost_nodes(planner, electorate);
   if (!start_delay_s) return;
   plan.start_delay_s = *start_delay_s;
-  plan.attempt_id = context_.draw_id();
+  plan.attempt_id = runtime_.draw_id();
   plan.checkpoint = gossip_.get_stop_state().checkpoint;
   plan.input = gossip_.get_stop_state().input;
   // Rank 0 has not started, and the input is still that of its first host.
@@ -317,9 +317,9 @@ std::vector<AttemptResult> Coordinator::list_results() const {
 void Coordinator::end_job(JobOutcome outcome) {
   const StopState& stop_state = gossip_.get_stop_state();
   const bool may_restart = stop_state.cause && get_stop_kind(*stop_state.cause) == StopKind::kFailure &&
-                           !stop_state.has_deadlock && context_.options.max_restarts > 0;
+                           !stop_state.has_deadlock && runtime_.options.max_restarts > 0;
   const EndScope minority_scope = may_restart ? EndScope::kLocal : EndScope::kEpoch;
-  context_.send(context_.get_self(), JobEnd{std::move(outcome), has_quorum() ? EndScope::kJob : minority_scope});
+  runtime_.send(runtime_.get_self(), JobEnd{std::move(outcome), has_quorum() ? EndScope::kJob : minority_scope});
 }
 
 }  // namespace libra::membership

@@ -12,7 +12,7 @@ namespace libra::membership {
 
 class Coordinator {
  public:
-  Coordinator(Context& context, const View& view, const Gossip& gossip, const RequesterTable& requesters,
+  Coordinator(AgentRuntime& runtime, const View& view, const Gossip& gossip, const RequesterTable& requesters,
               Leases& leases);
 
   bool is_active() const { return statuses_.has_value(); }
@@ -50,7 +50,7 @@ class Coordinator {
   std::vector<AttemptResult> list_results() const;
   void end_job(JobOutcome outcome);
 
-  Context& context_;
+  AgentRuntime& runtime_;
   const View& view_;
   const Gossip& gossip_;
   const RequesterTable& requesters_;

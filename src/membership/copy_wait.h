@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "membership/context.h"
+#include "membership/agent_runtime.h"
 
 namespace libra::membership {
 
@@ -15,17 +15,17 @@ struct CopyWait {
   std::vector<Member> live_recipients;  // those that must acknowledge the outcome
 
   // Returns whether the sender of `message` is no node, and so must not get the outcome yet.
-  bool handle_message(Context& context, const Message& message) const {
+  bool handle_message(AgentRuntime& runtime, const Message& message) const {
     const Header& header = message.header;
-    const bool is_member = header.job_id == context.get_header().job_id && header.epoch == context.get_header().epoch &&
+    const bool is_member = header.job_id == runtime.get_header().job_id && header.epoch == runtime.get_header().epoch &&
                            header.sender_index >= 0;
     if (is_member && header.sender_index < node_count) return false;
     const auto* heartbeat = std::get_if<Heartbeat>(&message.payload);
     if (is_member && heartbeat != nullptr && !heartbeat->is_reply) {
-      context.send(header.sender, Heartbeat{true, 0, heartbeat->gossip_digest});
+      runtime.send(header.sender, Heartbeat{true, 0, heartbeat->gossip_digest});
     } else if (std::holds_alternative<JoinRequest>(message.payload) &&
                std::ranges::count(recipients, header.sender.incarnation, &Member::incarnation) > 0) {
-      context.send(header.sender, JoinReply{.is_job_running = true});
+      runtime.send(header.sender, JoinReply{.is_job_running = true});
     }
     return true;
   }

@@ -101,11 +101,11 @@ Verdict name_cut_links(Evidence evidence) {
 
 }  // namespace
 
-std::optional<Verdict> diagnose_failure(const Context& context, const View& view, const StatusTable& statuses,
+std::optional<Verdict> diagnose_failure(const AgentRuntime& runtime, const View& view, const StatusTable& statuses,
                                         const std::set<int>& exited_members) {
   if (statuses.get_age() < statuses.get_reply_window()) return std::nullopt;
-  const double timeout_s = convert_to_seconds(context.get_silence_limit());
-  Evidence evidence = collect_evidence(view, statuses, context.get_header().sender_index, timeout_s);
+  const double timeout_s = convert_to_seconds(runtime.get_silence_limit());
+  Evidence evidence = collect_evidence(view, statuses, runtime.get_header().sender_index, timeout_s);
   if (evidence.cut_links.empty()) return std::nullopt;
   if (evidence.has_undecided_link && evidence.longest_silence_s < kMaxDelayFactor * timeout_s) return std::nullopt;
 

@@ -10,7 +10,7 @@
 
 namespace libra::membership {
 
-std::optional<Verdict> diagnose_failure(const Context& context, const View& view, const StatusTable& statuses,
+std::optional<Verdict> diagnose_failure(const AgentRuntime& runtime, const View& view, const StatusTable& statuses,
                                         const std::set<int>& exited_members);
 
 }  // namespace libra::membership

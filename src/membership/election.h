@@ -8,35 +8,35 @@
 
 #include <cmath>
 
-#include "membership/context.h"
+#include "membership/agent_runtime.h"
 
 namespace libra::membership {
 
 class Election {
  public:
-  Election(Context& context, int member_count) : context_(context), member_count_(member_count) {}
+  Election(AgentRuntime& runtime, int member_count) : runtime_(runtime), member_count_(member_count) {}
 
   void record_poll(int coordinator_index) {
     const std::optional<int> current_index = find_coordinator();
     if (current_index && *current_index < coordinator_index) return;
     coordinator_index_ = coordinator_index;
-    poll_time_ = context_.get_time();
+    poll_time_ = runtime_.get_time();
   }
 
   void record_quorum(int coordinator_index) {
     quorum_holder_index_ = coordinator_index;
-    quorum_time_ = context_.get_time();
+    quorum_time_ = runtime_.get_time();
   }
 
   // Whether another coordinator than `coordinator_index` has had a quorum recently. A give-up repeats for one timeout.
   bool has_other_quorum(int coordinator_index) const {
     return quorum_holder_index_ && quorum_holder_index_ != coordinator_index &&
-           context_.get_elapsed(quorum_time_) < 2 * context_.get_silence_limit();
+           runtime_.get_elapsed(quorum_time_) < 2 * runtime_.get_silence_limit();
   }
 
   // Returns the other member that has recently polled this one and hears its replies.
   std::optional<int> find_coordinator() const {
-    return context_.get_elapsed(poll_time_) < 2 * context_.get_tick() ? coordinator_index_ : std::nullopt;
+    return runtime_.get_elapsed(poll_time_) < 2 * runtime_.get_tick() ? coordinator_index_ : std::nullopt;
   }
 
   // Call once per tick. Returns whether this member should start to coordinate.
@@ -46,15 +46,15 @@ class Election {
       return false;
     }
     if (!takeover_time_) {
-      const double fraction = 1 + std::log(context_.draw_fraction()) / std::log(member_count_ + 1);
+      const double fraction = 1 + std::log(runtime_.draw_fraction()) / std::log(member_count_ + 1);
       const double tick_count = 1 + 3 * std::max(fraction, 0.0);
-      takeover_time_ = context_.get_time() + std::chrono::duration_cast<Duration>(context_.get_tick() * tick_count);
+      takeover_time_ = runtime_.get_time() + std::chrono::duration_cast<Duration>(runtime_.get_tick() * tick_count);
     }
-    return context_.get_time() >= *takeover_time_;
+    return runtime_.get_time() >= *takeover_time_;
   }
 
  private:
-  Context& context_;
+  AgentRuntime& runtime_;
   int member_count_;
   std::optional<int> coordinator_index_;
   TimePoint poll_time_;

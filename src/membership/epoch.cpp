@@ -16,21 +16,21 @@ constexpr double kUnattendedSilence = 1.5;
 
 }  // namespace
 
-Epoch::Epoch(Context& context, View view, int member_index, LocalAttempt& attempt, RequesterTable& requesters,
+Epoch::Epoch(AgentRuntime& runtime, View view, int member_index, LocalAttempt& attempt, RequesterTable& requesters,
              Acceptor& acceptor)
-    : context_(context),
+    : runtime_(runtime),
       view_(std::move(view)),
       index_(member_index),
       neighbors_(list_overlay_neighbors(index_, view_.get_node_count(), view_.get_member_count())),
       attempt_(attempt),
       requesters_(requesters),
       acceptor_(acceptor),
-      gossip_(context, view_, neighbors_),
-      leases_(context, view_, gossip_.get_stop_state(), attempt),
-      monitor_(context, view_, neighbors_, leases_),
-      election_(context, view_.get_member_count()),
-      coordinator_(context, view_, gossip_, requesters, leases_),
-      invitation_time_(context.get_time()) {}
+      gossip_(runtime, view_, neighbors_),
+      leases_(runtime, view_, gossip_.get_stop_state(), attempt),
+      monitor_(runtime, view_, neighbors_, leases_),
+      election_(runtime, view_.get_member_count()),
+      coordinator_(runtime, view_, gossip_, requesters, leases_),
+      invitation_time_(runtime.get_time()) {}
 
 void Epoch::start_attempt() {
   Roster roster = view_.roster;
@@ -40,7 +40,7 @@ void Epoch::start_attempt() {
 }
 
 void Epoch::handle_tick() {
-  monitor_.set_linked_nodes(attempt_.is_running() ? context_.host.list_linked_nodes() : std::vector<int>());
+  monitor_.set_linked_nodes(attempt_.is_running() ? runtime_.host.list_linked_nodes() : std::vector<int>());
   monitor_.send_heartbeats(gossip_.compute_digest());
   check_own_pause();
   coordinator_.handle_tick();
@@ -78,13 +78,13 @@ void Epoch::handle_member_message(Message message) {
 void Epoch::handle_join_request(const Member& sender, const JoinRequest& request) {
   if (const std::optional<int> holder_index = view_.find_member(&Member::slot, sender.slot)) {
     const Member& holder = view_.get_member(*holder_index);
-    if (holder == sender) return context_.send(sender, view_);
-    context_.send(holder, SlotConflict{sender});
+    if (holder == sender) return runtime_.send(sender, view_);
+    runtime_.send(holder, SlotConflict{sender});
   }
   // Each admission would cost a restart.
   if (!request.disk_error.empty())
-    return context_.send(sender, Rejection{describe_failed_disk(sender, request.disk_error)});
-  context_.send(sender, create_join_reply());
+    return runtime_.send(sender, Rejection{describe_failed_disk(sender, request.disk_error)});
+  runtime_.send(sender, create_join_reply());
   if (requesters_.record_request(sender, request)) coordinator_.decide_next_step();
 }
 
@@ -117,7 +117,7 @@ void Epoch::merge_stop_state(StopState stop_state) {
   if (!get_stop_state().cause) return;
   attempt_.stop(describe_cause(*get_stop_state().cause, view_, index_));
   if (const auto failure = describe_further_failures(get_stop_state(), view_, index_); failure && attempt_.is_running())
-    context_.host.raise_failure(*failure);
+    runtime_.host.raise_failure(*failure);
   // A partition can disconnect the overlay within one side, but polls reach all of that side.
   if (!had_cause) coordinator_.send_polls();
   coordinator_.decide_next_step();
@@ -140,9 +140,9 @@ std::vector<Member> Epoch::list_neighbors() const {
 }
 
 std::optional<JobOutcome> Epoch::check_spare_timeout() const {
-  const Duration timeout = context_.get_silence_limit() + context_.options.restart_timeout;
+  const Duration timeout = runtime_.get_silence_limit() + runtime_.options.restart_timeout;
   if (view_.is_node(index_) || needs_coordinator() || monitor_.get_isolation() < timeout) return std::nullopt;
-  return describe_lost_contact(context_.options, timeout);
+  return describe_lost_contact(runtime_.options, timeout);
 }
 
 void Epoch::handle_poll(int sender_index, const Poll& poll) {
@@ -165,14 +165,14 @@ void Epoch::handle_status(int sender_index, Status status) {
 
 void Epoch::check_own_pause() {
   if (!attempt_.is_running() || !view_.is_node(index_) || get_stop_state().cause ||
-      context_.options.failure_timeout == Duration::zero())
+      runtime_.options.failure_timeout == Duration::zero())
     return;
   if (const std::optional<Duration> pause = monitor_.find_own_pause())
     merge_stop_state({Verdict{VerdictKind::kMinority, {index_}, {}, convert_to_seconds(*pause)}});
 }
 
 bool Epoch::needs_coordinator() const {
-  const bool detects_failures = view_.is_node(index_) && context_.options.failure_timeout > Duration::zero();
+  const bool detects_failures = view_.is_node(index_) && runtime_.options.failure_timeout > Duration::zero();
   return get_stop_state().cause || result_ ||
          (detects_failures && monitor_.get_longest_relative_node_silence() >= kSuspicionSilence);
 }
@@ -204,7 +204,7 @@ bool Epoch::should_spare_yield(int member_index, const Member& process, std::uin
 
 bool Epoch::has_other_directory_on_all_nodes() const {
   return is_spare_without_nodes() && std::ranges::all_of(view_.roster.nodes, [this](const Member& node) {
-           const Requester* requester = requesters_.find_requester(context_.options.get_original_slot(node.slot));
+           const Requester* requester = requesters_.find_requester(runtime_.options.get_original_slot(node.slot));
            return requester != nullptr && has_other_directory(node, requester->member, requester->claim.voter.job_id);
          });
 }
@@ -232,16 +232,16 @@ void Epoch::send_heartbeats(const std::vector<int>& neighbors) {
 }
 
 void Epoch::send_status(int recipient_index, std::optional<LeaseReply> lease_reply) {
-  context_.send(view_.get_member(recipient_index),
+  runtime_.send(view_.get_member(recipient_index),
                 Status{needs_coordinator(), get_stop_state(), result_, monitor_.list_silences_s(),
-                       std::move(lease_reply), context_.is_vote_stalled()});
+                       std::move(lease_reply), runtime_.is_vote_stalled()});
 }
 
 // A spare leaves at check_spare_timeout(). One more failure timeout covers its later start of that period.
 void Epoch::report_acknowledged_checkpoint() {
   if (!view_.is_node(index_)) return;
   const double relative_timeout =
-      2 + convert_to_seconds(context_.options.restart_timeout) / convert_to_seconds(context_.get_silence_limit());
+      2 + convert_to_seconds(runtime_.options.restart_timeout) / convert_to_seconds(runtime_.get_silence_limit());
   acknowledgements_.report_if_complete(get_stop_state().checkpoint.version,
                                        [&](int index) { return is_neighbor_silent(index, relative_timeout); });
 }
@@ -252,11 +252,11 @@ JoinReply Epoch::create_join_reply() const {
 
 // A host that rejoins at the only rendezvous address has no other agent to ask.
 void Epoch::invite_requesters() {
-  if (context_.get_elapsed(invitation_time_) < kInvitationInterval) return;
-  invitation_time_ = context_.get_time();
-  for (const std::string& address : context_.options.rendezvous_addresses) {
+  if (runtime_.get_elapsed(invitation_time_) < kInvitationInterval) return;
+  invitation_time_ = runtime_.get_time();
+  for (const std::string& address : runtime_.options.rendezvous_addresses) {
     if (get_stop_state().cause || is_spare_without_nodes() || !view_.find_member(&Member::address, address)) {
-      context_.send_to_address(address, create_join_reply());
+      runtime_.send_to_address(address, create_join_reply());
     }
   }
 }

@@ -12,7 +12,7 @@ namespace libra::membership {
 
 class Epoch {
  public:
-  Epoch(Context& context, View view, int member_index, LocalAttempt& attempt, RequesterTable& requesters,
+  Epoch(AgentRuntime& runtime, View view, int member_index, LocalAttempt& attempt, RequesterTable& requesters,
         Acceptor& acceptor);
 
   // Starts the ranks of a node.
@@ -60,7 +60,7 @@ class Epoch {
   void invite_requesters();
   void report_acknowledged_checkpoint();
 
-  Context& context_;
+  AgentRuntime& runtime_;
   const View view_;
   const int index_;
   const std::vector<int> neighbors_;
@@ -72,7 +72,7 @@ class Epoch {
   LinkMonitor monitor_;
   Election election_;
   Coordinator coordinator_;
-  SpareAcknowledgements acknowledgements_{context_, view_};
+  SpareAcknowledgements acknowledgements_{runtime_, view_};
   std::optional<AttemptResult> result_;
   TimePoint invitation_time_;
 };

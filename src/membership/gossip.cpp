@@ -14,8 +14,8 @@ StopKind get_stop_kind(const Cause& cause) {
   return reported_cause != nullptr ? reported_cause->kind : StopKind::kFailure;
 }
 
-Gossip::Gossip(Context& context, const View& view, const std::vector<int>& neighbors)
-    : context_(context),
+Gossip::Gossip(AgentRuntime& runtime, const View& view, const std::vector<int>& neighbors)
+    : runtime_(runtime),
       view_(view),
       neighbors_(neighbors),
       stop_state_{.checkpoint = view.roster.checkpoint, .input = view.roster.input} {}
@@ -32,7 +32,7 @@ bool Gossip::merge_stop_state(const StopState& other) {
   for (const int index : other.exited_members) has_changed |= stop_state_.exited_members.insert(index).second;
   if (other.checkpoint.version > stop_state_.checkpoint.version) {
     stop_state_.checkpoint = other.checkpoint;
-    context_.host.handle_checkpoint(other.checkpoint);
+    runtime_.host.handle_checkpoint(other.checkpoint);
     has_changed = true;
   }
   has_changed |= other.input > stop_state_.input;
@@ -49,7 +49,7 @@ void Gossip::merge_notices(const Notices& notices) {
     if (is_too_old || !notices_.emplace(id, notice).second) continue;
     if (notices_.size() > kMaxNoticeCount) notices_.erase(notices_.begin());
     update.notices.emplace(id, notice);
-    context_.host.deliver_notice(notice);
+    runtime_.host.deliver_notice(notice);
   }
   if (!update.notices.empty()) flood_update(update);
 }
@@ -57,12 +57,12 @@ void Gossip::merge_notices(const Notices& notices) {
 void Gossip::broadcast_notice(Bytes notice) {
   const std::uint64_t lamport_time = notices_.empty() ? 1 : notices_.rbegin()->first.first + 1;
   Notices notices;
-  notices.emplace(NoticeId{lamport_time, context_.get_header().sender_index}, std::move(notice));
+  notices.emplace(NoticeId{lamport_time, runtime_.get_header().sender_index}, std::move(notice));
   merge_notices(notices);
 }
 
 void Gossip::send_state(int member_index) {
-  context_.send(view_.get_member(member_index), GossipUpdate{stop_state_, notices_});
+  runtime_.send(view_.get_member(member_index), GossipUpdate{stop_state_, notices_});
 }
 
 // Concurrent causes of one kind are equivalent, so the digest covers only the kind.
@@ -76,7 +76,7 @@ std::uint64_t Gossip::compute_digest() const {
 
 void Gossip::flood_update(const GossipUpdate& update) {
   for (const int neighbor : neighbors_) {
-    if (!stop_state_.exited_members.contains(neighbor)) context_.send(view_.get_member(neighbor), update);
+    if (!stop_state_.exited_members.contains(neighbor)) runtime_.send(view_.get_member(neighbor), update);
   }
 }
 

@@ -4,7 +4,7 @@
 // neighbor with another digest is sent the whole state, so a lost message delays a change by one tick.
 #pragma once
 
-#include "membership/context.h"
+#include "membership/agent_runtime.h"
 
 namespace libra::membership {
 
@@ -12,7 +12,7 @@ StopKind get_stop_kind(const Cause& cause);
 
 class Gossip {
  public:
-  Gossip(Context& context, const View& view, const std::vector<int>& neighbors);
+  Gossip(AgentRuntime& runtime, const View& view, const std::vector<int>& neighbors);
 
   // Keeps the first cause of the earliest-listed kind. Returns whether the state changed.
   bool merge_stop_state(const StopState& other);
@@ -26,7 +26,7 @@ class Gossip {
  private:
   void flood_update(const GossipUpdate& update);
 
-  Context& context_;
+  AgentRuntime& runtime_;
   const View& view_;
   const std::vector<int>& neighbors_;
   StopState stop_state_;

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "membership/first_placement.h"
+#include "membership/initial_member_selection.h"
 #include "membership/late_processes.h"
 #include "membership/report.h"
 
@@ -19,19 +19,19 @@ constexpr std::size_t kMaxReferralCount = 8;
 
 }  // namespace
 
-Joiner::Joiner(Context& context, RequesterTable& requesters, const VoteClaim& claim)
-    : context_(context),
+Joiner::Joiner(AgentRuntime& runtime, RequesterTable& requesters, const VoteClaim& claim)
+    : runtime_(runtime),
       requesters_(requesters),
-      request_{claim, context.options.stored_checkpoints.value_or(StoredCheckpoints()), context.options.disk_error,
-               context.options.needs_stored_checkpoint},
-      timeout_start_(context.get_time()),
-      has_contact_(std::ranges::count(context.options.rendezvous_addresses, context.options.address) > 0) {}
+      request_{claim, runtime.options.stored_checkpoints.value_or(StoredCheckpoints()), runtime.options.disk_error,
+               runtime.options.needs_stored_checkpoint},
+      timeout_start_(runtime.get_time()),
+      has_contact_(std::ranges::count(runtime.options.rendezvous_addresses, runtime.options.address) > 0) {}
 
 void Joiner::start(const std::vector<std::string>& referrals) {
-  has_seen_job_ = context_.get_header().job_id != 0;
+  has_seen_job_ = runtime_.get_header().job_id != 0;
   missing_nodes_ = format_node_list(list_missing_nodes());
   create_job_if_complete();
-  if (context_.options.get_slot_count() == 1) return;
+  if (runtime_.options.get_slot_count() == 1) return;
   referrals_.assign(referrals.begin(), referrals.end());
   send_requests();
 }
@@ -39,20 +39,20 @@ void Joiner::start(const std::vector<std::string>& referrals) {
 void Joiner::handle_tick() {
   missing_nodes_ = format_node_list(list_missing_nodes());
   const Duration interval =
-      std::clamp(kRequestIntervalPerSlot * context_.options.get_slot_count(), kMinRequestInterval, kMaxRequestInterval);
-  if (context_.get_elapsed(request_time_) >= interval) send_requests();
+      std::clamp(kRequestIntervalPerSlot * runtime_.options.get_slot_count(), kMinRequestInterval, kMaxRequestInterval);
+  if (runtime_.get_elapsed(request_time_) >= interval) send_requests();
   is_awaiting_leases_ = has_seen_job_ && has_job_lost_all_hosts();
   // The wait is a lease plus the failure timeout.
-  if (is_awaiting_leases_ && context_.get_elapsed(timeout_start_) >= context_.get_silence_limit() * 5 / 2) {
+  if (is_awaiting_leases_ && runtime_.get_elapsed(timeout_start_) >= runtime_.get_silence_limit() * 5 / 2) {
     forget_job();
-    spare_wait_start_ = std::exchange(timeout_start_, context_.get_time());
+    spare_wait_start_ = std::exchange(timeout_start_, runtime_.get_time());
   }
   create_job_if_complete();
 }
 
 void Joiner::handle_request(const Member& sender, const JoinRequest& request) {
   has_contact_ = true;
-  if (sender == context_.get_self()) return;
+  if (sender == runtime_.get_self()) return;
   if (const Requester* holder = requesters_.find_requester(sender.slot); holder != nullptr && holder->member != sender)
     resolve_slot_conflict(sender, request);
   const bool is_new = requesters_.record_request(sender, request);
@@ -62,17 +62,17 @@ void Joiner::handle_request(const Member& sender, const JoinRequest& request) {
   } else {
     send_reply(sender);
   }
-  if (std::ssize(requesters_.get_requesters()) + 1 == context_.options.get_slot_count()) create_job_if_complete();
+  if (std::ssize(requesters_.get_requesters()) + 1 == runtime_.options.get_slot_count()) create_job_if_complete();
 }
 
 void Joiner::handle_reply(const Header& header, const JoinReply& reply) {
   const Member& sender = header.sender;
   has_contact_ = true;
-  if (reply.is_awaiting_leases) timeout_start_ = context_.get_time();
+  if (reply.is_awaiting_leases) timeout_start_ = runtime_.get_time();
   if (reply.is_job_running) {
     has_seen_job_ = true;
     seen_job_id_ = header.job_id;
-    timeout_start_ = context_.get_time();
+    timeout_start_ = runtime_.get_time();
   } else if (sender.slot == 0 || !has_slot_zero_replied_) {
     has_slot_zero_replied_ = sender.slot == 0;
     reported_missing_nodes_ = reply.missing_nodes;
@@ -84,19 +84,19 @@ void Joiner::handle_reply(const Header& header, const JoinReply& reply) {
 
 void Joiner::add_referral(const std::string& address, bool should_ask_now) {
   const auto contains_address = [&](const auto& list) { return std::ranges::find(list, address) != list.end(); };
-  if (address == context_.options.address || contains_address(referrals_) ||
-      contains_address(context_.options.rendezvous_addresses)) {
+  if (address == runtime_.options.address || contains_address(referrals_) ||
+      contains_address(runtime_.options.rendezvous_addresses)) {
     return;
   }
   if (referrals_.size() >= kMaxReferralCount) referrals_.pop_front();
   referrals_.push_back(address);
-  if (should_ask_now) context_.send_to_address(address, request_);
+  if (should_ask_now) runtime_.send_to_address(address, request_);
 }
 
 std::optional<JobOutcome> Joiner::check_timeout() const {
-  const JobOptions& options = context_.options;
-  if (belongs_to_past_job()) return describe_past_command(context_.get_self());
-  if (is_awaiting_leases_ || context_.get_elapsed(timeout_start_) < options.join_timeout) return std::nullopt;
+  const JobOptions& options = runtime_.options;
+  if (belongs_to_past_job()) return describe_past_command(runtime_.get_self());
+  if (is_awaiting_leases_ || runtime_.get_elapsed(timeout_start_) < options.join_timeout) return std::nullopt;
   if (has_seen_job_) return describe_lost_contact(options, options.join_timeout);
   const bool has_own_list = !requesters_.get_requesters().empty() || options.slot == 0;
   const bool prefers_report = options.slot != 0 && (has_slot_zero_replied_ || !has_own_list);
@@ -118,14 +118,14 @@ std::vector<const Requester*> Joiner::list_applicants() const {
 
 // Returns whether this process or a requester is late, according to the records of `applicants`.
 bool Joiner::reject_late_processes(const std::vector<const Requester*>& applicants) {
-  const std::set<std::uint64_t> digests = list_late_commands(applicants, context_.options.placement.get_node_count());
-  belongs_to_past_job_ |= digests.contains(context_.options.command_digest);
+  const std::set<std::uint64_t> digests = list_late_commands(applicants, runtime_.options.placement.get_node_count());
+  belongs_to_past_job_ |= digests.contains(runtime_.options.command_digest);
   std::vector<Member> late_members;
   for (const auto& [slot, requester] : requesters_.get_requesters()) {
     if (digests.contains(requester.member.command_digest)) late_members.push_back(requester.member);
   }
   for (const Member& member : late_members) {
-    context_.send(member, Rejection{.outcome = describe_past_command(member), .has_past_command = true});
+    runtime_.send(member, Rejection{.outcome = describe_past_command(member), .has_past_command = true});
     requesters_.remove_requester(member.slot);
   }
   return belongs_to_past_job_ || !late_members.empty();
@@ -134,8 +134,8 @@ bool Joiner::reject_late_processes(const std::vector<const Requester*>& applican
 // The hosts may reboot one after another, so that each new process has seen the job before its last agent died. Slot 0
 // records no request of a former member.
 bool Joiner::has_job_lost_all_hosts() const {
-  const JobOptions& options = context_.options;
-  return options.slot == 0 && options.can_join_next_job && context_.get_header().job_id == 0 &&
+  const JobOptions& options = runtime_.options;
+  return options.slot == 0 && options.can_join_next_job && runtime_.get_header().job_id == 0 &&
          list_missing_nodes().empty() && !can_absent_spares_form_quorum();
 }
 
@@ -143,13 +143,13 @@ bool Joiner::has_job_lost_all_hosts() const {
 // epoch has a plan that one of those records has accepted.
 bool Joiner::can_absent_spares_form_quorum() const {
   const std::vector<const Requester*> applicants = list_applicants();
-  const auto absent_count = context_.options.get_slot_count() - std::ssize(applicants);
+  const auto absent_count = runtime_.options.get_slot_count() - std::ssize(applicants);
   if (absent_count == 0) return false;
   int voter_count = 0;
   int member_count = 0;
   for (const Requester* applicant : applicants) {
     const VoteClaim& claim = applicant->claim;
-    if (claim.voter.job_id != seen_job_id_ || claim.voter.epoch < context_.get_highest_epoch(seen_job_id_)) continue;
+    if (claim.voter.job_id != seen_job_id_ || claim.voter.epoch < runtime_.get_highest_epoch(seen_job_id_)) continue;
     if (2 * absent_count >= claim.member_count) return true;
     ++voter_count;
     member_count = std::max(member_count, claim.member_count);
@@ -158,9 +158,9 @@ bool Joiner::can_absent_spares_form_quorum() const {
 }
 
 void Joiner::send_requests() {
-  request_time_ = context_.get_time();
-  for (const std::string& address : context_.options.rendezvous_addresses) context_.send_to_address(address, request_);
-  for (const std::string& address : referrals_) context_.send_to_address(address, request_);
+  request_time_ = runtime_.get_time();
+  for (const std::string& address : runtime_.options.rendezvous_addresses) runtime_.send_to_address(address, request_);
+  for (const std::string& address : referrals_) runtime_.send_to_address(address, request_);
 }
 
 void Joiner::send_reply(const Member& recipient) {
@@ -170,47 +170,47 @@ void Joiner::send_reply(const Member& recipient) {
   } else if (const Requester* slot_zero = requesters_.find_requester(0)) {
     reply.referrals.push_back(slot_zero->member.address);
   }
-  context_.send(recipient, reply);
+  runtime_.send(recipient, reply);
 }
 
 // The spares of a running job may know a later checkpoint than these hosts have. A single node that reaches no
 // rendezvous host cannot tell whether there are any.
 void Joiner::create_job_if_complete() {
-  const JobOptions& options = context_.options;
+  const JobOptions& options = runtime_.options;
   if (options.slot != 0 || has_seen_job_ || belongs_to_past_job() || !list_missing_nodes().empty()) return;
   if (!has_contact_ && options.get_slot_count() > 1) return;
   if (reject_late_processes(list_applicants())) return;
-  std::vector<Candidate> candidates{{context_.get_self(), request_.stored_checkpoints}};
+  std::vector<Candidate> candidates{{runtime_.get_self(), request_.stored_checkpoints}};
   for (const auto& [slot, requester] : requesters_.get_requesters()) {
     if (requester.is_contested) return;
     candidates.push_back({requester.member, requester.stored_checkpoints});
   }
   const int node_count = options.placement.get_node_count();
-  if (!spare_wait_start_) spare_wait_start_ = context_.get_time();
-  if (std::ssize(candidates) < context_.options.get_slot_count() && should_wait_for_spares()) return;
-  View view = place_candidates(std::move(candidates), node_count, options.get_slot_count());
-  view.roster.job_id = context_.draw_id();
+  if (!spare_wait_start_) spare_wait_start_ = runtime_.get_time();
+  if (std::ssize(candidates) < runtime_.options.get_slot_count() && should_wait_for_spares()) return;
+  View view = select_initial_members(std::move(candidates), node_count, options.get_slot_count());
+  view.roster.job_id = runtime_.draw_id();
   view.roster.epoch = 1;
   view.roster.placement = options.placement;
   for (int number = 0; number < node_count; ++number) view.roster.node_numbers.push_back(number);
-  view.roster.attempt_id = context_.draw_id();
+  view.roster.attempt_id = runtime_.draw_id();
   // A view spreads over a tree whose root is node 0.
-  if (view.get_member(0) != context_.get_self()) context_.send(view.get_member(0), view);
-  context_.send(context_.get_self(), std::move(view));
+  if (view.get_member(0) != runtime_.get_self()) runtime_.send(view.get_member(0), view);
+  runtime_.send(runtime_.get_self(), std::move(view));
 }
 
 // The spares may hold the last checkpoint of a resumed job, or one that the job must discard.
 bool Joiner::should_wait_for_spares() const {
-  const JobOptions& options = context_.options;
+  const JobOptions& options = runtime_.options;
   const Duration wait_limit = options.stored_checkpoints ? options.join_timeout / 2 : kSpareWait;
-  return context_.get_elapsed(*spare_wait_start_) < wait_limit &&
-         context_.get_elapsed(timeout_start_) + 2 * context_.get_tick() < options.join_timeout;
+  return runtime_.get_elapsed(*spare_wait_start_) < wait_limit &&
+         runtime_.get_elapsed(timeout_start_) + 2 * runtime_.get_tick() < options.join_timeout;
 }
 
 std::vector<int> Joiner::list_missing_nodes() const {
   std::vector<int> missing_nodes;
-  for (int slot = 0; slot < context_.options.placement.get_node_count(); ++slot) {
-    if (slot != context_.options.slot && requesters_.find_requester(slot) == nullptr) missing_nodes.push_back(slot);
+  for (int slot = 0; slot < runtime_.options.placement.get_node_count(); ++slot) {
+    if (slot != runtime_.options.slot && requesters_.find_requester(slot) == nullptr) missing_nodes.push_back(slot);
   }
   return missing_nodes;
 }

@@ -10,7 +10,7 @@ namespace libra::membership {
 
 class Joiner {
  public:
-  Joiner(Context& context, RequesterTable& requesters, const VoteClaim& claim);
+  Joiner(AgentRuntime& runtime, RequesterTable& requesters, const VoteClaim& claim);
 
   // `referrals` are the addresses of former peers.
   void start(const std::vector<std::string>& referrals);
@@ -40,10 +40,10 @@ class Joiner {
   bool should_wait_for_spares() const;
   std::vector<int> list_missing_nodes() const;
 
-  Context& context_;
+  AgentRuntime& runtime_;
   RequesterTable& requesters_;
   JoinRequest request_;
-  Requester self_{context_.get_self(), request_.claim, request_.stored_checkpoints, request_.needs_stored_checkpoint};
+  Requester self_{runtime_.get_self(), request_.claim, request_.stored_checkpoints, request_.needs_stored_checkpoint};
   std::deque<std::string> referrals_;
   TimePoint timeout_start_;
   TimePoint request_time_;

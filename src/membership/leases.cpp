@@ -24,16 +24,16 @@ Duration compute_lease_duration(const JobOptions& options) {
   return timeout + std::clamp<Duration>(timeout / 2, 2s, 5s);
 }
 
-Leases::Leases(Context& context, const View& view, const StopState& stop_state, LocalAttempt& attempt)
-    : context_(context),
+Leases::Leases(AgentRuntime& runtime, const View& view, const StopState& stop_state, LocalAttempt& attempt)
+    : runtime_(runtime),
       view_(view),
       stop_state_(stop_state),
       attempt_(attempt),
-      duration_s_(view.get_node_count() == 1 ? 0 : convert_to_seconds(compute_lease_duration(context.options))),
-      entry_time_s_(context.get_lease_time_s()),
+      duration_s_(view.get_node_count() == 1 ? 0 : convert_to_seconds(compute_lease_duration(runtime.options))),
+      entry_time_s_(runtime.get_lease_time_s()),
       lease_{.start_time_s = entry_time_s_ + view.start_delay_s, .expiry_time_s = kNoEvidence},
-      quorum_lease_(context, view.get_member_count()) {
-  if (is_enabled()) neighbor_lease_.emplace(context, view.get_node_count(), context.get_header().sender_index);
+      quorum_lease_(runtime, view.get_member_count()) {
+  if (is_enabled()) neighbor_lease_.emplace(runtime, view.get_node_count(), runtime.get_header().sender_index);
 }
 
 std::vector<int> Leases::start() {
@@ -42,7 +42,7 @@ std::vector<int> Leases::start() {
     return {};
   }
   // This process is older than the first view, so the first ranks need not wait for their neighbors.
-  if (view_.roster.epoch == 1) add_evidence(context_.get_creation_time_s());
+  if (view_.roster.epoch == 1) add_evidence(runtime_.get_creation_time_s());
   return neighbor_lease_->list_neighbors();
 }
 
@@ -52,7 +52,7 @@ std::optional<NeighborRenewal> Leases::create_renewal(int member_index) const {
 
 std::vector<int> Leases::handle_heartbeat(int sender_index, const Heartbeat& heartbeat) {
   if (!is_enabled() || !heartbeat.renewal) return {};
-  const bool is_two_way = heartbeat.silence_s < convert_to_seconds(kOneWaySilenceTicks * context_.get_tick());
+  const bool is_two_way = heartbeat.silence_s < convert_to_seconds(kOneWaySilenceTicks * runtime_.get_tick());
   std::vector<int> recipients =
       neighbor_lease_->handle_renewal(sender_index, *heartbeat.renewal, is_two_way && !is_sealed_);
   add_evidence(neighbor_lease_->get_evidence_s());
@@ -63,7 +63,7 @@ std::optional<LeaseReply> Leases::answer_poll(int sender_index, const Poll& poll
   if (!is_enabled() || !poll.offer) return std::nullopt;
   add_evidence(poll.offer->evidence_s.value_or(kNoEvidence));
   if (poll.offer->should_seal && !std::exchange(is_sealed_, true)) attempt_.end_lease();
-  LeaseReply reply{context_.get_lease_time_s()};
+  LeaseReply reply{runtime_.get_lease_time_s()};
   if (is_sealed_) {
     reply.seal = create_seal();
   } else if (poll.hears_recipient) {
@@ -79,7 +79,7 @@ void Leases::prepare_offers() {
 
 std::optional<LeaseOffer> Leases::create_offer(int member_index) const {
   if (!is_enabled() || !stop_state_.cause) return std::nullopt;
-  return LeaseOffer{context_.get_lease_time_s(), quorum_lease_.find_evidence_s(member_index), is_requesting_seals_};
+  return LeaseOffer{runtime_.get_lease_time_s(), quorum_lease_.find_evidence_s(member_index), is_requesting_seals_};
 }
 
 bool Leases::handle_reply(int sender_index, const LeaseReply& reply) {
@@ -92,7 +92,7 @@ bool Leases::request_seals() { return !std::exchange(is_requesting_seals_, true)
 std::optional<double> Leases::find_start_delay_s(const std::vector<int>& lost_nodes,
                                                  const Electorate& electorate) const {
   // The nodes that the previous epochs lost may still have leases.
-  double delay_s = std::max(lease_.start_time_s - context_.get_lease_time_s(), 0.0);
+  double delay_s = std::max(lease_.start_time_s - runtime_.get_lease_time_s(), 0.0);
   if (!is_enabled() || lost_nodes.empty()) return delay_s;
   const std::optional<double> endorsement_age_s = bound_endorsement_age_s(electorate);
   if (!is_requesting_seals_ || !endorsement_age_s) return std::nullopt;
@@ -107,8 +107,8 @@ std::optional<double> Leases::find_start_delay_s(const std::vector<int>& lost_no
   }
   // Only a node that seals or has exited limits the evidence between neighbors.
   if (node_seals.empty()) node_seals[lost_nodes.front()] = nullptr;
-  const std::vector<double> neighbor_ages_s = bound_evidence_ages_s(context_, view_.get_node_count(), node_seals);
-  const double view_age_s = context_.get_lease_time_s() - entry_time_s_;
+  const std::vector<double> neighbor_ages_s = bound_evidence_ages_s(runtime_, view_.get_node_count(), node_seals);
+  const double view_age_s = runtime_.get_lease_time_s() - entry_time_s_;
   for (const int index : lost_nodes) {
     const double neighbor_age_s = node_seals.contains(index) ? 0 : neighbor_ages_s[index];
     const double age_s =
@@ -128,7 +128,7 @@ void Leases::add_evidence(double evidence_s) {
 Seal Leases::create_seal() const {
   Seal seal{neighbor_lease_->list_timestamp_ages_s()};
   for (const auto& [index, time_s] : endorsement_times_s_) {
-    seal.coordinator_ages_s[index] = context_.get_lease_time_s() - time_s;
+    seal.coordinator_ages_s[index] = runtime_.get_lease_time_s() - time_s;
   }
   return seal;
 }
@@ -143,7 +143,7 @@ std::optional<double> Leases::bound_endorsement_age_s(const Electorate& electora
     if (!seals_.contains(index)) return std::nullopt;
     sealed_voters.insert(index);
     for (const auto& [coordinator_index, coordinator_age_s] : seals_.at(index).coordinator_ages_s) {
-      if (coordinator_index != context_.get_header().sender_index) age_s = std::min(age_s, coordinator_age_s);
+      if (coordinator_index != runtime_.get_header().sender_index) age_s = std::min(age_s, coordinator_age_s);
     }
   }
   return electorate.is_quorum(sealed_voters) ? age_s : 0;

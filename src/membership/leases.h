@@ -20,7 +20,7 @@ Duration compute_lease_duration(const JobOptions& options);
 class Leases {
  public:
   // `stop_state` is the epoch's current one.
-  Leases(Context& context, const View& view, const StopState& stop_state, LocalAttempt& attempt);
+  Leases(AgentRuntime& runtime, const View& view, const StopState& stop_state, LocalAttempt& attempt);
 
   // Call once the attempt has started. This and handle_heartbeat return the members that need a heartbeat at once.
   std::vector<int> start();
@@ -44,7 +44,7 @@ class Leases {
   Seal create_seal() const;
   std::optional<double> bound_endorsement_age_s(const Electorate& electorate) const;
 
-  Context& context_;
+  AgentRuntime& runtime_;
   const View& view_;
   const StopState& stop_state_;
   LocalAttempt& attempt_;

@@ -13,8 +13,8 @@ namespace libra::membership {
 
 class Lifecycle {
  public:
-  explicit Lifecycle(Context& context)
-      : context_(context), attempt_(context.host), requesters_(context), acceptor_(context), non_members_(context) {}
+  explicit Lifecycle(AgentRuntime& runtime)
+      : runtime_(runtime), attempt_(runtime.host), requesters_(runtime), acceptor_(runtime), non_members_(runtime) {}
 
   void start(ByteView record);
   void handle_tick();
@@ -53,7 +53,7 @@ class Lifecycle {
   void start_joining(const std::vector<std::string>& referrals);
   void shut_down(JobEnd end, bool is_reporter, std::vector<Member> neighbors = {});
 
-  Context& context_;
+  AgentRuntime& runtime_;
   LocalAttempt attempt_;
   RequesterTable requesters_;
   Acceptor acceptor_;

@@ -13,7 +13,7 @@ namespace libra::membership {
 
 class LinkMonitor {
  public:
-  LinkMonitor(Context& context, const View& view, const std::vector<int>& neighbors, const Leases& leases);
+  LinkMonitor(AgentRuntime& runtime, const View& view, const std::vector<int>& neighbors, const Leases& leases);
 
   void set_linked_nodes(const std::vector<int>& node_indices);
   void send_heartbeats(std::uint64_t gossip_digest);
@@ -57,7 +57,7 @@ class LinkMonitor {
   std::int64_t get_keepalive_period() const;
   double get_silence_s(const Link& link) const;
 
-  Context& context_;
+  AgentRuntime& runtime_;
   const View& view_;
   const Leases& leases_;
   std::map<int, Link> links_;

@@ -10,7 +10,7 @@
 #include <deque>
 #include <functional>
 
-#include "membership/context.h"
+#include "membership/agent_runtime.h"
 
 namespace libra::membership {
 

@@ -11,23 +11,23 @@ class Membership::Implementation {
  public:
   using Event = std::function<void(membership::Lifecycle&)>;
 
-  Implementation(JobOptions options, MembershipHost& host) : context_(std::move(options), host), lifecycle_(context_) {}
+  Implementation(JobOptions options, MembershipHost& host) : runtime_(std::move(options), host), lifecycle_(runtime_) {}
 
   void post_event(Event event) {
     if (has_ended_) return;
     events_.push_back(std::move(event));
     if (is_dispatching_) return;
     is_dispatching_ = true;
-    context_.advance_time();
+    runtime_.advance_time();
     while (!has_ended_ && !events_.empty()) dispatch_next_event();
     is_dispatching_ = false;
   }
 
   // The first tick has a random phase, which spreads the heartbeats and takeovers of the agents.
   void schedule_tick(bool is_first) {
-    const double fraction = is_first ? context_.draw_fraction() : 1;
-    const auto delay = std::chrono::duration_cast<Duration>(context_.get_tick() * fraction);
-    context_.host.set_timer(context_.host.get_time() + delay);
+    const double fraction = is_first ? runtime_.draw_fraction() : 1;
+    const auto delay = std::chrono::duration_cast<Duration>(runtime_.get_tick() * fraction);
+    runtime_.host.set_timer(runtime_.host.get_time() + delay);
   }
 
   bool has_ended() const { return has_ended_; }
@@ -38,11 +38,11 @@ class Membership::Implementation {
     const Event event = std::move(events_.front());
     events_.pop_front();
     event(lifecycle_);
-    while (auto message = context_.take_local_message()) lifecycle_.handle_message(std::move(*message));
+    while (auto message = runtime_.take_local_message()) lifecycle_.handle_message(std::move(*message));
     has_ended_ = lifecycle_.end_job_if_complete();
   }
 
-  membership::Context context_;
+  membership::AgentRuntime runtime_;
   membership::Lifecycle lifecycle_;
   std::deque<Event> events_;
   bool is_dispatching_ = false;

@@ -10,7 +10,7 @@ namespace {
 // Without faults, evidence is at most two ticks old.
 constexpr int kRecentTicks = 4;
 
-double get_hop_allowance_s(const Context& context) { return convert_to_seconds(2 * context.get_tick()); }
+double get_hop_allowance_s(const AgentRuntime& runtime) { return convert_to_seconds(2 * runtime.get_tick()); }
 
 std::vector<int> list_node_neighbors(int node_index, int node_count) {
   return list_overlay_neighbors(node_index, node_count, node_count);
@@ -40,7 +40,7 @@ int compute_diameter(int node_count) {
 
 }  // namespace
 
-NeighborLease::NeighborLease(const Context& context, int node_count, int member_index) : context_(context) {
+NeighborLease::NeighborLease(const AgentRuntime& runtime, int node_count, int member_index) : runtime_(runtime) {
   if (member_index >= node_count) return;
   evidence_s_.assign(compute_diameter(node_count), kNoEvidence);
   for (const int neighbor : list_node_neighbors(member_index, node_count))
@@ -51,7 +51,7 @@ std::optional<NeighborRenewal> NeighborLease::create_renewal(int member_index) c
   const auto neighbor = neighbors_.find(member_index);
   if (neighbor == neighbors_.end()) return std::nullopt;
   const PeerTimestamp& timestamp = neighbor->second.timestamp;
-  NeighborRenewal renewal{context_.get_lease_time_s()};
+  NeighborRenewal renewal{runtime_.get_lease_time_s()};
   if (!timestamp.has_value()) return renewal;
   renewal.evidence_s.push_back(timestamp.value_s);
   for (std::size_t level = 1; level < evidence_s_.size(); ++level) {
@@ -65,8 +65,8 @@ std::vector<int> NeighborLease::handle_renewal(int sender_index, const NeighborR
   const auto entry = neighbors_.find(sender_index);
   if (entry == neighbors_.end()) return {};
   Neighbor& sender = entry->second;
-  const double now_s = context_.get_lease_time_s();
-  const double oldest_time_s = now_s - convert_to_seconds(kRecentTicks * context_.get_tick());
+  const double now_s = runtime_.get_lease_time_s();
+  const double oldest_time_s = now_s - convert_to_seconds(kRecentTicks * runtime_.get_tick());
   const bool was_silent = sender.timestamp.receipt_time_s < oldest_time_s;
   const int level_count = count_recent_levels(oldest_time_s);
 
@@ -100,13 +100,13 @@ double NeighborLease::get_evidence_s() const {
 std::map<int, double> NeighborLease::list_timestamp_ages_s() const {
   std::map<int, double> ages_s;
   for (const auto& [index, neighbor] : neighbors_) {
-    ages_s[index] = context_.get_lease_time_s() - neighbor.timestamp.receipt_time_s;
+    ages_s[index] = runtime_.get_lease_time_s() - neighbor.timestamp.receipt_time_s;
   }
   return ages_s;
 }
 
 double NeighborLease::get_level_time_s(int level) const {
-  return evidence_s_[level] + level * get_hop_allowance_s(context_);
+  return evidence_s_[level] + level * get_hop_allowance_s(runtime_);
 }
 
 // The last level is of no use to a neighbor.
@@ -116,14 +116,14 @@ int NeighborLease::count_recent_levels(double oldest_time_s) const {
   return level_count;
 }
 
-std::vector<double> bound_evidence_ages_s(const Context& context, int node_count,
+std::vector<double> bound_evidence_ages_s(const AgentRuntime& runtime, int node_count,
                                           const std::map<int, const Seal*>& seals) {
   std::vector<int> sealed_nodes;
   sealed_nodes.reserve(seals.size());
   for (const auto& [index, seal] : seals) sealed_nodes.push_back(index);
   std::vector<double> ages_s(node_count, -std::numeric_limits<double>::infinity());
   search_overlay(node_count, std::move(sealed_nodes), [&](int from, int to) {
-    double age_s = ages_s[from] - get_hop_allowance_s(context);
+    double age_s = ages_s[from] - get_hop_allowance_s(runtime);
     if (const auto entry = seals.find(from); entry != seals.end()) {
       const Seal* seal = entry->second;
       age_s = seal != nullptr && seal->neighbor_ages_s.contains(to) ? seal->neighbor_ages_s.at(to) : 0;

@@ -8,7 +8,7 @@
 // evidence later than t + k hop allowances. So a rack that is cut off cannot renew its own leases.
 #pragma once
 
-#include "membership/context.h"
+#include "membership/agent_runtime.h"
 #include "membership/lease_evidence.h"
 
 namespace libra::membership {
@@ -16,7 +16,7 @@ namespace libra::membership {
 class NeighborLease {
  public:
   // A spare has no neighbors here, and no evidence.
-  NeighborLease(const Context& context, int node_count, int member_index);
+  NeighborLease(const AgentRuntime& runtime, int node_count, int member_index);
 
   std::optional<NeighborRenewal> create_renewal(int member_index) const;
   // Returns the neighbors that should get a renewal before the next tick, to start or resume their leases.
@@ -35,14 +35,14 @@ class NeighborLease {
   double get_level_time_s(int level) const;
   int count_recent_levels(double oldest_time_s) const;
 
-  const Context& context_;
+  const AgentRuntime& runtime_;
   std::vector<double> evidence_s_;  // by level
   std::map<int, Neighbor> neighbors_;
 };
 
 // Returns, by node index, a lower bound on the age of each node's evidence. `seals` has an entry for each node that
 // accepts no timestamp any more; a null one stands for a node that may have accepted any until now. O(nodes * degree).
-std::vector<double> bound_evidence_ages_s(const Context& context, int node_count,
+std::vector<double> bound_evidence_ages_s(const AgentRuntime& runtime, int node_count,
                                           const std::map<int, const Seal*>& seals);
 
 }  // namespace libra::membership

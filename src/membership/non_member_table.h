@@ -7,19 +7,19 @@
 
 #include <algorithm>
 
-#include "membership/context.h"
+#include "membership/agent_runtime.h"
 
 namespace libra::membership {
 
 class NonMemberTable {
  public:
-  explicit NonMemberTable(Context& context) : context_(context) {}
+  explicit NonMemberTable(AgentRuntime& runtime) : runtime_(runtime) {}
 
   void record_standby(const Member& standby) {
     std::erase_if(entries_, [&](const Entry& entry) {
       return entry.member.address == standby.address || (entry.request_time && entry.member.slot == standby.slot);
     });
-    entries_.push_back({standby, context_.get_time()});
+    entries_.push_back({standby, runtime_.get_time()});
   }
 
   // `neighbors` are those of the epoch before `view`.
@@ -35,11 +35,11 @@ class NonMemberTable {
   }
 
   void handle_tick() {
-    if (context_.get_elapsed(keepalive_time_) >= kKeepaliveInterval) keep_connections_open();
+    if (runtime_.get_elapsed(keepalive_time_) >= kKeepaliveInterval) keep_connections_open();
   }
 
   void send_to_all(const Payload& payload) {
-    for (const Entry& entry : entries_) context_.send(entry.member, payload);
+    for (const Entry& entry : entries_) runtime_.send(entry.member, payload);
   }
 
   std::vector<Member> list_members() const {
@@ -53,7 +53,7 @@ class NonMemberTable {
   std::vector<Member> list_live_standbys() const {
     std::vector<Member> standbys;
     for (const Entry& entry : entries_) {
-      if (entry.request_time && context_.get_elapsed(*entry.request_time) < context_.get_silence_limit())
+      if (entry.request_time && runtime_.get_elapsed(*entry.request_time) < runtime_.get_silence_limit())
         standbys.push_back(entry.member);
     }
     return standbys;
@@ -66,11 +66,11 @@ class NonMemberTable {
   };
 
   void keep_connections_open() {
-    keepalive_time_ = context_.get_time();
-    for (const Entry& entry : entries_) context_.host.keep_connection_open(entry.member.address);
+    keepalive_time_ = runtime_.get_time();
+    for (const Entry& entry : entries_) runtime_.host.keep_connection_open(entry.member.address);
   }
 
-  Context& context_;
+  AgentRuntime& runtime_;
   std::vector<Entry> entries_;
   TimePoint keepalive_time_;
 };

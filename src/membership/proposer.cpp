@@ -26,22 +26,22 @@ std::set<int> Electorate::list_original_voters() const {
   return member_indices;
 }
 
-bool Proposer::is_idle() const { return !request_ && context_.get_time() >= deadline_; }
+bool Proposer::is_idle() const { return !request_ && runtime_.get_time() >= deadline_; }
 
 void Proposer::start_ballot(Electorate electorate, RestartPlan plan) {
   electorate_ = std::move(electorate);
   plan_ = std::move(plan);
   plan_ballot_ = {};
-  start_time_ = context_.get_time();
-  request_ = VoteRequest{{++highest_round_, context_.get_header().sender_index}};
+  start_time_ = runtime_.get_time();
+  request_ = VoteRequest{{++highest_round_, runtime_.get_header().sender_index}};
   supporters_.clear();
-  deadline_ = context_.get_time() + context_.get_silence_limit();
+  deadline_ = runtime_.get_time() + runtime_.get_silence_limit();
   send_requests();
 }
 
 void Proposer::handle_tick() {
   if (!request_) return;
-  if (context_.get_time() >= deadline_) {
+  if (runtime_.get_time() >= deadline_) {
     back_off();
   } else if (!request_->plan && can_end_first_phase()) {
     start_second_phase();
@@ -78,20 +78,20 @@ bool Proposer::can_end_first_phase() const {
   std::set<int> original_voters = electorate_.list_original_voters();
   const auto missing_count = std::erase_if(original_voters, [this](int index) { return !supporters_.contains(index); });
   return missing_count == 0 || electorate_.is_quorum(original_voters) ||
-         context_.get_elapsed(start_time_) >= context_.get_silence_limit() / 2;
+         runtime_.get_elapsed(start_time_) >= runtime_.get_silence_limit() / 2;
 }
 
 void Proposer::start_second_phase() {
   request_->plan = plan_;
   supporters_.clear();
-  deadline_ = context_.get_time() + context_.get_silence_limit();
+  deadline_ = runtime_.get_time() + runtime_.get_silence_limit();
   send_requests();
 }
 
 void Proposer::send_requests() {
   for (const auto& [index, voter] : electorate_.voters) {
     request_->voter_index = index;
-    if (!supporters_.contains(index)) context_.send(voter.process, *request_);
+    if (!supporters_.contains(index)) runtime_.send(voter.process, *request_);
   }
 }
 
@@ -99,8 +99,8 @@ void Proposer::send_requests() {
 void Proposer::back_off() {
   request_.reset();
   lost_ballot_count_ = std::min(lost_ballot_count_ + 1, 4);
-  const Duration longest_backoff = context_.get_tick() * (2 << lost_ballot_count_);
-  deadline_ = context_.get_time() + std::chrono::duration_cast<Duration>(longest_backoff * context_.draw_fraction());
+  const Duration longest_backoff = runtime_.get_tick() * (2 << lost_ballot_count_);
+  deadline_ = runtime_.get_time() + std::chrono::duration_cast<Duration>(longest_backoff * runtime_.draw_fraction());
 }
 
 }  // namespace libra::membership

@@ -5,7 +5,7 @@
 // have voted after a member of the other had exited. This lets a job of two nodes replace either of them.
 #pragma once
 
-#include "membership/context.h"
+#include "membership/agent_runtime.h"
 
 namespace libra::membership {
 
@@ -26,7 +26,7 @@ struct Electorate {
 
 class Proposer {
  public:
-  explicit Proposer(Context& context) : context_(context) {}
+  explicit Proposer(AgentRuntime& runtime) : runtime_(runtime) {}
 
   // Whether no ballot is open and the backoff after a lost one has passed.
   bool is_idle() const;
@@ -42,7 +42,7 @@ class Proposer {
   void send_requests();
   void back_off();
 
-  Context& context_;
+  AgentRuntime& runtime_;
   Electorate electorate_;
   std::optional<VoteRequest> request_;
   RestartPlan plan_;

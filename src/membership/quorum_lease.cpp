@@ -7,13 +7,13 @@ namespace libra::membership {
 void QuorumLease::handle_reply(int sender_index, const LeaseReply& reply) {
   if (!reply.endorsed_timestamp_s) return;
   Endorser& endorser = endorsers_[sender_index];
-  endorser.timestamp.record(reply.timestamp_s, context_.get_lease_time_s());
+  endorser.timestamp.record(reply.timestamp_s, runtime_.get_lease_time_s());
   endorser.offer_time_s = std::max(endorser.offer_time_s, *reply.endorsed_timestamp_s);
 }
 
 // As in a ballot, exactly half is a quorum for the offers that follow the exit of another member.
 void QuorumLease::update_evidence(bool has_exited_member) {
-  if (has_exited_member && !first_exit_time_s_) first_exit_time_s_ = context_.get_lease_time_s();
+  if (has_exited_member && !first_exit_time_s_) first_exit_time_s_ = runtime_.get_lease_time_s();
   std::vector<double> times_s(member_count_, kNoEvidence);
   for (const auto& [index, endorser] : endorsers_) times_s[index] = endorser.offer_time_s;
   const auto find_time_s = [&](int endorser_count) {
@@ -34,7 +34,7 @@ std::optional<double> QuorumLease::find_evidence_s(int member_index) const {
 double QuorumLease::get_evidence_age_s(int member_index) const {
   const auto endorser = endorsers_.find(member_index);
   const double receipt_time_s = endorser == endorsers_.end() ? kNoEvidence : endorser->second.timestamp.receipt_time_s;
-  return context_.get_lease_time_s() - std::min(receipt_time_s, quorum_time_s_);
+  return runtime_.get_lease_time_s() - std::min(receipt_time_s, quorum_time_s_);
 }
 
 }  // namespace libra::membership

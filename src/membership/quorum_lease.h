@@ -5,14 +5,14 @@
 // offer that every member of some quorum has endorsed.
 #pragma once
 
-#include "membership/context.h"
+#include "membership/agent_runtime.h"
 #include "membership/lease_evidence.h"
 
 namespace libra::membership {
 
 class QuorumLease {
  public:
-  QuorumLease(const Context& context, int member_count) : context_(context), member_count_(member_count) {}
+  QuorumLease(const AgentRuntime& runtime, int member_count) : runtime_(runtime), member_count_(member_count) {}
 
   void handle_reply(int sender_index, const LeaseReply& reply);
   // Call before each round of offers. O(members).
@@ -29,7 +29,7 @@ class QuorumLease {
     double offer_time_s = kNoEvidence;
   };
 
-  const Context& context_;
+  const AgentRuntime& runtime_;
   int member_count_;
   std::map<int, Endorser> endorsers_;  // by member index
   double quorum_time_s_ = kNoEvidence;

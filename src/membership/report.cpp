@@ -153,12 +153,12 @@ JobOutcome add_restart_refusal(JobOutcome outcome, const std::string& reason) {
   return outcome;
 }
 
-std::string describe_survivor_placement(const RestartPlan& plan, const Placement& first_placement) {
+std::string describe_survivor_placement(const RestartPlan& plan, const Placement& initial_placement) {
   double max_load = 1;
-  for (int number = 0, index = 0; number < first_placement.get_node_count(); ++number) {
+  for (int number = 0, index = 0; number < initial_placement.get_node_count(); ++number) {
     if (plan.vacant_numbers.contains(number)) continue;
     max_load = std::max(max_load, static_cast<double>(plan.placement->get_local_rank_count(index++)) /
-                                      first_placement.get_local_rank_count(number));
+                                      initial_placement.get_local_rank_count(number));
   }
   return format_text(
       "warning: no spare is left, so the ranks of {} run on the remaining nodes; a step may take {:.2g} times as long",

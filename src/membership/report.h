@@ -28,7 +28,7 @@ JobOutcome summarize_attempt(const View& view, const std::optional<StopCause>& c
 JobOutcome add_restart_refusal(JobOutcome outcome, const std::string& reason);
 
 // The warning for a plan that has a placement of its own.
-std::string describe_survivor_placement(const RestartPlan& plan, const Placement& first_placement);
+std::string describe_survivor_placement(const RestartPlan& plan, const Placement& initial_placement);
 
 // `missing_nodes` is empty if no agent has answered.
 JobOutcome describe_join_timeout(const JobOptions& options, const std::string& missing_nodes);

@@ -11,22 +11,22 @@ bool RequesterTable::record_request(const Member& member, const JoinRequest& req
   const Requester* holder = find_requester(member.slot);
   if (holder != nullptr && holder->member != member && holder->member.address != member.address) {
     requesters_[member.slot].is_contested = true;
-    context_.send(holder->member, SlotConflict{member});
+    runtime_.send(holder->member, SlotConflict{member});
     return false;
   }
   const bool is_new = holder == nullptr || holder->member != member;
   requesters_[member.slot] = {member, request.claim, request.stored_checkpoints, request.needs_stored_checkpoint,
-                              context_.get_time()};
+                              runtime_.get_time()};
   return is_new;
 }
 
 void RequesterTable::remove_expired() {
   std::erase_if(requesters_,
-                [&](const auto& entry) { return context_.get_elapsed(entry.second.request_time) > kExpiry; });
+                [&](const auto& entry) { return runtime_.get_elapsed(entry.second.request_time) > kExpiry; });
 }
 
 void RequesterTable::reject_all(const Rejection& rejection) {
-  for (const auto& [slot, requester] : requesters_) context_.send(requester.member, rejection);
+  for (const auto& [slot, requester] : requesters_) runtime_.send(requester.member, rejection);
 }
 
 const Requester* RequesterTable::find_requester(int slot) const {

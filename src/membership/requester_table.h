@@ -1,7 +1,7 @@
 // The processes that currently ask this agent for admission, at most one per slot.
 #pragma once
 
-#include "membership/context.h"
+#include "membership/agent_runtime.h"
 
 namespace libra::membership {
 
@@ -16,7 +16,7 @@ struct Requester {
 
 class RequesterTable {
  public:
-  explicit RequesterTable(Context& context) : context_(context) {}
+  explicit RequesterTable(AgentRuntime& runtime) : runtime_(runtime) {}
 
   // The first process keeps a slot until its requests stop. Returns whether `member` is new in the table.
   bool record_request(const Member& member, const JoinRequest& request);
@@ -31,7 +31,7 @@ class RequesterTable {
   const std::map<int, Requester>& get_requesters() const { return requesters_; }
 
  private:
-  Context& context_;
+  AgentRuntime& runtime_;
   std::map<int, Requester> requesters_;
 };
 

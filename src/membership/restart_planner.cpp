@@ -85,7 +85,7 @@ std::optional<MemberAssignment> RestartPlanner::assign_members(RestartHistory hi
   if (has_undecided_spare()) return std::nullopt;
   // A replacement copies the node's shards, which takes longer than waiting for the remaining links.
   if (!vacancies.empty() && statuses_.is_reconnecting()) return std::nullopt;
-  MemberAssignment assignment(context_.options, view_, std::move(history), vacancies, list_candidates());
+  MemberAssignment assignment(runtime_.options, view_, std::move(history), vacancies, list_candidates());
   if (const auto* verdict = std::get_if<Verdict>(&*stop_state_.cause)) assignment.replace_cut_nodes(verdict->cut_links);
   if (assignment.has_new_vacancy() && !list_suspected_spares().empty()) return std::nullopt;
   return assignment;
@@ -93,7 +93,7 @@ std::optional<MemberAssignment> RestartPlanner::assign_members(RestartHistory hi
 
 // The term may have just begun, so the silence is also that which the spare's neighbors report.
 std::vector<Member> RestartPlanner::list_suspected_spares() const {
-  const Duration limit = context_.get_silence_limit() - 2 * context_.get_tick();
+  const Duration limit = runtime_.get_silence_limit() - 2 * runtime_.get_tick();
   std::vector<Member> spares;
   for (int index = view_.get_node_count(); index < view_.get_member_count(); ++index) {
     const Member& spare = view_.get_member(index);
@@ -127,18 +127,18 @@ std::set<int> RestartPlanner::list_absent_former_hosts() const {
 
 bool RestartPlanner::may_lost_node_return() const {
   return std::ranges::any_of(list_unavailable_nodes(),
-                             [this](int index) { return context_.options.can_hosts_rejoin || !has_exited(index); });
+                             [this](int index) { return runtime_.options.can_hosts_rejoin || !has_exited(index); });
 }
 
 bool RestartPlanner::may_former_host_return() const {
   return may_lost_node_return() || !view_.history.silent_incarnations.empty() ||
-         (context_.options.can_hosts_rejoin && !list_absent_former_hosts().empty());
+         (runtime_.options.can_hosts_rejoin && !list_absent_former_hosts().empty());
 }
 
 // Any rank may be as large as the largest so far. A new host may have as little memory as the smallest known one,
 // and a node has room for the ranks that it has just run.
 std::optional<Placement> RestartPlanner::place_ranks(const RestartPlan& plan) const {
-  const Placement& first_placement = context_.options.placement;
+  const Placement& initial_placement = runtime_.options.placement;
   std::uint64_t rank_size = 1;
   std::uint64_t min_available_size = UINT64_MAX;
   std::map<int, std::uint64_t> available_sizes;  // by node number
@@ -150,19 +150,19 @@ std::optional<Placement> RestartPlanner::place_ranks(const RestartPlan& plan) co
     available_sizes[view_.roster.node_numbers[index]] = result->memory.available_size;
   }
   std::map<int, int> capacities;
-  for (int number = 0; number < first_placement.get_node_count(); ++number) {
+  for (int number = 0; number < initial_placement.get_node_count(); ++number) {
     if (plan.vacant_numbers.contains(number)) continue;
     const bool is_known = available_sizes.contains(number) && !plan.replacements.contains(number);
     const std::uint64_t available_size = is_known ? available_sizes[number] : min_available_size;
     capacities[number] =
-        static_cast<int>(std::min<std::uint64_t>(available_size / rank_size, context_.options.max_local_rank_count));
+        static_cast<int>(std::min<std::uint64_t>(available_size / rank_size, runtime_.options.max_local_rank_count));
   }
   for (int index = 0; index < view_.get_node_count(); ++index) {
     const auto capacity = capacities.find(view_.roster.node_numbers[index]);
     if (capacity != capacities.end())
       capacity->second = std::max(capacity->second, view_.roster.placement.get_local_rank_count(index));
   }
-  return place_on_survivors(first_placement, capacities);
+  return place_on_survivors(initial_placement, capacities);
 }
 
 // The process that has rerun a member's join command, if no later epoch is known and its disk has that member's vote
@@ -171,7 +171,7 @@ const Requester* RestartPlanner::find_intact_successor(int index) const {
   const Member& member = view_.get_member(index);
   const Roster& roster = view_.roster;
   const Requester* successor = requesters_.find_successor(member);
-  if (successor == nullptr || context_.get_highest_epoch(roster.job_id) > roster.epoch) return nullptr;
+  if (successor == nullptr || runtime_.get_highest_epoch(roster.job_id) > roster.epoch) return nullptr;
   const VoteClaim& claim = successor->claim;
   const bool has_voted_on_epoch = claim.has_voted && claim.incarnations.contains(member.incarnation) &&
                                   claim.voter.job_id == roster.job_id && claim.voter.epoch + 1 == roster.epoch;
@@ -201,10 +201,10 @@ bool RestartPlanner::is_lost(int index) const {
   if (has_exited(index)) return true;
   const auto* verdict = std::get_if<Verdict>(&*stop_state_.cause);
   const bool is_separated = verdict != nullptr && (verdict->nodes.contains(index) ||
-                                                   verdict->nodes.contains(context_.get_header().sender_index));
+                                                   verdict->nodes.contains(runtime_.get_header().sender_index));
   const bool needs_full_timeout = view_.is_node(index) && !is_separated;
   return statuses_.get_silence(index) >=
-         (needs_full_timeout ? context_.get_silence_limit() : statuses_.get_reply_window());
+         (needs_full_timeout ? runtime_.get_silence_limit() : statuses_.get_reply_window());
 }
 
 bool RestartPlanner::is_available(int index) const {
@@ -241,7 +241,7 @@ void RestartPlanner::record_lost_slots(RestartHistory& history) const {
   const auto is_named = [&](int index) { return verdict != nullptr && verdict->nodes.contains(index); };
   const bool are_all_losses_named = std::ranges::all_of(list_unavailable_nodes(), is_named);
   for (int index = 0; index < view_.get_node_count(); ++index) {
-    const int slot = context_.options.get_original_slot(view_.get_member(index).slot);
+    const int slot = runtime_.options.get_original_slot(view_.get_member(index).slot);
     if (!is_available(index)) history.lost_slots.insert(slot);
     if (!is_named(index)) continue;
     if (verdict->kind == VerdictKind::kLinkCut) {

@@ -11,9 +11,9 @@ namespace libra::membership {
 class RestartPlanner {
  public:
   // Only find_electorate() and is_success_final() are valid while `stop_state` has no cause.
-  RestartPlanner(const Context& context, const View& view, const StatusTable& statuses, const StopState& stop_state,
-                 const RequesterTable& requesters)
-      : context_(context), view_(view), statuses_(statuses), stop_state_(stop_state), requesters_(requesters) {}
+  RestartPlanner(const AgentRuntime& runtime, const View& view, const StatusTable& statuses,
+                 const StopState& stop_state, const RequesterTable& requesters)
+      : runtime_(runtime), view_(view), statuses_(statuses), stop_state_(stop_state), requesters_(requesters) {}
 
   // Whether every node has ended its ranks or is lost.
   bool has_attempt_ended() const;
@@ -48,7 +48,7 @@ class RestartPlanner {
   std::deque<Member> list_candidates() const;
   void record_lost_slots(RestartHistory& history) const;
 
-  const Context& context_;
+  const AgentRuntime& runtime_;
   const View& view_;
   const StatusTable& statuses_;
   const StopState& stop_state_;

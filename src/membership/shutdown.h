@@ -4,20 +4,20 @@
 // neighbor is awaited for the failure timeout, so a short cut at the end of a job does not change its outcome.
 #pragma once
 
-#include "membership/context.h"
+#include "membership/agent_runtime.h"
 #include "membership/report.h"
 
 namespace libra::membership {
 
 class Shutdown {
  public:
-  Shutdown(Context& context, JobEnd end, bool is_reporter, std::vector<Member> neighbors)
-      : context_(context), end_(std::move(end)), is_reporter_(is_reporter), neighbors_(std::move(neighbors)) {
+  Shutdown(AgentRuntime& runtime, JobEnd end, bool is_reporter, std::vector<Member> neighbors)
+      : runtime_(runtime), end_(std::move(end)), is_reporter_(is_reporter), neighbors_(std::move(neighbors)) {
     send_outcome();
   }
 
   void handle_tick() {
-    if (context_.get_elapsed(start_time_) >= context_.get_silence_limit()) neighbors_.clear();
+    if (runtime_.get_elapsed(start_time_) >= runtime_.get_silence_limit()) neighbors_.clear();
     send_outcome();
   }
 
@@ -26,9 +26,9 @@ class Shutdown {
     if (std::holds_alternative<JobEnd>(payload) || std::holds_alternative<PastJobEnd>(payload) ||
         std::holds_alternative<AddressReused>(payload)) {
       remove_neighbor(message.header.sender.address);
-    } else if (message.header.job_id == context_.get_header().job_id && std::holds_alternative<Heartbeat>(payload) &&
+    } else if (message.header.job_id == runtime_.get_header().job_id && std::holds_alternative<Heartbeat>(payload) &&
                end_.scope != EndScope::kLocal) {
-      context_.send(message.header.sender, end_);
+      runtime_.send(message.header.sender, end_);
     }
   }
 
@@ -39,20 +39,20 @@ class Shutdown {
   bool is_complete() const { return neighbors_.empty(); }
   void end_job() {
     JobOutcome outcome = end_.outcome;
-    if (outcome.needs_resume_hint) append_line(outcome.text, context_.host.format_resume_hint());
-    context_.host.end_job(outcome, is_reporter_);
+    if (outcome.needs_resume_hint) append_line(outcome.text, runtime_.host.format_resume_hint());
+    runtime_.host.end_job(outcome, is_reporter_);
   }
 
  private:
   void send_outcome() {
-    for (const Member& neighbor : neighbors_) context_.send(neighbor, end_);
+    for (const Member& neighbor : neighbors_) runtime_.send(neighbor, end_);
   }
 
-  Context& context_;
+  AgentRuntime& runtime_;
   JobEnd end_;
   bool is_reporter_;
   std::vector<Member> neighbors_;
-  TimePoint start_time_ = context_.get_time();
+  TimePoint start_time_ = runtime_.get_time();
 };
 
 }  // namespace libra::membership

@@ -5,13 +5,13 @@
 #include <algorithm>
 #include <functional>
 
-#include "membership/context.h"
+#include "membership/agent_runtime.h"
 
 namespace libra::membership {
 
 class SpareAcknowledgements {
  public:
-  SpareAcknowledgements(Context& context, const View& view) : context_(context), view_(view) {}
+  SpareAcknowledgements(AgentRuntime& runtime, const View& view) : runtime_(runtime), view_(view) {}
 
   void record_version(int member_index, std::uint64_t version) {
     if (view_.get_node_count() == 1) versions_[member_index] = std::max(versions_[member_index], version);
@@ -24,11 +24,11 @@ class SpareAcknowledgements {
       if (versions_[index] < version && !has_left(index)) return;
     }
     reported_version_ = version;
-    context_.host.handle_checkpoint_acknowledged(version);
+    runtime_.host.handle_checkpoint_acknowledged(version);
   }
 
  private:
-  Context& context_;
+  AgentRuntime& runtime_;
   const View& view_;
   std::map<int, std::uint64_t> versions_;  // by member index
   std::uint64_t reported_version_ = 0;

@@ -1,14 +1,14 @@
 // What a coordinator has heard from each member during its term.
 #pragma once
 
-#include "membership/context.h"
+#include "membership/agent_runtime.h"
 
 namespace libra::membership {
 
 class StatusTable {
  public:
-  StatusTable(const Context& context, int member_count)
-      : context_(context), start_time_(context.get_time()), entries_(member_count, Entry{start_time_}) {}
+  StatusTable(const AgentRuntime& runtime, int member_count)
+      : runtime_(runtime), start_time_(runtime.get_time()), entries_(member_count, Entry{start_time_}) {}
 
   // Returns whether `status` is the member's first one, or the first with its result or with the attempt's success.
   bool record_status(int member_index, Status status) {
@@ -20,8 +20,8 @@ class StatusTable {
     if (had_result) status.result = std::move(entry.status->result);
     status.stop_state.has_succeeded |= has_accepted_success(member_index);
     if (is_new_success) ++success_count_;
-    if (!entry.status && get_age() >= get_reply_window()) late_reply_time_ = context_.get_time();
-    entry = {context_.get_time(), std::move(status)};
+    if (!entry.status && get_age() >= get_reply_window()) late_reply_time_ = runtime_.get_time();
+    entry = {runtime_.get_time(), std::move(status)};
     return is_new;
   }
 
@@ -30,16 +30,16 @@ class StatusTable {
   bool has_refused(int member_index) const { return entries_[member_index].has_refused; }
 
   // A member that has not answered for this long is not responsive.
-  Duration get_reply_window() const { return 4 * context_.get_tick(); }
-  Duration get_age() const { return context_.get_elapsed(start_time_); }
-  Duration get_silence(int member_index) const { return context_.get_elapsed(entries_[member_index].reply_time); }
+  Duration get_reply_window() const { return 4 * runtime_.get_tick(); }
+  Duration get_age() const { return runtime_.get_elapsed(start_time_); }
+  Duration get_silence(int member_index) const { return runtime_.get_elapsed(entries_[member_index].reply_time); }
   bool is_responsive(int member_index) const {
     return entries_[member_index].status && get_silence(member_index) < get_reply_window();
   }
 
   // Whether a silent member has just answered for the first time. After a cut, links reconnect one by one.
   bool is_reconnecting() const {
-    return late_reply_time_ && context_.get_elapsed(*late_reply_time_) < get_reply_window();
+    return late_reply_time_ && runtime_.get_elapsed(*late_reply_time_) < get_reply_window();
   }
 
   bool has_late_reply() const { return late_reply_time_.has_value(); }
@@ -63,7 +63,7 @@ class StatusTable {
     bool has_refused = false;
   };
 
-  const Context& context_;
+  const AgentRuntime& runtime_;
   TimePoint start_time_;
   std::optional<TimePoint> late_reply_time_;
   std::vector<Entry> entries_;

@@ -80,7 +80,7 @@ struct View {
     return digests.size() == 1;
   }
 
-  View apply_plan(const RestartPlan& plan, const Placement& first_placement) const {
+  View apply_plan(const RestartPlan& plan, const Placement& initial_placement) const {
     std::map<int, Member> nodes = plan.replacements;
     for (int index = 0; index < get_node_count(); ++index)
       nodes.emplace(roster.node_numbers[index], roster.nodes[index]);
@@ -89,7 +89,7 @@ struct View {
                .attempt_id = plan.attempt_id,
                .restart_count = roster.restart_count + 1,
                .restart_text = plan.restart_text,
-               .placement = plan.placement.value_or(first_placement),
+               .placement = plan.placement.value_or(initial_placement),
                .checkpoint = plan.checkpoint,
                .input = plan.input,
                .resume_evidence = roster.resume_evidence},

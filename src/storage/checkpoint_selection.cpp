@@ -22,9 +22,9 @@ Version find_version_of_step(const SeriesInventory& series, std::int64_t step) {
               steps.empty() ? "none" : steps);
 }
 
-bool is_in_unsealed_archive(const Survey& survey, SeriesId id, Version version) {
-  const auto archived = survey.archive.series.find(id);
-  return archived != survey.archive.series.end() && !archived->second.is_sealed() &&
+bool is_in_unsealed_archive(const ScanResult& scan, SeriesId id, Version version) {
+  const auto archived = scan.archive.series.find(id);
+  return archived != scan.archive.series.end() && !archived->second.is_sealed() &&
          archived->second.commits.contains(version);
 }
 
@@ -123,9 +123,9 @@ void check_has_no_continuation_after_rollback(const RecoveryPlan& plan, const Re
 
 // Until the next save, only the attempt record shows that a job has gone back to an older checkpoint. An attempt that
 // has got that far has deleted the earlier attempts' records.
-void check_has_last_decision(const Survey& survey, const RecoveryPlan& plan) {
-  const auto local = survey.inventory.series.find(plan.attempt.series);
-  if (plan.older_versions.empty() || local == survey.inventory.series.end()) return;
+void check_has_last_decision(const ScanResult& scan, const RecoveryPlan& plan) {
+  const auto local = scan.inventory.series.find(plan.attempt.series);
+  if (plan.older_versions.empty() || local == scan.inventory.series.end()) return;
   const SeriesInventory& series = local->second;
   const auto damaged = series.damaged_attempts.upper_bound(plan.series.get_decided_generation());
   const bool has_intact_record =
@@ -152,35 +152,35 @@ void check_has_last_rollback(const RecoveryPlan& plan) {
 
 }  // namespace
 
-void select_checkpoint(const Survey& survey, const NodeOptions& options, RecoveryPlan& plan) {
+void select_checkpoint(const ScanResult& scan, const NodeOptions& options, RecoveryPlan& plan) {
   const SeriesInventory& series = plan.series;
   if (series.conflict) throw series.conflict->convert_to_error();
   const Version version =
       plan.rollback.step ? find_version_of_step(series, *plan.rollback.step) : series.get_last_version();
   if (version != 0) plan.select_version(version);
   check_has_last_commit(options, plan);
-  if (is_new_job(survey, options) && !plan.rollback.is_set()) {
+  if (is_new_job(scan, options) && !plan.rollback.is_set()) {
     check_has_no_voided_confirmation(plan, options.resume_evidence);
     check_has_no_later_branch(plan, options.resume_evidence);
     check_has_no_continuation_after_rollback(plan, options.resume_evidence);
   }
-  if (is_new_job(survey, options) && !plan.rollback.step) {
-    check_has_last_decision(survey, plan);
+  if (is_new_job(scan, options) && !plan.rollback.step) {
+    check_has_last_decision(scan, plan);
     check_has_last_rollback(plan);
   }
   const bool may_go_back = plan.rollback.is_set() && plan.checkpoint;
   // A running job knows its last checkpoint.
-  const bool is_stale = plan.checkpoint && survey.confirmed_version == 0 && may_be_stale(survey, plan.attempt.series);
+  const bool is_stale = plan.checkpoint && scan.confirmed_version == 0 && may_be_stale(scan, plan.attempt.series);
   if (is_stale && !may_go_back) throw describe_unsealed_archive(plan, options).convert_to_error();
-  const bool lacks_hosts = is_new_job(survey, options) && may_unknown_hosts_be_newer(survey, options);
+  const bool lacks_hosts = is_new_job(scan, options) && may_unknown_hosts_be_newer(scan, options);
   if (lacks_hosts && !plan.rollback.is_set()) {
     throw_error(ErrorClass::kIo, "cannot resume: {}{}", describe_unknown_hosts(options),
                 plan.checkpoint ? format_step_hint(*plan.checkpoint)
                                 : "; to start from the beginning, pass --resume-or-start --allow-older-checkpoint");
   }
-  if (const auto archived = survey.archive.series.find(plan.attempt.series); archived != survey.archive.series.end())
+  if (const auto archived = scan.archive.series.find(plan.attempt.series); archived != scan.archive.series.end())
     plan.archived_versions = archived->second.list_valid_versions();
-  if (!may_go_back && is_new_job(survey, options) && is_in_unsealed_archive(survey, plan.attempt.series, version))
+  if (!may_go_back && is_new_job(scan, options) && is_in_unsealed_archive(scan, plan.attempt.series, version))
     plan.unsealed_archive_refusal = describe_unsealed_archive(plan, options);
   plan.attempt.void_range = series.void_range;
   plan.attempt.rollbacks = series.rollbacks;

@@ -6,7 +6,7 @@
 namespace libra::storage {
 
 // Throws if a later checkpoint may be lost and no option allows that.
-void select_checkpoint(const Survey& survey, const NodeOptions& options, RecoveryPlan& plan);
+void select_checkpoint(const ScanResult& scan, const NodeOptions& options, RecoveryPlan& plan);
 // Returns what a refusal should add about the way back to `checkpoint`.
 std::string format_step_hint(const CommitRecord& checkpoint);
 

@@ -103,8 +103,8 @@ struct Environment {
   }
 };
 
-// What an agent remembers from one attempt of its job to the next, whatever happens to its disk.
-struct JobMemory {
+// The records that an agent keeps from one attempt of its job to the next, whatever happens to its disk.
+struct AgentCache {
   std::optional<AttemptRecord> attempt;
   Version confirmed_version = 0;
 };

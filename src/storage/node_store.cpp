@@ -22,12 +22,12 @@ std::vector<std::string> list_paths(Disk& disk, const std::string& directory, co
 
 }  // namespace
 
-NodeStore::NodeStore(const Environment& environment, JobMemory& memory)
+NodeStore::NodeStore(const Environment& environment, AgentCache& cache)
     : disk_(environment.disk),
       scheduler_(environment.scheduler),
       options_(environment.options),
       adoption_checks_(environment.adoption_checks),
-      memory_(memory),
+      cache_(cache),
       directories_{options_.get_node_directory()} {}
 
 bool NodeStore::is_replaced() const { return has_successor_claim(directories_.front()); }
@@ -46,7 +46,7 @@ void NodeStore::take_over_directory() {
 // A successor claims the directory before it creates a file, so the listing has none of its files if the check passes.
 void NodeStore::remove_stale_temporary_files(const std::string& directory) {
   std::vector<std::string> paths;
-  std::set<std::string> evidence_paths;  // the survey needs their names
+  std::set<std::string> evidence_paths;  // the scan needs their names
   for (const std::string& series_path : list_paths(disk_, directory, parse_series_name)) {
     for (const std::string& name : disk_.list_directory(series_path)) {
       const std::optional<Generation> generation = parse_attempt_name(name);
@@ -66,7 +66,7 @@ void NodeStore::remove_stale_temporary_files(const std::string& directory) {
 // Another job succeeds this one only if it has taken it for dead, which needs a file system without locks.
 void NodeStore::check_has_no_successor() const {
   if (is_replaced()) throw_error(ErrorClass::kOther, "a later attempt has taken over {}", directories_.front());
-  if (!memory_.attempt || is_claimed(directories_.front())) return;
+  if (!cache_.attempt || is_claimed(directories_.front())) return;
   for (const std::string& name : disk_.list_directory(directories_.front())) {
     const auto owner = parse_owner_name(name);
     if (!owner || owner->first == options_.job_id) continue;
@@ -147,7 +147,7 @@ void NodeStore::adopt_unclaimed_directories() {
 
 void NodeStore::write_attempt_record(AttemptRecord record) {
   check_has_no_successor();
-  memory_.attempt = std::move(record);
+  cache_.attempt = std::move(record);
   create_subdirectory(directories_.front(), format_series_name(get_attempt().series));
   create_subdirectory(get_series_path(directories_.front()), format_attempt_name(get_attempt().generation));
   disk_.write_file(get_temporary_path(kAttemptFileName), encode_record(get_attempt()), Durability::kDurable);
@@ -330,13 +330,13 @@ std::string NodeStore::get_temporary_path(const std::string& name) const {
   return join_path(get_attempt_path(), name + kTemporarySuffix);
 }
 
-// After a failure the record in memory is the previous one, so that the change is repeated.
+// After a failure the cached record is the previous one, so that the change is repeated.
 void NodeStore::update_attempt_record(const std::function<void(AttemptRecord&)>& change) {
   const AttemptRecord previous = get_attempt();
   AttemptRecord record = previous;
   change(record);
   if (const Outcome failure = capture_failure([&] { write_attempt_record(std::move(record)); })) {
-    memory_.attempt = previous;
+    cache_.attempt = previous;
     throw failure->convert_to_error();
   }
 }

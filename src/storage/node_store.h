@@ -11,7 +11,7 @@ namespace libra::storage {
 // Each change passes through a temporary file, so the successor's removal of those also stops one that has begun.
 class NodeStore {
  public:
-  NodeStore(const Environment& environment, JobMemory& memory);
+  NodeStore(const Environment& environment, AgentCache& cache);
 
   // Whether a later attempt of this job has claimed this node's directory.
   bool is_replaced() const;
@@ -22,9 +22,9 @@ class NodeStore {
   // This node's directory, then the adopted ones.
   const std::vector<std::string>& get_directories() const { return directories_; }
 
-  JobMemory& get_memory() const { return memory_; }
+  AgentCache& get_cache() const { return cache_; }
   // The remaining methods need an attempt record.
-  const AttemptRecord& get_attempt() const { return *memory_.attempt; }
+  const AttemptRecord& get_attempt() const { return *cache_.attempt; }
   void write_attempt_record(AttemptRecord record);
   // The base of `range` is the last confirmed version.
   void write_void_range(const VoidRange& range);
@@ -86,7 +86,7 @@ class NodeStore {
   const Scheduler& scheduler_;
   const NodeOptions& options_;
   AdoptionChecks adoption_checks_;
-  JobMemory& memory_;
+  AgentCache& cache_;
   std::vector<std::string> directories_;
 };
 

@@ -10,9 +10,9 @@ namespace libra::storage {
 
 // The parts of a node that the recovery, repair and save protocols share.
 struct ProtocolContext {
-  ProtocolContext(Environment node_environment, JobMemory& memory)
+  ProtocolContext(Environment node_environment, AgentCache& cache)
       : environment(std::move(node_environment)),
-        store(environment, memory),
+        store(environment, cache),
         reducer(environment),
         writer(environment, store),
         sender(environment, store, writer),

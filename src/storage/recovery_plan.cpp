@@ -15,23 +15,23 @@ namespace {
 constexpr std::size_t kMaxDiscardedSeriesCount = 256;
 
 // A job that continues the series without an earlier archive makes that one stale. A discard does not.
-void select_archives_to_unseal(const Survey& survey, const NodeOptions& options, RecoveryPlan& plan) {
+void select_archives_to_unseal(const ScanResult& scan, const NodeOptions& options, RecoveryPlan& plan) {
   AttemptRecord& attempt = plan.attempt;
-  if (const auto local = survey.inventory.series.find(attempt.series); local != survey.inventory.series.end()) {
+  if (const auto local = scan.inventory.series.find(attempt.series); local != scan.inventory.series.end()) {
     for (const auto& [directory, generation] : local->second.sealed_archives) {
-      plan.unsurveyed_archives.insert(directory);
+      plan.unscanned_archives.insert(directory);
       // A later job has removed that seal, or was allowed to leave it. An archive that is named and sealed has moved.
       if (generation >= local->second.get_decided_generation() && plan.series.seals.empty())
         plan.required_archives.insert(directory);
     }
   }
-  if (survey.archive.series.contains(attempt.series)) {
-    plan.unsurveyed_archives.erase(options.archive_directory);
+  if (scan.archive.series.contains(attempt.series)) {
+    plan.unscanned_archives.erase(options.archive_directory);
     attempt.missing_archives.erase(options.archive_directory);
   }
   // One that hangs would block the copies to a named archive.
   if (options.archive_directory.empty()) plan.archives_to_retry = attempt.missing_archives;
-  for (const auto& [id, series] : survey.archive.series) {
+  for (const auto& [id, series] : scan.archive.series) {
     if (id == attempt.series || attempt.pending_discards.contains(id) || attempt.discarded_series.contains(id))
       plan.archives_to_unseal.insert(options.archive_directory);
   }
@@ -40,10 +40,10 @@ void select_archives_to_unseal(const Survey& survey, const NodeOptions& options,
 }
 
 // D has space for two checkpoints beside the one that is being written.
-std::set<Version> list_surplus_versions(const Survey& survey, const RecoveryPlan& plan) {
-  const auto local = survey.inventory.series.find(plan.attempt.series);
-  const auto archived = survey.archive.series.find(plan.attempt.series);
-  if (!plan.rollback.step || local == survey.inventory.series.end() || archived == survey.archive.series.end() ||
+std::set<Version> list_surplus_versions(const ScanResult& scan, const RecoveryPlan& plan) {
+  const auto local = scan.inventory.series.find(plan.attempt.series);
+  const auto archived = scan.archive.series.find(plan.attempt.series);
+  if (!plan.rollback.step || local == scan.inventory.series.end() || archived == scan.archive.series.end() ||
       local->second.commits.contains(plan.checkpoint->version))
     return {};
   std::set<Version> versions = plan.create_decision().rollbacks.retained_versions;
@@ -54,20 +54,20 @@ std::set<Version> list_surplus_versions(const Survey& survey, const RecoveryPlan
 }
 
 // The newest of the other kept checkpoints stays, so that a rollback can be undone in any case.
-std::set<Version> list_evictable_versions(const Survey& survey, const RecoveryPlan& plan) {
+std::set<Version> list_evictable_versions(const ScanResult& scan, const RecoveryPlan& plan) {
   if (!plan.checkpoint) return {};
   std::set<Version> versions = plan.list_kept_versions();
   std::erase_if(versions, [&](Version version) {
-    return version == plan.checkpoint->version || !survey.inventory.has_commit(plan.attempt.series, version);
+    return version == plan.checkpoint->version || !scan.inventory.has_commit(plan.attempt.series, version);
   });
   if (!versions.empty()) versions.erase(std::prev(versions.end()));
   return versions;
 }
 
-std::set<Version> list_purged_versions(const Survey& survey, SeriesId id) {
-  if (!survey.archive.series.contains(id)) return {};
-  std::set<Version> versions = survey.archive.series.at(id).incomplete_versions;
-  std::erase_if(versions, [&](Version version) { return survey.inventory.has_commit(id, version); });
+std::set<Version> list_purged_versions(const ScanResult& scan, SeriesId id) {
+  if (!scan.archive.series.contains(id)) return {};
+  std::set<Version> versions = scan.archive.series.at(id).incomplete_versions;
+  std::erase_if(versions, [&](Version version) { return scan.inventory.has_commit(id, version); });
   return versions;
 }
 
@@ -144,14 +144,14 @@ std::string RecoveryPlan::format_rollback_hint() const {
   return "; --archive-dir has no complete checkpoint: restore its files, or pass --discard-checkpoints";
 }
 
-RecoveryPlan create_recovery_plan(const Survey& survey, const NodeOptions& options) {
-  if (is_confirmed_checkpoint_missing(survey, options)) throw describe_missing_checkpoint(options).convert_to_error();
-  const Inventory inventory = combine_inventories(survey);
-  RecoveryPlan plan{{.job_id = options.job_id, .discarded_series = list_effective_discards(survey)}};
+RecoveryPlan create_recovery_plan(const ScanResult& scan, const NodeOptions& options) {
+  if (is_confirmed_checkpoint_missing(scan, options)) throw describe_missing_checkpoint(options).convert_to_error();
+  const Inventory inventory = combine_inventories(scan);
+  RecoveryPlan plan{{.job_id = options.job_id, .discarded_series = list_effective_discards(scan)}};
   if (const std::optional<SeriesId> id = find_series_of_job(inventory, options.job_id)) {
     plan_restart(inventory, *id, plan);
   } else {
-    plan_new_job(survey, inventory, options, plan);
+    plan_new_job(scan, inventory, options, plan);
   }
   plan.obsolete_series.erase(plan.attempt.series);
   if (plan.attempt.discarded_series.size() > kMaxDiscardedSeriesCount) {
@@ -160,22 +160,22 @@ RecoveryPlan create_recovery_plan(const Survey& survey, const NodeOptions& optio
   plan.attempt.discard_times = inventory.list_discard_times();
   std::erase_if(plan.attempt.discard_times,
                 [&](const auto& entry) { return !plan.attempt.discarded_series.contains(entry.first); });
-  plan.unix_time_ns = survey.unix_time_ns;
-  plan.rollback = get_rollback_request(survey, options);
+  plan.unix_time_ns = scan.unix_time_ns;
+  plan.rollback = get_rollback_request(scan, options);
   if (inventory.series.contains(plan.attempt.series)) plan.series = inventory.series.at(plan.attempt.series);
-  if (is_new_job(survey, options)) check_has_one_branch(survey, plan, options);
+  if (is_new_job(scan, options)) check_has_one_branch(scan, plan, options);
   if (plan.rollback.step) plan.series.restore_given_up_commits(*plan.rollback.step);
-  plan.purged_versions = list_purged_versions(survey, plan.attempt.series);
-  select_checkpoint(survey, options, plan);
-  if (is_new_job(survey, options)) select_archives_to_unseal(survey, options, plan);
+  plan.purged_versions = list_purged_versions(scan, plan.attempt.series);
+  select_checkpoint(scan, options, plan);
+  if (is_new_job(scan, options)) select_archives_to_unseal(scan, options, plan);
   // The epoch keeps generations distinct even if every disk of the previous attempt is gone.
   const std::uint64_t generation = std::max(std::uint64_t{plan.attempt.generation} + 1, options.epoch);
   if (generation > std::numeric_limits<Generation>::max()) {
     throw_error(ErrorClass::kIo, "generation={} in {} is too high", generation, options.directory);
   }
   plan.attempt.generation = static_cast<Generation>(generation);
-  plan.surplus_versions = list_surplus_versions(survey, plan);
-  plan.evictable_versions = list_evictable_versions(survey, plan);
+  plan.surplus_versions = list_surplus_versions(scan, plan);
+  plan.evictable_versions = list_evictable_versions(scan, plan);
   return plan;
 }
 

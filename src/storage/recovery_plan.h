@@ -1,8 +1,8 @@
-// Decides what an attempt starts from. Every node computes the same plan from the same survey.
+// Decides what an attempt starts from. Every node computes the same plan from the same scan.
 #pragma once
 
 #include "storage/retention.h"
-#include "storage/survey.h"
+#include "storage/scan_result.h"
 
 namespace libra::storage {
 
@@ -12,12 +12,12 @@ struct RecoveryPlan {
   std::optional<KeptCheckpoint> previous_checkpoint;
   std::set<SeriesId> obsolete_series;
 
-  std::int64_t unix_time_ns = 0;  // of the survey
+  std::int64_t unix_time_ns = 0;  // of the scan
   RollbackRequest rollback;       // unset in a restart
   std::set<std::string> archives_to_unseal;
   // Those that an earlier job has sealed and whose records the plan does not cover. The decision is never written
   // there.
-  std::set<std::string> unsurveyed_archives;
+  std::set<std::string> unscanned_archives;
   std::set<std::string> required_archives;  // those of them whose absence refuses the resume
   std::set<std::string> archives_to_retry;  // those of attempt.missing_archives that this job looks for
   std::set<Version> purged_versions;        // only the archive has them, and it lacks shards
@@ -43,6 +43,6 @@ struct RecoveryPlan {
 };
 
 // Throws the reason if the attempt must not start.
-RecoveryPlan create_recovery_plan(const Survey& survey, const NodeOptions& options);
+RecoveryPlan create_recovery_plan(const ScanResult& scan, const NodeOptions& options);
 
 }  // namespace libra::storage

@@ -27,46 +27,46 @@ void RecoveryProtocol::start(Outcome local_failure, ResultHandler handler) {
   if (context_.store.is_replaced()) return;  // Membership ends this attempt.
   Outcome failure = name_node(std::move(local_failure), options_.get_node_number());
   if (!failure) failure = context_.run_locally([this] { context_.store.take_over_directory(); });
-  context_.reducer.start_round(std::move(failure), [this](const Outcome& result) { survey_directories(result); });
+  context_.reducer.start_round(std::move(failure), [this](const Outcome& result) { scan_directories(result); });
 }
 
-void RecoveryProtocol::survey_directories(const Outcome& claim_failure) {
+void RecoveryProtocol::scan_directories(const Outcome& claim_failure) {
   if (claim_failure)
     return refuse_attempt(add_prefix(claim_failure, "cannot use --checkpoint-dir " + options_.directory));
-  const JobMemory& memory = context_.store.get_memory();
-  Survey survey{.modes = {options_.mode},
-                .rollback_requests = {options_.rollback},
-                .commands = {{options_.command, options_.argument_paths}},
-                .confirmed_version = memory.confirmed_version};
+  const AgentCache& cache = context_.store.get_cache();
+  ScanResult scan{.modes = {options_.mode},
+                  .rollback_requests = {options_.rollback},
+                  .commands = {{options_.command, options_.argument_paths}},
+                  .confirmed_version = cache.confirmed_version};
   if (options_.node_index == 0) {
-    survey.archive_directory = options_.archive_directory;
-    survey.unix_time_ns = context_.environment.scheduler.get_unix_time_ns();
+    scan.archive_directory = options_.archive_directory;
+    scan.unix_time_ns = context_.environment.scheduler.get_unix_time_ns();
   }
-  survey.failure = context_.run_locally([this] { context_.store.adopt_unclaimed_directories(); });
-  merge(survey.failure, read_directories([&](const std::string& directory) {
-          survey.inventory.scan_node_directory(context_.environment.disk, directory);
+  scan.failure = context_.run_locally([this] { context_.store.adopt_unclaimed_directories(); });
+  merge(scan.failure, read_directories([&](const std::string& directory) {
+          scan.inventory.scan_node_directory(context_.environment.disk, directory);
         }));
-  if (memory.attempt) survey.inventory.series[memory.attempt->series].add_attempt(*memory.attempt);
-  context_.reducer.start_round(std::move(survey), [this](const Survey& result) { survey_archive(result); });
+  if (cache.attempt) scan.inventory.series[cache.attempt->series].add_attempt(*cache.attempt);
+  context_.reducer.start_round(std::move(scan), [this](const ScanResult& result) { scan_archive(result); });
 }
 
-void RecoveryProtocol::survey_archive(Survey survey) {
-  add_resume_evidence(survey, options_);
-  if (survey.failure || !needs_archive_survey(survey, options_)) return apply_survey(survey);
-  const auto handle_result = [this, survey](const Survey& result) {
-    Survey complete_survey = survey;
-    complete_survey.archive = result.archive;
-    const bool is_allowed = get_rollback_request(survey, options_).is_set() || !is_new_job(survey, options_);
+void RecoveryProtocol::scan_archive(ScanResult scan) {
+  add_resume_evidence(scan, options_);
+  if (scan.failure || !needs_archive_scan(scan, options_)) return apply_scan(scan);
+  const auto handle_result = [this, scan](const ScanResult& result) {
+    ScanResult complete_scan = scan;
+    complete_scan.archive = result.archive;
+    const bool is_allowed = get_rollback_request(scan, options_).is_set() || !is_new_job(scan, options_);
     if (!result.failure || tolerate_archive_failure(options_.archive_directory, *result.failure, is_allowed,
                                                     "its checkpoints are unknown"))
-      apply_survey(complete_survey);
+      apply_scan(complete_scan);
   };
-  if (options_.node_index != 0) return context_.reducer.start_round(Survey(), handle_result);
+  if (options_.node_index != 0) return context_.reducer.start_round(ScanResult(), handle_result);
   const auto archive = std::make_shared<Inventory>();
   context_.run_archive_task(
       options_.archive_directory, [archive](ArchiveStore& store) { *archive = store.scan_records(); },
       [this, archive, handle_result](const Outcome& failure) {
-        context_.reducer.start_round(failure ? Survey{failure} : Survey{.archive = *archive}, handle_result);
+        context_.reducer.start_round(failure ? ScanResult{failure} : ScanResult{.archive = *archive}, handle_result);
       });
 }
 
@@ -83,21 +83,21 @@ bool RecoveryProtocol::tolerate_archive_failure(const std::string& directory, co
   return is_allowed;
 }
 
-void RecoveryProtocol::apply_survey(const Survey& survey) {
-  if (survey.failure) return refuse_attempt(survey.failure);
+void RecoveryProtocol::apply_scan(const ScanResult& scan) {
+  if (scan.failure) return refuse_attempt(scan.failure);
   // Hosts may mount the archive under different paths, but all must compute the same plan.
   NodeOptions plan_options = options_;
-  plan_options.archive_directory = context_.recorded_archive_directory = survey.archive_directory;
-  if (const Outcome refusal = capture_failure([&] { plan_ = create_recovery_plan(survey, plan_options); })) {
+  plan_options.archive_directory = context_.recorded_archive_directory = scan.archive_directory;
+  if (const Outcome refusal = capture_failure([&] { plan_ = create_recovery_plan(scan, plan_options); })) {
     const auto has_lost_commit = [](const auto& entry) { return entry.second.find_lost_commit().has_value(); };
-    if (!is_confirmed_checkpoint_missing(survey, options_) &&
-        std::ranges::none_of(survey.inventory.series, has_lost_commit))
+    if (!is_confirmed_checkpoint_missing(scan, options_) &&
+        std::ranges::none_of(scan.inventory.series, has_lost_commit))
       return refuse_attempt(refusal);
     std::map<int, int> empty_nodes;
     for (int index = 0; index < options_.placement.get_node_count(); ++index) empty_nodes[index] = 0;
     return refuse_attempt(refusal, std::move(empty_nodes));
   }
-  inspect_next_archive(plan_.unsurveyed_archives);
+  inspect_next_archive(plan_.unscanned_archives);
 }
 
 // A job on other hosts may have continued from such an archive, and this job's saves must sort after that job's.
@@ -303,13 +303,13 @@ void RecoveryProtocol::remove_next_seal() {
     });
   };
   if (options_.node_index != 0) return reduce_outcome(std::nullopt);
-  const bool is_surveyed = !plan_.unsurveyed_archives.contains(directory);
-  const AttemptRecord attempt = is_surveyed
+  const bool is_scanned = !plan_.unscanned_archives.contains(directory);
+  const AttemptRecord attempt = is_scanned
                                     ? plan_.create_decision()
                                     : AttemptRecord{plan_.attempt.series, plan_.attempt.generation, options_.job_id};
   context_.run_archive_task(
       directory,
-      [attempt, was_sealed = is_surveyed && !plan_.series.seals.empty()](ArchiveStore& store) {
+      [attempt, was_sealed = is_scanned && !plan_.series.seals.empty()](ArchiveStore& store) {
         store.remove_seals(attempt, was_sealed);
       },
       reduce_outcome);
@@ -346,7 +346,7 @@ void RecoveryProtocol::finish_recovery(const Outcome& failure) {
   context_.previous_checkpoint = plan_.previous_checkpoint;
   context_.evictable_versions = plan_.evictable_versions;
   context_.writer.enable_shard_caching();
-  if (plan_.checkpoint) context_.store.get_memory().confirmed_version = plan_.checkpoint->version;
+  if (plan_.checkpoint) context_.store.get_cache().confirmed_version = plan_.checkpoint->version;
   if (plan_.checkpoint && plan_.rollback.is_set()) context_.store.mark_rollback(plan_.checkpoint->version);
   handler_({.unprotected_nodes = unprotected_nodes_, .warnings = warnings_});
   context_.store.remove_obsolete_files(get_horizon(), plan_.list_kept_versions());

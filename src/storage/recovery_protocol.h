@@ -1,12 +1,12 @@
 // Prepares an attempt in five rounds. A round begins only when every node has finished the one before.
 //
 //   1. Claim: each node marks its directory, so that directories without a node can be told apart.
-//   2. Survey: the records of all directories are merged, and give the plan.
+//   2. Scan: the records of all directories are merged, and give the plan.
 //   3. Verify: each node makes the new generation durable and checks its files of the chosen checkpoint.
 //   4. Rebuild: each node gets its missing shards and the commit record.
 //   5. Decide: each node voids the versions above the chosen one.
 //
-// An archive adds rounds: node 0 reads its records after the survey of a new job, the nodes fetch from it the shards
+// An archive adds rounds: node 0 reads its records after the scan of a new job, the nodes fetch from it the shards
 // that they cannot decode, and node 0 removes its seal once D has the checkpoint and before any version is voided.
 //
 // If the first attempt of a job lacks space in round 4, it evicts what an interrupted save has left and repeats
@@ -61,9 +61,9 @@ class RecoveryProtocol {
     bool is_in_own_directory;
   };
 
-  void survey_directories(const Outcome& claim_failure);
-  void survey_archive(Survey survey);
-  void apply_survey(const Survey& survey);
+  void scan_directories(const Outcome& claim_failure);
+  void scan_archive(ScanResult scan);
+  void apply_scan(const ScanResult& scan);
   void inspect_next_archive(std::set<std::string> directories);
   void verify_checkpoint();
   Outcome read_directories(const std::function<void(const std::string&)>& read_directory) const;

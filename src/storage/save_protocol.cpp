@@ -122,7 +122,7 @@ void SaveProtocol::confirm_save() {
   context_.has_misplaced_files = false;
   needs_void_range_ = false;
   context_.tolerated_loss_count = options_.get_layout().get_loss_count();
-  context_.store.get_memory().confirmed_version = version;
+  context_.store.get_cache().confirmed_version = version;
   context_.store.mark_confirmed(version);
   std::exchange(handler_, nullptr)({});
   context_.store.remove_obsolete_files(version, {context_.previous_checkpoint.value_or(KeptCheckpoint()).version});

@@ -41,8 +41,8 @@ Version find_last_confirmed_version(const SeriesInventory& local) {
   return 0;
 }
 
-SeriesId select_series_to_resume(const Survey& survey, const Inventory& inventory, const std::set<SeriesId>& candidates,
-                                 const NodeOptions& options) {
+SeriesId select_series_to_resume(const ScanResult& scan, const Inventory& inventory,
+                                 const std::set<SeriesId>& candidates, const NodeOptions& options) {
   const std::string directory =
       options.directory + (options.archive_directory.empty() ? "" : " with --archive-dir " + options.archive_directory);
   if (candidates.empty()) throw_error(ErrorClass::kIo, "--resume: --checkpoint-dir {} holds no checkpoint", directory);
@@ -51,7 +51,7 @@ SeriesId select_series_to_resume(const Survey& survey, const Inventory& inventor
         ErrorClass::kIo,
         "cannot resume: conflicting job ids in --checkpoint-dir {}: {} and {}; remove one of the two from every node{}",
         directory, describe_series(inventory.series.at(*candidates.begin())),
-        describe_series(inventory.series.at(*candidates.rbegin())), describe_discards(survey, candidates));
+        describe_series(inventory.series.at(*candidates.rbegin())), describe_discards(scan, candidates));
   }
   return *candidates.begin();
 }
@@ -75,25 +75,25 @@ std::string format_command(const Command& command) {
 }
 
 // A checkpoint of format version 1 has no command, so only the command that has finished with it has finished its job.
-bool has_job_finished(const SeriesInventory& series, Version version, const Survey& survey) {
+bool has_job_finished(const SeriesInventory& series, Version version, const ScanResult& scan) {
   if (version > series.finished_version || series.rollbacks.contains(series.finished_version)) return false;
   return !series.commits.at(version).command.empty() || series.finished_commands.empty() ||
-         std::ranges::any_of(survey.commands, [&](const auto& entry) {
+         std::ranges::any_of(scan.commands, [&](const auto& entry) {
            return series.finished_commands.contains(compute_command_digest(entry.first));
          });
 }
 
 // A checkpoint that records neither its job's command nor its end passes.
-void check_is_same_unfinished_job(const SeriesInventory& series, const Survey& survey, const NodeOptions& options) {
+void check_is_same_unfinished_job(const SeriesInventory& series, const ScanResult& scan, const NodeOptions& options) {
   const std::vector<Version> versions = series.list_valid_versions();
   if (versions.empty()) return;
   const CommitRecord& checkpoint = series.commits.at(versions.front());
   const Command& command = checkpoint.command;
   const bool has_same_command =
-      command.empty() || std::ranges::any_of(survey.commands, [&](const auto& entry) {
+      command.empty() || std::ranges::any_of(scan.commands, [&](const auto& entry) {
         return is_same_command(command, checkpoint.argument_targets, entry.first, entry.second);
       });
-  if (has_same_command && !has_job_finished(series, versions.front(), survey)) return;
+  if (has_same_command && !has_job_finished(series, versions.front(), scan)) return;
   throw_error(
       ErrorClass::kIo, "--resume-or-start: {} holds a checkpoint ({}) of {}: {}", describe_location(series, options),
       describe_series(series),
@@ -104,12 +104,12 @@ void check_is_same_unfinished_job(const SeriesInventory& series, const Survey& s
 }  // namespace
 
 // Applies the start mode. Directories of other series that hold no checkpoint are obsolete.
-void plan_new_job(const Survey& survey, const Inventory& inventory, const NodeOptions& options, RecoveryPlan& plan) {
-  if (survey.modes.size() != 1) {
+void plan_new_job(const ScanResult& scan, const Inventory& inventory, const NodeOptions& options, RecoveryPlan& plan) {
+  if (scan.modes.size() != 1) {
     throw_error(ErrorClass::kArgument,
                 "the nodes of a new job differ in --resume, --resume-or-start or --discard-checkpoints");
   }
-  if (survey.rollback_requests.size() > 1)
+  if (scan.rollback_requests.size() > 1)
     throw_error(ErrorClass::kArgument, "the nodes of a new job differ in --resume-from or --allow-older-checkpoint");
   std::set<SeriesId> live_series;
   for (const auto& [id, series] : inventory.series) {
@@ -123,10 +123,10 @@ void plan_new_job(const Survey& survey, const Inventory& inventory, const NodeOp
         check_has_no_incomplete_checkpoint(series);
     }
   } else if (options.mode == StartMode::kResume || options.mode == StartMode::kResumeOrStart) {
-    plan.attempt.series = select_series_to_resume(survey, inventory, live_series, options);
-    check_is_not_discarded(survey, plan.attempt.series, options);
+    plan.attempt.series = select_series_to_resume(scan, inventory, live_series, options);
+    check_is_not_discarded(scan, plan.attempt.series, options);
     if (options.mode == StartMode::kResumeOrStart)
-      check_is_same_unfinished_job(inventory.series.at(plan.attempt.series), survey, options);
+      check_is_same_unfinished_job(inventory.series.at(plan.attempt.series), scan, options);
   } else if (options.mode == StartMode::kDiscard) {
     plan.attempt.pending_discards = live_series;
     std::ranges::set_difference(options.resume_evidence.pending_discards, plan.attempt.discarded_series,
@@ -153,11 +153,11 @@ void plan_restart(const Inventory& inventory, SeriesId id, RecoveryPlan& plan) {
 
 // Jobs may have continued one checkpoint in D and in A independently, for example after D was restored from a backup.
 // The order of the versions then says nothing, and the resume would delete one of the branches.
-void check_has_one_branch(const Survey& survey, const RecoveryPlan& plan, const NodeOptions& options) {
-  const auto local = survey.inventory.series.find(plan.attempt.series);
-  const auto archived = survey.archive.series.find(plan.attempt.series);
+void check_has_one_branch(const ScanResult& scan, const RecoveryPlan& plan, const NodeOptions& options) {
+  const auto local = scan.inventory.series.find(plan.attempt.series);
+  const auto archived = scan.archive.series.find(plan.attempt.series);
   const Version last_version = plan.series.get_last_version();
-  if (local == survey.inventory.series.end() || archived == survey.archive.series.end() || last_version == 0) return;
+  if (local == scan.inventory.series.end() || archived == scan.archive.series.end() || last_version == 0) return;
   const auto is_at_risk = [&](Version version) {
     return version != 0 && version != last_version && !plan.series.rollbacks.contains(version);
   };

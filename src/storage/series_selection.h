@@ -6,8 +6,8 @@
 namespace libra::storage {
 
 // `inventory` has the records of D and A.
-void plan_new_job(const Survey& survey, const Inventory& inventory, const NodeOptions& options, RecoveryPlan& plan);
+void plan_new_job(const ScanResult& scan, const Inventory& inventory, const NodeOptions& options, RecoveryPlan& plan);
 void plan_restart(const Inventory& inventory, SeriesId id, RecoveryPlan& plan);
-void check_has_one_branch(const Survey& survey, const RecoveryPlan& plan, const NodeOptions& options);
+void check_has_one_branch(const ScanResult& scan, const RecoveryPlan& plan, const NodeOptions& options);
 
 }  // namespace libra::storage

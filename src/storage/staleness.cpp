@@ -19,11 +19,11 @@ bool knows_last_attempt(const SeriesInventory& local, const SeriesInventory& arc
 
 }  // namespace
 
-bool may_be_stale(const Survey& survey, SeriesId id) {
-  const auto archived = survey.archive.series.find(id);
-  if (archived == survey.archive.series.end() || archived->second.is_sealed()) return false;
-  const auto local = survey.inventory.series.find(id);
-  if (local == survey.inventory.series.end()) return true;
+bool may_be_stale(const ScanResult& scan, SeriesId id) {
+  const auto archived = scan.archive.series.find(id);
+  if (archived == scan.archive.series.end() || archived->second.is_sealed()) return false;
+  const auto local = scan.inventory.series.find(id);
+  if (local == scan.inventory.series.end()) return true;
   const Version version = archived->second.get_last_version();
   return !knows_last_attempt(local->second, archived->second) ||
          (local->second.get_last_version() < version && !local->second.is_void(version));
@@ -32,11 +32,11 @@ bool may_be_stale(const Survey& survey, SeriesId id) {
 // An attempt without any of the known hosts of the last one needs a quorum and the checkpoint's files. The unknown
 // hosts have a quorum if they are at least as many, or if they ran in that attempt and the others failed one after the
 // other. They have no files of a save that the known hosts have made alone, unless they get them from an archive.
-bool may_unknown_hosts_be_newer(const Survey& survey, const NodeOptions& options) {
+bool may_unknown_hosts_be_newer(const ScanResult& scan, const NodeOptions& options) {
   const ResumeEvidence& evidence = options.resume_evidence;
   if (evidence.unknown_slots.empty()) return false;
-  const auto archived = survey.archive.series.find(evidence.series);
-  if (archived != survey.archive.series.end() && archived->second.is_sealed()) return false;
+  const auto archived = scan.archive.series.find(evidence.series);
+  if (archived != scan.archive.series.end() && archived->second.is_sealed()) return false;
   const bool has_quorum = std::ssize(evidence.unknown_slots) >= evidence.last_attempt_host_count;
   if (!evidence.has_all_last_nodes) return has_quorum || evidence.last_attempt_host_count <= options.redundancy;
   const bool has_last_attempt_saved = get_generation(evidence.summary.last_version) == evidence.summary.max_generation;

@@ -1,7 +1,7 @@
-// Whether directories that a survey has not read may hold a later checkpoint than those that it has.
+// Whether directories that a scan has not read may hold a later checkpoint than those that it has.
 #pragma once
 
-#include "storage/survey.h"
+#include "storage/scan_result.h"
 
 namespace libra::storage {
 
@@ -9,10 +9,10 @@ namespace libra::storage {
 inline constexpr Generation kUnknownGenerationCount = 100000;
 
 // Whether only an unsealed archive knows of the last attempt or checkpoint of series `id`.
-bool may_be_stale(const Survey& survey, SeriesId id);
+bool may_be_stale(const ScanResult& scan, SeriesId id);
 
 // Whether the hosts that are absent or cannot read D may have continued the job without any of the others.
-bool may_unknown_hosts_be_newer(const Survey& survey, const NodeOptions& options);
+bool may_unknown_hosts_be_newer(const ScanResult& scan, const NodeOptions& options);
 std::string describe_unknown_hosts(const NodeOptions& options);
 
 // A seal shows that the later saves of its attempt, which `local` may have, were never confirmed.

@@ -20,8 +20,8 @@ class StorageNode {
     std::function<void(const std::string&)> on_warning = [](const std::string&) {};
   };
 
-  StorageNode(Environment environment, JobMemory& memory)
-      : context_(std::move(environment), memory),
+  StorageNode(Environment environment, AgentCache& cache)
+      : context_(std::move(environment), cache),
         recovery_(context_),
         repair_(context_),
         save_(context_),

@@ -32,7 +32,7 @@ libra_add_job_defect(without_resume_hint membership/report.cpp "needs_resume_hin
                      "the job ends without a resume command")
 libra_add_job_defect(with_refused_first_save storage/inventory.cpp "|| entry->second)" "|| true)"
                      "the resume command fails")
-libra_add_scenario_defect(without_resume_evidence membership/first_placement.cpp
+libra_add_scenario_defect(without_resume_evidence membership/initial_member_selection.cpp
                           "(evidence.summary, get_series(candidate, evidence.series).summary)" "(evidence.summary, {})"
                           AResumeThatLosesTheHostWithTheLastCheckpoint)
 libra_add_scenario_defect(with_new_job_beside_spares membership/joiner.cpp "|| has_seen_job_ ||" "||"

@@ -142,7 +142,7 @@ void SimulatedJob::prepare_attempt(SimulatedAgent& agent) {
   const AttemptRecord& record = agent.attempts.back();
   const Roster& roster = record.roster;
   Process& process = processes_[&agent];
-  process.memory.confirmed_version = std::max(process.memory.confirmed_version, roster.checkpoint.version);
+  process.cache.confirmed_version = std::max(process.cache.confirmed_version, roster.checkpoint.version);
   const std::int64_t first_step = 1 + kStepsPerAttempt * std::ssize(attempts_);
   Attempt& attempt = attempts_.try_emplace(roster.attempt_id, Attempt{first_step}).first->second;
   storage::NodeOptions options{.directory = kCheckpointDirectory,
@@ -157,7 +157,7 @@ void SimulatedJob::prepare_attempt(SimulatedAgent& agent) {
                                .rollback = rollback_,
                                .resume_evidence = roster.resume_evidence};
   process.node =
-      &nodes_.emplace_back(*this, agent, std::move(options), process.memory, attempt.nodes, attempt.first_step);
+      &nodes_.emplace_back(*this, agent, std::move(options), process.cache, attempt.nodes, attempt.first_step);
   attempt.nodes[record.node_index] = process.node;
 }
 

@@ -64,7 +64,7 @@ class SimulatedJob : Workload {
 
  private:
   struct Process {
-    storage::JobMemory memory;
+    storage::AgentCache cache;
     SimulatedNode* node = nullptr;
     bool is_checkpoint_known = false;
   };

@@ -19,12 +19,12 @@ Bytes create_shard(std::int64_t step, int rank) {
 }  // namespace
 
 SimulatedNode::SimulatedNode(SimulatedJob& job, SimulatedAgent& agent, storage::NodeOptions options,
-                             storage::JobMemory& memory, const std::map<int, SimulatedNode*>& peers,
+                             storage::AgentCache& cache, const std::map<int, SimulatedNode*>& peers,
                              std::int64_t first_step)
     : job_(job),
       agent_(agent),
       peers_(peers),
-      node_({job.disks.get_disk(agent.host), *this, *this, std::move(options)}, memory),
+      node_({job.disks.get_disk(agent.host), *this, *this, std::move(options)}, cache),
       first_step_(first_step) {
   post_task([this] {
     const auto handle_repair = [this](const storage::Outcome& failure) {

@@ -17,7 +17,7 @@ struct Interruption {};
 class SimulatedNode final : storage::Network, storage::Scheduler {
  public:
   // `peers` are the nodes of the attempt that have started so far, by node index. The steps begin at `first_step`.
-  SimulatedNode(SimulatedJob& job, SimulatedAgent& agent, storage::NodeOptions options, storage::JobMemory& memory,
+  SimulatedNode(SimulatedJob& job, SimulatedAgent& agent, storage::NodeOptions options, storage::AgentCache& cache,
                 const std::map<int, SimulatedNode*>& peers, std::int64_t first_step);
 
   void start_ranks();

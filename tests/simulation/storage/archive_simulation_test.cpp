@@ -96,10 +96,10 @@ class ArchiveScenario final : private ArchiveExecutor {
 
   void run_attempt() {
     attempt_.emplace(random_);
-    memories_.assign(get_node_count(), {});
+    caches_.assign(get_node_count(), {});
     for (int index = 0; index < get_node_count(); ++index) {
       options_.node_index = index;
-      attempt_->add_node(disk_, options_, memories_[index], this);
+      attempt_->add_node(disk_, options_, caches_[index], this);
       attempt_->post_task(index, [this, index] {
         attempt_->get_node(index).start_recovery(
             {}, {std::bind_front(&ArchiveScenario::handle_recovery, this, index), [](const Outcome&) {}});
@@ -232,7 +232,7 @@ class ArchiveScenario final : private ArchiveExecutor {
   bool is_lost_ = false;  // even --allow-older-checkpoint was refused
 
   NodeOptions options_;
-  std::vector<JobMemory> memories_;
+  std::vector<AgentCache> caches_;
   std::optional<SimulatedAttempt> attempt_;
   std::int64_t first_step_ = 1;
   std::int64_t end_step_ = 1;

@@ -7,7 +7,7 @@ AttemptDriver::AttemptDriver(Random& random, Disk& disk, NodeOptions options, st
       options_(std::move(options)),
       first_step_(first_step),
       end_step_(first_step + save_count),
-      memories_(get_node_count()),
+      caches_(get_node_count()),
       attempt_(random) {
   const auto handle_repair = [this](const Outcome& failure) {
     has_repaired_ = true;
@@ -15,7 +15,7 @@ AttemptDriver::AttemptDriver(Random& random, Disk& disk, NodeOptions options, st
   };
   for (int index = 0; index < get_node_count(); ++index) {
     options_.node_index = index;
-    attempt_.add_node(disk_, options_, memories_[index], this);
+    attempt_.add_node(disk_, options_, caches_[index], this);
     attempt_.post_task(index, [this, index, handle_repair] {
       attempt_.get_node(index).start_recovery(
           {}, {std::bind_front(&AttemptDriver::handle_recovery, this, index), handle_repair});

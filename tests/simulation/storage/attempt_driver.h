@@ -32,7 +32,7 @@ class AttemptDriver final : private ArchiveExecutor {
   NodeOptions options_;
   std::int64_t first_step_;
   std::int64_t end_step_;
-  std::vector<JobMemory> memories_;
+  std::vector<AgentCache> caches_;
   SimulatedAttempt attempt_;
   Outcome failure_;
   int ended_node_count_ = 0;

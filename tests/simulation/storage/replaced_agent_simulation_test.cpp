@@ -99,9 +99,9 @@ TEST(ReplacedAgent, KeepsTheTemporaryFilesInADirectoryOfItsSuccessor) {
   disk.write_file(join_path(path, format_shard_name(0) + kTemporarySuffix), {}, Durability::kVolatile);
   disk.write_file(join_path("/shared/node-0", format_owner_name(options.job_id, 3)), {}, Durability::kVolatile);
   Random random(1);
-  JobMemory memory;
+  AgentCache cache;
   SimulatedAttempt attempt(random);
-  attempt.add_node(disk, options, memory);
+  attempt.add_node(disk, options, cache);
   NodeStore& store = attempt.get_node(0).get_store();
   store.take_over_directory();
   store.adopt_unclaimed_directories();

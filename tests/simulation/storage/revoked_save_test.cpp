@@ -22,9 +22,9 @@ TEST(RevokedSave, AFullDiskVoidsItOnceItsShardsAreDeleted) {
   }};
   disk.create_directory(options.directory);
   Random random(1);
-  JobMemory memory;
+  AgentCache cache;
   SimulatedAttempt attempt(random);
-  attempt.add_node(disk, options, memory);
+  attempt.add_node(disk, options, cache);
   StorageNode& node = attempt.get_node(0);
   Outcome failure;
   const auto start_save = [&] {

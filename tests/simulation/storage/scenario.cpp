@@ -48,7 +48,7 @@ class Scenario {
   void start_job(StartMode mode, const Placement& placement) {
     options_ = {"", mode, random_(), 0, 0, placement, kBlockSize, kWindowBlockCount * kBlockSize, redundancy_};
     tolerated_loss_count_ = std::min(tolerated_loss_count_, options_.get_layout().get_loss_count());
-    memories_.assign(get_node_count(), {});
+    caches_.assign(get_node_count(), {});
   }
 
   // Without a shared disk, fewer nodes would mean the loss of several disks.
@@ -70,8 +70,8 @@ class Scenario {
   // record always stays intact.
   void inject_faults() {
     disks_.lose_power(50 * draw(3));
-    for (JobMemory& memory : memories_) {
-      if (draw(3) == 0) memory = {};
+    for (AgentCache& cache : caches_) {
+      if (draw(3) == 0) cache = {};
     }
     while (prepared_node_count_ >= 2 && draw(2) == 0) damage_directory();
   }
@@ -112,7 +112,7 @@ class Scenario {
     invalid_step_ = first_step_ + draw(4 * kSavesPerAttempt);
     for (int index = 0; index < get_node_count(); ++index) {
       options_.node_index = index;
-      attempt_->add_node(disks_.get_disk(index), options_, memories_[index]);
+      attempt_->add_node(disks_.get_disk(index), options_, caches_[index]);
       attempt_->post_task(index, [this, index] {
         attempt_->get_node(index).start_recovery({}, {std::bind_front(&Scenario::handle_recovery, this, index),
                                                       std::bind_front(&Scenario::handle_repair, this, index)});
@@ -243,7 +243,7 @@ class Scenario {
   DiskArray disks_;
   PromiseChecker checker_;
   NodeOptions options_;
-  std::vector<JobMemory> memories_;
+  std::vector<AgentCache> caches_;
   int prepared_node_count_ = 0;   // in the last attempt that finished its recovery
   std::set<int> damaged_nodes_;   // since that recovery
   int tolerated_loss_count_ = 0;  // of such nodes

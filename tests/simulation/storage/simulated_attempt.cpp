@@ -4,10 +4,10 @@
 
 namespace libra::storage {
 
-void SimulatedAttempt::add_node(Disk& disk, const NodeOptions& options, JobMemory& memory,
+void SimulatedAttempt::add_node(Disk& disk, const NodeOptions& options, AgentCache& cache,
                                 ArchiveExecutor* archive_executor) {
   Host& host = nodes_.emplace_back(*this, options.node_index);
-  host.node.emplace(Environment{disk, host, host, options, archive_executor}, memory);
+  host.node.emplace(Environment{disk, host, host, options, archive_executor}, cache);
 }
 
 bool SimulatedAttempt::run_next_event() {

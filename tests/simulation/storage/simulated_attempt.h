@@ -14,7 +14,7 @@ class SimulatedAttempt {
   explicit SimulatedAttempt(Random& random) : random_(random) {}
 
   // Nodes are added in the order of their indices, before any event runs.
-  void add_node(Disk& disk, const NodeOptions& options, JobMemory& memory, ArchiveExecutor* archive_executor = nullptr);
+  void add_node(Disk& disk, const NodeOptions& options, AgentCache& cache, ArchiveExecutor* archive_executor = nullptr);
   StorageNode& get_node(int node_index) { return *nodes_[node_index].node; }
 
   void post_task(int node_index, std::function<void()> task) { post_event({node_index, node_index}, std::move(task)); }

@@ -12,22 +12,22 @@ constexpr SeriesId kOtherSeries = 2;
 class RecoveryPlanTest : public testing::Test {
  protected:
   SeriesInventory& add_commit(SeriesId id, Generation generation, std::uint32_t sequence) {
-    SeriesInventory& series = survey.inventory.series[id];
+    SeriesInventory& series = scan.inventory.series[id];
     series.add_attempt({.series = id, .generation = generation, .job_id = id, .may_have_confirmed = true});
     series.add_commit({id, compose_version(generation, sequence), id, sequence});
     return series;
   }
 
   RecoveryPlan create_plan(StartMode mode) {
-    survey.modes.insert(mode);
-    return create_recovery_plan(survey, {"D", mode, kJobId, 1, 0, Placement::create_even(4, 2)});
+    scan.modes.insert(mode);
+    return create_recovery_plan(scan, {"D", mode, kJobId, 1, 0, Placement::create_even(4, 2)});
   }
 
   void expect_refusal(StartMode mode, const std::string& text, ErrorClass error_class = ErrorClass::kIo) {
     EXPECT_THAT([&] { create_plan(mode); }, throws_error(error_class, text));
   }
 
-  Survey survey;
+  ScanResult scan;
 };
 
 TEST_F(RecoveryPlanTest, ResumesFromTheHighestCommitAndKeepsTwo) {
@@ -57,7 +57,7 @@ TEST_F(RecoveryPlanTest, TakesTheHighestRevisionOfACheckpoint) {
 }
 
 TEST_F(RecoveryPlanTest, ResumeOrStartStartsAfterAnInterruptedFirstSave) {
-  SeriesInventory& series = survey.inventory.series[kOldSeries];
+  SeriesInventory& series = scan.inventory.series[kOldSeries];
   series.uncommitted_versions.insert(compose_version(1, 1));
   series.add_attempt({kOldSeries, 1, kOldSeries});
   EXPECT_EQ(create_plan(StartMode::kResumeOrStart).attempt.series, kJobId);
@@ -66,7 +66,7 @@ TEST_F(RecoveryPlanTest, ResumeOrStartStartsAfterAnInterruptedFirstSave) {
 }
 
 TEST_F(RecoveryPlanTest, IgnoresASaveThatASealShowsUnconfirmed) {
-  SeriesInventory& archived = survey.archive.series[kOldSeries];
+  SeriesInventory& archived = scan.archive.series[kOldSeries];
   archived = add_commit(kOldSeries, 1, 4);
   add_commit(kOldSeries, 1, 5);
   EXPECT_EQ(create_plan(StartMode::kResume).checkpoint->step, 5);
@@ -75,11 +75,11 @@ TEST_F(RecoveryPlanTest, IgnoresASaveThatASealShowsUnconfirmed) {
 }
 
 TEST_F(RecoveryPlanTest, TakesOnlyAConfirmedSaveAboveASealForABranch) {
-  SeriesInventory& archived = survey.archive.series[kOldSeries];
+  SeriesInventory& archived = scan.archive.series[kOldSeries];
   archived = add_commit(kOldSeries, 1, 4);
   archived.seals.emplace(compose_version(1, 4), 1);
   SeriesInventory& local = add_commit(kOldSeries, 1, 5);
-  add_resume_evidence(survey, {.job_id = kJobId, .resume_evidence = {kOldSeries, {compose_version(1, 5)}}});
+  add_resume_evidence(scan, {.job_id = kJobId, .resume_evidence = {kOldSeries, {compose_version(1, 5)}}});
   EXPECT_EQ(create_plan(StartMode::kResume).checkpoint->step, 4);
   archived.add_commit({.series = kOldSeries,
                        .version = compose_version(2, 1),
@@ -108,7 +108,7 @@ TEST_F(RecoveryPlanTest, SkipsADamagedCommitOnlyIfItWasNeverConfirmed) {
 }
 
 TEST_F(RecoveryPlanTest, ResumeOrStartStartsOnlyIfNoSaveCanHaveBeenConfirmed) {
-  SeriesInventory& series = survey.inventory.series[kOldSeries];
+  SeriesInventory& series = scan.inventory.series[kOldSeries];
   series.uncommitted_versions.insert(compose_version(1, 1));
   expect_refusal(StartMode::kResumeOrStart, "incomplete checkpoint");
   series.void_range = {0, compose_version(2, 0)};
@@ -120,7 +120,7 @@ TEST_F(RecoveryPlanTest, ResumeOrStartStartsOnlyIfNoSaveCanHaveBeenConfirmed) {
 
 TEST_F(RecoveryPlanTest, RefusesACheckpointBelowTheConfirmedOne) {
   add_commit(kJobId, 1, 4);
-  survey.confirmed_version = compose_version(1, 5);
+  scan.confirmed_version = compose_version(1, 5);
   expect_refusal(StartMode::kFresh, "ranks 0-3 are missing");
 }
 
@@ -149,7 +149,7 @@ TEST_F(RecoveryPlanTest, RefusesTwoRecordsOfOneVersion) {
 }
 
 TEST_F(RecoveryPlanTest, RefusesDifferentModesInANewJob) {
-  survey.modes.insert(StartMode::kResume);
+  scan.modes.insert(StartMode::kResume);
   expect_refusal(StartMode::kDiscard, "differ in --resume, --resume-or-start or --discard-checkpoints",
                  ErrorClass::kArgument);
 }

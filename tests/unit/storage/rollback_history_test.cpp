@@ -21,14 +21,13 @@ TEST(RollbackHistory, ALaterDecisionCancelsAnInterruptedRollback) {
 }
 
 TEST(RollbackHistory, ALaterSaveWithALowerVersionIsAnotherBranch) {
-  Survey survey{.modes = {StartMode::kResume}};
-  survey.inventory.series[1].add_commit(
+  ScanResult scan{.modes = {StartMode::kResume}};
+  scan.inventory.series[1].add_commit(
       {.series = 1, .version = compose_version(2, 8), .job_id = 20, .unix_time_s = 200});
-  survey.archive.series[1].add_commit(
-      {.series = 1, .version = compose_version(4, 1), .job_id = 40, .unix_time_s = 100});
-  survey.archive.series[1].seals.emplace(compose_version(4, 1), 4);
+  scan.archive.series[1].add_commit({.series = 1, .version = compose_version(4, 1), .job_id = 40, .unix_time_s = 100});
+  scan.archive.series[1].seals.emplace(compose_version(4, 1), 4);
   const NodeOptions options{"D", StartMode::kResume, 50, 1, 0, Placement::create_even(1, 1)};
-  EXPECT_THAT([&] { create_recovery_plan(survey, options); }, throws_error(ErrorClass::kIo, "different jobs"));
+  EXPECT_THAT([&] { create_recovery_plan(scan, options); }, throws_error(ErrorClass::kIo, "different jobs"));
 }
 
 TEST(RollbackHistory, ARollbackWithASlowClockIsLaterThanTheRecordsThatItHasRead) {

@@ -1,4 +1,4 @@
-#include "membership/first_placement.h"
+#include "membership/initial_member_selection.h"
 
 #include <algorithm>
 #include <array>
@@ -139,7 +139,7 @@ std::vector<Member> assign_node_indices(std::span<const Candidate> candidates, s
 
 }  // namespace
 
-View place_candidates(std::vector<Candidate> candidates, int node_count, int slot_count) {
+View select_initial_members(std::vector<Candidate> candidates, int node_count, int slot_count) {
   View view;
   view.roster.resume_evidence = collect_evidence(candidates, node_count, slot_count);
   const std::uint64_t series = view.roster.resume_evidence.series;

@@ -1,4 +1,4 @@
-#include "storage/survey.h"
+#include "storage/scan_result.h"
 
 #include <algorithm>
 
@@ -6,22 +6,22 @@
 
 namespace libra::storage {
 
-void merge(Survey& survey, Survey other) {
-  merge(survey.failure, std::move(other.failure));
-  survey.modes.merge(other.modes);
-  survey.rollback_requests.merge(other.rollback_requests);
-  survey.commands.merge(other.commands);
-  survey.confirmed_version = std::max(survey.confirmed_version, other.confirmed_version);
-  if (survey.archive_directory.empty()) survey.archive_directory = std::move(other.archive_directory);
-  survey.unix_time_ns = std::max(survey.unix_time_ns, other.unix_time_ns);
-  merge(survey.inventory, std::move(other.inventory));
-  merge(survey.archive, std::move(other.archive));
+void merge(ScanResult& scan, ScanResult other) {
+  merge(scan.failure, std::move(other.failure));
+  scan.modes.merge(other.modes);
+  scan.rollback_requests.merge(other.rollback_requests);
+  scan.commands.merge(other.commands);
+  scan.confirmed_version = std::max(scan.confirmed_version, other.confirmed_version);
+  if (scan.archive_directory.empty()) scan.archive_directory = std::move(other.archive_directory);
+  scan.unix_time_ns = std::max(scan.unix_time_ns, other.unix_time_ns);
+  merge(scan.inventory, std::move(other.inventory));
+  merge(scan.archive, std::move(other.archive));
 }
 
 // Shards without a commit record in the archive say nothing about a save's confirmation.
-Inventory combine_inventories(const Survey& survey) {
-  Inventory inventory = survey.inventory;
-  Inventory archive = survey.archive;
+Inventory combine_inventories(const ScanResult& scan) {
+  Inventory inventory = scan.inventory;
+  Inventory archive = scan.archive;
   for (auto& [id, series] : archive.series) {
     if (!inventory.series.contains(id)) continue;
     series.uncommitted_versions.clear();
@@ -38,47 +38,46 @@ std::optional<SeriesId> find_series_of_job(const Inventory& inventory, std::uint
   return std::nullopt;
 }
 
-bool is_new_job(const Survey& survey, const NodeOptions& options) {
+bool is_new_job(const ScanResult& scan, const NodeOptions& options) {
   const auto has_started = [&](const auto& entry) { return entry.second.started_job_ids.contains(options.job_id); };
-  return survey.confirmed_version == 0 && std::ranges::none_of(survey.inventory.series, has_started);
+  return scan.confirmed_version == 0 && std::ranges::none_of(scan.inventory.series, has_started);
 }
 
 // The nodes' own records tell whether a damaged commit record counts.
-void add_resume_evidence(Survey& survey, const NodeOptions& options) {
+void add_resume_evidence(ScanResult& scan, const NodeOptions& options) {
   const ResumeEvidence& evidence = options.resume_evidence;
-  if (evidence.series == 0 || !is_new_job(survey, options)) return;
+  if (evidence.series == 0 || !is_new_job(scan, options)) return;
   SeriesInventory series{.example_path = join_path(options.directory, "node-*/" + format_series_name(evidence.series)),
                          .max_generation = evidence.summary.max_generation,
                          .void_range = {evidence.summary.void_base, evidence.summary.void_horizon},
                          .discarded_series = evidence.discarded_series,
                          .finished_version = evidence.summary.finished_version};
-  if (!survey.inventory.series[evidence.series].damaged_commits.contains(evidence.summary.last_version))
+  if (!scan.inventory.series[evidence.series].damaged_commits.contains(evidence.summary.last_version))
     series.confirmed_versions.insert(evidence.summary.last_version);
-  merge(survey.inventory, Inventory{{{evidence.series, std::move(series)}}});
+  merge(scan.inventory, Inventory{{{evidence.series, std::move(series)}}});
 }
 
-RollbackRequest get_rollback_request(const Survey& survey, const NodeOptions& options) {
-  if (survey.rollback_requests.empty() || !is_new_job(survey, options)) return {};
-  return *survey.rollback_requests.rbegin();
+RollbackRequest get_rollback_request(const ScanResult& scan, const NodeOptions& options) {
+  if (scan.rollback_requests.empty() || !is_new_job(scan, options)) return {};
+  return *scan.rollback_requests.rbegin();
 }
 
-bool needs_archive_survey(const Survey& survey, const NodeOptions& options) {
+bool needs_archive_scan(const ScanResult& scan, const NodeOptions& options) {
   if (options.archive_directory.empty()) return false;
-  const std::optional<SeriesId> id = find_series_of_job(survey.inventory, options.job_id);
-  return is_new_job(survey, options) || is_confirmed_checkpoint_missing(survey, options) ||
-         (id && survey.inventory.series.at(*id).find_lost_commit());
+  const std::optional<SeriesId> id = find_series_of_job(scan.inventory, options.job_id);
+  return is_new_job(scan, options) || is_confirmed_checkpoint_missing(scan, options) ||
+         (id && scan.inventory.series.at(*id).find_lost_commit());
 }
 
-bool is_confirmed_checkpoint_missing(const Survey& survey, const NodeOptions& options) {
-  const Inventory inventory = combine_inventories(survey);
+bool is_confirmed_checkpoint_missing(const ScanResult& scan, const NodeOptions& options) {
+  const Inventory inventory = combine_inventories(scan);
   const std::optional<SeriesId> id = find_series_of_job(inventory, options.job_id);
-  if (!id) return survey.confirmed_version != 0;
+  if (!id) return scan.confirmed_version != 0;
   const SeriesInventory& series = inventory.series.at(*id);
   if (series.find_lost_commit()) return false;  // has an error that names the file
   const std::vector<Version> versions = series.list_valid_versions();
   const bool is_resumed_job = *id != options.job_id;
-  return versions.empty() ? survey.confirmed_version != 0 || is_resumed_job
-                          : versions.front() < survey.confirmed_version;
+  return versions.empty() ? scan.confirmed_version != 0 || is_resumed_job : versions.front() < scan.confirmed_version;
 }
 
 Failure describe_missing_checkpoint(const NodeOptions& options) {

@@ -17,6 +17,6 @@ struct Candidate {
 
 // `candidates` is in the order of the slots, and has each below `node_count`. The result has only its members, former
 // hosts and evidence set.
-View place_candidates(std::vector<Candidate> candidates, int node_count, int slot_count);
+View select_initial_members(std::vector<Candidate> candidates, int node_count, int slot_count);
 
 }  // namespace libra::membership

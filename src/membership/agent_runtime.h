@@ -12,9 +12,9 @@ namespace libra::membership {
 // Below the idle timeouts of the mesh, and of common overlay networks and neighbor caches.
 inline constexpr Duration kKeepaliveInterval = std::chrono::seconds(20);
 
-class Context {
+class AgentRuntime {
  public:
-  Context(JobOptions job_options, MembershipHost& membership_host);
+  AgentRuntime(JobOptions job_options, MembershipHost& membership_host);
 
   // Protocol time excludes this process's own pauses: it advances by at most two ticks between two events. So a
   // suspended or starved agent does not attribute the gap to its peers.
