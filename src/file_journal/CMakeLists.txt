@@ -1,0 +1,1 @@
+libra_add_module(file_journal libra_base)
