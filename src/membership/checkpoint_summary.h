@@ -13,9 +13,10 @@ struct CheckpointSummary {
   std::uint64_t version = 0;
   std::int64_t step = 0;
   std::uint64_t median_shard_size = 0;  // 0 if this job has another rank count
+  bool has_fixed_placement = false;     // it can be restored only on the nodes and ranks per node that saved it
 
   bool operator==(const CheckpointSummary& other) const = default;
-  LIBRA_FIELDS(version, step, median_shard_size)
+  LIBRA_FIELDS(version, step, median_shard_size, has_fixed_placement)
 };
 
 }  // namespace libra

@@ -244,8 +244,10 @@ void Coordinator::restart_or_time_out(const RestartPlanner& planner, const StopC
     assignment.reset();
   }
   if (assignment && assignment->has_new_vacancy()) {
-    if (options.should_restart_on_survivors && planner.find_electorate().can_form_quorum()) could_restart_ = true;
-    if (!options.should_restart_on_survivors || (planner.may_lost_node_return() && !has_timed_out)) assignment.reset();
+    const bool may_use_survivors =
+        options.should_restart_on_survivors && !gossip_.get_stop_state().checkpoint.has_fixed_placement;
+    if (may_use_survivors && planner.find_electorate().can_form_quorum()) could_restart_ = true;
+    if (!may_use_survivors || (planner.may_lost_node_return() && !has_timed_out)) assignment.reset();
   }
   Electorate electorate = assignment ? planner.find_electorate() : Electorate{view_.get_member_count()};
   const bool can_restart = assignment && electorate.can_form_quorum();
