@@ -4,13 +4,16 @@ PREFIX ?= /usr/local
 BUILD_JOBS ?= $(shell tools/count_build_jobs.sh)
 BENCHMARK_OPTIONS ?=
 AUDIT_OPTIONS ?=
-# Most tests are jobs of several processes that spend their time waiting for timeouts.
-TEST_JOBS ?= $(shell echo $$(($$(nproc) / 4 + 3)))
+CTEST_OPTIONS ?=
+PYTEST_OPTIONS ?=
+# Most pytest cases are jobs of several processes that spend their time waiting for timeouts.
+CTEST_JOBS ?= $(shell echo $$(($$(nproc) / 4 + 3)))
+TEST_JOBS ?= $(shell echo $$(($$(nproc) * 5 / 8 + 2)))
 
 CONFIGURE = cmake -S . -B $(BUILD_DIR) -G Ninja $(CMAKE_OPTIONS)
 BUILD = cmake --build $(BUILD_DIR) --parallel $(BUILD_JOBS)
 
-.PHONY: all install package test-build test audit demo benchmark clean
+.PHONY: all install package test-build test ctest pytest audit demo benchmark clean
 
 all:
 	tools/install_packages.sh build
@@ -29,9 +32,14 @@ test-build:
 	$(CONFIGURE) -DLIBRA_BUILD_TESTS=ON
 	$(BUILD)
 
-test: test-build
-	ctest --test-dir $(BUILD_DIR) --output-on-failure --timeout 900 --parallel $(TEST_JOBS)
-	LIBRA_BUILD_DIR=$(BUILD_DIR) pytest-3 -q --numprocesses $(TEST_JOBS)
+test: ctest pytest
+
+ctest: test-build
+	ctest --test-dir $(BUILD_DIR) --output-on-failure --timeout 900 --parallel $(CTEST_JOBS) $(CTEST_OPTIONS)
+
+# Some tests run make, which must not inherit these options.
+pytest: test-build
+	MAKEFLAGS= LIBRA_BUILD_DIR=$(BUILD_DIR) pytest-3 -q --numprocesses $(TEST_JOBS) $(PYTEST_OPTIONS)
 
 audit: test-build
 	LIBRA_BUILD_DIR=$(BUILD_DIR) PYTHONPATH=tests python3 -m audit run $(AUDIT_OPTIONS)

@@ -16,6 +16,8 @@ from support.join_job import JoinJob
 from support.join_mode import create_key_file, reserve_port
 from support.waiting import wait_until
 
+pytest_plugins = ["support.scheduling", "support.temporary_files"]
+
 
 def pytest_runtest_setup(item: pytest.Item) -> None:
     if item.get_closest_marker("large") and os.environ.get("LIBRA_LARGE_TESTS") != "1":

@@ -1,11 +1,18 @@
 #!/bin/bash
-# Runs the tests of the concurrent parts under ThreadSanitizer. Usage: tools/check_races.sh [BUILD_DIRECTORY]
+# Runs the tests of the concurrent parts under ThreadSanitizer.
+# Usage: tools/check_races.sh [--build-only] [BUILD_DIRECTORY]
 set -euo pipefail
 cd "$(dirname "$0")/.."
+is_build_only=false
+if [ "${1:-}" = --build-only ]; then
+  is_build_only=true
+  shift
+fi
 build_directory=$(realpath --canonicalize-missing "${1:-build-tsan}")
 job_count=$(($(nproc) / 4 + 3))
 
 make test-build BUILD_DIR="$build_directory" CMAKE_OPTIONS="-DLIBRA_SANITIZERS=thread -DLIBRA_BUILD_FORTRAN=OFF"
+if $is_build_only; then exit; fi
 
 # Reports go to files, because tests kill processes and ignore the output and exit status of some.
 report_directory=$build_directory/race-reports

@@ -1,5 +1,6 @@
 #!/bin/sh
 # Prints how many compilers can run at once, given the cores and the available memory, cgroup limits included.
+# Usage: count_build_jobs.sh [BUILD_COUNT], the number of concurrent builds that share the memory (default 1).
 set -eu
 
 # The largest translation unit needs about 440 MiB, and 720 MiB with sanitizers.
@@ -22,7 +23,7 @@ list_memory_limits_kib() {
   done </proc/self/cgroup
 }
 
-memory_job_count=$(($(list_memory_limits_kib | sort -n | head -n 1) / job_memory_kib))
+memory_job_count=$(($(list_memory_limits_kib | sort -n | head -n 1) / job_memory_kib / ${1:-1}))
 # nproc would obey OMP_NUM_THREADS, which cluster profiles often set to 1.
 core_count=$(env -u OMP_NUM_THREADS nproc)
 job_count=$((memory_job_count < core_count ? memory_job_count : core_count))

@@ -1,6 +1,6 @@
 #!/bin/sh
 # Usage: install_packages.sh GROUP...
-# Installs the missing Debian or Ubuntu packages of each group: build, package, test, launchers or lint.
+# Installs the missing Debian or Ubuntu packages of each group: build, package, test, launchers, lint or cache.
 # With INSTALL_PACKAGES=no in the environment it does nothing.
 set -eu
 
@@ -14,7 +14,8 @@ list_packages() {
     # Debian starts a system-wide sshd with these, so `make test` leaves them out and skips their tests.
     launchers) echo openssh-client openssh-server slurmctld slurmd slurm-client munge ;;
     lint) echo clang-format clang-tidy mypy ;;
-    *) echo "install_packages.sh: group '$1' is not build, package, test, launchers or lint" >&2; exit 2 ;;
+    cache) echo ccache ;;
+    *) echo "install_packages.sh: group '$1' is not build, package, test, launchers, lint or cache" >&2; exit 2 ;;
   esac
 }
 

@@ -16,6 +16,7 @@ from support.processes import (
     ProcessInfo,
     describe_processes,
     list_marked_processes,
+    list_other_sessions,
     send_signal_if_alive,
 )
 from support.waiting import wait_until
@@ -39,6 +40,7 @@ class Job:
         self, command: Sequence[object], output_directory: Path, environment: Mapping[str, str], **popen_options: Any
     ) -> None:
         self.marker = uuid.uuid4().hex
+        self.other_sessions = list_other_sessions()
         self.stdout_path = output_directory / f"{self.marker}.stdout"
         self.stderr_path = output_directory / f"{self.marker}.stderr"
         self.start_time = time.monotonic()
@@ -68,7 +70,7 @@ class Job:
         wait_until(has_output, f"{count} occurrences of {text!r}", timeout_s)
 
     def list_processes(self) -> list[ProcessInfo]:
-        return list_marked_processes(self.marker)
+        return list_marked_processes(self.marker, self.other_sessions)
 
     def list_ranks(self) -> dict[int, ProcessInfo]:
         """Maps each running rank to its process, the direct child of an agent."""

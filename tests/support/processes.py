@@ -3,10 +3,13 @@
 import contextlib
 import os
 from collections import defaultdict
+from collections.abc import Set
 from dataclasses import dataclass
 from pathlib import Path
 
 MARKER_VARIABLE = "LIBRA_TEST_JOB_MARKER"
+# The session id, and the inode number of the leader's directory in /proc, which changes when the id is reused.
+Session = tuple[int, int | None]
 
 
 @dataclass(frozen=True)
@@ -37,8 +40,34 @@ def has_marker(pid: int, marker: str) -> bool:
         return False
 
 
-def list_marked_processes(marker: str) -> list[ProcessInfo]:
-    pids = [int(name) for name in os.listdir("/proc") if name.isdigit() and has_marker(int(name), marker)]
+def read_sessions() -> dict[int, Session]:
+    """Maps each pid to its session. Unlike a read of the environment, this does not wait for a lock of the process."""
+    with os.scandir("/proc") as entries:
+        inodes = {int(entry.name): entry.inode() for entry in entries if entry.name.isdigit()}
+    sessions = {}
+    for pid in inodes:
+        try:
+            session_id = os.getsid(pid)
+        except OSError:
+            continue
+        sessions[pid] = (session_id, inodes.get(session_id))
+    return sessions
+
+
+def list_other_sessions() -> set[Session]:
+    """No later descendant of this process can belong to these, because a process cannot join an existing session."""
+    own_id = os.getsid(0)
+    return {
+        (session_id, inode)
+        for session_id, inode in read_sessions().values()
+        if session_id != own_id and (inode is not None or session_id == 0)
+    }
+
+
+def list_marked_processes(marker: str, skipped_sessions: Set[Session] = frozenset()) -> list[ProcessInfo]:
+    pids = [
+        pid for pid, session in read_sessions().items() if session not in skipped_sessions and has_marker(pid, marker)
+    ]
     return [process for process in map(read_process_info, pids) if process is not None]
 
 
