@@ -44,6 +44,7 @@ struct NodeState {
   std::uint64_t magic;
   std::uint64_t series;
   std::uint32_t generation;
+  std::uint32_t node_index;
   // Every rank of the job has passed this boundary.
   std::atomic<std::uint32_t> common_boundary;
   // Whether the job takes images or makes checkpoint calls, so that its start counts as a checkpoint.

@@ -1,6 +1,7 @@
 #include "file_journal/path_filter.h"
 
 #include <cstring>
+#include <initializer_list>
 
 namespace libra::file_journal {
 namespace {
@@ -60,14 +61,18 @@ bool matches_any_pattern(const char* path, const char* patterns) {
 }
 
 // The checkpoint directory and the archive may be the working directory, so only Libra's own entries in them count.
+// The files directly in /dev/shm are shared memory objects.
 bool is_internal_path(const NodeState& state, const char* path) {
-  const auto matches_below = [path](const char* directory, const char* patterns) {
-    return is_in_directory(path, directory) && matches_any_pattern(path + std::strlen(directory), patterns);
+  const auto matches_below = [path](const char* directory, const char* pattern) {
+    return is_in_directory(path, directory) && matches_pattern(path + std::strlen(directory), pattern);
   };
-  return matches_any_pattern(path, "/proc\0/sys\0/dev/mqueue\0*/.libra-journal\0*/libra-files-*-??????\0") ||
-         (is_in_directory(path, "/dev") && !is_in_directory(path, "/dev/shm")) ||
-         matches_below(state.checkpoint_directory, "/node-[0-9]*\0") ||
-         matches_below(state.archive_directory, "/archive\0");
+  for (const char* pattern :
+       {"/proc", "/sys", "*/.libra-journal-*", "*/libra-files-*-??????", "*/.nfs????????????????????????"}) {
+    if (matches_pattern(path, pattern)) return true;
+  }
+  return (is_in_directory(path, "/dev") && !matches_pattern(path, "/dev/shm/*/*")) ||
+         matches_below(state.checkpoint_directory, "/node-[0-9]*") ||
+         matches_below(state.archive_directory, "/archive");
 }
 
 }  // namespace libra::file_journal

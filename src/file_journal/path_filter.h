@@ -5,8 +5,6 @@
 
 namespace libra::file_journal {
 
-inline constexpr char kJournalDirectoryName[] = ".libra-journal";
-
 // Whether `path` is `directory` or lies below it. An empty `directory` contains nothing.
 bool is_in_directory(const char* path, const char* directory);
 
