@@ -12,6 +12,7 @@
 #include "storage/directory_owner.h"
 #include "storage/directory_prober.h"
 #include "storage/overflow_directory.h"
+#include "storage/posix_disk.h"
 #include "storage/space_reserve.h"
 
 namespace libra {
@@ -113,7 +114,7 @@ class CheckpointService::Implementation {
     attempt_lifetime_.reset();
     post_to_attempt([this](CheckpointAttempt& attempt) {
       attempt.stop();
-      if (!attempt.is_archiving()) archive_thread_.cancel_tasks();
+      if (!attempt.get_finisher().is_archiving()) archive_thread_.cancel_tasks();
     });
   }
 
@@ -129,15 +130,15 @@ class CheckpointService::Implementation {
     bool has_result = false;
     bool is_released = false;
     attempt_lifetime_ = std::make_shared<bool>();
-    const CheckpointAttempt::FinalCopyHandlers handlers{forward_handler(std::function([&] { silence = {}; })),
-                                                        forward_handler(std::function([&](const std::string& text) {
-                                                          error_text = text;
-                                                          has_result = true;
-                                                          timeout = kReleaseTimeout;
-                                                        })),
-                                                        forward_handler(std::function([&] { is_released = true; }))};
+    const FinalCopyHandlers handlers{forward_handler(std::function([&] { silence = {}; })),
+                                     forward_handler(std::function([&](const std::string& text) {
+                                       error_text = text;
+                                       has_result = true;
+                                       timeout = kReleaseTimeout;
+                                     })),
+                                     forward_handler(std::function([&] { is_released = true; }))};
     storage_loop_.post([this, handlers] {
-      if (attempt_) return attempt_->start_final_copy(handlers);
+      if (attempt_) return attempt_->get_finisher().start_final_copy(handlers);
       handlers.on_finished("");
       handlers.on_released();
     });
@@ -150,7 +151,7 @@ class CheckpointService::Implementation {
     if (!has_result && !is_cancelled()) {
       silence = {};
       timeout = kReleaseTimeout;
-      post_to_attempt(&CheckpointAttempt::read_final_copy_outcome);
+      post_to_attempt([](CheckpointAttempt& attempt) { attempt.get_finisher().read_final_copy_outcome(); });
       wait_for_release();
     }
     attempt_lifetime_.reset();
@@ -310,7 +311,7 @@ std::optional<std::string> CheckpointService::archive_last_checkpoint(bool has_j
 }
 
 void CheckpointService::handle_job_success() {
-  implementation_->post_to_attempt([](CheckpointAttempt& attempt) { attempt.record_job_success(); });
+  implementation_->post_to_attempt([](CheckpointAttempt& attempt) { attempt.get_finisher().record_job_success(); });
 }
 
 Duration CheckpointService::get_stall_duration() const { return implementation_->get_stall_duration(); }

@@ -41,6 +41,14 @@ void StorageNode::handle_peer_message(int source, ByteView message) {
   }
 }
 
+void StorageNode::try_apply_pending_discards() {
+  if (context_.store.get_cache().attempt) capture_failure([this] { context_.store.apply_pending_discards(); });
+}
+
+bool StorageNode::is_rank_count_compatible() const {
+  return !context_.checkpoint || context_.checkpoint->get_rank_count() == get_options().placement.get_rank_count();
+}
+
 void StorageNode::handle_recovery(const RecoveryResult& result) {
   for (const std::string& text : result.warnings) handlers_.on_warning(text);
   is_repairing_ = !result.refusal && !result.unprotected_nodes.empty();

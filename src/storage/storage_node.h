@@ -34,11 +34,16 @@ class StorageNode {
   // Throws Error for a malformed message.
   void handle_peer_message(int source, ByteView message);
 
+  // If the discard fails, the next save repeats it and reports the error.
+  void try_apply_pending_discards();
+
   // Drops all later messages but those of the archive.
   void stop_saving() { is_stopped_ = true; }
 
   const NodeOptions& get_options() const { return context_.environment.options; }
   const std::optional<CommitRecord>& get_checkpoint() const { return context_.checkpoint; }
+  // False if the checkpoint has another rank count than this job.
+  bool is_rank_count_compatible() const;
   int get_tolerated_loss_count() const { return context_.tolerated_loss_count; }
   const SaveVote& get_save_vote() const { return save_.get_vote(); }
   bool is_repairing() const { return is_repairing_; }
