@@ -145,4 +145,25 @@ std::size_t LinkProtocol::get_queued_byte_count() const {
   return queue_.get_end_offset() - (session_ && session_->is_resumed ? session_->written_offset : acknowledged_.offset);
 }
 
+LinkState LinkProtocol::save_state() const {
+  LinkState state{acknowledged_.message_count, received_message_count_, generation_};
+  for (std::uint64_t offset = acknowledged_.offset; offset < queue_.get_end_offset();) {
+    const ByteView frame = queue_.get_contiguous_bytes(offset);
+    const ByteView message = frame.subspan(sizeof(FrameHeader), read_frame_header(frame).payload_size);
+    state.unacknowledged_messages.emplace_back(message.begin(), message.end());
+    offset += get_frame_size(message.size());
+  }
+  return state;
+}
+
+// The peer may have received any of the messages, so all count as written.
+void LinkProtocol::restore_state(const LinkState& state) {
+  acknowledged_.message_count = state.acknowledged_message_count;
+  received_message_count_ = state.received_message_count;
+  generation_ = state.generation;
+  for (const Bytes& message : state.unacknowledged_messages)
+    std::ranges::copy(message, append_message(message.size()).begin());
+  max_written_offset_ = queue_.get_end_offset();
+}
+
 }  // namespace libra

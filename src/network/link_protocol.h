@@ -15,6 +15,7 @@
 #include "network/channel.h"
 #include "network/frame_reader.h"
 #include "network/link_counters.h"
+#include "network/link_state.h"
 #include "network/send_queue.h"
 #include "network/stall_detector.h"
 
@@ -72,6 +73,11 @@ class LinkProtocol {
 
   std::size_t get_queued_byte_count() const;
   bool is_acknowledged() const { return acknowledged_.offset == queue_.get_end_offset(); }
+
+  // The queue must hold no reference.
+  LinkState save_state() const;
+  // Call it before any other function.
+  void restore_state(const LinkState& state);
 
  private:
   // A frame boundary in the send queue.

@@ -47,6 +47,20 @@ class LinkSet::Implementation {
     return linked_nodes_;
   }
 
+  std::map<int, LinkState> save_state() const {
+    std::map<int, LinkState> states;
+    for (const int node_index : linked_nodes_) states[node_index] = links_[node_index]->get_protocol().save_state();
+    return states;
+  }
+
+  void restore_state(const std::map<int, LinkState>& states) {
+    for (const auto& [node_index, state] : states) {
+      Link& link = get_or_create_link(node_index);
+      link.get_protocol().restore_state(state);
+      link.flush();
+    }
+  }
+
   LinkContext& get_context() { return context_; }
 
  private:
@@ -115,5 +129,9 @@ bool LinkSet::is_acknowledged() const { return implementation_->is_acknowledged(
 std::vector<int> LinkSet::list_linked_nodes() const { return implementation_->list_linked_nodes(); }
 
 const LinkCounters& LinkSet::get_counters() const { return implementation_->get_context().counters; }
+
+std::map<int, LinkState> LinkSet::save_state() const { return implementation_->save_state(); }
+
+void LinkSet::restore_state(const std::map<int, LinkState>& states) { implementation_->restore_state(states); }
 
 }  // namespace libra

@@ -7,12 +7,14 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <vector>
 
 #include "network/channel.h"
 #include "network/event_loop.h"
 #include "network/link_counters.h"
+#include "network/link_state.h"
 #include "network/listener.h"
 
 namespace libra {
@@ -67,6 +69,11 @@ class LinkSet {
   std::vector<int> list_linked_nodes() const;
 
   const LinkCounters& get_counters() const;
+
+  // By the peer's node index.
+  std::map<int, LinkState> save_state() const;
+  // Call it before the loop runs. The links with unacknowledged messages connect.
+  void restore_state(const std::map<int, LinkState>& states);
 
  private:
   class Implementation;

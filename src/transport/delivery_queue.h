@@ -12,6 +12,9 @@ namespace libra {
 // computing rank never stalls a link. The receivers' credits and clearance windows bound what it holds.
 class DeliveryQueue {
  public:
+  // The header and the payload of each waiting packet, by endpoint.
+  using State = std::map<int, std::vector<Bytes>>;
+
   explicit DeliveryQueue(Port& port) : port_(port) {}
 
   void deliver(int endpoint, const PacketHeader& header, ByteView payload) {
@@ -38,6 +41,26 @@ class DeliveryQueue {
 
   void request_space_notifications() {
     for (const auto& entry : backlogs_) port_.request_space_notification(entry.first);
+  }
+
+  State save_state() const {
+    State state;
+    for (const auto& [endpoint, packets] : backlogs_) {
+      for (const StoredPacket& packet : packets) {
+        Bytes& bytes = state[endpoint].emplace_back();
+        codec::write_bytes(bytes, view_bytes(packet.header));
+        codec::write_bytes(bytes, packet.payload);
+      }
+    }
+    return state;
+  }
+
+  void restore_state(const State& state) {
+    for (const auto& [endpoint, packets] : state) {
+      for (const Bytes& bytes : packets)
+        backlogs_[endpoint].push_back(
+            {read_packet_header(bytes), Bytes(bytes.begin() + sizeof(PacketHeader), bytes.end())});
+    }
   }
 
  private:

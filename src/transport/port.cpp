@@ -149,6 +149,34 @@ void Port::wake_space_waiters(int max_wake_count) {
   }
 }
 
+PortState Port::save_state() const {
+  PortState state;
+  for (std::size_t index = 1; index < reader_count_; ++index)
+    state.read_lane_indices.push_back(static_cast<std::uint32_t>(readers_[index].ring - mailbox_.lanes));
+  for (int endpoint = 0; endpoint < std::ssize(writers_); ++endpoint) {
+    const Writer* writer = writers_[endpoint].get();
+    if (writer == nullptr || writer->lane == nullptr) continue;
+    state.written_lanes[endpoint] = {static_cast<std::uint32_t>(writer->lane - writer->mailbox->lanes),
+                                     writer->reserved.slot_count, writer->reserved.byte_count};
+  }
+  return state;
+}
+
+// Any endpoint may have been among the waiters for space, which are woken only to check again.
+void Port::restore_state(const PortState& state) {
+  for (const std::uint32_t lane_index : state.read_lane_indices)
+    readers_[reader_count_++].ring = &mailbox_.lanes[lane_index];
+  for (Reader& reader : std::span(readers_, reader_count_)) reader.position = reader.ring->consumed.load();
+  for (const auto& [endpoint, lane] : state.written_lanes) {
+    Writer& writer = prepare_writer(endpoint);
+    writer.lane = &writer.mailbox->lanes[lane.index];
+    writer.reserved = {lane.slot_count, lane.byte_count};
+    writer.consumed = writer.lane->consumed.load();
+  }
+  is_space_waiter_.assign(writers_.size(), true);
+  space_waiter_count_ = static_cast<int>(writers_.size());
+}
+
 void Port::sleep(Duration timeout) {
   const auto timeout_ns = std::chrono::nanoseconds(timeout).count();
   const timespec relative_timeout{timeout_ns / 1'000'000'000, timeout_ns % 1'000'000'000};

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -21,6 +22,22 @@ struct Packet {
 };
 
 inline constexpr int kNoBlock = -1;
+
+// The part of a Port that is not in the segment. The position in a ring that it reads is there between two polls.
+struct PortState {
+  struct Lane {
+    std::uint32_t index = 0;
+    std::uint32_t slot_count = 0;
+    std::uint32_t byte_count = 0;
+
+    LIBRA_FIELDS(index, slot_count, byte_count)
+  };
+
+  std::vector<std::uint32_t> read_lane_indices;
+  std::map<int, Lane> written_lanes;  // by endpoint
+
+  LIBRA_FIELDS(read_lane_indices, written_lanes)
+};
 
 // One endpoint's access to the mailboxes of its node. Nothing here blocks, except sleep.
 class Port {
@@ -91,6 +108,11 @@ class Port {
   void cancel_sleep() { doorbell_.is_sleeping.store(0, std::memory_order_relaxed); }
   void set_yielding(bool is_yielding) { doorbell_.is_yielding.store(is_yielding, std::memory_order_relaxed); }
   bool has_reliable_wakeups() const { return has_reliable_wakeups_; }
+
+  // Not for use in a handler.
+  PortState save_state() const;
+  // Call it before any other function, on a segment with the contents that it had at the save.
+  void restore_state(const PortState& state);
 
  private:
   static constexpr int kMaxBatchSize = kRingSlotCount / 4;
