@@ -37,11 +37,12 @@ AttachedRanks::AttachedRanks(EventLoop& loop, const std::vector<int>& sockets, p
 
 void AttachedRanks::start_rank(RankStart start, RankHandlers handlers) {
   Task& task = tasks_[start.local_index];
-  for (const int descriptor : {start.segment.get_memory_descriptor(), start.segment.get_agent_doorbell_descriptor(),
-                               start.control_socket.get_descriptor()}) {
+  for (const int descriptor :
+       {start.get_segment().get_memory_descriptor(), start.get_segment().get_agent_doorbell_descriptor(),
+        start.control_socket.get_descriptor()}) {
     task.socket.send_message(ControlService::kAttachment, {}, descriptor);
   }
-  const RankStatus& status = start.segment.get_rank_status(start.local_index);
+  const RankStatus& status = start.segments.get_rank_status(start.local_index);
   task.exit_watch.emplace(loop_, task.socket.get_descriptor(), EPOLLIN,
                           [&task, &status, on_exit = std::move(handlers.on_exit)](std::uint32_t) {
                             task.exit_watch.reset();

@@ -42,15 +42,15 @@ Attempt::Attempt(const AgentContext& agent, Roster roster, int node_index)
       roster_(std::move(roster)),
       profiler_(agent.first_attempt_time),
       links_(create_link_config(agent, roster_, node_index)),
-      segment_(NodeSegment::create(create_node_configuration(agent.job, roster_, node_index))),
-      link_broker_(agent.loop, segment_, links_),
+      segments_(create_node_configuration(agent.job, roster_, node_index)),
+      link_broker_(agent.loop, segments_, links_),
       early_exit_detector_(
-          agent.loop, segment_,
+          agent.loop, segments_,
           [this](const StopCause& cause) { agent_.membership.broadcast_notice(encode(Notice(cause))); },
           [this](const StopCause& cause) { agent_.membership.report_cause(cause); }),
-      ranks_(agent.loop, agent.job, roster_, segment_, agent.processes, create_rank_handlers()),
-      deadlock_service_(agent.loop, segment_, links_, create_deadlock_handlers()) {
-  if (roster_.nodes.size() > 1) router_.emplace(segment_, links_);
+      ranks_(agent.loop, agent.job, roster_, segments_, agent.processes, create_rank_handlers()),
+      deadlock_service_(agent.loop, segments_, links_, create_deadlock_handlers()) {
+  if (roster_.nodes.size() > 1) router_.emplace(segments_.get_nodes().front(), links_);
   if (agent_.checkpoint_service == nullptr) {
     ranks_.start_ranks();
   } else {
@@ -170,8 +170,8 @@ std::string Attempt::format_own_node() const {
 void Attempt::handle_host_failure(const std::string& reason) {
   if (host_failure_) return;
   host_failure_ = reason;
-  std::vector<int> ranks(segment_.get_local_rank_count());
-  std::iota(ranks.begin(), ranks.end(), segment_.get_first_rank());
+  std::vector<int> ranks(segments_.get_local_rank_count());
+  std::iota(ranks.begin(), ranks.end(), segments_.get_first_rank());
   agent_.membership.report_cause(
       {StopKind::kFailure, 1, format_text("{} failed: {}", format_rank_list(ranks), *host_failure_), ranks});
   report_result_if_complete();
@@ -202,10 +202,10 @@ void Attempt::handle_rank_message(int local_index, ControlMessage message) {
 
 void Attempt::handle_ranks_ended(AttemptResult result) {
   // The agent keeps the staging files for the ranks of the next attempt, whose resident size includes them.
-  const std::uint64_t staging_size = segment_.get_local_rank_count() * checkpoint_.median_shard_size;
+  const std::uint64_t staging_size = segments_.get_local_rank_count() * checkpoint_.median_shard_size;
   result.memory = {agent_.processes.size_meter.get_peak_size(), measure_available_memory() + staging_size};
   if (agent_.job.is_profiled() && (agent_.checkpoint_service == nullptr || is_storage_prepared_))
-    result.profile = profiler_.create_profile(segment_, roster_.node_numbers[links_.node_index], get_host_name());
+    result.profile = profiler_.create_profile(segments_, roster_.node_numbers[links_.node_index], get_host_name());
   if (result.exit_status == 0) agent_.report_pending_output();
   if (const int signal_number = agent_.processes.find_missed_signal(); signal_number != 0 && !is_stopping_) {
     agent_.membership.report_cause({StopKind::kInterrupt, get_signal_exit_status(signal_number),

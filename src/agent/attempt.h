@@ -46,7 +46,7 @@ class Attempt {
   void handle_remote_exit(const StopCause& cause) { early_exit_detector_.handle_remote_exit(cause); }
   void handle_checkpoint_acknowledged(std::uint64_t version);
   std::vector<int> list_linked_nodes() const;
-  bool has_failure() const { return segment_.has_failure(); }
+  bool has_failure() const { return segments_.has_failure(); }
   void report_result_if_complete();
   RankSupervisor& get_ranks() { return ranks_; }
 
@@ -72,7 +72,7 @@ class Attempt {
   Roster roster_;
   AttemptProfiler profiler_;
   LinkSetConfig links_;  // each service sets its own plane
-  NodeSegment segment_;
+  HostSegments segments_;
   std::optional<DataRouter> router_;
   LinkBroker link_broker_;
   EarlyExitDetector early_exit_detector_;

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "agent/host_segments.h"
 #include "profile/job_profile.h"
-#include "transport/node_segment.h"
 
 namespace libra {
 
@@ -14,11 +14,11 @@ class AttemptProfiler {
   void handle_checkpoint_confirmed() { save_time_ = Clock::now(); }
 
   // The ranks must have ended.
-  AttemptProfile create_profile(const NodeSegment& segment, int node_number, const std::string& host_name) const {
-    std::vector<RankMeter> meters(segment.get_local_rank_count());
-    for (int index = 0; index < std::ssize(meters); ++index) meters[index] = segment.get_rank_status(index).meter;
-    AttemptProfile profile = create_node_profile(node_number, host_name, segment.get_first_rank(), meters);
-    profile.node_count = segment.get_configuration().placement.get_node_count();
+  AttemptProfile create_profile(const HostSegments& segments, int node_number, const std::string& host_name) const {
+    std::vector<RankMeter> meters(segments.get_local_rank_count());
+    for (int index = 0; index < std::ssize(meters); ++index) meters[index] = segments.get_rank_status(index).meter;
+    AttemptProfile profile = create_node_profile(node_number, host_name, segments.get_first_rank(), meters);
+    profile.node_count = segments.get_configuration().placement.get_node_count();
     const TimePoint now = Clock::now();
     profile.elapsed_s = convert_to_seconds(now - start_time_);
     profile.job_elapsed_s = convert_to_seconds(now - job_start_time_);

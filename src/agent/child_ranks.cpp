@@ -60,7 +60,7 @@ ChildRanks::~ChildRanks() {
 }
 
 void ChildRanks::start_rank(RankStart start, RankHandlers handlers) {
-  const int program_index = find_program_index(job_.programs, start.segment.get_first_rank() + start.local_index);
+  const int program_index = find_program_index(job_.programs, start.get_rank());
   const Program& program = job_.programs[program_index];
   Environment environment = create_environment(start, program_index);
   FileDescriptor input = open_input(start);
@@ -85,14 +85,14 @@ void ChildRanks::start_rank(RankStart start, RankHandlers handlers) {
 SpawnOptions ChildRanks::create_spawn_options(const Launch& launch, const Program& program) {
   const RankStart& start = launch.start;
   const OutputDescriptors& output = launch.pipes.write_ends;
-  SpawnOptions options{
-      .arguments = program.arguments,
-      .standard_descriptors = {launch.input.get(), output.output.get(), output.get_error_descriptor()},
-      .inherited_descriptors = {start.segment.get_memory_descriptor(), start.segment.get_agent_doorbell_descriptor(),
-                                start.control_socket.get_descriptor()},
-      .descriptor_limit = descriptor_limit_,
-      .working_directory = program.working_directory,
-      .affinity = select_affinity(start, output.get_error_descriptor())};
+  SpawnOptions options{.arguments = program.arguments,
+                       .standard_descriptors = {launch.input.get(), output.output.get(), output.get_error_descriptor()},
+                       .inherited_descriptors = {start.get_segment().get_memory_descriptor(),
+                                                 start.get_segment().get_agent_doorbell_descriptor(),
+                                                 start.control_socket.get_descriptor()},
+                       .descriptor_limit = descriptor_limit_,
+                       .working_directory = program.working_directory,
+                       .affinity = select_affinity(start, output.get_error_descriptor())};
   if (start.lease_file) options.inherited_descriptors.push_back(start.lease_file.get());
   if (launch.group_killer) options.inherited_descriptors.push_back(launch.group_killer->get_child_descriptor());
   return options;
@@ -100,17 +100,15 @@ SpawnOptions ChildRanks::create_spawn_options(const Launch& launch, const Progra
 
 Environment ChildRanks::create_environment(const RankStart& start, int program_index) const {
   Environment environment = environment_;
-  set_slurm_task_variables(
-      {start.segment.get_first_rank() + start.local_index, start.local_index, job_.placement.get_rank_count()},
-      environment);
+  set_slurm_task_variables({start.get_rank(), start.local_index, job_.placement.get_rank_count()}, environment);
   for (const auto& [name, value] : job_.programs[program_index].environment) environment[name] = value;
   for (const auto& [name, value] :
-       {std::pair{"LIBRA_RANK", start.segment.get_first_rank() + start.local_index},
-        {"LIBRA_NODE_INDEX", start.roster.node_numbers[start.segment.get_configuration().node_index]},
+       {std::pair{"LIBRA_RANK", start.get_rank()},
+        {"LIBRA_NODE_INDEX", start.roster.node_numbers[start.segments.get_configuration().node_index]},
         {"LIBRA_RESTART_COUNT", start.roster.restart_count},
         {"LIBRA_APPNUM", program_index},
-        {kSegmentDescriptorVariable, start.segment.get_memory_descriptor()},
-        {kDoorbellDescriptorVariable, start.segment.get_agent_doorbell_descriptor()},
+        {kSegmentDescriptorVariable, start.get_segment().get_memory_descriptor()},
+        {kDoorbellDescriptorVariable, start.get_segment().get_agent_doorbell_descriptor()},
         {kControlDescriptorVariable, start.control_socket.get_descriptor()},
         {kLeaseDescriptorVariable, start.lease_file.get()}}) {
     environment[name] = std::to_string(value);
@@ -138,21 +136,20 @@ std::optional<CpuMask> ChildRanks::select_affinity(const RankStart& start, int e
     cpu_assignment_.emplace(job_.binding, list_hardware_units(job_.binding, CpuMask::list_allowed_cpus()));
   }
   const HostSharing host =
-      compute_host_sharing(start.roster, start.roster.placement, start.segment.get_configuration().node_index);
+      compute_host_sharing(start.roster, start.roster.placement, start.segments.get_configuration().node_index);
   const CpuList& cpus = cpu_assignment_->select_cpus(host.preceding_rank_count + start.local_index, host.rank_count);
   if (job_.should_print_bindings) {
-    write_blocking(error_descriptor, format_text("mpiexec: rank {} is bound to {} of {}\n",
-                                                 start.segment.get_first_rank() + start.local_index,
+    write_blocking(error_descriptor, format_text("mpiexec: rank {} is bound to {} of {}\n", start.get_rank(),
                                                  format_rank_list(cpus, kMaxErrorTextLength, "CPU"), get_host_name()));
   }
   return CpuMask(cpus);
 }
 
 FileDescriptor ChildRanks::open_input(const RankStart& start) {
-  if (start.segment.get_first_rank() + start.local_index != 0) return open_null_device();
+  if (start.get_rank() != 0) return open_null_device();
   Pipe pipe = create_pipe();
   input_pipe_id_ = read_pipe_id(::getpid(), pipe.read_end.get());
-  input_.emplace(loop_, job_, start.roster, start.segment.get_configuration().node_index, std::move(pipe.write_end),
+  input_.emplace(loop_, job_, start.roster, start.segments.get_configuration().node_index, std::move(pipe.write_end),
                  input_handlers_);
   return std::move(pipe.read_end);
 }

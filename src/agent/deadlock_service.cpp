@@ -2,11 +2,11 @@
 
 namespace libra {
 
-DeadlockService::DeadlockService(EventLoop& loop, const NodeSegment& segment, const LinkSetConfig& links,
+DeadlockService::DeadlockService(EventLoop& loop, const HostSegments& segments, const LinkSetConfig& links,
                                  Handlers handlers)
-    : segment_(segment),
+    : segments_(segments),
       handlers_(std::move(handlers)),
-      detector_(*this, segment.get_configuration().placement, links.node_index),
+      detector_(*this, segments.get_configuration().placement, links.node_index),
       links_(loop, links.select_plane(Plane::kControl), std::bind_front(&DeadlockService::handle_link_message, this)),
       status_server_(loop, links.channel.job_id, [this](const auto& reply) { collect_status(reply); }),
       tick_timer_(loop, [this] { handle_tick(); }) {
@@ -29,7 +29,7 @@ void DeadlockService::handle_tick() {
 
 void DeadlockService::handle_rank_message(int local_index, ByteView body) {
   auto report = decode<WaitReport>(body);
-  report.rank = segment_.get_first_rank() + local_index;
+  report.rank = segments_.get_first_rank() + local_index;
   detector_.handle_report(std::move(report));
 }
 
@@ -40,15 +40,15 @@ void DeadlockService::send_message(int node_index, const Bytes& message) {
 }
 
 std::uint64_t DeadlockService::read_activity_count(int rank) {
-  return segment_.get_rank_status(segment_.get_local_index(rank)).activity_count.load(std::memory_order_relaxed);
+  return segments_.get_rank_status(segments_.get_local_index(rank)).activity_count.load(std::memory_order_relaxed);
 }
 
 void DeadlockService::query_rank(int rank, const WaitQuery& query) {
-  handlers_.on_query(segment_.get_local_index(rank), encode(query));
+  handlers_.on_query(segments_.get_local_index(rank), encode(query));
 }
 
 void DeadlockService::record_deadlock(int rank, const std::string& text) {
-  segment_.record_deadlock(segment_.get_local_index(rank), text);
+  segments_.record_deadlock(segments_.get_local_index(rank), text);
   handlers_.on_deadlock();
 }
 

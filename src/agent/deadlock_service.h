@@ -4,10 +4,10 @@
 #include <functional>
 #include <set>
 
+#include "agent/host_segments.h"
 #include "agent/status_server.h"
 #include "deadlock/deadlock_detector.h"
 #include "network/link_set.h"
-#include "transport/node_segment.h"
 
 namespace libra {
 
@@ -24,7 +24,7 @@ class DeadlockService final : private DeadlockHost {
   };
 
   // The plane of `links` is set here. Other nodes need the service until the attempt has ended on all of them.
-  DeadlockService(EventLoop& loop, const NodeSegment& segment, const LinkSetConfig& links, Handlers handlers);
+  DeadlockService(EventLoop& loop, const HostSegments& segments, const LinkSetConfig& links, Handlers handlers);
 
   void handle_rank_message(int local_index, ByteView body);
   std::vector<int> list_linked_nodes() const { return {linked_nodes_.begin(), linked_nodes_.end()}; }
@@ -35,14 +35,14 @@ class DeadlockService final : private DeadlockHost {
   std::uint64_t read_activity_count(int rank) override;
   void query_rank(int rank, const WaitQuery& query) override;
   void record_deadlock(int rank, const std::string& text) override;
-  void raise_deadlock(int rank) override { segment_.raise_error(segment_.get_local_index(rank)); }
+  void raise_deadlock(int rank) override { segments_.raise_error(segments_.get_local_index(rank)); }
   void print_diagnostic(const std::string& text) override { handlers_.on_diagnostic(text); }
 
   void handle_tick();
   void handle_link_message(int node_index, ByteView message);
   void collect_status(const StatusServer::ReplyHandler& reply);
 
-  const NodeSegment& segment_;
+  const HostSegments& segments_;
   Handlers handlers_;
   DeadlockDetector detector_;
   std::set<int> linked_nodes_;  // those whose links the detector has used

@@ -8,9 +8,9 @@
 #include <functional>
 #include <optional>
 
+#include "agent/host_segments.h"
 #include "membership/job.h"
 #include "network/event_loop.h"
-#include "transport/node_segment.h"
 
 namespace libra {
 
@@ -18,7 +18,8 @@ class EarlyExitDetector {
  public:
   using CauseHandler = std::function<void(const StopCause&)>;
 
-  EarlyExitDetector(EventLoop& loop, const NodeSegment& segment, CauseHandler broadcast_exit, CauseHandler on_failure);
+  EarlyExitDetector(EventLoop& loop, const HostSegments& segments, CauseHandler broadcast_exit,
+                    CauseHandler on_failure);
 
   void handle_local_exit(const StopCause& cause);
   void handle_remote_exit(const StopCause& cause);
@@ -26,7 +27,7 @@ class EarlyExitDetector {
  private:
   void check_for_initialized_rank();
 
-  const NodeSegment& segment_;
+  const HostSegments& segments_;
   CauseHandler on_failure_;
   std::optional<StopCause> first_exit_;
   Timer broadcast_timer_;

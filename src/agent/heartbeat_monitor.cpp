@@ -25,9 +25,9 @@ int select_heartbeat_interval_ms(double failure_timeout_s) {
   return static_cast<int>(std::clamp(1000 * failure_timeout_s / 30, 200.0, 1000.0));
 }
 
-HeartbeatMonitor::HeartbeatMonitor(EventLoop& loop, const NodeSegment& segment, const RankProcesses& processes,
+HeartbeatMonitor::HeartbeatMonitor(EventLoop& loop, const HostSegments& segments, const RankProcesses& processes,
                                    const NodeLease& lease, Duration timeout, Handlers handlers)
-    : segment_(segment),
+    : segments_(segments),
       processes_(processes),
       lease_(lease),
       timeout_(timeout == Duration::zero() ? kNoTimeout : timeout),
@@ -60,7 +60,7 @@ void HeartbeatMonitor::observe_ranks(Duration observed_time) {
 }
 
 void HeartbeatMonitor::observe_rank(int local_index, Observation& observation, Duration observed_time) const {
-  const RankStatus& status = segment_.get_rank_status(local_index);
+  const RankStatus& status = segments_.get_rank_status(local_index);
   if (const std::uint64_t count = status.heartbeat_count.load(); count != observation.heartbeat_count) {
     observation = {count};
     return;
@@ -75,7 +75,7 @@ void HeartbeatMonitor::observe_rank(int local_index, Observation& observation, D
 // list children, a paused program in a container looks the same, so it gets the timeout.
 std::optional<RankExit> HeartbeatMonitor::find_slow_exit(int local_index, const Observation& observation) const {
   if (observation.time_without_heartbeat < 2 * get_heartbeat_interval()) return std::nullopt;
-  const RankStatus& status = segment_.get_rank_status(local_index);
+  const RankStatus& status = segments_.get_rank_status(local_index);
   const pid_t pid = processes_.get_pid(local_index);
   const std::optional<RankExit> rank_exit = find_exit_in_progress(pid, status);
   const bool is_overdue = observation.silence > timeout_ || (observation.time_without_heartbeat > kWrapperExitTimeout &&
@@ -85,7 +85,7 @@ std::optional<RankExit> HeartbeatMonitor::find_slow_exit(int local_index, const 
 }
 
 Duration HeartbeatMonitor::get_heartbeat_interval() const {
-  return std::chrono::milliseconds(segment_.get_configuration().heartbeat_interval_ms);
+  return std::chrono::milliseconds(segments_.get_configuration().heartbeat_interval_ms);
 }
 
 // Ranks that were paused at the same moment differ by the phase of their heartbeats and by one observation.

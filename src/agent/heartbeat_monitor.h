@@ -25,8 +25,8 @@ class HeartbeatMonitor {
   };
 
   // A zero `timeout` disables `on_silence`.
-  HeartbeatMonitor(EventLoop& loop, const NodeSegment& segment, const RankProcesses& processes, const NodeLease& lease,
-                   Duration timeout, Handlers handlers);
+  HeartbeatMonitor(EventLoop& loop, const HostSegments& segments, const RankProcesses& processes,
+                   const NodeLease& lease, Duration timeout, Handlers handlers);
 
   void add_rank(int local_index) { ranks_[local_index] = {}; }
   void remove_rank(int local_index) { ranks_.erase(local_index); }
@@ -46,7 +46,7 @@ class HeartbeatMonitor {
   Duration get_heartbeat_interval() const;
   void report_silent_ranks(Duration silence);
 
-  const NodeSegment& segment_;
+  const HostSegments& segments_;
   const RankProcesses& processes_;
   const NodeLease& lease_;
   Duration timeout_;

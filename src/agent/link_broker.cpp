@@ -6,9 +6,9 @@
 
 namespace libra {
 
-LinkBroker::LinkBroker(EventLoop& loop, const NodeSegment& segment, const LinkSetConfig& links)
+LinkBroker::LinkBroker(EventLoop& loop, const HostSegments& segments, const LinkSetConfig& links)
     : loop_(loop),
-      segment_(segment),
+      segments_(segments),
       links_(links.select_plane(Plane::kDirect)),
       max_request_count_(get_max_pending_connection_count() / Connector::kMaxAttemptCount),
       subscription_(*links_.listener, links_.channel, loop, [this](Connection connection) {
@@ -18,14 +18,14 @@ LinkBroker::LinkBroker(EventLoop& loop, const NodeSegment& segment, const LinkSe
 
 void LinkBroker::add_rank(int local_index, FileDescriptor socket) {
   if (!socket) return;
-  const int rank = segment_.get_first_rank() + local_index;
+  const int rank = segments_.get_first_rank() + local_index;
   channels_.try_emplace(rank, loop_, ControlSocket(std::move(socket)),
                         std::bind_front(&LinkBroker::handle_request, this, rank));
 }
 
 void LinkBroker::handle_request(int rank, const ControlMessage& message) {
   const auto [peer_rank, generation, blocked_time_s] = decode<ConnectionRequest>(message.body);
-  const int node_index = segment_.get_configuration().placement.get_node_index(peer_rank);
+  const int node_index = segments_.get_configuration().placement.get_node_index(peer_rank);
   if (blocked_time_s > 0)
     return links_.on_blocked ? links_.on_blocked(node_index, convert_to_duration(blocked_time_s)) : void();
   const std::pair key(rank, peer_rank);

@@ -3,17 +3,17 @@
 
 #include <map>
 
+#include "agent/host_segments.h"
 #include "agent/rank_channel.h"
 #include "network/connector.h"
 #include "network/link_set.h"
-#include "transport/node_segment.h"
 
 namespace libra {
 
 class LinkBroker {
  public:
   // The plane of `links` is set here.
-  LinkBroker(EventLoop& loop, const NodeSegment& segment, const LinkSetConfig& links);
+  LinkBroker(EventLoop& loop, const HostSegments& segments, const LinkSetConfig& links);
 
   // `socket` is the attachment of the rank's ControlService::kLink message.
   void add_rank(int local_index, FileDescriptor socket);
@@ -28,7 +28,7 @@ class LinkBroker {
   void deliver_connection(int rank, Connection connection) const;
 
   EventLoop& loop_;
-  const NodeSegment& segment_;
+  const HostSegments& segments_;
   LinkSetConfig links_;
   // During a cut all links reconnect at once, and must leave descriptors for membership.
   const std::size_t max_request_count_;

@@ -3,21 +3,24 @@
 #include <functional>
 #include <optional>
 
+#include "agent/host_segments.h"
 #include "agent/launcher_protocol.h"
 #include "agent/node_signal_state.h"
 #include "agent/rank_size_meter.h"
 #include "transport/control_socket.h"
 #include "transport/lease_page.h"
-#include "transport/node_segment.h"
 
 namespace libra {
 
 struct RankStart {
   const Roster& roster;
-  const NodeSegment& segment;
+  const HostSegments& segments;
   int local_index;
   ControlSocket control_socket;  // the rank's end
   FileDescriptor lease_file;     // empty in a job without leases
+
+  int get_rank() const { return segments.get_first_rank() + local_index; }
+  const NodeSegment& get_segment() const { return segments.get_segment(local_index); }
 };
 
 // The processes behind the ranks of this node, by local index. One object serves all attempts of a job.

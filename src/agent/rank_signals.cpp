@@ -28,9 +28,9 @@ int get_exit_signal(int wait_status) { return convert_to_exit_status(wait_status
 
 }  // namespace
 
-RankSignals::RankSignals(EventLoop& loop, const NodeSegment& segment, RankProcesses& processes,
+RankSignals::RankSignals(EventLoop& loop, const HostSegments& segments, RankProcesses& processes,
                          const std::set<int>& running_ranks, ExitHandler on_exit)
-    : segment_(segment),
+    : segments_(segments),
       processes_(processes),
       state_(processes.signal_state),
       running_ranks_(running_ranks),
@@ -69,7 +69,7 @@ void RankSignals::handle_start_end() {
 
 // After a failure the signals stay pending for the next attempt.
 void RankSignals::deliver_pending_signals() {
-  if (segment_.has_failure() || running_ranks_.empty()) return;
+  if (segments_.has_failure() || running_ranks_.empty()) return;
   for (const int signal_number : std::set(pending_signals_)) {
     const auto is_ready = [&](int local_index) { return has_handler(local_index, signal_number); };
     if (Clock::now() < handler_deadline_ && !std::ranges::all_of(running_ranks_, is_ready)) continue;
@@ -82,14 +82,14 @@ void RankSignals::deliver_pending_signals() {
 
 // A shell blocks all signals while it forks, so only a handler counts.
 bool RankSignals::is_starting(int local_index, int signal_number) const {
-  const RankStatus& status = segment_.get_rank_status(local_index);
+  const RankStatus& status = segments_.get_rank_status(local_index);
   const pid_t root_pid = processes_.get_pid(local_index);
   return Clock::now() < handler_deadline_ && status.phase.load() != RankPhase::kFinalized &&
          find_mpi_process(root_pid, status) == 0 && !is_signal_caught(root_pid, signal_number);
 }
 
 bool RankSignals::has_handler(int local_index, int signal_number) const {
-  const pid_t program_pid = find_mpi_process(processes_.get_pid(local_index), segment_.get_rank_status(local_index));
+  const pid_t program_pid = find_mpi_process(processes_.get_pid(local_index), segments_.get_rank_status(local_index));
   return program_pid != 0 && is_signal_handled(program_pid, signal_number);
 }
 
@@ -99,7 +99,7 @@ void RankSignals::deliver_signal(int signal_number) {
 }
 
 void RankSignals::signal_rank(int local_index, int signal_number) {
-  const RankStatus& status = segment_.get_rank_status(local_index);
+  const RankStatus& status = segments_.get_rank_status(local_index);
   const pid_t root_pid = processes_.get_pid(local_index);
   const pid_t program_pid = find_mpi_process(root_pid, status);
   if (program_pid == 0) return processes_.send_signal(local_index, signal_number);
@@ -138,7 +138,7 @@ int RankSignals::find_fatal_signal(int local_index, int exit_status) const {
   if (has_got_user_signal(signal_number)) return signal_number;
   const auto entry = uncaught_signals_.find(local_index);
   if (entry == uncaught_signals_.end()) return 0;
-  const std::uint64_t heartbeat_count = segment_.get_rank_status(local_index).heartbeat_count.load();
+  const std::uint64_t heartbeat_count = segments_.get_rank_status(local_index).heartbeat_count.load();
   return heartbeat_count <= entry->second.heartbeat_count + 1 ? entry->second.number : 0;
 }
 
@@ -147,7 +147,7 @@ bool RankSignals::defer_exit(int local_index, std::optional<int> wait_status) {
   const int signal_number = get_exit_signal(*wait_status);
   const bool is_job_signal = is_termination_signal(signal_number) || is_user_signal(signal_number);
   if (!is_job_signal && !is_interrupted() && !is_exit_after_user_signal(*wait_status)) return false;
-  const RankStatus& status = segment_.get_rank_status(local_index);
+  const RankStatus& status = segments_.get_rank_status(local_index);
   const pid_t program_pid = find_mpi_process(::getpid(), status);
   if (program_pid == 0 || program_pid == ::getpid()) return false;
   // A wrapper usually exits after its program, whose pid in a container may also be that of another rank's program.
@@ -168,7 +168,7 @@ void RankSignals::check_deferred_exits() {
                              has_got_user_signal(get_exit_signal(exit.wait_status));
     if (!has_ended && (is_job_wide || is_recent)) continue;
     deferred_exits_.erase(local_index);
-    const bool has_finalized = segment_.get_rank_status(local_index).phase.load() == RankPhase::kFinalized;
+    const bool has_finalized = segments_.get_rank_status(local_index).phase.load() == RankPhase::kFinalized;
     const bool has_other_cause = has_ended && !is_recent && !has_finalized;
     on_exit_(local_index, has_other_cause ? std::nullopt : std::optional(exit.wait_status));
   }

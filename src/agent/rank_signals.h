@@ -17,8 +17,8 @@ class RankSignals {
   using ExitHandler = std::function<void(int local_index, std::optional<int> wait_status)>;
 
   // `on_exit` runs for an exit that defer_exit() has taken.
-  RankSignals(EventLoop& loop, const NodeSegment& segment, RankProcesses& processes, const std::set<int>& running_ranks,
-              ExitHandler on_exit);
+  RankSignals(EventLoop& loop, const HostSegments& segments, RankProcesses& processes,
+              const std::set<int>& running_ranks, ExitHandler on_exit);
 
   // `signal_number` can be caught. The ranks get it after get_delivery_delay(), unless Slurm has sent it to them.
   void send_signal(int signal_number);
@@ -55,7 +55,7 @@ class RankSignals {
   bool is_interrupted() const { return state_.is_terminating || has_sent_termination_signal_; }
   void check_deferred_exits();
 
-  const NodeSegment& segment_;
+  const HostSegments& segments_;
   RankProcesses& processes_;
   NodeSignalState& state_;
   const std::set<int>& running_ranks_;

@@ -32,18 +32,18 @@ void add_fatal_error(std::vector<FatalError>& errors, const TerminationNotice& n
 }  // namespace
 
 RankSupervisor::RankSupervisor(EventLoop& loop, const JobDescription& job, const Roster& roster,
-                               const NodeSegment& segment, RankProcesses& processes, Handlers handlers)
+                               const HostSegments& segments, RankProcesses& processes, Handlers handlers)
     : loop_(loop),
       job_(job),
       roster_(roster),
-      segment_(segment),
+      segments_(segments),
       processes_(processes),
       handlers_(std::move(handlers)),
       lease_(loop, processes, [this] { continue_start(); }),
-      heartbeat_monitor_(loop, segment, processes, lease_, convert_to_duration(job.failure_timeout_s),
+      heartbeat_monitor_(loop, segments, processes, lease_, convert_to_duration(job.failure_timeout_s),
                          {std::bind_front(&RankSupervisor::handle_silence, this),
                           std::bind_front(&RankSupervisor::handle_slow_exit, this)}),
-      signals_(loop, segment, processes, running_ranks_, std::bind_front(&RankSupervisor::finish_exit, this)),
+      signals_(loop, segments, processes, running_ranks_, std::bind_front(&RankSupervisor::finish_exit, this)),
       start_timer_(loop, [this] { start_next_rank(); }),
       kill_timer_(loop, [this] { kill_ranks(); }),
       abort_timer_(loop, [this] { kill_ranks_once_flushed(); }),
@@ -75,7 +75,7 @@ void RankSupervisor::start_next_rank() {
   try {
     auto [agent_end, rank_end] = ControlSocket::create_pair();
     starting_socket_.emplace(std::move(agent_end));
-    processes_.start_rank({roster_, segment_, local_index, std::move(rank_end), lease_.add_rank(local_index)},
+    processes_.start_rank({roster_, segments_, local_index, std::move(rank_end), lease_.add_rank(local_index)},
                           {std::bind_front(&RankSupervisor::handle_start, this, local_index),
                            std::bind_front(&RankSupervisor::handle_start_error, this, local_index),
                            std::bind_front(&RankSupervisor::handle_exit, this, local_index)});
@@ -94,7 +94,7 @@ void RankSupervisor::handle_start(int local_index) {
   // A rank whose start was cancelled has missed the signal that ends the others.
   if (start_state_ == StartState::kOver) return processes_.send_signal(local_index, SIGKILL);
   if (is_suspended_) processes_.send_signal(local_index, SIGSTOP);
-  if (local_index + 1 < segment_.get_local_rank_count()) return start_timer_.start_after({});
+  if (local_index + 1 < segments_.get_local_rank_count()) return start_timer_.start_after({});
   start_state_ = StartState::kOver;
   signals_.handle_start_end();
 }
@@ -138,7 +138,7 @@ void RankSupervisor::stop_ranks(const StopCause& cause) {
 }
 
 void RankSupervisor::raise_failure(const StopCause& failure) const {
-  segment_.publish_failure(Error(ErrorClass::kProcessAborted, failure.text), failure.failed_ranks);
+  segments_.publish_failure(Error(ErrorClass::kProcessAborted, failure.text), failure.failed_ranks);
 }
 
 void RankSupervisor::send_signal(int signal_number, bool is_job_wide) {
@@ -151,7 +151,7 @@ void RankSupervisor::send_signal(int signal_number, bool is_job_wide) {
   }
   if (signal_number == SIGKILL) return processes_.signal_all_processes(SIGKILL);
   if (signal_number == SIGCONT && !lease_.is_valid()) return lease_.continue_after_renewal();
-  if (is_user_signal(signal_number) && (start_state_ != StartState::kOver || segment_.has_failure())) {
+  if (is_user_signal(signal_number) && (start_state_ != StartState::kOver || segments_.has_failure())) {
     processes_.signal_state.pending_signals[signal_number] = Clock::now();
     if (start_state_ != StartState::kOver) return;
   }
@@ -162,7 +162,7 @@ void RankSupervisor::send_signal(int signal_number, bool is_job_wide) {
 void RankSupervisor::send_message(int local_index, const ControlMessage& message) {
   if (local_index >= std::ssize(channels_)) return;
   channels_[local_index]->send_message(message);
-  segment_.notify_rank(local_index);
+  segments_.notify_rank(local_index);
 }
 
 void RankSupervisor::handle_message(int local_index, ControlMessage message) {
@@ -172,7 +172,7 @@ void RankSupervisor::handle_message(int local_index, ControlMessage message) {
 
 void RankSupervisor::handle_termination(int local_index, const TerminationNotice& notice) {
   if (has_ended_ || !terminated_ranks_.insert(local_index).second) return;
-  const int rank = segment_.get_first_rank() + local_index;
+  const int rank = segments_.get_first_rank() + local_index;
   if (!notice.is_abort) add_fatal_error(result_.fatal_errors, notice, rank);
   handlers_.on_cause(
       {StopKind::kAbort, notice.exit_status, notice.is_abort ? format_text("rank {}: {}", rank, notice.text) : ""});
@@ -198,11 +198,11 @@ void RankSupervisor::handle_slow_exit(int local_index, const RankExit& rank_exit
 
 void RankSupervisor::report_exit(int local_index, const RankExit& rank_exit) {
   channels_[local_index]->read_messages();
-  if (const int code = segment_.get_rank_status(local_index).termination_code; code != 0) {
+  if (const int code = segments_.get_rank_status(local_index).termination_code; code != 0) {
     handle_termination(local_index, {.is_abort = true, .exit_status = code - 1, .text = "ended during its abort"});
   }
-  segment_.get_rank_status(local_index).meter.stop(Clock::now());
-  const RankPhase phase = segment_.get_rank_status(local_index).phase.load();
+  segments_.get_rank_status(local_index).meter.stop(Clock::now());
+  const RankPhase phase = segments_.get_rank_status(local_index).phase.load();
   const int exit_status = rank_exit.get_exit_status();
   if (result_.exit_status == 0) result_.exit_status = exit_status;
   const bool is_expected = kill_deadline_ || terminated_ranks_.contains(local_index);
@@ -235,12 +235,12 @@ void RankSupervisor::handle_silence(const std::vector<int>& local_indices, Durat
 bool RankSupervisor::is_own_crash(const RankExit& rank_exit) const {
   const int signal_number = rank_exit.get_exit_status() - get_signal_exit_status(0);
   return rank_exit.is_crash() && rank_exit.wait_status && !sent_signals_.contains(signal_number) &&
-         !is_termination_signal(signal_number) && (signal_number != SIGABRT || !segment_.has_failure());
+         !is_termination_signal(signal_number) && (signal_number != SIGABRT || !segments_.has_failure());
 }
 
 void RankSupervisor::report_failure(const StopCause& cause, bool is_crash) {
   // After an interrupt a failure does not stop the job, but ranks that handle the signal must not wait for this one.
-  if (is_stopping_ && !segment_.has_failure()) raise_failure(cause);
+  if (is_stopping_ && !segments_.has_failure()) raise_failure(cause);
   if (!is_stopping_) handlers_.on_cause(cause);
   if (is_crash) handlers_.on_crash(cause.failed_ranks);
 }
@@ -248,8 +248,8 @@ void RankSupervisor::report_failure(const StopCause& cause, bool is_crash) {
 StopCause RankSupervisor::create_failure(const std::vector<int>& local_indices, int exit_status,
                                          const std::string& reason) const {
   std::vector<int> ranks = local_indices;
-  for (int& rank : ranks) rank += segment_.get_first_rank();
-  const int node_index = segment_.get_configuration().node_index;
+  for (int& rank : ranks) rank += segments_.get_first_rank();
+  const int node_index = segments_.get_configuration().node_index;
   const std::string& host_name = roster_.nodes[node_index].host_name;
   return {StopKind::kFailure, exit_status,
           format_text("{} failed: {} on node {} ({})", format_rank_list(ranks), reason,
@@ -258,8 +258,8 @@ StopCause RankSupervisor::create_failure(const std::vector<int>& local_indices, 
 }
 
 bool RankSupervisor::have_all_ranks_finalized() const {
-  for (int local_index = 0; local_index < segment_.get_local_rank_count(); ++local_index) {
-    if (segment_.get_rank_status(local_index).phase.load() != RankPhase::kFinalized) return false;
+  for (int local_index = 0; local_index < segments_.get_local_rank_count(); ++local_index) {
+    if (segments_.get_rank_status(local_index).phase.load() != RankPhase::kFinalized) return false;
   }
   return true;
 }
@@ -272,7 +272,7 @@ bool RankSupervisor::is_result_complete() const {
 // The next attempt should not overlap a system call of this one, so a job that can restart waits longer.
 void RankSupervisor::kill_ranks_once_flushed() {
   const bool has_flushing_rank = std::ranges::any_of(running_ranks_, [this](int local_index) {
-    return segment_.get_rank_status(local_index).termination_code != 0 && !terminated_ranks_.contains(local_index);
+    return segments_.get_rank_status(local_index).termination_code != 0 && !terminated_ranks_.contains(local_index);
   });
   if (has_flushing_rank && !kill_deadline_) return abort_timer_.start_after(kKillPollInterval);
   kill_ranks();
@@ -300,7 +300,7 @@ void RankSupervisor::check_for_end() {
 // wait for it. Counting polls leaves out the time in which this agent is paused or its output is not read.
 void RankSupervisor::kill_ranks_once_drained() {
   if (kill_deadline_) return;
-  const bool should_drain = segment_.has_failure() ? is_result_complete() : running_ranks_.empty();
+  const bool should_drain = segments_.has_failure() ? is_result_complete() : running_ranks_.empty();
   const bool is_overdue = drain_time_ >= convert_to_duration(job_.grace_period_s);
   if (!should_drain || !processes_.drain_filters(is_overdue)) return kill_ranks();
   if (!processes_.is_output_blocked()) drain_time_ += kKillPollInterval;

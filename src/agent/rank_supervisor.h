@@ -30,7 +30,7 @@ class RankSupervisor {
     std::function<void(const std::string& error)> on_unusable_host;
   };
 
-  RankSupervisor(EventLoop& loop, const JobDescription& job, const Roster& roster, const NodeSegment& segment,
+  RankSupervisor(EventLoop& loop, const JobDescription& job, const Roster& roster, const HostSegments& segments,
                  RankProcesses& processes, Handlers handlers);
   ~RankSupervisor();
 
@@ -77,7 +77,7 @@ class RankSupervisor {
   EventLoop& loop_;
   const JobDescription& job_;
   const Roster& roster_;
-  const NodeSegment& segment_;
+  const HostSegments& segments_;
   RankProcesses& processes_;
   Handlers handlers_;
   NodeLease lease_;

@@ -31,7 +31,7 @@ struct Node {
   explicit Node(int rank_count, double failure_timeout_s = 0) {
     job.placement = Placement::create_even(rank_count, 1);
     job.failure_timeout_s = failure_timeout_s;
-    segment.emplace(NodeSegment::create({job.placement}));
+    segment.emplace(HostSegments({job.placement}));
     supervisor.emplace(loop, job, roster, *segment, processes,
                        RankSupervisor::Handlers{.on_cause = [this](const StopCause& cause) { causes.push_back(cause); },
                                                 .on_ended = [this](const AttemptResult& ended) { result = ended; },
@@ -47,7 +47,7 @@ struct Node {
   EventLoop loop;
   JobDescription job;
   Roster roster{.nodes = {Member()}, .node_numbers = {0}};
-  std::optional<NodeSegment> segment;
+  std::optional<HostSegments> segment;
   FakeProcesses processes;
   std::vector<StopCause> causes;
   std::optional<AttemptResult> result;

@@ -45,7 +45,7 @@ TEST(RankSupervisor, AnswersARequestThatPrecedesTheEndOfTheStart) {
   EventLoop loop;
   const JobDescription job{.placement = Placement::create_even(1, 1)};
   const Roster roster;
-  const NodeSegment segment = NodeSegment::create({job.placement});
+  const HostSegments segment = HostSegments({job.placement});
   ManualProcesses processes;
   RankSupervisor supervisor(loop, job, roster, segment, processes,
                             {.on_message = [&](int local_index, const ControlMessage& request) {
@@ -71,7 +71,7 @@ TEST(RankSupervisor, AResultIsCompleteOnlyIfTheRanksHadFinalizedBeforeTheStop) {
     EventLoop loop;
     const JobDescription job{.placement = Placement::create_even(1, 1)};
     const Roster roster;
-    const NodeSegment segment = NodeSegment::create({job.placement});
+    const HostSegments segment = HostSegments({job.placement});
     ManualProcesses processes;
     std::optional<AttemptResult> result;
     RankSupervisor supervisor(loop, job, roster, segment, processes,
@@ -114,7 +114,7 @@ class DrainingSupervisor : public testing::Test {
   EventLoop loop_;
   JobDescription job_{.placement = Placement::create_even(1, 1)};
   const Roster roster_{};
-  const NodeSegment segment_ = NodeSegment::create({job_.placement});
+  const HostSegments segment_ = HostSegments({job_.placement});
   ManualProcesses processes_;
   bool has_ended_ = false;
   RankSupervisor supervisor_{loop_,    job_,       roster_,
