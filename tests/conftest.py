@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from support.agent_events import AgentEvents
 from support.archive import Archive
 from support.checkpoint_client import CheckpointClient
 from support.daemons import SLURM_NODE_COUNT, count_idle_nodes
@@ -45,6 +46,15 @@ def runner(tmp_path_factory: pytest.TempPathFactory) -> Iterator[JobRunner]:
 def each_network(request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch) -> None:
     """Repeats the test for both values of --network."""
     monkeypatch.setenv("LIBRA_NETWORK", request.param)
+
+
+@pytest.fixture
+def agent_events(tmp_path_factory: pytest.TempPathFactory, monkeypatch: pytest.MonkeyPatch) -> AgentEvents:
+    """Applies to every agent that the test starts."""
+    path = tmp_path_factory.mktemp("events") / "log"
+    path.touch()
+    monkeypatch.setenv("LIBRA_EVENT_LOG", str(path))
+    return AgentEvents(path)
 
 
 @pytest.fixture

@@ -8,6 +8,7 @@
 #include "agent/attached_ranks.h"
 #include "agent/attempt.h"
 #include "agent/child_ranks.h"
+#include "agent/event_log.h"
 #include "agent/exit_timer.h"
 #include "agent/membership_options.h"
 #include "agent/signal_scope.h"
@@ -44,9 +45,9 @@ class Agent : public MembershipHost {
             format_text("mpiexec: the disk of --node-index {} ({}) has stalled for {:g} s in {}; its agent exits\n",
                         options_.slot, get_host_name(), job.storage_timeout_s, job.checkpoint_directory)),
         listener_(loop_, options_.key, std::move(options_.endpoint.socket)),
-        mesh_(loop_, listener_, options_.endpoint.address,
-              {[this](const Address&, ByteView message) { handle_mesh_message(message); },
-               std::bind_front(&Agent::handle_connect_error, this)}),
+        mesh_(
+            loop_, listener_, options_.endpoint.address,
+            {std::bind_front(&Agent::handle_mesh_message, this), std::bind_front(&Agent::handle_connect_error, this)}),
         usable_rendezvous_addresses_(options_.rendezvous_addresses.begin(), options_.rendezvous_addresses.end()),
         membership_(std::in_place, create_membership_options(job, options_), *this),
         membership_timer_(loop_, [this] { membership_->handle_timer(); }),
@@ -155,6 +156,7 @@ class Agent : public MembershipHost {
   void handle_checkpoint(const CheckpointSummary& checkpoint) override {
     if (!std::exchange(is_checkpoint_known_, true)) send_to_launcher(CheckpointNotice());
     if (checkpoint_service_) checkpoint_service_->prepare_for_checkpoint(checkpoint);
+    event_log_.record_event("checkpoint", std::to_string(checkpoint.step));
   }
 
   void handle_checkpoint_acknowledged(std::uint64_t version) override {
@@ -261,7 +263,8 @@ class Agent : public MembershipHost {
     }
   }
 
-  void handle_mesh_message(ByteView message) {
+  void handle_mesh_message(const Address& source, ByteView message) {
+    event_log_.record_message(source, options_.endpoint.address);
     usable_rendezvous_addresses_.clear();
     membership_->handle_message(message);
   }
@@ -326,6 +329,7 @@ class Agent : public MembershipHost {
   std::unique_ptr<RankProcesses> processes_;
   SignalScope signal_scope_;
   std::optional<ExitTimer> start_timer_;  // until the first reads of the disk have returned
+  EventLog event_log_;
   Listener listener_;
   Mesh mesh_;
   // Those that have not rejected the job key. Empty once any agent has been heard.

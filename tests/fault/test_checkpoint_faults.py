@@ -193,11 +193,11 @@ def test_a_spare_replaces_node_0_and_its_disk(client):
     wait_until(lambda: re.search(repaired_line, client.list_checkpoints().stdout), "the repair")
 
 
-def test_a_spare_refuses_to_start_afresh_after_the_only_disk_is_lost(client):
+def test_a_spare_refuses_to_start_afresh_after_the_only_disk_is_lost(client, agent_events):
     client.node_count = 1
     job = client.start_script("restore save=1 sleep", "--spare-nodes", 2)
     job.wait_for_output("save 1 ok", client.rank_count)
-    time.sleep(1)  # Agents connect to their overlay neighbors with the first heartbeat.
+    agent_events.wait_for_connections(1, 2)
     shutil.rmtree(client.directory / "node-0")
     os.kill(job.find_rank(0).parent_pid, signal.SIGKILL)
     result = job.wait(timeout_s=60)

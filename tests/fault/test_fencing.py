@@ -167,10 +167,10 @@ def test_rank_stops_its_wrapper_and_child_while_only_its_agent_is_paused(runner,
     finish_job(job, state, 1)
 
 
-def test_killed_agent_takes_the_processes_of_a_wrapper_along_without_a_lease_wait(runner, state):
+def test_killed_agent_takes_the_processes_of_a_wrapper_along_without_a_lease_wait(runner, state, agent_events):
     job = start_job(runner, state, "--failure-timeout", 3600, wrapper=WRAPPER, variant=("child",))
     agent_pids, rank_pids = list_target_pids(job)
-    time.sleep(1)  # Agents connect to their overlay neighbors with the first heartbeat.
+    agent_events.wait_for_connections(JOB_NODE_COUNT, 1)
     job.process.send_signal(signal.SIGSTOP)  # Otherwise mpiexec would kill the orphans.
     signal_processes(agent_pids, signal.SIGKILL)
     wait_until(lambda: state.read_counts().newest_attempt == 1, "the restart")

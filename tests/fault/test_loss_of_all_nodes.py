@@ -24,10 +24,10 @@ def start_cluster(runner, directory, rendezvous_host, *options):
     return HaloCluster(runner, directory, len(NODES), 2, *options, rendezvous_host=rendezvous_host)
 
 
-def let_spares_learn_a_later_save(cluster):
+def let_spares_learn_a_later_save(cluster, agent_events):
     for _ in range(2):
         cluster.wait_for_save()
-    time.sleep(2)  # A spare learns of the checkpoint from its overlay neighbors.
+    agent_events.wait_for_checkpoint(len(cluster.jobs), cluster.get_saved_step())
 
 
 @pytest.mark.parametrize(
@@ -35,7 +35,9 @@ def let_spares_learn_a_later_save(cluster):
     [("empty", ()), pytest.param("empty", ("--resume-or-start",), marks=pytest.mark.large), ("old", ("--resume",))],
     ids=lambda value: "".join(value),
 )
-def test_hosts_without_the_last_checkpoint_start_no_rank(runner, tmp_path, rendezvous_host, disks, options):
+def test_hosts_without_the_last_checkpoint_start_no_rank(
+    runner, tmp_path, agent_events, rendezvous_host, disks, options
+):
     cluster = start_cluster(runner, tmp_path, rendezvous_host, "--restart-timeout", 8, "--join-timeout", 12)
     for host in NODES:
         cluster.signal_host(host, signal.SIGSTOP)
@@ -43,7 +45,7 @@ def test_hosts_without_the_last_checkpoint_start_no_rank(runner, tmp_path, rende
         shutil.copytree(cluster.get_disk_path(host), tmp_path / f"old{host}")
     for host in NODES:
         cluster.signal_host(host, signal.SIGCONT)
-    let_spares_learn_a_later_save(cluster)
+    let_spares_learn_a_later_save(cluster, agent_events)
     cluster.cut_power(*NODES)
     start_count = len(cluster.list_steps("started"))
     cluster.network.heal()
@@ -63,10 +65,10 @@ def test_hosts_without_the_last_checkpoint_start_no_rank(runner, tmp_path, rende
 
 
 @pytest.mark.parametrize("empty_hosts", [[], [0], pytest.param([1], marks=pytest.mark.large)], ids=str)
-def test_the_job_continues_from_an_intact_disk(runner, tmp_path, rendezvous_host, empty_hosts):
+def test_the_job_continues_from_an_intact_disk(runner, tmp_path, agent_events, rendezvous_host, empty_hosts):
     """An empty host returns first."""
     cluster = start_cluster(runner, tmp_path, rendezvous_host)
-    let_spares_learn_a_later_save(cluster)
+    let_spares_learn_a_later_save(cluster, agent_events)
     saved_step = cluster.get_saved_step()
     cluster.cut_power(*NODES)
     cluster.network.heal()

@@ -75,10 +75,10 @@ def test_lost_node_is_named_and_a_spare_replaces_it(runner, tmp_path, fault, hos
 
 
 @pytest.mark.parametrize("host", [0, 2])
-def test_crashed_agent_is_named_without_a_timeout_and_a_spare_replaces_it(runner, tmp_path, host):
+def test_crashed_agent_is_named_without_a_timeout_and_a_spare_replaces_it(runner, tmp_path, agent_events, host):
     cluster = HaloCluster(runner, tmp_path, 3, 1, "--failure-timeout", 3600)
     saved_step = cluster.get_saved_step()
-    time.sleep(1)  # Agents connect to their overlay neighbors with the first heartbeat.
+    agent_events.wait_for_connections(3, 1)
     cluster.signal_host(host, signal.SIGKILL)
     check_node_is_named(cluster, list_other_hosts(host, 3), host, "unreachable, agent exited")
     cluster.wait_for_restart(saved_step)
@@ -86,9 +86,9 @@ def test_crashed_agent_is_named_without_a_timeout_and_a_spare_replaces_it(runner
 
 
 @pytest.mark.parametrize("host", [1, 3], ids=["node", "spare"])
-def test_launcher_of_a_killed_agent_knows_of_the_checkpoint(runner, tmp_path, host):
+def test_launcher_of_a_killed_agent_knows_of_the_checkpoint(runner, tmp_path, agent_events, host):
     cluster = HaloCluster(runner, tmp_path, 3, 1)
-    time.sleep(2)  # A spare learns of the checkpoint from its overlay neighbors.
+    agent_events.wait_for_checkpoint(4, 1)
     (agent,) = (process for process in cluster.jobs[host].list_processes() if process.name == AGENT_PROCESS_NAME)
     os.kill(agent.pid, signal.SIGKILL)
     assert "agent killed by signal 9\nmpiexec: to resume, run: " in cluster.jobs[host].wait().stderr
@@ -222,7 +222,9 @@ def test_packet_loss_of_5_percent_is_no_failure(runner, tmp_path):
     finish_without_report(cluster)
 
 
-def test_short_cut_is_not_reported_when_tcp_has_a_long_retransmission_timeout(runner, tmp_path, monkeypatch):
+def test_short_cut_is_not_reported_when_tcp_has_a_long_retransmission_timeout(
+    runner, tmp_path, agent_events, monkeypatch
+):
     """A round trip that spans an earlier cut raises the timeout by chance; here the route sets it."""
     create_host = NamespaceNetwork.create_host
 
@@ -233,7 +235,7 @@ def test_short_cut_is_not_reported_when_tcp_has_a_long_retransmission_timeout(ru
 
     monkeypatch.setattr(NamespaceNetwork, "create_host", create_slow_host)
     cluster = HaloCluster(runner, tmp_path, 3, 0)
-    time.sleep(2)  # Agents connect to their overlay neighbors with the first heartbeat.
+    agent_events.wait_for_connections(3, 0)
     with cluster.network.expire_rules_after(7):
         cluster.network.isolate_hosts([0])
     time.sleep(8)  # Any report is due within 15 s of the cut.

@@ -12,19 +12,19 @@ from support.waiting import wait_until
 
 
 @pytest.mark.parametrize("has_empty_host", [False, True])
-def test_spares_do_not_replace_both_holders_of_a_shard(has_empty_host, checkpoint_client, runner, key_file, rendezvous):
+def test_spares_do_not_replace_both_holders_of_a_shard(has_empty_host, checkpoint_client, runner, join_job):
     """With the default redundancy the two spares would suffice."""
 
     def start_host(host):
         return runner.start_mpiexec(
-            *create_join_options(4, host, rendezvous, key_file),
+            *create_join_options(4, host, join_job.rendezvous, join_job.key_file),
             *("-ppn", 1, "--spare-nodes", 2, "--grace-period", 1, "--checkpoint-redundancy", 1),
             *("--checkpoint-dir", checkpoint_client.directory / f"host-{host}"),
             *checkpoint_client.create_program_arguments("restore save=1 sleep"),
         )
 
     jobs = [start_host(0)]
-    time.sleep(0.5)  # The first agent takes the rendezvous port.
+    wait_until(join_job.is_rendezvous_open, "host 0 to listen")
     jobs += [start_host(host) for host in range(1, 6)]
     for job in jobs[:4]:
         job.wait_for_output("save 1 ok")

@@ -55,9 +55,9 @@ def test_four_distant_nodes_die_at_once(join_job, client):
 
 
 @pytest.mark.parametrize("has_empty_host", [False, True])
-def test_a_spare_waits_for_the_intact_host_after_both_nodes_have_exited(join_job, client, has_empty_host):
+def test_a_spare_waits_for_the_intact_host_after_both_nodes_have_exited(join_job, client, agent_events, has_empty_host):
     start_until_gate(join_job, client, 2, 3)
-    time.sleep(2)  # A spare learns of the checkpoint from its overlay neighbors.
+    agent_events.wait_for_checkpoint(5, 1)
     join_job.kill_hosts(0, 1)
     join_job.erase_disk(0)
     if has_empty_host:
