@@ -8,7 +8,6 @@
 #include "transport/backoff.h"
 #include "transport/delivery_queue.h"
 #include "transport/home_core.h"
-#include "transport/root_claims.h"
 #include "transport/transfer_slot.h"
 
 namespace libra {
@@ -101,18 +100,10 @@ class DataRouter::Implementation {
     PacketHeader header = read_packet_header(message);
     const int endpoint = header.destination - segment_.get_first_rank();
     LIBRA_ASSERT(endpoint >= 0 && endpoint < segment_.get_local_rank_count());
-    if (header.kind == PacketKind::kRootClaim) return answer_root_claim(node_index, header);
     if (header.kind == PacketKind::kClearance && try_serve_clearance(node_index, header)) {
       header.kind = PacketKind::kServed;
     }
     deliveries_.deliver(endpoint, header, message.subspan(sizeof header));
-  }
-
-  void answer_root_claim(int node_index, PacketHeader header) {
-    header.kind = PacketKind::kRootAnswer;
-    header.claim.is_granted = try_record_root_claim(segment_, header.claim);
-    std::swap(header.source, header.destination);
-    links_.send(node_index, view_bytes(header), {});
   }
 
   bool try_serve_clearance(int node_index, const PacketHeader& clearance) {

@@ -12,12 +12,15 @@ namespace libra {
 // packet costs them processor time (journal/network-path.md).
 class WriteBatcher {
  public:
-  explicit WriteBatcher(const NodeSegment& segment)
-      : segment_(segment), resume_time_(segment.is_oversubscribed() ? TimePoint::min() : TimePoint::max()) {}
+  explicit WriteBatcher(const NodeSegment& segment) : segment_(segment) {}
 
   // `collect_packets()` queues the ranks' new packets and returns whether the queues have capacity for more.
   template <typename Collect>
   void complete_batch(const Collect& collect_packets) {
+    if (const std::uint32_t generation = segment_.get_host_generation(); generation != host_generation_) {
+      host_generation_ = generation;
+      resume_time_ = segment_.get_host_policy().waiting.is_oversubscribed ? TimePoint::min() : TimePoint::max();
+    }
     const TimePoint start = Clock::now();
     if (start < resume_time_) return;
     for (bool is_complete = are_ranks_waiting(); collect_packets() && !is_complete; is_complete = are_ranks_waiting()) {
@@ -44,6 +47,7 @@ class WriteBatcher {
   }
 
   const NodeSegment& segment_;
+  std::uint32_t host_generation_ = 0;
   TimePoint resume_time_;
 };
 

@@ -1,12 +1,15 @@
 #include "collective/collective.h"
 
+#include <algorithm>
+#include <array>
+
 #include "base/pause.h"
 #include "collective/call.h"
 #include "collective/call_digest.h"
 #include "collective/node_exchange_setup.h"
 #include "collective/stream_transfers.h"
 #include "p2p/engine.h"
-#include "transport/root_claims.h"
+#include "transport/agent_connection.h"
 
 namespace libra {
 namespace {
@@ -136,17 +139,22 @@ void Collective::take_sequence() {
   is_second_root_ = is_claiming && !try_claim_root(*sequence_);
 }
 
+// A root writes a hash of the call into two words of its node's table, where a second root of that node finds it. Later
+// claims overwrite the words. The call digest reports any other second root, so no claim waits.
+//
 // The calls of a communicator take consecutive words in each half of the table. Rank 0 tells apart the disjoint
 // communicators that share a context.
 bool Collective::try_claim_root(std::uint64_t sequence) const {
   constexpr std::uint32_t kHalfSize = kRootClaimWordCount / 2;
   const int first_world_rank = communicator_->get_group().get_world_rank(0);
   const std::uint64_t communicator_hash = hash_words(communicator_->get_context(), first_world_rank);
-  const auto compute_index = [&](std::uint32_t half) {
-    return static_cast<std::uint32_t>(((communicator_hash >> 32 * half) + sequence) % kHalfSize) + half * kHalfSize;
-  };
-  return communicator_->get_engine().try_claim_root(
-      first_world_rank, {hash_words(communicator_hash, sequence), {compute_index(0), compute_index(1)}});
+  const std::uint64_t call_hash = hash_words(communicator_hash, sequence);
+  const NodeSegment& segment = communicator_->get_engine().get_agent_connection().get_segment();
+  return std::ranges::all_of(std::array{0U, 1U}, [&](std::uint32_t half) {
+    const auto index = static_cast<std::uint32_t>(((communicator_hash >> 32 * half) + sequence) % kHalfSize);
+    return segment.get_root_claim_word(index + half * kHalfSize).exchange(call_hash, std::memory_order_relaxed) !=
+           call_hash;
+  });
 }
 
 std::optional<RequiredMembers> Collective::find_required_members() const {

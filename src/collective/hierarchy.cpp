@@ -31,7 +31,7 @@ struct Hierarchy::Units {
   int get_count() const { return static_cast<int>(bounds.size()) - 1; }
 };
 
-Hierarchy::Hierarchy(const RankOrder& order, int rank, bool is_oversubscribed, bool is_pairwise)
+Hierarchy::Hierarchy(const RankOrder& order, int rank, bool is_oversubscribed)
     : order_(order), position_(order.get_position(rank)), node_(order.find_node(position_)) {
   const Interval node = order.get_node_positions(node_);
   const Units local_ranks{list_integers(node.begin, node.end), position_ - node.begin};
@@ -45,10 +45,6 @@ Hierarchy::Hierarchy(const RankOrder& order, int rank, bool is_oversubscribed, b
   node_level_count_ = levels_.size();
   Units nodes{{}, node_};
   for (int index = 0; index <= order.get_node_count(); ++index) nodes.bounds.push_back(order.get_first_position(index));
-  if (is_pairwise) {
-    append_pairwise_levels(nodes);
-    return;
-  }
   // Between nodes, a hop costs more than the packets of a wider exchange, and than those of a second exchange unless
   // every node takes part in it (journal/network-path.md).
   const int max_unit_count = order.get_node_count() > kRadix * kRadix ? kRadix * kRadix : kMaxNodeExchangeSize;
@@ -81,17 +77,6 @@ void Hierarchy::append_exchange_levels(const Units& units, int max_single_exchan
   const auto group_end = std::upper_bound(group_bounds.begin(), group_bounds.end(), units.own_unit);
   append_exchange_level(units, list_integers(*(group_end - 1), *group_end));
   append_exchange_level(units, group_bounds);
-}
-
-// Halves the units again and again, so that two subgroups differ in size by at most one.
-void Hierarchy::append_pairwise_levels(const Units& units) {
-  std::vector<std::array<int, 3>> splits;
-  for (Interval group{0, units.get_count()}; group.get_size() > 1;) {
-    const int middle = group.begin + group.get_size() / 2;
-    splits.push_back({group.begin, middle, group.end});
-    (units.own_unit < middle ? group.end : group.begin) = middle;
-  }
-  for (; !splits.empty(); splits.pop_back()) append_exchange_level(units, splits.back());
 }
 
 // Subgroup i consists of the units [unit_bounds[i], unit_bounds[i + 1]), whose leaders all hold its data. The leader of

@@ -59,8 +59,7 @@ class Hierarchy {
   static constexpr int kMaxNodeExchangeSize = 16;
 
   // `is_oversubscribed` is the same for all ranks of a node. `order` must outlive this object.
-  // `is_pairwise` is the same for all ranks, and makes the nodes exchange by recursive doubling.
-  Hierarchy(const RankOrder& order, int rank, bool is_oversubscribed, bool is_pairwise = false);
+  Hierarchy(const RankOrder& order, int rank, bool is_oversubscribed);
 
   int get_position() const { return position_; }
   Interval get_node_positions() const { return order_.get_node_positions(node_); }
@@ -100,7 +99,6 @@ class Hierarchy {
 
   Units append_tree_levels(Units units, int radix, int max_unit_count);
   void append_exchange_levels(const Units& units, int max_single_exchange_size);
-  void append_pairwise_levels(const Units& units);
   void append_exchange_level(const Units& units, std::span<const int> unit_bounds);
   Role find_role(int root_position, std::size_t tree_level_count) const;
   void add_node_neighbors(BinaryTreeRole& role, int leader_position) const;

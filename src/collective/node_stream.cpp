@@ -44,7 +44,7 @@ NodeStream::NodeStream(const Communicator& communicator, std::byte* memory)
       activity_count_(communicator.get_engine().get_agent_connection().get_status().activity_count),
       member_count_(communicator.get_size()),
       own_member_(communicator.get_rank()),
-      is_oversubscribed_(segment_.is_oversubscribed()),
+      is_oversubscribed_(segment_.get_host_policy().protocol.is_oversubscribed),
       ring_size_(compute_ring_size(member_count_)),
       ring_stride_(ring_size_ + static_cast<std::int64_t>(kRingPadding)),
       chunk_shift_(std::countr_zero(static_cast<std::uint64_t>(ring_size_ / kChunkCount))),

@@ -12,7 +12,7 @@ namespace libra {
 // What one rank precomputes for the collectives of a communicator's local group. It needs no communication.
 class Plan : public RefCounted {
  public:
-  Plan(std::span<const int> node_indices, int rank, bool is_oversubscribed, bool is_pairwise);
+  Plan(std::span<const int> node_indices, int rank, bool is_oversubscribed);
 
   const RankOrder& get_order() const { return order_; }
   const Hierarchy& get_hierarchy() const { return hierarchy_; }

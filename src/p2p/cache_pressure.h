@@ -6,17 +6,16 @@
 #include <cstdint>
 
 #include "datatype/typed_buffer.h"
-#include "transport/node_segment.h"
+#include "transport/host_policy.h"
 
 namespace libra {
 
 class CachePressure {
  public:
-  explicit CachePressure(const NodeSegment& segment) {
-    const int process_count = count_busy_processes(segment);
-    if (!segment.is_heavily_oversubscribed_by(process_count)) return;
-    min_uncached_size_ = std::clamp(kMaxCachedTotalSize / process_count, kMinUncachedSize, kMaxCachedSize);
-    allows_pacing_ = !segment.has_other_hosts();
+  explicit CachePressure(const WaitPolicy& policy) {
+    if (!policy.is_heavily_oversubscribed) return;
+    min_uncached_size_ = std::clamp(kMaxCachedTotalSize / policy.busy_process_count, kMinUncachedSize, kMaxCachedSize);
+    allows_pacing_ = !policy.has_other_hosts;
   }
 
   // The program is about to read a contiguous buffer, whereas a strided one is a small part of a larger array.

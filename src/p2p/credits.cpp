@@ -67,7 +67,8 @@ void Credits::yield_unused_allowance(Peer& peer) {
   outbox_.send_control(peer, {.kind = PacketKind::kCreditYield, .amount = static_cast<std::uint32_t>(amount)});
 }
 
-void Credits::handle_packet(Peer& peer, const PacketHeader& header) {
+void Credits::handle_packet(Peer& peer, Packet& packet) {
+  const PacketHeader& header = packet.header;
   const auto amount = static_cast<std::int32_t>(header.amount);
   if (header.kind == PacketKind::kCreditGrant) {
     peer.send_allowance += amount;

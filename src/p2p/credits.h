@@ -10,6 +10,7 @@
 
 #include "base/clock.h"
 #include "p2p/outbox.h"
+#include "p2p/packet_service.h"
 
 namespace libra {
 
@@ -32,7 +33,7 @@ constexpr std::int32_t compute_eager_cost(std::int64_t byte_count) {
   return kEnvelopeCost + static_cast<std::int32_t>(byte_count);
 }
 
-class Credits {
+class Credits final : public PacketService {
  public:
   Credits(PeerTable& peers, Outbox& outbox) : peers_(peers), outbox_(outbox) {}
 
@@ -88,7 +89,7 @@ class Credits {
   void rebalance(TimePoint now, bool is_forced);
 
   // Handles kCredit, kCreditGrant, kCreditRecall and kCreditYield.
-  void handle_packet(Peer& peer, const PacketHeader& header);
+  void handle_packet(Peer& peer, Packet& packet) override;
 
  private:
   void grow_allowance(Peer& peer, std::int64_t required_allowance);

@@ -1,15 +1,13 @@
 #pragma once
 
 #include <atomic>
-#include <map>
 #include <memory>
 #include <optional>
-#include <set>
 #include <span>
-#include <string>
 
 #include "base/placement.h"
 #include "datatype/typed_buffer.h"
+#include "p2p/engine_inspector.h"
 #include "p2p/request.h"
 #include "p2p/send_mode.h"
 #include "p2p/wait_observer.h"
@@ -17,8 +15,8 @@
 namespace libra {
 
 class AgentConnection;
+class PacketHub;
 class ThreadLock;
-struct ClaimFields;
 
 // This rank's part of the check that no message of the program crosses a save. None does if the balances of all
 // ranks sum to zero and no call has reported a later message.
@@ -38,6 +36,8 @@ class Engine {
   int get_rank() const;
   const Placement& get_placement() const;
   AgentConnection& get_agent_connection() const;
+  // For a PacketService.
+  PacketHub& get_packet_hub() const;
   void throw_if_failed() const {
     if (has_error_.load(std::memory_order_relaxed)) [[unlikely]] {
       throw_failure();
@@ -84,31 +84,11 @@ class Engine {
   // Returns once at least one request is complete; at least one must be non-null.
   void wait_any(std::span<Request* const> requests);
 
-  // Records `claim` on the node of `rank`; see root_claims.h. It may wait for that node's agent, but for no rank.
-  bool try_claim_root(int rank, const ClaimFields& claim);
-
   // Names the MPI function in progress for deadlock reports and `libra status`. `name` must be a string literal.
   void set_current_call(const char* name) { current_call_ = name; }
   void set_wait_observer(WaitObserver& observer);
-  // For the observer: the pending operations of each collective task, the latest collective calls, the destinations of
-  // the messages in the send buffer, and the packet counts.
-  std::vector<std::vector<PendingOperation>> list_task_operations() const;
-  std::vector<PendingCall> list_pending_calls(std::size_t max_count) const;
-  std::set<int> list_staged_destinations() const;
-  SendBufferUsage get_send_buffer_usage() const;
-  std::vector<PeerTraffic> list_peer_traffic() const;
-  // The stalled blocking calls of all threads; empty unless is_multithreaded.
-  std::span<const Wait* const> get_thread_waits() const;
-  // Changes whenever an operation starts, a send or a receive of the program completes, or a receive gets a fragment.
-  std::uint64_t count_operation_events() const;
-  // The CPU time of polling; see PollingMeter.
-  void enable_polling_meter();
-  Duration get_polling_time() const;
+  const EngineInspector& get_inspector() const;
 
-  // Names the limit that keeps a standard send from completing, and the remedy.
-  std::string describe_buffering_limit(const PendingOperation& send) const;
-  // The same for each destination for which this rank holds envelopes.
-  std::map<int, std::string> describe_held_envelopes() const;
   // Whether relax_envelope_limit would let this rank continue, judging by the stalls since the previous call.
   bool take_envelope_limit_notice();
   // For a rank in a deadlock, or without `is_certain` in a suspected one, that the receivers' limits for unexpected

@@ -5,8 +5,8 @@
 #include <map>
 
 #include "p2p/peer_table.h"
-#include "transport/direct_router.h"
 #include "transport/port.h"
+#include "transport/remote_transport.h"
 
 namespace libra {
 
@@ -14,8 +14,8 @@ namespace libra {
 // length is bounded by the program's open requests and the messages that credit allows.
 class Outbox {
  public:
-  // `router` may be null.
-  Outbox(Port& port, DirectRouter* router, int rank) : port_(port), router_(router), rank_(rank) {}
+  // `transport` may be null.
+  Outbox(Port& port, RemoteTransport* transport, int rank) : port_(port), transport_(transport), rank_(rank) {}
 
   bool has_backlog() const { return !backlogs_.empty(); }
   bool has_backlog(const Peer& peer) const { return has_backlog() && backlogs_.contains(peer.endpoint); }
@@ -26,9 +26,9 @@ class Outbox {
   template <typename Fill>
   bool try_write(Peer& peer, PacketHeader header, std::size_t payload_size, const Fill& fill) {
     address_packet(peer, header);
-    if (peer.is_local || router_ == nullptr) {
+    if (peer.is_local || transport_ == nullptr) {
       if (!port_.try_send(peer.endpoint, header, payload_size, fill)) return false;
-    } else if (!try_write_direct(peer, header, payload_size, fill)) {
+    } else if (!try_write_remote(peer, header, payload_size, fill)) {
       return false;
     }
     record_packet(peer, header);
@@ -38,14 +38,14 @@ class Outbox {
     return try_write(peer, header, 0, [](MutableByteView) {});
   }
 
-  // Returns null unless the peer's packets take a direct link.
-  DirectRouter* find_link_router(const Peer& peer) const {
-    return router_ != nullptr && router_->has_link(peer.rank) ? router_ : nullptr;
+  // Returns null unless write_in_place applies to the peer.
+  RemoteTransport* find_in_place_transport(const Peer& peer) const {
+    return transport_ != nullptr && transport_->can_send_in_place(peer.rank) ? transport_ : nullptr;
   }
-  // Like try_write; see DirectRouter::send_in_place.
+  // Like try_write; see RemoteTransport::send_in_place.
   void write_in_place(Peer& peer, PacketHeader header, ByteView payload) {
     address_packet(peer, header);
-    router_->send_in_place(header, payload);
+    transport_->send_in_place(header, payload);
     record_packet(peer, header);
   }
 
@@ -88,13 +88,13 @@ class Outbox {
 
   // The copies keep the caller's header and closure in registers.
   template <typename Fill>
-  bool try_write_direct(Peer& peer, PacketHeader header, std::size_t payload_size, Fill fill) {
+  bool try_write_remote(Peer& peer, PacketHeader header, std::size_t payload_size, Fill fill) {
     peer.fragment_writer.mark_destination_private();
-    return router_->try_send(header, payload_size, std::cref(fill));
+    return transport_->try_send(header, payload_size, std::cref(fill));
   }
 
   Port& port_;
-  DirectRouter* const router_;
+  RemoteTransport* const transport_;
   const int rank_;
   std::map<int, std::deque<std::function<bool()>>> backlogs_;
 };

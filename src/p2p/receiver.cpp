@@ -115,8 +115,9 @@ class Receiver::Receive final : public PostedReceive, public Recycled<Receive> {
 };
 
 Receiver::Receiver(const NodeSegment& segment, Port& port, PeerTable& peers, Outbox& outbox, Credits& credits,
-                   const Sender& sender, RankMeter& meter)
+                   const Sender& sender, const CachePressure& cache_pressure, RankMeter& meter)
     : segment_(segment),
+      cache_pressure_(cache_pressure),
       peers_(peers),
       outbox_(outbox),
       credits_(credits),

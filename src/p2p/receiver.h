@@ -28,7 +28,7 @@ class Sender;
 class Receiver {
  public:
   Receiver(const NodeSegment& segment, Port& port, PeerTable& peers, Outbox& outbox, Credits& credits,
-           const Sender& sender, RankMeter& meter);
+           const Sender& sender, const CachePressure& cache_pressure, RankMeter& meter);
   ~Receiver();
 
   Ref<Request> start_receive(const TypedBuffer& buffer, const Envelope& envelope);
@@ -117,7 +117,7 @@ class Receiver {
   Completion describe_message(std::uint32_t index) const;
 
   const NodeSegment& segment_;
-  const CachePressure cache_pressure_{segment_};
+  const CachePressure& cache_pressure_;
   PeerTable& peers_;
   Outbox& outbox_;
   Credits& credits_;

@@ -50,7 +50,7 @@ class Sender::Send final : public Request, public Recycled<Send> {
   ByteView get_contiguous_bytes() const { return ByteView(buffer.get_contiguous_data(), get_byte_count()); }
 
   void complete() {
-    link_router = nullptr;
+    transport = nullptr;
     --sender.open_send_count_;
     sender.open_user_send_count_ -= is_library_context(header.message.context) ? 0 : 1;
     mark_complete();
@@ -83,12 +83,12 @@ class Sender::Send final : public Request, public Recycled<Send> {
 
   void handle_stall(TimePoint now) override {
     if (stall_start == TimePoint()) stall_start = now;
-    if (is_cancel_requested && now - stall_start < kCancellationTimeout && link_router == nullptr) return;
+    if (is_cancel_requested && now - stall_start < kCancellationTimeout && transport == nullptr) return;
     if (is_cancel_requested && is_withdrawable()) return sender.try_withdraw(*this);
     const Duration copy_time = estimate_copy_time(get_byte_count());
     if (now - stall_start >= copy_time || is_held()) sender.try_stage(*this, sender.stall_overdraft_);
-    if (link_router != nullptr && now - stall_start >= kInPlaceCopyDelayFactor * copy_time) {
-      link_router->copy_payloads(peer.rank, get_contiguous_bytes());
+    if (transport != nullptr && now - stall_start >= kInPlaceCopyDelayFactor * copy_time) {
+      transport->copy_payloads(peer.rank, get_contiguous_bytes());
       complete();
     }
   }
@@ -105,16 +105,16 @@ class Sender::Send final : public Request, public Recycled<Send> {
   bool is_cancel_requested = false;
   std::uint32_t slot_index = 0;
   std::int64_t written_byte_count = 0;
-  DirectRouter* link_router = nullptr;  // set while a link refers to the buffer
+  RemoteTransport* transport = nullptr;  // set while it refers to the buffer
   TimePoint stall_start;
   TimePoint credit_wait_start;
   TimePoint pause_start;
 };
 
-Sender::Sender(const NodeSegment& segment, int rank, Outbox& outbox)
+Sender::Sender(const NodeSegment& segment, int rank, Outbox& outbox, const CachePressure& cache_pressure)
     : segment_(segment),
       rank_(rank),
-      cache_pressure_(segment),
+      cache_pressure_(cache_pressure),
       outbox_(outbox),
       send_buffer_(segment, segment.get_local_index(rank)),
       held_envelopes_(outbox, std::bind_front(&Sender::write_held_envelope, this)),
@@ -199,14 +199,14 @@ bool Sender::write_message(Send& send) {
     send.written_byte_count = static_cast<std::int64_t>(get_fragment_size(send.get_byte_count()));
     if (send.get_byte_count() >= kMinInPlaceSize && send.mode == SendMode::kOverlapped &&
         send.buffer.get_contiguous_data() != nullptr) {
-      send.link_router = outbox_.find_link_router(send.peer);
+      send.transport = outbox_.find_in_place_transport(send.peer);
     }
   }
   if (!write_fragments(send, {PacketKind::kEagerData}, send.get_byte_count())) return false;
-  if (send.link_router == nullptr) {
+  if (send.transport == nullptr) {
     send.complete();
   } else {
-    send.link_router->request_release(send.peer.rank, [send = Ref(&send)] {
+    send.transport->request_release(send.peer.rank, [send = Ref(&send)] {
       if (!send->is_complete()) send->complete();
     });
   }
@@ -259,7 +259,7 @@ bool Sender::write_fragments(Send& send, PacketHeader header, std::int64_t end_o
       send.peer.fragment_writer.write(send.buffer, send.written_byte_count, payload);
     };
     header.is_last_range = send.written_byte_count + static_cast<std::int64_t>(size) == end_offset;
-    if (send.link_router != nullptr) {
+    if (send.transport != nullptr) {
       outbox_.write_in_place(send.peer, header, send.get_contiguous_bytes().subspan(send.written_byte_count, size));
     } else if (!outbox_.try_write(send.peer, header, size, fill)) {
       return false;

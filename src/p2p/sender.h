@@ -25,7 +25,7 @@ namespace libra {
 
 class Sender {
  public:
-  Sender(const NodeSegment& segment, int rank, Outbox& outbox);
+  Sender(const NodeSegment& segment, int rank, Outbox& outbox, const CachePressure& cache_pressure);
   ~Sender();
 
   Ref<Request> start_send(Peer& peer, const TypedBuffer& buffer, const Envelope& envelope, SendMode mode);
@@ -129,7 +129,7 @@ class Sender {
 
   const NodeSegment& segment_;
   const int rank_;
-  const CachePressure cache_pressure_;
+  const CachePressure& cache_pressure_;
   Outbox& outbox_;
   SendBuffer send_buffer_;
   IndexPool<Transfer> transfers_;

@@ -36,7 +36,9 @@ std::vector<RankRange> list_peer_ranges(const Engine& engine, ContextId context)
 class ClauseBuilder {
  public:
   ClauseBuilder(const Engine& engine, WaitReport& report)
-      : engine_(engine), report_(report), staged_destinations_(create_rank_ranges(engine.list_staged_destinations())) {}
+      : engine_(engine),
+        report_(report),
+        staged_destinations_(create_rank_ranges(engine.get_inspector().list_staged_destinations())) {}
 
   // Not for a task, which can continue before all members have started. A later call implies the earlier ones.
   void add_required_members(const Operations& operations) {
@@ -142,7 +144,7 @@ class ClauseBuilder {
     if (envelope.peer == kAnySource) edge.alternatives = list_peer_ranges(engine_, envelope.context);
     if (operation.buffering == Buffering::kWaitingForSpace) edge.alternatives = staged_destinations_;
     if (operation.buffering != Buffering::kNotAllowed && !operation.is_matched) {
-      report_.add_limit_text(envelope.peer, engine_.describe_buffering_limit(operation));
+      report_.add_limit_text(envelope.peer, engine_.get_inspector().describe_buffering_limit(operation));
     }
     return edge;
   }
@@ -162,7 +164,7 @@ class ClauseBuilder {
 
 // Returns the free bytes of the send buffer. Those of the destinations that the report does not list count as free.
 std::int64_t add_staged_byte_counts(const Engine& engine, WaitReport& report) {
-  const auto counts_by_destination = engine.get_send_buffer_usage().awaited_byte_counts;
+  const auto counts_by_destination = engine.get_inspector().get_send_buffer_usage().awaited_byte_counts;
   auto& counts = report.staged_byte_counts;
   counts.assign(counts_by_destination.begin(), counts_by_destination.end());
   std::ranges::sort(counts, std::greater(), &std::pair<int, int>::second);
@@ -219,7 +221,7 @@ void add_other_threads(const Engine& engine, const Wait& own_wait, WaitReport& r
   };
   std::vector<WaitClause> listener_clauses;
   if (std::ranges::all_of(clauses, is_listening)) listener_clauses.swap(clauses);
-  for (const Wait* wait : engine.get_thread_waits()) {
+  for (const Wait* wait : engine.get_inspector().get_thread_waits()) {
     if (wait == &own_wait) continue;
     std::vector<WaitClause> thread_clauses = create_call_clauses(engine, *wait, report);
     auto& output = std::ranges::all_of(thread_clauses, is_listening) ? listener_clauses : clauses;
@@ -237,12 +239,13 @@ void add_wait_clauses(const Engine& engine, const Wait& wait, WaitReport& report
   report.call_clauses = create_call_clauses(engine, wait, report);
   if (!report.is_conclusive) add_other_threads(engine, wait, report);
   ClauseBuilder builder(engine, report);
-  for (const Operations& operations : engine.list_task_operations()) {
+  for (const Operations& operations : engine.get_inspector().list_task_operations()) {
     builder.add_operations(operations);
     builder.end_clause();
   }
   report.task_clauses = builder.take_clauses();
-  for (auto& [peer, text] : engine.describe_held_envelopes()) report.add_limit_text(peer, std::move(text));
+  for (auto& [peer, text] : engine.get_inspector().describe_held_envelopes())
+    report.add_limit_text(peer, std::move(text));
 }
 
 }  // namespace libra

@@ -26,7 +26,7 @@ Duration read_cpu_time(clockid_t clock) {
 
 PacketCounts count_packets(const Engine& engine, const WaitQuery& query) {
   PacketCounts counts;
-  for (const PeerTraffic& peer : engine.list_peer_traffic()) {
+  for (const PeerTraffic& peer : engine.get_inspector().list_peer_traffic()) {
     counts.add_peer(query, peer.rank, peer.sent_packet_count, peer.received_packet_count,
                     peer.has_backlog || peer.has_active_receive);
   }
@@ -60,7 +60,7 @@ WaitReport create_report(Engine& engine, IdleProgramCheck& idle_check, const Wai
   report.is_conclusive = wait.kind != WaitKind::kTest && (!has_other_callers || idle_check.is_program_idle());
   report.packet_counts = count_packets(engine, query);
   report.is_at_envelope_limit = engine.take_envelope_limit_notice();
-  report.has_staged_any = engine.get_send_buffer_usage().has_staged_any;
+  report.has_staged_any = engine.get_inspector().get_send_buffer_usage().has_staged_any;
   report.collective_counts = count_collectives(engine, query);
   for (const auto& [context, sequence] : query.persistent_calls) {
     Communicator* communicator = find_communicator(engine, context);
@@ -69,7 +69,7 @@ WaitReport create_report(Engine& engine, IdleProgramCheck& idle_check, const Wai
     if (const auto entry = counts.find(sequence); entry != counts.end())
       report.execution_counts[{context, sequence}] = entry->second;
   }
-  for (PendingCall& call : engine.list_pending_calls(kMaxReportedCallCount)) {
+  for (PendingCall& call : engine.get_inspector().list_pending_calls(kMaxReportedCallCount)) {
     report.collective_calls.push_back({call.context, call.sequence, call.id, std::move(call.description)});
   }
   add_wait_clauses(engine, wait, report);
@@ -116,7 +116,7 @@ void WaitReporter::answer_query(const Wait& wait) {
   AgentConnection& connection = engine_.get_agent_connection();
   const std::optional<ControlMessage> message = connection.receive_message(ControlService::kDeadlock);
   if (!message) return;
-  engine_.enable_polling_meter();
+  engine_.get_inspector().enable_polling_meter();
   const UsageSample usage = sample_usage();
   const Duration stall_duration = stall_timer_.add_sample(usage);
   const Duration inactive_duration = inactivity_timer_.add_sample({usage.time, usage.operation_count});
@@ -139,9 +139,9 @@ UsageSample WaitReporter::sample_usage() const {
   ::getrusage(RUSAGE_SELF, &usage);
   return {
       .time = Clock::now(),
-      .operation_count = engine_.count_operation_events(),
+      .operation_count = engine_.get_inspector().count_operation_events(),
       .cpu_time = read_cpu_time(CLOCK_PROCESS_CPUTIME_ID),
-      .polling_time = engine_.get_polling_time() + reporting_time_,
+      .polling_time = engine_.get_inspector().get_polling_time() + reporting_time_,
       .sleep_count = usage.ru_nvcsw,
       .preemption_count = usage.ru_nivcsw,
       .system_time = std::chrono::seconds(usage.ru_stime.tv_sec) + std::chrono::microseconds(usage.ru_stime.tv_usec)};

@@ -7,7 +7,7 @@
 
 #include "base/clock.h"
 #include "base/pause.h"
-#include "transport/overloaded_host.h"
+#include "transport/node_segment.h"
 
 namespace libra {
 
@@ -18,10 +18,8 @@ class Backoff {
  public:
   static constexpr Duration kMaxSleepTimeout = std::chrono::milliseconds(500);
 
-  explicit Backoff(const NodeSegment& segment)
-      : spin_count_(segment.is_oversubscribed() ? 0 : kSpinCount),
-        max_untimed_yield_count_(segment.is_oversubscribed() && segment.is_only_node_in_job() ? kUntimedYieldCount : 0),
-        yield_duration_(select_yield_duration(segment)) {}
+  explicit Backoff(const NodeSegment& segment) : segment_(segment) { adopt_host_policy(); }
+  explicit Backoff(NodeSegment&&) = delete;
 
   void reset() { idle_count_ = untimed_yield_count_ = 0; }
 
@@ -45,7 +43,8 @@ class Backoff {
   // Yields the core and returns true, until the yielding phase is over.
   bool try_yield(TimePoint now) {
     if (idle_count_ == spin_count_) {
-      ++idle_count_;
+      if (host_generation_ != segment_.get_host_generation()) adopt_host_policy();
+      idle_count_ = spin_count_ + 1;
       idle_start_ = now;
       sleep_timeout_ = kFirstSleepTimeout;
     }
@@ -66,17 +65,25 @@ class Backoff {
   static constexpr Duration kDedicatedYieldDuration = std::chrono::milliseconds(20);
   static constexpr Duration kFirstSleepTimeout = std::chrono::milliseconds(4);
 
-  static Duration select_yield_duration(const NodeSegment& segment) {
+  static Duration select_yield_duration(const WaitPolicy& policy) {
     // A core that goes idle is slow to wake, and a hypervisor may move it away from its partner's cache.
-    if (!segment.is_oversubscribed() && segment.is_only_node_in_job()) {
-      return kDedicatedYieldDuration;
-    }
-    return is_overloaded_cluster_host(segment) ? Duration() : kYieldDuration;
+    if (!policy.is_oversubscribed && policy.is_only_node_in_job) return kDedicatedYieldDuration;
+    return policy.is_overloaded_cluster_host ? Duration() : kYieldDuration;
   }
 
-  const int spin_count_;
-  const int max_untimed_yield_count_;
-  const Duration yield_duration_;
+  void adopt_host_policy() {
+    host_generation_ = segment_.get_host_generation();
+    const WaitPolicy policy = segment_.get_host_policy().waiting;
+    spin_count_ = policy.is_oversubscribed ? 0 : kSpinCount;
+    max_untimed_yield_count_ = policy.is_oversubscribed && policy.is_only_node_in_job ? kUntimedYieldCount : 0;
+    yield_duration_ = select_yield_duration(policy);
+  }
+
+  const NodeSegment& segment_;
+  std::uint32_t host_generation_ = 0;
+  int spin_count_ = 0;
+  int max_untimed_yield_count_ = 0;
+  Duration yield_duration_{};
   int idle_count_ = 0;
   int untimed_yield_count_ = 0;
   TimePoint idle_start_;

@@ -24,11 +24,6 @@ MutableByteView append_packet(Link& link, const PacketHeader& header, std::size_
 
 }  // namespace
 
-std::unique_ptr<DirectRouter> DirectRouter::create(AgentConnection& connection, Port& port, PacketHandler handler) {
-  if (!connection.has_agent() || !should_use_direct_links(connection.get_segment())) return nullptr;
-  return std::make_unique<DirectRouter>(connection, port, std::move(handler));
-}
-
 DirectRouter::DirectRouter(AgentConnection& connection, Port& port, PacketHandler handler)
     : connection_(connection),
       segment_(connection.get_segment()),
@@ -36,8 +31,7 @@ DirectRouter::DirectRouter(AgentConnection& connection, Port& port, PacketHandle
       handler_(std::move(handler)),
       packet_counts_(segment_.get_configuration().placement.get_rank_count()) {}
 
-bool DirectRouter::try_send(const PacketHeader& header, std::size_t payload_size,
-                            const std::function<void(MutableByteView)>& fill) {
+bool DirectRouter::try_send(const PacketHeader& header, std::size_t payload_size, const PayloadWriter& fill) {
   std::uint8_t& packet_count = packet_counts_[header.destination];
   if (packet_count < kPacketCountBeforeLink) {
     packet_count += payload_size > kMaxRingPayloadSize ? kLargePacketWeight : 1;
@@ -81,13 +75,13 @@ void DirectRouter::copy_payloads(int rank, ByteView source) {
   routes_.at(rank).link->get_protocol().copy_references(source);
 }
 
-void DirectRouter::stop_links() {
+void DirectRouter::stop() {
   if (links_.load() == nullptr) return;
   const auto lock = get_links().acquire_lock();
   get_links().stop_thread();
 }
 
-void DirectRouter::handle_packet(const PacketHeader& header) {
+void DirectRouter::handle_control_packet(const PacketHeader& header) {
   const auto step = static_cast<Step>(header.amount);
   if (step == Step::kOffer && !try_offer(header.source)) {
     // A peer without an answer would take a later offer for one, and connect to a link that this rank never adds.
@@ -129,7 +123,7 @@ void DirectRouter::sleep(Duration timeout) {
   links != nullptr ? links->sleep(timeout) : port_.sleep(timeout);
 }
 
-bool DirectRouter::try_close_links() {
+bool DirectRouter::try_close() {
   const bool is_first_call = std::exchange(may_switch_, false);
   if (links_.load() == nullptr) return true;
   const auto lock = get_links().acquire_lock();

@@ -16,51 +16,34 @@
 #include <deque>
 #include <functional>
 #include <map>
-#include <memory>
 
 #include "base/file_descriptor.h"
-#include "transport/port.h"
+#include "transport/remote_transport.h"
 
 namespace libra {
 
-class AgentConnection;
 class Link;
 class RankLinkSet;
 
-class DirectRouter {
+class DirectRouter final : public RemoteTransport {
  public:
-  using PacketHandler = std::function<void(Packet& packet)>;
-
   static constexpr std::size_t kMaxLinkCount = 32;
 
-  // Returns null if the rank is to use its agent only. `handler` gets the packets from links, within poll and
-  // handle_packet. The router must live until the process exits.
-  static std::unique_ptr<DirectRouter> create(AgentConnection& connection, Port& port, PacketHandler handler);
   DirectRouter(AgentConnection& connection, Port& port, PacketHandler handler);
 
-  // Like Port::try_send. A link always has space.
-  bool try_send(const PacketHeader& header, std::size_t payload_size, const std::function<void(MutableByteView)>& fill);
+  // A link always has space.
+  bool try_send(const PacketHeader& header, std::size_t payload_size, const PayloadWriter& fill) override;
+  // A link must keep its bytes until they are acknowledged, which costs the copy that these methods save.
+  bool can_send_in_place(int rank) const override { return has_link(rank); }
+  void send_in_place(const PacketHeader& header, ByteView payload) override;
+  void request_release(int rank, std::function<void()> on_release) override;
+  void copy_payloads(int rank, ByteView source) override;
 
-  // A link must keep its bytes until they are acknowledged. To save that copy, send_in_place refers to the payload
-  // where it lies. The caller leaves it unchanged until `on_release`, which poll calls once the peer has all packets
-  // so far, or until it has called copy_payloads or stop_links. The three methods after has_link require it.
-  bool has_link(int rank) const;
-  void send_in_place(const PacketHeader& header, ByteView payload);
-  void request_release(int rank, std::function<void()> on_release);
-  void copy_payloads(int rank, ByteView source);
-  // For a rank that will not communicate again.
-  void stop_links();
-
-  // Handles kLinkControl from the mailbox.
-  void handle_packet(const PacketHeader& header);
-  // Returns whether anything progressed.
-  bool poll();
-  // Replaces Port::sleep.
-  void sleep(Duration timeout);
-
-  // Moves all traffic back to the agents, which deliver it after this process has exited. Poll and call it again until
-  // it returns true. The peers must not exit before that.
-  bool try_close_links();
+  void handle_control_packet(const PacketHeader& header) override;
+  bool poll() override;
+  void sleep(Duration timeout) override;
+  bool try_close() override;
+  void stop() override;
 
  private:
   enum class Step : std::uint32_t { kOffer, kRefusal, kProbe, kSwitch, kClose };
@@ -85,6 +68,7 @@ class DirectRouter {
   };
 
   RankLinkSet& get_links() const { return *links_.load(); }
+  bool has_link(int rank) const;
   bool try_create_links();
   bool try_offer(int rank);
   Route* select_route(int rank);

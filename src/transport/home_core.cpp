@@ -14,11 +14,13 @@ constexpr Duration kOversubscribedCheckInterval = std::chrono::milliseconds(10);
 // A rank that is bound, or limited by a CPU quota, has another core count than the node and is left alone.
 HomeCore::HomeCore(const NodeSegment& segment, int local_index)
     : segment_(segment), local_index_(local_index), core_number_(segment.get_rank_status(local_index).core_number) {
+  const WaitPolicy policy = segment.get_host_policy().waiting;
+  check_interval_ = policy.is_oversubscribed ? kOversubscribedCheckInterval : kCheckInterval;
   const cpu_set_t allowed = read_allowed_cores();
   const int core_count = CPU_COUNT(&allowed);
-  if (core_count != segment.get_usable_core_count() || core_count <= 1) return;
-  const bool is_whole_job = !segment.has_other_hosts();
-  if (!is_whole_job && !segment.is_only_node_on_host()) return;
+  if (core_count != policy.usable_core_count || core_count <= 1) return;
+  const bool is_whole_job = !policy.has_other_hosts;
+  if (!is_whole_job && !policy.is_only_node_on_host) return;
   const int rank_count =
       is_whole_job ? segment.get_configuration().placement.get_rank_count() : segment.get_local_rank_count();
   const int rank_index = local_index + (is_whole_job ? segment.get_first_rank() : 0);
@@ -28,7 +30,7 @@ HomeCore::HomeCore(const NodeSegment& segment, int local_index)
 }
 
 void HomeCore::check_core(TimePoint now) {
-  next_check_time_ = now + (segment_.is_oversubscribed() ? kOversubscribedCheckInterval : kCheckInterval);
+  next_check_time_ = now + check_interval_;
   const int current_core = ::sched_getcpu();
   if (is_assigned_) {
     core_ = get_published_core();

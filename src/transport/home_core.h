@@ -39,6 +39,7 @@ class HomeCore {
   std::atomic<int>& core_number_;
   bool is_assigned_ = false;
   int core_ = 0;  // at the last check
+  Duration check_interval_{};
   TimePoint next_check_time_ = TimePoint::max();
 };
 

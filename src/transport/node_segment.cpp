@@ -16,7 +16,7 @@ namespace libra {
 namespace {
 
 // Changes with the layout of the segment, the mailboxes or the packets.
-constexpr std::uint64_t kLayoutVersion = 0x4c69'6272'6100'0004;
+constexpr std::uint64_t kLayoutVersion = 0x4c69'6272'6100'0005;
 constexpr std::size_t kPageAlignment = 64 * kKiB;
 // The first slots of all ranks are adjacent, so a receiver of many ranks' messages maps few pages.
 constexpr std::uint32_t kSlotsPerCacheLine = kCacheLineSize / sizeof(std::uint32_t);
@@ -30,7 +30,9 @@ struct Preamble {
 }  // namespace
 
 struct NodeSegment::Header {
-  int usable_core_count;
+  HostLoad initial_load;
+  std::atomic<int> process_count, rank_count, usable_core_count;  // the present HostLoad
+  std::atomic<std::uint32_t> host_generation;
   std::atomic<bool> has_failure;
   ErrorClass failure_class;
   char failure_text[kMaxErrorTextLength + 1];
@@ -67,7 +69,9 @@ NodeSegment NodeSegment::create(const NodeConfiguration& configuration) {
   std::byte* start = segment.mapping_.get_bytes().data();
   new (start) Preamble{kLayoutVersion, encoded.size()};
   std::memcpy(start + sizeof(Preamble), encoded.data(), encoded.size());
-  segment.header_->usable_core_count = count_usable_cores();
+  const HostLoad load{configuration.host_process_count, configuration.host_rank_count, count_usable_cores()};
+  segment.header_->initial_load = load;
+  segment.set_host_load(load);
   return segment;
 }
 
@@ -93,6 +97,7 @@ NodeSegment::NodeSegment(FileDescriptor memory, FileDescriptor agent_doorbell, N
   std::byte* start = mapping_.get_bytes().data();
   header_ = reinterpret_cast<Header*>(start + layout.header);
   failure_flag_ = &header_->has_failure;
+  host_generation_ = &header_->host_generation;
   failed_rank_bits_ = reinterpret_cast<std::atomic<std::uint64_t>*>(start + layout.failed_rank_bits);
   doorbells_ = reinterpret_cast<Doorbell*>(start + layout.doorbells);
   rank_statuses_ = reinterpret_cast<RankStatus*>(start + layout.rank_statuses);
@@ -101,13 +106,17 @@ NodeSegment::NodeSegment(FileDescriptor memory, FileDescriptor agent_doorbell, N
   mailboxes_ = reinterpret_cast<Mailbox*>(start + layout.mailboxes);
 }
 
-bool NodeSegment::is_oversubscribed() const {
-  // The agent of a one-node job has no data thread.
-  const int idle_process_count = is_only_node_in_job() ? 1 : 0;
-  return configuration_.host_process_count - idle_process_count > header_->usable_core_count;
+HostPolicy NodeSegment::get_host_policy() const {
+  return compute_host_policy(configuration_, header_->initial_load,
+                             {header_->process_count, header_->rank_count, header_->usable_core_count});
 }
 
-int NodeSegment::get_usable_core_count() const { return header_->usable_core_count; }
+void NodeSegment::set_host_load(const HostLoad& load) const {
+  header_->process_count = load.process_count;
+  header_->rank_count = load.rank_count;
+  header_->usable_core_count = load.usable_core_count;
+  ++header_->host_generation;
+}
 
 RankStatus& NodeSegment::get_rank_status(int local_index) const { return rank_statuses_[local_index]; }
 

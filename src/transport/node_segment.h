@@ -11,6 +11,7 @@
 #include "base/memory_mapping.h"
 #include "base/placement.h"
 #include "profile/rank_meter.h"
+#include "transport/host_policy.h"
 #include "transport/network_mode.h"
 
 namespace libra {
@@ -21,7 +22,7 @@ struct Mailbox;
 struct NodeConfiguration {
   Placement placement;
   int node_index = 0;
-  // Ranks and agents of this job that share this machine's cores, those of other virtual nodes included.
+  // Ranks and agents of this job that share this machine's cores at the start, those of other virtual nodes included.
   int host_process_count = 1;
   int host_rank_count = 1;  // host_process_count without the agents
   bool is_strict_send = false;
@@ -100,16 +101,13 @@ class NodeSegment {
   // `rank` is a world rank; the result is a valid endpoint only if the rank is on this node.
   int get_local_index(int rank) const { return rank - first_rank_; }
   int get_agent_endpoint() const { return local_rank_count_; }
-  // Whether more of the job's processes may be runnable on this machine than it has usable cores.
-  bool is_oversubscribed() const;
-  int get_usable_core_count() const;
-  bool is_heavily_oversubscribed_by(int process_count) const { return process_count >= 2 * get_usable_core_count(); }
   bool is_only_node_in_job() const { return configuration_.placement.get_node_count() == 1; }
-  bool is_only_node_on_host() const { return configuration_.host_process_count == local_rank_count_ + 1; }
-  bool has_other_hosts() const {
-    const Placement& placement = configuration_.placement;
-    return configuration_.host_process_count < placement.get_rank_count() + placement.get_node_count();
-  }
+  HostPolicy get_host_policy() const;
+  // For the agent of a node that continues on another host, or whose host has gained or lost a node. Each process
+  // adopts the new WaitPolicy when it next finds nothing to do.
+  void set_host_load(const HostLoad& load) const;
+  // Increases with each set_host_load.
+  std::uint32_t get_host_generation() const { return host_generation_->load(std::memory_order_acquire); }
   int get_memory_descriptor() const { return memory_.get(); }
   // An eventfd that becomes readable when a rank wakes the agent's data thread.
   int get_agent_doorbell_descriptor() const { return agent_doorbell_.get(); }
@@ -156,6 +154,7 @@ class NodeSegment {
   MemoryMapping mapping_;
   Header* header_;
   const std::atomic<bool>* failure_flag_;
+  const std::atomic<std::uint32_t>* host_generation_;
   std::atomic<std::uint64_t>* failed_rank_bits_;
   Doorbell* doorbells_;
   RankStatus* rank_statuses_;

@@ -15,7 +15,7 @@ namespace libra {
 // thread, for which it spins.
 void lower_rank_priority(const NodeSegment& segment) {
   constexpr int kNiceIncrement = 5;
-  if (!is_overloaded_cluster_host(segment)) return;
+  if (!segment.get_host_policy().waiting.is_overloaded_cluster_host) return;
   std::error_code error;
   for (std::filesystem::directory_iterator entry("/proc/self/task", error), end; entry != end; entry.increment(error)) {
     const pid_t thread_id = std::atoi(entry->path().filename().c_str());

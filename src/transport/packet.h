@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <cstring>
 
@@ -26,9 +25,9 @@ enum class PacketKind : std::uint8_t {
   kLaneSwitch,       // amount: the index of the lane that carries the endpoint's later packets; internal to Port
   kLinkControl,      // amount: a step in the life of a direct link; internal to DirectRouter
   kEnvelopeRequest,  // asks for held envelopes; the payload is the keys of the source's pending receives and probes
-  kRootClaim,        // claim: for the agent of the destination's node, which does not pass it on
-  kRootAnswer,       // claim: that agent's answer
 };
+
+inline constexpr std::size_t kPacketKindCount = static_cast<std::size_t>(PacketKind::kEnvelopeRequest) + 1;
 
 // Whether deadlock detection counts the packet. An agent may write kData, and a blocked rank repeats kEnvelopeRequest.
 constexpr bool is_counted_packet(PacketKind kind) {
@@ -49,13 +48,6 @@ struct TransferFields {
   std::int64_t end_offset;
 };
 
-// See root_claims.h.
-struct ClaimFields {
-  std::uint64_t call_hash;
-  std::array<std::uint32_t, 2> word_indices;
-  bool is_granted;  // in the answer
-};
-
 struct PacketHeader {
   PacketKind kind;
   bool is_last_range;        // of a transfer, or the last fragment of an eager message
@@ -66,7 +58,6 @@ struct PacketHeader {
   union {
     MessageFields message;
     TransferFields transfer;
-    ClaimFields claim;
     std::uint32_t amount;
   };
 };

@@ -44,7 +44,7 @@ Port::Port(const NodeSegment& segment, int endpoint)
       endpoint_(endpoint),
       mailbox_(segment.get_mailbox(endpoint)),
       doorbell_(segment.get_doorbell(endpoint)),
-      has_reliable_wakeups_(segment.is_oversubscribed()),
+      has_reliable_wakeups_(segment.get_host_policy().protocol.is_oversubscribed),
       readers_{{&mailbox_.shared_ring, {}}},
       writers_(segment.get_local_rank_count() + 1) {}
 

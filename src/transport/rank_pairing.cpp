@@ -59,7 +59,8 @@ int CoreProbe::count_runnable_threads() const {
 RankPairing::RankPairing(const NodeSegment& segment, int local_index, HomeCore& home_core, const CoreProbe& probe)
     : segment_(segment), local_index_(local_index), home_core_(home_core), probe_(probe) {
   const bool has_partner = (local_index ^ 1) < segment.get_local_rank_count();
-  if (home_core.is_enabled() && segment.is_only_node_on_host() && !segment.is_oversubscribed() && has_partner) {
+  const WaitPolicy policy = segment.get_host_policy().waiting;
+  if (home_core.is_enabled() && policy.is_only_node_on_host && !policy.is_oversubscribed && has_partner) {
     next_check_time_ = TimePoint();
   }
 }
@@ -101,7 +102,8 @@ void RankPairing::move_within_budget(TimePoint now) {
 // The kernel also counts some threads that have just blocked, so a few more threads than ranks mean an idle host.
 bool RankPairing::try_spare_core() {
   const int rank_count = segment_.get_local_rank_count();
-  if (probe_.count_runnable_threads() > rank_count + (segment_.get_usable_core_count() - rank_count) / 8) return false;
+  const int core_count = segment_.get_host_policy().waiting.usable_core_count;
+  if (probe_.count_runnable_threads() > rank_count + (core_count - rank_count) / 8) return false;
   return home_core_.try_move_to_spare_core([&](int core) { return probe_.is_in_own_numa_node(core); });
 }
 

@@ -77,17 +77,20 @@ def test_mismatch_that_no_receive_meets_fails_finalize(runner, node_count, diffe
 
 
 @pytest.mark.parametrize("barrier_count", [0, WARM_UP_COUNT])
-def test_one_of_two_concurrent_roots_fails(runner, node_count, barrier_count):
+def test_two_concurrent_roots_fail_in_the_call_on_one_node_and_otherwise_in_finalize(runner, node_count, barrier_count):
     failures = [outcome["call_mismatch"] for outcome in run_mismatch(runner, node_count, "root", 1, barrier_count)]
-    assert failures[:-1] == [not failures[-1]] * (RANK_COUNT - 1)
+    expected = [not failures[-1]] * (RANK_COUNT - 1) + failures[-1:] if node_count == 1 else [False] * RANK_COUNT
+    assert failures == expected
 
 
 @pytest.mark.parametrize("barrier_count", [0, WARM_UP_COUNT])
 @pytest.mark.parametrize("form", ["blocking", "nonblocking", "persistent"])
-def test_only_the_first_root_succeeds_and_it_waits_for_no_member(runner, node_count, form, barrier_count):
+def test_only_the_first_root_of_a_node_succeeds_and_it_waits_for_no_member(runner, node_count, form, barrier_count):
     program = (get_program_path("unchecked_mismatch"), form, barrier_count, 100)
     result = runner.run_mpiexec("-n", 3, "--virtual-nodes", node_count, *program)
-    assert "result 2" in result.stdout and result.stdout.count("has already started it as the root") == 2, result
+    assert "result 2" in result.stdout and result.stdout.count("result") == node_count, result
+    assert result.stdout.count("has already started it as the root") == 3 - node_count, result
+    assert result.stdout.count("MPI_Finalize: collective mismatch") == 3, result
 
 
 @pytest.mark.parametrize("count", [2, LONG_COUNT])

@@ -1,6 +1,6 @@
 // Usage: unchecked_mismatch FORM BARRIER_COUNT OTHER_CALL_COUNT. After the barriers, the last rank and then each other
 // rank name themselves as the root of a blocking, nonblocking or persistent broadcast. In between, all make
-// OTHER_CALL_COUNT broadcasts on another communicator. Each rank prints its result or its error.
+// OTHER_CALL_COUNT broadcasts on another communicator. Each rank prints its result or its errors.
 #include <mpi.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -44,6 +44,8 @@ int main(int argc, char** argv) {
   for (int count = atoi(argv[3]); count > 0; --count) MPI_Bcast(&size, 1, MPI_INT, 0, other);
   if (rank < size - 1) broadcast_as_root(argv[1], rank);
   MPI_Comm_free(&other);
-  MPI_Finalize();
+  MPI_Comm_set_errhandler(MPI_COMM_SELF, MPI_ERRORS_RETURN);
+  const int code = MPI_Finalize();
+  if (code != MPI_SUCCESS) printf("%s\n", describe_error_code(code).text);
   return 0;
 }

@@ -47,7 +47,7 @@ TEST(FlowControl, ReturnsTheCreditOfASmallExchangeWithoutPackets) {
       node.get_engine(rank).start_send(view_buffer(payload), {0, 1 - rank, 0}, SendMode::kStandard);
       node.wait(*node.get_engine(1 - rank).start_receive(view_buffer(payload), {0, rank, 0}));
     }
-    return node.get_engine(0).list_peer_traffic().front().sent_packet_count;
+    return node.get_engine(0).get_inspector().list_peer_traffic().front().sent_packet_count;
   };
   const std::uint32_t first_packet_count = exchange_messages();
   for (std::uint32_t step = 1; step <= 10; ++step) EXPECT_EQ(exchange_messages(), first_packet_count + step);

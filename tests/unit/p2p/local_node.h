@@ -29,7 +29,7 @@ class LocalNode {
       is_busy = false;
       for (Engine& engine : engines_) engine.poll();
       for (const Engine& engine : engines_) {
-        for (const PeerTraffic& peer : engine.list_peer_traffic()) {
+        for (const PeerTraffic& peer : engine.get_inspector().list_peer_traffic()) {
           packet_balance += peer.sent_packet_count - peer.received_packet_count;
           is_busy |= peer.has_backlog;
         }

@@ -18,7 +18,7 @@ bool is_oversubscribed_on_one_core(int process_count) {
     ASSERT_EQ(::sched_setaffinity(0, sizeof affinity, &affinity), 0);
     NodeConfiguration configuration{Placement::create_even(process_count, 1)};
     configuration.host_process_count = process_count + 1;  // with the agent
-    is_oversubscribed = NodeSegment::create(configuration).is_oversubscribed();
+    is_oversubscribed = NodeSegment::create(configuration).get_host_policy().waiting.is_oversubscribed;
   }).join();
   return is_oversubscribed;
 }
@@ -31,8 +31,11 @@ TEST(OversubscriptionTest, IsDetectedFromTheAffinityMask) {
 constexpr int kOverloadedRankCount = 4096;
 
 TEST(OversubscriptionTest, WaitSpinsOnlyWithASpareCore) {
-  EXPECT_TRUE(Backoff(NodeSegment::create({Placement::create_even(1, 1)})).try_spin());
-  Backoff backoff(NodeSegment::create({Placement::create_even(kOverloadedRankCount, 1), 0, kOverloadedRankCount + 1}));
+  const NodeSegment segment = NodeSegment::create({Placement::create_even(1, 1)});
+  EXPECT_TRUE(Backoff(segment).try_spin());
+  const NodeSegment overloaded_segment =
+      NodeSegment::create({Placement::create_even(kOverloadedRankCount, 1), 0, kOverloadedRankCount + 1});
+  Backoff backoff(overloaded_segment);
   EXPECT_FALSE(backoff.try_spin());
   const TimePoint start;
   EXPECT_TRUE(backoff.try_yield(start));
@@ -40,7 +43,8 @@ TEST(OversubscriptionTest, WaitSpinsOnlyWithASpareCore) {
 }
 
 TEST(OversubscriptionTest, RankWithItsOwnCoreYieldsLonger) {
-  Backoff backoff(NodeSegment::create({Placement::create_even(1, 1), 0, 2}));
+  const NodeSegment segment = NodeSegment::create({Placement::create_even(1, 1), 0, 2});
+  Backoff backoff(segment);
   while (backoff.try_spin()) continue;
   const TimePoint start;
   EXPECT_TRUE(backoff.try_yield(start));
@@ -49,8 +53,9 @@ TEST(OversubscriptionTest, RankWithItsOwnCoreYieldsLonger) {
 }
 
 TEST(OversubscriptionTest, OverloadedHostSleepsAtOnceIfThereAreOtherHosts) {
-  Backoff backoff(
-      NodeSegment::create({Placement::create_even(2 * kOverloadedRankCount, 2), 0, kOverloadedRankCount + 1}));
+  const NodeSegment segment =
+      NodeSegment::create({Placement::create_even(2 * kOverloadedRankCount, 2), 0, kOverloadedRankCount + 1});
+  Backoff backoff(segment);
   EXPECT_FALSE(backoff.try_spin());
   EXPECT_FALSE(backoff.try_yield_untimed());
   EXPECT_FALSE(backoff.try_yield(TimePoint()));

@@ -31,8 +31,8 @@ class Pacing : public testing::Test {
 TEST_F(Pacing, WritesOneFragmentUntilTheReceiverPolls) {
   const auto send = start_send(SendMode::kOverlapped);
   EXPECT_FALSE(send->is_complete());
-  EXPECT_EQ(node_.get_engine(1).list_peer_traffic().at(0).sent_packet_count,
-            node_.get_engine(0).list_peer_traffic().at(0).received_packet_count + 1);
+  EXPECT_EQ(node_.get_engine(1).get_inspector().list_peer_traffic().at(0).sent_packet_count,
+            node_.get_engine(0).get_inspector().list_peer_traffic().at(0).received_packet_count + 1);
   expect_payload();
   EXPECT_TRUE(send->is_complete());
 }

@@ -319,7 +319,7 @@ bool can_send_after_earlier_senders(int count, bool do_earlier_senders_poll) {
              node.get_engine(rank).poll();
            return false;
          }) &&
-         sender.describe_held_envelopes().empty();
+         sender.get_inspector().describe_held_envelopes().empty();
 }
 
 TEST(CreditRebalancing, MovesIdleAllowancesToALaterSender) {

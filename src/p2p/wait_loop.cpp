@@ -1,0 +1,118 @@
+#include "p2p/wait_loop.h"
+
+#include <algorithm>
+
+#include "p2p/wake_condition.h"
+
+namespace libra {
+namespace {
+
+// A wait for more requests does not visit them all each time it stalls, which would make its cost quadratic.
+constexpr std::int64_t kMaxShortWaitSize = 1024;
+constexpr int kStallReportIntervalPerDuration = 8;
+// A test that has found packets polls this often for the empty mailbox that an answer to the agent needs.
+constexpr int kMaxPollsBeforeAnswer = 64;
+
+bool is_long(const Wait& wait) { return std::ssize(wait.requests) > kMaxShortWaitSize; }
+
+}  // namespace
+
+void WaitLoop::StallReports::report_if_due(TimePoint now) {
+  if (loop_.thread_lock_ != nullptr && !is_listed_) {
+    loop_.thread_waits_.push_back(&wait_);
+    is_listed_ = true;
+  }
+  if (now < next_report_time_) return;
+  loop_.report_stall(wait_, now, now);
+  if (is_long(wait_)) next_report_time_ = now + kStallReportIntervalPerDuration * (Clock::now() - now);
+}
+
+void WaitLoop::adopt_host_policy() {
+  host_generation_ = hub_.segment.get_host_generation();
+  const WaitPolicy policy = hub_.segment.get_host_policy().waiting;
+  is_oversubscribed_ = policy.is_oversubscribed;
+  hub_.cache_pressure = CachePressure(policy);
+  core_placement_.emplace(hub_.segment, hub_.connection.get_local_index());
+}
+
+void WaitLoop::handle_failed_test(const Wait& wait, bool has_progress) {
+  bool is_idle = !has_progress;
+  for (int count = 0; !is_idle && count < kMaxPollsBeforeAnswer && hub_.connection.has_messages(); ++count) {
+    is_idle = !make_progress();
+  }
+  const auto needs_report = [](const Request* request) {
+    return is_pending(request) && request->needs_stall_reports();
+  };
+  if (hub_.credits.has_shortage() || hub_.receiver.has_deferred_receives() ||
+      std::ranges::any_of(wait.requests, needs_report)) {
+    const TimePoint now = Clock::now();
+    report_stall(wait, now, now);
+  }
+  if (is_idle && has_observer_work()) {
+    hub_.connection.has_agent() ? observer_->handle_idle_wait(wait) : relax_own_limit(wait);
+  }
+  if (has_progress) return;
+  follow_host();
+  is_oversubscribed_ ? yield_after_test(wait) : core_placement_->count_wait();
+}
+
+// A yield lasts a time slice of another rank. With one per test, a finite burst of tests would look like a stall.
+void WaitLoop::yield_after_test(const Wait& wait) {
+  if (!polling_meter_.is_enabled() || polling_meter_.take_yield_turn(wait.requests.size())) ::sched_yield();
+}
+
+void WaitLoop::report_stall(const Wait& wait, TimePoint now, TimePoint delay_time) {
+  hub_.run_or_fail([&] {
+    const bool is_required = wait.kind == WaitKind::kAll && thread_lock_ == nullptr;
+    hub_.sender.begin_stall_report(now, is_required ? Overdraft::kInRequiredWaits : Overdraft::kInAnyCall);
+    // Only sends act on it. A wait for thousands of receives would visit them all each time that it wakes.
+    if (hub_.sender.has_pending_sends()) {
+      for (Request* request : wait.requests) {
+        if (is_pending(request)) request->handle_stall(delay_time);
+      }
+    }
+    const bool is_forced = delay_time == TimePoint::max();
+    if (hub_.receiver.has_deferred_receives()) hub_.receiver.handle_clearance_stall(now, is_forced);
+    if (!hub_.credits.has_shortage()) return;
+    hub_.credits.rebalance(now, is_forced);
+    hub_.receiver.request_held_envelopes(now);
+  });
+}
+
+// No agent suspects the loop of tests of a single rank, and nothing else can return its credit.
+void WaitLoop::relax_own_limit(const Wait& wait) {
+  const bool has_failed = wait.probe != nullptr || std::ranges::any_of(wait.requests, is_pending);
+  if (has_failed && hub_.sender.take_envelope_limit_notice()) hub_.sender.relax_envelope_limit(false);
+}
+
+bool WaitLoop::try_yield(TimePoint now) {
+  follow_host();
+  core_placement_->check_if_due(now);
+  hub_.port.set_yielding(true);
+  const bool has_yielded = backoff_.try_yield(now);
+  hub_.port.set_yielding(false);
+  return has_yielded;
+}
+
+void WaitLoop::sleep(const Wait& wait) {
+  Port& port = hub_.port;
+  hub_.outbox.request_space_notifications();
+  if (thread_lock_ != nullptr && thread_lock_->has_doorbell_sleeper()) {
+    return thread_lock_->sleep_until_woken(backoff_.take_sleep_timeout());
+  }
+  const bool may_defer_wakeup =
+      port.has_reliable_wakeups() && thread_lock_ == nullptr && !hub_.outbox.has_backlog() && !is_long(wait);
+  const WakeCondition condition = may_defer_wakeup ? compute_wake_condition(wait, tasks_.get_tasks()) : WakeCondition();
+  port.announce_sleep(condition.message_count);
+  if (make_progress()) {
+    backoff_.reset();
+    wake_other_threads();
+  } else if (!hub_.connection.has_notification()) {
+    const Duration timeout = condition.has_pending_send ? backoff_.take_sleep_timeout() : Backoff::kMaxSleepTimeout;
+    const auto block = [&] { hub_.sleep(timeout); };
+    thread_lock_ == nullptr ? block() : thread_lock_->sleep_on_doorbell(block);
+  }
+  port.cancel_sleep();
+}
+
+}  // namespace libra
