@@ -12,8 +12,10 @@ TEST_JOBS ?= $(shell echo $$(($$(nproc) * 5 / 8 + 2)))
 
 CONFIGURE = cmake -S . -B $(BUILD_DIR) -G Ninja $(CMAKE_OPTIONS)
 BUILD = cmake --build $(BUILD_DIR) --parallel $(BUILD_JOBS)
+# Some tests run make, which must not inherit the options of this one.
+PYTEST = MAKEFLAGS= LIBRA_BUILD_DIR=$(BUILD_DIR) pytest-3 -q
 
-.PHONY: all install package test-build test ctest pytest audit demo benchmark clean
+.PHONY: all install package test-build test ctest pytest pytest-exclusive audit demo benchmark clean
 
 all:
 	tools/install_packages.sh build
@@ -33,13 +35,18 @@ test-build:
 	$(BUILD)
 
 test: ctest pytest
+ifneq ($(EXCLUSIVE_TESTS),no)
+	$(PYTEST) -m exclusive --numprocesses 1
+endif
 
 ctest: test-build
 	ctest --test-dir $(BUILD_DIR) --output-on-failure --timeout 900 --parallel $(CTEST_JOBS) $(CTEST_OPTIONS)
 
-# Some tests run make, which must not inherit these options.
 pytest: test-build
-	MAKEFLAGS= LIBRA_BUILD_DIR=$(BUILD_DIR) pytest-3 -q --numprocesses $(TEST_JOBS) $(PYTEST_OPTIONS)
+	$(PYTEST) -m 'not exclusive' --numprocesses $(TEST_JOBS) $(PYTEST_OPTIONS)
+
+pytest-exclusive: test-build
+	$(PYTEST) -m exclusive --numprocesses 1 $(PYTEST_OPTIONS)
 
 audit: test-build
 	LIBRA_BUILD_DIR=$(BUILD_DIR) PYTHONPATH=tests python3 -m audit run $(AUDIT_OPTIONS)

@@ -25,7 +25,7 @@ def create_placement(node_count):
     return ("-n", RANKS_PER_NODE * node_count, "--virtual-nodes", node_count)
 
 
-@pytest.mark.parametrize("node_count", [4, pytest.param(512, marks=[needs_large_host, pytest.mark.slow])])
+@pytest.mark.parametrize("node_count", [4, pytest.param(512, marks=[needs_large_host, pytest.mark.exclusive])])
 def test_forecast_survives_a_crash_and_its_timeline_accounts_for_it(runner, tmp_path, node_count):
     model_options = ("--grid", "256x128x32", "--steps", 30)
     # The low priority protects the tests that run beside this one.
