@@ -17,6 +17,12 @@ function(libra_add_module name)
   target_link_libraries(libra_${name} PUBLIC ${ARGN})
 endfunction()
 
+# Registers the command in the remaining arguments with CTest. It runs in a session of its own, so a rank that yields
+# does not lose its core to another test.
+function(libra_add_isolated_test name)
+  add_test(NAME ${name} COMMAND ${PROJECT_SOURCE_DIR}/tools/run_isolated.sh ${ARGN})
+endfunction()
+
 # Builds the sources of the current directory as one GoogleTest program and registers it with CTest.
 # The remaining arguments are its dependencies.
 function(libra_add_test name)
@@ -25,5 +31,5 @@ function(libra_add_test name)
   target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name} PRIVATE GTest::gmock_main ${ARGN})
   set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)
-  add_test(NAME ${name} COMMAND ${name})
+  libra_add_isolated_test(${name} $<TARGET_FILE:${name}>)
 endfunction()

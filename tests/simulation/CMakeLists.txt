@@ -4,7 +4,7 @@ function(libra_add_simulation name objects)
   add_executable(${name} ${ARGN})
   target_link_libraries(${name} PRIVATE ${objects})
   set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)
-  add_test(NAME ${name} COMMAND ${name})
+  libra_add_isolated_test(${name} $<TARGET_FILE:${name}>)
 endfunction()
 
 # Builds a simulation with `original` replaced by `defect` in a copy of src/`file`. The test passes if the simulation
