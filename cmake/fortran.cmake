@@ -15,13 +15,8 @@ if(CMAKE_Fortran_COMPILER)
 endif()
 if(CMAKE_Fortran_COMPILER_ID STREQUAL GNU AND CMAKE_Fortran_COMPILER_VERSION VERSION_GREATER_EQUAL 12)
   set(LIBRA_HAS_FORTRAN ON)
-  # What every Fortran program needs, from mpifort, pkg-config or CMake.
-  # - Through mpif.h a program passes buffers of different types to one procedure, which gfortran rejects by default.
-  # - The points-to analysis assumes that a procedure does not keep the address of an argument without TARGET. So the
-  #   caller of one that registers its argument would keep the old value after MPIX_Checkpoint_restore.
-  # - Without that analysis, a loop is vectorized only if it may test enough pairs of arrays for overlap at run time.
-  set(LIBRA_FORTRAN_COMPILE_OPTIONS
-      "-fallow-argument-mismatch -fno-tree-pta --param=vect-max-version-for-alias-checks=100")
+  # Through mpif.h a program passes buffers of different types to one procedure, which gfortran rejects by default.
+  set(LIBRA_FORTRAN_COMPILE_OPTIONS -fallow-argument-mismatch)
   # Saves and aborts flush units through these functions, which -static-libgfortran omits unless they are referenced.
   set(flush_functions flush_i4 st_inquire st_flush fnum_i4 ftell_i8_sub fseek_sub)
   list(TRANSFORM flush_functions PREPEND -Wl,-u,_gfortran_)

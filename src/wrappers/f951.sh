@@ -16,6 +16,11 @@ private_module_directory=
 unexpanded_file=
 standard=
 is_promoted=false
+promotion_option=
+has_default_double=false
+points_to_option=
+module_search_path=".
+$(dirname -- "$source_file")"
 is_plain=false
 is_preprocessing=false
 has_tree_dump=false
@@ -25,7 +30,9 @@ extra_options=
 previous_argument=
 for argument; do
   case $argument in
-    -fdefault-real-* | -freal-[48]-real-*) is_promoted=true ;;
+    -fdefault-real-* | -freal-[48]-real-*) is_promoted=true promotion_option=$argument ;;
+    -fdefault-double-8) has_default_double=true ;;
+    -ftree-pta | -fno-tree-pta) points_to_option=$argument ;;
     -std=*) standard=${argument#*=} ;;
     */libra/plain | */libra/plain/) is_plain=true ;;
     -E) is_preprocessing=true ;;
@@ -35,6 +42,8 @@ for argument; do
     # It would give the program a private copy of the common block of MPI_IN_PLACE.
     -fwhole-program) extra_options=-fno-whole-program ;;
   esac
+  case $previous_argument in -I | -J | -fintrinsic-modules-path) module_search_path="$module_search_path
+${argument#-I}" ;; esac
   shift
   case $previous_argument,$argument in
     -o,*) output_file=$argument ;;
@@ -108,6 +117,8 @@ run_front_end() {
     >"$work_directory/front_end.stdout" 2>/dev/null
 }
 
+. "$directory/retention.sh"
+
 # Like run_compiler, after a name for the files that get the compiler's streams. Sets findings: see inspect_calls.awk.
 compile_source() {
   log=$work_directory/$1
@@ -121,18 +132,27 @@ compile_source() {
   if grep -Eq 'mpix?_' "$dump"; then
     findings=$(cat "$directory/procedures.txt" "$dump" | LC_ALL=C awk -f "$directory/inspect_calls.awk") || exit
   fi
+  is_outdated=false
+  if may_retain_addresses; then inspect_retention "$@"; fi
+  if has_finding retained_variable && [ -z "$points_to_option" ]; then
+    is_outdated=true points_to_option=-fno-tree-pta
+    # Without that analysis, a loop is vectorized only if it may test enough pairs of arrays for overlap at run time.
+    extra_options="$extra_options -fno-tree-pta --param=vect-max-version-for-alias-checks=100"
+  fi
   # The linker would ignore the edits in an object for link-time optimization.
   if $has_lto && needs_assembly_edits; then
-    has_lto=false
+    is_outdated=true has_lto=false
     extra_options="$extra_options -fno-lto"
     # With -flto, the link could still have asked for position-independent code.
     if ! $is_pic; then extra_options="$extra_options -fPIC -fno-semantic-interposition"; fi
+  fi
+  if $is_outdated; then
     run_compiler "$@" ${output_file:+-o "$output_file"} <"$input_file" >"$log.stdout" 2>"$log.stderr"
   fi
 }
 
 needs_assembly_edits() {
-  has_finding unused_span || has_finding replaceable_symbol
+  has_finding unused_span || has_finding replaceable_symbol || [ -n "$(list_link_guards)" ]
 }
 
 has_finding() {
@@ -245,6 +265,15 @@ compile_source first "$variants" "$@"
 status=$?
 if [ $status != 0 ]; then compile_with_fewer_descriptors "$@" || exit_with_log first $status; fi
 cat "$log.stderr" >&2
+case $has_default_double,$promotion_option in
+  false,-fdefault-* | *,-freal-8-*) is_double_promoted=true ;;
+  *) is_double_promoted=false ;;
+esac
+if { $is_promoted && has_finding default_real; } || { $is_double_promoted && has_finding double_precision; }; then
+  echo "$source_file: Warning: under $promotion_option, MPI_REAL still has 4 bytes and MPI_DOUBLE_PRECISION 8;" \
+    "pass the datatype of each buffer's actual size, such as MPI_REAL8" >&2
+fi
+reject_conflicting_link_guards
 
 # A scope that gets the module mpi through modules with and without promoted reals has the interfaces of the first.
 if has_unchecked_promoted_real; then
@@ -292,7 +321,8 @@ edit_assembly() {
     cat "$work_directory/assembly" >"$1" || return
   fi
   # Without a reference to one of its symbols, the linker omits a profiling library.
-  printf '\t.globl %s\n' $(list_symbols unused_span) $(list_symbols replaceable_symbol) >>"$1"
+  for symbol in $(list_symbols unused_span) $(list_symbols replaceable_symbol); do printf '\t.globl %s\n' "$symbol"; done >>"$1"
+  append_link_guards "$1"
 }
 
 assembly_file=$output_file
@@ -300,4 +330,5 @@ case $output_file in - | /dev/stdout) assembly_file=$log.stdout ;; esac
 if needs_assembly_edits && [ -f "$assembly_file" ]; then
   edit_assembly "$assembly_file" || exit
 fi
+append_module_records || exit
 cat "$log.stdout"

@@ -11,6 +11,7 @@
 # The others are:
 #   address_by_value        %VAL(address) in place of a descriptor
 #   default_real            a use of the value of MPI_REAL or a relative
+#   double_precision        the same for MPI_DOUBLE_PRECISION
 #   unchecked_real          a call of mpif.h or mpi that may not notice MPI_REAL for a promoted REAL
 # These have a symbol in place of CALL:
 #   unused_span             a procedure that gets a span which may be undefined, and never a pointer
@@ -19,6 +20,7 @@
 BEGIN { name_pattern = "[A-Za-z_][A-Za-z0-9_$]*(\\.[0-9]+)?" }
 
 $1 == "#datatype" { is_default_real[$2 ";"] = is_default_real[$2 "};"] = 1; next }
+$1 == "#double_datatype" { is_double_precision[$2 ";"] = is_double_precision[$2 "};"] = 1; next }
 # The fields are the symbol, the name of the call, its form, the number of arguments, and the indices of buffers.
 # The forms "adapter" and "descriptor" (mpi_f08) pass descriptors; "retained" and "address" do not.
 $1 == "#procedure" { procedures[$2] = $0; next }
@@ -56,6 +58,7 @@ $1 ~ /^(__builtin_)?free$/ {
 
 { last_value = $NF; sub(/.*=/, "", last_value) }
 last_value in is_default_real { report_finding("default_real") }
+last_value in is_double_precision { report_finding("double_precision") }
 $2 == "=" { record_assignment($1, remove_suffix(substr($0, index($0, " = ") + 3), ";")); next }
 { symbol = $1; is_profiling_call = sub(/pmpi_/, "mpi_", symbol) }
 symbol in procedures { inspect_call() }

@@ -110,12 +110,21 @@ def test_promoted_integers_are_refused(runner, prefix, tmp_path, option):
 
 @requires_fortran
 @pytest.mark.parametrize("option", ["-fdefault-real-8", "-freal-4-real-8"])
-def test_promoted_reals_compile_with_one_warning(runner, prefix, tmp_path, option):
+def test_promoted_reals_give_one_warning_for_a_file_that_they_concern(runner, prefix, tmp_path, option):
     mpifort = prefix / "bin" / "mpifort"
-    (tmp_path / "empty.f90").write_text("end\n")
-    result = runner.run_command(mpifort, option, "empty.f90", cwd=tmp_path)
-    assert (result.exit_status, result.stdout, result.stderr.count("\n")) == (0, "", 1)
-    assert option in result.stderr and "MPI_REAL8" in result.stderr
+
+    def compile_broadcast(datatype, *options):
+        source = f"use mpi\ncall MPI_Bcast(depth, 1, {datatype}, 0, MPI_COMM_WORLD, ierror)\nend\n"
+        (tmp_path / "broadcast.f90").write_text(source)
+        result = runner.run_command(mpifort, option, *options, "broadcast.f90", cwd=tmp_path)
+        assert (result.exit_status, result.stdout) == (0, "")
+        return result.stderr
+
+    warning = compile_broadcast("MPI_REAL")
+    assert warning.count("\n") == 1 and option in warning and "MPI_REAL8" in warning
+    assert compile_broadcast("MPI_REAL8") == ""
+    assert compile_broadcast("MPI_DOUBLE_PRECISION") == (warning if option == "-fdefault-real-8" else "")
+    assert compile_broadcast("MPI_DOUBLE_PRECISION", "-fdefault-double-8") == ""
     for query in ("-show", "-showme:compile", "-dumpversion"):
         result = runner.run_command(mpifort, option, query)
         assert (result.exit_status, result.stderr) == (0, "")

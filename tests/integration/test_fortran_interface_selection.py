@@ -87,8 +87,7 @@ target_link_libraries(program MPI::MPI_Fortran)
     run_checked(runner, "cmake", "-S", tmp_path, "-B", build_directory, *options, environment=environment)
     run_checked(runner, "cmake", "--build", build_directory)
     # The debugging information records the compiler's options.
-    for option in b"-fallow-argument-mismatch", b"-fno-tree-pta", b"vect-max-version-for-alias-checks=100":
-        assert option in (build_directory / "CMakeFiles/program.dir/program.f90.o").read_bytes()
+    assert b"-fallow-argument-mismatch" in (build_directory / "CMakeFiles/program.dir/program.f90.o").read_bytes()
     assert PROMOTION_ERROR in runner.run_mpiexec("-n", 1, build_directory / "program").stderr
 
 
