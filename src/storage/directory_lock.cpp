@@ -13,6 +13,7 @@
 #include "base/clock.h"
 #include "storage/failure.h"
 #include "storage/layout.h"
+#include "storage/lock_scope.h"
 #include "storage/posix_disk.h"
 
 namespace libra::storage {
@@ -24,14 +25,13 @@ constexpr const char* kLockPrefix = "lock-";
 // The agents of a job that has just been killed do not exit immediately.
 constexpr Duration kReleaseTimeout = 3s;
 constexpr Duration kRetryInterval = 50ms;
+// The refresh also keeps the file from a purge of a scratch file system.
 constexpr Duration kRefreshInterval = 1s;
 constexpr Duration kRefreshTimeout = 5s;
-// A purge of a scratch file system deletes the files that have not changed for a long time.
-constexpr Duration kTouchInterval = 10min;
 
 // The contents of a lock file.
 struct Holder {
-  bool has_lock = false;
+  bool has_lock = false;  // one that other hosts see
   std::int32_t pid = 0;
   std::int32_t descriptor = 0;
   std::int64_t write_time = 0;
@@ -78,13 +78,12 @@ void run_periodically(const std::stop_token& stop, Duration interval, const std:
   while (!condition.wait_for(lock, stop, interval, [&] { return stop.stop_requested(); })) capture_failure(operation);
 }
 
-bool is_being_refreshed(const std::string& path, const Holder& first_holder) {
-  for (const TimePoint deadline = Clock::now() + kRefreshTimeout; Clock::now() < deadline;) {
-    std::this_thread::sleep_for(kRefreshInterval / 2);
-    const std::optional<Holder> holder = read_holder(path);
-    if (!holder || holder->write_time != first_holder.write_time) return holder.has_value();
-  }
-  return false;
+// Opening the file revalidates the attributes that a client of a network file system has cached.
+std::optional<DirectoryLock::FileTime> read_modification_time(const std::string& path) {
+  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+  struct stat status {};
+  if (!file || ::fstat(file.get(), &status) < 0) return std::nullopt;
+  return std::chrono::seconds(status.st_mtim.tv_sec) + std::chrono::nanoseconds(status.st_mtim.tv_nsec);
 }
 
 // In a new PID namespace, a thread of this process may have the dead holder's PID, and `file` its descriptor number.
@@ -116,8 +115,23 @@ void check_is_unlocked(const FileDescriptor& directory, const std::string& path)
   }
 }
 
-// Returns false if its holder had no lock, and so may only be suspended.
-bool remove_released_lock(const std::string& path, StartMode mode) {
+}  // namespace
+
+bool DirectoryLock::is_being_refreshed(const std::string& path) const {
+  const std::optional<FileTime> first_time = read_modification_time(path);
+  // One wait suffices for all directories of a job that has ended.
+  const std::string name = std::filesystem::path(path).filename();
+  if (stale_names_.contains(name) && first_time < creation_time_) return false;
+  for (const TimePoint deadline = Clock::now() + kRefreshTimeout; Clock::now() < deadline;) {
+    std::this_thread::sleep_for(kRefreshInterval / 2);
+    const std::optional<FileTime> time = read_modification_time(path);
+    if (time != first_time) return time && read_holder(path);
+  }
+  stale_names_.insert(name);
+  return false;
+}
+
+bool DirectoryLock::remove_released_lock(const std::string& path, StartMode mode) const {
   FileDescriptor file(::open(path.c_str(), O_RDWR | O_CLOEXEC | O_NONBLOCK));
   if (!file && errno == EROFS) file.reset(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
   if (!file && errno == ENOENT) return true;
@@ -130,13 +144,16 @@ bool remove_released_lock(const std::string& path, StartMode mode) {
     if (lock_error != EWOULDBLOCK && !(holder && is_open_on_this_host(path, *holder, file))) break;
     if (Clock::now() >= deadline) throw_running_job(path);
   }
-  if (holder && !holder->has_lock && is_being_refreshed(path, *holder)) throw_running_job(path);
+  const bool is_on_other_host = holder && holder->process_table_id != compute_process_table_id();
+  const bool is_lock_visible = !holder || (holder->has_lock && !is_flock_local_to_host(file.get()));
+  // No mount table shows every lock that is local, such as one on the server of a network file system.
+  if ((is_on_other_host || !is_lock_visible) && is_being_refreshed(path)) throw_running_job(path);
   // A suspended job on another host looks like a dead one. A resume loses none of its checkpoints, and it then stops.
   const bool is_resume = mode == StartMode::kResume || mode == StartMode::kResumeOrStart;
-  if (holder && !holder->has_lock && !is_resume && holder->process_table_id != compute_process_table_id()) {
+  if (!is_lock_visible && !is_resume && is_on_other_host) {
     throw_error(ErrorClass::kOther,
-                "cannot test whether another job on another host holds {} without flock; if none does, delete the "
-                "lock-ID file of every node directory",
+                "cannot test whether another job on another host holds {} without a cluster-wide flock; if none "
+                "does, delete the lock-ID file of every node directory",
                 path);
   }
   if (holder && holder->has_lock && lock_error != 0) {
@@ -145,10 +162,8 @@ bool remove_released_lock(const std::string& path, StartMode mode) {
                 std::generic_category().message(lock_error));
   }
   ::unlink(path.c_str());
-  return !holder || holder->has_lock;
+  return is_lock_visible;
 }
-
-}  // namespace
 
 DirectoryLock::DirectoryLock(std::string node_directory, std::uint64_t job_id)
     : directory_(std::move(node_directory)), name_(format_text("{}{:016x}", kLockPrefix, job_id)) {
@@ -156,15 +171,17 @@ DirectoryLock::DirectoryLock(std::string node_directory, std::uint64_t job_id)
   const std::string path = join_path(directory_, name_);
   file_.reset(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, kPrivateFileMode));
   if (!file_) throw_file_error("create", path);
-  const Holder holder{try_lock(file_, LOCK_SH) == 0, ::getpid(), file_.get(), 0, compute_process_table_id()};
+  const bool has_lock = try_lock(file_, LOCK_SH) == 0 && !is_flock_local_to_host(file_.get());
+  const Holder holder{has_lock, ::getpid(), file_.get(), 0, compute_process_table_id()};
   is_conclusive_ = holder.has_lock;
   // A job must be able to resume on a full disk.
   const Outcome failure = capture_failure([&] { write_holder(path, holder); });
   if (failure && failure->error_class != ErrorClass::kNoSpace) throw failure->convert_to_error();
+  creation_time_ = read_modification_time(path);
   directory_descriptor_ = open_directory(directory_);
   try_lock(directory_descriptor_, LOCK_SH);
   refresher_ = holder.has_lock
-                   ? std::jthread(run_periodically, kTouchInterval, [this] { ::futimens(file_.get(), nullptr); })
+                   ? std::jthread(run_periodically, kRefreshInterval, [this] { ::futimens(file_.get(), nullptr); })
                    : std::jthread(run_periodically, kRefreshInterval, [path, holder] { write_holder(path, holder); });
 }
 

@@ -21,12 +21,12 @@ def start_holder(client):
     return job
 
 
-def get_isolated_refusal(client):
+def get_isolated_refusal(client, option="--resume"):
     """The new job cannot see the processes of the other, as on another host of a shared file system."""
     prefix = ["unshare", "-Urpf", "--mount-proc"]
     if client.runner.run_command(*prefix, "true").exit_status != 0:
         pytest.skip("PID namespaces are unavailable")
-    result = client.runner.run_command(*prefix, *client.create_command("restore", "--resume"))
+    result = client.runner.run_command(*prefix, *client.create_command("restore", option))
     assert (result.exit_status != 0, result.stdout) == (True, ""), result
     return result.stderr
 
@@ -44,6 +44,16 @@ def test_refuses_the_directory_of_a_running_job(client, disk_faults, failing_job
         assert REFUSAL in client.get_refusal("--discard-checkpoints")
     else:
         assert "another job" in get_isolated_refusal(client)
+    client.open_gate(1)
+    assert client.get_results(holder.wait()) == ["save 1 ok", "save 2 ok"]
+    assert client.collect_results("restore", "--resume") == ["restore 2 intact"]
+
+
+@pytest.mark.parametrize("option", ["--resume", "--discard-checkpoints"])
+def test_refuses_the_directory_of_a_job_on_another_host_if_flock_is_local(client, disk_faults, option):
+    disk_faults.fail_calls("flock", "*", 0)  # The call succeeds and locks nothing.
+    holder = start_holder(client)
+    assert REFUSAL in get_isolated_refusal(client, option)
     client.open_gate(1)
     assert client.get_results(holder.wait()) == ["save 1 ok", "save 2 ok"]
     assert client.collect_results("restore", "--resume") == ["restore 2 intact"]
