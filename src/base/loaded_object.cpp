@@ -191,15 +191,14 @@ bool LoadedObject::may_have_symbol_suffix(std::string_view suffix) const {
   return strings.find(std::string(suffix) + '\0') != std::string_view::npos;
 }
 
-std::vector<std::string_view> LoadedObject::list_imported_symbols(bool should_include_weak) const {
+std::vector<std::string_view> LoadedObject::list_imported_symbols() const {
   // The hash table does not count the imports if the object exports nothing.
   const std::size_t count =
       std::max(get_dynamic_symbols().size(), ElfFile(find_file_path()).get_section<ElfSymbol>(".dynsym").size());
   const char* strings = find_dynamic_table<char>(DT_STRTAB);
   std::vector<std::string_view> names;
   for (const ElfSymbol& symbol : std::span(find_dynamic_table<ElfSymbol>(DT_SYMTAB), count)) {
-    if (symbol.st_shndx == SHN_UNDEF && (should_include_weak || ELF64_ST_BIND(symbol.st_info) != STB_WEAK))
-      names.emplace_back(strings + symbol.st_name);
+    if (symbol.st_shndx == SHN_UNDEF) names.emplace_back(strings + symbol.st_name);
   }
   return names;
 }

@@ -39,7 +39,7 @@ class LoadedObject {
   const void* find_note_target(std::string_view name) const;
   // Whether the name of a dynamic symbol may end in `suffix`. Unlike list_imported_symbols, this opens no file.
   bool may_have_symbol_suffix(std::string_view suffix) const;
-  std::vector<std::string_view> list_imported_symbols(bool should_include_weak = true) const;
+  std::vector<std::string_view> list_imported_symbols() const;
 
   // Sends the object's calls of the imported function `name` to `target`, if they use the procedure linkage table.
   void redirect_calls(std::string_view name, std::uintptr_t target) const;

@@ -81,12 +81,6 @@ class Procedure:
     def list_adapters(self) -> list["Procedure"]:
         return [self, replace(self, is_promoted=True)]
 
-    def list_removed_symbols(self) -> list[str]:
-        """Returns the BIND(C) entry points of earlier releases, except those for profiling."""
-        has_f08_symbol = self.retains_address and self.has_f08_form
-        name = self.function.name
-        return [f"{name.lower()}_cfi_"] * self.has_adapter + [f"{name}_f08ts"] * has_f08_symbol
-
     @property
     def adapter_name(self) -> str:
         """The specific procedure of the module mpi."""

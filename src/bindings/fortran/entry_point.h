@@ -7,7 +7,6 @@
 #include "bindings/fortran/generalized_request.h"
 #include "bindings/fortran/handles.h"
 #include "bindings/fortran/packed_arguments.h"
-#include "bindings/fortran/removed_symbols.h"
 #include "bindings/fortran/section_bounds.h"
 #include "bindings/fortran/section_datatype.h"
 #include "bindings/fortran/special_arguments.h"

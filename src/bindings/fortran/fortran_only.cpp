@@ -42,7 +42,6 @@ void mpix_checkpoint_register_int_f08ts_dense_(char* name, const NativeDescripto
   reset_span(buffer);
   mpix_checkpoint_register_int_f08ts_(name, buffer, byte_count, ierror, name_length);
 }
-void MPIX_Checkpoint_register_int_f08ts() { terminate_for_removed_symbol(__func__); }
 
 // For src/fortran_modules/wrap_unpack.cpp.
 void mpix_check_packed_argument_(const void* copy) { check_packed_argument(copy); }

@@ -4,7 +4,6 @@
 
 #include "bindings/entry_point.h"
 #include "bindings/fortran/deallocation.h"
-#include "bindings/fortran/removed_symbols.h"
 #include "bindings/glue/info.h"
 
 namespace libra::bindings {
@@ -53,7 +52,6 @@ void finalize_runtime_with_handler() {
 int initialize_library(int required_thread_level) {
   if (is_initialized()) throw_error(ErrorClass::kOther, "MPI can be initialized only once");
   const char* level_name = get_thread_level_name(required_thread_level);
-  fortran::reject_removed_symbols();
   fortran::redirect_deallocations();
   initialize_runtime();
   Runtime& runtime = get_runtime();
