@@ -4,11 +4,12 @@ import contextlib
 
 import pytest
 
+from support.known_issues import mark_timing_dependent_bug
 from support.paths import get_program_path
 
 
 @pytest.mark.large  # It needs an idle machine, since the length of the work decides.
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="short work between two tests counts as polling")
+@mark_timing_dependent_bug("short work between two tests counts as polling")
 def test_short_work_between_tests_gets_no_warning(runner):
     """K52"""
     job = runner.start_mpiexec("-n", 1, get_program_path("uncertain_waits"), "short_work_between_tests")

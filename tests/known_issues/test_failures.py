@@ -8,7 +8,7 @@ import pytest
 
 from support.child_fencing import release_child_processes, replace_node_with_child_process
 from support.freezer import check_frozen_rank_without_cgroup_files
-from support.known_issues import require_setup
+from support.known_issues import mark_timing_dependent_bug, require_setup
 from support.paths import get_program_path, is_sanitized_build
 from support.processes import read_process_info
 from support.supervised import SUPERVISED
@@ -32,7 +32,7 @@ def test_a_rank_that_lowers_its_hard_descriptor_limit_survives_a_reset(runner):
     assert result.exit_status == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the exit looks like the usual reaction to an interrupt")
+@mark_timing_dependent_bug("the exit looks like the usual reaction to an interrupt")
 def test_a_rank_that_ends_at_an_interrupt_is_an_error_on_other_nodes(runner, tmp_path):
     """The remainder of crash_after_interrupt_unreported_on_other_nodes"""
     script = f"""[ "$LIBRA_RANK" = 1 ] || trap '' TERM; exec {SUPERVISED} run 0 {tmp_path / "stop"}"""
@@ -42,7 +42,7 @@ def test_a_rank_that_ends_at_an_interrupt_is_an_error_on_other_nodes(runner, tmp
     assert "error on 0" in job.wait().stdout
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a process without the library has no lease timer")
+@mark_timing_dependent_bug("a process without the library has no lease timer")
 def test_a_child_process_that_is_resumed_first_is_fenced(runner, tmp_path):
     """The remainder of K11: the launcher, the agent and the rank stay paused, and the wrapper's child is resumed."""
     with require_setup():

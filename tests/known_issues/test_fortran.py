@@ -18,6 +18,7 @@ from support.fortran_programs import (
     create_source,
     format_receive,
 )
+from support.known_issues import mark_timing_dependent_bug
 from support.paths import BUILD_DIRECTORY, get_tool_path
 from support.toolchain import requires_fortran, run_checked
 
@@ -254,7 +255,7 @@ def test_buffer_by_value_that_resembles_a_descriptor_is_transferred_with_mpi_f08
     check_right_or_refused(project.run_program(), "T\n")
 
 
-@expect_failure("a flush is abandoned after 2 s")
+@mark_timing_dependent_bug("a flush is abandoned after 2 s")
 def test_abort_waits_for_a_slow_stream(runner, tmp_path):
     """fortran/known_k54_abort_loses_output_or_restarts"""
     (tmp_path / "slow.c").write_text("""

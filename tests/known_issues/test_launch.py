@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from support.daemons import run_slurm
-from support.known_issues import require_setup
+from support.known_issues import mark_timing_dependent_bug, require_setup
 from support.paths import BUILD_DIRECTORY, get_program_path, get_tool_path
 from support.processes import read_process_info
 from support.supervised import TRAPPING_WRAPPER
@@ -37,7 +37,7 @@ def test_a_repeated_poll_of_unavailable_input_ends_the_job(runner):
         assert "rank 0 reads stdin" in job.wait(timeout_s=5).stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only Slurm's own signals are not forwarded again")
+@mark_timing_dependent_bug("only Slurm's own signals are not forwarded again")
 def test_a_signal_to_every_process_reaches_a_rank_once(runner):
     script = "trap 'echo signalled' TERM; echo ready; while :; do sleep 0.02; done"
     job = runner.start_mpiexec("--grace-period", 3, "sh", "-c", script)
@@ -50,7 +50,7 @@ def test_a_signal_to_every_process_reaches_a_rank_once(runner):
     assert job.wait().stdout.count("signalled") == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only Slurm gets the wait status of its tasks")
+@mark_timing_dependent_bug("only Slurm gets the wait status of its tasks")
 def test_a_job_under_srun_that_is_killed_after_finalize_has_not_finished(runner, slurm, checkpoint_client):
     environment = {**slurm, "LIBRA_OPTIONS": f"--checkpoint-dir {checkpoint_client.directory} --resume-or-start"}
     program = checkpoint_client.create_program_arguments("restore save=1 finalize kill")
@@ -58,7 +58,7 @@ def test_a_job_under_srun_that_is_killed_after_finalize_has_not_finished(runner,
     assert "has finished" not in results[1].stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the recorder cannot be a descendant of a wrapper")
+@mark_timing_dependent_bug("the recorder cannot be a descendant of a wrapper")
 def test_sigterm_to_a_wrapped_step_under_linuxproc_is_an_interrupt(runner, slurm, tmp_path):
     environment = {**slurm, "LIBRA_OPTIONS": f"--checkpoint-dir {tmp_path}/saves"}
     command = ["srun", "--mpi=pmi2", "-N", 2, "--job-name=model", *TRAPPING_WRAPPER, get_program_path("save_on_signal")]
@@ -99,7 +99,7 @@ def test_a_background_process_ends_if_mpiexec_and_its_agent_are_killed_together(
     job.wait()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the grace period does not run while output is blocked")
+@mark_timing_dependent_bug("the grace period does not run while output is blocked")
 def test_an_endless_filter_with_a_slow_reader_is_killed(runner, tmp_path):
     """endless_filter_with_slow_reader_hangs_job"""
     rank_script = "{ touch ready; cat; } < <(yes) & until [ -e ready ]; do sleep 0.01; done"

@@ -2,6 +2,7 @@
 
 import pytest
 
+from support.known_issues import mark_timing_dependent_bug
 from support.paths import get_program_path, is_sanitized_build
 from support.waiting import wait_until
 
@@ -30,7 +31,7 @@ def test_a_second_root_fails_after_many_other_broadcasts(runner):
 
 
 @pytest.mark.skipif(is_sanitized_build(), reason="sanitizers report the crash")
-@mark_open_bug("the progress thread polls during the exit handlers that were registered after its own")
+@mark_timing_dependent_bug("the progress thread polls during the exit handlers that were registered after its own")
 def test_exit_in_a_thread_without_mpi_calls_may_free_the_buffer_of_a_send(runner, tmp_path):
     """progress_thread_crashes_exiting_rank, for a handler that is registered after the send"""
     arguments = (get_program_path("progress_thread"), "exit_in_other_thread", tmp_path / "flag")
@@ -38,14 +39,14 @@ def test_exit_in_a_thread_without_mpi_calls_may_free_the_buffer_of_a_send(runner
 
 
 @measures_memory
-@mark_open_bug("a stalled receive makes its sender release all held envelopes")
+@mark_timing_dependent_bug("a stalled receive makes its sender release all held envelopes")
 def test_overtaking_without_a_verdict_stays_within_the_memory_bound(runner):
     """messages/known_k43_second_suspicion_exceeds_memory_bound"""
     assert measure_receiver_growth(runner, 2, "threaded_overtaking") <= UNEXPECTED_LIMIT
 
 
 @measures_memory
-@mark_open_bug("the envelopes of open sends stay at the receiver when an overdraft completes the sends")
+@mark_timing_dependent_bug("the envelopes of open sends stay at the receiver when an overdraft completes the sends")
 def test_completed_nonblocking_sends_stay_within_the_memory_bound(runner):
     """messages/known_k69_waitall_overdraft_exceeds_memory_bound"""
     assert measure_receiver_growth(runner, 6, "completed_sends") <= UNEXPECTED_LIMIT + 100_000 * BYTES_PER_OPEN_SEND

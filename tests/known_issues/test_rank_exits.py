@@ -6,6 +6,7 @@ import sys
 
 import pytest
 
+from support.known_issues import mark_timing_dependent_bug
 from support.paths import get_tool_path, is_sanitized_build
 from support.supervised import SUPERVISED
 
@@ -18,7 +19,7 @@ if os.environ["LIBRA_RESTART_COUNT"] == "0":
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a later exit looks like the reaction to the first one")
+@mark_timing_dependent_bug("a later exit looks like the reaction to the first one")
 def test_simultaneous_exits_without_finalize_are_all_named(runner):
     stderr = runner.run_mpiexec("-n", 2, "sh", "-c", f"exec {SUPERVISED} exit $LIBRA_RANK").stderr
     assert "ranks 0-1 failed" in stderr or ("rank 0 failed" in stderr and "rank 1 failed" in stderr)

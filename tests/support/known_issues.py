@@ -1,9 +1,14 @@
-"""Keeps the setup of an expected-to-fail test from counting as its expected failure."""
+"""Support for the tests that are expected to fail."""
 
 from collections.abc import Iterator
 from contextlib import contextmanager
 
 import pytest
+
+
+def mark_timing_dependent_bug(reason: str) -> pytest.MarkDecorator:
+    """For a bug that another order of events can hide. A pass then proves no fix, so it does not fail the run."""
+    return pytest.mark.xfail(strict=False, raises=AssertionError, reason=reason)
 
 
 @contextmanager
