@@ -4,6 +4,8 @@
 #include <sys/prctl.h>
 #include <unistd.h>
 
+#include <bit>
+
 #ifdef __x86_64__
 #include <cpuid.h>
 #endif
@@ -75,8 +77,10 @@ constexpr InstructionSet kInstructionSets[] = {
     {"rdtscp", 0x8000'0001, 0, kEdx, 27},
 };
 
-// x87, SSE, AVX, the three of AVX-512, and APX. The dynamic loader has sized its save area for them.
-constexpr std::uint64_t kRegisterComponentMask = 0x8'00e7;
+// x87, SSE, AVX, MPX, AVX-512, the protection keys and APX. The dynamic loader has sized its save area for them, and
+// the kernel silently drops the vector registers of a signal frame that is larger than its own.
+constexpr std::uint64_t kRegisterComponentMask = 0x8'02ff;
+constexpr unsigned kRegisterLeaf = 13;
 
 }  // namespace
 
@@ -99,6 +103,9 @@ HostFingerprint read_host_fingerprint() {
   if ((outputs[kEcx] & bit_OSXSAVE) != 0) {
     asm("xgetbv" : "=a"(outputs[kEax]), "=d"(outputs[kEdx]) : "c"(0));
     fingerprint.register_components = outputs[kEax] & kRegisterComponentMask;
+    const unsigned last_component = std::bit_width(fingerprint.register_components) - 1;
+    __cpuid_count(kRegisterLeaf, last_component, outputs[kEax], outputs[kEbx], outputs[kEcx], outputs[kEdx]);
+    if (last_component > 1) fingerprint.register_area_size = outputs[kEbx] + outputs[kEax];
   }
 #endif
   return fingerprint;
@@ -111,9 +118,13 @@ std::optional<std::string> find_host_mismatch(const HostFingerprint& source, con
     names += format_text("{}{}", names.empty() ? "" : ", ", set.name);
   }
   if (!names.empty()) return format_text("the processor lacks the instruction sets {}", names);
-  if (source.register_components == target.register_components) return std::nullopt;
-  return format_text("the processor has another register layout (XCR0 {:#x} instead of {:#x})",
-                     target.register_components, source.register_components);
+  if (source.register_components == target.register_components &&
+      source.register_area_size == target.register_area_size) {
+    return std::nullopt;
+  }
+  return format_text("the processor has another register layout (XCR0 {:#x} in {} bytes, instead of {:#x} in {})",
+                     target.register_components, target.register_area_size, source.register_components,
+                     source.register_area_size);
 }
 
 std::optional<std::string> find_image_obstacle() {

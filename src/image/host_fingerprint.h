@@ -13,9 +13,10 @@ namespace libra {
 struct HostFingerprint {
   std::uint64_t instruction_sets = 0;     // one bit for each extension that a program may have selected
   std::uint64_t register_components = 0;  // the XCR0 bits that every program can use
+  std::uint64_t register_area_size = 0;   // of these components in a signal frame
 
   bool operator==(const HostFingerprint&) const = default;
-  LIBRA_FIELDS(instruction_sets, register_components)
+  LIBRA_FIELDS(instruction_sets, register_components, register_area_size)
 };
 
 HostFingerprint read_host_fingerprint();

@@ -1,5 +1,6 @@
 #include "image/image_protocol.h"
 
+#include <poll.h>
 #include <sys/socket.h>
 
 #include <cerrno>
@@ -56,6 +57,13 @@ std::optional<ImageSocket::Delivery> ImageSocket::receive_message() {
   }
   delivery.message.text.back() = '\0';
   return delivery;
+}
+
+std::optional<ImageSocket::Delivery> ImageSocket::wait_for_message() {
+  for (pollfd entry{socket_.get(), POLLIN};; ::poll(&entry, 1, -1)) {
+    std::optional<Delivery> delivery = receive_message();
+    if (delivery || is_closed_) return delivery;
+  }
 }
 
 }  // namespace libra

@@ -73,6 +73,8 @@ class ImageSocket {
   bool send_message(const ImageMessage& message, int file = -1) const;
   // Never blocks. Returns nothing if no message is queued or the other end is closed.
   std::optional<Delivery> receive_message();
+  // Blocks. Returns nothing only if the other end is closed.
+  std::optional<Delivery> wait_for_message();
   bool is_closed() const { return is_closed_; }
 
  private:

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <cstdlib>
 #include <sstream>
 
 #include "base/error.h"
@@ -25,12 +26,20 @@ std::string format_inherited_files(std::span<const InheritedFile> files) {
   return text;
 }
 
-std::vector<InheritedFile> parse_inherited_files(const std::string& text) {
+std::vector<InheritedFile> take_inherited_files() {
+  const char* text = std::getenv(kInheritedFilesVariable);
+  if (text == nullptr) return {};
   std::vector<InheritedFile> files;
   std::istringstream stream(text);
+  ::unsetenv(kInheritedFilesVariable);
   stream.imbue(std::locale::classic());
   for (InheritedFile file; stream >> file.name >> file.descriptor >> file.device >> file.inode;) files.push_back(file);
   return files;
+}
+
+bool is_still_open(const InheritedFile& file) {
+  struct stat status {};
+  return ::fstat(file.descriptor, &status) == 0 && status.st_dev == file.device && status.st_ino == file.inode;
 }
 
 }  // namespace libra

@@ -13,7 +13,7 @@ namespace libra {
 // Its value comes from format_inherited_files. A rank can be saved as an image only if it is set.
 inline constexpr const char* kInheritedFilesVariable = "LIBRA_IMAGE_FILES";
 
-// The names with a meaning for this module. The agent chooses the others, without spaces.
+// The names with a meaning for this module. The agent chooses the others, of up to 31 characters without spaces.
 inline constexpr std::string_view kImageSocketName = "image";
 inline constexpr std::string_view kStandardStreamNames[] = {"stdin", "stdout", "stderr"};
 
@@ -28,6 +28,9 @@ struct InheritedFile {
 InheritedFile describe_inherited_file(std::string_view name, int descriptor);
 
 std::string format_inherited_files(std::span<const InheritedFile> files);
-std::vector<InheritedFile> parse_inherited_files(const std::string& text);
+// Reads the variable and removes it, so that the programs which this one starts do not see it.
+std::vector<InheritedFile> take_inherited_files();
+// Whether the descriptor still refers to the file. A wrapper may have closed it.
+bool is_still_open(const InheritedFile& file);
 
 }  // namespace libra

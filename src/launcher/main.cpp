@@ -3,6 +3,8 @@
 
 #include "agent/child_ranks.h"
 #include "base/output_descriptors.h"
+#include "image/image_protocol.h"
+#include "image/restorer.h"
 #include "launcher/attached_launch.h"
 #include "launcher/ignored_settings.h"
 #include "launcher/inherited_children.h"
@@ -49,6 +51,7 @@ int print_information(const std::string& text) {
 }
 
 int run_mpiexec(const std::vector<std::string>& arguments) {
+  if (!arguments.empty() && arguments[0] == kRestorerProcessName) return run_restorer();
   reserve_standard_descriptors();
   const rlim_t rank_descriptor_limit = raise_descriptor_limit().rlim_cur;
   for (const int signal_number : {SIGPIPE, SIGXFSZ, SIGUSR1, SIGUSR2}) ::signal(signal_number, SIG_IGN);

@@ -12,6 +12,8 @@
 #include <thread>
 
 #include "base/floating_point_scope.h"
+#include "image/freeze_hold.h"
+#include "image/renewal.h"
 #include "runtime/thread_timers.h"
 #include "transport/lease_page.h"
 #include "transport/library_thread.h"
@@ -38,7 +40,10 @@ void acquire_update_lock() {
 
 void release_update_lock() { update_lock.clear(); }
 
-bool has_lease_expired() { return read_lease_clock_s() >= lease_page->expiry_time_s.load(); }
+bool has_lease_expired() {
+  const FreezeHold hold;
+  return read_lease_clock_s() >= lease_page->expiry_time_s.load();
+}
 
 // SIGSTOP also reaches a wrapper script, the rank's children, and threads that have no timer yet. Async-signal-safe.
 void wait_for_lease() {
@@ -52,15 +57,21 @@ void wait_for_lease() {
   --lease_page->blocked_thread_count;
 }
 
+// Returns the time until the next update. The lease clock of a restored process is another host's.
+double start_timers(ThreadTimers& timers) {
+  const FreezeHold hold;
+  const double expiry_time_s = lease_page->expiry_time_s.load();
+  timers.start_all_at(expiry_time_s);
+  return std::clamp((expiry_time_s - read_lease_clock_s()) / kUpdatesPerLease, kMinUpdateIntervalS,
+                    kMaxUpdateIntervalS);
+}
+
 // The thread starts with update_lock held.
 [[noreturn]] void update_timers(ThreadTimers& timers) {
   for (;;) {
-    const double expiry_time_s = lease_page->expiry_time_s.load();
-    timers.start_all_at(expiry_time_s);
+    const double interval_s = start_timers(timers);
     release_update_lock();
-    const double interval_s = (expiry_time_s - read_lease_clock_s()) / kUpdatesPerLease;
-    std::this_thread::sleep_for(
-        std::chrono::duration<double>(std::clamp(interval_s, kMinUpdateIntervalS, kMaxUpdateIntervalS)));
+    std::this_thread::sleep_for(std::chrono::duration<double>(interval_s));
     wait_for_lease();
     acquire_update_lock();
   }
@@ -99,6 +110,11 @@ void start_guard(int descriptor) {
   const auto timers = std::make_shared<ThreadTimers>(kLeaseClock, wait_for_lease);
   timers->start_all_at(lease_page->expiry_time_s.load());
   start_update_thread(timers);
+  static std::optional<Renewal> renewal;
+  renewal.emplace("the lease timers", [timers] {
+    timers->restart_after_restore(lease_page->expiry_time_s.load());
+    return true;
+  });
   guarded_pid = ::getpid();
   wait_for_lease();
 }

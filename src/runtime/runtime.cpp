@@ -6,11 +6,15 @@
 #include "base/loader_variables.h"
 #include "collective/collectives.h"
 #include "communicator/context.h"
+#include "file_journal/rank_journal.h"
+#include "image/image_service.h"
+#include "image/renewal.h"
 #include "p2p/background_progress.h"
 #include "runtime/foreign_library.h"
 #include "runtime/lease_guard.h"
 #include "runtime/output_flush.h"
 #include "transport/foreign_launcher.h"
+#include "transport/library_thread.h"
 
 namespace libra {
 namespace {
@@ -58,6 +62,16 @@ void drain_messages(Communicator& world) {
   engine.flush();
 }
 
+void start_image_service(const AgentConnection& connection) {
+  std::function<void()> service = connection.has_agent() ? create_image_service(file_journal::handle_thaw) : nullptr;
+  if (!service) return;
+  static const Renewal renewal("the process id", [&status = connection.get_status()] {
+    status.pid.store(::getpid());
+    return true;
+  });
+  start_library_thread(std::move(service));
+}
+
 }  // namespace
 
 Runtime::Runtime()
@@ -74,6 +88,7 @@ void initialize_runtime() {
   remove_loader_elements();
   runtime_instance = new Runtime;
   adopt_lease();
+  start_image_service(get_runtime().get_engine().get_agent_connection());
 }
 
 void finalize_runtime() {

@@ -14,22 +14,17 @@
 #include <thread>
 
 #include "base/error.h"
+#include "image/kernel_signals.h"
 
 namespace libra {
 namespace {
 
-constexpr int kSetxidSignal = __SIGRTMIN + 1;
+using image::KernelSignalAction;
+using image::kSetxidSignal;
+
 // A thread pool starts a thread per CPU at once. Each timer counts towards the user's RLIMIT_SIGPENDING.
 constexpr unsigned kMinProcessTimerCount = 8;
 constexpr unsigned kMaxProcessTimerCount = 128;
-
-// The argument of the rt_sigaction system call. glibc's wrapper refuses kSetxidSignal.
-struct KernelSignalAction {
-  void (*handler)(int, siginfo_t*, void*) = nullptr;
-  unsigned long flags = 0;
-  void (*restorer)() = nullptr;
-  std::uint64_t mask = 0;
-};
 
 KernelSignalAction glibc_action;
 void (*timer_handler)() = nullptr;
@@ -42,8 +37,8 @@ void handle_signal(int signal_number, siginfo_t* information, void* context) {
 }
 
 void exchange_action(const KernelSignalAction* action, KernelSignalAction* previous_action) {
-  check_system_call(::syscall(SYS_rt_sigaction, kSetxidSignal, action, previous_action, sizeof action->mask),
-                    "rt_sigaction");
+  errno = static_cast<int>(-image::exchange_signal_action(kSetxidSignal, action, previous_action));
+  if (errno != 0) throw_system_error("rt_sigaction");
 }
 
 void install_handler(void (*handler)()) {
@@ -91,12 +86,23 @@ ThreadTimers::ThreadTimers(clockid_t clock, void (*handler)())
 void ThreadTimers::start_all_at(double time_s) {
   const std::set<pid_t> thread_ids = list_threads();
   std::erase_if(timer_ids_, [&](const auto& entry) {
-    return !thread_ids.contains(entry.first) && ::syscall(SYS_timer_delete, entry.second) == 0;
+    return (are_thread_ids_stale_ || !thread_ids.contains(entry.first)) &&
+           ::syscall(SYS_timer_delete, entry.second) == 0;
   });
+  are_thread_ids_stale_ = false;
   for (const pid_t thread_id : thread_ids) {
     if (timer_ids_.contains(thread_id)) continue;
     if (const int timer_id = create_timer(clock_, thread_id); timer_id >= 0) timer_ids_[thread_id] = timer_id;
   }
+  start_existing_timers(time_s);
+}
+
+void ThreadTimers::restart_after_restore(double time_s) {
+  are_thread_ids_stale_ = true;
+  start_existing_timers(time_s);
+}
+
+void ThreadTimers::start_existing_timers(double time_s) const {
   const double seconds = std::floor(time_s);
   const itimerspec setting{.it_value = {static_cast<time_t>(seconds), static_cast<long>(1e9 * (time_s - seconds))}};
   const auto start_timer = [&](int timer_id) {

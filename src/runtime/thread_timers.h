@@ -26,14 +26,18 @@ class ThreadTimers {
 
   // Covers the threads that exist now (without /proc, the main thread), and a further one per process timer.
   void start_all_at(double time_s);
+  // A restored timer belongs to the same thread as before, which has another id. This does not allocate.
+  void restart_after_restore(double time_s);
 
  private:
+  void start_existing_timers(double time_s) const;
   std::set<pid_t> list_threads() const;
 
   clockid_t clock_;
   // It stays open, so that the program's descriptors keep their numbers and may run out.
   std::unique_ptr<DIR, int (*)(DIR*)> thread_directory_;
   std::map<pid_t, int> timer_ids_;  // by thread id
+  bool are_thread_ids_stale_ = false;
   std::vector<int> process_timer_ids_;
 };
 

@@ -27,6 +27,10 @@ class AgentConnection {
 
   // Does nothing without an agent.
   void send_message(ControlService service, ByteView body, int attachment = -1) const;
+  // See ControlSocket::send_descriptor.
+  bool send_descriptor(ControlService service, int attachment) const {
+    return socket_ && socket_->send_descriptor(service, attachment);
+  }
   // Whether the agent has sent a message since the last receive_message.
   bool has_notification() const { return get_status().notification_count.load() != seen_notification_count_; }
   // Whether receive_message may return a message.

@@ -1,10 +1,14 @@
 #include "transport/broker_client.h"
 
+#include <fcntl.h>
 #include <sys/resource.h>
+#include <sys/socket.h>
 
 #include <cstdio>
 #include <cstdlib>
 
+#include "image/freeze_hold.h"
+#include "image/renewal.h"
 #include "transport/link_messages.h"
 
 namespace libra {
@@ -61,11 +65,23 @@ BrokerClient::BrokerClient(AgentConnection& connection, EventLoop& loop, LinkFin
       loop_(loop),
       find_link_(std::move(find_link)),
       spare_descriptor_(loop.reserve_descriptor()) {
+  const FreezeHold hold;
   // This throws if there was no spare descriptor either.
   auto [own_end, agent_end] = ControlSocket::create_pair();
+  mark_library_socket(own_end.get_descriptor());
   connection.send_message(ControlService::kLink, {}, agent_end.get_descriptor());
   socket_.emplace(std::move(own_end));
   watch_.emplace(loop, socket_->get_descriptor(), EPOLLIN, [this](std::uint32_t) { receive_connection(); });
+  renewal_.emplace("the socket to the link broker", [this, &connection] { return renew_socket(connection); });
+}
+
+bool BrokerClient::renew_socket(const AgentConnection& connection) const {
+  std::array<int, 2> ends{};
+  if (::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()) < 0) return false;
+  const FileDescriptor own_end(ends[0]), agent_end(ends[1]);
+  mark_library_socket(own_end.get());
+  return ::dup3(own_end.get(), socket_->get_descriptor(), O_CLOEXEC) >= 0 &&
+         connection.send_descriptor(ControlService::kLink, agent_end.get());
 }
 
 std::shared_ptr<void> BrokerClient::create_connector(int peer_rank, std::uint64_t generation) {
@@ -83,6 +99,7 @@ void BrokerClient::request_connection(int peer_rank, std::uint64_t generation, d
 
 // Adoption closes the link's previous descriptor or the new socket, which frees a descriptor for the next spare.
 void BrokerClient::receive_connection() {
+  const FreezeHold hold;
   std::optional<RaisedDescriptorLimit> raised_limit;
   if (Clock::now() - last_discard_time_ <= kMaxDiscardInterval) raised_limit.emplace();
   spare_descriptor_.reset();
@@ -96,7 +113,10 @@ void BrokerClient::adopt_connection(ControlMessage message) {
   const int peer_rank = identity.source_node == rank_ ? identity.destination_node : identity.source_node;
   Link* const link = find_link_(peer_rank);
   if (link == nullptr) return;
-  if (message.attachment) return link->adopt_connection({std::move(message.attachment), identity, keys});
+  if (message.attachment) {
+    mark_library_socket(message.attachment.get());
+    return link->adopt_connection({std::move(message.attachment), identity, keys});
+  }
   link->release_reserved_descriptor();  // It becomes the next spare.
   record_discarded_socket(peer_rank);
 }

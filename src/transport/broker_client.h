@@ -4,6 +4,7 @@
 // for its lifetime, and this class keeps one more, which it closes just before it receives.
 #pragma once
 
+#include "image/renewal.h"
 #include "network/link.h"
 #include "transport/agent_connection.h"
 
@@ -26,6 +27,7 @@ class BrokerClient {
   class AgentConnector;
 
   void request_connection(int peer_rank, std::uint64_t generation, double blocked_time_s = 0) const;
+  bool renew_socket(const AgentConnection& connection) const;
   void receive_connection();
   void adopt_connection(ControlMessage message);
   void record_discarded_socket(int peer_rank);
@@ -36,6 +38,7 @@ class BrokerClient {
   FileDescriptor spare_descriptor_;
   std::optional<ControlSocket> socket_;
   std::optional<Watch> watch_;
+  std::optional<Renewal> renewal_;
   // The latest series of discarded sockets.
   TimePoint first_discard_time_;
   TimePoint last_discard_time_;

@@ -6,11 +6,13 @@
 #include <sys/socket.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
 #include <vector>
 
 #include "base/memory_mapping.h"
+#include "image/freeze_hold.h"
 
 namespace libra {
 namespace {
@@ -19,6 +21,8 @@ constexpr std::size_t kMaxFragmentSize = 4 * kKiB;
 // It holds a deadlock query that lists 32,000 ranks, and fits into a socket buffer of the default size.
 constexpr std::size_t kMaxInlineBodySize = 128 * kKiB;
 constexpr std::size_t kMaxDescriptorCount = 2;
+
+using DescriptorPair = std::array<int, kMaxDescriptorCount>;
 
 struct DatagramHeader {
   ControlService service;
@@ -34,9 +38,11 @@ struct Datagram {
     message.msg_control = ancillary_data;
   }
 
-  void set_descriptors(const std::vector<int>& descriptors) {
-    if (descriptors.empty()) return;
-    const std::size_t byte_count = descriptors.size() * sizeof(int);
+  // -1 stands for none.
+  void set_descriptors(DescriptorPair descriptors) {
+    const std::size_t byte_count =
+        (std::remove(descriptors.begin(), descriptors.end(), -1) - descriptors.begin()) * sizeof(int);
+    if (byte_count == 0) return;
     message.msg_controllen = CMSG_SPACE(byte_count);
     cmsghdr* rights = CMSG_FIRSTHDR(&message);
     rights->cmsg_len = CMSG_LEN(byte_count);
@@ -76,23 +82,22 @@ Bytes read_body_file(const FileDescriptor& file) {
 }
 
 // Returns false and leaves errno set on a failure.
-bool send_datagram(int socket, const DatagramHeader& header, ByteView body, std::vector<int> descriptors, int flags) {
+bool send_datagram(int socket, const DatagramHeader& header, ByteView body, DescriptorPair descriptors, int flags) {
   Datagram datagram(header, body);
-  std::erase(descriptors, -1);
   datagram.set_descriptors(descriptors);
   return TEMP_FAILURE_RETRY(::sendmsg(socket, &datagram.message, MSG_NOSIGNAL | flags)) >= 0;
 }
 
 bool send_fragments(int socket, ControlService service, ByteView body, int attachment) {
   for (; body.size() > kMaxFragmentSize; body = body.subspan(kMaxFragmentSize)) {
-    if (!send_datagram(socket, {service, false, true}, body.first(kMaxFragmentSize), {}, 0)) return false;
+    if (!send_datagram(socket, {service, false, true}, body.first(kMaxFragmentSize), {-1, -1}, 0)) return false;
   }
-  return send_datagram(socket, {service}, body, {attachment}, 0);
+  return send_datagram(socket, {service}, body, {attachment, -1}, 0);
 }
 
 bool send_without_blocking(int socket, ControlService service, ByteView body, int attachment) {
   if (body.size() <= kMaxInlineBodySize) {
-    if (send_datagram(socket, {service}, body, {attachment}, MSG_DONTWAIT)) return true;
+    if (send_datagram(socket, {service}, body, {attachment, -1}, MSG_DONTWAIT)) return true;
     if (errno != EMSGSIZE && errno != ENOBUFS) return false;
   }
   return send_datagram(socket, {service, true}, {}, {attachment, write_body_file(body).get()}, MSG_DONTWAIT);
@@ -116,6 +121,7 @@ std::pair<ControlSocket, ControlSocket> ControlSocket::create_pair() {
 }
 
 bool ControlSocket::send_message(ControlService service, ByteView body, int attachment, bool should_block) const {
+  const FreezeHold hold;  // A restore replaces the socket.
   const bool is_sent = should_block ? send_fragments(socket_.get(), service, body, attachment)
                                     : send_without_blocking(socket_.get(), service, body, attachment);
   if (is_sent) return true;
@@ -123,7 +129,12 @@ bool ControlSocket::send_message(ControlService service, ByteView body, int atta
   return false;
 }
 
+bool ControlSocket::send_descriptor(ControlService service, int attachment) const {
+  return send_fragments(socket_.get(), service, {}, attachment);
+}
+
 std::optional<ControlMessage> ControlSocket::receive_message() {
+  const FreezeHold hold;
   for (;;) {
     msghdr empty_message{};
     const ssize_t size = receive_datagram(socket_.get(), empty_message, MSG_PEEK | MSG_TRUNC);

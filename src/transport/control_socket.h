@@ -46,6 +46,8 @@ class ControlSocket {
   // Returns false if the other end is closed or, without `should_block`, if the socket is full.
   // `attachment` is a descriptor to duplicate into the receiver, or -1.
   bool send_message(ControlService service, ByteView body, int attachment = -1, bool should_block = true) const;
+  // Sends a message with an empty body. It neither allocates nor throws, and sets errno if it returns false.
+  bool send_descriptor(ControlService service, int attachment) const;
   // Never blocks. Returns nothing if no message is queued or the other end is closed.
   std::optional<ControlMessage> receive_message();
   bool is_closed() const { return is_closed_; }

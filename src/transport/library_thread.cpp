@@ -6,13 +6,14 @@
 
 #include <algorithm>
 #include <cstdlib>
-#include <future>
+#include <list>
 #include <mutex>
 #include <thread>
-#include <vector>
 
 #include "base/floating_point_scope.h"
 #include "base/signal_blocker.h"
+#include "image/freeze_hold.h"
+#include "image/renewal.h"
 
 namespace libra {
 namespace {
@@ -23,7 +24,7 @@ constexpr clockid_t kThreadSchedulerClock = 6;
 
 struct ThreadList {
   std::mutex mutex;
-  std::vector<std::shared_future<pid_t>> ids;  // A thread sets its entry when it first runs.
+  std::list<std::atomic<pid_t>> ids;  // An entry is 0 until its thread first runs.
   std::atomic<bool> has_exit_thread = false;
 };
 
@@ -32,6 +33,10 @@ struct ThreadList {
 ThreadList& get_thread_list() {
   static ThreadList* list = new ThreadList;
   [[maybe_unused]] static const int status = ::pthread_atfork(nullptr, nullptr, [] { new (list) ThreadList; });
+  [[maybe_unused]] static const Renewal* const renewal = new Renewal("the list of threads", [] {
+    for (std::atomic<pid_t>& id : list->ids) id = find_restored_thread_id(id);
+    return true;
+  });
   return *list;
 }
 
@@ -48,19 +53,25 @@ void avoid_starvation(pthread_t thread) {
   ::pthread_setschedparam(thread, SCHED_OTHER, &parameters);
 }
 
+void publish_thread_id(std::atomic<pid_t>& id) {
+  const FreezeHold hold;
+  id = ::gettid();
+  id.notify_all();
+}
+
 void start_thread(std::function<void()> body) {
   const SignalBlocker blocker;
   const FloatingPointScope scope;
-  const auto id = std::make_shared<std::promise<pid_t>>();
-  const std::shared_future<pid_t> future_id = id->get_future();
-  std::thread thread([id, body = std::move(body)] {
-    id->set_value(::gettid());
+  std::list<std::atomic<pid_t>> new_ids(1);
+  const std::lock_guard lock(get_thread_list().mutex);
+  const FreezeHold hold;  // A restore renews only the entries that are in the list.
+  std::thread thread([&id = new_ids.front(), body = std::move(body)] {
+    publish_thread_id(id);
     body();
   });
   avoid_starvation(thread.native_handle());
   thread.detach();
-  const std::lock_guard lock(get_thread_list().mutex);
-  get_thread_list().ids.push_back(future_id);
+  get_thread_list().ids.splice(get_thread_list().ids.end(), new_ids);
 }
 
 bool have_program_threads_exited() { return has_main_thread_exited() && !has_several_program_threads(); }
@@ -112,7 +123,10 @@ std::optional<int> count_program_threads() {
 
 bool is_library_thread(pid_t thread_id) {
   const std::lock_guard lock(get_thread_list().mutex);
-  return std::ranges::any_of(get_thread_list().ids, [&](const auto& id) { return id.get() == thread_id; });
+  return std::ranges::any_of(get_thread_list().ids, [&](const std::atomic<pid_t>& id) {
+    id.wait(0);
+    return id == thread_id;
+  });
 }
 
 // The main thread stays in /proc/self/task after its exit, but takes /proc/self/exe with it.

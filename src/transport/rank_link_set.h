@@ -10,6 +10,7 @@
 #include <mutex>
 
 #include "transport/broker_client.h"
+#include "transport/recursive_mutex.h"
 #include "transport/socket_doorbell.h"
 
 namespace libra {
@@ -17,7 +18,7 @@ namespace libra {
 class RankLinkSet {
  public:
   // Every other method but sleep requires the lock, as does any use of a Link.
-  using Lock = std::unique_lock<std::recursive_mutex>;
+  using Lock = std::unique_lock<RecursiveMutex>;
 
   // `handler` runs on either thread, with the lock. The object must live until the process exits. Throws if the process
   // is out of descriptors or threads.
@@ -48,7 +49,7 @@ class RankLinkSet {
   [[noreturn]] void run_thread();
 
   const RankStatus& status_;
-  std::recursive_mutex mutex_;
+  RecursiveMutex mutex_;
   EventLoop loop_;
   SocketDoorbell doorbell_;
   BrokerClient broker_;

@@ -8,6 +8,7 @@
 
 #include "base/clock.h"
 #include "base/file_descriptor.h"
+#include "image/renewal.h"
 #include "transport/node_segment.h"
 
 namespace libra {
@@ -27,8 +28,11 @@ class SocketDoorbell {
   static void wake_owner(Doorbell& doorbell);
 
  private:
+  bool bind_new_name();
+
   Doorbell& doorbell_;
   FileDescriptor socket_;
+  std::optional<Renewal> renewal_;
 };
 
 // Returns when an entry of `descriptors` is ready, after `timeout`, or after a signal.

@@ -1,0 +1,17 @@
+// What the kernel holds for the process as a whole, apart from its memory and descriptors.
+#pragma once
+
+#include <span>
+
+#include "image/capture/image_tables.h"
+#include "image/capture/refusal.h"
+
+namespace libra::image {
+
+// Call it with all threads frozen. What the restorer does not need stays in the memory of the process.
+void save_process_state(ImageTables& tables, Refusal& refusal);
+
+// Call it once all threads exist again. `lock_owner_ids` is that of the Handover.
+void restore_process_state(std::span<const pid_t> lock_owner_ids, Refusal& refusal);
+
+}  // namespace libra::image

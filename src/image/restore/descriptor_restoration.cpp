@@ -1,0 +1,185 @@
+#include "image/restore/descriptor_restoration.h"
+
+#include <fcntl.h>
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+#include <sys/file.h>
+#include <sys/mman.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <set>
+
+#include "base/error.h"
+#include "image/capture/proc_files.h"
+#include "image/renewal.h"
+#include "image/restore/staged_memory.h"
+
+namespace libra::image {
+namespace {
+
+constexpr int kCreationFlags = O_CREAT | O_EXCL | O_TRUNC | (O_TMPFILE & ~O_DIRECTORY);
+
+FileDescriptor duplicate_descriptor(int descriptor) {
+  return FileDescriptor(check_system_call(::dup(descriptor), "duplicate a descriptor"));
+}
+
+FileDescriptor open_file(const std::string& path, int flags, std::int64_t position) {
+  FileDescriptor file(check_system_call(::open(path.c_str(), flags & ~kCreationFlags), format_text("open {}", path)));
+  if (position != 0) ::lseek(file.get(), position, SEEK_SET);
+  return file;
+}
+
+FileDescriptor reopen_descriptor(int descriptor, const DescriptorRecord& record) {
+  const int flags = record.flags & ~(O_DIRECTORY | O_NOFOLLOW);
+  return open_file(format_text("/proc/self/fd/{}", descriptor), flags, record.position);
+}
+
+FileDescriptor create_socket(int type) {
+  std::array<int, 2> ends{-1, -1};
+  check_system_call(
+      type == SOCK_DGRAM ? ends[0] = ::socket(AF_UNIX, type, 0) : ::socketpair(AF_UNIX, type, 0, ends.data()),
+      "create a socket");
+  if (ends[1] >= 0) ::close(ends[1]);
+  mark_library_socket(ends[0]);
+  return FileDescriptor(ends[0]);
+}
+
+void acquire_lock(const FileLockRecord& lock) {
+  struct flock range {
+    .l_type = static_cast<short>(lock.is_exclusive != 0 ? F_WRLCK : F_RDLCK), .l_whence = SEEK_SET,
+    .l_start = static_cast<off_t>(lock.range.offset), .l_len = static_cast<off_t>(lock.range.byte_count)
+  };
+  const int result =
+      lock.kind == LockKind::kWholeFile
+          ? ::flock(lock.descriptor, LOCK_NB | (lock.is_exclusive != 0 ? LOCK_EX : LOCK_SH))
+          : ::fcntl(lock.descriptor, lock.kind == LockKind::kProcessRange ? F_SETLK : F_OFD_SETLK, &range);
+  if (result == 0) return;
+  const int error_number = errno;
+  const std::string path = std::filesystem::read_symlink(format_text("/proc/self/fd/{}", lock.descriptor));
+  errno = error_number;
+  throw_system_error(format_text("lock {}", path));
+}
+
+// The process may have used every descriptor up to the hard limit, so nothing is kept open longer than necessary.
+class DescriptorRestorer {
+ public:
+  DescriptorRestorer(ImageFile& image, std::span<InheritedFile> inherited_files)
+      : image_(image),
+        inherited_files_(inherited_files),
+        records_(image.read_table<DescriptorRecord>(image.get_header().descriptors)) {}
+
+  void restore_all() {
+    const auto locks = image_.read_table<FileLockRecord>(image_.get_header().file_locks);
+    close_unused_descriptors();
+    for (const DescriptorRecord& record : records_) restore_descriptor(record);
+    image_.get_file().reset();
+    std::ranges::for_each(locks, acquire_lock);  // Closing a file would release them.
+  }
+
+ private:
+  void close_unused_descriptors() {
+    std::set<int> used_descriptors{image_.get_file().get()};
+    for (const DescriptorRecord& record : records_) {
+      if (record.kind == DescriptorKind::kInherited) used_descriptors.insert(find_source(record).descriptor);
+    }
+    for (InheritedFile& file : inherited_files_) {
+      if (!used_descriptors.contains(file.descriptor)) file.descriptor = -1;
+    }
+    const RawFile directory("/proc/self/fd");
+    used_descriptors.insert(directory.get_descriptor());
+    visit_numbered_entries(directory.get_descriptor(), [&](int descriptor) {
+      if (!used_descriptors.contains(descriptor)) ::close(descriptor);
+    });
+  }
+
+  InheritedFile& find_source(const DescriptorRecord& record) const {
+    return inherited_files_[&find_inherited_file(inherited_files_, image_.get_text(record.path)) -
+                            inherited_files_.data()];
+  }
+
+  void restore_descriptor(const DescriptorRecord& record) {
+    const int number = record.descriptor;
+    vacate_descriptor(number);
+    FileDescriptor file = create_file(record);
+    if (file.get() == number) {
+      file.release();
+    } else {
+      check_system_call(::dup2(file.get(), number), format_text("open descriptor {}", number));
+    }
+    ::fcntl(number, F_SETFD, (record.flags & O_CLOEXEC) != 0 ? FD_CLOEXEC : 0);
+    if (record.kind != DescriptorKind::kInherited) return void(::fcntl(number, F_SETFL, record.flags));
+    InheritedFile& source = find_source(record);
+    if (placed_names_.insert(source.name).second) ::close(std::exchange(source.descriptor, number));
+  }
+
+  void vacate_descriptor(int number) {
+    if (image_.get_file().get() == number) image_.get_file() = duplicate_descriptor(number);
+    for (InheritedFile& file : inherited_files_) {
+      if (file.descriptor == number) ::close(std::exchange(file.descriptor, duplicate_descriptor(number).release()));
+    }
+  }
+
+  FileDescriptor create_file(const DescriptorRecord& record) const {
+    switch (record.kind) {
+      case DescriptorKind::kDuplicate:
+        return duplicate_descriptor(static_cast<int>(record.value));
+      case DescriptorKind::kInherited:
+        return duplicate_descriptor(find_source(record).descriptor);
+      case DescriptorKind::kPath:
+        return open_existing_file(record);
+      case DescriptorKind::kDeletedFile:
+        if (record.value >= 0) return reopen_descriptor(static_cast<int>(record.value), record);
+        return reopen_descriptor(create_deleted_file(record).get(), record);
+      case DescriptorKind::kEventCounter: {
+        FileDescriptor counter(check_system_call(::eventfd(0, static_cast<int>(record.position)), "eventfd"));
+        ::eventfd_write(counter.get(), record.value);
+        return counter;
+      }
+      case DescriptorKind::kEpoll:
+        return FileDescriptor(check_system_call(::epoll_create1(0), "epoll_create1"));
+      case DescriptorKind::kLibrarySocket:
+        return create_socket(static_cast<int>(record.value));
+    }
+    throw_malformed_image("descriptor kind");
+  }
+
+  FileDescriptor open_existing_file(const DescriptorRecord& record) const {
+    const char* path = image_.get_text(record.path);
+    FileDescriptor file = open_file(path, record.flags, record.position);
+    struct stat status {};
+    if (::fstat(file.get(), &status) == 0 && status.st_size >= record.value) return file;
+    throw_error(ErrorClass::kOther, "{} has {} bytes, but had {} when the image was taken", path, status.st_size,
+                record.value);
+  }
+
+  FileDescriptor create_deleted_file(const DescriptorRecord& record) const {
+    const std::filesystem::path path = image_.get_text(record.path);
+    const bool is_memory_file = path.native().starts_with("/memfd:");
+    FileDescriptor file(is_memory_file ? -1
+                                       : ::open(path.parent_path().c_str(), O_TMPFILE | O_RDWR, S_IRUSR | S_IWUSR));
+    if (!file) file.reset(check_system_call(::memfd_create("libra-deleted-file", 0), "memfd_create"));
+    Bytes buffer(std::min<std::size_t>(kMiB, record.contents.byte_count));
+    for (std::uint64_t offset = 0; offset < record.contents.byte_count;) {
+      const auto chunk = std::span(buffer).first(std::min(buffer.size(), record.contents.byte_count - offset));
+      image_.read_bytes(record.contents.offset + offset, chunk);
+      offset +=
+          check_system_call(::write(file.get(), chunk.data(), chunk.size()), format_text("restore {}", path.native()));
+    }
+    return file;
+  }
+
+  ImageFile& image_;
+  std::span<InheritedFile> inherited_files_;
+  std::vector<DescriptorRecord> records_;
+  std::set<std::string> placed_names_;  // of the inherited files that have one of the image's numbers
+};
+
+}  // namespace
+
+void restore_descriptors(ImageFile& image, std::span<InheritedFile> inherited_files) {
+  DescriptorRestorer(image, inherited_files).restore_all();
+}
+
+}  // namespace libra::image

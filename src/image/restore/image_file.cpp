@@ -1,0 +1,42 @@
+#include "image/restore/image_file.h"
+
+#include "base/error.h"
+
+namespace libra::image {
+
+ImageFile::ImageFile(FileDescriptor file, Extent extent) : file_(std::move(file)), extent_(extent) {
+  read_bytes(0, std::as_writable_bytes(std::span(&header_, 1)));
+  if (header_.magic != kImageMagic) throw_malformed_image("header");
+  if (header_.version != kImageVersion) {
+    throw_error(ErrorClass::kOther, "the image has format {}, and this version of Libra reads format {}",
+                header_.version, kImageVersion);
+  }
+  text_ = read_table<char>(header_.text);
+  text_.push_back('\0');
+}
+
+const char* ImageFile::get_text(TextOffset offset) const {
+  if (offset >= text_.size()) throw_malformed_image("text offset");
+  return &text_[offset];
+}
+
+void ImageFile::read_bytes(std::uint64_t offset, MutableByteView bytes) const {
+  check_extent({offset, bytes.size()});
+  for (auto position = static_cast<off_t>(extent_.offset + offset); !bytes.empty();) {
+    const ssize_t size =
+        check_system_call(::pread(file_.get(), bytes.data(), bytes.size(), position), "read the image");
+    if (size == 0) throw_malformed_image("size");
+    bytes = bytes.subspan(size);
+    position += size;
+  }
+}
+
+void ImageFile::check_extent(Extent extent) const {
+  if (extent.offset > extent_.byte_count || extent.byte_count > extent_.byte_count - extent.offset) {
+    throw_malformed_image("size");
+  }
+}
+
+void throw_malformed_image(const char* part) { throw_error(ErrorClass::kOther, "the image has an invalid {}", part); }
+
+}  // namespace libra::image

@@ -1,0 +1,181 @@
+#include <pthread.h>
+#include <sched.h>
+#include <unistd.h>
+
+#include <array>
+#include <atomic>
+#include <cfenv>
+#include <csignal>
+#include <latch>
+#include <mutex>
+#include <optional>
+#include <shared_mutex>
+#include <thread>
+#include <vector>
+
+#include "image/freeze_hold.h"
+#include "unit/image/subject/scenario.h"
+
+namespace {
+
+constexpr int kThreadCount = 4;
+
+// Runs `body` on several threads, again and again until the test has finished its saves.
+template <typename Body>
+void repeat_during_test(Body body) {
+  std::vector<std::jthread> threads;
+  for (int index = 0; index < kThreadCount; ++index) {
+    threads.emplace_back([=](const std::stop_token& token) {
+      while (!token.stop_requested()) body(index);
+    });
+  }
+  wait_for_test();
+}
+
+#ifdef __x86_64__
+[[gnu::target_clones("avx512f", "avx2", "default")]]
+#endif
+double
+compute_series(double seed) {
+  std::array<double, 32> values{};
+  for (int step = 0; step < 100'000; ++step) {
+    for (double& value : values) value = value * 0.999 + seed / 3;
+  }
+  return values[0] + values[31];
+}
+
+void pin_to_cpu(int cpu) {
+  cpu_set_t cpus{};
+  CPU_SET(cpu, &cpus);
+  REQUIRE(::pthread_setaffinity_np(::pthread_self(), sizeof cpus, &cpus) == 0);
+}
+
+}  // namespace
+
+SCENARIO(computing_threads) {
+  repeat_during_test([](int index) {
+    const int rounding_mode = index % 2 == 0 ? FE_UPWARD : FE_DOWNWARD;
+    static thread_local const bool has_mode = std::fesetround(rounding_mode) == 0;
+    static thread_local const double expected = compute_series(index + 1);
+    const volatile double seed = index + 1;
+    REQUIRE(has_mode && compute_series(seed) == expected && std::fegetround() == rounding_mode);
+  });
+}
+
+SCENARIO(short_lived_threads) {
+  repeat_during_test([](int index) {
+    std::vector<int> values;
+    std::thread([&] { values.assign(1000, index); }).join();
+    REQUIRE(values.back() == index);
+  });
+}
+
+// A thread under a hold waits for a lock that a frozen thread may have.
+SCENARIO(contended_locks) {
+  static std::recursive_mutex recursive_mutex;
+  static std::shared_mutex shared_mutex;
+  static int owner_count = 0;
+  repeat_during_test([](int index) {
+    std::optional<libra::FreezeHold> hold;
+    if (index == 0) hold.emplace();
+    const std::lock_guard outer_lock(recursive_mutex), inner_lock(recursive_mutex);
+    const std::lock_guard write_lock(shared_mutex);
+    REQUIRE(owner_count++ == 0);
+    ::sched_yield();
+    REQUIRE(--owner_count == 0);
+  });
+}
+
+SCENARIO(held_locks) {
+  static pthread_mutex_t recursive_mutex = PTHREAD_RECURSIVE_MUTEX_INITIALIZER_NP;
+  static pthread_mutex_t checking_mutex = PTHREAD_ERRORCHECK_MUTEX_INITIALIZER_NP;
+  static pthread_rwlock_t write_lock = PTHREAD_RWLOCK_INITIALIZER;
+  std::latch locked(2), restored(1);
+  const std::jthread checking_thread([&] {
+    ::pthread_mutex_lock(&checking_mutex);
+    locked.count_down();
+    restored.wait();
+    REQUIRE(::pthread_mutex_unlock(&checking_mutex) == 0);
+  });
+  const std::jthread writer([&] {
+    ::pthread_rwlock_wrlock(&write_lock);
+    locked.count_down();
+    restored.wait();
+    ::pthread_rwlock_unlock(&write_lock);
+    REQUIRE(::pthread_rwlock_trywrlock(&write_lock) == 0);
+  });
+  ::pthread_mutex_lock(&recursive_mutex);
+  locked.wait();
+  wait_for_test();
+  restored.count_down();
+  REQUIRE(::pthread_mutex_trylock(&recursive_mutex) == 0 && ::pthread_mutex_unlock(&recursive_mutex) == 0);
+}
+
+// These calls use the thread id that the C library has cached, the robust list, and the area of restartable sequences.
+SCENARIO(thread_identity) {
+  static std::atomic<bool> has_signal;
+  static pthread_mutex_t robust_mutex;
+  pthread_mutexattr_t attributes{};
+  ::pthread_mutexattr_init(&attributes);
+  ::pthread_mutexattr_setrobust(&attributes, PTHREAD_MUTEX_ROBUST);
+  ::pthread_mutex_init(&robust_mutex, &attributes);
+  std::signal(SIGUSR1, [](int) { has_signal = true; });
+  cpu_set_t allowed_cpus{};
+  ::sched_getaffinity(0, sizeof allowed_cpus, &allowed_cpus);
+  std::thread thread([&] {
+    while (!has_signal) ::usleep(1000);
+    for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
+      if (!CPU_ISSET(cpu, &allowed_cpus)) continue;
+      pin_to_cpu(cpu);
+      REQUIRE(::sched_getcpu() == cpu);
+    }
+    ::pthread_mutex_lock(&robust_mutex);
+  });
+  std::thread cancelled_thread([] { ::pause(); });
+  ::pthread_setname_np(thread.native_handle(), "worker");
+  wait_for_test();
+  std::array<char, 16> name{};
+  REQUIRE(::pthread_getname_np(thread.native_handle(), name.data(), name.size()) == 0 &&
+          name.data() == std::string("worker"));
+  REQUIRE(::pthread_kill(thread.native_handle(), SIGUSR1) == 0 &&
+          ::pthread_cancel(cancelled_thread.native_handle()) == 0);
+  thread.join();
+  cancelled_thread.join();
+  REQUIRE(::pthread_mutex_lock(&robust_mutex) == EOWNERDEAD);
+}
+
+SCENARIO(signals_and_timers) {
+  static std::array<char, 1 << 16> alternate_stack;
+  static std::atomic<int> timer_value, stack_signal_count;
+  const stack_t stack{alternate_stack.data(), 0, alternate_stack.size()};
+  ::sigaltstack(&stack, nullptr);
+  struct sigaction action {};
+  action.sa_flags = SA_SIGINFO | SA_ONSTACK;
+  action.sa_sigaction = [](int, siginfo_t* information, void*) {
+    const auto* frame = static_cast<const char*>(__builtin_frame_address(0));
+    stack_signal_count += frame > alternate_stack.begin() && frame < alternate_stack.end();
+    if (information->si_code == SI_TIMER) timer_value = information->si_value.sival_int;
+  };
+  ::sigaction(SIGURG, &action, nullptr);
+  ::sigaction(SIGRTMIN, &action, nullptr);
+  sigset_t blocked{};
+  ::sigaddset(&blocked, SIGURG);
+  ::sigprocmask(SIG_BLOCK, &blocked, nullptr);
+  ::raise(SIGURG);
+  sigevent event{{.sival_int = 42}, SIGRTMIN, SIGEV_SIGNAL};
+  timer_t deleted_timer{}, timer{};
+  ::timer_create(CLOCK_MONOTONIC, &event, &deleted_timer);
+  ::timer_create(CLOCK_MONOTONIC, &event, &timer);
+  ::timer_delete(deleted_timer);
+  itimerspec setting{.it_value = {1000}};
+  ::timer_settime(timer, 0, &setting, nullptr);
+  ::alarm(1000);
+  wait_for_test();
+  REQUIRE(::alarm(0) > 900 && ::timer_gettime(timer, &setting) == 0 && setting.it_value.tv_sec > 900);
+  REQUIRE(stack_signal_count == 0);
+  ::sigprocmask(SIG_UNBLOCK, &blocked, nullptr);
+  REQUIRE(stack_signal_count == 1);
+  setting.it_value = {0, 1};
+  ::timer_settime(timer, 0, &setting, nullptr);
+  while (timer_value != 42) ::sched_yield();
+}

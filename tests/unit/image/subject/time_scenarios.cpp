@@ -1,0 +1,118 @@
+#include <poll.h>
+#include <semaphore.h>
+#include <sys/epoll.h>
+#include <sys/time.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <condition_variable>
+#include <csignal>
+#include <ctime>
+#include <functional>
+#include <thread>
+#include <vector>
+
+#include "base/clock.h"
+#include "unit/image/subject/scenario.h"
+
+namespace {
+
+using libra::Clock;
+using namespace std::chrono_literals;
+
+constexpr int kWaitMs = 30;
+constexpr std::chrono::milliseconds kWait(kWaitMs);
+constexpr timespec kWaitTime{0, kWaitMs * 1'000'000};
+
+timespec compute_deadline(clockid_t clock) {
+  timespec time{};
+  ::clock_gettime(clock, &time);
+  const long count_ns = time.tv_nsec + kWaitTime.tv_nsec;
+  return {time.tv_sec + count_ns / 1'000'000'000, count_ns % 1'000'000'000};
+}
+
+// Each waits for kWait, and returns whether it ended without an error.
+std::vector<std::function<bool()>> list_waits() {
+  return {[] { return ::usleep(1000 * kWaitMs) == 0; },
+          [] {
+            timespec rest = kWaitTime;
+            return ::nanosleep(&rest, &rest) == 0;
+          },
+          [] {
+            const timespec deadline = compute_deadline(CLOCK_MONOTONIC);
+            return ::clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &deadline, nullptr) == 0;
+          },
+          [] { return ::poll(nullptr, 0, kWaitMs) == 0; },
+          [] { return ::ppoll(nullptr, 0, &kWaitTime, nullptr) == 0; },
+          [] {
+            timeval timeout{0, 1000L * kWaitMs};
+            return ::select(0, nullptr, nullptr, nullptr, &timeout) == 0;
+          },
+          [epoll = ::epoll_create1(0)] {
+            epoll_event event{};
+            return ::epoll_wait(epoll, &event, 1, kWaitMs) == 0;
+          },
+          [] {
+            sem_t semaphore{};
+            ::sem_init(&semaphore, 0, 0);
+            const timespec deadline = compute_deadline(CLOCK_REALTIME);
+            return ::sem_timedwait(&semaphore, &deadline) < 0 && errno == ETIMEDOUT;
+          },
+          [] {
+            std::mutex mutex;
+            std::unique_lock lock(mutex);
+            return !std::condition_variable().wait_for(lock, kWait, [] { return false; });
+          }};
+}
+
+}  // namespace
+
+SCENARIO(waits) {
+  std::vector<std::jthread> threads;
+  for (const auto& wait : list_waits()) {
+    threads.emplace_back([wait](const std::stop_token& token) {
+      for (int remaining_count = 2; remaining_count > 0; remaining_count -= token.stop_requested()) {
+        const Clock::time_point start = Clock::now();
+        REQUIRE(wait() && Clock::now() - start >= kWait);
+      }
+    });
+  }
+  wait_for_test();
+}
+
+// The sleep ends although the test freezes the process more often.
+SCENARIO(long_sleep) {
+  wait_for_test();
+  REQUIRE(::usleep(200'000) == 0);
+}
+
+SCENARIO(interrupted_sleep) {
+  std::signal(SIGUSR1, [](int) {});
+  std::atomic<bool> has_ended = false;
+  std::thread sleeper([&] {
+    REQUIRE(::sleep(1000) > 900);
+    has_ended = true;
+  });
+  wait_for_test();
+  REQUIRE(!has_ended);
+  for (; !has_ended; ::usleep(1000)) ::pthread_kill(sleeper.native_handle(), SIGUSR1);
+  sleeper.join();
+}
+
+// The reader is in the vDSO for most of its time.
+SCENARIO(clocks) {
+  const std::jthread reader([](const std::stop_token& token) {
+    for (Clock::time_point previous = Clock::now(); !token.stop_requested();) {
+      const Clock::time_point now = Clock::now();
+      REQUIRE(now >= previous && now - previous < 1h);
+      previous = now;
+    }
+  });
+  while (std::clock() < CLOCKS_PER_SEC / 20) {
+  }
+  const std::time_t start = std::time(nullptr);
+  wait_for_test();
+  timeval now{};
+  REQUIRE(std::clock() >= CLOCKS_PER_SEC / 20 && ::gettimeofday(&now, nullptr) == 0);
+  REQUIRE(now.tv_sec >= start && std::time(nullptr) - start < 3600);
+}
