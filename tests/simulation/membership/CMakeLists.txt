@@ -20,7 +20,7 @@ foreach(shard_index RANGE 3)
     string(APPEND test_name _shard_${shard_index})
     libra_add_isolated_test(${test_name} $<TARGET_FILE:membership_simulation>)
   endif()
-  set_tests_properties(${test_name} PROPERTIES ENVIRONMENT "GTEST_TOTAL_SHARDS=4;GTEST_SHARD_INDEX=${shard_index}")
+  set_tests_properties(${test_name} PROPERTIES COST 100 ENVIRONMENT "GTEST_TOTAL_SHARDS=4;GTEST_SHARD_INDEX=${shard_index}")
 endforeach()
 
 libra_add_membership_defect(without_quorum Invariants proposer.cpp "return twice_count > member_count" "return true"
