@@ -203,29 +203,53 @@ std::vector<std::string_view> LoadedObject::list_imported_symbols() const {
   return names;
 }
 
+std::span<const ElfW(Rela)> LoadedObject::get_relocations(int table_tag, int size_tag) const {
+  if (table_tag == DT_JMPREL && find_dynamic_value(DT_PLTREL) != DT_RELA) return {};
+  return {find_dynamic_table<ElfW(Rela)>(table_tag), find_dynamic_value(size_tag) / sizeof(ElfW(Rela))};
+}
+
 // The loader has made the whole pages of PT_GNU_RELRO read-only.
 void LoadedObject::write_relocation(std::uintptr_t address, std::uintptr_t value) const {
   const std::uintptr_t page_size = get_page_size();
   const auto relro = std::ranges::find(segments_, ElfW(Word){PT_GNU_RELRO}, &ElfSegment::p_type);
-  const bool is_read_only = relro != segments_.end() && address >= base_ + relro->p_vaddr &&
-                            address < ((base_ + relro->p_vaddr + relro->p_memsz) & -page_size);
+  const ElfW(Word) flags = find_segment(address)->p_flags;
+  const bool is_read_only = (flags & PF_W) == 0 || (relro != segments_.end() && address >= base_ + relro->p_vaddr &&
+                                                    address < ((base_ + relro->p_vaddr + relro->p_memsz) & -page_size));
+  const int protection = PROT_READ | ((flags & PF_X) != 0 ? PROT_EXEC : 0);
   void* page = reinterpret_cast<void*>(address & -page_size);
-  if (is_read_only && ::mprotect(page, page_size, PROT_READ | PROT_WRITE) != 0) return;
+  if (is_read_only && ::mprotect(page, page_size, protection | PROT_WRITE) != 0) return;
   *reinterpret_cast<std::uintptr_t*>(address) = value;
-  if (is_read_only) ::mprotect(page, page_size, PROT_READ);
+  if (is_read_only) ::mprotect(page, page_size, protection);
 }
 
 void LoadedObject::redirect_calls(std::string_view name, std::uintptr_t target) const {
-  using Relocation = ElfW(Rela);
-  if (find_dynamic_value(DT_PLTREL) != DT_RELA) return;
-  const std::span relocations(find_dynamic_table<Relocation>(DT_JMPREL),
-                              find_dynamic_value(DT_PLTRELSZ) / sizeof(Relocation));
   const auto* symbols = find_dynamic_table<ElfSymbol>(DT_SYMTAB);
   const char* strings = find_dynamic_table<char>(DT_STRTAB);
-  for (const Relocation& relocation : relocations) {
+  for (const auto& relocation : get_relocations(DT_JMPREL, DT_PLTRELSZ)) {
     const ElfSymbol& symbol = symbols[ELF64_R_SYM(relocation.r_info)];
     // With a value, the entry is the function's address in all objects, so `target` might call itself through it.
     if (symbol.st_value == 0 && strings + symbol.st_name == name) write_relocation(base_ + relocation.r_offset, target);
+  }
+}
+
+void LoadedObject::replace_definitions(const std::map<std::uintptr_t, std::uintptr_t>& replacements) const {
+  for (const ElfSymbol& symbol : get_dynamic_symbols()) {
+    const auto entry = replacements.find(base_ + symbol.st_value);
+    if (entry == replacements.end()) continue;
+    write_relocation(reinterpret_cast<std::uintptr_t>(&symbol.st_value), entry->second - base_);
+  }
+}
+
+void LoadedObject::replace_bindings(const std::map<std::uintptr_t, std::uintptr_t>& replacements) const {
+  const auto* symbols = find_dynamic_table<ElfSymbol>(DT_SYMTAB);
+  for (const std::span relocations : {get_relocations(DT_JMPREL, DT_PLTRELSZ), get_relocations(DT_RELA, DT_RELASZ)}) {
+    for (const auto& relocation : relocations) {
+      const std::uintptr_t address = base_ + relocation.r_offset;
+      const auto symbol_index = ELF64_R_SYM(relocation.r_info);
+      if (symbol_index == 0 || symbols[symbol_index].st_shndx != SHN_UNDEF || address % sizeof address != 0) continue;
+      const auto entry = replacements.find(*reinterpret_cast<const std::uintptr_t*>(address));
+      if (entry != replacements.end()) write_relocation(address, entry->second);
+    }
   }
 }
 

@@ -5,6 +5,7 @@
 #include <link.h>
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
@@ -43,10 +44,15 @@ class LoadedObject {
 
   // Sends the object's calls of the imported function `name` to `target`, if they use the procedure linkage table.
   void redirect_calls(std::string_view name, std::uintptr_t target) const;
+  // `replacements` maps the address of a function to another one. The first makes later lookups of the object's own
+  // functions find the replacements, and the second changes the imported functions that the loader has already bound.
+  void replace_definitions(const std::map<std::uintptr_t, std::uintptr_t>& replacements) const;
+  void replace_bindings(const std::map<std::uintptr_t, std::uintptr_t>& replacements) const;
   // Runs the functions that the loader would run at exit.
   void run_destructors() const;
 
  private:
+  std::span<const ElfW(Rela)> get_relocations(int table_tag, int size_tag) const;
   void write_relocation(std::uintptr_t address, std::uintptr_t value) const;
   std::string find_file_path() const;
   std::uintptr_t find_dynamic_value(int tag) const;

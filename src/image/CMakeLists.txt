@@ -1,4 +1,4 @@
-libra_add_module(image libra_base)
+libra_add_module(image libra_base ${CMAKE_DL_LIBS})
 
 # unsupported.cpp replaces them.
 if(NOT CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)

@@ -10,6 +10,7 @@
 
 #include "base/error.h"
 #include "image/capture/clock_redirection.h"
+#include "image/capture/deadline_translation.h"
 #include "image/capture/descriptor_inspection.h"
 #include "image/capture/image_writer.h"
 #include "image/capture/mapping_inspection.h"
@@ -204,6 +205,7 @@ std::function<void()> libra::create_image_service(void (*prepare_thaw)()) {
     socket.send_message(refusal.create_message(0));
     return {};
   }
+  image::install_deadline_translation();
   image::service = new image::ImageService(std::move(socket), files, prepare_thaw);
   return [] { image::service->run(); };
 }

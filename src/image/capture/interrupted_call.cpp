@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "image/capture/clock_redirection.h"
+#include "image/capture/deadline_translation.h"
 #include "image/capture/proc_files.h"
 #include "image/image_format.h"
 #include "image/kernel_signals.h"
@@ -189,7 +190,9 @@ void InterruptedCall::restart() {
     // Whoever waits with a relative timeout expects to be woken early.
     if ((get_argument(1) & FUTEX_CMD_MASK) != FUTEX_WAIT_BITSET) return;
     // The deadline is on the clock of another host.
-    if ((get_argument(1) & FUTEX_CLOCK_REALTIME) == 0 && get_monotonic_offset_ns() != clock_offset_ns_) {
+    if ((get_argument(1) & FUTEX_CLOCK_REALTIME) == 0 &&
+        !is_translated_deadline(reinterpret_cast<const timespec*>(get_argument(3))) &&
+        get_monotonic_offset_ns() != clock_offset_ns_) {
       registers[REG_RAX] = -ETIMEDOUT;
       return;
     }

@@ -6,6 +6,7 @@
 #include <atomic>
 
 #include "image/capture/clock_redirection.h"
+#include "image/capture/deadline_translation.h"
 #include "image/capture/fixed_vector.h"
 #include "image/capture/interrupted_call.h"
 #include "image/capture/proc_files.h"
@@ -29,7 +30,7 @@ namespace {
 constexpr std::size_t kMaxThreadCount = 4096;
 constexpr unsigned long kRestorerFlag = 0x0400'0000;
 // A thread under a FreezeHold may be waiting for a lock of a parked thread. So an attempt that times out releases all
-// threads, and the next one waits twice as long: 8 s in total.
+// threads. The next one starts with those that were late, and waits twice as long: 8 s in total.
 constexpr Duration kFirstAttemptTimeout = std::chrono::milliseconds(8);
 constexpr int kMaxAttemptCount = 10;
 constexpr timespec kPollInterval{.tv_nsec = 500'000};
@@ -52,6 +53,7 @@ std::uint32_t attempt_number = 0;
 std::atomic<std::uint32_t> event_count;    // a futex; each handler increments it
 std::atomic<std::uint32_t> resumed_count;  // likewise, after a restore
 FixedVector<ThreadState*, kMaxThreadCount + 1> frozen_threads;
+FixedVector<pid_t, kMaxThreadCount> late_thread_ids;
 ThreadState* main_thread = nullptr;
 KernelSignalAction cancellation_action;
 
@@ -92,6 +94,7 @@ void park_thread(Parking parking, const ucontext_t& context) {
     own_parking.wait_for_thaw();
   };
   if (!run_as_resumable(state, report_and_wait, &parking)) return;
+  update_translated_deadline();
   count_event(resumed_count);
   parking.wait_for_thaw();
 }
@@ -141,11 +144,13 @@ void send_signal(Slot& slot) {
 
 std::span<Slot> get_used_slots() { return std::span(slots).first(slot_count); }
 
+bool is_late(pid_t thread_id) { return std::ranges::count(late_thread_ids, thread_id) != 0; }
+
 // Returns a thread that is not parked yet, or 0.
-pid_t signal_running_threads(int task_directory, pid_t own_id) {
+pid_t signal_running_threads(int task_directory, pid_t own_id, bool is_only_for_late_threads) {
   pid_t running_id = 0;
   visit_numbered_entries(task_directory, [&](pid_t thread_id) {
-    if (thread_id == own_id) return;
+    if (thread_id == own_id || (is_only_for_late_threads && !is_late(thread_id))) return;
     Slot* const slot = std::to_address(std::ranges::find(get_used_slots(), thread_id, &Slot::thread_id));
     if (slot == slots.data() + kMaxThreadCount) return;
     if (slot == slots.data() + slot_count) slots[slot_count++].thread_id = thread_id;
@@ -169,9 +174,13 @@ bool run_attempt(int task_directory, pid_t own_id, Duration timeout, pid_t& runn
   attempt_number = (attempt_number + 1) % (UINT32_MAX / kPhaseCount);
   for (const TimePoint deadline = Clock::now() + timeout; Clock::now() < deadline;) {
     const std::uint32_t seen_count = event_count.load();
-    running_id = signal_running_threads(task_directory, own_id);
+    running_id = late_thread_ids.size() == 0 ? 0 : signal_running_threads(task_directory, own_id, true);
+    if (running_id == 0) running_id = signal_running_threads(task_directory, own_id, false);
     if (are_all_threads_parked(task_directory)) return true;
     wait_for_change(event_count, seen_count, &kPollInterval);
+  }
+  for (const Slot& slot : get_used_slots()) {
+    if (get_phase(slot) != Phase::kParked && !is_late(slot.thread_id)) late_thread_ids.append(slot.thread_id);
   }
   return are_all_threads_parked(task_directory);
 }
@@ -199,6 +208,7 @@ void freeze_threads(int task_directory, ThreadState& own_state, Refusal& refusal
     return refusal.record("the main thread has exited");
   }
   save_thread_state(own_state, nullptr);
+  late_thread_ids.clear();
   pid_t running_id = 0;
   for (int index = 0; index < kMaxAttemptCount; ++index) {
     if (run_attempt(task_directory, own_state.id, kFirstAttemptTimeout * (1 << index), running_id)) {

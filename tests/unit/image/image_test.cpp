@@ -94,10 +94,23 @@ TEST_F(ImageTest, FrequentFreezesDoNotProlongASleepForever) {
   EXPECT_EQ(subject.finish(), 0);
 }
 
+// A time namespace stands for a host with another uptime.
+TEST_F(ImageTest, ClocksAndDeadlinesContinueOnAHostWithAnotherUptime) {
+  const auto create_prefix = [](int day_count) -> std::vector<std::string> {
+    return {"unshare", "--map-current-user", "--time", "--monotonic", std::to_string(86'400 * day_count)};
+  };
+  if (std::system("unshare --map-current-user --time --monotonic 1 true") != 0) GTEST_SKIP() << "no time namespaces";
+  for (const char* scenario : {"clocks", "waits"}) {
+    SubjectProcess subject(scenario, create_prefix(2));
+    for (const int day_count : {0, 5, 1, 3, 0}) save_and_restore(subject, 2, create_prefix(day_count));
+    EXPECT_EQ(subject.finish(), 0) << scenario;
+  }
+}
+
 // The restorer's vDSO then lies where the image has its own.
 TEST_F(ImageTest, RestoresWithoutAddressRandomization) {
   if (std::system("setarch -R true") != 0) GTEST_SKIP() << "address randomization cannot be turned off";
-  SubjectProcess subject("clocks");
+  SubjectProcess subject("clocks", {"setarch", "-R"});
   save_and_restore(subject, 3, {"setarch", "-R"});
   EXPECT_EQ(subject.finish(), 0);
 }

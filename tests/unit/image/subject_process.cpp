@@ -17,10 +17,11 @@ std::string get_subject_path() {
 
 }  // namespace
 
-SubjectProcess::SubjectProcess(const std::string& scenario) : image_(create_memory_file("image", 0)) {
+SubjectProcess::SubjectProcess(const std::string& scenario, const std::vector<std::string>& prefix)
+    : image_(create_memory_file("image", 0)) {
   std::string pattern = testing::TempDir() + "libra-image-XXXXXX";
   directory_ = ::mkdtemp(pattern.data());
-  start_process(get_subject_path(), {"image_subject", scenario});
+  start_process(prefix, "image_subject", scenario);
   EXPECT_EQ(receive_answer().kind, ImageMessageKind::kReady);
   wait_for_scenario();
 }
@@ -52,13 +53,7 @@ ImageMessage SubjectProcess::save_image() {
 
 ImageMessage SubjectProcess::restore_image(const std::vector<std::string>& prefix) {
   kill_process();
-  if (prefix.empty()) {
-    start_process(get_subject_path(), {kRestorerProcessName});
-  } else {
-    std::vector<std::string> arguments = prefix;
-    arguments.insert(arguments.end(), {"/bin/bash", "-c", "exec -a $0 $1", kRestorerProcessName, get_subject_path()});
-    start_process(find_executable(prefix[0]), arguments);
-  }
+  start_process(prefix, kRestorerProcessName, "");
   ++round_;
   send_request(ImageMessageKind::kRestore, image_.get());
   send_request(ImageMessageKind::kThaw);
@@ -81,7 +76,13 @@ int SubjectProcess::finish() {
   return status;
 }
 
-void SubjectProcess::start_process(std::string executable_path, std::vector<std::string> arguments) {
+void SubjectProcess::start_process(std::vector<std::string> prefix, const std::string& name,
+                                   const std::string& argument) {
+  const std::string executable_path = prefix.empty() ? get_subject_path() : find_executable(prefix[0]);
+  std::vector<std::string> arguments = std::move(prefix);
+  if (!arguments.empty())
+    arguments.insert(arguments.end(), {"/bin/bash", "-c", R"(exec -a "$1" "$0" "$2")", get_subject_path()});
+  arguments.insert(arguments.end(), {name, argument});
   std::signal(SIGPIPE, SIG_IGN);
   Pipe input = create_pipe(), output = create_pipe();
   auto [own_end, child_end] = ImageSocket::create_pair();
@@ -93,7 +94,7 @@ void SubjectProcess::start_process(std::string executable_path, std::vector<std:
   for (const int descriptor : list_inheritable_descriptors()) {
     if (descriptor > STDERR_FILENO) ::fcntl(descriptor, F_SETFD, FD_CLOEXEC);
   }
-  pid_ = spawn_process({.executable_path = std::move(executable_path),
+  pid_ = spawn_process({.executable_path = executable_path,
                         .arguments = std::move(arguments),
                         .environment = {format_text("{}={}", kInheritedFilesVariable, format_inherited_files(files))},
                         .standard_descriptors = {input.read_end.get(), output.write_end.get(), STDERR_FILENO},

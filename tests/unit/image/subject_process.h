@@ -13,8 +13,8 @@ class SubjectProcess {
  public:
   static constexpr std::uint64_t kImageOffset = 8192;  // in its file
 
-  // Returns once the scenario waits for the test.
-  explicit SubjectProcess(const std::string& scenario);
+  // Returns once the scenario waits for the test. `prefix` is a command that executes its arguments.
+  explicit SubjectProcess(const std::string& scenario, const std::vector<std::string>& prefix = {});
   ~SubjectProcess();
 
   const std::filesystem::path& get_directory() const { return directory_; }
@@ -23,7 +23,7 @@ class SubjectProcess {
   // Each returns the last answer.
   ImageMessage freeze_and_thaw();
   ImageMessage save_image();
-  // Kills the process first. `prefix` is a command that executes its arguments.
+  // Kills the process first.
   ImageMessage restore_image(const std::vector<std::string>& prefix = {});
 
   // Lets the scenario run to its next wait_for_test, or to its end.
@@ -34,7 +34,7 @@ class SubjectProcess {
   int finish();
 
  private:
-  void start_process(std::string executable_path, std::vector<std::string> arguments);
+  void start_process(std::vector<std::string> prefix, const std::string& name, const std::string& argument);
   void kill_process();
   void send_request(ImageMessageKind kind, int file = -1) const;
   ImageMessage receive_answer();

@@ -23,9 +23,9 @@ constexpr int kThreadCount = 4;
 // Runs `body` on several threads, again and again until the test has finished its saves.
 template <typename Body>
 void repeat_during_test(Body body) {
-  std::vector<std::jthread> threads;
+  std::array<std::jthread, kThreadCount> threads;
   for (int index = 0; index < kThreadCount; ++index) {
-    threads.emplace_back([=](const std::stop_token& token) {
+    threads[index] = std::jthread([=](const std::stop_token& token) {
       while (!token.stop_requested()) body(index);
     });
   }

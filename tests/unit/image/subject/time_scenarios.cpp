@@ -1,3 +1,4 @@
+#include <dlfcn.h>
 #include <poll.h>
 #include <semaphore.h>
 #include <sys/epoll.h>
@@ -9,6 +10,8 @@
 #include <csignal>
 #include <ctime>
 #include <functional>
+#include <future>
+#include <shared_mutex>
 #include <thread>
 #include <vector>
 
@@ -29,6 +32,28 @@ timespec compute_deadline(clockid_t clock) {
   ::clock_gettime(clock, &time);
   const long count_ns = time.tv_nsec + kWaitTime.tv_nsec;
   return {time.tv_sec + count_ns / 1'000'000'000, count_ns % 1'000'000'000};
+}
+
+// Python waits this way for its interpreter lock. The lookup stands for a library that is loaded after the service
+// starts.
+bool wait_for_monotonic_condition() {
+  static const auto wait =
+      reinterpret_cast<decltype(&::pthread_cond_timedwait)>(::dlsym(RTLD_DEFAULT, "pthread_cond_timedwait"));
+  pthread_condattr_t attributes{};
+  ::pthread_condattr_setclock(&attributes, CLOCK_MONOTONIC);
+  pthread_cond_t condition{};
+  ::pthread_cond_init(&condition, &attributes);
+  std::mutex mutex;
+  const std::lock_guard lock(mutex);
+  const timespec deadline = compute_deadline(CLOCK_MONOTONIC);
+  return wait(&condition, mutex.native_handle(), &deadline) == ETIMEDOUT;
+}
+
+template <typename Mutex>
+std::shared_ptr<Mutex> create_locked_mutex() {
+  auto mutex = std::make_shared<Mutex>();
+  mutex->lock();
+  return mutex;
 }
 
 // Each waits for kWait, and returns whether it ended without an error.
@@ -58,6 +83,13 @@ std::vector<std::function<bool()>> list_waits() {
             const timespec deadline = compute_deadline(CLOCK_REALTIME);
             return ::sem_timedwait(&semaphore, &deadline) < 0 && errno == ETIMEDOUT;
           },
+          [] {
+            std::promise<void> promise;
+            return promise.get_future().wait_for(kWait) == std::future_status::timeout;
+          },
+          wait_for_monotonic_condition,
+          [mutex = create_locked_mutex<std::timed_mutex>()] { return !mutex->try_lock_for(kWait); },
+          [mutex = create_locked_mutex<std::shared_timed_mutex>()] { return !mutex->try_lock_shared_for(kWait); },
           [] {
             std::mutex mutex;
             std::unique_lock lock(mutex);
