@@ -4,7 +4,7 @@ set(executable_permissions OWNER_READ OWNER_WRITE OWNER_EXECUTE GROUP_READ GROUP
 install(DIRECTORY ${PROJECT_BINARY_DIR}/bin/ DESTINATION bin FILE_PERMISSIONS ${executable_permissions})
 install(DIRECTORY ${PROJECT_BINARY_DIR}/include/ DESTINATION include)
 install(DIRECTORY ${PROJECT_BINARY_DIR}/lib/ DESTINATION lib
-        FILES_MATCHING PATTERN "libmpi_*" PATTERN libra_loader_audit.so PATTERN "libisal.*" PATTERN "*.pc")
+        FILES_MATCHING PATTERN "libmpi_*" PATTERN "libra_*.so" PATTERN "libisal.*" PATTERN "*.pc")
 # The compiler splits the value of -Wl at commas. Other prefixes keep that form, which more build systems understand.
 install(CODE [[
   if(CMAKE_INSTALL_PREFIX MATCHES ",")

@@ -71,6 +71,8 @@ class Agent : public MembershipHost {
     attempt_.reset();
     if (is_launcher_closed_ && !outcome_) return;
     if (outcome_ && outcome_->exit_status == 0 && checkpoint_service_) checkpoint_service_->handle_job_success();
+    if (outcome_ && outcome_->exit_status == 0)
+      journal_.thread.handle_job_success([this] { return is_launcher_closed_; });
     if (outcome_ && checkpoint_service_ && !membership_->is_attempt_superseded()) archive_last_checkpoint();
     while (is_shutting_down_ && !membership_->has_ended() && !is_launcher_closed_) loop_.run_once();
     if (outcome_) send_to_launcher(*outcome_);
@@ -130,7 +132,7 @@ class Agent : public MembershipHost {
   }
 
   void renew_lease(const Lease& lease) override {
-    post_attempt_command([this, lease] { attempt_ ? attempt_->get_ranks().renew_lease(lease) : void(); });
+    post_attempt_command([this, lease] { attempt_ ? attempt_->renew_lease(lease) : void(); });
   }
 
   void end_lease() override {
@@ -252,7 +254,7 @@ class Agent : public MembershipHost {
     try {
       attempt_.emplace(AgentContext{loop_, job_, listener_, *membership_, *processes_, storage, print_diagnostic,
                                     std::bind_front(&Agent::leave_job, this), first_attempt_time_,
-                                    std::bind_front(&Agent::report_pending_output, this)},
+                                    std::bind_front(&Agent::report_pending_output, this), journal_},
                        roster, node_index);
       if (is_suspended_) attempt_->get_ranks().send_signal(SIGSTOP, true);
     } catch (const Error& error) {
@@ -340,6 +342,7 @@ class Agent : public MembershipHost {
   Timer slow_vote_timer_;
   std::optional<VoteFile> vote_file_;
   std::optional<CheckpointService> checkpoint_service_;
+  JobJournal journal_{loop_};
   bool is_checkpoint_known_ = false;
   bool is_standing_by_ = true;  // until the first attempt
   bool is_suspended_ = false;

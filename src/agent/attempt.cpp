@@ -48,6 +48,7 @@ Attempt::Attempt(const AgentContext& agent, Roster roster, int node_index)
           agent.loop, segments_,
           [this](const StopCause& cause) { agent_.membership.broadcast_notice(encode(Notice(cause))); },
           [this](const StopCause& cause) { agent_.membership.report_cause(cause); }),
+      journal_(agent.loop, agent.job, agent.journal, node_index, create_journal_handlers()),
       ranks_(agent.loop, agent.job, roster_, segments_, agent.processes, create_rank_handlers()),
       deadlock_service_(agent.loop, segments_, links_, create_deadlock_handlers()) {
   if (roster_.nodes.size() > 1) router_.emplace(segments_.get_nodes().front(), links_);
@@ -105,7 +106,19 @@ StorageHandlers Attempt::create_storage_handlers() {
                     {StopKind::kFailure, 1, format_text("rank {} failed: {}", rank, text), {rank}});
               },
           .on_message = std::bind_front(&Attempt::print_job_message, this),
-          .on_linked = [this](int node_index) { storage_peers_.insert(node_index); }};
+          .on_linked = [this](int node_index) { storage_peers_.insert(node_index); },
+          .on_journal_position = [this](const JournalPosition& position) { journal_.handle_position(position); }};
+}
+
+AttemptJournal::Handlers Attempt::create_journal_handlers() {
+  return {std::bind_front(&CheckpointService::reduce_rollback_report, agent_.checkpoint_service),
+          std::bind_front(&Attempt::print_job_message, this), agent_.print_diagnostic,
+          std::bind_front(&Attempt::report_result_if_complete, this)};
+}
+
+void Attempt::renew_lease(const Lease& lease) {
+  journal_.renew_lease(lease);
+  ranks_.renew_lease(lease);
 }
 
 // After an interrupt the program may still save a checkpoint within the grace period.
@@ -117,6 +130,7 @@ void Attempt::stop(const StopCause& cause) {
     end_storage_attempt();
   }
   is_stopping_ = true;
+  journal_.stop_rollback();
   ranks_.stop_ranks(cause);
   report_result_if_complete();
 }
@@ -132,9 +146,18 @@ std::vector<int> Attempt::list_linked_nodes() const {
 void Attempt::handle_storage_prepared(const AttemptPreparation& preparation) {
   if (preparation.checkpoint) handle_checkpoint(*preparation.checkpoint);
   is_storage_prepared_ = preparation.error.empty();
-  if (is_storage_prepared_) return ranks_.start_ranks();
+  if (is_storage_prepared_) {
+    const std::string target = preparation.checkpoint ? format_text("step {}", checkpoint_.step) : "the job's start";
+    return journal_.roll_back_files(target, roster_.epoch <= 1, std::bind_front(&Attempt::handle_rollback, this));
+  }
   const StopKind kind = preparation.incomplete_nodes ? StopKind::kFailure : StopKind::kInterrupt;
   agent_.membership.report_cause({kind, 1, preparation.error, {}, preparation.incomplete_nodes});
+}
+
+void Attempt::handle_rollback(const std::string& error) {
+  if (!error.empty()) return agent_.membership.report_cause({StopKind::kInterrupt, 1, error});
+  agent_.processes.journal_descriptor = journal_.get_state_descriptor();
+  ranks_.start_ranks();
 }
 
 void Attempt::handle_checkpoint(const CheckpointSummary& checkpoint) {
@@ -211,6 +234,7 @@ void Attempt::handle_ranks_ended(AttemptResult result) {
     agent_.membership.report_cause({StopKind::kInterrupt, get_signal_exit_status(signal_number),
                                     format_text("interrupted by signal {}", signal_number)});
   }
+  journal_.handle_ranks_ended();
   result_ = std::move(result);
   have_ranks_ended_ = true;
   // Ranks that save on Slurm's SIGTERM and return 0 must not mark the job as finished.
@@ -230,6 +254,7 @@ void Attempt::handle_cancellation_answer(bool is_cancelled) {
 
 // A job that ends by itself leaves a checkpoint with its full redundancy.
 void Attempt::report_result_if_complete() {
+  if (journal_.is_changing_files()) return;
   if (host_failure_ && have_ranks_ended_) return agent_.leave_job(*host_failure_);
   if (!result_ || agent_.processes.signal_state.is_scope_undecided) return;
   if (cancellation_query_ && cancellation_query_->is_pending()) return;

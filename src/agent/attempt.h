@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "agent/attempt_journal.h"
 #include "agent/attempt_profiler.h"
 #include "agent/checkpoint_service.h"
 #include "agent/data_router.h"
@@ -34,6 +35,7 @@ struct AgentContext {
   std::function<void(const std::string& reason)> leave_job;
   TimePoint first_attempt_time;
   std::function<void()> report_pending_output;
+  JobJournal& journal;
 };
 
 class Attempt {
@@ -42,6 +44,7 @@ class Attempt {
   Attempt(const AgentContext& agent, Roster roster, int node_index);
   ~Attempt();
 
+  void renew_lease(const Lease& lease);
   void stop(const StopCause& cause);
   void handle_remote_exit(const StopCause& cause) { early_exit_detector_.handle_remote_exit(cause); }
   void handle_checkpoint_acknowledged(std::uint64_t version);
@@ -54,8 +57,10 @@ class Attempt {
   RankSupervisor::Handlers create_rank_handlers();
   DeadlockService::Handlers create_deadlock_handlers();
   StorageHandlers create_storage_handlers();
+  AttemptJournal::Handlers create_journal_handlers();
   void handle_rank_message(int local_index, ControlMessage message);
   void handle_storage_prepared(const AttemptPreparation& preparation);
+  void handle_rollback(const std::string& error);
   void handle_checkpoint(const CheckpointSummary& checkpoint);
   void handle_confirmation(const CheckpointSummary& checkpoint);
   void send_storage_reply(int local_index, ControlMessage message);
@@ -76,6 +81,7 @@ class Attempt {
   std::optional<DataRouter> router_;
   LinkBroker link_broker_;
   EarlyExitDetector early_exit_detector_;
+  AttemptJournal journal_;
   RankSupervisor ranks_;
   DeadlockService deadlock_service_;
   std::optional<DiskWatchdog> disk_watchdog_;

@@ -74,6 +74,7 @@ void CheckpointAttempt::handle_recovery(const std::optional<storage::Refusal>& r
     handlers_.on_message(
         format_text("--checkpoint-dir {} holds no checkpoint; starting from the beginning", options.directory));
   }
+  if (node_.is_rank_count_compatible()) handlers_.on_journal_position(journal_tracker_.compute_position());
   handlers_.on_prepared({.checkpoint = summarize_checkpoint()});
   finisher_.start_archiving();
 }
@@ -89,6 +90,7 @@ void CheckpointAttempt::handle_repair(const storage::Outcome& failure) {
 void CheckpointAttempt::start_save(std::vector<storage::RankShard> shards,
                                    storage::SaveProtocol::VerdictHandler handler) {
   node_.start_save(std::move(shards), [this, handler = std::move(handler)](const storage::SaveVerdict& verdict) {
+    if (node_.is_rank_count_compatible()) handlers_.on_journal_position(journal_tracker_.compute_position());
     if (verdict.failure) return handle_disk_errors(*verdict.failure, false) ? void() : handler(verdict);
     handlers_.on_confirmed(*summarize_checkpoint());
     report_redundancy();

@@ -27,6 +27,7 @@ class CheckpointAttempt {
   // Stops the protocols, and closes the links unless the archive needs them. Later messages from ranks are dropped.
   void stop();
   CheckpointFinisher& get_finisher() { return finisher_; }
+  storage::TreeReducer& get_journal_reducer() { return node_.get_journal_reducer(); }
   storage::Outcome probe_disk() { return prober_.probe_disk(); }
 
  private:
@@ -44,6 +45,7 @@ class CheckpointAttempt {
   bool has_space_reserve_ = false;
   StorageTransport transport_;
   storage::StorageNode node_;
+  JournalPositionTracker journal_tracker_{node_};
   StorageProber prober_;
   CheckpointFinisher finisher_;
   CheckpointCallServer call_server_;

@@ -166,6 +166,11 @@ class CheckpointService::Implementation {
     });
   }
 
+  void reduce_rollback_report(RollbackReport report, RollbackProtocol::ReportHandler handler) {
+    post_to_attempt([report = std::move(report), handler = forward_handler(std::move(handler))](
+                        CheckpointAttempt& attempt) { attempt.get_journal_reducer().start_round(report, handler); });
+  }
+
   void probe_disk(std::function<void()> on_success) {
     post_to_attempt([this, on_success = std::move(on_success)](CheckpointAttempt& attempt) {
       if (!attempt.probe_disk()) control_loop_.post(on_success);
@@ -253,7 +258,8 @@ class CheckpointService::Implementation {
             forward_handler(handlers.on_disk_failed),
             forward_handler(handlers.on_rank_disk_error),
             forward_handler(handlers.on_message),
-            forward_handler(handlers.on_linked)};
+            forward_handler(handlers.on_linked),
+            forward_handler(handlers.on_journal_position)};
   }
 
   EventLoop& control_loop_;
@@ -299,6 +305,10 @@ void CheckpointService::handle_rank_message(int local_index, ControlMessage mess
       [local_index, request = std::make_shared<ControlMessage>(std::move(message))](CheckpointAttempt& attempt) {
         attempt.handle_rank_message(local_index, std::move(*request));
       });
+}
+
+void CheckpointService::reduce_rollback_report(RollbackReport report, RollbackProtocol::ReportHandler handler) {
+  implementation_->reduce_rollback_report(std::move(report), std::move(handler));
 }
 
 void CheckpointService::end_attempt() { implementation_->end_attempt(); }

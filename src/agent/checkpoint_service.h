@@ -7,6 +7,7 @@
 #include <set>
 
 #include "agent/job_description.h"
+#include "agent/rollback_protocol.h"
 #include "agent/storage_events.h"
 #include "membership/job.h"
 #include "network/event_loop.h"
@@ -34,6 +35,9 @@ class CheckpointService {
 
   // Takes a ControlService::kCheckpoint message from a rank of the current attempt.
   void handle_rank_message(int local_index, ControlMessage message);
+
+  // The RollbackProtocol::Reducer of the current attempt.
+  void reduce_rollback_report(RollbackReport report, RollbackProtocol::ReportHandler handler);
 
   // Abandons the current attempt, if any, with its preparation, repair or save in progress.
   void end_attempt();

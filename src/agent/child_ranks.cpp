@@ -94,6 +94,7 @@ SpawnOptions ChildRanks::create_spawn_options(const Launch& launch, const Progra
                        .working_directory = program.working_directory,
                        .affinity = select_affinity(start, output.get_error_descriptor())};
   if (start.lease_file) options.inherited_descriptors.push_back(start.lease_file.get());
+  if (journal_descriptor >= 0) options.inherited_descriptors.push_back(journal_descriptor);
   if (launch.group_killer) options.inherited_descriptors.push_back(launch.group_killer->get_child_descriptor());
   return options;
 }
@@ -114,6 +115,7 @@ Environment ChildRanks::create_environment(const RankStart& start, int program_i
     environment[name] = std::to_string(value);
   }
   if (!start.lease_file) environment.erase(kLeaseDescriptorVariable);
+  if (journal_descriptor >= 0) preload_file_journal(journal_descriptor, start.local_index, environment);
   return environment;
 }
 

@@ -37,6 +37,7 @@ struct JobDescription {
   std::string archive_directory;     // may be empty
   StartMode start_mode = StartMode::kFresh;
   RollbackRequest rollback;
+  std::vector<std::string> rollback_exclusions;
   int checkpoint_redundancy = storage::RedundancyLayout::kDefaultLossCount;
   int max_restarts = 0;
   bool should_restart_on_survivors = true;
@@ -82,7 +83,8 @@ struct JobDescription {
                rollback, checkpoint_redundancy, max_restarts, should_restart_on_survivors, is_join_mode,
                storage_timeout_s, command, argument_paths, failure_timeout_s, grace_period_s, join_timeout_s,
                restart_timeout_s, is_strict_send, network_mode, resume_command, resume_or_start_command,
-               original_command, binding, should_print_bindings, should_print_report, report_path, input_copy)
+               original_command, binding, should_print_bindings, should_print_report, report_path, input_copy,
+               rollback_exclusions)
 };
 
 inline Duration convert_to_duration(double seconds) {

@@ -12,6 +12,7 @@
 #include "base/file_descriptor.h"
 #include "base/foreign_library_names.h"
 #include "base/loader_variables.h"
+#include "file_journal/node_state.h"
 #include "loader_audit/static_storage_tunable.h"
 #include "process/spawn.h"
 
@@ -79,26 +80,42 @@ class DynamicSection {
   std::uint64_t string_table_address_ = 0;
 };
 
+const std::string& get_library_directory() {
+  static const std::string kDirectory =
+      (std::filesystem::path(get_own_executable_path()).parent_path() / LIBRA_RELATIVE_LIBRARY_DIR).lexically_normal();
+  return kDirectory;
+}
+
 }  // namespace
 
+// LD_PRELOAD is also split at spaces, and LD_LIBRARY_PATH is not. AddressSanitizer wants to be the first library, but
+// works behind one that calls its functions.
+void preload_file_journal(int state_descriptor, int local_index, Environment& environment) {
+  const std::string name = "libra_file_journal.so";
+  const bool has_space = get_library_directory().find(' ') != std::string::npos;
+  environment[file_journal::kStateVariable] = format_text("{}:{}", state_descriptor, local_index);
+  prepend_element(environment["LD_PRELOAD"], has_space ? name : format_text("{}/{}", get_library_directory(), name));
+  if (has_space) prepend_element(environment["LD_LIBRARY_PATH"], get_library_directory());
+  prepend_element(environment["ASAN_OPTIONS"], "verify_asan_link_order=0");
+}
+
 void select_mpi_library(const std::string& executable_path, Environment& environment) {
-  static const std::string kLibraryDirectory =
-      (std::filesystem::path(get_own_executable_path()).parent_path() / LIBRA_RELATIVE_LIBRARY_DIR).lexically_normal();
-  if (kLibraryDirectory.find(':') != std::string::npos) {
+  const std::string& library_directory = get_library_directory();
+  if (library_directory.find(':') != std::string::npos) {
     throw_error(ErrorClass::kArgument, "the dynamic loader cannot use Libra in {}, since that path has a colon",
-                kLibraryDirectory);
+                library_directory);
   }
   const DynamicSection section(executable_path);
   // Such a library may provide MPI_Init, so that only the audit library can refuse it.
   const bool needs_foreign_library =
       std::ranges::any_of(kForeignLibraryPrefixes, [&](const char* prefix) { return section.needs_library(prefix); });
   // LD_LIBRARY_PATH is also split at semicolons.
-  const bool can_use_search_path = !section.has_tag(DT_RPATH) && kLibraryDirectory.find(';') == std::string::npos;
+  const bool can_use_search_path = !section.has_tag(DT_RPATH) && library_directory.find(';') == std::string::npos;
   if (section.needs_library("libmpi_abi.so.1") && !needs_foreign_library && can_use_search_path) {
-    return add_loader_element(environment, "LD_LIBRARY_PATH", kLibraryDirectory + "/libra");
+    return add_loader_element(environment, "LD_LIBRARY_PATH", library_directory + "/libra");
   }
-  environment["LIBRA_LIBRARY_DIR"] = kLibraryDirectory;
-  add_loader_element(environment, "LD_AUDIT", kLibraryDirectory + "/libra_loader_audit.so");
+  environment["LIBRA_LIBRARY_DIR"] = library_directory;
+  add_loader_element(environment, "LD_AUDIT", library_directory + "/libra_loader_audit.so");
   add_loader_element(environment, "GLIBC_TUNABLES",
                      format_text("{}{:0{}x}", kStaticStoragePrefix, kStaticStorageSize, kStaticStorageDigitCount));
 }

@@ -16,4 +16,7 @@ namespace libra {
 
 void select_mpi_library(const std::string& executable_path, Environment& environment);
 
+// Makes the rank and all its descendants load src/journal_preload. `state_descriptor` is that of the NodeState.
+void preload_file_journal(int state_descriptor, int local_index, Environment& environment);
+
 }  // namespace libra

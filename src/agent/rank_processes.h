@@ -66,6 +66,7 @@ class RankProcesses {
   NodeSignalState signal_state;
   RankSizeMeter size_meter;
   bool has_started_rank = false;
+  int journal_descriptor = -1;                   // AttemptJournal::get_state_descriptor, for the ranks that start next
   std::shared_ptr<LeaseMapping> watchdog_lease;  // as in AgentOptions
 };
 

@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 
+#include "agent/journal_position.h"
 #include "membership/checkpoint_summary.h"
 #include "transport/control_socket.h"
 
@@ -40,6 +41,8 @@ struct StorageHandlers {
   // A line for stderr, which every node gets.
   std::function<void(const std::string& text)> on_message;
   std::function<void(int node_index)> on_linked;  // at the first message to that node
+  // Runs before on_prepared, unless the job cannot use the checkpoint, and before the replies to each save.
+  std::function<void(const JournalPosition&)> on_journal_position;
 };
 
 }  // namespace libra

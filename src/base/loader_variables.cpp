@@ -19,12 +19,15 @@ void remove_element(const char* name, const std::string& element) {
 
 }  // namespace
 
+bool prepend_element(std::string& list, const std::string& element) {
+  if ((list + ':').starts_with(element + ':')) return false;
+  list = list.empty() ? element : element + ':' + list;
+  return true;
+}
+
 void add_loader_element(std::map<std::string, std::string>& environment, const std::string& name,
                         const std::string& element) {
-  std::string& list = environment[name];
-  if ((list + ':').starts_with(element + ':')) return;
-  list = list.empty() ? element : element + ':' + list;
-  environment[get_record_name(name)] = element;
+  if (prepend_element(environment[name], element)) environment[get_record_name(name)] = element;
 }
 
 void remove_loader_elements() {

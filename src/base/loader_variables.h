@@ -6,6 +6,9 @@
 
 namespace libra {
 
+// Returns false if the colon-separated `list` already starts with `element`.
+bool prepend_element(std::string& list, const std::string& element);
+
 // Prepends `element` to the colon-separated list in the variable `name`, and records that in a second variable.
 void add_loader_element(std::map<std::string, std::string>& environment, const std::string& name,
                         const std::string& element);

@@ -1,1 +1,1 @@
-libra_add_module(checkpoint libra_collective libra_storage)
+libra_add_module(checkpoint libra_collective libra_file_journal libra_storage)

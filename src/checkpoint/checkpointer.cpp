@@ -8,6 +8,7 @@
 #include "collective/collectives.h"
 #include "communicator/context.h"
 #include "communicator/mapping_placement.h"
+#include "file_journal/rank_journal.h"
 #include "storage/posix_disk.h"
 #include "transport/agent_connection.h"
 
@@ -125,6 +126,7 @@ class Checkpointer::Implementation {
       if (last_save_ && !last_save_->is_repeated_failure()) throw_unreported_error();
     });
     storage::SaveSubmission submission = prepare_submission(step, open_requests, earlier_failure);
+    file_journal::pass_checkpoint_boundary();
     const int attachment = submission.vote.failure ? -1 : state_.get_staging_descriptor();
     Ref<AgentCall> call = AgentCall::start(engine_, std::move(submission), attachment);
     last_save_ =
@@ -137,6 +139,7 @@ class Checkpointer::Implementation {
 
   // No buffer changes on any rank unless the regions match on all.
   std::optional<std::int64_t> restore() {
+    file_journal::declare_checkpoint_calls();
     wait_for_pending_save();
     LatestCheckpoint checkpoint = query_latest_checkpoint(engine_, true);
     std::optional<storage::ShardReader> shard;
@@ -161,6 +164,7 @@ class Checkpointer::Implementation {
 
  private:
   void check_has_directory() {
+    file_journal::declare_checkpoint_calls();
     if (state_.get_directory().get_path().empty()) {
       engine_.throw_if_failed();
       throw_error(ErrorClass::kOther, "the job has no checkpoint directory: start it with mpiexec --checkpoint-dir D");
@@ -236,6 +240,7 @@ void Checkpointer::register_region(const std::string& name, void* buffer, std::i
   if (byte_count < 0) throw_error(ErrorClass::kCount, "byte_count={} is negative", byte_count);
   if (buffer == nullptr && byte_count > 0)
     throw_error(ErrorClass::kBuffer, "buffer is NULL, but byte_count={}", byte_count);
+  file_journal::declare_checkpoint_calls();
   implementation_->get_state().register_region(name,
                                                {static_cast<std::byte*>(buffer), static_cast<std::size_t>(byte_count)});
 }

@@ -52,8 +52,7 @@ struct NodeState {
   // All paths are canonical.
   char working_directory[PATH_MAX];
   char checkpoint_directory[PATH_MAX];
-  char archive_directory[PATH_MAX];  // may be empty
-  char exclusions[8 * PATH_MAX];     // see path_filter.h
+  char exclusions[8 * PATH_MAX];  // see path_filter.h
   RankState ranks[kMaxRankCount];
   // The number of bytes that have been reserved in the ring. An entry that starts in the ring continues beyond its end.
   std::atomic<std::uint64_t> access_position;

@@ -60,7 +60,7 @@ bool matches_any_pattern(const char* path, const char* patterns) {
   return false;
 }
 
-// The checkpoint directory and the archive may be the working directory, so only Libra's own entries in them count.
+// The checkpoint directory may be the working directory, so only Libra's own entries in it count.
 // The files directly in /dev/shm are shared memory objects.
 bool is_internal_path(const NodeState& state, const char* path) {
   const auto matches_below = [path](const char* directory, const char* pattern) {
@@ -71,8 +71,7 @@ bool is_internal_path(const NodeState& state, const char* path) {
     if (matches_pattern(path, pattern)) return true;
   }
   return (is_in_directory(path, "/dev") && !matches_pattern(path, "/dev/shm/*/*")) ||
-         matches_below(state.checkpoint_directory, "/node-[0-9]*") ||
-         matches_below(state.archive_directory, "/archive");
+         matches_below(state.checkpoint_directory, "/node-[0-9]*");
 }
 
 }  // namespace libra::file_journal

@@ -8,6 +8,7 @@ namespace libra::file_journal {
 struct PreloadInterface {
   NodeState* state;  // null if the process has no journal
   int local_index;
+  void (*declare_checkpoints)();
   void (*pass_boundary)();
   void (*handle_thaw)();
 };

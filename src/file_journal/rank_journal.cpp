@@ -8,7 +8,7 @@ namespace libra::file_journal {
 bool is_journal_active() { return &libra_file_journal_1 != nullptr && libra_file_journal_1.state != nullptr; }
 
 void declare_checkpoint_calls() {
-  if (is_journal_active()) libra_file_journal_1.state->has_checkpoints = true;
+  if (is_journal_active()) libra_file_journal_1.declare_checkpoints();
 }
 
 void pass_checkpoint_boundary() {

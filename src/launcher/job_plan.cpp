@@ -8,6 +8,7 @@
 
 #include "agent/child_ranks.h"
 #include "base/signal_blocker.h"
+#include "file_journal/exclusions.h"
 #include "launcher/parse_number.h"
 #include "transport/mailbox.h"
 
@@ -215,6 +216,7 @@ JobPlan plan_job(const CommandLine& command, const std::vector<Host>& slurm_host
   job.max_restarts = command.max_restarts.value_or(job.checkpoint_directory.empty() ? 0 : kDefaultMaxRestarts);
   if (!job.archive_directory.empty()) check_archive_directory(job);
   if (job.rollback.is_set()) job.start_mode = select_rollback_mode(job);
+  file_journal::complete_exclusions(job.rollback_exclusions);
   job.binding = select_binding(command);
   job.is_join_mode = mode == LaunchMode::kJoin;
   if (!job.checkpoint_directory.empty()) describe_command(job);

@@ -33,16 +33,17 @@ CLI::Option* add_text(CLI::App& parser, const std::string& names, const std::str
 }
 
 // Shells do not expand a tilde after "--option=" or in quotes.
-void add_path(CLI::App& parser, const std::string& names, const std::string& value_name, const std::string& description,
-              const TextHandler& handler) {
-  add_text(parser, names, value_name, description, [handler, name = get_first_name(names)](const std::string& path) {
-    if (path.starts_with('~')) {
-      throw_error(ErrorClass::kArgument,
-                  "{}={} starts with a ~ that the shell has not expanded; use $HOME, or ./~ for a literal name", name,
-                  path);
-    }
-    handler(path);
-  });
+CLI::Option* add_path(CLI::App& parser, const std::string& names, const std::string& value_name,
+                      const std::string& description, const TextHandler& handler) {
+  return add_text(
+      parser, names, value_name, description, [handler, name = get_first_name(names)](const std::string& path) {
+        if (path.starts_with('~')) {
+          throw_error(ErrorClass::kArgument,
+                      "{}={} starts with a ~ that the shell has not expanded; use $HOME, or ./~ for a literal name",
+                      name, path);
+        }
+        handler(path);
+      });
 }
 
 template <typename Value>
@@ -145,6 +146,9 @@ void define_recovery_options(CLI::App& parser, CommandLine& command) {
   parser.add_flag_callback(
       "--allow-older-checkpoint", [&job] { job.rollback.allows_older = true; },
       "Continue from the newest complete checkpoint if a later one may be lost");
+  add_path(parser, "--rollback-exclude", "GLOB", "Never roll back the files that match; may be repeated",
+           [&job](const std::string& glob) { job.rollback_exclusions.push_back(glob); })
+      ->take_all();
   add_count(parser, "--max-restarts",
             "Restarts in a row without a checkpoint of a later step [3 with --checkpoint-dir, else 0]", 0,
             command.max_restarts);

@@ -39,6 +39,8 @@ class ArchiveProtocol {
   // Call it if the rounds have stopped after finish(). Node 0 may have completed the copy without being able to say so.
   // It calls on_finished() if the archive shows that, and then on_released().
   void read_final_outcome();
+  // The last one that this attempt has copied, or 0.
+  Version get_archived_version() const { return archived_version_; }
   void handle_part(int source, const ReductionPart& part, ByteView payload) {
     reducer_.handle_part(source, part, payload);
   }

@@ -36,6 +36,13 @@ constexpr Version compose_version(Generation generation, std::uint32_t sequence)
 }
 constexpr Generation get_generation(Version version) { return static_cast<Generation>(version >> 32); }
 
+// A save that is repeated for lack of space adds this to the sequence of the attempt's versions.
+inline constexpr std::uint32_t kRepetitionStride = 1'000'000'000;
+// Counts the attempt's saves, failed ones included, but not their repetitions.
+constexpr std::uint32_t get_save_number(Version version) {
+  return static_cast<std::uint32_t>(version) % kRepetitionStride;
+}
+
 // A shard, or a fragment of the shards from `rank` on.
 struct FileId {
   std::int32_t rank = 0;

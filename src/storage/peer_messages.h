@@ -8,7 +8,7 @@
 namespace libra::storage {
 
 // Each has a TreeReducer of its own.
-enum class Channel : std::uint8_t { kCheckpoint, kArchive };
+enum class Channel : std::uint8_t { kCheckpoint, kArchive, kFileJournal };
 
 // The payload is a part of the value of a TreeReducer round.
 struct ReductionPart {

@@ -33,6 +33,7 @@ void SaveProtocol::start(std::vector<RankShard> shards, VerdictHandler handler) 
     if (!lacks_space || verdict.may_be_committed) return handler(verdict);
     context_.store.evict_checkpoints(std::exchange(context_.evictable_versions, {}));
     if (has_evictable_files()) evict_misplaced_files(*context_.checkpoint);
+    sequence_ += kRepetitionStride - 1;
     context_.reducer.start_round(Outcome(), [this, shards, handler](const Outcome&) { store_shards(shards, handler); });
   });
 }

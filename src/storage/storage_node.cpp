@@ -23,7 +23,7 @@ void StorageNode::handle_peer_message(int source, ByteView message) {
   if (part != nullptr && part->channel == Channel::kArchive) return archive_.handle_part(source, *part, message);
   if (is_stopped_) return;
   if (part != nullptr) {
-    context_.reducer.handle_part(source, *part, message);
+    (part->channel == Channel::kFileJournal ? journal_reducer_ : context_.reducer).handle_part(source, *part, message);
   } else if (const auto* piece = std::get_if<FragmentPiece>(&header)) {
     context_.writer.append_bytes(source, piece->file, message);
     send_to_peer(network, source, PieceAcknowledgement{message.size()});

@@ -25,7 +25,8 @@ class StorageNode {
         recovery_(context_),
         repair_(context_),
         save_(context_),
-        archive_(context_) {}
+        archive_(context_),
+        journal_reducer_(context_.environment, Channel::kFileJournal) {}
 
   // `local_failure` refuses the attempt on all nodes.
   void start_recovery(Outcome local_failure, RecoveryHandlers handlers);
@@ -46,6 +47,15 @@ class StorageNode {
   bool is_rank_count_compatible() const;
   int get_tolerated_loss_count() const { return context_.tolerated_loss_count; }
   const SaveVote& get_save_vote() const { return save_.get_vote(); }
+  // See SaveProtocol.
+  void skip_to_save(std::uint32_t save_number) { save_.skip_to_save(save_number); }
+  std::uint32_t get_save_number() const { return save_.get_last_save_number(); }
+  // Of the checkpoint that is kept beside the last one.
+  std::optional<Version> get_previous_version() const {
+    return context_.previous_checkpoint ? std::optional(context_.previous_checkpoint->version) : std::nullopt;
+  }
+  // For the rounds of the file journal's rollback, which may overlap a repair.
+  TreeReducer& get_journal_reducer() { return journal_reducer_; }
   bool is_repairing() const { return is_repairing_; }
   NodeStore& get_store() { return context_.store; }
   // The caller starts it, if the job has an archive and can use its checkpoint.
@@ -60,6 +70,7 @@ class StorageNode {
   RepairProtocol repair_;
   SaveProtocol save_;
   ArchiveProtocol archive_;
+  TreeReducer journal_reducer_;
   RecoveryHandlers handlers_;
   bool is_repairing_ = false;
   bool is_stopped_ = false;

@@ -1,0 +1,57 @@
+#include "file_journal/removed_files.h"
+
+#include <fcntl.h>
+
+#include "base/error.h"
+#include "file_journal/path_filter.h"
+
+namespace libra::file_journal {
+namespace {
+
+constexpr std::uint64_t kMaxWholeCopySize = 16 * kMiB;
+
+void write_copy(const std::string& path, const File& source, const std::vector<ByteRange>& ranges) {
+  const File copy(path, O_WRONLY | O_CREAT | O_EXCL);
+  try {
+    for (const ByteRange range : ranges) copy.copy_range(source, range);
+    copy.resize(source.read_status().st_size);
+    copy.sync();
+  } catch (const Error&) {
+    ::unlink(path.c_str());
+    throw;
+  }
+  sync_directory(get_parent_path(path));
+}
+
+}  // namespace
+
+void RemovedFiles::move_entry(const std::string& path) {
+  const std::string destination = prepare_destination(path);
+  if (::rename(path.c_str(), destination.c_str()) == 0) return sync_directory(get_parent_path(destination));
+  if (errno != EXDEV) throw_file_error("move", path);
+  if (const std::optional<struct stat> status = find_status(path); status && S_ISREG(status->st_mode))
+    write_copy(destination, File(path, O_RDONLY), {{0, static_cast<std::uint64_t>(status->st_size)}});
+  if (::unlink(path.c_str()) < 0) throw_file_error("remove", path);
+}
+
+void RemovedFiles::copy_ranges(const std::string& path, const File& file, const std::vector<ByteRange>& ranges) {
+  const std::uint64_t size = file.read_status().st_size;
+  if (size <= kMaxWholeCopySize) return write_copy(prepare_destination(path), file, {{0, size}});
+  write_copy(prepare_destination(path + ".removed-ranges"), file, ranges);
+}
+
+// One path can lose both an entry and bytes of the file that returns to it.
+std::string RemovedFiles::prepare_destination(const std::string& path) {
+  for (std::uint32_t number = 0; directory_.empty(); ++number) {
+    const std::string directory = root_.get_path(kRemovedPrefix, {generation_, number});
+    if (!find_status(directory)) directory_ = directory;
+  }
+  const std::string base = get_parent_path(root_.get_path());
+  const bool is_below_base = base != "/" && is_in_directory(path.c_str(), base.c_str());
+  std::string destination = directory_ + path.substr(is_below_base ? base.size() : 0);
+  while (find_status(destination)) destination += '~';
+  create_directories(get_parent_path(destination));
+  return destination;
+}
+
+}  // namespace libra::file_journal

@@ -1,0 +1,242 @@
+#include "file_journal/rollback.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "file_journal/path_filter.h"
+
+namespace libra::file_journal {
+namespace {
+
+[[noreturn]] void refuse_rollback(const std::string& path, const std::string& reason) {
+  throw_error(ErrorClass::kOther, "{0} {1}; to continue with it as it is, pass --rollback-exclude '{0}'", path, reason);
+}
+
+std::string read_link_target(const std::string& path) {
+  std::string target(PATH_MAX, '\0');
+  target.resize(std::max<ssize_t>(::readlink(path.c_str(), target.data(), target.size()), 0));
+  return target;
+}
+
+bool is_original_entry(const std::string& path, const struct stat& status, const OriginalEntry& original) {
+  if ((status.st_mode & S_IFMT) != (original.header.mode & S_IFMT)) return false;
+  if (S_ISDIR(status.st_mode)) return true;
+  if (S_ISLNK(status.st_mode)) return read_link_target(path) == original.link_target;
+  if (const auto kept_status = original.kept_path.empty() ? std::nullopt : find_status(original.kept_path))
+    return kept_status->st_ino == status.st_ino;
+  return status.st_ino == original.header.inode;
+}
+
+// A file that the job has made read-only gets its permissions back.
+void restore_contents(const std::string& path, const OriginalContents& original, RemovedFiles& removed_files,
+                      const std::function<void()>& before_change) {
+  if (::access(path.c_str(), R_OK | W_OK) < 0)
+    ::chmod(path.c_str(), (original.header.mode & ALLPERMS) | S_IRUSR | S_IWUSR);
+  const File file(path, O_RDWR);
+  if (const std::vector<ByteRange> ranges = original.list_changed_ranges(file); !ranges.empty())
+    removed_files.copy_ranges(path, file, ranges);
+  original.restore(file, before_change);
+  const std::int64_t time_ns = original.header.modification_time_ns;
+  const timespec times[] = {{0, UTIME_OMIT}, {time_ns / 1'000'000'000, time_ns % 1'000'000'000}};
+  if (time_ns != 0) ::futimens(file.get_descriptor(), times);
+  file.sync();
+}
+
+}  // namespace
+
+Rollback::Rollback(RootDirectory root, RollbackOptions options)
+    : root_(std::move(root)), options_(std::move(options)), stamps_(root_), intervals_(select_intervals()) {
+  // A job without checkpoints restarts from its own files.
+  if (options_.history.is_start() && !options_.has_checkpoints && !root_.has_entry(kCheckpointMarkerName)) return;
+  check_history_is_reachable();
+  plan_ = read_undo_plan(root_, intervals_, options_.job);
+  for (const auto& [path, original] : plan_.entries) {
+    if (S_ISREG(original.header.mode) && !is_excluded(path)) original_paths_.emplace(original.header.inode, path);
+  }
+  for (const auto& [path, original] : plan_.entries) plan_entry(path, original);
+  for (const auto& [inode, original] : plan_.contents) plan_contents(inode, original);
+  // In a copied tree one file has several inode numbers, and its oldest contents count.
+  std::ranges::sort(content_changes_, std::greater(),
+                    [](const ContentChange& change) { return change.original->first_interval; });
+}
+
+// An interval that the checkpoint lacks but that precedes one that it includes comes from a process that had outlived
+// its attempt. Undoing it would destroy later output.
+std::set<Interval> Rollback::select_intervals() const {
+  std::set<Interval> intervals = root_.list_entries(kIntervalPrefix);
+  std::set<Interval> known_intervals = root_.list_entries(kPrunedPrefix);
+  known_intervals.insert(intervals.begin(), intervals.end());
+  const auto last_included = std::find_if(known_intervals.rbegin(), known_intervals.rend(),
+                                          [this](Interval interval) { return options_.history.includes(interval); });
+  if (last_included != known_intervals.rend())
+    intervals.erase(intervals.begin(), intervals.upper_bound(*last_included));
+  return intervals;
+}
+
+void Rollback::check_history_is_reachable() const {
+  const auto check_paths = [this](const char* prefix, Interval interval, const char* reason) {
+    for (const std::string& path : read_path_list(root_.get_path(prefix, interval))) {
+      if (!is_excluded(path)) refuse_rollback(path, reason);
+    }
+  };
+  for (const Interval interval : root_.list_entries(kPrunedPrefix)) {
+    if (!options_.history.includes(interval))
+      check_paths(kPrunedPrefix, interval, "has changed since, and its undo records no longer reach so far back");
+  }
+  for (const Interval interval : root_.list_entries(kUndonePrefix)) {
+    if (options_.history.includes(interval) && interval.generation >= options_.history.last_boundaries.begin()->first)
+      check_paths(kUndonePrefix, interval, "has been rolled back to an earlier checkpoint, so resume from that one");
+  }
+}
+
+void Rollback::plan_entry(const std::string& path, const OriginalEntry& original) {
+  if (is_excluded(path)) return;
+  const std::optional<struct stat> status = find_entry_status(path);
+  const mode_t mode = original.header.mode;
+  if (status ? is_original_entry(path, *status, original) : mode == 0) return;
+  if (status && !S_ISDIR(status->st_mode) && !original_paths_.contains(status->st_ino))
+    check_is_unmodified(path, *status, original.origin);
+  if (S_ISREG(mode) && original.kept_path.empty()) {
+    const auto contents = plan_.contents.find(original.header.inode);
+    if (contents == plan_.contents.end() || !contents->second.has_saved_bytes_from(0))
+      refuse_rollback(path, "has been removed or replaced since, and its copy is missing from " + root_.get_path());
+  }
+  entry_changes_.push_back({path, &original, status.has_value()});
+}
+
+void Rollback::plan_contents(std::uint64_t inode, const OriginalContents& original) {
+  std::string path;
+  std::string current_path;
+  const auto [first_name, names_end] = original_paths_.equal_range(inode);
+  for (auto name = first_name; name != names_end; ++name) {
+    path = name->second;
+    current_path = plan_.entries.at(path).kept_path;
+    // Without a hard link, each name gets a copy.
+    if (current_path.empty()) content_changes_.push_back({path, &original});
+  }
+  if (first_name != names_end && current_path.empty()) return;
+  if (first_name == names_end) {
+    // If its first path named something else at the checkpoint, the file is newer than that.
+    if (plan_.entries.contains(original.first_path) || is_excluded(original.first_path)) return;
+    const auto match = std::ranges::find_if(original.paths, [&](const std::string& candidate) {
+      const std::optional<struct stat> status = find_entry_status(candidate);
+      return status && S_ISREG(status->st_mode) && (status->st_ino == inode || !original.origin.is_original_tree);
+    });
+    if (match == original.paths.end()) {
+      if (original.header.kind == RecordKind::kUnnamedSize || original.header.size == 0) return;
+      refuse_rollback(original.first_path,
+                      "was written after it, but something else has moved, removed or replaced it");
+    }
+    path = current_path = *match;
+  }
+  const File file(current_path, O_RDONLY);
+  const struct stat status = file.read_status();
+  if (static_cast<std::uint64_t>(status.st_size) == original.header.size && original.list_changed_ranges(file).empty())
+    return;
+  if (!original.has_saved_bytes_from(status.st_size)) {
+    refuse_rollback(path, format_text("had {} bytes then, but something else has cut it to {}", original.header.size,
+                                      status.st_size));
+  }
+  check_is_unmodified(path, status, original.origin);
+  content_changes_.push_back({path, &original});
+}
+
+bool Rollback::is_excluded(const std::string& path) const {
+  return matches_any_pattern(path.c_str(), options_.exclusions.c_str());
+}
+
+// The job may have replaced a directory by a symbolic link, behind which are other files.
+std::optional<struct stat> Rollback::find_entry_status(const std::string& path) const {
+  for (std::string parent = get_parent_path(path); parent != "/"; parent = get_parent_path(parent)) {
+    if (!plan_.entries.contains(parent)) continue;
+    if (const std::optional<struct stat> status = find_status(parent); !status || !S_ISDIR(status->st_mode))
+      return std::nullopt;
+  }
+  return find_status(path);
+}
+
+void Rollback::check_is_unmodified(const std::string& path, const struct stat& status, ChangeOrigin origin) const {
+  if (origin.is_original_tree && stamps_.is_modified_later(status, origin.generation))
+    refuse_rollback(path, "was written after it, but something else has modified it since the job ended");
+}
+
+RollbackResult Rollback::apply() const {
+  RollbackResult result;
+  if (!entry_changes_.empty() || !content_changes_.empty()) apply_changes(result);
+  std::for_each(intervals_.rbegin(), intervals_.rend(), [this](Interval interval) {
+    options_.check_may_change();
+    root_.discard_entry(kIntervalPrefix, interval);
+  });
+  for (const Interval interval : root_.list_entries(kPrunedPrefix)) {
+    if (interval.generation >= options_.generation) root_.discard_entry(kPrunedPrefix, interval);
+  }
+  ::unlink(root_.get_path(kRollbackMarkerName).c_str());
+  return result;
+}
+
+void Rollback::apply_changes(RollbackResult& result) const {
+  std::set<std::string> paths;
+  std::set<std::string> parents;
+  for (const EntryChange& change : entry_changes_) {
+    paths.insert(change.path);
+    parents.insert(get_parent_path(change.path));
+  }
+  for (const ContentChange& change : content_changes_) paths.insert(change.path);
+  prepare_change();
+  write_path_list(root_.get_path(kUndonePrefix, *intervals_.begin()), paths);
+  RemovedFiles removed_files(root_, options_.generation);
+  std::for_each(entry_changes_.rbegin(), entry_changes_.rend(),
+                [&](const EntryChange& change) { remove_entry(change, removed_files); });
+  for (const EntryChange& change : entry_changes_) {
+    if (change.original->header.mode != 0) create_entry(change.path, *change.original);
+  }
+  for (const ContentChange& change : content_changes_) {
+    prepare_change();
+    restore_contents(change.path, *change.original, removed_files, [this] { prepare_change(); });
+  }
+  for (const std::string& parent : parents) sync_directory(parent);
+  result = {paths.size(), *paths.begin(), removed_files.get_directory()};
+}
+
+void Rollback::prepare_change() const {
+  options_.check_may_change();
+  touch_file(root_.get_path(kRollbackMarkerName));
+}
+
+// A directory that holds files which are not the job's stays. A file that returns to another name needs no copy.
+void Rollback::remove_entry(const EntryChange& change, RemovedFiles& removed_files) const {
+  const std::optional<struct stat> status = change.is_occupied ? find_status(change.path) : std::nullopt;
+  if (!status) return;
+  prepare_change();
+  if (S_ISDIR(status->st_mode)) {
+    if (::rmdir(change.path.c_str()) < 0 && change.original->header.mode != 0) throw_file_error("remove", change.path);
+    return;
+  }
+  const auto name = original_paths_.find(status->st_ino);
+  const OriginalEntry* original = name != original_paths_.end() ? &plan_.entries.at(name->second) : nullptr;
+  if (original == nullptr || original->kept_path.empty() || !is_original_entry(change.path, *status, *original))
+    return removed_files.move_entry(change.path);
+  if (::unlink(change.path.c_str()) < 0) throw_file_error("remove", change.path);
+}
+
+void Rollback::create_entry(const std::string& path, const OriginalEntry& original) const {
+  prepare_change();
+  create_directories(get_parent_path(path));
+  const mode_t mode = original.header.mode;
+  int result = 0;
+  if (S_ISDIR(mode)) {
+    result = ::mkdir(path.c_str(), (mode & ALLPERMS) | S_IRWXU);
+    if (result == 0) ::chmod(path.c_str(), (mode & ALLPERMS) | S_IRWXU);
+  } else if (S_ISLNK(mode)) {
+    result = ::symlink(original.link_target.c_str(), path.c_str());
+  } else if (!original.kept_path.empty()) {
+    result = ::link(original.kept_path.c_str(), path.c_str());
+  } else if (S_ISREG(mode)) {
+    ::fchmod(File(path, O_WRONLY | O_CREAT | O_EXCL).get_descriptor(), mode & ALLPERMS);
+  }
+  if (result < 0) throw_file_error("restore", path);
+}
+
+}  // namespace libra::file_journal

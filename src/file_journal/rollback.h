@@ -1,0 +1,76 @@
+// Returns the files of one root to their state at a checkpoint.
+//
+// Invariants: nothing changes before every file has been checked. Nothing is removed before a copy is durable. The logs
+// stay until the files are durable, and then go newest first, so a rollback that is interrupted at any point can be
+// repeated, also to an earlier checkpoint.
+#pragma once
+
+#include <functional>
+
+#include "file_journal/activity_stamps.h"
+#include "file_journal/history.h"
+#include "file_journal/removed_files.h"
+#include "file_journal/undo_plan.h"
+
+namespace libra::file_journal {
+
+struct RollbackOptions {
+  JobLocation job;
+  History history;               // of the checkpoint
+  std::uint32_t generation = 0;  // of the attempt that continues from it
+  bool has_checkpoints = false;  // see NodeState; the root may know that too
+  std::string exclusions;        // for matches_any_pattern
+  // Runs before each change, and throws if this node may no longer make one.
+  std::function<void()> check_may_change = [] {};
+};
+
+struct RollbackResult {
+  std::size_t changed_count = 0;
+  std::string first_changed_path;
+  std::string removed_directory;  // empty if nothing was removed
+};
+
+class Rollback {
+ public:
+  // Reads the logs and checks the files. Throws an Error that names a file that cannot be rolled back.
+  Rollback(RootDirectory root, RollbackOptions options);
+  Rollback(const Rollback&) = delete;
+  Rollback& operator=(const Rollback&) = delete;
+
+  RollbackResult apply() const;
+
+ private:
+  struct EntryChange {
+    std::string path;
+    const OriginalEntry* original;
+    bool is_occupied;
+  };
+
+  struct ContentChange {
+    std::string path;  // once the entries are restored
+    const OriginalContents* original;
+  };
+
+  std::set<Interval> select_intervals() const;
+  void check_history_is_reachable() const;
+  void plan_entry(const std::string& path, const OriginalEntry& original);
+  void plan_contents(std::uint64_t inode, const OriginalContents& original);
+  bool is_excluded(const std::string& path) const;
+  std::optional<struct stat> find_entry_status(const std::string& path) const;
+  void check_is_unmodified(const std::string& path, const struct stat& status, ChangeOrigin origin) const;
+  void apply_changes(RollbackResult& result) const;
+  void prepare_change() const;
+  void remove_entry(const EntryChange& change, RemovedFiles& removed_files) const;
+  void create_entry(const std::string& path, const OriginalEntry& original) const;
+
+  RootDirectory root_;
+  RollbackOptions options_;
+  ActivityStamps stamps_;
+  std::set<Interval> intervals_;
+  UndoPlan plan_;
+  std::multimap<std::uint64_t, std::string> original_paths_;  // by inode, of the plan's entries that were files
+  std::vector<EntryChange> entry_changes_;                    // parents first
+  std::vector<ContentChange> content_changes_;
+};
+
+}  // namespace libra::file_journal

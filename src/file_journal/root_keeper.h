@@ -1,0 +1,33 @@
+#pragma once
+
+#include "file_journal/retention.h"
+
+namespace libra::file_journal {
+
+// What one node does to the roots while an attempt runs and when it ends. The ranks create roots at any time, so each
+// method looks for them again. A root that several nodes see is pruned by the first that claims it.
+class RootKeeper {
+ public:
+  RootKeeper(JobLocation job, std::uint32_t generation, std::uint32_t node_index, History history)
+      : job_(std::move(job)), generation_(generation), node_index_(node_index), history_(std::move(history)) {}
+
+  // See activity_stamps.h.
+  void renew_stamps();
+  void end_stamps();
+  // Both return the results of keep_truncated_files.
+  std::vector<KeptFile> handle_confirmation(History history, Interval oldest_boundary);
+  std::vector<KeptFile> handle_job_success();
+
+ private:
+  std::vector<RootDirectory> list_roots();
+  std::vector<RootDirectory> list_owned_roots();
+
+  JobLocation job_;
+  std::uint32_t generation_;
+  std::uint32_t node_index_;
+  History history_;
+  std::map<std::string, std::optional<bool>> root_ownership_;  // by path; nothing before the claim
+  bool has_removed_earlier_roots_ = false;
+};
+
+}  // namespace libra::file_journal
