@@ -17,7 +17,7 @@ from support.join_job import JoinJob
 from support.join_mode import create_key_file, reserve_port
 from support.waiting import wait_until
 
-pytest_plugins = ["support.scheduling", "support.temporary_files"]
+pytest_plugins = ["support.image_job", "support.scheduling", "support.temporary_files"]
 
 
 def pytest_runtest_setup(item: pytest.Item) -> None:

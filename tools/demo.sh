@@ -1,5 +1,6 @@
 #!/bin/bash
-# Runs the coastal model twice, once with a rank killed midway, and checks that both runs give one checksum.
+# Runs the coastal model twice without checkpoint calls, once with a node lost midway, and checks that both runs give
+# one checksum.
 # Usage: tools/demo.sh [BUILD_DIRECTORY]
 set -euo pipefail
 
@@ -11,10 +12,13 @@ trap '[[ -z $job_pid ]] || kill "$job_pid" 2>/dev/null || true; wait; rm -rf "$w
 
 mpiexec=$build_directory/bin/mpiexec
 model=("$build_directory/bin/coastal_model" --grid 512x256x10 --steps 1500)
-killed_rank=5
+lost_node=1
+checkpoint_directory=$work_directory/checkpoints
 
-# Each rank records its pid, and then becomes the model.
-record_pid=(sh -c 'echo $$ >"$0/rank-$LIBRA_RANK.pid" && exec "$@"' "$work_directory")
+# Each rank records the pid of its node's agent, and then becomes the model.
+record_pid=(sh -c 'echo $PPID >"$0/node-$LIBRA_NODE_INDEX.pid" && exec "$@"' "$work_directory")
+
+has_image() { compgen -G "$checkpoint_directory/node-0/job-*/checkpoint-*/confirmed" >/dev/null; }
 
 read_checksum() { grep -o 'checksum=[0-9a-f]*' "$1"; }
 
@@ -26,10 +30,10 @@ exit_with_error() {
 echo "== Reference: 2 ranks on one node, without faults"
 "$mpiexec" -n 2 "${model[@]}" | tee "$work_directory/reference"
 
-echo "== Forecast: 12 ranks on 3 virtual nodes, with checkpoints"
+echo "== Forecast: 12 ranks on 3 virtual nodes and a spare; the model makes no checkpoint call"
 mkfifo "$work_directory/progress"
-"$mpiexec" -n 12 --virtual-nodes 3 --checkpoint-dir "$work_directory/checkpoints" \
-  "${record_pid[@]}" "${model[@]}" --dims 3x2x2 --checkpoint-interval 200 --image "$image_path" \
+"$mpiexec" -n 12 --virtual-nodes 3 --spare-nodes 1 --checkpoint-dir "$checkpoint_directory" --checkpoint-interval 0.5 \
+  "${record_pid[@]}" "${model[@]}" --dims 3x2x2 --image "$image_path" \
   >"$work_directory/forecast" 2>"$work_directory/progress" &
 job_pid=$!
 
@@ -37,12 +41,13 @@ killed_pid=
 has_restored=false
 while IFS= read -r line; do
   echo "$line"
-  if [[ -z $killed_pid && $line == *"step 750/"* ]]; then
-    killed_pid=$(<"$work_directory/rank-$killed_rank.pid")
-    echo "== kill -9 $killed_pid (rank $killed_rank)"
+  if [[ -z $killed_pid && $line =~ step\ ([0-9]+)/ ]] && ((BASH_REMATCH[1] >= 750)) && has_image; then
+    killed_pid=$(<"$work_directory/node-$lost_node.pid")
+    echo "== Node $lost_node is lost with its ranks and its disk: kill -9 $killed_pid"
     kill -9 "$killed_pid"
+    mv "$checkpoint_directory/node-$lost_node" "$work_directory/lost-disk"
   fi
-  [[ $line != *"restored the checkpoint"* ]] || has_restored=true
+  [[ $line != *"resuming from image"* ]] || has_restored=true
 done <"$work_directory/progress"
 wait "$job_pid" || exit_with_error "the forecast exited with status $?"
 job_pid=
@@ -50,7 +55,7 @@ cat "$work_directory/forecast"
 
 expected=$(read_checksum "$work_directory/reference")
 actual=$(read_checksum "$work_directory/forecast")
-$has_restored || exit_with_error "the forecast did not restart from a checkpoint"
+$has_restored || exit_with_error "the forecast did not restart from an image"
 [[ $actual == "$expected" ]] || exit_with_error "the forecast has $actual, but the reference has $expected"
 echo "== Verified: both runs end with $actual"
 echo "== Picture: $image_path"

@@ -121,7 +121,7 @@ std::optional<Options> parse_options(int argument_count, char** arguments, int r
   add_integer_option(app, "--steps", options.step_count, 0, kMaxStepCount, "Time steps");
   add_integer_option(app, "--fields", options.field_count, 1, kMaxFieldCount, "Tracers");
   add_integer_option(app, "--checkpoint-interval", options.checkpoint_interval, 0, kMaxStepCount,
-                     "Steps between saves, or 0 for none; needs mpiexec --checkpoint-dir");
+                     "Steps between the model's own saves, or 0 only to restore; needs mpiexec --checkpoint-dir");
   app.add_option("--image", options.image_path, "Write a PNG map of the first tracer")->type_name("FILE");
   app.add_flag("--timeline", options.should_print_timeline, "Print the times of saves, errors and restarts");
   app.set_version_flag("--version", describe_version);
@@ -137,6 +137,7 @@ std::optional<Options> parse_options(int argument_count, char** arguments, int r
   } catch (const CLI::ParseError& error) {
     throw UsageError(error.what());
   }
+  options.has_checkpoint_calls = app.count("--checkpoint-interval") > 0;
   if (!COASTAL_HAS_MPIX && options.checkpoint_interval > 0) {
     throw UsageError("--checkpoint-interval " + std::to_string(options.checkpoint_interval) +
                      " needs Libra's mpix.h, and this program was built without it");

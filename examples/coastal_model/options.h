@@ -12,6 +12,7 @@ struct Options {
   std::int64_t step_count = 200;
   int field_count = 1;
   std::int64_t checkpoint_interval = 0;  // 0 disables saves.
+  bool has_checkpoint_calls = false;
   bool should_print_timeline = false;
   std::string image_path;  // Empty for no image.
 };

@@ -36,13 +36,17 @@ Simulation::Simulation(const Options& options)
               options.field_count);
 }
 
-void Simulation::load_state() {
+std::optional<std::int64_t> Simulation::restore_checkpoint() {
   // The name holds the layout, so that Libra refuses a checkpoint of the same size from another grid or decomposition.
   const std::string name = "tracers_grid_" + format_triple(options_.grid) + "_dims_" + format_triple(options_.dims);
   checkpoints_.register_region(name, tracers_.values.data(), tracers_.values.size() * sizeof(double));
   checkpoints_.register_region("model_time", &model_time_s_, sizeof model_time_s_);
   checkpoints_.register_region("initial_inventory", &initial_inventory_, sizeof initial_inventory_);
-  const std::optional<std::int64_t> restored_step = checkpoints_.restore_regions();
+  return checkpoints_.restore_regions();
+}
+
+void Simulation::load_state() {
+  const std::optional<std::int64_t> restored_step = options_.has_checkpoint_calls ? restore_checkpoint() : std::nullopt;
   if (!restored_step) {
     initialize_tracers(tracers_);
     initial_inventory_ = compute_inventory(flow_, tracers_);

@@ -20,6 +20,7 @@ class Simulation {
   const Tracers& get_tracers() const { return tracers_; }
 
  private:
+  std::optional<std::int64_t> restore_checkpoint();
   void load_state();
   void advance_step();
   void report_progress();

@@ -22,7 +22,8 @@ LinkSetConfig create_link_config(const AgentContext& agent, const Roster& roster
   return links;
 }
 
-NodeConfiguration create_node_configuration(const JobDescription& job, const Roster& roster, int node_index) {
+NodeConfiguration create_node_configuration(const AgentContext& agent, const Roster& roster, int node_index) {
+  const JobDescription& job = agent.job;
   const HostSharing host = compute_host_sharing(roster, roster.placement, node_index);
   return {.placement = roster.placement,
           .node_index = node_index,
@@ -32,7 +33,10 @@ NodeConfiguration create_node_configuration(const JobDescription& job, const Ros
           .has_checkpoint_directory = !job.checkpoint_directory.empty(),
           .is_profiled = job.is_profiled(),
           .network_mode = job.network_mode,
-          .heartbeat_interval_ms = select_heartbeat_interval_ms(job.failure_timeout_s)};
+          .heartbeat_interval_ms = select_heartbeat_interval_ms(job.failure_timeout_s),
+          .takes_images = !job.checkpoint_directory.empty() && job.checkpoint_mode != CheckpointMode::kApplication &&
+                          !agent.processes.find_image_obstacle(),
+          .ignores_checkpoint_calls = job.checkpoint_mode == CheckpointMode::kImage};
 }
 
 }  // namespace
@@ -42,7 +46,8 @@ Attempt::Attempt(const AgentContext& agent, Roster roster, int node_index)
       roster_(std::move(roster)),
       profiler_(agent.first_attempt_time),
       links_(create_link_config(agent, roster_, node_index)),
-      segments_(create_node_configuration(agent.job, roster_, node_index)),
+      segments_(create_node_configuration(agent, roster_, node_index)),
+      routers_(segments_, links_),
       link_broker_(agent.loop, segments_, links_),
       early_exit_detector_(
           agent.loop, segments_,
@@ -51,10 +56,14 @@ Attempt::Attempt(const AgentContext& agent, Roster roster, int node_index)
       journal_(agent.loop, agent.job, agent.journal, node_index, create_journal_handlers()),
       ranks_(agent.loop, agent.job, roster_, segments_, agent.processes, create_rank_handlers()),
       deadlock_service_(agent.loop, segments_, links_, create_deadlock_handlers()) {
-  if (roster_.nodes.size() > 1) router_.emplace(segments_.get_nodes().front(), links_);
   if (agent_.checkpoint_service == nullptr) {
+    routers_.start_threads();
     ranks_.start_ranks();
   } else {
+    images_.emplace(
+        ImageContext{agent.loop, agent.job, roster_, segments_, routers_, agent.processes, *agent.checkpoint_service,
+                     [this] { return redundancy_ && redundancy_->is_repairing; }},
+        links_, create_image_handlers());
     agent_.checkpoint_service->prepare_attempt(roster_, links_, create_storage_handlers());
     disk_watchdog_.emplace(agent.loop, links_, *agent_.checkpoint_service,
                            convert_to_duration(agent.job.storage_timeout_s),
@@ -77,7 +86,20 @@ RankSupervisor::Handlers Attempt::create_rank_handlers() {
           .on_unusable_host =
               [this](const std::string& error) {
                 handle_host_failure(format_text("{} cannot start the program: {}", format_own_node(), error));
-              }};
+              },
+          .prepare_start = [this](RankStart& start) { images_ ? images_->prepare_rank_start(start) : void(); },
+          .on_exit = [this](int local_index) { images_ ? images_->handle_rank_exit(local_index) : void(); }};
+}
+
+ImageService::Handlers Attempt::create_image_handlers() {
+  return {.on_cause = [this](const StopCause& cause) { agent_.membership.report_cause(cause); },
+          .on_restore_refused =
+              [this](const std::string& text) {
+                handle_restore_failure({ErrorClass::kOther, text});
+              },
+          .on_frozen = [this](std::uint32_t save_number) { journal_.pass_boundary(save_number); },
+          .on_save_ended = std::bind_front(&Attempt::handle_image_save_end, this),
+          .print_diagnostic = agent_.print_diagnostic};
 }
 
 DeadlockService::Handlers Attempt::create_deadlock_handlers() {
@@ -131,14 +153,17 @@ void Attempt::stop(const StopCause& cause) {
   }
   is_stopping_ = true;
   journal_.stop_rollback();
+  is_stopping_at_checkpoint_ = cause.kind == StopKind::kInterrupt && cause.exit_status == kStoppedExitStatus;
+  if (images_ && images_->are_ranks_expendable()) ranks_.discard_ranks();
+  if (images_) images_->stop();
   ranks_.stop_ranks(cause);
   report_result_if_complete();
 }
 
 std::vector<int> Attempt::list_linked_nodes() const {
-  if (!router_) return {};
   std::set<int> nodes = storage_peers_;
-  std::ranges::copy(router_->list_linked_nodes(), std::inserter(nodes, nodes.end()));
+  std::ranges::copy(routers_.list_linked_agents(), std::inserter(nodes, nodes.end()));
+  if (images_) std::ranges::copy(images_->list_linked_nodes(), std::inserter(nodes, nodes.end()));
   std::ranges::copy(deadlock_service_.list_linked_nodes(), std::inserter(nodes, nodes.end()));
   return {nodes.begin(), nodes.end()};
 }
@@ -146,12 +171,32 @@ std::vector<int> Attempt::list_linked_nodes() const {
 void Attempt::handle_storage_prepared(const AttemptPreparation& preparation) {
   if (preparation.checkpoint) handle_checkpoint(*preparation.checkpoint);
   is_storage_prepared_ = preparation.error.empty();
-  if (is_storage_prepared_) {
-    const std::string target = preparation.checkpoint ? format_text("step {}", checkpoint_.step) : "the job's start";
-    return journal_.roll_back_files(target, roster_.epoch <= 1, std::bind_front(&Attempt::handle_rollback, this));
+  if (!is_storage_prepared_) {
+    const StopKind kind = preparation.incomplete_nodes ? StopKind::kFailure : StopKind::kInterrupt;
+    return agent_.membership.report_cause({kind, 1, preparation.error, {}, preparation.incomplete_nodes});
   }
-  const StopKind kind = preparation.incomplete_nodes ? StopKind::kFailure : StopKind::kInterrupt;
-  agent_.membership.report_cause({kind, 1, preparation.error, {}, preparation.incomplete_nodes});
+  if (is_stopping_) return;
+  if (preparation.image_failure) return handle_restore_failure(*preparation.image_failure);
+  if (preparation.image) images_->prepare_restore(std::move(*preparation.image));
+  if (!preparation.image && !images_->prepare_fresh_start(preparation.checkpoint.has_value())) return;
+  if (segments_.get_configuration().takes_images) journal_.declare_checkpoints();
+  journal_.roll_back_files(preparation.checkpoint ? checkpoint_.describe() : "the job's start", roster_.epoch <= 1,
+                           std::bind_front(&Attempt::handle_rollback, this));
+}
+
+// The next recovery repairs a damaged shard, and the job can continue without a replacement host that does not suit.
+void Attempt::handle_restore_failure(const storage::Failure& failure) {
+  const std::string text =
+      format_text("{} cannot restore {}: {}", format_own_node(), checkpoint_.describe(), failure.text);
+  const bool is_io_error = failure.error_class == ErrorClass::kIo;
+  if (!is_io_error && roster_.restart_count > 0 && !agent_.processes.has_run_program) return handle_host_failure(text);
+  agent_.membership.report_cause({is_io_error ? StopKind::kFailure : StopKind::kInterrupt, 1, text});
+}
+
+void Attempt::handle_image_save_end() {
+  for (auto& [local_index, message] : std::exchange(held_requests_, {}))
+    handle_rank_message(local_index, std::move(message));
+  report_result_if_complete();
 }
 
 void Attempt::handle_rollback(const std::string& error) {
@@ -167,8 +212,10 @@ void Attempt::handle_checkpoint(const CheckpointSummary& checkpoint) {
 
 void Attempt::handle_confirmation(const CheckpointSummary& checkpoint) {
   profiler_.handle_checkpoint_confirmed();
-  if (!std::exchange(has_confirmed_save_, true) && roster_.nodes.size() == 1) held_replies_.emplace();
+  const bool has_verdicts = !checkpoint.has_fixed_placement;
+  if (has_verdicts && !std::exchange(has_confirmed_save_, true) && roster_.nodes.size() == 1) held_replies_.emplace();
   handle_checkpoint(checkpoint);
+  images_->handle_confirmation(checkpoint);
 }
 
 void Attempt::send_storage_reply(int local_index, ControlMessage message) {
@@ -203,7 +250,7 @@ void Attempt::handle_host_failure(const std::string& reason) {
 std::string Attempt::format_status(std::vector<WaitReport> reports) const {
   std::string text = format_job_status(std::move(reports), roster_.placement, roster_.node_numbers);
   if (!redundancy_) return text;
-  return text + format_text("  checkpoint of step {}: {}{}\n", checkpoint_.step,
+  return text + format_text("  checkpoint of {}: {}{}\n", checkpoint_.describe(),
                             storage::describe_redundancy(redundancy_->tolerated_loss_count),
                             redundancy_->is_repairing ? ", under repair" : "");
 }
@@ -218,9 +265,10 @@ void Attempt::handle_rank_message(int local_index, ControlMessage message) {
     return link_broker_.add_rank(local_index, std::move(message.attachment));
   if (message.service == ControlService::kDeadlock)
     return deadlock_service_.handle_rank_message(local_index, message.body);
-  if (message.service == ControlService::kCheckpoint && agent_.checkpoint_service != nullptr) {
-    agent_.checkpoint_service->handle_rank_message(local_index, std::move(message));
-  }
+  if (message.service != ControlService::kCheckpoint || agent_.checkpoint_service == nullptr) return;
+  // All nodes must begin their saves in the same order.
+  if (!images_->is_saving()) return agent_.checkpoint_service->handle_rank_message(local_index, std::move(message));
+  held_requests_.emplace_back(local_index, std::move(message));
 }
 
 void Attempt::handle_ranks_ended(AttemptResult result) {
@@ -259,6 +307,7 @@ void Attempt::report_result_if_complete() {
   if (!result_ || agent_.processes.signal_state.is_scope_undecided) return;
   if (cancellation_query_ && cancellation_query_->is_pending()) return;
   if (redundancy_ && redundancy_->is_repairing && !is_stopping_) return;
+  if (images_ && images_->is_saving() && (!is_stopping_ || is_stopping_at_checkpoint_)) return;
   agent_.membership.handle_attempt_ended(*std::exchange(result_, std::nullopt));
 }
 

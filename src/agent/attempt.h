@@ -7,10 +7,10 @@
 #include "agent/attempt_journal.h"
 #include "agent/attempt_profiler.h"
 #include "agent/checkpoint_service.h"
-#include "agent/data_router.h"
 #include "agent/deadlock_service.h"
 #include "agent/disk_watchdog.h"
 #include "agent/early_exit_detector.h"
+#include "agent/image_service.h"
 #include "agent/link_broker.h"
 #include "agent/rank_supervisor.h"
 #include "agent/signal_scope.h"
@@ -58,8 +58,11 @@ class Attempt {
   DeadlockService::Handlers create_deadlock_handlers();
   StorageHandlers create_storage_handlers();
   AttemptJournal::Handlers create_journal_handlers();
+  ImageService::Handlers create_image_handlers();
   void handle_rank_message(int local_index, ControlMessage message);
   void handle_storage_prepared(const AttemptPreparation& preparation);
+  void handle_restore_failure(const storage::Failure& failure);
+  void handle_image_save_end();
   void handle_rollback(const std::string& error);
   void handle_checkpoint(const CheckpointSummary& checkpoint);
   void handle_confirmation(const CheckpointSummary& checkpoint);
@@ -78,12 +81,14 @@ class Attempt {
   AttemptProfiler profiler_;
   LinkSetConfig links_;  // each service sets its own plane
   HostSegments segments_;
-  std::optional<DataRouter> router_;
+  HostRouters routers_;
   LinkBroker link_broker_;
   EarlyExitDetector early_exit_detector_;
   AttemptJournal journal_;
   RankSupervisor ranks_;
   DeadlockService deadlock_service_;
+  std::optional<ImageService> images_;
+  std::vector<std::pair<int, ControlMessage>> held_requests_;  // of checkpoint calls, until an image is saved
   std::optional<DiskWatchdog> disk_watchdog_;
   std::optional<SlurmCancellationQuery> cancellation_query_;
   std::set<int> storage_peers_;
@@ -95,6 +100,7 @@ class Attempt {
   std::optional<std::string> host_failure_;
   bool is_storage_prepared_ = false;
   bool is_stopping_ = false;
+  bool is_stopping_at_checkpoint_ = false;
   bool have_ranks_ended_ = false;
   std::optional<AttemptResult> result_;  // from the end of the ranks until it is reported
 };

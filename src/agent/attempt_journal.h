@@ -46,7 +46,7 @@ class AttemptJournal {
   file_journal::NodeState* get_state() const;
   // Makes the job's start count as a checkpoint.
   void declare_checkpoints();
-  // Call it while the ranks of all nodes are frozen. `boundary` is the number of the save (StorageNode::skip_to_save).
+  // Call it while the ranks of all nodes are frozen. `boundary` is the number of the save in this attempt.
   void pass_boundary(std::uint32_t boundary) const;
   void handle_ranks_ended();
 

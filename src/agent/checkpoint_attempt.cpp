@@ -15,7 +15,7 @@ std::uint64_t compute_median_size(std::vector<storage::ShardDigest> shards) {
 }
 
 std::string describe_resume(const storage::CommitRecord& checkpoint) {
-  std::string text = format_text("resuming from step {}", checkpoint.step);
+  std::string text = format_text("resuming from {}", checkpoint.describe());
   if (!checkpoint.unix_time_s)
     return text + "; this checkpoint does not record its time, its job's command or whether that job finished";
   const std::time_t time = *checkpoint.unix_time_s;
@@ -42,6 +42,7 @@ CheckpointAttempt::CheckpointAttempt(EventLoop& loop, storage::Disk& disk, Optio
             cache),
       prober_(loop, disk, node_.get_options().get_node_directory()),
       finisher_(loop, node_, handlers_.on_message),
+      images_(node_, staging_files),
       call_server_({node_, disk, prober_, staging_files, handlers_,
                     std::bind_front(&CheckpointAttempt::start_save, this), disk_error_policy_.can_restart}) {
   node_.start_recovery(std::move(local_failure),
@@ -75,8 +76,32 @@ void CheckpointAttempt::handle_recovery(const std::optional<storage::Refusal>& r
         format_text("--checkpoint-dir {} holds no checkpoint; starting from the beginning", options.directory));
   }
   if (node_.is_rank_count_compatible()) handlers_.on_journal_position(journal_tracker_.compute_position());
-  handlers_.on_prepared({.checkpoint = summarize_checkpoint()});
+  handlers_.on_prepared(create_preparation());
   finisher_.start_archiving();
+}
+
+AttemptPreparation CheckpointAttempt::create_preparation() const {
+  AttemptPreparation preparation{.checkpoint = summarize_checkpoint()};
+  const std::optional<storage::CommitRecord>& checkpoint = node_.get_checkpoint();
+  if (!checkpoint || !checkpoint->is_image) return preparation;
+  const Placement& placement = node_.get_options().placement;
+  if (const Placement image_placement(checkpoint->mapping_rank_counts); image_placement != placement) {
+    preparation.error = format_text(
+        "{} has {} ranks on {} nodes, but this job has {} on {}; resume it with the same numbers of ranks on each node",
+        checkpoint->describe(), image_placement.get_rank_count(), image_placement.get_node_count(),
+        placement.get_rank_count(), placement.get_node_count());
+    return preparation;
+  }
+  preparation.image_failure =
+      storage::capture_failure([&] { preparation.image = std::make_shared<LoadedImage>(images_.load_image()); });
+  return preparation;
+}
+
+void CheckpointAttempt::save_image(CapturedImage image, std::function<void(const storage::Outcome&)> handler) {
+  if (is_stopped_) return;
+  node_.try_apply_pending_discards();
+  start_save(images_.create_shards(std::move(image)),
+             [handler = std::move(handler)](const storage::SaveVerdict& verdict) { handler(verdict.failure); });
 }
 
 void CheckpointAttempt::handle_repair(const storage::Outcome& failure) {
@@ -115,7 +140,8 @@ std::optional<CheckpointSummary> CheckpointAttempt::summarize_checkpoint() const
   const std::optional<storage::CommitRecord>& checkpoint = node_.get_checkpoint();
   if (!checkpoint) return std::nullopt;
   return CheckpointSummary{checkpoint->version, checkpoint->step,
-                           node_.is_rank_count_compatible() ? compute_median_size(checkpoint->shards) : 0};
+                           node_.is_rank_count_compatible() ? compute_median_size(checkpoint->shards) : 0,
+                           checkpoint->is_image};
 }
 
 }  // namespace libra

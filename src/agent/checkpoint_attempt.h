@@ -2,6 +2,7 @@
 
 #include "agent/checkpoint_call_server.h"
 #include "agent/checkpoint_finisher.h"
+#include "agent/image_store.h"
 #include "agent/storage_transport.h"
 #include "storage/disk_error_policy.h"
 
@@ -26,12 +27,16 @@ class CheckpointAttempt {
   void handle_rank_message(int local_index, ControlMessage message);
   // Stops the protocols, and closes the links unless the archive needs them. Later messages from ranks are dropped.
   void stop();
+  ImageStore& get_images() { return images_; }
+  // Every node calls it. The handler does not run if the save ends in a disk failure.
+  void save_image(CapturedImage image, std::function<void(const storage::Outcome&)> handler);
   CheckpointFinisher& get_finisher() { return finisher_; }
   storage::TreeReducer& get_journal_reducer() { return node_.get_journal_reducer(); }
   storage::Outcome probe_disk() { return prober_.probe_disk(); }
 
  private:
   void handle_recovery(const std::optional<storage::Refusal>& refusal);
+  AttemptPreparation create_preparation() const;
   void handle_repair(const storage::Outcome& failure);
   void start_save(std::vector<storage::RankShard> shards, storage::SaveProtocol::VerdictHandler handler);
   bool handle_disk_errors(const storage::Failure& failure, bool is_recovery) const;
@@ -48,6 +53,7 @@ class CheckpointAttempt {
   JournalPositionTracker journal_tracker_{node_};
   StorageProber prober_;
   CheckpointFinisher finisher_;
+  ImageStore images_;
   CheckpointCallServer call_server_;
 };
 

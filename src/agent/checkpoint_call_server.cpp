@@ -23,6 +23,11 @@ void CheckpointCallServer::handle_message(int local_index, ControlMessage messag
   add_submission(local_index, {request.id, {std::move(submission.vote), std::move(file), submission.shard_size}});
 }
 
+// A program whose first call follows an image finds no checkpoint.
+bool CheckpointCallServer::has_saved_regions() const {
+  return node_.get_checkpoint() && !node_.get_checkpoint()->is_image;
+}
+
 int CheckpointCallServer::get_rank(int local_index) const {
   return node_.get_options().placement.get_first_rank(node_.get_options().node_index) + local_index;
 }
@@ -33,7 +38,7 @@ void CheckpointCallServer::answer_query(int local_index, std::uint64_t request_i
   if (query.is_restore) node_.try_apply_pending_discards();
   storage::QueryResult result{storage::join_path(node_.get_store().get_attempt_path(), format_text("files-{}", rank))};
   FileDescriptor shard;
-  if (node_.get_checkpoint()) result.failure = storage::capture_failure([&] { shard = locate_shard(rank, result); });
+  if (has_saved_regions()) result.failure = storage::capture_failure([&] { shard = locate_shard(rank, result); });
   send_reply(local_index, {request_id, std::move(result)}, std::move(shard));
 }
 
@@ -63,7 +68,7 @@ void CheckpointCallServer::check_disk_for_rank(int local_index, std::uint64_t re
 
 void CheckpointCallServer::verify_shard(int rank) {
   storage::QueryResult result;
-  if (node_.get_checkpoint()) locate_shard(rank, result);
+  if (has_saved_regions()) locate_shard(rank, result);
   if (!result.shard) return;
   storage::BlockReader reader(dependencies_.disk.open_file(result.shard->path), result.shard->digest,
                               result.shard->block_size);

@@ -40,6 +40,7 @@ class CheckpointCallServer {
     storage::RankShard shard;
   };
 
+  bool has_saved_regions() const;
   int get_rank(int local_index) const;
   void answer_query(int local_index, std::uint64_t request_id, const storage::CheckpointQuery& query);
   FileDescriptor locate_shard(int rank, storage::QueryResult& result);

@@ -110,6 +110,23 @@ class CheckpointService::Implementation {
     });
   }
 
+  void open_capture_files(std::vector<std::uint64_t> byte_counts, FilesHandler handler) {
+    post_to_attempt([byte_counts = std::move(byte_counts),
+                     handler = forward_handler(std::move(handler))](CheckpointAttempt& attempt) {
+      std::vector<FileDescriptor> files;
+      const storage::Outcome failure =
+          storage::capture_failure([&] { files = attempt.get_images().open_capture_files(byte_counts); });
+      handler(failure, std::move(files));
+    });
+  }
+
+  void save_image(CapturedImage image, std::function<void(const storage::Outcome&)> handler) {
+    post_to_attempt([image = std::make_shared<CapturedImage>(std::move(image)),
+                     handler = forward_handler(std::move(handler))](CheckpointAttempt& attempt) {
+      attempt.save_image(std::move(*image), handler);
+    });
+  }
+
   void end_attempt() {
     attempt_lifetime_.reset();
     post_to_attempt([this](CheckpointAttempt& attempt) {
@@ -309,6 +326,14 @@ void CheckpointService::handle_rank_message(int local_index, ControlMessage mess
 
 void CheckpointService::reduce_rollback_report(RollbackReport report, RollbackProtocol::ReportHandler handler) {
   implementation_->reduce_rollback_report(std::move(report), std::move(handler));
+}
+
+void CheckpointService::open_capture_files(std::vector<std::uint64_t> byte_counts, FilesHandler handler) {
+  implementation_->open_capture_files(std::move(byte_counts), std::move(handler));
+}
+
+void CheckpointService::save_image(CapturedImage image, std::function<void(const storage::Outcome&)> handler) {
+  implementation_->save_image(std::move(image), std::move(handler));
 }
 
 void CheckpointService::end_attempt() { implementation_->end_attempt(); }

@@ -4,10 +4,12 @@
 #include <filesystem>
 
 #include "affinity/hardware_topology.h"
+#include "agent/caller_descriptors.h"
 #include "agent/host_sharing.h"
 #include "agent/library_selection.h"
 #include "agent/slurm_task_variables.h"
 #include "base/rank_list.h"
+#include "image/host_fingerprint.h"
 #include "process/cgroup_freezer.h"
 #include "process/descriptors.h"
 #include "process/process_files.h"
@@ -68,12 +70,15 @@ void ChildRanks::start_rank(RankStart start, RankHandlers handlers) {
       std::make_shared<Launch>(Launch{std::move(start), std::move(handlers), std::move(input), create_output_pipes()});
   // A restart follows this agent's exit at once.
   if (job_.max_restarts > 0) launch->group_killer.emplace();
+  environment.erase(kInheritedFilesVariable);
+  if (launch->start.image_socket)
+    environment[kInheritedFilesVariable] = format_inherited_files(list_inherited_files(*launch));
   // The capture of `launch` keeps the descriptors open after a cancellation.
   spawner_.spawn(
       [launch, &program, options = create_spawn_options(*launch, program),
        environment = std::move(environment)]() mutable {
-        options.executable_path = locate_program(program);
-        select_mpi_library(options.executable_path, environment);
+        options.executable_path = launch->start.is_restore ? get_own_executable_path() : locate_program(program);
+        if (!launch->start.is_restore) select_mpi_library(options.executable_path, environment);
         options.environment = list_environment_entries(environment);
         return std::move(options);
       },
@@ -85,18 +90,38 @@ void ChildRanks::start_rank(RankStart start, RankHandlers handlers) {
 SpawnOptions ChildRanks::create_spawn_options(const Launch& launch, const Program& program) {
   const RankStart& start = launch.start;
   const OutputDescriptors& output = launch.pipes.write_ends;
-  SpawnOptions options{.arguments = program.arguments,
-                       .standard_descriptors = {launch.input.get(), output.output.get(), output.get_error_descriptor()},
-                       .inherited_descriptors = {start.get_segment().get_memory_descriptor(),
-                                                 start.get_segment().get_agent_doorbell_descriptor(),
-                                                 start.control_socket.get_descriptor()},
-                       .descriptor_limit = descriptor_limit_,
-                       .working_directory = program.working_directory,
-                       .affinity = select_affinity(start, output.get_error_descriptor())};
-  if (start.lease_file) options.inherited_descriptors.push_back(start.lease_file.get());
-  if (journal_descriptor >= 0) options.inherited_descriptors.push_back(journal_descriptor);
-  if (launch.group_killer) options.inherited_descriptors.push_back(launch.group_killer->get_child_descriptor());
+  SpawnOptions options{
+      .arguments = start.is_restore ? std::vector<std::string>{kRestorerProcessName} : program.arguments,
+      .standard_descriptors = {launch.input.get(), output.output.get(), output.get_error_descriptor()},
+      .descriptor_limit = descriptor_limit_,
+      .working_directory = start.is_restore ? "" : program.working_directory,
+      .affinity = select_affinity(start, output.get_error_descriptor())};
+  for (const InheritedFile& file : list_inherited_files(launch)) {
+    if (file.descriptor > STDERR_FILENO) options.inherited_descriptors.push_back(file.descriptor);
+  }
   return options;
+}
+
+// A restored rank gets the new file of each name.
+std::vector<InheritedFile> ChildRanks::list_inherited_files(const Launch& launch) const {
+  const RankStart& start = launch.start;
+  const std::pair<std::string_view, int> descriptors[] = {
+      {kStandardStreamNames[STDIN_FILENO], launch.input.get()},
+      {kStandardStreamNames[STDOUT_FILENO], launch.pipes.write_ends.output.get()},
+      {kStandardStreamNames[STDERR_FILENO], launch.pipes.write_ends.get_error_descriptor()},
+      {kImageSocketName, start.image_socket ? start.image_socket->get_descriptor() : -1},
+      {"segment", start.get_segment().get_memory_descriptor()},
+      {"doorbell", start.get_segment().get_agent_doorbell_descriptor()},
+      {"control", start.control_socket.get_descriptor()},
+      {"lease", start.lease_file.get()},
+      {"journal", journal_descriptor},
+      {"group-killer", launch.group_killer ? launch.group_killer->get_child_descriptor() : -1}};
+  std::vector<InheritedFile> files;
+  if (start.image_socket) files = list_caller_files(start.is_restore);
+  for (const auto& [name, descriptor] : descriptors) {
+    if (descriptor >= 0) files.push_back(describe_inherited_file(name, descriptor));
+  }
+  return files;
 }
 
 Environment ChildRanks::create_environment(const RankStart& start, int program_index) const {
@@ -115,7 +140,8 @@ Environment ChildRanks::create_environment(const RankStart& start, int program_i
     environment[name] = std::to_string(value);
   }
   if (!start.lease_file) environment.erase(kLeaseDescriptorVariable);
-  if (journal_descriptor >= 0) preload_file_journal(journal_descriptor, start.local_index, environment);
+  if (journal_descriptor >= 0 && !start.is_restore)
+    preload_file_journal(journal_descriptor, start.local_index, environment);
   return environment;
 }
 
@@ -152,7 +178,7 @@ FileDescriptor ChildRanks::open_input(const RankStart& start) {
   Pipe pipe = create_pipe();
   input_pipe_id_ = read_pipe_id(::getpid(), pipe.read_end.get());
   input_.emplace(loop_, job_, start.roster, start.segments.get_configuration().node_index, std::move(pipe.write_end),
-                 input_handlers_);
+                 input_handlers_, start.input_position);
   return std::move(pipe.read_end);
 }
 
@@ -218,6 +244,8 @@ bool ChildRanks::drain_filters(bool is_overdue) {
 void ChildRanks::handle_input_reply(const InputReply& reply) {
   if (input_) input_->handle_reply(reply);
 }
+
+std::optional<std::string> ChildRanks::find_image_obstacle() const { return libra::find_image_obstacle(); }
 
 std::set<pid_t> ChildRanks::list_processes() const {
   const std::vector<pid_t> descendants = list_descendants(::getpid());

@@ -7,6 +7,7 @@
 #include "agent/job_description.h"
 #include "agent/rank_input.h"
 #include "agent/rank_processes.h"
+#include "image/inherited_files.h"
 #include "process/background_spawner.h"
 #include "process/group_killer.h"
 #include "process/process_tree.h"
@@ -37,6 +38,8 @@ class ChildRanks : public RankProcesses {
   bool is_output_blocked() const override { return output_.is_blocked(); }
   void flush_output(const std::function<void()>& on_flushed) override { output_.flush(on_flushed); }
   void handle_input_reply(const InputReply& reply) override;
+  InputPosition read_input_position() const override { return input_ ? input_->read_position() : InputPosition(); }
+  std::optional<std::string> find_image_obstacle() const override;
 
  private:
   // A rank whose process is being created, with the descriptors that it inherits.
@@ -54,6 +57,7 @@ class ChildRanks : public RankProcesses {
   };
 
   SpawnOptions create_spawn_options(const Launch& launch, const Program& program);
+  std::vector<InheritedFile> list_inherited_files(const Launch& launch) const;
   Environment create_environment(const RankStart& start, int program_index) const;
   void finish_launch(pid_t pid, const std::string& error);
   // Prints the binding to `error_descriptor` under --report-bindings.

@@ -6,7 +6,6 @@
 
 #include "agent/write_batcher.h"
 #include "transport/backoff.h"
-#include "transport/delivery_queue.h"
 #include "transport/home_core.h"
 #include "transport/transfer_slot.h"
 
@@ -22,7 +21,7 @@ constexpr std::size_t kMaxBatchSize = 128 * kKiB;
 
 class DataRouter::Implementation {
  public:
-  Implementation(const NodeSegment& segment, const LinkSetConfig& links)
+  Implementation(const NodeSegment& segment, const LinkSetConfig& links, const RouterState* state)
       : segment_(segment),
         placement_(segment.get_configuration().placement),
         port_(segment, segment.get_agent_endpoint()),
@@ -31,12 +30,27 @@ class DataRouter::Implementation {
         links_(loop_, links.select_plane(Plane::kData),
                [this](int node_index, ByteView message) { handle_message(node_index, message); }),
         doorbell_watch_(loop_, segment.get_agent_doorbell_descriptor(), EPOLLIN,
-                        [this](std::uint32_t) { clear_doorbell(); }),
-        thread_([this] { run(); }) {}
+                        [this](std::uint32_t) { clear_doorbell(); }) {
+    if (state != nullptr) {
+      port_.restore_state(state->port);
+      deliveries_.restore_state(state->deliveries);
+      links_.restore_state(state->links);
+    }
+    thread_ = std::thread([this] { run(); });
+  }
 
   ~Implementation() {
     loop_.post([this] { is_stopped_ = true; });
     thread_.join();
+  }
+
+  Pause pause(std::function<void(RouterState)> on_paused) {
+    Pause pause;
+    loop_.post([this, end = pause.get_future().share(), on_paused = std::move(on_paused)] {
+      on_paused({port_.save_state(), deliveries_.save_state(), links_.save_state()});
+      end.wait();
+    });
+    return pause;
   }
 
   std::vector<int> list_linked_nodes() const { return links_.list_linked_nodes(); }
@@ -133,10 +147,14 @@ class DataRouter::Implementation {
   std::thread thread_;
 };
 
-DataRouter::DataRouter(const NodeSegment& segment, const LinkSetConfig& links)
-    : implementation_(std::make_unique<Implementation>(segment, links)) {}
+DataRouter::DataRouter(const NodeSegment& segment, const LinkSetConfig& links, const RouterState* state)
+    : implementation_(std::make_unique<Implementation>(segment, links, state)) {}
 
 DataRouter::~DataRouter() = default;
+
+DataRouter::Pause DataRouter::pause(std::function<void(RouterState)> on_paused) {
+  return implementation_->pause(std::move(on_paused));
+}
 
 std::vector<int> DataRouter::list_linked_nodes() const { return implementation_->list_linked_nodes(); }
 

@@ -2,21 +2,39 @@
 // answers clearances for staged messages, so that transfers advance while ranks compute.
 #pragma once
 
+#include <functional>
+#include <future>
 #include <memory>
 #include <vector>
 
 #include "network/link_set.h"
-#include "transport/node_segment.h"
+#include "transport/delivery_queue.h"
 
 namespace libra {
 
+// All that the data thread holds outside the segment.
+struct RouterState {
+  PortState port;
+  DeliveryQueue::State deliveries;
+  std::map<int, LinkState> links;
+
+  LIBRA_FIELDS(port, deliveries, links)
+};
+
 class DataRouter {
  public:
+  // The thread continues when this is destroyed, which must precede the destruction of the router.
+  using Pause = std::promise<void>;
+
   // Starts the thread. The plane of `links` is set here. `segment` and the listener outlive the router.
-  DataRouter(const NodeSegment& segment, const LinkSetConfig& links);
+  // `state` is that of the image which the segment comes from, or null.
+  DataRouter(const NodeSegment& segment, const LinkSetConfig& links, const RouterState* state);
   // Discards undelivered packets. Other nodes may need the last packets of ranks that have exited, so destroy the
   // router only once the attempt has ended on every node.
   ~DataRouter();
+
+  // Makes the thread wait between two events, and touch neither the segment nor a link. `on_paused` runs on it.
+  [[nodiscard]] Pause pause(std::function<void(RouterState)> on_paused);
 
   // Thread-safe.
   std::vector<int> list_linked_nodes() const;

@@ -27,9 +27,10 @@ std::int64_t count_shared_descriptors(const JobDescription& job) {
          std::min(peer_count, kTypicalLinkCount) + std::min(2 * peer_count, kInitialLinkCount);
 }
 
-// The output pipes and the control socket; the GroupKiller; the staging file and the state that the rank submits.
+// The output pipes and the control socket; the GroupKiller; the staging file, the state that the rank submits, and the
+// image socket.
 std::int64_t count_descriptors_per_rank(const JobDescription& job, bool has_merged_output) {
-  return (has_merged_output ? 2 : 3) + (job.max_restarts > 0 ? 1 : 0) + (job.checkpoint_directory.empty() ? 0 : 2);
+  return (has_merged_output ? 2 : 3) + (job.max_restarts > 0 ? 1 : 0) + (job.checkpoint_directory.empty() ? 0 : 3);
 }
 
 }  // namespace

@@ -66,6 +66,9 @@ void HeartbeatMonitor::observe_rank(int local_index, Observation& observation, D
     return;
   }
   observation.time_without_heartbeat += observed_time;
+  // An image excuses a rank, but not a signal that has stopped it.
+  if (segments_.are_ranks_frozen() && is_silence_counted() && !is_process_stopped(processes_.get_pid(local_index)))
+    return;
   const bool is_silent = is_silence_counted() && (status.phase.load() == RankPhase::kRunning ||
                                                   is_process_stopped(processes_.get_pid(local_index)));
   observation.silence = is_silent ? observation.silence + observed_time : Duration::zero();

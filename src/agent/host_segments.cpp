@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/usable_cores.h"
+
 namespace libra {
 
 HostSegments::HostSegments(const NodeConfiguration& configuration) : configuration_(configuration) {
@@ -13,6 +15,9 @@ void HostSegments::replace_nodes(std::vector<NodeSegment> nodes) {
   LIBRA_ASSERT(nodes.front().get_first_rank() == get_first_rank());
   nodes_ = std::move(nodes);
   configuration_.heartbeat_interval_ms = nodes_.front().get_configuration().heartbeat_interval_ms;
+  const HostLoad load{configuration_.host_process_count + static_cast<int>(nodes_.size()) - 1,
+                      configuration_.host_rank_count, count_usable_cores()};
+  for (const NodeSegment& segment : nodes_) segment.set_host_load(load);
 }
 
 const NodeSegment& HostSegments::get_segment(int local_index) const {

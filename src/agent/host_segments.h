@@ -25,6 +25,9 @@ class HostSegments {
   // While an image is taken or restored, the ranks neither run nor answer.
   bool are_ranks_frozen() const { return are_ranks_frozen_; }
   void set_ranks_frozen(bool are_frozen) { are_ranks_frozen_ = are_frozen; }
+  // The monotonic clock of the ranks, which a restore continues from its value in the image.
+  TimePoint get_rank_time() const { return Clock::now() + rank_clock_offset_; }
+  void set_rank_time(TimePoint time) { rank_clock_offset_ = time - Clock::now(); }
 
   // As in NodeSegment.
   RankStatus& get_rank_status(int local_index) const;
@@ -40,6 +43,7 @@ class HostSegments {
   NodeConfiguration configuration_;
   std::vector<NodeSegment> nodes_;
   bool are_ranks_frozen_ = false;
+  Duration rank_clock_offset_{};
 };
 
 }  // namespace libra

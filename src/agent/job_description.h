@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "affinity/binding_policy.h"
+#include "agent/checkpoint_mode.h"
 #include "base/clock.h"
 #include "base/codec.h"
 #include "base/placement.h"
@@ -39,6 +40,9 @@ struct JobDescription {
   RollbackRequest rollback;
   std::vector<std::string> rollback_exclusions;
   int checkpoint_redundancy = storage::RedundancyLayout::kDefaultLossCount;
+  CheckpointMode checkpoint_mode = CheckpointMode::kAuto;
+  double checkpoint_interval_s = 0;  // between images; 0 selects it from their cost
+  double node_mtbf_days = 150;
   int max_restarts = 0;
   bool should_restart_on_survivors = true;
   bool is_join_mode = false;
@@ -80,11 +84,11 @@ struct JobDescription {
   }
 
   LIBRA_FIELDS(placement, spare_count, omitted_hosts, programs, checkpoint_directory, archive_directory, start_mode,
-               rollback, checkpoint_redundancy, max_restarts, should_restart_on_survivors, is_join_mode,
-               storage_timeout_s, command, argument_paths, failure_timeout_s, grace_period_s, join_timeout_s,
-               restart_timeout_s, is_strict_send, network_mode, resume_command, resume_or_start_command,
-               original_command, binding, should_print_bindings, should_print_report, report_path, input_copy,
-               rollback_exclusions)
+               rollback, checkpoint_redundancy, checkpoint_mode, checkpoint_interval_s, node_mtbf_days, max_restarts,
+               should_restart_on_survivors, is_join_mode, storage_timeout_s, command, argument_paths, failure_timeout_s,
+               grace_period_s, join_timeout_s, restart_timeout_s, is_strict_send, network_mode, resume_command,
+               resume_or_start_command, original_command, binding, should_print_bindings, should_print_report,
+               report_path, input_copy, rollback_exclusions)
 };
 
 inline Duration convert_to_duration(double seconds) {

@@ -26,8 +26,11 @@ void LinkBroker::add_rank(int local_index, FileDescriptor socket) {
 void LinkBroker::handle_request(int rank, const ControlMessage& message) {
   const auto [peer_rank, generation, blocked_time_s] = decode<ConnectionRequest>(message.body);
   const int node_index = segments_.get_configuration().placement.get_node_index(peer_rank);
-  if (blocked_time_s > 0)
-    return links_.on_blocked ? links_.on_blocked(node_index, convert_to_duration(blocked_time_s)) : void();
+  if (blocked_time_s > 0) {
+    if (links_.on_blocked && node_index != links_.node_index)
+      links_.on_blocked(node_index, convert_to_duration(blocked_time_s));
+    return;
+  }
   const std::pair key(rank, peer_rank);
   if (generation == ConnectionRequest::kCancellation) {
     requests_.erase(key);

@@ -23,7 +23,7 @@ std::uint64_t compute_parameter_digest(const JobDescription& job) {
   const Bytes bytes =
       encode(std::tuple(job.placement, job.spare_count, job.checkpoint_directory.empty(), job.archive_directory.empty(),
                         job.max_restarts, job.failure_timeout_s, job.is_strict_send, job.network_mode,
-                        job.checkpoint_redundancy, job.should_restart_on_survivors));
+                        job.checkpoint_redundancy, job.checkpoint_mode, job.should_restart_on_survivors));
   return compute_checksum(bytes);
 }
 

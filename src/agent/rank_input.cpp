@@ -1,5 +1,8 @@
 #include "agent/rank_input.h"
 
+#include <fcntl.h>
+#include <sys/ioctl.h>
+
 #include "process/environment.h"
 
 namespace libra {
@@ -15,24 +18,33 @@ void append_bytes(InputSummary& summary, std::string_view bytes) {
   summary.byte_count += bytes.size();
 }
 
+FileDescriptor reopen_file(const FileDescriptor& file, int flags) {
+  return FileDescriptor(::open(format_text("/proc/self/fd/{}", file.get()).c_str(), flags | O_CLOEXEC));
+}
+
 }  // namespace
 
 RankInput::RankInput(EventLoop& loop, const JobDescription& job, const Roster& roster, int node_index,
-                     FileDescriptor pipe, Handlers handlers)
+                     FileDescriptor pipe, Handlers handlers, InputPosition start_position)
     : job_(job),
       handlers_(std::move(handlers)),
       epoch_(roster.epoch),
       earlier_input_(roster.input),
       input_{.source_incarnation = roster.nodes[node_index].incarnation},
+      start_position_(start_position),
+      pipe_path_(reopen_file(pipe, O_PATH)),
       readers_(pipe.get()),
       writer_(loop, std::move(pipe), [this] { request_next_part(); }),
       timer_(loop, kLauncherHeartbeatInterval, [this](Duration time) { handle_tick(time); }) {
   const bool is_source =
       !job.is_join_mode || epoch_ == 1 || earlier_input_.source_incarnation == input_.source_incarnation;
-  if (job.input_copy) {
+  if (start_position.is_at_end) {
+    passed_byte_count_ = start_position.byte_count;
+    end_input();
+  } else if (job.input_copy) {
     state_ = State::kEnded;
-    writer_.write_bytes(*job.input_copy);
-    writer_.close_destination();
+    write_bytes(*job.input_copy);
+    end_input();
   } else if (is_source || (earlier_input_.has_ended && earlier_input_.byte_count == 0)) {
     start_delivery();
   } else if (earlier_input_.byte_count > 0) {
@@ -85,9 +97,37 @@ void RankInput::deliver_part(std::string_view bytes) {
   append_bytes(input_, bytes);
   input_.has_ended = bytes.empty();
   if (is_first || input_.has_ended) report_summary();
-  if (!input_.has_ended) return writer_.write_bytes(bytes);
+  if (!input_.has_ended) return write_bytes(bytes);
+  end_input();
+}
+
+void RankInput::write_bytes(std::string_view bytes) {
+  const std::uint64_t skip_count =
+      start_position_.byte_count - std::min(start_position_.byte_count, passed_byte_count_);
+  passed_byte_count_ += bytes.size();
+  writer_.write_bytes(bytes.substr(std::min<std::uint64_t>(skip_count, bytes.size())));
+}
+
+void RankInput::end_input() {
+  if (passed_byte_count_ < start_position_.byte_count) {
+    error_text_ =
+        format_text("has a stdin of {} bytes, and the rank had read {} before its image; give it the same stdin",
+                    passed_byte_count_, start_position_.byte_count);
+    state_ = State::kMismatched;
+    return;
+  }
   state_ = State::kEnded;
+  has_passed_end_ = true;
   writer_.close_destination();
+}
+
+InputPosition RankInput::read_position() const {
+  int pipe_byte_count = 0;
+  const FileDescriptor pipe = reopen_file(pipe_path_, O_RDONLY | O_NONBLOCK);
+  check_system_call(pipe ? ::ioctl(pipe.get(), FIONREAD, &pipe_byte_count) : -1, "measure the unread stdin of rank 0");
+  const std::uint64_t unread_byte_count = pipe_byte_count + writer_.get_queued_byte_count();
+  return {std::max(passed_byte_count_ - unread_byte_count, start_position_.byte_count),
+          has_passed_end_ && unread_byte_count == 0};
 }
 
 void RankInput::report_summary() const {

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "agent/input_position.h"
 #include "agent/launcher_protocol.h"
 #include "process/observer_timer.h"
 #include "process/pipe_readers.h"
@@ -23,11 +24,13 @@ class RankInput {
     std::function<void(std::uint64_t epoch, const std::string& text)> end_job;
   };
 
-  // `node_index` is that of this agent.
+  // `node_index` is that of this agent. A restored rank gets the input from `start_position` on.
   RankInput(EventLoop& loop, const JobDescription& job, const Roster& roster, int node_index, FileDescriptor pipe,
-            Handlers handlers);
+            Handlers handlers, InputPosition start_position = {});
 
   void handle_reply(const InputReply& reply);
+  // The rank must not read meanwhile.
+  InputPosition read_position() const;
 
  private:
   enum class State : std::uint8_t { kVerifying, kDelivering, kMismatched, kEnded };
@@ -36,7 +39,9 @@ class RankInput {
   void request_next_part();
   void verify_part(std::string_view bytes);
   void deliver_part(std::string_view bytes);
+  void write_bytes(std::string_view bytes);
   void report_summary() const;
+  void end_input();
   void handle_tick(Duration observed_time);
   std::string describe_missing_input() const;
 
@@ -51,6 +56,10 @@ class RankInput {
   bool is_probe_open_ = false;
   Duration silence_{};       // of the launcher, or of its stdin during the verification
   Duration blocked_time_{};  // of the rank, while the input is unavailable
+  InputPosition start_position_;
+  std::uint64_t passed_byte_count_ = 0;  // given to the writer, or skipped before the start position
+  bool has_passed_end_ = false;
+  FileDescriptor pipe_path_;  // refers to the pipe without being one of its ends
   PipeReaders readers_;
   StreamWriter writer_;
   ObserverTimer timer_;

@@ -4,9 +4,11 @@
 #include <optional>
 
 #include "agent/host_segments.h"
+#include "agent/input_position.h"
 #include "agent/launcher_protocol.h"
 #include "agent/node_signal_state.h"
 #include "agent/rank_size_meter.h"
+#include "image/image_protocol.h"
 #include "transport/control_socket.h"
 #include "transport/lease_page.h"
 
@@ -16,8 +18,11 @@ struct RankStart {
   const Roster& roster;
   const HostSegments& segments;
   int local_index;
-  ControlSocket control_socket;  // the rank's end
-  FileDescriptor lease_file;     // empty in a job without leases
+  ControlSocket control_socket;             // the rank's end
+  FileDescriptor lease_file;                // empty in a job without leases
+  std::optional<ImageSocket> image_socket;  // the rank's end, if the job takes or restores images
+  bool is_restore = false;                  // the process restores the image that waits in that socket
+  InputPosition input_position;             // where that image continues
 
   int get_rank() const { return segments.get_first_rank() + local_index; }
   const NodeSegment& get_segment() const { return segments.get_segment(local_index); }
@@ -62,10 +67,15 @@ class RankProcesses {
   virtual int find_missed_signal() const { return 0; }
   // Only ranks whose stdin comes from the launcher request input.
   virtual void handle_input_reply(const InputReply& /*reply*/) {}
+  // Valid while rank 0 is frozen. It is the start of the input on other agents.
+  virtual InputPosition read_input_position() const { return {}; }
+  // Returns why the ranks cannot be saved as images.
+  virtual std::optional<std::string> find_image_obstacle() const { return "another launcher has started the ranks"; }
 
   NodeSignalState signal_state;
   RankSizeMeter size_meter;
   bool has_started_rank = false;
+  bool has_run_program = false;                  // which a restorer that refuses has not
   int journal_descriptor = -1;                   // AttemptJournal::get_state_descriptor, for the ranks that start next
   std::shared_ptr<LeaseMapping> watchdog_lease;  // as in AgentOptions
 };

@@ -75,10 +75,11 @@ void RankSupervisor::start_next_rank() {
   try {
     auto [agent_end, rank_end] = ControlSocket::create_pair();
     starting_socket_.emplace(std::move(agent_end));
-    processes_.start_rank({roster_, segments_, local_index, std::move(rank_end), lease_.add_rank(local_index)},
-                          {std::bind_front(&RankSupervisor::handle_start, this, local_index),
-                           std::bind_front(&RankSupervisor::handle_start_error, this, local_index),
-                           std::bind_front(&RankSupervisor::handle_exit, this, local_index)});
+    RankStart start{roster_, segments_, local_index, std::move(rank_end), lease_.add_rank(local_index)};
+    handlers_.prepare_start(start);
+    processes_.start_rank(std::move(start), {std::bind_front(&RankSupervisor::handle_start, this, local_index),
+                                             std::bind_front(&RankSupervisor::handle_start_error, this, local_index),
+                                             std::bind_front(&RankSupervisor::handle_exit, this, local_index)});
   } catch (const Error& error) {
     handle_start_error(local_index, error.what());
   }
@@ -135,6 +136,11 @@ void RankSupervisor::stop_ranks(const StopCause& cause) {
   }
   kill_timer_.start_no_later_than(Clock::now() + delay);
   check_for_end();
+}
+
+void RankSupervisor::discard_ranks() {
+  processes_.signal_all_processes(SIGKILL);
+  kill_ranks();
 }
 
 void RankSupervisor::raise_failure(const StopCause& failure) const {
@@ -198,10 +204,11 @@ void RankSupervisor::handle_slow_exit(int local_index, const RankExit& rank_exit
 
 void RankSupervisor::report_exit(int local_index, const RankExit& rank_exit) {
   channels_[local_index]->read_messages();
+  handlers_.on_exit(local_index);
   if (const int code = segments_.get_rank_status(local_index).termination_code; code != 0) {
     handle_termination(local_index, {.is_abort = true, .exit_status = code - 1, .text = "ended during its abort"});
   }
-  segments_.get_rank_status(local_index).meter.stop(Clock::now());
+  segments_.get_rank_status(local_index).meter.stop(segments_.get_rank_time());
   const RankPhase phase = segments_.get_rank_status(local_index).phase.load();
   const int exit_status = rank_exit.get_exit_status();
   if (result_.exit_status == 0) result_.exit_status = exit_status;

@@ -28,6 +28,9 @@ class RankSupervisor {
     std::function<void(const std::vector<int>& ranks)> on_crash;
     // This host has joined at a restart, and cannot start its first rank.
     std::function<void(const std::string& error)> on_unusable_host;
+    std::function<void(RankStart&)> prepare_start = [](RankStart&) {};
+    // Runs before the exit is judged.
+    std::function<void(int local_index)> on_exit = [](int) {};
   };
 
   RankSupervisor(EventLoop& loop, const JobDescription& job, const Roster& roster, const HostSegments& segments,
@@ -41,6 +44,8 @@ class RankSupervisor {
   void end_lease();
   // Valid before start_ranks() too.
   void stop_ranks(const StopCause& cause);
+  // Ends the ranks before they can run any further, whatever the cause of the stop that follows.
+  void discard_ranks();
   // The ranks get `failure` as their error unless they have one, and add its ranks to the failed ones.
   void raise_failure(const StopCause& failure) const;
   // With `is_job_wide`, ranks that the signal stops do not count as paused.

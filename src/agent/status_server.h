@@ -3,7 +3,7 @@
 #include <functional>
 
 #include "network/event_loop.h"
-#include "transport/status_socket.h"
+#include "transport/job_socket.h"
 
 namespace libra {
 
@@ -14,14 +14,14 @@ class StatusServer {
 
   StatusServer(EventLoop& loop, std::uint64_t job_id, std::function<void(const ReplyHandler&)> collect_status)
       : collect_status_(std::move(collect_status)),
-        listener_(open_status_listener(job_id)),
+        listener_(open_job_listener(JobSocketKind::kStatus, job_id)),
         watch_(loop, listener_.get(), EPOLLIN, [this](std::uint32_t) { accept_client(); }) {}
 
  private:
   static constexpr std::size_t kMaxClientCount = 16;
 
   void accept_client() {
-    std::optional<ControlSocket> client = accept_status_client(listener_.get());
+    std::optional<ControlSocket> client = accept_job_client(listener_.get());
     if (!client || clients_.size() == kMaxClientCount) return;
     clients_.push_back(std::move(*client));
     if (clients_.size() == 1) collect_status_([this](const std::string& text) { reply(text); });

@@ -7,12 +7,13 @@
 #include <string>
 
 #include "agent/journal_position.h"
+#include "agent/node_image.h"
 #include "membership/checkpoint_summary.h"
 #include "transport/control_socket.h"
 
 namespace libra {
 
-// Every node of the attempt gets the same one.
+// Every node of the attempt gets the same error and the same checkpoint.
 struct AttemptPreparation {
   // One line. If it is not empty, no rank may start.
   std::string error;
@@ -20,6 +21,9 @@ struct AttemptPreparation {
   std::optional<std::map<int, int>> incomplete_nodes;
   // The checkpoint that the ranks resume from; nothing on a fresh start.
   std::optional<CheckpointSummary> checkpoint;
+  // If that is an image, one of these is set: this agent's part, or why it cannot be read here.
+  std::shared_ptr<LoadedImage> image;
+  storage::Outcome image_failure;
 };
 
 struct RedundancyStatus {

@@ -29,8 +29,13 @@ struct LatestCheckpoint {
   }
 };
 
+const NodeConfiguration& get_node_configuration(Engine& engine) {
+  return engine.get_agent_connection().get_segment().get_configuration();
+}
+
 bool has_checkpoint_directory(Engine& engine) {
-  return engine.get_agent_connection().get_segment().get_configuration().has_checkpoint_directory;
+  const NodeConfiguration& node = get_node_configuration(engine);
+  return node.has_checkpoint_directory && !node.ignores_checkpoint_calls;
 }
 
 LatestCheckpoint query_latest_checkpoint(Engine& engine, bool is_restore) {
@@ -56,6 +61,10 @@ auto run_initial_query(Engine& engine, const Query& query) -> decltype(query(eng
     if (!engine.has_raised_failure()) throw;
     return {};
   }
+}
+
+LatestCheckpoint query_initial_checkpoint(Engine& engine) {
+  return run_initial_query(engine, [](Engine& self) { return query_latest_checkpoint(self, false); });
 }
 
 // The checkpoint calls have a communicator of their own, so they never match a collective of the program.
@@ -95,11 +104,10 @@ std::string describe_unflushed_file(int rank, const std::string& path) {
 
 class Checkpointer::Implementation {
  public:
-  Implementation(Engine& engine, Communicator& world)
+  Implementation(Engine& engine, Communicator& world, LatestCheckpoint initial_checkpoint)
       : engine_(engine),
         communicator_(create_private_communicator(world)),
-        initial_checkpoint_(
-            run_initial_query(engine, [](Engine& self) { return query_latest_checkpoint(self, false); })),
+        initial_checkpoint_(std::move(initial_checkpoint)),
         state_(engine.get_rank(), initial_checkpoint_->result.file_directory,
                run_initial_query(engine, query_staging_file)) {
     const std::vector<int>& rank_counts = initial_checkpoint_->result.mapping_rank_counts;
@@ -118,6 +126,8 @@ class Checkpointer::Implementation {
 
   // The unreported error of the last save fails this one too, so that it has the same outcome on every rank.
   Ref<Request> start_save(std::int64_t step, OpenRequestCounts open_requests) {
+    if (get_node_configuration(engine_).ignores_checkpoint_calls)
+      return start_collective(create_barrier(*communicator_));
     check_has_directory();
     wait_for_pending_save();
     if (last_save_) last_save_->throw_if_abandoned();
@@ -167,6 +177,8 @@ class Checkpointer::Implementation {
     file_journal::declare_checkpoint_calls();
     if (state_.get_directory().get_path().empty()) {
       engine_.throw_if_failed();
+      if (get_node_configuration(engine_).ignores_checkpoint_calls)
+        throw_error(ErrorClass::kOther, "a rank has no checkpoint directory under --checkpoint-mode image");
       throw_error(ErrorClass::kOther, "the job has no checkpoint directory: start it with mpiexec --checkpoint-dir D");
     }
   }
@@ -227,10 +239,21 @@ class Checkpointer::Implementation {
   Ref<SaveRequest> last_save_;
 };
 
-Checkpointer::Checkpointer(Engine& engine, Communicator& world)
-    : implementation_(std::make_unique<Implementation>(engine, world)) {}
+Checkpointer::Checkpointer(Engine& engine, Communicator& world) : engine_(engine), world_(world) {
+  LatestCheckpoint checkpoint = query_initial_checkpoint(engine);
+  if (!get_node_configuration(engine).takes_images || checkpoint.result.shard || checkpoint.result.failure)
+    implementation_ = std::make_unique<Implementation>(engine, world, std::move(checkpoint));
+}
 
 Checkpointer::~Checkpointer() = default;
+
+void Checkpointer::begin_call() {
+  const NodeSegment& segment = engine_.get_agent_connection().get_segment();
+  if (has_checkpoint_directory(engine_))
+    segment.get_rank_status(segment.get_local_index(engine_.get_rank())).uses_checkpoint_calls = true;
+  if (!implementation_)
+    implementation_ = std::make_unique<Implementation>(engine_, world_, query_initial_checkpoint(engine_));
+}
 
 void Checkpointer::register_region(const std::string& name, void* buffer, std::int64_t byte_count) {
   if (name.empty() || name.size() > storage::kMaxRegionNameLength) {
@@ -241,6 +264,7 @@ void Checkpointer::register_region(const std::string& name, void* buffer, std::i
   if (buffer == nullptr && byte_count > 0)
     throw_error(ErrorClass::kBuffer, "buffer is NULL, but byte_count={}", byte_count);
   file_journal::declare_checkpoint_calls();
+  begin_call();
   implementation_->get_state().register_region(name,
                                                {static_cast<std::byte*>(buffer), static_cast<std::size_t>(byte_count)});
 }
@@ -249,11 +273,15 @@ bool Checkpointer::overlaps_region(ByteView buffer) const {
   return implementation_->get_state().overlaps_region(buffer);
 }
 
-std::string Checkpointer::get_directory() { return implementation_->get_directory(); }
+std::string Checkpointer::get_directory() {
+  begin_call();
+  return implementation_->get_directory();
+}
 
 void Checkpointer::save(std::int64_t step, OpenRequestCounts open_requests) {
   const Ref<Request> request = start_save(step, open_requests);
   wait_for_pending_save();
+  if (!request->is_complete()) engine_.wait(*request);
   request->mark_error_reported();
   if (request->get_completion().error) throw Error(*request->get_completion().error);
 }
@@ -267,6 +295,7 @@ std::optional<std::int64_t> Checkpointer::restore() { return implementation_->re
 void Checkpointer::wait_for_pending_save() { implementation_->wait_for_pending_save(); }
 
 void Checkpointer::finish_saves() {
+  if (!implementation_) return engine_.throw_if_failed();
   wait_for_pending_save();
   implementation_->throw_unreported_error();
 }

@@ -29,6 +29,9 @@ class Checkpointer {
   Checkpointer(Engine& engine, Communicator& world);
   ~Checkpointer();
 
+  // Tells the agent that the program saves itself, which ends its images. Call it first for a save or a restore.
+  void begin_call();
+
   // Adds a region to later saves and restores, or replaces the region that has this name.
   void register_region(const std::string& name, void* buffer, std::int64_t byte_count);
   bool overlaps_region(ByteView buffer) const;
@@ -52,6 +55,10 @@ class Checkpointer {
 
  private:
   class Implementation;
+
+  Engine& engine_;
+  Communicator& world_;
+  // In a job that may take images it is null until the first call, so that an image holds nothing of its attempt.
   std::unique_ptr<Implementation> implementation_;
 };
 

@@ -64,7 +64,8 @@ enum class DescriptorKind : std::uint32_t {
   kDeletedFile,   // `contents`; `value` is an earlier descriptor of the same file, or -1
   kEventCounter,  // `value` is the count, and `position` the flags of eventfd
   kEpoll,
-  kLibrarySocket  // `value` is the socket type
+  kLibrarySocket,  // `value` is the socket type
+  kUnusable        // only in the restorer: an optional inherited file that it lacks
 };
 
 // The table is in the order of descriptors.

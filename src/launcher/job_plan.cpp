@@ -45,6 +45,12 @@ void check_recovery_options(const CommandLine& command) {
   if (job.start_mode != StartMode::kFresh && job.checkpoint_directory.empty()) {
     throw_error(ErrorClass::kArgument, "{} needs --checkpoint-dir", get_option_name(job.start_mode));
   }
+  if (job.checkpoint_mode == CheckpointMode::kImage && job.checkpoint_directory.empty())
+    throw_error(ErrorClass::kArgument, "--checkpoint-mode=image needs --checkpoint-dir");
+  if (job.checkpoint_interval_s > 0 && job.checkpoint_directory.empty())
+    throw_error(ErrorClass::kArgument, "--checkpoint-interval needs --checkpoint-dir");
+  if (job.checkpoint_interval_s > 0 && job.checkpoint_mode == CheckpointMode::kApplication)
+    throw_error(ErrorClass::kArgument, "--checkpoint-interval contradicts --checkpoint-mode=application");
   if (command.node_index && *command.node_index >= *command.node_count + job.spare_count) {
     throw_error(ErrorClass::kArgument, "--node-index={} is not below --nodes={} plus --spare-nodes={}",
                 *command.node_index, *command.node_count, job.spare_count);

@@ -16,6 +16,7 @@ constexpr double kMaxTimeoutS = 1e7;
 // Several heartbeats must fit into the timeout.
 constexpr double kMinFailureTimeoutS = 0.5;
 constexpr double kMinStorageTimeoutS = 0.5;
+constexpr double kMinCheckpointIntervalS = 0.01;
 
 using TextHandler = std::function<void(const std::string&)>;
 
@@ -169,6 +170,27 @@ void define_recovery_options(CLI::App& parser, CommandLine& command) {
   add_seconds(parser, "--restart-timeout", "Time for lost nodes to be replaced", 0, job.restart_timeout_s);
 }
 
+void define_image_options(CLI::App& parser, JobDescription& job) {
+  add_text(parser, "--checkpoint-mode", "MODE", "What a checkpoint holds: auto, image or application [auto]",
+           [&job](const std::string& text) {
+             const std::map<std::string, CheckpointMode> modes{{"auto", CheckpointMode::kAuto},
+                                                               {"image", CheckpointMode::kImage},
+                                                               {"application", CheckpointMode::kApplication}};
+             if (!modes.contains(text))
+               throw_error(ErrorClass::kArgument, "--checkpoint-mode={} is not auto, image or application", text);
+             job.checkpoint_mode = modes.at(text);
+           });
+  add_seconds(parser, "--checkpoint-interval", "Time between images; 0 selects it from their cost",
+              kMinCheckpointIntervalS, job.checkpoint_interval_s);
+  add_text(parser, "--node-mtbf", "DAYS",
+           format_text("Mean time between failures of one node, for that selection [{}]", job.node_mtbf_days),
+           [&job](const std::string& text) {
+             job.node_mtbf_days = parse_number<double>(text).value_or(0);
+             if (!(job.node_mtbf_days > 0))
+               throw_error(ErrorClass::kArgument, "--node-mtbf={} is not a positive number of days", text);
+           });
+}
+
 void define_report_options(CLI::App& parser, JobDescription& job) {
   parser.add_flag_callback(
       "--report", [&job] { job.should_print_report = true; }, "Print where the time went");
@@ -205,6 +227,7 @@ void define_options(CLI::App& parser, CommandLine& command, Environment& job_env
   define_placement_options(parser, command, program);
   define_binding_options(parser, command);
   define_recovery_options(parser, command);
+  define_image_options(parser, command.job);
   define_report_options(parser, command.job);
   define_network_option(parser, command.job);
   parser.add_flag_callback(

@@ -15,6 +15,7 @@ struct CheckpointSummary {
   std::uint64_t median_shard_size = 0;  // 0 if this job has another rank count
   bool has_fixed_placement = false;     // it can be restored only on the nodes and ranks per node that saved it
 
+  std::string describe() const { return format_text("{} {}", has_fixed_placement ? "image" : "step", step); }
   bool operator==(const CheckpointSummary& other) const = default;
   LIBRA_FIELDS(version, step, median_shard_size, has_fixed_placement)
 };

@@ -19,6 +19,7 @@ enum class Plane : std::uint8_t {
   kControl,     // Other reliable traffic between agents.
   kDirect,      // Messages between two ranks, which hold the connection themselves.
   kDiskCheck,   // Whether other nodes' disks work.
+  kFreeze,      // The rounds that bring all nodes to rest for an image.
 };
 
 // Both ends of a connection have the same channel.

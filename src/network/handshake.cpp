@@ -34,7 +34,8 @@ Secrets derive_secrets(const JobKey& key, Plane plane, ByteView hello, const Dig
   codec::write_value(transcript, responder_nonce);
   const Digest session_secret = compute_digest(key.bytes, transcript);
   const auto derive_digest = [&](std::uint8_t label) { return compute_digest(session_secret, view_bytes(label)); };
-  const bool uses_mac = plane == Plane::kMembership || plane == Plane::kControl || plane == Plane::kDiskCheck;
+  const bool uses_mac =
+      plane == Plane::kMembership || plane == Plane::kControl || plane == Plane::kDiskCheck || plane == Plane::kFreeze;
   return {derive_digest(1), derive_digest(2), {derive_digest(3), uses_mac}, {derive_digest(4), uses_mac}};
 }
 

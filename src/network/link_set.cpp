@@ -13,8 +13,9 @@ class LinkSet::Implementation {
       : config_(std::move(config)),
         context_{loop, std::bind_front(&Implementation::create_connector, this), std::move(handler)},
         links_(config_.node_addresses.size()),
-        subscription_(*config_.listener, config_.channel, loop,
-                      [this](Connection connection) { accept_connection(std::move(connection)); }) {
+        subscription_(
+            *config_.listener, config_.channel, loop,
+            [this](Connection connection) { accept_connection(std::move(connection)); }, config_.node_index) {
     context_.on_blocked = config_.on_blocked;
   }
 
@@ -89,7 +90,7 @@ class LinkSet::Implementation {
 
   void accept_connection(Connection connection) {
     const int source_node = connection.identity.source_node;
-    if (connection.identity.destination_node != config_.node_index || !is_peer(source_node)) return;
+    if (!is_peer(source_node)) return;
     get_or_create_link(source_node).adopt_connection(std::move(connection));
   }
 

@@ -15,20 +15,21 @@ class Listener::Implementation {
         authenticator_(loop, key, std::move(socket),
                        [this](Connection connection) { route_connection(std::move(connection)); }) {}
 
-  void add_subscriber(const Channel& channel, EventLoop& loop, const std::shared_ptr<ConnectionHandler>& handler) {
+  void add_subscriber(const Destination& destination, EventLoop& loop,
+                      const std::shared_ptr<ConnectionHandler>& handler) {
     const std::lock_guard lock(mutex_);
-    const auto [entry, is_new] = subscribers_.emplace(channel, Subscriber{&loop, handler});
+    const auto [entry, is_new] = subscribers_.emplace(destination, Subscriber{&loop, handler});
     LIBRA_ASSERT(is_new);
     for (Unclaimed& unclaimed : unclaimed_) {
-      if (unclaimed.connection.identity.channel != channel) continue;
+      if (find_subscriber(unclaimed.connection.identity) != &entry->second) continue;
       post_connection(entry->second, std::move(unclaimed.connection));
     }
     unclaimed_.remove_if([](const Unclaimed& unclaimed) { return !unclaimed.connection.socket; });
   }
 
-  void remove_subscriber(const Channel& channel) {
+  void remove_subscriber(const Destination& destination) {
     const std::lock_guard lock(mutex_);
-    subscribers_.erase(channel);
+    subscribers_.erase(destination);
   }
 
   const JobKey& get_key() const { return key_; }
@@ -53,11 +54,16 @@ class Listener::Implementation {
     });
   }
 
+  const Subscriber* find_subscriber(const ConnectionIdentity& identity) const {
+    auto entry = subscribers_.find({identity.channel, identity.destination_node});
+    if (entry == subscribers_.end()) entry = subscribers_.find({identity.channel, std::nullopt});
+    return entry == subscribers_.end() ? nullptr : &entry->second;
+  }
+
   void route_connection(Connection connection) {
     const std::lock_guard lock(mutex_);
-    if (const auto entry = subscribers_.find(connection.identity.channel); entry != subscribers_.end()) {
-      return post_connection(entry->second, std::move(connection));
-    }
+    if (const Subscriber* subscriber = find_subscriber(connection.identity))
+      return post_connection(*subscriber, std::move(connection));
     if (unclaimed_.size() >= max_unclaimed_count_) unclaimed_.pop_front();
     unclaimed_.push_back({std::move(connection), Clock::now() + kUnclaimedTimeout});
     expiry_timer_.start_no_later_than(unclaimed_.back().deadline);
@@ -74,19 +80,21 @@ class Listener::Implementation {
   const Address address_;
   const std::size_t max_unclaimed_count_ = get_max_pending_connection_count();
   std::mutex mutex_;  // Guards subscribers_ and unclaimed_.
-  std::map<Channel, Subscriber> subscribers_;
+  std::map<Destination, Subscriber> subscribers_;
   std::list<Unclaimed> unclaimed_;  // Authenticated connections without a subscriber, oldest first.
   Timer expiry_timer_;
   Authenticator authenticator_;
 };
 
 Listener::Subscription::Subscription(Listener& listener, const Channel& channel, EventLoop& loop,
-                                     ConnectionHandler handler)
-    : listener_(listener), channel_(channel), handler_(std::make_shared<ConnectionHandler>(std::move(handler))) {
-  listener_.implementation_->add_subscriber(channel_, loop, handler_);
+                                     ConnectionHandler handler, std::optional<int> node_index)
+    : listener_(listener),
+      destination_(channel, node_index),
+      handler_(std::make_shared<ConnectionHandler>(std::move(handler))) {
+  listener_.implementation_->add_subscriber(destination_, loop, handler_);
 }
 
-Listener::Subscription::~Subscription() { listener_.implementation_->remove_subscriber(channel_); }
+Listener::Subscription::~Subscription() { listener_.implementation_->remove_subscriber(destination_); }
 
 Listener::Listener(EventLoop& loop, const JobKey& key, FileDescriptor socket)
     : implementation_(std::make_unique<Implementation>(loop, key, std::move(socket))) {}

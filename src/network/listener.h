@@ -19,19 +19,22 @@ struct Connection;
 class Listener {
  public:
   using ConnectionHandler = std::function<void(Connection connection)>;
+  using Destination = std::pair<Channel, std::optional<int>>;  // with the node index
 
   // Receives the connections of one channel while it exists. Create and destroy it on the thread of `loop`, which
   // may differ from the listener's. The listener outlives it.
   class Subscription {
    public:
-    Subscription(Listener& listener, const Channel& channel, EventLoop& loop, ConnectionHandler handler);
+    // With `node_index` it gets only the connections to that node, so that an agent can run several.
+    Subscription(Listener& listener, const Channel& channel, EventLoop& loop, ConnectionHandler handler,
+                 std::optional<int> node_index = {});
     Subscription(const Subscription&) = delete;
     Subscription& operator=(const Subscription&) = delete;
     ~Subscription();
 
    private:
     Listener& listener_;
-    Channel channel_;
+    Destination destination_;
     std::shared_ptr<ConnectionHandler> handler_;
   };
 

@@ -42,6 +42,7 @@ std::optional<std::size_t> SendBuffer::allocate(std::int64_t byte_count, SendAcc
   if (begin + size < end) free_ranges_.emplace(begin + size, end);
   used_byte_counts_[static_cast<std::size_t>(account)] += byte_count;
   ++message_count_;
+  publish_used_end();
   return begin;
 }
 
@@ -59,6 +60,16 @@ void SendBuffer::free(std::size_t offset, std::int64_t byte_count, SendAccount a
   } else {
     free_ranges_.emplace(offset, end);
   }
+  publish_used_end();
+}
+
+// An image leaves out the bytes beyond it. A freeze can come between any two instructions, like a signal.
+void SendBuffer::publish_used_end() const {
+  const bool is_end_free = !free_ranges_.empty() && free_ranges_.rbegin()->second == kSendBufferRangeSize;
+  const std::size_t end = is_end_free ? free_ranges_.rbegin()->first : kSendBufferRangeSize;
+  segment_.get_rank_status(local_index_)
+      .send_buffer_end.store(static_cast<std::uint32_t>(end), std::memory_order_relaxed);
+  std::atomic_signal_fence(std::memory_order_seq_cst);
 }
 
 std::string SendBuffer::describe_shortage(std::int64_t byte_count) const {

@@ -34,6 +34,7 @@ class SendBuffer {
     return used_byte_counts_[static_cast<std::size_t>(account)] + byte_count <= kSendBufferLimit;
   }
   bool try_map_range();
+  void publish_used_end() const;
 
   const NodeSegment& segment_;
   const int local_index_;

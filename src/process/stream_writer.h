@@ -20,6 +20,7 @@ class StreamWriter {
   // Closes the destination once the queue is empty.
   void close_destination();
   bool is_flushed() const { return queued_bytes_.empty(); }
+  std::size_t get_queued_byte_count() const { return queued_bytes_.size(); }
   bool is_open() const { return static_cast<bool>(destination_); }
 
  private:

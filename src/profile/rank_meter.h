@@ -26,6 +26,9 @@ class alignas(kCacheLineSize) RankMeter {
     is_running_ = false;
   }
 
+  // For a rank that continues from an image, whose earlier time belongs to an earlier attempt.
+  void clear_durations() { durations_ = {}; }
+
   void enter_call(Activity activity, TimePoint now) {
     charge_interval(now);
     ++open_call_counts_[static_cast<std::size_t>(activity)];

@@ -8,7 +8,7 @@
 
 namespace libra::storage {
 
-inline constexpr std::uint32_t kFormatVersion = 3;
+inline constexpr std::uint32_t kFormatVersion = 4;
 inline constexpr std::size_t kFrameHeaderSize = 24;
 inline constexpr std::size_t kMaxRecordSize = 64 * kMiB;
 
@@ -27,7 +27,7 @@ Bytes frame_body(const Magic& magic, ByteView body);
 FrameBody read_frame_body(const ReadableFile& file, const Magic& magic);
 
 // A Record has LIBRA_FIELDS, a constant kMagic, and check_fields(), which throws Error for a value out of range.
-// Its static functions decode_version_1(ByteView) and decode_version_2(ByteView) convert the bodies of those versions.
+// Its static functions decode_version_N(ByteView) convert the bodies of the earlier versions.
 template <typename Record>
 Bytes encode_record(const Record& record) {
   return frame_body(Record::kMagic, encode(record));
@@ -38,6 +38,7 @@ Record decode_record(const FrameBody& body, const std::string& path) {
   try {
     Record record = body.format_version == 1   ? Record::decode_version_1(body.bytes)
                     : body.format_version == 2 ? Record::decode_version_2(body.bytes)
+                    : body.format_version == 3 ? Record::decode_version_3(body.bytes)
                                                : decode<Record>(body.bytes);
     record.check_fields();
     return record;

@@ -16,6 +16,7 @@ namespace {
 constexpr std::uint64_t kMaxEncodedSize = std::uint64_t{1} << 46;
 constexpr std::size_t kMaxSetRankCount = std::size_t{1} << 16;
 constexpr std::size_t kMaxAncestorCount = 1024;
+constexpr std::size_t kEmptyCollectionSize = sizeof(std::uint32_t);
 
 bool is_valid_set(const FragmentSet& set) {
   return 0 < set.data_count && set.data_count <= set.checksums.size() && set.checksums.size() <= kMaxFragmentCount &&
@@ -28,11 +29,11 @@ void decode_fields(ByteView body, Fields&... fields) {
   std::tie(fields...) = decode<std::tuple<Fields...>>(body);
 }
 
-// Format version 3 has appended `collection_count` collections and `time_count` times to the record.
+// Later format versions have appended fields to the record, whose empty values are `byte_count` zero bytes.
 template <typename Record>
-Record decode_with_empty_fields(ByteView body, std::size_t collection_count, std::size_t time_count) {
+Record decode_with_empty_fields(ByteView body, std::size_t byte_count) {
   Bytes bytes(body.begin(), body.end());
-  bytes.resize(bytes.size() + collection_count * sizeof(std::uint32_t) + time_count * sizeof(std::int64_t));
+  bytes.resize(bytes.size() + byte_count);
   return decode<Record>(bytes);
 }
 
@@ -55,7 +56,11 @@ CommitRecord CommitRecord::decode_version_1(ByteView body) {
 }
 
 CommitRecord CommitRecord::decode_version_2(ByteView body) {
-  return decode_with_empty_fields<CommitRecord>(body, 2, 0);
+  return decode_with_empty_fields<CommitRecord>(body, 2 * kEmptyCollectionSize + sizeof(bool));
+}
+
+CommitRecord CommitRecord::decode_version_3(ByteView body) {
+  return decode_with_empty_fields<CommitRecord>(body, sizeof(bool));
 }
 
 void CommitRecord::check_fields() const {
@@ -151,7 +156,7 @@ AttemptRecord AttemptRecord::decode_version_1(ByteView body) {
 }
 
 AttemptRecord AttemptRecord::decode_version_2(ByteView body) {
-  return decode_with_empty_fields<AttemptRecord>(body, 1, 2);
+  return decode_with_empty_fields<AttemptRecord>(body, kEmptyCollectionSize + 2 * sizeof(std::int64_t));
 }
 
 void AttemptRecord::check_fields() const {

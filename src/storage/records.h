@@ -1,4 +1,4 @@
-// The records on disk. Their encodings are format version 3: a change needs a new version and a reader for this one.
+// The records on disk. Their encodings are format version 4: a change needs a new version and a reader for this one.
 #pragma once
 
 #include <map>
@@ -54,12 +54,16 @@ struct CommitRecord {
   // of its job. The oldest ones may be missing.
   std::map<Version, std::uint64_t> ancestors;
   ArgumentTargets argument_targets;  // of `command`
+  // Since format version 4: the shards are images of the nodes in mapping_rank_counts, and `step` counts the images.
+  bool is_image = false;
 
   static CommitRecord decode_version_1(ByteView body);
   static CommitRecord decode_version_2(ByteView body);
+  static CommitRecord decode_version_3(ByteView body);
   void check_fields() const;
 
   int get_rank_count() const { return static_cast<int>(shards.size()); }
+  std::string describe() const { return format_text("{} {}", is_image ? "image" : "step", step); }
   // The start of the second of the save, or 0 if that is unknown.
   std::int64_t get_unix_time_ns() const;
   // Whether both are revisions of one checkpoint.
@@ -75,7 +79,7 @@ struct CommitRecord {
   ShardDigest get_digest(const FileId& file) const;
 
   LIBRA_FIELDS(series, version, job_id, step, block_size, mapping_rank_counts, shards, unix_time_s, command, revision,
-               fragment_sets, ancestors, argument_targets)
+               fragment_sets, ancestors, argument_targets, is_image)
 };
 
 // The versions above `base` and below `horizon` were never confirmed, and their shards may have been deleted.
@@ -128,6 +132,7 @@ struct AttemptRecord {
 
   static AttemptRecord decode_version_1(ByteView body);
   static AttemptRecord decode_version_2(ByteView body);
+  static AttemptRecord decode_version_3(ByteView body) { return decode<AttemptRecord>(body); }
   void check_fields() const;
   LIBRA_FIELDS(series, generation, job_id, void_range, discarded_series, pending_discards, may_have_confirmed,
                finished_version, rollbacks, sealed_archive, missing_archives, decision_time_ns, rollback_time_ns)

@@ -101,7 +101,8 @@ CommitRecord SaveProtocol::create_commit_record(const StoreReport& report) const
                       .unix_time_s = report.unix_time_s,
                       .command = report.command,
                       .fragment_sets = report.files.fragment_sets,
-                      .argument_targets = report.argument_targets};
+                      .argument_targets = report.argument_targets,
+                      .is_image = report.vote.is_image};
   record.mapping_rank_counts =
       context_.checkpoint ? context_.checkpoint->mapping_rank_counts : list_rank_counts(options_.placement);
   if (context_.checkpoint) record.inherit_ancestors(*context_.checkpoint);

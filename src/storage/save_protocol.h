@@ -56,8 +56,6 @@ class SaveProtocol {
 
   // `shards` has this node's ranks in order. Every node calls it, after the recovery or the previous verdict.
   void start(std::vector<RankShard> shards, VerdictHandler handler);
-  // Gives the next save that number, which is above that of the last one.
-  void skip_to_save(std::uint32_t save_number) { sequence_ += save_number - 1 - get_last_save_number(); }
   std::uint32_t get_last_save_number() const { return get_save_number(sequence_); }
   // Of all ranks, for the last save that was committed.
   const SaveVote& get_vote() const { return vote_; }

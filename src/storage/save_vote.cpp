@@ -10,6 +10,7 @@ void merge(SaveVote& vote, SaveVote other) {
   while (vote.step_ranks.size() > 2) vote.step_ranks.erase(std::next(vote.step_ranks.begin()));
   vote.message_balance += other.message_balance;
   vote.has_state = vote.has_state || other.has_state;
+  vote.is_image = vote.is_image || other.is_image;
   vote.is_repeated_failure = vote.is_repeated_failure || other.is_repeated_failure;
   if (vote.warning.empty()) vote.warning = std::move(other.warning);
   vote.call_digest.resize(std::max(vote.call_digest.size(), other.call_digest.size()));

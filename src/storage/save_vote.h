@@ -17,8 +17,9 @@ struct SaveVote {
   bool has_state = false;                  // whether any shard holds a region or a file
   bool is_repeated_failure = false;        // whether a rank raises the unreported error of its previous save
   std::string warning;                     // of one rank, for stderr if the save is confirmed
+  bool is_image = false;
 
-  LIBRA_FIELDS(failure, step_ranks, message_balance, call_digest, has_state, is_repeated_failure, warning)
+  LIBRA_FIELDS(failure, step_ranks, message_balance, call_digest, has_state, is_repeated_failure, warning, is_image)
 };
 
 void merge(SaveVote& vote, SaveVote other);

@@ -48,7 +48,6 @@ class StorageNode {
   int get_tolerated_loss_count() const { return context_.tolerated_loss_count; }
   const SaveVote& get_save_vote() const { return save_.get_vote(); }
   // See SaveProtocol.
-  void skip_to_save(std::uint32_t save_number) { save_.skip_to_save(save_number); }
   std::uint32_t get_save_number() const { return save_.get_last_save_number(); }
   // Of the checkpoint that is kept beside the last one.
   std::optional<Version> get_previous_version() const {

@@ -78,8 +78,8 @@ class CheckpointLister {
     }
     const auto& [shard_loss_count, ranks] = *ranks_by_loss_count.begin();
     const int loss_count = std::min(shard_loss_count, std::max(checkpoint.commit_record_count - 1, 0));
-    output_ << format_text("  {}: step {}, {} ranks, {} bytes: {}\n", storage::format_checkpoint_name(commit.version),
-                           commit.step, commit.get_rank_count(), byte_count,
+    output_ << format_text("  {}: {}, {} ranks, {} bytes: {}\n", storage::format_checkpoint_name(commit.version),
+                           commit.describe(), commit.get_rank_count(), byte_count,
                            loss_count < 0            ? "incomplete, missing " + format_rank_list(ranks)
                            : directory_.is_archive() ? "complete"
                                                      : "complete, " + storage::describe_redundancy(loss_count));

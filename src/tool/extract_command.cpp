@@ -74,6 +74,9 @@ void run_extract_command(const std::string& directory, std::optional<std::int64_
     throw_error(ErrorClass::kArgument, "--extract={} is not empty", output_directory);
   CheckpointDirectory checkpoints(directory);
   const storage::CommitRecord commit = select_checkpoint(checkpoints, directory, step);
+  if (commit.is_image)
+    throw_error(ErrorClass::kArgument, "{} holds processes; --extract needs a checkpoint that the program has saved",
+                commit.describe());
   const VerifiedCheckpoint checkpoint = checkpoints.verify_checkpoint(commit);
   disk.create_directory(output_directory);
   for (int rank = 0; rank < commit.get_rank_count(); ++rank) {

@@ -7,6 +7,7 @@
 #include "base/parse_number.h"
 #include "tool/checkpoints_command.h"
 #include "tool/extract_command.h"
+#include "tool/save_command.h"
 #include "tool/status_command.h"
 
 namespace {
@@ -14,7 +15,7 @@ namespace {
 constexpr int kUsageExitStatus = 2;
 
 int run_tool(int argument_count, char** arguments) {
-  CLI::App parser("Inspects Libra jobs and their checkpoints.", "libra");
+  CLI::App parser("Inspects, saves and stops Libra jobs, and inspects their checkpoints.", "libra");
   parser.set_version_flag("-V,--version", "libra (Libra) " LIBRA_VERSION);
   parser.require_subcommand(1);
   parser.failure_message([](const CLI::App* command, const CLI::Error& error) {
@@ -27,6 +28,15 @@ int run_tool(int argument_count, char** arguments) {
   parser.add_subcommand("status", "Show each rank's current call, and whom a running job is waiting for")->callback([] {
     libra::run_status_command(std::cout);
   });
+
+  std::string job_id;
+  const auto add_save_command = [&](const char* name, const char* description, libra::ImageRequest request) {
+    CLI::App* command = parser.add_subcommand(name, description);
+    command->add_option("JOB", job_id, "The job's id in libra status, if this host runs several");
+    command->callback([&job_id, request] { libra::run_save_command(request, job_id, std::cout); });
+  };
+  add_save_command("save", "Take an image of a running job now", libra::ImageRequest::kSave);
+  add_save_command("stop", "End a running job at a checkpoint, with status 75", libra::ImageRequest::kStop);
 
   std::string directory;
   CLI::App* checkpoints = parser.add_subcommand("checkpoints", "List and verify the checkpoints in a directory");

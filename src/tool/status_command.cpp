@@ -6,19 +6,12 @@
 #include <cerrno>
 
 #include "base/clock.h"
-#include "transport/status_socket.h"
+#include "transport/job_socket.h"
 
 namespace libra {
 namespace {
 
 constexpr int kReplyTimeoutMs = 5000;
-
-std::optional<ControlSocket> connect_to_any_agent(const std::vector<std::string>& socket_names) {
-  for (const std::string& name : socket_names) {
-    if (std::optional<ControlSocket> socket = connect_status_socket(name)) return socket;
-  }
-  return std::nullopt;
-}
 
 // A reply is one datagram, so one that does not decode has another format.
 std::string decode_reply(ControlSocket& socket) {
@@ -46,7 +39,7 @@ std::string read_status(ControlSocket& socket, TimePoint deadline) {
 // All jobs are asked first, so that their timeouts overlap.
 void run_status_command(std::ostream& output) {
   std::vector<std::pair<std::string, ControlSocket>> jobs;
-  for (const auto& [job_id, socket_names] : list_status_sockets()) {
+  for (const auto& [job_id, socket_names] : list_job_sockets(JobSocketKind::kStatus)) {
     if (auto socket = connect_to_any_agent(socket_names)) jobs.emplace_back(job_id, std::move(*socket));
   }
   if (jobs.empty()) throw_error(ErrorClass::kOther, "this user has no running job with a node on this host");

@@ -17,6 +17,7 @@ namespace {
 
 // Changes with the layout of the segment, the mailboxes or the packets.
 constexpr std::uint64_t kLayoutVersion = 0x4c69'6272'6100'0005;
+static_assert(offsetof(Mailbox, blocks) + sizeof(Mailbox::blocks) == sizeof(Mailbox));
 constexpr std::size_t kPageAlignment = 64 * kKiB;
 // The first slots of all ranks are adjacent, so a receiver of many ranks' messages maps few pages.
 constexpr std::uint32_t kSlotsPerCacheLine = kCacheLineSize / sizeof(std::uint32_t);
@@ -194,6 +195,26 @@ std::size_t NodeSegment::get_send_buffer_offset(int local_index) const {
 std::size_t NodeSegment::get_collective_region_offset(int local_index, int region_index) const {
   return get_send_buffer_offset(local_rank_count_) +
          (local_index * kCollectiveRegionCount + region_index) * kCollectiveRegionSize;
+}
+
+NodeSegment::ByteRun NodeSegment::classify_bytes(std::uint64_t offset) const {
+  const auto get_offset = [&](const void* address) {
+    return static_cast<std::uint64_t>(static_cast<const std::byte*>(address) - mapping_.get_bytes().data());
+  };
+  if (offset < get_offset(mailboxes_)) return {true, get_offset(mailboxes_) - offset};
+  if (const std::uint64_t index = (offset - get_offset(mailboxes_)) / sizeof(Mailbox);
+      index <= std::uint64_t(local_rank_count_)) {
+    const std::uint64_t blocks_offset = get_offset(mailboxes_[index].blocks);
+    if (offset < blocks_offset) return {true, blocks_offset - offset};
+    const std::uint64_t position = offset - blocks_offset;
+    return {(mailboxes_[index].used_blocks >> position / kMaxPayloadSize & 1) != 0,
+            kMaxPayloadSize - position % kMaxPayloadSize};
+  }
+  if (offset < get_send_buffer_offset(0)) return {false, get_send_buffer_offset(0) - offset};
+  if (offset >= get_send_buffer_offset(local_rank_count_)) return {true, UINT64_MAX};
+  const std::uint64_t position = (offset - get_send_buffer_offset(0)) % kSendBufferRangeSize;
+  const std::uint64_t end = rank_statuses_[(offset - get_send_buffer_offset(0)) / kSendBufferRangeSize].send_buffer_end;
+  return position < end ? ByteRun{true, end - position} : ByteRun{false, kSendBufferRangeSize - position};
 }
 
 }  // namespace libra

@@ -30,9 +30,11 @@ struct NodeConfiguration {
   bool is_profiled = false;
   NetworkMode network_mode = NetworkMode::kAuto;
   int heartbeat_interval_ms = 200;
+  bool takes_images = false;              // unless the program makes checkpoint calls
+  bool ignores_checkpoint_calls = false;  // they find nothing and save nothing
 
   LIBRA_FIELDS(placement, node_index, host_process_count, host_rank_count, is_strict_send, has_checkpoint_directory,
-               is_profiled, network_mode, heartbeat_interval_ms)
+               is_profiled, network_mode, heartbeat_interval_ms, takes_images, ignores_checkpoint_calls)
 };
 
 inline constexpr std::size_t kMaxErrorTextLength = 511;
@@ -54,7 +56,9 @@ struct alignas(kCacheLineSize) RankStatus {
   std::atomic<int> termination_code;
   // Increases in MPI_Init and with each send, receive and blocking wait that the rank starts.
   std::atomic<std::uint64_t> activity_count;
-  std::atomic<std::uint32_t> probe_count;  // Other ranks time its increment; see rank_pairing.h.
+  std::atomic<std::uint32_t> probe_count;      // Other ranks time its increment; see rank_pairing.h.
+  std::atomic<bool> uses_checkpoint_calls;     // so the job takes no further image
+  std::atomic<std::uint32_t> send_buffer_end;  // no message in the send buffer extends beyond this offset
   char deadlock_text[kMaxErrorTextLength + 1];
   // Any rank of the node may write these. They are on a line that calls do not use.
   std::atomic<int> core_number;  // 1 + the rank's home core or the core where it last waited, or 0
@@ -139,6 +143,15 @@ class NodeSegment {
   // The position of a rank's send buffer in the memory file.
   std::size_t get_send_buffer_offset(int local_index) const;
   std::size_t get_collective_region_offset(int local_index, int region_index) const;
+
+  struct ByteRun {
+    bool is_used;
+    std::uint64_t byte_count;
+  };
+
+  // Tells whether the bytes from `offset` of the memory file matter, or are free space for payloads. No process may use
+  // the segment meanwhile.
+  ByteRun classify_bytes(std::uint64_t offset) const;
 
  private:
   struct Header;

@@ -7,6 +7,7 @@ import signal
 import pytest
 
 from support.coastal_model import MODEL_PATH, compute_reference_checksum, parse_checksum
+from support.image_job import needs_images
 from support.paths import BUILD_DIRECTORY, SOURCE_DIRECTORY, get_program_path
 from support.waiting import wait_until
 
@@ -66,6 +67,7 @@ def test_resume_extends_a_run_and_refuses_other_options(runner, tmp_path):
     assert "restored the checkpoint of step 20" in result.stderr
 
 
+@needs_images
 def test_demo_verifies_its_checksum(runner):
     result = runner.run_command(SOURCE_DIRECTORY / "tools" / "demo.sh", BUILD_DIRECTORY, timeout_s=600)
     assert result.exit_status == 0 and "Verified" in result.stdout, result.stdout + result.stderr

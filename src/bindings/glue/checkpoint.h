@@ -44,6 +44,7 @@ inline OpenRequestCounts count_open_requests() {
 }
 
 inline void flush_interpreter_files() {
+  get_runtime().get_checkpointer().begin_call();
   invoke_callback(+[] { get_runtime().get_checkpointer().flush_interpreter_files(); });
 }
 

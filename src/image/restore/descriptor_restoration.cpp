@@ -68,7 +68,14 @@ class DescriptorRestorer {
   DescriptorRestorer(ImageFile& image, std::span<InheritedFile> inherited_files)
       : image_(image),
         inherited_files_(inherited_files),
-        records_(image.read_table<DescriptorRecord>(image.get_header().descriptors)) {}
+        records_(image.read_table<DescriptorRecord>(image.get_header().descriptors)) {
+    for (DescriptorRecord& record : records_) {
+      if (record.kind != DescriptorKind::kInherited) continue;
+      const std::string_view name = image.get_text(record.path);
+      if (name.starts_with(kOptionalFilePrefix) && std::ranges::count(inherited_files, name, &InheritedFile::name) == 0)
+        record.kind = DescriptorKind::kUnusable;
+    }
+  }
 
   void restore_all() {
     const auto locks = image_.read_table<FileLockRecord>(image_.get_header().file_locks);
@@ -137,6 +144,8 @@ class DescriptorRestorer {
         ::eventfd_write(counter.get(), record.value);
         return counter;
       }
+      case DescriptorKind::kUnusable:
+        return open_file("/dev/null", O_PATH, 0);
       case DescriptorKind::kEpoll:
         return FileDescriptor(check_system_call(::epoll_create1(0), "epoll_create1"));
       case DescriptorKind::kLibrarySocket:

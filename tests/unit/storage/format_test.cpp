@@ -89,9 +89,9 @@ TYPED_TEST(RecordTest, BoundsEveryLengthOfAMutatedBody) {
 
 TYPED_TEST(RecordTest, NamesAnUnknownFormatVersion) {
   Bytes bytes = encode_record(create_example<TypeParam>());
-  bytes[sizeof(Magic)] = std::byte{4};
+  bytes[sizeof(Magic)] = std::byte{5};
   EXPECT_THAT([&] { read_record<TypeParam>(*create_file(bytes)); },
-              throws_error(ErrorClass::kIo, "has format version 4"));
+              throws_error(ErrorClass::kIo, "has format version 5"));
 }
 
 TEST(ShardManifest, RejectsPathsOutsideTheDirectory) {

@@ -1,4 +1,4 @@
-#include "transport/status_socket.h"
+#include "transport/job_socket.h"
 
 #include <sys/socket.h>
 
@@ -12,7 +12,9 @@ namespace {
 
 constexpr int kJobIdLength = 16;
 
-std::string get_name_prefix() { return format_text("libra-status/{}/", ::geteuid()); }
+std::string get_name_prefix(JobSocketKind kind) {
+  return format_text("libra-{}/{}/", kind == JobSocketKind::kStatus ? "status" : "command", ::geteuid());
+}
 
 FileDescriptor create_socket() {
   return FileDescriptor(
@@ -29,23 +31,23 @@ std::optional<ControlSocket> require_same_user(FileDescriptor socket) {
 }  // namespace
 
 // The random suffix keeps other users from occupying the name first.
-FileDescriptor open_status_listener(std::uint64_t job_id) {
+FileDescriptor open_job_listener(JobSocketKind kind, std::uint64_t job_id) {
   FileDescriptor socket = create_socket();
   std::random_device random;
   const std::string name =
-      format_text("{}{:0{}x}/{:x}{:x}", get_name_prefix(), job_id, kJobIdLength, random(), random());
-  check_system_call(apply_name(::bind, socket.get(), name), "bind the status socket");
-  check_system_call(::listen(socket.get(), SOMAXCONN), "listen on the status socket");
+      format_text("{}{:0{}x}/{:x}{:x}", get_name_prefix(kind), job_id, kJobIdLength, random(), random());
+  check_system_call(apply_name(::bind, socket.get(), name), "bind the socket for the libra command");
+  check_system_call(::listen(socket.get(), SOMAXCONN), "listen on the socket for the libra command");
   return socket;
 }
 
-std::optional<ControlSocket> accept_status_client(int listener) {
+std::optional<ControlSocket> accept_job_client(int listener) {
   return require_same_user(FileDescriptor(::accept4(listener, nullptr, nullptr, SOCK_CLOEXEC)));
 }
 
-std::map<std::string, std::vector<std::string>> list_status_sockets() {
+std::map<std::string, std::vector<std::string>> list_job_sockets(JobSocketKind kind) {
   std::map<std::string, std::vector<std::string>> sockets;
-  const std::string prefix = "@" + get_name_prefix();
+  const std::string prefix = "@" + get_name_prefix(kind);
   std::ifstream table("/proc/net/unix");
   for (std::string word; table >> word;) {
     if (word.starts_with(prefix)) sockets[word.substr(prefix.size(), kJobIdLength)].push_back(word.substr(1));
@@ -53,10 +55,13 @@ std::map<std::string, std::vector<std::string>> list_status_sockets() {
   return sockets;
 }
 
-std::optional<ControlSocket> connect_status_socket(const std::string& name) {
-  FileDescriptor socket = create_socket();
-  if (apply_name(::connect, socket.get(), name) < 0) return std::nullopt;
-  return require_same_user(std::move(socket));
+std::optional<ControlSocket> connect_to_any_agent(const std::vector<std::string>& socket_names) {
+  for (const std::string& name : socket_names) {
+    FileDescriptor socket = create_socket();
+    if (apply_name(::connect, socket.get(), name) < 0) continue;
+    if (std::optional<ControlSocket> connection = require_same_user(std::move(socket))) return connection;
+  }
+  return std::nullopt;
 }
 
 }  // namespace libra

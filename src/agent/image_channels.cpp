@@ -1,0 +1,44 @@
+#include "agent/image_channels.h"
+
+namespace libra {
+
+ImageSocket ImageChannels::add_rank(int local_index) {
+  auto [agent_end, rank_end] = ImageSocket::create_pair();
+  Channel& channel = channels_.try_emplace(local_index, std::move(agent_end)).first->second;
+  channel.watch.emplace(loop_, channel.socket.get_descriptor(), EPOLLIN,
+                        [this, local_index](std::uint32_t) { read_messages(local_index); });
+  return std::move(rank_end);
+}
+
+std::optional<std::string> ImageChannels::find_permanent_refusal(int local_index) const {
+  const auto entry = channels_.find(local_index);
+  return entry == channels_.end() ? std::nullopt : entry->second.permanent_refusal;
+}
+
+void ImageChannels::send_request(int local_index, ImageMessage request, int file) {
+  Channel& channel = channels_.at(local_index);
+  request.round = round_;
+  channel.is_freeze_request_open |= request.kind == ImageMessageKind::kFreeze;
+  channel.socket.send_message(request, file);
+}
+
+void ImageChannels::send_to_all_ranks(ImageMessageKind kind) {
+  for (const auto& [local_index, channel] : channels_) send_request(local_index, {.kind = kind});
+}
+
+void ImageChannels::read_messages(int local_index) {
+  const auto entry = channels_.find(local_index);
+  if (entry == channels_.end()) return;
+  Channel& channel = entry->second;
+  while (const auto delivery = channel.socket.receive_message()) {
+    const ImageMessage& message = delivery->message;
+    channel.is_ready |= message.kind == ImageMessageKind::kReady || message.kind == ImageMessageKind::kRestored;
+    channel.is_freeze_request_open = false;
+    if (message.kind == ImageMessageKind::kRefused && message.is_permanent)
+      channel.permanent_refusal = message.get_text();
+    if (message.round == round_) on_answer_(local_index, message);
+  }
+  if (channel.socket.is_closed()) channel.watch.reset();
+}
+
+}  // namespace libra

@@ -1,0 +1,107 @@
+#include "agent/image_store.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include "agent/build_identity.h"
+#include "agent/memory_headroom.h"
+#include "agent/segment_image.h"
+#include "storage/composite_file.h"
+#include "storage/image_shard.h"
+#include "storage/posix_disk.h"
+
+namespace libra {
+namespace {
+
+using storage::ImageSection;
+
+std::uint64_t count_missing_bytes(const FileDescriptor& file, std::uint64_t byte_count) {
+  struct stat status {};
+  if (::fstat(file.get(), &status) < 0) return byte_count;
+  return byte_count - std::min<std::uint64_t>(byte_count, status.st_blocks * S_BLKSIZE);
+}
+
+}  // namespace
+
+// The copies may take half of the available memory, since the program may need more later.
+std::vector<FileDescriptor> ImageStore::open_capture_files(const std::vector<std::uint64_t>& byte_counts) {
+  std::uint64_t budget = measure_available_memory() / 2;
+  std::vector<FileDescriptor> files;
+  for (int local_index = 0; local_index < std::ssize(byte_counts); ++local_index) {
+    FileDescriptor file = staging_files_.open_file(local_index);
+    const std::uint64_t missing_byte_count = count_missing_bytes(file, byte_counts[local_index]);
+    const bool is_in_memory = file && missing_byte_count <= budget;
+    if (is_in_memory) budget -= missing_byte_count;
+    files.push_back(is_in_memory ? std::move(file) : create_disk_file());
+  }
+  return files;
+}
+
+// Network file systems lack O_TMPFILE.
+FileDescriptor ImageStore::create_disk_file() const {
+  std::string path = storage::join_path(node_.get_store().get_attempt_path(), "image-XXXXXX");
+  FileDescriptor file(::mkostemp(path.data(), O_CLOEXEC));
+  if (!file || ::unlink(path.c_str()) < 0) storage::throw_file_error("create", path);
+  return file;
+}
+
+std::vector<storage::RankShard> ImageStore::create_shards(CapturedImage image) const {
+  const std::optional<storage::CommitRecord>& checkpoint = node_.get_checkpoint();
+  storage::SaveVote vote{.failure = image.failure, .has_state = true, .is_image = true};
+  vote.step_ranks[checkpoint ? checkpoint->step + 1 : 1] = get_first_rank();
+  if (vote.failure) return {{vote}};
+  std::vector<storage::RankShard> shards;
+  for (int local_index = 0; local_index < std::ssize(image.processes); ++local_index) {
+    ProcessImageFile& process = image.processes[local_index];
+    const int rank = get_first_rank() + local_index;
+    std::map<ImageSection, storage::FilePart> sections;
+    sections[ImageSection::kProcess] = {
+        storage::adopt_file(std::move(process.file), format_text("the image of rank {}", rank),
+                            storage::ReadMode::kCached),
+        process.offset, process.byte_count};
+    if (const auto node = image.nodes.find(local_index); node != image.nodes.end()) {
+      sections[ImageSection::kNodeState] = storage::create_memory_part(encode(node->second.state));
+      sections[ImageSection::kSegment] = storage::create_memory_part(std::move(node->second.segment));
+    }
+    const auto shard = storage::compose_image_shard(rank, get_build_identity(), sections);
+    shards.push_back({vote, shard, shard->get_byte_count()});
+  }
+  return shards;
+}
+
+// The recovery has just verified the checksums of the shards.
+LoadedImage ImageStore::load_image() const {
+  LoadedImage image;
+  for (int rank = get_first_rank(); rank < get_first_rank() + get_local_rank_count(); ++rank) {
+    const std::string path = node_.get_store().get_shard_path(node_.get_checkpoint()->version, rank);
+    const std::shared_ptr<const storage::ReadableFile> shard =
+        storage::adopt_file(storage::open_regular_file(path), path, storage::ReadMode::kCached);
+    const storage::ImageManifest manifest = storage::read_image_manifest(*shard, rank);
+    if (manifest.build_identity != get_build_identity()) {
+      throw_error(ErrorClass::kOther,
+                  "it was saved by Libra {}, but this is Libra {}; resume with the mpiexec that saved it",
+                  manifest.build_identity, get_build_identity());
+    }
+    const storage::FileRange process = manifest.locate_section(ImageSection::kProcess);
+    image.processes.push_back({storage::open_regular_file(path), process.offset, process.byte_count});
+    if (!manifest.section_sizes.contains(ImageSection::kSegment)) continue;
+    const storage::FileRange state = manifest.locate_section(ImageSection::kNodeState);
+    Bytes state_bytes(state.byte_count);
+    shard->read_bytes(state.offset, state_bytes);
+    image.states.push_back(decode<NodeState>(state_bytes));
+    const storage::FileRange segment = manifest.locate_section(ImageSection::kSegment);
+    image.segments.push_back(
+        restore_segment(storage::CompositeFile(path, {{shard, segment.offset, segment.byte_count}})));
+  }
+  return image;
+}
+
+int ImageStore::get_first_rank() const {
+  return node_.get_options().placement.get_first_rank(node_.get_options().node_index);
+}
+
+int ImageStore::get_local_rank_count() const {
+  return node_.get_options().placement.get_local_rank_count(node_.get_options().node_index);
+}
+
+}  // namespace libra

@@ -1,0 +1,18 @@
+// The messages of `libra save` and `libra stop` on a job socket: one request, and one result.
+#pragma once
+
+#include "transport/job_socket.h"
+
+namespace libra {
+
+// With kStop the ranks do not continue after the checkpoint.
+enum class ImageRequest : std::uint8_t { kSave, kStop };
+
+struct ImageCommandResult {
+  bool has_succeeded = false;
+  std::string text;
+
+  LIBRA_FIELDS(has_succeeded, text)
+};
+
+}  // namespace libra

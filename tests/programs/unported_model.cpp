@@ -1,0 +1,121 @@
+// A model without checkpoint calls, which checks every message and its own memory.
+// Usage: unported_model DIRECTORY [FEATURE...]. It runs until DIRECTORY/finish exists, and then prints its step count.
+//
+//   files      each rank appends a line per step to DIRECTORY/rank-R.txt
+//   lines      rank 0 prints a line per step
+//   stdin      rank 0 reads the step number from stdin in each step, until the input ends
+//   socket     rank 1 holds a socket until DIRECTORY/release exists
+//   late_save  once DIRECTORY/release exists, the ranks restore and save one checkpoint of their own
+#include <fcntl.h>
+#include <mpi.h>
+#include <mpix.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <cstdint>
+#include <cstdio>
+#include <cstdlib>
+#include <set>
+#include <string>
+#include <vector>
+
+namespace {
+
+// In words. They take the eager, the staged and the rendezvous path.
+constexpr int kMessageSizes[] = {1, 100, 3000, 20000, 200000};
+constexpr int kInputLineSize = 8;
+constexpr int kStepDelayUs = 1000;
+
+using Words = std::vector<std::uint64_t>;
+
+int rank = 0;
+
+void require(bool condition, const char* subject, long step) {
+  if (condition) return;
+  std::fprintf(stderr, "rank %d: wrong %s in step %ld\n", rank, subject, step);
+  MPI_Abort(MPI_COMM_WORLD, 3);
+}
+
+Words create_message(int source, long step) {
+  Words words(kMessageSizes[(step + source) % std::size(kMessageSizes)]);
+  for (std::size_t index = 0; index < words.size(); ++index) words[index] = (step * 1021 + source) * 1000003 + index;
+  return words;
+}
+
+bool does_file_exist(const std::string& path) {
+  int exists = rank == 0 && ::access(path.c_str(), F_OK) == 0 ? 1 : 0;
+  MPI_Bcast(&exists, 1, MPI_INT, 0, MPI_COMM_WORLD);
+  return exists != 0;
+}
+
+void exchange_messages(int rank_count, long step) {
+  const int distance = 1 + static_cast<int>(step % 3);
+  const int source = (rank + 3 * rank_count - distance) % rank_count;
+  const Words expected = create_message(source, step);
+  Words received(expected.size());
+  const Words sent = create_message(rank, step);
+  MPI_Send(sent.data(), static_cast<int>(sent.size()), MPI_UINT64_T, (rank + distance) % rank_count, 0, MPI_COMM_WORLD);
+  ::usleep(kStepDelayUs);
+  MPI_Recv(received.data(), static_cast<int>(received.size()), MPI_UINT64_T, source, 0, MPI_COMM_WORLD,
+           MPI_STATUS_IGNORE);
+  require(received == expected, "message", step);
+  long sum = step;
+  MPI_Allreduce(MPI_IN_PLACE, &sum, 1, MPI_LONG, MPI_SUM, MPI_COMM_WORLD);
+  require(sum == step * rank_count, "sum", step);
+}
+
+void check_input_line(long step) {
+  char line[kInputLineSize + 1] = {};
+  for (ssize_t size = 0; size < kInputLineSize;) {
+    const ssize_t count = ::read(STDIN_FILENO, line + size, kInputLineSize - size);
+    require(count > 0 || (count == 0 && size == 0), "end of input", step);
+    if (count == 0) return;
+    size += count;
+  }
+  require(std::atol(line) == step, "input", step);
+}
+
+void save_own_checkpoint(long step) {
+  static long saved_value = 0;
+  MPIX_Checkpoint_register("value", &saved_value, sizeof saved_value);
+  std::int64_t restored_step = 0;
+  int is_found = 0;
+  MPIX_Checkpoint_restore(&restored_step, &is_found);
+  MPIX_Checkpoint_save(1000000 + step);
+  if (rank == 0) std::printf("saved by the program, found=%d\n", is_found);
+}
+
+}  // namespace
+
+int main(int argument_count, char** arguments) {
+  MPI_Init(&argument_count, &arguments);
+  std::setvbuf(stdout, nullptr, _IOLBF, 0);
+  const std::string directory = arguments[1];
+  std::set<std::string> features(arguments + 2, arguments + argument_count);
+  int rank_count = 0;
+  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  MPI_Comm_size(MPI_COMM_WORLD, &rank_count);
+  const std::string file_path = directory + "/rank-" + std::to_string(rank) + ".txt";
+  const int file = features.contains("files") ? ::open(file_path.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0600) : -1;
+  int socket = features.contains("socket") && rank == 1 ? ::socket(AF_UNIX, SOCK_STREAM, 0) : -1;
+  Words field(1 << 16);
+  MPI_Barrier(MPI_COMM_WORLD);
+  if (rank == 0) std::puts("started");
+
+  long step = 0;
+  for (; !does_file_exist(directory + "/finish"); ++step) {
+    exchange_messages(rank_count, step);
+    for (std::size_t index = 0; index < field.size(); index += 512)
+      require(field[index]++ == std::uint64_t(step), "field", step);
+    if (file >= 0) ::dprintf(file, "%ld\n", step);
+    if (rank == 0 && features.contains("lines")) std::printf("step %ld\n", step);
+    if (rank == 0 && features.contains("stdin")) check_input_line(step);
+    if (!does_file_exist(directory + "/release")) continue;
+    if (socket >= 0) ::close(socket);
+    socket = -1;
+    if (features.erase("late_save") > 0) save_own_checkpoint(step);
+  }
+  if (rank == 0) std::printf("finished %ld steps\n", step);
+  MPI_Finalize();
+  return 0;
+}

@@ -1,0 +1,88 @@
+"""Runs tests/programs/unported_model.cpp with image checkpoints."""
+
+import os
+import re
+import signal
+from pathlib import Path
+
+import pytest
+
+from support.agent_events import AgentEvents
+from support.job import Job, JobResult, JobRunner
+from support.paths import get_program_path, get_tool_path, is_sanitized_build
+from support.waiting import wait_until
+
+needs_images = pytest.mark.skipif(is_sanitized_build(), reason="a sanitized process cannot be saved as an image")
+
+
+class ImageJob:
+    """One forecast, through any number of mpiexec commands."""
+
+    def __init__(self, runner: JobRunner, events: AgentEvents, directory: Path) -> None:
+        self.runner = runner
+        self.events = events
+        self.directory = directory
+        self.checkpoint_directory = directory / "checkpoints"
+        self.job: Job
+
+    def start(self, *options: object, features=(), ranks=6, nodes=3, interval_s=0.05, **popen_options) -> Job:
+        self.job = self.runner.start_mpiexec(
+            *("-n", ranks, "--virtual-nodes", nodes, "--checkpoint-dir", self.checkpoint_directory),
+            *("--checkpoint-interval", interval_s, *options),
+            *(get_program_path("unported_model"), self.directory, *features),
+            cwd=self.directory,
+            environment={"LIBRA_FILE_JOURNAL": "1"},
+            **popen_options,
+        )
+        return self.job
+
+    def get_last_image(self) -> int:
+        return max((int(step) for _, step in self.events.list_events("checkpoint")), default=0)
+
+    def wait_for_images(self, count: int = 1) -> None:
+        """Waits for `count` images after the last one that is known now."""
+        target = self.get_last_image() + count
+
+        def is_reached() -> bool:
+            assert self.job.process.poll() is None, self.job.read_stderr()
+            return self.get_last_image() >= target
+
+        wait_until(is_reached, f"image {target}")
+
+    def wait_for_restore(self, count: int = 1) -> None:
+        """Waits until this command has restored `count` times, and has then saved again."""
+        self.job.wait_for_output("resuming from image", count)
+        self.wait_for_images(2)
+
+    def kill_rank(self, rank: int) -> None:
+        os.kill(self.job.find_rank(rank).pid, signal.SIGKILL)
+
+    def kill_node_of(self, rank: int) -> None:
+        os.kill(self.job.find_rank(rank).parent_pid, signal.SIGKILL)
+
+    def start_tool(self, command: str) -> Job:
+        """Starts `libra save` or `libra stop` for the current job."""
+        agent_pid = self.job.find_rank(0).parent_pid
+        links = {os.readlink(path) for path in Path(f"/proc/{agent_pid}/fd").iterdir() if path.exists()}
+        table = Path("/proc/net/unix").read_text(errors="replace")
+        sockets = re.findall(r"(\d+) @libra-command/\d+/([0-9a-f]{16})/", table)
+        job_id = next(job_id for inode, job_id in sockets if f"socket:[{inode}]" in links)
+        return self.runner.start_command(get_tool_path("libra"), command, job_id)
+
+    def run_tool(self, command: str) -> JobResult:
+        return self.start_tool(command).wait()
+
+    def finish(self) -> JobResult:
+        """Lets the model end, and checks its result and its files."""
+        (self.directory / "finish").touch()
+        result = self.job.wait()
+        assert result.exit_status == 0, result.stderr
+        step_count = int(re.findall(r"finished (\d+) steps", result.stdout)[-1])
+        for path in self.directory.glob("rank-*.txt"):
+            assert path.read_text().split() == [str(step) for step in range(step_count)], path
+        return result
+
+
+@pytest.fixture
+def image_job(runner: JobRunner, agent_events: AgentEvents, tmp_path: Path) -> ImageJob:
+    return ImageJob(runner, agent_events, tmp_path)
