@@ -173,8 +173,9 @@ class CheckpointService::Implementation {
     }
     attempt_lifetime_.reset();
     if (error_text.empty()) return std::nullopt;
-    return format_text("cannot copy the last checkpoint to --archive-dir {}, so only --checkpoint-dir {} has it: {}",
-                       job_.archive_directory, directory_, error_text);
+    return format_text(
+        "cannot copy the last checkpoint to --archive-dir {}, so --checkpoint-dir {} may have the only copy: {}",
+        job_.archive_directory, directory_, error_text);
   }
 
   void post_to_attempt(std::function<void(CheckpointAttempt&)> task) {

@@ -223,7 +223,8 @@ JobOutcome AgentGroup::add_archive_failure(JobOutcome outcome) const {
   const bool needs_copy = outcome.exit_status == 0 && !job_.archive_directory.empty() && agents_.size() > 1;
   if (error_text.empty() && needs_copy && !is_archived_) {
     error_text = format_text(
-        "cannot copy the last checkpoint to --archive-dir {}, so only --checkpoint-dir {} has it: no node has "
+        "cannot copy the last checkpoint to --archive-dir {}, so --checkpoint-dir {} may have the only copy: no node "
+        "has "
         "completed the copy",
         job_.archive_directory, job_.checkpoint_directory);
     outcome = fallback_outcome_.value_or(*loss_outcome_);

@@ -34,6 +34,16 @@ std::vector<int> CopyMap::list_lost_ranks(const CommitRecord& checkpoint) const 
   return ranks;
 }
 
+bool CopyMap::can_other_files_decode(const CommitRecord& checkpoint) const {
+  CopyMap others;
+  for (int rank = 0; rank < checkpoint.get_rank_count(); ++rank) {
+    std::vector<FileId> rank_files = checkpoint.list_fragments(rank);
+    rank_files.push_back({rank});
+    for (const FileId& file : rank_files) others.files[file].count = count_copies(file) == 0 ? 1 : 0;
+  }
+  return others.list_lost_ranks(checkpoint).empty();
+}
+
 void CopyMap::check_is_complete(const CommitRecord& checkpoint) const {
   const std::vector<int> missing_ranks = list_lost_ranks(checkpoint);
   Outcome damage;

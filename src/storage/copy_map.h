@@ -29,6 +29,8 @@ struct CopyMap {
   // The number of further files that the shard can lose, or -1 if it is lost.
   int count_tolerated_losses(const CommitRecord& checkpoint, int rank) const;
   std::vector<int> list_lost_ranks(const CommitRecord& checkpoint) const;
+  // Whether the files that this map lacks would suffice to decode `checkpoint`.
+  bool can_other_files_decode(const CommitRecord& checkpoint) const;
   // Throws an error that names the ranks whose shards are lost, if there are any.
   void check_is_complete(const CommitRecord& checkpoint) const;
 

@@ -195,12 +195,15 @@ void RecoveryProtocol::check_copies(const CopyMap& copies) {
   Outcome loss = capture_failure([&] { copies.check_is_complete(checkpoint); });
   if (!loss) return rebuild_shards(copies);
   // A minority of the disks may be those of nodes that the job went on without. Damaged shards count too.
+  // If the other half needed the archive for that, its attempt record there has made these disks stale.
   const auto is_shard = [](const auto& entry) { return entry.first.is_shard(); };
-  if (plan_.unsealed_archive_refusal &&
-      2 * std::ranges::count_if(copies.files, is_shard) <= checkpoint.get_rank_count())
+  const auto margin = 2 * std::ranges::count_if(copies.files, is_shard) - checkpoint.get_rank_count();
+  if (plan_.unsealed_archive_refusal && (margin < 0 || (margin == 0 && copies.can_other_files_decode(checkpoint))))
     return refuse_attempt(plan_.unsealed_archive_refusal);
-  if (!options_.archive_directory.empty() && !std::exchange(has_tried_archive_, true))
+  if (!options_.archive_directory.empty() && !std::exchange(has_tried_archive_, true)) {
+    if (options_.epoch > 1) plan_.archives_to_unseal.insert(options_.archive_directory);
     return fetch_archived_shards(checkpoint, copies.list_lost_ranks(checkpoint));
+  }
   if (copies.fetch_failure) {
     const std::string text =
         format_text("cannot resume: the checkpoint of step {} is missing {}, which cannot be copied from --archive-dir",
