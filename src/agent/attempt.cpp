@@ -55,7 +55,8 @@ Attempt::Attempt(const AgentContext& agent, Roster roster, int node_index)
           [this](const StopCause& cause) { agent_.membership.report_cause(cause); }),
       journal_(agent.loop, agent.job, agent.journal, node_index, create_journal_handlers()),
       ranks_(agent.loop, agent.job, roster_, segments_, agent.processes, create_rank_handlers()),
-      deadlock_service_(agent.loop, segments_, links_, create_deadlock_handlers()) {
+      deadlock_service_(agent.loop, segments_, links_, create_deadlock_handlers()),
+      link_tester_(agent.loop, links_, [this] { report_result_if_complete(); }) {
   if (agent_.checkpoint_service == nullptr) {
     routers_.start_threads();
     ranks_.start_ranks();
@@ -65,13 +66,13 @@ Attempt::Attempt(const AgentContext& agent, Roster roster, int node_index)
                      [this] { return redundancy_ && redundancy_->is_repairing; }},
         links_, create_image_handlers());
     agent_.checkpoint_service->prepare_attempt(roster_, links_, create_storage_handlers());
-    disk_watchdog_.emplace(agent.loop, links_, *agent_.checkpoint_service,
-                           convert_to_duration(agent.job.storage_timeout_s),
-                           DiskWatchdog::Handlers{[this](Duration stall) {
-                                                    handle_disk_failure(format_text("has stalled for {:.1f} s",
-                                                                                    convert_to_seconds(stall)));
-                                                  },
-                                                  std::bind_front(&Attempt::print_job_message, this)});
+    disk_watchdog_.emplace(
+        agent.loop, links_, *agent_.checkpoint_service, convert_to_duration(agent.job.storage_timeout_s),
+        DiskWatchdog::Handlers{
+            [this](Duration stall) {
+              handle_disk_failure(format_text("has stalled for {:.1f} s", convert_to_seconds(stall)));
+            },
+            std::bind_front(&Attempt::handle_slow_disk, this), std::bind_front(&Attempt::print_job_message, this)});
   }
 }
 
@@ -151,6 +152,9 @@ void Attempt::stop(const StopCause& cause) {
     agent_.checkpoint_service->handle_attempt_failure();
     end_storage_attempt();
   }
+  if (cause.failure_kind == FailureKind::kCutLink &&
+      std::ranges::count(cause.failed_ranks, segments_.get_first_rank()) > 0)
+    link_tester_.start_test();
   is_stopping_ = true;
   journal_.stop_rollback();
   is_stopping_at_checkpoint_ = cause.kind == StopKind::kInterrupt && cause.exit_status == kStoppedExitStatus;
@@ -233,6 +237,17 @@ void Attempt::handle_disk_failure(const std::string& finding) {
   handle_host_failure(format_text("the disk of {} {}", format_own_node(), finding));
 }
 
+// A slow disk is better than none.
+void Attempt::handle_slow_disk(Duration slow_time, bool has_timed_out) {
+  const std::string finding = format_text(
+      "is slow: a series of operations has taken {:.1f} s there, unlike on other nodes", convert_to_seconds(slow_time));
+  const bool has_successor =
+      roster_.spare_count > 0 || (agent_.job.should_restart_on_survivors && roster_.nodes.size() > 2);
+  if (has_timed_out && has_successor && agent_.job.max_restarts > 0) return handle_disk_failure(finding);
+  if (!std::exchange(has_warned_of_slow_disk_, true))
+    agent_.print_diagnostic(format_text("warning: the disk of {} {}", format_own_node(), finding));
+}
+
 std::string Attempt::format_own_node() const {
   return format_text("node {} ({})", roster_.node_numbers[links_.node_index], get_host_name());
 }
@@ -308,6 +323,8 @@ void Attempt::report_result_if_complete() {
   if (cancellation_query_ && cancellation_query_->is_pending()) return;
   if (redundancy_ && redundancy_->is_repairing && !is_stopping_) return;
   if (images_ && images_->is_saving() && (!is_stopping_ || is_stopping_at_checkpoint_)) return;
+  if (link_tester_.is_testing()) return;
+  result_->is_isolated = link_tester_.is_isolated();
   agent_.membership.handle_attempt_ended(*std::exchange(result_, std::nullopt));
 }
 

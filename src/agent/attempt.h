@@ -12,6 +12,7 @@
 #include "agent/early_exit_detector.h"
 #include "agent/image_service.h"
 #include "agent/link_broker.h"
+#include "agent/link_tester.h"
 #include "agent/rank_supervisor.h"
 #include "agent/signal_scope.h"
 #include "agent/slurm_cancellation.h"
@@ -68,6 +69,7 @@ class Attempt {
   void handle_confirmation(const CheckpointSummary& checkpoint);
   void send_storage_reply(int local_index, ControlMessage message);
   void handle_disk_failure(const std::string& finding);
+  void handle_slow_disk(Duration slow_time, bool has_timed_out);
   void handle_host_failure(const std::string& reason);
   std::string format_own_node() const;
   std::string format_status(std::vector<WaitReport> reports) const;
@@ -89,6 +91,7 @@ class Attempt {
   DeadlockService deadlock_service_;
   std::optional<ImageService> images_;
   std::vector<std::pair<int, ControlMessage>> held_requests_;  // of checkpoint calls, until an image is saved
+  LinkTester link_tester_;
   std::optional<DiskWatchdog> disk_watchdog_;
   std::optional<SlurmCancellationQuery> cancellation_query_;
   std::set<int> storage_peers_;
@@ -99,6 +102,7 @@ class Attempt {
   std::optional<std::vector<std::pair<int, ControlMessage>>> held_replies_;
   std::optional<std::string> host_failure_;
   bool is_storage_prepared_ = false;
+  bool has_warned_of_slow_disk_ = false;
   bool is_stopping_ = false;
   bool is_stopping_at_checkpoint_ = false;
   bool have_ranks_ended_ = false;

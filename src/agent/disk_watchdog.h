@@ -3,9 +3,13 @@
 // Half way to the timeout a stalled node asks a sample of the others to write to their disks. It has failed if at least
 // half of the sample's live nodes, itself included, has done so, and its own disk is still stalled a quarter of the
 // timeout later. Otherwise the job warns and waits. Without a stall it sends only one greeting.
+//
+// A series of slow operations counts like one stall, but only against nodes whose disks have had no such series.
 #pragma once
 
 #include "agent/checkpoint_service.h"
+#include "agent/slow_disk_meter.h"
+#include "process/observer_timer.h"
 
 namespace libra {
 
@@ -13,6 +17,8 @@ class DiskWatchdog {
  public:
   struct Handlers {
     std::function<void(Duration stall)> on_failure;
+    // Runs once when this disk is found to be slow, and again with `has_timed_out`.
+    std::function<void(Duration slow_time, bool has_timed_out)> on_slow_disk;
     // Runs on the stalled node and on node 0.
     std::function<void(const std::string& text)> on_warning;
   };
@@ -27,11 +33,13 @@ class DiskWatchdog {
     kProbeReply,
     kOutageNotice,
     kRequestAcknowledgement,
-    kGreeting
+    kGreeting,
+    kFastProbeReply
   };
   using Message = std::pair<MessageKind, std::uint64_t>;  // with the number of the requester's stall
 
   struct Stall {
+    std::uint64_t number = 0;
     int live_node_count = 0;
     int reply_count = 0;
     std::optional<Duration> quorum_time;  // the stall's duration when enough nodes had replied
@@ -39,23 +47,33 @@ class DiskWatchdog {
     bool has_failed = false;
   };
 
-  void check_disk();
+  struct Slowdown {
+    std::uint64_t stall_number = 0;
+    int fast_reply_count = 0;
+    bool has_warned = false;
+    bool has_timed_out = false;
+  };
+
+  std::uint64_t request_probes();
+  void check_for_stall();
+  void check_for_slowdown();
   void handle_message(int source, const Message& message);
   void warn_of_outage();
   void send_message(int node_index, const Message& message);
-  std::vector<int> list_sample() const;
 
   const int node_index_;
-  const int node_count_;
+  const std::vector<int> sample_;
   CheckpointService& storage_;
   const Duration timeout_;
   Handlers handlers_;
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
   std::optional<Stall> stall_;
-  std::uint64_t stall_number_ = 0;
+  std::optional<Slowdown> slowdown_;
+  SlowDiskMeter slow_disk_meter_;
+  std::uint64_t stall_count_ = 0;
   TimePoint next_warning_time_;
   LinkSet links_;
-  Timer timer_;
+  std::optional<ObserverTimer> timer_;
 };
 
 }  // namespace libra

@@ -123,7 +123,10 @@ void RankSupervisor::stop_ranks(const StopCause& cause) {
   was_stopped_before_finalize_ |= !have_all_ranks_finalized();
   const int signal_number = cause.exit_status - get_signal_exit_status(0);
   Duration delay = convert_to_duration(job_.grace_period_s);
-  if (cause.kind == StopKind::kFailure) {
+  if (cause.failure_kind == FailureKind::kNoProgress) {
+    for (const int rank : cause.failed_ranks) silent_ranks_.insert(segments_.get_local_index(rank));
+  }
+  if (cause.kind == StopKind::kFailure && cause.failure_kind != FailureKind::kPlanned) {
     // A start in progress continues: each survivor is due an error that names the failed rank.
     raise_failure(cause);
   } else if (cancel_start(); cause.kind == StopKind::kInterrupt && signal_number > 0) {

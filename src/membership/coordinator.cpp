@@ -1,6 +1,7 @@
 #include "membership/coordinator.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "membership/diagnosis.h"
 #include "membership/overlay.h"
@@ -11,6 +12,8 @@ namespace {
 
 // A node that has just resumed looks like a set of cut links until its peers have reported again.
 constexpr int kLinkCutConfirmationTicks = 4;
+// A supervisor reruns an agent within seconds, and that saves moving the node's shards twice.
+constexpr Duration kRerunWait = std::chrono::seconds(10);
 
 std::string explain_restart_timeout(const RestartPlanner& planner, const View& view, const StopCause& cause,
                                     Duration timeout) {
@@ -198,17 +201,17 @@ void Coordinator::decide_after_stop(const StopCause& cause) {
     const bool has_given_up = is_start_error && view_.roster.epoch > 1;
     return end_job(has_given_up ? add_restart_refusal(outcome, "") : outcome);
   }
-  RestartHistory history = planner.update_history(cause);
-  if (cause.incomplete_nodes && view_.roster.epoch == 1 && history.former_node_numbers.empty()) {
+  const RestartHistory history = planner.update_history(cause);
+  if (cause.incomplete_nodes && view_.roster.epoch == 1 && !history.has_former_host()) {
     end_job(outcome);
   } else if (options.max_restarts == 0) {
     end_job(add_restart_refusal(outcome, ""));
-  } else if (history.retry_count > options.max_restarts) {
+  } else if (planner.count_retries(history) > options.max_restarts) {
     end_job(add_restart_refusal(
         outcome,
         format_text("--max-restarts {} reached without a new checkpoint of a later step", options.max_restarts)));
   } else {
-    restart_or_time_out(planner, cause, outcome, std::move(history));
+    restart_or_time_out(planner, cause, outcome, history);
   }
 }
 
@@ -235,19 +238,16 @@ bool Coordinator::should_detect_failures() const {
 }
 
 void Coordinator::restart_or_time_out(const RestartPlanner& planner, const StopCause& cause, const JobOutcome& outcome,
-                                      RestartHistory history) {
+                                      const RestartHistory& history) {
   const JobOptions& options = runtime_.options;
-  const bool has_timed_out = runtime_.get_time() > *restart_deadline_;
-  std::optional<MemberAssignment> assignment = planner.assign_members(std::move(history));
+  std::optional<MemberAssignment> assignment = planner.assign_members(cause, history);
   if (assignment && cause.incomplete_nodes && !assignment->recall_former_hosts(*cause.incomplete_nodes)) {
     if (!planner.may_former_host_return()) return end_job(add_restart_refusal(outcome, ""));
     assignment.reset();
   }
   if (assignment && assignment->has_new_vacancy()) {
-    const bool may_use_survivors =
-        options.should_restart_on_survivors && !gossip_.get_stop_state().checkpoint.has_fixed_placement;
-    if (may_use_survivors && planner.find_electorate().can_form_quorum()) could_restart_ = true;
-    if (!may_use_survivors || (planner.may_lost_node_return() && !has_timed_out)) assignment.reset();
+    if (planner.may_use_survivors() && planner.find_electorate().can_form_quorum()) could_restart_ = true;
+    if (!planner.may_use_survivors() || should_wait_for_lost_nodes(planner, *assignment)) assignment.reset();
   }
   Electorate electorate = assignment ? planner.find_electorate() : Electorate{view_.get_member_count()};
   const bool can_restart = assignment && electorate.can_form_quorum();
@@ -266,9 +266,20 @@ void Coordinator::restart_or_time_out(const RestartPlanner& planner, const StopC
   }
 }
 
+// The lease of a silent node lasts longer than kRerunWait, so that wait delays only the restart after an exit.
+bool Coordinator::should_wait_for_lost_nodes(const RestartPlanner& planner, const MemberAssignment& assignment) const {
+  const Duration remaining_time = *restart_deadline_ - runtime_.get_time();
+  if (!planner.may_lost_node_return() || remaining_time < Duration::zero()) return false;
+  const auto* verdict = std::get_if<Verdict>(&*gossip_.get_stop_state().cause);
+  const double absence_s = convert_to_seconds(runtime_.options.restart_timeout - remaining_time) +
+                           (verdict != nullptr ? verdict->silence_s : 0);
+  return absence_s < convert_to_seconds(kRerunWait) || !planner.place_ranks(assignment.create_plan());
+}
+
 void Coordinator::propose_plan(const RestartPlanner& planner, RestartPlan plan, Electorate electorate,
                                const JobOutcome& outcome) {
-  plan.restart_text = outcome.text;
+  const std::string host_changes = std::exchange(plan.restart_text, outcome.text);
+  append_line(plan.restart_text, host_changes);
   // As a mere requester, a spare would have no vote in the next restart.
   std::ranges::copy(planner.list_suspected_spares(), std::back_inserter(plan.spares));
   if (!plan.vacant_numbers.empty()) {

@@ -44,7 +44,8 @@ class Coordinator {
   bool decide_on_success();
   void decide_after_stop(const StopCause& cause);
   void restart_or_time_out(const RestartPlanner& planner, const StopCause& cause, const JobOutcome& outcome,
-                           RestartHistory history);
+                           const RestartHistory& history);
+  bool should_wait_for_lost_nodes(const RestartPlanner& planner, const MemberAssignment& assignment) const;
   void propose_plan(const RestartPlanner& planner, RestartPlan plan, Electorate electorate, const JobOutcome& outcome);
   std::optional<double> fence_lost_nodes(const RestartPlanner& planner, const Electorate& electorate);
   std::vector<AttemptResult> list_results() const;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "membership/host_return.h"
 #include "membership/overlay.h"
 #include "membership/report.h"
 
@@ -110,6 +111,11 @@ void Epoch::handle_attempt_ended(AttemptResult result) {
 
 void Epoch::merge_stop_state(StopState stop_state) {
   const bool had_cause = get_stop_state().cause.has_value();
+  const bool is_new_checkpoint = stop_state.checkpoint.version > get_stop_state().checkpoint.version;
+  if (index_ == 0 && is_new_checkpoint && !had_cause && !stop_state.cause) {
+    stop_state.cause = plan_host_return(runtime_.options, view_, stop_state.checkpoint, get_stop_state(), requesters_,
+                                        runtime_.get_elapsed(start_time_));
+  }
   stop_state.has_succeeded = stop_state.has_succeeded && !get_stop_state().has_succeeded && acceptor_.accept_success();
   if (!gossip_.merge_stop_state(stop_state)) return;
   report_acknowledged_checkpoint();

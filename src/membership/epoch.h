@@ -74,6 +74,7 @@ class Epoch {
   Coordinator coordinator_;
   SpareAcknowledgements acknowledgements_{runtime_, view_};
   std::optional<AttemptResult> result_;
+  TimePoint start_time_ = runtime_.get_time();
   TimePoint invitation_time_;
 };
 

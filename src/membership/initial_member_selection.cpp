@@ -154,7 +154,7 @@ View select_initial_members(std::vector<Candidate> candidates, int node_count, i
     view.spares.push_back(spare.member);
     const StoredSeries stored = get_series(spare, series);
     if (stored.newest_version != 0)
-      view.history.former_node_numbers[spare.member.slot] = stored.node_index % node_count;
+      view.history.hosts[spare.member.slot].former_node_number = stored.node_index % node_count;
     if (stored.last_confirmed_save) view.roster.resume_evidence.spare_saves.insert(*stored.last_confirmed_save);
   }
   return view;

@@ -121,6 +121,14 @@ enum class StopKind : std::uint8_t {
   kFailure,    // a crash, an exit without MPI_Finalize, a missing heartbeat or a lost node: restarts the job
 };
 
+// What a StopKind::kFailure requires of the nodes, beyond an error in their ranks.
+enum class FailureKind : std::uint8_t {
+  kOrdinary,
+  kCutLink,     // the nodes of the failed ranks test their links to others
+  kNoProgress,  // the failed ranks make no MPI call, so they get no grace period
+  kPlanned,     // nothing has failed, and the ranks end without an error; the restart changes the hosts
+};
+
 // Why an attempt stops early.
 struct StopCause {
   StopKind kind = StopKind::kFailure;
@@ -130,8 +138,9 @@ struct StopCause {
   // Set for a kFailure if the nodes lack files of the checkpoint, which the hosts that they replaced may have. It has
   // the node indices that lack any of their files, each with the number of files that it contributes.
   std::optional<std::map<int, int>> incomplete_nodes;
+  FailureKind failure_kind = FailureKind::kOrdinary;
 
-  LIBRA_FIELDS(kind, exit_status, text, failed_ranks, incomplete_nodes)
+  LIBRA_FIELDS(kind, exit_status, text, failed_ranks, incomplete_nodes, failure_kind)
 };
 
 // An error that ended `ranks` through the fatal error handler.
@@ -157,8 +166,9 @@ struct AttemptResult {
   std::optional<AttemptProfile> profile;
   MemoryUsage memory;
   bool is_complete = false;  // every rank has finalized before any stop, and then returned 0
+  bool is_isolated = false;  // after FailureKind::kCutLink, a large message on a new connection has reached no node
 
-  LIBRA_FIELDS(exit_status, fatal_errors, profile, memory, is_complete)
+  LIBRA_FIELDS(exit_status, fatal_errors, profile, memory, is_complete, is_isolated)
 };
 
 struct JobOutcome {

@@ -2,11 +2,20 @@
 
 #include <algorithm>
 
+#include "membership/report.h"
+
 namespace libra::membership {
 
-MemberAssignment::MemberAssignment(const JobOptions& options, const View& view, RestartHistory history,
-                                   const std::vector<int>& lost_nodes, std::deque<Member> candidates)
-    : options_(options), view_(view), candidates_(std::move(candidates)), plan_{.history = std::move(history)} {
+MemberAssignment::MemberAssignment(const JobOptions& options, const View& view, const RestartHistory& history,
+                                   const AssignmentRules& rules, const std::vector<int>& lost_nodes,
+                                   std::deque<Member> candidates)
+    : options_(options), view_(view), rules_(rules), candidates_(std::move(candidates)), plan_{.history = history} {
+  const HostAssessment assessment(options, view, history);
+  for (const Member& member : view.roster.nodes) health_[member.incarnation] = assessment.assess_host(member);
+  for (const Member& member : candidates_) health_[member.incarnation] = assessment.assess_host(member);
+  std::ranges::stable_sort(candidates_, {}, [this](const Member& member) {
+    return std::pair(!get_health(member).is_usable_as_replacement(), get_health(member).get_score());
+  });
   for (int number = 0; number < options.placement.get_node_count(); ++number) {
     if (!std::ranges::binary_search(view.roster.node_numbers, number)) plan_.vacant_numbers.insert(number);
   }
@@ -16,13 +25,14 @@ MemberAssignment::MemberAssignment(const JobOptions& options, const View& view, 
     lost_numbers.insert(view.roster.node_numbers[index]);
   }
   plan_.vacant_numbers.insert(lost_numbers.begin(), lost_numbers.end());
-  const auto is_any_host = [](const Member&, int) { return true; };
-  fill_vacancies(plan_.vacant_numbers,
-                 [this](const Member& member, int number) { return find_former_number(member) == number; });
-  fill_vacancies(lost_numbers, is_any_host);
-  fill_vacancies(plan_.vacant_numbers, is_any_host);
+  fill_all_vacancies(lost_numbers);
   has_new_vacancy_ =
       std::ranges::any_of(lost_numbers, [this](int number) { return plan_.vacant_numbers.contains(number); });
+  replace_faulty_nodes();
+}
+
+bool MemberAssignment::has_excluded_host() const {
+  return has_vacated_node_ || (rules_.may_vacate_faulty_hosts && !plan_.vacant_numbers.empty() && !candidates_.empty());
 }
 
 bool MemberAssignment::recall_former_hosts(const std::map<int, int>& incomplete_nodes) {
@@ -39,48 +49,80 @@ bool MemberAssignment::recall_former_hosts(const std::map<int, int>& incomplete_
                              [this](const auto& entry) { return may_have_more_files(entry.second, 0); });
 }
 
-void MemberAssignment::replace_cut_nodes(const std::set<std::pair<int, int>>& cut_links) {
-  std::map<int, int> cut_counts;
-  for (const auto& [first_index, second_index] : cut_links) {
-    ++cut_counts[first_index];
-    ++cut_counts[second_index];
-  }
-  const auto is_removed = [this](int index) {
-    const int number = view_.roster.node_numbers[index];
-    return plan_.replacements.contains(number) || plan_.vacant_numbers.contains(number);
-  };
-  const auto count_earlier_cuts = [this](int index) {
-    const auto entry = view_.history.cut_slots.find(options_.get_original_slot(view_.get_member(index).slot));
-    return entry == view_.history.cut_slots.end() ? 0 : entry->second;
-  };
-  const auto get_suspicion = [&](int index) { return std::pair(cut_counts[index], count_earlier_cuts(index)); };
-  for (const auto& [first_index, second_index] : cut_links) {
-    if (is_removed(first_index) || is_removed(second_index)) continue;
-    const int index = get_suspicion(first_index) > get_suspicion(second_index) ? first_index : second_index;
-    const bool is_repeated =
-        plan_.history.retry_count > 0 && count_earlier_cuts(first_index) > 0 && count_earlier_cuts(second_index) > 0;
-    if (!candidates_.empty()) {
-      record_former_host(index);
-      plan_.replacements[view_.roster.node_numbers[index]] = candidates_.front();
-      candidates_.pop_front();
-    } else if (is_repeated && options_.should_restart_on_survivors) {
-      record_former_host(index);
-      plan_.vacant_numbers.insert(view_.roster.node_numbers[index]);
-    }
-  }
-}
-
 RestartPlan MemberAssignment::create_plan() const {
   RestartPlan plan = plan_;
   plan.spares.assign(candidates_.begin(), candidates_.end());
+  plan.spares.insert(plan.spares.end(), new_spares_.begin(), new_spares_.end());
   for (const Member& spare : plan.spares) plan.history.silent_incarnations.erase(spare.incarnation);
   for (const auto& [number, member] : plan.replacements) plan.history.silent_incarnations.erase(member.incarnation);
   return plan;
 }
 
+void MemberAssignment::fill_all_vacancies(const std::set<int>& lost_numbers) {
+  const std::set<int> numbers = rules_.has_fixed_placement ? lost_numbers : plan_.vacant_numbers;
+  const auto is_usable = [this](const Member& member, int) {
+    return !rules_.may_vacate_faulty_hosts || get_health(member).is_usable_as_replacement();
+  };
+  fill_vacancies(numbers, [&](const Member& member, int number) {
+    const int fault_count = get_health(member).fault_count;
+    return find_former_number(member) == number && is_usable(member, number) &&
+           (fault_count < kRepeatedFaultCount || fault_count <= get_health(candidates_.front()).fault_count);
+  });
+  fill_vacancies(lost_numbers, is_usable);
+  fill_vacancies(numbers, is_usable);
+}
+
+// The worst node gets the best candidate.
+void MemberAssignment::replace_faulty_nodes() {
+  std::multimap<std::pair<bool, int>, int, std::greater<>> node_indices;
+  for (int index = 0; index < view_.get_node_count(); ++index) {
+    const int number = view_.roster.node_numbers[index];
+    if (plan_.replacements.contains(number) || plan_.vacant_numbers.contains(number)) continue;
+    if (number == 0 && rules_.does_node_zero_hold_input && !rules_.is_last_retry) continue;
+    const HostHealth& health = get_health(view_.get_member(index));
+    if (health.last_fault_kind || health.has_last_rank_failure)
+      node_indices.emplace(std::pair(health.is_faulty(), health.fault_count), index);
+  }
+  for (const auto& [severity, index] : node_indices) replace_faulty_node(index);
+}
+
+// One cut suffices for a replacement, since another try costs a failure timeout.
+void MemberAssignment::replace_faulty_node(int node_index) {
+  const Member& node = view_.get_member(node_index);
+  const HostHealth& health = get_health(node);
+  const bool is_cut = health.last_fault_kind == FaultKind::kCutLink;
+  const bool is_suspect = health.last_fault_kind && (is_cut || health.fault_count >= kRepeatedFaultCount);
+  const bool is_faulty = health.last_fault_kind && health.is_faulty();
+  const std::optional<Member> replacement = take_candidate([&](const Member& member) {
+    const HostHealth& other = get_health(member);
+    if (!other.is_usable_as_replacement()) return false;
+    return is_faulty || (is_suspect && other.fault_count < health.fault_count) ||
+           (rules_.is_last_retry && health.has_last_rank_failure && other.incident_count == 0);
+  });
+  // A rank that has failed on its host and on a spare has not been tried on the survivors.
+  const bool is_last_chance = rules_.is_last_retry && !health.last_fault_kind && plan_.vacant_numbers.empty() &&
+                              view_.get_node_count() == options_.placement.get_node_count() && !candidates_.empty();
+  const int number = view_.roster.node_numbers[node_index];
+  if (replacement) {
+    plan_.replacements[number] = *replacement;
+  } else if ((is_faulty || is_last_chance) && rules_.may_vacate_faulty_hosts) {
+    plan_.vacant_numbers.insert(number);
+    has_vacated_node_ = true;
+  } else {
+    return;
+  }
+  record_former_host(node_index);
+  append_line(plan_.restart_text, describe_host_replacement(number, node, health.suspicion_count, replacement));
+  // As a member behind a cut, it would raise the quorum and cast no vote.
+  if (is_cut) {
+    plan_.history.silent_incarnations.insert(node.incarnation);
+  } else {
+    new_spares_.push_back(node);
+  }
+}
+
 std::optional<int> MemberAssignment::find_former_number(const Member& member) const {
-  const auto entry = plan_.history.former_node_numbers.find(options_.get_original_slot(member.slot));
-  return entry == plan_.history.former_node_numbers.end() ? std::nullopt : std::optional(entry->second);
+  return plan_.history.find_former_node_number(options_.get_original_slot(member.slot));
 }
 
 bool MemberAssignment::may_have_more_files(const Member& member, int file_count) const {
@@ -101,7 +143,7 @@ void MemberAssignment::replace_incomplete_node(int node_index, int file_count, b
   });
   if (!former_host) return;
   plan_.replacements[number] = *former_host;
-  plan_.history.former_node_numbers.emplace(options_.get_original_slot(node.slot), number);
+  if (!find_former_number(node)) plan_.history.hosts[options_.get_original_slot(node.slot)].former_node_number = number;
   plan_.history.file_counts[node.incarnation] = file_count;
   candidates_.push_back(node);
 }
@@ -127,7 +169,7 @@ void MemberAssignment::fill_vacancies(const std::set<int>& numbers,
 
 void MemberAssignment::record_former_host(int node_index) {
   const int slot = options_.get_original_slot(view_.get_member(node_index).slot);
-  plan_.history.former_node_numbers[slot] = view_.roster.node_numbers[node_index];
+  plan_.history.hosts[slot].former_node_number = view_.roster.node_numbers[node_index];
 }
 
 }  // namespace libra::membership

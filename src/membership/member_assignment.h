@@ -1,6 +1,8 @@
 // Chooses the hosts of the next attempt from those that are present.
 //
-// A lost node's number goes to a host that has had it, since that may have its files, and otherwise to any standby.
+// A lost node's number goes to a host that has had it, since that may have its files, and otherwise to the standby with
+// the fewest faults. A node with repeated faults gives way to a better standby, or to the survivors; see HostHealth.
+//
 // Membership does not know which files a host has: storage tries them, and if they do not suffice, names the nodes that
 // lack some, each with the number of files that it contributes. Storage reads a host's files under any node number, so
 // each former host that is untried, or has contributed more, then replaces the node that contributes least. Every such
@@ -10,28 +12,38 @@
 #include <deque>
 #include <functional>
 
-#include "membership/agent_runtime.h"
+#include "membership/host_assessment.h"
 
 namespace libra::membership {
+
+struct AssignmentRules {
+  bool may_vacate_faulty_hosts = false;    // otherwise a faulty host is better than none
+  bool has_fixed_placement = false;        // the vacant numbers stay vacant
+  bool is_last_retry = false;              // so the host of a failed rank gives way to any host without a recent fault
+  bool does_node_zero_hold_input = false;  // which another host may lack, so it gives way only at the last retry
+};
 
 class MemberAssignment {
  public:
   // `lost_nodes` are node indices. `candidates` stand by, or ask for admission.
-  MemberAssignment(const JobOptions& options, const View& view, RestartHistory history,
-                   const std::vector<int>& lost_nodes, std::deque<Member> candidates);
+  MemberAssignment(const JobOptions& options, const View& view, const RestartHistory& history,
+                   const AssignmentRules& rules, const std::vector<int>& lost_nodes, std::deque<Member> candidates);
 
   // Whether no candidate was left for one of `lost_nodes`.
   bool has_new_vacancy() const { return has_new_vacancy_; }
+  // Whether a host is present for a vacant number, but is not used because of its faults.
+  bool has_excluded_host() const;
   // `incomplete_nodes` is that of StopCause. Returns whether the plan has a host that may contribute files.
   bool recall_former_hosts(const std::map<int, int>& incomplete_nodes);
-  // Replaces one end of each link. Without a candidate the same nodes try again, since the cut may have healed;
-  // if it has not, the ranks of one end run on the others.
-  void replace_cut_nodes(const std::set<std::pair<int, int>>& cut_links);
 
-  // It has no placement yet.
+  // It has no placement yet. Its restart_text names the nodes that give way because of their faults.
   RestartPlan create_plan() const;
 
  private:
+  const HostHealth& get_health(const Member& member) const { return health_.at(member.incarnation); }
+  void fill_all_vacancies(const std::set<int>& lost_numbers);
+  void replace_faulty_nodes();
+  void replace_faulty_node(int node_index);
   std::optional<int> find_former_number(const Member& member) const;
   bool may_have_more_files(const Member& member, int file_count) const;
   void replace_incomplete_node(int node_index, int file_count, bool needs_same_number);
@@ -41,9 +53,13 @@ class MemberAssignment {
 
   const JobOptions& options_;
   const View& view_;
-  std::deque<Member> candidates_;
+  AssignmentRules rules_;
+  std::deque<Member> candidates_;               // best first
+  std::map<std::uint64_t, HostHealth> health_;  // of the nodes and candidates, by incarnation
+  std::vector<Member> new_spares_;              // the nodes that give way
   RestartPlan plan_;
   bool has_new_vacancy_ = false;
+  bool has_vacated_node_ = false;
 };
 
 }  // namespace libra::membership

@@ -43,7 +43,7 @@ class MembershipHost {
   virtual void end_lease() = 0;
   // Only between start_attempt() and handle_attempt_ended(), and also for causes that this agent reported. Cancel the
   // preparation or, for kFailure, raise the error in the ranks and end them after the grace period; for the other
-  // kinds end them. It is called again if a cause of an earlier-listed kind follows.
+  // kinds and FailureKind::kPlanned end them. It is called again if a cause of an earlier-listed kind follows.
   virtual void stop_attempt(const StopCause& cause) = 0;
   // After stop_attempt() for a failure or an interrupt: further ranks have failed. It may be repeated.
   virtual void raise_failure(const StopCause& /*failure*/) {}

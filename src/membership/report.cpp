@@ -100,6 +100,7 @@ StopCause describe_cause(const Cause& cause, const View& view, int member_index)
   const std::vector<int> node_indices = list_named_nodes(verdict, view, member_index);
   const Placement& placement = view.roster.placement;
   StopCause described;
+  if (verdict.kind == VerdictKind::kLinkCut) described.failure_kind = FailureKind::kCutLink;
   for (const int node_index : node_indices) {
     for (int rank = placement.get_first_rank(node_index); rank < placement.get_first_rank(node_index + 1); ++rank) {
       described.failed_ranks.push_back(rank);
@@ -151,6 +152,13 @@ JobOutcome add_restart_refusal(JobOutcome outcome, const std::string& reason) {
   append_item(outcome.text, "\n", reason);
   outcome.needs_resume_hint = true;
   return outcome;
+}
+
+std::string describe_host_replacement(int number, const Member& host, int fault_count,
+                                      const std::optional<Member>& replacement) {
+  const std::string reason = fault_count > 1 ? format_text("{} failures", fault_count) : "this failure";
+  return format_text("node {} leaves {} after {}{}", number, host.host_name, reason,
+                     replacement ? ", and continues on " + replacement->host_name : "");
 }
 
 std::string describe_survivor_placement(const RestartPlan& plan, const Placement& initial_placement) {

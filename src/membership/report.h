@@ -27,6 +27,10 @@ JobOutcome summarize_attempt(const View& view, const std::optional<StopCause>& c
 // Appends to `outcome` why the job is not restarted, and asks for the command that resumes it.
 JobOutcome add_restart_refusal(JobOutcome outcome, const std::string& reason);
 
+// Why the host of node `number` stands by in the next attempt.
+std::string describe_host_replacement(int number, const Member& host, int fault_count,
+                                      const std::optional<Member>& replacement);
+
 // The warning for a plan that has a placement of its own.
 std::string describe_survivor_placement(const RestartPlan& plan, const Placement& initial_placement);
 

@@ -63,32 +63,54 @@ RestartHistory RestartPlanner::update_history(const StopCause& cause) const {
   if (const CheckpointSummary& checkpoint = stop_state_.checkpoint;
       checkpoint.version != 0 && checkpoint.step > history.highest_step) {
     history.highest_step = checkpoint.step;
+    history.progress_epoch = view_.roster.epoch;
     history.retry_count = 0;
-    history.lost_slots.clear();
-    history.cut_slots.clear();
+    if (view_.get_node_count() == runtime_.options.placement.get_node_count()) history.planned_restart_count = 0;
   }
-  const std::size_t lost_slot_count = history.lost_slots.size() + history.cut_slots.size();
-  record_lost_slots(history);
-  if (!cause.incomplete_nodes) {
-    history.file_counts.clear();
-    if (history.lost_slots.size() + history.cut_slots.size() == lost_slot_count) ++history.retry_count;
-  }
+  const bool is_planned = cause.failure_kind == FailureKind::kPlanned;
+  history.planned_restart_count += is_planned ? 1 : 0;
+  if (!cause.incomplete_nodes) history.file_counts.clear();
+  history.record_failure(list_faults(cause), view_.get_node_count(), !is_planned && !cause.incomplete_nodes);
   for (const int index : list_unavailable_nodes()) {
     if (!has_exited(index)) history.silent_incarnations.insert(view_.get_member(index).incarnation);
   }
   return history;
 }
 
-std::optional<MemberAssignment> RestartPlanner::assign_members(RestartHistory history) const {
+int RestartPlanner::count_retries(const RestartHistory& history) const {
+  return HostAssessment(runtime_.options, view_, history).count_retries();
+}
+
+bool RestartPlanner::may_use_survivors() const {
+  return runtime_.options.should_restart_on_survivors && !stop_state_.checkpoint.has_fixed_placement;
+}
+
+std::optional<MemberAssignment> RestartPlanner::assign_members(const StopCause& cause,
+                                                               const RestartHistory& history) const {
   const std::vector<int> vacancies = list_unavailable_nodes();
   if (!std::ranges::all_of(vacancies, [&](int index) { return is_lost(index); }) || !is_attempt_fenced()) return {};
   if (has_undecided_spare()) return std::nullopt;
   // A replacement copies the node's shards, which takes longer than waiting for the remaining links.
   if (!vacancies.empty() && statuses_.is_reconnecting()) return std::nullopt;
-  MemberAssignment assignment(runtime_.options, view_, std::move(history), vacancies, list_candidates());
-  if (const auto* verdict = std::get_if<Verdict>(&*stop_state_.cause)) assignment.replace_cut_nodes(verdict->cut_links);
-  if (assignment.has_new_vacancy() && !list_suspected_spares().empty()) return std::nullopt;
+  const JobOptions& options = runtime_.options;
+  AssignmentRules rules{.may_vacate_faulty_hosts = may_use_survivors() && !cause.incomplete_nodes,
+                        .has_fixed_placement = stop_state_.checkpoint.has_fixed_placement,
+                        .is_last_retry = options.max_restarts > 1 && count_retries(history) == options.max_restarts,
+                        .does_node_zero_hold_input = options.can_hosts_rejoin && stop_state_.input.byte_count > 0};
+  std::optional<MemberAssignment> assignment(std::in_place, options, view_, history, rules, vacancies,
+                                             list_candidates());
+  if (assignment->has_excluded_host() && !can_survivors_run(assignment->create_plan())) {
+    rules.may_vacate_faulty_hosts = false;
+    assignment.emplace(options, view_, history, rules, vacancies, list_candidates());
+  }
+  if (assignment->has_new_vacancy() && !list_suspected_spares().empty()) return std::nullopt;
   return assignment;
+}
+
+// Faults on most hosts have a common cause.
+bool RestartPlanner::can_survivors_run(const RestartPlan& plan) const {
+  const auto node_count = runtime_.options.placement.get_node_count() - std::ssize(plan.vacant_numbers);
+  return 2 * node_count >= view_.get_node_count() && place_ranks(plan);
 }
 
 // The term may have just begun, so the silence is also that which the spare's neighbors report.
@@ -119,8 +141,8 @@ bool RestartPlanner::has_undecided_spare() const {
 
 std::set<int> RestartPlanner::list_absent_former_hosts() const {
   std::set<int> slots;
-  for (const auto& [slot, number] : view_.history.former_node_numbers) {
-    if (!view_.find_member(&Member::slot, slot)) slots.insert(slot);
+  for (const auto& [slot, host] : view_.history.hosts) {
+    if (host.former_node_number && !view_.find_member(&Member::slot, slot)) slots.insert(slot);
   }
   return slots;
 }
@@ -138,6 +160,7 @@ bool RestartPlanner::may_former_host_return() const {
 // Any rank may be as large as the largest so far. A new host may have as little memory as the smallest known one,
 // and a node has room for the ranks that it has just run.
 std::optional<Placement> RestartPlanner::place_ranks(const RestartPlan& plan) const {
+  if (stop_state_.checkpoint.has_fixed_placement) return view_.roster.placement;
   const Placement& initial_placement = runtime_.options.placement;
   std::uint64_t rank_size = 1;
   std::uint64_t min_available_size = UINT64_MAX;
@@ -234,22 +257,44 @@ std::deque<Member> RestartPlanner::list_candidates() const {
   return candidates;
 }
 
-// A node that a verdict names counts although it has returned, unless others are lost: the nodes that outlive a
-// majority name themselves. A cut link is no loss of either end.
-void RestartPlanner::record_lost_slots(RestartHistory& history) const {
+// A node that a verdict names is lost although it has returned, unless others are: the nodes that outlive a majority
+// name themselves. A cut link is no loss of either end.
+std::map<int, HostFault> RestartPlanner::list_faults(const StopCause& cause) const {
+  std::map<int, HostFault> faults;
+  const auto get_slot = [this](int index) { return runtime_.options.get_original_slot(view_.get_member(index).slot); };
+  const auto add_fault = [&](int index, FaultKind kind) -> HostFault& {
+    const HostFault fault{.kind = kind,
+                          .epoch = view_.roster.epoch,
+                          .machine_id = view_.get_member(index).machine_id,
+                          .is_refundable = true};
+    return faults.try_emplace(get_slot(index), fault).first->second;
+  };
+  const std::vector<int> unavailable_nodes = list_unavailable_nodes();
+  for (const int index : unavailable_nodes) add_fault(index, FaultKind::kLoss);
   const auto* verdict = std::get_if<Verdict>(&*stop_state_.cause);
-  const auto is_named = [&](int index) { return verdict != nullptr && verdict->nodes.contains(index); };
-  const bool are_all_losses_named = std::ranges::all_of(list_unavailable_nodes(), is_named);
-  for (int index = 0; index < view_.get_node_count(); ++index) {
-    const int slot = runtime_.options.get_original_slot(view_.get_member(index).slot);
-    if (!is_available(index)) history.lost_slots.insert(slot);
-    if (!is_named(index)) continue;
-    if (verdict->kind == VerdictKind::kLinkCut) {
-      ++history.cut_slots[slot];
-    } else if (are_all_losses_named) {
-      history.lost_slots.insert(slot);
+  if (verdict == nullptr) {
+    std::set<int> ranks = stop_state_.failed_ranks;
+    ranks.insert(cause.failed_ranks.begin(), cause.failed_ranks.end());
+    for (const int rank : ranks) {
+      HostFault& fault = add_fault(view_.roster.placement.get_node_index(rank), FaultKind::kRankFailure);
+      if (fault.kind != FaultKind::kRankFailure) continue;
+      fault.ranks.insert(rank);
+      // After one rank's exit, the exits of the others do not show whether they would have failed too.
+      fault.is_refundable = stop_state_.failed_ranks.contains(rank) || cause.failure_kind == FailureKind::kNoProgress;
     }
+  } else if (verdict->kind == VerdictKind::kLinkCut) {
+    for (const auto& [first_index, second_index] : verdict->cut_links) {
+      if (!is_available(first_index) || !is_available(second_index)) continue;
+      for (const auto& [index, peer] : {std::pair(first_index, second_index), std::pair(second_index, first_index)}) {
+        HostFault& fault = add_fault(index, FaultKind::kCutLink);
+        fault.peer_slots.insert(get_slot(peer));
+        fault.is_isolated = statuses_.find_result(index)->is_isolated;
+      }
+    }
+  } else if (std::ranges::includes(verdict->nodes, unavailable_nodes)) {
+    for (const int index : verdict->nodes) add_fault(index, FaultKind::kLoss);
   }
+  return faults;
 }
 
 }  // namespace libra::membership

@@ -22,10 +22,13 @@ class RestartPlanner {
   Electorate find_electorate() const;
   // Whether so many members have accepted the attempt's success that no plan can be chosen.
   bool is_success_final() const;
-  // The history once this attempt is restarted. The first loss of a host since the last progress is no retry.
+  // The history once this attempt is restarted.
   RestartHistory update_history(const StopCause& cause) const;
+  // The restarts, the next one included, that count against --max-restarts.
+  int count_retries(const RestartHistory& history) const;
+  bool may_use_survivors() const;
   // Returns nothing while a member is undecided.
-  std::optional<MemberAssignment> assign_members(RestartHistory history) const;
+  std::optional<MemberAssignment> assign_members(const StopCause& cause, const RestartHistory& history) const;
   // The spares that do not answer, but have been silent too briefly to count as lost.
   std::vector<Member> list_suspected_spares() const;
   bool has_undecided_spare() const;
@@ -46,7 +49,8 @@ class RestartPlanner {
   bool is_available(int index) const;
   bool is_attempt_fenced() const;
   std::deque<Member> list_candidates() const;
-  void record_lost_slots(RestartHistory& history) const;
+  bool can_survivors_run(const RestartPlan& plan) const;
+  std::map<int, HostFault> list_faults(const StopCause& cause) const;  // by original slot
 
   const AgentRuntime& runtime_;
   const View& view_;

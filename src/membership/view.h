@@ -4,27 +4,10 @@
 #include <map>
 #include <set>
 
+#include "membership/host_history.h"
 #include "membership/job.h"
 
 namespace libra::membership {
-
-// What the restarts so far mean for the next one.
-struct RestartHistory {
-  int retry_count = 0;                       // the restarts since the last progress that count against --max-restarts
-  std::optional<std::int64_t> highest_step;  // of any checkpoint; only a later one is progress
-  std::set<int> lost_slots;                  // since that progress
-  std::map<int, int> cut_slots;              // the ends of cut links since that progress, with their verdict counts
-
-  std::map<int, int> former_node_numbers;       // by the slot of a host that was replaced, and may have files
-  std::set<std::uint64_t> silent_incarnations;  // replaced agents that may still answer again
-  // By incarnation, how many files an agent contributed when it was replaced after a refusal by storage. Kept until
-  // the next failure of another kind.
-  std::map<std::uint64_t, int> file_counts;
-  std::set<std::uint64_t> command_digests;  // of the members of all earlier epochs
-
-  LIBRA_FIELDS(retry_count, highest_step, lost_slots, cut_slots, former_node_numbers, silent_incarnations, file_counts,
-               command_digests)
-};
 
 // The value of a consensus round: how the next view differs from the current one. It is sent to every voter, so it
 // does not repeat the nodes that stay.

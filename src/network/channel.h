@@ -20,6 +20,7 @@ enum class Plane : std::uint8_t {
   kDirect,      // Messages between two ranks, which hold the connection themselves.
   kDiskCheck,   // Whether other nodes' disks work.
   kFreeze,      // The rounds that bring all nodes to rest for an image.
+  kLinkTest,    // Whether large messages reach other nodes.
 };
 
 // Both ends of a connection have the same channel.

@@ -29,11 +29,12 @@ struct LinkSetConfig {
   std::vector<Address> node_addresses;  // The listener of each node, by node index.
   BlockageHandler on_blocked;           // May be empty.
 
-  // The program progresses without kControl and kDiskCheck, so their blockage is no failure.
+  // The program progresses without kControl, kDiskCheck and kLinkTest, so their blockage is no failure.
   LinkSetConfig select_plane(Plane plane) const {
     LinkSetConfig config = *this;
     config.channel.plane = plane;
-    if (plane == Plane::kControl || plane == Plane::kDiskCheck) config.on_blocked = nullptr;
+    if (plane == Plane::kControl || plane == Plane::kDiskCheck || plane == Plane::kLinkTest)
+      config.on_blocked = nullptr;
     return config;
   }
 };

@@ -15,10 +15,12 @@ struct DiskErrorPolicy {
   int spare_count = 0;
 
   // Returns the errors by node number, or none if `failure` is an error of the recovery or save instead. A full disk
-  // only fails a save, but keeps its node from getting its shards in a recovery.
+  // keeps its node from getting its shards in a recovery. In a save it needs a spare, since the survivors' disks may be
+  // nearly as full.
   std::map<int, DiskError> list_failed_disks(const Failure& failure, bool is_recovery) const {
     std::map<int, DiskError> errors = failure.disk_errors;
-    std::erase_if(errors, [&](const auto& entry) { return entry.second.is_full && !is_recovery; });
+    const bool has_spares = std::ssize(errors) <= spare_count && 2 * std::ssize(errors) <= node_count;
+    std::erase_if(errors, [&](const auto& entry) { return entry.second.is_full && !is_recovery && !has_spares; });
     const int limit = std::max(spare_count, is_recovery && is_first_attempt ? 0 : node_count / 2);
     if (!can_restart || std::ssize(errors) > limit) errors.clear();
     return errors;

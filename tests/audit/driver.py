@@ -11,6 +11,7 @@ from audit.checker import check_evidence, read_evidence
 from audit.cluster import Cluster, send_signal
 from audit.faults import FAULT_FILE_NAME, write_faults
 from audit.injector import Injector
+from audit.process_scenarios import start_next_attempt
 from audit.report import Report
 from audit.scenarios import SCENARIOS, draw_scenarios, find_layout
 from support.job import JobRunner
@@ -37,6 +38,10 @@ def run_scenarios(injector: Injector, names: list[str], report: Report) -> None:
         injector.scenario_name = name
         if name == "lose_spare" and not cluster.spare_count:
             continue
+        # A host that has returned after a restart on the survivors gets its ranks back at the next restart.
+        if len(cluster.list_active_hosts()) < cluster.node_count <= len(cluster.jobs):
+            time.sleep(SPARE_JOIN_S)
+            start_next_attempt(injector)
         SCENARIOS[name](injector)
         report.counts[f"scenario {name}"] += 1
         if not cluster.jobs:

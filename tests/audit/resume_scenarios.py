@@ -50,11 +50,12 @@ def resume_other_command(injector: Injector) -> None:
 
 
 def exhaust_restarts(injector: Injector) -> None:
-    """A full disk prevents progress, so the job must give up at the crash after MAX_RESTART_COUNT restarts."""
+    """A full disk prevents progress, so the job must give up at one rank's crash after MAX_RESTART_COUNT restarts."""
     cluster, (host,) = injector.cluster, injector.choose_hosts()
     with fill_disk_until_saves_fail(injector, host):
+        rank_index = injector.generator.randrange(cluster.rank_count)
         for restart_index in range(MAX_RESTART_COUNT + 1):
-            rank = injector.choose_rank()
+            rank = cluster.read_attempt().ranks[rank_index]
             cluster.disks.fill_disk(host)
             kill_rank_now(injector, rank)
             if restart_index < MAX_RESTART_COUNT:

@@ -64,7 +64,6 @@ GENERAL_SCENARIOS: dict[str, Scenario] = {
     "resume_finished_job": resume.resume_finished_job,
     "resume_other_command": resume.resume_other_command,
     "resume_from_previous_checkpoint": resume.resume_from_previous_checkpoint,
-    "exhaust_restarts": resume.exhaust_restarts,
     "kill_rank_with_slow_survivors": fencing.crash_rank_with_slow_survivors,
 }
 
@@ -97,7 +96,10 @@ SCENARIOS_BY_LAYOUT: dict[layouts.Layout, dict[str, Scenario]] = {
         "lose_host_with_unusable_spare": disk_failure.lose_host_with_unusable_spare,
     },
     layouts.TWO_NODES: {"lose_both_nodes": recovery.lose_both_nodes, "lose_both_disks": recovery.lose_both_disks},
-    layouts.NO_SURVIVOR_RESTART: {"lose_host_without_replacement": recovery.lose_host_without_replacement},
+    layouts.NO_SURVIVOR_RESTART: {
+        "lose_host_without_replacement": recovery.lose_host_without_replacement,
+        "exhaust_restarts": resume.exhaust_restarts,
+    },
     layouts.NO_SPARE: {
         "wake_host_after_restart_on_survivors": fencing.wake_host_after_restart_on_survivors,
         "lose_host_for_good": partial(recovery.lose_host_for_good, count=1),

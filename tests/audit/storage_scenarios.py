@@ -141,8 +141,28 @@ def fill_disk_until_saves_fail(injector: Injector, host: int) -> Iterator[None]:
     fault.duration_s = time.time() - fault.time
 
 
+def replace_full_disk(injector: Injector) -> None:
+    admit_spare(injector)
+    cluster, (host,) = injector.cluster, injector.choose_hosts()
+    key = cluster.read_attempt().key
+
+    def has_restarted(attempt: Attempt) -> bool:
+        cluster.disks.fill_disk(host)
+        return attempt.key > key
+
+    injector.record_fault(injector.create_fault("disk_failure", [host]))
+    with cluster.allow_exit(host):
+        cluster.wait_for_attempt(has_restarted, f"the replacement of host{host}")
+        cluster.wait_for_save()
+    cluster.disks.free_disk(host)
+    cluster.reboot_hosts([host])
+
+
 def fill_disk(injector: Injector, next_event: str) -> None:
-    """`next_event` is a crash or a power loss on the full disk, or none."""
+    """`next_event` is a crash or a power loss on the full disk, or none. A spare takes over before either."""
+    if injector.cluster.spare_count:
+        replace_full_disk(injector)
+        return
     cluster, (host,) = injector.cluster, injector.choose_hosts()
     with fill_disk_until_saves_fail(injector, host):
         if next_event == "crash":

@@ -24,7 +24,7 @@ libra_add_job_defect(without_recall membership/member_assignment.cpp "view_.is_n
                      "the job could continue")
 libra_add_job_defect(without_checkpoint_in_plan membership/coordinator.cpp "= gossip_.get_stop_state().checkpoint" "= {}"
                      "ranks start from step")
-libra_add_job_defect(with_counted_first_losses membership/restart_planner.cpp "== lost_slot_count" ">= lost_slot_count"
+libra_add_job_defect(with_counted_first_losses membership/host_history.cpp "is_retry = false" "is_retry = true"
                      "the job could continue")
 libra_add_job_defect(without_standby_slot membership/lifecycle.cpp "!rejection.is_slot_taken" "true"
                      "a replaced agent does not stand by")

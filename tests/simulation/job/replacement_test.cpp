@@ -77,7 +77,7 @@ TEST_F(JobScenario, AProgramThatSavesOneStepAgainAndCrashesEndsAndKeepsTheEarlie
 
 TEST_F(JobScenario, EachHostPrintsItsOwnResumeCommandAtEveryKindOfGiveUp) {
   start_job({{.max_restarts = 0}}).crash_rank(1);
-  expect_give_up("rank 8 failed");
+  expect_give_up("rank 2 failed");
   expect_resume(1);
 
   start_job({}).cut_power(0);
@@ -102,9 +102,7 @@ TEST_F(JobScenario, EachHostPrintsItsOwnResumeCommandAtEveryKindOfGiveUp) {
 TEST_F(JobScenario, SurvivorsRunALostNodesRanksAndThenTolerateTwoMoreLosses) {
   SimulatedJob& job = start_job({{.node_count = 6, .should_restart_on_survivors = true}});
   job.cut_power(2);
-  run_for(125s);
-  EXPECT_EQ(job.cluster.count_attempts(), 1);
-  wait_for_start_count(2, 15s);
+  wait_for_start_count(2, 16s);
   const Roster& roster = job.cluster.get_agent(0).attempts.back().roster;
   EXPECT_EQ(roster.placement, Placement({2, 3, 3, 2, 2}));
   EXPECT_THAT(roster.restart_text, HasSubstr("a step may take 1.5 times as long"));
@@ -120,10 +118,26 @@ TEST_F(JobScenario, SurvivorsRestartAtOnceIfNoHostCanReturn) {
   expect_success({0, 1});
 }
 
+TEST_F(JobScenario, SurvivorsWait10SecondsForTheRerunOfAnAgentThatHasExited) {
+  for (const Duration downtime : {8s, 13s}) {
+    SimulatedJob& job = start_job({{.is_exit_provable = true, .should_restart_on_survivors = true}});
+    job.kill_agent(2);
+    job.schedule_rerun(2, 2, downtime);
+    wait_for_start_count(2, 12s);
+    EXPECT_EQ(list_node_hosts(0).size(), downtime < 10s ? 4 : 3);
+  }
+}
+
+TEST_F(JobScenario, SurvivorsThatLackTheMemoryWaitForARerun) {
+  start_job({{.max_ranks_per_host = 2, .should_restart_on_survivors = true}});
+  reboot_host(2, 100s);
+  expect_success({0, 1});
+}
+
 TEST_F(JobScenario, AHostThatReturnsLateGetsItsNodeBackAtTheNextRestart) {
   SimulatedJob& job = start_job({.cluster = {.should_restart_on_survivors = true}, .save_count = 20});
-  reboot_host(2, 140s);
-  run_for(145s);
+  reboot_host(2, 20s);
+  run_for(25s);
   EXPECT_THAT(list_node_hosts(0), ElementsAre(0, 1, 3));
   job.crash_rank(0);
   EXPECT_TRUE(job.run_to_end());

@@ -1,4 +1,4 @@
-add_library(simulated_cluster STATIC cluster.cpp simulated_agent.cpp)
+add_library(simulated_cluster STATIC cluster.cpp sick_hosts.cpp simulated_agent.cpp)
 target_include_directories(simulated_cluster PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(simulated_cluster PUBLIC libra_membership)
 
@@ -12,7 +12,7 @@ endfunction()
 
 libra_add_simulation(membership_simulation membership_simulation_objects diagnosis_test.cpp exit_evidence_test.cpp
                      failure_handling_test.cpp idle_route_test.cpp job_boundary_test.cpp job_end_test.cpp join_test.cpp
-                     scenarios_test.cpp vote_record_test.cpp)
+                     scenarios_test.cpp sick_hosts_test.cpp vote_record_test.cpp)
 # Under AddressSanitizer, a single process would come close to the timeout of one CTest entry.
 foreach(shard_index RANGE 3)
   set(test_name membership_simulation)

@@ -93,8 +93,10 @@ void Cluster::crash_rank(int host) {
   SimulatedAgent& agent = get_agent(host);
   agent.post_event([&agent](Membership& membership) {
     if (!agent.has_ranks()) return;
-    const int rank = agent.attempts.back().node_index * kRanksPerNode;
+    const AttemptRecord& attempt = agent.attempts.back();
+    const int rank = attempt.roster.placement.get_first_rank(attempt.node_index);
     membership.report_cause({StopKind::kFailure, 137, format_text("rank {} failed", rank), {rank}});
+    membership.report_failed_ranks({rank});
   });
 }
 

@@ -98,7 +98,7 @@ TEST_F(Diagnosis, ALinkThatStaysCutWithoutASpareCostsOneOfItsEnds) {
 // Ranks stop at their first blocked link, so each verdict has only one of the links of host 0.
 TEST_F(Diagnosis, TheHostThatAllBlockedLinksShareLeavesTheJob) {
   Cluster& cluster = start_job({.node_count = 3, .should_restart_on_survivors = true, .work_time = 200s});
-  for (int attempt_count = 1; const int peer_index : {2, 2, 1, 2}) {
+  for (int attempt_count = 1; const int peer_index : {2, 2, 1}) {
     block_links(0, {peer_index}, 30s, cluster.get_agent(0).attempts.back().roster.epoch);
     ++attempt_count;
     ASSERT_TRUE(cluster.scheduler.run_until([&] { return cluster.count_attempts() == attempt_count; }, 200s));

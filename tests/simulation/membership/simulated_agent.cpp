@@ -142,7 +142,7 @@ void SimulatedAgent::stop_attempt(const StopCause& cause) {
   attempt.cause = cause;
   attempt.stop_time = get_time();
   if (attempt.has_finalized && cause.kind == StopKind::kFailure) return;
-  AttemptResult result{.exit_status = 1};
+  AttemptResult result{.exit_status = 1, .is_isolated = is_isolated && cause.failure_kind == FailureKind::kCutLink};
   const std::uint64_t epoch = attempt.roster.epoch;
   if (cluster_.config.has_checkpoints) membership_.report_checkpoint({epoch, static_cast<std::int64_t>(epoch)});
   if (cause.kind == StopKind::kFailure) {

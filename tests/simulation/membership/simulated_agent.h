@@ -75,6 +75,7 @@ class SimulatedAgent : public MembershipHost {
   bool is_reporter = false;
   bool ignores_errors = false;   // the ranks then use their whole grace period
   bool has_disk_failed = false;  // the agent then exits once its ranks have ended
+  bool is_isolated = false;      // as in AttemptResult
   std::uint64_t acknowledged_version = 0;
   Duration exit_delay{};
   std::string copy_error_text;  // of the last copy to the archive

@@ -1,0 +1,53 @@
+#include "membership/host_return.h"
+
+#include <algorithm>
+
+#include "membership/host_assessment.h"
+
+namespace libra::membership {
+namespace {
+
+constexpr Duration kMinAttemptTime = std::chrono::seconds(30);
+constexpr int kMaxDoublingCount = 16;
+
+std::vector<Member> list_standbys(const View& view, const StopState& state, const RequesterTable& requesters) {
+  std::vector<Member> standbys;
+  for (int index = view.get_node_count(); index < view.get_member_count(); ++index) {
+    if (!state.exited_members.contains(index)) standbys.push_back(view.get_member(index));
+  }
+  for (const auto& [slot, requester] : requesters.get_requesters()) {
+    if (!view.find_member(&Member::slot, slot)) standbys.push_back(requester.member);
+  }
+  return standbys;
+}
+
+// The nodes alone must be a quorum, since silent spares go unnoticed. A host that gets rank 0 may lack its input.
+bool is_restart_safe(const JobOptions& options, const View& view, const StopState& state) {
+  const bool may_lose_input =
+      options.can_hosts_rejoin && state.input.byte_count > 0 && view.roster.node_numbers.front() != 0;
+  return 2 * view.get_node_count() > view.get_member_count() && !may_lose_input && !state.has_deadlock &&
+         !state.has_succeeded;
+}
+
+}  // namespace
+
+std::optional<StopCause> plan_host_return(const JobOptions& options, const View& view,
+                                          const CheckpointSummary& checkpoint, const StopState& state,
+                                          const RequesterTable& requesters, Duration attempt_time) {
+  if (view.get_node_count() == options.placement.get_node_count() || checkpoint.has_fixed_placement ||
+      checkpoint.step <= view.history.highest_step || !is_restart_safe(options, view, state))
+    return std::nullopt;
+  const HostAssessment assessment(options, view, view.history);
+  for (const Member& standby : list_standbys(view, state, requesters)) {
+    const int further_fault_count = std::max(assessment.assess_host(standby).suspicion_count - 1, 0);
+    const int doubling_count =
+        std::min(2 * further_fault_count + view.history.planned_restart_count, kMaxDoublingCount);
+    if (attempt_time < kMinAttemptTime * (1 << doubling_count)) continue;
+    return StopCause{.text = format_text("{} stands by, so it takes ranks from the other nodes after step {}",
+                                         standby.host_name, checkpoint.step),
+                     .failure_kind = FailureKind::kPlanned};
+  }
+  return std::nullopt;
+}
+
+}  // namespace libra::membership
