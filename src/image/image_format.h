@@ -19,8 +19,8 @@ inline constexpr std::uint64_t kImageMagic = 0x474d'4961'7262'694c;  // "LibraIM
 // It also covers Handover.
 inline constexpr std::uint64_t kImageVersion = 1;
 inline constexpr std::uint64_t kPageSize = 4096;
-// The other limits belong to the allocation in which the image is restored.
-inline constexpr std::array kSavedResources{RLIMIT_STACK, RLIMIT_NOFILE, RLIMIT_CORE, RLIMIT_FSIZE};
+// The image restores RLIMIT_NOFILE itself. The other limits belong to the allocation in which the image is restored.
+inline constexpr std::array kSavedResources{RLIMIT_STACK, RLIMIT_CORE, RLIMIT_FSIZE};
 
 struct Extent {
   std::uint64_t offset;

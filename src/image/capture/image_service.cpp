@@ -19,6 +19,7 @@
 #include "image/capture/thread_freezer.h"
 #include "image/inherited_files.h"
 #include "image/renewal.h"
+#include "image/soft_limit.h"
 
 namespace libra::image {
 namespace {
@@ -65,13 +66,16 @@ class ImageService {
     freeze_threads(task_directory_.get(), own_state, refusal_);
     if (!refusal_) {
       const SignalSet mask = set_signal_mask(kAllSignals);
+      const rlim_t descriptor_limit = exchange_soft_limit(RLIMIT_NOFILE, RLIM_INFINITY);
       for (const int descriptor : reserved_descriptors_) invoke_system_call(SYS_close, descriptor);
       const auto serve = [](void* service) { static_cast<ImageService*>(service)->serve_frozen_process(); };
       if (run_as_resumable(own_state, serve, this)) finish_restore();
       prepare_thaw_();
       reserve_descriptors();
+      exchange_soft_limit(RLIMIT_NOFILE, descriptor_limit);
       thaw_threads();
       set_signal_mask(mask);
+      output_.prepare_next_save();
     }
     if (refusal_) socket_.send_message(refusal_.create_message(round_));
   }
@@ -89,7 +93,9 @@ class ImageService {
       if (!request || request->message.kind == ImageMessageKind::kThaw) break;
       if (request->message.kind != ImageMessageKind::kCapture || request->message.round != round_) continue;
       tables.page_runs.clear();
-      const std::uint64_t byte_count = write_image(tables, request->file.get(), request->message.file_offset, refusal_);
+      output_.open_file(request->file.get());
+      const std::uint64_t byte_count = write_image(tables, output_, request->message.file_offset, refusal_);
+      output_.close_file();
       if (!refusal_) send_answer(ImageMessageKind::kCaptured, byte_count);
     }
     ::munmap(memory, sizeof(ImageTables));
@@ -99,6 +105,7 @@ class ImageService {
 
   void finish_restore() {
     wait_for_resumed_threads();
+    output_.forget_mapping();
     update_inherited_files();
     restore_process_state(handover_->lock_owner_ids, refusal_);
     if (const char* resource = run_renewals()) refusal_.record_error("renew", resource, errno);
@@ -160,6 +167,7 @@ class ImageService {
   std::array<int, kReservedDescriptorCount> reserved_descriptors_{};
   std::uint64_t round_ = 0;
   Refusal refusal_;
+  ImageOutput output_;
   const Handover* handover_ = nullptr;
 };
 
@@ -174,6 +182,7 @@ void ImageService::inspect_process(ImageTables& tables) {
     LineReader reader(format_short_path("/proc/%d/comm", parent_pid).data());
     tables.header.wrapper_name = tables.add_text(reader.read_line().value_or("unknown"));
   }
+  tables.output_address = output_.get_mapping_address();
   save_clocks();
   save_process_state(tables, refusal_);
   inspect_descriptors(inherited_files_, tables, refusal_);

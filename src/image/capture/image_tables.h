@@ -39,6 +39,7 @@ struct ImageTables {
   }
 
   ImageHeader header;
+  std::uintptr_t output_address;      // of another mapping that is not part of the image
   std::uint64_t max_data_byte_count;  // of the pages and the deleted files
   FixedVector<char, 4 * kMiB> text;
   FixedVector<MappedFileRecord, 1 << 14> mapped_files;

@@ -1,7 +1,6 @@
 #include "image/capture/image_writer.h"
 
 #include <sys/mman.h>
-#include <sys/uio.h>
 
 #include <algorithm>
 
@@ -32,8 +31,8 @@ bool is_readable(std::uintptr_t address) {
 
 class ImageWriter {
  public:
-  ImageWriter(ImageTables& tables, int file, std::uint64_t file_offset, Refusal& refusal)
-      : tables_(tables), file_(file), file_offset_(file_offset), refusal_(refusal) {}
+  ImageWriter(ImageTables& tables, ImageOutput& output, std::uint64_t file_offset, Refusal& refusal)
+      : tables_(tables), output_(output), file_offset_(file_offset), refusal_(refusal) {}
 
   std::uint64_t write_image() {
     append_pages();
@@ -130,17 +129,13 @@ class ImageWriter {
   }
 
   void append_bytes(ByteView bytes) {
-    while (!bytes.empty() && !refusal_) {
-      const long size = invoke_system_call(SYS_pwrite64, file_, bytes.data(), bytes.size(), file_offset_ + position_);
-      if (size == -EINTR) continue;
-      if (size <= 0) return refusal_.record_error("write", "the image", size < 0 ? -size : ENOSPC);
-      bytes = bytes.subspan(size);
-      position_ += size;
-    }
+    const int error_number = refusal_ ? 0 : output_.write_bytes(bytes, file_offset_ + position_);
+    if (error_number != 0) refusal_.record_error("write", "the image", error_number);
+    position_ += bytes.size();
   }
 
   ImageTables& tables_;
-  int file_;
+  ImageOutput& output_;
   std::uint64_t file_offset_;
   Refusal& refusal_;
   std::uint64_t position_ = kPageSize;
@@ -156,8 +151,8 @@ std::uint64_t compute_max_image_size(const ImageTables& tables) {
          tables.descriptors.get_bytes().size() + tables.epoll_watches.get_bytes().size();
 }
 
-std::uint64_t write_image(ImageTables& tables, int file, std::uint64_t file_offset, Refusal& refusal) {
-  return ImageWriter(tables, file, file_offset, refusal).write_image();
+std::uint64_t write_image(ImageTables& tables, ImageOutput& output, std::uint64_t file_offset, Refusal& refusal) {
+  return ImageWriter(tables, output, file_offset, refusal).write_image();
 }
 
 }  // namespace libra::image

@@ -78,7 +78,9 @@ class MappingInspector {
     // The C library keeps calling the vDSO that the process started with; see clock_redirection.h.
     const bool is_first_vdso = entry.is_vdso() && entry.begin == ::getauxval(AT_SYSINFO_EHDR);
     if (entry.is_outside_user_space() || (entry.is_kernel_mapping() && !is_first_vdso)) return;
-    if (entry.begin == reinterpret_cast<std::uintptr_t>(&tables_) || entry.name == "[uprobes]") return;
+    if (entry.begin == reinterpret_cast<std::uintptr_t>(&tables_) || entry.begin == tables_.output_address ||
+        entry.name == "[uprobes]")
+      return;
     record_ = {.address = entry.begin,
                .byte_count = entry.end - entry.begin,
                .protection = (entry.permissions[0] == 'r' ? PROT_READ : 0) |

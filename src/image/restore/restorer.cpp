@@ -7,17 +7,10 @@
 #include "image/capture/refusal.h"
 #include "image/restore/address_space_switch.h"
 #include "image/restore/descriptor_restoration.h"
+#include "image/soft_limit.h"
 
 namespace libra::image {
 namespace {
-
-// A lower hard limit than the image had is no reason to refuse it: the process may never reach it.
-void set_soft_limit(int resource, rlim_t value) {
-  rlimit limit{};
-  ::getrlimit(resource, &limit);
-  limit.rlim_cur = std::min(value, limit.rlim_max);
-  ::setrlimit(resource, &limit);
-}
 
 ImageMessage create_answer(const ImageFile& image, std::uint64_t round) {
   ImageMessage answer{.kind = ImageMessageKind::kRestored, .round = round};
@@ -38,14 +31,15 @@ ImageMessage create_answer(const ImageFile& image, std::uint64_t round) {
   }
   const char* directory = image.get_text(header.working_directory);
   check_system_call(::chdir(directory), format_text("enter the working directory {}", directory));
-  set_soft_limit(RLIMIT_NOFILE, RLIM_INFINITY);
+  exchange_soft_limit(RLIMIT_NOFILE, RLIM_INFINITY);
   const StagedMemory memory = stage_memory(image, inherited_files);
   const auto watches = image.read_table<EpollWatchRecord>(header.epoll_watches);
   std::vector<InheritedIdentity> identities;
   std::ranges::transform(inherited_files, std::back_inserter(identities), create_identity);
   restore_descriptors(image, inherited_files);
+  // A lower hard limit than the image had is no reason to refuse it: the process may never reach it.
   for (std::size_t index = 0; index < kSavedResources.size(); ++index) {
-    set_soft_limit(kSavedResources[index], header.soft_limits[index]);
+    exchange_soft_limit(kSavedResources[index], header.soft_limits[index]);
   }
   switch_address_space(
       header, memory,

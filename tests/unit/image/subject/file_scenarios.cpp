@@ -14,6 +14,7 @@
 #include <filesystem>
 #include <vector>
 
+#include "base/file_descriptor.h"
 #include "image/renewal.h"
 #include "unit/image/subject/scenario.h"
 
@@ -105,6 +106,19 @@ SCENARIO(all_descriptors_used) {
   wait_for_test();
   REQUIRE(::dup(0) < 0 && errno == EMFILE);
   for (const int file : files) REQUIRE(::close(file) == 0);
+}
+
+SCENARIO(lowered_descriptor_limit) {
+  const int file = ::open("output", O_RDWR | O_CREAT, 0600);
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = 3;
+  ::setrlimit(RLIMIT_NOFILE, &limit);
+  const libra::Renewal renewal("a descriptor above the limit",
+                               [] { return libra::FileDescriptor(::dup(0)).get() >= 0; });
+  wait_for_test();
+  REQUIRE(::dup(0) < 0 && errno == EMFILE);
+  write_text(file, "text");
 }
 
 SCENARIO(library_socket) {

@@ -1,0 +1,36 @@
+// The agent's file, as the destination of an image. A write to a memory file takes 2.5 times as long as a copy into a
+// mapping of it, and mapping its pages half as long again, so the mapping stays from one save to the next.
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+
+#include "base/bytes.h"
+
+namespace libra::image {
+
+class ImageOutput {
+ public:
+  // The descriptor must stay open until close_file.
+  void open_file(int file);
+  // Returns 0 or an error number.
+  int write_bytes(ByteView bytes, std::uint64_t offset);
+  void close_file();
+  // Maps the pages that write_bytes has added to the file. Call it after the thaw.
+  void prepare_next_save();
+
+  // A restored process lacks the mapping.
+  std::uintptr_t get_mapping_address() const { return reinterpret_cast<std::uintptr_t>(mapping_.data()); }
+  void forget_mapping() { *this = {}; }
+
+ private:
+  void update_mapping();
+
+  int file_ = -1;
+  ino_t inode_ = 0;
+  MutableByteView mapping_;
+  bool is_populated_ = false;
+};
+
+}  // namespace libra::image
