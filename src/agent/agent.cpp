@@ -38,6 +38,7 @@ class Agent : public MembershipHost {
                          }),
         has_shared_stderr_(!options_.task_sockets.empty()),
         processes_(create_rank_processes(options_)),
+        output_sync_(loop_, std::bind_front(&Agent::send_to_launcher, this)),
         signal_scope_(loop_, job, options_.slot, options_.slurm_daemon_pid, processes_->signal_state,
                       create_signal_handlers()),
         start_timer_(
@@ -254,7 +255,7 @@ class Agent : public MembershipHost {
     try {
       attempt_.emplace(AgentContext{loop_, job_, listener_, *membership_, *processes_, storage, print_diagnostic,
                                     std::bind_front(&Agent::leave_job, this), first_attempt_time_,
-                                    std::bind_front(&Agent::report_pending_output, this), journal_},
+                                    std::bind_front(&Agent::report_pending_output, this), journal_, output_sync_},
                        roster, node_index);
       if (is_suspended_) attempt_->get_ranks().send_signal(SIGSTOP, true);
     } catch (const Error& error) {
@@ -310,6 +311,8 @@ class Agent : public MembershipHost {
 
   void handle_request(const InputReply& reply) { processes_->handle_input_reply(reply); }
 
+  void handle_request(const OutputSyncMarker& marker) { output_sync_.handle_launcher_reply(marker); }
+
   void handle_request(const InterruptRequest& request) {
     signal_scope_.handle_launcher_interrupt({StopKind::kInterrupt, request.exit_status, request.text});
   }
@@ -329,6 +332,7 @@ class Agent : public MembershipHost {
   ObserverTimer heartbeat_timer_;
   bool has_shared_stderr_;  // with the launchers of the other nodes
   std::unique_ptr<RankProcesses> processes_;
+  OutputSync output_sync_;
   SignalScope signal_scope_;
   std::optional<ExitTimer> start_timer_;  // until the first reads of the disk have returned
   EventLog event_log_;

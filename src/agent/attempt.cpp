@@ -130,7 +130,8 @@ StorageHandlers Attempt::create_storage_handlers() {
               },
           .on_message = std::bind_front(&Attempt::print_job_message, this),
           .on_linked = [this](int node_index) { storage_peers_.insert(node_index); },
-          .on_journal_position = [this](const JournalPosition& position) { journal_.handle_position(position); }};
+          .on_journal_position = [this](const JournalPosition& position) { journal_.handle_position(position); },
+          .on_save_started = std::bind_front(&Attempt::sync_output, this)};
 }
 
 AttemptJournal::Handlers Attempt::create_journal_handlers() {
@@ -233,6 +234,11 @@ void Attempt::handle_checkpoint_acknowledged(std::uint64_t version) {
   held_replies_.reset();
 }
 
+void Attempt::sync_output(std::set<std::string> paths) const {
+  agent_.output_sync.start(agent_.processes, std::move(paths),
+                           std::bind_front(&CheckpointService::handle_output_synced, agent_.checkpoint_service));
+}
+
 void Attempt::handle_disk_failure(const std::string& finding) {
   handle_host_failure(format_text("the disk of {} {}", format_own_node(), finding));
 }
@@ -329,6 +335,7 @@ void Attempt::report_result_if_complete() {
 }
 
 void Attempt::end_storage_attempt() const {
+  agent_.output_sync.cancel();
   if (agent_.checkpoint_service != nullptr) agent_.checkpoint_service->end_attempt();
 }
 

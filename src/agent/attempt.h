@@ -13,6 +13,7 @@
 #include "agent/image_service.h"
 #include "agent/link_broker.h"
 #include "agent/link_tester.h"
+#include "agent/output_sync.h"
 #include "agent/rank_supervisor.h"
 #include "agent/signal_scope.h"
 #include "agent/slurm_cancellation.h"
@@ -37,6 +38,7 @@ struct AgentContext {
   TimePoint first_attempt_time;
   std::function<void()> report_pending_output;
   JobJournal& journal;
+  OutputSync& output_sync;
 };
 
 class Attempt {
@@ -68,6 +70,7 @@ class Attempt {
   void handle_checkpoint(const CheckpointSummary& checkpoint);
   void handle_confirmation(const CheckpointSummary& checkpoint);
   void send_storage_reply(int local_index, ControlMessage message);
+  void sync_output(std::set<std::string> paths) const;
   void handle_disk_failure(const std::string& finding);
   void handle_slow_disk(Duration slow_time, bool has_timed_out);
   void handle_host_failure(const std::string& reason);

@@ -114,14 +114,31 @@ void CheckpointAttempt::handle_repair(const storage::Outcome& failure) {
 
 void CheckpointAttempt::start_save(std::vector<storage::RankShard> shards,
                                    storage::SaveProtocol::VerdictHandler handler) {
-  node_.start_save(std::move(shards), [this, handler = std::move(handler)](const storage::SaveVerdict& verdict) {
+  std::set<std::string> output_paths;
+  for (const storage::RankShard& shard : shards)
+    output_paths.insert(shard.output_paths.begin(), shard.output_paths.end());
+  output_outcome_.reset();
+  handlers_.on_save_started(std::move(output_paths));
+  const auto handle_verdict = [this, handler = std::move(handler)](const storage::SaveVerdict& verdict) {
     if (node_.is_rank_count_compatible()) handlers_.on_journal_position(journal_tracker_.compute_position());
     if (verdict.failure) return handle_disk_errors(*verdict.failure, false) ? void() : handler(verdict);
     handlers_.on_confirmed(*summarize_checkpoint());
     report_redundancy();
     handler(verdict);
     if (!has_space_reserve_) has_space_reserve_ = storage::create_space_reserve(disk_, node_.get_options());
-  });
+  };
+  node_.start_save(std::move(shards), handle_verdict, std::bind_front(&CheckpointAttempt::wait_for_output, this));
+}
+
+void CheckpointAttempt::wait_for_output(std::function<void(const storage::Outcome&)> on_synced) {
+  if (output_outcome_) return on_synced(*output_outcome_);
+  on_output_synced_ = std::move(on_synced);
+}
+
+// The error concerns a file system of the program, so it does not count against the disk of this node.
+void CheckpointAttempt::handle_output_synced(const storage::Outcome& failure) {
+  output_outcome_ = storage::add_prefix(failure, format_text("node {}", node_.get_options().get_node_number()));
+  if (on_output_synced_ && !is_stopped_) std::exchange(on_output_synced_, nullptr)(*output_outcome_);
 }
 
 // Returns whether the errors are failures of their nodes.

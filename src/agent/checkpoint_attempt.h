@@ -25,6 +25,7 @@ class CheckpointAttempt {
                     StagingFiles& staging_files, storage::Outcome local_failure, StorageHandlers handlers);
 
   void handle_rank_message(int local_index, ControlMessage message);
+  void handle_output_synced(const storage::Outcome& failure);
   // Stops the protocols, and closes the links unless the archive needs them. Later messages from ranks are dropped.
   void stop();
   ImageStore& get_images() { return images_; }
@@ -39,6 +40,7 @@ class CheckpointAttempt {
   AttemptPreparation create_preparation() const;
   void handle_repair(const storage::Outcome& failure);
   void start_save(std::vector<storage::RankShard> shards, storage::SaveProtocol::VerdictHandler handler);
+  void wait_for_output(std::function<void(const storage::Outcome&)> on_synced);
   bool handle_disk_errors(const storage::Failure& failure, bool is_recovery) const;
   void report_redundancy() const;
   std::optional<CheckpointSummary> summarize_checkpoint() const;
@@ -48,6 +50,8 @@ class CheckpointAttempt {
   storage::DiskErrorPolicy disk_error_policy_;
   bool is_stopped_ = false;
   bool has_space_reserve_ = false;
+  std::optional<storage::Outcome> output_outcome_;  // of the current save
+  std::function<void(const storage::Outcome&)> on_output_synced_;
   StorageTransport transport_;
   storage::StorageNode node_;
   JournalPositionTracker journal_tracker_{node_};

@@ -277,7 +277,8 @@ class CheckpointService::Implementation {
             forward_handler(handlers.on_rank_disk_error),
             forward_handler(handlers.on_message),
             forward_handler(handlers.on_linked),
-            forward_handler(handlers.on_journal_position)};
+            forward_handler(handlers.on_journal_position),
+            forward_handler(handlers.on_save_started)};
   }
 
   EventLoop& control_loop_;
@@ -335,6 +336,10 @@ void CheckpointService::open_capture_files(std::vector<std::uint64_t> byte_count
 
 void CheckpointService::save_image(CapturedImage image, std::function<void(const storage::Outcome&)> handler) {
   implementation_->save_image(std::move(image), std::move(handler));
+}
+
+void CheckpointService::handle_output_synced(const storage::Outcome& failure) {
+  implementation_->post_to_attempt([failure](CheckpointAttempt& attempt) { attempt.handle_output_synced(failure); });
 }
 
 void CheckpointService::end_attempt() { implementation_->end_attempt(); }

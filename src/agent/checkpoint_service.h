@@ -12,6 +12,7 @@
 #include "membership/job.h"
 #include "network/event_loop.h"
 #include "network/link_set.h"
+#include "storage/failure.h"
 
 namespace libra {
 
@@ -43,6 +44,9 @@ class CheckpointService {
   using FilesHandler = std::function<void(const storage::Outcome&, std::vector<FileDescriptor>)>;
   void open_capture_files(std::vector<std::uint64_t> byte_counts, FilesHandler handler);
   void save_image(CapturedImage image, std::function<void(const storage::Outcome&)> handler);
+
+  // Answers on_save_started.
+  void handle_output_synced(const storage::Outcome& failure);
 
   // Abandons the current attempt, if any, with its preparation, repair or save in progress.
   void end_attempt();

@@ -81,9 +81,17 @@ struct FlushNotice {
   LIBRA_FIELDS(is_pending)
 };
 
+// Asks the launcher to write the lines that this agent has passed on so far, and to sync streams that are files. The
+// reply is the same message. Ids ascend, and a reply also answers the earlier requests.
+struct OutputSyncMarker {
+  std::uint64_t id = 0;
+
+  LIBRA_FIELDS(id)
+};
+
 // Only heartbeats, FlushNotice and OutputLoss follow the JobOutcome. The agent exits once its output is written.
 using AgentMessage = std::variant<AgentHeartbeat, Diagnostic, InputRequest, JobOutcome, CheckpointNotice, OutputLoss,
-                                  ArchiveFailure, ArchiveSuccess, StartNotice, FlushNotice>;
+                                  ArchiveFailure, ArchiveSuccess, StartNotice, FlushNotice, OutputSyncMarker>;
 
 struct InputReply {
   std::uint64_t epoch = 0;
@@ -110,6 +118,6 @@ struct SignalRequest {
   LIBRA_FIELDS(signal_number, is_job_wide)
 };
 
-using LauncherMessage = std::variant<InputReply, InterruptRequest, SignalRequest>;
+using LauncherMessage = std::variant<InputReply, InterruptRequest, SignalRequest, OutputSyncMarker>;
 
 }  // namespace libra

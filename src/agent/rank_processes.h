@@ -63,6 +63,8 @@ class RankProcesses {
   virtual bool can_miss_slurm_signals() const { return false; }
   // Runs `on_flushed`, on any thread, once this process has passed on the ranks' output so far.
   virtual void flush_output(const std::function<void()>& on_flushed) { on_flushed(); }
+  // The same for complete lines only. `on_synced` learns whether there was any output since the previous call.
+  virtual void sync_output_lines(const std::function<void(bool has_written)>& on_synced) { on_synced(false); }
   // Returns a termination signal that the ranks have got in that way, or 0.
   virtual int find_missed_signal() const { return 0; }
   // Only ranks whose stdin comes from the launcher request input.

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "agent/journal_position.h"
@@ -47,6 +48,8 @@ struct StorageHandlers {
   std::function<void(int node_index)> on_linked;  // at the first message to that node
   // Runs before on_prepared, unless the job cannot use the checkpoint, and before the replies to each save.
   std::function<void(const JournalPosition&)> on_journal_position;
+  // Sync these paths and the ranks' stdout and stderr, then call CheckpointService::handle_output_synced.
+  std::function<void(std::set<std::string> output_paths)> on_save_started;
 };
 
 }  // namespace libra

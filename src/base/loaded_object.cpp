@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <cstring>
 #include <fstream>
 
 #include "base/address_space.h"
@@ -162,6 +163,14 @@ bool LoadedObject::is_stripped() const {
   const ElfFile file(find_file_path());
   return std::ranges::none_of(file.get_section<ElfSymbol>(".symtab"), [](const ElfSymbol& symbol) {
     return symbol.st_info == ELF64_ST_INFO(STB_LOCAL, STT_OBJECT);
+  });
+}
+
+bool LoadedObject::has_constant(std::string_view text) const {
+  return std::ranges::any_of(segments_, [&](const ElfSegment& segment) {
+    if (segment.p_type != PT_LOAD || (segment.p_flags & (PF_R | PF_W)) != PF_R) return false;
+    const auto* begin = reinterpret_cast<const char*>(base_ + segment.p_vaddr);
+    return ::memmem(begin, segment.p_filesz, text.data(), text.size()) != nullptr;
   });
 }
 

@@ -36,6 +36,8 @@ class LoadedObject {
   // The same for the symbol table of the file. Also 0 if the file is stripped, or was replaced after loading.
   std::uintptr_t find_local_symbol(std::string_view name) const;
   bool is_stripped() const;
+  // Searches the segments that are not writable.
+  bool has_constant(std::string_view text) const;
   // Returns the target of the ELF note `name`, whose value is a 32-bit offset from itself, or null.
   const void* find_note_target(std::string_view name) const;
   // Whether the name of a dynamic symbol may end in `suffix`. Unlike list_imported_symbols, this opens no file.

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <cerrno>
+
 namespace libra {
 
 // Occupies each of descriptors 0, 1 and 2 that is closed, so that no socket or shared memory receives the process's
@@ -18,6 +20,11 @@ inline void reserve_standard_descriptors() {
 inline bool confirm_writes(int descriptor) {
   const int duplicate = ::fcntl(descriptor, F_DUPFD_CLOEXEC, 0);
   return duplicate < 0 || ::close(duplicate) == 0;
+}
+
+// Like fsync, but succeeds for a file that cannot be synced, such as a pipe. Returns false with errno after an error.
+inline bool sync_descriptor(int descriptor) {
+  return ::fsync(descriptor) == 0 || errno == EINVAL || errno == ENOTSUP || errno == ENOSYS;
 }
 
 }  // namespace libra

@@ -48,8 +48,7 @@ std::optional<BufferCopies> try_copy_buffers(const CppStreams& streams, const st
 
 }  // namespace
 
-BufferCopies copy_cpp_buffers(const CppStreams& streams, std::vector<BufferedReference> buffers) {
-  std::erase_if(buffers, [&](const auto& entry) { return streams.copy_pending_bytes(entry.buffer) == Bytes(); });
+BufferCopies copy_cpp_buffers(const CppStreams& streams, const std::vector<BufferedReference>& buffers) {
   if (std::optional<BufferCopies> copies = try_copy_buffers(streams, buffers)) return std::move(*copies);
   // A file that another thread writes must not cost the others their buffers.
   std::map<ino_t, std::vector<BufferedReference>> buffers_by_inode;

@@ -20,6 +20,6 @@ struct BufferCopies {
   std::set<std::string> omitted_paths;  // of the files with a buffer that could not be copied
 };
 
-BufferCopies copy_cpp_buffers(const CppStreams& streams, std::vector<BufferedReference> buffers);
+BufferCopies copy_cpp_buffers(const CppStreams& streams, const std::vector<BufferedReference>& buffers);
 
 }  // namespace libra

@@ -2,6 +2,7 @@
 
 #include "checkpoint/disk_operation.h"
 #include "checkpoint/failure_agreement.h"
+#include "checkpoint/output_files.h"
 #include "checkpoint/rank_state.h"
 #include "checkpoint/save_request.h"
 #include "collective/call_digest.h"
@@ -93,13 +94,6 @@ void check_save_boundary(const Engine& engine, const SaveBoundary& boundary, Ope
   }
 }
 
-std::string describe_unflushed_file(int rank, const std::string& path) {
-  return format_text(
-      "rank {} has its file '{:.200}' open for writing, possibly through a buffer that a save cannot flush; "
-      "flush it before each save, or close the file to avoid this warning",
-      rank, path);
-}
-
 }  // namespace
 
 class Checkpointer::Implementation {
@@ -115,6 +109,14 @@ class Checkpointer::Implementation {
   }
 
   RankState& get_state() { return state_; }
+  bool has_been_called() const { return communicator_->get_collective_count() > 0 || state_.is_in_use(); }
+
+  void flush_output() {
+    RankDirectory& directory = state_.get_directory();
+    if (directory.get_path().empty()) return;
+    directory.flush_interpreter_files();
+    output_files_.flush_buffers(directory.get_path());
+  }
 
   std::string get_directory() {
     check_has_directory();
@@ -160,6 +162,7 @@ class Checkpointer::Implementation {
     if (!shard) return std::nullopt;
     run_restore_phase([&] { run_disk_operation(engine_, [&] { state_.restore_regions_and_files(*shard); }); });
     initial_checkpoint_.reset();
+    output_files_.handle_restore();
     return checkpoint.result.shard->step;
   }
 
@@ -215,9 +218,10 @@ class Checkpointer::Implementation {
       check_save_boundary(engine_, boundary, open_requests);
       restore_initial_files();
       CapturedShard shard;
-      run_disk_operation(engine_, [&] { shard = state_.capture_shard(step); });
-      if (shard.unflushed_path)
-        submission.vote.warning = describe_unflushed_file(engine_.get_rank(), *shard.unflushed_path);
+      run_disk_operation(engine_, [&] {
+        submission.output_paths = output_files_.list_unsynced_paths();
+        shard = state_.capture_shard(step);
+      });
       submission.shard_size = shard.byte_count;
       submission.vote.has_state = shard.has_state;
     });
@@ -236,6 +240,7 @@ class Checkpointer::Implementation {
   // The checkpoint that this attempt started from, until its files are in the rank's directory.
   std::optional<LatestCheckpoint> initial_checkpoint_;
   RankState state_;
+  OutputFiles output_files_;
   Ref<SaveRequest> last_save_;
 };
 
@@ -269,6 +274,8 @@ void Checkpointer::register_region(const std::string& name, void* buffer, std::i
                                                {static_cast<std::byte*>(buffer), static_cast<std::size_t>(byte_count)});
 }
 
+bool Checkpointer::has_been_called() const { return implementation_ && implementation_->has_been_called(); }
+
 bool Checkpointer::overlaps_region(ByteView buffer) const {
   return implementation_->get_state().overlaps_region(buffer);
 }
@@ -286,6 +293,7 @@ void Checkpointer::save(std::int64_t step, OpenRequestCounts open_requests) {
   if (request->get_completion().error) throw Error(*request->get_completion().error);
 }
 
+void Checkpointer::flush_output() { implementation_->flush_output(); }
 void Checkpointer::flush_interpreter_files() { implementation_->get_state().get_directory().flush_interpreter_files(); }
 
 Ref<Request> Checkpointer::start_save(std::int64_t step, OpenRequestCounts open_requests) {

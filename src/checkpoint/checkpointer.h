@@ -34,11 +34,14 @@ class Checkpointer {
 
   // Adds a region to later saves and restores, or replaces the region that has this name.
   void register_region(const std::string& name, void* buffer, std::int64_t byte_count);
+  // Whether the program has made any checkpoint call.
+  bool has_been_called() const;
   bool overlaps_region(ByteView buffer) const;
   // The absolute path of this rank's own files. The first call creates it with the files of the checkpoint.
   std::string get_directory();
 
-  // Call it before each save and restore, without the library lock.
+  // Call the first before each save and the second before each restore, without the library lock.
+  void flush_output();
   void flush_interpreter_files();
   // Returns once the save is confirmed.
   void save(std::int64_t step, OpenRequestCounts open_requests);

@@ -8,10 +8,15 @@
 #include <fstream>
 #include <iostream>
 
+#include "checkpoint/stream_flush.h"
+
 namespace libra {
 namespace {
 
 constexpr std::size_t kMaxBufferSize = std::size_t{4} << 30;
+// Marks a C stream that has no file buffer. glibc does not use this bit, and clears it for a new stream at that
+// address.
+constexpr int kSearchedFlag = 1 << 30;
 constexpr std::size_t kMaxInspectedSize = 64 * kMiB;
 constexpr std::string_view kLibraryName = "libstdc++.so";
 constexpr std::string_view kTemplateName = "St13basic_filebufI";
@@ -68,32 +73,37 @@ bool may_program_have_file_buffers() {
 
 }  // namespace
 
-CppStreams::CppStreams(const std::map<FILE*, ino_t>& streams) {
-  // The results of the last call, with 0 for a stream without a file buffer, spare most saves the search.
-  static std::map<std::pair<FILE*, ino_t>, std::uintptr_t> previous_addresses;
+CppStreams::CppStreams(const std::set<FILE*>& streams) {
+  // Earlier results spare most saves the search.
+  static auto& previous_addresses = *new std::map<FILE*, std::uintptr_t>;
   std::set<std::uintptr_t> unknown_streams;
-  for (const auto& entry : streams) {
-    const auto previous = previous_addresses.find(entry);
-    const auto stream = reinterpret_cast<std::uintptr_t>(entry.first);
-    if (previous != previous_addresses.end() && is_buffer_of(previous->second, stream)) {
-      addresses_[entry.first] = previous->second;
-    } else if (previous == previous_addresses.end() || previous->second != 0) {
-      unknown_streams.insert(stream);
+  visit_c_streams([&](FILE* stream) {
+    if (!streams.contains(stream) || (stream->_flags2 & kSearchedFlag) != 0) return;
+    const auto previous = previous_addresses.find(stream);
+    if (previous != previous_addresses.end() &&
+        is_buffer_of(previous->second, reinterpret_cast<std::uintptr_t>(stream))) {
+      addresses_.insert(*previous);
+    } else {
+      unknown_streams.insert(reinterpret_cast<std::uintptr_t>(stream));
     }
-  }
-  if (!unknown_streams.empty() && !may_program_have_file_buffers()) unknown_streams.clear();
+  });
+  if (unknown_streams.empty()) return;
+  if (!may_program_have_file_buffers()) unknown_streams.clear();
   memory_.find_pointers(std::move(unknown_streams), [this](std::uintptr_t stream, std::uintptr_t member_address) {
     const std::uintptr_t address = member_address - BufferLayout::get_instance().stream_offset;
     return is_buffer_of(address, stream) && addresses_.emplace(reinterpret_cast<FILE*>(stream), address).second;
   });
-  previous_addresses.clear();
-  for (const auto& entry : streams) previous_addresses[entry] = addresses_[entry.first];
+  for (const auto& [stream, address] : addresses_) previous_addresses[stream] = address;
+  visit_c_streams([&](FILE* stream) {
+    if (!streams.contains(stream) || addresses_.contains(stream) || ::ftrylockfile(stream) != 0) return;
+    stream->_flags2 |= kSearchedFlag;
+    ::funlockfile(stream);
+  });
 }
 
 std::vector<CppBuffer> CppStreams::list_buffers(FILE* stream, int descriptor) const {
   std::set<std::uintptr_t> addresses;
-  if (const auto found = addresses_.find(stream); found != addresses_.end() && found->second != 0)
-    addresses.insert(found->second);
+  if (const auto found = addresses_.find(stream); found != addresses_.end()) addresses.insert(found->second);
   for (const void* buffer : std::initializer_list<const void*>{std::cout.rdbuf(), std::clog.rdbuf(), std::wcout.rdbuf(),
                                                                std::wclog.rdbuf()}) {
     const auto address = reinterpret_cast<std::uintptr_t>(buffer);

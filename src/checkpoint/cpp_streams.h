@@ -21,8 +21,8 @@ struct CppBuffer {
 
 class CppStreams {
  public:
-  // `streams` are the C streams that may belong to a file buffer, with the inodes of their files.
-  explicit CppStreams(const std::map<FILE*, ino_t>& streams);
+  // `streams` are the C streams that may belong to a file buffer.
+  explicit CppStreams(const std::set<FILE*>& streams);
 
   // Also finds those of the standard streams, which share stdout and stderr with C.
   std::vector<CppBuffer> list_buffers(FILE* stream, int descriptor) const;

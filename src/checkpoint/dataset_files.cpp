@@ -1,97 +1,112 @@
 #include "checkpoint/dataset_files.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <unistd.h>
 
-#include <cerrno>
-#include <climits>
+#include <algorithm>
 
-#include "base/loaded_object.h"
+#include "checkpoint/dataset_formats.h"
+#include "checkpoint/dataset_libraries.h"
+#include "checkpoint/idle_threads.h"
+#include "checkpoint/unflushable_buffer.h"
 #include "storage/posix_disk.h"
 
 namespace libra {
 namespace {
 
-struct FileSelection {
-  dev_t device;
-  std::set<ino_t> inodes;
-
-  // Returns the inode of `path`, or 0 if it is not selected.
-  ino_t find_file(const char* path) const {
-    struct stat status {};
-    return ::stat(path, &status) == 0 && status.st_dev == device && inodes.contains(status.st_ino) ? status.st_ino : 0;
-  }
-};
-
-template <typename Function>
-Function* find_function(const LoadedObject& object, std::string_view name) {
-  return reinterpret_cast<Function*>(object.find_exported_symbol(name));
+bool is_disk_full(int descriptor) {
+  struct statvfs status {};
+  return ::fstatvfs(descriptor, &status) == 0 && status.f_blocks > 0 &&
+         (::geteuid() == 0 ? status.f_bfree : status.f_bavail) == 0;
 }
 
-void flush_hdf5_files(const LoadedObject& library, FileSelection selection, bool may_be_in_use) {
-  using Id = std::int64_t;
-  constexpr Id kAllFiles = 0x1f;                   // H5F_OBJ_ALL
-  constexpr unsigned kFilesDatasetsAndGroups = 7;  // a dataset or a group keeps its closed file open
-  // Both this function and 64-bit identifiers came with version 1.10.
-  if (library.find_exported_symbol("H5Fstart_swmr_write") == 0) return;
-  unsigned is_thread_safe = 0;  // hbool_t is bool or unsigned
-  find_function<int(unsigned*)>(library, "H5is_library_threadsafe")(&is_thread_safe);
-  if (!is_thread_safe && may_be_in_use) return;
-  const auto count_ids = find_function<ssize_t(Id, unsigned)>(library, "H5Fget_obj_count");
-  const auto list_ids = find_function<ssize_t(Id, unsigned, std::size_t, Id*)>(library, "H5Fget_obj_ids");
-  const auto get_name = find_function<ssize_t(Id, char*, std::size_t)>(library, "H5Fget_name");
-  const auto flush_file = find_function<int(Id, int)>(library, "H5Fflush");
-  std::vector<Id> ids(std::max<ssize_t>(count_ids(kAllFiles, kFilesDatasetsAndGroups), 0));
-  if (ids.empty()) return;
-  ids.resize(std::max<ssize_t>(list_ids(kAllFiles, kFilesDatasetsAndGroups, ids.size(), ids.data()), 0));
-  // All identifiers of one file share its cache.
-  for (const Id id : ids) {
-    char path[PATH_MAX];
-    if (get_name(id, path, sizeof path) <= 0 || selection.inodes.erase(selection.find_file(path)) == 0) continue;
-    errno = EIO;
-    if (flush_file(id, 0) < 0) storage::throw_file_error("write", path);
-  }
+// A library knows a file by the path with which it was opened. That is gone after a rename or a chdir.
+bool may_be_referenced(const std::string& path, const std::vector<FileReference>& references) {
+  struct stat status {};
+  return ::stat(path.c_str(), &status) != 0 || std::ranges::any_of(references, [&](const FileReference& reference) {
+           return reference.is_written() && reference.device == status.st_dev && reference.inode == status.st_ino;
+         });
 }
 
-// Each identifier of a file has a buffer of its own.
-void flush_classic_netcdf_files(const LoadedObject& library, const FileSelection& selection,
-                                std::set<ino_t>& flushed_inodes) {
-  constexpr int kIdShift = 16;        // the upper half of an ncid is an index into the table of files
-  constexpr int kClassicFormats = 1;  // NC_FORMATX_NC3
-  const auto get_format = find_function<int(int, int*, int*)>(library, "nc_inq_format_extended");
-  if (get_format == nullptr) return;
-  const auto get_path = find_function<int(int, std::size_t*, char*)>(library, "nc_inq_path");
-  const auto flush_file = find_function<int(int)>(library, "nc_sync");
-  std::set<ino_t> unflushed_inodes;
-  for (int index = 1; index <= INT16_MAX; ++index) {
-    const int id = index << kIdShift;
-    int format = 0, mode = 0;
-    std::size_t length = 0;
-    if (get_format(id, &format, &mode) != 0 || format != kClassicFormats || get_path(id, &length, nullptr) != 0)
-      continue;
-    std::string path(length, '\0');
-    get_path(id, nullptr, path.data());
-    const ino_t inode = selection.find_file(path.c_str());
-    if (inode == 0) continue;
-    // A negative result is an error of NetCDF itself, such as that of a file in define mode.
-    errno = flush_file(id);
-    if (errno > 0) storage::throw_file_error("write", path);
-    (errno == 0 ? flushed_inodes : unflushed_inodes).insert(inode);
+// Returns the paths of the files in define mode.
+std::vector<std::string> flush_libraries(const std::vector<FileReference>& references, bool are_threads_idle,
+                                         bool& has_lost_data) {
+  const bool had_lost_data = std::exchange(has_lost_data, true);
+  std::vector<std::string> unflushed_paths;
+  for (const NetcdfLibrary& library : NetcdfLibrary::list_copies()) {
+    if (!are_threads_idle) break;
+    for (std::string& path : library.flush_files([&](const auto& name) { return may_be_referenced(name, references); }))
+      unflushed_paths.push_back(std::move(path));
   }
-  for (const ino_t inode : unflushed_inodes) flushed_inodes.erase(inode);
+  for (const Hdf5Library& library : Hdf5Library::list_copies()) {
+    if (are_threads_idle || library.is_thread_safe()) library.flush_files();
+  }
+  has_lost_data = had_lost_data;
+  return unflushed_paths;
+}
+
+// Those without a lock of their own.
+std::vector<LoadedObject> list_unsafe_libraries() {
+  std::vector<LoadedObject> libraries;
+  for (const NetcdfLibrary& library : NetcdfLibrary::list_copies()) libraries.push_back(library.get_object());
+  for (const Hdf5Library& library : Hdf5Library::list_copies()) {
+    if (!library.is_thread_safe()) libraries.push_back(library.get_object());
+  }
+  return libraries;
+}
+
+// Returns whether the flush of the file needs idle threads. Another writer of the format, such as PnetCDF or the
+// program itself, has no known buffer.
+bool check_library(bool is_hdf5, const std::string& path) {
+  const std::vector<Hdf5Library> hdf5_copies = Hdf5Library::list_copies();
+  if (is_hdf5 ? !hdf5_copies.empty() : !NetcdfLibrary::list_copies().empty())
+    return !is_hdf5 || !std::ranges::all_of(hdf5_copies, &Hdf5Library::is_thread_safe);
+  if (is_hdf5 ? Hdf5Library::is_loaded() : NetcdfLibrary::is_loaded()) {
+    throw_unflushable_buffer(path,
+                             is_hdf5 ? "its HDF5 library is static and stripped, or older than 1.10"
+                                     : "its NetCDF library is static and stripped",
+                             "keep the program's symbols, or close the file");
+  }
+  return false;
 }
 
 }  // namespace
 
-std::set<ino_t> flush_dataset_files(const std::string& directory, const std::set<ino_t>& inodes, bool may_be_in_use) {
-  std::set<ino_t> flushed_inodes;
-  struct stat status {};
-  if (inodes.empty() || ::stat(directory.c_str(), &status) < 0) return flushed_inodes;
-  for (const LoadedObject& object : list_loaded_objects()) {
-    if (object.get_file_name().starts_with("libhdf5")) flush_hdf5_files(object, {status.st_dev, inodes}, may_be_in_use);
-    if (object.get_file_name().starts_with("libnetcdf") && !may_be_in_use)
-      flush_classic_netcdf_files(object, {status.st_dev, inodes}, flushed_inodes);
+void flush_datasets_for_save(const std::vector<FileReference>& references, bool& has_lost_data) {
+  if (std::ranges::none_of(references, DatasetFile::has_dataset_access_mode)) return;
+  std::optional<std::string> path_without_lock;
+  for (const FileReference& reference : references) {
+    const DatasetFile file(reference);
+    if (!file.has_known_format()) continue;
+    const std::string path = '/' + reference.path;
+    // The flush would fail, and damage the file.
+    if (is_disk_full(reference.descriptor)) {
+      errno = ENOSPC;
+      storage::throw_file_error("write", path);
+    }
+    if (check_library(file.is_hdf5(), path)) path_without_lock = path;
   }
-  return flushed_inodes;
+  const std::vector<LoadedObject> libraries = list_unsafe_libraries();
+  const bool are_threads_idle =
+      libraries.empty() || wait_for_idle_threads(path_without_lock ? kIdleThreadTimeout : Duration(), libraries);
+  std::vector<std::string> paths_in_define_mode;
+  if (are_threads_idle || !path_without_lock)
+    paths_in_define_mode = flush_libraries(references, are_threads_idle, has_lost_data);
+  if (path_without_lock && (!are_threads_idle || !wait_for_idle_threads(kIdleThreadTimeout, libraries))) {
+    has_lost_data |= are_threads_idle;
+    throw_unflushable_buffer(*path_without_lock, "its library is not thread-safe, and another thread may be using it",
+                             "close the file");
+  }
+  if (!paths_in_define_mode.empty())
+    throw_unflushable_buffer(paths_in_define_mode.front(), "it is in NetCDF's define mode", "call nc_enddef");
+}
+
+// Only a flush shows whether a library holds records from after the checkpoint.
+void flush_datasets_for_restore(const std::vector<FileReference>& references, bool is_rollback, bool& has_lost_data) {
+  if (std::ranges::any_of(references, [](const auto& reference) { return DatasetFile(reference).has_known_format(); }))
+    flush_libraries(references, is_rollback || wait_for_idle_threads({}), has_lost_data);
 }
 
 }  // namespace libra

@@ -1,16 +1,18 @@
-// The open files of shared HDF5 and NetCDF libraries, which this library does not link to.
+// The open files of the HDF5 and NetCDF libraries in this process, which this library does not link to.
 #pragma once
 
-#include <sys/types.h>
+#include <vector>
 
-#include <set>
-#include <string>
+#include "checkpoint/file_references.h"
 
 namespace libra {
 
-// Flushes those whose inode is in `inodes` and on the device of `directory`. A library that is not thread-safe is
-// not called if `may_be_in_use`. Returns the inodes that have no other buffer, which excludes those of HDF5:
-// NetCDF-4 keeps new definitions above it, and nc_sync would end the define mode of such a file.
-std::set<ino_t> flush_dataset_files(const std::string& directory, const std::set<ino_t>& inodes, bool may_be_in_use);
+// Both flush every file that those libraries have open for writing, if `references` may have such a file.
+// Both set `has_lost_data` after a write error, from which neither library recovers.
+//
+// This one takes those of list_written_references, and also throws if a file has a buffer that it cannot flush.
+void flush_datasets_for_save(const std::vector<FileReference>& references, bool& has_lost_data);
+// With `is_rollback`, no other thread may use the libraries meanwhile.
+void flush_datasets_for_restore(const std::vector<FileReference>& references, bool is_rollback, bool& has_lost_data);
 
 }  // namespace libra

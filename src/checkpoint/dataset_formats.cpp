@@ -55,10 +55,17 @@ Bytes append_lookup3(Bytes bytes) {
 
 }  // namespace
 
+bool DatasetFile::has_dataset_access_mode(const FileReference& reference) {
+  return reference.is_own_descriptor() && (reference.open_flags & O_ACCMODE) == O_RDWR;
+}
+
+// It reads through the program's descriptor, since closing another one would release the program's record locks.
 DatasetFile::DatasetFile(const FileReference& reference) {
-  if (!reference.is_own_descriptor() || (reference.open_flags & O_ACCMODE) != O_RDWR) return;
-  file_ = FileDescriptor(::open(reference.get_link_path().c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
-  if (::fstat(file_.get(), &status_) < 0) return;
+  if (!has_dataset_access_mode(reference)) return;
+  if ((reference.open_flags & O_DIRECT) != 0)
+    cached_file_.reset(::open(reference.get_link_path().c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  descriptor_ = cached_file_ ? cached_file_.get() : reference.descriptor;
+  if (::fstat(descriptor_, &status_) < 0) return;
   for (std::uint64_t offset = 0; std::cmp_less(offset, status_.st_size) && !is_hdf5();
        offset = std::max(2 * offset, kMinUserBlockSize)) {
     if (has_signature(offset, kHdf5Signature)) superblock_offset_ = offset;
@@ -67,7 +74,7 @@ DatasetFile::DatasetFile(const FileReference& reference) {
 
 Bytes DatasetFile::read_bytes(std::uint64_t offset, std::size_t max_byte_count) const {
   Bytes bytes(max_byte_count);
-  bytes.resize(std::max<ssize_t>(::pread(file_.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset)), 0));
+  bytes.resize(std::max<ssize_t>(::pread(descriptor_, bytes.data(), bytes.size(), static_cast<off_t>(offset)), 0));
   return bytes;
 }
 

@@ -14,6 +14,8 @@ namespace libra {
 class DatasetFile {
  public:
   // These libraries open a file that they write for reading too. Any other reference has no format.
+  static bool has_dataset_access_mode(const FileReference& reference);
+
   explicit DatasetFile(const FileReference& reference);
 
   bool is_hdf5() const { return superblock_offset_.has_value(); }
@@ -27,7 +29,8 @@ class DatasetFile {
   Bytes read_bytes(std::uint64_t offset, std::size_t max_byte_count) const;
   bool has_signature(std::uint64_t offset, std::string_view signature) const;
 
-  FileDescriptor file_;
+  int descriptor_ = -1;
+  FileDescriptor cached_file_;  // for a descriptor with O_DIRECT
   struct stat status_ {};
   std::optional<std::uint64_t> superblock_offset_;
 };

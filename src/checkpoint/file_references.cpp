@@ -33,17 +33,21 @@ DescriptorInfo read_descriptor_info(pid_t process_id, int descriptor) {
   return file >> label >> info.offset >> label >> std::oct >> info.open_flags ? info : DescriptorInfo();
 }
 
-// It compares paths before it examines a file, since any other may be on a server that hangs.
-void append_descriptors(pid_t process_id, const std::string& prefix, std::vector<FileReference>& references) {
+// It selects a file before it examines it, since any other may be on a server that hangs.
+void append_descriptors(pid_t process_id, const std::string& prefix, std::vector<FileReference>& references,
+                        bool is_writing_required = false) {
   for (const std::string& name : storage::PosixDisk().list_directory(get_process_path(process_id) + "/fd")) {
     FileReference reference{process_id, std::stoi(name)};
     std::error_code code;
     const std::string path = std::filesystem::read_symlink(reference.get_link_path(), code);
-    struct stat status {};
-    if (!path.starts_with(prefix) || ::stat(reference.get_link_path().c_str(), &status) < 0) continue;
-    if (!S_ISREG(status.st_mode) || status.st_nlink == 0) continue;
+    if (!path.starts_with(prefix)) continue;
     reference.open_flags = process_id == 0 ? ::fcntl(reference.descriptor, F_GETFL)
                                            : read_descriptor_info(process_id, reference.descriptor).open_flags;
+    struct stat status {};
+    if ((is_writing_required && !reference.is_written()) || ::stat(reference.get_link_path().c_str(), &status) < 0 ||
+        !S_ISREG(status.st_mode) || status.st_nlink == 0)
+      continue;
+    reference.device = status.st_dev;
     reference.inode = status.st_ino;
     reference.path = path.substr(prefix.size());
     references.push_back(std::move(reference));
@@ -105,6 +109,28 @@ std::vector<FileReference> list_file_references(const std::string& directory, Re
   for (const pid_t process_id : list_other_group_members())
     storage::capture_failure([&] { append_references(process_id); });
   return references;
+}
+
+std::vector<FileReference> list_written_references() {
+  std::vector<FileReference> references;
+  append_descriptors(0, "/", references, true);
+  append_mappings(0, "/", references);
+  // Memory files and anonymous shared memory count as deleted.
+  std::erase_if(references, [](const FileReference& reference) {
+    const std::string& path = reference.path;
+    return !reference.is_written() || (!reference.is_own_descriptor() && path.ends_with(" (deleted)")) ||
+           path.starts_with("proc/") || path.starts_with("sys/") ||
+           (path.starts_with("dev/") && !path.starts_with("dev/shm/"));
+  });
+  return references;
+}
+
+void append_standard_streams(std::vector<FileReference>& references) {
+  for (const auto& [descriptor, path] : {std::pair(STDOUT_FILENO, "dev/stdout"), {STDERR_FILENO, "dev/stderr"}}) {
+    struct stat status {};
+    if (::fstat(descriptor, &status) == 0 && !S_ISREG(status.st_mode))
+      references.push_back({0, descriptor, O_WRONLY, status.st_ino, path, status.st_dev, false});
+  }
 }
 
 storage::FileUses merge_file_references(const std::vector<FileReference>& references) {

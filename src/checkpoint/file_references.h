@@ -18,6 +18,8 @@ struct FileReference {
   int open_flags = 0;  // for a mapping, O_RDONLY or O_RDWR
   ino_t inode = 0;
   std::string path;  // relative to the directory
+  dev_t device = 0;  // of a descriptor
+  bool is_regular_file = true;
 
   bool is_own_descriptor() const { return process_id == 0 && descriptor != kMapping; }
   bool is_written() const;
@@ -32,6 +34,11 @@ struct FileReference {
 enum class ReferenceScope { kProcess, kProcessGroup };
 
 std::vector<FileReference> list_file_references(const std::string& directory, ReferenceScope scope);
+
+// Those of this process that are open or mapped for writing, wherever they lie, relative to the root directory.
+std::vector<FileReference> list_written_references();
+// Adds stdout and stderr, unless they are regular files.
+void append_standard_streams(std::vector<FileReference>& references);
 
 storage::FileUses merge_file_references(const std::vector<FileReference>& references);
 

@@ -46,6 +46,22 @@ bool may_have_used_page(const FileDescriptor& page_map, std::uintptr_t address, 
          std::ranges::any_of(entries, [](std::uint64_t entry) { return (entry & kPresentOrSwapped) != 0; });
 }
 
+using Words = std::span<std::uintptr_t>;
+
+// Stops once `visit` returns true, and returns whether it has.
+bool visit_used_chunks(const MemorySearch& memory, const Mapping& mapping,
+                       const std::function<bool(std::uintptr_t address, Words chunk)>& visit) {
+  const FileDescriptor page_map(::open("/proc/thread-self/pagemap", O_RDONLY | O_CLOEXEC));
+  std::vector<std::uintptr_t> buffer(std::min(kChunkSize, mapping.get_size()) / sizeof(std::uintptr_t));
+  for (std::uintptr_t address = mapping.begin; address < mapping.end; address += kChunkSize) {
+    const Words chunk(buffer.data(), std::min(kChunkSize, mapping.end - address) / sizeof(std::uintptr_t));
+    if (!may_have_used_page(page_map, address, chunk.size_bytes())) continue;
+    memory.read_bytes(address, std::as_writable_bytes(chunk));
+    if (visit(address, chunk)) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 MemorySearch::MemorySearch() : memory_(::open("/proc/thread-self/mem", O_RDONLY | O_CLOEXEC)) {}
@@ -59,30 +75,35 @@ std::uintptr_t MemorySearch::read_pointer(std::uintptr_t address) const {
   return read_bytes(address, std::as_writable_bytes(std::span(&pointer, 1))) ? pointer : 0;
 }
 
+bool MemorySearch::has_word(std::uintptr_t address, const std::function<bool(std::uintptr_t)>& is_match) const {
+  const std::vector<Mapping> mappings = list_private_mappings();
+  const auto mapping =
+      std::ranges::find_if(mappings, [&](const Mapping& entry) { return address - entry.begin < entry.get_size(); });
+  return mapping == mappings.end() ||
+         visit_used_chunks(*this, {mapping->begin, (address | (get_page_size() - 1)) + 1},
+                           [&](std::uintptr_t, Words words) { return std::ranges::any_of(words, is_match); });
+}
+
 void MemorySearch::find_pointers(std::set<std::uintptr_t> pointers, const Acceptor& accept) const {
   if (pointers.empty()) return;
   const std::uintptr_t lowest = *pointers.begin(), highest = *pointers.rbegin();
-  const FileDescriptor page_map(::open("/proc/thread-self/pagemap", O_RDONLY | O_CLOEXEC));
-  std::vector<std::uintptr_t> buffer(kChunkSize / sizeof(std::uintptr_t));
   std::size_t searched_size = 0;
-  for (const Mapping& mapping : list_private_mappings()) {
-    for (std::uintptr_t address = mapping.begin; address < mapping.end; address += kChunkSize) {
-      const std::span chunk(buffer.data(), std::min(kChunkSize, mapping.end - address) / sizeof(std::uintptr_t));
-      if (!may_have_used_page(page_map, address, chunk.size_bytes())) continue;
-      read_bytes(address, std::as_writable_bytes(chunk));
-      std::vector<std::pair<std::uintptr_t, std::uintptr_t>> matches;
-      for (std::size_t index = 0; index < chunk.size(); ++index) {
-        if (chunk[index] - lowest <= highest - lowest && pointers.contains(chunk[index]))
-          matches.emplace_back(chunk[index], address + index * sizeof(std::uintptr_t));
-      }
-      // No search must take this copy of an object for the object.
-      ::explicit_bzero(chunk.data(), chunk.size_bytes());
-      for (const auto& [pointer, match_address] : matches) {
-        if (pointers.contains(pointer) && accept(pointer, match_address)) pointers.erase(pointer);
-      }
-      searched_size += chunk.size_bytes();
-      if (pointers.empty() || searched_size >= kMaxSearchedSize) return;
+  const auto search_chunk = [&](std::uintptr_t address, Words chunk) {
+    std::vector<std::pair<std::uintptr_t, std::uintptr_t>> matches;
+    for (std::size_t index = 0; index < chunk.size(); ++index) {
+      if (chunk[index] - lowest <= highest - lowest && pointers.contains(chunk[index]))
+        matches.emplace_back(chunk[index], address + index * sizeof(std::uintptr_t));
     }
+    // No search must take this copy of an object for the object.
+    ::explicit_bzero(chunk.data(), chunk.size_bytes());
+    for (const auto& [pointer, match_address] : matches) {
+      if (pointers.contains(pointer) && accept(pointer, match_address)) pointers.erase(pointer);
+    }
+    searched_size += chunk.size_bytes();
+    return pointers.empty() || searched_size >= kMaxSearchedSize;
+  };
+  for (const Mapping& mapping : list_private_mappings()) {
+    if (visit_used_chunks(*this, mapping, search_chunk)) return;
   }
 }
 

@@ -22,6 +22,8 @@ class MemorySearch {
   // the used pages of private writable mappings, the smallest mapping first, and at most 4 GiB of them.
   using Acceptor = std::function<bool(std::uintptr_t pointer, std::uintptr_t address)>;
   void find_pointers(std::set<std::uintptr_t> pointers, const Acceptor& accept) const;
+  // Whether `is_match` accepts a word of the private mapping around `address`, up to that page. True without a mapping.
+  bool has_word(std::uintptr_t address, const std::function<bool(std::uintptr_t word)>& is_match) const;
 
  private:
   FileDescriptor memory_;

@@ -3,77 +3,61 @@
 #include <fcntl.h>
 #include <stdio_ext.h>
 #include <sys/stat.h>
-#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <cwchar>
 
-#include "checkpoint/buffer_copies.h"
 #include "checkpoint/dataset_files.h"
 #include "checkpoint/dataset_formats.h"
+#include "checkpoint/idle_threads.h"
 #include "checkpoint/stream_flush.h"
-#include "storage/failure.h"
+#include "checkpoint/unflushable_buffer.h"
 #include "storage/layout.h"
 #include "storage/posix_disk.h"
-#include "transport/library_thread.h"
-
-// glibc's list of streams. fflush(nullptr) would wait for every stream, such as a stdin that another thread reads.
-// NOLINTBEGIN(bugprone-reserved-identifier)
-#pragma GCC visibility push(default)
-extern "C" {
-void _IO_list_lock();
-void _IO_list_unlock();
-FILE* _IO_iter_begin();
-FILE* _IO_iter_next(FILE* stream);
-}
-#pragma GCC visibility pop
-// NOLINTEND(bugprone-reserved-identifier)
 
 namespace libra {
-namespace {
 
-bool is_disk_full(const std::string& path) {
-  struct statvfs status {};
-  return ::statvfs(path.c_str(), &status) == 0 && status.f_blocks > 0 &&
-         (::geteuid() == 0 ? status.f_bfree : status.f_bavail) == 0;
-}
-
-}  // namespace
-
-OpenFiles::OpenFiles(std::string directory, ReferenceScope scope, bool& has_lost_data)
-    : directory_(std::move(directory)),
-      has_lost_data_(has_lost_data),
-      references_(list_file_references(directory_, scope)) {
+OpenFiles::OpenFiles(std::string directory, std::vector<FileReference> references, bool& has_lost_data)
+    : directory_(std::move(directory)), has_lost_data_(has_lost_data), references_(std::move(references)) {
   find_units();
 }
 
+// libgfortran buffers only regular files.
 void OpenFiles::find_units() {
-  std::map<ino_t, std::set<int>> descriptors;
-  std::map<ino_t, std::string> link_paths;
+  std::map<std::pair<dev_t, ino_t>, std::set<int>> descriptors;
   for (const FileReference& reference : references_) {
-    if (!reference.is_own_descriptor()) continue;
-    descriptors[reference.inode].insert(reference.descriptor);
-    link_paths[reference.inode] = reference.get_link_path();
+    if (reference.is_own_descriptor() && reference.is_regular_file)
+      descriptors[{reference.device, reference.inode}].insert(reference.descriptor);
   }
   if (descriptors.empty()) return;
   for (const FortranRuntime& runtime : FortranRuntime::list_runtimes()) {
-    for (const auto& [inode, path] : link_paths) {
-      for (const auto& [descriptor, number] : runtime.find_units(path, descriptors[inode]))
+    for (const auto& [file, file_descriptors] : descriptors) {
+      const std::string path = FileReference{.descriptor = *file_descriptors.begin()}.get_link_path();
+      for (const auto& [descriptor, number] : runtime.find_units(path, file_descriptors))
         units_.insert({descriptor, {runtime, number}});
     }
   }
 }
 
+void OpenFiles::flush_buffers(const FlushResults& python_results) const {
+  const CppBuffers cpp = flush_locked_buffers(python_results);
+  if (!cpp.buffers.empty() && !wait_for_idle_threads(kIdleThreadTimeout))
+    throw_busy_cpp_stream(cpp.buffers.front().reference->path);
+  flush_cpp_buffers(cpp);
+}
+
 OpenFileSummary OpenFiles::prepare_save(const FlushResults& python_results) const {
-  // The flush of such a file would fail, and damage it.
-  for (const FileReference& reference : references_) {
-    if (!DatasetFile(reference).has_known_format() || !is_disk_full(directory_)) continue;
-    errno = ENOSPC;
-    throw_write_error(reference.path);
+  OpenFileSummary summary{get_uses()};
+  const CppBuffers cpp = flush_locked_buffers(python_results);
+  if (cpp.buffers.empty() || wait_for_idle_threads({})) {
+    flush_cpp_buffers(cpp);
+  } else {
+    BufferCopies copies = copy_cpp_buffers(cpp.streams, cpp.buffers);
+    if (!copies.omitted_paths.empty()) throw_busy_cpp_stream(*copies.omitted_paths.begin());
+    summary.pending_files = std::move(copies.files);
   }
-  OpenFileSummary summary = flush_output(python_results, has_several_program_threads());
   for (const FileReference& reference : references_) {
     if (std::optional<PendingFile> superblock = DatasetFile(reference).create_closed_superblock())
       summary.pending_files.emplace(reference.inode, std::move(*superblock));
@@ -81,87 +65,51 @@ OpenFileSummary OpenFiles::prepare_save(const FlushResults& python_results) cons
   return summary;
 }
 
-OpenFileSummary OpenFiles::flush_output(const FlushResults& python_results, bool should_copy_cpp_buffers) const {
+OpenFiles::CppBuffers OpenFiles::flush_locked_buffers(const FlushResults& python_results) const {
   const std::map<int, CStream> c_streams = flush_c_streams(false);
-  std::set<ino_t> flushed_inodes;
+  std::map<FILE*, const FileReference*> written_streams;
+  std::set<FILE*> unbuffered_streams;
   for (const FileReference& reference : references_) {
-    if (!reference.is_written()) continue;
+    if (!reference.is_written() || !reference.is_own_descriptor()) continue;
     flush_unit(reference);
-    if (!reference.is_own_descriptor() || find_unit(reference)) {
-      flushed_inodes.insert(reference.inode);
-    } else if (const auto result = python_results.find(reference.descriptor); result != python_results.end()) {
+    if (const auto result = python_results.find(reference.descriptor); result != python_results.end()) {
       errno = result->second;
-      if (errno != 0) throw_write_error(reference.path);
-      flushed_inodes.insert(reference.inode);
-    } else if (const auto entry = c_streams.find(reference.descriptor); entry != c_streams.end()) {
-      // HDF5 may write through a C stream.
-      if (entry->second.has_buffer && !DatasetFile(reference).is_hdf5()) flushed_inodes.insert(reference.inode);
+      handle_write_error(reference);
+    }
+    const auto entry = c_streams.find(reference.descriptor);
+    if (entry == c_streams.end()) continue;
+    FILE* stream = entry->second.stream;
+    written_streams[stream] = &reference;
+    if (!entry->second.has_buffer && stream != stdout && stream != stderr) unbuffered_streams.insert(stream);
+  }
+  CppBuffers cpp{CppStreams(unbuffered_streams)};
+  for (const auto& [stream, reference] : written_streams) {
+    for (const CppBuffer& buffer : cpp.streams.list_buffers(stream, reference->descriptor)) {
+      if (cpp.streams.copy_pending_bytes(buffer) != Bytes()) cpp.buffers.push_back({buffer, reference});
     }
   }
-  OpenFileSummary summary{get_uses()};
-  flushed_inodes.merge(flush_cpp_streams(c_streams, should_copy_cpp_buffers ? &summary : nullptr));
-  const auto is_unflushed = [&](const FileReference& reference) {
-    return reference.is_written() && !flushed_inodes.contains(reference.inode);
-  };
-  std::set<ino_t> other_inodes;
-  for (const FileReference& reference : references_) {
-    if (is_unflushed(reference)) other_inodes.insert(reference.inode);
-  }
-  flushed_inodes.merge(flush_datasets(other_inodes, has_several_program_threads()));
-  if (const auto unflushed = std::ranges::find_if(references_, is_unflushed); unflushed != references_.end())
-    summary.unflushed_path = unflushed->path;
-  return summary;
+  return cpp;
 }
 
-std::set<ino_t> OpenFiles::flush_cpp_streams(const std::map<int, CStream>& c_streams, OpenFileSummary* summary) const {
-  std::map<FILE*, const FileReference*> written_streams;
-  std::map<FILE*, ino_t> unbuffered_streams;
-  for (const FileReference& reference : references_) {
-    const auto entry = c_streams.find(reference.descriptor);
-    if (!reference.is_written() || !reference.is_own_descriptor() || entry == c_streams.end()) continue;
-    written_streams[entry->second.stream] = &reference;
-    if (!entry->second.has_buffer) unbuffered_streams[entry->second.stream] = reference.inode;
-  }
-  const CppStreams cpp_streams(unbuffered_streams);
-  std::vector<BufferedReference> buffers;
-  for (const auto& [stream, reference] : written_streams) {
-    for (const CppBuffer& buffer : cpp_streams.list_buffers(stream, reference->descriptor))
-      buffers.push_back({buffer, reference});
-  }
-  std::set<ino_t> inodes;
-  for (const auto& [buffer, reference] : buffers) {
-    if (summary == nullptr && !flush_cpp_buffer(cpp_streams, buffer)) throw_write_error(reference->path);
-    inodes.insert(reference->inode);
-  }
-  if (summary == nullptr) return inodes;
-  BufferCopies copies = copy_cpp_buffers(cpp_streams, std::move(buffers));
-  summary->pending_files = std::move(copies.files);
-  summary->omitted_paths = std::move(copies.omitted_paths);
-  return inodes;
-}
-
-// Neither HDF5 nor NetCDF recovers from a failed write.
-std::set<ino_t> OpenFiles::flush_datasets(const std::set<ino_t>& inodes, bool may_be_in_use) const {
-  try {
-    return flush_dataset_files(directory_, inodes, may_be_in_use);
-  } catch (...) {
-    has_lost_data_ = true;
-    throw;
+void OpenFiles::flush_cpp_buffers(const CppBuffers& cpp) const {
+  for (const auto& [buffer, reference] : cpp.buffers) {
+    if (!flush_cpp_buffer(cpp.streams, buffer)) handle_write_error(*reference);
   }
 }
 
-void OpenFiles::throw_write_error(const std::string& path) const {
-  storage::throw_file_error("write", storage::join_path(directory_, path));
+void OpenFiles::throw_busy_cpp_stream(const std::string& path) const {
+  throw_unflushable_buffer(storage::join_path(directory_, path),
+                           "its C++ stream has no lock, and another thread is not idle", "flush the stream");
+}
+
+// A stdout that nobody reads is not worth the job.
+void OpenFiles::handle_write_error(const FileReference& reference) const {
+  if (reference.is_regular_file) storage::throw_file_error("write", storage::join_path(directory_, reference.path));
 }
 
 void OpenFiles::prepare_restore(const FlushResults& python_results, bool is_rollback) {
-  flush_output(python_results, false);
-  // Only a flush shows whether a library holds records from after the checkpoint, so no thread may use it now.
-  std::set<ino_t> dataset_inodes;
-  for (const FileReference& reference : references_) {
-    if (is_rollback && DatasetFile(reference).has_known_format()) dataset_inodes.insert(reference.inode);
-  }
-  flush_datasets(dataset_inodes, false);
+  flush_cpp_buffers(flush_locked_buffers(python_results));
+  flush_datasets_for_restore(references_, is_rollback, has_lost_data_);
   flush_c_streams(true);
   for (std::size_t index = 0; index < references_.size(); ++index) {
     const FileReference& reference = references_[index];
@@ -225,33 +173,29 @@ void OpenFiles::move_to_offset(const FileReference& reference, off_t offset) con
 }
 
 std::map<int, OpenFiles::CStream> OpenFiles::flush_c_streams(bool should_discard_input) const {
-  std::map<int, std::string> paths;
+  std::map<int, const FileReference*> own_references;
   for (const FileReference& reference : references_) {
-    if (reference.is_own_descriptor()) paths[reference.descriptor] = reference.path;
+    if (reference.is_own_descriptor()) own_references[reference.descriptor] = &reference;
   }
   std::map<int, CStream> streams;
-  if (paths.empty()) return streams;
-  _IO_list_lock();
-  const storage::Outcome failure = storage::capture_failure([&] {
-    for (FILE* stream = _IO_iter_begin(); stream != nullptr; stream = _IO_iter_next(stream)) {
-      const auto path = paths.find(::fileno(stream));
-      if (path == paths.end()) continue;
-      // libstdc++ opens a C stream too, but writes to its descriptor, so that stream never gets a buffer.
-      if (!streams[path->first].has_buffer) streams[path->first] = {stream, ::__fbufsize(stream) > 0};
-      const bool has_output = ::__fpending(stream) > 0;
-      if ((!should_discard_input && !has_output) || flush_c_stream(stream)) continue;
-      has_lost_data_ |= has_output && std::fwide(stream, 0) > 0;
-      throw_write_error(path->second);
-    }
+  if (own_references.empty()) return streams;
+  visit_c_streams([&](FILE* stream) {
+    const auto entry = own_references.find(::fileno(stream));
+    if (entry == own_references.end()) return;
+    const auto& [descriptor, reference] = *entry;
+    // libstdc++ opens a C stream too, but writes to its descriptor, so that stream never gets a buffer.
+    if (!streams[descriptor].has_buffer) streams[descriptor] = {stream, ::__fbufsize(stream) > 0};
+    const bool has_output = ::__fpending(stream) > 0;
+    if ((!should_discard_input && !has_output) || flush_c_stream(stream)) return;
+    has_lost_data_ |= has_output && reference->is_regular_file && std::fwide(stream, 0) > 0;
+    handle_write_error(*reference);
   });
-  _IO_list_unlock();
-  if (failure) throw failure->convert_to_error();
   return streams;
 }
 
 void OpenFiles::flush_unit(const FileReference& reference) const {
   const Unit* unit = find_unit(reference);
-  if (unit && !unit->runtime.flush_unit(unit->number, reference.descriptor)) throw_write_error(reference.path);
+  if (unit && !unit->runtime.flush_unit(unit->number, reference.descriptor)) handle_write_error(reference);
 }
 
 const OpenFiles::Unit* OpenFiles::find_unit(const FileReference& reference) const {

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/fortran_runtime.h"
+#include "checkpoint/buffer_copies.h"
 #include "checkpoint/file_capture.h"
 #include "checkpoint/file_references.h"
 #include "checkpoint/python_files.h"
@@ -15,19 +16,19 @@ namespace libra {
 struct OpenFileSummary {
   storage::FileUses uses;
   PendingFiles pending_files;
-  std::set<std::string> omitted_paths;        // of the files with a C++ buffer that could not be copied
-  std::optional<std::string> unflushed_path;  // of a written file that may have a buffer out of reach
 };
 
 // The files below a directory that are open or mapped, with the buffers of the language run times and I/O libraries.
 class OpenFiles {
  public:
   // Sets `has_lost_data` after a failed flush that cannot be undone.
-  OpenFiles(std::string directory, ReferenceScope scope, bool& has_lost_data);
+  OpenFiles(std::string directory, std::vector<FileReference> references, bool& has_lost_data);
 
   storage::FileUses get_uses() const { return merge_file_references(references_); }
 
-  // Writes out the buffers. Those of C++ streams have no lock, so with several threads they become pending writes.
+  // Both write out the buffers of the language run times. Those of C++ streams have no lock, so beside a busy thread
+  // the first throws, and the second returns them as pending writes.
+  void flush_buffers(const FlushResults& python_results) const;
   OpenFileSummary prepare_save(const FlushResults& python_results) const;
 
   // Also discards the input buffers, and notes which writers are at the end of their file.
@@ -55,12 +56,17 @@ class OpenFiles {
     bool has_buffer = false;
   };
 
+  struct CppBuffers {
+    CppStreams streams;
+    std::vector<BufferedReference> buffers;
+  };
+
   void find_units();
-  OpenFileSummary flush_output(const FlushResults& python_results, bool should_copy_cpp_buffers) const;
-  // Copies them to `summary` instead, unless that is null. Returns the inodes of the files with C++ buffers.
-  std::set<ino_t> flush_cpp_streams(const std::map<int, CStream>& c_streams, OpenFileSummary* summary) const;
-  std::set<ino_t> flush_datasets(const std::set<ino_t>& inodes, bool may_be_in_use) const;
-  [[noreturn]] void throw_write_error(const std::string& path) const;
+  // Flushes the buffers of C, Fortran and Python. Returns those of C++ that hold data.
+  CppBuffers flush_locked_buffers(const FlushResults& python_results) const;
+  void flush_cpp_buffers(const CppBuffers& cpp) const;
+  [[noreturn]] void throw_busy_cpp_stream(const std::string& path) const;
+  void handle_write_error(const FileReference& reference) const;
   // Returns the streams by descriptor.
   std::map<int, CStream> flush_c_streams(bool should_discard_input) const;
   void flush_unit(const FileReference& reference) const;

@@ -2,11 +2,11 @@
 
 #include <cerrno>
 #include <memory>
+#include <optional>
 #include <set>
 #include <sstream>
 
-#include "checkpoint/file_references.h"
-#include "storage/failure.h"
+#include "base/format.h"
 
 #pragma GCC visibility push(default)
 extern "C" {
@@ -59,8 +59,6 @@ for file in files:
                 file.buffer.flush()
                 is_text_at_risk = True
             file.flush()
-            if type(file) is TextIOWrapper:
-                result += f"{descriptor} 0 0 "
     except (ValueError, AttributeError):
         pass
     except (OSError, RuntimeError) as error:
@@ -132,11 +130,12 @@ std::optional<std::string> flush_file_objects(const std::string& descriptors) {
 
 }  // namespace
 
-FlushResults flush_python_files(const std::string& directory, bool& has_lost_text) {
-  if (!PyRun_StringFlags || !Py_IsInitialized() || PyGILState_GetThisThreadState() == nullptr) return {};
-  std::vector<FileReference> references;
-  // The save lists them again, and reports the error.
-  storage::capture_failure([&] { references = list_file_references(directory, ReferenceScope::kProcess); });
+bool is_python_thread() {
+  return PyRun_StringFlags && Py_IsInitialized() && PyGILState_GetThisThreadState() != nullptr;
+}
+
+FlushResults flush_python_files(const std::vector<FileReference>& references, bool& has_lost_text) {
+  if (!is_python_thread()) return {};
   FlushResults results;
   std::string descriptors;
   for (const FileReference& reference : references) {
@@ -150,7 +149,7 @@ FlushResults flush_python_files(const std::string& directory, bool& has_lost_tex
   results.clear();
   std::istringstream numbers(*text);
   for (int descriptor = 0, error = 0, is_lost = 0; numbers >> descriptor >> error >> is_lost;) {
-    results[descriptor] = std::max(results[descriptor], error);
+    results[descriptor] = error;
     has_lost_text |= is_lost != 0;
   }
   return results;

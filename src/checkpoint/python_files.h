@@ -2,17 +2,20 @@
 #pragma once
 
 #include <map>
-#include <string>
+#include <vector>
+
+#include "checkpoint/file_references.h"
 
 namespace libra {
 
-// The errno of the flush of each descriptor, or 0 for a text file. A flushed binary file has no entry, since it may be
-// the output of another buffer, such as that of gzip.
+// The errno of each descriptor whose flush has failed.
 using FlushResults = std::map<int, int>;
 
-// Flushes the objects of the io module that write a file below `directory`. Does nothing unless the calling thread
+bool is_python_thread();
+
+// Flushes the objects of the io module that write to one of `references`. Does nothing unless the calling thread
 // belongs to an interpreter. It waits for the interpreter's lock, so the caller must not hold the library's.
 // Sets `has_lost_text` if an error has made a text file drop data.
-FlushResults flush_python_files(const std::string& directory, bool& has_lost_text);
+FlushResults flush_python_files(const std::vector<FileReference>& references, bool& has_lost_text);
 
 }  // namespace libra

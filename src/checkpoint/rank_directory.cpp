@@ -28,9 +28,17 @@ void RankDirectory::publish_path() {
   is_published_ = true;
 }
 
+// The save or restore lists the files again, and reports an error of that.
+void RankDirectory::flush_interpreter_files() {
+  if (!is_python_thread()) return;
+  storage::capture_failure([&] {
+    python_results_ = flush_python_files(list_file_references(path_, ReferenceScope::kProcess), has_lost_data_);
+  });
+}
+
 OpenFileSummary RankDirectory::list_files(storage::ShardManifest& manifest) {
   if (!is_in_use()) return {};
-  const OpenFiles open_files(path_, ReferenceScope::kProcess, has_lost_data_);
+  const OpenFiles open_files(path_, list_file_references(path_, ReferenceScope::kProcess), has_lost_data_);
   OpenFileSummary summary = open_files.prepare_save(std::exchange(python_results_, {}));
   if (has_lost_data_) {
     throw_error(ErrorClass::kIo, "a file in {} may have lost data when an earlier flush failed; restore a checkpoint",
@@ -38,20 +46,13 @@ OpenFileSummary RankDirectory::list_files(storage::ShardManifest& manifest) {
   }
   list_file_tree(path_, former_paths_, manifest);
   check_identity();
-  for (const std::string& path : summary.omitted_paths) {
-    if (!reported_paths_.insert(path).second) continue;
-    std::fprintf(
-        stderr,
-        "libra: warning: a save lacks the data in the buffer of a C++ stream for %s, because of other threads; "
-        "flush it before each save\n",
-        storage::join_path(path_, path).c_str());
-  }
   return summary;
 }
 
 void RankDirectory::restore_files(storage::ShardReader& shard, storage::UnsavedData unsaved_data) {
   if (!is_in_use() && shard.get_manifest().files.empty()) return;
-  OpenFiles open_files(path_, is_published_ ? ReferenceScope::kProcessGroup : ReferenceScope::kProcess, has_lost_data_);
+  const ReferenceScope scope = is_published_ ? ReferenceScope::kProcessGroup : ReferenceScope::kProcess;
+  OpenFiles open_files(path_, list_file_references(path_, scope), has_lost_data_);
   open_files.prepare_restore(std::exchange(python_results_, {}), unsaved_data == storage::UnsavedData::kDiscard);
   if (is_in_use() && has_identical_files(path_, shard)) {
     has_lost_data_ = false;

@@ -18,7 +18,7 @@ class RankDirectory {
   bool is_published() const { return is_published_; }
 
   // Precedes each save and restore; see flush_python_files.
-  void flush_interpreter_files() { python_results_ = flush_python_files(path_, has_lost_data_); }
+  void flush_interpreter_files();
   // Flushes the open files, and sets the files and the directory_time of `manifest`.
   OpenFileSummary list_files(storage::ShardManifest& manifest);
   // Replaces the files with those of `shard`, which it reads to the end.
@@ -38,7 +38,6 @@ class RankDirectory {
   bool has_lost_data_ = false;                         // since the last restore
   std::vector<std::string> former_paths_;              // other spellings of path_, or links to it
   std::vector<storage::OverflowDirectory> overflows_;  // behind path_ and former_paths_
-  std::set<std::string> reported_paths_;               // of the files whose C++ buffer a save has omitted
 };
 
 }  // namespace libra

@@ -60,7 +60,7 @@ CapturedShard RankState::capture_shard(std::int64_t step) {
   append_bytes(output, header);
   for (const auto& [name, bytes] : regions_) append_bytes(output, bytes);
   copy_file_data(directory_.get_path(), manifest.files, output, open_files.uses, pending_writes);
-  return {shard_size, !manifest.regions.empty() || !manifest.files.empty(), open_files.unflushed_path};
+  return {shard_size, !manifest.regions.empty() || !manifest.files.empty()};
 }
 
 void RankState::check_regions(const storage::ShardReader& shard) const {

@@ -11,7 +11,6 @@ namespace libra {
 struct CapturedShard {
   std::uint64_t byte_count = 0;
   bool has_state = false;  // a region or a file
-  std::optional<std::string> unflushed_path;
 };
 
 // What one rank saves and restores: its registered regions and the files in its directory.
@@ -22,6 +21,7 @@ class RankState {
       : rank_(rank), directory_(std::move(directory)), staging_(std::move(staging_file)) {}
 
   RankDirectory& get_directory() { return directory_; }
+  bool is_in_use() const { return !regions_.empty() || directory_.is_published(); }
   void register_region(const std::string& name, MutableByteView bytes);
   bool overlaps_region(ByteView buffer) const;
   bool has_writable_file_mapping() const;

@@ -11,6 +11,18 @@
 #include <memory>
 #include <string>
 
+// glibc's list of streams. fflush(nullptr) would wait for every stream, such as a stdin that another thread reads.
+// NOLINTBEGIN(bugprone-reserved-identifier)
+#pragma GCC visibility push(default)
+extern "C" {
+void _IO_list_lock();
+void _IO_list_unlock();
+FILE* _IO_iter_begin();
+FILE* _IO_iter_next(FILE* stream);
+}
+#pragma GCC visibility pop
+// NOLINTEND(bugprone-reserved-identifier)
+
 namespace libra {
 namespace {
 
@@ -24,6 +36,12 @@ off_t read_write_offset(int descriptor) {
 }
 
 }  // namespace
+
+void visit_c_streams(const std::function<void(FILE*)>& visit) {
+  _IO_list_lock();
+  const std::shared_ptr<void> unlocker(nullptr, [](void*) { _IO_list_unlock(); });
+  for (FILE* stream = _IO_iter_begin(); stream != nullptr; stream = _IO_iter_next(stream)) visit(stream);
+}
 
 // glibc drops the bytes that it could not write.
 bool flush_c_stream(FILE* stream) {

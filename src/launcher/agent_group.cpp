@@ -83,6 +83,7 @@ void AgentGroup::handle_message(int agent_index, const AgentMessage& message) {
   }
   if (const auto* request = std::get_if<InputRequest>(&message)) handlers_.on_input_request(agent_index, *request);
   if (const auto* loss = std::get_if<OutputLoss>(&message)) handlers_.on_output_loss(*loss);
+  if (const auto* marker = std::get_if<OutputSyncMarker>(&message)) handlers_.on_output_sync(agent_index, *marker);
   if (const auto* failure = std::get_if<ArchiveFailure>(&message)) agent.archive_error_text = failure->text;
   if (const auto* state = std::get_if<FlushNotice>(&message)) agent.has_pending_output = state->is_pending;
   has_job_started_ |= std::holds_alternative<StartNotice>(message);

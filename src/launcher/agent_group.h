@@ -22,6 +22,7 @@ class AgentGroup {
     std::function<void(const Diagnostic&)> on_diagnostic;
     std::function<void(int agent_index, const InputRequest&)> on_input_request;
     std::function<void(const OutputLoss&)> on_output_loss;
+    std::function<void(int agent_index, const OutputSyncMarker&)> on_output_sync;
     // Runs once.
     std::function<void(const JobOutcome&)> on_ended;
   };

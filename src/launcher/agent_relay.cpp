@@ -7,17 +7,21 @@
 namespace libra {
 
 AgentRelay::AgentRelay(EventLoop& loop, const JobDescription& job, AgentHandle agent, const RelaySender& send)
-    : AgentRelay(loop, job, std::move(agent), send, create_pipe()) {}
+    : AgentRelay(loop, job, std::move(agent), send, create_pipe(), create_pipe()) {}
 
 AgentRelay::AgentRelay(EventLoop& loop, const JobDescription& job, AgentHandle agent, const RelaySender& send,
-                       Pipe control_pipe)
+                       Pipe control_pipe, Pipe request_pipe)
     : job_(job),
       log_(job, agent.slot,
            [this, slot = agent.slot](const std::string& cause) {
              report_output_loss(format_text("node {} ({}) lost output while the launcher was unreachable: {}", slot,
                                             get_host_name(), cause));
            }),
-      control_receiver_(loop, StreamId::kControl, std::move(agent.control.write_end), send),
+      control_receiver_(loop, StreamId::kControl, std::move(request_pipe.write_end), send),
+      agent_writer_(loop, std::move(agent.control.write_end)),
+      launcher_messages_(loop, {std::move(request_pipe.read_end)},
+                         std::bind_front(&AgentRelay::handle_launcher_message, this),
+                         [this] { agent_writer_.close_destination(); }),
       control_writer_(loop, std::move(control_pipe.write_end)),
       agent_messages_(
           loop, {std::move(agent.control.read_end)}, [this](ByteView bytes) { handle_agent_message(bytes); },
@@ -35,6 +39,7 @@ void AgentRelay::handle_message(const RelayMessage& message) {
     for (StreamSender* sender : {&control_sender_, &output_sender_, &error_sender_}) {
       sender->handle_acknowledgement(*acknowledgement);
     }
+    advance_output_sync();
     close_control_stream();
   }
 }
@@ -56,6 +61,7 @@ void AgentRelay::set_launcher_reachable(bool is_reachable) {
   for (StreamSender* sender : {&output_sender_, &error_sender_}) {
     is_reachable ? sender->stop_diversion() : sender->start_diversion(log_);
   }
+  advance_output_sync();
   log_diagnostic();
 }
 
@@ -77,10 +83,36 @@ bool AgentRelay::has_undelivered_result() const {
 void AgentRelay::handle_agent_message(ByteView bytes) {
   const auto message = decode<AgentMessage>(bytes);
   if (std::holds_alternative<AgentHeartbeat>(message) && !is_launcher_reachable_) return;
+  if (const auto* marker = std::get_if<OutputSyncMarker>(&message)) {
+    unanswered_marker_ = *marker;
+    has_forwarded_marker_ = false;
+    for (StreamSender* sender : {&output_sender_, &error_sender_}) sender->set_mark();
+    return advance_output_sync();
+  }
   send_to_launcher(message);
   if (const auto* diagnostic = std::get_if<Diagnostic>(&message)) unlogged_text_ = diagnostic->text;
   if (const auto* outcome = std::get_if<JobOutcome>(&message)) outcome_ = *outcome;
   log_diagnostic();
+}
+
+void AgentRelay::handle_launcher_message(ByteView bytes) {
+  const auto message = decode<LauncherMessage>(bytes);
+  const auto* marker = std::get_if<OutputSyncMarker>(&message);
+  if (marker != nullptr && unanswered_marker_ && marker->id == unanswered_marker_->id) unanswered_marker_.reset();
+  agent_writer_.write_bytes(frame_message(bytes));
+}
+
+// The marker must not overtake the output. For an unreachable launcher, the relay syncs the log and answers.
+void AgentRelay::advance_output_sync() {
+  if (!unanswered_marker_) return;
+  const bool is_output_delivered = output_sender_.advance_to_mark();
+  if (!error_sender_.advance_to_mark() || !is_output_delivered) return;
+  if (!is_launcher_reachable_) {
+    log_.sync_files();
+    handle_launcher_message(encode(LauncherMessage(*unanswered_marker_)));
+  } else if (!std::exchange(has_forwarded_marker_, true)) {
+    send_to_launcher(*unanswered_marker_);
+  }
 }
 
 void AgentRelay::log_diagnostic() {

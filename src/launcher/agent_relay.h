@@ -27,10 +27,13 @@ class AgentRelay {
   void log_outcome();
 
  private:
-  AgentRelay(EventLoop& loop, const JobDescription& job, AgentHandle agent, const RelaySender& send, Pipe control_pipe);
+  AgentRelay(EventLoop& loop, const JobDescription& job, AgentHandle agent, const RelaySender& send, Pipe control_pipe,
+             Pipe request_pipe);
 
   void handle_agent_message(ByteView bytes);
+  void handle_launcher_message(ByteView bytes);
   void send_to_launcher(const AgentMessage& message);
+  void advance_output_sync();
   void log_diagnostic();
   void report_output_loss(const std::string& text);
   void close_control_stream();
@@ -41,7 +44,12 @@ class AgentRelay {
   std::string unlogged_text_;  // the agent's last diagnostic
   std::optional<JobOutcome> outcome_;
   bool has_agent_exited_ = false;
+  std::optional<OutputSyncMarker> unanswered_marker_;
+  bool has_forwarded_marker_ = false;
   StreamReceiver control_receiver_;
+  // The launcher's messages are passed on whole, so that the relay can add its own.
+  StreamWriter agent_writer_;
+  MessageStream launcher_messages_;
   StreamWriter control_writer_;
   MessageStream agent_messages_;
   StreamSender control_sender_;

@@ -59,6 +59,13 @@ void FallbackLog::append_message(const std::string& text) {
   for (const std::string& line : split_text(text, "\n")) append_to_any_file("mpiexec: " + line + '\n', failure_causes);
 }
 
+void FallbackLog::sync_files() {
+  for (const File& file : files_) {
+    if (file.descriptor && !sync_descriptor(file.descriptor.get()))
+      report_loss(format_text("cannot write {}: {}", file.path, std::strerror(errno)));
+  }
+}
+
 std::optional<std::string> FallbackLog::read_extent(const Extent& extent) {
   const File& file = files_[extent.file_index];
   try {

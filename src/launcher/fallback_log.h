@@ -31,6 +31,9 @@ class FallbackLog {
   // Writes each line of `text` as "mpiexec: LINE". A failure is no loss, since a launcher that returns prints its own.
   void append_message(const std::string& text);
 
+  // Waits until the appended bytes are on their disks.
+  void sync_files();
+
   bool has_lost_bytes() const { return has_lost_bytes_; }
 
  private:

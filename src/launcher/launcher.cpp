@@ -42,7 +42,7 @@ Launcher::Launcher(EventLoop& loop, const JobDescription& job, std::vector<Agent
           loop, job,
           {std::bind_front(&Launcher::handle_diagnostic, this), std::bind_front(&Launcher::handle_input_request, this),
            [this](const OutputLoss& loss) { report_output_loss(loss.text); },
-           std::bind_front(&Launcher::handle_job_end, this)}),
+           std::bind_front(&Launcher::handle_output_sync, this), std::bind_front(&Launcher::handle_job_end, this)}),
       finish_timer_(loop, [this] { finish_job(); }),
       interrupt_timer_(loop, [this] { send_interrupt(); }),
       exit_timer_(loop, [this] { handle_exit_timeout(); }),
@@ -170,6 +170,22 @@ void Launcher::handle_input_request(int agent_index, const InputRequest& request
   input_agent_index_ = agent_index;
   input_.request_input(request.offset, [this](std::string bytes) {
     agents_.send_message(input_agent_index_, InputReply{input_epoch_, std::move(bytes)});
+  });
+}
+
+void Launcher::handle_output_sync(int agent_index, const OutputSyncMarker& marker) {
+  queued_markers_[agent_index] = marker;
+  start_output_sync();
+}
+
+void Launcher::start_output_sync() {
+  if (queued_markers_.empty() || std::exchange(is_syncing_output_, true)) return;
+  output_.sync_lines([this, markers = std::exchange(queued_markers_, {})](bool /*has_written*/) {
+    loop_.post([this, markers] {
+      for (const auto& [agent_index, marker] : markers) agents_.send_message(agent_index, marker);
+      is_syncing_output_ = false;
+      start_output_sync();
+    });
   });
 }
 

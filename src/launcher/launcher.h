@@ -44,6 +44,8 @@ class Launcher {
   void reap_children();
   void handle_diagnostic(const Diagnostic& report);
   void handle_input_request(int agent_index, const InputRequest& request);
+  void handle_output_sync(int agent_index, const OutputSyncMarker& marker);
+  void start_output_sync();
   void handle_output_error(int descriptor, int error_number);
   void report_output_loss(const std::string& text, int descriptor = STDERR_FILENO);
   int get_exit_status() const { return outcome_->exit_status != 0 ? outcome_->exit_status : output_status_; }
@@ -65,6 +67,8 @@ class Launcher {
   std::uint64_t diagnostic_epoch_ = 0;
   std::uint64_t input_epoch_ = 0;
   int input_agent_index_ = 0;
+  std::map<int, OutputSyncMarker> queued_markers_;  // by agent index; they share the next sync
+  bool is_syncing_output_ = false;
   std::optional<JobOutcome> interrupt_;
   std::optional<JobOutcome> outcome_;
   int output_status_ = 0;  // not 0 once output is lost

@@ -46,9 +46,21 @@ void StreamSender::stop_diversion() {
   advance_stream();
 }
 
+void StreamSender::set_mark() {
+  marked_byte_count_ = read_byte_count_ + count_queued_bytes(pipe_.get());
+  has_reached_mark_ = false;
+}
+
+bool StreamSender::advance_to_mark() {
+  while (is_diverted_ && read_byte_count_ < marked_byte_count_) read_pipe();
+  has_reached_mark_ |= read_byte_count_ >= marked_byte_count_ && (is_diverted_ || !chunk_);
+  return has_reached_mark_;
+}
+
 void StreamSender::read_pipe() {
   std::string bytes(kMaxChunkSize, '\0');
   bytes.resize(std::max<ssize_t>(::read(pipe_.get(), bytes.data(), bytes.size()), 0));
+  read_byte_count_ += bytes.size();
   if (bytes.empty()) {
     watch_.reset();
     pipe_.reset();

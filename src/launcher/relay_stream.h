@@ -27,6 +27,11 @@ class StreamSender {
   void start_diversion(FallbackLog& log);
   void stop_diversion();
 
+  // Notes the bytes that the pipe has taken so far.
+  void set_mark();
+  // Whether the lines before the mark are with the receiver or, during a diversion, in the log.
+  bool advance_to_mark();
+
   // The time for which the chunk in flight has been repeated without any answer.
   Duration get_unanswered_time() const { return unanswered_count_ * kRelayRetryInterval; }
   // Whether the receiver has acknowledged the end of the stream.
@@ -46,6 +51,9 @@ class StreamSender {
   FileDescriptor pipe_;
   RelaySender send_;
   std::uint64_t next_sequence_ = 0;
+  std::uint64_t read_byte_count_ = 0;
+  std::uint64_t marked_byte_count_ = 0;
+  bool has_reached_mark_ = true;
   std::optional<StreamChunk> chunk_;
   // Precedes the bytes of the next read. If a cut delayed those, the launcher would write it as an incomplete line.
   std::string partial_line_;

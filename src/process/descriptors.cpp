@@ -56,9 +56,9 @@ ucred get_peer_credentials(int unix_socket) {
   return credentials;
 }
 
-bool has_queued_bytes(int pipe) {
+std::size_t count_queued_bytes(int pipe) {
   int byte_count = 0;
-  return ::ioctl(pipe, FIONREAD, &byte_count) == 0 && byte_count > 0;
+  return ::ioctl(pipe, FIONREAD, &byte_count) == 0 ? byte_count : 0;
 }
 
 bool wait_until_readable(int descriptor, TimePoint deadline) {

@@ -24,7 +24,8 @@ bool is_same_file(int first_descriptor, int second_descriptor);
 
 ucred get_peer_credentials(int unix_socket);
 
-bool has_queued_bytes(int pipe);
+std::size_t count_queued_bytes(int pipe);
+inline bool has_queued_bytes(int pipe) { return count_queued_bytes(pipe) > 0; }
 // Returns false at `deadline`.
 bool wait_until_readable(int descriptor, TimePoint deadline);
 

@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <climits>
 #include <optional>
@@ -26,7 +27,7 @@ constexpr std::size_t kStdioBlockSize = 4 * kKiB;
 bool sync_regular_file(int descriptor) {
   struct stat status {};
   if (::fstat(descriptor, &status) < 0 || !S_ISREG(status.st_mode)) return true;
-  return ::fsync(descriptor) == 0 || errno == EINVAL || errno == ENOTSUP || errno == ENOSYS;
+  return sync_descriptor(descriptor);
 }
 
 }  // namespace
@@ -72,12 +73,20 @@ void OutputForwarder::write_line(std::string line) {
 
 void OutputForwarder::flush(std::function<void()> on_flushed) {
   loop_.post([this, on_flushed = std::move(on_flushed)] {
-    // A program can enlarge its pipe to 1 MiB. The bound ends the flush if a source is still writing.
-    for (std::size_t byte_count = 0; byte_count < kMiB; byte_count += kReadSize) read_all_sources();
+    drain_sources();
     for (const auto& entry : sources_) write_partial_line(*entry.second);
     if (!confirm_writes(destination_)) report_error();
     if (std::exchange(should_sync_, false) && !sync_regular_file(destination_)) report_error();
     on_flushed();
+  });
+}
+
+void OutputForwarder::sync_lines(std::function<void(bool)> on_synced) {
+  loop_.post([this, on_synced = std::move(on_synced)] {
+    drain_sources();
+    const bool has_written = std::exchange(has_unsynced_bytes_, false);
+    if (has_written && !sync_regular_file(destination_)) report_error();
+    on_synced(has_written);
   });
 }
 
@@ -97,6 +106,15 @@ void OutputForwarder::read_source(Source& source) {
 
 void OutputForwarder::read_all_sources() {
   for (auto entry = sources_.begin(); entry != sources_.end();) read_source(*(entry++)->second);
+}
+
+// A program can enlarge its pipe to 1 MiB. That bound ends the loop if a source is still writing.
+void OutputForwarder::drain_sources() {
+  const auto has_bytes = [](const auto& entry) { return has_queued_bytes(entry.second->pipe.get()); };
+  for (std::size_t byte_count = 0; byte_count < kMiB; byte_count += kReadSize) {
+    read_all_sources();
+    if (std::ranges::none_of(sources_, has_bytes)) return;
+  }
 }
 
 void OutputForwarder::append_bytes(Source& source, std::string_view bytes) {
@@ -145,6 +163,7 @@ void OutputForwarder::write_partial_line(Source& source) {
 void OutputForwarder::write_bytes(std::string_view bytes) {
   if (bytes.empty()) return;
   is_at_line_start_ = bytes.back() == '\n';
+  has_unsynced_bytes_ = true;
   is_writing_ = true;
   if (!write_blocking(destination_, bytes)) report_error();
   is_writing_ = false;

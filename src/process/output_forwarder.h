@@ -34,6 +34,9 @@ class OutputForwarder {
   // Writes all that the sources hold now and checks for deferred errors, then runs `on_flushed` on the forwarder's
   // thread.
   void flush(std::function<void()> on_flushed);
+  // Writes the complete lines that the sources hold now, and syncs a destination that is a regular file. `on_synced`
+  // runs on the forwarder's thread, and learns whether anything was written since the previous call.
+  void sync_lines(std::function<void(bool has_written)> on_synced);
   // Makes the next flush wait until a destination that is a regular file is on its disk.
   void request_sync();
   bool is_writing() const { return is_writing_; }
@@ -43,6 +46,7 @@ class OutputForwarder {
 
   void read_source(Source& source);
   void read_all_sources();
+  void drain_sources();
   void append_bytes(Source& source, std::string_view bytes);
   void finish_long_line(Source& source);
   void write_partial_line(Source& source);
@@ -57,6 +61,7 @@ class OutputForwarder {
   std::size_t partial_byte_count_ = 0;
   bool is_at_line_start_ = true;
   bool has_failed_ = false;
+  bool has_unsynced_bytes_ = false;
   bool should_sync_ = false;
   std::atomic<bool> is_writing_ = false;
   std::thread thread_;

@@ -39,6 +39,13 @@ void StandardOutput::flush(std::function<void()> on_flushed) {
   output_forwarder_->flush([this, on_flushed = std::move(on_flushed)] { error_forwarder_.flush(on_flushed); });
 }
 
+void StandardOutput::sync_lines(std::function<void(bool)> on_synced) {
+  if (!output_forwarder_) return error_forwarder_.sync_lines(std::move(on_synced));
+  output_forwarder_->sync_lines([this, on_synced = std::move(on_synced)](bool has_output) {
+    error_forwarder_.sync_lines([=](bool has_error_output) { on_synced(has_output || has_error_output); });
+  });
+}
+
 void StandardOutput::request_sync() {
   if (output_forwarder_) output_forwarder_->request_sync();
   error_forwarder_.request_sync();

@@ -43,6 +43,8 @@ class StandardOutput {
   void print_message(const std::string& text, int descriptor = STDERR_FILENO);
   // Runs `on_flushed` on another thread once the output that children have produced so far is written.
   void flush(std::function<void()> on_flushed);
+  // As in OutputForwarder, for both streams.
+  void sync_lines(std::function<void(bool has_written)> on_synced);
   // Makes the next flush wait until the streams that are regular files are on their disks.
   void request_sync();
   bool is_blocked() const {

@@ -25,8 +25,9 @@ struct StagingQuery {
 struct SaveSubmission {
   SaveVote vote;
   std::uint64_t shard_size = 0;
+  std::vector<std::string> output_paths;  // as in RankShard
 
-  LIBRA_FIELDS(vote, shard_size)
+  LIBRA_FIELDS(vote, shard_size, output_paths)
 };
 
 // Brackets the disk I/O that the library does in a rank. Meanwhile the agent probes the disk, to notice a stall.

@@ -24,7 +24,8 @@ void merge(RevocationReport& report, RevocationReport other) {
   report.has_void_range |= other.has_void_range;
 }
 
-void SaveProtocol::start(std::vector<RankShard> shards, VerdictHandler handler) {
+void SaveProtocol::start(std::vector<RankShard> shards, VerdictHandler handler, Precondition precondition) {
+  precondition_ = std::move(precondition);
   if (context_.evictable_versions.empty() && !has_evictable_files())
     return store_shards(std::move(shards), std::move(handler));
   store_shards(shards, [this, shards, handler = std::move(handler)](const SaveVerdict& verdict) {
@@ -71,7 +72,10 @@ void SaveProtocol::store_shards(std::vector<RankShard> shards, VerdictHandler ha
   context_.sender.start_batch(std::move(batch), [this, report](BatchReport files) {
     StoreReport own_report = report;
     own_report.files = std::move(files);
-    context_.reducer.start_round(std::move(own_report), [this](const StoreReport& result) { commit_shards(result); });
+    precondition_([this, own_report](const Outcome& failure) mutable {
+      merge(own_report.vote.failure, failure);
+      context_.reducer.start_round(std::move(own_report), [this](const StoreReport& result) { commit_shards(result); });
+    });
   });
 }
 

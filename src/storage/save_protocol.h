@@ -22,6 +22,8 @@ struct RankShard {
   SaveVote vote;
   std::shared_ptr<const ReadableFile> file;  // may be null if the vote has a failure
   std::uint64_t byte_count = 0;
+  // Absolute paths of the files and directories that must be durable before the save is confirmed.
+  std::vector<std::string> output_paths;
 };
 
 // The value of round 1.
@@ -51,11 +53,13 @@ class SaveProtocol {
  public:
   // Gets the same verdict on every node. Without a failure, context.checkpoint is the new checkpoint.
   using VerdictHandler = std::function<void(const SaveVerdict&)>;
+  // Calls its argument, at once or later, with the result of other work of this node that the save depends on.
+  using Precondition = std::function<void(std::function<void(const Outcome&)>)>;
 
   explicit SaveProtocol(ProtocolContext& context) : context_(context), options_(context.environment.options) {}
 
   // `shards` has this node's ranks in order. Every node calls it, after the recovery or the previous verdict.
-  void start(std::vector<RankShard> shards, VerdictHandler handler);
+  void start(std::vector<RankShard> shards, VerdictHandler handler, Precondition precondition);
   std::uint32_t get_last_save_number() const { return get_save_number(sequence_); }
   // Of all ranks, for the last save that was committed.
   const SaveVote& get_vote() const { return vote_; }
@@ -79,6 +83,7 @@ class SaveProtocol {
   std::uint32_t sequence_ = 0;
   bool needs_void_range_ = false;  // this node could not record the last revocation
   VerdictHandler handler_;
+  Precondition precondition_;
   CommitRecord record_;
   SaveVote vote_;
 };

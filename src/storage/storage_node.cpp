@@ -7,13 +7,16 @@ void StorageNode::start_recovery(Outcome local_failure, RecoveryHandlers handler
   recovery_.start(std::move(local_failure), std::bind_front(&StorageNode::handle_recovery, this));
 }
 
-void StorageNode::start_save(std::vector<RankShard> shards, SaveProtocol::VerdictHandler handler) {
+void StorageNode::start_save(std::vector<RankShard> shards, SaveProtocol::VerdictHandler handler,
+                             SaveProtocol::Precondition precondition) {
   handler = [this, handler = std::move(handler)](const SaveVerdict& verdict) {
     handler(verdict);
     if (!verdict.failure) archive_.handle_confirmation();
   };
-  if (!is_repairing_) return save_.start(std::move(shards), std::move(handler));
-  delayed_save_ = [this, shards = std::move(shards), handler = std::move(handler)] { save_.start(shards, handler); };
+  if (!is_repairing_) return save_.start(std::move(shards), std::move(handler), std::move(precondition));
+  delayed_save_ = [this, shards = std::move(shards), handler = std::move(handler), precondition] {
+    save_.start(shards, handler, precondition);
+  };
 }
 
 void StorageNode::handle_peer_message(int source, ByteView message) {

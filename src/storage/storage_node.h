@@ -31,7 +31,9 @@ class StorageNode {
   // `local_failure` refuses the attempt on all nodes.
   void start_recovery(Outcome local_failure, RecoveryHandlers handlers);
   // The save begins after the repair.
-  void start_save(std::vector<RankShard> shards, SaveProtocol::VerdictHandler handler);
+  void start_save(
+      std::vector<RankShard> shards, SaveProtocol::VerdictHandler handler,
+      SaveProtocol::Precondition precondition = [](const auto& proceed) { proceed({}); });
   // Throws Error for a malformed message.
   void handle_peer_message(int source, ByteView message);
 

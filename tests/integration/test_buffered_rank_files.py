@@ -4,7 +4,7 @@ import sys
 
 import pytest
 
-from support.buffered_files import IDLE_THREAD, query_package_options, save_data_file, save_from_cpp
+from support.buffered_files import IDLE_THREAD, build_cpp_program, query_package_options, save_data_file, save_from_cpp
 from support.checkpoint_commands import CommandJob
 from support.paths import get_tool_path, is_sanitized_build
 from support.toolchain import run_checked
@@ -182,15 +182,22 @@ def test_a_cpp_buffer_is_saved_while_a_thread_uses_another_file(runner, tmp_path
     assert save_from_cpp(runner, tmp_path, statements, includes="#include <fcntl.h>") == (b"saved", "")
 
 
-def test_an_omitted_cpp_buffer_has_its_own_warning(runner, tmp_path):
+def test_a_cpp_buffer_that_cannot_be_copied_fails_the_save(runner, tmp_path):
+    statements = 'std::wofstream file("data"); file << L"omitted"; MPIX_Checkpoint_save(1);'
+    build_cpp_program(runner, tmp_path, IDLE_THREAD + statements)
+    result = runner.run_mpiexec("--checkpoint-dir", tmp_path / "saves", tmp_path / "model")
+    assert result.exit_status == 1 and "/data because its C++ stream has no lock" in result.stderr, result
+
+
+def test_a_cpp_stream_is_found_after_an_unused_c_stream_of_its_file(runner, tmp_path):
     statements = """
-        assert(creat("bare", 0600) >= 0);
-        std::wofstream file("data");
-        file << L"omitted";
+        FILE* unused_file = fopen("data", "w");
         MPIX_Checkpoint_save(1);
+        fclose(unused_file);
+        std::ofstream file("data");
+        file << "saved";
         MPIX_Checkpoint_save(2);"""
-    _, stderr = save_from_cpp(runner, tmp_path, IDLE_THREAD + statements, includes="#include <fcntl.h>")
-    assert "has its file 'bare' open" in stderr and stderr.count("/data, because of other threads") == 1
+    assert save_from_cpp(runner, tmp_path, statements) == (b"saved", "")
 
 
 def test_a_cpp_buffer_is_saved_after_the_main_thread_has_exited(runner, tmp_path):
@@ -256,17 +263,19 @@ def test_a_save_holds_the_cache_of_hdf5(runner, tmp_path):
 
 @pytest.mark.parametrize("mode", ["NC_64BIT_OFFSET", "NC_NETCDF4"])
 def test_a_save_holds_the_records_of_netcdf_and_keeps_define_mode(runner, tmp_path, mode):
+    """A classic file in define mode fails the save."""
     statements = f"""
         int file, dimension, variable;
         const size_t start = 0, count = 5;
         nc_create("data", {mode}, &file);
         nc_def_dim(file, "time", NC_UNLIMITED, &dimension);
-        MPIX_Checkpoint_save(1);
+        MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+        assert((MPIX_Checkpoint_save(1) == MPI_SUCCESS) == ({mode} == NC_NETCDF4));
         assert(nc_def_var(file, "x", NC_CHAR, 1, &dimension, &variable) == 0);
         MPIX_Checkpoint_save(2);
         assert(nc_enddef(file) == 0);
         nc_put_vara_text(file, variable, &start, &count, "saved");
-        MPIX_Checkpoint_save(3);
+        assert(MPIX_Checkpoint_save(3) == MPI_SUCCESS);
         nc_sync(file);
         std::ofstream("{tmp_path}/expected") << std::ifstream("data").rdbuf();
         assert(nc_close(file) == 0);"""

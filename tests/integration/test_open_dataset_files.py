@@ -125,3 +125,24 @@ def test_a_rollback_with_threads_accepts_an_unchanged_netcdf_file(runner, tmp_pa
     build_cpp_program(runner, tmp_path, IDLE_THREAD + statements, *options, includes=NETCDF_SOURCE)
     result = run_program(runner, tmp_path)
     assert (result.exit_status, result.stdout.strip()) == (0, "2"), result
+
+
+def test_a_rollback_under_a_static_hdf5_keeps_no_later_data(runner, tmp_path):
+    statements = """
+        int found;
+        int64_t step;
+        const hsize_t size = 5;
+        const hid_t file = H5Fcreate("data", H5F_ACC_TRUNC, 0, 0);
+        const hid_t set = H5Dcreate2(file, "x", H5T_NATIVE_CHAR, H5Screate_simple(1, &size, nullptr), 0, 0, 0);
+        H5Dwrite(set, H5T_NATIVE_CHAR, H5S_ALL, H5S_ALL, 0, "saved");
+        H5Fflush(file, H5F_SCOPE_LOCAL);
+        MPIX_Checkpoint_save(1);
+        H5Dwrite(set, H5T_NATIVE_CHAR, H5S_ALL, H5S_ALL, 0, "later");
+        MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+        if (MPIX_Checkpoint_restore(&step, &found) == MPI_SUCCESS) {
+          H5Fflush(file, H5F_SCOPE_LOCAL);
+          MPIX_Checkpoint_save(2);
+        }"""
+    options = [option.replace("-lhdf5", "-l:libhdf5.a") for option in query_package_options(runner, "hdf5")]
+    contents, _ = save_from_cpp(runner, tmp_path, statements, *options, "-lsz", "-lz", includes="#include <hdf5.h>")
+    assert b"later" not in contents

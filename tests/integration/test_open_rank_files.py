@@ -115,11 +115,10 @@ def test_a_write_in_progress_is_saved_whole(job):
     assert job.collect_output("directory", "shell=tr -d B < data | wc -c", resume=True) == "0\n"
 
 
-def test_a_file_that_a_save_cannot_flush_gets_one_warning(job):
+def test_a_file_without_a_buffer_gets_no_warning(job):
     job.rank_count = 2
     result = job.run_commands("directory", "open=flushed", "print=1", "1@open-descriptor=series", "save=1", "save=2")
-    assert result.exit_status == 0 and result.stderr.count("warning:") == 1, result
-    assert "rank 1 has its file 'series' open for writing" in result.stderr
+    assert (result.exit_status, result.stderr) == (0, "")
 
 
 def run_fortran_program(job, statements, *options):

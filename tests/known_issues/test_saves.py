@@ -27,51 +27,12 @@ def test_a_save_holds_a_buffer_of_the_program(runner, tmp_path):
     assert save_from_cpp(runner, tmp_path, statements, "-lz", includes="#include <zlib.h>")[0] == b"saved"
 
 
-@pytest.mark.skipif(is_sanitized_build(), reason="a sanitizer does not reuse the stream's address at once")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the result of a search is cached by address and inode")
-def test_a_cpp_stream_is_found_after_an_unused_c_stream_of_its_file(runner, tmp_path):
-    """cached_unused_c_stream_hides_cpp_buffer"""
-    statements = """
-        FILE* unused_file = fopen("data", "w");
-        MPIX_Checkpoint_save(1);
-        fclose(unused_file);
-        std::ofstream file("data");
-        file << "saved";
-        MPIX_Checkpoint_save(2);"""
-    with require_setup():
-        contents, _ = save_from_cpp(runner, tmp_path, statements)
-    assert contents == b"saved"
-
-
 @pytest.mark.skipif(is_sanitized_build(), reason="the interpreter cannot load a sanitized library")
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Python drops the text that it could not pass on")
 def test_a_failed_save_leaves_a_python_text_file_intact(runner, tmp_path):
     with require_setup():
         result = repeat_failed_python_save(runner, tmp_path, 6000)
     assert result.startswith("repeated True 6000\n")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a static library exports no function that flushes it")
-def test_a_rollback_under_a_static_hdf5_keeps_no_later_data(runner, tmp_path):
-    statements = """
-        int found;
-        int64_t step;
-        const hsize_t size = 5;
-        const hid_t file = H5Fcreate("data", H5F_ACC_TRUNC, 0, 0);
-        const hid_t set = H5Dcreate2(file, "x", H5T_NATIVE_CHAR, H5Screate_simple(1, &size, nullptr), 0, 0, 0);
-        H5Dwrite(set, H5T_NATIVE_CHAR, H5S_ALL, H5S_ALL, 0, "saved");
-        H5Fflush(file, H5F_SCOPE_LOCAL);
-        MPIX_Checkpoint_save(1);
-        H5Dwrite(set, H5T_NATIVE_CHAR, H5S_ALL, H5S_ALL, 0, "later");
-        MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
-        if (MPIX_Checkpoint_restore(&step, &found) == MPI_SUCCESS) {
-          H5Fflush(file, H5F_SCOPE_LOCAL);
-          MPIX_Checkpoint_save(2);
-        }"""
-    options = [option.replace("-lhdf5", "-l:libhdf5.a") for option in query_package_options(runner, "hdf5")]
-    with require_setup():
-        contents, _ = save_from_cpp(runner, tmp_path, statements, *options, "-lsz", "-lz", includes="#include <hdf5.h>")
-    assert b"later" not in contents
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a date in the file looks like any other change")

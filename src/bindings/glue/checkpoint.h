@@ -43,24 +43,25 @@ inline OpenRequestCounts count_open_requests() {
   return counts;
 }
 
-inline void flush_interpreter_files() {
+inline void flush_output() {
   get_runtime().get_checkpointer().begin_call();
-  invoke_callback(+[] { get_runtime().get_checkpointer().flush_interpreter_files(); });
+  invoke_callback(+[] { get_runtime().get_checkpointer().flush_output(); });
 }
 
 inline void save_checkpoint(std::int64_t step) {
-  flush_interpreter_files();
+  flush_output();
   get_runtime().get_checkpointer().save(step, count_open_requests());
 }
 
 inline Ref<Request> start_checkpoint_save(std::int64_t step) {
-  flush_interpreter_files();
+  flush_output();
   return get_runtime().get_checkpointer().start_save(step, count_open_requests());
 }
 
 // Returns the step, which is 0 on a fresh start, and whether a checkpoint was found.
 inline std::pair<std::int64_t, bool> restore_checkpoint() {
-  flush_interpreter_files();
+  get_runtime().get_checkpointer().begin_call();
+  invoke_callback(+[] { get_runtime().get_checkpointer().flush_interpreter_files(); });
   const std::optional<std::int64_t> step = get_runtime().get_checkpointer().restore();
   return {step.value_or(0), step.has_value()};
 }

@@ -1,0 +1,57 @@
+#include "storage/file_sync.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <filesystem>
+
+#include "base/output_descriptors.h"
+#include "storage/posix_disk.h"
+
+namespace libra::storage {
+namespace {
+
+bool has_file_data(const std::string& path) {
+  struct stat status {};
+  return ::stat(path.c_str(), &status) != 0 || S_ISREG(status.st_mode) || S_ISDIR(status.st_mode);
+}
+
+FileDescriptor open_for_sync(const std::string& path) {
+  return FileDescriptor(::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_NOCTTY | O_CLOEXEC));
+}
+
+// Reaches a file that has been renamed, or that its permissions hide.
+void sync_file_system(const std::string& path, std::set<dev_t>& synced_devices) {
+  for (std::filesystem::path directory = path; directory.has_relative_path();) {
+    directory = directory.parent_path();
+    const FileDescriptor descriptor = open_for_sync(directory);
+    struct stat status {};
+    if (!descriptor || ::fstat(descriptor.get(), &status) != 0) continue;
+    if (synced_devices.insert(status.st_dev).second && ::syncfs(descriptor.get()) != 0) throw_file_error("write", path);
+    return;
+  }
+}
+
+}  // namespace
+
+void sync_files(const std::set<std::string>& paths) {
+  std::set<std::string> targets;
+  for (const std::string& path : paths) {
+    targets.insert(std::filesystem::path(path).parent_path());
+    if (!has_file_data(path)) continue;
+    targets.insert(path);
+    // All files start their write-back before the first is awaited, so they share the file system's commits.
+    if (const FileDescriptor file = open_for_sync(path)) ::sync_file_range(file.get(), 0, 0, SYNC_FILE_RANGE_WRITE);
+  }
+  std::set<dev_t> synced_devices;
+  for (const std::string& path : targets) {
+    const FileDescriptor file = open_for_sync(path);
+    if (!file) {
+      sync_file_system(path, synced_devices);
+    } else if (!sync_descriptor(file.get())) {
+      throw_file_error("write", path);
+    }
+  }
+}
+
+}  // namespace libra::storage
