@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "deadlock/absent_ranks.h"
 #include "deadlock/wait_text.h"
 
 namespace libra {
@@ -56,6 +57,16 @@ bool is_stalled(const WaitReport& report) {
 bool is_inactive(const WaitReport& report) {
   return std::min(report.duration_ms, report.inactive_ms) >= kNoteDurationMs &&
          (is_stalled(report) || !std::ranges::all_of(report.list_call_edges(), &WaitEdge::is_wildcard));
+}
+
+// Servers that probe each other are idle and not blocked while they also probe a rank that runs.
+bool is_idle_server_cycle(const std::vector<int>& cycle, const BlockedWaits& waits) {
+  const auto probes_running_rank = [&](int rank) {
+    return std::ranges::any_of(waits.at(rank).report->list_call_edges(),
+                               [&](const WaitEdge* edge) { return edge->peer >= 0 && !waits.contains(edge->peer); });
+  };
+  return std::ranges::all_of(cycle, [&](int rank) { return waits.at(rank).report->is_probing_several_sources; }) &&
+         std::ranges::any_of(cycle, probes_running_rank);
 }
 
 }  // namespace
@@ -132,7 +143,7 @@ void DeadlockDetector::confirm_deadlock(std::size_t candidate_count, const Repor
     packet_balance += report.packet_counts.sent_to_candidates - report.packet_counts.received_from_candidates;
   }
   if (packet_balance != 0) return end_round();
-  if (!try_relax_limits(waits, Relaxation::kCertain)) announce_deadlock(waits);
+  if (!try_relax_limits(waits, Relaxation::kCertain)) announce_deadlock(group_by_cycle(waits), waits);
 }
 
 // Ends the round if it returns true.
@@ -148,18 +159,19 @@ bool DeadlockDetector::try_relax_limits(const BlockedWaits& waits, Relaxation re
 }
 
 // A rank that waits for a stopped rank gets the error of that rank.
-void DeadlockDetector::announce_deadlock(const BlockedWaits& waits) {
+void DeadlockDetector::announce_deadlock(const std::vector<WaitCycle>& cycles, const BlockedWaits& waits) {
   SurveyCommand command{SurveyCommand::Kind::kRecordVerdicts};
-  for (auto& [cycle, ranks] : group_by_cycle(waits)) {
+  for (const WaitCycle& entry : cycles) {
+    const auto& [cycle, ranks] = entry;
     if (command.verdicts.size() == kMaxVerdictCount) {
       tree_.start_survey(command, [](const Reports&) {});  // Every node runs the commands in order.
       command.verdicts.clear();
     }
     const bool is_new = !stopped_ranks_.get_ranks().contains(cycle[0]);
-    const std::string text = is_new ? format_deadlock_error(cycle, waits) : stopped_ranks_.get_error(cycle[0]);
+    const std::string text = is_new ? format_deadlock_error(entry, waits) : stopped_ranks_.get_error(cycle[0]);
     if (is_new) host_.print_diagnostic(text + format_cycle_details(cycle, waits));
     for (const int rank : ranks) stopped_ranks_.add_rank(*waits.at(rank).report, text);
-    command.verdicts.push_back({text, std::move(ranks)});
+    command.verdicts.push_back({text, ranks});
   }
   tree_.start_survey(command, [this](const Reports&) {
     tree_.start_survey({SurveyCommand::Kind::kRaiseVerdicts}, [this](const Reports&) { end_round(); });
@@ -172,10 +184,12 @@ void DeadlockDetector::note_inactive_cycle(Reports reports) {
   const BlockedWaits waits = find_blocked_waits(reports, rank_count_, {}, WaitCriterion::kSuspected);
   for (const WaitCycle& entry : group_by_cycle(waits)) {
     const auto is_computing = [&](int rank) { return !is_stalled(*waits.at(rank).report); };
-    if (suspected_cycles_.contains(entry.cycle) || std::ranges::none_of(entry.cycle, is_computing)) continue;
+    if (suspected_cycles_.contains(entry.cycle) || std::ranges::none_of(entry.cycle, is_computing) ||
+        is_idle_server_cycle(entry.cycle, waits))
+      continue;
     host_.print_diagnostic(format_text(
         "note: these ranks use CPU time, but have completed no operation for {} s; possible {}{}",
-        kNoteDurationMs / 1000, format_deadlock_error(entry.cycle, waits), format_cycle_details(entry.cycle, waits)));
+        kNoteDurationMs / 1000, format_deadlock_error(entry, waits), format_cycle_details(entry.cycle, waits)));
     has_printed_note_ = true;
     return;
   }
@@ -186,9 +200,13 @@ void DeadlockDetector::warn_of_suspected_cycles(Reports reports) {
   std::erase_if(reports, std::not_fn(is_stalled));
   const BlockedWaits waits = find_blocked_waits(reports, rank_count_, {}, WaitCriterion::kSuspected);
   if (try_relax_limits(waits, Relaxation::kSuspected)) return;
-  for (const WaitCycle& entry : group_by_cycle(waits)) {
-    if (!suspected_cycles_.insert(entry.cycle).second) continue;
-    host_.print_diagnostic("warning: suspected " + format_deadlock_error(entry.cycle, waits) +
+  const std::vector<WaitCycle> cycles = group_by_cycle(waits);
+  if (std::ranges::any_of(
+          cycles, [&](const WaitCycle& entry) { return AbsentRanks::find(entry.ranks, waits).has_timed_out(); }))
+    return announce_deadlock(cycles, waits);
+  for (const WaitCycle& entry : cycles) {
+    if (is_idle_server_cycle(entry.cycle, waits) || !suspected_cycles_.insert(entry.cycle).second) continue;
+    host_.print_diagnostic("warning: suspected " + format_deadlock_error(entry, waits) +
                            format_cycle_details(entry.cycle, waits));
   }
   end_round();

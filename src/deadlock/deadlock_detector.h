@@ -37,7 +37,7 @@ class DeadlockDetector {
   void survey_candidates(const BlockedWaits& waits);
   void confirm_deadlock(std::size_t candidate_count, const Reports& earlier, Reports later);
   bool try_relax_limits(const BlockedWaits& waits, Relaxation relaxation);
-  void announce_deadlock(const BlockedWaits& waits);
+  void announce_deadlock(const std::vector<WaitCycle>& cycles, const BlockedWaits& waits);
   void note_inactive_cycle(Reports reports);
   void warn_of_suspected_cycles(Reports reports);
   void end_round();

@@ -153,7 +153,11 @@ struct WaitReport {
   std::vector<std::pair<int, int>> staged_byte_counts;
   std::vector<ReportedCall> collective_calls;  // the latest incomplete ones
   std::map<PersistentCallKey, std::uint64_t>
-      execution_counts;  // the starts of the query's calls, unless they are freed
+      execution_counts;                     // the starts of the query's calls, unless they are freed
+  bool is_probing_several_sources = false;  // a loop of nonblocking probes, with a call clause for each source
+  bool is_in_checkpoint_call = false;       // a call edge belongs to a save or a restore
+  bool uses_checkpoints = false;            // the rank has made any MPIX_Checkpoint call
+  std::uint64_t checkpoint_sequence = 0;    // the collectives that its saves and restores have started
 
   std::vector<const WaitEdge*> list_call_edges() const {
     std::vector<const WaitEdge*> edges;
@@ -171,7 +175,8 @@ struct WaitReport {
 
   LIBRA_FIELDS(rank, activity_count, duration_ms, call, is_conclusive, call_clauses, task_clauses, packet_counts,
                stall_ms, is_at_envelope_limit, limit_texts, inactive_ms, has_staged_any, collective_counts,
-               is_program_idle, staged_byte_counts, collective_calls, execution_counts)
+               is_program_idle, staged_byte_counts, collective_calls, execution_counts, is_probing_several_sources,
+               is_in_checkpoint_call, uses_checkpoints, checkpoint_sequence)
 };
 
 }  // namespace libra

@@ -1,5 +1,6 @@
 #include "deadlock/wait_text.h"
 
+#include "deadlock/absent_ranks.h"
 #include "deadlock/clause_compaction.h"
 
 namespace libra {
@@ -41,14 +42,17 @@ std::optional<std::string> find_mismatch_text(const std::vector<int>& cycle, con
 
 }  // namespace
 
-std::string format_deadlock_error(const std::vector<int>& cycle, const BlockedWaits& waits) {
+std::string format_deadlock_error(const WaitCycle& entry, const BlockedWaits& waits) {
+  const std::vector<int>& cycle = entry.cycle;
   std::string text = "deadlock: ";
   std::size_t listed_count = 0;
   while (listed_count < cycle.size() && text.size() < kMaxCycleTextLength) {
     text += format_text("rank {} -> ", cycle[listed_count++]);
   }
   text += listed_count == cycle.size() ? format_text("rank {}", cycle[0]) : format_text("... ({} ranks)", cycle.size());
-  return text + find_mismatch_text(cycle, waits).value_or(find_limit_text(cycle, waits));
+  const std::string limit_text = find_limit_text(cycle, waits);
+  return text + find_mismatch_text(cycle, waits)
+                    .value_or(limit_text.empty() ? AbsentRanks::find(entry.ranks, waits).format_clause() : limit_text);
 }
 
 std::string format_cycle_details(const std::vector<int>& cycle, const BlockedWaits& waits) {

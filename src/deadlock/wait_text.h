@@ -6,8 +6,9 @@
 
 namespace libra {
 
-// Returns "deadlock: rank 0 -> rank 1 -> rank 0", in at most 511 bytes, with any limit that blocks the cycle.
-std::string format_deadlock_error(const std::vector<int>& cycle, const BlockedWaits& waits);
+// Returns "deadlock: rank 0 -> rank 1 -> rank 0", in at most 511 bytes, with any limit that blocks the cycle, or
+// the ranks that have not made a checkpoint call.
+std::string format_deadlock_error(const WaitCycle& entry, const BlockedWaits& waits);
 
 // Returns one indented line for each rank of `cycle`, with its call, peer, tag, communicator and byte count.
 std::string format_cycle_details(const std::vector<int>& cycle, const BlockedWaits& waits);

@@ -80,6 +80,7 @@ Runtime::Runtime()
       world_(Communicator::create_world(engine_)),
       self_(Communicator::create_self(engine_)),
       checkpointer_(engine_, *world_) {
+  wait_reporter_.set_checkpointer(checkpointer_);
   connection_.get_status().pid.store(::getpid());
 }
 

@@ -6,6 +6,8 @@
 #include <ctime>
 
 #include "communicator/communicator.h"
+#include "communicator/context.h"
+#include "deadlock/clause_compaction.h"
 #include "deadlock/wait_text.h"
 #include "runtime/wait_clauses.h"
 #include "transport/agent_connection.h"
@@ -104,7 +106,7 @@ void WaitReporter::detect_own_deadlock(const Wait& wait) {
   if (report.is_at_envelope_limit) return engine_.relax_envelope_limit(report.is_conclusive);
   const BlockedWaits waits = find_blocked_waits({&report, 1}, 1, {}, WaitCriterion::kCertain);
   if (waits.empty()) return;
-  const std::string text = format_deadlock_error({0}, waits);
+  const std::string text = format_deadlock_error({{0}, {0}}, waits);
   std::fprintf(stderr, "libra: %s%s\n", text.c_str(), format_cycle_details({0}, waits).c_str());
   const NodeSegment& segment = engine_.get_agent_connection().get_segment();
   segment.record_deadlock(0, text);
@@ -114,6 +116,7 @@ void WaitReporter::detect_own_deadlock(const Wait& wait) {
 // The agent asks again only after an answer, so a report that does not fit into memory is replaced by an empty one.
 void WaitReporter::answer_query(const Wait& wait) {
   AgentConnection& connection = engine_.get_agent_connection();
+  if (!probe_loop_.observe_wait(wait, engine_.get_inspector().count_operation_events(), Clock::now())) return;
   const std::optional<ControlMessage> message = connection.receive_message(ControlService::kDeadlock);
   if (!message) return;
   engine_.get_inspector().enable_polling_meter();
@@ -124,6 +127,8 @@ void WaitReporter::answer_query(const Wait& wait) {
   try {
     const auto query = decode<WaitQuery>(message->body);
     WaitReport report = create_report(engine_, idle_check_, wait, query);
+    add_probed_sources(wait, report);
+    add_checkpoint_state(report);
     report.stall_ms = std::chrono::duration_cast<std::chrono::milliseconds>(stall_duration).count();
     report.inactive_ms = std::chrono::duration_cast<std::chrono::milliseconds>(inactive_duration).count();
     body = encode(report);
@@ -132,6 +137,30 @@ void WaitReporter::answer_query(const Wait& wait) {
     body = encode(create_empty_report(engine_));
   }
   connection.send_message(ControlService::kDeadlock, body);
+}
+
+void WaitReporter::add_probed_sources(const Wait& wait, WaitReport& report) const {
+  if (!engine_.get_inspector().get_thread_waits().empty()) return;
+  std::vector<WaitClause> clauses;
+  for (const Envelope& envelope : probe_loop_.list_envelopes(engine_.get_rank())) {
+    WaitReport probe_report;
+    add_wait_clauses(engine_, {wait.call, wait.kind, {}, &envelope}, probe_report);
+    clauses.push_back(std::move(probe_report.call_clauses.front()));
+  }
+  if (clauses.empty()) return;
+  report.is_probing_several_sources = true;
+  report.call_clauses = std::move(clauses);
+  compact_call_clauses(report.call_clauses);
+}
+
+void WaitReporter::add_checkpoint_state(WaitReport& report) const {
+  const Communicator* communicator = find_communicator(engine_, kWorldContext + kCheckpointContextOffset);
+  if (communicator == nullptr || checkpointer_ == nullptr) return;
+  report.checkpoint_sequence = communicator->get_collective_count();
+  report.uses_checkpoints = checkpointer_->has_been_called();
+  report.is_in_checkpoint_call = std::ranges::any_of(report.list_call_edges(), [&](const WaitEdge* edge) {
+    return find_communicator(engine_, edge->context) == communicator;
+  });
 }
 
 UsageSample WaitReporter::sample_usage() const {

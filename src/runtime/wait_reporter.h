@@ -3,10 +3,12 @@
 #include <optional>
 
 #include "base/memory_mapping.h"
+#include "checkpoint/checkpointer.h"
 #include "deadlock/stall_timer.h"
 #include "deadlock/wait_report.h"
 #include "p2p/engine.h"
 #include "runtime/idle_program_check.h"
+#include "runtime/probe_loop.h"
 
 namespace libra {
 
@@ -16,16 +18,21 @@ class WaitReporter final : public WaitObserver {
  public:
   explicit WaitReporter(Engine& engine);
 
+  void set_checkpointer(const Checkpointer& checkpointer) { checkpointer_ = &checkpointer; }
   void handle_idle_wait(const Wait& wait) override;
 
  private:
   void detect_own_deadlock(const Wait& wait);
   void answer_query(const Wait& wait);
+  void add_probed_sources(const Wait& wait, WaitReport& report) const;
+  void add_checkpoint_state(WaitReport& report) const;
   UsageSample sample_usage() const;
   void reserve_address_space();
 
   Engine& engine_;
+  const Checkpointer* checkpointer_ = nullptr;
   IdleProgramCheck idle_check_;
+  ProbeLoop probe_loop_;
   StallTimer stall_timer_;
   StallTimer inactivity_timer_;  // It gets no CPU times.
   Duration reporting_time_{};    // CPU time

@@ -49,7 +49,7 @@ TEST(LargeWait, ForAllRanksIsBlockedByTheLastOne) {
   const BlockedWaits waits = find_blocked_waits(reports, kRankCount, {}, WaitCriterion::kCertain);
   const std::vector<WaitCycle> cycles = group_by_cycle(waits);
   ASSERT_EQ(cycles.size(), 1);
-  EXPECT_EQ(format_deadlock_error(cycles[0].cycle, waits), "deadlock: rank 0 -> rank 15999 -> rank 0");
+  EXPECT_EQ(format_deadlock_error(cycles[0], waits), "deadlock: rank 0 -> rank 15999 -> rank 0");
   EXPECT_EQ(count_blocked_ranks(create_reports(EdgeGroup::kAll, [](int) { return true; }), WaitCriterion::kCertain), 0);
 }
 

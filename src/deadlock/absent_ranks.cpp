@@ -1,0 +1,41 @@
+#include "deadlock/absent_ranks.h"
+
+#include "base/rank_list.h"
+
+namespace libra {
+
+AbsentRanks AbsentRanks::find(const std::vector<int>& ranks, const BlockedWaits& waits) {
+  AbsentRanks absent;
+  for (const int rank : ranks) {
+    const WaitReport* report = waits.at(rank).report;
+    if (report->is_in_checkpoint_call && absent.caller == nullptr) absent.caller = report;
+  }
+  if (absent.caller == nullptr) return absent;
+  for (const auto& [rank, wait] : waits) {
+    if (!wait.report->is_in_checkpoint_call && wait.report->checkpoint_sequence < absent.caller->checkpoint_sequence)
+      absent.reports.push_back(wait.report);
+  }
+  return absent;
+}
+
+// A rank in a blocking call is absent only because of the others.
+bool AbsentRanks::has_timed_out() const {
+  return !reports.empty() && std::ranges::all_of(reports, [this](const WaitReport* report) {
+    const std::int64_t duration_ms = std::min({caller->duration_ms, report->duration_ms, report->stall_ms});
+    return report->is_conclusive ||
+           duration_ms >= (report->uses_checkpoints ? kInvolvedRankTimeoutMs : kUninvolvedRankTimeoutMs);
+  }) && !std::ranges::all_of(reports, &WaitReport::is_conclusive);
+}
+
+std::string AbsentRanks::format_clause() const {
+  constexpr std::size_t kMaxListLength = 30;
+  if (reports.empty()) return "";
+  std::vector<int> ranks(reports.size());
+  std::ranges::transform(reports, ranks.begin(), &WaitReport::rank);
+  return format_text(
+      "; {} did not make the checkpoint call that rank {} waits for; if not every rank can, save process images with "
+      "--checkpoint-mode image",
+      format_rank_list(ranks, kMaxListLength), caller->rank);
+}
+
+}  // namespace libra
