@@ -10,6 +10,9 @@ file for a damaged one.
 commit records, and a damaged one of a kept checkpoint is named. A vanished file is no damage, and a checkpoint that a later save
 has replaced is listed as such. An archive that is passed as `--checkpoint-dir` is refused, where it used to start from step 0.
 
+The case of the running job still failed in 1 of 6 runs. A node that was about to write its commit record had none at the read, and
+had one at the listing that was to tell a deleted file from a damaged one. A listed file is now read once more.
+
 **Tests.** `tests/integration/test_checkpoint_listing.py`.
 
 **Cases.** `extract_step_with_leading_zero_is_octal`, `extract_rejects_listed_given_up_checkpoint`,

@@ -55,11 +55,12 @@ VerifiedCheckpoint CheckpointDirectory::verify_checkpoint(const storage::CommitR
   VerifiedCheckpoint result;
   for (const std::string& directory : node_directories_) {
     const std::string path = storage::get_checkpoint_path(directory, commit.series, commit.version);
-    // A file that a running job has deleted since the listing is not damaged.
+    // A running job may create a file just after the failed read, or delete it just before.
     const auto verify_file = [&](const std::string& name, const auto& read_file) {
+      const auto is_listed = [&] { return std::ranges::count(disk_.list_directory(path), name) > 0; };
       storage::Outcome failure = storage::capture_failure(read_file);
-      if (failure && std::ranges::count(disk_.list_directory(path), name) > 0)
-        result.damage_texts.push_back(failure->text);
+      if (failure && is_listed()) failure = storage::capture_failure(read_file);
+      if (failure && is_listed()) result.damage_texts.push_back(failure->text);
       return failure;
     };
     if (!verify_file(storage::kCommitFileName,
