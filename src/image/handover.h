@@ -8,7 +8,6 @@
 #include <span>
 
 #include "image/image_format.h"
-#include "image/image_protocol.h"
 #include "image/inherited_files.h"
 
 namespace libra::image {
@@ -28,7 +27,10 @@ inline InheritedIdentity create_identity(const InheritedFile& file) {
 }
 
 struct Handover {
-  ImageMessage answer;  // for the agent, once the restore is complete
+  std::uint64_t round;
+  int image_socket;
+  pid_t agent_pid;
+  pid_t child_pid;  // only in a wrapper
   std::uintptr_t vdso_address;
   // The restorer's remaining memory, which holds this object and the stack of the entry function.
   std::uintptr_t work_address;

@@ -1,5 +1,5 @@
-// The layout of a process image: an ImageHeader in the first page, the data pages, the contents of deleted files, and
-// the tables. Offsets count from the header. docs/image-format.md describes the fields.
+// The layout of a process image: an ImageHeader in the first page, the image of a wrapper, the data pages, the contents
+// of deleted files, and the tables. Offsets count from the header. docs/image-format.md describes the fields.
 //
 // An image holds what the restorer needs to rebuild the address space and the descriptors. All other state, such as
 // threads, signal handlers and timers, is in the saved memory, and the code at `entry_address` gives it to the kernel.
@@ -10,6 +10,7 @@
 
 #include <array>
 #include <cstdint>
+#include <string_view>
 
 #include "image/host_fingerprint.h"
 
@@ -21,6 +22,9 @@ inline constexpr std::uint64_t kImageVersion = 1;
 inline constexpr std::uint64_t kPageSize = 4096;
 // The image restores RLIMIT_NOFILE itself. The other limits belong to the allocation in which the image is restored.
 inline constexpr std::array kSavedResources{RLIMIT_STACK, RLIMIT_CORE, RLIMIT_FSIZE};
+
+// With the number of a descriptor, it names an inherited file that a process shares with its wrapper.
+inline constexpr std::string_view kWrapperFilePrefix = "wrapper-";
 
 struct Extent {
   std::uint64_t offset;
@@ -103,8 +107,8 @@ struct ImageHeader {
   std::uint64_t thread_pointer;  // of the main thread
   prctl_mm_map memory_bounds;
   std::array<std::uint64_t, kSavedResources.size()> soft_limits;
-  TextOffset working_directory;
-  TextOffset wrapper_name;  // of a parent process other than the agent, or empty
+  std::uint64_t working_directory;  // a TextOffset
+  Extent wrapper_image;             // a whole image, of the parent process; empty if that is the agent
   Extent text, mapped_files, mappings, page_runs, descriptors, file_locks, epoll_watches;
   Extent lock_owner_ids;  // the thread ids that the C library writes into locks, as 32-bit integers
 };

@@ -27,6 +27,13 @@ std::pair<ImageSocket, ImageSocket> ImageSocket::create_pair() {
   return {ImageSocket(FileDescriptor(descriptors[0])), ImageSocket(FileDescriptor(descriptors[1]))};
 }
 
+pid_t ImageSocket::read_peer_pid() const {
+  ucred credentials{.pid = -1};
+  socklen_t size = sizeof credentials;
+  ::getsockopt(socket_.get(), SOL_SOCKET, SO_PEERCRED, &credentials, &size);
+  return credentials.pid;
+}
+
 bool ImageSocket::send_message(const ImageMessage& message, int file) const {
   Datagram datagram(message);
   if (file >= 0) {

@@ -52,7 +52,7 @@ struct ImageMessage {
   std::uint64_t file_offset = 0;
   // kCaptured, kRestore: the size of the image. kFrozen: an upper bound of it.
   std::uint64_t byte_count = 0;
-  // kRefused: the cause, such as "descriptor 7 is a socket". kRestored: a warning for the user, or empty.
+  // kRefused: the cause, such as "descriptor 7 is a socket".
   std::array<char, 512> text{};
 };
 
@@ -68,6 +68,8 @@ class ImageSocket {
   explicit ImageSocket(FileDescriptor socket) : socket_(std::move(socket)) {}
 
   int get_descriptor() const { return socket_.get(); }
+  // The creator of the other end. It is 0 in another PID namespace, and -1 without a connection.
+  pid_t read_peer_pid() const;
   // Never blocks. Returns false if the other end is closed or the socket is full. `file` is duplicated, unless it is
   // -1.
   bool send_message(const ImageMessage& message, int file = -1) const;

@@ -24,6 +24,27 @@ struct KernelSignalAction {
   SignalSet mask = 0;
 };
 
+#ifdef __x86_64__
+// Unwinders recognize a signal frame by these exact instructions, if they have no call frame information.
+extern "C" [[gnu::visibility("hidden")]] void libra_return_from_signal();
+asm(R"(
+  .pushsection .text.libra_return_from_signal, "axG", @progbits, libra_return_from_signal, comdat
+  .weak libra_return_from_signal
+  .hidden libra_return_from_signal
+  nop
+libra_return_from_signal:
+  .byte 0x48, 0xc7, 0xc0, 0x0f, 0, 0, 0
+  syscall
+  .popsection
+)");
+
+// The handler runs with all signals blocked.
+inline KernelSignalAction create_signal_action(decltype(KernelSignalAction::handler) handler, unsigned long flags) {
+  constexpr unsigned long kRestorerFlag = 0x0400'0000;
+  return {handler, flags | SA_SIGINFO | kRestorerFlag, libra_return_from_signal, kAllSignals};
+}
+#endif
+
 inline long exchange_signal_action(int signal_number, const KernelSignalAction* action, KernelSignalAction* previous) {
   return invoke_system_call(SYS_rt_sigaction, signal_number, action, previous, sizeof(SignalSet));
 }

@@ -17,12 +17,20 @@ constexpr unsigned kMemoryDeviceMajor = 1;
 
 long get_flags(int descriptor) { return invoke_system_call(SYS_fcntl, descriptor, F_GETFL); }
 
+long read_wrapper_flags(int descriptor) {
+  LineReader reader(format_short_path("/proc/%d/fdinfo/%d", ::getppid(), descriptor).data());
+  while (const auto line = reader.read_line()) {
+    if (const auto flags = find_labeled_number(*line, "flags:", 8)) return static_cast<long>(*flags & ~O_CLOEXEC);
+  }
+  return -1;
+}
+
 // Containers forbid kcmp. Duplicates share their status flags, and `flag` has no effect on this kind of file.
-bool is_duplicate(int descriptor, int other_descriptor, int flag) {
+bool is_duplicate(int descriptor, int other_descriptor, int flag, long (*read_other_flags)(int) = get_flags) {
   const long flags = get_flags(descriptor);
-  if (flags != get_flags(other_descriptor)) return false;
+  if (flags != read_other_flags(other_descriptor)) return false;
   invoke_system_call(SYS_fcntl, descriptor, F_SETFL, flags ^ flag);
-  const bool has_changed = get_flags(other_descriptor) != flags;
+  const bool has_changed = read_other_flags(other_descriptor) != flags;
   invoke_system_call(SYS_fcntl, descriptor, F_SETFL, flags);
   return has_changed;
 }
@@ -53,9 +61,9 @@ class DescriptorInspector {
     if ((invoke_system_call(SYS_fcntl, descriptor, F_GETFD) & FD_CLOEXEC) != 0) record_.flags |= O_CLOEXEC;
   }
 
-  void add_record(const InheritedIdentities& inherited_files) {
+  void add_record(const Inheritance& inheritance) {
     const bool is_memory_device = S_ISCHR(status_.st_mode) && major(status_.st_rdev) == kMemoryDeviceMajor;
-    const InheritedIdentity* const inherited = is_memory_device ? nullptr : find_inherited_file(inherited_files);
+    const InheritedIdentity* const inherited = is_memory_device ? nullptr : find_inherited_file(inheritance.files);
     if (inherited != nullptr) {
       record_.kind = DescriptorKind::kInherited;
       record_.path = tables_.add_text(inherited->name.data());
@@ -64,7 +72,8 @@ class DescriptorInspector {
     } else if (is_anonymous()) {
       inspect_anonymous_file();
     } else if (S_ISREG(status_.st_mode) || S_ISDIR(status_.st_mode) || is_memory_device) {
-      inspect_file();
+      const bool may_be_shared = inheritance.has_wrapper() && S_ISREG(status_.st_mode);
+      if (!may_be_shared || !record_wrapper_file()) inspect_file();
     } else {
       refuse_descriptor(S_ISFIFO(status_.st_mode) ? "a pipe" : "a device");
     }
@@ -105,6 +114,24 @@ class DescriptorInspector {
     if (original < 0) return false;
     record_.kind = DescriptorKind::kDuplicate;
     record_.value = original;
+    return true;
+  }
+
+  // The two processes have one position in such a file.
+  bool record_wrapper_file() {
+    const RawFile directory(format_short_path("/proc/%d/fd", ::getppid()).data());
+    int shared_descriptor = -1;
+    visit_numbered_entries(directory.get_descriptor(), [&](int descriptor) {
+      struct stat status {};
+      if (is_path_of_inode(format_short_path("/proc/%d/fd/%d", ::getppid(), descriptor).data(), status_.st_ino,
+                           status) &&
+          is_duplicate(record_.descriptor, descriptor, O_NONBLOCK, read_wrapper_flags)) {
+        shared_descriptor = descriptor;
+      }
+    });
+    if (shared_descriptor < 0) return false;
+    record_.kind = DescriptorKind::kInherited;
+    record_.path = tables_.add_text(format_short_path("%s%d", kWrapperFilePrefix.data(), shared_descriptor).data());
     return true;
   }
 
@@ -192,13 +219,13 @@ class DescriptorInspector {
 
 }  // namespace
 
-void inspect_descriptors(const InheritedIdentities& inherited_files, ImageTables& tables, Refusal& refusal) {
+void inspect_descriptors(const Inheritance& inheritance, ImageTables& tables, Refusal& refusal) {
   constexpr const char* kPath = "/proc/self/fd";
   const RawFile directory(kPath);
   if (directory.get_descriptor() < 0) return refusal.record_error("read", kPath, -directory.get_descriptor());
   visit_numbered_entries(directory.get_descriptor(), [&](int descriptor) {
     if (descriptor == directory.get_descriptor() || refusal) return;
-    DescriptorInspector(descriptor, tables, refusal).add_record(inherited_files);
+    DescriptorInspector(descriptor, tables, refusal).add_record(inheritance);
   });
   // A watch outlives its descriptor while a duplicate is open.
   for (const EpollWatchRecord& watch : tables.epoll_watches) {

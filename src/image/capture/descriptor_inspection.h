@@ -5,7 +5,7 @@
 
 namespace libra::image {
 
-// Adds the descriptors of this frozen process, with their locks and watches, to `tables`. Needs two free descriptors.
-void inspect_descriptors(const InheritedIdentities& inherited_files, ImageTables& tables, Refusal& refusal);
+// Adds the descriptors of this frozen process, with their locks and watches, to `tables`. Needs three free descriptors.
+void inspect_descriptors(const Inheritance& inheritance, ImageTables& tables, Refusal& refusal);
 
 }  // namespace libra::image

@@ -61,7 +61,7 @@ void ImageOutput::prepare_next_save() {
 void ImageOutput::update_mapping() {
   struct stat status {};
   invoke_system_call(SYS_fstat, file_, &status);
-  const std::size_t size = should_map_file(file_) ? status.st_size : 0;
+  const std::size_t size = may_map_ && should_map_file(file_) ? status.st_size : 0;
   if (status.st_ino == inode_ && size == mapping_.size()) return;
   if (!mapping_.empty() && (status.st_ino != inode_ || size < mapping_.size())) {
     invoke_system_call(SYS_munmap, mapping_.data(), mapping_.size());

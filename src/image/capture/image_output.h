@@ -12,6 +12,8 @@ namespace libra::image {
 
 class ImageOutput {
  public:
+  explicit ImageOutput(bool may_map) : may_map_(may_map) {}
+
   // The descriptor must stay open until close_file.
   void open_file(int file);
   // Returns 0 or an error number.
@@ -22,11 +24,12 @@ class ImageOutput {
 
   // A restored process lacks the mapping.
   std::uintptr_t get_mapping_address() const { return reinterpret_cast<std::uintptr_t>(mapping_.data()); }
-  void forget_mapping() { *this = {}; }
+  void forget_mapping() { *this = ImageOutput(may_map_); }
 
  private:
   void update_mapping();
 
+  bool may_map_;
   int file_ = -1;
   ino_t inode_ = 0;
   MutableByteView mapping_;

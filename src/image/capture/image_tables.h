@@ -4,12 +4,10 @@
 
 #include "base/bytes.h"
 #include "image/capture/fixed_vector.h"
-#include "image/handover.h"
+#include "image/capture/inheritance.h"
 #include "image/image_format.h"
 
 namespace libra::image {
-
-using InheritedIdentities = FixedVector<InheritedIdentity, 32>;
 
 enum class PageSelection : std::uint8_t { kNone, kModified, kAll };
 

@@ -138,7 +138,7 @@ class ImageWriter {
   ImageOutput& output_;
   std::uint64_t file_offset_;
   Refusal& refusal_;
-  std::uint64_t position_ = kPageSize;
+  std::uint64_t position_ = kPageSize + round_up(tables_.header.wrapper_image.byte_count, kPageSize);
 };
 
 }  // namespace

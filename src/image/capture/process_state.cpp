@@ -26,20 +26,6 @@ SignalSet process_signals = 0;
 long creation_mask = 0;
 std::uint64_t permitted_components = 0;
 
-// Zombies count too, since the program may still wait for them.
-void refuse_children(Refusal& refusal) {
-  siginfo_t information{};
-  if (invoke_system_call(SYS_waitid, P_ALL, 0, &information, WEXITED | WNOHANG | WNOWAIT | __WALL) == -ECHILD) return;
-  for (const ThreadState* thread : list_frozen_threads()) {
-    LineReader list(format_short_path("/proc/self/task/%d/children", thread->id).data());
-    const std::uint64_t pid = parse_leading_number(list.read_line().value_or(""));
-    if (pid == 0) continue;
-    LineReader name(format_short_path("/proc/%lu/comm", pid).data());
-    refusal.record("it has the child process %lu (%s)", pid, name.read_line().value_or("").data());
-  }
-  refusal.record("it has a child process");
-}
-
 // The field numbers are those of proc(5). The second field is a name that can contain any character.
 prctl_mm_map read_memory_bounds(Refusal& refusal) {
   constexpr const char* kPath = "/proc/self/stat";
@@ -113,8 +99,26 @@ void update_cached_thread_ids(std::span<const pid_t> lock_owner_ids) {
 
 }  // namespace
 
+// Zombies count too, since the program may still wait for them.
+void refuse_children(pid_t saved_child_pid, Refusal& refusal) {
+  siginfo_t information{};
+  const long result = invoke_system_call(SYS_waitid, P_ALL, 0, &information, WEXITED | WNOHANG | WNOWAIT | __WALL);
+  if (result == -ECHILD && saved_child_pid == 0) return;
+  bool has_saved_child = false;
+  for (const ThreadState* thread : list_frozen_threads()) {
+    LineReader list(format_short_path("/proc/self/task/%d/children", thread->id).data());
+    for (std::string_view pids = list.read_line().value_or(""); !pids.empty();) {
+      const auto pid = static_cast<pid_t>(parse_leading_number(take_word(pids)));
+      has_saved_child |= pid == saved_child_pid;
+      if (pid == saved_child_pid) continue;
+      LineReader name(format_short_path("/proc/%d/comm", pid).data());
+      refusal.record("it has the child process %d (%s)", pid, name.read_line().value_or("").data());
+    }
+  }
+  if (!has_saved_child) refusal.record("it has a child process that /proc does not list");
+}
+
 void save_process_state(ImageTables& tables, Refusal& refusal) {
-  refuse_children(refusal);
   describe_process(tables, refusal);
   for (int number = 1; number <= kMaxSignalNumber; ++number) {
     exchange_signal_action(number, nullptr, &signal_actions[number]);

@@ -8,7 +8,9 @@
 
 namespace libra::image {
 
-// Call it with all threads frozen. What the restorer does not need stays in the memory of the process.
+// Call these two with all threads frozen. `saved_child_pid` is the child of a wrapper, or 0.
+void refuse_children(pid_t saved_child_pid, Refusal& refusal);
+// What the restorer does not need stays in the memory of the process.
 void save_process_state(ImageTables& tables, Refusal& refusal);
 
 // Call it once all threads exist again. `lock_owner_ids` is that of the Handover.

@@ -13,22 +13,10 @@
 #include "image/freeze_hold.h"
 #include "image/renewal.h"
 
-// Unwinders recognize a signal frame by these exact instructions.
-extern "C" [[gnu::visibility("hidden")]] void libra_return_from_signal();
-asm(R"(
-  .pushsection .text
-  nop
-libra_return_from_signal:
-  .byte 0x48, 0xc7, 0xc0, 0x0f, 0, 0, 0
-  syscall
-  .popsection
-)");
-
 namespace libra::image {
 namespace {
 
 constexpr std::size_t kMaxThreadCount = 4096;
-constexpr unsigned long kRestorerFlag = 0x0400'0000;
 // A thread under a FreezeHold may be waiting for a lock of a parked thread. So an attempt that times out releases all
 // threads. The next one starts with those that were late, and waits twice as long: 8 s in total.
 constexpr Duration kFirstAttemptTimeout = std::chrono::milliseconds(8);
@@ -123,8 +111,7 @@ void handle_signal(int signal_number, siginfo_t* information, void* untyped_cont
 
 // The first pthread_cancel installs glibc's handler.
 void install_handler() {
-  const KernelSignalAction action{handle_signal, SA_SIGINFO | SA_RESTART | kRestorerFlag, libra_return_from_signal,
-                                  kAllSignals};
+  const KernelSignalAction action = create_signal_action(handle_signal, SA_RESTART);
   KernelSignalAction current_action;
   exchange_signal_action(kFreezeSignal, nullptr, &current_action);
   if (current_action.handler == handle_signal) return;

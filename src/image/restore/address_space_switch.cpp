@@ -113,7 +113,7 @@ std::vector<SystemCall> plan_calls(const ImageHeader& header, const StagedMemory
 
 }  // namespace
 
-void switch_address_space(const ImageHeader& header, const StagedMemory& memory, Handover handover, int image_socket) {
+void switch_address_space(const ImageHeader& header, const StagedMemory& memory, Handover handover) {
   WorkRange work(memory.work_range);
   handover.vdso_address = memory.vdso_address;
   handover.work_address = memory.work_range.begin;
@@ -125,12 +125,11 @@ void switch_address_space(const ImageHeader& header, const StagedMemory& memory,
   refusal.record("the kernel refused to move the image's memory to its addresses, or to set the bounds of its heap");
   const std::array<SystemCall, 2> failure_calls{
       {{SYS_write,
-        {static_cast<std::uintptr_t>(image_socket), work.copy_object(refusal.create_message(handover.answer.round)),
+        {static_cast<std::uintptr_t>(handover.image_socket), work.copy_object(refusal.create_message(handover.round)),
          sizeof(ImageMessage)}},
        {SYS_exit_group, {EXIT_FAILURE}}}};
   const SystemCall* const calls = work.copy_array<SystemCall>(plan_calls(header, memory, work)).data();
   const SwitchFunction run_switch = work.copy_code();
-  set_signal_mask(kAllSignals);
   unregister_restartable_sequences();
   run_switch(calls, work.copy_array<SystemCall>(failure_calls).data(), memory.work_range.end, header.entry_address,
              work.copy_array<Handover>({&handover, 1}).data());

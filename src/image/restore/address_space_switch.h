@@ -7,9 +7,8 @@
 
 namespace libra::image {
 
-// Copies `handover` and what it refers to, and fills in its addresses. Throws Error only before it has changed
-// anything; a later failure is reported on `image_socket`, and ends the process.
-[[noreturn]] void switch_address_space(const ImageHeader& header, const StagedMemory& memory, Handover handover,
-                                       int image_socket);
+// All signals must be blocked. Copies `handover` and what it refers to, and fills in its addresses. Throws Error only
+// before it has changed anything; a later failure is reported on the image socket, and ends the process.
+[[noreturn]] void switch_address_space(const ImageHeader& header, const StagedMemory& memory, Handover handover);
 
 }  // namespace libra::image

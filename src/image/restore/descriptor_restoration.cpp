@@ -81,7 +81,6 @@ class DescriptorRestorer {
     const auto locks = image_.read_table<FileLockRecord>(image_.get_header().file_locks);
     close_unused_descriptors();
     for (const DescriptorRecord& record : records_) restore_descriptor(record);
-    image_.get_file().reset();
     std::ranges::for_each(locks, acquire_lock);  // Closing a file would release them.
   }
 

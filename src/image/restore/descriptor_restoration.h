@@ -7,7 +7,7 @@
 
 namespace libra::image {
 
-// Gives this process the descriptors and file locks of `image`, and closes all others, that of `image` included. The
+// Gives this process the descriptors and file locks of `image`, and closes all others but that of `image`. The
 // descriptors in `inherited_files` stay valid, under other numbers, also if it throws Error; one that the image does
 // not use becomes -1.
 void restore_descriptors(ImageFile& image, std::span<InheritedFile> inherited_files);

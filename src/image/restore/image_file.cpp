@@ -4,7 +4,7 @@
 
 namespace libra::image {
 
-ImageFile::ImageFile(FileDescriptor file, Extent extent) : file_(std::move(file)), extent_(extent) {
+ImageFile::ImageFile(FileDescriptor& file, Extent extent) : file_(file), extent_(extent) {
   read_bytes(0, std::as_writable_bytes(std::span(&header_, 1)));
   if (header_.magic != kImageMagic) throw_malformed_image("header");
   if (header_.version != kImageVersion) {
@@ -18,6 +18,12 @@ ImageFile::ImageFile(FileDescriptor file, Extent extent) : file_(std::move(file)
 const char* ImageFile::get_text(TextOffset offset) const {
   if (offset >= text_.size()) throw_malformed_image("text offset");
   return &text_[offset];
+}
+
+Extent ImageFile::locate_wrapper_image() const {
+  check_extent(header_.wrapper_image);
+  if (header_.wrapper_image.offset == 0) throw_malformed_image("wrapper offset");
+  return {extent_.offset + header_.wrapper_image.offset, header_.wrapper_image.byte_count};
 }
 
 void ImageFile::read_bytes(std::uint64_t offset, MutableByteView bytes) const {

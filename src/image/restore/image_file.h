@@ -12,10 +12,12 @@ namespace libra::image {
 // An image in a range of a file. All methods throw Error if it is malformed or cannot be read.
 class ImageFile {
  public:
-  ImageFile(FileDescriptor file, Extent extent);
+  ImageFile(FileDescriptor& file, Extent extent);
 
   const ImageHeader& get_header() const { return header_; }
   const char* get_text(TextOffset offset) const;
+  // Returns its range in the file.
+  Extent locate_wrapper_image() const;
   // The descriptor may be moved to another number.
   FileDescriptor& get_file() { return file_; }
 
@@ -32,7 +34,7 @@ class ImageFile {
  private:
   void check_extent(Extent extent) const;
 
-  FileDescriptor file_;
+  FileDescriptor& file_;
   Extent extent_;
   ImageHeader header_{};
   std::vector<char> text_;
