@@ -56,7 +56,8 @@ Attempt::Attempt(const AgentContext& agent, Roster roster, int node_index)
       journal_(agent.loop, agent.job, agent.journal, node_index, create_journal_handlers()),
       ranks_(agent.loop, agent.job, roster_, segments_, agent.processes, create_rank_handlers()),
       deadlock_service_(agent.loop, segments_, links_, create_deadlock_handlers()),
-      link_tester_(agent.loop, links_, [this] { report_result_if_complete(); }) {
+      link_tester_(agent.loop, links_, [this] { report_result_if_complete(); }),
+      deferral_timer_(agent.loop, [this] { stop_ranks(*std::exchange(deferred_cause_, std::nullopt)); }) {
   if (agent_.checkpoint_service == nullptr) {
     routers_.start_threads();
     ranks_.start_ranks();
@@ -93,7 +94,7 @@ RankSupervisor::Handlers Attempt::create_rank_handlers() {
 }
 
 ImageService::Handlers Attempt::create_image_handlers() {
-  return {.on_cause = [this](const StopCause& cause) { agent_.membership.report_cause(cause); },
+  return {.on_cause = std::bind_front(&Attempt::handle_image_cause, this),
           .on_restore_refused =
               [this](const std::string& text) {
                 handle_restore_failure({ErrorClass::kOther, text});
@@ -145,8 +146,18 @@ void Attempt::renew_lease(const Lease& lease) {
   ranks_.renew_lease(lease);
 }
 
-// After an interrupt the program may still save a checkpoint within the grace period.
+// Ranks that would die from SIGTERM get an image first, within the grace period.
 void Attempt::stop(const StopCause& cause) {
+  const bool is_termination =
+      cause.kind == StopKind::kInterrupt && cause.exit_status == get_signal_exit_status(SIGTERM);
+  if (is_termination && images_ && !ranks_.is_signal_expected(SIGTERM)) images_->request_final_image();
+  if (!is_termination || !images_ || !images_->is_final_image_pending()) return stop_ranks(cause);
+  deferred_cause_ = cause;
+  deferral_timer_.start_after(convert_to_duration(agent_.job.grace_period_s));
+}
+
+// After an interrupt the program may still save a checkpoint within the grace period.
+void Attempt::stop_ranks(const StopCause& cause) {
   if (cause.kind == StopKind::kFailure && agent_.job.max_restarts > 0)
     agent_.processes.size_meter.measure_running_processes();
   if (cause.kind == StopKind::kFailure && agent_.checkpoint_service != nullptr) {
@@ -198,7 +209,17 @@ void Attempt::handle_restore_failure(const storage::Failure& failure) {
   agent_.membership.report_cause({is_io_error ? StopKind::kFailure : StopKind::kInterrupt, 1, text});
 }
 
+void Attempt::handle_image_cause(const StopCause& cause) {
+  if (deferred_cause_ && cause.exit_status == kStoppedExitStatus) {
+    revised_cause_ = cause;
+    revised_cause_->text = deferred_cause_->text + '\n' + cause.text;
+    deferred_cause_ = cause;
+  }
+  agent_.membership.report_cause(cause);
+}
+
 void Attempt::handle_image_save_end() {
+  if (deferred_cause_ && !images_->is_final_image_pending()) deferral_timer_.start_after({});
   for (auto& [local_index, message] : std::exchange(held_requests_, {}))
     handle_rank_message(local_index, std::move(message));
   report_result_if_complete();
@@ -331,6 +352,7 @@ void Attempt::report_result_if_complete() {
   if (images_ && images_->is_saving() && (!is_stopping_ || is_stopping_at_checkpoint_)) return;
   if (link_tester_.is_testing()) return;
   result_->is_isolated = link_tester_.is_isolated();
+  result_->revised_cause = revised_cause_;
   agent_.membership.handle_attempt_ended(*std::exchange(result_, std::nullopt));
 }
 

@@ -65,6 +65,8 @@ class Attempt {
   void handle_rank_message(int local_index, ControlMessage message);
   void handle_storage_prepared(const AttemptPreparation& preparation);
   void handle_restore_failure(const storage::Failure& failure);
+  void stop_ranks(const StopCause& cause);
+  void handle_image_cause(const StopCause& cause);
   void handle_image_save_end();
   void handle_rollback(const std::string& error);
   void handle_checkpoint(const CheckpointSummary& checkpoint);
@@ -95,6 +97,9 @@ class Attempt {
   std::optional<ImageService> images_;
   std::vector<std::pair<int, ControlMessage>> held_requests_;  // of checkpoint calls, until an image is saved
   LinkTester link_tester_;
+  std::optional<StopCause> deferred_cause_;                    // a SIGTERM that waits for the final image
+  std::optional<StopCause> revised_cause_;
+  Timer deferral_timer_;
   std::optional<DiskWatchdog> disk_watchdog_;
   std::optional<SlurmCancellationQuery> cancellation_query_;
   std::set<int> storage_peers_;

@@ -68,8 +68,8 @@ void ChildRanks::start_rank(RankStart start, RankHandlers handlers) {
   FileDescriptor input = open_input(start);
   auto launch =
       std::make_shared<Launch>(Launch{std::move(start), std::move(handlers), std::move(input), create_output_pipes()});
-  // A restart follows this agent's exit at once.
-  if (job_.max_restarts > 0) launch->group_killer.emplace();
+  // A restart follows this agent's exit at once. An image may come from a job that could restart.
+  if (job_.max_restarts > 0 || launch->start.image_socket) launch->group_killer.emplace();
   environment.erase(kInheritedFilesVariable);
   if (launch->start.image_socket)
     environment[kInheritedFilesVariable] = format_inherited_files(list_inherited_files(*launch));

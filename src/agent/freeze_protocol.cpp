@@ -38,7 +38,10 @@ void FreezeProtocol::start_round(ImageRequest purpose) {
 void FreezeProtocol::cast_vote(const std::optional<FreezeObjection>& objection) { add_vote(node_index_, objection); }
 
 void FreezeProtocol::send_request(ImageRequest request) {
-  is_root() ? host_.handle_request(request) : host_.send_message(parent_, encode(Message(request)));
+  if (is_root()) return host_.handle_request(request);
+  if (sent_request_ >= request) return;
+  sent_request_ = request;
+  host_.send_message(parent_, encode(Message(request)));
 }
 
 void FreezeProtocol::handle_message(int source, ByteView message) {
@@ -62,6 +65,7 @@ void FreezeProtocol::handle_timer() {
 
 void FreezeProtocol::handle_start(const Start& start) {
   round_ = start.round;
+  sent_request_.reset();
   phase_ = Phase::kCollecting;
   missing_voters_ = children_;
   missing_voters_.insert(node_index_);

@@ -70,6 +70,7 @@ class FreezeProtocol {
   void start_round(ImageRequest purpose);
   // Does nothing if this node has abandoned the round or knows its decision.
   void cast_vote(const std::optional<FreezeObjection>& objection);
+  // A node passes each request on once between two starts.
   void send_request(ImageRequest request);
   void handle_message(int source, ByteView message);
   void handle_timer();
@@ -114,6 +115,7 @@ class FreezeProtocol {
   std::uint64_t round_ = 0;
   Phase phase_ = Phase::kCollecting;
   std::set<int> missing_voters_;  // of the children and this node
+  std::optional<ImageRequest> sent_request_;
   TimePoint deadline_ = TimePoint::max();
 };
 

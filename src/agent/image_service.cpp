@@ -82,10 +82,16 @@ bool ImageService::are_ranks_expendable() const {
   return restoration_ || (capture_ && (!round_ || (round_->purpose == ImageRequest::kStop && round_->is_stored)));
 }
 
+void ImageService::request_final_image() {
+  const std::optional<FreezeObjection> objection = find_objection();
+  is_final_image_pending_ = is_running_ && (!objection || objection->kind == Kind::kTemporary);
+  if (is_final_image_pending_) protocol_.send_request(ImageRequest::kStop);
+}
+
 // A round that is decided later fails on all nodes, since this one gives no image.
 void ImageService::stop() {
   is_stopped_ = true;
-  round_timer_.cancel();
+  is_final_image_pending_ = false;
   capture_.reset();
   if (!round_ || round_->is_stored) return;
   round_->image = CapturedImage{storage::Failure{ErrorClass::kOther, "the job is ending"}};
@@ -102,9 +108,10 @@ void ImageService::freeze_node(ImageRequest purpose) {
     delayed_start_ = Round{purpose};
     return;
   }
+  const std::optional<FreezeObjection> objection = find_objection();
   round_ = {purpose};
   commands_.handle_round_start(purpose);
-  if (const auto objection = find_objection()) return protocol_.cast_vote(objection);
+  if (objection) return protocol_.cast_vote(objection);
   capture_.emplace(context_, channels_,
                    ImageCapture::Handlers{
                        [this](const std::optional<FreezeObjection>& objection) { protocol_.cast_vote(objection); },
@@ -115,7 +122,8 @@ void ImageService::freeze_node(ImageRequest purpose) {
 }
 
 std::optional<FreezeObjection> ImageService::find_objection() const {
-  if (is_stopped_ || has_rank_exited_ || capture_) return FreezeObjection{Kind::kEnding, "the job is ending"};
+  if (is_stopped_ || has_rank_exited_ || (capture_ && !round_))
+    return FreezeObjection{Kind::kEnding, "the job is ending"};
   std::optional<FreezeObjection> objection = find_freeze_objection(context_.segments, channels_);
   if (standing_objection_ && (!objection || objection->kind < standing_objection_->kind)) return standing_objection_;
   if (!objection && context_.is_storage_busy())
@@ -160,7 +168,7 @@ void ImageService::handle_decision(const std::optional<FreezeObjection>& objecti
 
 void ImageService::handle_request(ImageRequest request) {
   pending_request_ = std::max(request, pending_request_.value_or(request));
-  if (is_running_ && !round_) round_timer_.start_after({});
+  if (!restoration_ && !round_) round_timer_.start_after({});
 }
 
 void ImageService::handle_answer(int local_index, const ImageMessage& answer) {
@@ -207,7 +215,8 @@ void ImageService::handle_verdict(const storage::Outcome& failure) {
 void ImageService::handle_objection(const FreezeObjection& objection) {
   capture_.reset();
   if (objection.kind == Kind::kNotReady) {
-    if (was_round_requested_) pending_request_ = std::max(round_->purpose, pending_request_.value_or(round_->purpose));
+    if (was_round_requested_ && !is_stopped_)
+      pending_request_ = std::max(round_->purpose, pending_request_.value_or(round_->purpose));
     return end_round(std::min(kReadinessPollInterval, schedule_.get_interval()));
   }
   if (objection.kind == Kind::kApplication && round_->purpose == ImageRequest::kStop) {
@@ -232,9 +241,10 @@ void ImageService::report_unsupported_job(const FreezeObjection& objection) {
 }
 
 void ImageService::end_round(std::optional<Duration> next_round_delay) {
+  if (round_ && round_->purpose == ImageRequest::kStop) is_final_image_pending_ = false;
   round_.reset();
   if (pending_request_) next_round_delay = std::min(next_round_delay.value_or(Duration::max()), kReadinessPollInterval);
-  if (next_round_delay && protocol_.is_root() && !is_stopped_) round_timer_.start_after(*next_round_delay);
+  if (next_round_delay && protocol_.is_root()) round_timer_.start_after(*next_round_delay);
   handlers_.on_save_ended();
   if (!delayed_start_ || delayed_start_->is_decided) return;
   const Round start = *std::exchange(delayed_start_, std::nullopt);

@@ -38,6 +38,9 @@ class ImageService final : private FreezeHost {
   bool is_saving() const { return round_.has_value(); }
   // Whether the ranks must never run again: they are being restored, or the job stops at their image.
   bool are_ranks_expendable() const;
+  // Asks for an image to stop at, unless it is clear that there can be none. Handlers::on_cause reports its success.
+  void request_final_image();
+  bool is_final_image_pending() const { return is_final_image_pending_; }
   // Takes no further image.
   void stop();
   std::vector<int> list_linked_nodes() const { return links_.list_linked_nodes(); }
@@ -76,8 +79,10 @@ class ImageService final : private FreezeHost {
   const ImageContext context_;
   Handlers handlers_;
   std::optional<FreezeObjection> standing_objection_;  // holds for the whole attempt
+  bool is_running_ = false;                            // the ranks have been started or released
   bool is_stopped_ = false;
   bool has_rank_exited_ = false;
+  bool is_final_image_pending_ = false;
   bool should_stop_after_save_ = false;  // of the program
   std::uint32_t save_count_ = 0;         // no save of the program precedes an image
   CheckpointSummary checkpoint_;
@@ -96,7 +101,6 @@ class ImageService final : private FreezeHost {
   ImageSchedule schedule_;
   std::optional<ImageRequest> pending_request_;
   bool was_round_requested_ = false;
-  bool is_running_ = false;  // the ranks have been started or released
   bool has_warned_ = false;  // since the last save
   Timer round_timer_;
 };

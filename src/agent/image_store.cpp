@@ -28,11 +28,15 @@ std::vector<FileDescriptor> ImageStore::open_capture_files(const std::vector<std
   std::uint64_t budget = measure_available_memory() / 2;
   std::vector<FileDescriptor> files;
   for (int local_index = 0; local_index < std::ssize(byte_counts); ++local_index) {
-    FileDescriptor file = staging_files_.open_file(local_index);
+    FileDescriptor& file = memory_files_[local_index];
+    if (!file) file = staging_files_.open_file(local_index);
     const std::uint64_t missing_byte_count = count_missing_bytes(file, byte_counts[local_index]);
     const bool is_in_memory = file && missing_byte_count <= budget;
     if (is_in_memory) budget -= missing_byte_count;
-    files.push_back(is_in_memory ? std::move(file) : create_disk_file());
+    // Only a truncation frees pages that the rank has mapped.
+    if (!is_in_memory && file) check_system_call(::ftruncate(file.get(), 0), "free the memory of the last image");
+    files.push_back(is_in_memory ? FileDescriptor(check_system_call(::fcntl(file.get(), F_DUPFD_CLOEXEC, 0), "dup"))
+                                 : create_disk_file());
   }
   return files;
 }

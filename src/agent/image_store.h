@@ -26,6 +26,8 @@ class ImageStore {
 
   storage::StorageNode& node_;
   StagingFiles& staging_files_;
+  // By local index. A rank keeps its file mapped, and so locked, from one image to the next.
+  std::map<int, FileDescriptor> memory_files_;
 };
 
 }  // namespace libra

@@ -8,13 +8,18 @@
 #include "agent/job_description.h"
 
 namespace libra {
+namespace {
+
+constexpr double kLongestTimeS = 1e9;
+
+}  // namespace
 
 NodeLease::NodeLease(EventLoop& loop, RankProcesses& processes, std::function<void()> on_valid)
     : processes_(processes), on_valid_(std::move(on_valid)), timer_(loop, [this] { apply_lease(); }) {}
 
 void NodeLease::renew(const Lease& lease) {
   lease_ = lease;
-  for (const auto& [local_index, mapping] : mappings_) mapping.get_page().expiry_time_s.store(lease.expiry_time_s);
+  for (const auto& [local_index, mapping] : mappings_) mapping.get_page().expiry_time_s.store(get_rank_expiry_time_s());
   update_watchdog();
   apply_lease();
 }
@@ -25,14 +30,13 @@ bool NodeLease::is_valid() const {
 }
 
 Duration NodeLease::get_remaining_time() const {
-  constexpr double kLongestTimeS = 1e9;
   return convert_to_duration(std::clamp(lease_.expiry_time_s - read_lease_clock_s(), 0.0, kLongestTimeS));
 }
 
-FileDescriptor NodeLease::add_rank(int local_index) {
-  if (std::isinf(lease_.expiry_time_s)) return {};
+FileDescriptor NodeLease::add_rank(int local_index, bool has_images) {
+  if (std::isinf(lease_.expiry_time_s) && !has_images) return {};
   FileDescriptor file = create_memory_file("libra-lease", sizeof(LeasePage));
-  mappings_.try_emplace(local_index, file.get()).first->second.get_page().expiry_time_s.store(lease_.expiry_time_s);
+  mappings_.try_emplace(local_index, file.get()).first->second.get_page().expiry_time_s.store(get_rank_expiry_time_s());
   update_watchdog();
   return file;
 }
@@ -45,6 +49,11 @@ void NodeLease::remove_rank(int local_index) {
 void NodeLease::remove_all_ranks() {
   mappings_.clear();
   update_watchdog();
+}
+
+// The ranks convert it to a timer's deadline.
+double NodeLease::get_rank_expiry_time_s() const {
+  return std::min(lease_.expiry_time_s, read_lease_clock_s() + kLongestTimeS);
 }
 
 void NodeLease::update_watchdog() {

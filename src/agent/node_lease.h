@@ -26,12 +26,14 @@ class NodeLease {
   // Defers a SIGCONT that arrives without a valid lease.
   void continue_after_renewal() { should_continue_ = true; }
 
-  // Returns the file for the rank to map, or none if the lease never expires.
-  FileDescriptor add_rank(int local_index);
+  // Returns the file for the rank to map, or none if the lease never expires. A rank with images always gets one, since
+  // another job may resume it.
+  FileDescriptor add_rank(int local_index, bool has_images);
   void remove_rank(int local_index);
   void remove_all_ranks();
 
  private:
+  double get_rank_expiry_time_s() const;
   void apply_lease();
   void update_watchdog();
   bool has_blocked_rank() const;

@@ -31,6 +31,9 @@ class RankSignals {
   // reported when the program ends, or after kMaxSignalSkew if the signal was not one for the whole job.
   bool defer_exit(int local_index, std::optional<int> wait_status);
 
+  // Whether a rank or its wrapper would not simply die from the signal.
+  bool is_signal_expected(int signal_number) const;
+
  private:
   struct DeferredExit {
     pid_t program_pid;

@@ -75,8 +75,9 @@ void RankSupervisor::start_next_rank() {
   try {
     auto [agent_end, rank_end] = ControlSocket::create_pair();
     starting_socket_.emplace(std::move(agent_end));
-    RankStart start{roster_, segments_, local_index, std::move(rank_end), lease_.add_rank(local_index)};
+    RankStart start{roster_, segments_, local_index, std::move(rank_end)};
     handlers_.prepare_start(start);
+    start.lease_file = lease_.add_rank(local_index, start.image_socket.has_value());
     processes_.start_rank(std::move(start), {std::bind_front(&RankSupervisor::handle_start, this, local_index),
                                              std::bind_front(&RankSupervisor::handle_start_error, this, local_index),
                                              std::bind_front(&RankSupervisor::handle_exit, this, local_index)});

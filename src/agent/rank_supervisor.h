@@ -50,6 +50,7 @@ class RankSupervisor {
   void raise_failure(const StopCause& failure) const;
   // With `is_job_wide`, ranks that the signal stops do not count as paused.
   void send_signal(int signal_number, bool is_job_wide = false);
+  bool is_signal_expected(int signal_number) const { return signals_.is_signal_expected(signal_number); }
   // Also wakes the rank. Does nothing if it has exited.
   void send_message(int local_index, const ControlMessage& message);
 

@@ -167,8 +167,10 @@ struct AttemptResult {
   MemoryUsage memory;
   bool is_complete = false;  // every rank has finalized before any stop, and then returned 0
   bool is_isolated = false;  // after FailureKind::kCutLink, a large message on a new connection has reached no node
+  // Replaces the job's cause, if a signal has ended in a stop at a checkpoint.
+  std::optional<StopCause> revised_cause;
 
-  LIBRA_FIELDS(exit_status, fatal_errors, profile, memory, is_complete, is_isolated)
+  LIBRA_FIELDS(exit_status, fatal_errors, profile, memory, is_complete, is_isolated, revised_cause)
 };
 
 struct JobOutcome {

@@ -137,7 +137,12 @@ JobOutcome summarize_attempt(const View& view, const std::optional<StopCause>& c
                              const std::vector<AttemptResult>& results) {
   const std::string error_text = format_fatal_errors(merge_fatal_errors(results));
   JobOutcome outcome{.profile = extend_profile(view, results)};
-  if (cause) {
+  const auto revision =
+      std::ranges::find_if(results, [](const auto& result) { return result.revised_cause.has_value(); });
+  if (revision != results.end()) {
+    outcome.exit_status = revision->revised_cause->exit_status;
+    outcome.text = revision->revised_cause->text;
+  } else if (cause) {
     outcome.exit_status = cause->exit_status;
     if (error_text.find(cause->text) == std::string::npos) outcome.text = cause->text;
   } else {

@@ -76,6 +76,34 @@ def test_stopped_job_resumes_from_the_archive_alone(image_job, tmp_path):
     assert steps == [str(step) for step in range(len(steps))]
 
 
+@pytest.mark.parametrize("interval_s", [0.01, 1000])
+def test_sigterm_stops_the_job_at_an_image(image_job, interval_s):
+    image_job.start("--spare-nodes", 1, features=["files", "lines"], interval_s=interval_s).wait_for_output("step 20\n")
+    image_job.job.process.terminate()
+    first_result = image_job.job.wait()
+    assert first_result.exit_status == 75 and "stopped at image" in first_result.stderr
+    image_job.start("--resume", features=["files", "lines"])
+    image_job.wait_for_restore()
+    steps = re.findall(r"step (\d+)\n", first_result.stdout + image_job.finish().stdout)
+    assert steps == [str(step) for step in range(len(steps))]
+
+
+def test_sigterm_reaches_ranks_that_cannot_be_saved(image_job):
+    image_job.start(features=["socket"], interval_s=1000).wait_for_output("started")
+    image_job.job.process.terminate()
+    assert image_job.job.wait().exit_status == 128 + signal.SIGTERM
+
+
+@pytest.mark.parametrize("restart_counts", [(0, 3), (3, 0)])
+def test_resume_may_add_or_drop_the_leases(image_job, restart_counts):
+    first_job = image_job.start("--max-restarts", restart_counts[0])
+    image_job.wait_for_images()
+    first_job.kill_processes()
+    image_job.start("--resume", "--max-restarts", restart_counts[1])
+    image_job.wait_for_restore()
+    image_job.finish()
+
+
 def test_no_line_of_output_is_lost(image_job):
     image_job.start("--spare-nodes", 1, features=["lines"])
     image_job.events.wait_for_connections(3, 1)
