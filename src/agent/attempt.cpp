@@ -121,6 +121,7 @@ StorageHandlers Attempt::create_storage_handlers() {
           .on_redundancy_changed =
               [this](const RedundancyStatus& status) {
                 redundancy_ = status;
+                if (needs_other_placement_) request_placement_once_repaired();
                 report_result_if_complete();
               },
           .on_disk_failed = [this](const std::string& text) { handle_disk_failure("returns errors: " + text); },
@@ -193,11 +194,22 @@ void Attempt::handle_storage_prepared(const AttemptPreparation& preparation) {
   }
   if (is_stopping_) return;
   if (preparation.image_failure) return handle_restore_failure(*preparation.image_failure);
+  needs_other_placement_ = checkpoint_.image_nodes && !preparation.image;
+  if (needs_other_placement_) return request_placement_once_repaired();
   if (preparation.image) images_->prepare_restore(std::move(*preparation.image));
   if (!preparation.image && !images_->prepare_fresh_start(preparation.checkpoint.has_value())) return;
   if (segments_.get_configuration().takes_images) journal_.declare_checkpoints();
   journal_.roll_back_files(preparation.checkpoint ? checkpoint_.describe() : "the job's start", roster_.epoch <= 1,
                            std::bind_front(&Attempt::handle_rollback, this));
+}
+
+// The next attempt may leave hosts out, so their files must be redundant first.
+void Attempt::request_placement_once_repaired() {
+  if (redundancy_ && redundancy_->is_repairing) return;
+  agent_.membership.report_cause(
+      {.text = format_text("{} has {} nodes, which this placement on {} hosts would split", checkpoint_.describe(),
+                           checkpoint_.image_nodes->get_node_count(), roster_.nodes.size()),
+       .failure_kind = FailureKind::kPlanned});
 }
 
 // The next recovery repairs a damaged shard, and the job can continue without a replacement host that does not suit.
@@ -238,7 +250,7 @@ void Attempt::handle_checkpoint(const CheckpointSummary& checkpoint) {
 
 void Attempt::handle_confirmation(const CheckpointSummary& checkpoint) {
   profiler_.handle_checkpoint_confirmed();
-  const bool has_verdicts = !checkpoint.has_fixed_placement;
+  const bool has_verdicts = !checkpoint.image_nodes;
   if (has_verdicts && !std::exchange(has_confirmed_save_, true) && roster_.nodes.size() == 1) held_replies_.emplace();
   handle_checkpoint(checkpoint);
   images_->handle_confirmation(checkpoint);

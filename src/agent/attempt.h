@@ -64,6 +64,7 @@ class Attempt {
   ImageService::Handlers create_image_handlers();
   void handle_rank_message(int local_index, ControlMessage message);
   void handle_storage_prepared(const AttemptPreparation& preparation);
+  void request_placement_once_repaired();
   void handle_restore_failure(const storage::Failure& failure);
   void stop_ranks(const StopCause& cause);
   void handle_image_cause(const StopCause& cause);
@@ -97,7 +98,7 @@ class Attempt {
   std::optional<ImageService> images_;
   std::vector<std::pair<int, ControlMessage>> held_requests_;  // of checkpoint calls, until an image is saved
   LinkTester link_tester_;
-  std::optional<StopCause> deferred_cause_;                    // a SIGTERM that waits for the final image
+  std::optional<StopCause> deferred_cause_;  // a SIGTERM that waits for the final image
   std::optional<StopCause> revised_cause_;
   Timer deferral_timer_;
   std::optional<DiskWatchdog> disk_watchdog_;
@@ -111,6 +112,7 @@ class Attempt {
   std::optional<std::string> host_failure_;
   bool is_storage_prepared_ = false;
   bool has_warned_of_slow_disk_ = false;
+  bool needs_other_placement_ = false;
   bool is_stopping_ = false;
   bool is_stopping_at_checkpoint_ = false;
   bool have_ranks_ended_ = false;

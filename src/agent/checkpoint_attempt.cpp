@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ctime>
 
+#include "membership/logical_placement.h"
 #include "storage/space_reserve.h"
 
 namespace libra {
@@ -85,13 +86,11 @@ AttemptPreparation CheckpointAttempt::create_preparation() const {
   const std::optional<storage::CommitRecord>& checkpoint = node_.get_checkpoint();
   if (!checkpoint || !checkpoint->is_image) return preparation;
   const Placement& placement = node_.get_options().placement;
-  if (const Placement image_placement(checkpoint->mapping_rank_counts); image_placement != placement) {
-    preparation.error = format_text(
-        "{} has {} ranks on {} nodes, but this job has {} on {}; resume it with the same numbers of ranks on each node",
-        checkpoint->describe(), image_placement.get_rank_count(), image_placement.get_node_count(),
-        placement.get_rank_count(), placement.get_node_count());
-    return preparation;
+  if (!node_.is_rank_count_compatible()) {
+    return {format_text("{} has {} ranks, but this job has {}", checkpoint->describe(), checkpoint->get_rank_count(),
+                        placement.get_rank_count())};
   }
+  if (!membership::are_nodes_whole(*preparation.checkpoint->image_nodes, placement)) return preparation;
   preparation.image_failure =
       storage::capture_failure([&] { preparation.image = std::make_shared<LoadedImage>(images_.load_image()); });
   return preparation;
@@ -156,9 +155,10 @@ void CheckpointAttempt::report_redundancy() const {
 std::optional<CheckpointSummary> CheckpointAttempt::summarize_checkpoint() const {
   const std::optional<storage::CommitRecord>& checkpoint = node_.get_checkpoint();
   if (!checkpoint) return std::nullopt;
-  return CheckpointSummary{checkpoint->version, checkpoint->step,
-                           node_.is_rank_count_compatible() ? compute_median_size(checkpoint->shards) : 0,
-                           checkpoint->is_image};
+  return CheckpointSummary{
+      checkpoint->version, checkpoint->step,
+      node_.is_rank_count_compatible() ? compute_median_size(checkpoint->shards) : 0,
+      checkpoint->is_image ? std::optional(Placement(checkpoint->mapping_rank_counts)) : std::nullopt};
 }
 
 }  // namespace libra

@@ -9,6 +9,7 @@
 #include "agent/library_selection.h"
 #include "agent/slurm_task_variables.h"
 #include "base/rank_list.h"
+#include "file_journal/node_state.h"
 #include "image/host_fingerprint.h"
 #include "process/cgroup_freezer.h"
 #include "process/descriptors.h"
@@ -140,8 +141,9 @@ Environment ChildRanks::create_environment(const RankStart& start, int program_i
     environment[name] = std::to_string(value);
   }
   if (!start.lease_file) environment.erase(kLeaseDescriptorVariable);
+  // The index is unique among consecutive ranks, also after an image has brought other nodes to this host.
   if (journal_descriptor >= 0 && !start.is_restore)
-    preload_file_journal(journal_descriptor, start.local_index, environment);
+    preload_file_journal(journal_descriptor, start.get_rank() % file_journal::NodeState::kMaxRankCount, environment);
   return environment;
 }
 

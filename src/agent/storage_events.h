@@ -22,7 +22,8 @@ struct AttemptPreparation {
   std::optional<std::map<int, int>> incomplete_nodes;
   // The checkpoint that the ranks resume from; nothing on a fresh start.
   std::optional<CheckpointSummary> checkpoint;
-  // If that is an image, one of these is set: this agent's part, or why it cannot be read here.
+  // If that is an image, one of these is set: this agent's part, or why it cannot be read here. Neither is if
+  // the attempt's placement splits a node of the image.
   std::shared_ptr<LoadedImage> image;
   storage::Outcome image_failure;
 };

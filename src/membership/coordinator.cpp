@@ -282,7 +282,8 @@ void Coordinator::propose_plan(const RestartPlanner& planner, RestartPlan plan, 
   append_line(plan.restart_text, host_changes);
   // As a mere requester, a spare would have no vote in the next restart.
   std::ranges::copy(planner.list_suspected_spares(), std::back_inserter(plan.spares));
-  if (!plan.vacant_numbers.empty()) {
+  const CheckpointSummary& checkpoint = gossip_.get_stop_state().checkpoint;
+  if (!plan.vacant_numbers.empty() || checkpoint.image_nodes) {
     plan.placement = planner.place_ranks(plan);
     if (!plan.placement) {
       const Placement& placement = runtime_.options.placement;
@@ -293,13 +294,14 @@ void Coordinator::propose_plan(const RestartPlanner& planner, RestartPlan plan, 
                                fits_limit ? "memory" : "file descriptors",
                                format_node_list({plan.vacant_numbers.begin(), plan.vacant_numbers.end()}))));
     }
-    append_line(plan.restart_text, describe_survivor_placement(plan, runtime_.options.placement));
+    if (plan.placement->get_node_count() < checkpoint.get_max_host_count(runtime_.options.placement.get_node_count()))
+      append_line(plan.restart_text, describe_survivor_placement(plan, runtime_.options.placement));
   }
   const std::optional<double> start_delay_s = fence_lost_nodes(planner, electorate);
   if (!start_delay_s) return;
   plan.start_delay_s = *start_delay_s;
   plan.attempt_id = runtime_.draw_id();
-  plan.checkpoint = gossip_.get_stop_state().checkpoint;
+  plan.checkpoint = checkpoint;
   plan.input = gossip_.get_stop_state().input;
   // Rank 0 has not started, and the input is still that of its first host.
   if (plan.input == InputSummary()) plan.input.source_incarnation = view_.roster.nodes.front().incarnation;

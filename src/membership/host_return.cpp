@@ -34,7 +34,7 @@ bool is_restart_safe(const JobOptions& options, const View& view, const StopStat
 std::optional<StopCause> plan_host_return(const JobOptions& options, const View& view,
                                           const CheckpointSummary& checkpoint, const StopState& state,
                                           const RequesterTable& requesters, Duration attempt_time) {
-  if (view.get_node_count() == options.placement.get_node_count() || checkpoint.has_fixed_placement ||
+  if (view.get_node_count() >= checkpoint.get_max_host_count(options.placement.get_node_count()) ||
       checkpoint.step <= view.history.highest_step || !is_restart_safe(options, view, state))
     return std::nullopt;
   const HostAssessment assessment(options, view, view.history);
@@ -43,8 +43,8 @@ std::optional<StopCause> plan_host_return(const JobOptions& options, const View&
     const int doubling_count =
         std::min(2 * further_fault_count + view.history.planned_restart_count, kMaxDoublingCount);
     if (attempt_time < kMinAttemptTime * (1 << doubling_count)) continue;
-    return StopCause{.text = format_text("{} stands by, so it takes ranks from the other nodes after step {}",
-                                         standby.host_name, checkpoint.step),
+    return StopCause{.text = format_text("{} stands by, so it takes ranks from the other nodes after {}",
+                                         standby.host_name, checkpoint.describe()),
                      .failure_kind = FailureKind::kPlanned};
   }
   return std::nullopt;

@@ -26,8 +26,10 @@ MemberAssignment::MemberAssignment(const JobOptions& options, const View& view, 
   }
   plan_.vacant_numbers.insert(lost_numbers.begin(), lost_numbers.end());
   fill_all_vacancies(lost_numbers);
-  has_new_vacancy_ =
-      std::ranges::any_of(lost_numbers, [this](int number) { return plan_.vacant_numbers.contains(number); });
+  release_surplus_nodes();
+  has_new_vacancy_ = count_nodes() < rules_.max_node_count && std::ranges::any_of(lost_numbers, [this](int number) {
+                       return plan_.vacant_numbers.contains(number);
+                     });
   replace_faulty_nodes();
 }
 
@@ -59,7 +61,7 @@ RestartPlan MemberAssignment::create_plan() const {
 }
 
 void MemberAssignment::fill_all_vacancies(const std::set<int>& lost_numbers) {
-  const std::set<int> numbers = rules_.has_fixed_placement ? lost_numbers : plan_.vacant_numbers;
+  const std::set<int> numbers = plan_.vacant_numbers;
   const auto is_usable = [this](const Member& member, int) {
     return !rules_.may_vacate_faulty_hosts || get_health(member).is_usable_as_replacement();
   };
@@ -70,6 +72,19 @@ void MemberAssignment::fill_all_vacancies(const std::set<int>& lost_numbers) {
   });
   fill_vacancies(lost_numbers, is_usable);
   fill_vacancies(numbers, is_usable);
+}
+
+int MemberAssignment::count_nodes() const {
+  return options_.placement.get_node_count() - static_cast<int>(plan_.vacant_numbers.size());
+}
+
+// No vacancy has been filled if there is a surplus.
+void MemberAssignment::release_surplus_nodes() {
+  for (int index = view_.get_node_count() - 1; count_nodes() > rules_.max_node_count; --index) {
+    if (!plan_.vacant_numbers.insert(view_.roster.node_numbers[index]).second) continue;
+    record_former_host(index);
+    new_spares_.push_back(view_.get_member(index));
+  }
 }
 
 // The worst node gets the best candidate.
@@ -159,7 +174,7 @@ std::optional<Member> MemberAssignment::take_candidate(const std::function<bool(
 void MemberAssignment::fill_vacancies(const std::set<int>& numbers,
                                       const std::function<bool(const Member&, int number)>& is_suitable) {
   for (const int number : std::set(numbers)) {
-    if (!plan_.vacant_numbers.contains(number)) continue;
+    if (!plan_.vacant_numbers.contains(number) || count_nodes() >= rules_.max_node_count) continue;
     const auto candidate = take_candidate([&](const Member& member) { return is_suitable(member, number); });
     if (!candidate) continue;
     plan_.replacements[number] = *candidate;

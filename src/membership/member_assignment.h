@@ -17,8 +17,8 @@
 namespace libra::membership {
 
 struct AssignmentRules {
-  bool may_vacate_faulty_hosts = false;    // otherwise a faulty host is better than none
-  bool has_fixed_placement = false;        // the vacant numbers stay vacant
+  bool may_vacate_faulty_hosts = false;                  // otherwise a faulty host is better than none
+  int max_node_count = std::numeric_limits<int>::max();  // further hosts stand by
   bool is_last_retry = false;              // so the host of a failed rank gives way to any host without a recent fault
   bool does_node_zero_hold_input = false;  // which another host may lack, so it gives way only at the last retry
 };
@@ -42,6 +42,8 @@ class MemberAssignment {
  private:
   const HostHealth& get_health(const Member& member) const { return health_.at(member.incarnation); }
   void fill_all_vacancies(const std::set<int>& lost_numbers);
+  int count_nodes() const;
+  void release_surplus_nodes();
   void replace_faulty_nodes();
   void replace_faulty_node(int node_index);
   std::optional<int> find_former_number(const Member& member) const;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "membership/logical_placement.h"
 #include "membership/overlay.h"
 #include "membership/survivor_placement.h"
 
@@ -81,9 +82,7 @@ int RestartPlanner::count_retries(const RestartHistory& history) const {
   return HostAssessment(runtime_.options, view_, history).count_retries();
 }
 
-bool RestartPlanner::may_use_survivors() const {
-  return runtime_.options.should_restart_on_survivors && !stop_state_.checkpoint.has_fixed_placement;
-}
+bool RestartPlanner::may_use_survivors() const { return runtime_.options.should_restart_on_survivors; }
 
 std::optional<MemberAssignment> RestartPlanner::assign_members(const StopCause& cause,
                                                                const RestartHistory& history) const {
@@ -94,7 +93,7 @@ std::optional<MemberAssignment> RestartPlanner::assign_members(const StopCause& 
   if (!vacancies.empty() && statuses_.is_reconnecting()) return std::nullopt;
   const JobOptions& options = runtime_.options;
   AssignmentRules rules{.may_vacate_faulty_hosts = may_use_survivors() && !cause.incomplete_nodes,
-                        .has_fixed_placement = stop_state_.checkpoint.has_fixed_placement,
+                        .max_node_count = stop_state_.checkpoint.get_max_host_count(options.placement.get_node_count()),
                         .is_last_retry = options.max_restarts > 1 && count_retries(history) == options.max_restarts,
                         .does_node_zero_hold_input = options.can_hosts_rejoin && stop_state_.input.byte_count > 0};
   std::optional<MemberAssignment> assignment(std::in_place, options, view_, history, rules, vacancies,
@@ -160,7 +159,6 @@ bool RestartPlanner::may_former_host_return() const {
 // Any rank may be as large as the largest so far. A new host may have as little memory as the smallest known one,
 // and a node has room for the ranks that it has just run.
 std::optional<Placement> RestartPlanner::place_ranks(const RestartPlan& plan) const {
-  if (stop_state_.checkpoint.has_fixed_placement) return view_.roster.placement;
   const Placement& initial_placement = runtime_.options.placement;
   std::uint64_t rank_size = 1;
   std::uint64_t min_available_size = UINT64_MAX;
@@ -185,6 +183,8 @@ std::optional<Placement> RestartPlanner::place_ranks(const RestartPlan& plan) co
     if (capacity != capacities.end())
       capacity->second = std::max(capacity->second, view_.roster.placement.get_local_rank_count(index));
   }
+  if (const std::optional<Placement>& nodes = stop_state_.checkpoint.image_nodes)
+    return place_logical_nodes(*nodes, initial_placement.get_node_count(), std::move(capacities));
   return place_on_survivors(initial_placement, capacities);
 }
 

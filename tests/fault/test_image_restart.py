@@ -49,6 +49,34 @@ def test_spare_takes_over_a_lost_node_and_its_disk(image_job):
 
 
 @pytest.mark.usefixtures("each_network")
+def test_lost_node_joins_a_surviving_host(image_job):
+    image_job.start(features=["files"], ranks=7)
+    image_job.events.wait_for_connections(3, 0)
+    image_job.wait_for_images(2)
+    image_job.kill_node_of(3)
+    shutil.rmtree(image_job.checkpoint_directory / "node-1", ignore_errors=True)
+    image_job.wait_for_restore()
+    agent_pids = image_job.list_agents_by_rank()
+    assert len(set(agent_pids)) == 2 and agent_pids[3] == agent_pids[4]
+    image_job.kill_rank(4)
+    image_job.wait_for_restore(2)
+    result = image_job.finish()
+    assert "no spare is left" in result.stderr
+    assert_started_once(result)
+
+
+@pytest.mark.parametrize("host_count", [1, 2, 4, 6])
+def test_image_resumes_on_another_number_of_hosts(image_job, host_count):
+    image_job.start(features=["files"], ranks=7, interval_s=1000).wait_for_output("started")
+    image_job.run_tool("stop")
+    first_result = image_job.job.wait()
+    image_job.start("--resume", features=["files"], ranks=7, nodes=host_count)
+    image_job.wait_for_restore()
+    assert len(set(image_job.list_agents_by_rank())) == min(host_count, 3)
+    assert_started_once(first_result, image_job.finish())
+
+
+@pytest.mark.usefixtures("each_network")
 def test_new_mpiexec_resumes_after_the_loss_of_all_nodes(image_job):
     first_job = image_job.start(features=["files"])
     image_job.wait_for_images(2)

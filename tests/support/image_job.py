@@ -15,6 +15,12 @@ from support.waiting import wait_until
 needs_images = pytest.mark.skipif(is_sanitized_build(), reason="a sanitized process cannot be saved as an image")
 
 
+def list_ranks(job: Job, agent_pids: set[int]):
+    for process in job.list_processes():
+        if process.parent_pid in agent_pids and "LIBRA_RANK" in process.environment:
+            yield int(process.environment["LIBRA_RANK"]), process
+
+
 class ImageJob:
     """One forecast, through any number of mpiexec commands."""
 
@@ -53,6 +59,12 @@ class ImageJob:
         """Waits until this command has restored `count` times, and has then saved again."""
         self.job.wait_for_output("resuming from image", count)
         self.wait_for_images(2)
+
+    def list_agents_by_rank(self) -> list[int]:
+        """A restored rank has the environment of the command that first started it, and so that one's marker."""
+        agent_pids = {process.pid for process in self.job.list_processes()}
+        ranks = {rank: process for job in self.runner.jobs for rank, process in list_ranks(job, agent_pids)}
+        return [ranks[rank].parent_pid for rank in sorted(ranks)]
 
     def kill_rank(self, rank: int) -> None:
         os.kill(self.job.find_rank(rank).pid, signal.SIGKILL)

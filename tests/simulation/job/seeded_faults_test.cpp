@@ -34,9 +34,13 @@ JobConfig draw_config(Scheduler& random) {
   return config;
 }
 
-void run_job(std::uint64_t seed, Coverage& coverage) {
+void run_job(std::uint64_t seed, bool takes_images, Coverage& coverage) {
   Scheduler random(seed);
-  SimulatedJob job(draw_config(random), seed);
+  JobConfig config = draw_config(random);
+  config.takes_images = takes_images;
+  // The model of the hosts' memory counts single ranks.
+  if (takes_images) config.cluster.max_ranks_per_host = ClusterConfig().max_ranks_per_host;
+  SimulatedJob job(config, seed);
   const FaultInjector injector(job, coverage);
   if (job.run_to_end()) {
     ++coverage["success"];
@@ -53,13 +57,14 @@ void run_job(std::uint64_t seed, Coverage& coverage) {
       if (attempt.node_index != 0) continue;
       if (std::ssize(attempt.roster.nodes) < job.config.cluster.node_count) ++coverage["attempt on survivors"];
       if (attempt.cause && attempt.cause->incomplete_nodes) ++coverage["attempt that lacks files"];
+      if (attempt.cause && attempt.cause->text == "the placement splits a node") ++coverage["split node"];
     }
   }
 }
 
 TEST(SeededJobs, ContinueWheneverTheyCan) {
   Coverage coverage;
-  run_seeds(kDefaultSeedCount, [&](std::uint64_t seed) { run_job(seed, coverage); });
+  run_seeds(kDefaultSeedCount, [&](std::uint64_t seed) { run_job(seed, false, coverage); });
   for (const auto& [event, count] : coverage) std::cout << event << ": " << count << '\n';
   if (read_setting("LIBRA_SIMULATION_SEED_COUNT", kDefaultSeedCount) < kDefaultSeedCount) return;
   for (const char* event :
@@ -68,6 +73,14 @@ TEST(SeededJobs, ContinueWheneverTheyCan) {
         "fault during a save", "fault during a vote", "loss during a resume"}) {
     EXPECT_GT(coverage[event], 0) << event;
   }
+}
+
+TEST(SeededJobs, ContinueFromImagesWheneverTheyCan) {
+  Coverage coverage;
+  run_seeds(kDefaultSeedCount / 2, [&](std::uint64_t seed) { run_job(seed, true, coverage); });
+  if (read_setting("LIBRA_SIMULATION_SEED_COUNT", kDefaultSeedCount) < kDefaultSeedCount / 2) return;
+  for (const char* event : {"success", "resume", "attempt on survivors", "split node"})
+    EXPECT_GT(coverage[event], 0) << event;
 }
 
 }  // namespace

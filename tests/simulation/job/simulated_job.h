@@ -16,6 +16,7 @@ struct JobConfig {
   Duration max_storage_delay = 1ms;  // of each task and message
   // An attempt first saves the step that it has restored. Otherwise its steps are above those of all earlier attempts.
   bool should_repeat_step = false;
+  bool takes_images = false;  // so a host must run whole nodes of the first checkpoint
 };
 
 class SimulatedJob : Workload {

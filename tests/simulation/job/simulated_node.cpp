@@ -1,5 +1,6 @@
 #include "simulation/job/simulated_node.h"
 
+#include "membership/logical_placement.h"
 #include "simulation/job/simulated_job.h"
 #include "storage/disk_error_policy.h"
 
@@ -29,6 +30,7 @@ SimulatedNode::SimulatedNode(SimulatedJob& job, SimulatedAgent& agent, storage::
   post_task([this] {
     const auto handle_repair = [this](const storage::Outcome& failure) {
       if (failure) handle_disk_errors(*failure, false);
+      if (has_recovered_ && is_image_split()) request_other_placement();
     };
     node_.start_recovery({}, {std::bind_front(&SimulatedNode::handle_recovery, this), handle_repair});
   });
@@ -108,7 +110,20 @@ void SimulatedNode::handle_recovery(const std::optional<storage::Refusal>& refus
   }
   has_recovered_ = true;
   if (node_.get_checkpoint()) report_checkpoint();
+  if (is_image_split()) return node_.is_repairing() ? void() : request_other_placement();
   if (is_active()) agent_.finish_preparation();
+}
+
+bool SimulatedNode::is_image_split() const {
+  const std::optional<storage::CommitRecord>& checkpoint = node_.get_checkpoint();
+  return checkpoint && checkpoint->is_image &&
+         !membership::are_nodes_whole(Placement(checkpoint->mapping_rank_counts), node_.get_options().placement);
+}
+
+// Membership must use the nodes of every image that it knows.
+void SimulatedNode::request_other_placement() {
+  require(!agent_.attempts[attempt_index_].roster.checkpoint.image_nodes, "a plan splits a node of its image");
+  report_cause({.text = "the placement splits a node", .failure_kind = FailureKind::kPlanned});
 }
 
 bool SimulatedNode::handle_disk_errors(const storage::Failure& failure, bool is_recovery) {
@@ -132,7 +147,9 @@ void SimulatedNode::start_save() {
   for (int index = 0; index < options.placement.get_local_rank_count(options.node_index); ++index) {
     const int rank = options.placement.get_first_rank(options.node_index) + index;
     const Bytes shard = create_shard(step, rank);
-    shards.push_back({{.step_ranks = {{step, rank}}}, storage::create_memory_reader("state", shard), shard.size()});
+    shards.push_back({{.step_ranks = {{step, rank}}, .is_image = job_.config.takes_images},
+                      storage::create_memory_reader("state", shard),
+                      shard.size()});
     job_.model.record_submission(step, rank);
   }
   node_.start_save(std::move(shards), std::bind_front(&SimulatedNode::handle_verdict, this));
@@ -173,9 +190,9 @@ void SimulatedNode::check_shards() {
 
 void SimulatedNode::report_checkpoint() {
   const storage::CommitRecord& checkpoint = *node_.get_checkpoint();
-  agent_.post_event([summary = CheckpointSummary{checkpoint.version, checkpoint.step}](Membership& membership) {
-    membership.report_checkpoint(summary);
-  });
+  CheckpointSummary summary{checkpoint.version, checkpoint.step};
+  if (checkpoint.is_image) summary.image_nodes.emplace(checkpoint.mapping_rank_counts);
+  agent_.post_event([summary](Membership& membership) { membership.report_checkpoint(summary); });
 }
 
 void SimulatedNode::report_cause(const StopCause& cause) {

@@ -42,6 +42,8 @@ class SimulatedNode final : storage::Network, storage::Scheduler {
 
   void handle_recovery(const std::optional<storage::Refusal>& refusal);
   bool handle_disk_errors(const storage::Failure& failure, bool is_recovery);
+  bool is_image_split() const;
+  void request_other_placement();
   void start_save();
   void handle_verdict(const storage::SaveVerdict& verdict);
   void check_shards();
