@@ -25,8 +25,8 @@ std::optional<FreezeObjection> find_rank_objection(const HostSegments& segments,
     return create_rank_objection(Kind::kUnsupported, rank, *text);
   if (!channels.is_ready(local_index))
     return FreezeObjection{Kind::kNotReady, format_text("rank {} has not finished MPI_Init", rank)};
-  if (channels.has_open_freeze_request(local_index))
-    return FreezeObjection{Kind::kTemporary, format_text("rank {} has not stopped for the last image", rank)};
+  if (channels.is_congested(local_index))
+    return FreezeObjection{Kind::kTemporary, format_text("rank {} does not answer", rank)};
   return std::nullopt;
 }
 

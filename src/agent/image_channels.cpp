@@ -1,6 +1,11 @@
 #include "agent/image_channels.h"
 
 namespace libra {
+namespace {
+
+constexpr std::uint64_t kMaxUnansweredRoundCount = 16;
+
+}  // namespace
 
 ImageSocket ImageChannels::add_rank(int local_index) {
   auto [agent_end, rank_end] = ImageSocket::create_pair();
@@ -15,11 +20,13 @@ std::optional<std::string> ImageChannels::find_permanent_refusal(int local_index
   return entry == channels_.end() ? std::nullopt : entry->second.permanent_refusal;
 }
 
+bool ImageChannels::is_congested(int local_index) const {
+  return round_ - channels_.at(local_index).answered_round > kMaxUnansweredRoundCount;
+}
+
 void ImageChannels::send_request(int local_index, ImageMessage request, int file) {
-  Channel& channel = channels_.at(local_index);
   request.round = round_;
-  channel.is_freeze_request_open |= request.kind == ImageMessageKind::kFreeze;
-  channel.socket.send_message(request, file);
+  channels_.at(local_index).socket.send_message(request, file);
 }
 
 void ImageChannels::send_to_all_ranks(ImageMessageKind kind) {
@@ -33,7 +40,7 @@ void ImageChannels::read_messages(int local_index) {
   while (const auto delivery = channel.socket.receive_message()) {
     const ImageMessage& message = delivery->message;
     channel.is_ready |= message.kind == ImageMessageKind::kReady || message.kind == ImageMessageKind::kRestored;
-    channel.is_freeze_request_open = false;
+    channel.answered_round = std::max(channel.answered_round, message.round);
     if (message.kind == ImageMessageKind::kRefused && message.is_permanent)
       channel.permanent_refusal = message.get_text();
     if (message.round == round_) on_answer_(local_index, message);

@@ -22,7 +22,8 @@ class ImageChannels {
   bool is_ready(int local_index) const { return channels_.contains(local_index) && channels_.at(local_index).is_ready; }
   // Why the rank can never be saved, or nothing.
   std::optional<std::string> find_permanent_refusal(int local_index) const;
-  bool has_open_freeze_request(int local_index) const { return channels_.at(local_index).is_freeze_request_open; }
+  // Whether the rank has left so many requests unread that its socket could drop a kThaw.
+  bool is_congested(int local_index) const;
 
   void start_round() { ++round_; }
   // Sets the round of `request`. A rank that has closed its socket gives no answer.
@@ -37,7 +38,7 @@ class ImageChannels {
     ImageSocket socket;
     std::optional<Watch> watch;
     bool is_ready = false;
-    bool is_freeze_request_open = false;
+    std::uint64_t answered_round = 1;
     std::optional<std::string> permanent_refusal;
   };
 

@@ -14,7 +14,8 @@ bool are_nodes_whole(const Placement& nodes, const Placement& hosts) {
 }
 
 // Whole nodes move as single ranks do after the loss of a host, so that few shards move.
-std::optional<Placement> place_logical_nodes(const Placement& nodes, int host_count, std::map<int, int> capacities) {
+std::optional<Placement> place_logical_nodes(const Placement& nodes, int host_count,
+                                             const std::map<int, int>& capacities) {
   const int node_count = nodes.get_node_count();
   const int present_count = static_cast<int>(capacities.size());
   LIBRA_ASSERT(present_count <= node_count);
@@ -22,10 +23,11 @@ std::optional<Placement> place_logical_nodes(const Placement& nodes, int host_co
   int max_rank_count = 1;
   for (int index = 0; index < node_count; ++index)
     max_rank_count = std::max(max_rank_count, nodes.get_local_rank_count(index));
-  for (auto& [number, capacity] : capacities) capacity /= max_rank_count;
+  std::map<int, int> node_capacities;
+  for (const auto& [number, capacity] : capacities) node_capacities[number] = capacity / max_rank_count;
   const std::optional<Placement> hosts =
       node_count < host_count ? Placement::create_even(node_count, present_count)
-                              : place_on_survivors(Placement::create_even(node_count, host_count), capacities);
+                              : place_on_survivors(Placement::create_even(node_count, host_count), node_capacities);
   if (!hosts) return std::nullopt;
   std::vector<int> rank_counts(present_count);
   for (int index = 0; index < node_count; ++index)

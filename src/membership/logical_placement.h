@@ -14,6 +14,7 @@ bool are_nodes_whole(const Placement& nodes, const Placement& hosts);
 
 // `capacities` has the number of ranks that fit each present one of the job's `host_count` hosts; there are no more of
 // them than `nodes`. Returns the placement of the ranks on those hosts, or nothing if the nodes do not fit.
-std::optional<Placement> place_logical_nodes(const Placement& nodes, int host_count, std::map<int, int> capacities);
+std::optional<Placement> place_logical_nodes(const Placement& nodes, int host_count,
+                                             const std::map<int, int>& capacities);
 
 }  // namespace libra::membership

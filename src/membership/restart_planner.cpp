@@ -184,7 +184,7 @@ std::optional<Placement> RestartPlanner::place_ranks(const RestartPlan& plan) co
       capacity->second = std::max(capacity->second, view_.roster.placement.get_local_rank_count(index));
   }
   if (const std::optional<Placement>& nodes = stop_state_.checkpoint.image_nodes)
-    return place_logical_nodes(*nodes, initial_placement.get_node_count(), std::move(capacities));
+    return place_logical_nodes(*nodes, initial_placement.get_node_count(), capacities);
   return place_on_survivors(initial_placement, capacities);
 }
 

@@ -75,7 +75,7 @@ TEST(SeededJobs, ContinueWheneverTheyCan) {
   }
 }
 
-TEST(SeededJobs, ContinueFromImagesWheneverTheyCan) {
+TEST(SeededImageJobs, ContinueWheneverTheyCan) {
   Coverage coverage;
   run_seeds(kDefaultSeedCount / 2, [&](std::uint64_t seed) { run_job(seed, true, coverage); });
   if (read_setting("LIBRA_SIMULATION_SEED_COUNT", kDefaultSeedCount) < kDefaultSeedCount / 2) return;
