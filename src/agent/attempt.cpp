@@ -56,6 +56,8 @@ Attempt::Attempt(const AgentContext& agent, Roster roster, int node_index)
       journal_(agent.loop, agent.job, agent.journal, node_index, create_journal_handlers()),
       ranks_(agent.loop, agent.job, roster_, segments_, agent.processes, create_rank_handlers()),
       deadlock_service_(agent.loop, segments_, links_, create_deadlock_handlers()),
+      progress_service_(agent.loop, segments_, convert_to_duration(agent.job.progress_timeout_s),
+                        create_progress_handlers()),
       link_tester_(agent.loop, links_, [this] { report_result_if_complete(); }),
       deferral_timer_(agent.loop, [this] { stop_ranks(*std::exchange(deferred_cause_, std::nullopt)); }) {
   if (agent_.checkpoint_service == nullptr) {
@@ -110,8 +112,27 @@ DeadlockService::Handlers Attempt::create_deadlock_handlers() {
                 ranks_.send_message(local_index, {ControlService::kDeadlock, Bytes(body.begin(), body.end())});
               },
           .on_deadlock = [this] { agent_.membership.report_deadlock(); },
+          .on_wait = [this](int local_index) { progress_service_.get_monitor().record_wait(local_index); },
+          .on_progress_summary =
+              [this](int node_index, ProgressSummary summary) {
+                progress_service_.get_monitor().handle_summary(node_index, std::move(summary));
+              },
           .on_diagnostic = agent_.print_diagnostic,
           .format_status = std::bind_front(&Attempt::format_status, this)};
+}
+
+ProgressMonitor::Handlers Attempt::create_progress_handlers() {
+  return {.send_to_parent = std::bind_front(&DeadlockService::send_progress_summary, &deadlock_service_),
+          .format_node =
+              [this](int index) {
+                return format_text("node {} ({})", roster_.node_numbers[index], roster_.nodes[index].host_name);
+              },
+          .on_note = agent_.print_diagnostic,
+          .on_timeout =
+              [this](const std::vector<int>& ranks, const std::string& text) {
+                agent_.membership.report_cause(
+                    {.text = text, .failed_ranks = ranks, .failure_kind = FailureKind::kNoProgress});
+              }};
 }
 
 StorageHandlers Attempt::create_storage_handlers() {

@@ -14,6 +14,7 @@
 #include "agent/link_broker.h"
 #include "agent/link_tester.h"
 #include "agent/output_sync.h"
+#include "agent/progress_service.h"
 #include "agent/rank_supervisor.h"
 #include "agent/signal_scope.h"
 #include "agent/slurm_cancellation.h"
@@ -59,6 +60,7 @@ class Attempt {
  private:
   RankSupervisor::Handlers create_rank_handlers();
   DeadlockService::Handlers create_deadlock_handlers();
+  ProgressMonitor::Handlers create_progress_handlers();
   StorageHandlers create_storage_handlers();
   AttemptJournal::Handlers create_journal_handlers();
   ImageService::Handlers create_image_handlers();
@@ -97,6 +99,7 @@ class Attempt {
   DeadlockService deadlock_service_;
   std::optional<ImageService> images_;
   std::vector<std::pair<int, ControlMessage>> held_requests_;  // of checkpoint calls, until an image is saved
+  ProgressService progress_service_;
   LinkTester link_tester_;
   std::optional<StopCause> deferred_cause_;  // a SIGTERM that waits for the final image
   std::optional<StopCause> revised_cause_;

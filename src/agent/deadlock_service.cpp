@@ -18,8 +18,11 @@ DeadlockService::DeadlockService(EventLoop& loop, const HostSegments& segments, 
 
 void DeadlockService::handle_link_message(int node_index, ByteView message) {
   if (message.empty()) return;
+  const ByteView body = message.subspan(sizeof(MessageKind));
+  if (static_cast<MessageKind>(message.front()) == MessageKind::kProgress)
+    return handlers_.on_progress_summary(node_index, decode<ProgressSummary>(body));
   linked_nodes_.insert(node_index);
-  detector_.handle_message(message);
+  detector_.handle_message(body);
 }
 
 void DeadlockService::handle_tick() {
@@ -30,12 +33,19 @@ void DeadlockService::handle_tick() {
 void DeadlockService::handle_rank_message(int local_index, ByteView body) {
   auto report = decode<WaitReport>(body);
   report.rank = segments_.get_first_rank() + local_index;
+  handlers_.on_wait(local_index);
   detector_.handle_report(std::move(report));
+}
+
+// The program does not need this link, so its cut is no failure.
+void DeadlockService::send_progress_summary(const ProgressSummary& summary) {
+  links_.send(detector_.get_parent_node(), encode(MessageKind::kProgress), encode(summary));
+  links_.flush();
 }
 
 void DeadlockService::send_message(int node_index, const Bytes& message) {
   linked_nodes_.insert(node_index);
-  links_.send(node_index, message);
+  links_.send(node_index, encode(MessageKind::kDeadlock), message);
   links_.flush();
 }
 

@@ -1,4 +1,5 @@
-// Runs the deadlock detector of one attempt on the agent's control thread, and answers `libra status`.
+// Runs the deadlock detector of one attempt on the agent's control thread, and answers `libra status`. The progress
+// monitor shares its links.
 #pragma once
 
 #include <functional>
@@ -8,6 +9,7 @@
 #include "agent/status_server.h"
 #include "deadlock/deadlock_detector.h"
 #include "network/link_set.h"
+#include "progress/progress_summary.h"
 
 namespace libra {
 
@@ -17,6 +19,9 @@ class DeadlockService final : private DeadlockHost {
     // Send a ControlService::kDeadlock message to the rank without blocking, then notify it.
     std::function<void(int local_index, ByteView body)> on_query;
     std::function<void()> on_deadlock;
+    // The rank has answered a query, which it does only in a wait or a test.
+    std::function<void(int local_index)> on_wait;
+    std::function<void(int node_index, ProgressSummary summary)> on_progress_summary;
     // Lines for stderr, without a prefix or a final newline.
     std::function<void(const std::string& text)> on_diagnostic;
     // Returns the output of `libra status`.
@@ -27,9 +32,12 @@ class DeadlockService final : private DeadlockHost {
   DeadlockService(EventLoop& loop, const HostSegments& segments, const LinkSetConfig& links, Handlers handlers);
 
   void handle_rank_message(int local_index, ByteView body);
+  void send_progress_summary(const ProgressSummary& summary);
   std::vector<int> list_linked_nodes() const { return {linked_nodes_.begin(), linked_nodes_.end()}; }
 
  private:
+  enum class MessageKind : std::uint8_t { kDeadlock, kProgress };
+
   TimePoint get_time() override { return Clock::now(); }
   void send_message(int node_index, const Bytes& message) override;
   std::uint64_t read_activity_count(int rank) override;

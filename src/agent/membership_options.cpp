@@ -20,10 +20,10 @@ namespace {
 
 // The program is not covered: in join mode each agent runs the one on its own command line.
 std::uint64_t compute_parameter_digest(const JobDescription& job) {
-  const Bytes bytes =
-      encode(std::tuple(job.placement, job.spare_count, job.checkpoint_directory.empty(), job.archive_directory.empty(),
-                        job.max_restarts, job.failure_timeout_s, job.is_strict_send, job.network_mode,
-                        job.checkpoint_redundancy, job.checkpoint_mode, job.should_restart_on_survivors));
+  const Bytes bytes = encode(std::tuple(job.placement, job.spare_count, job.checkpoint_directory.empty(),
+                                        job.archive_directory.empty(), job.max_restarts, job.failure_timeout_s,
+                                        job.is_strict_send, job.network_mode, job.checkpoint_redundancy,
+                                        job.checkpoint_mode, job.should_restart_on_survivors, job.progress_timeout_s));
   return compute_checksum(bytes);
 }
 

@@ -15,6 +15,8 @@ namespace {
 constexpr double kMaxTimeoutS = 1e7;
 // Several heartbeats must fit into the timeout.
 constexpr double kMinFailureTimeoutS = 0.5;
+// Above the interval at which the deadlock detector notices a rank that polls.
+constexpr double kMinProgressTimeoutS = 5;
 constexpr double kMinStorageTimeoutS = 0.5;
 constexpr double kMinCheckpointIntervalS = 0.01;
 
@@ -165,6 +167,9 @@ void define_recovery_options(CLI::App& parser, CommandLine& command) {
               kMinStorageTimeoutS, job.storage_timeout_s);
   add_seconds(parser, "--failure-timeout", "Silence after which a rank or node has failed; 0 for debuggers",
               kMinFailureTimeoutS, job.failure_timeout_s);
+  add_seconds(parser, "--progress-timeout",
+              "Time outside MPI after which a rank that the job waits for has failed; 0 for never",
+              kMinProgressTimeoutS, job.progress_timeout_s);
   add_seconds(parser, "--grace-period", "Time for survivors to exit", 0, job.grace_period_s);
   add_seconds(parser, "--join-timeout", "Time for all nodes to join", 0, job.join_timeout_s);
   add_seconds(parser, "--restart-timeout", "Time for lost nodes to be replaced", 0, job.restart_timeout_s);

@@ -27,7 +27,7 @@ def cut_power(injector: Injector, hosts: list[int], waits_for_save: bool = True)
 
 
 def prepare_old_disk(injector: Injector, host: int) -> None:
-    """docs/failures.md excludes a snapshot of the running attempt, so a crash ends that attempt."""
+    """docs/restart-rules.md excludes a snapshot of the running attempt, so a crash ends that attempt."""
     injector.cluster.disks.take_snapshot(host)
     start_next_attempt(injector)
 

@@ -1,0 +1,1 @@
+libra_add_module(progress libra_base)

@@ -1,0 +1,100 @@
+#include "progress/progress_meter.h"
+
+#include <algorithm>
+
+namespace libra {
+namespace {
+
+constexpr Duration kPeriodLength = std::chrono::seconds(2);
+// Above the longest interval between two heartbeats of a rank.
+constexpr Duration kMaxHeartbeatAge = std::chrono::milliseconds(1500);
+// The deadlock detector queries a rank that polls at least this often.
+constexpr Duration kMaxQueryInterval = std::chrono::seconds(8);
+
+}  // namespace
+
+ProgressMeter::ProgressMeter(int node_index, int first_rank, int rank_count)
+    : node_index_(node_index), first_rank_(first_rank), ranks_(rank_count) {}
+
+void ProgressMeter::record_samples(std::span<const RankSample> samples, Duration interval) {
+  for (std::size_t index = 0; index < ranks_.size(); ++index) {
+    Rank& rank = ranks_[index];
+    const RankSample& sample = samples[index];
+    const bool is_active = sample.activity_count != rank.sample.activity_count || sample.has_finalized;
+    const bool has_heartbeat = sample.heartbeat_count != rank.sample.heartbeat_count;
+    rank.heartbeat_age = has_heartbeat ? Duration::zero() : rank.heartbeat_age + interval;
+    rank.sample = sample;
+    rank.recent_wait_time = is_active ? Duration::zero() : std::max(rank.recent_wait_time - interval, Duration::zero());
+    const Duration running_time = is_paused(rank) ? Duration::zero() : interval;
+    rank.inactive_time = is_active ? Duration::zero() : rank.inactive_time + running_time;
+    rank.absent_time = is_active || sample.is_waiting ? Duration::zero() : rank.absent_time + running_time;
+  }
+  if (std::ranges::all_of(ranks_, [](const Rank& rank) { return rank.sample.activity_count > 0 && !is_paused(rank); }))
+    record_load(interval);
+}
+
+void ProgressMeter::record_wait(int local_index) {
+  Rank& rank = ranks_.at(local_index);
+  rank.absent_time = {};
+  rank.recent_wait_time = kMaxQueryInterval;
+}
+
+std::optional<NodeLoad> ProgressMeter::find_load() const {
+  const auto has_finalized = [](const Rank& rank) { return rank.sample.has_finalized; };
+  if (measured_time_ < kProgressWindow || std::ranges::any_of(ranks_, has_finalized)) return std::nullopt;
+  std::vector<Duration> busy_times(ranks_.size());
+  for (const Period& period : periods_)
+    std::ranges::transform(busy_times, period.busy_times, busy_times.begin(), std::plus());
+  const Duration longest_time = std::ranges::max(busy_times);
+  NodeLoad load{node_index_, static_cast<int>(100 * longest_time / measured_time_),
+                std::ranges::none_of(periods_, &Period::has_long_absence)};
+  for (int index = 0; index < std::ssize(ranks_) && load.ranks.size() < kMaxListedRankCount; ++index) {
+    if (5 * busy_times[index] >= 4 * longest_time && ranks_[index].recent_wait_time == Duration::zero())
+      load.ranks.push_back(first_rank_ + index);
+  }
+  return load;
+}
+
+ProgressSummary ProgressMeter::create_summary(Duration timeout) const {
+  ProgressSummary summary{summarize_stall(kProgressWindow)};
+  if (timeout > Duration::zero()) summary.timeout_stall = summarize_stall(timeout);
+  if (const std::optional<NodeLoad> load = find_load()) {
+    summary.node_counts[load->busy_percent] = 1;
+    summary.busiest_nodes = {*load};
+  }
+  return summary;
+}
+
+// A suspension or a debugger stops the heartbeat, and that time counts for nothing.
+bool ProgressMeter::is_paused(const Rank& rank) {
+  return rank.sample.activity_count > 0 && rank.heartbeat_age > kMaxHeartbeatAge;
+}
+
+void ProgressMeter::record_load(Duration interval) {
+  if (periods_.empty() || periods_.back().length >= kPeriodLength)
+    periods_.push_back({std::vector<Duration>(ranks_.size())});
+  Period& period = periods_.back();
+  period.length += interval;
+  measured_time_ += interval;
+  for (std::size_t index = 0; index < ranks_.size(); ++index) {
+    if (!ranks_[index].sample.is_waiting) period.busy_times[index] += interval;
+    period.has_long_absence |= ranks_[index].absent_time >= kProgressWindow / 4;
+  }
+  for (; measured_time_ - periods_.front().length >= kProgressWindow; periods_.pop_front())
+    measured_time_ -= periods_.front().length;
+}
+
+StallSummary ProgressMeter::summarize_stall(Duration threshold) const {
+  StallSummary stall;
+  for (int index = 0; index < std::ssize(ranks_); ++index) {
+    const Rank& rank = ranks_[index];
+    if (rank.absent_time >= threshold) {
+      if (stall.absent_ranks.size() < kMaxListedRankCount) stall.absent_ranks.push_back(first_rank_ + index);
+    } else if (rank.inactive_time >= threshold && rank.absent_time < kMaxQueryInterval) {
+      ++stall.blocked_count;
+    }
+  }
+  return stall;
+}
+
+}  // namespace libra

@@ -1,0 +1,1 @@
+libra_add_test(progress_simulation libra_progress)
