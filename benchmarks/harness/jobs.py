@@ -108,6 +108,7 @@ class Launcher:
         command = [str(self.prefix / "bin" / "mpiexec"), *launch.arguments.split(), "-n", str(case.rank_count)]
         if case.uses_checkpoints:
             command += ["--checkpoint-dir", "checkpoints", "--virtual-nodes", str(min(2, case.rank_count))]
+            command += ["--rollback-exclude", "mpi_benchmark_crash_time"]
         command += [str(self.program_directory / case.program), *arguments]
         path = os.pathsep.join([str(self.prefix / "bin"), *os.get_exec_path()])
         environment = os.environ | launch.environment | {"PATH": path}

@@ -102,6 +102,7 @@ ImageService::Handlers Attempt::create_image_handlers() {
                 handle_restore_failure({ErrorClass::kOther, text});
               },
           .on_frozen = [this](std::uint32_t save_number) { journal_.pass_boundary(save_number); },
+          .on_unsupported = [this] { journal_.handle_image_refusal(); },
           .on_save_ended = std::bind_front(&Attempt::handle_image_save_end, this),
           .print_diagnostic = agent_.print_diagnostic};
 }
@@ -219,7 +220,7 @@ void Attempt::handle_storage_prepared(const AttemptPreparation& preparation) {
   if (needs_other_placement_) return request_placement_once_repaired();
   if (preparation.image) images_->prepare_restore(std::move(*preparation.image));
   if (!preparation.image && !images_->prepare_fresh_start(preparation.checkpoint.has_value())) return;
-  if (segments_.get_configuration().takes_images) journal_.declare_checkpoints();
+  if (segments_.get_configuration().takes_images) journal_.expect_images();
   journal_.roll_back_files(preparation.checkpoint ? checkpoint_.describe() : "the job's start", roster_.epoch <= 1,
                            std::bind_front(&Attempt::handle_rollback, this));
 }

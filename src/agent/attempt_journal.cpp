@@ -79,7 +79,7 @@ void AttemptJournal::handle_position(const JournalPosition& position) {
 
 void AttemptJournal::roll_back_files(const std::string& target, bool is_first_attempt,
                                      const std::function<void(const std::string&)>& on_finished) {
-  if (!position_ || !find_variable("LIBRA_FILE_JOURNAL")) return on_finished("");
+  if (!position_) return on_finished("");
   const auto handle_report = [this, target, on_finished](const RollbackReport& report) {
     if (!report.error.empty())
       return on_finished(format_text("cannot roll the job's files back to {}: {}", target, report.error));
@@ -91,7 +91,7 @@ void AttemptJournal::roll_back_files(const std::string& target, bool is_first_at
   if (const storage::Outcome failure = storage::capture_failure([this] { create_state(); }))
     return on_finished(failure->text);
   keeper_ = std::make_shared<RootKeeper>(location_, position_->generation, node_index_, position_->history);
-  rollback_.start({{location_, position_->history, position_->generation, job_journal_.has_checkpoints, exclusions_},
+  rollback_.start({{location_, position_->history, position_->generation, has_checkpoints(), exclusions_},
                    node_index_,
                    is_first_attempt && job_.start_mode == StartMode::kResumeOrStart && position_->history.is_start(),
                    handlers_.reduce,
@@ -111,7 +111,7 @@ void AttemptJournal::create_state() {
   state.series = position_->series;
   state.generation = position_->generation;
   state.node_index = node_index_;
-  state.has_checkpoints = job_journal_.has_checkpoints;
+  state.has_checkpoints = has_checkpoints();
   store_text(state.working_directory, location_.working_directory, "the working directory");
   store_text(state.checkpoint_directory, location_.checkpoint_directory, "--checkpoint-dir");
   store_text(state.exclusions, exclusions_, "--rollback-exclude");
@@ -119,9 +119,17 @@ void AttemptJournal::create_state() {
 
 NodeState* AttemptJournal::get_state() const { return reinterpret_cast<NodeState*>(state_mapping_.get_bytes().data()); }
 
-void AttemptJournal::declare_checkpoints() {
-  job_journal_.has_checkpoints = true;
-  if (get_state() != nullptr) get_state()->has_checkpoints = true;
+// A rank may make its first checkpoint call meanwhile.
+void AttemptJournal::handle_image_refusal() {
+  job_journal_.has_refused_images = true;
+  if (get_state() == nullptr || has_checkpoint_calls()) return;
+  get_state()->has_checkpoints = false;
+  if (has_checkpoint_calls()) return get_state()->has_checkpoints.store(true);
+  post_operation(&RootKeeper::remove_checkpoint_markers);
+}
+
+bool AttemptJournal::has_checkpoint_calls() const {
+  return job_journal_.has_checkpoint_calls || (get_state() != nullptr && get_state()->has_checkpoint_calls);
 }
 
 void AttemptJournal::pass_boundary(std::uint32_t boundary) const {
@@ -132,12 +140,9 @@ void AttemptJournal::pass_boundary(std::uint32_t boundary) const {
 
 void AttemptJournal::handle_ranks_ended() {
   if (get_state() == nullptr) return;
-  job_journal_.has_checkpoints |= get_state()->has_checkpoints;
+  job_journal_.has_checkpoint_calls = has_checkpoint_calls();
   stamp_timer_.cancel();
-  job_journal_.thread.post_task(create_keeper_task([](RootKeeper& keeper) {
-    keeper.end_stamps();
-    return std::vector<KeptFile>();
-  }));
+  post_operation(&RootKeeper::end_stamps);
 }
 
 // The next confirmation repeats what has failed.
@@ -150,11 +155,15 @@ JournalThread::Task AttemptJournal::create_keeper_task(KeeperOperation operation
   };
 }
 
-void AttemptJournal::renew_stamps() {
-  job_journal_.thread.post_task([keeper = keeper_] {
-    storage::capture_failure([&] { keeper->renew_stamps(); });
+void AttemptJournal::post_operation(void (RootKeeper::*operation)()) {
+  job_journal_.thread.post_task([keeper = keeper_, operation] {
+    storage::capture_failure([&] { std::invoke(operation, *keeper); });
     return nullptr;
   });
+}
+
+void AttemptJournal::renew_stamps() {
+  post_operation(&RootKeeper::renew_stamps);
   stamp_timer_.start_after(file_journal::kStampInterval);
 }
 

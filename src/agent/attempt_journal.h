@@ -14,7 +14,9 @@ struct JobJournal {
   explicit JobJournal(EventLoop& loop) : thread(loop) {}
 
   JournalThread thread;
-  bool has_checkpoints = false;  // as in NodeState, in any attempt so far
+  // In any attempt so far.
+  bool has_checkpoint_calls = false;
+  bool has_refused_images = false;
 };
 
 // The file journal of one attempt on one node: the rollback before it, the state that its ranks share, and the pruning.
@@ -44,8 +46,10 @@ class AttemptJournal {
   int get_state_descriptor() const { return state_file_.get(); }
   // Null if the attempt has no journal.
   file_journal::NodeState* get_state() const;
-  // Makes the job's start count as a checkpoint.
-  void declare_checkpoints();
+  // The job's start counts as a checkpoint from the first call, unless the second follows or came in an earlier
+  // attempt.
+  void expect_images() { expects_images_ = !job_journal_.has_refused_images; }
+  void handle_image_refusal();
   // Call it while the ranks of all nodes are frozen. `boundary` is the number of the save in this attempt.
   void pass_boundary(std::uint32_t boundary) const;
   void handle_ranks_ended();
@@ -53,7 +57,10 @@ class AttemptJournal {
  private:
   using KeeperOperation = std::function<std::vector<file_journal::KeptFile>(file_journal::RootKeeper&)>;
 
+  bool has_checkpoint_calls() const;
+  bool has_checkpoints() const { return expects_images_ || has_checkpoint_calls(); }
   void create_state();
+  void post_operation(void (file_journal::RootKeeper::*operation)());
   JournalThread::Task create_keeper_task(KeeperOperation operation) const;
   void renew_stamps();
 
@@ -61,6 +68,7 @@ class AttemptJournal {
   JobJournal& job_journal_;
   int node_index_;
   Handlers handlers_;
+  bool expects_images_ = false;
   std::optional<JournalPosition> position_;
   file_journal::JobLocation location_;
   std::string exclusions_;

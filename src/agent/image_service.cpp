@@ -237,6 +237,7 @@ void ImageService::report_unsupported_job(const FreezeObjection& objection) {
   if (context_.job.checkpoint_mode == CheckpointMode::kImage)
     return handlers_.on_cause(
         {StopKind::kInterrupt, 1, "--checkpoint-mode image cannot take images: " + objection.text});
+  handlers_.on_unsupported();
   warn_once("the job takes no images, so a failure loses its progress: " + objection.text);
 }
 

@@ -49,6 +49,7 @@ struct NodeState {
   std::atomic<std::uint32_t> common_boundary;
   // Whether the job takes images or makes checkpoint calls, so that its start counts as a checkpoint.
   std::atomic<bool> has_checkpoints;
+  std::atomic<bool> has_checkpoint_calls;
   // All paths are canonical.
   char working_directory[PATH_MAX];
   char checkpoint_directory[PATH_MAX];

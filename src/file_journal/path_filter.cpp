@@ -66,8 +66,8 @@ bool is_internal_path(const NodeState& state, const char* path) {
   const auto matches_below = [path](const char* directory, const char* pattern) {
     return is_in_directory(path, directory) && matches_pattern(path + std::strlen(directory), pattern);
   };
-  for (const char* pattern :
-       {"/proc", "/sys", "*/.libra-journal-*", "*/libra-files-*-??????", "*/.nfs????????????????????????"}) {
+  for (const char* pattern : {"/proc", "/sys", "*/.libra-journal-*", "*/__pycache__", "*/libra-files-*-??????",
+                              "*/.nfs????????????????????????"}) {
     if (matches_pattern(path, pattern)) return true;
   }
   return (is_in_directory(path, "/dev") && !matches_pattern(path, "/dev/shm/*/*")) ||

@@ -32,7 +32,7 @@ enum class RecordKind : std::uint16_t {
   kPath = 1,
   // In a file log.
   kSize,         // the file had `size`, `mode` and `modification_time_ns`, and the path named it
-  kUnnamedSize,  // the same, for a file that had been deleted
+  kUnnamedSize,  // the same, for a file whose path had been deleted; it may have a link
   kCreation,     // the job has created the file
   kBytes,        // the file had the data at `offset`; without data, `size` zeros
   kTruncation,   // the file is about to lose bytes that it had

@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include <filesystem>
+
 #include "base/error.h"
 #include "file_journal/path_filter.h"
 
@@ -25,13 +27,24 @@ void write_copy(const std::string& path, const File& source, const std::vector<B
 
 }  // namespace
 
-void RemovedFiles::move_entry(const std::string& path) {
-  const std::string destination = prepare_destination(path);
-  if (::rename(path.c_str(), destination.c_str()) == 0) return sync_directory(get_parent_path(destination));
-  if (errno != EXDEV) throw_file_error("move", path);
-  if (const std::optional<struct stat> status = find_status(path); status && S_ISREG(status->st_mode))
-    write_copy(destination, File(path, O_RDONLY), {{0, static_cast<std::uint64_t>(status->st_size)}});
-  if (::unlink(path.c_str()) < 0) throw_file_error("remove", path);
+std::string RemovedFiles::move_entry(const std::string& path) {
+  std::string destination = prepare_destination(path);
+  if (::rename(path.c_str(), destination.c_str()) < 0) {
+    if (errno != EXDEV) throw_file_error("move", path);
+    if (const std::optional<struct stat> status = find_status(path); status && S_ISREG(status->st_mode))
+      write_copy(destination, File(path, O_RDONLY), {{0, static_cast<std::uint64_t>(status->st_size)}});
+    if (::unlink(path.c_str()) < 0) throw_file_error("remove", path);
+  }
+  sync_directory(get_parent_path(destination));
+  return destination;
+}
+
+void RemovedFiles::drop_entry(std::string destination) {
+  ::unlink(destination.c_str());
+  do {
+    destination = get_parent_path(destination);
+  } while (::rmdir(destination.c_str()) == 0 && destination != directory_);
+  if (!find_status(directory_)) directory_.clear();
 }
 
 void RemovedFiles::copy_ranges(const std::string& path, const File& file, const std::vector<ByteRange>& ranges) {
@@ -48,7 +61,14 @@ std::string RemovedFiles::prepare_destination(const std::string& path) {
   }
   const std::string base = get_parent_path(root_.get_path());
   const bool is_below_base = base != "/" && is_in_directory(path.c_str(), base.c_str());
-  std::string destination = directory_ + path.substr(is_below_base ? base.size() : 0);
+  const std::filesystem::path relative_path = path.substr(is_below_base ? base.size() + 1 : 1);
+  std::string destination = directory_;
+  for (const std::filesystem::path& name : relative_path.parent_path()) {
+    destination.append("/").append(name);
+    for (std::optional<struct stat> status; (status = find_status(destination)) && !S_ISDIR(status->st_mode);)
+      destination += '~';
+  }
+  destination.append("/").append(relative_path.filename());
   while (find_status(destination)) destination += '~';
   create_directories(get_parent_path(destination));
   return destination;

@@ -13,8 +13,10 @@ class RemovedFiles {
 
   // Empty if nothing has been kept.
   const std::string& get_directory() const { return directory_; }
-  // Moves the entry at `path`, which is not a directory.
-  void move_entry(const std::string& path);
+  // Moves the entry at `path`, which is not a directory, and returns its new path.
+  std::string move_entry(const std::string& path);
+  // Deletes such an entry, with the directories that are then empty.
+  void drop_entry(std::string destination);
   // Copies a small file whole. Of a large one it copies only `ranges`, to the same offsets of a sparse file.
   void copy_ranges(const std::string& path, const File& file, const std::vector<ByteRange>& ranges);
 

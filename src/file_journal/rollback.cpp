@@ -30,13 +30,13 @@ bool is_original_entry(const std::string& path, const struct stat& status, const
 }
 
 // A file that the job has made read-only gets its permissions back.
-void restore_contents(const std::string& path, const OriginalContents& original, RemovedFiles& removed_files,
-                      const std::function<void()>& before_change) {
+void restore_contents(const std::string& path, const std::string& name, const OriginalContents& original,
+                      RemovedFiles& removed_files, const std::function<void()>& before_change) {
   if (::access(path.c_str(), R_OK | W_OK) < 0)
     ::chmod(path.c_str(), (original.header.mode & ALLPERMS) | S_IRUSR | S_IWUSR);
   const File file(path, O_RDWR);
   if (const std::vector<ByteRange> ranges = original.list_changed_ranges(file); !ranges.empty())
-    removed_files.copy_ranges(path, file, ranges);
+    removed_files.copy_ranges(name, file, ranges);
   original.restore(file, before_change);
   const std::int64_t time_ns = original.header.modification_time_ns;
   const timespec times[] = {{0, UTIME_OMIT}, {time_ns / 1'000'000'000, time_ns % 1'000'000'000}};
@@ -109,15 +109,19 @@ void Rollback::plan_entry(const std::string& path, const OriginalEntry& original
 void Rollback::plan_contents(std::uint64_t inode, const OriginalContents& original) {
   std::string path;
   std::string current_path;
+  std::string name;
   const auto [first_name, names_end] = original_paths_.equal_range(inode);
-  for (auto name = first_name; name != names_end; ++name) {
-    path = name->second;
+  for (auto entry = first_name; entry != names_end; ++entry) {
+    path = entry->second;
     current_path = plan_.entries.at(path).kept_path;
     // Without a hard link, each name gets a copy.
-    if (current_path.empty()) content_changes_.push_back({path, &original});
+    if (current_path.empty()) content_changes_.push_back({path, path, &original});
   }
   if (first_name != names_end && current_path.empty()) return;
-  if (first_name == names_end) {
+  if (first_name == names_end && !original.kept_path.empty()) {
+    path = current_path = original.kept_path;
+    name = original.first_path.substr(0, original.first_path.rfind(" (deleted)"));
+  } else if (first_name == names_end) {
     // If its first path named something else at the checkpoint, the file is newer than that.
     if (plan_.entries.contains(original.first_path) || is_excluded(original.first_path)) return;
     const auto match = std::ranges::find_if(original.paths, [&](const std::string& candidate) {
@@ -140,7 +144,7 @@ void Rollback::plan_contents(std::uint64_t inode, const OriginalContents& origin
                                       status.st_size));
   }
   check_is_unmodified(path, status, original.origin);
-  content_changes_.push_back({path, &original});
+  content_changes_.push_back({path, name.empty() ? path : name, &original});
 }
 
 bool Rollback::is_excluded(const std::string& path) const {
@@ -183,20 +187,24 @@ void Rollback::apply_changes(RollbackResult& result) const {
     paths.insert(change.path);
     parents.insert(get_parent_path(change.path));
   }
-  for (const ContentChange& change : content_changes_) paths.insert(change.path);
+  for (const ContentChange& change : content_changes_) paths.insert(change.name);
   prepare_change();
   write_path_list(root_.get_path(kUndonePrefix, *intervals_.begin()), paths);
   RemovedFiles removed_files(root_, options_.generation);
-  std::for_each(entry_changes_.rbegin(), entry_changes_.rend(),
-                [&](const EntryChange& change) { remove_entry(change, removed_files); });
+  std::vector<std::string> returning_paths;
+  std::transform(entry_changes_.rbegin(), entry_changes_.rend(), std::back_inserter(returning_paths),
+                 [&](const EntryChange& change) { return remove_entry(change, removed_files); });
   for (const EntryChange& change : entry_changes_) {
     if (change.original->header.mode != 0) create_entry(change.path, *change.original);
   }
+  for (const std::string& parent : parents) sync_directory(parent);
+  for (const std::string& path : returning_paths) {
+    if (!path.empty()) removed_files.drop_entry(path);
+  }
   for (const ContentChange& change : content_changes_) {
     prepare_change();
-    restore_contents(change.path, *change.original, removed_files, [this] { prepare_change(); });
+    restore_contents(change.path, change.name, *change.original, removed_files, [this] { prepare_change(); });
   }
-  for (const std::string& parent : parents) sync_directory(parent);
   result = {paths.size(), *paths.begin(), removed_files.get_directory()};
 }
 
@@ -205,20 +213,22 @@ void Rollback::prepare_change() const {
   touch_file(root_.get_path(kRollbackMarkerName));
 }
 
-// A directory that holds files which are not the job's stays. A file that returns to another name needs no copy.
-void Rollback::remove_entry(const EntryChange& change, RemovedFiles& removed_files) const {
+// A directory that holds files which are not the job's stays. Returns the new path of a file that is about to return to
+// another name, or an empty one.
+std::string Rollback::remove_entry(const EntryChange& change, RemovedFiles& removed_files) const {
   const std::optional<struct stat> status = change.is_occupied ? find_status(change.path) : std::nullopt;
-  if (!status) return;
+  if (!status) return "";
   prepare_change();
   if (S_ISDIR(status->st_mode)) {
     if (::rmdir(change.path.c_str()) < 0 && change.original->header.mode != 0) throw_file_error("remove", change.path);
-    return;
+    return "";
   }
   const auto name = original_paths_.find(status->st_ino);
   const OriginalEntry* original = name != original_paths_.end() ? &plan_.entries.at(name->second) : nullptr;
-  if (original == nullptr || original->kept_path.empty() || !is_original_entry(change.path, *status, *original))
-    return removed_files.move_entry(change.path);
-  if (::unlink(change.path.c_str()) < 0) throw_file_error("remove", change.path);
+  const bool is_returning =
+      original != nullptr && !original->kept_path.empty() && is_original_entry(change.path, *status, *original);
+  const std::string destination = removed_files.move_entry(change.path);
+  return is_returning ? destination : "";
 }
 
 void Rollback::create_entry(const std::string& path, const OriginalEntry& original) const {

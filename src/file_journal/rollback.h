@@ -48,6 +48,7 @@ class Rollback {
 
   struct ContentChange {
     std::string path;  // once the entries are restored
+    std::string name;  // for the user, if `path` is a link in the root
     const OriginalContents* original;
   };
 
@@ -60,7 +61,7 @@ class Rollback {
   void check_is_unmodified(const std::string& path, const struct stat& status, ChangeOrigin origin) const;
   void apply_changes(RollbackResult& result) const;
   void prepare_change() const;
-  void remove_entry(const EntryChange& change, RemovedFiles& removed_files) const;
+  std::string remove_entry(const EntryChange& change, RemovedFiles& removed_files) const;
   void create_entry(const std::string& path, const OriginalEntry& original) const;
 
   RootDirectory root_;

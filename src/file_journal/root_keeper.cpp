@@ -5,6 +5,7 @@
 
 #include "file_journal/activity_stamps.h"
 #include "file_journal/file_operations.h"
+#include "file_journal/record.h"
 
 namespace libra::file_journal {
 
@@ -14,6 +15,10 @@ void RootKeeper::renew_stamps() {
 
 void RootKeeper::end_stamps() {
   for (const RootDirectory& root : list_roots()) end_stamp(root, generation_, node_index_);
+}
+
+void RootKeeper::remove_checkpoint_markers() {
+  for (const RootDirectory& root : list_roots()) ::unlink(root.get_path(kCheckpointMarkerName).c_str());
 }
 
 // The first confirmation has discarded the checkpoints of earlier series.

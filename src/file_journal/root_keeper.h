@@ -14,6 +14,8 @@ class RootKeeper {
   // See activity_stamps.h.
   void renew_stamps();
   void end_stamps();
+  // Call it if the job turns out to have no checkpoints.
+  void remove_checkpoint_markers();
   // Both return the results of keep_truncated_files.
   std::vector<KeptFile> handle_confirmation(History history, Interval oldest_boundary);
   std::vector<KeptFile> handle_job_success();

@@ -95,14 +95,18 @@ class PlanReader {
     return origin_.is_original_tree ? path : "";
   }
 
+  std::string find_link(std::uint64_t inode) const {
+    const std::string path = format_text("{}/{}{:x}", directory_, kLinkPrefix, inode);
+    return find_status(path) ? path : "";
+  }
+
   void read_path_log(const std::string& log_path) {
     for (const LoggedRecord& record : read_log(log_path)) {
       const std::string path = relocate_path(record.path);
       if (record.header.kind != RecordKind::kPath || path.empty()) continue;
       const auto [entry, is_first] = plan_.entries.try_emplace(path, OriginalEntry{record.header, record.text});
       entry->second.origin = origin_;
-      const std::string kept_path = format_text("{}/{}{:x}", directory_, kLinkPrefix, record.header.inode);
-      if (is_first && record.header.mode != 0 && find_status(kept_path)) entry->second.kept_path = kept_path;
+      if (is_first && record.header.mode != 0) entry->second.kept_path = find_link(record.header.inode);
     }
   }
 
@@ -114,6 +118,7 @@ class PlanReader {
         const auto entry = plan_.contents.try_emplace(inode, OriginalContents{header, path, {}, {}, false, interval_});
         entry.first->second.paths.insert(path);
         entry.first->second.origin = origin_;
+        if (entry.second && header.kind == RecordKind::kUnnamedSize) entry.first->second.kept_path = find_link(inode);
         if (const auto name = plan_.entries.find(path); name != plan_.entries.end()) name->second.origin = origin_;
       }
       const auto entry = plan_.contents.find(inode);

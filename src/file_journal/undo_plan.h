@@ -38,6 +38,7 @@ struct OriginalContents {
   std::map<std::uint64_t, SavedBytes> saved_bytes;  // by offset; they do not overlap
   bool is_truncated = false;                        // in the first interval
   Interval first_interval;
+  std::string kept_path;  // the hard link to a file whose name is unknown
   ChangeOrigin origin;
 
   // Whether the bytes from `offset` to the original size are all saved.

@@ -5,7 +5,7 @@
 #include <cstdlib>
 #include <cstring>
 
-#include "base/bytes.h"
+#include "file_journal/access_ring.h"
 #include "file_journal/path_filter.h"
 #include "journal_preload/path_buffer.h"
 #include "journal_preload/system_calls.h"
@@ -70,7 +70,7 @@ bool is_journaled_path(const char* path) {
 void list_access(AccessKind kind, std::string_view path) {
   NodeState& state = get_node_state();
   if (path.size() >= PATH_MAX || is_internal_path(state, path.data())) return;
-  const std::size_t size = round_up(sizeof(AccessHeader) + path.size(), sizeof(AccessHeader));
+  const std::size_t size = compute_entry_size(path.size());
   const std::uint64_t position = state.access_position.fetch_add(size);
   auto& header = *reinterpret_cast<AccessHeader*>(state.access_ring + position % NodeState::kRingSize);
   header.path_size = path.size();

@@ -68,6 +68,7 @@ void declare_checkpoints() {
   static std::atomic<bool> has_declared = false;
   if (has_declared.exchange(true)) return;
   const FreezeHold hold;
+  get_node_state().has_checkpoint_calls = true;
   get_node_state().has_checkpoints = true;
   update_open_roots(Recording());
 }

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 #include <cstring>
-#include <utility>
 
+#include "file_journal/access_ring.h"
 #include "journal_preload/attachment.h"
 #include "journal_preload/undo_log.h"
 
@@ -18,7 +18,6 @@ constexpr std::size_t kProbeCount = 8;
 // Both are caches. A repeated record is harmless, because the first one counts.
 FileState file_states[4096];
 std::atomic<std::uint64_t> recorded_chunks[65536];
-std::size_t used_state_count = 0;
 
 std::uint64_t mix_key(std::uint64_t key, std::uint64_t value) {
   const std::uint64_t words[] = {key, value};
@@ -55,12 +54,10 @@ FileState& create_state(const OpenFile& file, Interval interval, const JournalRo
   FileState& state = find_state(key, interval);
   state.key = key;
   state.interval = interval;
-  state.inode = file.status.st_ino;
   state.path_hash = hash_path(file.path.get_view());
   state.root = root;
   state.initial_size = initial_size;
   state.written_end = 0;
-  ++used_state_count;
   list_access(AccessKind::kWrittenFile, file.path.get_view());
   return state;
 }
@@ -75,6 +72,8 @@ long append_size(const JournalRoot& root, const OpenFile& file, RecordHeader& fi
   const UndoLog log(root.interval_directory.get_text(), kFileLogPrefix, file.status.st_ino);
   if (!log.read_first_record(first_record)) {
     first_record = describe_file(has_name(file) ? RecordKind::kSize : RecordKind::kUnnamedSize, file.status);
+    if (first_record.kind == RecordKind::kUnnamedSize)
+      link_into_root(root, DescriptorLink(file.descriptor).get_text(), file.status.st_ino, AT_SYMLINK_FOLLOW);
     if (const long error = log.append_record(first_record, file.path.get_view())) return error;
     log.read_first_record(first_record);
   }
@@ -122,6 +121,19 @@ void widen_range(const Recording& recording, std::uint64_t file_key, std::uint64
     ++chunk_count;
   begin = first_chunk * kChunkSize;
   end = std::max(round_up(end, kChunkSize), begin + chunk_count * kChunkSize);
+}
+
+// Without a log in the next interval, no rank has changed the file since its boundary.
+long append_extent(const JournalRoot& root, Interval next_interval, const RecordHeader& extent) {
+  static PathBuffer path;
+  const std::size_t directory_size =
+      append_interval_name(path.assign(root.path.get_view()), kIntervalPrefix, next_interval).get_size();
+  struct stat status;
+  if (read_status(AT_FDCWD, path.append_name(kFileLogPrefix).append_number(extent.inode).get_text(), status) != 0)
+    return 0;
+  const UndoLog log(path.resize(directory_size).get_text(), kFileLogPrefix, extent.inode);
+  const long error = log.append_record(extent, {});
+  return error != 0 ? error : log.sync_records();
 }
 
 }  // namespace
@@ -192,23 +204,26 @@ bool are_bytes_recorded(std::uint64_t file_key, std::uint64_t begin, std::uint64
   return true;
 }
 
-long record_extents(const Recording& recording, Interval next_interval) {
-  static PathBuffer directory;
-  if (std::exchange(used_state_count, 0) == 0) return 0;
-  for (const FileState& state : file_states) {
-    if (state.interval != recording.get_interval() || state.root == nullptr || state.written_end == 0) continue;
-    append_interval_name(directory.assign(state.root->path.get_view()), kIntervalPrefix, next_interval);
-    const std::size_t directory_size = directory.get_size();
+// Of a file that another process of the rank has written, everything counts.
+void record_extents(const Recording& recording, Interval next_interval) {
+  static PathBuffer path;
+  static std::uint64_t position = 0;
+  position = visit_accesses(get_node_state(), position, [&](const AccessHeader& header, std::string_view text) {
     struct stat status;
-    if (read_status(AT_FDCWD, directory.append_name(kFileLogPrefix).append_number(state.inode).get_text(), status) != 0)
-      continue;
-    const UndoLog log(directory.resize(directory_size).get_text(), kFileLogPrefix, state.inode);
-    if (const long error =
-            log.append_record({.kind = RecordKind::kExtent, .offset = state.path_hash, .size = state.written_end}, {}))
-      return recording.report_error(error, directory.get_text());
-    if (const long error = log.sync_records()) return recording.report_error(error, directory.get_text());
-  }
-  return 0;
+    const JournalRoot* root = nullptr;
+    if (header.kind != AccessKind::kWrittenFile ||
+        static_cast<int>(header.local_index) != libra_file_journal_1.local_index ||
+        !is_journaled_path(path.assign(text).get_text()) || read_status(AT_FDCWD, path.get_text(), status) != 0 ||
+        open_root(recording, path, root) != 0)
+      return;
+    const std::uint64_t key = compute_file_key(status, recording.get_interval());
+    const FileState& state = find_state(key, recording.get_interval());
+    const RecordHeader extent{.kind = RecordKind::kExtent,
+                              .inode = status.st_ino,
+                              .offset = hash_path(text),
+                              .size = state.key == key ? state.written_end.load() : status.st_size};
+    recording.report_error(append_extent(*root, next_interval, extent), path.get_text());
+  });
 }
 
 }  // namespace libra::file_journal

@@ -17,7 +17,6 @@ inline constexpr std::uint64_t kEndOfFile = INT64_MAX;
 struct FileState {
   std::uint64_t key = 0;  // of the file and the interval
   Interval interval;
-  std::uint64_t inode = 0;
   std::uint64_t path_hash = 0;
   const JournalRoot* root = nullptr;  // null if the file is not journaled
   std::uint64_t initial_size = 0;
@@ -50,6 +49,6 @@ bool are_bytes_recorded(std::uint64_t file_key, std::uint64_t begin, std::uint64
 
 // Call it when the rank leaves the interval of `recording`. Another rank may have left it earlier, and recorded a size
 // that lacks this process's later writes.
-long record_extents(const Recording& recording, Interval next_interval);
+void record_extents(const Recording& recording, Interval next_interval);
 
 }  // namespace libra::file_journal

@@ -141,6 +141,13 @@ long open_root(const Recording& recording, const PathBuffer& path, const Journal
   return prepare_root(found_root, recording.get_interval());
 }
 
+long link_into_root(const JournalRoot& root, const char* path, std::uint64_t inode, int flags) {
+  static PathBuffer link_path;
+  link_path.assign(root.interval_directory.get_view()).append_name(kLinkPrefix).append_number(inode);
+  const long error = invoke_system_call(SYS_linkat, AT_FDCWD, path, AT_FDCWD, link_path.get_text(), flags);
+  return error == -EEXIST ? 0 : error;
+}
+
 void update_open_roots(const Recording& recording) {
   for (JournalRoot& root : cached_roots) {
     if (root.interval == recording.get_interval()) prepare_root(root, root.interval);

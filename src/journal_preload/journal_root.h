@@ -22,6 +22,9 @@ struct JournalRoot {
 // negated error number, or 0.
 long open_root(const Recording& recording, const PathBuffer& path, const JournalRoot*& root);
 
+// Keeps the file at `path` by a hard link in the interval's directory. `flags` are those of linkat.
+long link_into_root(const JournalRoot& root, const char* path, std::uint64_t inode, int flags);
+
 // Records NodeState::has_checkpoints in the roots that this process has used.
 void update_open_roots(const Recording& recording);
 

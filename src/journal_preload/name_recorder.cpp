@@ -28,10 +28,8 @@ bool can_change_entry(const PathBuffer& path) {
 
 // ENOENT means that another process has recorded the path, and removed the file.
 long keep_file(const Recording& recording, const JournalRoot& root, const PathBuffer& path, const struct stat& status) {
-  static PathBuffer link_path;
-  link_path.assign(root.interval_directory.get_view()).append_name(kLinkPrefix).append_number(status.st_ino);
-  const long error = invoke_system_call(SYS_linkat, AT_FDCWD, path.get_text(), AT_FDCWD, link_path.get_text());
-  if (error == 0 || error == -EEXIST || error == -ENOENT || !S_ISREG(status.st_mode)) return 0;
+  const long error = link_into_root(root, path.get_text(), status.st_ino, 0);
+  if (error == 0 || error == -ENOENT || !S_ISREG(status.st_mode)) return 0;
   const RawFile file(path.get_text(), O_PATH | O_NOFOLLOW);
   if (file.get_error() != 0) return filter_resource_error(file.get_error());
   return record_range(recording, {file.get(), status, path}, 0, kEndOfFile);
@@ -68,10 +66,11 @@ AccessKind select_access_kind(const struct stat& status) {
   return S_ISREG(status.st_mode) ? AccessKind::kWrittenFile : AccessKind::kChangedName;
 }
 
-long record_tree(const Recording& recording, PathBuffer& source, PathBuffer& destination);
+long record_tree(const Recording& recording, PathBuffer& source, PathBuffer& destination, bool is_destination_missing);
 
 // One entry is read at a time, and the directory is closed meanwhile, so the depth costs no descriptors.
-long record_children(const Recording& recording, PathBuffer& source, PathBuffer& destination) {
+long record_children(const Recording& recording, PathBuffer& source, PathBuffer& destination,
+                     bool are_children_missing) {
   static dirent64 entry;
   const std::size_t source_size = source.get_size();
   const std::size_t destination_size = destination.get_size();
@@ -85,19 +84,25 @@ long record_children(const Recording& recording, PathBuffer& source, PathBuffer&
     position = entry.d_off;
     const std::string_view name = entry.d_name;
     if (name == "." || name == ".." || name.starts_with(kRootPrefix)) continue;
-    if (const long error = record_tree(recording, source.append_name(name), destination.append_name(name)))
+    if (const long error =
+            record_tree(recording, source.append_name(name), destination.append_name(name), are_children_missing))
       return error;
     source.resize(source_size);
     destination.resize(destination_size);
   }
 }
 
-long record_tree(const Recording& recording, PathBuffer& source, PathBuffer& destination) {
+long record_tree(const Recording& recording, PathBuffer& source, PathBuffer& destination, bool is_destination_missing) {
   struct stat status;
   if (read_entry_status(source, status) != 0) return 0;
   if (const long error = record_path(recording, source, AccessKind::kChangedName)) return error;
-  if (const long error = record_path(recording, destination, select_access_kind(status))) return error;
-  return S_ISDIR(status.st_mode) ? record_children(recording, source, destination) : 0;
+  if (const long error = record_path(recording, destination, select_access_kind(status), is_destination_missing))
+    return error;
+  if (!S_ISDIR(status.st_mode)) return 0;
+  // What lies behind a symbolic link is not below the destination.
+  const bool has_children =
+      !is_destination_missing && read_entry_status(destination, status) == 0 && S_ISDIR(status.st_mode);
+  return record_children(recording, source, destination, !has_children);
 }
 
 long resolve_final_links(PathBuffer& path) {
@@ -157,7 +162,7 @@ long record_rename(const Recording& recording, PathArgument source, PathArgument
   if (!can_change_entry(source_path) || !can_change_entry(destination_path) ||
       !is_same_device(source_path, destination_path))
     return 0;
-  return record_tree(recording, source_path, destination_path);
+  return record_tree(recording, source_path, destination_path, false);
 }
 
 // The record of the source tells a rollback that the file is older than its new name.

@@ -4,7 +4,9 @@
 #include <sys/mman.h>
 #include <sys/uio.h>
 
+#include <algorithm>
 #include <cstdarg>
+#include <cstdio>
 
 #include "journal_preload/boundary.h"
 #include "journal_preload/recorded_write.h"
@@ -26,6 +28,19 @@ Result run_range_change(int descriptor, off_t begin, std::uint64_t end, const Ca
   return run_recorded(
       [&](const Recording& recording) { return record_descriptor_range(recording, descriptor, begin, end); }, call,
       failure);
+}
+
+// From glibc 2.37, dprintf bypasses both write and the streams' tables.
+template <typename Call>
+int run_formatted_write(int descriptor, const char* format, std::va_list arguments, const Call& call) {
+  if (get_descriptor_state(descriptor).interval_key == DescriptorState::kIgnored || !is_journal_attached())
+    return call();
+  std::va_list copy;
+  va_copy(copy, arguments);
+  const int byte_count = std::vsnprintf(nullptr, 0, format, copy);
+  va_end(copy);
+  return static_cast<int>(
+      run_write(descriptor, kCurrentOffset, std::max(byte_count, 0), [&]() -> ssize_t { return call(); }));
 }
 
 int reset_result(int descriptor) {
@@ -80,6 +95,34 @@ LIBRA_INTERPOSE(ssize_t, splice,
   return run_write(descriptor, offset != nullptr ? *offset : kCurrentOffset, count,
                    [&] { return get_next_splice()(source, source_offset, descriptor, offset, count, flags); });
 }
+
+LIBRA_INTERPOSE(int, vdprintf, (int descriptor, const char* format, std::va_list arguments)) {
+  return run_formatted_write(descriptor, format, arguments,
+                             [&] { return get_next_vdprintf()(descriptor, format, arguments); });
+}
+
+LIBRA_INTERPOSE(int, dprintf, (int descriptor, const char* format, ...)) {
+  std::va_list arguments;
+  va_start(arguments, format);
+  const int result = interpose_vdprintf(descriptor, format, arguments);
+  va_end(arguments);
+  return result;
+}
+
+// NOLINTBEGIN(bugprone-reserved-identifier): programs that are built with _FORTIFY_SOURCE call these.
+LIBRA_INTERPOSE(int, __vdprintf_chk, (int descriptor, int flag, const char* format, std::va_list arguments)) {
+  return run_formatted_write(descriptor, format, arguments,
+                             [&] { return get_next___vdprintf_chk()(descriptor, flag, format, arguments); });
+}
+
+LIBRA_INTERPOSE(int, __dprintf_chk, (int descriptor, int flag, const char* format, ...)) {
+  std::va_list arguments;
+  va_start(arguments, format);
+  const int result = interpose___vdprintf_chk(descriptor, flag, format, arguments);
+  va_end(arguments);
+  return result;
+}
+// NOLINTEND(bugprone-reserved-identifier)
 
 LIBRA_INTERPOSE(int, aio_write, (aiocb * request)) {
   return run_range_change(request->aio_fildes, request->aio_offset, request->aio_offset + request->aio_nbytes,

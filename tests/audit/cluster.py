@@ -81,7 +81,8 @@ class Cluster:
             self.disks.get_nsenter_option(),
             *(self.disks.create_mock_prefix(host, self.layout.has_archive) if self.layout.mocks_disks else ()),
             *command,
-            environment={"AUDIT_RUN_INDEX": str(self.run_index)},
+            # The workload's logs are the evidence of all attempts.
+            environment={"AUDIT_RUN_INDEX": str(self.run_index), "LIBRA_ROLLBACK_EXCLUDE": "*"},
         )
         self.started_jobs.append((host, self.jobs[host]))
 

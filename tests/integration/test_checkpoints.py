@@ -208,7 +208,7 @@ def test_the_printed_resume_command_works(client, runner, tmp_path, first_script
         shlex.join(map(str, client.create_program_arguments(s))) for s in (first_script, "restore")
     )
     script = f"test -e crashed && exec {second_run}; {first_run}; touch crashed; kill -KILL $$"
-    options = ["--checkpoint-dir", client.directory, "--max-restarts", 0]
+    options = ["--checkpoint-dir", client.directory, "--max-restarts", 0, "--rollback-exclude", "crashed"]
     result = runner.run_mpiexec(*options, "sh", "-c", script, cwd=tmp_path)
     command = shlex.split(result.stderr.partition(" run: ")[2])
     assert command[1:2] == [option], result

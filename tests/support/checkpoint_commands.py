@@ -17,6 +17,7 @@ class CommandJob:
     def create_command(self, *commands: str, resume: bool = False) -> list[object]:
         """Each rank has a node of its own."""
         options = ["-n", self.rank_count, "--virtual-nodes", self.rank_count, "--checkpoint-dir", self.directory]
+        options += ["--rollback-exclude", "*"]  # The commands record what they find outside the rank's directory.
         options += ["--resume"] if resume else []
         return [get_tool_path("mpiexec"), *options, get_program_path("checkpoint_commands"), *commands]
 

@@ -37,7 +37,6 @@ class ImageJob:
             *("--checkpoint-interval", interval_s, *options),
             *(get_program_path("unported_model"), self.directory, *features),
             cwd=self.directory,
-            environment={"LIBRA_FILE_JOURNAL": "1"},
             **popen_options,
         )
         return self.job

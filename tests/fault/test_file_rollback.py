@@ -1,0 +1,267 @@
+"""Before ranks continue from a checkpoint, their later changes to files are undone (docs/output-files.md)."""
+
+import os
+import shlex
+import shutil
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from support.scripted_saves import ABORT, ScriptedJob, read_removed_files, read_tree
+from support.waiting import wait_until
+
+PREPARE = "0:seq 3 > log; mkdir data; echo x > data/file; seq 5 > table; ln -s table link; seq 100000 > large"
+
+
+def create_python_step(source):
+    return f"0:{sys.executable} -c {shlex.quote(source)}"
+
+
+CHANGES = {
+    "append": "0:echo later >> log",
+    "append_from_all_ranks": "*:echo later >> log",
+    "stream_of_a_child": "0:seq 7 9 >> log",
+    "truncate": "0:wc -l < log > count; cat count > log",
+    "exclusive_creation": "0:set -C; echo new > new; mkdir directory; echo new > directory/new",
+    "rename": "0:mv log log.1; echo later >> log.1; echo fresh >> log",
+    "rename_directory": "0:mv data moved; echo y >> moved/file; mkdir data; echo z >> data/file",
+    "replace": "0:sed -i s/3/33/ table",
+    "copy": "0:cp log backup; cp table log",
+    "remove": "0:cat data/file link > joined; rm -r data link",
+    "hard_link": "0:ln log alias; echo later >> alias",
+    "overwrite": "0:dd if=large of=large bs=1000 skip=400 seek=100 count=300 conv=notrunc status=none",
+    "closed_descriptors": create_python_step("import subprocess; subprocess.run('echo later >> log', shell=True)"),
+    "mapping": create_python_step("import mmap; file = open('table', 'r+'); mmap.mmap(file.fileno(), 0)[2] += 1"),
+}
+
+
+@pytest.fixture
+def job(runner, tmp_path):
+    directory = tmp_path / "work"
+    directory.mkdir()
+    return ScriptedJob(runner, directory)
+
+
+def run_without_libra(job, directory):
+    directory.mkdir()
+    for step in job.steps:
+        rank, separator, command = step.partition(":")
+        for _ in range(0 if not separator else job.rank_count if rank == "*" else 1):
+            subprocess.run(["sh", "-c", command], cwd=directory, check=True, env={**os.environ, "CONTINUE": "1"})
+    return read_tree(directory)
+
+
+def change_later(path, text):
+    """Returns once the change has a later time than the end of the job, by the file system's coarse clock."""
+    end_time_ns = max(stamp.stat().st_mtime_ns for stamp in path.parent.glob(".libra-journal-*/ended-*"))
+    contents = path.read_text() + text
+    wait_until(lambda: path.write_text(contents) and path.stat().st_mtime_ns > end_time_ns, "a later time")
+
+
+@pytest.mark.parametrize("change", CHANGES)
+def test_a_restart_gives_the_files_of_an_undisturbed_run(job, tmp_path, change):
+    job.steps = [PREPARE, "save", CHANGES[change], "crash"]
+    assert " to step 2" in job.run_job().stderr
+    assert job.read_files() == run_without_libra(job, tmp_path / "reference")
+
+
+def test_keeps_what_it_removes_until_later_checkpoints(job):
+    job.run_until_abort("0:echo early > log", "save", "0:echo $$ >> log; echo $$ > crash.txt", ABORT)
+    files = job.read_files()
+    result = job.run_resume()
+    assert read_removed_files(result) == files != job.read_files()
+    job.steps += ["save", "save"]
+    job.run_resume()
+    assert not list(job.directory.glob(".libra-journal-*/removed-*"))
+
+
+def test_restores_the_modification_time_and_holes(job):
+    prepare = "0:truncate -s 1G sparse; echo end >> sparse; touch -d 2020-01-01 sparse"
+    job.run_until_abort(prepare, "save", '0:test -n "$CONTINUE" || echo short > sparse', ABORT)
+    job.run_resume()
+    status = (job.directory / "sparse").stat()
+    assert (status.st_size, status.st_blocks < 10_000, status.st_mtime < 1.6e9) == (2**30 + 4, True, True)
+
+
+def test_the_start_counts_as_a_checkpoint(job):
+    (job.directory / "input").write_text("input\n")
+    job.steps = ["0:echo line >> log; mv input used", "crash"]
+    assert "to the job's start" in job.run_job().stderr
+    assert job.read_files() == {"log": "line\n", "used": "input\n"}
+
+
+@pytest.mark.parametrize(("option", "line_count"), [("--resume-or-start", 1), ("--max-restarts=1", 2)])
+def test_only_a_repeated_job_undoes_one_that_saved_nothing(job, option, line_count):
+    job.run_until_abort("0:echo line >> log", ABORT, "save")
+    job.run_resume(option)
+    assert job.read_files() == {"log": "line\n" * line_count}
+    assert len(list(job.directory.glob(".libra-journal-*"))) == 1
+
+
+def test_a_start_with_an_emptied_checkpoint_directory_undoes_nothing(job):
+    job.steps = ["save", "0:echo line >> log"]
+    job.run_job()
+    shutil.rmtree(job.directory / "saves")
+    job.run_resume("--resume-or-start")
+    assert job.read_files() == {"log": "line\n" * 2}
+
+
+def test_a_job_without_checkpoints_restarts_from_its_own_files(job):
+    job.steps = ["0:echo line >> log", "crash"]
+    job.run_job("--checkpoint-mode", "application", NO_CHECKPOINTS="1")
+    assert job.read_files() == {"log": "line\n" * 2}
+    assert not list(job.directory.rglob(".libra-journal-*"))
+
+
+@pytest.mark.parametrize("glob", ["record", "rec*", "./logs", "logs/r[a-e]cord", "*/logs/*", "{directory}/alias/"])
+def test_an_excluded_file_is_not_rolled_back(job, glob):
+    (job.directory / "logs").mkdir()
+    (job.directory / "alias").symlink_to("logs")
+    job.steps = ["save", "0:echo line >> logs/record; echo line >> log", "crash"]
+    job.run_job("--rollback-exclude", "other", "--rollback-exclude", glob.format(directory=job.directory))
+    assert job.read_files() == {"logs/record": "line\n" * 2, "log": "line\n", "alias": "-> logs"}
+
+
+def test_the_environment_excludes_files(job):
+    job.steps = ["save", "0:echo line | tee -a first second >> log", "crash"]
+    job.run_job(LIBRA_ROLLBACK_EXCLUDE="first::s*d")
+    assert job.read_files() == {"first": "line\n" * 2, "second": "line\n" * 2, "log": "line\n"}
+
+
+@pytest.mark.parametrize(
+    ("name", "change", "reason"),
+    [
+        ("log", lambda path: change_later(path, "user\n"), "modified it since the job ended"),
+        ("new", lambda path: change_later(path, "user\n"), "modified it since the job ended"),
+        ("log", Path.unlink, "moved, removed or replaced it"),
+        ("log", lambda path: Path(shutil.copy(path, path.with_name("copy"))).replace(path), "or replaced it"),
+        ("log", lambda path: path.write_text("e"), "had 6 bytes then, but something else has cut it to 1"),
+    ],
+)
+def test_a_file_that_something_else_has_changed_refuses_the_resume(job, name, change, reason):
+    job.run_until_abort("0:echo early > log", "save", "0:echo later | tee -a log new >> other", ABORT)
+    change(job.directory / name)
+    refusal = job.get_refusal()
+    assert f"{job.directory / name} " in refusal and reason in refusal
+    contents = job.read_files().get(name, "")
+    job.run_resume("--resume", *shlex.split(refusal.partition(", pass ")[2]))
+    assert (job.read_files()[name], job.read_files()["other"]) == (contents + "later\n", "later\n")
+
+
+def test_finished_files_may_be_moved_or_removed(job):
+    job.run_until_abort("0:echo 1 > first; echo 2 > second", "save", "0:echo 3 > third", ABORT)
+    (job.directory / "first").rename(job.directory / "archived")
+    change_later(job.directory / "second", "user\n")
+    (job.directory / "third").unlink()
+    job.run_resume()
+    assert job.read_files() == {"archived": "1\n", "second": "2\nuser\n", "third": "3\n"}
+
+
+def test_a_created_directory_keeps_the_files_of_others(job):
+    job.run_until_abort("save", "0:mkdir -p plots; echo job >> plots/job", ABORT)
+    (job.directory / "plots/user").write_text("user\n")
+    job.run_resume()
+    assert job.read_files() == {"plots/job": "job\n", "plots/user": "user\n"}
+
+
+def test_goes_back_to_each_kept_checkpoint(job):
+    job.steps = [step for number in range(4) for step in (f"0:echo {number} >> log; seq {number} > state", "save")]
+    job.run_job()
+    files = job.read_files()
+    job.steps[6] = f"0:cp log {job.directory.parent}/log; cp state {job.directory.parent}/state; " + job.steps[6][2:]
+    job.run_resume("--resume-from", 6)
+    assert job.read_files() == files
+    assert [(job.directory.parent / name).read_text() for name in ("log", "state")] == ["0\n1\n2\n", "1\n2\n"]
+
+
+def test_a_return_to_a_given_up_checkpoint_names_a_file_that_was_rolled_back(job):
+    job.steps = ["0:echo 1 >> log", "save", ABORT, "0:echo 2 >> log", "save"]
+    job.run_job(CONTINUE="1")
+    job.run_job("--resume-from", 2, expected_status=3)
+    assert f"{job.directory / 'log'} has been rolled back to an earlier" in job.get_refusal("--resume-from", 5)
+    job.run_resume("--resume-from", 2)
+    assert job.read_files() == {"log": "1\n2\n"}
+
+
+def test_the_records_outlive_the_checkpoint_directory(job, tmp_path):
+    job.steps = ["0:echo 1 >> log", "save", "0:echo 2 >> log", ABORT]
+    job.run_job("--archive-dir", tmp_path / "archive", expected_status=3)
+    shutil.rmtree(job.directory / "saves")
+    job.run_resume("--archive-dir", tmp_path / "archive", "--resume")
+    assert job.read_files() == {"log": "1\n2\n"}
+
+
+@pytest.mark.parametrize("command", [["cp", "-a"], ["mv"]])
+def test_follows_a_copied_or_moved_working_directory(job, tmp_path, command):
+    job.run_until_abort("0:echo 1 >> log; echo old > state", "save", "0:echo 2 >> log; mv state used", ABORT)
+    original, files = job.directory, job.read_files()
+    job.directory = tmp_path / "second"
+    subprocess.run([*command, original, job.directory], check=True)
+    job.run_resume()
+    assert job.read_files() == files
+    assert not original.exists() or read_tree(original) == files
+
+
+def test_undoes_changes_on_another_file_system(job):
+    if not os.access("/dev/shm", os.W_OK) or os.stat("/dev/shm").st_dev == job.directory.stat().st_dev:
+        pytest.skip("/dev/shm is no second file system")
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+        job.steps = ["0:echo 1 > file", "save", f"0:cat file >> {directory}/log; mv file {directory}", "crash"]
+        job.run_job()
+        for pointer in job.directory.glob(".libra-journal-*/root-*"):
+            shutil.rmtree(pointer.readlink())
+        assert (job.read_files(), read_tree(Path(directory))) == ({}, {"log": "1\n", "file": "1\n"})
+
+
+def test_a_rank_that_is_late_for_an_isave_keeps_its_output(job):
+    """Rank 0 creates one shared file and extends another after the save, before rank 1 writes them ahead of it."""
+    write = "printf {0} | dd of={1} seek={2} bs=1 conv=notrunc status=none".format
+    job.steps = [
+        "0:printf old > extended",
+        "1:while test ! -e ready; do sleep 0.01; done",
+        f"1:{write('late', 'created', 4)}; {write('late', 'extended', 7)}",
+        "isave",
+        f"0:{write('next', 'created', 0)}; {write('next', 'extended', 3)}; touch ready",
+        "wait",
+        "crash",
+    ]
+    job.run_job()
+    assert job.read_files() == {"created": "nextlate", "extended": "oldnextlate", "ready": ""}
+
+
+class TestFullDisk:
+    """The working directory is a file system of 4 MiB, in a mount namespace that outlives the jobs."""
+
+    @pytest.fixture(autouse=True)
+    def mount_small_disk(self, job, runner, tmp_path):
+        script = f"mount -t tmpfs -o size=4m tmpfs {job.directory} && echo ready; exec cat"
+        if subprocess.run(["unshare", "-Urm", "true"], capture_output=True).returncode != 0:
+            pytest.skip("mount namespaces are unavailable")
+        holder = runner.start_command("unshare", "-Urm", "sh", "-c", script, stdin=subprocess.PIPE)
+        holder.wait_for_output("ready")
+        pid, directory = holder.process.pid, job.directory
+        job.prefix = ["nsenter", "-t", pid, "-U", "-m", "--preserve-credentials", "env", "-C", directory]
+        job.directory = Path(f"/proc/{pid}/root{directory}")
+        (tmp_path / "saves").mkdir()
+        (job.directory / "saves").symlink_to(tmp_path / "saves")
+
+    def test_a_change_without_space_for_its_record_fails_by_name(self, job):
+        job.steps = ["0:seq 400000 > state", "save", "0:echo new > state"]
+        result = job.run_job(expected_status=3)
+        assert "state fails, because its undo record cannot be written: the disk or the quota is full" in result.stderr
+        assert job.read_files()["state"].endswith("\n400000\n")
+
+    def test_a_rollback_without_space_names_the_file_and_can_be_repeated(self, job):
+        (job.directory / "ballast").write_bytes(bytes(1_500_000))
+        job.run_until_abort("0:echo early > log", "save", "0:seq 250000 >> log", ABORT)
+        files = job.read_files()
+        refusal = job.get_refusal()
+        assert "/log: No space left" in refusal
+        (job.directory / "ballast").unlink()
+        job.steps[2] = "0:echo later >> log"
+        job.run_resume()
+        assert job.read_files() == {"log": "early\nlater\n"}
+        assert [path.read_text() for path in job.directory.glob(".libra-journal-*/removed-*/log")] == [files["log"]]

@@ -1,0 +1,9 @@
+add_executable(file_workload file_workload.cpp)
+target_include_directories(file_workload PRIVATE ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/tests)
+set_target_properties(file_workload PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)
+
+add_library(file_journal_simulation_objects OBJECT crash_test.cpp traced_process.cpp)
+target_include_directories(file_journal_simulation_objects PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(file_journal_simulation_objects PUBLIC GTest::gmock_main libra_file_journal)
+libra_add_simulation(file_journal_simulation file_journal_simulation_objects)
+add_dependencies(file_journal_simulation file_workload libra_file_journal_preload)
