@@ -90,9 +90,11 @@ AttemptPreparation CheckpointAttempt::create_preparation() const {
     return {format_text("{} has {} ranks, but this job has {}", checkpoint->describe(), checkpoint->get_rank_count(),
                         placement.get_rank_count())};
   }
-  if (!membership::are_nodes_whole(*preparation.checkpoint->image_nodes, placement)) return preparation;
-  preparation.image_failure =
-      storage::capture_failure([&] { preparation.image = std::make_shared<LoadedImage>(images_.load_image()); });
+  preparation.image_failure = storage::capture_failure([&] {
+    images_.check_command();
+    if (membership::are_nodes_whole(*preparation.checkpoint->image_nodes, placement))
+      preparation.image = std::make_shared<LoadedImage>(images_.load_image());
+  });
   return preparation;
 }
 

@@ -1,6 +1,7 @@
 #include "agent/image_store.h"
 
 #include <fcntl.h>
+#include <fmt/ranges.h>
 #include <sys/stat.h>
 
 #include "agent/build_identity.h"
@@ -98,6 +99,18 @@ LoadedImage ImageStore::load_image() const {
         restore_segment(storage::CompositeFile(path, {{shard, segment.offset, segment.byte_count}})));
   }
   return image;
+}
+
+// The restored ranks would ignore the new command. A checkpoint records that of node 0.
+void ImageStore::check_command() const {
+  const storage::CommitRecord& checkpoint = *node_.get_checkpoint();
+  const storage::NodeOptions& options = node_.get_options();
+  if (options.node_index != 0 || options.epoch > 1) return;
+  if (storage::is_same_command(checkpoint.command, checkpoint.argument_targets, options.command,
+                               options.argument_paths))
+    return;
+  throw_error(ErrorClass::kArgument, "an image continues with its own program and arguments, which are: {}",
+              fmt::join(checkpoint.command, " "));
 }
 
 int ImageStore::get_first_rank() const {

@@ -16,6 +16,8 @@ class ImageStore {
   // that has room for them, and otherwise on the disk. Throws Error.
   std::vector<FileDescriptor> open_capture_files(const std::vector<std::uint64_t>& byte_counts);
   std::vector<storage::RankShard> create_shards(CapturedImage image) const;
+  // Throws Error if a new job has another command than the checkpoint.
+  void check_command() const;
   // Reads this agent's part of the checkpoint, whose nodes must not span agents. Throws Error.
   LoadedImage load_image() const;
 

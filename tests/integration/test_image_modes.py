@@ -107,12 +107,14 @@ def test_application_mode_takes_no_image_and_stops_after_a_save(image_job, tmp_p
 
 
 @needs_images
-def test_image_of_another_rank_count_is_refused(image_job):
+def test_image_of_another_rank_count_or_command_is_refused(image_job):
     image_job.start(interval_s=1000).wait_for_output("started")
     image_job.run_tool("stop")
     image_job.job.wait()
     result = image_job.start("--resume", ranks=9).wait()
     assert result.exit_status == 1 and "image 1 has 6 ranks" in result.stderr and "started" not in result.stdout
+    result = image_job.start("--resume", features=["lines"]).wait()
+    assert result.exit_status == 1 and "continues with its own program and arguments" in result.stderr
     image_job.start("--resume")
     image_job.wait_for_restore()
     image_job.finish()
