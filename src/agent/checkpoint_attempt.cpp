@@ -43,7 +43,8 @@ CheckpointAttempt::CheckpointAttempt(EventLoop& loop, storage::Disk& disk, Optio
             cache),
       prober_(loop, disk, node_.get_options().get_node_directory()),
       finisher_(loop, node_, handlers_.on_message),
-      images_(node_, staging_files),
+      capture_files_(loop, options.memory_share),
+      images_(node_),
       call_server_({node_, disk, prober_, staging_files, handlers_,
                     std::bind_front(&CheckpointAttempt::start_save, this), disk_error_policy_.can_restart}) {
   node_.start_recovery(std::move(local_failure),
@@ -102,7 +103,10 @@ void CheckpointAttempt::save_image(CapturedImage image, std::function<void(const
   if (is_stopped_) return;
   node_.try_apply_pending_discards();
   start_save(images_.create_shards(std::move(image)),
-             [handler = std::move(handler)](const storage::SaveVerdict& verdict) { handler(verdict.failure); });
+             [this, handler = std::move(handler)](const storage::SaveVerdict& verdict) {
+               if (!verdict.failure) capture_files_.handle_image_stored();
+               handler(verdict.failure);
+             });
 }
 
 void CheckpointAttempt::handle_repair(const storage::Outcome& failure) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "agent/capture_files.h"
 #include "agent/checkpoint_call_server.h"
 #include "agent/checkpoint_finisher.h"
 #include "agent/image_store.h"
@@ -18,6 +19,7 @@ class CheckpointAttempt {
     storage::DiskErrorPolicy disk_error_policy;
     storage::ArchiveExecutor* archive_executor = nullptr;
     storage::AdoptionChecks adoption_checks;
+    double memory_share = 1;  // as in CaptureFiles
   };
 
   // Starts the recovery. `local_failure` refuses the attempt on every node.
@@ -28,7 +30,9 @@ class CheckpointAttempt {
   void handle_output_synced(const storage::Outcome& failure);
   // Stops the protocols, and closes the links unless the archive needs them. Later messages from ranks are dropped.
   void stop();
-  ImageStore& get_images() { return images_; }
+  std::vector<FileDescriptor> open_capture_files(const std::vector<std::uint64_t>& byte_counts) {
+    return capture_files_.open_files(byte_counts, node_.get_store().get_attempt_path());
+  }
   // Every node calls it. The handler does not run if the save ends in a disk failure.
   void save_image(CapturedImage image, std::function<void(const storage::Outcome&)> handler);
   CheckpointFinisher& get_finisher() { return finisher_; }
@@ -57,6 +61,7 @@ class CheckpointAttempt {
   JournalPositionTracker journal_tracker_{node_};
   StorageProber prober_;
   CheckpointFinisher finisher_;
+  CaptureFiles capture_files_;
   ImageStore images_;
   CheckpointCallServer call_server_;
 };

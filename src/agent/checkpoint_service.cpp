@@ -6,6 +6,7 @@
 
 #include "agent/archive_thread.h"
 #include "agent/checkpoint_attempt.h"
+#include "agent/host_sharing.h"
 #include "agent/memory_reserve.h"
 #include "agent/stall_meter.h"
 #include "storage/directory_lock.h"
@@ -85,6 +86,8 @@ class CheckpointService::Implementation {
          },
          std::bind_front(&Implementation::check_adopted_directory, this, roster.epoch <= 1),
          [this] { return lock_ && lock_->is_conclusive(); }}};
+    options.memory_share = static_cast<double>(roster.placement.get_local_rank_count(options.node.node_index)) /
+                           compute_host_sharing(roster, roster.placement, options.node.node_index).rank_count;
     has_attempt_failed_ = false;
     attempt_lifetime_ = std::make_shared<bool>();
     storage_loop_.post([this, options = std::move(options), version = roster.checkpoint.version,
@@ -106,7 +109,7 @@ class CheckpointService::Implementation {
       if (attempt_) return;
       const int local_rank_count = job_.placement.get_rank_count() / job_.placement.get_node_count();
       reserve_memory(local_rank_count);
-      allocate_staging_files(local_rank_count);
+      if (!checkpoint.image_nodes) allocate_staging_files(local_rank_count);
     });
   }
 
@@ -115,7 +118,7 @@ class CheckpointService::Implementation {
                      handler = forward_handler(std::move(handler))](CheckpointAttempt& attempt) {
       std::vector<FileDescriptor> files;
       const storage::Outcome failure =
-          storage::capture_failure([&] { files = attempt.get_images().open_capture_files(byte_counts); });
+          storage::capture_failure([&] { files = attempt.open_capture_files(byte_counts); });
       handler(failure, std::move(files));
     });
   }

@@ -40,7 +40,7 @@ class CheckpointService {
   // The RollbackProtocol::Reducer of the current attempt.
   void reduce_rollback_report(RollbackReport report, RollbackProtocol::ReportHandler handler);
 
-  // As in ImageStore and CheckpointAttempt. The handlers run on the control loop, and only until end_attempt().
+  // As in CheckpointAttempt. The handlers run on the control loop, and only until end_attempt().
   using FilesHandler = std::function<void(const storage::Outcome&, std::vector<FileDescriptor>)>;
   void open_capture_files(std::vector<std::uint64_t> byte_counts, FilesHandler handler);
   void save_image(CapturedImage image, std::function<void(const storage::Outcome&)> handler);

@@ -1,54 +1,16 @@
 #include "agent/image_store.h"
 
-#include <fcntl.h>
 #include <fmt/ranges.h>
-#include <sys/stat.h>
 
 #include "agent/build_identity.h"
-#include "agent/memory_headroom.h"
 #include "agent/segment_image.h"
 #include "storage/composite_file.h"
 #include "storage/image_shard.h"
 #include "storage/posix_disk.h"
 
 namespace libra {
-namespace {
 
 using storage::ImageSection;
-
-std::uint64_t count_missing_bytes(const FileDescriptor& file, std::uint64_t byte_count) {
-  struct stat status {};
-  if (::fstat(file.get(), &status) < 0) return byte_count;
-  return byte_count - std::min<std::uint64_t>(byte_count, status.st_blocks * S_BLKSIZE);
-}
-
-}  // namespace
-
-// The copies may take half of the available memory, since the program may need more later.
-std::vector<FileDescriptor> ImageStore::open_capture_files(const std::vector<std::uint64_t>& byte_counts) {
-  std::uint64_t budget = measure_available_memory() / 2;
-  std::vector<FileDescriptor> files;
-  for (int local_index = 0; local_index < std::ssize(byte_counts); ++local_index) {
-    FileDescriptor& file = memory_files_[local_index];
-    if (!file) file = staging_files_.open_file(local_index);
-    const std::uint64_t missing_byte_count = count_missing_bytes(file, byte_counts[local_index]);
-    const bool is_in_memory = file && missing_byte_count <= budget;
-    if (is_in_memory) budget -= missing_byte_count;
-    // Only a truncation frees pages that the rank has mapped.
-    if (!is_in_memory && file) check_system_call(::ftruncate(file.get(), 0), "free the memory of the last image");
-    files.push_back(is_in_memory ? FileDescriptor(check_system_call(::fcntl(file.get(), F_DUPFD_CLOEXEC, 0), "dup"))
-                                 : create_disk_file());
-  }
-  return files;
-}
-
-// Network file systems lack O_TMPFILE.
-FileDescriptor ImageStore::create_disk_file() const {
-  std::string path = storage::join_path(node_.get_store().get_attempt_path(), "image-XXXXXX");
-  FileDescriptor file(::mkostemp(path.data(), O_CLOEXEC));
-  if (!file || ::unlink(path.c_str()) < 0) storage::throw_file_error("create", path);
-  return file;
-}
 
 std::vector<storage::RankShard> ImageStore::create_shards(CapturedImage image) const {
   const std::optional<storage::CommitRecord>& checkpoint = node_.get_checkpoint();

@@ -31,8 +31,11 @@ class ImageJob:
         self.checkpoint_directory = directory / "checkpoints"
         self.job: Job
 
-    def start(self, *options: object, features=(), ranks=6, nodes=3, interval_s=0.05, **popen_options) -> Job:
-        self.job = self.runner.start_mpiexec(
+    def start(
+        self, *options: object, features=(), ranks=6, nodes=3, interval_s=0.05, prefix=(), **popen_options
+    ) -> Job:
+        self.job = self.runner.start_command(
+            *(*prefix, get_tool_path("mpiexec")),
             *("-n", ranks, "--virtual-nodes", nodes, "--checkpoint-dir", self.checkpoint_directory),
             *("--checkpoint-interval", interval_s, *options),
             *(get_program_path("unported_model"), self.directory, *features),
