@@ -90,14 +90,10 @@ void DeadlockDetector::collect_status(ReportHandler handler) {
   tree_.start_survey({SurveyCommand::Kind::kCollectAllRanks}, std::move(handler));
 }
 
-void DeadlockDetector::survey_waits(const std::vector<int>& candidates, const ReportHandler& handler,
-                                    Relaxation relaxation) {
+void DeadlockDetector::survey_waits(const std::vector<int>& candidates, const ReportHandler& handler) {
   const std::set<int>& stopped_ranks = stopped_ranks_.get_ranks();
-  const WaitQuery query{candidates,
-                        {stopped_ranks.begin(), stopped_ranks.end()},
-                        relaxation,
-                        awaited_contexts_,
-                        awaited_persistent_calls_};
+  const WaitQuery query{
+      candidates, {stopped_ranks.begin(), stopped_ranks.end()}, awaited_contexts_, awaited_persistent_calls_};
   tree_.start_survey({SurveyCommand::Kind::kCollectLongWaits, query}, [this, handler](Reports reports) {
     std::erase_if(reports,
                   [&](const WaitReport& report) { return stopped_ranks_.may_reach(report, host_.get_time()); });
@@ -143,19 +139,7 @@ void DeadlockDetector::confirm_deadlock(std::size_t candidate_count, const Repor
     packet_balance += report.packet_counts.sent_to_candidates - report.packet_counts.received_from_candidates;
   }
   if (packet_balance != 0) return end_round();
-  if (!try_relax_limits(waits, Relaxation::kCertain)) announce_deadlock(group_by_cycle(waits), waits);
-}
-
-// Ends the round if it returns true.
-bool DeadlockDetector::try_relax_limits(const BlockedWaits& waits, Relaxation relaxation) {
-  std::vector<int> ranks;
-  for (const auto& [rank, wait] : waits) {
-    if (wait.report->is_at_envelope_limit) ranks.push_back(rank);
-  }
-  if (ranks.empty()) return false;
-  const auto handler = [this](const Reports&) { end_round(); };
-  survey_waits(ranks, handler, relaxation);
-  return true;
+  announce_deadlock(group_by_cycle(waits), waits);
 }
 
 // A rank that waits for a stopped rank gets the error of that rank.
@@ -199,7 +183,6 @@ void DeadlockDetector::warn_of_suspected_cycles(Reports reports) {
   if (!has_printed_note_ && std::ranges::any_of(reports, is_inactive)) note_inactive_cycle(reports);
   std::erase_if(reports, std::not_fn(is_stalled));
   const BlockedWaits waits = find_blocked_waits(reports, rank_count_, {}, WaitCriterion::kSuspected);
-  if (try_relax_limits(waits, Relaxation::kSuspected)) return;
   const std::vector<WaitCycle> cycles = group_by_cycle(waits);
   if (std::ranges::any_of(
           cycles, [&](const WaitCycle& entry) { return AbsentRanks::find(entry.ranks, waits).has_timed_out(); }))

@@ -3,7 +3,6 @@
 // After an alert, node 0 surveys the long waits. If some ranks cannot be released, it surveys those candidates twice
 // more. If each is still in the same wait with the same packet counts, and the packets sent among them equal those
 // received, then between the two surveys all were blocked with nothing in flight, and they stay blocked.
-// Ranks that only their receivers' limits for unexpected messages block are told to relax those, instead of a verdict.
 // The loss of node 0 needs no handling here: it fails the attempt.
 #pragma once
 
@@ -30,13 +29,11 @@ class DeadlockDetector {
  private:
   using Reports = std::vector<WaitReport>;
 
-  void survey_waits(const std::vector<int>& candidates, const ReportHandler& handler,
-                    Relaxation relaxation = Relaxation::kNone);
+  void survey_waits(const std::vector<int>& candidates, const ReportHandler& handler);
   BlockedWaits find_certain_waits(const Reports& reports) const;
   void select_candidates(Reports reports);
   void survey_candidates(const BlockedWaits& waits);
   void confirm_deadlock(std::size_t candidate_count, const Reports& earlier, Reports later);
-  bool try_relax_limits(const BlockedWaits& waits, Relaxation relaxation);
   void announce_deadlock(const std::vector<WaitCycle>& cycles, const BlockedWaits& waits);
   void note_inactive_cycle(Reports reports);
   void warn_of_suspected_cycles(Reports reports);

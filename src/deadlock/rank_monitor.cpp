@@ -11,7 +11,6 @@ constexpr Duration kAnswerTimeout = std::chrono::milliseconds(1500);
 constexpr Duration kMaxAnswerTimeout = std::chrono::seconds(6);
 constexpr Duration kStatusAnswerTimeout = std::chrono::milliseconds(300);
 constexpr Duration kMaxReportAge = std::chrono::seconds(8);
-constexpr Duration kSurveyTimeout = std::chrono::seconds(20);
 
 }  // namespace
 
@@ -24,7 +23,6 @@ void RankMonitor::sample_activity(Rank& rank, std::uint64_t activity_count) {
   rank.activity_count = activity_count;
   rank.activity_time = host_.get_time();
   rank.has_answered = false;
-  rank.relaxation = Relaxation::kNone;
   rank.inconclusive_report.reset();
   rank.answer_delay = {};
 }
@@ -40,15 +38,14 @@ std::int64_t RankMonitor::get_idle_ms(const Rank& rank) const {
 
 Duration RankMonitor::get_answer_timeout(const Rank& rank, const WaitQuery& query) {
   // A candidate for a verdict was just blocked, so a late one is short of CPU time rather than computing.
-  if (!query.candidates.empty() && query.relaxation == Relaxation::kNone) return kMaxAnswerTimeout;
+  if (!query.candidates.empty()) return kMaxAnswerTimeout;
   return std::clamp(3 * rank.answer_delay, kAnswerTimeout, kMaxAnswerTimeout);
 }
 
-void RankMonitor::query(Rank& rank, WaitQuery query) {
+void RankMonitor::query(Rank& rank, const WaitQuery& query) {
   if (rank.has_open_query) return;
   rank.has_open_query = true;
   rank.query_time = host_.get_time();
-  query.relaxation = std::exchange(rank.relaxation, Relaxation::kNone);
   host_.query_rank(rank.rank, query);
 }
 
@@ -57,19 +54,7 @@ void RankMonitor::handle_tick() {
     sample_activity(rank, host_.read_activity_count(rank.rank));
     if (is_idle(rank) && !rank.has_answered) query(rank, {});
   }
-  survey_delay_ = has_long_wait() ? survey_delay_ + kDeadlockTickInterval : Duration();
-  if (survey_delay_ >= kSurveyTimeout) relax_limits_without_survey();
   finish_collections();
-}
-
-// The surveys need connections that the program does not. Without them, a lack of credit must not block it for ever.
-void RankMonitor::relax_limits_without_survey() {
-  survey_delay_ = {};
-  for (Rank& rank : ranks_) {
-    if (!is_idle(rank)) continue;
-    rank.relaxation = Relaxation::kSuspected;
-    query(rank, {});
-  }
 }
 
 void RankMonitor::handle_report(WaitReport report) {
@@ -102,13 +87,11 @@ bool RankMonitor::has_long_wait() const {
 void RankMonitor::collect_long_waits(const WaitQuery& wait_query, ReportHandler handler) {
   Collection collection{
       .deadline = host_.get_time() + kAnswerTimeout, .handler = std::move(handler), .query = wait_query};
-  survey_delay_ = {};
   const std::vector<int>& candidates = wait_query.candidates;
   for (Rank& rank : ranks_) {
     sample_activity(rank, host_.read_activity_count(rank.rank));
     if (!is_idle(rank)) continue;
     if (!candidates.empty() && !std::binary_search(candidates.begin(), candidates.end(), rank.rank)) continue;
-    if (wait_query.relaxation != Relaxation::kNone) rank.relaxation = wait_query.relaxation;
     if (rank.has_open_query && host_.get_time() - rank.query_time >= get_answer_timeout(rank, wait_query)) {
       add_substitute_report(collection, rank);
       continue;

@@ -42,9 +42,8 @@ class RankMonitor {
     bool has_open_query = false;  // at most one, so queries do not accumulate while the rank computes
     bool has_answered = false;    // since activity_time
     bool is_deadlocked = false;
-    // A rank that sleeps between its tests answers late. It gets a relaxation with its next query, and its latest
-    // report since activity_time stands in for a missing one, if that report can only lead to a warning.
-    Relaxation relaxation = Relaxation::kNone;
+    // A rank that sleeps between its tests answers late. Its latest report since activity_time stands in for a missing
+    // one, if that report can only lead to a warning.
     std::optional<WaitReport> inconclusive_report;
     TimePoint report_time;
     // Of the latest answer, if the rank was in one blocking call throughout. A wait for millions of requests, or a
@@ -66,8 +65,7 @@ class RankMonitor {
   bool is_idle(const Rank& rank) const;
   std::int64_t get_idle_ms(const Rank& rank) const;
   static Duration get_answer_timeout(const Rank& rank, const WaitQuery& query);
-  void query(Rank& rank, WaitQuery query);
-  void relax_limits_without_survey();
+  void query(Rank& rank, const WaitQuery& query);
   void add_substitute_report(Collection& collection, const Rank& rank) const;
   void finish_collections();
 
@@ -76,7 +74,6 @@ class RankMonitor {
   std::vector<Rank> ranks_;
   std::list<Collection> collections_;
   // For how long a rank has waited without a survey. It is counted in ticks, so a suspension does not add to it.
-  Duration survey_delay_{};
 };
 
 }  // namespace libra

@@ -83,18 +83,14 @@ struct WaitEdge {
 // Edges that must all complete. An empty clause can complete without other ranks.
 using WaitClause = std::vector<WaitEdge>;
 
-// Tells a rank at its envelope limit that it is in a deadlock, or in a suspected one, and may relax that limit.
-enum class Relaxation : std::uint8_t { kNone, kCertain, kSuspected };
-
 // The body of ControlService::kDeadlock from the agent. The rank answers with a WaitReport once it waits.
 struct WaitQuery {
   std::vector<int> candidates;                      // ascending; without any, the report has no packet counts
   std::vector<int> stopped_ranks;                   // ascending
-  Relaxation relaxation = Relaxation::kNone;        // for the candidates
   std::vector<std::uint64_t> contexts;              // for WaitReport::collective_counts
   std::vector<PersistentCallKey> persistent_calls;  // for WaitReport::execution_counts
 
-  LIBRA_FIELDS(candidates, stopped_ranks, relaxation, contexts, persistent_calls)
+  LIBRA_FIELDS(candidates, stopped_ranks, contexts, persistent_calls)
 };
 
 // A rank's packets, modulo 2^32, by the role of the other end in a query.
@@ -143,8 +139,7 @@ struct WaitReport {
   std::vector<WaitClause> task_clauses;  // each lets the collective call of its edges continue
   PacketCounts packet_counts;
   std::int64_t stall_ms = 0;               // see StallTimer
-  bool is_at_envelope_limit = false;       // a Relaxation would let it continue
-  std::map<int, std::string> limit_texts;  // by peer: the limit that holds back a message to it, and the remedy
+  std::map<int, std::string> limit_texts;  // by peer: the limit that blocks a send to it, and the remedy
   std::int64_t inactive_ms = 0;            // like stall_ms, but computing does not reset it
   bool has_staged_any = false;             // so its agent may deliver messages after the rank has stopped
   std::map<std::uint64_t, std::uint64_t> collective_counts;  // by context of the query: the calls started
@@ -174,8 +169,8 @@ struct WaitReport {
   }
 
   LIBRA_FIELDS(rank, activity_count, duration_ms, call, is_conclusive, call_clauses, task_clauses, packet_counts,
-               stall_ms, is_at_envelope_limit, limit_texts, inactive_ms, has_staged_any, collective_counts,
-               is_program_idle, staged_byte_counts, collective_calls, execution_counts, is_probing_several_sources,
+               stall_ms, limit_texts, inactive_ms, has_staged_any, collective_counts, is_program_idle,
+               staged_byte_counts, collective_calls, execution_counts, is_probing_several_sources,
                is_in_checkpoint_call, uses_checkpoints, checkpoint_sequence)
 };
 

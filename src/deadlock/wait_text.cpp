@@ -9,16 +9,12 @@ namespace {
 // The longest limit text then fits into an error string.
 constexpr std::size_t kMaxCycleTextLength = 280;
 
-// Prefers a send that is blocked by a limit to a receive whose message is held back by one.
+// Names the limit that blocks a send of the cycle.
 std::string find_limit_text(const std::vector<int>& cycle, const BlockedWaits& waits) {
-  for (const bool is_send : {true, false}) {
-    for (const int rank : cycle) {
-      const BlockedWait& wait = waits.at(rank);
-      if (wait.edge->is_send != is_send) continue;
-      const auto& texts = is_send ? wait.report->limit_texts : waits.at(wait.next_rank).report->limit_texts;
-      const auto entry = texts.find(is_send ? wait.next_rank : rank);
-      if (entry != texts.end()) return "; " + entry->second;
-    }
+  for (const int rank : cycle) {
+    const BlockedWait& wait = waits.at(rank);
+    const auto entry = wait.report->limit_texts.find(wait.next_rank);
+    if (wait.edge->is_send && entry != wait.report->limit_texts.end()) return "; " + entry->second;
   }
   return "";
 }

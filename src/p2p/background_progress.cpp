@@ -16,6 +16,7 @@
 
 #include "p2p/engine.h"
 #include "p2p/thread_lock.h"
+#include "transport/agent_connection.h"
 #include "transport/library_thread.h"
 
 // glibc's function behind the destructors of thread_local objects. NOLINTNEXTLINE(bugprone-reserved-identifier)
@@ -24,9 +25,13 @@ extern "C" [[gnu::visibility("default")]] int __cxa_thread_atexit_impl(void (*)(
 namespace libra {
 namespace {
 
-// The delay between polls doubles from the first value to the second while nothing progresses.
+// The delay between polls doubles from this value while nothing progresses.
 constexpr Duration kMinPollInterval = std::chrono::microseconds(50);
-constexpr Duration kMaxPollInterval = std::chrono::milliseconds(200);
+// The delay before the first poll doubles from this value whenever the program has polled within it.
+constexpr Duration kMinTakeoverDelay = std::chrono::microseconds(100);
+// Both end at this interval times the host's processes per core, so that the wake-ups per core are bounded.
+constexpr Duration kMaxIntervalPerProcess = std::chrono::milliseconds(8);
+constexpr Duration kMaxInterval = std::chrono::milliseconds(200);
 // Exit handlers cannot be removed. Beyond this number, the intervals between their registrations double.
 constexpr std::uint64_t kMaxConsecutiveExitHandlerCount = 256;
 
@@ -35,6 +40,7 @@ ThreadLock* engine_lock = nullptr;
 bool has_thread = false;
 std::uint64_t pending_update_count = 0;  // of the updates that found pending output
 std::atomic<bool> is_thread_suspended{false};
+std::atomic<int> processes_per_core{1};
 
 std::unique_lock<ThreadLock> lock_engine() {
   return engine_lock != nullptr ? std::unique_lock(*engine_lock) : std::unique_lock<ThreadLock>();
@@ -112,6 +118,9 @@ void BackgroundProgress::run_exit_actions() {
 }
 
 void BackgroundProgress::enable_thread() {
+  const WaitPolicy policy = attached_engine->get_agent_connection().get_segment().get_host_policy().waiting;
+  processes_per_core.store(std::max(1, policy.busy_process_count / policy.usable_core_count),
+                           std::memory_order_relaxed);
   try {
     if (!has_thread) start_library_thread(run_thread);
     has_thread = true;
@@ -130,16 +139,22 @@ void BackgroundProgress::run_thread() {
   ::sigemptyset(&fault_signals);
   for (const int signal_number : {SIGSEGV, SIGBUS}) ::sigaddset(&fault_signals, signal_number);
   ::pthread_sigmask(SIG_UNBLOCK, &fault_signals, nullptr);
-  for (Duration interval = kMaxPollInterval;;) {
+  Duration takeover_delay = kMinTakeoverDelay;
+  for (Duration interval = takeover_delay;;) {
     const std::uint64_t update_count = state_.load() / kUpdateUnit;
     std::this_thread::sleep_for(interval);
+    const int process_count = processes_per_core.load(std::memory_order_relaxed);
+    const Duration max_interval = std::min(process_count * kMaxIntervalPerProcess, kMaxInterval);
     if (state_.load() / kUpdateUnit != update_count) {
-      interval = kMaxPollInterval;
+      interval = takeover_delay = std::min(2 * takeover_delay, max_interval);
     } else if (try_poll()) {
       interval = kMinPollInterval;
+      // A program that shares its core has more likely been preempted than begun to compute.
+      takeover_delay = process_count > 1 ? max_interval : kMinTakeoverDelay;
     } else if (is_enabled()) {
-      interval = std::min(2 * interval, kMaxPollInterval);
+      interval = std::min(2 * interval, max_interval);
     } else {
+      interval = takeover_delay;
       is_thread_suspended.store(true);
       if ((state_.load() & kEnabledBit) == 0) is_thread_suspended.wait(true);
       is_thread_suspended.store(false);

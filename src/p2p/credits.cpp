@@ -10,7 +10,15 @@ constexpr Duration kRecallInterval = std::chrono::milliseconds(100);
 
 }  // namespace
 
+// Both ends must compute the same value. The ranks of one node share half of the budget, whatever the job's size.
+InitialAllowances compute_initial_allowances(const NodeSegment& segment) {
+  const std::int32_t budget = segment.is_only_node_in_job() ? kInitialCreditBudget : kInitialCreditBudget / 2;
+  return {std::max(kMinInitialAllowance, budget / segment.get_local_rank_count()),
+          std::max(kMinInitialAllowance, budget / segment.get_configuration().placement.get_rank_count())};
+}
+
 void Credits::grow_allowance(Peer& peer, std::int64_t required_allowance) {
+  if (deferring_sender_count_ > kMaxNeighborCount) return;
   const std::int64_t allowance = peer.receive_allowance;
   const std::int64_t target =
       std::clamp<std::int64_t>(std::max(required_allowance, allowance * 5 / 4), kBaseAllowance, kMaxAllowance);
@@ -20,7 +28,6 @@ void Credits::grow_allowance(Peer& peer, std::int64_t required_allowance) {
     if (const TimePoint now = Clock::now(); now >= next_recall_time_) recall_idle_allowances(now);
   }
   grant_credit(peer, std::min(available, target - allowance));
-  has_shortage_ |= peer.receive_allowance < required_allowance;
 }
 
 void Credits::grant_credit(Peer& peer, std::int64_t amount) {
@@ -30,21 +37,6 @@ void Credits::grant_credit(Peer& peer, std::int64_t amount) {
   outbox_.send_control(peer, {.kind = PacketKind::kCreditGrant, .amount = static_cast<std::uint32_t>(amount)});
 }
 
-void Credits::rebalance(TimePoint now, bool is_forced) {
-  if (now < next_rebalance_time_ && !is_forced) return;
-  next_rebalance_time_ = now + kRecallInterval;
-  has_shortage_ = false;
-  bool has_unmet_demand = false;
-  peers_.visit_peers([&](Peer& peer) {
-    if (!is_saturated(peer)) return;
-    has_shortage_ = true;
-    const std::int64_t target = std::min<std::int64_t>(3 * std::int64_t{peer.unconsumed_cost}, kMaxAllowance);
-    grant_credit(peer, std::min<std::int64_t>(target - peer.receive_allowance, free_budget_ + kStallCreditBudget));
-    has_unmet_demand |= peer.receive_allowance < target;
-  });
-  if ((has_unmet_demand || free_budget_ < 0) && (is_forced || now >= next_recall_time_)) recall_idle_allowances(now);
-}
-
 void Credits::return_credit(Peer& peer) { outbox_.send_control(peer, {PacketKind::kCredit}); }
 
 // A peer is idle if nothing has arrived from it since the previous sweep.
@@ -52,7 +44,7 @@ void Credits::recall_idle_allowances(TimePoint now) {
   next_recall_time_ = now + kRecallInterval;
   peers_.visit_peers([&](Peer& peer) {
     const bool is_idle = !std::exchange(peer.has_recent_arrival, false) && peer.unconsumed_cost == 0;
-    if (is_idle && peer.receive_allowance > peers_.get_initial_allowance() && !outbox_.has_backlog(peer) &&
+    if (is_idle && peer.receive_allowance > peers_.get_initial_allowance(peer.is_local) && !outbox_.has_backlog(peer) &&
         !std::exchange(peer.is_recalled, true)) {
       outbox_.send_control(peer, {PacketKind::kCreditRecall});
     }
@@ -60,7 +52,7 @@ void Credits::recall_idle_allowances(TimePoint now) {
 }
 
 void Credits::yield_unused_allowance(Peer& peer) {
-  const std::int32_t amount = peer.send_credit - peers_.get_initial_allowance();
+  const std::int32_t amount = peer.send_credit - peers_.get_initial_allowance(peer.is_local);
   if (amount <= 0) return;
   peer.send_credit -= amount;
   peer.send_allowance -= amount;
@@ -78,7 +70,6 @@ void Credits::handle_packet(Peer& peer, Packet& packet) {
   } else if (header.kind == PacketKind::kCreditYield) {
     peer.receive_allowance -= amount;
     free_budget_ += amount;
-    has_shortage_ |= is_saturated(peer);
   }
 }
 

@@ -1,11 +1,10 @@
-// Credit flow control: it bounds the memory of messages whose sends have completed but that are still unreceived.
+// Credit flow control: it bounds a receiver's memory for messages that have left their senders and are unreceived.
 //
 // A receiver gives each sender an allowance, and the sum of all allowances is at most kInitialCreditBudget (or
-// kMinInitialAllowance per rank) plus kGrowthCreditBudget and kStallCreditBudget. An eager message takes its size plus
-// kEnvelopeCost from the sender's credit until it is received. A staged message takes kEnvelopeCost, except the first,
-// which is free. A send without credit is a rendezvous that stays open, so credit never decides whether a safe program
-// progresses. Only a sender that would otherwise deadlock overdraws its credit, and then holds its later envelopes
-// back. Allowances grow with the traffic that arrives; when the budget runs short, those of idle senders are recalled.
+// kMinInitialAllowance per rank) plus kGrowthCreditBudget. An eager message takes its size plus kEnvelopeCost from the
+// sender's credit until it is received, and a rendezvous of the program takes kEnvelopeCost. A message of the program
+// that lacks credit joins DeferredSends. A library message is then a rendezvous, which stays open and takes none.
+// Allowances grow with the traffic that arrives; when the budget runs short, those of idle senders are recalled.
 #pragma once
 
 #include "base/clock.h"
@@ -20,78 +19,91 @@ inline constexpr std::int32_t kEnvelopeCost = 192;
 inline constexpr std::int32_t kInitialCreditBudget = 2 * kMiB;
 inline constexpr std::int32_t kMinInitialAllowance = 256;
 inline constexpr std::int32_t kGrowthCreditBudget = 6 * kMiB;
-// Only for the saturated senders of a stalled receiver, because a peer that computes does not answer a recall.
-inline constexpr std::int32_t kStallCreditBudget = 1 * kMiB;
 // The first grant.
 inline constexpr std::int32_t kBaseAllowance = 16 * kKiB;
 
-constexpr std::int32_t compute_initial_allowance(int rank_count) {
-  return std::max(kMinInitialAllowance, kInitialCreditBudget / rank_count);
-}
+InitialAllowances compute_initial_allowances(const NodeSegment& segment);
 
 constexpr std::int32_t compute_eager_cost(std::int64_t byte_count) {
   return kEnvelopeCost + static_cast<std::int32_t>(byte_count);
 }
 
+constexpr std::int32_t compute_rendezvous_cost(ContextId context) {
+  return is_library_context(context) ? 0 : kEnvelopeCost;
+}
+
+enum class Protocol : std::uint8_t { kEager, kRendezvous, kDeferred };
+
 class Credits final : public PacketService {
  public:
   Credits(PeerTable& peers, Outbox& outbox) : peers_(peers), outbox_(outbox) {}
 
-  // The program's eager messages leave a quarter of the allowance to library traffic and staged messages.
+  // The program's messages leave a quarter of the allowance to library traffic.
+  static std::int32_t get_user_credit(const Peer& peer) { return peer.send_credit - peer.send_allowance / 4; }
+  // For a new message.
   static bool can_send_eager(const Peer& peer, std::int64_t byte_count, ContextId context) {
-    const std::int32_t reserve = is_library_context(context) ? 0 : peer.send_allowance / 4;
-    return byte_count <= kMaxEagerSize && compute_eager_cost(byte_count) + reserve <= peer.send_credit;
+    if (byte_count > kMaxEagerSize) return false;
+    if (is_library_context(context)) return compute_eager_cost(byte_count) <= peer.send_credit;
+    return compute_eager_cost(byte_count) <= get_user_credit(peer) && peer.deferred_count == 0;
   }
-  static void charge_eager_send(Peer& peer, std::int64_t byte_count) {
-    peer.send_credit -= compute_eager_cost(byte_count);
+  // On one node a rendezvous is cheap, and unlike a deferred message it can be received without the sender. So it may
+  // take half of that quarter.
+  static bool can_announce_locally(const Peer& peer) {
+    return peer.is_local && peer.send_credit - peer.send_allowance / 8 >= kEnvelopeCost;
   }
 
-  static bool can_stage(const Peer& peer) {
-    return peer.staged_message_count == 0 || peer.send_credit >= kEnvelopeCost;
+  // For the oldest unsent message of the program, which may take up to `budget`.
+  static Protocol select_protocol(const Peer& peer, std::int64_t byte_count, bool needs_rendezvous,
+                                  std::int64_t budget) {
+    if (!needs_rendezvous && byte_count <= kMaxEagerSize && compute_eager_cost(byte_count) <= budget) {
+      return Protocol::kEager;
+    }
+    return compute_deferred_cost(peer, byte_count, needs_rendezvous) <= budget ? Protocol::kRendezvous
+                                                                               : Protocol::kDeferred;
   }
-  static void charge_staged_send(Peer& peer) {
-    if (peer.staged_message_count++ > 0) peer.send_credit -= kEnvelopeCost;
-  }
-  static void refund_staged_send(Peer& peer) {
-    if (--peer.staged_message_count > 0) peer.send_credit += kEnvelopeCost;
+  // The least budget with which a message leaves. One that takes less time than the round trip of a rendezvous waits
+  // until it can be eager.
+  static std::int32_t compute_deferred_cost(const Peer& peer, std::int64_t byte_count, bool needs_rendezvous) {
+    const bool is_short = byte_count <= (peer.is_local ? kMaxLocalShortSize : kMaxRemoteShortSize);
+    return compute_eager_cost(is_short && !needs_rendezvous ? byte_count : 0);
   }
 
   // Grows the allowance to three times the peer's demand, which covers the messages of two steps. A small demand gets
-  // five times, so that its credit stays below the threshold of record_consumption and returns with the next message.
-  void record_arrival(Peer& peer, bool is_eager, std::int64_t byte_count) {
+  // five times, so that its credit stays below the threshold of refund and returns with the next message.
+  void record_arrival(Peer& peer, std::int32_t cost, std::int64_t unsent_byte_count) {
     peer.has_recent_arrival = true;
     peer.is_recalled = false;
-    peer.unconsumed_cost += compute_eager_cost(is_eager ? byte_count : 0);
-    const std::int64_t demand = peer.unconsumed_cost + (!is_eager && byte_count <= kMaxEagerSize ? byte_count : 0);
+    peer.unconsumed_cost += cost;
+    const std::int64_t demand = peer.unconsumed_cost + (unsent_byte_count <= kMaxEagerSize ? unsent_byte_count : 0);
     const std::int64_t required_allowance = std::max(3 * demand, std::min<std::int64_t>(5 * demand, kBaseAllowance));
     if (required_allowance > peer.receive_allowance) grow_allowance(peer, required_allowance);
   }
+  // The peer has run out of credit with messages of `cost` left.
+  void record_deferral(Peer& peer, std::int64_t cost) {
+    if (deferring_sender_count_ > kMaxDoubledSenderCount) return;
+    grow_allowance(peer, std::max(2 * std::int64_t{peer.receive_allowance}, 3 * cost));
+  }
+  // With more deferring senders than a stencil has neighbours, larger allowances would serve only the first few.
+  void set_deferring_sender_count(std::size_t count) { deferring_sender_count_ = count; }
+  std::int32_t get_free_budget() const { return free_budget_; }
 
   // Credit returns with the next packet to the peer, or in a packet of its own once much is owed.
-  void record_consumption(Peer& peer, bool is_eager, std::int64_t byte_count) {
-    peer.has_recent_consumption = true;
-    peer.unconsumed_cost -= compute_eager_cost(is_eager ? byte_count : 0);
-    if (!is_eager) return;
+  void refund(Peer& peer, std::int32_t cost) {
     const std::int32_t threshold = peer.receive_allowance >> (peer.is_local ? 2 : 1);
     const bool was_below_threshold = peer.unreturned_credit < threshold;
-    peer.unreturned_credit += compute_eager_cost(byte_count);
+    peer.unreturned_credit += cost;
     if (was_below_threshold && peer.unreturned_credit >= threshold) return_credit(peer);
   }
-
-  // True of every peer that has run out of credit, since less than half of an allowance is ever unreturned.
-  static bool is_saturated(const Peer& peer) {
-    return 2 * std::int64_t{peer.unconsumed_cost} >= peer.receive_allowance;
-  }
-  // False if no peer is saturated.
-  bool has_shortage() const { return has_shortage_; }
-  // For a stalled rank: moves credit from idle peers to saturated ones. Without `is_forced` it runs at most once per
-  // recall interval. Repeated calls without arrivals end up sending nothing.
-  void rebalance(TimePoint now, bool is_forced);
 
   // Handles kCredit, kCreditGrant, kCreditRecall and kCreditYield.
   void handle_packet(Peer& peer, Packet& packet) override;
 
  private:
+  static constexpr std::int64_t kMaxLocalShortSize = 1 * kKiB;
+  static constexpr std::int64_t kMaxRemoteShortSize = 256 * kKiB;
+  static constexpr std::size_t kMaxDoubledSenderCount = 8;
+  static constexpr std::size_t kMaxNeighborCount = 26;
+
   void grow_allowance(Peer& peer, std::int64_t required_allowance);
   void grant_credit(Peer& peer, std::int64_t amount);
   void return_credit(Peer& peer);
@@ -100,10 +112,9 @@ class Credits final : public PacketService {
 
   PeerTable& peers_;
   Outbox& outbox_;
-  std::int32_t free_budget_ = kGrowthCreditBudget;  // negative while kStallCreditBudget is in use
-  bool has_shortage_ = false;
+  std::int32_t free_budget_ = kGrowthCreditBudget;
+  std::size_t deferring_sender_count_ = 0;
   TimePoint next_recall_time_;
-  TimePoint next_rebalance_time_;
 };
 
 }  // namespace libra

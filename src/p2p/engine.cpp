@@ -151,6 +151,9 @@ void Engine::wait_all(std::span<Request* const> requests) {
 
 void Engine::wait_any(std::span<Request* const> requests) {
   const auto is_complete = [](const Request* request) { return request != nullptr && request->is_complete(); };
+  if (requests.size() >= WaitLoop::kMinLongScanSize && implementation_->loop.make_scan_progress(requests.size())) {
+    wake_other_threads();
+  }
   implementation_->loop.wait_until([&] { return std::any_of(requests.begin(), requests.end(), is_complete); },
                                    {current_call_, WaitKind::kAny, requests});
 }
@@ -161,11 +164,12 @@ bool Engine::has_lost_state() const { return implementation_->hub.has_lost_state
 
 void Engine::set_wait_observer(WaitObserver& observer) { implementation_->loop.set_observer(observer); }
 
-bool Engine::take_envelope_limit_notice() { return implementation_->hub.sender.take_envelope_limit_notice(); }
-
-void Engine::relax_envelope_limit(bool is_certain) { implementation_->hub.sender.relax_envelope_limit(is_certain); }
-
-void Engine::release_held_envelopes() { implementation_->hub.sender.release_held_envelopes(); }
+void Engine::release_deferred_sends() {
+  PacketHub& hub = implementation_->hub;
+  // Once the outbox is empty, no send can be deferred behind those that leave now.
+  implementation_->loop.wait_until([&] { return !hub.outbox.has_backlog(); }, {current_call_, WaitKind::kAll, {}});
+  hub.run_or_fail([&] { hub.sender.get_deferred_sends().release_all(); });
+}
 
 SaveBoundary Engine::pass_save_boundary() {
   PacketHub& hub = implementation_->hub;

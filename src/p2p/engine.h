@@ -89,14 +89,9 @@ class Engine {
   void set_wait_observer(WaitObserver& observer);
   const EngineInspector& get_inspector() const;
 
-  // Whether relax_envelope_limit would let this rank continue, judging by the stalls since the previous call.
-  bool take_envelope_limit_notice();
-  // For a rank in a deadlock, or without `is_certain` in a suspected one, that the receivers' limits for unexpected
-  // messages cause. Its standard sends then use the whole send buffer, and their envelopes wait at this rank.
-  void relax_envelope_limit(bool is_certain);
-  // Sends the held envelopes beyond the receivers' limits, and holds no further ones, for a program that will not
+  // Sends the envelopes of deferred messages beyond the receivers' limits, for a program that will neither send nor
   // receive any more.
-  void release_held_envelopes();
+  void release_deferred_sends();
 
   // Starts the next save interval: later sends carry a higher save count.
   SaveBoundary pass_save_boundary();

@@ -30,7 +30,13 @@ std::set<int> EngineInspector::list_staged_destinations() const {
   return ranks;
 }
 
-SendBufferUsage EngineInspector::get_send_buffer_usage() const { return hub_.sender.get_send_buffer_usage(); }
+SendBufferUsage EngineInspector::get_send_buffer_usage() const {
+  SendBufferUsage usage{.has_staged_any = hub_.sender.has_staged_any()};
+  hub_.peers.visit_peers([&](const Peer& peer) {
+    if (peer.awaited_byte_count > 0) usage.awaited_byte_counts[peer.rank] = peer.awaited_byte_count;
+  });
+  return usage;
+}
 
 std::vector<PeerTraffic> EngineInspector::list_peer_traffic() const {
   std::vector<PeerTraffic> traffic;
@@ -57,12 +63,7 @@ Duration EngineInspector::get_polling_time() const {
 }
 
 std::string EngineInspector::describe_buffering_limit(const PendingOperation& send) const {
-  const Peer& peer = hub_.peers.get_peer(send.envelope.peer);
-  return hub_.sender.describe_buffering_limit(peer, send.byte_count);
-}
-
-std::map<int, std::string> EngineInspector::describe_held_envelopes() const {
-  return hub_.sender.describe_held_envelopes(hub_.peers);
+  return hub_.sender.describe_buffering_limit(send.byte_count);
 }
 
 }  // namespace libra

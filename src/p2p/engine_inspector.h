@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <set>
 #include <span>
 #include <string>
@@ -37,8 +36,6 @@ class EngineInspector {
 
   // Names the limit that keeps a standard send from completing, and the remedy.
   std::string describe_buffering_limit(const PendingOperation& send) const;
-  // The same for each destination for which this rank holds envelopes.
-  std::map<int, std::string> describe_held_envelopes() const;
 
  private:
   PacketHub& hub_;

@@ -9,7 +9,7 @@ PacketHub::PacketHub(AgentConnection& connection)
       segment(connection.get_segment()),
       status(connection.get_status()),
       port(segment, connection.get_local_index()),
-      peers(segment, compute_initial_allowance(segment.get_configuration().placement.get_rank_count())),
+      peers(segment, compute_initial_allowances(segment)),
       transport(
           create_remote_transport(connection, port, [this](Packet& packet) { dispatch_transport_packet(packet); })),
       outbox(port, transport.get(), connection.get_rank()),
@@ -23,6 +23,8 @@ PacketHub::PacketHub(AgentConnection& connection)
                       connection.get_rank())) {
   using enum PacketKind;
   add_service(credits, {kCredit, kCreditGrant, kCreditRecall, kCreditYield});
+  add_service(sender.get_deferred_sends(), {kPull});
+  add_service(receiver.get_pull_scheduler(), {kDeferral, kPullAnswer});
   ++status.activity_count;
 }
 
@@ -39,12 +41,15 @@ void PacketHub::add_service(PacketService& service, std::initializer_list<Packet
       has_arrival |= transport->poll();
       if (has_lost_state_) raise_failure();
     }
+    if (PullScheduler& pulls = receiver.get_pull_scheduler(); pulls.has_sources()) [[unlikely]] {
+      has_arrival |= pulls.poll(/*is_forced=*/false);
+    }
     return (outbox.has_backlog() && outbox.run_backlog()) || has_arrival;
   });
 }
 
 bool PacketHub::has_pending_output() const {
-  return sender.has_pending_sends() || outbox.has_backlog() || receiver.has_deferred_receives() ||
+  return sender.has_pending_sends() || outbox.has_backlog() || receiver.has_uncleared_receives() ||
          std::ranges::any_of(services_, &PacketService::has_pending_output);
 }
 
@@ -83,8 +88,8 @@ void PacketHub::dispatch_packet(Packet& packet) {
   peer.send_credit += static_cast<std::int32_t>(header.returned_credit);
   peer.received_packet_count += is_counted_packet(header.kind) ? 1 : 0;
   handle_peer_packet(peer, packet);
-  if (peer.has_held_envelopes) [[unlikely]] {
-    sender.release_held_envelopes(peer);
+  if (peer.deferred_count > 0) [[unlikely]] {
+    sender.get_deferred_sends().release(peer);
   }
 }
 
@@ -97,13 +102,13 @@ void PacketHub::handle_peer_packet(Peer& peer, Packet& packet) {
     case PacketKind::kRendezvous:
     case PacketKind::kData:
     case PacketKind::kCancel:
+    case PacketKind::kOvertaking:
+    case PacketKind::kPromotion:
       return receiver.handle_packet(peer, packet);
     case PacketKind::kClearance:
     case PacketKind::kServed:
     case PacketKind::kCancelled:
       return sender.handle_packet(peer, header);
-    case PacketKind::kEnvelopeRequest:
-      return sender.handle_envelope_request(peer, EnvelopeRequests::read_keys(packet.payload));
     default:
       return services_by_kind_[static_cast<std::size_t>(header.kind)]->handle_packet(peer, packet);
   }

@@ -17,10 +17,12 @@ struct Peer {
   bool is_local;
 
   // Messages to the peer.
-  bool has_held_envelopes;
+  bool has_reported_deferral;  // since the latest pull or its answer
   std::int32_t send_allowance;
   std::int32_t send_credit;
-  std::uint32_t staged_message_count;  // without those whose envelopes are held
+  std::uint32_t deferred_count;  // nonzero while a further message of the program has to be deferred
+  std::uint32_t staged_message_count;
+  std::int32_t awaited_byte_count;  // of those in SendAccount::kAwaited
   FragmentWriter fragment_writer;
   std::uint16_t pacing_delay;  // the number of large messages to send before the next paced one
 
@@ -28,12 +30,13 @@ struct Peer {
   std::int32_t receive_allowance;
   std::int32_t unconsumed_cost;
   std::int32_t unreturned_credit;
+  std::int64_t lent_cost;  // see PullScheduler
   bool has_recent_arrival;
-  bool has_recent_consumption;
   bool is_recalled;  // since its latest message
 
   // The eager message whose fragments are arriving: an index of an active receive or of an unexpected message.
   bool is_incoming_matched;
+  bool is_next_overtaking;  // after kOvertaking
   std::uint32_t incoming_index;
 
   // Counted packets, modulo 2^32. Equal counts at both ends mean that none is in flight.
@@ -41,16 +44,24 @@ struct Peer {
   std::uint32_t received_packet_count;
 };
 
+// For a peer on this node, and for one on another node.
+struct InitialAllowances {
+  std::int32_t local;
+  std::int32_t remote;
+};
+
 // Creates peers on first use. A rank that is never contacted costs 4 bytes.
 class PeerTable {
  public:
-  PeerTable(const NodeSegment& segment, std::int32_t initial_allowance)
+  PeerTable(const NodeSegment& segment, InitialAllowances initial_allowances)
       : segment_(segment),
-        initial_allowance_(initial_allowance),
+        initial_allowances_(initial_allowances),
         indices_(segment.get_configuration().placement.get_rank_count(), kNoEntry) {}
 
   Peer& get_peer(int rank) { return indices_[rank] != kNoEntry ? peers_[indices_[rank]] : create_peer(rank); }
-  std::int32_t get_initial_allowance() const { return initial_allowance_; }
+  std::int32_t get_initial_allowance(bool is_local) const {
+    return is_local ? initial_allowances_.local : initial_allowances_.remote;
+  }
 
   template <typename Visitor>
   void visit_peers(const Visitor& visitor) const {
@@ -61,17 +72,18 @@ class PeerTable {
   [[gnu::noinline]] Peer& create_peer(int rank) {
     const int local_index = segment_.get_local_index(rank);
     const bool is_local = local_index >= 0 && local_index < segment_.get_local_rank_count();
+    const std::int32_t allowance = get_initial_allowance(is_local);
     indices_[rank] = peers_.allocate();
     return peers_[indices_[rank]] = {.rank = rank,
                                      .endpoint = is_local ? local_index : segment_.get_agent_endpoint(),
                                      .is_local = is_local,
-                                     .send_allowance = initial_allowance_,
-                                     .send_credit = initial_allowance_,
-                                     .receive_allowance = initial_allowance_};
+                                     .send_allowance = allowance,
+                                     .send_credit = allowance,
+                                     .receive_allowance = allowance};
   }
 
   const NodeSegment& segment_;
-  std::int32_t initial_allowance_;
+  InitialAllowances initial_allowances_;
   std::vector<std::uint32_t> indices_;
   IndexPool<Peer> peers_;
 };

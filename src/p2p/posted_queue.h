@@ -7,12 +7,16 @@
 
 namespace libra {
 
+// How long a receive or a probe has waited for deferred messages; see PullScheduler.
+enum class DemandAge : std::uint8_t { kNew, kWaiting, kOverdue };
+
 // The part of a receive that PostedQueue manages.
 class PostedReceive : public Request {
  public:
   explicit PostedReceive(const MatchKey& key) : key_(key) {}
 
   const MatchKey& get_key() const { return key_; }
+  DemandAge& get_demand_age() { return demand_age_; }
   bool needs_stall_reports() const final { return false; }
 
  private:
@@ -22,6 +26,7 @@ class PostedReceive : public Request {
   PostedReceive* next_ = nullptr;
   PostedReceive** incoming_link_ = nullptr;  // null unless listed
   std::uint32_t entry_index_ = kNoEntry;     // while indexed
+  DemandAge demand_age_ = DemandAge::kNew;
 };
 
 // The receives that wait for a message. An indexed receive is in the queue of its own key, so a message has one
@@ -63,12 +68,12 @@ class PostedQueue {
   }
 
   template <typename Visitor>
-  void visit_keys(const Visitor& visitor) const {
+  void visit_receives(const Visitor& visitor) const {
     for (std::uint32_t index = 0; index < entries_.get_end_index(); ++index) {
-      if (entries_[index].receive != nullptr) visitor(entries_[index].key);
+      if (entries_[index].receive != nullptr) visitor(*entries_[index].receive);
     }
-    for (const PostedReceive* receive = first_listed_; receive != nullptr; receive = receive->next_) {
-      visitor(receive->key_);
+    for (PostedReceive* receive = first_listed_; receive != nullptr; receive = receive->next_) {
+      visitor(*receive);
     }
   }
 

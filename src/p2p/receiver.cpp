@@ -142,6 +142,7 @@ Receiver::~Receiver() {
     discard_cancelled_message(index);
   }
   posted_.append(*receive);
+  pulls_.record_posted_receive();
   return receive;
 }
 
@@ -151,13 +152,28 @@ std::optional<Completion> Receiver::probe(const Envelope& envelope) {
     unexpected_.unlink(index);
     discard_cancelled_message(index);
   }
-  if (credits_.has_shortage()) envelope_requests_.record_failed_probe(create_key(envelope));
+  return pulls_.has_sources() ? probe_overtaking(create_key(envelope)) : std::nullopt;
+}
+
+std::optional<Completion> Receiver::probe_overtaking(const MatchKey& key) {
+  while (const auto entry = overtaking_.find(key)) {
+    if (posted_.find_oldest(entry->key) != nullptr) break;
+    if (try_reserve_unexpected(entry->index)) return describe_message(entry->index);
+    overtaking_.remove(*entry);
+    discard_cancelled_message(entry->index);
+  }
+  pulls_.record_failed_probe(key);
   return std::nullopt;
 }
 
 MatchedMessage Receiver::take_message(const Envelope& envelope) {
-  const std::uint32_t index = unexpected_.take_oldest(create_key(envelope));
-  LIBRA_ASSERT(index != kNoEntry);
+  std::uint32_t index = unexpected_.take_oldest(create_key(envelope));
+  if (index == kNoEntry) {
+    const auto entry = overtaking_.find(create_key(envelope));
+    LIBRA_ASSERT(entry.has_value());
+    overtaking_.remove(*entry);
+    index = entry->index;
+  }
   return {describe_message(index), index};
 }
 
@@ -182,6 +198,12 @@ void Receiver::handle_other_packet(Peer& peer, Packet& packet) {
       return handle_data(packet);
     case PacketKind::kCancel:
       return handle_cancel(peer, packet);
+    case PacketKind::kOvertaking:
+      peer.is_next_overtaking = true;
+      next_overtaking_sequences_[peer.rank] = packet.header.order.sequence;
+      return;
+    case PacketKind::kPromotion:
+      return handle_promotion(peer, packet.header.order);
     default:
       return handle_envelope(peer, packet);
   }
@@ -203,16 +225,61 @@ Receiver::Message Receiver::read_message(const Packet& packet) {
     payloads_.append(message.last_fragment, packet);
   }
   const MessageFields& fields = packet.header.message;
-  peer.incoming_index = unexpected_.append({fields.context, peer.rank, fields.tag}, message);
+  const MatchKey key{fields.context, peer.rank, fields.tag};
+  peer.incoming_index = unexpected_.append(key, message);
+  if (pulls_.has_sources()) pulls_.record_unexpected_message(key);
   peer.is_incoming_matched = false;
   meter_.add_unexpected_bytes(message.get_memory_size());
+}
+
+[[gnu::noinline]] void Receiver::store_overtaking(Peer& peer, Packet& packet) {
+  peer.is_next_overtaking = false;
+  store_unexpected(peer, packet);
+  const std::uint32_t index = peer.incoming_index;
+  unexpected_.unlink(index);
+  overtaking_.add({unexpected_.get_key(index), next_overtaking_sequences_.extract(peer.rank).mapped(), index});
+}
+
+[[gnu::noinline]] void Receiver::handle_promotion(const Peer& peer, const OrderFields& order) {
+  while (const auto entry = overtaking_.find_before(order.context, peer.rank, order.sequence)) admit_message(*entry);
+}
+
+bool Receiver::match_overtaking_messages() {
+  std::vector<MatchKey> keys;
+  posted_.visit_receives([&](const PostedReceive& receive) {
+    if (overtaking_.find(receive.get_key())) keys.push_back(receive.get_key());
+  });
+  bool has_match = false;
+  for (const MatchKey& key : keys) {
+    while (const auto entry = overtaking_.find(key)) {
+      const PostedReceive* receive = posted_.find_oldest(entry->key);
+      if (receive == nullptr || receive->get_key().tag == kAnyTag) break;
+      admit_message(*entry);
+      has_match = true;
+    }
+  }
+  return has_match;
+}
+
+void Receiver::admit_message(const OvertakingMessages::Entry& entry) {
+  overtaking_.remove(entry);
+  const Ref receive(static_cast<Receive*>(posted_.find_oldest(entry.key)));
+  if (!receive) return unexpected_.link(entry.index);
+  if (!try_reserve_unexpected(entry.index)) return discard_cancelled_message(entry.index);
+  posted_.remove(*receive);
+  receive_unexpected(*receive, entry.index);
 }
 
 [[gnu::flatten]] void Receiver::handle_envelope(Peer& peer, Packet& packet) {
   const MatchKey key{packet.header.message.context, peer.rank, packet.header.message.tag};
   const Message message = read_message(packet);
   arrived_user_message_count_ += is_library_context(key.context) ? 0 : 1;
-  credits_.record_arrival(peer, message.is_eager, message.byte_count);
+  credits_.record_arrival(
+      peer, message.is_eager ? compute_eager_cost(message.byte_count) : compute_rendezvous_cost(key.context),
+      message.is_eager ? 0 : message.byte_count);
+  if (peer.is_next_overtaking) [[unlikely]] {
+    return store_overtaking(peer, packet);
+  }
 
   const Ref receive(static_cast<Receive*>(posted_.find_oldest(key)));
   if (!receive) return store_unexpected(peer, packet);
@@ -245,7 +312,7 @@ void Receiver::handle_data(const Packet& packet) {
   RemoteSource& source = remote_sources_[receive->source->rank];
   source.cleared_byte_count -= std::ssize(packet.payload);
   clearance_window_.record_arrival(std::ssize(packet.payload));
-  resume_deferred_receives();
+  resume_uncleared_receives();
   resume_share_limited_receives(source);
   if (!receive->is_complete()) send_clearances(*receive);
 }
@@ -253,12 +320,14 @@ void Receiver::handle_data(const Packet& packet) {
 void Receiver::handle_cancel(Peer& peer, const Packet& packet) {
   const MatchKey key{packet.header.message.context, peer.rank, packet.header.message.tag};
   const std::uint32_t slot_index = read_slot_index(packet);
-  const std::uint32_t index = unexpected_.find_if(
-      key, [&](const Message& message) { return !message.is_eager && message.slot_index == slot_index; });
+  const auto has_slot = [&](const Message& message) { return !message.is_eager && message.slot_index == slot_index; };
+  auto entry = overtaking_.find(key);
+  while (entry && !has_slot(unexpected_.get_message(entry->index))) entry = overtaking_.find(key, entry->sequence + 1);
+  const std::uint32_t index = entry ? entry->index : unexpected_.find_if(key, has_slot);
   if (index == kNoEntry) return;
   // The sender of a staged message has stopped waiting for the cancellation.
   if (peer.is_local && TransferSlot(segment_, peer.rank, slot_index).claim_unless_staged()) return;
-  unexpected_.unlink(index);
+  entry ? overtaking_.remove(*entry) : unexpected_.unlink(index);
   discard_cancelled_message(index);
 }
 
@@ -276,7 +345,7 @@ void Receiver::handle_cancel(Peer& peer, const Packet& packet) {
 
 [[gnu::noinline]] void Receiver::confirm_cancellation(Peer& peer, ContextId context, std::uint32_t slot_index) {
   arrived_user_message_count_ -= is_library_context(context) ? 0 : 1;
-  credits_.record_consumption(peer, false, 0);
+  record_consumption(peer, compute_rendezvous_cost(context));
   outbox_.send_control(peer, {.kind = PacketKind::kCancelled, .transfer = {slot_index}});
 }
 
@@ -308,7 +377,7 @@ void Receiver::accept_envelope(Receive& receive, Peer& peer, const MatchKey& key
 void Receiver::continue_eager(Receive& receive) {
   Peer& peer = *receive.source;
   if (receive.delivered_byte_count == receive.message_byte_count) {
-    credits_.record_consumption(peer, true, receive.message_byte_count);
+    record_consumption(peer, compute_eager_cost(receive.message_byte_count));
     complete(receive);
   } else if (receive.active_index == kNoEntry) {
     activate(receive);
@@ -319,7 +388,7 @@ void Receiver::continue_eager(Receive& receive) {
 
 [[gnu::noinline]] void Receiver::start_transfer(Receive& receive, std::uint32_t slot_index) {
   Peer& peer = *receive.source;
-  credits_.record_consumption(peer, false, 0);
+  record_consumption(peer, compute_rendezvous_cost(receive.get_key().context));
   receive.slot_index = slot_index;
   activate(receive);
   if (peer.is_local && try_read_payload(receive)) {
@@ -373,7 +442,7 @@ void Receiver::send_clearances(Receive& receive) {
       }
       if (!has_window && clearance_window_.is_overflow_full()) {
         BackgroundProgress::request_update();
-        return deferred_receives_.push_back(&receive);
+        return uncleared_receives_.push_back(&receive);
       }
       size = std::min<std::int64_t>(size, has_window ? kClearanceSize : kMaxPayloadSize);
       clearance_window_.record_clearance(size);
@@ -388,15 +457,15 @@ void Receiver::send_clearances(Receive& receive) {
   }
 }
 
-void Receiver::resume_deferred_receives() {
-  while (!deferred_receives_.empty() && !clearance_window_.is_overflow_full()) {
-    Receive& receive = *deferred_receives_.front();
-    deferred_receives_.pop_front();
+void Receiver::resume_uncleared_receives() {
+  while (!uncleared_receives_.empty() && !clearance_window_.is_overflow_full()) {
+    Receive& receive = *uncleared_receives_.front();
+    uncleared_receives_.pop_front();
     send_clearances(receive);
   }
 }
 
-// A receive that moves to deferred_receives_ ends the loop. Its data will resume the next one.
+// A receive that moves to uncleared_receives_ ends the loop. Its data will resume the next one.
 void Receiver::resume_share_limited_receives(RemoteSource& source) {
   while (!source.share_limited_receives.empty() && (source.cleared_byte_count < ClearanceWindow::kMaxOverflowShare ||
                                                     clearance_window_.has_space(kClearanceSize))) {
@@ -410,7 +479,7 @@ void Receiver::resume_share_limited_receives(RemoteSource& source) {
 
 void Receiver::handle_clearance_stall(TimePoint now, bool is_forced) {
   clearance_window_.handle_stall(now, is_forced);
-  resume_deferred_receives();
+  resume_uncleared_receives();
 }
 
 [[gnu::noinline]] void Receiver::activate(Receive& receive) {

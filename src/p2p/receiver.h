@@ -15,9 +15,9 @@
 #include "p2p/cache_pressure.h"
 #include "p2p/clearance_window.h"
 #include "p2p/credits.h"
-#include "p2p/envelope_requests.h"
 #include "p2p/payload_store.h"
 #include "p2p/posted_queue.h"
+#include "p2p/pull_scheduler.h"
 #include "p2p/request.h"
 #include "p2p/unexpected_queue.h"
 
@@ -35,16 +35,16 @@ class Receiver {
   std::optional<Completion> probe(const Envelope& envelope);
   MatchedMessage take_message(const Envelope& envelope);
   Ref<Request> start_matched_receive(const TypedBuffer& buffer, const MatchedMessage& message);
-  // Handles kEager, kEagerData, kRendezvous, kData and kCancel.
+  // Handles kEager, kEagerData, kRendezvous, kData, kCancel, kOvertaking and kPromotion.
   void handle_packet(Peer& peer, Packet& packet) {
     if (packet.header.kind == PacketKind::kEager) return handle_envelope(peer, packet);
     handle_other_packet(peer, packet);
   }
 
-  void request_held_envelopes(TimePoint now) { envelope_requests_.send_if_due(now); }
+  PullScheduler& get_pull_scheduler() { return pulls_; }
 
   // Whether a matched receive waits for space in the ClearanceWindow.
-  bool has_deferred_receives() const { return !deferred_receives_.empty() || share_limited_count_ > 0; }
+  bool has_uncleared_receives() const { return !uncleared_receives_.empty() || share_limited_count_ > 0; }
   void handle_clearance_stall(TimePoint now, bool is_forced);
 
   // Whether a matched receive still lacks data.
@@ -64,7 +64,7 @@ class Receiver {
 
   struct RemoteSource {
     std::int64_t cleared_byte_count = 0;  // and not yet arrived
-    // Deferred until this source's data arrives, because it has used up its share of the overflow.
+    // They wait until this source's data arrives, because it has used up its share of the overflow.
     std::list<Receive*> share_limited_receives;
   };
 
@@ -87,6 +87,16 @@ class Receiver {
   void handle_envelope(Peer& peer, Packet& packet);
   void handle_other_packet(Peer& peer, Packet& packet);
   void store_unexpected(Peer& peer, Packet& packet);
+  void store_overtaking(Peer& peer, Packet& packet);
+  void handle_promotion(const Peer& peer, const OrderFields& order);
+  bool match_overtaking_messages();
+  std::optional<Completion> probe_overtaking(const MatchKey& key);
+  // Matches a message that is no longer overtaking, or links it into the unexpected queue.
+  void admit_message(const OvertakingMessages::Entry& entry);
+  void record_consumption(Peer& peer, std::int32_t cost) {
+    peer.unconsumed_cost -= cost;
+    credits_.refund(peer, peer.lent_cost > 0 ? pulls_.repay_loan(peer, cost) : cost);
+  }
   void handle_eager_data(Peer& peer, Packet& packet);
   void handle_data(const Packet& packet);
   void handle_cancel(Peer& peer, const Packet& packet);
@@ -110,7 +120,7 @@ class Receiver {
   void start_transfer(Receive& receive, std::uint32_t slot_index);
   bool try_read_payload(Receive& receive);
   void send_clearances(Receive& receive);
-  void resume_deferred_receives();
+  void resume_uncleared_receives();
   void resume_share_limited_receives(RemoteSource& source);
   void activate(Receive& receive);
   void complete(Receive& receive);
@@ -125,11 +135,13 @@ class Receiver {
   RankMeter& meter_;
   PayloadStore payloads_;
   PostedQueue posted_;
-  EnvelopeRequests envelope_requests_{peers_, outbox_, posted_};
   UnexpectedQueue<Message> unexpected_;
+  OvertakingMessages overtaking_;
+  std::map<int, std::uint64_t> next_overtaking_sequences_;  // by source, between kOvertaking and its envelope
+  PullScheduler pulls_{outbox_, credits_, posted_, overtaking_, [this] { return match_overtaking_messages(); }};
   IndexPool<Ref<Receive>> active_receives_;
   ClearanceWindow clearance_window_;
-  std::deque<Receive*> deferred_receives_;      // active, and without an outstanding clearance
+  std::deque<Receive*> uncleared_receives_;     // active, and without an outstanding clearance
   std::map<int, RemoteSource> remote_sources_;  // by rank
   std::size_t share_limited_count_ = 0;
   std::uint16_t save_count_ = 0;

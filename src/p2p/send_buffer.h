@@ -15,6 +15,12 @@ inline constexpr std::int64_t kSendBufferLimit = 64 * kMiB;
 // Sends that are staged before the program waits for them must not take the space of those that it does wait for.
 enum class SendAccount : std::uint8_t { kAwaited, kUnawaited };
 
+// Where the payload of a message lies in the send buffer.
+struct StagedRange {
+  std::uint32_t offset;
+  SendAccount account;
+};
+
 // Shared memory for the payloads of standard sends that complete before their receives. Pages are allocated on first
 // use, and first-fit allocation reuses them.
 class SendBuffer {

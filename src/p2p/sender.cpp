@@ -18,6 +18,8 @@ constexpr int kInPlaceCopyDelayFactor = 16;
 // If a receiver on this node has not confirmed a cancellation by then, a synchronous send is withdrawn. Any other
 // is staged, and its cancellation fails.
 constexpr Duration kCancellationTimeout = std::chrono::seconds(1);
+// A send that DeferredSends throttles waits this long for its receiver.
+constexpr Duration kThrottleTimeout = std::chrono::milliseconds(10);
 
 class CompletedRequest final : public Request {
  public:
@@ -40,7 +42,8 @@ Duration estimate_copy_time(std::int64_t byte_count) { return std::chrono::nanos
 
 class Sender::Send final : public Request, public Recycled<Send> {
  public:
-  enum class State { kQueued, kEager, kAnnounced, kStreaming };
+  // A send is kReleased from when it leaves DeferredSends until its envelope is written.
+  enum class State { kQueued, kDeferred, kReleased, kEager, kAnnounced, kStreaming };
 
   Send(Sender& sender, Peer& peer, const TypedBuffer& buffer, const PacketHeader& header, SendMode mode)
       : sender(sender), peer(peer), buffer(buffer), datatype(buffer.type), header(header), mode(mode) {}
@@ -62,7 +65,8 @@ class Sender::Send final : public Request, public Recycled<Send> {
     if (is_complete()) return;
     const MessageFields& message = header.message;
     const Envelope envelope{message.context, peer.rank, message.tag, message.signature};
-    operations.push_back({true, envelope, message.byte_count, state != State::kAnnounced, classify_buffering()});
+    const bool is_matched = state != State::kAnnounced && state != State::kDeferred;
+    operations.push_back({true, envelope, message.byte_count, is_matched, classify_buffering()});
   }
 
   bool is_stageable() const { return mode != SendMode::kSynchronous && mode != SendMode::kLibrary; }
@@ -72,13 +76,9 @@ class Sender::Send final : public Request, public Recycled<Send> {
   // Such a message needs no copy to advance while this rank computes, so it stays in the program's attached buffer.
   bool is_buffered_to_self() const { return mode == SendMode::kBuffered && peer.rank == sender.rank_; }
 
-  bool is_held() const { return state == State::kAnnounced && sender.transfers_[slot_index].is_held; }
-
   Buffering classify_buffering() const {
     if (!is_stageable()) return Buffering::kNotAllowed;
-    const bool is_over_limit =
-        get_byte_count() > kSendBufferLimit || !sender.has_staging_credit(*this, sender.stall_overdraft_);
-    return is_over_limit ? Buffering::kOverLimit : Buffering::kWaitingForSpace;
+    return get_byte_count() > kSendBufferLimit ? Buffering::kOverLimit : Buffering::kWaitingForSpace;
   }
 
   void handle_stall(TimePoint now) override {
@@ -86,7 +86,13 @@ class Sender::Send final : public Request, public Recycled<Send> {
     if (is_cancel_requested && now - stall_start < kCancellationTimeout && transport == nullptr) return;
     if (is_cancel_requested && is_withdrawable()) return sender.try_withdraw(*this);
     const Duration copy_time = estimate_copy_time(get_byte_count());
-    if (now - stall_start >= copy_time || is_held()) sender.try_stage(*this, sender.stall_overdraft_);
+    if (state == State::kDeferred) {
+      if (now - stall_start >= kThrottleTimeout || now == TimePoint::max()) sender.deferred_.record_stall(peer);
+      if (now - stall_start >= copy_time || now == TimePoint::max())
+        sender.try_stage_deferred(*this, /*is_awaited=*/true);
+    } else if (now - stall_start >= copy_time) {
+      sender.try_stage(*this, /*is_awaited=*/true);
+    }
     if (transport != nullptr && now - stall_start >= kInPlaceCopyDelayFactor * copy_time) {
       transport->copy_payloads(peer.rank, get_contiguous_bytes());
       complete();
@@ -103,11 +109,10 @@ class Sender::Send final : public Request, public Recycled<Send> {
   bool is_rendezvous = false;  // even with credit
   bool is_paced = false;
   bool is_cancel_requested = false;
-  std::uint32_t slot_index = 0;
+  std::uint32_t slot_index = 0;  // or the index in DeferredSends
   std::int64_t written_byte_count = 0;
   RemoteTransport* transport = nullptr;  // set while it refers to the buffer
   TimePoint stall_start;
-  TimePoint credit_wait_start;
   TimePoint pause_start;
 };
 
@@ -117,7 +122,7 @@ Sender::Sender(const NodeSegment& segment, int rank, Outbox& outbox, const Cache
       cache_pressure_(cache_pressure),
       outbox_(outbox),
       send_buffer_(segment, segment.get_local_index(rank)),
-      held_envelopes_(outbox, std::bind_front(&Sender::write_held_envelope, this)),
+      deferred_(outbox, std::bind_front(&Sender::submit_deferred, this)),
       completed_request_(make_ref<CompletedRequest>()) {}
 
 Sender::~Sender() = default;
@@ -133,12 +138,13 @@ Ref<Request> Sender::start_send(Peer& peer, const TypedBuffer& buffer, const Env
   if (byte_count <= static_cast<std::int64_t>(kMaxPayloadSize) && !is_rendezvous &&
       !(is_paced && outbox_.has_unread_packets(peer)) && Credits::can_send_eager(peer, byte_count, envelope.context) &&
       !outbox_.has_backlog(peer) && try_write_eager(peer, header, buffer)) {
+    peer.send_credit -= compute_eager_cost(byte_count);
     user_message_count_ += user_send_count;
     return completed_request_;
   }
   auto send = create_request<Send>(*this, peer, buffer, header, mode);
   user_message_count_ += user_send_count;
-  send->is_rendezvous = is_rendezvous;
+  send->is_rendezvous = is_rendezvous || send->is_buffered_to_self();
   send->is_paced = is_paced;
   ++open_send_count_;
   open_user_send_count_ += user_send_count;
@@ -184,23 +190,32 @@ bool Sender::should_pause(Send& send) {
   return false;
 }
 
+Protocol Sender::select_protocol(const Send& send) const {
+  const Peer& peer = send.peer;
+  const ContextId context = send.header.message.context;
+  if (!send.is_rendezvous && Credits::can_send_eager(peer, send.get_byte_count(), context)) return Protocol::kEager;
+  if (is_library_context(context)) return Protocol::kRendezvous;
+  if (peer.deferred_count > 0) return Protocol::kDeferred;
+  if (Credits::can_announce_locally(peer)) return Protocol::kRendezvous;
+  return Credits::select_protocol(peer, send.get_byte_count(), send.is_rendezvous, Credits::get_user_credit(peer));
+}
+
 // The protocol is chosen when the envelope is written, with the credit of that moment.
 bool Sender::write_message(Send& send) {
   if (send.is_complete()) return true;  // cancelled while queued
   if (send.state == Send::State::kQueued) {
     if (send.is_paced && should_pause(send)) return false;
-    const ContextId context = send.header.message.context;
-    if (send.is_rendezvous || send.is_buffered_to_self() || should_hold(send.peer, context) ||
-        !Credits::can_send_eager(send.peer, send.get_byte_count(), context)) {
-      return write_rendezvous(send);
+    const Protocol protocol = select_protocol(send);
+    if (protocol == Protocol::kDeferred) return try_defer(send);
+    if (protocol == Protocol::kRendezvous) {
+      if (!try_start_rendezvous(send)) return false;
+      send.peer.send_credit -= compute_rendezvous_cost(send.header.message.context);
+      return true;
     }
-    if (!try_write_eager(send.peer, send.header, send.buffer)) return false;
-    send.state = Send::State::kEager;
-    send.written_byte_count = static_cast<std::int64_t>(get_fragment_size(send.get_byte_count()));
-    if (send.get_byte_count() >= kMinInPlaceSize && send.mode == SendMode::kOverlapped &&
-        send.buffer.get_contiguous_data() != nullptr) {
-      send.transport = outbox_.find_in_place_transport(send.peer);
-    }
+    if (!try_start_eager(send)) return false;
+    send.peer.send_credit -= compute_eager_cost(send.get_byte_count());
+  } else if (send.state == Send::State::kReleased && !try_start_eager(send)) {
+    return false;
   }
   if (!write_fragments(send, {PacketKind::kEagerData}, send.get_byte_count())) return false;
   if (send.transport == nullptr) {
@@ -213,26 +228,84 @@ bool Sender::write_message(Send& send) {
   return true;
 }
 
-bool Sender::write_rendezvous(Send& send) {
+bool Sender::try_start_eager(Send& send) {
+  if (!try_write_eager(send.peer, send.header, send.buffer)) return false;
+  send.state = Send::State::kEager;
+  send.written_byte_count = static_cast<std::int64_t>(get_fragment_size(send.get_byte_count()));
+  if (send.get_byte_count() >= kMinInPlaceSize && send.mode == SendMode::kOverlapped &&
+      send.buffer.get_contiguous_data() != nullptr) {
+    send.transport = outbox_.find_in_place_transport(send.peer);
+  }
+  return true;
+}
+
+bool Sender::try_start_rendezvous(Send& send) {
   const std::uint32_t slot_index = transfers_.allocate();
   TransferSlot slot(segment_, rank_, slot_index);
   send.is_withdrawable() ? slot.open_withdrawable() : slot.open();
-  const bool is_held = should_hold(send.peer, send.header.message.context);
-  if (is_held) {
-    held_envelopes_.hold(send.peer, send.header, slot_index);
-  } else if (!write_slot_packet(send.peer, send.header, PacketKind::kRendezvous, slot_index)) {
+  if (!write_slot_packet(send.peer, send.header, PacketKind::kRendezvous, slot_index)) {
     transfers_.free(slot_index);
     return false;
   }
-  transfers_[slot_index] = {&send, is_held};
+  transfers_[slot_index] = {&send};
   send.slot_index = slot_index;
   send.state = Send::State::kAnnounced;
-  if (is_held) {
-    if (send.mode == SendMode::kStandard) try_stage(send, Overdraft::kInRequiredWaits);
-  } else if (!send.peer.is_local || (send.mode == SendMode::kBuffered && !send.is_buffered_to_self())) {
-    try_stage(send, Overdraft::kForbidden);
+  if (!send.peer.is_local || (send.mode == SendMode::kBuffered && !send.is_buffered_to_self())) {
+    try_stage(send, /*is_awaited=*/false);
   }
   return true;
+}
+
+bool Sender::try_defer(Send& send) {
+  const std::optional<std::uint32_t> index = deferred_.try_append(send.peer, send.header, &send, send.is_rendezvous);
+  if (!index) return false;
+  send.slot_index = *index;
+  send.state = Send::State::kDeferred;
+  if (send.mode == SendMode::kStandard || (send.mode == SendMode::kBuffered && !send.is_buffered_to_self())) {
+    try_stage_deferred(send, /*is_awaited=*/false);
+  }
+  return true;
+}
+
+void Sender::submit_deferred(Peer& peer, const MatchKey& key, const DeferredMessage& message, Protocol protocol) {
+  if (!message.send) {
+    PacketHeader header = create_header({key.context, peer.rank, key.tag, message.signature}, message.byte_count);
+    header.save_count = message.save_count;
+    return protocol == Protocol::kEager ? submit_staged_eager(peer, header, message.staged)
+                                        : submit_staged_rendezvous(peer, header, message.staged);
+  }
+  const Ref send(static_cast<Send*>(message.send.get()));
+  send->state = Send::State::kReleased;
+  outbox_.submit(peer, [this, send, protocol] {
+    return protocol == Protocol::kEager ? write_message(*send) : try_start_rendezvous(*send);
+  });
+}
+
+void Sender::submit_staged_eager(Peer& peer, PacketHeader header, StagedRange staged) {
+  const ByteView bytes = send_buffer_.get_bytes().subspan(staged.offset, header.message.byte_count);
+  outbox_.submit(peer, [this, &peer, header, staged, bytes, unsent = bytes]() mutable {
+    do {
+      const ByteView fragment = unsent.first(get_fragment_size(std::ssize(unsent)));
+      header.is_last_range = fragment.size() == unsent.size();
+      const auto fill = [&](MutableByteView payload) { std::ranges::copy(fragment, payload.begin()); };
+      if (!outbox_.try_write(peer, header, fragment.size(), fill)) return false;
+      header.kind = PacketKind::kEagerData;
+      unsent = unsent.subspan(fragment.size());
+    } while (!unsent.empty());
+    free_range(peer, staged, std::ssize(bytes));
+    return true;
+  });
+}
+
+void Sender::submit_staged_rendezvous(Peer& peer, const PacketHeader& header, StagedRange staged) {
+  const std::uint32_t slot_index = transfers_.allocate();
+  transfers_[slot_index] = {nullptr, staged, header.message.byte_count};
+  TransferSlot slot(segment_, rank_, slot_index);
+  slot.open();
+  slot.try_mark_staged(staged.offset);
+  outbox_.submit(peer, [this, &peer, header, slot_index] {
+    return write_slot_packet(peer, header, PacketKind::kRendezvous, slot_index);
+  });
 }
 
 bool Sender::write_slot_packet(Peer& peer, PacketHeader header, PacketKind kind, std::uint32_t slot_index) {
@@ -240,14 +313,6 @@ bool Sender::write_slot_packet(Peer& peer, PacketHeader header, PacketKind kind,
   return outbox_.try_write(peer, header, sizeof slot_index, [&](MutableByteView payload) {
     std::memcpy(payload.data(), &slot_index, sizeof slot_index);
   });
-}
-
-bool Sender::write_held_envelope(Peer& peer, const PacketHeader& header, std::uint32_t slot_index) {
-  if (!write_slot_packet(peer, header, PacketKind::kRendezvous, slot_index)) return false;
-  Transfer& transfer = transfers_[slot_index];
-  transfer.is_held = false;
-  if (!transfer.send) Credits::charge_staged_send(peer);
-  return true;
 }
 
 bool Sender::write_fragments(Send& send, PacketHeader header, std::int64_t end_offset) {
@@ -280,46 +345,53 @@ void Sender::stream_range(Peer& peer, const PacketHeader& clearance) {
   });
 }
 
-// Credit can stay negative after an overdraft has been revoked.
-bool Sender::should_hold(const Peer& peer, ContextId context) const {
-  const bool is_overdrawn = peer.send_credit < 0 && !overdraft_.is_forbidden();
-  return (peer.has_held_envelopes || is_overdrawn) && !is_library_context(context);
+std::optional<StagedRange> Sender::allocate_range(const Send& send, bool is_awaited) {
+  const SendAccount account =
+      is_awaited || send.mode == SendMode::kStandard ? SendAccount::kAwaited : SendAccount::kUnawaited;
+  const std::optional<std::size_t> offset = send_buffer_.allocate(send.get_byte_count(), account);
+  if (!offset) return std::nullopt;
+  ++send.peer.staged_message_count;
+  if (account == SendAccount::kAwaited)
+    send.peer.awaited_byte_count += static_cast<std::int32_t>(send.get_byte_count());
+  return StagedRange{static_cast<std::uint32_t>(*offset), account};
 }
 
-bool Sender::has_staging_credit(const Send& send, Overdraft required_overdraft) const {
-  return overdraft_.permits(required_overdraft) || (!send.is_held() && Credits::can_stage(send.peer));
+void Sender::free_range(Peer& peer, StagedRange staged, std::int64_t byte_count) {
+  send_buffer_.free(staged.offset, byte_count, staged.account);
+  --peer.staged_message_count;
+  if (staged.account == SendAccount::kAwaited) peer.awaited_byte_count -= static_cast<std::int32_t>(byte_count);
 }
 
 // The copy stops as soon as a clearance claims the slot.
-void Sender::try_stage(Send& send, Overdraft required_overdraft) {
+void Sender::try_stage(Send& send, bool is_awaited) {
   if (!send.is_stageable() || send.is_complete() || send.state != Send::State::kAnnounced) return;
   // A receiver on another node withdraws the envelope without claiming the slot.
   if (send.is_cancel_requested && !send.peer.is_local) return;
   TransferSlot slot(segment_, rank_, send.slot_index);
-  const std::int64_t byte_count = send.get_byte_count();
   if (!slot.is_open()) return;
-  if (!has_staging_credit(send, required_overdraft)) {
-    if (required_overdraft == Overdraft::kInAnyCall && send.credit_wait_start == TimePoint()) {
-      send.credit_wait_start = stall_time_;
-    }
-    return overdraft_.record_credit_wait(required_overdraft, stall_time_ - send.credit_wait_start);
-  }
-  const bool is_awaited = required_overdraft != Overdraft::kForbidden || send.mode == SendMode::kStandard;
-  const SendAccount account = is_awaited ? SendAccount::kAwaited : SendAccount::kUnawaited;
-  const std::optional<std::size_t> offset = send_buffer_.allocate(byte_count, account);
-  if (!offset) return;
+  const std::optional<StagedRange> staged = allocate_range(send, is_awaited);
+  if (!staged) return;
+  const std::int64_t byte_count = send.get_byte_count();
   for (std::int64_t position = 0; position < byte_count && slot.is_open(); position += kStagingChunkSize) {
     const std::int64_t size = std::min(kStagingChunkSize, byte_count - position);
-    send.buffer.pack(position, send_buffer_.get_bytes().subspan(*offset + position, size));
+    send.buffer.pack(position, send_buffer_.get_bytes().subspan(staged->offset + position, size));
   }
-  if (!slot.try_mark_staged(*offset)) return send_buffer_.free(*offset, byte_count, account);
-  const bool is_held = send.is_held();
-  if (!is_held) Credits::charge_staged_send(send.peer);
-  // The receiver of a safe program may need a later held message first.
-  if (is_held && !held_envelopes_.is_latest(send.peer, send.slot_index)) overdraft_.record_reordered_overdraft();
+  if (!slot.try_mark_staged(staged->offset)) return free_range(send.peer, *staged, byte_count);
   send.complete();
-  transfers_[send.slot_index] = {nullptr,    is_held,       account, static_cast<std::uint32_t>(*offset),
-                                 byte_count, send.peer.rank};
+  transfers_[send.slot_index] = {nullptr, *staged, byte_count};
+}
+
+void Sender::try_stage_deferred(Send& send, bool is_awaited) {
+  if (!send.is_stageable() || (send.mode != SendMode::kBuffered && deferred_.should_throttle(send.peer))) return;
+  const std::optional<StagedRange> staged = allocate_range(send, is_awaited);
+  if (!staged) return;
+  const std::int64_t byte_count = send.get_byte_count();
+  if (byte_count > 0) send.buffer.pack(0, send_buffer_.get_bytes().subspan(staged->offset, byte_count));
+  DeferredMessage& message = deferred_.get_message(send.slot_index);
+  message.staged = *staged;
+  send.state = Send::State::kReleased;
+  send.complete();
+  message.send = nullptr;
 }
 
 // If a receive has matched the envelope, kCancel has no effect and the clearance completes the send.
@@ -327,15 +399,15 @@ void Sender::cancel(Send& send) {
   if (send.is_complete() || std::exchange(send.is_cancel_requested, true)) return;
   if (send.state == Send::State::kQueued) {
     complete_cancellation(send);
-  } else if (send.is_held()) {
-    held_envelopes_.withdraw(send.peer, send.slot_index);
+  } else if (send.state == Send::State::kDeferred) {
+    send.state = Send::State::kReleased;
     complete_cancellation(send);
-    transfers_.free(send.slot_index);
-  } else if (send.state == Send::State::kAnnounced) {
+    deferred_.cancel(send.peer, send.slot_index);
+  } else if (send.state == Send::State::kAnnounced || send.state == Send::State::kReleased) {
     send.stall_start = {};
     outbox_.submit(send.peer, [this, send = Ref(&send)] {
       // While this job waits, a clearance or the answer to a withdrawal may pass the slot to another send.
-      if (transfers_[send->slot_index].send.get() != send.get() || send->state != Send::State::kAnnounced) return true;
+      if (send->state != Send::State::kAnnounced || transfers_[send->slot_index].send.get() != send.get()) return true;
       return write_slot_packet(send->peer, send->header, PacketKind::kCancel, send->slot_index);
     });
   }
@@ -367,8 +439,7 @@ void Sender::handle_packet(Peer& peer, const PacketHeader& header) {
   } else if (transfer.send) {
     transfer.send->complete();
   } else if (header.is_last_range) {
-    send_buffer_.free(transfer.staged_offset, transfer.staged_byte_count, transfer.account);
-    Credits::refund_staged_send(peer);
+    free_range(peer, transfer.staged, transfer.staged_byte_count);
   } else {
     return;
   }
@@ -379,55 +450,9 @@ const TypedBuffer* Sender::find_source_buffer(const Peer& peer, std::uint32_t sl
   return peer.rank == rank_ ? &transfers_[slot_index].send->buffer : nullptr;
 }
 
-bool Sender::take_envelope_limit_notice() {
-  return overdraft_.take_notice() || (overdraft_.may_release_envelopes() && !held_envelopes_.count_envelopes().empty());
-}
-
-void Sender::relax_envelope_limit(bool is_certain) {
-  if (overdraft_.try_grant(is_certain)) return;
-  if (overdraft_.may_release_envelopes() && !held_envelopes_.count_envelopes().empty()) release_held_envelopes();
-}
-
-void Sender::release_held_envelopes() {
-  overdraft_.revoke();
-  held_envelopes_.release_all();
-}
-
-void Sender::handle_envelope_request(const Peer& peer, std::span<const MatchKey> keys) {
-  if (peer.has_held_envelopes && overdraft_.may_release_envelopes() && held_envelopes_.has_match(peer, keys)) {
-    release_held_envelopes();
-  }
-}
-
-std::string Sender::describe_buffering_limit(const Peer& peer, std::int64_t byte_count) const {
-  const bool lacks_credit = !overdraft_.permits(stall_overdraft_) && !Credits::can_stage(peer);
-  const std::string cause =
-      lacks_credit && byte_count <= kSendBufferLimit
-          ? format_text("is at the limit of rank {} for unexpected messages ({} bytes)", peer.rank, peer.send_allowance)
-          : send_buffer_.describe_shortage(byte_count);
-  return format_text("rank {} {}: post the receive first with MPI_Irecv, or use MPI_Sendrecv", rank_, cause);
-}
-
-SendBufferUsage Sender::get_send_buffer_usage() const {
-  SendBufferUsage usage{.has_staged_any = !send_buffer_.get_bytes().empty()};
-  for (std::uint32_t index = 0; index < transfers_.get_end_index(); ++index) {
-    const Transfer& transfer = transfers_[index];
-    if (transfer.staged_byte_count > 0 && transfer.account == SendAccount::kAwaited) {
-      usage.awaited_byte_counts[transfer.staged_destination] += transfer.staged_byte_count;
-    }
-  }
-  return usage;
-}
-
-std::map<int, std::string> Sender::describe_held_envelopes(PeerTable& peers) const {
-  std::map<int, std::string> texts;
-  for (const auto& [rank, count] : held_envelopes_.count_envelopes()) {
-    texts[rank] = format_text(
-        "rank {} holds back {} messages at the limit of rank {} for unexpected messages ({} bytes): receive the "
-        "earlier messages first, or post the receives before the sends",
-        rank_, count, rank, peers.get_peer(rank).send_allowance);
-  }
-  return texts;
+std::string Sender::describe_buffering_limit(std::int64_t byte_count) const {
+  return format_text("rank {} {}: post the receive first with MPI_Irecv, or use MPI_Sendrecv", rank_,
+                     send_buffer_.describe_shortage(byte_count));
 }
 
 }  // namespace libra

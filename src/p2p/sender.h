@@ -2,11 +2,12 @@
 //
 // Eager: with credit, the envelope and the payload are written at once and the send is complete.
 // Rendezvous: only the envelope is written. The receiver matches it and clears byte ranges, which the sender streams.
-// Staging: a standard rendezvous send that has no clearance yet is copied to the send buffer and completes; clearances
-// are then served without this rank. That happens at once for another node, and on this node after the program has
-// waited about as long as the copy takes.
-// Pacing: if ranks share cores, a large overlapped send on this node writes a fragment only when the receiver has read
-// the previous one, so that the fragments never travel through memory.
+// Deferral: without credit, nothing is written; see DeferredSends.
+// Staging: a standard send that is deferred or has no clearance yet is copied to the send buffer and completes;
+// clearances are then served without this rank. That happens at once for another node, and on this node after the
+// program has waited about as long as the copy takes. Pacing: if ranks share cores, a large overlapped send on this
+// node writes a fragment only when the receiver has read the previous one, so that the fragments never travel through
+// memory.
 #pragma once
 
 #include "base/opaque_value.h"
@@ -14,8 +15,7 @@
 #include "datatype/typed_buffer.h"
 #include "p2p/cache_pressure.h"
 #include "p2p/credits.h"
-#include "p2p/held_envelopes.h"
-#include "p2p/overdraft_policy.h"
+#include "p2p/deferred_sends.h"
 #include "p2p/request.h"
 #include "p2p/send_buffer.h"
 #include "p2p/send_mode.h"
@@ -39,34 +39,22 @@ class Sender {
         !outbox_.try_emplace_local(peer, write_header, byte_count, fill)) {
       return nullptr;
     }
-    Credits::charge_eager_send(peer, byte_count);
+    peer.send_credit -= compute_eager_cost(byte_count);
     user_message_count_ += is_library_context(envelope.context) ? 0 : 1;
     return completed_request_.get();
   }
   // Handles kClearance, kServed and kCancelled.
   void handle_packet(Peer& peer, const PacketHeader& header);
 
-  void release_held_envelopes(Peer& peer) { held_envelopes_.release(peer); }
-  // Ends the overdraft and writes all held envelopes.
-  void release_held_envelopes();
-  // `keys` are those of the peer's stalled receives and probes.
-  void handle_envelope_request(const Peer& peer, std::span<const MatchKey> keys);
-  // Describes the call on whose behalf Request::handle_stall is called next.
-  void begin_stall_report(TimePoint now, Overdraft required_overdraft) {
-    stall_time_ = now;
-    stall_overdraft_ = required_overdraft;
-  }
+  DeferredSends& get_deferred_sends() { return deferred_; }
   // The program's buffer of a claimed transfer to this rank itself; null for another peer.
   const TypedBuffer* find_source_buffer(const Peer& peer, std::uint32_t slot_index) const;
-  bool has_pending_sends() const { return open_send_count_ > 0 || !held_envelopes_.is_empty(); }
+  bool has_pending_sends() const { return open_send_count_ > 0 || deferred_.has_pending_output(); }
   bool is_near_open_send_limit() const { return open_send_count_ >= kMaxOpenUserSendCount; }
 
-  // See the methods of Engine with these names.
-  bool take_envelope_limit_notice();
-  void relax_envelope_limit(bool is_certain);
-  std::string describe_buffering_limit(const Peer& peer, std::int64_t byte_count) const;
-  SendBufferUsage get_send_buffer_usage() const;
-  std::map<int, std::string> describe_held_envelopes(PeerTable& peers) const;
+  // See EngineInspector.
+  std::string describe_buffering_limit(std::int64_t byte_count) const;
+  bool has_staged_any() const { return !send_buffer_.get_bytes().empty(); }
 
   void increment_save_count() { ++save_count_; }
   // The program's messages that were started and not cancelled.
@@ -78,14 +66,11 @@ class Sender {
  private:
   class Send;
 
-  // A rendezvous send whose envelope is written or held. Its index is that of its TransferSlot.
+  // A rendezvous send whose envelope is written. Its index is that of its TransferSlot.
   struct Transfer {
     Ref<Send> send;  // null once staged
-    bool is_held;
-    SendAccount account;
-    std::uint32_t staged_offset;
+    StagedRange staged;
     std::int64_t staged_byte_count;
-    int staged_destination;
   };
 
   void write_envelope(const Envelope& envelope, std::int64_t byte_count, PacketHeader& header) const {
@@ -104,25 +89,27 @@ class Sender {
   // Writes the envelope and the first fragment.
   bool try_write_eager(Peer& peer, const PacketHeader& header, const TypedBuffer& buffer) {
     const auto fill = [&](MutableByteView payload) { peer.fragment_writer.write(buffer, 0, payload); };
-    const std::int64_t byte_count = header.message.byte_count;
-    if (!outbox_.try_write(peer, header, std::min<std::size_t>(byte_count, kMaxPayloadSize), fill)) return false;
-    Credits::charge_eager_send(peer, byte_count);
-    return true;
+    return outbox_.try_write(peer, header, std::min<std::size_t>(header.message.byte_count, kMaxPayloadSize), fill);
   }
 
   bool should_pace(Peer& peer, const TypedBuffer& buffer, SendMode mode);
   bool should_pause(Send& send);
   void check_open_send_limit(ContextId context) const;
   bool write_slot_packet(Peer& peer, PacketHeader header, PacketKind kind, std::uint32_t slot_index);
-  bool write_held_envelope(Peer& peer, const PacketHeader& header, std::uint32_t slot_index);
+  Protocol select_protocol(const Send& send) const;
   bool write_message(Send& send);
-  bool write_rendezvous(Send& send);
+  bool try_start_eager(Send& send);
+  bool try_start_rendezvous(Send& send);
+  bool try_defer(Send& send);
   bool write_fragments(Send& send, PacketHeader header, std::int64_t end_offset);
   void stream_range(Peer& peer, const PacketHeader& clearance);
-  bool should_hold(const Peer& peer, ContextId context) const;
-  bool has_staging_credit(const Send& send, Overdraft required_overdraft) const;
-  // `required_overdraft` is kForbidden if the program does not wait for the send.
-  void try_stage(Send& send, Overdraft required_overdraft);
+  void submit_deferred(Peer& peer, const MatchKey& key, const DeferredMessage& message, Protocol protocol);
+  void submit_staged_eager(Peer& peer, PacketHeader header, StagedRange staged);
+  void submit_staged_rendezvous(Peer& peer, const PacketHeader& header, StagedRange staged);
+  std::optional<StagedRange> allocate_range(const Send& send, bool is_awaited);
+  void free_range(Peer& peer, StagedRange staged, std::int64_t byte_count);
+  void try_stage(Send& send, bool is_awaited);
+  void try_stage_deferred(Send& send, bool is_awaited);
   void cancel(Send& send);
   void try_withdraw(Send& send);
   void complete_cancellation(Send& send);
@@ -133,10 +120,7 @@ class Sender {
   Outbox& outbox_;
   SendBuffer send_buffer_;
   IndexPool<Transfer> transfers_;
-  HeldEnvelopes held_envelopes_;
-  OverdraftPolicy overdraft_;
-  Overdraft stall_overdraft_ = Overdraft::kInRequiredWaits;
-  TimePoint stall_time_;
+  DeferredSends deferred_;
   Ref<Request> completed_request_;
   std::uint16_t save_count_ = 0;
   std::int64_t user_message_count_ = 0;

@@ -16,9 +16,15 @@ class UnexpectedQueue {
  public:
   std::uint32_t append(const MatchKey& key, Message message) {
     const std::uint32_t index = entries_.allocate();
-    entries_[index] = {key, ++arrival_count_, {}, std::move(message)};
-    visit_used_indices([&](auto& queues) { queues.append(index); });
+    entries_[index] = {key, kUnlinked, {}, std::move(message)};
+    link(index);
     return index;
+  }
+
+  // Makes an unlinked message the latest arrival.
+  void link(std::uint32_t index) {
+    entries_[index].arrival_number = ++arrival_count_;
+    visit_used_indices([&](auto& queues) { queues.append(index); });
   }
 
   // Returns the oldest message that a receive with `key` accepts, or kNoEntry.
@@ -52,6 +58,7 @@ class UnexpectedQueue {
   void free(std::uint32_t index) { entries_.free(index); }
 
   const MatchKey& get_key(std::uint32_t index) const { return entries_[index].key; }
+  std::uint64_t get_arrival_number(std::uint32_t index) const { return entries_[index].arrival_number; }
   Message& get_message(std::uint32_t index) const { return entries_[index].message; }
 
   // Unlinked messages come last.

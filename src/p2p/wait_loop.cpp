@@ -12,6 +12,9 @@ constexpr std::int64_t kMaxShortWaitSize = 1024;
 constexpr int kStallReportIntervalPerDuration = 8;
 // A test that has found packets polls this often for the empty mailbox that an answer to the agent needs.
 constexpr int kMaxPollsBeforeAnswer = 64;
+// The polls of a long scan, and the consecutive idle ones that end them. Those take about as long as the scan.
+constexpr std::size_t kRequestsPerPoll = 4;
+constexpr std::size_t kRequestsPerIdlePoll = 32;
 
 bool is_long(const Wait& wait) { return std::ssize(wait.requests) > kMaxShortWaitSize; }
 
@@ -35,6 +38,20 @@ void WaitLoop::adopt_host_policy() {
   core_placement_.emplace(hub_.segment, hub_.connection.get_local_index());
 }
 
+bool WaitLoop::poll_repeatedly(std::size_t request_count) {
+  bool has_progress = false;
+  std::size_t idle_count = 0;
+  for (std::size_t count = 0; count < request_count / kRequestsPerPoll; ++count) {
+    if (make_progress()) {
+      has_progress = true;
+      idle_count = 0;
+    } else if (++idle_count >= request_count / kRequestsPerIdlePoll) {
+      break;
+    }
+  }
+  return has_progress;
+}
+
 void WaitLoop::handle_failed_test(const Wait& wait, bool has_progress) {
   bool is_idle = !has_progress;
   for (int count = 0; !is_idle && count < kMaxPollsBeforeAnswer && hub_.connection.has_messages(); ++count) {
@@ -43,14 +60,11 @@ void WaitLoop::handle_failed_test(const Wait& wait, bool has_progress) {
   const auto needs_report = [](const Request* request) {
     return is_pending(request) && request->needs_stall_reports();
   };
-  if (hub_.credits.has_shortage() || hub_.receiver.has_deferred_receives() ||
-      std::ranges::any_of(wait.requests, needs_report)) {
+  if (hub_.receiver.has_uncleared_receives() || std::ranges::any_of(wait.requests, needs_report)) {
     const TimePoint now = Clock::now();
     report_stall(wait, now, now);
   }
-  if (is_idle && has_observer_work()) {
-    hub_.connection.has_agent() ? observer_->handle_idle_wait(wait) : relax_own_limit(wait);
-  }
+  if (is_idle && has_observer_work() && hub_.connection.has_agent()) observer_->handle_idle_wait(wait);
   if (has_progress) return;
   follow_host();
   is_oversubscribed_ ? yield_after_test(wait) : core_placement_->count_wait();
@@ -63,8 +77,6 @@ void WaitLoop::yield_after_test(const Wait& wait) {
 
 void WaitLoop::report_stall(const Wait& wait, TimePoint now, TimePoint delay_time) {
   hub_.run_or_fail([&] {
-    const bool is_required = wait.kind == WaitKind::kAll && thread_lock_ == nullptr;
-    hub_.sender.begin_stall_report(now, is_required ? Overdraft::kInRequiredWaits : Overdraft::kInAnyCall);
     // Only sends act on it. A wait for thousands of receives would visit them all each time that it wakes.
     if (hub_.sender.has_pending_sends()) {
       for (Request* request : wait.requests) {
@@ -72,17 +84,9 @@ void WaitLoop::report_stall(const Wait& wait, TimePoint now, TimePoint delay_tim
       }
     }
     const bool is_forced = delay_time == TimePoint::max();
-    if (hub_.receiver.has_deferred_receives()) hub_.receiver.handle_clearance_stall(now, is_forced);
-    if (!hub_.credits.has_shortage()) return;
-    hub_.credits.rebalance(now, is_forced);
-    hub_.receiver.request_held_envelopes(now);
+    if (hub_.receiver.has_uncleared_receives()) hub_.receiver.handle_clearance_stall(now, is_forced);
+    if (PullScheduler& pulls = hub_.receiver.get_pull_scheduler(); is_forced && pulls.has_sources()) pulls.poll(true);
   });
-}
-
-// No agent suspects the loop of tests of a single rank, and nothing else can return its credit.
-void WaitLoop::relax_own_limit(const Wait& wait) {
-  const bool has_failed = wait.probe != nullptr || std::ranges::any_of(wait.requests, is_pending);
-  if (has_failed && hub_.sender.take_envelope_limit_notice()) hub_.sender.relax_envelope_limit(false);
 }
 
 bool WaitLoop::try_yield(TimePoint now) {
@@ -100,8 +104,8 @@ void WaitLoop::sleep(const Wait& wait) {
   if (thread_lock_ != nullptr && thread_lock_->has_doorbell_sleeper()) {
     return thread_lock_->sleep_until_woken(backoff_.take_sleep_timeout());
   }
-  const bool may_defer_wakeup =
-      port.has_reliable_wakeups() && thread_lock_ == nullptr && !hub_.outbox.has_backlog() && !is_long(wait);
+  const bool may_defer_wakeup = port.has_reliable_wakeups() && thread_lock_ == nullptr && !hub_.outbox.has_backlog() &&
+                                !is_long(wait) && !hub_.receiver.get_pull_scheduler().has_sources();
   const WakeCondition condition = may_defer_wakeup ? compute_wake_condition(wait, tasks_.get_tasks()) : WakeCondition();
   port.announce_sleep(condition.message_count);
   if (make_progress()) {

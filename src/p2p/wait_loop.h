@@ -16,6 +16,8 @@ inline bool is_pending(const Request* request) { return request != nullptr && !r
 // Runs the program's waits and tests: it polls, reports stalls to the protocols and the observer, yields and sleeps.
 class WaitLoop {
  public:
+  static constexpr std::size_t kMinLongScanSize = 256;
+
   WaitLoop(PacketHub& hub, TaskList& tasks) : hub_(hub), tasks_(tasks) { adopt_host_policy(); }
 
   void set_observer(WaitObserver& observer) { observer_ = &observer; }
@@ -38,12 +40,16 @@ class WaitLoop {
     if (!is_oversubscribed_) core_placement_->count_wait();
     return make_progress();
   }
+  // For a call that scans `request_count` requests. One poll per scan would make a loop of such calls quadratic.
+  bool make_scan_progress(std::size_t request_count) {
+    return request_count < kMinLongScanSize ? make_progress() : poll_repeatedly(request_count);
+  }
   bool make_test_progress(std::size_t request_count) {
     if (!polling_meter_.is_enabled()) [[likely]] {
-      return make_progress();
+      return make_scan_progress(request_count);
     }
     const TimePoint start_time = Clock::now();
-    const bool has_progress = make_progress();
+    const bool has_progress = make_scan_progress(request_count);
     polling_meter_.record_test(start_time, request_count);
     return has_progress;
   }
@@ -128,6 +134,7 @@ class WaitLoop {
     return observer_ != nullptr && (hub_.connection.has_messages() || !hub_.connection.has_agent());
   }
 
+  bool poll_repeatedly(std::size_t request_count);
   void adopt_host_policy();
   void follow_host() {
     if (host_generation_ != hub_.segment.get_host_generation()) [[unlikely]] {
@@ -136,7 +143,6 @@ class WaitLoop {
   }
   // A `delay_time` of TimePoint::max() ends all delays.
   void report_stall(const Wait& wait, TimePoint now, TimePoint delay_time);
-  void relax_own_limit(const Wait& wait);
   void yield_after_test(const Wait& wait);
   bool try_yield(TimePoint now);
   void sleep(const Wait& wait);

@@ -53,7 +53,7 @@ void report_unreceived_messages(const Engine& engine) {
 // The barrier keeps every sender in the library until the receivers have their data.
 void drain_messages(Communicator& world) {
   Engine& engine = world.get_engine();
-  engine.release_held_envelopes();
+  engine.release_deferred_sends();
   wait_for_all_envelopes(world);
   engine.flush();
   engine.close_links();

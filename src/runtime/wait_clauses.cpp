@@ -244,8 +244,6 @@ void add_wait_clauses(const Engine& engine, const Wait& wait, WaitReport& report
     builder.end_clause();
   }
   report.task_clauses = builder.take_clauses();
-  for (auto& [peer, text] : engine.get_inspector().describe_held_envelopes())
-    report.add_limit_text(peer, std::move(text));
 }
 
 }  // namespace libra

@@ -61,7 +61,6 @@ WaitReport create_report(Engine& engine, IdleProgramCheck& idle_check, const Wai
   const bool has_other_callers = engine.is_multithreaded() && has_several_program_threads();
   report.is_conclusive = wait.kind != WaitKind::kTest && (!has_other_callers || idle_check.is_program_idle());
   report.packet_counts = count_packets(engine, query);
-  report.is_at_envelope_limit = engine.take_envelope_limit_notice();
   report.has_staged_any = engine.get_inspector().get_send_buffer_usage().has_staged_any;
   report.collective_counts = count_collectives(engine, query);
   for (const auto& [context, sequence] : query.persistent_calls) {
@@ -103,7 +102,6 @@ void WaitReporter::handle_idle_wait(const Wait& wait) {
 // The engine has just found its mailbox empty, so a single rank has nothing in flight.
 void WaitReporter::detect_own_deadlock(const Wait& wait) {
   const WaitReport report = create_report(engine_, idle_check_, wait, {});
-  if (report.is_at_envelope_limit) return engine_.relax_envelope_limit(report.is_conclusive);
   const BlockedWaits waits = find_blocked_waits({&report, 1}, 1, {}, WaitCriterion::kCertain);
   if (waits.empty()) return;
   const std::string text = format_deadlock_error({{0}, {0}}, waits);
@@ -132,7 +130,6 @@ void WaitReporter::answer_query(const Wait& wait) {
     report.stall_ms = std::chrono::duration_cast<std::chrono::milliseconds>(stall_duration).count();
     report.inactive_ms = std::chrono::duration_cast<std::chrono::milliseconds>(inactive_duration).count();
     body = encode(report);
-    if (query.relaxation != Relaxation::kNone) engine_.relax_envelope_limit(query.relaxation == Relaxation::kCertain);
   } catch (const std::exception&) {
     body = encode(create_empty_report(engine_));
   }

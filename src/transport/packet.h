@@ -10,29 +10,32 @@ namespace libra {
 
 // Packets from one rank to another arrive in order. docs/architecture.md describes the protocols.
 enum class PacketKind : std::uint8_t {
-  kEager,            // message: the envelope and the first payload fragment
-  kEagerData,        // the next fragment of the source's last kEager message
-  kRendezvous,       // message: the envelope alone; the payload is the index of the sender's transfer slot
-  kClearance,        // transfer: the receiver accepts a byte range
-  kServed,           // transfer: a kClearance that was answered from the send buffer, or by a copy within one rank
-  kData,             // transfer: a fragment of a cleared range
-  kCancel,           // message: withdraws a kRendezvous; the payload is the slot index
-  kCancelled,        // transfer: the withdrawal succeeded
-  kCredit,           // only returns credit
-  kCreditGrant,      // amount: raises the destination's allowance
-  kCreditRecall,     // asks the destination to give up unused allowance
-  kCreditYield,      // amount: the answer to kCreditRecall
-  kLaneSwitch,       // amount: the index of the lane that carries the endpoint's later packets; internal to Port
-  kLinkControl,      // amount: a step in the life of a direct link; internal to DirectRouter
-  kEnvelopeRequest,  // asks for held envelopes; the payload is the keys of the source's pending receives and probes
+  kEager,         // message: the envelope and the first payload fragment
+  kEagerData,     // the next fragment of the source's last kEager message
+  kRendezvous,    // message: the envelope alone; the payload is the index of the sender's transfer slot
+  kClearance,     // transfer: the receiver accepts a byte range
+  kServed,        // transfer: a kClearance that was answered from the send buffer, or by a copy within one rank
+  kData,          // transfer: a fragment of a cleared range
+  kCancel,        // message: withdraws a kRendezvous; the payload is the slot index
+  kCancelled,     // transfer: the withdrawal succeeded
+  kCredit,        // only returns credit
+  kCreditGrant,   // amount: raises the destination's allowance
+  kCreditRecall,  // asks the destination to give up unused allowance
+  kCreditYield,   // amount: the answer to kCreditRecall
+  kLaneSwitch,    // amount: the index of the lane that carries the endpoint's later packets; internal to Port
+  kLinkControl,   // amount: a step in the life of a direct link; internal to DirectRouter
+  kDeferral,    // deferral: the source has messages that wait for credit; deferred_sends.h describes this and the next
+                // four
+  kPull,        // amount: the budget; the payload is keys of the source's pending receives and probes
+  kPullAnswer,  // deferral
+  kOvertaking,  // order
+  kPromotion,   // order
 };
 
-inline constexpr std::size_t kPacketKindCount = static_cast<std::size_t>(PacketKind::kEnvelopeRequest) + 1;
+inline constexpr std::size_t kPacketKindCount = static_cast<std::size_t>(PacketKind::kPromotion) + 1;
 
-// Whether deadlock detection counts the packet. An agent may write kData, and a blocked rank repeats kEnvelopeRequest.
-constexpr bool is_counted_packet(PacketKind kind) {
-  return kind != PacketKind::kData && kind != PacketKind::kEnvelopeRequest;
-}
+// Whether deadlock detection counts the packet. An agent may write kData.
+constexpr bool is_counted_packet(PacketKind kind) { return kind != PacketKind::kData; }
 
 struct MessageFields {
   std::uint64_t context;
@@ -48,6 +51,19 @@ struct TransferFields {
   std::int64_t end_offset;
 };
 
+// The credit that a sender's deferred messages need, and the outcome of a pull.
+struct DeferralFields {
+  std::int64_t cost;
+  std::int32_t first_cost;
+  std::int32_t unused_budget;
+  bool is_pull_empty;
+};
+
+struct OrderFields {
+  std::uint64_t context;
+  std::uint64_t sequence;
+};
+
 struct PacketHeader {
   PacketKind kind;
   bool is_last_range;        // of a transfer, or the last fragment of an eager message
@@ -58,6 +74,8 @@ struct PacketHeader {
   union {
     MessageFields message;
     TransferFields transfer;
+    DeferralFields deferral;
+    OrderFields order;
     std::uint32_t amount;
   };
 };

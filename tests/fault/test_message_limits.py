@@ -54,8 +54,13 @@ def test_program_without_mpiexec_buffers_many_sends_to_itself(runner, scenario):
 
 @pytest.mark.parametrize("scenario", ["two_rings", "nonblocking_ring"])
 @pytest.mark.usefixtures("each_network")
-def test_held_messages_stay_in_order(runner, scenario):
+def test_deferred_messages_stay_in_order(runner, scenario):
     check_completed(run_scenario(runner, MIXED_RING, scenario, 40_000, 8, 1000, 0))
+
+
+@each_route
+def test_receives_in_reverse_order_overtake_deferred_messages(runner, placement):
+    check_completed(run_scenario(runner, placement, "reversed_ring", 40_000, 8))
 
 
 def test_receivers_stay_within_their_memory_at_both_limits(runner, tmp_path):
@@ -70,14 +75,13 @@ def test_receivers_stay_within_their_memory_at_both_limits(runner, tmp_path):
     [
         (("ring", 70 * KIB, KIB), "rank 0 cannot add 1024 bytes to 67108864 bytes within the send buffer limit"),
         (("ring", COUNT_LIMIT + 30_000, 8), "rank 0 is at the send buffer limit (1048576 messages per rank)"),
-        (("reversed_ring", 40_000, 8), "messages at the limit of rank 0 for unexpected messages (4194304 bytes)"),
     ],
 )
 def test_deadlock_names_the_limit_that_was_reached(runner, arguments, expected_text):
     check_deadlock(run_scenario(runner, ROUTES["node"], *arguments), expected_text)
 
 
-def test_finalize_reports_held_messages(runner):
+def test_finalize_reports_deferred_messages(runner):
     result = run_scenario(runner, ROUTES["agents"], "unreceived", 40_000, 8)
     assert result.exit_status == 0, result.stderr
     assert "39980 more unreceived messages with destination 1" in result.stderr

@@ -35,8 +35,8 @@ def test_a_loop_of_cancelled_receives_gets_an_arrived_message(runner, tmp_path):
     check_completed(run_scenario(runner, ONE_NODE, "cancelled_receives", tmp_path / "sent"))
 
 
-def test_safe_phase_completes_after_an_overdraft(runner):
-    check_completed(run_scenario(runner, ONE_NODE, "safe_phase_after_overdraft"))
+def test_safe_phase_completes_after_an_exchange_beyond_the_credit(runner):
+    check_completed(run_scenario(runner, ONE_NODE, "safe_phase_after_buffering"))
 
 
 def test_sends_without_credit_complete_in_a_loop_of_collectives(runner):
@@ -48,7 +48,7 @@ def test_earlier_reports_leave_credit_for_a_later_sender(runner):
 
 
 @pytest.mark.parametrize("placement", [ONE_NODE, TWO_NODES], ids=["one_node", "two_nodes"])
-@pytest.mark.parametrize("prefix", ["send", "threaded_send", "synchronous_send", "held_sends"])
+@pytest.mark.parametrize("prefix", ["send", "threaded_send", "synchronous_send", "deferred_sends"])
 def test_messages_arrive_while_their_sender_stays_outside_mpi(runner, tmp_path, placement, prefix):
     check_completed(run_scenario(runner, placement, f"{prefix}_before_leaving", tmp_path / "received"))
 
@@ -96,6 +96,14 @@ def test_open_sends_with_distinct_tags_stay_within_the_memory_bound(runner, send
     result = runner.run_mpiexec(*arguments, timeout_s=300)
     check_completed(result)
     assert 1024 * int(result.stdout) <= (16 << 20) + 128 * send_count
+
+
+@pytest.mark.skipif(is_sanitized_build(), reason="sanitizers change the resident set")
+@pytest.mark.parametrize(("rank_count", "scenario"), [(2, "threaded_overtaking"), (6, "completed_sends")])
+def test_completed_sends_stay_within_the_memory_bound(runner, rank_count, scenario):
+    result = runner.run_mpiexec("-n", rank_count, get_program_path("receiver_memory"), scenario, timeout_s=300)
+    check_completed(result)
+    assert 1024 * int(result.stdout) <= 16 << 20
 
 
 def test_truncation_of_a_freed_receive_is_reported(runner):

@@ -6,21 +6,9 @@ from support.known_issues import mark_timing_dependent_bug
 from support.paths import get_program_path, is_sanitized_build
 from support.waiting import wait_until
 
-MIB = 1 << 20
-UNEXPECTED_LIMIT = 16 * MIB
-BYTES_PER_OPEN_SEND = 128
-
-measures_memory = pytest.mark.skipif(is_sanitized_build(), reason="sanitizers change the resident set")
-
 
 def mark_open_bug(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-def measure_receiver_growth(runner, rank_count, scenario):
-    """Returns bytes. A failed job raises ValueError, which is not the expected failure."""
-    result = runner.run_mpiexec("-n", rank_count, get_program_path("receiver_memory"), scenario, timeout_s=300)
-    return 1024 * int(result.stdout)
 
 
 @mark_open_bug("later broadcasts overwrite the claim of the first root")
@@ -36,20 +24,6 @@ def test_exit_in_a_thread_without_mpi_calls_may_free_the_buffer_of_a_send(runner
     """progress_thread_crashes_exiting_rank, for a handler that is registered after the send"""
     arguments = (get_program_path("progress_thread"), "exit_in_other_thread", tmp_path / "flag")
     assert runner.run_mpiexec("-n", 2, *arguments, timeout_s=120).exit_status == 5
-
-
-@measures_memory
-@mark_timing_dependent_bug("a stalled receive makes its sender release all held envelopes")
-def test_overtaking_without_a_verdict_stays_within_the_memory_bound(runner):
-    """messages/known_k43_second_suspicion_exceeds_memory_bound"""
-    assert measure_receiver_growth(runner, 2, "threaded_overtaking") <= UNEXPECTED_LIMIT
-
-
-@measures_memory
-@mark_timing_dependent_bug("the envelopes of open sends stay at the receiver when an overdraft completes the sends")
-def test_completed_nonblocking_sends_stay_within_the_memory_bound(runner):
-    """messages/known_k69_waitall_overdraft_exceeds_memory_bound"""
-    assert measure_receiver_growth(runner, 6, "completed_sends") <= UNEXPECTED_LIMIT + 100_000 * BYTES_PER_OPEN_SEND
 
 
 @mark_open_bug("only the receiver can cancel a send from another node")

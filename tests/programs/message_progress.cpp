@@ -105,8 +105,9 @@ void run_exchange_beside_open_sends() {
   wait_all(requests);
 }
 
-// The first phase needs an overdraft. The second needs no buffering, and its last message is received first.
-void run_safe_phase_after_overdraft() {
+// The first phase needs buffering beyond the credit. The second needs no buffering, and its last message is received
+// first.
+void run_safe_phase_after_buffering() {
   const std::vector<int> values = create_values(kUncreditedCount);
   send_each(values, 1 - rank);
   receive_each(kUncreditedCount, 1 - rank);
@@ -165,7 +166,7 @@ void run_send_before_leaving() {
   if (rank == 1) create_file();
 }
 
-void run_held_sends_before_leaving() {
+void run_deferred_sends_before_leaving() {
   if (rank == 0) send_each(create_values(kUncreditedCount), 1);
   MPI_Barrier(MPI_COMM_WORLD);
   if (rank == 0) return wait_for_file();
@@ -268,7 +269,7 @@ void run_arrivals_without_memory() {
   std::ifstream("/proc/self/statm") >> page_count;
   rlimit limit{};
   ::getrlimit(RLIMIT_AS, &limit);
-  const rlimit low_limit{page_count * ::getpagesize() + (4 << 20), limit.rlim_max};
+  const rlimit low_limit{page_count * ::getpagesize() + (512 << 10), limit.rlim_max};
   ::setrlimit(RLIMIT_AS, &low_limit);
   int is_found = 0;
   while (MPI_Iprobe(1, kLastTag, MPI_COMM_WORLD, &is_found, MPI_STATUS_IGNORE) == MPI_SUCCESS) continue;
@@ -304,13 +305,13 @@ void run_unreceived_partitions() {
 int main(int argc, char** argv) {
   const std::map<std::string, void (*)()> scenarios{
       {"exchange_beside_open_sends", run_exchange_beside_open_sends},
-      {"safe_phase_after_overdraft", run_safe_phase_after_overdraft},
+      {"safe_phase_after_buffering", run_safe_phase_after_buffering},
       {"sends_in_collective_loop", run_sends_in_collective_loop},
       {"overtaking_after_reports", run_overtaking_after_reports},
       {"send_before_leaving", run_send_before_leaving<MPI_Isend>},
       {"threaded_send_before_leaving", run_send_before_leaving<MPI_Isend>},
       {"synchronous_send_before_leaving", run_send_before_leaving<MPI_Issend>},
-      {"held_sends_before_leaving", run_held_sends_before_leaving},
+      {"deferred_sends_before_leaving", run_deferred_sends_before_leaving},
       {"receive_beside_paused_sender", run_receive_beside_paused_sender},
       {"cancelled_synchronous_send", run_cancelled_synchronous_send},
       {"cancelled_receives", run_cancelled_receives},

@@ -44,6 +44,9 @@ class ReferenceMatcher {
     return message == unexpected_.end() ? nullptr : *message;
   }
 
+  bool is_unexpected(const Operation& message) const { return std::ranges::count(unexpected_, &message) > 0; }
+  void remove_message(const Operation& message) { unexpected_.remove(&message); }
+
   Operation* take_posted_receive() {
     if (posted_.empty()) return nullptr;
     Operation* receive = posted_.front();
@@ -58,27 +61,52 @@ class ReferenceMatcher {
 
 // The outcome of matching depends only on the order of arrivals and the order of receives. The scenario fixes the
 // former by delivering all packets whenever the sender changes, and leaves every other interleaving random.
+//
+// With `is_congested`, unreceived messages of another context leave no credit, so the order of arrivals depends on the
+// pulls. It then matters only within one sender, because there is either one sender or no kAnySource.
 class Scenario {
  public:
-  explicit Scenario(int seed)
-      : random_(seed), send_percent_(30 + seed % 6 * 10), node_(kSenderCount + 1, seed % 5 == 0) {}
+  Scenario(int seed, bool is_congested)
+      : random_(seed),
+        send_percent_(30 + seed % 6 * 10),
+        is_congested_(is_congested),
+        sender_count_(is_congested && seed % 2 == 0 ? 1 : kSenderCount),
+        node_(kSenderCount + 1, seed % 5 == 0) {}
 
   void run() {
-    for (int step = 0; step < 400; ++step) run_step();
+    const int filler_count = is_congested_ ? 3000 + draw(8000) : 0;
+    Bytes filler(kKiB);
+    for (int index = 0; index < filler_count; ++index) {
+      node_.get_engine(1 + index % sender_count_).start_send(view_buffer(filler), {4, 0, 0}, SendMode::kBuffered);
+      if (index % 16 == 0) node_.deliver_packets();
+    }
+    const auto receive_fillers = [&](int count) {
+      for (; count > 0; --count)
+        node_.wait(*node_.get_engine(0).start_receive(view_buffer(filler), {4, kAnySource, 0}));
+    };
+    for (int step = 0; step < 400; ++step) {
+      run_step();
+      if (step == 300) receive_fillers(filler_count / 2);
+    }
     for (ContextId context : {0, 2}) {
-      while (reference_.probe({context, kAnySource, kAnyTag}) != nullptr) receive({context, kAnySource, kAnyTag});
+      while (const Operation* message = reference_.probe({context, kAnySource, kAnyTag})) {
+        receive({context, allows_any_source() ? kAnySource : message->envelope.peer, kAnyTag});
+      }
     }
     while (cancel_oldest_receive()) continue;
     for (const Operation& message : messages_) node_.wait(*message.request);
     for (const Operation& operation : receives_) check_receive(operation);
+    receive_fillers(filler_count - filler_count / 2);
     EXPECT_TRUE(node_.get_engine(0).list_unreceived_messages().empty());
   }
 
  private:
   int draw(int count) { return static_cast<int>(random_() % count); }
   ContextId draw_context() { return 2 * draw(2); }
+  bool allows_any_source() const { return !is_congested_ || sender_count_ == 1; }
   Envelope draw_pattern() {
-    return {draw_context(), draw(3) == 0 ? kAnySource : 1 + draw(kSenderCount), draw(3) == 0 ? kAnyTag : draw(3)};
+    return {draw_context(), draw(3) == 0 && allows_any_source() ? kAnySource : 1 + draw(sender_count_),
+            draw(3) == 0 ? kAnyTag : draw(3)};
   }
 
   // Covers slot, ring and block payloads, several fragments, and sizes above the eager limit.
@@ -94,13 +122,14 @@ class Scenario {
     if (choice == 6) return check_probe(draw_pattern());
     if (choice == 7) return stall_send();
     if (choice == 8 && draw(4) == 0) cancel_oldest_receive();
+    if (choice == 9 && is_congested_) cancel_send();
     node_.get_engine(draw(kSenderCount + 1)).poll();
   }
 
   void send() {
     if (draw(4) == 0) {
       node_.deliver_packets();
-      sender_ = 1 + draw(kSenderCount);
+      sender_ = 1 + draw(sender_count_);
     }
     constexpr std::array kModes{SendMode::kStandard, SendMode::kOverlapped, SendMode::kSynchronous,
                                 SendMode::kBuffered};
@@ -117,6 +146,15 @@ class Scenario {
     Request& request = *messages_[draw(messages_.size())].request;
     request.handle_stall(TimePoint(std::chrono::seconds(1)));
     request.handle_stall(TimePoint(std::chrono::seconds(2)));
+  }
+
+  void cancel_send() {
+    if (messages_.empty()) return;
+    const Operation& message = messages_[draw(messages_.size())];
+    if (!reference_.is_unexpected(message)) return;
+    message.request->cancel();
+    node_.deliver_packets();
+    if (message.request->get_completion().is_cancelled) reference_.remove_message(message);
   }
 
   void receive(const Envelope& pattern) {
@@ -136,7 +174,11 @@ class Scenario {
 
   void check_probe(const Envelope& pattern) {
     node_.deliver_packets();
-    const std::optional<Completion> found = node_.get_engine(0).test_probe(pattern);
+    std::optional<Completion> found = node_.get_engine(0).test_probe(pattern);
+    if (!found && is_congested_) {
+      node_.deliver_packets();
+      found = node_.get_engine(0).test_probe(pattern);
+    }
     const Operation* expected = reference_.probe(pattern);
     ASSERT_EQ(found.has_value(), expected != nullptr);
     if (!found) return;
@@ -159,6 +201,8 @@ class Scenario {
 
   std::mt19937_64 random_;
   const int send_percent_;  // High values exhaust the credit.
+  const bool is_congested_;
+  const int sender_count_;
   int sender_ = 1;
   LocalNode node_;
   ReferenceMatcher reference_;
@@ -169,7 +213,14 @@ class Scenario {
 TEST(Matching, AgreesWithTheReferenceMatcher) {
   for (int seed = 0; seed < 120 && !HasFailure(); ++seed) {
     SCOPED_TRACE(testing::Message() << "seed " << seed);
-    Scenario(seed).run();
+    Scenario(seed, /*is_congested=*/false).run();
+  }
+}
+
+TEST(Matching, AgreesWithTheReferenceMatcherWithoutCredit) {
+  for (int seed = 0; seed < 60 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    Scenario(seed, /*is_congested=*/true).run();
   }
 }
 

@@ -3,7 +3,6 @@
 
 #include "p2p/clearance_window.h"
 #include "p2p/credits.h"
-#include "p2p/overdraft_policy.h"
 #include "p2p/send_buffer.h"
 #include "unit/p2p/local_node.h"
 
@@ -12,8 +11,8 @@ namespace {
 
 constexpr Duration kTestTimeout = std::chrono::seconds(20);
 constexpr std::int64_t kRendezvousSize = 2 * kMiB;
-// More than one sender's largest allowance admits.
-constexpr int kUncreditedCount = 30'000;
+// More than one sender's largest allowance and the window of the pulls admit.
+constexpr int kUncreditedCount = 40'000;
 
 template <typename Predicate>
 bool poll_until(const Predicate& is_done) {
@@ -45,20 +44,12 @@ class StalledSendTest : public testing::Test {
     return sends;
   }
 
-  // Stands in for the deadlock detector.
-  void relax_limit(bool is_certain) {
-    sender_.take_envelope_limit_notice();
-    sender_.relax_envelope_limit(is_certain);
-    node_.deliver_packets();
-  }
-
-  // Leaves the sender with negative credit, as a loop of tests does after a suspected deadlock.
-  void overdraw_in_tests() {
+  // Completes more sends than the receiver has space for.
+  void exhaust_credit() {
     const std::vector<Ref<Request>> sends = start_short_sends(kUncreditedCount);
     const std::vector<Request*> pointers = list_pointers(sends);
     ASSERT_TRUE(poll_until([&] {
       sender_.poll_requests(pointers);
-      if (sender_.take_envelope_limit_notice()) sender_.relax_envelope_limit(false);
       node_.deliver_packets();
       return std::ranges::all_of(pointers, &Request::is_complete);
     }));
@@ -234,25 +225,33 @@ TEST_F(StalledSendTest, UnawaitedSendsLeaveTheSendBufferToAwaitedOnes) {
   }));
 }
 
-TEST_F(StalledSendTest, RevokedOverdraftHoldsNoLaterEnvelope) {
-  overdraw_in_tests();
+TEST_F(StalledSendTest, FinalizeReleasesAllEnvelopes) {
+  exhaust_credit();
   start_send(short_payload_, 1);
   EXPECT_FALSE(has_arrived(1));
-  relax_limit(true);
-  EXPECT_TRUE(has_arrived(1));
-  start_send(short_payload_, 2);
-  EXPECT_TRUE(has_arrived(2));
-}
-
-TEST_F(StalledSendTest, NoEnvelopeIsHeldAfterTheReleaseOfFinalize) {
-  overdraw_in_tests();
-  sender_.release_held_envelopes();
-  start_send(short_payload_, 1);
+  sender_.release_deferred_sends();
   EXPECT_TRUE(has_arrived(1));
 }
 
-TEST_F(StalledSendTest, StalledReceiveRequestsItsHeldEnvelope) {
-  overdraw_in_tests();
+TEST_F(StalledSendTest, DeferredSendIsCancelledWithoutItsReceiver) {
+  exhaust_credit();
+  const auto send = start_send(long_payload_, 1, SendMode::kSynchronous);
+  send->cancel();
+  EXPECT_TRUE(send->is_complete() && send->get_completion().is_cancelled);
+}
+
+TEST_F(StalledSendTest, ReceivesTakeDeferredMessagesInBatches) {
+  exhaust_credit();
+  const auto count_packets = [&] { return receiver_.get_inspector().list_peer_traffic().at(0).sent_packet_count; };
+  const std::uint32_t initial_packet_count = count_packets();
+  for (int index = 0; index < kUncreditedCount; ++index) {
+    node_.wait(*receiver_.start_receive(view_buffer(short_payload_), {0, 1, 0}));
+  }
+  EXPECT_LT(count_packets() - initial_packet_count, kUncreditedCount / 10);
+}
+
+TEST_F(StalledSendTest, StalledReceivePullsItsMessage) {
+  exhaust_credit();
   start_send(short_payload_, 1);
   const auto receive = receiver_.start_receive(view_buffer(short_payload_), {0, kAnySource, 1});
   EXPECT_TRUE(poll_until([&] {
@@ -262,9 +261,9 @@ TEST_F(StalledSendTest, StalledReceiveRequestsItsHeldEnvelope) {
   }));
 }
 
-TEST_F(StalledSendTest, MessagesOfCollectivesDoNotSuppressTheRequestForAHeldEnvelope) {
+TEST_F(StalledSendTest, MessagesOfCollectivesDoNotSuppressAPull) {
   constexpr ContextId kLibraryContext = 1;
-  overdraw_in_tests();
+  exhaust_credit();
   start_send(short_payload_, 1);
   Bytes output(short_payload_.size());
   const auto receive = receiver_.start_receive(view_buffer(output), {0, 1, 1});
@@ -277,8 +276,8 @@ TEST_F(StalledSendTest, MessagesOfCollectivesDoNotSuppressTheRequestForAHeldEnve
   }));
 }
 
-TEST_F(StalledSendTest, StalledProbeRequestsItsHeldEnvelope) {
-  overdraw_in_tests();
+TEST_F(StalledSendTest, StalledProbePullsItsMessage) {
+  exhaust_credit();
   start_send(short_payload_, 1);
   EXPECT_TRUE(poll_until([&] {
     sender_.poll();
@@ -286,15 +285,16 @@ TEST_F(StalledSendTest, StalledProbeRequestsItsHeldEnvelope) {
   }));
 }
 
-TEST_F(StalledSendTest, RequestForAnotherTagReleasesNothing) {
-  overdraw_in_tests();
+TEST_F(StalledSendTest, PullForAnotherTagTakesNothing) {
+  exhaust_credit();
   start_send(short_payload_, 1);
   const auto receive = receiver_.start_receive(view_buffer(short_payload_), {0, 1, 2});
   receiver_.poll_requests(std::array{receive.get()});
   EXPECT_FALSE(has_arrived(1));
 }
 
-// The earlier senders have taken the whole budget. Returns whether a later one completes `count` short sends.
+// The earlier senders have taken the whole budget. Returns whether a receive overtakes `count` short sends of a later
+// one.
 bool can_send_after_earlier_senders(int count, bool do_earlier_senders_poll) {
   constexpr int kEarlierSenderCount = 4;
   LocalNode node(128);
@@ -307,46 +307,22 @@ bool can_send_after_earlier_senders(int count, bool do_earlier_senders_poll) {
   }
   Engine& sender = node.get_engine(1);
   Bytes payload(4);
-  Ref<Request> send;
+  std::vector<Ref<Request>> sends;
+  for (int index = 0; index <= count; ++index) {
+    sends.push_back(sender.start_send(view_buffer(payload), {0, 0, index == count ? 1 : 0}, SendMode::kStandard));
+  }
+  const std::vector<Request*> pointers = list_pointers(sends);
   return poll_until([&] {
-           if (!send || send->is_complete()) {
-             if (count-- == 0) return true;
-             send = sender.start_send(view_buffer(payload), {0, 0, 0}, SendMode::kStandard);
-           }
-           sender.poll_requests(std::array{send.get()});
-           receiver.test_probe({0, 1, 1});
-           for (int rank = 2; do_earlier_senders_poll && rank < 2 + kEarlierSenderCount; ++rank)
-             node.get_engine(rank).poll();
-           return false;
-         }) &&
-         sender.get_inspector().describe_held_envelopes().empty();
+    sender.poll_requests(pointers);
+    for (int rank = 2; do_earlier_senders_poll && rank < 2 + kEarlierSenderCount; ++rank) node.get_engine(rank).poll();
+    return receiver.test_probe({0, 1, 1}) && std::ranges::all_of(pointers, &Request::is_complete);
+  });
 }
 
-TEST(CreditRebalancing, MovesIdleAllowancesToALaterSender) {
-  EXPECT_TRUE(can_send_after_earlier_senders(10'000, true));
-}
+TEST(ExhaustedBudget, ServesALaterSender) { EXPECT_TRUE(can_send_after_earlier_senders(10'000, true)); }
 
-TEST(CreditRebalancing, ServesALaterSenderWhileEarlierOnesCompute) {
+TEST(ExhaustedBudget, ServesALaterSenderWhileEarlierOnesCompute) {
   EXPECT_TRUE(can_send_after_earlier_senders(4000, false));
-}
-
-TEST(OverdraftPolicy, CertainDeadlockOfBlockingSendsPermitsOnlyRequiredWaits) {
-  OverdraftPolicy policy;
-  policy.record_credit_wait(Overdraft::kInRequiredWaits, std::chrono::hours(1));
-  EXPECT_TRUE(policy.is_forbidden());
-  ASSERT_TRUE(policy.take_notice() && policy.try_grant(true));
-  EXPECT_TRUE(policy.permits(Overdraft::kInRequiredWaits));
-  EXPECT_FALSE(policy.permits(Overdraft::kInAnyCall));
-  EXPECT_FALSE(policy.may_release_envelopes());
-}
-
-TEST(OverdraftPolicy, TimeoutOfATestPermitsARevocableOverdraft) {
-  OverdraftPolicy policy;
-  policy.record_credit_wait(Overdraft::kInAnyCall, OverdraftPolicy::kCreditTimeout / 2);
-  EXPECT_TRUE(policy.is_forbidden());
-  policy.record_credit_wait(Overdraft::kInAnyCall, OverdraftPolicy::kCreditTimeout);
-  EXPECT_TRUE(policy.permits(Overdraft::kInAnyCall));
-  EXPECT_TRUE(policy.may_release_envelopes());
 }
 
 TEST(ClearanceWindow, OverflowGrowsOnlyAfterATimeoutWithoutData) {
