@@ -54,7 +54,7 @@ void mark_open_file(const Recording& recording, int descriptor) {
   const JournalRoot* root = nullptr;
   if (!is_writable_mode(read_open_flags(descriptor)) || !classify_descriptor(descriptor) ||
       path.assign_descriptor_path(descriptor) != 0 || !is_journaled_path(path.get_text()) ||
-      open_root(recording, path, root) != 0)
+      find_root(recording, path, root) != 0)
     return;
   append_interval_name(marker.assign(root->path.get_view()), kOpenFilesPrefix, recording.get_interval());
   create_private_directory(marker.get_text());

@@ -5,6 +5,7 @@
 
 #include "file_journal/access_ring.h"
 #include "journal_preload/attachment.h"
+#include "journal_preload/record_cache.h"
 #include "journal_preload/undo_log.h"
 
 namespace libra::file_journal {
@@ -15,23 +16,11 @@ constexpr std::uint64_t kChunkSize = 256 * kKiB;
 constexpr std::uint64_t kMaxReadAheadChunkCount = 64;
 constexpr std::size_t kProbeCount = 8;
 
-// Both are caches. A repeated record is harmless, because the first one counts.
+// A cache, like record_cache.h.
 FileState file_states[4096];
-std::atomic<std::uint64_t> recorded_chunks[65536];
-
-std::uint64_t mix_key(std::uint64_t key, std::uint64_t value) {
-  const std::uint64_t words[] = {key, value};
-  return hash_path({reinterpret_cast<const char*>(words), sizeof words});
-}
 
 bool is_chunk_recorded(std::uint64_t file_key, std::uint64_t chunk_index) {
-  const std::uint64_t key = file_key + chunk_index;
-  return recorded_chunks[key % std::size(recorded_chunks)].load(std::memory_order_acquire) == key;
-}
-
-void mark_chunk_recorded(std::uint64_t file_key, std::uint64_t chunk_index) {
-  const std::uint64_t key = file_key + chunk_index;
-  recorded_chunks[key % std::size(recorded_chunks)].store(key, std::memory_order_release);
+  return is_recorded(file_key + chunk_index);
 }
 
 std::uint64_t compute_file_key(const struct stat& status, Interval interval) {
@@ -168,7 +157,8 @@ void record_creation(const Recording& recording, const OpenFile& file) {
 long record_bytes(const Recording& recording, const OpenFile& file, const FileState& state, std::uint64_t begin,
                   std::uint64_t end) {
   const std::uint64_t limit = std::min<std::uint64_t>(state.initial_size, file.status.st_size);
-  const bool is_truncation = end == kEndOfFile;
+  const std::uint64_t truncation_key = state.key - 1;
+  const bool is_truncation = end == kEndOfFile && !is_recorded(truncation_key);
   end = std::min(end, limit);
   if (begin >= end || (!is_truncation && are_bytes_recorded(state.key, begin, end))) return 0;
   widen_range(recording, state.key, begin, end);
@@ -176,18 +166,19 @@ long record_bytes(const Recording& recording, const OpenFile& file, const FileSt
   if (const long error = open_root(recording, file.path, root)) return error;
   const UndoLog log(root->interval_directory.get_text(), kFileLogPrefix, file.status.st_ino);
   for (std::uint64_t offset = begin; offset < std::min(end, limit);) {
-    const bool is_recorded = is_chunk_recorded(state.key, offset / kChunkSize);
+    const bool is_run_recorded = is_chunk_recorded(state.key, offset / kChunkSize);
     const std::uint64_t run_begin = offset;
-    while (offset < std::min(end, limit) && is_chunk_recorded(state.key, offset / kChunkSize) == is_recorded)
+    while (offset < std::min(end, limit) && is_chunk_recorded(state.key, offset / kChunkSize) == is_run_recorded)
       offset = round_up(offset + 1, kChunkSize);
-    if (const long error = is_recorded ? 0 : copy_range(log, file, run_begin, std::min({offset, end, limit})))
+    if (const long error = is_run_recorded ? 0 : copy_range(log, file, run_begin, std::min({offset, end, limit})))
       return error;
   }
   if (const long error = is_truncation ? log.append_record({.kind = RecordKind::kTruncation}, {}) : 0) return error;
-  if (const long error = log.sync_records()) return error;
+  if (const long error = log.sync_data()) return error;
+  if (is_truncation) mark_recorded(truncation_key);
   const std::uint64_t recorded_end = end >= limit ? round_up(limit, kChunkSize) : end;
   for (std::uint64_t index = round_up(begin, kChunkSize) / kChunkSize; index < recorded_end / kChunkSize; ++index)
-    mark_chunk_recorded(state.key, index);
+    mark_recorded(state.key + index);
   return 0;
 }
 
@@ -214,7 +205,7 @@ void record_extents(const Recording& recording, Interval next_interval) {
     if (header.kind != AccessKind::kWrittenFile ||
         static_cast<int>(header.local_index) != libra_file_journal_1.local_index ||
         !is_journaled_path(path.assign(text).get_text()) || read_status(AT_FDCWD, path.get_text(), status) != 0 ||
-        open_root(recording, path, root) != 0)
+        find_root(recording, path, root) != 0)
       return;
     const std::uint64_t key = compute_file_key(status, recording.get_interval());
     const FileState& state = find_state(key, recording.get_interval());

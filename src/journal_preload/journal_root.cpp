@@ -95,14 +95,19 @@ long create_root(const JournalRoot& root) {
 
 long prepare_root(JournalRoot& root, Interval interval) {
   static PathBuffer path;
-  if (root.interval.generation != interval.generation) {
+  if (root.generation != interval.generation) {
     if (const long error = create_root(root)) return error;
+    root.generation = interval.generation;
   }
   if (!root.has_checkpoint_marker && get_node_state().has_checkpoints) {
     if (const long error = create_marker(path.assign(root.path.get_view()).append_name(kCheckpointMarkerName)))
       return error;
     root.has_checkpoint_marker = true;
   }
+  return 0;
+}
+
+long prepare_interval(JournalRoot& root, Interval interval) {
   if (root.interval == interval) return 0;
   append_interval_name(root.interval_directory.assign(root.path.get_view()), kIntervalPrefix, interval);
   if (const long error = create_private_directory(root.interval_directory.get_text())) return error;
@@ -112,33 +117,44 @@ long prepare_root(JournalRoot& root, Interval interval) {
 }
 
 // A process that continues from an image may be on another host, so the cache is valid within one generation.
-JournalRoot& find_root(const PathBuffer& directory, std::uint64_t device, Interval interval) {
+JournalRoot& find_cached_root(const PathBuffer& directory, std::uint64_t device, Interval interval) {
   for (JournalRoot& root : cached_roots) {
-    if (root.interval.generation == interval.generation && root.device == device &&
+    if (root.generation == interval.generation && root.device == device &&
         is_in_directory(directory.get_text(), root.scope.get_text()))
       return root;
   }
   JournalRoot& root = cached_roots[selection_count++ % kCachedRootCount];
   root.device = device;
+  root.generation = 0;
   root.interval = {};
   root.has_checkpoint_marker = false;
   select_root(directory, root);
   return root;
 }
 
+// On an overlay file system only directories have the device of the mount. The directory of a file may be gone.
+JournalRoot& locate_root(const PathBuffer& path, Interval interval) {
+  static PathBuffer directory;
+  struct stat status {};
+  directory.assign(path.get_view());
+  while (read_status(AT_FDCWD, directory.remove_name().get_text(), status) != 0 && directory.get_size() > 1) {
+  }
+  return find_cached_root(directory, status.st_dev, interval);
+}
+
 }  // namespace
 
-// On an overlay file system only directories have the device of the mount. The directory of a file may be gone.
-long open_root(const Recording& recording, const PathBuffer& path, const JournalRoot*& root) {
-  static PathBuffer directory;
-  struct stat status;
-  directory.assign(path.get_view());
-  while (const long error = read_status(AT_FDCWD, directory.remove_name().get_text(), status)) {
-    if (directory.get_size() == 1) return error;
-  }
-  JournalRoot& found_root = find_root(directory, status.st_dev, recording.get_interval());
+long find_root(const Recording& recording, const PathBuffer& path, const JournalRoot*& root) {
+  JournalRoot& found_root = locate_root(path, recording.get_interval());
   root = &found_root;
   return prepare_root(found_root, recording.get_interval());
+}
+
+long open_root(const Recording& recording, const PathBuffer& path, const JournalRoot*& root) {
+  JournalRoot& found_root = locate_root(path, recording.get_interval());
+  root = &found_root;
+  const long error = prepare_root(found_root, recording.get_interval());
+  return error != 0 ? error : prepare_interval(found_root, recording.get_interval());
 }
 
 long link_into_root(const JournalRoot& root, const char* path, std::uint64_t inode, int flags) {
@@ -150,7 +166,7 @@ long link_into_root(const JournalRoot& root, const char* path, std::uint64_t ino
 
 void update_open_roots(const Recording& recording) {
   for (JournalRoot& root : cached_roots) {
-    if (root.interval == recording.get_interval()) prepare_root(root, root.interval);
+    if (root.generation == recording.get_interval().generation) prepare_root(root, recording.get_interval());
   }
 }
 

@@ -13,13 +13,15 @@ struct JournalRoot {
   std::uint64_t device = 0;
   PathBuffer scope;  // the directory whose files on `device` use this root
   PathBuffer path;
+  std::uint32_t generation = 0;  // in which `path` was created or found
   PathBuffer interval_directory;
   Interval interval;  // of `interval_directory`
   bool has_checkpoint_marker = false;
 };
 
-// Sets `root` to that of the canonical `path`, with an existing directory for the interval of `recording`. Returns a
-// negated error number, or 0.
+// Sets `root` to that of the canonical `path`, which is created if it is missing. Returns a negated error number, or 0.
+long find_root(const Recording& recording, const PathBuffer& path, const JournalRoot*& root);
+// The same, with an existing directory for the interval of `recording`.
 long open_root(const Recording& recording, const PathBuffer& path, const JournalRoot*& root);
 
 // Keeps the file at `path` by a hard link in the interval's directory. `flags` are those of linkat.

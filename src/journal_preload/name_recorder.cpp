@@ -4,6 +4,7 @@
 
 #include "journal_preload/attachment.h"
 #include "journal_preload/content_recorder.h"
+#include "journal_preload/record_cache.h"
 #include "journal_preload/undo_log.h"
 
 namespace libra::file_journal {
@@ -57,9 +58,12 @@ long append_path_record(const Recording& recording, const PathBuffer& path, bool
 }
 
 long record_path(const Recording& recording, const PathBuffer& path, AccessKind kind, bool was_missing = false) {
+  const std::uint64_t key = mix_key(hash_path(path.get_view()), get_interval_key(recording.get_interval()));
   list_access(kind, path.get_view());
-  if (!is_journaled_path(path.get_text())) return 0;
-  return recording.report_error(append_path_record(recording, path, was_missing), path.get_text());
+  if (is_recorded(key) || !is_journaled_path(path.get_text())) return 0;
+  const long error = append_path_record(recording, path, was_missing);
+  if (error == 0) mark_recorded(key);
+  return recording.report_error(error, path.get_text());
 }
 
 AccessKind select_access_kind(const struct stat& status) {

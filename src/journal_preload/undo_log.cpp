@@ -54,7 +54,7 @@ long UndoLog::append_record(RecordHeader header, std::string_view path, ByteView
 }
 
 long UndoLog::sync_records() const {
-  if (const long error = invoke_system_call(SYS_fdatasync, file_.get())) return error;
+  if (const long error = sync_data()) return error;
   return sync_directory(directory_);
 }
 

@@ -17,6 +17,8 @@ class UndoLog {
   long append_record(RecordHeader header, std::string_view path, ByteView data = {}) const;
   // Makes the records of all processes and the entries of the directory durable.
   long sync_records() const;
+  // The same for a log whose entry is durable.
+  long sync_data() const { return invoke_system_call(SYS_fdatasync, file_.get()); }
 
  private:
   const char* directory_;
