@@ -37,6 +37,7 @@ constexpr std::uint64_t kMaxConsecutiveExitHandlerCount = 256;
 
 Engine* attached_engine = nullptr;
 ThreadLock* engine_lock = nullptr;
+BackgroundWork* attached_work = nullptr;
 bool has_thread = false;
 std::uint64_t pending_update_count = 0;  // of the updates that found pending output
 std::atomic<bool> is_thread_suspended{false};
@@ -46,7 +47,16 @@ std::unique_lock<ThreadLock> lock_engine() {
   return engine_lock != nullptr ? std::unique_lock(*engine_lock) : std::unique_lock<ThreadLock>();
 }
 
-bool has_pending_output() { return attached_engine != nullptr && attached_engine->has_pending_output(); }
+bool has_pending_work() { return attached_work != nullptr && attached_work->has_pending_work(); }
+
+bool has_pending_output() {
+  return attached_engine != nullptr && (has_pending_work() || attached_engine->has_pending_output());
+}
+
+bool poll_engine() {
+  const bool has_progress = attached_engine->poll_packets();
+  return (has_pending_work() && attached_work->advance_work()) || has_progress;
+}
 
 }  // namespace
 
@@ -95,6 +105,11 @@ void BackgroundProgress::block_polls_at_exit() {
 
 void BackgroundProgress::detach_engine() {
   attached_engine = nullptr;
+  request_update();
+}
+
+void BackgroundProgress::attach_work(BackgroundWork& work) {
+  attached_work = &work;
   request_update();
 }
 
@@ -166,7 +181,7 @@ bool BackgroundProgress::try_poll() {
   std::uint64_t state = state_.load();
   if (state % kUpdateUnit != kEnabledBit || !state_.compare_exchange_strong(state, state | kPollingBit)) return false;
   auto lock = lock_engine();
-  const bool has_progress = has_pending_output() && attached_engine->poll_packets();
+  const bool has_progress = has_pending_output() && poll_engine();
   if (!has_pending_output()) state_.fetch_and(~kEnabledBit);
   if (lock) lock.unlock();
   state_.fetch_and(~kPollingBit);

@@ -15,11 +15,27 @@ namespace libra {
 class Engine;
 class ThreadLock;
 
+// Work of a higher layer that advances together with the packets. It calls none of the program's callbacks.
+class BackgroundWork {
+ public:
+  virtual bool has_pending_work() = 0;
+  // Returns whether anything progressed.
+  virtual bool advance_work() = 0;
+
+ protected:
+  ~BackgroundWork() = default;
+};
+
 class BackgroundProgress {
  public:
   // Both must be called within a call. `lock` is null below MPI_THREAD_MULTIPLE.
   static void attach_engine(Engine& engine, ThreadLock* lock);
   static void detach_engine();
+  // Call it within a call that has added to `work`. There is at most one such object, and it is never destroyed.
+  static void attach_work(BackgroundWork& work);
+  // Polls once if the thread is enabled and no call is active. Returns whether anything progressed. Any thread of the
+  // library may call it.
+  static bool try_poll();
 
   // These surround every call, and may nest. At MPI_THREAD_MULTIPLE, both are outside the ThreadLock.
   static void enter_call() {
@@ -72,8 +88,6 @@ class BackgroundProgress {
   static void run_exit_actions();
   static void enable_thread();
   [[noreturn]] static void run_thread();
-  // Polls once if the thread is enabled and no call is active. Returns whether anything progressed.
-  static bool try_poll();
 
   // The two bits, and the number of active calls that found the thread enabled, and a count of the updates
   // that postpone it.
