@@ -31,8 +31,9 @@ void check_pointer(T* pointer, const char* parameter) {
 template <typename T>
 void prepare_output(T* output, const char* parameter) {
   check_pointer(output, parameter);
-  // A program that continues after a failed construction must not find an old communicator there.
+  // A program that continues after a failed construction must not find an old handle there.
   if constexpr (std::is_same_v<T, MPI_Comm>) *output = MPI_COMM_NULL;
+  if constexpr (std::is_same_v<T, MPI_File>) *output = MPI_FILE_NULL;
 }
 
 template <typename T>

@@ -67,7 +67,7 @@ auto invoke_callback(Function* function, Arguments... arguments) {
     const int lock_depth = get_library_lock().release_all();
     const int call_depth = BackgroundProgress::suspend_calls();
   } const scope;
-  return function(arguments...);
+  return (*function)(arguments...);
 }
 
 }  // namespace libra::bindings

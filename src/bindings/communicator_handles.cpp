@@ -16,6 +16,7 @@ Ref<ErrorHandler> get_error_handler(Communicator& communicator) {
 }
 
 void set_error_handler(Communicator& communicator, Ref<ErrorHandler> handler) {
+  handler->check_object_kind(HandleKind::kCommunicator);
   get_state(communicator).error_handler = std::move(handler);
 }
 

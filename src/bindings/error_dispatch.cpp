@@ -2,6 +2,7 @@
 
 #include "bindings/communicator_handles.h"
 #include "bindings/error_codes.h"
+#include "bindings/file_handles.h"
 #include "bindings/library_state.h"
 
 namespace libra::bindings {
@@ -49,17 +50,21 @@ void invoke_handler(const Ref<ErrorHandler>& handler, MPI_Comm handle, int code,
   }
 }
 
-int dispatch_error(const char* call_name, const CallError& error, Communicator* communicator,
-                   Ref<ErrorHandler> handler) {
+int pass_to_handler(const char* call_name, const CallError& error, const Ref<ErrorHandler>& handler, MPI_Comm handle) {
   const std::string text = format_error_text(call_name, error);
   const int code = error.code != MPI_SUCCESS ? error.code : create_error_code(error.get_class(), text);
   if (code == MPI_ERR_IN_STATUS) set_in_status_text(text);
+  invoke_handler(handler, handle, code, {error.get_class(), text});
+  return code;
+}
+
+int dispatch_error(const char* call_name, const CallError& error, Communicator* communicator,
+                   Ref<ErrorHandler> handler) {
   if (error.communicator) communicator = error.communicator.get();
   if (communicator == nullptr) communicator = find_default_communicator();
   if (!handler && communicator != nullptr) handler = get_error_handler(*communicator);
   const MPI_Comm handle = communicator != nullptr ? get_state(*communicator).handle : MPI_COMM_NULL;
-  invoke_handler(handler, handle, code, {error.get_class(), text});
-  return code;
+  return pass_to_handler(call_name, error, handler, handle);
 }
 
 template <typename Handle>
@@ -95,6 +100,19 @@ int raise_current_exception(const char* call_name, MPI_Errhandler handler) {
   return dispatch_error(call_name, convert_current_exception(), nullptr, find_error_handler(handler));
 }
 
+int raise_current_exception(const char* call_name, MPI_File file) {
+  if (!is_library_running()) return raise_current_exception(call_name, MPI_COMM_NULL);
+  try {
+    throw;
+  } catch (const HandledError& error) {
+    return error.code;
+  } catch (...) {
+    if (file_table.find(file) == nullptr) file = MPI_FILE_NULL;
+    return pass_to_handler(call_name, convert_current_exception(), get_file_error_handler(file),
+                           reinterpret_cast<MPI_Comm>(file));
+  }
+}
+
 int raise_unsupported(const char* call_name, MPI_Comm communicator) {
   return raise_unsupported_on(call_name, communicator);
 }
@@ -105,12 +123,17 @@ int raise_unsupported(const char* call_name, MPI_Errhandler handler) {
 
 int create_unsupported_code(const char* call_name) noexcept { return raise_unsupported(call_name, MPI_ERRORS_RETURN); }
 
-void call_error_handler(Communicator& communicator, int code) {
+void call_handler_with_code(const char* call_name, const Ref<ErrorHandler>& handler, MPI_Comm handle, int code) {
   const std::string text = is_error_code(code) ? get_error_string(code) : "";
   // The class decides whether the job restarts, so a forwarded failure must keep it.
   const auto error_class = is_error_code(code) ? static_cast<ErrorClass>(get_error_class(code)) : ErrorClass::kOther;
-  const Error error(error_class, text.empty() ? format_text("MPI_Comm_call_errhandler: errorcode = {}", code) : text);
-  invoke_handler(get_error_handler(communicator), get_state(communicator).handle, code, error);
+  const Error error(error_class, text.empty() ? format_text("{}: errorcode = {}", call_name, code) : text);
+  invoke_handler(handler, handle, code, error);
+}
+
+void call_error_handler(Communicator& communicator, int code) {
+  call_handler_with_code("MPI_Comm_call_errhandler", get_error_handler(communicator), get_state(communicator).handle,
+                         code);
 }
 
 }  // namespace libra::bindings

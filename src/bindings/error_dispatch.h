@@ -4,6 +4,7 @@
 #include <mpi.h>
 
 #include "base/error.h"
+#include "bindings/error_handler.h"
 #include "communicator/communicator.h"
 
 namespace libra::bindings {
@@ -42,11 +43,15 @@ void check_callback_result(int code, const char* callback_name);
 // only what the program's handler throws.
 [[gnu::cold]] int raise_current_exception(const char* call_name, MPI_Comm communicator);
 [[gnu::cold]] int raise_current_exception(const char* call_name, MPI_Errhandler handler);
+// Without a valid file, the error goes to the default handler of files.
+[[gnu::cold]] int raise_current_exception(const char* call_name, MPI_File file);
 
 int raise_unsupported(const char* call_name, MPI_Comm communicator);
 int raise_unsupported(const char* call_name, MPI_Errhandler handler);
 int create_unsupported_code(const char* call_name) noexcept;
 
+// `handle` may be that of a file.
+void call_handler_with_code(const char* call_name, const Ref<ErrorHandler>& handler, MPI_Comm handle, int code);
 void call_error_handler(Communicator& communicator, int code);
 
 }  // namespace libra::bindings

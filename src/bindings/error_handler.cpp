@@ -4,11 +4,17 @@
 
 namespace libra::bindings {
 
-ErrorHandler::ErrorHandler(MPI_Comm_errhandler_function* function)
-    : handle_(error_handler_table.insert(this)), function_(function) {}
+ErrorHandler::ErrorHandler(MPI_Comm_errhandler_function* function, HandleKind object_kind)
+    : handle_(error_handler_table.insert(this)), function_(function), object_kind_(object_kind) {}
 
 ErrorHandler::~ErrorHandler() {
   if (function_ != nullptr) error_handler_table.erase(handle_);
+}
+
+void ErrorHandler::check_object_kind(HandleKind object_kind) const {
+  if (function_ == nullptr || object_kind == object_kind_) return;
+  throw_error(ErrorClass::kErrorHandler, "errhandler was created for a {}",
+              object_kind_ == HandleKind::kFile ? "file" : "communicator");
 }
 
 void ErrorHandler::add_program_reference() {
@@ -42,7 +48,12 @@ void write_error_handler(MPI_Errhandler* output, const Ref<ErrorHandler>& handle
 
 Ref<ErrorHandler> create_error_handler(MPI_Comm_errhandler_function* function) {
   check_pointer(function, "comm_errhandler_fn");
-  return make_ref<ErrorHandler>(function);
+  return make_ref<ErrorHandler>(function, HandleKind::kCommunicator);
+}
+
+Ref<ErrorHandler> create_file_error_handler(MPI_File_errhandler_function* function) {
+  check_pointer(function, "file_errhandler_fn");
+  return make_ref<ErrorHandler>(reinterpret_cast<MPI_Comm_errhandler_function*>(function), HandleKind::kFile);
 }
 
 void free_error_handler(MPI_Errhandler& handle) {

@@ -16,7 +16,17 @@
 
 namespace libra::bindings {
 
-enum class HandleKind { kCommunicator = 1, kDatatype, kErrorHandler, kGroup, kInfo, kMessage, kOperation, kRequest };
+enum class HandleKind {
+  kCommunicator = 1,
+  kDatatype,
+  kErrorHandler,
+  kGroup,
+  kInfo,
+  kMessage,
+  kOperation,
+  kRequest,
+  kFile
+};
 
 template <typename Handle>
 std::uintptr_t get_handle_value(Handle handle) {

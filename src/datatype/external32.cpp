@@ -116,8 +116,10 @@ void pack_external32(const TypedBuffer& buffer, std::byte* external) {
   iterator.visit_instances(*buffer.type, buffer.count);
 }
 
-void unpack_external32(const std::byte* external, const TypedBuffer& buffer) {
-  ChunkIterator iterator([&](const NumberChunk& chunk) {
+void unpack_external32(const std::byte* external, const TypedBuffer& buffer, std::int64_t max_byte_count) {
+  ChunkIterator iterator([&](NumberChunk chunk) {
+    if (chunk.byte_offset >= max_byte_count) return;
+    chunk.native = chunk.native.first(std::min(std::ssize(chunk.native), max_byte_count - chunk.byte_offset));
     external = decode_chunk(external, chunk);
     buffer.unpack(chunk.byte_offset, chunk.native);
   });

@@ -14,6 +14,7 @@ CHAPTER_ACTIVITIES = {
     "checkpoint": "kCheckpoint",
     "collective": "kCollective",
     "communicator": "kCollective",
+    "file": "kCollective",
     "topology": "kCollective",
 }
 
@@ -32,10 +33,8 @@ class EntryPoint:
     @property
     def handler_source(self) -> str:
         """The handle that selects the error handler."""
-        parameter = self.function.find_input("comm") or self.function.find_input("errhandler")
-        if parameter:
-            return parameter.name
-        return "MPI_COMM_WORLD" if "world" in self.function.attributes else "MPI_COMM_NULL"
+        parameter = self.function.find_handler_object() or self.function.find_input("errhandler")
+        return parameter.name if parameter else self.function.default_handler_object
 
     @property
     def new_communicators(self) -> list[str]:
@@ -69,6 +68,8 @@ def is_result(parameter: Parameter) -> bool:
 
 
 def get_communicator_value(function: Function) -> str:
+    if file := function.find_input("file"):
+        return f"{file.name}_value.get_communicator()"
     communicator = function.find_input("comm")
     return f"{communicator.name}_value" if communicator else "get_runtime().get_world()"
 

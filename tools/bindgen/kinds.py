@@ -63,7 +63,7 @@ KINDS = {
     "request": create_handle_kind("MPI_Request", "request"),
     "persistent_request": create_handle_kind("MPI_Request", "request"),
     "message": create_handle_kind("MPI_Message"),
-    "file": create_handle_kind("MPI_File"),
+    "file": create_handle_kind("MPI_File", "file"),
     "session": create_handle_kind("MPI_Session"),
     "win": create_handle_kind("MPI_Win"),
 }

@@ -33,6 +33,17 @@ class Function:
         inputs = (item for item in self.parameters if item.direction == "in" and item.length is None)
         return next((item for item in inputs if item.kind == kind), None)
 
+    def find_handler_object(self) -> Parameter | None:
+        """Returns the file or communicator whose error handler gets the errors."""
+        return None if "file_handler" in self.attributes else self.find_input("file") or self.find_input("comm")
+
+    @property
+    def default_handler_object(self) -> str:
+        """The handle that selects the error handler if there is no such parameter."""
+        if "file_handler" in self.attributes:
+            return "MPI_FILE_NULL"
+        return "MPI_COMM_WORLD" if "world" in self.attributes else "MPI_COMM_NULL"
+
 
 @dataclass
 class Chapter:

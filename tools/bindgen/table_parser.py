@@ -12,6 +12,7 @@ ATTRIBUTES = frozenset(
         "c_only",
         "collective",
         "communicates",
+        "file_handler",
         "large",
         "legacy",
         "local",

@@ -4,6 +4,7 @@
 #include "bindings/entry_point.h"
 #include "bindings/fortran/array_arguments.h"
 #include "bindings/fortran/attributes.h"
+#include "bindings/fortran/data_representation.h"
 #include "bindings/fortran/generalized_request.h"
 #include "bindings/fortran/handles.h"
 #include "bindings/fortran/packed_arguments.h"
@@ -20,9 +21,10 @@ inline void store_error(int* ierror, int code) {
 }
 
 // Call this in a catch block, for an error outside the C call.
-[[gnu::cold]] inline int raise_binding_exception(const char* call_name, MPI_Comm communicator) noexcept {
+template <typename Handle>
+[[gnu::cold]] int raise_binding_exception(const char* call_name, Handle handle) noexcept {
   const CallGuard call_guard;
-  return raise_current_exception(call_name, communicator);
+  return raise_current_exception(call_name, handle);
 }
 
 // Returns the error code of a procedure of mpif.h, which a profiling library may have replaced. `call` takes `ierror`.

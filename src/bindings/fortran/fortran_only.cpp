@@ -94,7 +94,7 @@ void mpi_comm_dup_fn_(int* /*object*/, int* /*key_id*/, MPI_Aint* /*extra_state*
 }
 [[gnu::alias("mpi_comm_dup_fn_")]] decltype(mpi_comm_dup_fn_) mpi_type_dup_fn_, mpi_win_dup_fn_;
 
-// Only an argument of MPI_Register_datarep, which never calls it.
+// Only an argument of MPI_Register_datarep, which recognizes its address.
 void mpi_conversion_fn_null_() {}
 [[gnu::alias("mpi_conversion_fn_null_")]] decltype(mpi_conversion_fn_null_) mpi_conversion_fn_null_c_;
 

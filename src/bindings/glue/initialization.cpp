@@ -4,6 +4,7 @@
 
 #include "bindings/entry_point.h"
 #include "bindings/fortran/deallocation.h"
+#include "bindings/glue/file.h"
 #include "bindings/glue/info.h"
 
 namespace libra::bindings {
@@ -39,7 +40,9 @@ void enable_call_guards(Engine& engine) {
 // Handles the error while the library still runs, so that the program's handler applies.
 void finalize_runtime_with_handler() {
   try {
+    const std::optional<Error> file_error = complete_file_accesses();
     finalize_runtime();
+    if (file_error) throw Error(*file_error);
   } catch (...) {
     const int code = raise_current_exception("MPI_Finalize", MPI_COMM_WORLD);
     library_phase = LibraryPhase::kFinalized;

@@ -96,12 +96,10 @@ TEST(ErrorCodeTest, ProgramAddsAndRemovesClassesAndCodes) {
 
 TEST(UnsupportedFunctionTest, RaisesItsName) {
   MPI_Win window;
-  MPI_File file;
   MPI_Session session;
   int level = 0;
   constexpr int kExpected = MPI_ERR_UNSUPPORTED_OPERATION;
   EXPECT_MPI_ERROR(MPI_Win_create_dynamic(MPI_INFO_NULL, MPI_COMM_WORLD, &window), kExpected, "MPI_Win_create_dynamic");
-  EXPECT_MPI_ERROR(MPI_File_open(MPI_COMM_SELF, "name", 0, MPI_INFO_NULL, &file), kExpected, "MPI_File_open");
   EXPECT_EQ(get_error_class(MPI_Session_init(MPI_INFO_NULL, MPI_ERRORS_RETURN, &session)), kExpected);
   EXPECT_EQ(get_error_class(MPI_T_init_thread(MPI_THREAD_SINGLE, &level)), kExpected);
 }

@@ -1,0 +1,219 @@
+#include "io/aggregator.h"
+
+#include <deque>
+
+#include "io/block_message.h"
+#include "io/message_tags.h"
+#include "p2p/engine.h"
+
+namespace libra::io {
+namespace {
+
+constexpr std::size_t kMaxMessageCount = 32;
+constexpr int kMaxMessagesPerAdvance = 8;
+// A read of the file covers whole units, so that ascending small requests share a system call.
+constexpr std::int64_t kReadUnitSize = 256 * kKiB;
+
+// The messages for this rank's windows, in the order of the windows and, within each, of their arrival.
+class Inbox {
+ public:
+  struct Message {
+    int window_index = 0;
+    bool is_last_of_window = false;
+    IoBuffer contents;
+    Ref<Request> receive;
+  };
+
+  Inbox(const Communicator& communicator, const WindowBatch& batch) : communicator_(communicator), batch_(batch) {
+    post_receives();
+  }
+
+  bool is_empty() const { return messages_.empty(); }
+  // Returns null unless the next message has arrived.
+  const Message* find_message() const {
+    return !messages_.empty() && messages_.front().receive->is_complete() ? &messages_.front() : nullptr;
+  }
+  void pop_message() {
+    messages_.pop_front();
+    post_receives();
+  }
+
+ private:
+  void post_receives() {
+    Engine& engine = communicator_.get_engine();
+    while (messages_.size() < kMaxMessageCount && window_index_ < std::ssize(batch_.message_counts)) {
+      const int count = batch_.message_counts[window_index_];
+      if (posted_count_ == count || batch_.get_aggregator(window_index_) != world_rank_) {
+        ++window_index_;
+        posted_count_ = 0;
+        continue;
+      }
+      Message& message =
+          messages_.emplace_back(Message{window_index_, ++posted_count_ == count, IoBuffer(kMaxMessageSize)});
+      message.receive =
+          engine.start_receive(TypedBuffer::from_bytes(message.contents.get_data(), kMaxMessageSize),
+                               {communicator_.get_library_context(), kAnySource, kFirstWindowTag + window_index_});
+    }
+  }
+
+  const Communicator& communicator_;
+  const WindowBatch& batch_;
+  const int world_rank_ = communicator_.get_engine().get_rank();
+  int window_index_ = 0;
+  int posted_count_ = 0;  // for that window
+  std::deque<Message> messages_;
+};
+
+// Returns false while `job` runs. A finished one is recorded and reset.
+bool try_finish_job(Transfer& transfer, std::shared_ptr<const IoJob>& job) {
+  if (job && !job->is_done()) return false;
+  if (job) transfer.record_error(std::exchange(job, nullptr)->get_error());
+  return true;
+}
+
+class WriteAggregator final : public TransferPhase {
+ public:
+  WriteAggregator(Transfer& transfer, const WindowBatch& batch)
+      : transfer_(transfer), batch_(batch), inbox_(*transfer.communicator, batch) {}
+
+  bool advance() override {
+    bool has_progress = false;
+    for (std::optional<Window>& window : windows_) {
+      has_progress |= window && window->job && try_finish_job(transfer_, window->job);
+    }
+    for (int count = 0; count < kMaxMessagesPerAdvance && try_serve_message(); ++count) has_progress = true;
+    return has_progress;
+  }
+
+  bool is_done() const override {
+    return inbox_.is_empty() &&
+           std::ranges::none_of(windows_, [](const auto& window) { return window && window->job; });
+  }
+
+ private:
+  struct Window {
+    explicit Window(std::int64_t size) : data(size), coverage(size) {}
+
+    IoBuffer data;
+    CoverageMap coverage;
+    std::shared_ptr<const IoJob> job;
+  };
+
+  bool try_serve_message() {
+    const Inbox::Message* message = inbox_.find_message();
+    if (message == nullptr) return false;
+    std::optional<Window>& window = windows_[open_slot_];
+    if (!window) window.emplace(batch_.window_size);
+    if (window->job) return false;
+    BlockMessage(message->contents.get_data()).scatter_data(window->data.get_data(), window->coverage);
+    if (message->is_last_of_window) write_window(*window, batch_.get_window_offset(message->window_index));
+    inbox_.pop_message();
+    return true;
+  }
+
+  void write_window(Window& window, std::int64_t window_offset) {
+    if (transfer_.error) return;
+    const SystemFile& file = *transfer_.file;
+    window.job = IoJob::start(transfer_.communicator->get_engine(), transfer_.job_thread, [&, window_offset] {
+      window.coverage.visit_ranges([&](ByteRange range) {
+        file.write(window_offset + range.offset, ByteView(window.data.get_data() + range.offset, range.size));
+      });
+      window.coverage.clear();
+    });
+    if (!window.job->is_done()) open_slot_ = 1 - open_slot_;
+  }
+
+  Transfer& transfer_;
+  const WindowBatch& batch_;
+  Inbox inbox_;
+  std::array<std::optional<Window>, 2> windows_;
+  int open_slot_ = 0;
+};
+
+class ReadAggregator final : public TransferPhase {
+ public:
+  ReadAggregator(Transfer& transfer, const WindowBatch& batch)
+      : transfer_(transfer), batch_(batch), inbox_(*transfer.communicator, batch) {}
+
+  bool advance() override {
+    bool has_progress = retire_replies();
+    for (int count = 0; count < kMaxMessagesPerAdvance && try_serve_message(); ++count) has_progress = true;
+    return has_progress;
+  }
+
+  bool is_done() const override { return inbox_.is_empty() && replies_.empty(); }
+
+ private:
+  struct Reply {
+    IoBuffer data;
+    Ref<Request> send;
+  };
+
+  bool retire_replies() {
+    const std::size_t previous_count = replies_.size();
+    while (!replies_.empty() && replies_.front().send->is_complete()) replies_.pop_front();
+    return replies_.size() != previous_count;
+  }
+
+  bool try_serve_message() {
+    const Inbox::Message* message = inbox_.find_message();
+    if (message == nullptr || replies_.size() == kMaxMessageCount || !try_finish_job(transfer_, job_)) return false;
+    const BlockMessage blocks(message->contents.get_data());
+    if (try_extend_loaded_range(blocks.get_hull(), batch_.get_window_offset(message->window_index))) return true;
+    Reply& reply = replies_.emplace_back(Reply{IoBuffer(kMaxMessageSize)});
+    const std::int64_t size =
+        blocks.gather_data(window_.get_data(), transfer_.error ? 0 : file_end_, reply.data.get_data());
+    const Envelope envelope{transfer_.communicator->get_library_context(), message->receive->get_completion().source,
+                            kWindowReplyTag};
+    reply.send = transfer_.communicator->get_engine().start_send(TypedBuffer::from_bytes(reply.data.get_data(), size),
+                                                                 envelope, SendMode::kLibrary);
+    retire_replies();
+    if (message->is_last_of_window) {
+      loaded_begin_ = loaded_end_ = 0;
+      file_end_ = INT64_MAX;
+    }
+    inbox_.pop_message();
+    return true;
+  }
+
+  // Starts a read of the file unless `hull` is loaded.
+  bool try_extend_loaded_range(ByteRange hull, std::int64_t window_offset) {
+    if (window_.get_data() == nullptr) window_ = IoBuffer(batch_.window_size);
+    std::int64_t begin = hull.offset / kReadUnitSize * kReadUnitSize;
+    std::int64_t end = std::min(round_up(hull.offset + hull.size, kReadUnitSize), batch_.window_size);
+    if (loaded_begin_ == loaded_end_) loaded_begin_ = loaded_end_ = begin;
+    if (begin < loaded_begin_) {
+      end = std::exchange(loaded_begin_, begin);
+    } else if (end > loaded_end_) {
+      begin = std::exchange(loaded_end_, end);
+    } else {
+      return false;
+    }
+    job_ = IoJob::start(transfer_.communicator->get_engine(), transfer_.job_thread, [this, window_offset, begin, end] {
+      const MutableByteView data(window_.get_data() + begin, end - begin);
+      const std::int64_t size = transfer_.file->read(window_offset + begin, data);
+      if (size < end - begin) file_end_ = std::min(file_end_, begin + size);
+    });
+    return true;
+  }
+
+  Transfer& transfer_;
+  const WindowBatch& batch_;
+  Inbox inbox_;
+  IoBuffer window_;
+  // This and the next two are relative to the window.
+  std::int64_t loaded_begin_ = 0;
+  std::int64_t loaded_end_ = 0;
+  std::int64_t file_end_ = INT64_MAX;
+  std::shared_ptr<const IoJob> job_;
+  std::deque<Reply> replies_;
+};
+
+}  // namespace
+
+std::unique_ptr<TransferPhase> create_aggregator(Transfer& transfer, const WindowBatch& batch) {
+  if (transfer.is_write()) return std::make_unique<WriteAggregator>(transfer, batch);
+  return std::make_unique<ReadAggregator>(transfer, batch);
+}
+
+}  // namespace libra::io

@@ -1,0 +1,107 @@
+#include "io/block_message.h"
+
+#include "datatype/block_copy.h"
+
+namespace libra::io {
+namespace {
+
+using Word = std::uint32_t;
+
+struct Header {
+  Word description_size;
+  Word hull_begin;
+  Word hull_end;
+  Word padding;
+};
+
+// With a stride of 0, `count` offsets follow, which are relative to `offset`.
+struct RunRecord {
+  Word offset;
+  Word size;
+  Word count;
+  Word stride;
+};
+
+// Calls visit(offset, BlockGrid) for each run.
+template <typename Visitor>
+void visit_records(const std::byte* message, const Visitor& visit) {
+  const std::byte* const end = message + reinterpret_cast<const Header*>(message)->description_size;
+  for (const std::byte* input = message + sizeof(Header); input < end;) {
+    const RunRecord record = *reinterpret_cast<const RunRecord*>(input);
+    input += sizeof record;
+    if (record.stride != 0) {
+      visit(record.offset, BlockGrid<StridedOffsets>{record.size, {record.stride}, record.count});
+    } else {
+      visit(record.offset, BlockGrid<const Word*>{record.size, reinterpret_cast<const Word*>(input), record.count});
+      input += record.count * sizeof(Word);
+    }
+  }
+}
+
+template <Direction kDirection, typename Offsets>
+std::byte* copy_run(const BlockGrid<Offsets>& grid, std::byte* memory, std::byte* stream) {
+  return grid.block_count == 1 ? copy_block<kDirection>(memory, stream, grid.block_size)
+                               : copy_grid<kDirection>(grid, memory, stream);
+}
+
+}  // namespace
+
+// No block takes more than one record, and the first and the last block may be shorter than the minimum.
+std::int64_t compute_max_message_data_size(const FileView& view) {
+  constexpr std::int64_t kRecordSize = sizeof(RunRecord);
+  constexpr std::int64_t kCapacity = kMaxMessageSize - sizeof(Header) - 2 * kRecordSize;
+  const std::int64_t block_size = std::min(view.get_min_block_size(), kCapacity);
+  return kCapacity * block_size / (block_size + kRecordSize);
+}
+
+std::int64_t describe_blocks(const FileView& view, StreamRange range, std::int64_t window_offset, std::byte* message) {
+  Word* output = reinterpret_cast<Word*>(message + sizeof(Header));
+  view.visit_runs(range, [&output, window_offset](const BlockRun& run) {
+    const bool is_listed = run.offsets != nullptr && run.count > 1;
+    const std::int64_t stride = run.count == 1 ? run.size : run.stride;
+    const RunRecord record{static_cast<Word>(run.get_offset(0) - window_offset), static_cast<Word>(run.size),
+                           static_cast<Word>(run.count), static_cast<Word>(is_listed ? 0 : stride)};
+    std::memcpy(output, &record, sizeof record);
+    output += sizeof record / sizeof(Word);
+    if (!is_listed) return;
+    output =
+        std::transform(run.offsets, run.offsets + run.count, output,
+                       [first = run.offsets[0]](std::int64_t offset) { return static_cast<Word>(offset - first); });
+  });
+  const Header header{static_cast<Word>(reinterpret_cast<std::byte*>(output) - message),
+                      static_cast<Word>(view.get_offset(range.position) - window_offset),
+                      static_cast<Word>(view.get_offset(range.get_end() - 1) + 1 - window_offset), 0};
+  std::memcpy(message, &header, sizeof header);
+  return header.description_size;
+}
+
+ByteRange BlockMessage::get_hull() const {
+  const Header& header = *reinterpret_cast<const Header*>(message_);
+  return {header.hull_begin, header.hull_end - header.hull_begin};
+}
+
+void BlockMessage::scatter_data(std::byte* window, CoverageMap& coverage) const {
+  std::byte* data = message_ + reinterpret_cast<const Header*>(message_)->description_size;
+  visit_records(message_, [&](std::int64_t offset, const auto& grid) {
+    data = copy_run<Direction::kUnpack>(grid, window + offset, data);
+    for (std::int64_t index = 0; index < grid.block_count; ++index) {
+      coverage.add_range(offset + grid.offsets[index], grid.block_size);
+    }
+  });
+}
+
+std::int64_t BlockMessage::gather_data(std::byte* window, std::int64_t end_offset, std::byte* output) const {
+  const ByteRange hull = get_hull();
+  const bool is_complete = hull.offset + hull.size <= end_offset;
+  std::int64_t size = 0;
+  visit_records(message_, [&](std::int64_t offset, const auto& grid) {
+    output = copy_run<Direction::kPack>(grid, window + offset, output);
+    if (is_complete) size += grid.block_size * grid.block_count;
+    for (std::int64_t index = 0; !is_complete && index < grid.block_count; ++index) {
+      size += std::clamp<std::int64_t>(end_offset - offset - grid.offsets[index], 0, grid.block_size);
+    }
+  });
+  return size;
+}
+
+}  // namespace libra::io

@@ -1,0 +1,15 @@
+#include "io/transfer.h"
+
+#include "io/capture_error.h"
+#include "io/direct_access.h"
+
+namespace libra::io {
+
+void Transfer::access_directly() {
+  record_error(capture_error([this] {
+    if (is_write()) return write_directly(*file, *view, position, buffer);
+    byte_count = read_directly(*file, *view, position, buffer, hints.read_sieving != HintSwitch::kDisable);
+  }));
+}
+
+}  // namespace libra::io

@@ -1,0 +1,180 @@
+#include "io/transfer_task.h"
+
+#include <algorithm>
+
+#include "collective/collectives.h"
+#include "io/aggregator.h"
+#include "io/agreement.h"
+#include "io/capture_error.h"
+#include "io/staged_access.h"
+#include "io/window_client.h"
+
+namespace libra::io {
+namespace {
+
+// A rank writes by itself if its blocks have these sizes on average. On a local file system it also does if they are
+// few: a system call costs less than a message there. See journal/collective-io.md.
+constexpr std::int64_t kMinLocalBlockSize = 32 * kKiB;
+constexpr std::int64_t kMinRemoteBlockSize = 1 * kMiB;
+constexpr std::int64_t kMaxLocalBlockCount = 8;
+// The blocks of a longer range are counted in this prefix.
+constexpr std::int64_t kMaxSampleSize = 8 * kMiB;
+
+bool is_fragmented(const Transfer& transfer) {
+  const StreamRange sample{transfer.position, std::min(transfer.get_range().size, kMaxSampleSize)};
+  const std::int64_t block_count = transfer.view->count_blocks(sample);
+  if (transfer.file->get_kind() != FileSystemKind::kLocal) return sample.size < block_count * kMinRemoteBlockSize;
+  return block_count > kMaxLocalBlockCount && sample.size < block_count * kMinLocalBlockSize;
+}
+
+// Receives and jobs of a task that an exception has ended may still use its memory.
+void abandon_task(Task& task) {
+  static auto* const tasks = new std::vector<Ref<Task>>;
+  tasks->emplace_back(&task);
+}
+
+}  // namespace
+
+// The ranks reduce each field to its maximum, so their hints need not agree.
+struct TransferTask::Summary {
+  ByteRange get_hull() const { return {-negated_begin, end + negated_begin}; }
+
+  std::int64_t negated_begin = 0;
+  std::int64_t end = 0;
+  std::int64_t error_vote = 0;
+  std::int64_t is_read = 0;
+  std::int64_t is_write = 0;
+  std::int64_t needs_aggregation = 0;
+  std::int64_t forbids_aggregation = 0;
+  std::int64_t window_size = 0;
+  std::int64_t aggregator_count = 0;
+};
+
+TransferTask::TransferTask(Transfer transfer, std::int64_t reported_byte_count, bool is_collective,
+                           Ref<TransferTask> predecessor)
+    : transfer_(std::move(transfer)),
+      reported_byte_count_(reported_byte_count),
+      is_collective_(is_collective),
+      predecessor_(std::move(predecessor)),
+      routine_(is_collective ? run_collective() : run_independent()),
+      suspended_routine_(routine_->get_handle()) {}
+
+bool TransferTask::advance() {
+  if (predecessor_ && !predecessor_->is_complete()) return false;
+  predecessor_ = {};
+  bool has_progress = true;
+  if (const std::optional<Error> error = capture_error([&] { has_progress = advance_step(); })) {
+    abandon_task(*this);
+    finish(error);
+  }
+  return has_progress;
+}
+
+// The engine advances the awaited request too, but not on the thread of BackgroundProgress.
+bool TransferTask::advance_step() {
+  bool has_progress = false;
+  if (awaited_request_) {
+    auto* const task = dynamic_cast<Task*>(awaited_request_.get());
+    has_progress = task != nullptr && !task->is_complete() && task->advance();
+    if (!awaited_request_->is_complete()) return has_progress;
+    if (const std::optional<Error>& error = awaited_request_->get_completion().error) throw Error(*error);
+    awaited_request_ = {};
+  }
+  for (const auto& phase : phases_) has_progress |= phase->advance();
+  if (!std::ranges::all_of(phases_, [](const auto& phase) { return phase->is_done(); })) return has_progress;
+  phases_.clear();
+  suspended_routine_.resume();
+  if (!routine_->get_handle().done()) return true;
+  routine_->rethrow_exception();
+  routine_.reset();
+  batch_.reset();
+  if (transfer_.is_write()) transfer_.converted_data.reset();
+  finish(transfer_.error);
+  return true;
+}
+
+void TransferTask::finish(const std::optional<Error>& error) {
+  Completion& completion = get_mutable_completion();
+  completion.error = error;
+  completion.byte_count = error ? 0 : transfer_.is_write() ? reported_byte_count_ : transfer_.byte_count;
+  mark_complete();
+}
+
+void TransferTask::collect_pending_operations(std::vector<PendingOperation>& operations) const {
+  const TransferTask* task = this;
+  while (task->predecessor_) task = task->predecessor_.get();
+  const Request* request = task->awaited_request_.get();
+  if (request != nullptr && !request->is_complete()) request->collect_pending_operations(operations);
+}
+
+TransferTask::Suspension TransferTask::wait_for_request(Ref<Request> request) {
+  awaited_request_ = std::move(request);
+  return {{}, *this};
+}
+
+Routine TransferTask::run_independent() {
+  if (transfer_.job_thread == JobThread::kCaller) {
+    transfer_.access_directly();
+    co_return;
+  }
+  phases_.push_back(create_staged_access(transfer_));
+  co_await wait_for_phases();
+}
+
+Routine TransferTask::run_collective() {
+  Communicator& communicator = *transfer_.communicator;
+  StreamRange remaining_range = transfer_.get_range();
+  const HintSwitch mode = transfer_.is_write() ? transfer_.hints.collective_writes : transfer_.hints.collective_reads;
+  Summary summary;
+  summary.is_read = !transfer_.is_write();
+  summary.is_write = transfer_.is_write();
+  summary.needs_aggregation = mode == HintSwitch::kEnable || is_fragmented(transfer_);
+  summary.forbids_aggregation = mode == HintSwitch::kDisable || !transfer_.view->is_ordered(remaining_range);
+  summary.window_size = select_window_size(communicator, *transfer_.file, transfer_.hints);
+  summary.aggregator_count = select_aggregator_count(communicator, transfer_.hints);
+  co_await reduce_summary(summary, remaining_range);
+  if (summary.is_read != 0 && summary.is_write != 0) {
+    transfer_.error =
+        Error(ErrorClass::kNotSame,
+              format_text("collective mismatch: some ranks read {}, and others write", communicator.get_name()));
+    co_return;
+  }
+  const bool is_aggregated = summary.needs_aggregation != 0 && summary.forbids_aggregation == 0;
+  if (summary.end > 0 && summary.error_vote == 0 && !is_aggregated) {
+    co_await run_independent();
+    co_await reduce_summary(summary, {});
+  }
+  while (summary.end > 0 && summary.error_vote == 0) {
+    co_await exchange_batch(summary, remaining_range);
+    co_await reduce_summary(summary, remaining_range);
+  }
+  if (summary.error_vote == 0) co_return;
+  ErrorRecord record(transfer_.error);
+  co_await wait_for_request(start_error_broadcast(communicator, record, summary.error_vote));
+  transfer_.error = record.to_error();
+}
+
+Routine TransferTask::reduce_summary(Summary& summary, StreamRange remaining_range) {
+  const FileView& view = *transfer_.view;
+  const bool has_bytes = remaining_range.size > 0;
+  summary.negated_begin = has_bytes ? -view.get_offset(remaining_range.position) : -INT64_MAX;
+  summary.end = has_bytes ? view.get_offset(remaining_range.get_end() - 1) + 1 : 0;
+  summary.error_vote = cast_error_vote(*transfer_.communicator, transfer_.error);
+  co_await wait_for_request(start_maximum(*transfer_.communicator, std::as_writable_bytes(std::span(&summary, 1))));
+}
+
+Routine TransferTask::exchange_batch(const Summary& summary, StreamRange& remaining_range) {
+  Communicator& communicator = *transfer_.communicator;
+  if (aggregators_.empty()) aggregators_ = list_aggregators(communicator, summary.aggregator_count);
+  WindowBatch& batch =
+      batch_.emplace(*transfer_.view, remaining_range, summary.get_hull(), summary.window_size, aggregators_);
+  const TypedBuffer counts{batch.message_counts.data(), std::ssize(batch.message_counts),
+                           &get_predefined_type(TypeId::kInt32)};
+  co_await wait_for_request(start_collective(
+      create_allreduce(communicator, counts.base, counts, get_predefined_operation(OperationId::kSum))));
+  phases_.push_back(create_window_client(transfer_, batch));
+  phases_.push_back(create_aggregator(transfer_, batch));
+  co_await wait_for_phases();
+}
+
+}  // namespace libra::io
