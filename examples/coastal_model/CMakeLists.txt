@@ -3,8 +3,8 @@ add_library(coastal_numerics STATIC coast.cpp diagnostics.cpp flow.cpp grid.cpp 
 target_include_directories(coastal_numerics INTERFACE ${PROJECT_SOURCE_DIR}/examples)
 target_compile_options(coastal_numerics PRIVATE -O3)
 
-add_library(coastal_application OBJECT checkpoints.cpp halo_exchange.cpp image.cpp main.cpp options.cpp simulation.cpp
-            timeline.cpp)
+add_library(coastal_application OBJECT checkpoints.cpp halo_exchange.cpp history.cpp image.cpp main.cpp
+            netcdf_header.cpp options.cpp simulation.cpp timeline.cpp)
 target_link_libraries(coastal_application PUBLIC coastal_numerics mpi_abi external::png)
 
 add_executable(coastal_model)

@@ -123,6 +123,10 @@ std::optional<Options> parse_options(int argument_count, char** arguments, int r
   add_integer_option(app, "--checkpoint-interval", options.checkpoint_interval, 0, kMaxStepCount,
                      "Steps between the model's own saves, or 0 only to restore; needs mpiexec --checkpoint-dir");
   app.add_option("--image", options.image_path, "Write a PNG map of the first tracer")->type_name("FILE");
+  CLI::Option* output = app.add_option("--output", options.output_path, "Write the tracers to a NetCDF file");
+  output->type_name("FILE");
+  add_integer_option(app, "--output-interval", options.output_interval, 1, kMaxStepCount, "Steps between records");
+  app.get_option("--output-interval")->needs(output);
   app.add_flag("--timeline", options.should_print_timeline, "Print the times of saves, errors and restarts");
   app.set_version_flag("--version", describe_version);
   check_option_values(app, {arguments + 1, arguments + argument_count});

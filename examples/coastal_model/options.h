@@ -14,7 +14,9 @@ struct Options {
   std::int64_t checkpoint_interval = 0;  // 0 disables saves.
   bool has_checkpoint_calls = false;
   bool should_print_timeline = false;
-  std::string image_path;  // Empty for no image.
+  std::string image_path;   // Empty for no image.
+  std::string output_path;  // Empty for no history.
+  std::int64_t output_interval = 100;
 };
 
 // An error that every rank detects. Its text names the option and its value.

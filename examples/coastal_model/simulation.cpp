@@ -56,6 +56,8 @@ void Simulation::load_state() {
     throw UsageError("--steps " + std::to_string(options_.step_count) + " is before the checkpoint of step " +
                      std::to_string(step_));
   }
+  if (!options_.output_path.empty()) history_.emplace(options_, tracers_.block, step_, restored_step.has_value());
+  if (!restored_step) write_history();
 }
 
 void Simulation::run_steps() {
@@ -67,8 +69,13 @@ void Simulation::run_steps() {
     advance_step();
     report_progress();
     checkpoints_.poll_save();
-    if (options_.checkpoint_interval > 0 && step_ % options_.checkpoint_interval == 0) checkpoints_.start_save(step_);
+    write_history();
+    if (options_.checkpoint_interval > 0 && step_ % options_.checkpoint_interval == 0) {
+      if (history_) history_->finish_record();
+      checkpoints_.start_save(step_);
+    }
   }
+  history_.reset();
   elapsed_s_ = MPI_Wtime() - start_time_s;
   timeline_.record_rank_event("end");
   checkpoints_.wait_for_save();
@@ -88,6 +95,10 @@ void Simulation::advance_step() {
   advance_tracers(flow_, time_step_s_, tracers_);
   model_time_s_ += time_step_s_;
   timeline_.set_step(++step_);
+}
+
+void Simulation::write_history() {
+  if (history_ && step_ % options_.output_interval == 0) history_->start_record(tracers_, model_time_s_, step_);
 }
 
 void Simulation::report_progress() {

@@ -4,6 +4,7 @@
 #include "checkpoints.h"
 #include "flow.h"
 #include "halo_exchange.h"
+#include "history.h"
 #include "options.h"
 #include "timeline.h"
 
@@ -23,6 +24,7 @@ class Simulation {
   std::optional<std::int64_t> restore_checkpoint();
   void load_state();
   void advance_step();
+  void write_history();
   void report_progress();
 
   Options options_;
@@ -32,6 +34,7 @@ class Simulation {
   Tracers tracers_;
   HaloExchange halo_exchange_;
   Checkpoints checkpoints_;
+  std::optional<History> history_;
   double initial_inventory_ = 0;
   std::int64_t step_ = 0;
   double model_time_s_ = 0;
