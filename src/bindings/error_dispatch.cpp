@@ -41,8 +41,8 @@ Communicator* find_default_communicator() {
   return get_state(runtime.get_self()).error_handler ? &runtime.get_self() : &runtime.get_world();
 }
 
-// Without a handler, as outside MPI_Init and MPI_Finalize, the error is fatal.
-void invoke_handler(const Ref<ErrorHandler>& handler, MPI_Comm handle, int code, const Error& error) {
+// Without a handler, as outside MPI_Init and MPI_Finalize, the error is fatal. A handler may change `code`.
+void invoke_handler(const Ref<ErrorHandler>& handler, MPI_Comm handle, int& code, const Error& error) {
   if (handler && handler->get_function() != nullptr) {
     invoke_callback(handler->get_function(), &handle, &code);
   } else if (!handler || handler->get_handle() != MPI_ERRORS_RETURN) {
@@ -54,8 +54,10 @@ int pass_to_handler(const char* call_name, const CallError& error, const Ref<Err
   const std::string text = format_error_text(call_name, error);
   const int code = error.code != MPI_SUCCESS ? error.code : create_error_code(error.get_class(), text);
   if (code == MPI_ERR_IN_STATUS) set_in_status_text(text);
-  invoke_handler(handler, handle, code, {error.get_class(), text});
-  return code;
+  int handled_code = code;
+  invoke_handler(handler, handle, handled_code, {error.get_class(), text});
+  // As with MPICH, the handler of a file decides what the call returns.
+  return handler && handler->get_object_kind() == HandleKind::kFile ? handled_code : code;
 }
 
 int dispatch_error(const char* call_name, const CallError& error, Communicator* communicator,

@@ -19,6 +19,7 @@ class ErrorHandler final : public RefCounted {
   // Null for a predefined handler.
   MPI_Comm_errhandler_function* get_function() const { return function_; }
 
+  HandleKind get_object_kind() const { return object_kind_; }
   // Throws if the handler was created for another kind of object.
   void check_object_kind(HandleKind object_kind) const;
 

@@ -76,7 +76,8 @@ Ref<Communicator> create_private_communicator(Communicator& world) {
   return communicator;
 }
 
-void check_save_boundary(const Engine& engine, const SaveBoundary& boundary, OpenRequestCounts open_requests) {
+void check_save_boundary(const Engine& engine, const SaveBoundary& boundary, const OpenRequestCounts& open_requests) {
+  if (open_requests.file_error) throw Error(*open_requests.file_error);
   if (boundary.later_messages.count > open_requests.later_receive_count) {
     const Envelope& message = boundary.later_messages.last_envelope;
     throw_error(
@@ -127,7 +128,7 @@ class Checkpointer::Implementation {
   }
 
   // The unreported error of the last save fails this one too, so that it has the same outcome on every rank.
-  Ref<Request> start_save(std::int64_t step, OpenRequestCounts open_requests) {
+  Ref<Request> start_save(std::int64_t step, const OpenRequestCounts& open_requests) {
     if (get_node_configuration(engine_).ignores_checkpoint_calls)
       return start_collective(create_barrier(*communicator_));
     check_has_directory();
@@ -285,7 +286,7 @@ std::string Checkpointer::get_directory() {
   return implementation_->get_directory();
 }
 
-void Checkpointer::save(std::int64_t step, OpenRequestCounts open_requests) {
+void Checkpointer::save(std::int64_t step, const OpenRequestCounts& open_requests) {
   const Ref<Request> request = start_save(step, open_requests);
   wait_for_pending_save();
   if (!request->is_complete()) engine_.wait(*request);
@@ -296,7 +297,7 @@ void Checkpointer::save(std::int64_t step, OpenRequestCounts open_requests) {
 void Checkpointer::flush_output() { implementation_->flush_output(); }
 void Checkpointer::flush_interpreter_files() { implementation_->get_state().get_directory().flush_interpreter_files(); }
 
-Ref<Request> Checkpointer::start_save(std::int64_t step, OpenRequestCounts open_requests) {
+Ref<Request> Checkpointer::start_save(std::int64_t step, const OpenRequestCounts& open_requests) {
   return implementation_->start_save(step, open_requests);
 }
 std::optional<std::int64_t> Checkpointer::restore() { return implementation_->restore(); }

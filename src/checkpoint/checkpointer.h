@@ -20,6 +20,8 @@ struct OpenRequestCounts {
   // Receives with an unreported message that was sent after the save. The save holds none of its bytes.
   int later_receive_count = 0;
   int finished_later_receive_count = 0;
+  // The unreported error of a nonblocking file access.
+  std::optional<Error> file_error;
 };
 
 class Checkpointer {
@@ -44,10 +46,10 @@ class Checkpointer {
   void flush_output();
   void flush_interpreter_files();
   // Returns once the save is confirmed.
-  void save(std::int64_t step, OpenRequestCounts open_requests);
+  void save(std::int64_t step, const OpenRequestCounts& open_requests);
   // Returns once the regions and files are copied. The request completes with the confirmation or with an error.
   // If the program does not get that error from the request, the next save, start_save or finish_saves throws it.
-  Ref<Request> start_save(std::int64_t step, OpenRequestCounts open_requests);
+  Ref<Request> start_save(std::int64_t step, const OpenRequestCounts& open_requests);
   // Returns the step of the latest confirmed checkpoint, or nothing if there is none.
   std::optional<std::int64_t> restore();
 

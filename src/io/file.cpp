@@ -38,10 +38,6 @@ Ref<Communicator> create_file_communicator(Communicator& parent, std::string_vie
   return communicator;
 }
 
-void check_committed(const Datatype& type, const char* parameter) {
-  if (!type.is_committed()) throw_error(ErrorClass::kType, "{} is not committed", parameter);
-}
-
 }  // namespace
 
 File::File(Communicator& parent, std::string_view filename, int access_mode, const Hints& hints,
@@ -54,14 +50,13 @@ File::File(Communicator& parent, std::string_view filename, int access_mode, con
   view_arguments_ = {0, &byte_type, &byte_type, "native"};
   view_ = make_ref<FileView>(0, 1, byte_type);
   hints_.merge(hints);
-  // Rank 0 creates the file, and the others must find that file.
+  // Rank 0 creates the file after any rank's deletion of an older one, and the others must find that file.
   const bool is_first = communicator_->get_rank() == 0;
-  const auto open_file = [this] { open_system_file(); };
-  std::optional<Error> error = capture_error([&] { check_access_mode(access_mode); });
-  agree_on_step(*communicator_, "create", !error && is_first ? capture_unlocked(open_file) : error, "amode",
-                access_mode);
+  const auto open_if = [this](bool is_due) { return capture_unlocked([&] { is_due ? open_system_file() : void(); }); };
+  agree_on_step(*communicator_, "check", capture_error([&] { check_access_mode(access_mode); }), "amode", access_mode);
+  agree_on_step(*communicator_, "create", open_if(is_first));
   coordinator_.emplace(*communicator_);
-  error = capture_error([&] { agree_on_step(*communicator_, "open", is_first ? error : capture_unlocked(open_file)); });
+  const std::optional<Error> error = capture_error([&] { agree_on_step(*communicator_, "open", open_if(!is_first)); });
   if (error) {
     coordinator_->stop();
     throw Error(*error);
@@ -193,13 +188,19 @@ void File::set_view(ViewArguments arguments) {
                   arguments.displacement);
     }
     if (is_sequential) arguments.displacement = view_->get_offset(coordinator_->advance_shared_position(0));
-    check_committed(*arguments.etype, "etype");
-    check_committed(*arguments.filetype, "filetype");
     representation = find_data_representation(arguments.representation_name);
-    view = representation
-               ? make_ref<FileView>(arguments.displacement, representation->compute_size(*arguments.etype),
-                                    *representation->create_file_type(*arguments.filetype))
-               : make_ref<FileView>(arguments.displacement, arguments.etype->get_size(), *arguments.filetype);
+    const auto create_view = [&](const Datatype& type, std::int64_t etype_size, const char* parameter) {
+      if (!type.is_committed()) throw_error(ErrorClass::kType, "{} is not committed", parameter);
+      auto result = make_ref<FileView>(arguments.displacement, etype_size,
+                                       representation ? *representation->create_file_type(type) : type);
+      if ((access_mode_ & kModeReadOnly) != 0 || result->is_tile_ordered()) return result;
+      throw_error(ErrorClass::kIo, "{} has decreasing or overlapping displacements, and the file is writable",
+                  parameter);
+    };
+    const Datatype& etype = *arguments.etype;
+    create_view(etype, 1, "etype");
+    view = create_view(*arguments.filetype, representation ? representation->compute_size(etype) : etype.get_size(),
+                       "filetype");
   });
   const auto name_hash = static_cast<std::int64_t>(std::hash<std::string>()(arguments.representation_name));
   agree_on_step(*communicator_, "set_view", error, "datarep", name_hash);

@@ -111,7 +111,7 @@ FileView::FileView(std::int64_t displacement, std::int64_t etype_size, const Dat
                 filetype.get_size(), etype_size);
   }
   if (filetype.get_true_lower_bound() < -displacement || filetype.get_extent() < 0) {
-    throw_error(ErrorClass::kType, "filetype has a negative displacement or extent: true_lb = {}, extent = {}",
+    throw_error(ErrorClass::kIo, "etype or filetype has a negative displacement or extent: true_lb = {}, extent = {}",
                 filetype.get_true_lower_bound(), filetype.get_extent());
   }
   if (filetype.is_contiguous(2)) return;

@@ -43,6 +43,8 @@ class FileView final : public RefCounted {
   std::int64_t get_displacement() const { return displacement_; }
   std::int64_t get_etype_size() const { return etype_size_; }
   bool is_empty() const { return filetype_->get_size() == 0; }
+  // Whether the offsets of one filetype ascend strictly.
+  bool is_tile_ordered() const { return is_tile_ordered_; }
   // Only the first and the last block of a range can be shorter.
   std::int64_t get_min_block_size() const { return min_block_size_; }
 

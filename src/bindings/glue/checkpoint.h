@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "bindings/call_guard.h"
+#include "bindings/glue/file.h"
 #include "bindings/request_handles.h"
 #include "runtime/runtime.h"
 
@@ -27,7 +28,7 @@ inline std::string get_checkpoint_directory(int max_length) {
 inline OpenRequestCounts count_open_requests() {
   Checkpointer& checkpointer = get_runtime().get_checkpointer();
   checkpointer.wait_for_pending_save();
-  OpenRequestCounts counts;
+  OpenRequestCounts counts{.file_error = complete_file_accesses()};
   request_table.visit_entries([&](const RequestEntry& entry) {
     if (!entry.request) return;
     const std::optional<ByteView> later_buffer = entry.request->find_later_message_buffer();

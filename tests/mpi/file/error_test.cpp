@@ -69,6 +69,9 @@ TEST_F(FileErrorTest, InvalidArgumentsAreNamed) {
   EXPECT_MPI_ERROR(set_view(-2, MPI_INT, "native"), MPI_ERR_ARG, "disp = -2");
   EXPECT_MPI_ERROR(set_view(0, MPI_SHORT, "native"), MPI_ERR_TYPE, "not a multiple");
   EXPECT_MPI_ERROR(set_view(0, MPI_INT, "other"), MPI_ERR_UNSUPPORTED_DATAREP, "'other'");
+  MPI_Datatype reversed = MPI_DATATYPE_NULL;
+  MPI_Type_create_indexed_block(2, 1, create_sequence(2, 1, -1).data(), MPI_INT, &reversed);
+  EXPECT_MPI_ERROR(set_view(0, keep_type(reversed), "native"), MPI_ERR_IO, "decreasing");
   set_view(0, MPI_INT, "native");
   EXPECT_MPI_ERROR(MPI_File_write(file_, "abc", 3, MPI_CHAR, MPI_STATUS_IGNORE), MPI_ERR_TYPE, "3 bytes");
   EXPECT_MPI_ERROR(MPI_File_write_at(file_, INT64_MAX / 4, &rank_, 1, MPI_INT, MPI_STATUS_IGNORE), MPI_ERR_ARG,
