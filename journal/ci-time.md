@@ -1,0 +1,60 @@
+# The time and the dependability of CI
+
+**Problem.** `.ci/run` took 36 minutes on 32 cores in ten serial stages, and intermittent failures refused two of four submissions. The goal is 20 minutes in a fresh clone with cold caches.
+
+## Where the time went
+
+| Work at b15c303 | CPU seconds | Source |
+|---|---|---|
+| clang-tidy, 636 files | about 5,500 | 7 to 10 s for each of 8 samples |
+| release build | 3,200 | `.ninja_log` |
+| pytest, release | 2,000 on 6 cores, 3,000 on 32 | 5,700 s of summed wall time |
+| pytest, ASan and UBSan | 6,400 on 32 cores | 7,600 s of summed wall time |
+| both sanitized builds, three CTest runs and pytest under TSan | about 13,500 | the rest of run 1 |
+
+That is about 31,000 s, so the limit for a cold run is 16 minutes on 32 cores. The serial script kept fewer than half of them busy.
+
+## Design
+
+1. Four stages at once, then the exclusive tests.
+2. **Weights instead of reserved cores.** A CPU mask for the tests would change the core count that a job sees, and with it the waiting policy, and would leave the reserved cores idle: most tests wait. So every CTest test and
+   pytest worker gets a session. With `sched_autogroup_enabled` each session has the same weight, and the builds get less.
+3. A network namespace for each of them, as root, so `libra status` and ports are private.
+4. 22 pytest workers instead of 11. Fault tests come first, in the order of a hash, which spreads the CPU-bound parametrizations. Tests of one Slurm cluster or sshd stay on one worker.
+5. ccache in preprocessor mode, because its direct mode misses a new header that hides another. clang-tidy's passes are cached by the hash of all files that `clang-scan-deps` lists: 6 s on 6 cores for all 636 keys.
+6. `list_marked_processes` skips the sessions that existed before the job. Reading a process's environment needs its memory lock, so a starved compiler could have stalled a poll.
+7. `tmp_path` is emptied after a pass. One run had left 5.0 GB.
+
+## What was tried
+
+| Option | Result |
+|---|---|
+| `chrt --idle` for builds | No effect across sessions: on one CPU an idle-class loop and a normal one each got 0.78 s. With autogroup nice 19, Python did not even start in 2 s |
+| pytest with sessions, 14 workers on 6 cores, load average 100 to 150 | 2,232 passed, none failed, 423 s. Loads above 180 had failed 11 workers on 32 cores without sessions (`open-finds.md`) |
+| All of CTest in one session | Wrong guess. A rank that yields gives a whole time slice to a simulation of the same session: `mpi_collective_test_17` took 244 s, and exceeded its 300 s under ASan. With a session each it took 38 s on 6 loaded cores |
+| The job of 4,096 ranks first, beside the rest | Wrong guess. It has one session's weight, exceeded its 120 s, and put 4,400 threads on the run queues. It is now `exclusive` |
+| Precompiled standard headers | 6.4 to 5.5 s, 4.9 to 4.2 s and 2.4 to 1.5 s for three files. They would hide missing includes; not used |
+| clang-tidy 22 with the checks of version 14 | 1,540 CPU seconds for the tree, because it skips system headers; 14 findings at 7 locations. It would save 2 minutes of a cold run and none of a warm one, for 750 MB from conda-forge. Not adopted yet: it changes the findings for all code in progress |
+| A PID namespace for each worker | Not built: small, equal pids would collide in names under `/tmp` and `/dev/shm` |
+
+## Changed tests
+
+No limit, workload, seed or assertion has changed.
+
+| Test | Before | Now | Why it is as strict |
+|---|---|---|---|
+| `test_crashed_agent_is_named_without_a_timeout_and_a_spare_replaces_it`, `test_a_spare_refuses_to_start_afresh_after_the_only_disk_is_lost`, `test_killed_agent_takes_the_processes_of_a_wrapper_along_without_a_lease_wait`, `test_short_cut_is_not_reported_when_tcp_has_a_long_retransmission_timeout` | slept 1 or 2 s for the agents' connections | wait for the `heard` events | The fault comes as soon as the precondition holds, usually earlier |
+| `test_launcher_of_a_killed_agent_knows_of_the_checkpoint`, `test_a_spare_waits_for_the_intact_host_after_both_nodes_have_exited`, both tests of `test_loss_of_all_nodes.py` | slept 2 s for the spares to learn of a checkpoint | wait for the `checkpoint` events | The same. No document promises the 2 s |
+| `test_spares_do_not_replace_both_holders_of_a_shard` | slept 0.5 s for the rendezvous port | waits for the port | The same |
+| `test_forecast_survives_a_crash_and_its_timeline_accounts_for_it[512]` | beside 10 other tests | alone | Same timeout |
+| 12 known issues with `mark_timing_dependent_bug` | a pass failed the run | a pass is reported as `XPASS` | They still run, and any failure other than the expected assertion still fails the run. Their result depends on the order of exits or signals, on a timeout or on memory growth |
+
+The other sleeps are the duration of a fault, or the time in which something must not happen. A slow machine makes the latter weaker, but cannot fail them.
+
+## Runs
+
+All are in a fresh clone on 32 cores.
+
+| Run | Commit | Conditions | Time | Result |
+|---|---|---|---|---|
+| 1 | 5abf8b5 | beside eight other builds and test runs, load average 100 to 730; release objects cached; lint interrupted after 18:34 | 23:10, and 24,600 CPU seconds | The two wrong guesses above failed. The other 4,733 pytest cases and 190 CTest tests passed |
