@@ -7,11 +7,12 @@ from support.supervised import SUPERVISED
 
 def test_a_rerun_with_other_arguments_is_refused(join_job, tmp_path):
     stop_file = tmp_path / "stop"
-    join_job.start_hosts(3, 0, SUPERVISED, "run", 0, stop_file)
+    options = ["--restart-on-survivors", "no"]  # Otherwise the job may end before the last rerun has joined.
+    join_job.start_hosts(3, 0, *options, SUPERVISED, "run", 0, stop_file)
     join_job.wait_for_output("ready", 3)
     join_job.kill_hosts(2)
     first_arguments = join_job.arguments
-    join_job.arguments = ["--spare-nodes", 0, SUPERVISED, "identity"]
+    join_job.arguments = ["--spare-nodes", 0, *options, SUPERVISED, "identity"]
     join_job.start_host(2)
     result = join_job.jobs[2].wait()
     assert (result.exit_status, result.stdout) == (1, "")
