@@ -64,10 +64,13 @@ Attempt::Attempt(const AgentContext& agent, Roster roster, int node_index)
     routers_.start_threads();
     ranks_.start_ranks();
   } else {
-    images_.emplace(
-        ImageContext{agent.loop, agent.job, roster_, segments_, routers_, agent.processes, *agent.checkpoint_service,
-                     [this] { return redundancy_ && redundancy_->is_repairing; }},
-        links_, create_image_handlers());
+    images_.emplace(ImageContext{agent.loop, agent.job, roster_, segments_, routers_, agent.processes,
+                                 *agent.checkpoint_service, [this] { return redundancy_ && redundancy_->is_repairing; },
+                                 [this] {
+                                   return path_use_reader_.read_uses(journal_.get_state(), segments_.get_first_rank(),
+                                                                     segments_.get_local_rank_count());
+                                 }},
+                    links_, create_image_handlers());
     agent_.checkpoint_service->prepare_attempt(roster_, links_, create_storage_handlers());
     disk_watchdog_.emplace(
         agent.loop, links_, *agent_.checkpoint_service, convert_to_duration(agent.job.storage_timeout_s),
@@ -261,6 +264,12 @@ void Attempt::handle_image_save_end() {
 
 void Attempt::handle_rollback(const std::string& error) {
   if (!error.empty()) return agent_.membership.report_cause({StopKind::kInterrupt, 1, error});
+  agent_.checkpoint_service->recover_output(std::bind_front(&Attempt::handle_output_recovery, this));
+}
+
+void Attempt::handle_output_recovery(const OutputRecoveryResult& result) {
+  std::ranges::for_each(result.messages, agent_.print_diagnostic);
+  if (!result.error.empty()) return agent_.membership.report_cause({StopKind::kInterrupt, 1, result.error});
   agent_.processes.journal_descriptor = journal_.get_state_descriptor();
   ranks_.start_ranks();
 }

@@ -10,6 +10,7 @@
 #include "agent/deadlock_service.h"
 #include "agent/disk_watchdog.h"
 #include "agent/early_exit_detector.h"
+#include "agent/image_output.h"
 #include "agent/image_service.h"
 #include "agent/link_broker.h"
 #include "agent/link_tester.h"
@@ -75,6 +76,7 @@ class Attempt {
   void handle_checkpoint(const CheckpointSummary& checkpoint);
   void handle_confirmation(const CheckpointSummary& checkpoint);
   void send_storage_reply(int local_index, ControlMessage message);
+  void handle_output_recovery(const OutputRecoveryResult& result);
   void sync_output(std::set<std::string> paths) const;
   void handle_disk_failure(const std::string& finding);
   void handle_slow_disk(Duration slow_time, bool has_timed_out);
@@ -106,6 +108,7 @@ class Attempt {
   Timer deferral_timer_;
   std::optional<DiskWatchdog> disk_watchdog_;
   std::optional<SlurmCancellationQuery> cancellation_query_;
+  PathUseReader path_use_reader_;
   std::set<int> storage_peers_;
   CheckpointSummary checkpoint_;
   std::optional<RedundancyStatus> redundancy_;  // of checkpoint_

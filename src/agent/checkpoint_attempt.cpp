@@ -44,8 +44,10 @@ CheckpointAttempt::CheckpointAttempt(EventLoop& loop, storage::Disk& disk, Optio
       prober_(loop, disk, node_.get_options().get_node_directory()),
       finisher_(loop, node_, handlers_.on_message),
       capture_files_(loop, options.memory_share),
+      output_recovery_(node_, disk, options.has_several_hosts),
+      image_output_(output_recovery_),
       images_(node_),
-      call_server_({node_, disk, prober_, staging_files, handlers_,
+      call_server_({node_, disk, prober_, staging_files, output_recovery_, handlers_,
                     std::bind_front(&CheckpointAttempt::start_save, this), disk_error_policy_.can_restart}) {
   node_.start_recovery(std::move(local_failure),
                        {std::bind_front(&CheckpointAttempt::handle_recovery, this),
@@ -99,12 +101,23 @@ AttemptPreparation CheckpointAttempt::create_preparation() const {
   return preparation;
 }
 
+std::vector<FileDescriptor> CheckpointAttempt::open_capture_files(const std::vector<std::uint64_t>& byte_counts,
+                                                                  const std::vector<storage::PathUses>& uses) {
+  const storage::NodeOptions& options = node_.get_options();
+  image_output_.capture_output(options.placement.get_first_rank(options.node_index), uses);
+  return capture_files_.open_files(byte_counts, node_.get_store().get_attempt_path());
+}
+
 void CheckpointAttempt::save_image(CapturedImage image, std::function<void(const storage::Outcome&)> handler) {
   if (is_stopped_) return;
   node_.try_apply_pending_discards();
-  start_save(images_.create_shards(std::move(image)),
+  start_save(images_.create_shards(std::move(image), image_output_),
              [this, handler = std::move(handler)](const storage::SaveVerdict& verdict) {
-               if (!verdict.failure) capture_files_.handle_image_stored();
+               if (!verdict.failure) {
+                 capture_files_.handle_image_stored();
+                 image_output_.handle_confirmation();
+                 call_server_.print_save_warnings();
+               }
                handler(verdict.failure);
              });
 }

@@ -20,6 +20,7 @@ class CheckpointAttempt {
     storage::ArchiveExecutor* archive_executor = nullptr;
     storage::AdoptionChecks adoption_checks;
     double memory_share = 1;  // as in CaptureFiles
+    bool has_several_hosts = false;
   };
 
   // Starts the recovery. `local_failure` refuses the attempt on every node.
@@ -30,9 +31,10 @@ class CheckpointAttempt {
   void handle_output_synced(const storage::Outcome& failure);
   // Stops the protocols, and closes the links unless the archive needs them. Later messages from ranks are dropped.
   void stop();
-  std::vector<FileDescriptor> open_capture_files(const std::vector<std::uint64_t>& byte_counts) {
-    return capture_files_.open_files(byte_counts, node_.get_store().get_attempt_path());
-  }
+  OutputRecovery& get_output_recovery() { return output_recovery_; }
+  // Call it while the ranks are frozen. It also captures their output.
+  std::vector<FileDescriptor> open_capture_files(const std::vector<std::uint64_t>& byte_counts,
+                                                 const std::vector<storage::PathUses>& uses);
   // Every node calls it. The handler does not run if the save ends in a disk failure.
   void save_image(CapturedImage image, std::function<void(const storage::Outcome&)> handler);
   CheckpointFinisher& get_finisher() { return finisher_; }
@@ -62,6 +64,8 @@ class CheckpointAttempt {
   StorageProber prober_;
   CheckpointFinisher finisher_;
   CaptureFiles capture_files_;
+  OutputRecovery output_recovery_;
+  ImageOutput image_output_;
   ImageStore images_;
   CheckpointCallServer call_server_;
 };

@@ -39,6 +39,8 @@ void CheckpointCallServer::answer_query(int local_index, std::uint64_t request_i
   const int rank = get_rank(local_index);
   if (query.is_restore) node_.try_apply_pending_discards();
   storage::QueryResult result{storage::join_path(node_.get_store().get_attempt_path(), format_text("files-{}", rank))};
+  result.carry_policy = dependencies_.output_recovery.get_carry_policy();
+  if (!query.is_restore) result.output_history = dependencies_.output_recovery.get_history(rank);
   FileDescriptor shard;
   if (has_saved_regions()) result.failure = storage::capture_failure([&] { shard = locate_shard(rank, result); });
   send_reply(local_index, {request_id, std::move(result)}, std::move(shard));

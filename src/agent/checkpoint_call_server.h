@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "agent/output_recovery.h"
 #include "agent/staging_files.h"
 #include "agent/storage_events.h"
 #include "agent/storage_prober.h"
@@ -22,6 +23,7 @@ class CheckpointCallServer {
     storage::Disk& disk;
     StorageProber& prober;
     StagingFiles& staging_files;
+    const OutputRecovery& output_recovery;
     const StorageHandlers& handlers;
     SaveStarter start_save;
     bool can_restart = false;
@@ -31,6 +33,8 @@ class CheckpointCallServer {
       : dependencies_(std::move(dependencies)), node_(dependencies_.node) {}
 
   void handle_message(int local_index, ControlMessage message);
+  // Those of the last confirmed save, once each.
+  void print_save_warnings();
   // Releases the files of an incomplete save.
   void drop_submissions() { submissions_.clear(); }
 
@@ -48,7 +52,6 @@ class CheckpointCallServer {
   void verify_shard(int rank);
   void add_submission(int local_index, Submission submission);
   void send_verdict(const storage::SaveVerdict& verdict);
-  void print_save_warnings();
   void send_reply(int local_index, const storage::RankReply& reply, FileDescriptor attachment = {}) const;
 
   Dependencies dependencies_;

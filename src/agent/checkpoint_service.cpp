@@ -88,6 +88,7 @@ class CheckpointService::Implementation {
          [this] { return lock_ && lock_->is_conclusive(); }}};
     options.memory_share = static_cast<double>(roster.placement.get_local_rank_count(options.node.node_index)) /
                            compute_host_sharing(roster, roster.placement, options.node.node_index).rank_count;
+    options.has_several_hosts = !job_.is_on_one_host && job_.get_slot_count() > 1;
     has_attempt_failed_ = false;
     attempt_lifetime_ = std::make_shared<bool>();
     storage_loop_.post([this, options = std::move(options), version = roster.checkpoint.version,
@@ -113,12 +114,19 @@ class CheckpointService::Implementation {
     });
   }
 
-  void open_capture_files(std::vector<std::uint64_t> byte_counts, FilesHandler handler) {
-    post_to_attempt([byte_counts = std::move(byte_counts),
+  void recover_output(OutputRecovery::Handler handler) {
+    post_to_attempt([handler = forward_handler(std::move(handler))](CheckpointAttempt& attempt) {
+      attempt.get_output_recovery().start(handler);
+    });
+  }
+
+  void open_capture_files(std::vector<std::uint64_t> byte_counts, std::vector<storage::PathUses> uses,
+                          FilesHandler handler) {
+    post_to_attempt([byte_counts = std::move(byte_counts), uses = std::move(uses),
                      handler = forward_handler(std::move(handler))](CheckpointAttempt& attempt) {
       std::vector<FileDescriptor> files;
       const storage::Outcome failure =
-          storage::capture_failure([&] { files = attempt.open_capture_files(byte_counts); });
+          storage::capture_failure([&] { files = attempt.open_capture_files(byte_counts, uses); });
       handler(failure, std::move(files));
     });
   }
@@ -333,12 +341,17 @@ void CheckpointService::reduce_rollback_report(RollbackReport report, RollbackPr
   implementation_->reduce_rollback_report(std::move(report), std::move(handler));
 }
 
-void CheckpointService::open_capture_files(std::vector<std::uint64_t> byte_counts, FilesHandler handler) {
-  implementation_->open_capture_files(std::move(byte_counts), std::move(handler));
+void CheckpointService::open_capture_files(std::vector<std::uint64_t> byte_counts, std::vector<storage::PathUses> uses,
+                                           FilesHandler handler) {
+  implementation_->open_capture_files(std::move(byte_counts), std::move(uses), std::move(handler));
 }
 
 void CheckpointService::save_image(CapturedImage image, std::function<void(const storage::Outcome&)> handler) {
   implementation_->save_image(std::move(image), std::move(handler));
+}
+
+void CheckpointService::recover_output(OutputRecovery::Handler handler) {
+  implementation_->recover_output(std::move(handler));
 }
 
 void CheckpointService::handle_output_synced(const storage::Outcome& failure) {

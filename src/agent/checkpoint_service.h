@@ -7,6 +7,7 @@
 #include <set>
 
 #include "agent/job_description.h"
+#include "agent/output_recovery.h"
 #include "agent/rollback_protocol.h"
 #include "agent/storage_events.h"
 #include "membership/job.h"
@@ -42,9 +43,12 @@ class CheckpointService {
 
   // As in CheckpointAttempt. The handlers run on the control loop, and only until end_attempt().
   using FilesHandler = std::function<void(const storage::Outcome&, std::vector<FileDescriptor>)>;
-  void open_capture_files(std::vector<std::uint64_t> byte_counts, FilesHandler handler);
+  void open_capture_files(std::vector<std::uint64_t> byte_counts, std::vector<storage::PathUses> uses,
+                          FilesHandler handler);
   void save_image(CapturedImage image, std::function<void(const storage::Outcome&)> handler);
 
+  // As OutputRecovery::start, after the rollback. The handler runs like those above.
+  void recover_output(OutputRecovery::Handler handler);
   // Answers on_save_started.
   void handle_output_synced(const storage::Outcome& failure);
 

@@ -152,7 +152,7 @@ void ChildRanks::finish_launch(pid_t pid, const std::string& error) {
   const std::map<pid_t, int> wait_statuses = std::exchange(unclaimed_wait_statuses_, {});
   if (pid == 0) return launch->handlers.on_start_error(error);
   if (launch->group_killer) group_killers_.emplace_back(std::move(*launch->group_killer)).watch_group(pid);
-  output_.add_child(std::move(launch->pipes.read_ends));
+  output_.add_child(std::move(launch->pipes.read_ends), launch->start.get_rank(), launch->start.partial_lines);
   children_[pid] = {launch->start.local_index, std::move(launch->handlers.on_exit)};
   pids_[launch->start.local_index] = pid;
   launch->handlers.on_start();

@@ -38,6 +38,9 @@ class ChildRanks : public RankProcesses {
   bool is_output_blocked() const override { return output_.is_blocked(); }
   void flush_output(const std::function<void()>& on_flushed) override { output_.flush(on_flushed); }
   void sync_output_lines(const std::function<void(bool)>& on_synced) override { output_.sync_lines(on_synced); }
+  void copy_partial_lines(const std::function<void(std::map<int, PartialLines>)>& handler) override {
+    output_.copy_partial_lines(handler);
+  }
   void handle_input_reply(const InputReply& reply) override;
   InputPosition read_input_position() const override { return input_ ? input_->read_position() : InputPosition(); }
   std::optional<std::string> find_image_obstacle() const override;

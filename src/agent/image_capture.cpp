@@ -116,13 +116,14 @@ void ImageCapture::start_copies() {
   post_task([on_frozen = handlers_.on_frozen] { on_frozen(std::nullopt); });
   std::vector<std::uint64_t> byte_counts;
   for (const auto& [local_index, byte_count] : size_bounds_) byte_counts.push_back(byte_count);
-  open_copy_count_ = context_.segments.get_local_rank_count() + 1;
+  open_copy_count_ = context_.segments.get_local_rank_count() + 2;
   copy_timer_.start_after(compute_image_copy_timeout(std::reduce(byte_counts.begin(), byte_counts.end())));
   context_.storage.open_capture_files(
-      std::move(byte_counts),
+      std::move(byte_counts), context_.read_path_uses(),
       [this, lifetime = std::weak_ptr(lifetime_)](const storage::Outcome& failure, std::vector<FileDescriptor> files) {
         if (!lifetime.expired() && phase_ == Phase::kCopying) send_capture_requests(failure, std::move(files));
       });
+  copy_partial_lines();
   try {
     segment_thread_ = std::jthread([this](const std::stop_token& stop) { copy_segments(stop); });
   } catch (const std::system_error& error) {
@@ -136,6 +137,22 @@ void ImageCapture::send_capture_requests(const storage::Outcome& failure, std::v
     channels_.send_request(local_index, {.kind = ImageMessageKind::kCapture}, files[local_index].get());
     image_.processes.push_back({std::move(files[local_index])});
   }
+}
+
+// The thread of the output may outlive the capture.
+void ImageCapture::copy_partial_lines() {
+  context_.processes.copy_partial_lines([this, &loop = context_.loop, lifetime = std::weak_ptr(lifetime_)](auto lines) {
+    loop.post([this, lifetime, lines = std::move(lines)] {
+      if (lifetime.expired() || phase_ != Phase::kCopying) return;
+      for (const auto& entry : lines) {
+        const int local_index = context_.segments.get_local_index(entry.first);
+        if (local_index < 0 || local_index >= context_.segments.get_local_rank_count()) continue;
+        const auto next_node = image_.nodes.upper_bound(local_index);
+        std::prev(next_node)->second.state.partial_lines.insert(entry);
+      }
+      finish_copy();
+    });
+  });
 }
 
 // Runs on a thread of its own, so that a large segment delays no heartbeat.

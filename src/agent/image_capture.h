@@ -36,6 +36,7 @@ class ImageCapture {
   void handle_router_pause(int first_local_index, RouterState state);
   void start_copies();
   void send_capture_requests(const storage::Outcome& failure, std::vector<FileDescriptor> files);
+  void copy_partial_lines();
   void copy_segments(const std::stop_token& stop);
   void finish_copy();
   void fail_capture(const FreezeObjection& objection);

@@ -16,6 +16,7 @@ struct ImageContext {
   RankProcesses& processes;
   CheckpointService& storage;
   std::function<bool()> is_storage_busy;
+  std::function<std::vector<storage::PathUses>()> read_path_uses;  // see PathUseReader
 };
 
 // The time after which a copy of process images counts as stuck.

@@ -22,6 +22,9 @@ void ImageRestoration::prepare_rank_start(RankStart& start) {
   }
   start.is_restore = true;
   start.input_position = image_.states.front().input;
+  for (const NodeState& state : image_.states) {
+    if (state.partial_lines.contains(start.get_rank())) start.partial_lines = state.partial_lines.at(start.get_rank());
+  }
   const ProcessImageFile process = std::move(image_.processes[start.local_index]);
   channels_.send_request(
       start.local_index,

@@ -12,7 +12,7 @@ namespace libra {
 
 using storage::ImageSection;
 
-std::vector<storage::RankShard> ImageStore::create_shards(CapturedImage image) const {
+std::vector<storage::RankShard> ImageStore::create_shards(CapturedImage image, ImageOutput& image_output) const {
   const std::optional<storage::CommitRecord>& checkpoint = node_.get_checkpoint();
   storage::SaveVote vote{.failure = image.failure, .has_state = true, .is_image = true};
   vote.step_ranks[checkpoint ? checkpoint->step + 1 : 1] = get_first_rank();
@@ -30,8 +30,12 @@ std::vector<storage::RankShard> ImageStore::create_shards(CapturedImage image) c
       sections[ImageSection::kNodeState] = storage::create_memory_part(encode(node->second.state));
       sections[ImageSection::kSegment] = storage::create_memory_part(std::move(node->second.segment));
     }
+    CapturedOutput output = image_output.take_output(rank);
+    if (!output.section.empty())
+      sections[ImageSection::kOutput] = storage::create_memory_part(std::move(output.section));
+    vote.warning = output.warning;
     const auto shard = storage::compose_image_shard(rank, get_build_identity(), sections);
-    shards.push_back({vote, shard, shard->get_byte_count()});
+    shards.push_back({vote, shard, shard->get_byte_count(), std::move(output.unsynced_paths)});
   }
   return shards;
 }

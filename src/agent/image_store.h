@@ -1,5 +1,6 @@
 #pragma once
 
+#include "agent/image_output.h"
 #include "agent/node_image.h"
 #include "storage/storage_node.h"
 
@@ -11,7 +12,7 @@ class ImageStore {
  public:
   explicit ImageStore(storage::StorageNode& node) : node_(node) {}
 
-  std::vector<storage::RankShard> create_shards(CapturedImage image) const;
+  std::vector<storage::RankShard> create_shards(CapturedImage image, ImageOutput& image_output) const;
   // Throws Error if a new job has another command than the checkpoint.
   void check_command() const;
   // Reads this agent's part of the checkpoint, whose nodes must not span agents. Throws Error.

@@ -46,6 +46,7 @@ struct JobDescription {
   int max_restarts = 0;
   bool should_restart_on_survivors = true;
   bool is_join_mode = false;
+  bool is_on_one_host = false;  // known to the launcher
   double failure_timeout_s = 10;
   double progress_timeout_s = 0;  // zero for none
   double grace_period_s = 30;
@@ -86,9 +87,9 @@ struct JobDescription {
 
   LIBRA_FIELDS(placement, spare_count, omitted_hosts, programs, checkpoint_directory, archive_directory, start_mode,
                rollback, checkpoint_redundancy, checkpoint_mode, checkpoint_interval_s, node_mtbf_days, max_restarts,
-               should_restart_on_survivors, is_join_mode, storage_timeout_s, command, argument_paths, failure_timeout_s,
-               progress_timeout_s, grace_period_s, join_timeout_s, restart_timeout_s, is_strict_send, network_mode,
-               resume_command, resume_or_start_command, original_command, binding, should_print_bindings,
+               should_restart_on_survivors, is_join_mode, is_on_one_host, storage_timeout_s, command, argument_paths,
+               failure_timeout_s, progress_timeout_s, grace_period_s, join_timeout_s, restart_timeout_s, is_strict_send,
+               network_mode, resume_command, resume_or_start_command, original_command, binding, should_print_bindings,
                should_print_report, report_path, input_copy, rollback_exclusions)
 };
 

@@ -3,6 +3,7 @@
 
 #include "agent/data_router.h"
 #include "agent/input_position.h"
+#include "process/partial_lines.h"
 #include "storage/failure.h"
 
 namespace libra {
@@ -12,8 +13,9 @@ struct NodeState {
   RouterState router;
   InputPosition input;            // in the node of rank 0
   std::int64_t rank_time_ns = 0;  // of the ranks' monotonic clock, which stands still from the image to its restore
+  std::map<int, PartialLines> partial_lines;  // by rank
 
-  LIBRA_FIELDS(router, input, rank_time_ns)
+  LIBRA_FIELDS(router, input, rank_time_ns, partial_lines)
 };
 
 // A range of a file that holds the image of one process.
@@ -32,7 +34,6 @@ struct CapturedImage {
   storage::Outcome failure;                 // makes the save fail on all nodes; the other fields are then unused
   std::vector<ProcessImageFile> processes;  // by local index
   std::map<int, CapturedNode> nodes;        // by the local index of the node's first rank
-  std::vector<std::string> output_paths;    // as in storage::SaveSubmission
 };
 
 struct LoadedImage {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 
 #include "agent/host_segments.h"
@@ -9,6 +10,7 @@
 #include "agent/node_signal_state.h"
 #include "agent/rank_size_meter.h"
 #include "image/image_protocol.h"
+#include "process/partial_lines.h"
 #include "transport/control_socket.h"
 #include "transport/lease_page.h"
 
@@ -23,6 +25,7 @@ struct RankStart {
   std::optional<ImageSocket> image_socket;  // the rank's end, if the job takes or restores images
   bool is_restore = false;                  // the process restores the image that waits in that socket
   InputPosition input_position;             // where that image continues
+  PartialLines partial_lines;               // likewise
 
   int get_rank() const { return segments.get_first_rank() + local_index; }
   const NodeSegment& get_segment() const { return segments.get_segment(local_index); }
@@ -65,6 +68,8 @@ class RankProcesses {
   virtual void flush_output(const std::function<void()>& on_flushed) { on_flushed(); }
   // The same for complete lines only. `on_synced` learns whether there was any output since the previous call.
   virtual void sync_output_lines(const std::function<void(bool has_written)>& on_synced) { on_synced(false); }
+  // Runs `handler`, on any thread, with the lines by rank.
+  virtual void copy_partial_lines(const std::function<void(std::map<int, PartialLines>)>& handler) { handler({}); }
   // Returns a termination signal that the ranks have got in that way, or 0.
   virtual int find_missed_signal() const { return 0; }
   // Only ranks whose stdin comes from the launcher request input.

@@ -104,7 +104,8 @@ class Checkpointer::Implementation {
         communicator_(create_private_communicator(world)),
         initial_checkpoint_(std::move(initial_checkpoint)),
         state_(engine.get_rank(), initial_checkpoint_->result.file_directory,
-               run_initial_query(engine, query_staging_file)) {
+               run_initial_query(engine, query_staging_file)),
+        output_files_(initial_checkpoint_->result.carry_policy, initial_checkpoint_->result.output_history) {
     const std::vector<int>& rank_counts = initial_checkpoint_->result.mapping_rank_counts;
     if (!rank_counts.empty()) set_mapping_placement(Placement(rank_counts));
   }
@@ -134,6 +135,7 @@ class Checkpointer::Implementation {
     check_has_directory();
     wait_for_pending_save();
     if (last_save_) last_save_->throw_if_abandoned();
+    if (last_save_ && !last_save_->get_completion().error) output_files_.handle_confirmation();
     // Raising a repeated failure again would fail every later save.
     const storage::Outcome earlier_failure = storage::capture_failure([&] {
       if (last_save_ && !last_save_->is_repeated_failure()) throw_unreported_error();
@@ -154,6 +156,7 @@ class Checkpointer::Implementation {
   std::optional<std::int64_t> restore() {
     file_journal::declare_checkpoint_calls();
     wait_for_pending_save();
+    output_files_.handle_restore_call();
     LatestCheckpoint checkpoint = query_latest_checkpoint(engine_, true);
     std::optional<storage::ShardReader> shard;
     run_restore_phase([&] {
@@ -163,7 +166,7 @@ class Checkpointer::Implementation {
     if (!shard) return std::nullopt;
     run_restore_phase([&] { run_disk_operation(engine_, [&] { state_.restore_regions_and_files(*shard); }); });
     initial_checkpoint_.reset();
-    output_files_.handle_restore();
+    output_files_.handle_rollback();
     return checkpoint.result.shard->step;
   }
 
@@ -220,8 +223,10 @@ class Checkpointer::Implementation {
       restore_initial_files();
       CapturedShard shard;
       run_disk_operation(engine_, [&] {
-        submission.output_paths = output_files_.list_unsynced_paths();
-        shard = state_.capture_shard(step);
+        SavedOutput output = output_files_.prepare_save();
+        shard = state_.capture_shard(step, output.section);
+        submission.output_paths = std::move(output.unsynced_paths);
+        submission.vote.warning = output.warning;
       });
       submission.shard_size = shard.byte_count;
       submission.vote.has_state = shard.has_state;

@@ -41,18 +41,16 @@ void OpenFiles::find_units() {
   }
 }
 
-void OpenFiles::flush_buffers(const FlushResults& python_results) const {
-  const CppBuffers cpp = flush_locked_buffers(python_results);
-  if (!cpp.buffers.empty() && !wait_for_idle_threads(kIdleThreadTimeout))
-    throw_busy_cpp_stream(cpp.buffers.front().reference->path);
-  flush_cpp_buffers(cpp);
-}
-
 OpenFileSummary OpenFiles::prepare_save(const FlushResults& python_results) const {
   OpenFileSummary summary{get_uses()};
   const CppBuffers cpp = flush_locked_buffers(python_results);
-  if (cpp.buffers.empty() || wait_for_idle_threads({})) {
+  const auto standard_stream =
+      std::ranges::find_if(cpp.buffers, [](const auto& entry) { return !entry.reference->is_regular_file; });
+  const bool can_copy = standard_stream == cpp.buffers.end();
+  if (cpp.buffers.empty() || wait_for_idle_threads(can_copy ? Duration() : kIdleThreadTimeout)) {
     flush_cpp_buffers(cpp);
+  } else if (!can_copy) {
+    throw_busy_cpp_stream(standard_stream->reference->path);
   } else {
     BufferCopies copies = copy_cpp_buffers(cpp.streams, cpp.buffers);
     if (!copies.omitted_paths.empty()) throw_busy_cpp_stream(*copies.omitted_paths.begin());

@@ -26,9 +26,8 @@ class OpenFiles {
 
   storage::FileUses get_uses() const { return merge_file_references(references_); }
 
-  // Both write out the buffers of the language run times. Those of C++ streams have no lock, so beside a busy thread
-  // the first throws, and the second returns them as pending writes.
-  void flush_buffers(const FlushResults& python_results) const;
+  // Writes out the buffers of the language run times. Those of C++ streams have no lock, so beside a busy thread they
+  // become pending writes.
   OpenFileSummary prepare_save(const FlushResults& python_results) const;
 
   // Also discards the input buffers, and notes which writers are at the end of their file.

@@ -7,6 +7,7 @@
 #include "checkpoint/dataset_files.h"
 #include "checkpoint/open_files.h"
 #include "checkpoint/unflushable_buffer.h"
+#include "file_journal/rank_journal.h"
 
 namespace libra {
 namespace {
@@ -21,6 +22,19 @@ void check_is_uncompressed(const FileReference& reference) {
     throw_unflushable_buffer('/' + reference.path, "its compressor holds data until the file is closed", "close it");
 }
 
+std::vector<storage::FilePatch> create_patches(PendingFiles pending_files,
+                                               const std::vector<FileReference>& references) {
+  std::vector<storage::FilePatch> patches;
+  for (const FileReference& reference : references) {
+    const auto pending = pending_files.extract(reference.inode);
+    if (!pending) continue;
+    storage::FilePatch& patch =
+        patches.emplace_back(storage::FilePatch{'/' + reference.path, pending.mapped().file_size});
+    for (PendingWrite& write : pending.mapped().writes) patch.writes.emplace_back(write.offset, std::move(write.bytes));
+  }
+  return patches;
+}
+
 }  // namespace
 
 void OutputFiles::flush_buffers(const std::string& rank_directory) {
@@ -28,24 +42,47 @@ void OutputFiles::flush_buffers(const std::string& rank_directory) {
 }
 
 void OutputFiles::flush_or_throw(const std::string& rank_directory) {
-  std::vector<FileReference> references = list_written_references();
-  std::ranges::for_each(references, check_is_uncompressed);
-  flush_datasets_for_save(references, has_lost_data_);
   std::error_code code;
-  const std::string prefix = std::filesystem::canonical(rank_directory, code) / "";
-  std::erase_if(references, [&](const auto& reference) { return !code && ('/' + reference.path).starts_with(prefix); });
+  rank_directory_prefix_ = std::filesystem::canonical(rank_directory, code) / "";
+  std::vector<FileReference> references = list_written_references();
+  std::vector<FileReference> checked_references = references;
+  std::erase_if(checked_references, [this](const FileReference& reference) {
+    return !is_in_rank_directory('/' + reference.path) && file_journal::is_excluded_from_rollback('/' + reference.path);
+  });
+  std::ranges::for_each(checked_references, check_is_uncompressed);
+  flush_datasets_for_save(checked_references, has_lost_data_);
+  std::erase_if(references, [this](const auto& reference) { return is_in_rank_directory('/' + reference.path); });
   open_paths_.clear();
-  for (const FileReference& reference : references) open_paths_.push_back('/' + reference.path);
+  for (const FileReference& reference : references) open_paths_.insert('/' + reference.path);
   append_standard_streams(references);
   const FlushResults python_results = flush_python_files(references, has_lost_data_);
-  OpenFiles(kRootDirectory, std::move(references), has_lost_data_).flush_buffers(python_results);
+  OpenFileSummary summary = OpenFiles(kRootDirectory, references, has_lost_data_).prepare_save(python_results);
+  patches_ = create_patches(std::move(summary.pending_files), references);
   if (has_lost_data_)
     throw_error(ErrorClass::kIo, "a file may have lost data when an earlier flush failed; restore a checkpoint");
 }
 
-std::vector<std::string> OutputFiles::list_unsynced_paths() const {
+SavedOutput OutputFiles::prepare_save() {
   if (flush_failure_) flush_failure_->rethrow();
-  return open_paths_;
+  read_journal();
+  SavedOutput output{tracker_.start_sync(), tracker_.create_section(std::move(patches_))};
+  output.warning = tracker_.take_warning(output.section.get_record());
+  return output;
+}
+
+void OutputFiles::read_journal() {
+  file_journal::FileAccesses accesses = file_journal::read_rank_accesses(journal_position_);
+  if (!file_journal::is_journal_active()) accesses.written_paths = open_paths_;
+  accesses.written_paths.merge(accesses.changed_names);
+  std::erase_if(accesses.written_paths, std::bind_front(&OutputFiles::is_in_rank_directory, this));
+  storage::PathUses uses{std::move(accesses.input_paths), std::move(accesses.written_paths), open_paths_};
+  uses.is_complete = accesses.is_complete;
+  uses.apply_exclusions(file_journal::is_excluded_from_rollback);
+  tracker_.add_uses(uses);
+}
+
+bool OutputFiles::is_in_rank_directory(const std::string& path) const {
+  return !rank_directory_prefix_.empty() && path.starts_with(rank_directory_prefix_);
 }
 
 }  // namespace libra

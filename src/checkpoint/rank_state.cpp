@@ -45,10 +45,12 @@ bool RankState::has_writable_file_mapping() const {
                              });
 }
 
-CapturedShard RankState::capture_shard(std::int64_t step) {
+CapturedShard RankState::capture_shard(std::int64_t step, const storage::OutputSection& output_section) {
   check_region_memory(MemoryAccess::kRead);
   storage::ShardManifest manifest{rank_, step};
   for (const auto& [name, bytes] : regions_) manifest.regions[name] = bytes.size();
+  const std::uint64_t output_size = output_section.get_byte_count();
+  if (output_size > 0) manifest.regions[storage::kOutputRegionName] = output_size;
   unsaved_data_ = storage::UnsavedData::kDiscard;
   OpenFileSummary open_files = directory_.list_files(manifest);
   const PendingWrites pending_writes =
@@ -58,9 +60,10 @@ CapturedShard RankState::capture_shard(std::int64_t step) {
   const std::uint64_t shard_size = header.size() + manifest.compute_data_size();
   MutableByteView output = staging_.reserve_bytes(shard_size);
   append_bytes(output, header);
+  output_section.copy_bytes(std::exchange(output, output.subspan(output_size)).first(output_size));
   for (const auto& [name, bytes] : regions_) append_bytes(output, bytes);
   copy_file_data(directory_.get_path(), manifest.files, output, open_files.uses, pending_writes);
-  return {shard_size, !manifest.regions.empty() || !manifest.files.empty()};
+  return {shard_size, !regions_.empty() || !manifest.files.empty()};
 }
 
 void RankState::check_regions(const storage::ShardReader& shard) const {
@@ -74,13 +77,17 @@ void RankState::check_regions(const storage::ShardReader& shard) const {
     }
   }
   for (const auto& [name, byte_count] : saved_sizes) {
-    if (!regions_.contains(name))
+    if (!regions_.contains(name) && name != storage::kOutputRegionName)
       throw_error(ErrorClass::kArgument, "region '{}' of the checkpoint is not registered", name);
   }
   check_region_memory(MemoryAccess::kWrite);
 }
 
+// The agent has restored the output section.
 void RankState::restore_regions_and_files(storage::ShardReader& shard) {
+  const storage::RegionSizes& saved_sizes = shard.get_manifest().regions;
+  if (const auto section = saved_sizes.find(storage::kOutputRegionName); section != saved_sizes.end())
+    shard.read_data(section->second, [](ByteView) {});
   for (const auto& [name, bytes] : regions_) {
     MutableByteView output = bytes;
     shard.read_data(bytes.size(), [&](ByteView part) { append_bytes(output, part); });

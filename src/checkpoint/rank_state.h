@@ -5,6 +5,7 @@
 #include "checkpoint/address_space.h"
 #include "checkpoint/rank_directory.h"
 #include "checkpoint/staging_buffer.h"
+#include "storage/output_tracker.h"
 
 namespace libra {
 
@@ -27,7 +28,7 @@ class RankState {
   bool has_writable_file_mapping() const;
 
   // Writes a shard to the start of the staging buffer.
-  CapturedShard capture_shard(std::int64_t step);
+  CapturedShard capture_shard(std::int64_t step, const storage::OutputSection& output_section);
   int get_staging_descriptor() const { return staging_.get_descriptor(); }
 
   // Throws unless `shard` has exactly the registered regions, and those can be written.

@@ -225,6 +225,7 @@ JobPlan plan_job(const CommandLine& command, const std::vector<Host>& slurm_host
   file_journal::complete_exclusions(job.rollback_exclusions);
   job.binding = select_binding(command);
   job.is_join_mode = mode == LaunchMode::kJoin;
+  job.is_on_one_host = mode == LaunchMode::kLocal;
   if (!job.checkpoint_directory.empty()) describe_command(job);
   job.placement = hosts.empty() ? place_on_nodes(command, job.programs) : place_on_hosts(command, hosts, job.programs);
   if (job.placement.get_local_rank_count(0) > kMaxLocalRankCount) {

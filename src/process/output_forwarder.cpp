@@ -33,6 +33,7 @@ bool sync_regular_file(int descriptor) {
 }  // namespace
 
 struct OutputForwarder::Source {
+  int id = kAnonymousSource;
   FileDescriptor pipe;
   std::string partial_line;
   std::optional<Watch> watch;
@@ -50,17 +51,31 @@ OutputForwarder::~OutputForwarder() {
   thread_.join();
 }
 
-void OutputForwarder::add_source(FileDescriptor pipe) {
+void OutputForwarder::add_source(FileDescriptor pipe, int source_id, std::string partial_line) {
   make_nonblocking(pipe.get());
   auto source = std::make_shared<Source>();
+  source->id = source_id;
   source->pipe = std::move(pipe);
+  source->partial_line = std::move(partial_line);
   loop_.post([this, owner = std::move(source)] {
     Source& added = *(sources_[owner.get()] = owner);
+    partial_byte_count_ += added.partial_line.size();
     added.watch.emplace(loop_, added.pipe.get(), EPOLLIN, [this, &added](std::uint32_t) { read_source(added); });
     added.partial_line_timer.emplace(loop_, [this, &added] {
       // If this thread was blocked, the end of the line can be in the pipe. Reading it restarts the timer.
       if (!has_queued_bytes(added.pipe.get())) write_partial_line(added);
     });
+  });
+}
+
+void OutputForwarder::copy_partial_lines(std::function<void(std::map<int, std::string>)> handler) {
+  loop_.post([this, handler = std::move(handler)] {
+    drain_sources();
+    std::map<int, std::string> lines;
+    for (const auto& [address, source] : sources_) {
+      if (!source->partial_line.empty()) lines[source->id] = source->partial_line;
+    }
+    handler(std::move(lines));
   });
 }
 

@@ -21,6 +21,8 @@ namespace libra {
 
 class OutputForwarder {
  public:
+  static constexpr int kAnonymousSource = -1;
+
   // Runs once, on the forwarder's thread, with the errno of the first failed write.
   using ErrorHandler = std::function<void(int error_number)>;
 
@@ -28,7 +30,10 @@ class OutputForwarder {
   ~OutputForwarder();
 
   // These are thread-safe and never block.
-  void add_source(FileDescriptor pipe);
+  // `partial_line` precedes the bytes of the pipe.
+  void add_source(FileDescriptor pipe, int source_id = kAnonymousSource, std::string partial_line = {});
+  // Reads what the sources hold now. `handler` runs on the forwarder's thread, with their incomplete lines by id.
+  void copy_partial_lines(std::function<void(std::map<int, std::string>)> handler);
   // Writes `line` on a line of its own, after the output that the sources hold now.
   void write_line(std::string line);
   // Writes all that the sources hold now and checks for deferred errors, then runs `on_flushed` on the forwarder's

@@ -24,9 +24,22 @@ OutputForwarder& StandardOutput::get_forwarder(int descriptor) {
   return descriptor == STDOUT_FILENO && output_forwarder_ ? *output_forwarder_ : error_forwarder_;
 }
 
-void StandardOutput::add_child(OutputDescriptors read_ends) {
-  get_forwarder(STDOUT_FILENO).add_source(std::move(read_ends.output));
-  if (read_ends.error) error_forwarder_.add_source(std::move(read_ends.error));
+void StandardOutput::add_child(OutputDescriptors read_ends, int child_id, PartialLines lines) {
+  if (!read_ends.error) lines.output += lines.error;
+  get_forwarder(STDOUT_FILENO).add_source(std::move(read_ends.output), child_id, std::move(lines.output));
+  if (read_ends.error) error_forwarder_.add_source(std::move(read_ends.error), child_id, std::move(lines.error));
+}
+
+void StandardOutput::copy_partial_lines(std::function<void(std::map<int, PartialLines>)> handler) {
+  get_forwarder(STDOUT_FILENO).copy_partial_lines([this, handler = std::move(handler)](const auto& output_lines) {
+    std::map<int, PartialLines> lines;
+    for (const auto& [child_id, line] : output_lines) lines[child_id].output = line;
+    if (!output_forwarder_) return handler(std::move(lines));
+    error_forwarder_.copy_partial_lines([handler, lines](const auto& error_lines) mutable {
+      for (const auto& [child_id, line] : error_lines) lines[child_id].error = line;
+      handler(std::move(lines));
+    });
+  });
 }
 
 void StandardOutput::print_message(const std::string& text, int descriptor) {

@@ -6,6 +6,7 @@
 
 #include "base/file_descriptor.h"
 #include "process/output_forwarder.h"
+#include "process/partial_lines.h"
 
 namespace libra {
 
@@ -37,7 +38,10 @@ class StandardOutput {
 
   explicit StandardOutput(const ErrorHandler& on_error = [](int, int) {});
 
-  void add_child(OutputDescriptors read_ends);
+  void add_child(OutputDescriptors read_ends, int child_id = OutputForwarder::kAnonymousSource,
+                 PartialLines lines = {});
+  // Runs `handler` on another thread, with the lines by child id.
+  void copy_partial_lines(std::function<void(std::map<int, PartialLines>)> handler);
   void print_line(std::string line, int descriptor) { get_forwarder(descriptor).write_line(std::move(line)); }
   // Writes each line of `text` as "mpiexec: LINE".
   void print_message(const std::string& text, int descriptor = STDERR_FILENO);

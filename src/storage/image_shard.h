@@ -10,7 +10,7 @@ namespace libra::storage {
 inline constexpr std::uint64_t kImageSectionAlignment = 4 * kKiB;
 
 // Only the first rank of a logical node has the node's state and its segment.
-enum class ImageSection : std::uint8_t { kProcess, kNodeState, kSegment };
+enum class ImageSection : std::uint8_t { kProcess, kNodeState, kSegment, kOutput };
 
 struct ImageManifest {
   static constexpr Magic kMagic{'L', 'I', 'B', 'R', 'A', 'I', 'M', 'G'};

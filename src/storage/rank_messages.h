@@ -2,6 +2,7 @@
 // with its id.
 #pragma once
 
+#include "storage/output_tracker.h"
 #include "storage/records.h"
 #include "storage/save_vote.h"
 
@@ -58,8 +59,10 @@ struct QueryResult {
   std::vector<int> mapping_rank_counts;
   Outcome failure;  // why the checkpoint cannot be restored
   std::optional<ShardLocation> shard;
+  CarryPolicy carry_policy;
+  OutputHistory output_history;  // of the checkpoint that this attempt has started from
 
-  LIBRA_FIELDS(file_directory, mapping_rank_counts, failure, shard)
+  LIBRA_FIELDS(file_directory, mapping_rank_counts, failure, shard, carry_policy, output_history)
 };
 
 struct RankRequest {

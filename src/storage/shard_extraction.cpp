@@ -7,6 +7,7 @@
 
 #include "storage/failure.h"
 #include "storage/file_tree_writer.h"
+#include "storage/output_record.h"
 #include "storage/posix_disk.h"
 
 namespace libra::storage {
@@ -31,6 +32,10 @@ std::string create_new_directory(std::string path) {
 void write_regions(ShardReader& shard, const std::string& directory) {
   int region_index = 0;
   for (const auto& [name, byte_count] : shard.get_manifest().regions) {
+    if (name == kOutputRegionName) {
+      shard.read_data(byte_count, [](ByteView) {});
+      continue;
+    }
     const auto file = PosixDisk().create_file(join_path(directory, format_region_file_name(name, region_index++)));
     shard.read_data(byte_count, [&](ByteView part) { file->append_bytes(part); });
     file->close(Durability::kVolatile);

@@ -8,7 +8,7 @@ import pytest
 
 from support.join_job import JoinJob
 from support.known_issues import require_setup
-from support.paths import is_sanitized_build
+from support.paths import get_program_path, is_sanitized_build
 
 FAST_CLOCK_SOURCE = """
 #include <time.h>
@@ -21,16 +21,16 @@ time_t time(time_t* result) {
 """
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="--resume-or-start cannot see which files a program reads"
-)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="--resume-or-start compares only small inputs")
 def test_resume_or_start_refuses_the_same_command_in_the_directory_of_another_case(checkpoint_client, runner, tmp_path):
-    """The remainder of known_k21_resume_or_start_continues_other_run: inputs that no argument names."""
+    """The remainder of known_k21_resume_or_start_continues_other_run: large inputs that no argument names."""
     with require_setup():
         command = checkpoint_client.create_command("restore save=7 kill", "--max-restarts", 0, "--resume-or-start")
+        index = command.index(get_program_path("checkpoint_client"))
+        command[index:index] = ["sh", "-c", 'cat forcing >/dev/null; exec "$@"', "sh"]
         for name in ("a", "b"):
             (tmp_path / name).mkdir()
-            (tmp_path / name / "namelist").write_text(name)
+            (tmp_path / name / "forcing").write_text(name * (2 << 20))
         assert "save 7 ok" in runner.run_command(*command, cwd=tmp_path / "a").stdout
     assert "restore 7" not in runner.run_command(*command, cwd=tmp_path / "b").stdout
 

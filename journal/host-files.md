@@ -1,0 +1,31 @@
+# Output on a host's own disk
+
+## Problem
+A checkpoint survives the loss of two hosts, but the history file on the writer's disk did not. The rank continued on a spare without it.
+
+## Options
+| Option | For | Against |
+|---|---|---|
+| The files go into the rank's shard, whole (chosen) | They get the erasure code, repair, archive, `--resume-from` and every placement rule, with no new protocol | Each save stores them again, hence the limit of 256 MiB per rank |
+| Each shard holds only the changed blocks | Cheap saves | Storage keeps and repairs two checkpoints, and a chain needs all of them |
+| Packs of changed blocks, replicated beside the checkpoints | Cheap saves, no limit | A second store with its own holders, repair, garbage collection and archive. Not built |
+| Ranks send their files to partner ranks | No change to the agent | `MPIX_Checkpoint_isave` would wait for other ranks, and images have no call |
+
+The limit is the main thing left to do. Once storage shares unchanged blocks between checkpoints, which images need too, the section needs three changes: each file starts at a block
+boundary; a file with the same identity, size and time takes its blocks from the last checkpoint without being read; and the agent reads the new blocks from the file instead of from memory.
+
+## Which file counts
+Hosts that look separate can share a disk, as in every test on one machine, or when a node is the NFS server. Writing a rank's copy over such a file would undo the other ranks' writes.
+So a file that is still the saved one, by file system id, inode and birth time, is left to the journal. Clones of a virtual machine agree in all three, so the
+host name or the boot id must agree too.
+
+A finished file that is missing is always written again. The alternative, to take it for moved by the user if its directory is the same, would lose it on a disk that was emptied.
+
+## Inputs
+Each rank stores checksums of the small files that it read at its start. A pointer file that all ranks read and one rewrites must not count, and no rank knows what the others write. Comparing
+modification times with the checkpoint's would miss an edit during the run. So each section also has checksums of the paths that its rank wrote, and `--resume-or-start` takes two
+rounds: the changed inputs, then those of them that any rank wrote. It follows the rollback, because a file may have been written for the first time after the checkpoint.
+
+## Open
+- A restarted program that truncates a carried file on a new host gets no `NAME.before-restart-N`: the journal's note that the file was open stayed on the lost disk. The checkpoint still has the bytes until the second save after it.
+- `libra checkpoints --extract` skips the section.

@@ -1,0 +1,40 @@
+// Prepares the files of one host for the ranks that continue from a checkpoint there. It runs after the rollback.
+//
+// A file that is still the one that was saved stays untouched, since the journal has rolled it back. Any other gets the
+// carried bytes. Nothing is destroyed: a different file at that path is renamed.
+#pragma once
+
+#include "storage/output_tracker.h"
+
+namespace libra::storage {
+
+class OutputRestorer {
+ public:
+  // Returns a reader at the start of the section. It may be called twice.
+  using SectionOpener = std::function<SectionReader()>;
+
+  // Each of these throws Error.
+  void add_section(int rank, SectionOpener open_section);
+  // Returns lines for stderr.
+  std::vector<std::string> restore_files() const;
+
+  // The inputs that exist with other contents than the ranks have read: their paths then, and now. An input below the
+  // working directory moves with that.
+  std::map<std::string, std::string> list_changed_inputs() const;
+  bool has_written(const std::string& path) const;
+  // For the OutputTracker of `rank`.
+  OutputHistory get_history(int rank, bool are_inputs_read_again) const;
+
+ private:
+  struct Section {
+    OutputRecord record;
+    SectionOpener open;
+  };
+
+  // By rank, the path to write for each saved path. Throws if an open file has stayed behind.
+  std::map<int, std::map<std::string, std::string>> plan_writes(std::vector<std::string>& messages) const;
+
+  std::map<int, Section> sections_;  // by rank
+};
+
+}  // namespace libra::storage

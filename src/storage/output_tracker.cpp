@@ -1,0 +1,161 @@
+#include "storage/output_tracker.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <chrono>
+#include <filesystem>
+
+#include "storage/host_files.h"
+#include "storage/posix_disk.h"
+
+namespace libra::storage {
+namespace {
+
+// An update of the system is no change of the case.
+constexpr std::array<std::string_view, 8> kSystemDirectories{"/dev/", "/etc/", "/lib/", "/proc/",
+                                                             "/run/", "/sys/", "/usr/", "/var/lib/"};
+
+bool is_case_file(const std::string& path) {
+  const auto is_prefix = [&](std::string_view directory) { return path.starts_with(directory); };
+  return (std::ranges::none_of(kSystemDirectories, is_prefix) || is_prefix("/dev/shm/")) && !path.ends_with(".pyc") &&
+         path.find("/lib/python") == std::string::npos;
+}
+
+std::filesystem::file_type read_file_type(const std::string& path) {
+  std::error_code code;
+  return std::filesystem::symlink_status(path, code).type();
+}
+
+bool has_entry(const std::string& path) { return read_file_type(path) != std::filesystem::file_type::not_found; }
+
+// Open files come first, since a restart cannot continue without them, and then the smaller ones.
+void apply_size_limit(std::map<std::string, HostFile>& host_files) {
+  std::vector<HostFile*> files;
+  files.reserve(host_files.size());
+  for (auto& [path, file] : host_files) files.push_back(&file);
+  std::ranges::sort(files, {}, [](const HostFile* file) { return std::pair(!file->is_open, file->entry.byte_count); });
+  std::uint64_t byte_count = 0;
+  for (HostFile* file : files) {
+    file->is_carried = byte_count + file->entry.byte_count <= kMaxCarriedByteCount;
+    byte_count += file->get_stored_size();
+  }
+}
+
+}  // namespace
+
+void PathUses::apply_exclusions(const std::function<bool(const std::string&)>& is_excluded) {
+  for (const std::set<std::string>* paths : {&read_paths, &changed_paths})
+    std::ranges::copy_if(*paths, std::inserter(excluded_paths, excluded_paths.end()), is_excluded);
+}
+
+OutputSection::OutputSection(OutputRecord record) : record_(std::move(record)) {
+  if (record_.is_empty()) return;
+  header_ = encode_output_record(record_);
+  byte_count_ = header_.size();
+  for (const auto& [path, file] : record_.host_files) byte_count_ += file.get_stored_size();
+}
+
+void OutputSection::copy_bytes(MutableByteView output) const {
+  std::ranges::copy(header_, output.begin());
+  output = output.subspan(header_.size());
+  for (const auto& [path, file] : record_.host_files) {
+    if (file.get_stored_size() == 0) continue;
+    adopt_file(open_regular_file(path), path, ReadMode::kCached)->read_bytes(0, output.first(file.get_stored_size()));
+    output = output.subspan(file.get_stored_size());
+  }
+}
+
+void OutputTracker::add_uses(const PathUses& uses) {
+  if (!uses.is_complete) ::sync();
+  open_paths_ = uses.open_paths;
+  unsynced_paths_.insert(open_paths_.begin(), open_paths_.end());
+  for (const std::string& path : uses.changed_paths) {
+    unsynced_paths_.insert(path);
+    if (uses.excluded_paths.contains(path)) continue;
+    history_.inputs.written_path_checksums.insert(compute_path_checksum(path));
+    history_.inputs.checksums.erase(path);
+    if (should_carry(path)) history_.host_paths.insert(path);
+  }
+  follow_renamed_directories(uses.changed_paths);
+  for (const std::string& path : uses.read_paths) {
+    if (!is_case_file(path) || uses.excluded_paths.contains(path) || history_.inputs.checksums.contains(path) ||
+        history_.inputs.written_path_checksums.contains(compute_path_checksum(path)))
+      continue;
+    if (const std::optional<std::uint64_t> checksum = compute_input_checksum(path))
+      history_.inputs.checksums[path] = *checksum;
+  }
+}
+
+bool OutputTracker::should_carry(const std::string& path) const {
+  if (!policy_.carries_disk_files && !policy_.carries_memory_files) return false;
+  const FileSystemKind kind = classify_file_system(path);
+  return kind == FileSystemKind::kDisk ? policy_.carries_disk_files
+                                       : kind == FileSystemKind::kMemory && policy_.carries_memory_files;
+}
+
+// A rename reports only the two names of the directory, and not which belong together.
+void OutputTracker::follow_renamed_directories(const std::set<std::string>& changed_paths) {
+  std::vector<std::string> vanished_paths, directories;
+  for (const std::string& path : changed_paths) {
+    const std::filesystem::file_type type = read_file_type(path);
+    if (type == std::filesystem::file_type::directory) directories.push_back(path);
+    if (type == std::filesystem::file_type::not_found) vanished_paths.push_back(path);
+  }
+  std::set<std::string> new_paths;
+  for (const std::set<std::string>* known_paths : {&unsynced_paths_, &syncing_paths_, &history_.host_paths}) {
+    for (const std::string& vanished_path : vanished_paths) {
+      const std::string prefix = vanished_path + '/';
+      for (auto path = known_paths->lower_bound(prefix); path != known_paths->end() && path->starts_with(prefix);
+           ++path) {
+        for (const std::string& directory : directories) {
+          if (std::string new_path = directory + path->substr(vanished_path.size()); has_entry(new_path))
+            new_paths.insert(std::move(new_path));
+        }
+      }
+    }
+  }
+  for (const std::string& path : new_paths) {
+    unsynced_paths_.insert(path);
+    if (should_carry(path)) history_.host_paths.insert(path);
+  }
+}
+
+std::vector<std::string> OutputTracker::start_sync() {
+  syncing_paths_.merge(std::exchange(unsynced_paths_, {}));
+  std::set<std::string> paths;
+  for (std::filesystem::path path : syncing_paths_) {
+    while (path.has_relative_path() && !has_entry(path)) path = path.parent_path();
+    paths.insert(path);
+  }
+  return {paths.begin(), paths.end()};
+}
+
+OutputSection OutputTracker::create_section(std::vector<FilePatch> patches) {
+  OutputRecord record{.host = HostIdentity::read_own(),
+                      .unix_time_ns = std::chrono::system_clock::now().time_since_epoch() / std::chrono::nanoseconds(1),
+                      .patches = std::move(patches),
+                      .inputs = history_.inputs};
+  for (const std::string& path : std::exchange(history_.host_paths, {})) {
+    std::optional<HostFile> file = inspect_host_file(path);
+    if (!file) continue;
+    file->is_open = open_paths_.contains(path);
+    record.host_files.emplace(path, std::move(*file));
+    history_.host_paths.insert(path);
+  }
+  apply_size_limit(record.host_files);
+  return OutputSection(std::move(record));
+}
+
+std::string OutputTracker::take_warning(const OutputRecord& record) {
+  for (const auto& [path, file] : record.host_files) {
+    if (file.is_carried || !reported_paths_.insert(path).second) continue;
+    return format_text(
+        "{} is on a disk of {} and does not survive the loss of that host, because a checkpoint carries at most {} "
+        "MiB of such files per rank; write large output to a shared file system",
+        path, record.host.name, kMaxCarriedByteCount / kMiB);
+  }
+  return "";
+}
+
+}  // namespace libra::storage

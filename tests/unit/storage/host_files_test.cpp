@@ -1,0 +1,134 @@
+#include <gmock/gmock.h>
+
+#include <filesystem>
+#include <fstream>
+
+#include "storage/output_restorer.h"
+
+namespace libra::storage {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+namespace fs = std::filesystem;
+
+class HostFilesTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    std::string path = testing::TempDir() + "host-files-XXXXXX";
+    directory_ = fs::canonical(::mkdtemp(path.data()));
+  }
+  void TearDown() override { fs::remove_all(directory_); }
+
+  std::string get_path(const std::string& name) const { return directory_ / name; }
+
+  std::string write_file(const std::string& name, const std::string& text) const {
+    std::ofstream(get_path(name)) << text;
+    return get_path(name);
+  }
+
+  std::string read_file(const std::string& name) const {
+    std::ifstream file(get_path(name));
+    return {std::istreambuf_iterator<char>(file), {}};
+  }
+
+  // Adds the section of `rank`, as saved on `host_name`, to the restorer.
+  OutputRecord save_section(int rank, OutputTracker& tracker, const std::string& host_name = "") {
+    OutputRecord record = tracker.create_section().get_record();
+    if (!host_name.empty()) record.host = {host_name, host_name};
+    const OutputSection section(record);
+    Bytes bytes(section.get_byte_count());
+    section.copy_bytes(bytes);
+    restorer_.add_section(rank, [bytes] {
+      return [bytes, offset = std::size_t{0}](std::uint64_t byte_count, const auto& consumer) mutable {
+        consumer(ByteView(bytes).subspan(std::exchange(offset, offset + byte_count), byte_count));
+      };
+    });
+    return record;
+  }
+
+  OutputRecord save_file(int rank, const std::string& path, const std::string& host_name = "") {
+    OutputTracker tracker({true, true}, {});
+    tracker.add_uses({.changed_paths = {path}, .open_paths = {path}});
+    return save_section(rank, tracker, host_name);
+  }
+
+  fs::path directory_;
+  OutputRestorer restorer_;
+};
+
+TEST_F(HostFilesTest, RestoresATreeAfterItsDirectoryWasRenamed) {
+  OutputTracker tracker({true, true}, {});
+  fs::create_directories(get_path("old/empty"));
+  const std::string path = write_file("old/data", "saved");
+  fs::permissions(path, fs::perms::owner_read | fs::perms::group_read);
+  const fs::file_time_type time = fs::last_write_time(path);
+  fs::create_symlink("data", get_path("old/link"));
+  tracker.add_uses({.changed_paths = {get_path("old"), get_path("old/empty"), path, get_path("old/link")}});
+  fs::rename(get_path("old"), get_path("new"));
+  tracker.add_uses({.changed_paths = {get_path("old"), get_path("new")}});
+  EXPECT_THAT(tracker.start_sync(), Contains(get_path("new/data")));
+  save_section(0, tracker);
+  fs::remove_all(get_path("new"));
+  EXPECT_THAT(restorer_.restore_files(), ElementsAre(HasSubstr("restored")));
+  EXPECT_EQ(read_file("new/link"), "saved");
+  EXPECT_TRUE(fs::is_symlink(get_path("new/link")) && fs::is_directory(get_path("new/empty")));
+  EXPECT_EQ(fs::status(get_path("new/data")).permissions(), fs::perms::owner_read | fs::perms::group_read);
+  EXPECT_EQ(fs::last_write_time(get_path("new/data")), time);
+  EXPECT_THAT(restorer_.restore_files(), IsEmpty());
+}
+
+TEST_F(HostFilesTest, SyncsAPathUntilASaveIsConfirmed) {
+  OutputTracker tracker({}, {});
+  tracker.add_uses({.changed_paths = {write_file("data", "saved"), get_path("deleted")}});
+  for (int save_count = 0; save_count < 2; ++save_count)
+    EXPECT_THAT(tracker.start_sync(), ElementsAre(directory_.string(), get_path("data")));
+  tracker.handle_confirmation();
+  EXPECT_THAT(tracker.start_sync(), IsEmpty());
+}
+
+TEST_F(HostFilesTest, LeavesTheSavedFileToTheJournal) {
+  save_file(0, write_file("data", "saved"));
+  write_file("data", "rolled back");
+  EXPECT_THAT(restorer_.restore_files(), IsEmpty());
+  EXPECT_EQ(read_file("data"), "rolled back");
+}
+
+TEST_F(HostFilesTest, KeepsADifferentFileOfAClonedHost) {
+  save_file(0, write_file("data", "saved"), "clone");
+  write_file("data", "other");
+  EXPECT_THAT(restorer_.restore_files(), Contains(HasSubstr("data.replaced-1")));
+  EXPECT_EQ(read_file("data"), "saved");
+  EXPECT_EQ(read_file("data.replaced-1"), "other");
+}
+
+TEST_F(HostFilesTest, TakesTheLastCopyOfAFileWithSeveralWriters) {
+  save_file(1, write_file("data", "one"), "lost");
+  save_file(0, write_file("data", "one two"), "lost");
+  fs::remove(get_path("data"));
+  restorer_.restore_files();
+  EXPECT_EQ(read_file("data"), "one two");
+  EXPECT_EQ(std::distance(fs::directory_iterator(directory_), {}), 1);
+}
+
+TEST_F(HostFilesTest, KeepsTheFilesOfTwoHostsWithOnePath) {
+  save_file(1, write_file("data", "arriving"), "lost");
+  save_file(0, write_file("data", "resident"));
+  EXPECT_THAT(restorer_.restore_files(), Contains(HasSubstr("data.rank-1")));
+  EXPECT_EQ(read_file("data"), "resident");
+  EXPECT_EQ(read_file("data.rank-1"), "arriving");
+}
+
+TEST_F(HostFilesTest, NamesAFileThatIsTooLargeToCarry) {
+  const std::string path = write_file("data", "");
+  fs::resize_file(path, kMaxCarriedByteCount + 1);
+  const OutputRecord record = save_file(0, path, "lost");
+  EXPECT_THAT(OutputTracker({}, {}).take_warning(record), HasSubstr(path + " is on a disk of lost"));
+  fs::remove(path);
+  EXPECT_THAT([&] { restorer_.restore_files(); }, testing::ThrowsMessage<Error>(HasSubstr(path + " on lost")));
+}
+
+}  // namespace
+}  // namespace libra::storage
