@@ -1,13 +1,14 @@
 // Usage: mpiexec --checkpoint-dir DIR --checkpoint-interval SECONDS image_stall MEGABYTES STALL_COUNT
 //
 // Compares the time for which images stop a rank with a memcpy of its state, made by all ranks at once. A stall is a
-// gap between two readings of the clock of more than half that copy, so each rank needs a core of its own.
+// gap between two readings of the clock in which another thread of the process has worked for at least half that copy.
 #include <mpi.h>
 
 #include <algorithm>
 #include <cstdio>
 #include <cstdlib>
 #include <cstring>
+#include <ctime>
 #include <vector>
 
 #include "common/timing.h"
@@ -34,11 +35,20 @@ double measure_copy_s(const std::vector<char>& state) {
   return benchmarks::compute_quantile(durations_s, 0.5);
 }
 
-double wait_for_stall_s(double min_stall_s) {
-  for (double previous_s = MPI_Wtime();;) {
-    const double now_s = MPI_Wtime();
-    if (now_s - previous_s > min_stall_s) return now_s - previous_s;
-    previous_s = now_s;
+double read_other_threads_cpu_time_s() {
+  timespec process_time{}, thread_time{};
+  ::clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &process_time);
+  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &thread_time);
+  return static_cast<double>(process_time.tv_sec - thread_time.tv_sec) +
+         1e-9 * static_cast<double>(process_time.tv_nsec - thread_time.tv_nsec);
+}
+
+double wait_for_stall_s(double min_work_s) {
+  for (;;) {
+    const double start_s = MPI_Wtime(), start_work_s = read_other_threads_cpu_time_s();
+    for (const double end_s = start_s + 1e-3; MPI_Wtime() < end_s;) {
+    }
+    if (read_other_threads_cpu_time_s() - start_work_s > min_work_s) return MPI_Wtime() - start_s;
   }
 }
 
