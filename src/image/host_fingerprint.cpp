@@ -80,6 +80,8 @@ constexpr InstructionSet kInstructionSets[] = {
 // x87, SSE, AVX, MPX, AVX-512, the protection keys and APX. The dynamic loader has sized its save area for them, and
 // the kernel silently drops the vector registers of a signal frame that is larger than its own.
 constexpr std::uint64_t kRegisterComponentMask = 0x8'02ff;
+// It only makes a signal frame longer, and the kernel accepts shorter ones.
+constexpr std::uint64_t kTileConfigurationBit = 1 << 17;
 constexpr unsigned kRegisterLeaf = 13;
 
 }  // namespace
@@ -102,8 +104,8 @@ HostFingerprint read_host_fingerprint() {
   __cpuid(1, outputs[kEax], outputs[kEbx], outputs[kEcx], outputs[kEdx]);
   if ((outputs[kEcx] & bit_OSXSAVE) != 0) {
     asm("xgetbv" : "=a"(outputs[kEax]), "=d"(outputs[kEdx]) : "c"(0));
-    fingerprint.register_components = outputs[kEax] & kRegisterComponentMask;
-    const unsigned last_component = std::bit_width(fingerprint.register_components) - 1;
+    fingerprint.register_components = outputs[kEax] & (kRegisterComponentMask | kTileConfigurationBit);
+    const unsigned last_component = std::bit_width(fingerprint.register_components & kRegisterComponentMask) - 1;
     __cpuid_count(kRegisterLeaf, last_component, outputs[kEax], outputs[kEbx], outputs[kEcx], outputs[kEdx]);
     if (last_component > 1) fingerprint.register_area_size = outputs[kEbx] + outputs[kEax];
   }
@@ -118,7 +120,8 @@ std::optional<std::string> find_host_mismatch(const HostFingerprint& source, con
     names += format_text("{}{}", names.empty() ? "" : ", ", set.name);
   }
   if (!names.empty()) return format_text("the processor lacks the instruction sets {}", names);
-  if (source.register_components == target.register_components &&
+  const std::uint64_t compared_bits = kRegisterComponentMask | source.register_components;
+  if (source.register_components == (target.register_components & compared_bits) &&
       source.register_area_size == target.register_area_size) {
     return std::nullopt;
   }

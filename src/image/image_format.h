@@ -81,6 +81,7 @@ struct DescriptorRecord {
   std::int64_t position;
   std::int64_t value;
   Extent contents;
+  std::uint64_t digest;  // of a file that must not change, such as the script of a wrapper; otherwise 0
 };
 
 enum class LockKind : std::uint32_t { kWholeFile, kProcessRange, kDescriptionRange };

@@ -76,6 +76,22 @@ def test_script_and_program_keep_one_position_in_a_file(image_job, tmp_path):
     assert lines == ["first", "started", *steps, f"finished {len(steps)} steps", "last"]
 
 
+def test_resume_refuses_a_changed_script(image_job, tmp_path):
+    script = tmp_path / "wrapper.sh"
+    script.write_text('"$@"\necho original\n')
+    image_job.start("bash", script, ranks=1, nodes=1)
+    image_job.wait_for_images(1)
+    assert image_job.run_tool("stop").exit_status == 0 and image_job.job.wait().exit_status == 75
+
+    script.write_text('"$@"\necho modified\n')
+    refusal = image_job.start("--resume", "bash", script, ranks=1, nodes=1).wait()
+    assert refusal.exit_status == 1 and f"{script}, which a wrapper is reading, has changed" in refusal.stderr
+
+    script.write_text('"$@"\necho original\n')
+    image_job.start("--resume", "bash", script, ranks=1, nodes=1)
+    assert image_job.finish().stdout.endswith("original\n")
+
+
 @pytest.mark.parametrize(
     ("script", "cause"),
     [

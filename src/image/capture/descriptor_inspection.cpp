@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "image/capture/file_digest.h"
 #include "image/capture/proc_files.h"
 #include "image/renewal.h"
 
@@ -14,6 +15,7 @@ namespace {
 
 // The major number of /dev/null, /dev/zero and /dev/urandom, which have no state.
 constexpr unsigned kMemoryDeviceMajor = 1;
+constexpr off_t kMaxScriptSize = kMiB;
 
 long get_flags(int descriptor) { return invoke_system_call(SYS_fcntl, descriptor, F_GETFL); }
 
@@ -165,7 +167,12 @@ class DescriptorInspector {
                           !path_.substr(path_.rfind('/') + 1).starts_with(".nfs");
     if (!S_ISREG(status_.st_mode)) return has_path ? void() : refuse_descriptor("a deleted directory");
     if (has_path) {
-      if ((record_.flags & O_ACCMODE) != O_RDONLY) record_.value = status_.st_size;
+      const bool is_input = (record_.flags & O_ACCMODE) == O_RDONLY;
+      record_.value = is_input ? std::min(status_.st_size, record_.position) : status_.st_size;
+      // A shell reads on in its script, from the saved position.
+      if (is_input && tables_.is_wrapper && status_.st_size <= kMaxScriptSize) {
+        record_.digest = compute_file_digest(record_.descriptor, status_).value_or(0);
+      }
       return;
     }
     record_.kind = DescriptorKind::kDeletedFile;

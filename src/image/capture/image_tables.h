@@ -37,6 +37,7 @@ struct ImageTables {
   }
 
   ImageHeader header;
+  bool is_wrapper;
   std::uintptr_t output_address;      // of another mapping that is not part of the image
   std::uint64_t max_data_byte_count;  // of the pages and the deleted files
   FixedVector<char, 4 * kMiB> text;

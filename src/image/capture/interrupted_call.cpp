@@ -32,7 +32,11 @@ namespace {
 
 constexpr long kRepeatResult = -512;
 constexpr int kSyscallInstructionSize = 2;
-constexpr long kRestartedCalls[] = {SYS_futex, SYS_rt_sigtimedwait, SYS_semop, SYS_semtimedop, SYS_io_getevents};
+// The calls on descriptors fail this way only for a socket with a timeout.
+constexpr long kRestartedCalls[] = {SYS_futex,   SYS_rt_sigtimedwait, SYS_semop,  SYS_semtimedop, SYS_msgrcv,
+                                    SYS_msgsnd,  SYS_io_getevents,    SYS_read,   SYS_readv,      SYS_recvfrom,
+                                    SYS_recvmsg, SYS_write,           SYS_writev, SYS_sendto,     SYS_sendmsg,
+                                    SYS_accept,  SYS_accept4};
 constexpr long kContinuedCalls[] = {SYS_nanosleep,  SYS_clock_nanosleep, SYS_pause,  SYS_rt_sigsuspend,
                                     SYS_poll,       SYS_ppoll,           SYS_select, SYS_pselect6,
                                     SYS_epoll_wait, SYS_epoll_pwait};
@@ -40,7 +44,7 @@ constexpr long kContinuedCalls[] = {SYS_nanosleep,  SYS_clock_nanosleep, SYS_pau
 bool is_restarted(long number) { return std::ranges::count(kRestartedCalls, number) != 0; }
 bool needs_help(long number) { return is_restarted(number) || std::ranges::count(kContinuedCalls, number) != 0; }
 
-// Looks for "mov $number, %eax" shortly before the call, within the page.
+// Looks for "mov $number, %eax" shortly before the call, within the page. 0 and 1 are too common to be taken for one.
 long decode_call_number(std::uintptr_t call_address) {
   constexpr std::uintptr_t kMaxDistance = 24;
   constexpr std::uint8_t kMoveOpcode = 0xb8;
@@ -48,7 +52,7 @@ long decode_call_number(std::uintptr_t call_address) {
     const auto* const code = reinterpret_cast<const std::uint8_t*>(call_address - distance);
     std::uint32_t number = 0;
     std::memcpy(&number, code + 1, sizeof number);
-    if (code[0] == kMoveOpcode && number < 1024) return number;
+    if (code[0] == kMoveOpcode && number < 1024) return number > 1 ? number : -1L;
   }
   return -1;
 }
@@ -82,8 +86,8 @@ BlockedCall read_blocked_call(pid_t thread_id) {
   std::array<std::string_view, 9> words;  // the number, six arguments and the two pointers; or "running"
   for (std::string_view& word : words) word = take_word(line);
   if (words[8].empty()) return {};
-  return {static_cast<long>(parse_leading_number(words[0])), parse_leading_number(words[7], 16),
-          parse_leading_number(words[8], 16)};
+  return {static_cast<long>(parse_leading_number(words[0])), parse_leading_number(words[1], 16),
+          parse_leading_number(words[7], 16), parse_leading_number(words[8], 16)};
 }
 
 InterruptedCall::InterruptedCall(ucontext_t& context, const BlockedCall& blocked_call) : context_(context) {

@@ -14,6 +14,7 @@ namespace libra::image {
 // Where a thread was blocked just before the signal. The signal frame lacks the number of the call.
 struct BlockedCall {
   long number = -1;
+  std::uintptr_t first_argument = 0;
   std::uintptr_t stack_pointer = 0;
   std::uintptr_t instruction_pointer = 0;
 };

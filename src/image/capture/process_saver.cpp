@@ -84,6 +84,7 @@ void ProcessSaver::serve_frozen_process() {
 
 void ProcessSaver::inspect_process(ImageTables& tables) {
   tables.header = {.host = host_, .entry_address = reinterpret_cast<std::uintptr_t>(enter_restored_process)};
+  tables.is_wrapper = child_pid_ != nullptr;
   tables.output_address = output_.get_mapping_address();
   save_clocks();
   refuse_children(child_pid_ != nullptr ? *child_pid_ : 0, refusal_);

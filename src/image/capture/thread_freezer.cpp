@@ -1,6 +1,7 @@
 #include "image/capture/thread_freezer.h"
 
 #include <linux/futex.h>
+#include <sys/uio.h>
 
 #include <algorithm>
 #include <atomic>
@@ -18,9 +19,9 @@ namespace {
 
 constexpr std::size_t kMaxThreadCount = 4096;
 // A thread under a FreezeHold may be waiting for a lock of a parked thread. So an attempt that times out releases all
-// threads. The next one starts with those that were late, and waits twice as long: 8 s in total.
+// threads. The next one starts with those that were late, and waits twice as long: 4 s in total.
 constexpr Duration kFirstAttemptTimeout = std::chrono::milliseconds(8);
-constexpr int kMaxAttemptCount = 10;
+constexpr int kMaxAttemptCount = 9;
 constexpr timespec kPollInterval{.tv_nsec = 500'000};
 
 enum class Phase : std::uint32_t { kRunning, kSignalled, kParking, kParked };
@@ -172,6 +173,16 @@ bool run_attempt(int task_directory, pid_t own_id, Duration timeout, pid_t& runn
   return are_all_threads_parked(task_directory);
 }
 
+// Only glibc's own thread can wait for the signal, which it takes for that of a timer. It never exits.
+bool is_timer_thread(const Slot& slot) {
+  SignalSet signals = 0;
+  const iovec local{&signals, sizeof signals},
+      remote{reinterpret_cast<void*>(slot.blocked_call.first_argument), sizeof signals};
+  return slot.blocked_call.number == SYS_rt_sigtimedwait && get_phase(slot) == Phase::kSignalled &&
+         invoke_system_call(SYS_process_vm_readv, ::getpid(), &local, 1, &remote, 1, 0) > 0 &&
+         signals == get_signal_bit(kFreezeSignal);
+}
+
 void list_threads(ThreadState& own_state, Refusal& refusal) {
   frozen_threads.clear();
   frozen_threads.append(&own_state);
@@ -203,6 +214,10 @@ void freeze_threads(int task_directory, ThreadState& own_state, Refusal& refusal
       return refusal ? thaw_threads() : void();
     }
     if (slot_count == kMaxThreadCount) refusal.record("the process has more than %zu threads", kMaxThreadCount);
+    if (std::ranges::any_of(get_used_slots(), is_timer_thread)) {
+      refusal.mark_permanent();
+      refusal.record("it has used timer_create with SIGEV_THREAD, whose thread cannot be stopped");
+    }
     thaw_threads();
     if (refusal) return;
     invoke_system_call(SYS_nanosleep, &kPollInterval);

@@ -12,6 +12,7 @@
 #include <set>
 
 #include "base/error.h"
+#include "image/capture/file_digest.h"
 #include "image/capture/proc_files.h"
 #include "image/renewal.h"
 #include "image/restore/staged_memory.h"
@@ -157,9 +158,13 @@ class DescriptorRestorer {
     const char* path = image_.get_text(record.path);
     FileDescriptor file = open_file(path, record.flags, record.position);
     struct stat status {};
-    if (::fstat(file.get(), &status) == 0 && status.st_size >= record.value) return file;
-    throw_error(ErrorClass::kOther, "{} has {} bytes, but had {} when the image was taken", path, status.st_size,
-                record.value);
+    check_system_call(::fstat(file.get(), &status), format_text("inspect {}", path));
+    if (record.digest != 0 && compute_file_digest(file.get(), status) != record.digest) {
+      throw_error(ErrorClass::kOther, "{}, which a wrapper is reading, has changed since the image was taken", path);
+    }
+    if (status.st_size >= record.value) return file;
+    throw_error(ErrorClass::kOther, "{} has {} bytes, but had at least {} when the image was taken", path,
+                status.st_size, record.value);
   }
 
   FileDescriptor create_deleted_file(const DescriptorRecord& record) const {

@@ -21,6 +21,14 @@ ImageSocket open_socket(const std::vector<InheritedFile>& files) {
   return ImageSocket(FileDescriptor(::dup(find_inherited_file(files, kImageSocketName).descriptor)));
 }
 
+// At each exec, the kernel puts the area for new mappings as far below the stack as RLIMIT_STACK then requires. The
+// image may come from below a wrapper that had raised the limit. Returns if it is at its maximum, or the exec fails.
+void make_room_for_stack() {
+  const rlim_t previous_limit = exchange_soft_limit(RLIMIT_STACK, RLIM_INFINITY);
+  if (exchange_soft_limit(RLIMIT_STACK, RLIM_INFINITY) == previous_limit) return;
+  ::execl("/proc/self/exe", kRestorerProcessName, nullptr);
+}
+
 // Returns the id of the child in the parent. Returns 0 in the child, once the parent has become the wrapper.
 pid_t fork_below_wrapper() {
   const pid_t parent_pid = ::getpid();
@@ -95,6 +103,7 @@ class Restorer {
 // A signal for the rank stays pending until the restored process can handle it.
 int libra::run_restorer() {
   image::set_signal_mask(image::kAllSignals);
+  image::make_room_for_stack();
   image::exchange_soft_limit(RLIMIT_NOFILE, RLIM_INFINITY);
   std::vector<InheritedFile> files = take_inherited_files();
   std::optional<ImageSocket::Delivery> request = image::open_socket(files).wait_for_message();

@@ -110,8 +110,31 @@ TEST_F(ImageTest, ClocksAndDeadlinesContinueOnAHostWithAnotherUptime) {
 // The restorer's vDSO then lies where the image has its own.
 TEST_F(ImageTest, RestoresWithoutAddressRandomization) {
   if (std::system("setarch -R true") != 0) GTEST_SKIP() << "address randomization cannot be turned off";
-  SubjectProcess subject("clocks", {"setarch", "-R"});
-  save_and_restore(subject, 3, {"setarch", "-R"});
+  const std::vector<std::string> prefix{"prlimit", "--stack=4000000", "setarch", "-R"};
+  SubjectProcess subject("clocks", prefix);
+  save_and_restore(subject, 3, prefix);
+  EXPECT_EQ(subject.finish(), 0);
+}
+
+// Without randomization, the restorer's mappings would start 128 MiB below the stack.
+TEST_F(ImageTest, StackGrowsToTheLimitOfTheImage) {
+  if (std::system("prlimit --stack=unlimited: setarch -R true") != 0) GTEST_SKIP() << "the stack cannot be unlimited";
+  SubjectProcess subject("large_stack", {"prlimit", "--stack=unlimited:", "setarch", "-R"});
+  save_and_restore(subject, 2, {"prlimit", "--stack=8000000:", "setarch", "-R"});
+  EXPECT_EQ(subject.finish(), 0);
+}
+
+TEST_F(ImageTest, RefusesTheHelperThreadOfTimersAtOnce) {
+  SubjectProcess subject("timer_thread");
+  const ImageMessage answer = subject.save_image();
+  EXPECT_THAT(answer, IsRefusal("SIGEV_THREAD"));
+  EXPECT_TRUE(answer.is_permanent);
+  EXPECT_EQ(subject.finish(), 0);
+}
+
+TEST_F(ImageTest, RefusedSavesDoNotInterruptAReadFromASocket) {
+  SubjectProcess subject("socket_reader");
+  for (int index = 0; index < 5; ++index) EXPECT_THAT(subject.save_image(), IsRefusal("is a socket"));
   EXPECT_EQ(subject.finish(), 0);
 }
 
@@ -134,7 +157,7 @@ TEST_F(ImageTest, RefusesAShortenedOrMissingOutputFile) {
   subject.save_image();
   const std::filesystem::path path = subject.get_directory() / "directory/output";
   std::filesystem::resize_file(path, 3);
-  EXPECT_THAT(subject.restore_image(), IsRefusal("output has 3 bytes, but had 6"));
+  EXPECT_THAT(subject.restore_image(), IsRefusal("output has 3 bytes, but had at least 6"));
   std::filesystem::remove(path);
   EXPECT_THAT(subject.restore_image(), IsRefusal("output: No such file"));
 }
@@ -165,6 +188,9 @@ TEST(HostFingerprintTest, AcceptsOnlyASupersetWithTheSameRegisters) {
   EXPECT_EQ(find_host_mismatch(older, newer), std::nullopt);
   EXPECT_THAT(find_host_mismatch(newer, older).value_or(""), HasSubstr("lacks the instruction sets ssse3"));
   EXPECT_THAT(find_host_mismatch(older, {0b111, 0xe7, 2688}).value_or(""), HasSubstr("register layout"));
+  const HostFingerprint with_tiles{0b011, 0x2'0007, 832};
+  EXPECT_EQ(find_host_mismatch(older, with_tiles), std::nullopt);
+  EXPECT_THAT(find_host_mismatch(with_tiles, older).value_or(""), HasSubstr("register layout"));
 }
 
 }  // namespace

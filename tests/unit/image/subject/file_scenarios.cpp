@@ -12,6 +12,7 @@
 #include <array>
 #include <csignal>
 #include <filesystem>
+#include <thread>
 #include <vector>
 
 #include "base/file_descriptor.h"
@@ -136,6 +137,20 @@ SCENARIO(library_socket) {
 }
 
 SCENARIO(socket) { hold_descriptors({::socket(AF_UNIX, SOCK_STREAM, 0)}); }
+
+// With a timeout, the kernel does not restart the call.
+SCENARIO(socket_reader) {
+  std::array<int, 2> ends{};
+  ::socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data());
+  const timeval timeout{1000};
+  ::setsockopt(ends[0], SOL_SOCKET, SO_RCVTIMEO, &timeout, sizeof timeout);
+  const std::jthread reader([&] {
+    char byte = 0;
+    REQUIRE(::recv(ends[0], &byte, 1, 0) == 1);
+  });
+  wait_for_test();
+  write_text(ends[1], "x");
+}
 
 SCENARIO(pipe) {
   std::array<int, 2> ends{};

@@ -58,6 +58,12 @@ SCENARIO(heap_and_stack) {
   for (std::size_t index = 0; index < blocks.size(); ++index) REQUIRE(std::ranges::count(blocks[index], index) == 1000);
 }
 
+SCENARIO(large_stack) {
+  wait_for_test();
+  map_memory(kMiB);
+  REQUIRE(use_stack(40'000) == 40'000);
+}
+
 SCENARIO(protected_memory) {
   char* bytes = map_memory(3 * kPageSize);
   std::fill_n(bytes, 3 * kPageSize, 'p');

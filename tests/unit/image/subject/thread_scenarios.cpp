@@ -179,3 +179,14 @@ SCENARIO(signals_and_timers) {
   ::timer_settime(timer, 0, &setting, nullptr);
   while (timer_value != 42) ::sched_yield();
 }
+
+SCENARIO(timer_thread) {
+  static std::atomic<bool> has_expired;
+  sigevent event{.sigev_notify = SIGEV_THREAD};
+  event.sigev_notify_function = [](sigval) { has_expired = true; };
+  timer_t timer{};
+  const itimerspec setting{.it_value = {0, 1}};
+  REQUIRE(::timer_create(CLOCK_MONOTONIC, &event, &timer) == 0 && ::timer_settime(timer, 0, &setting, nullptr) == 0);
+  while (!has_expired) ::sched_yield();
+  wait_for_test();
+}
