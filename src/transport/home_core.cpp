@@ -1,6 +1,6 @@
 #include "transport/home_core.h"
 
-#include "transport/core_set.h"
+#include "base/core_set.h"
 
 namespace libra {
 namespace {

@@ -9,7 +9,12 @@
 
 namespace libra::image {
 
-enum class PageSelection : std::uint8_t { kNone, kModified, kAll };
+enum class PageSelection : std::uint8_t {
+  kNone,
+  kModified,
+  kAllModified,  // the same, but the page map need not be read
+  kAllReadable
+};
 
 // The description of a frozen process. It lies in a mapping of its own, which is not part of the image.
 struct ImageTables {

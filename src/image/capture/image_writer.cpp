@@ -81,13 +81,16 @@ class ImageWriter {
   void append_batch(const MappingRecord& mapping, PageSelection selection, const RawFile& page_map,
                     std::uintptr_t address, std::size_t page_count) {
     std::array<std::uint64_t, kBatchPageCount> entries;
-    const long size = static_cast<long>(page_count * sizeof entries[0]);
-    const long result = invoke_system_call(SYS_pread64, page_map.get_descriptor(), entries.data(), size,
-                                           address / kPageSize * sizeof entries[0]);
-    if (result != size) return refusal_.record_error("read", "/proc/self/pagemap", result < 0 ? -result : EIO);
+    if (selection == PageSelection::kModified) {
+      const long size = static_cast<long>(page_count * sizeof entries[0]);
+      const long result = invoke_system_call(SYS_pread64, page_map.get_descriptor(), entries.data(), size,
+                                             address / kPageSize * sizeof entries[0]);
+      if (result != size) return refusal_.record_error("read", "/proc/self/pagemap", result < 0 ? -result : EIO);
+    }
     const auto is_needed = [&](std::size_t index) {
       const std::uintptr_t page = address + index * kPageSize;
-      if (selection == PageSelection::kAll ? !is_readable(page) : !is_modified(entries[index])) return false;
+      if (selection == PageSelection::kModified && !is_modified(entries[index])) return false;
+      if (selection == PageSelection::kAllReadable && !is_readable(page)) return false;
       return mapping.source != MappingSource::kZeros || !is_zero_page(page);
     };
     for (std::size_t begin = 0, end = 0; begin < page_count; begin = ++end) {

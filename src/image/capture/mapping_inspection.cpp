@@ -87,14 +87,16 @@ class MappingInspector {
                              (entry.permissions[1] == 'w' ? PROT_WRITE : 0) |
                              (entry.permissions[2] == 'x' ? PROT_EXEC : 0),
                .flags = entry.permissions[3] == 's' ? MAP_SHARED : MAP_PRIVATE};
-    selection_ = is_first_vdso ? PageSelection::kAll : PageSelection::kModified;
-    if (modified_byte_count_ == 0 && !is_first_vdso) selection_ = PageSelection::kNone;
+    selection_ = modified_byte_count_ == 0 ? PageSelection::kNone : PageSelection::kModified;
+    if (modified_byte_count_ == record_.byte_count) selection_ = PageSelection::kAllModified;
+    if (is_first_vdso) selection_ = PageSelection::kAllReadable;
     if (entry.inode != 0 || entry.name.starts_with('/'))
       select_source(entry, flag_names.find(" mw") != std::string_view::npos);
     while (!flag_names.empty()) apply_flag(entry, take_word(flag_names));
     tables_.mappings.append(record_);
     tables_.page_selections.append(selection_);
-    tables_.max_data_byte_count += selection_ == PageSelection::kAll ? record_.byte_count : modified_byte_count_;
+    tables_.max_data_byte_count +=
+        selection_ == PageSelection::kAllReadable ? record_.byte_count : modified_byte_count_;
   }
 
   void apply_flag(const MapsEntry& entry, std::string_view name) {
@@ -125,7 +127,7 @@ class MappingInspector {
     // The file has been deleted or replaced, as by a system update, but the mapping still has its pages.
     record_.flags = MAP_PRIVATE;
     record_.file_offset = 0;
-    if (record_.protection != PROT_NONE) selection_ = PageSelection::kAll;
+    if (record_.protection != PROT_NONE) selection_ = PageSelection::kAllReadable;
   }
 
   static bool is_memory_file(std::string_view path) {

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 
+#include "base/core_set.h"
 #include "image/capture/clock_redirection.h"
 #include "image/capture/deadline_translation.h"
 #include "image/capture/descriptor_inspection.h"
@@ -22,6 +23,10 @@ namespace libra::image {
 namespace {
 
 ProcessSaver* current_saver = nullptr;
+
+// The scheduler tends to wake the saving threads of several ranks on the agent's core, where they take turns. The core
+// that the main thread has just left is idle, and near its memory.
+void move_to_main_core() { move_to_core(static_cast<int>(get_main_thread().cpu)); }
 
 }  // namespace
 
@@ -68,6 +73,7 @@ void ProcessSaver::serve_frozen_process() {
       ::mmap(nullptr, sizeof(ImageTables), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (memory == MAP_FAILED) return refusal_.record_error("allocate", "the tables of the image", errno);
   ImageTables& tables = *static_cast<ImageTables*>(memory);
+  move_to_main_core();
   inspect_process(tables);
   WrapperClient wrapper(inheritance_, refusal_);
   const std::uint64_t wrapper_size = wrapper.freeze_wrapper();
@@ -95,6 +101,7 @@ void ProcessSaver::inspect_process(ImageTables& tables) {
 }
 
 void ProcessSaver::capture_process(ImageTables& tables, WrapperClient& wrapper, const ImageSocket::Delivery& request) {
+  move_to_main_core();
   const std::uint64_t file_offset = request.message.file_offset;
   tables.header.wrapper_image = {kPageSize, wrapper.capture_wrapper(request.file.get(), file_offset + kPageSize)};
   tables.page_runs.clear();

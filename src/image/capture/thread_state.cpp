@@ -57,6 +57,7 @@ void save_thread_state(ThreadState& state, const ucontext_t* context) {
   invoke_system_call(SYS_get_robust_list, 0, &state.robust_list, &state.robust_list_size);
   invoke_system_call(SYS_sched_getattr, 0, &state.scheduling, sizeof state.scheduling, 0);
   invoke_system_call(SYS_sched_getaffinity, 0, sizeof state.affinity, &state.affinity);
+  invoke_system_call(SYS_getcpu, &state.cpu);
   state.pending_signals = read_pending_signals();
   if (context == nullptr) return;
   state.has_tile_registers = has_tile_registers(*context);

@@ -37,6 +37,7 @@ struct ThreadState {
   std::array<char, 16> name;
   Scheduling scheduling;
   cpu_set_t affinity;
+  unsigned cpu;
   std::array<void*, 5> jump_buffer;
 };
 

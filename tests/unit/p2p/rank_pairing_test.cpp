@@ -7,8 +7,8 @@
 #include <optional>
 #include <set>
 
+#include "base/core_set.h"
 #include "base/usable_cores.h"
-#include "transport/core_set.h"
 
 namespace libra {
 namespace {

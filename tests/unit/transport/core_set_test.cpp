@@ -1,4 +1,4 @@
-#include "transport/core_set.h"
+#include "base/core_set.h"
 
 #include <gtest/gtest.h>
 #include <sys/syscall.h>
