@@ -28,6 +28,7 @@ class LoadedObject {
   std::string_view get_file_name() const { return get_path().substr(path_.rfind('/') + 1); }
   // Returns the loaded segment that contains `address`, or null.
   const ElfSegment* find_segment(std::uintptr_t address) const;
+  std::uintptr_t get_address(const ElfSegment& segment) const { return base_ + segment.p_vaddr; }
   // Whether the range lies in the part of a segment that has no contents in the file.
   bool is_zero_initialized(std::uintptr_t address, std::size_t byte_count) const;
 

@@ -38,6 +38,7 @@ ProcessSaver::ProcessSaver(const Inheritance& inheritance, void (*prepare_thaw)(
       output_(/*may_map=*/child_pid == nullptr) {
   if (std::exchange(current_saver, this) == nullptr) {
     locate_vdso();
+    locate_lock_code();
     install_deadline_translation();
   }
   reserve_descriptors();

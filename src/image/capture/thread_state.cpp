@@ -1,10 +1,14 @@
 #include "image/capture/thread_state.h"
 
+#include <gnu/lib-names.h>
+#include <linux/futex.h>
 #include <linux/rseq.h>
 #include <sys/prctl.h>
 
 #include <algorithm>
 #include <cstring>
+
+#include "base/loaded_object.h"
 
 // NOLINTBEGIN(bugprone-reserved-identifier): glibc defines them since 2.35.
 extern "C" [[gnu::weak, gnu::visibility("default")]] const std::ptrdiff_t __rseq_offset;
@@ -18,6 +22,9 @@ constexpr std::uint32_t kRseqSignature = 0x5305'3053;
 constexpr unsigned kMinRseqSize = 32;
 constexpr std::uintptr_t kRedZoneSize = 128;
 constexpr std::uintptr_t kStackAlignment = 64;
+
+std::uintptr_t library_code_begin = 0;
+std::uintptr_t library_code_end = UINTPTR_MAX;
 
 std::uintptr_t read_thread_pointer() { return reinterpret_cast<std::uintptr_t>(__builtin_thread_pointer()); }
 
@@ -38,6 +45,23 @@ bool has_tile_registers(const ucontext_t& context) {
   return (components >> kTileDataBit & 1) != 0;
 }
 
+// The C library holds the id in a register for a few instructions while it takes a lock, and across a system call only
+// for a robust or priority-inheriting mutex. Elsewhere a register with that value is left over.
+bool may_be_taking_lock(const ThreadState& state, const ucontext_t& context) {
+  constexpr greg_t kSyscallInstructionSize = 2;
+  const greg_t* const registers = context.uc_mcontext.gregs;
+  const auto address = static_cast<std::uintptr_t>(registers[REG_RIP]);
+  if (address < library_code_begin || address >= library_code_end) return false;
+  const bool is_restarting = registers[REG_RCX] == registers[REG_RIP] + kSyscallInstructionSize;
+  if (is_restarting || registers[REG_RCX] == registers[REG_RIP]) {
+    const auto* const list = reinterpret_cast<const robust_list_head*>(state.robust_list);
+    const bool is_inheriting =
+        is_restarting && registers[REG_RAX] == SYS_futex && (registers[REG_RSI] & FUTEX_CMD_MASK) == FUTEX_LOCK_PI;
+    return is_inheriting || (list != nullptr && list->list_op_pending != nullptr);
+  }
+  return std::count(registers, registers + REG_RSP, state.get_lock_owner_id()) != 0;
+}
+
 // A thread stays bound only to CPUs that the new process may use.
 void restore_affinity(const cpu_set_t& affinity) {
   cpu_set_t allowed{};
@@ -47,6 +71,17 @@ void restore_affinity(const cpu_set_t& affinity) {
 }
 
 }  // namespace
+
+void locate_lock_code() {
+  for (const LoadedObject& object : list_loaded_objects()) {
+    if (object.get_file_name() != LIBC_SO) continue;
+    const std::uintptr_t address = object.find_exported_symbol("pthread_mutex_lock");
+    if (const ElfSegment* segment = object.find_segment(address)) {
+      library_code_begin = object.get_address(*segment);
+      library_code_end = library_code_begin + segment->p_memsz;
+    }
+  }
+}
 
 void save_thread_state(ThreadState& state, const ucontext_t* context) {
   state.id = static_cast<pid_t>(invoke_system_call(SYS_gettid));
@@ -61,8 +96,7 @@ void save_thread_state(ThreadState& state, const ucontext_t* context) {
   state.pending_signals = read_pending_signals();
   if (context == nullptr) return;
   state.has_tile_registers = has_tile_registers(*context);
-  const greg_t* const registers = context->uc_mcontext.gregs;
-  state.must_keep_cached_id = std::count(registers, registers + REG_RSP, state.get_lock_owner_id()) != 0;
+  state.must_keep_cached_id = may_be_taking_lock(state, *context);
 }
 
 [[gnu::noinline]] bool run_as_resumable(ThreadState& state, void (*body)(void*), void* argument) {

@@ -41,6 +41,9 @@ struct ThreadState {
   std::array<void*, 5> jump_buffer;
 };
 
+// Call it before the first freeze.
+void locate_lock_code();
+
 // Describes the calling thread, whose interrupted state is `context`, if it has one.
 void save_thread_state(ThreadState& state, const ucontext_t* context);
 

@@ -1,5 +1,6 @@
 #include "image/restore/lock_owner_search.h"
 
+#include <linux/futex.h>
 #include <pthread.h>
 
 #include <algorithm>
@@ -19,7 +20,9 @@ constexpr std::size_t kWordsPerBlock = 64;
 template <typename Lock>
 std::optional<Lock> read_lock(const std::byte* field, std::size_t field_offset, ByteView mapping) {
   const std::size_t offset = field - mapping.data();
-  if (offset < field_offset || offset - field_offset + sizeof(Lock) > mapping.size()) return std::nullopt;
+  if (offset < field_offset || (offset - field_offset) % alignof(Lock) != 0 ||
+      offset - field_offset + sizeof(Lock) > mapping.size())
+    return std::nullopt;
   Lock lock;
   std::memcpy(&lock, field - field_offset, sizeof lock);
   return lock;
@@ -27,19 +30,25 @@ std::optional<Lock> read_lock(const std::byte* field, std::size_t field_offset, 
 
 // A mutex of the default type records its owner too, but never compares it.
 bool is_mutex_owner(const std::byte* field, ByteView mapping) {
-  constexpr int kTypeMask = 3, kRobustOrProtocolMask = 0x70, kKindLimit = 1024;
+  constexpr int kTypeMask = 3, kRobustOrInheritanceMask = 0x30, kKindMask = 0x3f3;
+  constexpr int kStateMask = (1 << 19) - 1;  // A priority ceiling is above it.
   const auto mutex = read_lock<MutexData>(field, offsetof(MutexData, __owner), mapping);
-  if (!mutex || mutex->__lock == 0 || mutex->__kind < 0 || mutex->__kind >= kKindLimit) return false;
-  const int type = mutex->__kind & kTypeMask;
-  return (mutex->__kind & kRobustOrProtocolMask) != 0 ||
-         ((type == PTHREAD_MUTEX_RECURSIVE || type == PTHREAD_MUTEX_ERRORCHECK) && mutex->__lock <= 2);
+  if (!mutex || (mutex->__kind & ~kKindMask) != 0 || mutex->__nusers == 0 || mutex->__spins != 0) return false;
+  if ((mutex->__kind & kRobustOrInheritanceMask) != 0) {
+    return (mutex->__lock & FUTEX_TID_MASK) == mutex->__owner && mutex->__count > 0;
+  }
+  const int type = mutex->__kind & kTypeMask, state = mutex->__lock & kStateMask;
+  return (type == PTHREAD_MUTEX_ERRORCHECK || (type == PTHREAD_MUTEX_RECURSIVE && mutex->__count > 0)) &&
+         (state == 1 || state == 2) && mutex->__list.__prev == nullptr && mutex->__list.__next == nullptr;
 }
 
+// Bit 1 of a futex word says that a thread waits on it.
 bool is_writer(const std::byte* field, ByteView mapping) {
-  constexpr unsigned kWriteLockedBit = 2;
+  constexpr unsigned kWritePhaseAndLockedBits = 3, kWaiterBit = 2;
   const auto lock = read_lock<ReadWriteLockData>(field, offsetof(ReadWriteLockData, __cur_writer), mapping);
-  return lock && (lock->__readers & kWriteLockedBit) != 0 && lock->__pad3 == 0 && lock->__pad4 == 0 &&
-         lock->__pad2 == 0;
+  return lock && (lock->__readers & kWritePhaseAndLockedBits) == kWritePhaseAndLockedBits &&
+         (lock->__wrphase_futex & ~kWaiterBit) == 1 && (lock->__writers_futex & ~kWaiterBit) == 1 &&
+         lock->__pad3 == 0 && lock->__pad4 == 0 && lock->__pad2 == 0;
 }
 
 }  // namespace

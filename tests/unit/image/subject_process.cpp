@@ -11,6 +11,8 @@
 namespace libra {
 namespace {
 
+constexpr Duration kExitTimeout = std::chrono::seconds(60);
+
 std::string get_subject_path() {
   return std::filesystem::path(get_own_executable_path()).replace_filename("image_subject");
 }
@@ -71,6 +73,7 @@ bool SubjectProcess::has_exited() const { return socket_->is_closed(); }
 
 int SubjectProcess::finish() {
   static_cast<void>(!::write(input_.get(), "r", 1));
+  if (!wait_until_readable(socket_->get_descriptor(), Clock::now() + kExitTimeout)) ::kill(pid_, SIGKILL);
   int status = -1;
   ::waitpid(std::exchange(pid_, 0), &status, 0);
   return status;

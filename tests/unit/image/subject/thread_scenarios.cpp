@@ -44,6 +44,13 @@ compute_series(double seed) {
   return values[0] + values[31];
 }
 
+void initialize_robust_mutex(pthread_mutex_t& mutex) {
+  pthread_mutexattr_t attributes{};
+  ::pthread_mutexattr_init(&attributes);
+  ::pthread_mutexattr_setrobust(&attributes, PTHREAD_MUTEX_ROBUST);
+  ::pthread_mutex_init(&mutex, &attributes);
+}
+
 void pin_to_cpu(int cpu) {
   cpu_set_t cpus{};
   CPU_SET(cpu, &cpus);
@@ -90,7 +97,15 @@ SCENARIO(held_locks) {
   static pthread_mutex_t recursive_mutex = PTHREAD_RECURSIVE_MUTEX_INITIALIZER_NP;
   static pthread_mutex_t checking_mutex = PTHREAD_ERRORCHECK_MUTEX_INITIALIZER_NP;
   static pthread_rwlock_t write_lock = PTHREAD_RWLOCK_INITIALIZER;
-  std::latch locked(2), restored(1);
+  static pthread_mutex_t robust_mutex;
+  initialize_robust_mutex(robust_mutex);
+  std::latch locked(3), restored(1);
+  const std::jthread robust_thread([&] {
+    ::pthread_mutex_lock(&robust_mutex);
+    locked.count_down();
+    restored.wait();
+    REQUIRE(::pthread_mutex_unlock(&robust_mutex) == 0);
+  });
   const std::jthread checking_thread([&] {
     ::pthread_mutex_lock(&checking_mutex);
     locked.count_down();
@@ -115,10 +130,7 @@ SCENARIO(held_locks) {
 SCENARIO(thread_identity) {
   static std::atomic<bool> has_signal;
   static pthread_mutex_t robust_mutex;
-  pthread_mutexattr_t attributes{};
-  ::pthread_mutexattr_init(&attributes);
-  ::pthread_mutexattr_setrobust(&attributes, PTHREAD_MUTEX_ROBUST);
-  ::pthread_mutex_init(&robust_mutex, &attributes);
+  initialize_robust_mutex(robust_mutex);
   std::signal(SIGUSR1, [](int) { has_signal = true; });
   cpu_set_t allowed_cpus{};
   ::sched_getaffinity(0, sizeof allowed_cpus, &allowed_cpus);

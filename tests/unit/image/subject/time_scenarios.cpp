@@ -127,7 +127,7 @@ SCENARIO(interrupted_sleep) {
   });
   wait_for_test();
   REQUIRE(!has_ended);
-  for (; !has_ended; ::usleep(1000)) ::pthread_kill(sleeper.native_handle(), SIGUSR1);
+  for (; !has_ended; ::usleep(1000)) REQUIRE(::pthread_kill(sleeper.native_handle(), SIGUSR1) == 0);
   sleeper.join();
 }
 
