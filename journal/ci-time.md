@@ -47,6 +47,7 @@ No limit, workload, seed or assertion has changed.
 | `test_launcher_of_a_killed_agent_knows_of_the_checkpoint`, `test_a_spare_waits_for_the_intact_host_after_both_nodes_have_exited`, both tests of `test_loss_of_all_nodes.py` | slept 2 s for the spares to learn of a checkpoint | wait for the `checkpoint` events | The same. No document promises the 2 s |
 | `test_spares_do_not_replace_both_holders_of_a_shard` | slept 0.5 s for the rendezvous port | waits for the port | The same |
 | `test_forecast_survives_a_crash_and_its_timeline_accounts_for_it[512]` | beside 10 other tests | alone | Same timeout |
+| `test_a_rerun_with_other_arguments_is_refused`, `test_killed_command_is_a_lost_node_that_can_rejoin` | default options | `--restart-on-survivors no` | They were written when survivors waited 120 s for a rerun. With the new 10 s the first failed 4 of 30 runs, because the survivors finished the job. A build with a wait of 0 s showed the second among 411 tests of join mode. The option restores the situation that both check |
 | 12 known issues with `mark_timing_dependent_bug` | a pass failed the run | a pass is reported as `XPASS` | They still run, and any failure other than the expected assertion still fails the run. Their result depends on the order of exits or signals, on a timeout or on memory growth |
 
 The other sleeps are the duration of a fault, or the time in which something must not happen. A slow machine makes the latter weaker, but cannot fail them.

@@ -54,7 +54,7 @@ def test_join_timeout_names_the_missing_nodes(runner, rendezvous, key_file):
 def test_killed_command_is_a_lost_node_that_can_rejoin(runner, rendezvous, key_file, tmp_path, is_host_shutdown):
     def start_node(index):
         options = ["-ppn", 2, "--max-restarts", 1, *create_join_options(3, index, rendezvous, key_file)]
-        return runner.start_mpiexec(*options, SUPERVISED, "run", 0, tmp_path / "stop")
+        return runner.start_mpiexec(*options, "--restart-on-survivors", "no", SUPERVISED, "run", 0, tmp_path / "stop")
 
     jobs = [start_node(index) for index in range(3)]
     jobs[1].wait_for_output("ready", 2)
