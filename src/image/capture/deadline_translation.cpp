@@ -1,7 +1,5 @@
 #include "image/capture/deadline_translation.h"
 
-#include <dlfcn.h>
-#include <gnu/lib-names.h>
 #include <linux/futex.h>
 #include <pthread.h>
 #include <semaphore.h>
@@ -9,9 +7,7 @@
 
 #include <algorithm>
 #include <atomic>
-#include <map>
 
-#include "base/loaded_object.h"
 #include "image/capture/clock_redirection.h"
 
 namespace libra::image {
@@ -57,15 +53,6 @@ class TranslatedDeadline {
   const timespec* deadline_;
 };
 
-// Holds the C library's function that `Replacement` stands for.
-template <auto Replacement>
-std::uintptr_t original_address = 0;
-
-template <auto Replacement, typename... Arguments>
-auto call_original(Arguments... arguments) {
-  return reinterpret_cast<decltype(Replacement)>(original_address<Replacement>)(arguments...);
-}
-
 // For the functions that end with a clock and a deadline. `Index` tells those with the same parameters apart.
 template <int Index, typename... Objects>
 int wait_on_clock(Objects... objects, clockid_t clock, const timespec* deadline) {
@@ -94,46 +81,25 @@ long call_system(long number, long first, long second, long third, const timespe
   return call_original<call_system>(number, first, second, third, translated.get(), fifth, sixth);
 }
 
-class Replacements {
- public:
-  template <auto Replacement>
-  void add(const char* name) {
-    original_address<Replacement> = reinterpret_cast<std::uintptr_t>(::dlsym(library_, name));
-    if (original_address<Replacement> == 0) return;
-    addresses_[original_address<Replacement>] = reinterpret_cast<std::uintptr_t>(Replacement);
-  }
-
-  template <int Index, typename... Objects>
-  void add_clock_wait(const char* name) {
-    add<static_cast<int (*)(Objects..., clockid_t, const timespec*)>(wait_on_clock<Index, Objects...>)>(name);
-  }
-
-  void apply() const {
-    for (const LoadedObject& object : list_loaded_objects()) {
-      if (object.get_file_name() == LIBC_SO) object.replace_definitions(addresses_);
-    }
-    for (const LoadedObject& object : list_loaded_objects()) object.replace_bindings(addresses_);
-  }
-
- private:
-  void* library_ = ::dlopen(LIBC_SO, RTLD_NOW | RTLD_NOLOAD);
-  std::map<std::uintptr_t, std::uintptr_t> addresses_;
-};
+template <int Index, typename... Objects>
+void add_clock_wait(FunctionReplacements& replacements, const char* name) {
+  replacements
+      .add_function<static_cast<int (*)(Objects..., clockid_t, const timespec*)>(wait_on_clock<Index, Objects...>)>(
+          name);
+}
 
 }  // namespace
 
-void install_deadline_translation() {
-  Replacements replacements;
-  replacements.add<wait_on_condition>("pthread_cond_timedwait");
-  replacements.add<sleep_on_clock>("clock_nanosleep");
-  replacements.add<call_system>("syscall");
-  replacements.add_clock_wait<0, pthread_cond_t*, pthread_mutex_t*>("pthread_cond_clockwait");
-  replacements.add_clock_wait<0, pthread_mutex_t*>("pthread_mutex_clocklock");
-  replacements.add_clock_wait<0, pthread_rwlock_t*>("pthread_rwlock_clockrdlock");
-  replacements.add_clock_wait<1, pthread_rwlock_t*>("pthread_rwlock_clockwrlock");
-  replacements.add_clock_wait<0, pthread_t, void**>("pthread_clockjoin_np");
-  replacements.add_clock_wait<0, sem_t*>("sem_clockwait");
-  replacements.apply();
+void add_deadline_functions(FunctionReplacements& replacements) {
+  replacements.add_function<wait_on_condition>("pthread_cond_timedwait");
+  replacements.add_function<sleep_on_clock>("clock_nanosleep");
+  replacements.add_function<call_system>("syscall");
+  add_clock_wait<0, pthread_cond_t*, pthread_mutex_t*>(replacements, "pthread_cond_clockwait");
+  add_clock_wait<0, pthread_mutex_t*>(replacements, "pthread_mutex_clocklock");
+  add_clock_wait<0, pthread_rwlock_t*>(replacements, "pthread_rwlock_clockrdlock");
+  add_clock_wait<1, pthread_rwlock_t*>(replacements, "pthread_rwlock_clockwrlock");
+  add_clock_wait<0, pthread_t, void**>(replacements, "pthread_clockjoin_np");
+  add_clock_wait<0, sem_t*>(replacements, "sem_clockwait");
 }
 
 // A restore can come between any two instructions.

@@ -5,9 +5,11 @@
 
 #include <ctime>
 
+#include "image/capture/function_replacement.h"
+
 namespace libra::image {
 
-void install_deadline_translation();
+void add_deadline_functions(FunctionReplacements& replacements);
 
 // Call it on each thread after a restore. It adapts the deadline of the thread's current wait to the new clock.
 void update_translated_deadline();

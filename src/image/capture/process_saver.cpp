@@ -8,6 +8,7 @@
 #include <algorithm>
 
 #include "base/core_set.h"
+#include "image/capture/cached_thread_ids.h"
 #include "image/capture/clock_redirection.h"
 #include "image/capture/deadline_translation.h"
 #include "image/capture/descriptor_inspection.h"
@@ -39,7 +40,10 @@ ProcessSaver::ProcessSaver(const Inheritance& inheritance, void (*prepare_thaw)(
   if (std::exchange(current_saver, this) == nullptr) {
     locate_vdso();
     locate_lock_code();
-    install_deadline_translation();
+    FunctionReplacements replacements;
+    add_deadline_functions(replacements);
+    add_thread_functions(replacements);
+    replacements.apply_all();
   }
   reserve_descriptors();
 }
@@ -129,7 +133,8 @@ void ProcessSaver::finish_restore() {
   wait_for_resumed_threads();
   output_.forget_mapping();
   update_inheritance();
-  restore_process_state(handover_->lock_owner_ids, refusal_);
+  update_cached_thread_ids(handover_->lock_owner_ids);
+  restore_process_state(refusal_);
   if (const char* resource = run_renewals()) refusal_.record_error("renew", resource, errno);
   for (const EpollWatchRecord& watch : handover_->epoll_watches) {
     epoll_event event{static_cast<std::uint32_t>(watch.events), {.u64 = watch.data}};

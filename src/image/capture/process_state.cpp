@@ -79,24 +79,6 @@ void raise_pending_signals() {
   }
 }
 
-// A recursive or error-checking mutex and a write lock name their owner by the cached id, while pthread_kill and
-// pthread_setaffinity_np need the kernel's. So a thread that may hold such a lock keeps its id until the next restore.
-void update_cached_thread_ids(std::span<const pid_t> lock_owner_ids) {
-  const std::span threads = list_frozen_threads();
-  for (ThreadState* thread : threads) {
-    if (std::ranges::count(lock_owner_ids, thread->get_lock_owner_id()) != 0) thread->must_keep_cached_id = true;
-  }
-  for (const ThreadState* thread : threads) {
-    const auto has_same_id = [&](const ThreadState* other) {
-      return !other->must_keep_cached_id && other->id == thread->get_lock_owner_id();
-    };
-    if (thread->must_keep_cached_id && std::ranges::any_of(threads, has_same_id)) return;
-  }
-  for (ThreadState* thread : threads) {
-    if (!thread->must_keep_cached_id && thread->cached_id != nullptr) *thread->cached_id = thread->id;
-  }
-}
-
 }  // namespace
 
 // Zombies count too, since the program may still wait for them.
@@ -133,8 +115,7 @@ void save_process_state(ImageTables& tables, Refusal& refusal) {
   process_signals = read_pending_signals();  // after the timers, so that no expiry is lost
 }
 
-void restore_process_state(std::span<const pid_t> lock_owner_ids, Refusal& refusal) {
-  update_cached_thread_ids(lock_owner_ids);
+void restore_process_state(Refusal& refusal) {
   for (int number = 1; number <= kMaxSignalNumber; ++number) {
     exchange_signal_action(number, &signal_actions[number], nullptr);
   }

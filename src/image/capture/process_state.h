@@ -1,8 +1,6 @@
 // What the kernel holds for the process as a whole, apart from its memory and descriptors.
 #pragma once
 
-#include <span>
-
 #include "image/capture/image_tables.h"
 #include "image/capture/refusal.h"
 
@@ -13,7 +11,7 @@ void refuse_children(pid_t saved_child_pid, Refusal& refusal);
 // What the restorer does not need stays in the memory of the process.
 void save_process_state(ImageTables& tables, Refusal& refusal);
 
-// Call it once all threads exist again. `lock_owner_ids` is that of the Handover.
-void restore_process_state(std::span<const pid_t> lock_owner_ids, Refusal& refusal);
+// Call it once all threads exist again.
+void restore_process_state(Refusal& refusal);
 
 }  // namespace libra::image

@@ -17,7 +17,6 @@
 namespace libra::image {
 namespace {
 
-constexpr std::size_t kMaxThreadCount = 4096;
 // A thread under a FreezeHold may be waiting for a lock of a parked thread. So an attempt that times out releases all
 // threads. The next one starts with those that were late, and waits twice as long: 4 s in total.
 constexpr Duration kFirstAttemptTimeout = std::chrono::milliseconds(8);

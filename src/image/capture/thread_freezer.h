@@ -9,6 +9,8 @@
 
 namespace libra::image {
 
+inline constexpr std::size_t kMaxThreadCount = 4096;
+
 // `task_directory` is an open descriptor of /proc/self/task. After a refusal no thread is parked.
 void freeze_threads(int task_directory, ThreadState& own_state, Refusal& refusal);
 void thaw_threads();

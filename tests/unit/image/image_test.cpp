@@ -59,7 +59,8 @@ INSTANTIATE_TEST_SUITE_P(Image, ScenarioTest,
                                          "file_locks", "epoll_and_event_counter", "all_descriptors_used",
                                          "lowered_descriptor_limit", "library_socket", "computing_threads",
                                          "short_lived_threads", "contended_locks", "held_locks", "thread_identity",
-                                         "signals_and_timers", "waits", "interrupted_sleep", "clocks"),
+                                         "identity_of_lock_owner", "signals_and_timers", "waits", "interrupted_sleep",
+                                         "clocks"),
                          [](const auto& test) { return test.param; });
 
 class RefusalTest : public ImageTest, public testing::WithParamInterface<std::pair<const char*, const char*>> {};

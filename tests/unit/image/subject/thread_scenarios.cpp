@@ -156,6 +156,30 @@ SCENARIO(thread_identity) {
   REQUIRE(::pthread_mutex_lock(&robust_mutex) == EOWNERDEAD);
 }
 
+SCENARIO(identity_of_lock_owner) {
+  static std::recursive_mutex mutex;
+  static std::atomic<int> signal_cpu = -1;
+  std::signal(SIGUSR1, [](int) { signal_cpu = ::sched_getcpu(); });
+  std::latch locked(1);
+  std::thread owner([&] {
+    const std::lock_guard lock(mutex);
+    locked.count_down();
+    for (;;) ::pause();
+  });
+  locked.wait();
+  wait_for_test();
+  const int cpu = ::sched_getcpu();
+  cpu_set_t expected_cpus{}, cpus{};
+  CPU_SET(cpu, &expected_cpus);
+  REQUIRE(::pthread_setaffinity_np(owner.native_handle(), sizeof cpus, &expected_cpus) == 0);
+  REQUIRE(::pthread_getaffinity_np(owner.native_handle(), sizeof cpus, &cpus) == 0 && CPU_EQUAL(&cpus, &expected_cpus));
+  REQUIRE(::pthread_kill(owner.native_handle(), SIGUSR1) == 0);
+  while (signal_cpu < 0) ::sched_yield();
+  REQUIRE(signal_cpu == cpu && ::pthread_cancel(owner.native_handle()) == 0);
+  owner.join();
+  REQUIRE(mutex.try_lock());
+}
+
 SCENARIO(signals_and_timers) {
   static std::array<char, 1 << 16> alternate_stack;
   static std::atomic<int> timer_value, stack_signal_count;
