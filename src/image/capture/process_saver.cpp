@@ -10,6 +10,7 @@
 #include "base/core_set.h"
 #include "image/capture/cached_thread_ids.h"
 #include "image/capture/clock_redirection.h"
+#include "image/capture/cpu_usage.h"
 #include "image/capture/deadline_translation.h"
 #include "image/capture/descriptor_inspection.h"
 #include "image/capture/image_writer.h"
@@ -43,6 +44,7 @@ ProcessSaver::ProcessSaver(const Inheritance& inheritance, void (*prepare_thaw)(
     FunctionReplacements replacements;
     add_deadline_functions(replacements);
     add_thread_functions(replacements);
+    add_usage_functions(replacements);
     replacements.apply_all();
   }
   reserve_descriptors();
@@ -98,6 +100,7 @@ void ProcessSaver::inspect_process(ImageTables& tables) {
   tables.is_wrapper = child_pid_ != nullptr;
   tables.output_address = output_.get_mapping_address();
   save_clocks();
+  save_cpu_usage();
   refuse_children(child_pid_ != nullptr ? *child_pid_ : 0, refusal_);
   save_process_state(tables, refusal_);
   inspect_descriptors(inheritance_, tables, refusal_);
@@ -132,6 +135,7 @@ void ProcessSaver::enter_restored_process(const Handover& handover) {
 void ProcessSaver::finish_restore() {
   wait_for_resumed_threads();
   output_.forget_mapping();
+  restore_cpu_usage();
   update_inheritance();
   update_cached_thread_ids(handover_->lock_owner_ids);
   restore_process_state(refusal_);

@@ -2,7 +2,9 @@
 #include <poll.h>
 #include <semaphore.h>
 #include <sys/epoll.h>
+#include <sys/resource.h>
 #include <sys/time.h>
+#include <sys/times.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -54,6 +56,20 @@ std::shared_ptr<Mutex> create_locked_mutex() {
   auto mutex = std::make_shared<Mutex>();
   mutex->lock();
   return mutex;
+}
+
+struct CpuTimes {
+  long usage_us;
+  clock_t tick_count;
+};
+
+CpuTimes read_cpu_times() {
+  rusage usage{};
+  ::getrusage(RUSAGE_SELF, &usage);
+  timeradd(&usage.ru_utime, &usage.ru_stime, &usage.ru_utime);
+  tms times{};
+  ::times(&times);
+  return {1'000'000 * usage.ru_utime.tv_sec + usage.ru_utime.tv_usec, times.tms_utime + times.tms_stime};
 }
 
 // Each waits for kWait, and returns whether it ended without an error.
@@ -142,8 +158,11 @@ SCENARIO(clocks) {
   });
   while (std::clock() < CLOCKS_PER_SEC / 20) {
   }
+  const CpuTimes start_times = read_cpu_times();
   const std::time_t start = std::time(nullptr);
   wait_for_test();
+  const CpuTimes end_times = read_cpu_times();
+  REQUIRE(end_times.usage_us >= start_times.usage_us && end_times.tick_count >= start_times.tick_count);
   timeval now{};
   REQUIRE(std::clock() >= CLOCKS_PER_SEC / 20 && ::gettimeofday(&now, nullptr) == 0);
   REQUIRE(now.tv_sec >= start && std::time(nullptr) - start < 3600);
