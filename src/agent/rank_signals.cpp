@@ -93,14 +93,11 @@ bool RankSignals::has_handler(int local_index, int signal_number) const {
   return program_pid != 0 && is_signal_handled(program_pid, signal_number);
 }
 
-// A frozen rank blocks all signals, and so does a shell while it forks.
 bool RankSignals::is_signal_expected(int signal_number) const {
   return std::ranges::any_of(running_ranks_, [&](int local_index) {
     const pid_t root_pid = processes_.get_pid(local_index);
     const pid_t program_pid = find_mpi_process(root_pid, segments_.get_rank_status(local_index));
-    return is_signal_caught(root_pid, signal_number) ||
-           (segments_.are_ranks_frozen() ? is_signal_caught(program_pid, signal_number)
-                                         : has_handler(local_index, signal_number));
+    return is_signal_caught(root_pid, signal_number) || is_signal_handled_by_choice(program_pid, signal_number);
   });
 }
 

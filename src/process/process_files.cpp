@@ -1,5 +1,6 @@
 #include "process/process_files.h"
 
+#include <csignal>
 #include <filesystem>
 #include <fstream>
 #include <iterator>
@@ -104,6 +105,14 @@ bool is_signal_pending(pid_t pid, int signal_number) { return is_signal_in_mask(
 
 bool is_signal_handled(pid_t pid, int signal_number) {
   return is_signal_caught(pid, signal_number) || is_signal_in_mask(pid, "SigBlk:", signal_number) ||
+         is_signal_in_mask(pid, "SigIgn:", signal_number);
+}
+
+bool is_signal_handled_by_choice(pid_t pid, int signal_number) {
+  const std::uint64_t blocked_mask = read_status_number(pid, "SigBlk:", 16);
+  const auto is_blocked = [&](int number) { return (blocked_mask >> (number - 1) & 1) != 0; };
+  // No program chooses to block SIGILL.
+  return (is_blocked(signal_number) && !is_blocked(SIGILL)) || is_signal_caught(pid, signal_number) ||
          is_signal_in_mask(pid, "SigIgn:", signal_number);
 }
 

@@ -31,6 +31,8 @@ bool is_signal_caught(pid_t pid, int signal_number);
 bool is_signal_pending(pid_t pid, int signal_number);
 // Returns whether the process catches, blocks or ignores the signal.
 bool is_signal_handled(pid_t pid, int signal_number);
+// The same, but not for a mask of all signals, which a rank has for a moment while it is frozen or changes its core.
+bool is_signal_handled_by_choice(pid_t pid, int signal_number);
 // Returns the pid that the process has in its own namespace, or 0.
 pid_t read_innermost_pid(pid_t pid);
 // In bytes, since the last exec.
