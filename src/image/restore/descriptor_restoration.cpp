@@ -26,8 +26,26 @@ FileDescriptor duplicate_descriptor(int descriptor) {
   return FileDescriptor(check_system_call(::dup(descriptor), "duplicate a descriptor"));
 }
 
+// A program can write to a file that it has created without write permission. Another rank may be opening it too.
+int open_with_owner_rights(const char* path, int flags) {
+  constexpr int kMaxAttemptCount = 100;
+  int descriptor = ::open(path, flags);
+  struct stat status {};
+  for (int count = 0; descriptor < 0 && errno == EACCES && count < kMaxAttemptCount; ++count) {
+    if (::stat(path, &status) < 0 || status.st_uid != ::geteuid()) return ::open(path, flags);
+    const bool lacks_rights = (status.st_mode & (S_IRUSR | S_IWUSR)) != (S_IRUSR | S_IWUSR);
+    if (lacks_rights) ::chmod(path, status.st_mode | S_IRUSR | S_IWUSR);
+    descriptor = ::open(path, flags);
+    const int error_number = errno;
+    if (lacks_rights) ::chmod(path, status.st_mode);
+    errno = error_number;
+  }
+  return descriptor;
+}
+
 FileDescriptor open_file(const std::string& path, int flags, std::int64_t position) {
-  FileDescriptor file(check_system_call(::open(path.c_str(), flags & ~kCreationFlags), format_text("open {}", path)));
+  FileDescriptor file(
+      check_system_call(open_with_owner_rights(path.c_str(), flags & ~kCreationFlags), format_text("open {}", path)));
   if (position != 0) ::lseek(file.get(), position, SEEK_SET);
   return file;
 }

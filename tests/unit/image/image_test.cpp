@@ -56,11 +56,11 @@ TEST_P(ScenarioTest, ContinuesAfterSaves) {
 INSTANTIATE_TEST_SUITE_P(Image, ScenarioTest,
                          testing::Values("heap_and_stack", "protected_memory", "mapped_file", "replaced_mapped_file",
                                          "mapped_output_file", "later_library", "open_files", "scratch_file",
-                                         "file_locks", "epoll_and_event_counter", "all_descriptors_used",
-                                         "lowered_descriptor_limit", "library_socket", "computing_threads",
-                                         "short_lived_threads", "contended_locks", "held_locks", "thread_identity",
-                                         "identity_of_lock_owner", "signals_and_timers", "waits", "interrupted_sleep",
-                                         "clocks"),
+                                         "write_protected_file", "file_locks", "epoll_and_event_counter",
+                                         "all_descriptors_used", "lowered_descriptor_limit", "library_socket",
+                                         "computing_threads", "short_lived_threads", "contended_locks", "held_locks",
+                                         "thread_identity", "identity_of_lock_owner", "signals_and_timers", "waits",
+                                         "interrupted_sleep", "clocks"),
                          [](const auto& test) { return test.param; });
 
 class RefusalTest : public ImageTest, public testing::WithParamInterface<std::pair<const char*, const char*>> {};

@@ -73,6 +73,14 @@ SCENARIO(scratch_file) {
   REQUIRE(read_text(reader) == "before after" && ::access("scratch", F_OK) != 0);
 }
 
+SCENARIO(write_protected_file) {
+  const int file = ::open("output", O_RDWR | O_CREAT, S_IRUSR);
+  wait_for_test();
+  write_text(file, "text");
+  struct stat status {};
+  REQUIRE(::stat("output", &status) == 0 && status.st_size == 4 && (status.st_mode & ALLPERMS) == S_IRUSR);
+}
+
 SCENARIO(file_locks) {
   REQUIRE(::flock(::open("whole", O_RDWR | O_CREAT, 0600), LOCK_EX) == 0);
   struct flock range {
