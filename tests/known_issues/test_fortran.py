@@ -181,6 +181,22 @@ def test_options_for_meson_have_no_repeated_word(runner, tmp_path):
     assert len(words) == len(set(words))
 
 
+@expect_failure("an external procedure has no .mod file that could say that it retains its argument")
+def test_variable_that_an_external_procedure_receives_into_is_current(project):
+    receive = "call MPI_Irecv(number, 1, MPI_INTEGER, 0, 0, MPI_COMM_SELF, irequest, ierror)"
+    helper = f"subroutine start_receive(number, irequest)\nuse mpi\n{receive}\nend\n"
+    project.compile_source(helper, "-c", file_name="helper.f90")
+    statements = """
+call start_receive(number, irequest)
+number_before = number
+call MPI_Send(87654321, 1, MPI_INTEGER, 0, 0, MPI_COMM_SELF, ierror)
+call MPI_Wait(irequest, MPI_STATUS_IGNORE, ierror)
+print '(l1)', number /= number_before
+"""
+    project.build_program(create_source("use mpi", statements), "-O2", "helper.o")
+    check_right_or_refused(project.run_program(), "T\n")
+
+
 @expect_failure("only mpifort, pkg-config and CMake pass -fno-tree-pta")
 def test_stale_variable_after_a_restore_is_noticed_with_minimal_options(project):
     helper = "subroutine register_number(number)\nuse mpix\ncall MPIX_Checkpoint_register('number', number, 4)\nend\n"
