@@ -19,7 +19,8 @@ Hosts that look separate can share a disk, as in every test on one machine, or w
 So a file that is still the saved one, by file system id, inode and birth time, is left to the journal. Clones of a virtual machine agree in all three, so the
 host name or the boot id must agree too.
 
-A finished file that is missing is always written again. The alternative, to take it for moved by the user if its directory is the same, would lose it on a disk that was emptied.
+At first a finished file that was missing or different was always written again. That displaced the result of a user's post-processing. Taking it for the user's whenever its directory is
+the same would lose it on a disk that was emptied. It now stays missing only if another saved file has survived too.
 
 ## Inputs
 Each rank stores checksums of the small files that it read at its start. A pointer file that all ranks read and one rewrites must not count, and no rank knows what the others write. Comparing

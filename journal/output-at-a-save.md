@@ -12,7 +12,7 @@ step 12 ended with records 1 to 10 as fill values and status 0. Streams, units a
 | `syncfs` | Waits for the dirty pages of every other user of the file system |
 | The agent, by path, beside the storing of the shards (chosen) | One mechanism for both kinds of checkpoint. The first round of the save waits for it |
 
-After an `isave` the program may rename a file before the agent opens it. Only then does the agent fall back to `syncfs`.
+After an `isave` the program may rename a file before the agent opens it. Only then does the agent fall back to `syncfs`, and it opens the files at once to make that rare.
 
 ## Stdout
 A line passes a pipe, the agent, a pipe, perhaps a relay, and the launcher. The agent sends a marker behind its output; the relay holds the marker until

@@ -5,7 +5,6 @@
 
 #include <algorithm>
 #include <cstdlib>
-#include <cstring>
 #include <fstream>
 
 #include "base/address_space.h"
@@ -81,6 +80,17 @@ class ElfFile {
  private:
   MemoryMapping mapping_;
 };
+
+// A sanitizer would report the padding between constants, also in memmem.
+[[gnu::no_sanitize("address")]] bool contains_text(const char* bytes, std::size_t byte_count, const char* text,
+                                                   std::size_t length) {
+  for (std::size_t offset = 0; offset + length <= byte_count; ++offset) {
+    std::size_t index = 0;
+    while (index < length && bytes[offset + index] == text[index]) ++index;
+    if (index == length) return true;
+  }
+  return false;
+}
 
 // The table has no symbol count. The last chain ends at the last symbol, with its lowest bit set.
 std::size_t count_hashed_symbols(const std::uint32_t* gnu_hash_table) {
@@ -170,7 +180,7 @@ bool LoadedObject::has_constant(std::string_view text) const {
   return std::ranges::any_of(segments_, [&](const ElfSegment& segment) {
     if (segment.p_type != PT_LOAD || (segment.p_flags & (PF_R | PF_W)) != PF_R) return false;
     const auto* begin = reinterpret_cast<const char*>(base_ + segment.p_vaddr);
-    return ::memmem(begin, segment.p_filesz, text.data(), text.size()) != nullptr;
+    return contains_text(begin, segment.p_filesz, text.data(), text.size());
   });
 }
 

@@ -61,7 +61,8 @@ std::vector<Hdf5Library> Hdf5Library::list_copies() {
 }
 
 bool Hdf5Library::is_loaded() {
-  return inspect_objects([](const std::vector<LoadedObject>& objects) { return has_text(objects, "-DIAG: Error detected in "); });
+  return inspect_objects(
+      [](const std::vector<LoadedObject>& objects) { return has_text(objects, "-DIAG: Error detected in "); });
 }
 
 bool Hdf5Library::is_thread_safe() const {

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <filesystem>
+#include <map>
 
 #include "base/output_descriptors.h"
 #include "storage/posix_disk.h"
@@ -11,9 +12,11 @@
 namespace libra::storage {
 namespace {
 
+constexpr std::size_t kMaxOpenFileCount = 64;
+
 bool has_file_data(const std::string& path) {
   struct stat status {};
-  return ::stat(path.c_str(), &status) != 0 || S_ISREG(status.st_mode) || S_ISDIR(status.st_mode);
+  return ::lstat(path.c_str(), &status) != 0 || S_ISREG(status.st_mode) || S_ISDIR(status.st_mode);
 }
 
 FileDescriptor open_for_sync(const std::string& path) {
@@ -34,18 +37,20 @@ void sync_file_system(const std::string& path, std::set<dev_t>& synced_devices) 
 
 }  // namespace
 
+// All files start their write-back before the first is awaited, so that they share the file system's commits. The
+// first ones stay open, since the program may soon delete them.
 void sync_files(const std::set<std::string>& paths) {
-  std::set<std::string> targets;
+  std::map<std::string, FileDescriptor> targets;
   for (const std::string& path : paths) {
-    targets.insert(std::filesystem::path(path).parent_path());
-    if (!has_file_data(path)) continue;
-    targets.insert(path);
-    // All files start their write-back before the first is awaited, so they share the file system's commits.
-    if (const FileDescriptor file = open_for_sync(path)) ::sync_file_range(file.get(), 0, 0, SYNC_FILE_RANGE_WRITE);
+    targets.try_emplace(std::filesystem::path(path).parent_path());
+    if (has_file_data(path))
+      targets[path] = targets.size() < kMaxOpenFileCount ? open_for_sync(path) : FileDescriptor();
   }
+  for (const auto& [path, file] : targets)
+    ::sync_file_range(file ? file.get() : open_for_sync(path).get(), 0, 0, SYNC_FILE_RANGE_WRITE);
   std::set<dev_t> synced_devices;
-  for (const std::string& path : targets) {
-    const FileDescriptor file = open_for_sync(path);
+  for (auto& [path, kept_file] : targets) {
+    const FileDescriptor file = kept_file ? std::move(kept_file) : open_for_sync(path);
     if (!file) {
       sync_file_system(path, synced_devices);
     } else if (!sync_descriptor(file.get())) {

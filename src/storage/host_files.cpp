@@ -68,6 +68,10 @@ std::optional<HostFile> inspect_host_file(const std::string& path) {
   return file;
 }
 
+FileIdentity read_directory_identity(const std::string& path) {
+  return inspect_host_file(std::filesystem::path(path).parent_path()).value_or(HostFile()).identity;
+}
+
 std::optional<std::uint64_t> compute_input_checksum(const std::string& path) {
   std::optional<std::uint64_t> checksum;
   capture_failure([&] {
@@ -75,7 +79,8 @@ std::optional<std::uint64_t> compute_input_checksum(const std::string& path) {
     if (file->get_byte_count() > kMaxInputSize) return;
     std::string text(file->get_byte_count(), '\0');
     file->read_bytes(0, std::as_writable_bytes(std::span(text)));
-    if (!text.starts_with(kElfSignature)) checksum = compute_checksum(std::as_bytes(std::span(text)));
+    if (!text.starts_with(kElfSignature) && !text.starts_with("#!"))
+      checksum = compute_checksum(std::as_bytes(std::span(text)));
   });
   return checksum;
 }

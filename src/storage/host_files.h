@@ -13,7 +13,9 @@ enum class FileSystemKind { kShared, kDisk, kMemory };
 FileSystemKind classify_file_system(const std::string& path);
 
 // Returns nothing unless `path` is a regular file, a directory or a symbolic link.
+// It leaves out the identity of the directory, which the second function returns.
 std::optional<HostFile> inspect_host_file(const std::string& path);
+FileIdentity read_directory_identity(const std::string& path);
 
 // Returns nothing unless `path` is a readable regular file of at most 1 MiB, and no program or library.
 std::optional<std::uint64_t> compute_input_checksum(const std::string& path);

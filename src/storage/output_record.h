@@ -26,11 +26,13 @@ struct FileIdentity {
 struct HostFile {
   FileEntry entry;  // without holes
   FileIdentity identity;
+  FileIdentity directory_identity;
   bool is_open = false;
-  bool is_carried = true;  // false if it exceeds the size limit
+  bool is_carried = true;     // false if it exceeds the size limit
+  bool has_vanished = false;  // while it was copied, so its stored bytes mean nothing
 
   std::uint64_t get_stored_size() const { return is_carried ? entry.byte_count : 0; }
-  LIBRA_FIELDS(entry, identity, is_open, is_carried)
+  LIBRA_FIELDS(entry, identity, directory_identity, is_open, is_carried, has_vanished)
 };
 
 // Writes that a save could not make itself: a buffer of a busy thread, or the mark that an HDF5 file is closed.

@@ -24,6 +24,17 @@ struct SavedCopy {
   }
 };
 
+bool is_saved_file(const std::string& path, const HostFile& saved_file) {
+  const std::optional<HostFile> present_file = inspect_host_file(path);
+  return present_file && present_file->identity == saved_file.identity;
+}
+
+bool has_saved_file(const OutputRecord& record) {
+  return std::ranges::any_of(record.host_files, [](const auto& entry) {
+    return entry.second.entry.type == FileType::kRegular && is_saved_file(entry.first, entry.second);
+  });
+}
+
 std::string read_working_directory() {
   std::error_code code;
   return std::filesystem::current_path(code);
@@ -127,11 +138,17 @@ void OutputRestorer::add_section(int rank, SectionOpener open_section) {
 std::map<int, std::map<std::string, std::string>> OutputRestorer::plan_writes(
     std::vector<std::string>& messages) const {
   std::map<std::string, std::vector<SavedCopy>> copies_by_path;
-  for (const auto& [rank, section] : sections_) {
-    for (const auto& [path, file] : section.record.host_files)
-      copies_by_path[path].push_back({rank, &section.record, &file});
-  }
   const HostIdentity host = HostIdentity::read_own();
+  for (const auto& [rank, section] : sections_) {
+    const bool is_same_host = section.record.host.is_same_host(host);
+    const bool is_disk_intact = is_same_host && has_saved_file(section.record);
+    for (const auto& [path, file] : section.record.host_files) {
+      const bool belongs_to_user = is_same_host && !file.is_open && !is_saved_file(path, file) &&
+                                   read_directory_identity(path) == file.directory_identity &&
+                                   (is_disk_intact || inspect_host_file(path));
+      if (!file.has_vanished && !belongs_to_user) copies_by_path[path].push_back({rank, &section.record, &file});
+    }
+  }
   std::map<int, std::map<std::string, std::string>> writes;
   for (auto& [path, copies] : copies_by_path) {
     const std::optional<HostFile> present_file = inspect_host_file(path);

@@ -1,6 +1,7 @@
 // Prepares the files of one host for the ranks that continue from a checkpoint there. It runs after the rollback.
 //
-// A file that is still the one that was saved stays untouched, since the journal has rolled it back. Any other gets the
+// A file that is still the one that was saved stays untouched, since the journal has rolled it back. So does a finished
+// file that the user has moved or replaced, which shows in that its directory has survived. Any other gets the
 // carried bytes. Nothing is destroyed: a different file at that path is renamed.
 #pragma once
 

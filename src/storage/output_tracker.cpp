@@ -6,6 +6,7 @@
 #include <chrono>
 #include <filesystem>
 
+#include "storage/failure.h"
 #include "storage/host_files.h"
 #include "storage/posix_disk.h"
 
@@ -29,6 +30,10 @@ std::filesystem::file_type read_file_type(const std::string& path) {
 
 bool has_entry(const std::string& path) { return read_file_type(path) != std::filesystem::file_type::not_found; }
 
+Outcome read_file(const std::string& path, MutableByteView bytes) {
+  return capture_failure([&] { adopt_file(open_regular_file(path), path, ReadMode::kCached)->read_bytes(0, bytes); });
+}
+
 // Open files come first, since a restart cannot continue without them, and then the smaller ones.
 void apply_size_limit(std::map<std::string, HostFile>& host_files) {
   std::vector<HostFile*> files;
@@ -51,19 +56,24 @@ void PathUses::apply_exclusions(const std::function<bool(const std::string&)>& i
 
 OutputSection::OutputSection(OutputRecord record) : record_(std::move(record)) {
   if (record_.is_empty()) return;
-  header_ = encode_output_record(record_);
-  byte_count_ = header_.size();
+  byte_count_ = header_size_ = encode_output_record(record_).size();
   for (const auto& [path, file] : record_.host_files) byte_count_ += file.get_stored_size();
 }
 
 void OutputSection::copy_bytes(MutableByteView output) const {
-  std::ranges::copy(header_, output.begin());
-  output = output.subspan(header_.size());
-  for (const auto& [path, file] : record_.host_files) {
-    if (file.get_stored_size() == 0) continue;
-    adopt_file(open_regular_file(path), path, ReadMode::kCached)->read_bytes(0, output.first(file.get_stored_size()));
-    output = output.subspan(file.get_stored_size());
+  if (byte_count_ == 0) return;
+  OutputRecord record = record_;
+  std::size_t offset = header_size_;
+  for (auto& [path, file] : record.host_files) {
+    const MutableByteView bytes = output.subspan(offset, file.get_stored_size());
+    offset += bytes.size();
+    const Outcome failure = bytes.empty() ? std::nullopt : read_file(path, bytes);
+    if (!failure) continue;
+    const std::optional<HostFile> present_file = inspect_host_file(path);
+    if (file.is_open || (present_file && present_file->entry == file.entry)) failure->rethrow();
+    file.has_vanished = true;
   }
+  std::ranges::copy(encode_output_record(record), output.begin());
 }
 
 void OutputTracker::add_uses(const PathUses& uses) {
@@ -139,6 +149,7 @@ OutputSection OutputTracker::create_section(std::vector<FilePatch> patches) {
   for (const std::string& path : std::exchange(history_.host_paths, {})) {
     std::optional<HostFile> file = inspect_host_file(path);
     if (!file) continue;
+    file->directory_identity = read_directory_identity(path);
     file->is_open = open_paths_.contains(path);
     record.host_files.emplace(path, std::move(*file));
     history_.host_paths.insert(path);

@@ -43,12 +43,13 @@ class OutputSection {
   const OutputRecord& get_record() const { return record_; }
   // 0 if there is nothing to store.
   std::uint64_t get_byte_count() const { return byte_count_; }
-  // Fills `output`, which has that size. Throws if a file cannot be read.
+  // Fills `output`, which has that size. Throws if a file cannot be read, unless the rank had finished with it and it
+  // is gone.
   void copy_bytes(MutableByteView output) const;
 
  private:
   OutputRecord record_;
-  Bytes header_;
+  std::size_t header_size_ = 0;
   std::uint64_t byte_count_ = 0;
 };
 

@@ -7,7 +7,7 @@ import time
 import pytest
 
 from support.namespaces import NamespaceNetwork, find_namespace_error, get_host_address
-from support.paths import get_tool_path
+from support.paths import get_program_path, get_tool_path
 from support.processes import read_process_info
 from support.waiting import wait_until
 
@@ -60,6 +60,12 @@ def test_job_that_does_not_read_its_open_input_outlives_the_launcher(runner, tmp
     job = RemoteJob(runner, tmp_path, f"{WAIT_FOR_START}; echo $(sleep 5; echo done)", subprocess.PIPE)
     log = job.finish_without_launcher(action)
     assert "done\n" in log and log.endswith("exit status 0\n")
+
+
+def test_saves_are_confirmed_once_their_output_is_in_the_log(runner, tmp_path):
+    script = f"{WAIT_FOR_START}; exec {get_program_path('checkpoint_commands')} register save=1 save=2"
+    log = RemoteJob(runner, tmp_path, script, subprocess.DEVNULL).finish_without_launcher()
+    assert log.count("rank 0: save ok\n") == 2 and log.endswith("exit status 0\n")
 
 
 @pytest.mark.parametrize("host_name", [None, "a" * 64], ids=["address", "alias"])

@@ -60,7 +60,7 @@ class Forecast:
 
     def start_hosts(self, spare_count, *options):
         (self.job.directory / "pause").touch()
-        options += ("--checkpoint-interval", 0.05) if self.mode == "image" else ()
+        options += ("--checkpoint-interval", 0.15) if self.mode == "image" else ()
         arguments = self.model.create_arguments(DELAY_MS, STEP_COUNT - 1, self.job.directory / "pause")
         self.job.start_hosts(RANK_COUNT, spare_count, "-ppn", 1, "--checkpoint-mode", self.mode, *options, *arguments)
 

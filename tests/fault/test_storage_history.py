@@ -80,16 +80,16 @@ def test_a_rollback_that_only_a_spare_has_recorded_counts(client, hosts):
 
 
 def test_a_job_with_another_rank_count_does_not_finish_the_job(client, tmp_path):
-    def run_wrapper(rank_count):
-        program = " ".join(map(str, client.create_program_arguments("$(cat script)")))
+    def run_wrapper(rank_count, script):
+        program = " ".join(map(str, client.create_program_arguments("$SCRIPT")))
         options = ["-n", rank_count, "--checkpoint-dir", client.directory, "--max-restarts", 0, "--resume-or-start"]
-        return client.runner.run_mpiexec(*options, "sh", "-c", f"exec {program}", cwd=tmp_path)
+        return client.runner.run_mpiexec(
+            *options, "sh", "-c", f"exec {program}", cwd=tmp_path, environment={"SCRIPT": script}
+        )
 
     for rank_count, script, expected_text in ((1, "save=1 kill", "save 1 ok"), (2, "grid", "grid rank 1")):
-        (tmp_path / "script").write_text(script)
-        assert expected_text in run_wrapper(rank_count).stdout
-    (tmp_path / "script").write_text("restore")
-    assert "restore 1 intact" in run_wrapper(1).stdout
+        assert expected_text in run_wrapper(rank_count, script).stdout
+    assert "restore 1 intact" in run_wrapper(1, "restore").stdout
 
 
 def test_the_listing_counts_one_file_of_a_rank_per_disk(client):
@@ -303,7 +303,8 @@ def run_model(checkpoint_client, runner, tmp_path):
     client = checkpoint_client
 
     def run_job(script, *options):
-        (tmp_path / "model.sh").write_text("exec " + shlex.join(map(str, client.create_program_arguments(script))))
+        command = shlex.join(map(str, client.create_program_arguments(script)))
+        (tmp_path / "model.sh").write_text(f"#!/bin/sh\nexec {command}")
         layout = ["-n", client.rank_count, "--virtual-nodes", client.node_count, "--checkpoint-dir", client.directory]
         return runner.run_mpiexec(*layout, *options, "sh", tmp_path / "model.sh")
 

@@ -206,6 +206,45 @@ def test_an_open_compressed_file_fails_the_save(model):
     model.check_refusal("log.gz", "its compressor holds data")
 
 
+@pytest.mark.parametrize("mode", ["out", "app"])
+def test_a_restart_adds_the_cpp_buffer_that_was_copied_beside_a_busy_thread(model, mode):
+    statements = f"""
+        int64_t step;
+        int found;
+        MPIX_Checkpoint_restore(&step, &found);
+        if (found) exit(MPI_Finalize());
+        std::ofstream file("data", std::ios::{mode});
+        file << "one " << std::flush << "two";
+        MPIX_Checkpoint_save(1);
+        file << " three" << std::flush;
+        raise(SIGKILL);"""
+    model.build_program(IDLE_THREAD + statements, includes="#include <csignal>")
+    model.collect_output()
+    assert model.read_data() == b"one two"
+
+
+def test_a_restart_can_open_an_hdf5_file_that_was_marked_as_open(model, runner):
+    statements = """
+        int64_t step;
+        int found;
+        MPIX_Checkpoint_restore(&step, &found);
+        const hid_t access = H5Pcreate(H5P_FILE_ACCESS);
+        H5Pset_libver_bounds(access, H5F_LIBVER_LATEST, H5F_LIBVER_LATEST);
+        const hid_t file = found ? H5Fopen("data", H5F_ACC_RDWR, access) : H5Fcreate("data", H5F_ACC_EXCL, 0, access);
+        if (!found) {
+          H5Gclose(H5Gcreate2(file, "saved", 0, 0, 0));
+          MPIX_Checkpoint_save(1);
+          H5Gclose(H5Gcreate2(file, "later", 0, 0, 0));
+          H5Fflush(file, H5F_SCOPE_LOCAL);
+        }
+        if (atoi(getenv("LIBRA_RESTART_COUNT")) < 2) raise(SIGKILL);
+        printf("%d %d", H5Lexists(file, "saved", 0), H5Lexists(file, "later", 0));"""
+    model.build_program(
+        statements, *query_package_options(runner, "hdf5"), includes="#include <hdf5.h>\n#include <csignal>"
+    )
+    assert model.collect_output().strip() == "1 0"
+
+
 def test_a_file_without_a_buffer_gets_no_message_and_keeps_its_lock(model):
     statements = """
         const int descriptor = open("data", O_RDWR | O_CREAT, 0600);
@@ -219,12 +258,13 @@ def test_a_file_without_a_buffer_gets_no_message_and_keeps_its_lock(model):
     assert (result.exit_status, result.stderr) == (0, "")
 
 
-@pytest.mark.parametrize("name", ["results/data", "results", "results/mapping", "log"])
+@pytest.mark.parametrize("name", ["results/data", "results/closed", "results", "results/mapping", "log"])
 def test_a_save_is_confirmed_only_after_the_sync(model, disk_faults, tmp_path, name):
     statements = """
         fputs("saved", fopen("results/data", "w"));
         const int descriptor = open("results/mapping", O_RDWR | O_CREAT, 0600);
         assert(mmap(nullptr, 1, PROT_WRITE, MAP_SHARED, descriptor, 0) != MAP_FAILED && close(descriptor) == 0);
+        std::ofstream("results/closed") << "saved";
         puts("printed");
         MPI_Request request;
         MPIX_Checkpoint_isave(1, &request);

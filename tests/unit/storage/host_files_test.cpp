@@ -38,7 +38,11 @@ class HostFilesTest : public testing::Test {
   OutputRecord save_section(int rank, OutputTracker& tracker, const std::string& host_name = "") {
     OutputRecord record = tracker.create_section().get_record();
     if (!host_name.empty()) record.host = {host_name, host_name};
-    const OutputSection section(record);
+    add_section(rank, OutputSection(record));
+    return record;
+  }
+
+  void add_section(int rank, const OutputSection& section) {
     Bytes bytes(section.get_byte_count());
     section.copy_bytes(bytes);
     restorer_.add_section(rank, [bytes] {
@@ -46,7 +50,6 @@ class HostFilesTest : public testing::Test {
         consumer(ByteView(bytes).subspan(std::exchange(offset, offset + byte_count), byte_count));
       };
     });
-    return record;
   }
 
   OutputRecord save_file(int rank, const std::string& path, const std::string& host_name = "") {
@@ -94,6 +97,37 @@ TEST_F(HostFilesTest, LeavesTheSavedFileToTheJournal) {
   write_file("data", "rolled back");
   EXPECT_THAT(restorer_.restore_files(), IsEmpty());
   EXPECT_EQ(read_file("data"), "rolled back");
+}
+
+TEST_F(HostFilesTest, LeavesFinishedFilesThatTheUserHasMovedOrReplaced) {
+  OutputTracker tracker({true, true}, {});
+  tracker.add_uses({.changed_paths = {write_file("kept", "1"), write_file("moved", "2"), write_file("replaced", "3")}});
+  save_section(0, tracker);
+  fs::rename(get_path("moved"), get_path("replaced"));
+  EXPECT_THAT(restorer_.restore_files(), IsEmpty());
+  EXPECT_FALSE(fs::exists(get_path("moved")));
+  EXPECT_EQ(read_file("replaced"), "2");
+}
+
+TEST_F(HostFilesTest, RestoresFinishedFilesIntoAnEmptiedDirectory) {
+  OutputTracker tracker({true, true}, {});
+  tracker.add_uses({.changed_paths = {write_file("data", "saved")}});
+  save_section(0, tracker);
+  fs::remove(get_path("data"));
+  restorer_.restore_files();
+  EXPECT_EQ(read_file("data"), "saved");
+}
+
+TEST_F(HostFilesTest, SkipsAFinishedFileThatVanishesDuringTheSave) {
+  OutputTracker tracker({true, true}, {});
+  tracker.add_uses({.changed_paths = {write_file("first", "gone"), write_file("second", "saved")}});
+  const OutputSection section = tracker.create_section();
+  fs::remove(get_path("first"));
+  add_section(0, section);
+  fs::remove(get_path("second"));
+  restorer_.restore_files();
+  EXPECT_FALSE(fs::exists(get_path("first")));
+  EXPECT_EQ(read_file("second"), "saved");
 }
 
 TEST_F(HostFilesTest, KeepsADifferentFileOfAClonedHost) {
