@@ -19,6 +19,7 @@ from .suites import Case, Transport
 
 TERMINATION_TIMEOUT_S = 5
 VERSION_TIMEOUT_S = 60
+ONE_WAY_DELAY_US = 500
 RESULT_PREFIX = '{"case"'
 
 
@@ -106,6 +107,8 @@ class Launcher:
     def run_program(self, case: Case, arguments: Sequence[str], timeout_s: float) -> JobOutput:
         launch = self.library.get_launch(self.prefix, case)
         command = [str(self.prefix / "bin" / "mpiexec"), *launch.arguments.split(), "-n", str(case.rank_count)]
+        if case.transport is Transport.DELAYED_TCP:
+            command = [str(self.program_directory / "delayed_loopback"), str(ONE_WAY_DELAY_US), *command]
         if case.uses_checkpoints:
             command += ["--checkpoint-dir", "checkpoints", "--virtual-nodes", str(min(2, case.rank_count))]
             command += ["--rollback-exclude", "mpi_benchmark_crash_time"]
@@ -126,7 +129,7 @@ class Launcher:
     def supports_case(self, case: Case) -> bool:
         if case.uses_checkpoints:
             return not self.library.is_peer
-        return case.transport is not Transport.TCP or self.library.supports_tcp
+        return not case.uses_tcp or self.library.supports_tcp
 
     def run_cases(self, cases: Sequence[Case], settings: JobSettings) -> JobOutput:
         arguments = list(dict.fromkeys(case.specification for case in cases))

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from .suites import Case, Transport
+from .suites import Case
 
 
 @dataclass(frozen=True)
@@ -43,7 +43,7 @@ def count_cores() -> int:
 
 
 def get_libra_launch(prefix: Path, case: Case) -> Launch:
-    return Launch(f"--virtual-nodes {case.rank_count}" if case.transport is Transport.TCP else "")
+    return Launch(f"--virtual-nodes {case.rank_count}" if case.uses_tcp else "")
 
 
 def create_open_mpi_launch(case: Case, options: str) -> Launch:
@@ -53,7 +53,7 @@ def create_open_mpi_launch(case: Case, options: str) -> Launch:
 
 
 def get_open_mpi_launch(prefix: Path, case: Case) -> Launch:
-    layers = "self,tcp --mca btl_tcp_if_include lo" if case.transport is Transport.TCP else "self,sm --mca smsc ^cma"
+    layers = "self,tcp --mca btl_tcp_if_include lo" if case.uses_tcp else "self,sm --mca smsc ^cma"
     return create_open_mpi_launch(case, f"--mca pml ob1 --mca btl {layers}")
 
 

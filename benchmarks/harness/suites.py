@@ -29,6 +29,11 @@ LAYOUTS = ["column", "rows", "indexed", "struct"]
 SINGLE_BLOCK_COLLECTIVES = ["bcast", "reduce", "allreduce", "scan", "exscan"]
 EXCHANGES = ["allgather", "allgatherv", "alltoall", "alltoallv", "alltoallw"]
 BLOCK_PER_RANK_COLLECTIVES = ["gather", "gatherv", "scatter", "scatterv", "reduce_scatter", "reduce_scatter_block"]
+BURSTS = [
+    *(f"funnel:256:2000:{order}" for order in ("ranks", "rows", "any")),
+    *("funnel:32768:20:ranks", "funnel:1048584:2:ranks"),
+    *("burst:1024:1000", "burst:1024:10000", "burst:51200:100", "burst:1048584:2"),
+]
 NEIGHBOR_COUNT = 6
 CONSTRUCTORS = [
     *(f"comm_{name}" for name in ("dup", "idup", "split", "split_type", "create", "create_group")),
@@ -41,6 +46,7 @@ CHECKPOINT_STEP_METRICS = ["mean_us", "saving_mean_us", "saving_p99_us"]
 class Transport(Enum):
     SHARED_MEMORY = "shm"
     TCP = "tcp"
+    DELAYED_TCP = "delay"
 
 
 @dataclass(frozen=True)
@@ -58,9 +64,13 @@ class Case:
 
     @property
     def name(self) -> str:
-        prefix = "tcp:" if self.transport is Transport.TCP else FORTRAN_PROGRAMS.get(self.program, "")
+        prefix = f"{self.transport.value}:" if self.uses_tcp else FORTRAN_PROGRAMS.get(self.program, "")
         suffix = f"/{self.metric.rpartition('_')[0]}" if self.uses_checkpoints or self.metric == "receive_ms" else ""
         return f"{prefix}{self.specification}{suffix}@{self.rank_count}"
+
+    @property
+    def uses_tcp(self) -> bool:
+        return self.transport is not Transport.SHARED_MEMORY
 
     @property
     def is_fortran(self) -> bool:
@@ -94,9 +104,18 @@ def list_tcp_cases(scale: Scale) -> Iterator[Case]:
         yield from (Case(f"halo:{variant}", rank_count, transport=Transport.TCP) for variant in ("small", "juno"))
 
 
+def list_burst_cases(scale: Scale) -> Iterator[Case]:
+    """Each case has its own job, since it would otherwise inherit the credit of the previous one."""
+    for rank_count in scale.rank_counts or (16,):
+        for transport in Transport:
+            yield from (Case(name, rank_count, transport=transport, batch=name) for name in BURSTS)
+        for name in ("pingpong:8", "halo:small", "halo:juno", "allreduce:8", "bcast:8", "alltoall:136", "solver"):
+            yield Case(name, 2 if name.startswith("pingpong") else rank_count, transport=Transport.DELAYED_TCP)
+
+
 def list_interference_cases(scale: Scale) -> Iterator[Case]:
     for rank_count in scale.rank_counts or (8,):
-        for transport in Transport:
+        for transport in (Transport.SHARED_MEMORY, Transport.TCP):
             yield from (
                 Case(f"interference:{name}", rank_count, "work_percent", transport) for name in ("small", "juno")
             )
@@ -206,6 +225,7 @@ SUITES = {
     "halo": list_halo_cases,
     "workloads": list_workload_cases,
     "tcp": list_tcp_cases,
+    "bursts": list_burst_cases,
     "interference": list_interference_cases,
     "operations": list_operation_cases,
     "resources": list_resource_cases,

@@ -5,6 +5,7 @@
 
 namespace benchmarks {
 
+CaseTable get_burst_cases();
 CaseTable get_checkpoint_cases();
 CaseTable get_collective_cases();
 CaseTable get_communicator_cases();

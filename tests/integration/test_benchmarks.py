@@ -34,6 +34,7 @@ def read_cases(tmp_path, suite):
         ("halo", ["--ranks", "1,6"], 6),
         ("workloads", ["--ranks", "2,17"], 8),
         ("tcp", ["--ranks", 3], 3),
+        ("bursts", ["--ranks", 3, "--cases", "[!d]*:2@*,[!d]*:2[0:]*:rows@*,burst:1024:1000@*"], 4),
         ("operations", ["--ranks", 3], 11),
         ("resources", ["--ranks", 3], 3),
         ("checkpoint", ["--ranks", 3, "--state-mb", 1], 9),
@@ -54,6 +55,16 @@ def test_suite_runs_with_correct_data(run_harness, tmp_path, suite, options, min
         [run] = case["runs"]["libra"]
         assert run["metrics"]["error_count"] == 0
         assert case["medians"]["libra"] == run["metrics"][case["metric"]]
+
+
+def test_delayed_loopback_adds_its_round_trip(runner, run_harness, tmp_path):
+    probe = runner.run_command(PROGRAM_DIRECTORY / "delayed_loopback", 500, "true")
+    if probe.exit_status != 0:
+        pytest.skip(probe.stderr)
+    result = run_harness("--suites", "bursts", "--libraries", "libra", "--cases", "delay:pingpong*", *SHORT_RUN)
+    assert result.exit_status == 0, result.stdout + result.stderr
+    [case] = read_cases(tmp_path, "bursts")
+    assert case["medians"]["libra"] >= 500
 
 
 def test_baseline_is_compared_with_libra(run_harness, tmp_path):
