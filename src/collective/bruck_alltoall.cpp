@@ -1,14 +1,27 @@
 #include "collective/bruck_alltoall.h"
 
+#include <algorithm>
+
 namespace libra {
 namespace {
 
 constexpr int kRadix = Hierarchy::kRadix;
 constexpr int kMaxPairwiseRankCount = 2 * kRadix;
 constexpr std::int64_t kMaxBlockBytes = 256;
-constexpr std::int64_t kMaxBundleArrayBytes = 16 * kMiB;
+// A leader copies its bundle array in every step, so a larger one is divided among more leaders.
+constexpr std::int64_t kMaxBundleArrayBytes = 1 * kMiB;
 
-int get_max_unit_size(const Plan& plan) { return plan.is_single_node() ? 1 : plan.get_order().get_max_node_size(); }
+int select_max_unit_size(const Plan& plan, std::int64_t block_bytes) {
+  if (plan.is_single_node()) return 1;
+  const RankOrder& order = plan.get_order();
+  const std::int64_t row_bytes = std::max<std::int64_t>(block_bytes, 1) * order.get_size();
+  int unit_size =
+      static_cast<int>(std::clamp<std::int64_t>(kMaxBundleArrayBytes / row_bytes, 1, order.get_max_node_size()));
+  // Nodes that are smaller than a unit add padding.
+  while (unit_size > 1 && block_bytes * unit_size * unit_size * order.get_node_count() > kMaxBundleArrayBytes)
+    unit_size /= 2;
+  return unit_size;
+}
 
 // A member's row has its blocks in the order [distance][member of the other unit], and the bundle array has the order
 // [distance][source member][destination member].
@@ -16,11 +29,11 @@ class BruckAlltoall {
  public:
   BruckAlltoall(Call& call, std::int64_t block_bytes)
       : call_(call),
-        partition_(call.get_order(), !call.get_plan().is_single_node()),
+        partition_(call.get_order(), select_max_unit_size(call.get_plan(), block_bytes)),
         unit_(partition_.find_unit(call.get_hierarchy().get_position())),
         unit_count_(partition_.get_unit_count()),
         members_(partition_.get_positions(unit_)),
-        unit_size_(get_max_unit_size(call.get_plan())),
+        unit_size_(partition_.get_max_unit_size()),
         block_bytes_(block_bytes),
         bundle_bytes_(block_bytes * unit_size_ * unit_size_),
         row_bytes_(block_bytes * unit_size_ * unit_count_) {}
@@ -139,12 +152,8 @@ class BruckAlltoall {
 }  // namespace
 
 bool should_use_bruck_alltoall(Call& call, std::int64_t block_byte_count) {
-  const Plan& plan = call.get_plan();
-  if (block_byte_count > kMaxBlockBytes || (plan.is_single_node() && call.get_size() <= kMaxPairwiseRankCount))
-    return false;
-  const std::int64_t unit_size = get_max_unit_size(plan);
-  const int unit_count = plan.is_single_node() ? call.get_size() : plan.get_order().get_node_count();
-  return block_byte_count * unit_size * unit_size * unit_count <= kMaxBundleArrayBytes;
+  return block_byte_count <= kMaxBlockBytes &&
+         (!call.get_plan().is_single_node() || call.get_size() > kMaxPairwiseRankCount);
 }
 
 Routine run_bruck_alltoall(Call& call, const BlockBuffer& input, const BlockBuffer& output) {

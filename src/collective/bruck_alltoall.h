@@ -1,6 +1,6 @@
-// Alltoall of short blocks of one size among U units: the nodes, or the ranks of a single node. A unit's leader
-// collects its members' blocks in one bundle per destination unit, padded to m x m blocks for the largest unit's size
-// m.
+// Alltoall of short blocks of one size among U units: the nodes or parts of them, or the ranks of a single node. A
+// unit's leader collects its members' blocks in one bundle per destination unit, padded to m x m blocks for the largest
+// unit's size m.
 //
 // Invariant: bundle d is destined for the unit at distance d from its origin, and after step k it has travelled the
 // distance given by the lowest k digits of d in base Hierarchy::kRadix (Bruck).

@@ -103,7 +103,7 @@ class Call final : public Task, public PoolAllocated {
   Wait wait_for_first(std::int64_t transfer_count) { return {*this, transfer_count}; }
   Wait wait_for_all() { return wait_for_first(get_posted_count()); }
   // Deadlock-free if all members post their transfers in one global order.
-  Wait wait_for_window() { return wait_for_first(get_posted_count() - kWindowSize); }
+  Wait wait_for_window(std::int64_t size = kWindowSize) { return wait_for_first(get_posted_count() - size); }
 
   ConditionWait wait_until(const Condition& condition) { return {*this, condition}; }
 

@@ -12,6 +12,8 @@ namespace libra {
 namespace {
 
 constexpr std::int64_t kMaxForwardedBytes = 2 * kKiB;
+// The shortest direct blocks fill a clearance window of 2 MiB per round trip.
+constexpr std::int64_t kRootWindowSize = 1024;
 
 struct RootedArguments {
   std::optional<RetainedBuffer> own_block;  // Empty for MPI_IN_PLACE and at the root of an intercommunicator.
@@ -55,7 +57,7 @@ Routine transfer_directly(Call& call, const RootedArguments& arguments, IsDirect
   for (int rank = 0; rank < call.get_communicator().get_peer_count(); ++rank) {
     if (!is_direct(rank)) continue;
     post_direct_transfer(call, !arguments.is_gather, rank, arguments.root_blocks.get_block(rank));
-    co_await call.wait_for_window();
+    co_await call.wait_for_window(kRootWindowSize);
   }
 }
 

@@ -44,4 +44,22 @@ int RankOrder::find_node(int position) const {
          1;
 }
 
+Partition::Partition(const RankOrder& order, int max_unit_size) : order_(order) {
+  if (max_unit_size == 1) return;
+  bounds_.reserve(order.get_node_count() + 1);
+  bounds_.push_back(0);
+  for (int node = 0; node < order.get_node_count(); ++node) {
+    const Interval positions = order.get_node_positions(node);
+    const int unit_count = (positions.get_size() - 1) / max_unit_size + 1;
+    for (int unit = 1; unit <= unit_count; ++unit) {
+      bounds_.push_back(positions.begin + positions.get_size() * unit / unit_count);
+    }
+    max_unit_size_ = std::max(max_unit_size_, (positions.get_size() - 1) / unit_count + 1);
+  }
+}
+
+int Partition::find_unit(int position) const {
+  return is_by_rank() ? position : static_cast<int>(std::ranges::upper_bound(bounds_, position) - bounds_.begin()) - 1;
+}
+
 }  // namespace libra

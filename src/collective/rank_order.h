@@ -45,22 +45,27 @@ class RankOrder {
   int max_node_size_ = 0;
 };
 
-// A division of the positions into consecutive intervals, the units: either the nodes or the single ranks.
+// A division of the positions into consecutive intervals, the units: the nodes, parts of them, or the single ranks.
 class Partition {
  public:
-  Partition(const RankOrder& order, bool is_by_node) : order_(order), is_by_node_(is_by_node) {}
+  // Divides each node evenly into the fewest units of at most `max_unit_size` ranks.
+  Partition(const RankOrder& order, int max_unit_size);
 
-  int get_unit_count() const { return is_by_node_ ? order_.get_node_count() : order_.get_size(); }
-  int find_unit(int position) const { return is_by_node_ ? order_.find_node(position) : position; }
-  int get_first_position(int unit) const { return is_by_node_ ? order_.get_first_position(unit) : unit; }
+  int get_unit_count() const { return is_by_rank() ? order_.get_size() : static_cast<int>(bounds_.size()) - 1; }
+  int get_max_unit_size() const { return max_unit_size_; }
+  int find_unit(int position) const;
+  int get_first_position(int unit) const { return is_by_rank() ? unit : bounds_[unit]; }
   Interval get_positions(int unit) const { return {get_first_position(unit), get_first_position(unit + 1)}; }
   int get_leader_rank(int unit) const { return order_.get_rank(get_first_position(unit)); }
   // Adds cyclically. The magnitude of `distance` is at most the unit count.
   int shift_unit(int unit, int distance) const { return (unit + distance + get_unit_count()) % get_unit_count(); }
 
  private:
+  bool is_by_rank() const { return bounds_.empty(); }
+
   const RankOrder& order_;
-  bool is_by_node_;
+  std::vector<int> bounds_;
+  int max_unit_size_ = 1;
 };
 
 }  // namespace libra
