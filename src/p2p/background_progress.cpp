@@ -27,10 +27,12 @@ namespace {
 
 // The delay between polls doubles from this value while nothing progresses.
 constexpr Duration kMinPollInterval = std::chrono::microseconds(50);
-// The delay before the first poll doubles from this value whenever the program has polled within it.
+constexpr Duration kMaxPollIntervalPerProcess = std::chrono::milliseconds(8);
+// The delay before the first poll doubles from this value whenever the program has polled within it. Each wake-up
+// preempts a rank, and 125 per second cost a halo 5% (journal/background-progress.md).
 constexpr Duration kMinTakeoverDelay = std::chrono::microseconds(100);
-// Both end at this interval times the host's processes per core, so that the wake-ups per core are bounded.
-constexpr Duration kMaxIntervalPerProcess = std::chrono::milliseconds(8);
+// If a longer delay ends between two calls of the program, the thread looks again after this one.
+constexpr Duration kRecheckDelay = std::chrono::milliseconds(1);
 constexpr Duration kMaxInterval = std::chrono::milliseconds(200);
 // Exit handlers cannot be removed. Beyond this number, the intervals between their registrations double.
 constexpr std::uint64_t kMaxConsecutiveExitHandlerCount = 256;
@@ -159,9 +161,11 @@ void BackgroundProgress::run_thread() {
     const std::uint64_t update_count = state_.load() / kUpdateUnit;
     std::this_thread::sleep_for(interval);
     const int process_count = processes_per_core.load(std::memory_order_relaxed);
-    const Duration max_interval = std::min(process_count * kMaxIntervalPerProcess, kMaxInterval);
-    if (state_.load() / kUpdateUnit != update_count) {
-      interval = takeover_delay = std::min(2 * takeover_delay, max_interval);
+    const Duration max_interval = std::min(process_count * kMaxPollIntervalPerProcess, kMaxInterval);
+    if (const std::uint64_t state = state_.load(); state / kUpdateUnit != update_count) {
+      const bool should_recheck = interval > kRecheckDelay && state % kUpdateUnit == kEnabledBit && process_count == 1;
+      takeover_delay = std::min(2 * takeover_delay, kMaxInterval);
+      interval = should_recheck ? kRecheckDelay : takeover_delay;
     } else if (try_poll()) {
       interval = kMinPollInterval;
       // A program that shares its core has more likely been preempted than begun to compute.

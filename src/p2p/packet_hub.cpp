@@ -106,6 +106,7 @@ void PacketHub::handle_peer_packet(Peer& peer, Packet& packet) {
     case PacketKind::kPromotion:
       return receiver.handle_packet(peer, packet);
     case PacketKind::kClearance:
+    case PacketKind::kDirectClearance:
     case PacketKind::kServed:
     case PacketKind::kCancelled:
       return sender.handle_packet(peer, header);

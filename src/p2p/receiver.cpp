@@ -109,6 +109,7 @@ class Receiver::Receive final : public PostedReceive, public Recycled<Receive> {
   std::uint32_t active_index = kNoEntry;
   std::uint32_t slot_index = 0;
   std::optional<std::uint16_t> later_save_count;  // of a message that was matched before that save
+  PacketKind clearance_kind = PacketKind::kClearance;
   std::int64_t message_byte_count = 0;
   std::int64_t delivered_byte_count = 0;
   std::int64_t cleared_byte_count = 0;
@@ -320,7 +321,9 @@ void Receiver::handle_data(const Packet& packet) {
 void Receiver::handle_cancel(Peer& peer, const Packet& packet) {
   const MatchKey key{packet.header.message.context, peer.rank, packet.header.message.tag};
   const std::uint32_t slot_index = read_slot_index(packet);
-  const auto has_slot = [&](const Message& message) { return !message.is_eager && message.slot_index == slot_index; };
+  const auto has_slot = [&](const Message& message) {
+    return !message.is_eager && (message.slot_index & ~kServedBySenderFlag) == slot_index;
+  };
   auto entry = overtaking_.find(key);
   while (entry && !has_slot(unexpected_.get_message(entry->index))) entry = overtaking_.find(key, entry->sequence + 1);
   const std::uint32_t index = entry ? entry->index : unexpected_.find_if(key, has_slot);
@@ -346,7 +349,7 @@ void Receiver::handle_cancel(Peer& peer, const Packet& packet) {
 [[gnu::noinline]] void Receiver::confirm_cancellation(Peer& peer, ContextId context, std::uint32_t slot_index) {
   arrived_user_message_count_ -= is_library_context(context) ? 0 : 1;
   record_consumption(peer, compute_rendezvous_cost(context));
-  outbox_.send_control(peer, {.kind = PacketKind::kCancelled, .transfer = {slot_index}});
+  outbox_.send_control(peer, {.kind = PacketKind::kCancelled, .transfer = {slot_index & ~kServedBySenderFlag}});
 }
 
 [[gnu::flatten, gnu::noinline]] void Receiver::receive_unexpected(Receive& receive, std::uint32_t index) {
@@ -389,6 +392,8 @@ void Receiver::continue_eager(Receive& receive) {
 [[gnu::noinline]] void Receiver::start_transfer(Receive& receive, std::uint32_t slot_index) {
   Peer& peer = *receive.source;
   record_consumption(peer, compute_rendezvous_cost(receive.get_key().context));
+  if ((slot_index & kServedBySenderFlag) != 0) receive.clearance_kind = PacketKind::kDirectClearance;
+  slot_index &= ~kServedBySenderFlag;
   receive.slot_index = slot_index;
   activate(receive);
   if (peer.is_local && try_read_payload(receive)) {
@@ -396,7 +401,7 @@ void Receiver::continue_eager(Receive& receive) {
     return complete(receive);
   }
   if (receive.get_accepted_byte_count() > 0) return send_clearances(receive);
-  const PacketHeader header{.kind = PacketKind::kClearance, .is_last_range = true, .transfer = {slot_index}};
+  const PacketHeader header{.kind = receive.clearance_kind, .is_last_range = true, .transfer = {slot_index}};
   // No data will follow, and the sender needs this packet even if the program makes no further call.
   outbox_.submit(peer, [this, receive = Ref(&receive), header] {
     if (!outbox_.try_write(*receive->source, header)) return false;
@@ -453,7 +458,7 @@ void Receiver::send_clearances(Receive& receive) {
     receive.cleared_byte_count = range.end_offset;
     outbox_.send_control(
         *receive.source,
-        {.kind = PacketKind::kClearance, .is_last_range = range.end_offset == byte_count, .transfer = range});
+        {.kind = receive.clearance_kind, .is_last_range = range.end_offset == byte_count, .transfer = range});
   }
 }
 

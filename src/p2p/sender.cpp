@@ -15,6 +15,8 @@ constexpr int kMaxPacingDelay = 1000;
 // acknowledgement. If the program waits this many copy times for that, the bytes are copied after all.
 constexpr std::int64_t kMinInPlaceSize = 192 * kKiB;
 constexpr int kInPlaceCopyDelayFactor = 16;
+// A clearance over a direct link takes a round trip, and the data then takes several copy times.
+constexpr int kDirectStagingDelayFactor = 8;
 // If a receiver on this node has not confirmed a cancellation by then, a synchronous send is withdrawn. Any other
 // is staged, and its cancellation fails.
 constexpr Duration kCancellationTimeout = std::chrono::seconds(1);
@@ -90,7 +92,7 @@ class Sender::Send final : public Request, public Recycled<Send> {
       if (now - stall_start >= kThrottleTimeout || now == TimePoint::max()) sender.deferred_.record_stall(peer);
       if (now - stall_start >= copy_time || now == TimePoint::max())
         sender.try_stage_deferred(*this, /*is_awaited=*/true);
-    } else if (now - stall_start >= copy_time) {
+    } else if (now - stall_start >= (is_served_directly ? kDirectStagingDelayFactor : 1) * copy_time) {
       sender.try_stage(*this, /*is_awaited=*/true);
     }
     if (transport != nullptr && now - stall_start >= kInPlaceCopyDelayFactor * copy_time) {
@@ -108,6 +110,7 @@ class Sender::Send final : public Request, public Recycled<Send> {
   State state = State::kQueued;
   bool is_rendezvous = false;  // even with credit
   bool is_paced = false;
+  bool is_served_directly = false;  // see kServedBySenderFlag
   bool is_cancel_requested = false;
   std::uint32_t slot_index = 0;  // or the index in DeferredSends
   std::int64_t written_byte_count = 0;
@@ -243,14 +246,17 @@ bool Sender::try_start_rendezvous(Send& send) {
   const std::uint32_t slot_index = transfers_.allocate();
   TransferSlot slot(segment_, rank_, slot_index);
   send.is_withdrawable() ? slot.open_withdrawable() : slot.open();
-  if (!write_slot_packet(send.peer, send.header, PacketKind::kRendezvous, slot_index)) {
+  send.is_served_directly = !send.peer.is_local && outbox_.find_in_place_transport(send.peer) != nullptr;
+  if (!write_slot_packet(send.peer, send.header, PacketKind::kRendezvous,
+                         slot_index | (send.is_served_directly ? kServedBySenderFlag : 0))) {
     transfers_.free(slot_index);
     return false;
   }
   transfers_[slot_index] = {&send};
   send.slot_index = slot_index;
   send.state = Send::State::kAnnounced;
-  if (!send.peer.is_local || (send.mode == SendMode::kBuffered && !send.is_buffered_to_self())) {
+  if ((!send.peer.is_local && !send.is_served_directly) ||
+      (send.mode == SendMode::kBuffered && !send.is_buffered_to_self())) {
     try_stage(send, /*is_awaited=*/false);
   }
   return true;
@@ -281,16 +287,21 @@ void Sender::submit_deferred(Peer& peer, const MatchKey& key, const DeferredMess
   });
 }
 
+bool Sender::try_write_fragment(Peer& peer, PacketHeader header, ByteView& unsent) {
+  const ByteView fragment = unsent.first(get_fragment_size(std::ssize(unsent)));
+  header.is_last_range = fragment.size() == unsent.size();
+  const auto fill = [&](MutableByteView payload) { std::ranges::copy(fragment, payload.begin()); };
+  if (!outbox_.try_write(peer, header, fragment.size(), fill)) return false;
+  unsent = unsent.subspan(fragment.size());
+  return true;
+}
+
 void Sender::submit_staged_eager(Peer& peer, PacketHeader header, StagedRange staged) {
   const ByteView bytes = send_buffer_.get_bytes().subspan(staged.offset, header.message.byte_count);
   outbox_.submit(peer, [this, &peer, header, staged, bytes, unsent = bytes]() mutable {
     do {
-      const ByteView fragment = unsent.first(get_fragment_size(std::ssize(unsent)));
-      header.is_last_range = fragment.size() == unsent.size();
-      const auto fill = [&](MutableByteView payload) { std::ranges::copy(fragment, payload.begin()); };
-      if (!outbox_.try_write(peer, header, fragment.size(), fill)) return false;
+      if (!try_write_fragment(peer, header, unsent)) return false;
       header.kind = PacketKind::kEagerData;
-      unsent = unsent.subspan(fragment.size());
     } while (!unsent.empty());
     free_range(peer, staged, std::ssize(bytes));
     return true;
@@ -336,11 +347,29 @@ bool Sender::write_fragments(Send& send, PacketHeader header, std::int64_t end_o
 
 void Sender::stream_range(Peer& peer, const PacketHeader& clearance) {
   Ref<Send> send = transfers_[clearance.transfer.slot_index].send;
+  if (!send) return stream_staged_range(peer, clearance);
   send->state = Send::State::kStreaming;
   if (clearance.is_last_range) transfers_.free(send->slot_index);
   outbox_.submit(peer, [this, send, range = clearance.transfer, is_last_range = clearance.is_last_range] {
     if (!write_fragments(*send, {.kind = PacketKind::kData, .transfer = range}, range.end_offset)) return false;
     if (is_last_range) send->complete();
+    return true;
+  });
+}
+
+void Sender::stream_staged_range(Peer& peer, const PacketHeader& clearance) {
+  const TransferFields& range = clearance.transfer;
+  const Transfer transfer = transfers_[range.slot_index];
+  if (clearance.is_last_range) transfers_.free(range.slot_index);
+  ByteView unsent = send_buffer_.get_bytes().subspan(transfer.staged.offset + range.begin_offset,
+                                                     range.end_offset - range.begin_offset);
+  outbox_.submit(peer, [this, &peer, clearance, transfer, unsent]() mutable {
+    while (!unsent.empty()) {
+      if (!try_write_fragment(peer, {.kind = PacketKind::kData, .transfer = clearance.transfer}, unsent)) return false;
+    }
+    if (!clearance.is_last_range) return true;
+    free_range(peer, transfer.staged, transfer.staged_byte_count);
+    --directly_served_count_;
     return true;
   });
 }
@@ -378,6 +407,7 @@ void Sender::try_stage(Send& send, bool is_awaited) {
   }
   if (!slot.try_mark_staged(staged->offset)) return free_range(send.peer, *staged, byte_count);
   send.complete();
+  directly_served_count_ += send.is_served_directly ? 1 : 0;
   transfers_[send.slot_index] = {nullptr, *staged, byte_count};
 }
 
@@ -428,7 +458,8 @@ void Sender::complete_cancellation(Send& send) {
 }
 
 void Sender::handle_packet(Peer& peer, const PacketHeader& header) {
-  if (header.kind == PacketKind::kClearance) return stream_range(peer, header);
+  if (header.kind == PacketKind::kClearance || header.kind == PacketKind::kDirectClearance)
+    return stream_range(peer, header);
   const Transfer& transfer = transfers_[header.transfer.slot_index];
   if (header.kind == PacketKind::kCancelled) {
     if (transfer.send->is_complete()) {

@@ -5,9 +5,10 @@
 // Deferral: without credit, nothing is written; see DeferredSends.
 // Staging: a standard send that is deferred or has no clearance yet is copied to the send buffer and completes;
 // clearances are then served without this rank. That happens at once for another node, and on this node after the
-// program has waited about as long as the copy takes. Pacing: if ranks share cores, a large overlapped send on this
-// node writes a fragment only when the receiver has read the previous one, so that the fragments never travel through
-// memory.
+// program has waited about as long as the copy takes.
+// Over a direct link the send waits longer, and this rank serves the clearances itself, which saves both agents' hops.
+// Pacing: if ranks share cores, a large overlapped send on this node writes a fragment only when the receiver has read
+// the previous one, so that the fragments never travel through memory.
 #pragma once
 
 #include "base/opaque_value.h"
@@ -43,13 +44,15 @@ class Sender {
     user_message_count_ += is_library_context(envelope.context) ? 0 : 1;
     return completed_request_.get();
   }
-  // Handles kClearance, kServed and kCancelled.
+  // Handles kClearance, kDirectClearance, kServed and kCancelled.
   void handle_packet(Peer& peer, const PacketHeader& header);
 
   DeferredSends& get_deferred_sends() { return deferred_; }
   // The program's buffer of a claimed transfer to this rank itself; null for another peer.
   const TypedBuffer* find_source_buffer(const Peer& peer, std::uint32_t slot_index) const;
-  bool has_pending_sends() const { return open_send_count_ > 0 || deferred_.has_pending_output(); }
+  bool has_pending_sends() const {
+    return open_send_count_ > 0 || directly_served_count_ > 0 || deferred_.has_pending_output();
+  }
   bool is_near_open_send_limit() const { return open_send_count_ >= kMaxOpenUserSendCount; }
 
   // See EngineInspector.
@@ -103,6 +106,9 @@ class Sender {
   bool try_defer(Send& send);
   bool write_fragments(Send& send, PacketHeader header, std::int64_t end_offset);
   void stream_range(Peer& peer, const PacketHeader& clearance);
+  void stream_staged_range(Peer& peer, const PacketHeader& clearance);
+  // Removes the fragment from `unsent`.
+  bool try_write_fragment(Peer& peer, PacketHeader header, ByteView& unsent);
   void submit_deferred(Peer& peer, const MatchKey& key, const DeferredMessage& message, Protocol protocol);
   void submit_staged_eager(Peer& peer, PacketHeader header, StagedRange staged);
   void submit_staged_rendezvous(Peer& peer, const PacketHeader& header, StagedRange staged);
@@ -125,6 +131,7 @@ class Sender {
   std::uint16_t save_count_ = 0;
   std::int64_t user_message_count_ = 0;
   std::int64_t withdrawal_count_ = 0;
+  std::uint32_t directly_served_count_ = 0;  // of staged messages
   std::uint32_t open_send_count_ = 0;
   std::uint32_t open_user_send_count_ = 0;
   int pacing_delay_ = 0;  // grows with each pacing timeout and shrinks with each paced message

@@ -49,7 +49,9 @@ class Backoff {
       sleep_timeout_ = kFirstSleepTimeout;
     }
     if (now - idle_start_ >= yield_duration_) return false;
+    if (now < contention_end_) return now - idle_start_ < kContendedSpinDuration;
     ::sched_yield();
+    if (has_own_core_) detect_contention(now);
     return true;
   }
 
@@ -63,6 +65,10 @@ class Backoff {
   static constexpr int kUntimedYieldCount = 8;
   static constexpr Duration kYieldDuration = std::chrono::milliseconds(2);
   static constexpr Duration kDedicatedYieldDuration = std::chrono::milliseconds(20);
+  static constexpr Duration kMinTimeSlice = std::chrono::microseconds(500);
+  static constexpr Duration kMaxSlowYieldInterval = std::chrono::milliseconds(10);
+  static constexpr Duration kContentionDuration = std::chrono::milliseconds(200);
+  static constexpr Duration kContendedSpinDuration = std::chrono::microseconds(50);
   static constexpr Duration kFirstSleepTimeout = std::chrono::milliseconds(4);
 
   static Duration select_yield_duration(const WaitPolicy& policy) {
@@ -71,22 +77,34 @@ class Backoff {
     return policy.is_overloaded_cluster_host ? Duration() : kYieldDuration;
   }
 
+  // A yield gives a busy process on this core a whole time slice, whereas a sleeper preempts it when it wakes.
+  void detect_contention(TimePoint yield_time) {
+    const TimePoint now = Clock::now();
+    if (now - yield_time < kMinTimeSlice) return;
+    if (yield_time - std::exchange(slow_yield_time_, now) < kMaxSlowYieldInterval)
+      contention_end_ = now + kContentionDuration;
+  }
+
   void adopt_host_policy() {
     host_generation_ = segment_.get_host_generation();
     const WaitPolicy policy = segment_.get_host_policy().waiting;
     spin_count_ = policy.is_oversubscribed ? 0 : kSpinCount;
     max_untimed_yield_count_ = policy.is_oversubscribed && policy.is_only_node_in_job ? kUntimedYieldCount : 0;
+    has_own_core_ = !policy.is_oversubscribed || policy.busy_process_count <= policy.usable_core_count;
     yield_duration_ = select_yield_duration(policy);
   }
 
   const NodeSegment& segment_;
   std::uint32_t host_generation_ = 0;
+  bool has_own_core_ = false;
   int spin_count_ = 0;
   int max_untimed_yield_count_ = 0;
   Duration yield_duration_{};
   int idle_count_ = 0;
   int untimed_yield_count_ = 0;
   TimePoint idle_start_;
+  TimePoint slow_yield_time_;
+  TimePoint contention_end_;
   Duration sleep_timeout_ = kFirstSleepTimeout;
 };
 

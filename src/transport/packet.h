@@ -10,20 +10,21 @@ namespace libra {
 
 // Packets from one rank to another arrive in order. docs/architecture.md describes the protocols.
 enum class PacketKind : std::uint8_t {
-  kEager,         // message: the envelope and the first payload fragment
-  kEagerData,     // the next fragment of the source's last kEager message
-  kRendezvous,    // message: the envelope alone; the payload is the index of the sender's transfer slot
-  kClearance,     // transfer: the receiver accepts a byte range
-  kServed,        // transfer: a kClearance that was answered from the send buffer, or by a copy within one rank
-  kData,          // transfer: a fragment of a cleared range
-  kCancel,        // message: withdraws a kRendezvous; the payload is the slot index
-  kCancelled,     // transfer: the withdrawal succeeded
-  kCredit,        // only returns credit
-  kCreditGrant,   // amount: raises the destination's allowance
-  kCreditRecall,  // asks the destination to give up unused allowance
-  kCreditYield,   // amount: the answer to kCreditRecall
-  kLaneSwitch,    // amount: the index of the lane that carries the endpoint's later packets; internal to Port
-  kLinkControl,   // amount: a step in the life of a direct link; internal to DirectRouter
+  kEager,            // message: the envelope and the first payload fragment
+  kEagerData,        // the next fragment of the source's last kEager message
+  kRendezvous,       // message: the envelope alone; the payload is the index of the sender's transfer slot
+  kClearance,        // transfer: the receiver accepts a byte range
+  kDirectClearance,  // transfer: the same for a kRendezvous with kServedBySenderFlag; no agent answers it
+  kServed,           // transfer: a kClearance that was answered from the send buffer, or by a copy within one rank
+  kData,             // transfer: a fragment of a cleared range
+  kCancel,           // message: withdraws a kRendezvous; the payload is the slot index
+  kCancelled,        // transfer: the withdrawal succeeded
+  kCredit,           // only returns credit
+  kCreditGrant,      // amount: raises the destination's allowance
+  kCreditRecall,     // asks the destination to give up unused allowance
+  kCreditYield,      // amount: the answer to kCreditRecall
+  kLaneSwitch,       // amount: the index of the lane that carries the endpoint's later packets; internal to Port
+  kLinkControl,      // amount: a step in the life of a direct link; internal to DirectRouter
   kDeferral,    // deferral: the source has messages that wait for credit; deferred_sends.h describes this and the next
                 // four
   kPull,        // amount: the budget; the payload is keys of the source's pending receives and probes
@@ -36,6 +37,9 @@ inline constexpr std::size_t kPacketKindCount = static_cast<std::size_t>(PacketK
 
 // Whether deadlock detection counts the packet. An agent may write kData.
 constexpr bool is_counted_packet(PacketKind kind) { return kind != PacketKind::kData; }
+
+// In the slot index of a kRendezvous: the sender itself answers the clearances, even once the message is staged.
+inline constexpr std::uint32_t kServedBySenderFlag = std::uint32_t{1} << 31;
 
 struct MessageFields {
   std::uint64_t context;
