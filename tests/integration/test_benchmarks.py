@@ -112,6 +112,14 @@ def test_wrong_data_is_detected(runner, specification):
     assert json.loads(result.stdout)["error_count"] > 0
 
 
+def test_alltoall_divides_dense_nodes_of_unequal_sizes(runner):
+    """Blocks of 256 B among 131 ranks exceed the limit of one leader per node."""
+    program = [PROGRAM_DIRECTORY / "mpi_benchmark", "alltoall:256", "--seconds", "0.00001"]
+    result = runner.run_mpiexec("-n", 131, "--virtual-nodes", 2, *program)
+    assert result.exit_status == 0, result.stderr
+    assert json.loads(result.stdout)["error_count"] == 0
+
+
 def test_steps_that_compute_run_through_saves(runner, tmp_path):
     options = ["-n", 4, "--virtual-nodes", 2, "--checkpoint-dir", tmp_path / "checkpoints"]
     cases = ["compute:500", "save:80000:small:columns:500"]
