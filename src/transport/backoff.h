@@ -81,8 +81,8 @@ class Backoff {
   void detect_contention(TimePoint yield_time) {
     const TimePoint now = Clock::now();
     if (now - yield_time < kMinTimeSlice) return;
-    if (yield_time - std::exchange(slow_yield_time_, now) < kMaxSlowYieldInterval)
-      contention_end_ = now + kContentionDuration;
+    if (yield_time < repetition_deadline_) contention_end_ = now + kContentionDuration;
+    repetition_deadline_ = now + kMaxSlowYieldInterval;
   }
 
   void adopt_host_policy() {
@@ -103,7 +103,7 @@ class Backoff {
   int idle_count_ = 0;
   int untimed_yield_count_ = 0;
   TimePoint idle_start_;
-  TimePoint slow_yield_time_;
+  TimePoint repetition_deadline_;  // a slow yield before it is the second one
   TimePoint contention_end_;
   Duration sleep_timeout_ = kFirstSleepTimeout;
 };

@@ -1,0 +1,59 @@
+# Deferred messages and pulls
+
+This replaces the held envelopes and overdrafts of `held-envelopes.md`, and the last paragraph of `flow-control.md`.
+
+**Problem.** A message without credit was a rendezvous, and the receiver cleared it only at its match. A loop of blocking receives
+therefore paid one round trip per message: 131 s for an incast that Open MPI finishes in 0.47 s, at 1.2 ms per round trip. Envelopes
+beyond the credit needed the deadlock detector's permission, which took 2 to 20 s, and two kinds of program broke the 16 MiB bound.
+
+**Options.**
+- *Keep every envelope travelling, and prefetch the data of unexpected rendezvous messages.* Rejected on paper. The envelopes still need a
+  bound, so a queue at the sender stays, and both would need the same prediction of which sender is read next.
+- *Defer everything without eager credit.* Rejected on paper: a posted receive for a large face would take 2.5 round trips instead of 1.5.
+- *Offers that the receiver may refuse*, as `held-envelopes.md` sketched. A refusal invalidates the offers behind it, so they cannot be batched.
+- *Subscriptions:* the sender remembers the keys that matched nothing. They go stale when a receive is cancelled or matched by another source.
+- **Chosen.** What lacks credit waits at the sender, except a long message with credit for its envelope. The receiver lends a window, and the
+  sender keeps no state about the receiver's keys. A message that overtakes others stays out of the unexpected queue until it is promoted.
+
+**Why an overtaking message is not simply matched.** With receives for tag 3, any tag and tag 5 posted in that order, and messages with
+tags 3 and 5 deferred, the second message belongs to the wildcard. So it may be taken only while the oldest receive that accepts it names
+its tag. That state is transient: the wildcard's own key brings the earlier messages, and then the promotion.
+
+**Loans are fungible.** A pulled message carries no mark. Any consumption of that source repays the loan first, and the rest returns as
+credit. The answer returns the unused budget in the same way. A key's envelope is part of the loan, so the unused part is never negative.
+
+**What failed.**
+- The first version deferred short messages on one node as soon as eager credit ran out. The existing reference-matcher test failed: messages
+  of two senders arrived in another order than they were sent, in programs of 400 operations. That is legal, but programs that probe once
+  after a barrier would notice. On one node, envelopes now travel until an eighth of the allowance is left.
+- A false deadlock in one of about five runs of `two_rings`: a notice overtook an answer that waited in the outbox, the answer reported an
+  empty queue, and the sender believed that the receiver still knew of it. The answer now also rearms the notice.
+- A window of 3 MiB beside 6 MiB of grants took 18.2 MiB in the incast test with 39 direct senders, which adds the peaks of the rank and the agent
+  and so counts the mailbox twice. Cutting the grants to 5 MiB and the window to 2 MiB left 15.9 MiB, and would have cost large halos their credit.
+  Now allowances stop growing while more than 26 senders defer, and the window is 1 MiB plus half of what the grants leave: 13.3 MiB at most in
+  that test, and 15.2 MiB with 19 senders.
+
+**How it was checked.** The reference-matcher test also runs with the credit exhausted. The random message and collective programs rarely run out
+of credit, so they also ran against a build with budgets of 1, 2 and 6 KiB for the initial allowances, the grants and the window: 144 jobs on six layouts, without a failure.
+
+**Results.** Milliseconds at about 1.2 ms per round trip, on five cores of a loaded machine; the range of three alternating runs. The figures in
+parentheses are from the earlier survey, on an idle machine.
+
+| Traffic | b15c303 | Now | Open MPI |
+|---|---|---|---|
+| 63 senders of 2,000 x 256 B, received rank by rank | (131,000) | 463 to 571 | 510 to 638 |
+| 3 senders of 5,000 x 1 KiB, received in turn | (14,100) | 73 to 109 | 49 to 114 |
+| 255 senders of 32 KiB, received rank by rank | 269 to 290 | 58 to 64 | 68 to 194 |
+| 100 faces of 51,200 B per rank, blocking receives | 78 to 114 | 49 to 55 | 50 to 87 |
+
+
+**Cost.** A step of six sends and receives to the own rank takes 8,323 instructions instead of 8,250, with the engine's split. A deferred message needs its
+sender, where a staged one was served by the agent; see `background-progress.md`. A first message to another node that exceeds the initial allowance
+takes a notice, a pull and the data, as many hops as a rendezvous.
+
+**What remains.**
+- Blocking receives in an order that read-ahead does not predict (descending or random ranks, or reversed tags beyond the credit) still take a round trip each.
+- So do blocking receives of messages above 256 KiB, and of `MPI_Issend`, as under the peers.
+- The initial allowance for another node is still a share of 1 MiB, at least 256 B. Only the first message of a pair notices that.
+- Nothing here has run on more than 512 ranks or on a real network. The gather window of 1,024 and the divided alltoall are unmeasured at their intended size.
+- A direct link still copies each fragment for retransmission, except in large eager sends, so 1 MiB faces over loopback take 1.5 to 1.8 times Open MPI's time.
