@@ -33,10 +33,10 @@ void ImageRestoration::prepare_rank_start(RankStart& start) {
 }
 
 void ImageRestoration::handle_answer(int local_index, const ImageMessage& answer) {
-  const std::string text =
-      format_text("rank {}: {}", context_.segments.get_first_rank() + local_index, answer.get_text());
-  if (answer.kind != ImageMessageKind::kRestored) return handlers_.on_refused(text);
-  if (!answer.get_text().empty() && handlers_.on_warning) std::exchange(handlers_.on_warning, nullptr)(text);
+  if (answer.kind != ImageMessageKind::kRestored) {
+    const int rank = context_.segments.get_first_rank() + local_index;
+    return handlers_.on_refused(format_text("rank {}: {}", rank, answer.get_text()));
+  }
   if (++restored_count_ < context_.segments.get_local_rank_count()) return;
   timer_.cancel();
   context_.segments.set_ranks_frozen(true);

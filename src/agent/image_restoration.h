@@ -11,7 +11,6 @@ class ImageRestoration {
   struct Handlers {
     std::function<void()> on_restored;  // all ranks of this agent
     std::function<void(const std::string& text)> on_refused;
-    std::function<void(const std::string& text)> on_warning;  // at most once
   };
 
   // Replaces the agent's segments.

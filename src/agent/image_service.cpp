@@ -55,8 +55,7 @@ bool ImageService::prepare_fresh_start(bool has_checkpoint) {
 void ImageService::prepare_restore(LoadedImage image) {
   restoration_.emplace(
       context_, channels_, std::move(image),
-      ImageRestoration::Handlers{[this] { vote_timer_.start_after({}); }, handlers_.on_restore_refused,
-                                 [this](const std::string& text) { handlers_.print_diagnostic("warning: " + text); }});
+      ImageRestoration::Handlers{[this] { vote_timer_.start_after({}); }, handlers_.on_restore_refused});
 }
 
 void ImageService::prepare_rank_start(RankStart& start) {
