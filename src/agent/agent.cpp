@@ -152,6 +152,10 @@ class Agent : public MembershipHost {
     post_attempt_command([this, value = decode<Notice>(notice)] {
       if (const auto* report = std::get_if<SignalReport>(&value)) return signal_scope_.handle_report(*report);
       if (const auto* delivery = std::get_if<SignalDelivery>(&value)) return signal_scope_.handle_delivery(*delivery);
+      if (const auto* host = std::get_if<HostNotice>(&value)) {
+        const std::optional<std::string> warning = compare_hosts(*host, {get_host_name(), read_host_fingerprint()});
+        return warning ? send_to_launcher(Diagnostic{*warning}) : void();
+      }
       if (attempt_) attempt_->handle_remote_exit(std::get<StopCause>(value));
     });
   }

@@ -106,6 +106,7 @@ ImageService::Handlers Attempt::create_image_handlers() {
               },
           .on_frozen = [this](std::uint32_t save_number) { journal_.pass_boundary(save_number); },
           .on_unsupported = [this] { journal_.handle_image_refusal(); },
+          .on_captured = [this](Duration stall_time) { profiler_.record_image_stall(segments_, stall_time); },
           .on_save_ended = std::bind_front(&Attempt::handle_image_save_end, this),
           .print_diagnostic = agent_.print_diagnostic};
 }
@@ -284,6 +285,8 @@ void Attempt::handle_confirmation(const CheckpointSummary& checkpoint) {
   const bool has_verdicts = !checkpoint.image_nodes;
   if (has_verdicts && !std::exchange(has_confirmed_save_, true) && roster_.nodes.size() == 1) held_replies_.emplace();
   handle_checkpoint(checkpoint);
+  if (checkpoint.image_nodes && checkpoint.step == 1 && links_.node_index == 0)
+    agent_.membership.broadcast_notice(encode(Notice(HostNotice{get_host_name(), read_host_fingerprint()})));
   images_->handle_confirmation(checkpoint);
 }
 

@@ -10,6 +10,7 @@
 #include "agent/deadlock_service.h"
 #include "agent/disk_watchdog.h"
 #include "agent/early_exit_detector.h"
+#include "agent/host_notice.h"
 #include "agent/image_output.h"
 #include "agent/image_service.h"
 #include "agent/link_broker.h"
@@ -24,7 +25,7 @@
 namespace libra {
 
 // What agents broadcast. A StopCause is a rank's exit before MPI_Init.
-using Notice = std::variant<StopCause, SignalReport, SignalDelivery>;
+using Notice = std::variant<StopCause, SignalReport, SignalDelivery, HostNotice>;
 
 // The parts of the agent that outlive an attempt.
 struct AgentContext {

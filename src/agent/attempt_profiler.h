@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "agent/host_segments.h"
 #include "profile/job_profile.h"
 
@@ -13,10 +15,17 @@ class AttemptProfiler {
 
   void handle_checkpoint_confirmed() { save_time_ = Clock::now(); }
 
+  // The ranks are frozen, and have been for `stall_time`.
+  void record_image_stall(const HostSegments& segments, Duration stall_time) {
+    for (int index = 0; index < segments.get_local_rank_count(); ++index)
+      stall_times_[{index, segments.get_rank_status(index).meter.get_activity()}] += stall_time;
+  }
+
   // The ranks must have ended.
   AttemptProfile create_profile(const HostSegments& segments, int node_number, const std::string& host_name) const {
     std::vector<RankMeter> meters(segments.get_local_rank_count());
     for (int index = 0; index < std::ssize(meters); ++index) meters[index] = segments.get_rank_status(index).meter;
+    for (const auto& [key, time] : stall_times_) meters[key.first].charge_to_checkpoints(key.second, time);
     AttemptProfile profile = create_node_profile(node_number, host_name, segments.get_first_rank(), meters);
     profile.node_count = segments.get_configuration().placement.get_node_count();
     const TimePoint now = Clock::now();
@@ -30,6 +39,7 @@ class AttemptProfiler {
   TimePoint job_start_time_;
   TimePoint start_time_ = Clock::now();
   TimePoint save_time_ = start_time_;
+  std::map<std::pair<int, Activity>, Duration> stall_times_;  // by local index and interrupted activity
 };
 
 }  // namespace libra

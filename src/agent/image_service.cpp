@@ -165,9 +165,10 @@ void ImageService::handle_decision(const std::optional<FreezeObjection>& objecti
   store_image_if_complete();
 }
 
+// Before the ranks run, it is not known whether round 0 is needed. A stopped root still releases the other nodes.
 void ImageService::handle_request(ImageRequest request) {
   pending_request_ = std::max(request, pending_request_.value_or(request));
-  if (!restoration_ && !round_) round_timer_.start_after({});
+  if ((is_running_ || (is_stopped_ && !restoration_)) && !round_) round_timer_.start_after({});
 }
 
 void ImageService::handle_answer(int local_index, const ImageMessage& answer) {
@@ -187,6 +188,7 @@ void ImageService::store_image_if_complete() {
   if (!round_->is_decided || !round_->image) return;
   round_->is_stored = true;
   round_->stall_time = Clock::now() - round_->start_time;
+  if (capture_) handlers_.on_captured(round_->stall_time);
   context_.storage.save_image(*std::exchange(round_->image, std::nullopt),
                               std::bind_front(&ImageService::handle_verdict, this));
   if (round_->purpose != ImageRequest::kStop) capture_.reset();

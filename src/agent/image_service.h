@@ -20,7 +20,8 @@ class ImageService final : private FreezeHost {
     std::function<void(const std::string& text)> on_restore_refused;
     // All nodes have frozen for the attempt's save of this number, and the ranks of this agent have not continued.
     std::function<void(std::uint32_t save_number)> on_frozen;
-    std::function<void()> on_unsupported;  // no later image can succeed
+    std::function<void()> on_unsupported;                  // no later image can succeed
+    std::function<void(Duration stall_time)> on_captured;  // the ranks are still frozen
     std::function<void()> on_save_ended;
     std::function<void(const std::string& text)> print_diagnostic;
   };

@@ -45,6 +45,20 @@ class alignas(kCacheLineSize) RankMeter {
     peak_unexpected_byte_count_ = std::max(peak_unexpected_byte_count_, unexpected_byte_count_);
   }
 
+  // The agent may call it while the rank is frozen.
+  Activity get_activity() const {
+    std::size_t index = kActivityCount - 1;
+    while (index > 0 && open_call_counts_[index] == 0) --index;
+    return static_cast<Activity>(index);
+  }
+
+  // Counts time that was charged to `activity` as the stall of an image instead.
+  void charge_to_checkpoints(Activity activity, Duration time) {
+    time = std::min(time, durations_[static_cast<std::size_t>(activity)]);
+    durations_[static_cast<std::size_t>(activity)] -= time;
+    durations_[static_cast<std::size_t>(Activity::kCheckpoint)] += time;
+  }
+
   bool has_started() const { return has_started_; }
   const std::array<Duration, kActivityCount>& get_durations() const { return durations_; }
   std::int64_t get_peak_unexpected_byte_count() const { return peak_unexpected_byte_count_; }
@@ -52,9 +66,7 @@ class alignas(kCacheLineSize) RankMeter {
  private:
   void charge_interval(TimePoint now) {
     if (!is_running_) return;
-    std::size_t index = kActivityCount - 1;
-    while (index > 0 && open_call_counts_[index] == 0) --index;
-    durations_[index] += now - std::exchange(last_change_time_, now);
+    durations_[static_cast<std::size_t>(get_activity())] += now - std::exchange(last_change_time_, now);
   }
 
   std::int64_t unexpected_byte_count_;

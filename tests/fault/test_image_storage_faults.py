@@ -8,7 +8,9 @@ from pathlib import Path
 import pytest
 
 from support.image_job import needs_images
-from support.paths import get_program_path
+from support.paths import get_program_path, get_tool_path
+from support.processes import list_wait_channels
+from support.waiting import wait_until
 
 pytestmark = needs_images
 
@@ -37,12 +39,27 @@ def test_ranks_that_are_frozen_beyond_the_failure_timeout_have_not_failed(image_
     assert result.exit_status == 75 and "failed" not in result.stderr
 
 
+def test_save_request_during_the_recovery_waits_for_the_restore(image_job, disk_faults):
+    job = image_job.start("--rollback-exclude", "injections", interval_s=1000)
+    job.wait_for_output("started")
+    image_job.run_tool("save")
+    job_id = image_job.find_job_id()
+    disk_faults.hang_calls("open", "checkpoints/node-1/*/checkpoint-*/rank-2")
+    image_job.kill_rank(0)
+    disk_faults.wait_for_injection("rank-2")
+    command = image_job.runner.start_command(get_tool_path("libra"), "save", job_id)
+    wait_until(lambda: "poll" in "".join(list_wait_channels(command.process.pid)), "libra save to wait for its reply")
+    disk_faults.clear_rules()
+    assert "saved image 2" in command.wait().stdout
+    assert image_job.finish().stdout.count("started") == 1
+
+
 def test_node_without_memory_for_a_copy_saves_through_its_disk(image_job, runner, tmp_path):
     (tmp_path / "meminfo").write_text("MemTotal: 1000000 kB\nMemAvailable: 100 kB\n")
     prefix = ["unshare", "-Urm", "sh", "-c", f'mount --bind {tmp_path}/meminfo /proc/meminfo && exec "$@"', "sh"]
     if runner.run_command(*prefix, "true").exit_status != 0:
         pytest.skip("mount namespaces are unavailable")
-    job = image_job.start(prefix=prefix, features=["files"])
+    job = image_job.start(launcher=[*prefix, get_tool_path("mpiexec")], features=["files"])
     image_job.wait_for_images(2)
     image_job.kill_rank(3)
     image_job.wait_for_restore()

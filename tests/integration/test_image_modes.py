@@ -6,7 +6,7 @@ import stat
 
 import pytest
 
-from support.image_job import needs_images
+from support.image_job import create_other_build, needs_images
 from support.paths import get_tool_path
 
 
@@ -42,6 +42,14 @@ def test_images_are_listed_and_private(image_job, runner, tmp_path):
         get_tool_path("libra"), "checkpoints", image_job.checkpoint_directory, "--extract", tmp_path / "regions"
     )
     assert extraction.exit_status == 1 and "image 1 holds processes" in extraction.stderr
+
+
+@needs_images
+def test_report_counts_the_stall_as_checkpoint_time(image_job):
+    image_job.start("--report", interval_s=1000).wait_for_output("started")
+    stall_s = float(re.search(r"stood still for ([\d.]+) s", image_job.run_tool("save").stdout)[1])
+    report = image_job.finish().stderr
+    assert stall_s > 0 and float(re.search(r"checkpoints +([\d.]+) s", report)[1]) > 0, report
 
 
 @needs_images
@@ -104,6 +112,15 @@ def test_application_mode_takes_no_image_and_stops_after_a_save(image_job, tmp_p
     assert "stopping at step" in stop_command.wait().stdout
     result = job.wait()
     assert result.exit_status == 75 and "stopped at step" in result.stderr
+
+
+@needs_images
+def test_image_of_another_build_is_refused(image_job, tmp_path):
+    image_job.start(interval_s=1000).wait_for_output("started")
+    image_job.run_tool("stop")
+    image_job.job.wait()
+    result = image_job.start("--resume", launcher=[create_other_build(tmp_path / "other")]).wait()
+    assert result.exit_status == 1 and "cannot restore image 1: it was saved by Libra" in result.stderr
 
 
 @needs_images

@@ -9,7 +9,7 @@ import pytest
 
 from support.agent_events import AgentEvents
 from support.job import Job, JobResult, JobRunner
-from support.paths import get_program_path, get_tool_path, is_sanitized_build
+from support.paths import BUILD_DIRECTORY, get_program_path, get_tool_path, is_sanitized_build
 from support.waiting import wait_until
 
 needs_images = pytest.mark.skipif(is_sanitized_build(), reason="a sanitized process cannot be saved as an image")
@@ -19,6 +19,20 @@ def list_ranks(job: Job, agent_pids: set[int]):
     for process in job.list_processes():
         if process.parent_pid in agent_pids and "LIBRA_RANK" in process.environment:
             yield int(process.environment["LIBRA_RANK"]), process
+
+
+def create_other_build(directory: Path) -> Path:
+    """Returns an mpiexec that differs from this build's only in its build id."""
+    contents = bytearray(get_tool_path("mpiexec").read_bytes())
+    note = re.search(rb"\x04\0\0\0.\0\0\0\x03\0\0\0GNU\0", contents)
+    assert note, "mpiexec has no build id"
+    contents[note.end()] ^= 1
+    (directory / "bin").mkdir(parents=True)
+    (directory / "lib").symlink_to(BUILD_DIRECTORY / "lib")
+    path = directory / "bin" / "mpiexec"
+    path.write_bytes(contents)
+    path.chmod(0o700)
+    return path
 
 
 class ImageJob:
@@ -32,10 +46,10 @@ class ImageJob:
         self.job: Job
 
     def start(
-        self, *options: object, features=(), ranks=6, nodes=3, interval_s=0.05, prefix=(), **popen_options
+        self, *options: object, features=(), ranks=6, nodes=3, interval_s=0.05, launcher=(), **popen_options
     ) -> Job:
         self.job = self.runner.start_command(
-            *(*prefix, get_tool_path("mpiexec")),
+            *(launcher or [get_tool_path("mpiexec")]),
             *("-n", ranks, "--virtual-nodes", nodes, "--checkpoint-dir", self.checkpoint_directory),
             *("--checkpoint-interval", interval_s, *options),
             *(get_program_path("unported_model"), self.directory, *features),
@@ -74,14 +88,16 @@ class ImageJob:
     def kill_node_of(self, rank: int) -> None:
         os.kill(self.job.find_rank(rank).parent_pid, signal.SIGKILL)
 
-    def start_tool(self, command: str) -> Job:
-        """Starts `libra save` or `libra stop` for the current job."""
+    def find_job_id(self) -> str:
         agent_pid = self.job.find_rank(0).parent_pid
-        links = {os.readlink(path) for path in Path(f"/proc/{agent_pid}/fd").iterdir() if path.exists()}
+        links = wait_until(lambda: set(map(os.readlink, Path(f"/proc/{agent_pid}/fd").iterdir())), "the agent's files")
         table = Path("/proc/net/unix").read_text(errors="replace")
         sockets = re.findall(r"(\d+) @libra-command/\d+/([0-9a-f]{16})/", table)
-        job_id = next(job_id for inode, job_id in sockets if f"socket:[{inode}]" in links)
-        return self.runner.start_command(get_tool_path("libra"), command, job_id)
+        return next(job_id for inode, job_id in sockets if f"socket:[{inode}]" in links)
+
+    def start_tool(self, command: str) -> Job:
+        """Starts `libra save` or `libra stop` for the current job."""
+        return self.runner.start_command(get_tool_path("libra"), command, self.find_job_id())
 
     def run_tool(self, command: str) -> JobResult:
         return self.start_tool(command).wait()
