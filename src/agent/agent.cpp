@@ -259,7 +259,8 @@ class Agent : public MembershipHost {
     try {
       attempt_.emplace(AgentContext{loop_, job_, listener_, *membership_, *processes_, storage, print_diagnostic,
                                     std::bind_front(&Agent::leave_job, this), first_attempt_time_,
-                                    std::bind_front(&Agent::report_pending_output, this), journal_, output_sync_},
+                                    std::bind_front(&Agent::report_pending_output, this), journal_, output_sync_,
+                                    [this] { send_to_launcher(FinalImageNotice()); }},
                        roster, node_index);
       if (is_suspended_) attempt_->get_ranks().send_signal(SIGSTOP, true);
     } catch (const Error& error) {

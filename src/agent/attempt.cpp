@@ -12,6 +12,8 @@
 namespace libra {
 namespace {
 
+constexpr Duration kFinalImagePollInterval = std::chrono::seconds(1);
+
 LinkSetConfig create_link_config(const AgentContext& agent, const Roster& roster, int node_index) {
   LinkSetConfig links{&agent.listener, {.job_id = roster.job_id, .epoch = roster.epoch}, node_index};
   for (const Member& member : roster.nodes) links.node_addresses.push_back(resolve_address(member.address));
@@ -59,18 +61,18 @@ Attempt::Attempt(const AgentContext& agent, Roster roster, int node_index)
       progress_service_(agent.loop, segments_, convert_to_duration(agent.job.progress_timeout_s),
                         create_progress_handlers()),
       link_tester_(agent.loop, links_, [this] { report_result_if_complete(); }),
-      deferral_timer_(agent.loop, [this] { stop_ranks(*std::exchange(deferred_cause_, std::nullopt)); }) {
+      deferral_timer_(agent.loop, [this] { end_deferral(); }) {
   if (agent_.checkpoint_service == nullptr) {
     routers_.start_threads();
     ranks_.start_ranks();
   } else {
-    images_.emplace(ImageContext{agent.loop, agent.job, roster_, segments_, routers_, agent.processes,
-                                 *agent.checkpoint_service, [this] { return redundancy_ && redundancy_->is_repairing; },
-                                 [this] {
-                                   return path_use_reader_.read_uses(journal_.get_state(), segments_.get_first_rank(),
-                                                                     segments_.get_local_rank_count());
-                                 }},
-                    links_, create_image_handlers());
+    images_.emplace(
+        ImageContext{agent.loop, agent.job, roster_, segments_, routers_, agent.processes, *agent.checkpoint_service,
+                     [this] {
+                       return path_use_reader_.read_uses(journal_.get_state(), segments_.get_first_rank(),
+                                                         segments_.get_local_rank_count());
+                     }},
+        links_, create_image_handlers());
     agent_.checkpoint_service->prepare_attempt(roster_, links_, create_storage_handlers());
     disk_watchdog_.emplace(
         agent.loop, links_, *agent_.checkpoint_service, convert_to_duration(agent.job.storage_timeout_s),
@@ -173,7 +175,7 @@ void Attempt::renew_lease(const Lease& lease) {
   ranks_.renew_lease(lease);
 }
 
-// Ranks that would die from SIGTERM get an image first, within the grace period.
+// Ranks that would die from SIGTERM get an image first.
 void Attempt::stop(const StopCause& cause) {
   const bool is_termination =
       cause.kind == StopKind::kInterrupt && cause.exit_status == get_signal_exit_status(SIGTERM);
@@ -181,6 +183,14 @@ void Attempt::stop(const StopCause& cause) {
   if (!is_termination || !images_ || !images_->is_final_image_pending()) return stop_ranks(cause);
   deferred_cause_ = cause;
   deferral_timer_.start_after(convert_to_duration(agent_.job.grace_period_s));
+  agent_.report_final_image();
+}
+
+// An image that is under way may take longer than the grace period. Membership's own deadline ends the wait for it.
+void Attempt::end_deferral() {
+  if (images_->is_final_image_pending() && images_->is_saving() && !has_failure())
+    return deferral_timer_.start_after(kFinalImagePollInterval);
+  stop_ranks(*std::exchange(deferred_cause_, std::nullopt));
 }
 
 // After an interrupt the program may still save a checkpoint within the grace period.

@@ -42,6 +42,7 @@ struct AgentContext {
   std::function<void()> report_pending_output;
   JobJournal& journal;
   OutputSync& output_sync;
+  std::function<void()> report_final_image;  // see FinalImageNotice
 };
 
 class Attempt {
@@ -70,6 +71,7 @@ class Attempt {
   void handle_storage_prepared(const AttemptPreparation& preparation);
   void request_placement_once_repaired();
   void handle_restore_failure(const storage::Failure& failure);
+  void end_deferral();
   void stop_ranks(const StopCause& cause);
   void handle_image_cause(const StopCause& cause);
   void handle_image_save_end();

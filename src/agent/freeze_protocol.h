@@ -21,7 +21,7 @@ namespace libra {
 // Why a node cannot be saved.
 struct FreezeObjection {
   enum class Kind : std::uint8_t {
-    kNotReady,     // a rank has not finished MPI_Init, or storage is busy
+    kNotReady,     // a rank has not finished MPI_Init
     kTemporary,    // the cause, such as a child process, may end
     kUnsupported,  // no later round can succeed
     kEnding,       // a rank has finalized, failed or exited

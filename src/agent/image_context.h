@@ -15,7 +15,6 @@ struct ImageContext {
   HostRouters& routers;
   RankProcesses& processes;
   CheckpointService& storage;
-  std::function<bool()> is_storage_busy;
   std::function<std::vector<storage::PathUses>()> read_path_uses;  // see PathUseReader
 };
 

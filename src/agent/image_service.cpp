@@ -81,9 +81,13 @@ bool ImageService::are_ranks_expendable() const {
   return restoration_ || (capture_ && (!round_ || (round_->purpose == ImageRequest::kStop && round_->is_stored)));
 }
 
+// A rank reports that it is ready a moment after MPI_Init has returned.
 void ImageService::request_final_image() {
+  bool are_ranks_initialized = true;
+  for (int local_index = 0; local_index < context_.segments.get_local_rank_count(); ++local_index)
+    are_ranks_initialized &= context_.segments.get_rank_status(local_index).phase == RankPhase::kRunning;
   const std::optional<FreezeObjection> objection = find_objection();
-  is_final_image_pending_ = is_running_ && (!objection || objection->kind == Kind::kTemporary);
+  is_final_image_pending_ = is_running_ && are_ranks_initialized && (!objection || objection->kind <= Kind::kTemporary);
   if (is_final_image_pending_) protocol_.send_request(ImageRequest::kStop);
 }
 
@@ -125,8 +129,6 @@ std::optional<FreezeObjection> ImageService::find_objection() const {
     return FreezeObjection{Kind::kEnding, "the job is ending"};
   std::optional<FreezeObjection> objection = find_freeze_objection(context_.segments, channels_);
   if (standing_objection_ && (!objection || objection->kind < standing_objection_->kind)) return standing_objection_;
-  if (!objection && context_.is_storage_busy())
-    return FreezeObjection{Kind::kNotReady, "the last checkpoint is under repair"};
   return objection;
 }
 
@@ -218,6 +220,7 @@ void ImageService::handle_objection(const FreezeObjection& objection) {
   if (objection.kind == Kind::kNotReady) {
     if (was_round_requested_ && !is_stopped_)
       pending_request_ = std::max(round_->purpose, pending_request_.value_or(round_->purpose));
+    round_.reset();  // so that a final image stays pending
     return end_round(std::min(kReadinessPollInterval, schedule_.get_interval()));
   }
   if (objection.kind == Kind::kApplication && round_->purpose == ImageRequest::kStop) {

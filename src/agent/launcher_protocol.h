@@ -89,9 +89,15 @@ struct OutputSyncMarker {
   LIBRA_FIELDS(id)
 };
 
+// The ranks get an image before an interrupt ends them, which may take longer than the grace period.
+struct FinalImageNotice {
+  LIBRA_FIELDS()
+};
+
 // Only heartbeats, FlushNotice and OutputLoss follow the JobOutcome. The agent exits once its output is written.
-using AgentMessage = std::variant<AgentHeartbeat, Diagnostic, InputRequest, JobOutcome, CheckpointNotice, OutputLoss,
-                                  ArchiveFailure, ArchiveSuccess, StartNotice, FlushNotice, OutputSyncMarker>;
+using AgentMessage =
+    std::variant<AgentHeartbeat, Diagnostic, InputRequest, JobOutcome, CheckpointNotice, OutputLoss, ArchiveFailure,
+                 ArchiveSuccess, StartNotice, FlushNotice, OutputSyncMarker, FinalImageNotice>;
 
 struct InputReply {
   std::uint64_t epoch = 0;

@@ -86,6 +86,7 @@ void AgentGroup::handle_message(int agent_index, const AgentMessage& message) {
   if (const auto* marker = std::get_if<OutputSyncMarker>(&message)) handlers_.on_output_sync(agent_index, *marker);
   if (const auto* failure = std::get_if<ArchiveFailure>(&message)) agent.archive_error_text = failure->text;
   if (const auto* state = std::get_if<FlushNotice>(&message)) agent.has_pending_output = state->is_pending;
+  if (std::holds_alternative<FinalImageNotice>(message)) handlers_.on_final_image();
   has_job_started_ |= std::holds_alternative<StartNotice>(message);
   is_archived_ |= std::holds_alternative<ArchiveSuccess>(message);
   is_checkpoint_known_ |= std::holds_alternative<CheckpointNotice>(message);

@@ -23,6 +23,7 @@ class AgentGroup {
     std::function<void(int agent_index, const InputRequest&)> on_input_request;
     std::function<void(const OutputLoss&)> on_output_loss;
     std::function<void(int agent_index, const OutputSyncMarker&)> on_output_sync;
+    std::function<void()> on_final_image;
     // Runs once.
     std::function<void(const JobOutcome&)> on_ended;
   };

@@ -42,7 +42,8 @@ Launcher::Launcher(EventLoop& loop, const JobDescription& job, std::vector<Agent
           loop, job,
           {std::bind_front(&Launcher::handle_diagnostic, this), std::bind_front(&Launcher::handle_input_request, this),
            [this](const OutputLoss& loss) { report_output_loss(loss.text); },
-           std::bind_front(&Launcher::handle_output_sync, this), std::bind_front(&Launcher::handle_job_end, this)}),
+           std::bind_front(&Launcher::handle_output_sync, this), [this] { wait_for_final_image(); },
+           std::bind_front(&Launcher::handle_job_end, this)}),
       finish_timer_(loop, [this] { finish_job(); }),
       interrupt_timer_(loop, [this] { send_interrupt(); }),
       exit_timer_(loop, [this] { handle_exit_timeout(); }),
@@ -129,6 +130,7 @@ void Launcher::interrupt_job(int exit_status, const std::string& text) {
     // Without the delayed request, the death of the ranks would be a failure that restarts the job.
     if (interrupt_timer_.is_running()) send_interrupt();
     forward_signal(SIGKILL);
+    is_interrupt_repeated_ = true;
   } else {
     interrupt_ = {exit_status, text};
     timeout += convert_to_duration(job_.grace_period_s);
@@ -136,6 +138,12 @@ void Launcher::interrupt_job(int exit_status, const std::string& text) {
   }
   exit_timer_.start_no_later_than(Clock::now() + timeout);
   if (interrupt_ && !agents_.has_heard_all_agents()) abort_job(*interrupt_);
+}
+
+// The agents give up after about as long, and the ranks may then need the grace period.
+void Launcher::wait_for_final_image() {
+  if (!interrupt_ || outcome_ || is_interrupt_repeated_) return;
+  exit_timer_.start_after(convert_to_duration(2 * job_.grace_period_s + job_.restart_timeout_s) + kExitTimeout);
 }
 
 void Launcher::send_interrupt() {

@@ -41,6 +41,7 @@ class Launcher {
   void forward_signal(int signal_number);
   void interrupt_job(int exit_status, const std::string& text);
   void send_interrupt();
+  void wait_for_final_image();
   void reap_children();
   void handle_diagnostic(const Diagnostic& report);
   void handle_input_request(int agent_index, const InputRequest& request);
@@ -70,6 +71,7 @@ class Launcher {
   std::map<int, OutputSyncMarker> queued_markers_;  // by agent index; they share the next sync
   bool is_syncing_output_ = false;
   std::optional<JobOutcome> interrupt_;
+  bool is_interrupt_repeated_ = false;
   std::optional<JobOutcome> outcome_;
   int output_status_ = 0;  // not 0 once output is lost
   std::function<void()> on_job_end_;

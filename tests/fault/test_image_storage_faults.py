@@ -3,6 +3,7 @@
 import errno
 import os
 import re
+import signal
 from pathlib import Path
 
 import pytest
@@ -37,6 +38,25 @@ def test_ranks_that_are_frozen_beyond_the_failure_timeout_have_not_failed(image_
     assert "stopping at image 1" in image_job.run_tool("stop").stdout
     result = image_job.job.wait()
     assert result.exit_status == 75 and "failed" not in result.stderr
+
+
+def test_final_image_may_outlast_the_grace_period(image_job, disk_faults):
+    job = image_job.start("--grace-period", 1, interval_s=1000)
+    job.wait_for_output("started")
+    disk_faults.delay_calls("open_new", SHARD_PATTERN, 5000)
+    job.process.terminate()
+    result = job.wait()
+    assert result.exit_status == 75 and "stopped at image 1" in result.stderr
+
+
+def test_second_signal_ends_the_wait_for_the_final_image(image_job, disk_faults):
+    job = image_job.start(interval_s=1000)
+    job.wait_for_output("started")
+    disk_faults.hang_calls("open_new", SHARD_PATTERN)
+    job.process.terminate()
+    disk_faults.wait_for_injection("rank-2")
+    job.process.send_signal(signal.SIGINT)
+    assert job.wait(timeout_s=20).exit_status == 128 + signal.SIGTERM
 
 
 def test_save_request_during_the_recovery_waits_for_the_restore(image_job, disk_faults):
