@@ -32,6 +32,7 @@ That is about 31,000 s, so the limit for a cold run is 16 minutes on 32 cores. T
 | `chrt --idle` for builds | No effect across sessions: on one CPU an idle-class loop and a normal one each got 0.78 s. With autogroup nice 19, Python did not even start in 2 s |
 | pytest with sessions, 14 workers on 6 cores, load average 100 to 150 | 2,232 passed, none failed, 423 s. Loads above 180 had failed 11 workers on 32 cores without sessions (`open-finds.md`) |
 | All of CTest in one session | Wrong guess. A rank that yields gives a whole time slice to a simulation of the same session: `mpi_collective_test_17` took 244 s, and exceeded its 300 s under ASan. With a session each it took 38 s on 6 loaded cores |
+| The same weight for every session | `mpi_collective_test_17` took 270 of its 300 s under ASan in run 2, because 17 ranks had the share of one busy thread. MPI tests of 10 or more ranks now have nice -10, as root. On 6 lightly contended cores a part of that test took 10.6 s instead of 12.9 s, in one run each |
 | The job of 4,096 ranks first, beside the rest | Wrong guess. It has one session's weight, exceeded its 120 s, and put 4,400 threads on the run queues. It is now `exclusive` |
 | Precompiled standard headers | 6.4 to 5.5 s, 4.9 to 4.2 s and 2.4 to 1.5 s for three files. They would hide missing includes; not used |
 | clang-tidy 22 with the checks of version 14 | 1,540 CPU seconds for the tree, because it skips system headers; 14 findings at 7 locations. It would save 2 minutes of a cold run and none of a warm one, for 750 MB from conda-forge. Not adopted yet: it changes the findings for all code in progress |

@@ -12,6 +12,10 @@ function(libra_register_mpi_test name)
     string(REPLACE _ ";--network;" options "${options}")
     libra_add_isolated_test(${name}_${layout} ${PROJECT_BINARY_DIR}/bin/mpiexec -n ${options} $<TARGET_FILE:${name}>)
     set_tests_properties(${name}_${layout} PROPERTIES TIMEOUT 300 LABELS mpi ENVIRONMENT LIBRA_NETWORK=agent)
+    # Ten or more ranks get the weight of nine sessions, since most other sessions keep one core busy.
+    if(layout MATCHES "^[0-9][0-9]")
+      set_property(TEST ${name}_${layout} APPEND PROPERTY ENVIRONMENT SESSION_NICE_VALUE=-10)
+    endif()
   endforeach()
 endfunction()
 
