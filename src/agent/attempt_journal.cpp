@@ -80,9 +80,13 @@ void AttemptJournal::handle_position(const JournalPosition& position) {
 void AttemptJournal::roll_back_files(const std::string& target, bool is_first_attempt,
                                      const std::function<void(const std::string&)>& on_finished) {
   if (!position_) return on_finished("");
-  const auto handle_report = [this, target, on_finished](const RollbackReport& report) {
+  const auto handle_report = [this, target, is_first_attempt, on_finished](const RollbackReport& report) {
     if (!report.error.empty())
       return on_finished(format_text("cannot roll the job's files back to {}: {}", target, report.error));
+    if (is_first_attempt && !report.has_root && !report.pointed_root.empty()) {
+      handlers_.on_job_message(format_text(
+          "warning: the undo records in {} are missing, so no file is rolled back to {}", report.pointed_root, target));
+    }
     if (report.changed_count > 0) handlers_.on_job_message(describe_rollback(report, target));
     job_journal_.thread.set_success_task(create_keeper_task(&RootKeeper::handle_job_success));
     stamp_timer_.start_after(file_journal::kStampInterval);
@@ -91,7 +95,8 @@ void AttemptJournal::roll_back_files(const std::string& target, bool is_first_at
   if (const storage::Outcome failure = storage::capture_failure([this] { create_state(); }))
     return on_finished(failure->text);
   keeper_ = std::make_shared<RootKeeper>(location_, position_->generation, node_index_, position_->history);
-  rollback_.start({{location_, position_->history, position_->generation, has_checkpoints(), exclusions_},
+  rollback_.start({{location_, position_->history, position_->generation, has_checkpoints(), exclusions_,
+                    position_->has_later_checkpoint},
                    node_index_,
                    is_first_attempt && job_.start_mode == StartMode::kResumeOrStart && position_->history.is_start(),
                    handlers_.reduce,

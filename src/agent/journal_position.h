@@ -14,6 +14,7 @@ struct JournalPosition {
   file_journal::History history;           // of the last checkpoint
   file_journal::Interval oldest_boundary;  // of the checkpoints that a job can resume from
   std::uint32_t common_boundary = 0;       // that of the last save, confirmed or not
+  bool has_later_checkpoint = false;       // one that is given up, but that --resume-from can still select
 };
 
 // Derives the position from the storage of one attempt.

@@ -50,18 +50,29 @@ class RollbackProtocol::Permission {
 };
 
 struct RollbackProtocol::Work {
-  struct Root {
-    std::uint64_t id;
-    file_journal::RootDirectory directory;
-    bool is_of_earlier_series;
-  };
-
   file_journal::RollbackOptions options;
-  std::vector<Root> roots;
+  std::map<std::uint64_t, std::string> root_paths;  // by id
   std::list<file_journal::Rollback> rollbacks;
 
-  void add_root(const file_journal::RootDirectory& root, bool is_of_earlier_series) {
-    if (needs_rollback(root)) roots.push_back({root.read_id(), root, is_of_earlier_series});
+  RollbackReport list_roots(int node_index, bool repeats_earlier_start) {
+    using file_journal::RootDirectory;
+    options.check_may_change();
+    RollbackReport report{.has_checkpoints = options.has_checkpoints};
+    std::vector<RootDirectory> roots = find_roots(options.job);
+    for (const RootDirectory& root : roots) {
+      report.has_checkpoints |= root.has_entry(file_journal::kCheckpointMarkerName);
+      report.has_root |= !root.list_entries(file_journal::kIdentityPrefix).empty();
+      for (const std::string& path : root.list_pointed_roots()) report.pointed_root = path;
+    }
+    for (const RootDirectory& root : repeats_earlier_start ? find_earlier_roots(options.job) : decltype(roots)()) {
+      if (root.has_entry(file_journal::kCheckpointMarkerName) && !root.has_entry(file_journal::kConfirmationMarkerName))
+        roots.push_back(root);
+    }
+    for (const RootDirectory& root : roots) {
+      if (needs_rollback(root))
+        report.root_owners[root_paths.emplace(root.read_id(), root.get_path()).first->first] = node_index;
+    }
+    return report;
   }
 };
 
@@ -72,6 +83,8 @@ void merge(RollbackReport& report, RollbackReport other) {
     owner = std::min(owner, node_index);
   }
   report.has_checkpoints |= other.has_checkpoints;
+  report.has_root |= other.has_root;
+  if (report.pointed_root.empty()) report.pointed_root = std::move(other.pointed_root);
   report.changed_count += other.changed_count;
   if (report.first_changed_path.empty()) report.first_changed_path = std::move(other.first_changed_path);
   report.removed_directories.merge(other.removed_directories);
@@ -91,24 +104,9 @@ void RollbackProtocol::start(Start start) {
   start_ = std::move(start);
   work_ = std::make_shared<Work>(Work{start_.options});
   work_->options.check_may_change = [permission = permission_] { permission->wait_for_lease(); };
-  run_round(
-      [node_index = start_.node_index, repeats = start_.repeats_earlier_start](Work& work, RollbackReport& report) {
-        work.options.check_may_change();
-        for (const file_journal::RootDirectory& root : find_roots(work.options.job)) work.add_root(root, false);
-        for (const auto& root :
-             repeats ? find_earlier_roots(work.options.job) : std::vector<file_journal::RootDirectory>()) {
-          if (root.has_entry(file_journal::kCheckpointMarkerName) &&
-              !root.has_entry(file_journal::kConfirmationMarkerName))
-            work.add_root(root, true);
-        }
-        report.has_checkpoints = work.options.has_checkpoints;
-        for (const Work::Root& root : work.roots) {
-          report.root_owners[root.id] = node_index;
-          report.has_checkpoints |=
-              !root.is_of_earlier_series && root.directory.has_entry(file_journal::kCheckpointMarkerName);
-        }
-      },
-      std::bind_front(&RollbackProtocol::check_files, this));
+  run_round([node_index = start_.node_index, repeats_earlier_start = start_.repeats_earlier_start](
+                Work& work, RollbackReport& report) { report = work.list_roots(node_index, repeats_earlier_start); },
+            std::bind_front(&RollbackProtocol::check_files, this));
 }
 
 void RollbackProtocol::run_round(std::function<void(Work&, RollbackReport&)> operation,
@@ -134,10 +132,9 @@ void RollbackProtocol::check_files(const RollbackReport& listing) {
   run_round(
       [listing, node_index = start_.node_index](Work& work, RollbackReport&) {
         work.options.has_checkpoints = listing.has_checkpoints;
-        std::set<std::uint64_t> ids;
-        for (const Work::Root& root : work.roots) {
-          if (listing.root_owners.at(root.id) == node_index && ids.insert(root.id).second)
-            work.rollbacks.emplace_back(file_journal::RootDirectory(root.directory.get_path()), work.options);
+        for (const auto& [id, path] : work.root_paths) {
+          if (listing.root_owners.at(id) == node_index)
+            work.rollbacks.emplace_back(file_journal::RootDirectory(path), work.options);
         }
       },
       std::bind_front(&RollbackProtocol::change_files, this));

@@ -21,11 +21,14 @@ struct RollbackReport {
   std::string error;
   std::map<std::uint64_t, int> root_owners;  // by id
   bool has_checkpoints = false;
+  bool has_root = false;     // one that ranks have written to
+  std::string pointed_root;  // a path that a pointer names
   std::uint64_t changed_count = 0;
   std::string first_changed_path;
   std::set<std::string> removed_directories;
 
-  LIBRA_FIELDS(error, root_owners, has_checkpoints, changed_count, first_changed_path, removed_directories)
+  LIBRA_FIELDS(error, root_owners, has_checkpoints, has_root, pointed_root, changed_count, first_changed_path,
+               removed_directories)
 };
 
 void merge(RollbackReport& report, RollbackReport other);

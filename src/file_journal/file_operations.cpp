@@ -90,8 +90,14 @@ std::string get_parent_path(const std::string& path) {
 std::optional<struct stat> find_status(const std::string& path) {
   struct stat status {};
   if (::lstat(path.c_str(), &status) == 0) return status;
-  if (errno != ENOENT && errno != ENOTDIR) throw_file_error("inspect", path);
+  if (errno != ENOENT && errno != ENOTDIR && errno != ELOOP) throw_file_error("inspect", path);
   return std::nullopt;
+}
+
+std::string read_link_target(const std::string& path) {
+  std::string target(PATH_MAX, '\0');
+  target.resize(std::max<ssize_t>(::readlink(path.c_str(), target.data(), target.size()), 0));
+  return target;
 }
 
 std::vector<std::string> list_names(const std::string& directory) {

@@ -46,6 +46,7 @@ class File {
 std::string get_parent_path(const std::string& path);
 // It does not follow a final symbolic link, and returns nothing if the entry is missing.
 std::optional<struct stat> find_status(const std::string& path);
+std::string read_link_target(const std::string& path);
 // Returns no names if the directory is missing.
 std::vector<std::string> list_names(const std::string& directory);
 void create_directories(const std::string& path);

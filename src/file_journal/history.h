@@ -13,6 +13,10 @@ struct History {
 
   bool is_start() const { return last_boundaries.empty(); }
 
+  Interval get_boundary() const {
+    return is_start() ? Interval() : Interval{last_boundaries.rbegin()->first, last_boundaries.rbegin()->second};
+  }
+
   bool includes(Interval interval) const {
     const auto entry = last_boundaries.lower_bound(interval.generation);
     if (entry == last_boundaries.end()) return false;

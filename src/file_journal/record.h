@@ -69,6 +69,14 @@ std::uint64_t hash_path(std::string_view path);
 
 inline std::int64_t convert_to_nanoseconds(const timespec& time) { return time.tv_sec * 1'000'000'000 + time.tv_nsec; }
 
+// Any user can create a name in /tmp, and another user's records must not direct a rollback. A file server may report
+// another owner, such as nobody for root.
+inline bool is_trusted_root(const struct stat& status, uid_t user) {
+  constexpr uid_t kNobody = 65534;
+  const bool is_private = (status.st_mode & (S_IWGRP | S_IWOTH)) == 0;
+  return S_ISDIR(status.st_mode) && (status.st_uid == user || (is_private && (user != 0 || status.st_uid == kNobody)));
+}
+
 inline RecordHeader describe_file(RecordKind kind, const struct stat& status) {
   return {.kind = kind,
           .mode = status.st_mode,

@@ -11,10 +11,10 @@ struct KeptFile {
   std::string copy_path;
 };
 
-// A program that restarts from the top may create its output afresh. For each file that was open for writing at a
-// checkpoint, and that the first interval after a restart from there has truncated, replaced or removed, this writes
-// the earlier contents to "PATH.before-restart-N". Ranks may run meanwhile. `history` includes those first intervals.
-// Returns the copies that this call has made.
+// A program that restarts from the top may create its output afresh. For each file that was open for writing or growing
+// at a checkpoint, and that the first interval after a restart from there has truncated, replaced or removed, this
+// writes the earlier contents to "PATH.before-restart-N". Ranks may run meanwhile. `history` includes those first
+// intervals. Returns the copies that this call has made.
 std::vector<KeptFile> keep_truncated_files(const RootDirectory& root, const JobLocation& job, const History& history);
 
 // Call it after keep_truncated_files, with the boundary of the oldest checkpoint that a job can resume from.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "file_journal/interval_writer.h"
 #include "file_journal/path_filter.h"
 
 namespace libra::file_journal {
@@ -12,12 +13,6 @@ namespace {
 
 [[noreturn]] void refuse_rollback(const std::string& path, const std::string& reason) {
   throw_error(ErrorClass::kOther, "{0} {1}; to continue with it as it is, pass --rollback-exclude '{0}'", path, reason);
-}
-
-std::string read_link_target(const std::string& path) {
-  std::string target(PATH_MAX, '\0');
-  target.resize(std::max<ssize_t>(::readlink(path.c_str(), target.data(), target.size()), 0));
-  return target;
 }
 
 bool is_original_entry(const std::string& path, const struct stat& status, const OriginalEntry& original) {
@@ -56,22 +51,23 @@ Rollback::Rollback(RootDirectory root, RollbackOptions options)
     if (S_ISREG(original.header.mode) && !is_excluded(path)) original_paths_.emplace(original.header.inode, path);
   }
   for (const auto& [path, original] : plan_.entries) plan_entry(path, original);
-  for (const auto& [inode, original] : plan_.contents) plan_contents(inode, original);
-  // In a copied tree one file has several inode numbers, and its oldest contents count.
-  std::ranges::sort(content_changes_, std::greater(),
-                    [](const ContentChange& change) { return change.original->first_interval; });
+  for (const Interval interval : root_.list_entries(kUndonePrefix))
+    restored_paths_.merge(read_path_list(root_.get_path(kUndonePrefix, interval)));
+  std::multimap<Interval, std::uint64_t, std::greater<>> inodes;
+  for (const auto& [inode, original] : plan_.contents) inodes.emplace(original.first_interval, inode);
+  for (const auto& [interval, inode] : inodes) plan_contents(inode, plan_.contents.at(inode));
 }
 
 // An interval that the checkpoint lacks but that precedes one that it includes comes from a process that had outlived
 // its attempt. Undoing it would destroy later output.
 std::set<Interval> Rollback::select_intervals() const {
   std::set<Interval> intervals = root_.list_entries(kIntervalPrefix);
-  std::set<Interval> known_intervals = root_.list_entries(kPrunedPrefix);
-  known_intervals.insert(intervals.begin(), intervals.end());
-  const auto last_included = std::find_if(known_intervals.rbegin(), known_intervals.rend(),
+  const auto last_included = std::find_if(intervals.rbegin(), intervals.rend(),
                                           [this](Interval interval) { return options_.history.includes(interval); });
-  if (last_included != known_intervals.rend())
-    intervals.erase(intervals.begin(), intervals.upper_bound(*last_included));
+  intervals.erase(intervals.begin(), last_included.base());
+  for (const Interval pruned : root_.list_entries(kPrunedPrefix)) {
+    if (pruned < options_.history.get_boundary()) intervals.erase(intervals.begin(), intervals.upper_bound(pruned));
+  }
   return intervals;
 }
 
@@ -82,7 +78,7 @@ void Rollback::check_history_is_reachable() const {
     }
   };
   for (const Interval interval : root_.list_entries(kPrunedPrefix)) {
-    if (!options_.history.includes(interval))
+    if (interval >= options_.history.get_boundary())
       check_paths(kPrunedPrefix, interval, "has changed since, and its undo records no longer reach so far back");
   }
   for (const Interval interval : root_.list_entries(kUndonePrefix)) {
@@ -107,44 +103,61 @@ void Rollback::plan_entry(const std::string& path, const OriginalEntry& original
 }
 
 void Rollback::plan_contents(std::uint64_t inode, const OriginalContents& original) {
-  std::string path;
-  std::string current_path;
-  std::string name;
   const auto [first_name, names_end] = original_paths_.equal_range(inode);
-  for (auto entry = first_name; entry != names_end; ++entry) {
-    path = entry->second;
-    current_path = plan_.entries.at(path).kept_path;
-    // Without a hard link, each name gets a copy.
-    if (current_path.empty()) content_changes_.push_back({path, path, &original});
+  for (auto name = first_name; name != names_end; ++name) {
+    const ContentChange change{name->second, name->second, plan_.entries.at(name->second).kept_path, &original};
+    if (!change.current_path.empty()) return plan_content_change(change);
+    content_changes_.push_back(change);  // Without a hard link, each name gets a copy.
   }
-  if (first_name != names_end && current_path.empty()) return;
-  if (first_name == names_end && !original.kept_path.empty()) {
-    path = current_path = original.kept_path;
-    name = original.first_path.substr(0, original.first_path.rfind(" (deleted)"));
-  } else if (first_name == names_end) {
-    // If its first path named something else at the checkpoint, the file is newer than that.
-    if (plan_.entries.contains(original.first_path) || is_excluded(original.first_path)) return;
-    const auto match = std::ranges::find_if(original.paths, [&](const std::string& candidate) {
-      const std::optional<struct stat> status = find_entry_status(candidate);
-      return status && S_ISREG(status->st_mode) && (status->st_ino == inode || !original.origin.is_original_tree);
-    });
-    if (match == original.paths.end()) {
-      if (original.header.kind == RecordKind::kUnnamedSize || original.header.size == 0) return;
-      refuse_rollback(original.first_path,
-                      "was written after it, but something else has moved, removed or replaced it");
+  if (first_name != names_end) return;
+  const std::string& path = original.first_path;
+  if (original.header.kind == RecordKind::kUnnamedSize) {
+    const std::string name = path.substr(0, path.rfind(" (deleted)"));
+    if (!original.kept_path.empty() && !is_excluded(name))
+      plan_content_change({original.kept_path, name, original.kept_path, &original});
+  } else if (!is_excluded(path)) {
+    plan_contents_in_place(inode, original);
+  }
+}
+
+// For a file whose inode has lost no name.
+void Rollback::plan_contents_in_place(std::uint64_t inode, const OriginalContents& original) {
+  const std::string& first_path = original.first_path;
+  const bool may_have_other_inode = !original.origin.is_original_tree || restored_paths_.contains(first_path);
+  if (const auto entry = plan_.entries.find(first_path); entry != plan_.entries.end()) {
+    // The path named something else before, so the file is newer than the checkpoint.
+    if (entry->second.first_interval <= original.first_interval) return;
+    if (may_have_other_inode && S_ISREG(entry->second.header.mode))
+      return content_changes_.push_back({first_path, first_path, entry->second.kept_path, &original});
+  } else {
+    for (const std::string& path : original.paths) {
+      const std::optional<struct stat> status = find_entry_status(path);
+      if (status && S_ISREG(status->st_mode) && (status->st_ino == inode || may_have_other_inode))
+        return plan_content_change({path, path, path, &original});
     }
-    path = current_path = *match;
   }
-  const File file(current_path, O_RDONLY);
+  if (original.header.size > 0)
+    refuse_rollback(first_path, "was written after it, but something else has moved, removed or replaced it");
+}
+
+// A file that has had several inodes has several changes, of which the later ones are made first.
+void Rollback::plan_content_change(const ContentChange& change) {
+  const OriginalContents& original = *change.original;
+  const File file(change.current_path, O_RDONLY);
   const struct stat status = file.read_status();
-  if (static_cast<std::uint64_t>(status.st_size) == original.header.size && original.list_changed_ranges(file).empty())
-    return;
-  if (!original.has_saved_bytes_from(status.st_size)) {
-    refuse_rollback(path, format_text("had {} bytes then, but something else has cut it to {}", original.header.size,
-                                      status.st_size));
+  const bool has_later_change = status.st_ino != original.header.inode && changed_inodes_.contains(status.st_ino);
+  if (!has_later_change) {
+    if (static_cast<std::uint64_t>(status.st_size) == original.header.size &&
+        original.list_changed_ranges(file).empty())
+      return;
+    if (!original.has_saved_bytes_from(status.st_size)) {
+      refuse_rollback(change.name, format_text("had {} bytes then, but something else has cut it to {}",
+                                               original.header.size, status.st_size));
+    }
+    check_is_unmodified(change.name, status, original.origin);
   }
-  check_is_unmodified(path, status, original.origin);
-  content_changes_.push_back({path, name.empty() ? path : name, &original});
+  changed_inodes_.insert(status.st_ino);
+  content_changes_.push_back(change);
 }
 
 bool Rollback::is_excluded(const std::string& path) const {
@@ -168,11 +181,14 @@ void Rollback::check_is_unmodified(const std::string& path, const struct stat& s
 
 RollbackResult Rollback::apply() const {
   RollbackResult result;
-  if (!entry_changes_.empty() || !content_changes_.empty()) apply_changes(result);
-  std::for_each(intervals_.rbegin(), intervals_.rend(), [this](Interval interval) {
-    options_.check_may_change();
-    root_.discard_entry(kIntervalPrefix, interval);
-  });
+  const bool has_changes = !entry_changes_.empty() || !content_changes_.empty();
+  const bool is_reversible = options_.has_later_checkpoint && (!has_changes || record_changes());
+  if (has_changes) apply_changes(is_reversible, result);
+  std::for_each(intervals_.rbegin(), is_reversible ? intervals_.rbegin() : intervals_.rend(),
+                [this](Interval interval) {
+                  options_.check_may_change();
+                  root_.discard_entry(kIntervalPrefix, interval);
+                });
   for (const Interval interval : root_.list_entries(kPrunedPrefix)) {
     if (interval.generation >= options_.generation) root_.discard_entry(kPrunedPrefix, interval);
   }
@@ -180,7 +196,27 @@ RollbackResult Rollback::apply() const {
   return result;
 }
 
-void Rollback::apply_changes(RollbackResult& result) const {
+// The interval follows all that exist, and precedes those of this attempt.
+bool Rollback::record_changes() const {
+  const Interval interval{options_.generation - 1, UINT32_MAX};
+  if (*intervals_.rbegin() >= interval) return false;
+  options_.check_may_change();
+  const IntervalWriter writer(root_, interval);
+  for (const EntryChange& change : entry_changes_) {
+    if (!writer.record_entry(change.path, change.is_occupied ? find_status(change.path) : std::nullopt)) return false;
+  }
+  for (const ContentChange& change : content_changes_) {
+    if (change.current_path.empty() ||
+        !writer.record_contents(change.name, change.current_path,
+                                change.original->list_changed_ranges(File(change.current_path, O_RDONLY))))
+      return false;
+  }
+  options_.check_may_change();
+  writer.commit();
+  return true;
+}
+
+void Rollback::apply_changes(bool is_reversible, RollbackResult& result) const {
   std::set<std::string> paths;
   std::set<std::string> parents;
   for (const EntryChange& change : entry_changes_) {
@@ -189,7 +225,7 @@ void Rollback::apply_changes(RollbackResult& result) const {
   }
   for (const ContentChange& change : content_changes_) paths.insert(change.name);
   prepare_change();
-  write_path_list(root_.get_path(kUndonePrefix, *intervals_.begin()), paths);
+  if (!is_reversible) write_path_list(root_.get_path(kUndonePrefix, *intervals_.begin()), paths);
   RemovedFiles removed_files(root_, options_.generation);
   std::vector<std::string> returning_paths;
   std::transform(entry_changes_.rbegin(), entry_changes_.rend(), std::back_inserter(returning_paths),

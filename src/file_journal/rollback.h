@@ -20,6 +20,9 @@ struct RollbackOptions {
   std::uint32_t generation = 0;  // of the attempt that continues from it
   bool has_checkpoints = false;  // see NodeState; the root may know that too
   std::string exclusions;        // for matches_any_pattern
+  // Whether a job may still return to a checkpoint that this one gives up. The rollback then keeps the logs, and adds
+  // those of its own changes.
+  bool has_later_checkpoint = false;
   // Runs before each change, and throws if this node may no longer make one.
   std::function<void()> check_may_change = [] {};
 };
@@ -47,8 +50,9 @@ class Rollback {
   };
 
   struct ContentChange {
-    std::string path;  // once the entries are restored
-    std::string name;  // for the user, if `path` is a link in the root
+    std::string path;          // once the entries are restored
+    std::string name;          // for the user, if `path` is a link in the root
+    std::string current_path;  // empty if the file is rebuilt from its saved bytes
     const OriginalContents* original;
   };
 
@@ -56,10 +60,13 @@ class Rollback {
   void check_history_is_reachable() const;
   void plan_entry(const std::string& path, const OriginalEntry& original);
   void plan_contents(std::uint64_t inode, const OriginalContents& original);
+  void plan_contents_in_place(std::uint64_t inode, const OriginalContents& original);
+  void plan_content_change(const ContentChange& change);
   bool is_excluded(const std::string& path) const;
   std::optional<struct stat> find_entry_status(const std::string& path) const;
   void check_is_unmodified(const std::string& path, const struct stat& status, ChangeOrigin origin) const;
-  void apply_changes(RollbackResult& result) const;
+  bool record_changes() const;
+  void apply_changes(bool is_reversible, RollbackResult& result) const;
   void prepare_change() const;
   std::string remove_entry(const EntryChange& change, RemovedFiles& removed_files) const;
   void create_entry(const std::string& path, const OriginalEntry& original) const;
@@ -71,7 +78,10 @@ class Rollback {
   UndoPlan plan_;
   std::multimap<std::uint64_t, std::string> original_paths_;  // by inode, of the plan's entries that were files
   std::vector<EntryChange> entry_changes_;                    // parents first
-  std::vector<ContentChange> content_changes_;
+  std::vector<ContentChange> content_changes_;                // newest first
+  std::set<std::uint64_t> changed_inodes_;                    // of their files now
+  // Those that an earlier rollback has changed. Without hard links, it has given them new files.
+  std::set<std::string> restored_paths_;
 };
 
 }  // namespace libra::file_journal

@@ -24,12 +24,10 @@ std::optional<std::pair<Number, std::uint32_t>> parse_name(std::string_view name
   return result.ec == std::errc() && result.ptr == name.end() ? std::optional(numbers) : std::nullopt;
 }
 
-// The records of another user must not direct a rollback.
 bool is_own_directory(const std::string& path) {
   struct stat status {};
-  return ::lstat(path.c_str(), &status) == 0 && S_ISDIR(status.st_mode) &&
-         (status.st_uid == ::geteuid() ||
-          ((status.st_mode & S_IWOTH) == 0 && ::geteuid() != 0 && ::access(path.c_str(), W_OK) == 0));
+  return ::lstat(path.c_str(), &status) == 0 && is_trusted_root(status, ::geteuid()) &&
+         (status.st_uid == ::geteuid() || ::access(path.c_str(), W_OK) == 0);
 }
 
 }  // namespace

@@ -104,7 +104,8 @@ class PlanReader {
     for (const LoggedRecord& record : read_log(log_path)) {
       const std::string path = relocate_path(record.path);
       if (record.header.kind != RecordKind::kPath || path.empty()) continue;
-      const auto [entry, is_first] = plan_.entries.try_emplace(path, OriginalEntry{record.header, record.text});
+      const auto [entry, is_first] =
+          plan_.entries.try_emplace(path, OriginalEntry{record.header, record.text, interval_});
       entry->second.origin = origin_;
       if (is_first && record.header.mode != 0) entry->second.kept_path = find_link(record.header.inode);
     }

@@ -21,7 +21,8 @@ struct ChangeOrigin {
 struct OriginalEntry {
   RecordHeader header;      // a mode of 0 if the path named nothing
   std::string link_target;  // of a symbolic link
-  std::string kept_path;    // the hard link to a file, if there is one
+  Interval first_interval;
+  std::string kept_path;  // the hard link to a file, if there is one
   ChangeOrigin origin;
 };
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cstring>
 
-#include "file_journal/access_ring.h"
 #include "journal_preload/attachment.h"
 #include "journal_preload/record_cache.h"
 #include "journal_preload/undo_log.h"
@@ -46,6 +45,7 @@ FileState& create_state(const OpenFile& file, Interval interval, const JournalRo
   state.path_hash = hash_path(file.path.get_view());
   state.root = root;
   state.initial_size = initial_size;
+  state.is_growing = false;
   state.written_end = 0;
   list_access(AccessKind::kWrittenFile, file.path.get_view());
   return state;
@@ -110,19 +110,6 @@ void widen_range(const Recording& recording, std::uint64_t file_key, std::uint64
     ++chunk_count;
   begin = first_chunk * kChunkSize;
   end = std::max(round_up(end, kChunkSize), begin + chunk_count * kChunkSize);
-}
-
-// Without a log in the next interval, no rank has changed the file since its boundary.
-long append_extent(const JournalRoot& root, Interval next_interval, const RecordHeader& extent) {
-  static PathBuffer path;
-  const std::size_t directory_size =
-      append_interval_name(path.assign(root.path.get_view()), kIntervalPrefix, next_interval).get_size();
-  struct stat status;
-  if (read_status(AT_FDCWD, path.append_name(kFileLogPrefix).append_number(extent.inode).get_text(), status) != 0)
-    return 0;
-  const UndoLog log(path.resize(directory_size).get_text(), kFileLogPrefix, extent.inode);
-  const long error = log.append_record(extent, {});
-  return error != 0 ? error : log.sync_records();
 }
 
 }  // namespace
@@ -195,26 +182,10 @@ bool are_bytes_recorded(std::uint64_t file_key, std::uint64_t begin, std::uint64
   return true;
 }
 
-// Of a file that another process of the rank has written, everything counts.
-void record_extents(const Recording& recording, Interval next_interval) {
-  static PathBuffer path;
-  static std::uint64_t position = 0;
-  position = visit_accesses(get_node_state(), position, [&](const AccessHeader& header, std::string_view text) {
-    struct stat status;
-    const JournalRoot* root = nullptr;
-    if (header.kind != AccessKind::kWrittenFile ||
-        static_cast<int>(header.local_index) != libra_file_journal_1.local_index ||
-        !is_journaled_path(path.assign(text).get_text()) || read_status(AT_FDCWD, path.get_text(), status) != 0 ||
-        find_root(recording, path, root) != 0)
-      return;
-    const std::uint64_t key = compute_file_key(status, recording.get_interval());
-    const FileState& state = find_state(key, recording.get_interval());
-    const RecordHeader extent{.kind = RecordKind::kExtent,
-                              .inode = status.st_ino,
-                              .offset = hash_path(text),
-                              .size = state.key == key ? state.written_end.load() : status.st_size};
-    recording.report_error(append_extent(*root, next_interval, extent), path.get_text());
-  });
+const FileState* find_file_state(const Recording& recording, const struct stat& status) {
+  const std::uint64_t key = compute_file_key(status, recording.get_interval());
+  const FileState& state = find_state(key, recording.get_interval());
+  return state.key == key ? &state : nullptr;
 }
 
 }  // namespace libra::file_journal

@@ -20,6 +20,7 @@ struct FileState {
   std::uint64_t path_hash = 0;
   const JournalRoot* root = nullptr;  // null if the file is not journaled
   std::uint64_t initial_size = 0;
+  bool is_growing = false;  // a descriptor has appended to what the file held
   std::atomic<std::uint64_t> written_end = 0;
 
   void note_written_end(std::uint64_t end) {
@@ -47,8 +48,7 @@ long record_range(const Recording& recording, const OpenFile& file, std::uint64_
 // Whether this process has recorded those bytes of the file with FileState::key `file_key`. It needs no Recording.
 bool are_bytes_recorded(std::uint64_t file_key, std::uint64_t begin, std::uint64_t end);
 
-// Call it when the rank leaves the interval of `recording`. Another rank may have left it earlier, and recorded a size
-// that lacks this process's later writes.
-void record_extents(const Recording& recording, Interval next_interval);
+// Returns null unless this process has changed the file in the interval of `recording`.
+const FileState* find_file_state(const Recording& recording, const struct stat& status);
 
 }  // namespace libra::file_journal

@@ -115,12 +115,14 @@ long record_descriptor_range(const Recording& recording, int descriptor, std::ui
   if (error == 0) error = record_bytes(recording, open_file, *file, begin, end);
   if (error != 0 || !is_in_table(descriptor)) return recording.report_error(error, path.get_text());
   raise_descriptor_limit(descriptor);
+  const bool is_appending = (read_open_flags(descriptor) & O_APPEND) != 0;
+  file->is_growing |= status.st_size > 0 && (is_appending || begin >= static_cast<std::uint64_t>(status.st_size));
   DescriptorState& state = get_descriptor_state(descriptor);
   state.file_key.store(file->key, kRelaxed);
   state.initial_size.store(file->initial_size, kRelaxed);
   state.file.store(file, kRelaxed);
   state.seek_count.store(seek_count - 1, kRelaxed);
-  state.is_appending.store((read_open_flags(descriptor) & O_APPEND) != 0, kRelaxed);
+  state.is_appending.store(is_appending, kRelaxed);
   state.interval_key = get_interval_key(recording.get_interval());
   return 0;
 }

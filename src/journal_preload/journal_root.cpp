@@ -43,13 +43,11 @@ void select_root(const PathBuffer& directory, JournalRoot& root) {
   append_root_name(root.path.assign(state.checkpoint_directory)).append("-").append_number(root.device);
 }
 
-// Any user can create a name in /tmp.
 long create_root_directory(const char* path) {
   struct stat status;
   if (const long error = create_private_directory(path)) return error;
   if (const long error = read_status(AT_FDCWD, path, status, AT_SYMLINK_NOFOLLOW)) return error;
-  const bool is_foreign = status.st_uid != invoke_system_call(SYS_geteuid) && (status.st_mode & S_IWOTH) != 0;
-  return S_ISDIR(status.st_mode) && !is_foreign ? 0 : -EACCES;
+  return is_trusted_root(status, invoke_system_call(SYS_geteuid)) ? 0 : -EACCES;
 }
 
 long write_identity(const PathBuffer& root_path) {
@@ -116,6 +114,12 @@ long prepare_interval(JournalRoot& root, Interval interval) {
   return 0;
 }
 
+void forget_directories(JournalRoot& root) {
+  root.generation = 0;
+  root.interval = {};
+  root.has_checkpoint_marker = false;
+}
+
 // A process that continues from an image may be on another host, so the cache is valid within one generation.
 JournalRoot& find_cached_root(const PathBuffer& directory, std::uint64_t device, Interval interval) {
   for (JournalRoot& root : cached_roots) {
@@ -125,9 +129,7 @@ JournalRoot& find_cached_root(const PathBuffer& directory, std::uint64_t device,
   }
   JournalRoot& root = cached_roots[selection_count++ % kCachedRootCount];
   root.device = device;
-  root.generation = 0;
-  root.interval = {};
-  root.has_checkpoint_marker = false;
+  forget_directories(root);
   select_root(directory, root);
   return root;
 }
@@ -139,7 +141,11 @@ JournalRoot& locate_root(const PathBuffer& path, Interval interval) {
   directory.assign(path.get_view());
   while (read_status(AT_FDCWD, directory.remove_name().get_text(), status) != 0 && directory.get_size() > 1) {
   }
-  return find_cached_root(directory, status.st_dev, interval);
+  JournalRoot& root = find_cached_root(directory, status.st_dev, interval);
+  // If something has deleted the records, the job's output goes on.
+  const PathBuffer& deepest_path = root.interval == interval ? root.interval_directory : root.path;
+  if (read_status(AT_FDCWD, deepest_path.get_text(), status) != 0) forget_directories(root);
+  return root;
 }
 
 }  // namespace

@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 
+from support.buffered_files import build_cpp_program
 from support.scripted_saves import ABORT, ScriptedJob, read_removed_files, read_tree
 from support.waiting import wait_until
 
@@ -177,13 +178,72 @@ def test_goes_back_to_each_kept_checkpoint(job):
     assert [(job.directory.parent / name).read_text() for name in ("log", "state")] == ["0\n1\n2\n", "1\n2\n"]
 
 
-def test_a_return_to_a_given_up_checkpoint_names_a_file_that_was_rolled_back(job):
-    job.steps = ["0:echo 1 >> log", "save", ABORT, "0:echo 2 >> log", "save"]
+def test_a_return_to_a_given_up_checkpoint_brings_back_its_output(job):
+    job.steps = [PREPARE, "save", "0:echo $$ >> log", ABORT, "0:echo $$ > table; mv data moved; rm large", "save"]
     job.run_job(CONTINUE="1")
+    files = job.read_files()
     job.run_job("--resume-from", 2, expected_status=3)
-    assert f"{job.directory / 'log'} has been rolled back to an earlier" in job.get_refusal("--resume-from", 5)
-    job.run_resume("--resume-from", 2)
-    assert job.read_files() == {"log": "1\n2\n"}
+    assert job.read_files()["data/file"] == "x\n"
+    job.run_resume("--resume-from", 6)
+    assert job.read_files() == files
+
+
+def test_a_checkpoint_whose_records_are_pruned_names_a_file(job, tmp_path):
+    job.run_until_abort("0:echo 1 >> log", "save", ABORT, *["0:echo 2 >> log", "save"] * 3)
+    shutil.copytree(job.directory / "saves", tmp_path / "backup", symlinks=True)
+    job.run_resume()
+    shutil.rmtree(job.directory / "saves")
+    (tmp_path / "backup").rename(job.directory / "saves")
+    assert f"{job.directory / 'log'} has changed since, and its undo records no longer reach" in job.get_refusal()
+
+
+@pytest.mark.parametrize("command", [": > history", "rm history", "echo > new; mv new history", "mv history old"])
+def test_keeps_an_open_file_that_the_restarted_program_destroys(job, command):
+    """The rank inherits the open file from its wrapper, which runs again at the restart."""
+    script = f'test $LIBRA_RESTART_COUNT = 0 || {{ {command}; }}; exec "$@" >> history'
+    job.rank_count, job.steps = 1, ["0:echo first", "save", "0:echo second", "crash", "save", "save", "save"]
+    result = job.run_job("sh", "-c", script, "sh")
+    copy_name = "old" if "old" in command else "history.before-restart-1"
+    assert {name: text.lstrip() for name, text in job.read_files().items()} == {
+        "history": "second\n",
+        copy_name: "first\n",
+    }
+    assert (f"its earlier contents are in {job.directory / copy_name}" in result.stderr) == (copy_name != "old")
+
+
+def test_a_change_fails_if_its_record_cannot_be_synced(job, tmp_path):
+    """The record is durable before the change, or a power loss could keep only the change."""
+    if shutil.which("strace") is None:
+        pytest.skip("strace is not installed")
+    commands = "echo later >> log; true > table; rm link; mv large moved; echo new > new; mkdir directory; true"
+    tracer = f"strace -f -o /dev/null -e inject=fdatasync:error=EIO sh -c {shlex.quote(commands)}"
+    job.steps = [PREPARE, "save", f"0:{tracer}"]
+    job.run_job()
+    job.steps = [PREPARE]
+    assert job.read_files() == run_without_libra(job, tmp_path / "reference")
+
+
+def test_deleted_records_give_a_warning_and_fail_no_write(job):
+    job.run_until_abort("0:echo 1 >> log", "save", "0:{ rm -r .libra-journal-*; echo 2; } >> log", ABORT)
+    for root in job.directory.glob(".libra-journal-*"):
+        shutil.rmtree(root)
+    job.steps[2] = "0:exec 3>> log; echo 3 >&3; rm -r .libra-journal-*; echo new > new"
+    assert "are missing, so no file is rolled back to step 2" in job.run_resume().stderr
+    assert job.read_files() == {"log": "1\n2\n3\n", "new": "new\n"}
+
+
+def test_keeps_a_growing_file_that_the_restarted_program_creates_afresh(job, runner):
+    statements = """
+        int64_t step; int found;
+        std::ofstream("log") << "header\\n";
+        MPIX_Checkpoint_register("level", &level, sizeof level);
+        MPIX_Checkpoint_restore(&step, &found);
+        if (!found) { std::ofstream("log", std::ios::app) << "record\\n"; MPIX_Checkpoint_save(1); raise(SIGKILL); }"""
+    statements = f'assert(chdir("{job.directory}") == 0);' + statements
+    build_cpp_program(runner, job.directory.parent, statements, includes="#include <csignal>")
+    result = runner.run_mpiexec("--checkpoint-dir", "saves", "../model", cwd=job.directory)
+    assert result.exit_status == 0 and "log.before-restart-1" in result.stderr, result
+    assert job.read_files() == {"log": "header\n", "log.before-restart-1": "header\nrecord\n"}
 
 
 def test_the_records_outlive_the_checkpoint_directory(job, tmp_path):

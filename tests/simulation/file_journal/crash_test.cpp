@@ -67,6 +67,11 @@ struct Checkpoint {
   Tree tree;
 };
 
+void move_last(std::vector<Checkpoint>& source, std::vector<Checkpoint>& destination) {
+  destination.push_back(source.back());
+  source.pop_back();
+}
+
 class SimulatedJob {
  public:
   explicit SimulatedJob(unsigned seed)
@@ -95,10 +100,11 @@ class SimulatedJob {
         if (draw(4) == 0) continue;  // The save fails.
         checkpoints_.push_back({checkpoints_.back().history, read_tree(location_.working_directory)});
         checkpoints_.back().history.last_boundaries[generation_] = boundary;
+        given_up_checkpoints_.clear();
       }
       if (rank.run_system_calls(draw(1500))) check_exit_status(rank, 0, "rank");
     }
-    if (checkpoints_.size() > 2 && draw(2) == 0) prune_journal();
+    if (checkpoints_.size() > 2 && given_up_checkpoints_.empty() && draw(2) == 0) prune_journal();
     ++generation_;
   }
 
@@ -106,7 +112,8 @@ class SimulatedJob {
     const Tree final_tree = read_tree(location_.working_directory);
     for (int call_count = draw(300);; call_count += draw(600), ++generation_) {
       // Without hard links a restored file has another inode, which the records of an earlier checkpoint refuse.
-      if (checkpoints_.size() > 1 && has_hard_links_ && draw(8) == 0) checkpoints_.pop_back();
+      if (checkpoints_.size() > 1 && has_hard_links_ && draw(6) == 0) move_last(checkpoints_, given_up_checkpoints_);
+      if (!given_up_checkpoints_.empty() && draw(6) == 0) move_last(given_up_checkpoints_, checkpoints_);
       TracedProcess agent([this] { return run_rollback(); });
       if (!agent.run_system_calls(call_count)) continue;
       check_exit_status(agent, 0, "rollback");
@@ -145,7 +152,8 @@ class SimulatedJob {
     disable_syncs();
     try {
       for (const RootDirectory& root : find_roots(location_))
-        Rollback(root, {location_, checkpoints_.back().history, generation_, true}).apply();
+        Rollback(root, {location_, checkpoints_.back().history, generation_, true, "", !given_up_checkpoints_.empty()})
+            .apply();
     } catch (const Error& error) {
       std::fprintf(stderr, "%s\n", error.what());
       return 1;
@@ -155,8 +163,7 @@ class SimulatedJob {
 
   void prune_journal() {
     checkpoints_.erase(checkpoints_.begin(), checkpoints_.end() - 2);
-    const auto [generation, boundary] = *checkpoints_.front().history.last_boundaries.rbegin();
-    const Interval oldest_boundary{generation, boundary};
+    const Interval oldest_boundary = checkpoints_.front().history.get_boundary();
     TracedProcess agent([&] {
       disable_syncs();
       for (const RootDirectory& root : find_roots(location_)) prune_root(root, oldest_boundary);
@@ -188,7 +195,8 @@ class SimulatedJob {
   fs::path directory_;
   JobLocation location_;
   std::uint32_t generation_ = 1;
-  std::vector<Checkpoint> checkpoints_;  // the kept ones, which may start with the job's start
+  std::vector<Checkpoint> checkpoints_;           // the kept ones, which may start with the job's start
+  std::vector<Checkpoint> given_up_checkpoints_;  // newest first
 };
 
 TEST(SeededCrashes, RollbackRestoresTheCheckpointAndLosesNothing) {
