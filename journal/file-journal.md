@@ -74,6 +74,11 @@ An injected disk would have tested a model of the C library. The simulation runs
 
 Wrong guesses: seeds 2 and 51 looked like that loss, but the copy was under an odd name. Seed 90 came from a simulated file system that allowed `link` and refused `linkat`.
 
+## A link that programs could see
+
+The first version kept the source of every rename by a hard link. `mv a b && gzip b` then failed in a run without any fault, because `gzip` refuses a file with another link.
+Hiding the link would need hooks for the whole `stat` family, and a look into the journal for each call. Now only a file that loses a name is linked, and a rollback finds a renamed one by its inode.
+
 ## Other costs
 
 `benchmarks/file_journal/journal_cost`, three runs, when one `fsync` took 10 to 15 ms on the shared disk:

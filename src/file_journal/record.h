@@ -24,6 +24,7 @@ inline constexpr char kIntervalPrefix[] = "interval-";    // generation, boundar
 inline constexpr char kOpenFilesPrefix[] = "open-";       // generation, boundary
 inline constexpr char kPathLogPrefix[] = "path-";         // hash of the path
 inline constexpr char kFileLogPrefix[] = "file-";         // inode
+inline constexpr char kMoveLogPrefix[] = "move-";         // inode
 inline constexpr char kLinkPrefix[] = "link-";            // inode; a hard link
 inline constexpr char kCheckpointMarkerName[] = "has-checkpoints";
 
@@ -40,6 +41,8 @@ enum class RecordKind : std::uint16_t {
   // The root had `inode`, and has the random id `offset`. The path is the working directory, and the data is the
   // checkpoint directory.
   kIdentity,
+  // In a move log: the file is about to get this path. Only a copied tree, with its other inodes, needs it.
+  kMove,
 };
 
 // The path and the data follow it.

@@ -114,7 +114,7 @@ std::set<std::string> sample_changed_paths(const std::string& interval_directory
   std::set<std::string> paths;
   for (const std::string& name : list_names(interval_directory)) {
     if (paths.size() == kMaxPrunedPathCount) break;
-    if (name.starts_with(kLinkPrefix)) continue;
+    if (name.starts_with(kLinkPrefix) || name.starts_with(kMoveLogPrefix)) continue;
     for (const LoggedRecord& record : read_log(format_text("{}/{}", interval_directory, name), 1))
       paths.insert(record.path);
   }

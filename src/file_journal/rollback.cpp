@@ -50,6 +50,7 @@ Rollback::Rollback(RootDirectory root, RollbackOptions options)
   for (const auto& [path, original] : plan_.entries) {
     if (S_ISREG(original.header.mode) && !is_excluded(path)) original_paths_.emplace(original.header.inode, path);
   }
+  locate_moved_files();
   for (const auto& [path, original] : plan_.entries) plan_entry(path, original);
   for (const Interval interval : root_.list_entries(kUndonePrefix))
     restored_paths_.merge(read_path_list(root_.get_path(kUndonePrefix, interval)));
@@ -87,6 +88,35 @@ void Rollback::check_history_is_reachable() const {
   }
 }
 
+// A file that has only been renamed has no link. Its present path serves as one until link_moved_files.
+void Rollback::locate_moved_files() {
+  std::map<std::uint64_t, std::string> present_paths;
+  for (const auto& [path, original] : plan_.entries) {
+    if (const auto status = find_entry_status(path); status && S_ISREG(status->st_mode))
+      present_paths[status->st_ino] = path;
+  }
+  for (const auto& [inode, path] : original_paths_) {
+    OriginalEntry& original = plan_.entries.at(path);
+    if (!original.kept_path.empty()) continue;
+    const auto is_file = [this](const std::string& candidate) {
+      const std::optional<struct stat> status = find_entry_status(candidate);
+      return status && S_ISREG(status->st_mode);
+    };
+    if (original.origin.is_original_tree) {
+      if (present_paths.contains(inode)) original.kept_path = present_paths.at(inode);
+    } else {
+      const std::vector<std::string>& moves = plan_.moves[inode];
+      const auto last_move = std::find_if(moves.rbegin(), moves.rend(), is_file);
+      original.kept_path = last_move != moves.rend() ? *last_move : is_file(path) ? path : "";
+    }
+    if (original.kept_path.empty() || original.kept_path == path) continue;
+    if (const auto status = find_status(original.kept_path))
+      check_is_unmodified(original.kept_path, *status, original.origin);
+    link_paths_[original.kept_path] =
+        format_text("{}/{}{:x}", root_.get_path(kIntervalPrefix, original.first_interval), kLinkPrefix, inode);
+  }
+}
+
 void Rollback::plan_entry(const std::string& path, const OriginalEntry& original) {
   if (is_excluded(path)) return;
   const std::optional<struct stat> status = find_entry_status(path);
@@ -97,7 +127,8 @@ void Rollback::plan_entry(const std::string& path, const OriginalEntry& original
   if (S_ISREG(mode) && original.kept_path.empty()) {
     const auto contents = plan_.contents.find(original.header.inode);
     if (contents == plan_.contents.end() || !contents->second.has_saved_bytes_from(0))
-      refuse_rollback(path, "has been removed or replaced since, and its copy is missing from " + root_.get_path());
+      refuse_rollback(path,
+                      "was renamed or removed after it, but something else has moved or removed the file or its copy");
   }
   entry_changes_.push_back({path, &original, status.has_value()});
 }
@@ -184,6 +215,7 @@ RollbackResult Rollback::apply() const {
   const bool has_changes = !entry_changes_.empty() || !content_changes_.empty();
   const bool is_reversible = options_.has_later_checkpoint && (!has_changes || record_changes());
   if (has_changes) apply_changes(is_reversible, result);
+  if (has_changes && is_reversible) unlink_restored_files();
   std::for_each(intervals_.rbegin(), is_reversible ? intervals_.rbegin() : intervals_.rend(),
                 [this](Interval interval) {
                   options_.check_may_change();
@@ -226,6 +258,7 @@ void Rollback::apply_changes(bool is_reversible, RollbackResult& result) const {
   for (const ContentChange& change : content_changes_) paths.insert(change.name);
   prepare_change();
   if (!is_reversible) write_path_list(root_.get_path(kUndonePrefix, *intervals_.begin()), paths);
+  link_moved_files();
   RemovedFiles removed_files(root_, options_.generation);
   std::vector<std::string> returning_paths;
   std::transform(entry_changes_.rbegin(), entry_changes_.rend(), std::back_inserter(returning_paths),
@@ -244,6 +277,30 @@ void Rollback::apply_changes(bool is_reversible, RollbackResult& result) const {
   result = {paths.size(), *paths.begin(), removed_files.get_directory()};
 }
 
+// Without hard links the file itself goes into the root.
+void Rollback::link_moved_files() const {
+  for (const auto& [path, link_path] : link_paths_) {
+    prepare_change();
+    if (::link(path.c_str(), link_path.c_str()) < 0 && errno != EEXIST && ::rename(path.c_str(), link_path.c_str()) < 0)
+      throw_file_error("move", path);
+    sync_directory(get_parent_path(link_path));
+  }
+}
+
+const std::string& Rollback::get_link_path(const OriginalEntry& original) const {
+  const auto entry = link_paths_.find(original.kept_path);
+  return entry != link_paths_.end() ? entry->second : original.kept_path;
+}
+
+// The kept intervals of a reversible rollback must not add links to the files that have returned.
+void Rollback::unlink_restored_files() const {
+  for (const Interval interval : RootDirectory(root_.get_path()).list_entries(kIntervalPrefix)) {
+    if (interval < *intervals_.begin()) continue;
+    for (const auto& [inode, path] : original_paths_)
+      ::unlink(format_text("{}/{}{:x}", root_.get_path(kIntervalPrefix, interval), kLinkPrefix, inode).c_str());
+  }
+}
+
 void Rollback::prepare_change() const {
   options_.check_may_change();
   touch_file(root_.get_path(kRollbackMarkerName));
@@ -260,9 +317,9 @@ std::string Rollback::remove_entry(const EntryChange& change, RemovedFiles& remo
     return "";
   }
   const auto name = original_paths_.find(status->st_ino);
-  const OriginalEntry* original = name != original_paths_.end() ? &plan_.entries.at(name->second) : nullptr;
-  const bool is_returning =
-      original != nullptr && !original->kept_path.empty() && is_original_entry(change.path, *status, *original);
+  const std::optional<struct stat> link_status =
+      name != original_paths_.end() ? find_status(get_link_path(plan_.entries.at(name->second))) : std::nullopt;
+  const bool is_returning = link_status && link_status->st_ino == status->st_ino;
   const std::string destination = removed_files.move_entry(change.path);
   return is_returning ? destination : "";
 }
@@ -278,7 +335,9 @@ void Rollback::create_entry(const std::string& path, const OriginalEntry& origin
   } else if (S_ISLNK(mode)) {
     result = ::symlink(original.link_target.c_str(), path.c_str());
   } else if (!original.kept_path.empty()) {
-    result = ::link(original.kept_path.c_str(), path.c_str());
+    const char* link_path = get_link_path(original).c_str();
+    result = ::link(link_path, path.c_str());
+    if (result < 0 && errno != EEXIST && errno != ENOSPC && errno != EDQUOT) result = ::rename(link_path, path.c_str());
   } else if (S_ISREG(mode)) {
     ::fchmod(File(path, O_WRONLY | O_CREAT | O_EXCL).get_descriptor(), mode & ALLPERMS);
   }

@@ -58,6 +58,7 @@ class Rollback {
 
   std::set<Interval> select_intervals() const;
   void check_history_is_reachable() const;
+  void locate_moved_files();
   void plan_entry(const std::string& path, const OriginalEntry& original);
   void plan_contents(std::uint64_t inode, const OriginalContents& original);
   void plan_contents_in_place(std::uint64_t inode, const OriginalContents& original);
@@ -67,6 +68,9 @@ class Rollback {
   void check_is_unmodified(const std::string& path, const struct stat& status, ChangeOrigin origin) const;
   bool record_changes() const;
   void apply_changes(bool is_reversible, RollbackResult& result) const;
+  void link_moved_files() const;
+  const std::string& get_link_path(const OriginalEntry& original) const;
+  void unlink_restored_files() const;
   void prepare_change() const;
   std::string remove_entry(const EntryChange& change, RemovedFiles& removed_files) const;
   void create_entry(const std::string& path, const OriginalEntry& original) const;
@@ -77,6 +81,7 @@ class Rollback {
   std::set<Interval> intervals_;
   UndoPlan plan_;
   std::multimap<std::uint64_t, std::string> original_paths_;  // by inode, of the plan's entries that were files
+  std::map<std::string, std::string> link_paths_;             // by the present path of a renamed file
   std::vector<EntryChange> entry_changes_;                    // parents first
   std::vector<ContentChange> content_changes_;                // newest first
   std::set<std::uint64_t> changed_inodes_;                    // of their files now

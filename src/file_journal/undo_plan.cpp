@@ -63,8 +63,17 @@ class PlanReader {
       if (name.starts_with(kPathLogPrefix)) read_path_log(directory_ + '/' + name);
     }
     for (const std::string& name : names) {
-      if (name.starts_with(kFileLogPrefix))
-        read_file_log(directory_ + '/' + name, std::strtoull(name.c_str() + sizeof kFileLogPrefix - 1, nullptr, 16));
+      const std::uint64_t inode = std::strtoull(name.c_str() + name.find('-') + 1, nullptr, 16);
+      if (name.starts_with(kFileLogPrefix)) read_file_log(directory_ + '/' + name, inode);
+      if (!name.starts_with(kMoveLogPrefix)) continue;
+      for (const LoggedRecord& record : read_log(directory_ + '/' + name))
+        plan_.moves[inode].push_back(relocate_path(record.path));
+    }
+    const std::set<std::string> name_set(names.begin(), names.end());
+    for (auto& [path, entry] : plan_.entries) {
+      const std::string name = format_text("{}{:x}", kLinkPrefix, entry.header.inode);
+      if (entry.header.mode != 0 && entry.kept_path.empty() && name_set.contains(name))
+        entry.kept_path = directory_ + '/' + name;
     }
   }
 
@@ -104,10 +113,8 @@ class PlanReader {
     for (const LoggedRecord& record : read_log(log_path)) {
       const std::string path = relocate_path(record.path);
       if (record.header.kind != RecordKind::kPath || path.empty()) continue;
-      const auto [entry, is_first] =
-          plan_.entries.try_emplace(path, OriginalEntry{record.header, record.text, interval_});
-      entry->second.origin = origin_;
-      if (is_first && record.header.mode != 0) entry->second.kept_path = find_link(record.header.inode);
+      plan_.entries.try_emplace(path, OriginalEntry{record.header, record.text, interval_}).first->second.origin =
+          origin_;
     }
   }
 

@@ -22,7 +22,7 @@ struct OriginalEntry {
   RecordHeader header;      // a mode of 0 if the path named nothing
   std::string link_target;  // of a symbolic link
   Interval first_interval;
-  std::string kept_path;  // the hard link to a file, if there is one
+  std::string kept_path;  // the hard link to a file that was removed
   ChangeOrigin origin;
 };
 
@@ -54,6 +54,8 @@ struct OriginalContents {
 struct UndoPlan {
   std::map<std::string, OriginalEntry> entries;        // by path
   std::map<std::uint64_t, OriginalContents> contents;  // by inode; without the files that the job has created
+
+  std::map<std::uint64_t, std::vector<std::string>> moves;  // by inode, the paths that a file has got, in order
 
   std::set<std::string> list_paths() const;
 };

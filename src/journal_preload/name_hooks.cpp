@@ -1,8 +1,6 @@
 // The functions that create, rename or remove a directory entry.
 #include <fcntl.h>
 
-#include <cstdio>
-
 #include "journal_preload/descriptor_table.h"
 #include "journal_preload/interposition.h"
 #include "journal_preload/name_recorder.h"
@@ -23,14 +21,10 @@ int run_removal(PathArgument argument, const Call& call) {
 }
 
 template <typename Call>
-int run_rename(PathArgument source, PathArgument destination, bool is_exchange, const Call& call) {
+int run_rename(PathArgument source, PathArgument destination, unsigned flags, const Call& call) {
   if (source.path == nullptr || destination.path == nullptr || !is_journal_attached()) return call();
-  const auto record = [&](const Recording& recording) {
-    const long error = record_rename(recording, source, destination);
-    // NOLINTNEXTLINE(readability-suspicious-call-argument): an exchange also moves the destination to the source.
-    return error != 0 || !is_exchange ? error : record_rename(recording, destination, source);
-  };
-  return run_recorded(record, call);
+  return run_recorded([&](const Recording& recording) { return record_rename(recording, source, destination, flags); },
+                      call);
 }
 
 // The source may be an open file without a name, whose descriptors have been ignored so far.
@@ -98,17 +92,17 @@ LIBRA_INTERPOSE(int, remove, (const char* path)) {
 }
 
 LIBRA_INTERPOSE(int, rename, (const char* source, const char* path)) {
-  return run_rename({AT_FDCWD, source}, {AT_FDCWD, path}, false, [&] { return get_next_rename()(source, path); });
+  return run_rename({AT_FDCWD, source}, {AT_FDCWD, path}, 0, [&] { return get_next_rename()(source, path); });
 }
 
 LIBRA_INTERPOSE(int, renameat, (int source_directory, const char* source, int directory, const char* path)) {
-  return run_rename({source_directory, source}, {directory, path}, false,
+  return run_rename({source_directory, source}, {directory, path}, 0,
                     [&] { return get_next_renameat()(source_directory, source, directory, path); });
 }
 
 LIBRA_INTERPOSE(int, renameat2,
                 (int source_directory, const char* source, int directory, const char* path, unsigned flags)) {
-  return run_rename({source_directory, source}, {directory, path}, (flags & RENAME_EXCHANGE) != 0,
+  return run_rename({source_directory, source}, {directory, path}, flags,
                     [&] { return get_next_renameat2()(source_directory, source, directory, path, flags); });
 }
 

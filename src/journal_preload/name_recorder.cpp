@@ -2,6 +2,8 @@
 
 #include <dirent.h>
 
+#include <cstdio>
+
 #include "journal_preload/attachment.h"
 #include "journal_preload/content_recorder.h"
 #include "journal_preload/record_cache.h"
@@ -27,13 +29,40 @@ bool can_change_entry(const PathBuffer& path) {
   return is_writable_path(parent.assign(path.get_view()).remove_name().get_text());
 }
 
-// ENOENT means that another process has recorded the path, and removed the file.
-long keep_file(const Recording& recording, const JournalRoot& root, const PathBuffer& path, const struct stat& status) {
-  const long error = link_into_root(root, path.get_text(), status.st_ino, 0);
-  if (error == 0 || error == -ENOENT || !S_ISREG(status.st_mode)) return 0;
+long append_kept_file(const Recording& recording, const PathBuffer& path, const struct stat& status) {
+  const JournalRoot* root = nullptr;
+  if (const long error = open_root(recording, path, root)) return error;
+  RecordHeader header;
+  if (UndoLog(root->interval_directory.get_text(), kFileLogPrefix, status.st_ino).read_first_record(header) &&
+      header.kind == RecordKind::kCreation)
+    return 0;
+  // ENOENT means that another process has kept the file, and removed it.
+  const long error = link_into_root(*root, path.get_text(), status.st_ino, 0);
+  if (error == 0 || error == -ENOENT) return sync_directory(root->interval_directory.get_text());
   const RawFile file(path.get_text(), O_PATH | O_NOFOLLOW);
   if (file.get_error() != 0) return filter_resource_error(file.get_error());
   return record_range(recording, {file.get(), status, path}, 0, kEndOfFile);
+}
+
+// Call it before `path` loses its file to no other journaled name. A program can see the link, and gzip refuses such a
+// file, so one that is only renamed gets none.
+long keep_file(const Recording& recording, const PathBuffer& path) {
+  struct stat status;
+  if (read_entry_status(path, status) != 0 || !S_ISREG(status.st_mode) || !is_journaled_path(path.get_text())) return 0;
+  return recording.report_error(append_kept_file(recording, path, status), path.get_text());
+}
+
+long record_move(const Recording& recording, const PathBuffer& source, const PathBuffer& destination,
+                 std::uint64_t inode) {
+  const JournalRoot* root = nullptr;
+  const JournalRoot* destination_root = nullptr;
+  if (!is_journaled_path(source.get_text())) return 0;
+  if (!is_journaled_path(destination.get_text()) || find_root(recording, destination, destination_root) != 0 ||
+      open_root(recording, source, root) != 0 || root != destination_root)
+    return keep_file(recording, source);
+  UndoLog(root->interval_directory.get_text(), kMoveLogPrefix, inode)
+      .append_record({.kind = RecordKind::kMove}, destination.get_view());
+  return 0;
 }
 
 long append_path_record(const Recording& recording, const PathBuffer& path, bool was_missing) {
@@ -49,8 +78,8 @@ long append_path_record(const Recording& recording, const PathBuffer& path, bool
     header = describe_file(RecordKind::kPath, status);
     if (S_ISLNK(status.st_mode)) {
       target.assign_link_target(AT_FDCWD, path.get_text());
-    } else if (const long error = S_ISDIR(status.st_mode) ? 0 : keep_file(recording, *root, path, status)) {
-      return error;
+    } else if (!S_ISDIR(status.st_mode) && !S_ISREG(status.st_mode)) {
+      link_into_root(*root, path.get_text(), status.st_ino, 0);
     }
   }
   const long error = log.append_record(header, path.get_view(), std::as_bytes(std::span(target.get_view())));
@@ -102,6 +131,7 @@ long record_tree(const Recording& recording, PathBuffer& source, PathBuffer& des
   if (const long error = record_path(recording, source, AccessKind::kChangedName)) return error;
   if (const long error = record_path(recording, destination, select_access_kind(status), is_destination_missing))
     return error;
+  if (S_ISREG(status.st_mode)) return record_move(recording, source, destination, status.st_ino);
   if (!S_ISDIR(status.st_mode)) return 0;
   // What lies behind a symbolic link is not below the destination.
   const bool has_children =
@@ -157,16 +187,23 @@ long record_removal(const Recording& recording, PathArgument argument) {
   struct stat status;
   if (const long error = resolve_argument(argument, source_path)) return filter_resource_error(error);
   if (read_entry_status(source_path, status) != 0 || !can_change_entry(source_path)) return 0;
-  return record_path(recording, source_path, AccessKind::kChangedName);
+  if (const long error = record_path(recording, source_path, AccessKind::kChangedName)) return error;
+  return keep_file(recording, source_path);
 }
 
-long record_rename(const Recording& recording, PathArgument source, PathArgument destination) {
+long record_rename(const Recording& recording, PathArgument source, PathArgument destination, unsigned flags) {
   if (const long error = resolve_argument(source, source_path)) return filter_resource_error(error);
   if (const long error = resolve_argument(destination, destination_path)) return filter_resource_error(error);
   if (!can_change_entry(source_path) || !can_change_entry(destination_path) ||
       !is_same_device(source_path, destination_path))
     return 0;
-  return record_tree(recording, source_path, destination_path, false);
+  struct stat status;
+  if (read_entry_status(source_path, status) != 0) return 0;
+  if (const long error = record_tree(recording, source_path, destination_path, false)) return error;
+  if ((flags & RENAME_EXCHANGE) != 0) return record_tree(recording, destination_path, source_path, false);
+  const bool replaces_file = (flags & RENAME_NOREPLACE) == 0 && !S_ISDIR(status.st_mode) &&
+                             source_path.get_view() != destination_path.get_view();
+  return replaces_file ? keep_file(recording, destination_path) : 0;
 }
 
 // The record of the source tells a rollback that the file is older than its new name.

@@ -28,6 +28,7 @@ CHANGES = {
     "truncate": "0:wc -l < log > count; cat count > log",
     "exclusive_creation": "0:set -C; echo new > new; mkdir directory; echo new > directory/new",
     "rename": "0:mv log log.1; echo later >> log.1; echo fresh >> log",
+    "rename_and_compress": "0:mv log moved && mv data directory && gzip -n moved directory/file",
     "rename_directory": "0:mv data moved; echo y >> moved/file; mkdir data; echo z >> data/file",
     "replace": "0:sed -i s/3/33/ table",
     "copy": "0:cp log backup; cp table log",
@@ -150,6 +151,12 @@ def test_a_file_that_something_else_has_changed_refuses_the_resume(job, name, ch
     contents = job.read_files().get(name, "")
     job.run_resume("--resume", *shlex.split(refusal.partition(", pass ")[2]))
     assert (job.read_files()[name], job.read_files()["other"]) == (contents + "later\n", "later\n")
+
+
+def test_a_renamed_file_that_something_else_has_moved_refuses_the_resume(job):
+    job.run_until_abort("0:echo early > partial", "save", "0:mv partial complete", ABORT)
+    (job.directory / "complete").rename(job.directory / "archived")
+    assert f"{job.directory / 'partial'} was renamed or removed after it" in job.get_refusal()
 
 
 def test_finished_files_may_be_moved_or_removed(job):
