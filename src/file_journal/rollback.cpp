@@ -27,9 +27,11 @@ bool is_original_entry(const std::string& path, const struct stat& status, const
 // A file that the job has made read-only gets its permissions back.
 void restore_contents(const std::string& path, const std::string& name, const OriginalContents& original,
                       RemovedFiles& removed_files, const std::function<void()>& before_change) {
-  if (::access(path.c_str(), R_OK | W_OK) < 0)
-    ::chmod(path.c_str(), (original.header.mode & ALLPERMS) | S_IRUSR | S_IWUSR);
+  const mode_t mode = original.header.mode & ALLPERMS;
+  const bool lacks_access = ::access(path.c_str(), R_OK | W_OK) < 0;
+  if (lacks_access) ::chmod(path.c_str(), mode | S_IRUSR | S_IWUSR);
   const File file(path, O_RDWR);
+  if (lacks_access) ::fchmod(file.get_descriptor(), mode);
   if (const std::vector<ByteRange> ranges = original.list_changed_ranges(file); !ranges.empty())
     removed_files.copy_ranges(name, file, ranges);
   original.restore(file, before_change);
