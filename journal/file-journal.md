@@ -70,6 +70,8 @@ An injected disk would have tested a model of the C library. The simulation runs
 |---|---|
 | 32, 44 | One path was a directory and a file in one rollback, and their copies collided among the removed files |
 | 166, 207 | A directory was renamed over a symbolic link, and the files behind that link were recorded as the destination's |
+| 188, 320 | A loop of symbolic links above a path, and a file that an interrupted rollback had rebuilt without hard links, each gave a false refusal |
+| 771 | Back, forth and back again gave a wrong file: the way forth had dropped the records of a file that its checkpoint lacked. It now keeps them |
 | by reading, after 2 | A file that was to return to its old name was unlinked first. A kill there, and then a rollback to an earlier checkpoint, would have lost it |
 
 Wrong guesses: seeds 2 and 51 looked like that loss, but the copy was under an odd name. Seed 90 came from a simulated file system that allowed `link` and refused `linkat`.

@@ -11,6 +11,8 @@
 namespace libra::file_journal {
 namespace {
 
+constexpr std::uint32_t kRollbackBoundary = UINT32_MAX;
+
 [[noreturn]] void refuse_rollback(const std::string& path, const std::string& reason) {
   throw_error(ErrorClass::kOther, "{0} {1}; to continue with it as it is, pass --rollback-exclude '{0}'", path, reason);
 }
@@ -215,7 +217,9 @@ void Rollback::check_is_unmodified(const std::string& path, const struct stat& s
 RollbackResult Rollback::apply() const {
   RollbackResult result;
   const bool has_changes = !entry_changes_.empty() || !content_changes_.empty();
-  const bool is_reversible = options_.has_later_checkpoint && (!has_changes || record_changes());
+  // A file that an earlier rollback has brought back may have changed since, although the checkpoint lacks it.
+  const bool undoes_rollback = std::ranges::count(intervals_, kRollbackBoundary, &Interval::boundary) > 0;
+  const bool is_reversible = (options_.has_later_checkpoint || undoes_rollback) && (!has_changes || record_changes());
   if (has_changes) apply_changes(is_reversible, result);
   if (has_changes && is_reversible) unlink_restored_files();
   std::for_each(intervals_.rbegin(), is_reversible ? intervals_.rbegin() : intervals_.rend(),
@@ -232,7 +236,7 @@ RollbackResult Rollback::apply() const {
 
 // The interval follows all that exist, and precedes those of this attempt.
 bool Rollback::record_changes() const {
-  const Interval interval{options_.generation - 1, UINT32_MAX};
+  const Interval interval{options_.generation - 1, kRollbackBoundary};
   if (*intervals_.rbegin() >= interval) return false;
   options_.check_may_change();
   const IntervalWriter writer(root_, interval);
