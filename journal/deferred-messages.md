@@ -32,6 +32,8 @@ credit. The answer returns the unused budget in the same way. A key's envelope i
   and so counts the mailbox twice. Cutting the grants to 5 MiB and the window to 2 MiB left 15.9 MiB, and would have cost large halos their credit.
   Now allowances stop growing while more than 26 senders defer, and the window is 1 MiB plus half of what the grants leave: 13.3 MiB at most in
   that test, and 15.2 MiB with 19 senders.
+- Receiving one of two tags of 31 senders first took 1.8 s, because the other tag filled the window and left the pulls by key no budget. With 512 KiB
+  reserved for them it takes 0.6 s (Open MPI: 0.4 s, and 174 MiB instead of 6).
 
 **How it was checked.** The reference-matcher test also runs with the credit exhausted. The random message and collective programs rarely run out
 of credit, so they also ran against a build with budgets of 1, 2 and 6 KiB for the initial allowances, the grants and the window: 144 jobs on six layouts, without a failure.
@@ -53,7 +55,10 @@ takes a notice, a pull and the data, as many hops as a rendezvous.
 
 **What remains.**
 - Blocking receives in an order that read-ahead does not predict (descending or random ranks, or reversed tags beyond the credit) still take a round trip each.
-- So do blocking receives of messages above 256 KiB, and of `MPI_Issend`, as under the peers.
+- While the sender computes, each pull by key also waits 0.1 to 0.2 ms for its progress thread: 100,000 tags in reverse order took 8.5 s instead of 0.5.
+- A ping-pong behind a full window takes an extra round trip per message: 2.3 ms against Open MPI's 1.5. A small allowance for messages that overtake would save it.
+- An incast of 255 x 2,000 x 1 KiB on one node with five cores took 2.0 s instead of 1.45 s, in one run on a loaded machine. Repeat that on an idle one.
+- A round trip each also remains for blocking receives of messages above 256 KiB, and of `MPI_Issend`, as under the peers.
 - The initial allowance for another node is still a share of 1 MiB, at least 256 B. Only the first message of a pair notices that.
 - Nothing here has run on more than 512 ranks or on a real network. The gather window of 1,024 and the divided alltoall are unmeasured at their intended size.
 - A direct link still copies each fragment for retransmission, except in large eager sends, so 1 MiB faces over loopback take 1.5 to 1.8 times Open MPI's time.

@@ -7,6 +7,8 @@ namespace libra {
 namespace {
 
 constexpr std::int64_t kMinWindowSize = 1 * kMiB;
+// Only for pulls by key, which are needed when unmatched messages have filled the window.
+constexpr std::int64_t kKeyReserveSize = 512 * kKiB;
 // A demand is overdue when it has lasted a whole period.
 constexpr Duration kPeriod = std::chrono::milliseconds(20);
 constexpr std::size_t kMaxKeysPerPull = kMaxPayloadSize / sizeof(MatchKey);
@@ -146,7 +148,7 @@ void PullScheduler::pull_by_keys(bool is_forced) {
   visit_demanded_sources([&](Source& source, std::span<const Demand> demands) {
     const auto is_overdue = [](const Demand& demand) { return *demand.age == DemandAge::kOverdue; };
     if (source.peer->lent_cost == 0 && std::ranges::none_of(demands, is_overdue)) return;
-    send_keys(source, demands, wildcard_keys, compute_demand_budget(source));
+    send_keys(source, demands, wildcard_keys, compute_demand_budget(source, kKeyReserveSize));
   });
   if (!wildcard_keys.empty()) sweep_sources(wildcard_keys, is_forced);
 }
@@ -162,7 +164,7 @@ void PullScheduler::sweep_sources(std::span<const MatchKey> wildcard_keys, bool 
     next_swept_rank_ = rank + 1;
     if (source.open_pull_count > 0) continue;
     send_keys(source, find_demands(rank), wildcard_keys,
-              std::min(compute_share(source), compute_demand_budget(source)));
+              std::min(compute_share(source), compute_demand_budget(source, kKeyReserveSize)));
   }
   next_sweep_time_ = compute_next_time(now, count);
 }
@@ -193,7 +195,7 @@ void PullScheduler::read_ahead() {
 }
 
 bool PullScheduler::try_pull_in_order(Source& source) {
-  const std::int64_t budget = compute_demand_budget(source);
+  const std::int64_t budget = compute_demand_budget(source, /*reserve_size=*/0);
   if (budget < source.first_cost) return false;
   send_pull(source, budget, {});
   return true;
@@ -228,8 +230,8 @@ std::int64_t PullScheduler::compute_share(const Source& source) const {
 }
 
 // Half of the free window stays for the other sources.
-std::int64_t PullScheduler::compute_demand_budget(const Source& source) const {
-  return std::clamp<std::int64_t>((compute_window_size() - lent_cost_) / 2, 0, 4 * source.cost);
+std::int64_t PullScheduler::compute_demand_budget(const Source& source, std::int64_t reserve_size) const {
+  return std::clamp<std::int64_t>((compute_window_size() + reserve_size - lent_cost_) / 2, 0, 4 * source.cost);
 }
 
 }  // namespace libra

@@ -77,7 +77,7 @@ class PullScheduler final : public PacketService {
   std::int64_t compute_window_size() const;
   std::int64_t compute_read_ahead_size() const { return compute_window_size() / 3; }
   std::int64_t compute_share(const Source& source) const;
-  std::int64_t compute_demand_budget(const Source& source) const;
+  std::int64_t compute_demand_budget(const Source& source, std::int64_t reserve_size) const;
 
   Outbox& outbox_;
   Credits& credits_;
