@@ -44,6 +44,7 @@ struct RestartHistory {
   std::optional<std::int64_t> highest_step;  // of any checkpoint
   int retry_count = 0;                       // the failures since that progress, except each host's first loss or cut
   int planned_restart_count = 0;             // since the last progress without a vacant node number
+  bool was_stalled = false;                  // the last failure was FailureKind::kNoProgress
   std::map<int, HostRecord> hosts;           // by original slot
 
   std::set<std::uint64_t> silent_incarnations;  // replaced agents that may still answer again
@@ -59,8 +60,8 @@ struct RestartHistory {
   // cut.
   void record_failure(const std::map<int, HostFault>& faults, int node_count, bool may_be_retry);
 
-  LIBRA_FIELDS(progress_epoch, highest_step, retry_count, planned_restart_count, hosts, silent_incarnations,
-               file_counts, command_digests)
+  LIBRA_FIELDS(progress_epoch, highest_step, retry_count, planned_restart_count, was_stalled, hosts,
+               silent_incarnations, file_counts, command_digests)
 };
 
 }  // namespace libra::membership

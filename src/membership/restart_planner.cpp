@@ -1,6 +1,7 @@
 #include "membership/restart_planner.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "membership/logical_placement.h"
 #include "membership/overlay.h"
@@ -61,9 +62,13 @@ RestartHistory RestartPlanner::update_history(const StopCause& cause) const {
   RestartHistory history = view_.history;
   for (int index = 0; index < view_.get_member_count(); ++index)
     history.command_digests.insert(view_.get_member(index).command_digest);
-  if (const CheckpointSummary& checkpoint = stop_state_.checkpoint;
-      checkpoint.version != 0 && checkpoint.step > history.highest_step) {
-    history.highest_step = checkpoint.step;
+  const CheckpointSummary& checkpoint = stop_state_.checkpoint;
+  const bool has_later_step = checkpoint.version != 0 && checkpoint.step > history.highest_step;
+  if (has_later_step) history.highest_step = checkpoint.step;
+  // Images are taken of a job that is stuck too.
+  const bool is_stalled = cause.failure_kind == FailureKind::kNoProgress;
+  const bool is_still_stalled = std::exchange(history.was_stalled, is_stalled) && is_stalled && checkpoint.image_nodes;
+  if (has_later_step && !is_still_stalled) {
     history.progress_epoch = view_.roster.epoch;
     history.retry_count = 0;
     if (view_.get_node_count() == runtime_.options.placement.get_node_count()) history.planned_restart_count = 0;

@@ -117,6 +117,17 @@ TEST_F(SickHostScenario, ACrashThatFollowsItsRankCountsAgainstTheLimit) {
   }
 }
 
+TEST_F(SickHostScenario, ImagesOfAStalledJobAreNoProgress) {
+  start_sick_job({}, {});
+  for (std::int64_t step = 1; step <= 4; ++step) {
+    const CheckpointSummary image{static_cast<std::uint64_t>(step), step, 0, get_last_roster().placement};
+    cluster_->get_agent(0).post_event([=](Membership& membership) { membership.report_checkpoint(image); });
+    report_cause(0, {.text = "stall", .failed_ranks = {17}, .failure_kind = FailureKind::kNoProgress});
+    cluster_->scheduler.run_for(3s);
+  }
+  expect_outcome(0, 1, "--max-restarts 3 reached");
+}
+
 TEST_F(SickHostScenario, AHostGetsItsRanksBackIfTheCrashFollowsThem) {
   start_sick_job({.should_restart_on_survivors = true}, {});
   for (int count = 0; count < 2; ++count) crash_rank_and_wait(17);
