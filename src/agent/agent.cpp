@@ -121,9 +121,9 @@ class Agent : public MembershipHost {
   void start_attempt(const Roster& roster, int node_index) override {
     is_standing_by_ = false;
     signal_scope_.handle_attempt_start(node_index, static_cast<int>(roster.nodes.size()));
-    if (roster.restart_count > 0) {
+    if (roster.get_restart_count() > 0) {
       const std::string text =
-          format_text("{}\nrestarting the job (restart {})", roster.restart_text, roster.restart_count);
+          format_text("{}\nrestarting the job (restart {})", roster.restart_text, roster.get_restart_count());
       send_to_launcher(Diagnostic{text, roster.epoch});
     } else {
       send_to_launcher(StartNotice());

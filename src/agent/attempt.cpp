@@ -253,7 +253,8 @@ void Attempt::handle_restore_failure(const storage::Failure& failure) {
   const std::string text =
       format_text("{} cannot restore {}: {}", format_own_node(), checkpoint_.describe(), failure.text);
   const bool is_io_error = failure.error_class == ErrorClass::kIo;
-  if (!is_io_error && roster_.restart_count > 0 && !agent_.processes.has_run_program) return handle_host_failure(text);
+  if (!is_io_error && roster_.get_restart_count() > 0 && !agent_.processes.has_run_program)
+    return handle_host_failure(text);
   agent_.membership.report_cause({is_io_error ? StopKind::kFailure : StopKind::kInterrupt, 1, text});
 }
 

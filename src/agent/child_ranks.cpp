@@ -132,7 +132,7 @@ Environment ChildRanks::create_environment(const RankStart& start, int program_i
   for (const auto& [name, value] :
        {std::pair{"LIBRA_RANK", start.get_rank()},
         {"LIBRA_NODE_INDEX", start.roster.node_numbers[start.segments.get_configuration().node_index]},
-        {"LIBRA_RESTART_COUNT", start.roster.restart_count},
+        {"LIBRA_RESTART_COUNT", start.roster.get_restart_count()},
         {"LIBRA_APPNUM", program_index},
         {kSegmentDescriptorVariable, start.get_segment().get_memory_descriptor()},
         {kDoorbellDescriptorVariable, start.get_segment().get_agent_doorbell_descriptor()},

@@ -300,7 +300,7 @@ void Coordinator::propose_plan(const RestartPlanner& planner, RestartPlan plan, 
   const std::optional<double> start_delay_s = fence_lost_nodes(planner, electorate);
   if (!start_delay_s) return;
   plan.start_delay_s = *start_delay_s;
-  plan.attempt_id = runtime_.draw_id();
+  plan.plan_id = runtime_.draw_id();
   plan.checkpoint = checkpoint;
   plan.input = gossip_.get_stop_state().input;
   // Rank 0 has not started, and the input is still that of its first host.

@@ -88,10 +88,9 @@ enum class VoterRole : std::uint8_t {
 
 // One attempt of a job.
 struct Roster {
-  std::uint64_t job_id = 0;  // random; a job that is started with --resume has a new one
-  std::uint64_t epoch = 0;   // 1 for the first attempt of a job
-  std::uint64_t attempt_id = 0;
-  int restart_count = 0;
+  std::uint64_t job_id = 0;   // random; a job that is started with --resume has a new one
+  std::uint64_t epoch = 0;    // the number of the attempt in its job, from 1
+  std::uint64_t plan_id = 0;  // random; tells apart the proposals for one epoch
   std::vector<Member> nodes;  // by node index
   std::string restart_text;   // why the previous attempt ended, as in JobOutcome::text; empty for the first attempt
   Placement placement;
@@ -103,9 +102,10 @@ struct Roster {
   ResumeEvidence resume_evidence;  // from the hosts of the first attempt, spares included
   int spare_count = 0;             // that stand by in this attempt; set only for MembershipHost::start_attempt
 
+  int get_restart_count() const { return static_cast<int>(epoch) - 1; }
+
   bool operator==(const Roster& other) const = default;
-  LIBRA_FIELDS(job_id, epoch, attempt_id, restart_count, nodes, restart_text, placement, node_numbers, checkpoint,
-               input, resume_evidence)
+  LIBRA_FIELDS(job_id, epoch, plan_id, nodes, restart_text, placement, node_numbers, checkpoint, input, resume_evidence)
 };
 
 // The period in which a node's ranks may run, on the clock of MembershipHost::get_lease_time_s.

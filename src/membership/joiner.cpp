@@ -193,7 +193,7 @@ void Joiner::create_job_if_complete() {
   view.roster.epoch = 1;
   view.roster.placement = options.placement;
   for (int number = 0; number < node_count; ++number) view.roster.node_numbers.push_back(number);
-  view.roster.attempt_id = runtime_.draw_id();
+  view.roster.plan_id = runtime_.draw_id();
   // A view spreads over a tree whose root is node 0.
   if (view.get_member(0) != runtime_.get_self()) runtime_.send(view.get_member(0), view);
   runtime_.send(runtime_.get_self(), std::move(view));

@@ -77,7 +77,7 @@ std::optional<JobProfile> extend_profile(const View& view, const std::vector<Att
   AttemptProfile attempt;
   for (const AttemptResult& result : results) attempt.merge(result.profile.value_or(AttemptProfile()));
   JobProfile job = view.profile.value_or(JobProfile());
-  job.append_attempt(view.roster.restart_count, attempt);
+  job.append_attempt(view.roster.get_restart_count(), attempt);
   return job;
 }
 

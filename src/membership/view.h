@@ -12,7 +12,7 @@ namespace libra::membership {
 // The value of a consensus round: how the next view differs from the current one. It is sent to every voter, so it
 // does not repeat the nodes that stay.
 struct RestartPlan {
-  std::uint64_t attempt_id = 0;
+  std::uint64_t plan_id = 0;
   RestartHistory history;
   CheckpointSummary checkpoint;
   InputSummary input;
@@ -24,7 +24,7 @@ struct RestartPlan {
   std::optional<JobProfile> profile;
   double start_delay_s = 0;  // as in View
 
-  LIBRA_FIELDS(attempt_id, history, checkpoint, input, restart_text, replacements, vacant_numbers, placement, spares,
+  LIBRA_FIELDS(plan_id, history, checkpoint, input, restart_text, replacements, vacant_numbers, placement, spares,
                profile, start_delay_s)
 };
 
@@ -69,8 +69,7 @@ struct View {
       nodes.emplace(roster.node_numbers[index], roster.nodes[index]);
     View next{{.job_id = roster.job_id,
                .epoch = roster.epoch + 1,
-               .attempt_id = plan.attempt_id,
-               .restart_count = roster.restart_count + 1,
+               .plan_id = plan.plan_id,
                .restart_text = plan.restart_text,
                .placement = plan.placement.value_or(initial_placement),
                .checkpoint = plan.checkpoint,

@@ -30,7 +30,7 @@ void ReferenceModel::record_knowledge(const SimulatedAgent& agent, std::int64_t 
 void ReferenceModel::check_start(const SimulatedAgent& agent, const std::optional<storage::CommitRecord>& checkpoint) {
   const Roster& roster = agent.attempts.back().roster;
   const std::int64_t step = checkpoint ? checkpoint->step : 0;
-  const auto [entry, is_first_node] = start_indices_.emplace(roster.attempt_id, start_steps_.size());
+  const auto [entry, is_first_node] = start_indices_.emplace(roster.plan_id, start_steps_.size());
   if (!is_first_node) return require(start_steps_[entry->second] == step, "one attempt starts from two steps");
   start_steps_.push_back(step);
   require(step >= confirmed_step_ || !has_evidence(roster),

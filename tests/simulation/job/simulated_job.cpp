@@ -144,7 +144,7 @@ void SimulatedJob::prepare_attempt(SimulatedAgent& agent) {
   Process& process = processes_[&agent];
   process.cache.confirmed_version = std::max(process.cache.confirmed_version, roster.checkpoint.version);
   const std::int64_t first_step = 1 + kStepsPerAttempt * std::ssize(attempts_);
-  Attempt& attempt = attempts_.try_emplace(roster.attempt_id, Attempt{first_step}).first->second;
+  Attempt& attempt = attempts_.try_emplace(roster.plan_id, Attempt{first_step}).first->second;
   storage::NodeOptions options{.directory = kCheckpointDirectory,
                                .mode = start_mode_,
                                .job_id = roster.job_id,

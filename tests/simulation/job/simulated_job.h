@@ -94,7 +94,7 @@ class SimulatedJob : Workload {
   std::map<int, int> last_hosts_;  // by slot
   int pending_rerun_count_ = 0;
   std::map<const SimulatedAgent*, Process> processes_;
-  std::map<std::uint64_t, Attempt> attempts_;  // by attempt id
+  std::map<std::uint64_t, Attempt> attempts_;  // by plan id
   std::deque<SimulatedNode> nodes_;
   SimulatedNode* running_node_ = nullptr;
   bool has_succeeded_ = false;

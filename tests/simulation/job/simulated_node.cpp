@@ -128,7 +128,7 @@ void SimulatedNode::request_other_placement() {
 
 bool SimulatedNode::handle_disk_errors(const storage::Failure& failure, bool is_recovery) {
   const Roster& roster = agent_.attempts[attempt_index_].roster;
-  const storage::DiskErrorPolicy policy{true, roster.restart_count == 0, roster.placement.get_node_count(),
+  const storage::DiskErrorPolicy policy{true, roster.get_restart_count() == 0, roster.placement.get_node_count(),
                                         agent_.options.spare_count};
   const std::map<int, storage::DiskError> errors = policy.list_failed_disks(failure, is_recovery);
   if (errors.empty()) return false;

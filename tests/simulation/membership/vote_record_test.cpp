@@ -118,7 +118,7 @@ TEST_F(VoteRecordScenario, ABallotWaitsForAMemberThatHasAcceptedTheFirstPlan) {
   const Bytes records[] = {cluster.get_disk(0).read(), cluster.get_disk(1).read()};
   cluster.isolate_hosts({2}, 30s);
   wait_until([&] { return read_vote(3).accepted_plan.has_value(); });
-  const std::uint64_t attempt_id = read_vote(3).accepted_plan->attempt_id;
+  const std::uint64_t plan_id = read_vote(3).accepted_plan->plan_id;
   cluster.cut_between({0, 1, 4}, {3}, 30s);
   wait_until([&] { return read_vote(0).voter.epoch == 2 && read_vote(1).voter.epoch == 2; });
   cluster.scheduler.run_for(100ms);
@@ -129,7 +129,7 @@ TEST_F(VoteRecordScenario, ABallotWaitsForAMemberThatHasAcceptedTheFirstPlan) {
   wait_until([&] { return read_vote(2).promised_ballot != membership::Ballot(); });
   cluster.get_agent(3).pause(300ms);
   wait_until([&] { return read_vote(2).accepted_plan.has_value(); });
-  EXPECT_EQ(read_vote(2).accepted_plan->attempt_id, attempt_id);
+  EXPECT_EQ(read_vote(2).accepted_plan->plan_id, plan_id);
 }
 
 }  // namespace
