@@ -79,11 +79,11 @@ struct ResumeEvidence {
 struct StoredSeries {
   SeriesSummary summary;
   std::uint64_t newest_version = 0;  // of any checkpoint directory, also a void or uncommitted one
-  int node_index = -1;               // of the node directory that holds it
+  int node_number = -1;              // of the node directory that holds it
   int last_attempt_node_count = 0;   // of summary.max_generation, if one of its saves shows that
   std::optional<ConfirmedSave> last_confirmed_save;
 
-  LIBRA_FIELDS(summary, newest_version, node_index, last_attempt_node_count, last_confirmed_save)
+  LIBRA_FIELDS(summary, newest_version, node_number, last_attempt_node_count, last_confirmed_save)
 };
 
 // What one host finds in --checkpoint-dir before it joins.

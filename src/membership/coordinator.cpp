@@ -18,7 +18,7 @@ constexpr Duration kRerunWait = std::chrono::seconds(10);
 std::string explain_restart_timeout(const RestartPlanner& planner, const View& view, const StopCause& cause,
                                     Duration timeout) {
   std::string text = format_text("--restart-timeout of {:g} s expired", convert_to_seconds(timeout));
-  std::set<int> numbers = cause.incomplete_nodes ? planner.list_absent_former_hosts() : std::set<int>();
+  std::set<int> numbers = cause.incomplete_nodes ? planner.list_absent_former_slots() : std::set<int>();
   for (const int index : planner.list_unavailable_nodes()) numbers.insert(view.roster.node_numbers[index]);
   if (!numbers.empty()) text += format_text(": {} missing", format_node_list({numbers.begin(), numbers.end()}));
   const Electorate electorate = planner.find_electorate();
@@ -283,16 +283,16 @@ void Coordinator::propose_plan(const RestartPlanner& planner, RestartPlan plan, 
   // As a mere requester, a spare would have no vote in the next restart.
   std::ranges::copy(planner.list_suspected_spares(), std::back_inserter(plan.spares));
   const CheckpointSummary& checkpoint = gossip_.get_stop_state().checkpoint;
-  if (!plan.vacant_numbers.empty() || checkpoint.image_nodes) {
+  if (!plan.vacant_node_numbers.empty() || checkpoint.image_nodes) {
     plan.placement = planner.place_ranks(plan);
     if (!plan.placement) {
       const Placement& placement = runtime_.options.placement;
-      const std::int64_t node_count = placement.get_node_count() - std::ssize(plan.vacant_numbers);
+      const std::int64_t node_count = placement.get_node_count() - std::ssize(plan.vacant_node_numbers);
       const bool fits_limit = node_count * runtime_.options.max_local_rank_count >= placement.get_rank_count();
       return end_job(add_restart_refusal(
           outcome, format_text("no spare is left, and the remaining nodes lack the {} for the ranks of {}",
                                fits_limit ? "memory" : "file descriptors",
-                               format_node_list({plan.vacant_numbers.begin(), plan.vacant_numbers.end()}))));
+                               format_node_list({plan.vacant_node_numbers.begin(), plan.vacant_node_numbers.end()}))));
     }
     if (plan.placement->get_node_count() < checkpoint.get_max_host_count(runtime_.options.placement.get_node_count()))
       append_line(plan.restart_text, describe_survivor_placement(plan, runtime_.options.placement));
@@ -311,11 +311,11 @@ void Coordinator::propose_plan(const RestartPlanner& planner, RestartPlan plan, 
 
 // Returns the time until the leases of the nodes that may still have ranks expire, once the voters have sealed.
 std::optional<double> Coordinator::fence_lost_nodes(const RestartPlanner& planner, const Electorate& electorate) {
-  std::vector<int> lost_nodes = planner.list_unavailable_nodes();
-  std::erase_if(lost_nodes, [&](int index) {
+  std::vector<int> lost_node_indices = planner.list_unavailable_nodes();
+  std::erase_if(lost_node_indices, [&](int index) {
     return gossip_.get_stop_state().exited_members.contains(index) || statuses_->find_result(index) != nullptr;
   });
-  const std::optional<double> start_delay_s = leases_.find_start_delay_s(lost_nodes, electorate);
+  const std::optional<double> start_delay_s = leases_.find_start_delay_s(lost_node_indices, electorate);
   if (!start_delay_s && leases_.request_seals()) send_polls();
   return start_delay_s;
 }

@@ -95,7 +95,8 @@ std::set<int> select_nodes(std::set<int> members, const View& view) {
 
 Verdict name_cut_links(Evidence evidence) {
   Verdict verdict{VerdictKind::kLinkCut, {}, std::move(evidence.cut_links), evidence.longest_silence_s};
-  for (const auto& [first_index, second_index] : verdict.cut_links) verdict.nodes.insert({first_index, second_index});
+  for (const auto& [first_index, second_index] : verdict.cut_links)
+    verdict.node_indices.insert({first_index, second_index});
   return verdict;
 }
 
@@ -117,11 +118,11 @@ std::optional<Verdict> diagnose_failure(const AgentRuntime& runtime, const View&
     if (is_on_this_side && !statuses.is_responsive(index)) sides.pending_members.insert(index);
   }
   if (should_wait_for_answers(sides, view, statuses, evidence, timeout_s)) return std::nullopt;
-  const std::set<int> lost_nodes = select_nodes(sides.lost_members, view);
-  if (lost_nodes.empty()) return name_cut_links(std::move(evidence));
+  const std::set<int> lost_node_indices = select_nodes(sides.lost_members, view);
+  if (lost_node_indices.empty()) return name_cut_links(std::move(evidence));
   const auto majority_margin = std::ssize(sides.reachable_members) - std::ssize(sides.lost_members);
   return Verdict{.kind = majority_margin == 0 ? VerdictKind::kEvenSplit : VerdictKind::kMinority,
-                 .nodes = majority_margin < 0 ? select_nodes(sides.reachable_members, view) : lost_nodes,
+                 .node_indices = majority_margin < 0 ? select_nodes(sides.reachable_members, view) : lost_node_indices,
                  .silence_s = evidence.longest_silence_s};
 }
 

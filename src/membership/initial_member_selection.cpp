@@ -122,7 +122,7 @@ std::vector<Member> assign_node_indices(std::span<const Candidate> candidates, s
     for (int position = 0; position < node_count; ++position) {
       if (is_assigned[position]) continue;
       const Member& member = candidates[position].member;
-      const int index = select_index(member.slot, get_series(candidates[position], series).node_index);
+      const int index = select_index(member.slot, get_series(candidates[position], series).node_number);
       if (index < 0 || index >= node_count || is_taken[index]) continue;
       nodes[index] = member;
       is_taken[index] = is_assigned[position] = true;
@@ -154,7 +154,7 @@ View select_initial_members(std::vector<Candidate> candidates, int node_count, i
     view.spares.push_back(spare.member);
     const StoredSeries stored = get_series(spare, series);
     if (stored.newest_version != 0)
-      view.history.hosts[spare.member.slot].former_node_number = stored.node_index % node_count;
+      view.history.hosts[spare.member.slot].former_node_number = stored.node_number % node_count;
     if (stored.last_confirmed_save) view.roster.resume_evidence.spare_saves.insert(*stored.last_confirmed_save);
   }
   return view;

@@ -89,11 +89,11 @@ bool Leases::handle_reply(int sender_index, const LeaseReply& reply) {
 
 bool Leases::request_seals() { return !std::exchange(is_requesting_seals_, true); }
 
-std::optional<double> Leases::find_start_delay_s(const std::vector<int>& lost_nodes,
+std::optional<double> Leases::find_start_delay_s(const std::vector<int>& lost_node_indices,
                                                  const Electorate& electorate) const {
   // The nodes that the previous epochs lost may still have leases.
   double delay_s = std::max(lease_.start_time_s - runtime_.get_lease_time_s(), 0.0);
-  if (!is_enabled() || lost_nodes.empty()) return delay_s;
+  if (!is_enabled() || lost_node_indices.empty()) return delay_s;
   const std::optional<double> endorsement_age_s = bound_endorsement_age_s(electorate);
   if (!is_requesting_seals_ || !endorsement_age_s) return std::nullopt;
 
@@ -106,10 +106,10 @@ std::optional<double> Leases::find_start_delay_s(const std::vector<int>& lost_no
     }
   }
   // Only a node that seals or has exited limits the evidence between neighbors.
-  if (node_seals.empty()) node_seals[lost_nodes.front()] = nullptr;
+  if (node_seals.empty()) node_seals[lost_node_indices.front()] = nullptr;
   const std::vector<double> neighbor_ages_s = bound_evidence_ages_s(runtime_, view_.get_node_count(), node_seals);
   const double view_age_s = runtime_.get_lease_time_s() - entry_time_s_;
-  for (const int index : lost_nodes) {
+  for (const int index : lost_node_indices) {
     const double neighbor_age_s = node_seals.contains(index) ? 0 : neighbor_ages_s[index];
     const double age_s =
         std::min({neighbor_age_s, quorum_lease_.get_evidence_age_s(index), *endorsement_age_s, view_age_s});

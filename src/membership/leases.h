@@ -35,8 +35,10 @@ class Leases {
   bool handle_reply(int sender_index, const LeaseReply& reply);
   // Makes the following offers ask for seals. Returns false if they already do.
   bool request_seals();
-  // Returns how long the next ranks must wait if `lost_nodes` may still have ranks, or nothing while a seal is missing.
-  std::optional<double> find_start_delay_s(const std::vector<int>& lost_nodes, const Electorate& electorate) const;
+  // Returns how long the next ranks must wait if `lost_node_indices` may still have ranks, or nothing while a seal is
+  // missing.
+  std::optional<double> find_start_delay_s(const std::vector<int>& lost_node_indices,
+                                           const Electorate& electorate) const;
 
  private:
   bool is_enabled() const { return duration_s_ > 0; }

@@ -7,7 +7,7 @@
 namespace libra::membership {
 
 MemberAssignment::MemberAssignment(const JobOptions& options, const View& view, const RestartHistory& history,
-                                   const AssignmentRules& rules, const std::vector<int>& lost_nodes,
+                                   const AssignmentRules& rules, const std::vector<int>& lost_node_indices,
                                    std::deque<Member> candidates)
     : options_(options), view_(view), rules_(rules), candidates_(std::move(candidates)), plan_{.history = history} {
   const HostAssessment assessment(options, view, history);
@@ -17,24 +17,25 @@ MemberAssignment::MemberAssignment(const JobOptions& options, const View& view, 
     return std::pair(!get_health(member).is_usable_as_replacement(), get_health(member).get_score());
   });
   for (int number = 0; number < options.placement.get_node_count(); ++number) {
-    if (!std::ranges::binary_search(view.roster.node_numbers, number)) plan_.vacant_numbers.insert(number);
+    if (!std::ranges::binary_search(view.roster.node_numbers, number)) plan_.vacant_node_numbers.insert(number);
   }
-  std::set<int> lost_numbers;
-  for (const int index : lost_nodes) {
+  std::set<int> lost_node_numbers;
+  for (const int index : lost_node_indices) {
     record_former_host(index);
-    lost_numbers.insert(view.roster.node_numbers[index]);
+    lost_node_numbers.insert(view.roster.node_numbers[index]);
   }
-  plan_.vacant_numbers.insert(lost_numbers.begin(), lost_numbers.end());
-  fill_all_vacancies(lost_numbers);
+  plan_.vacant_node_numbers.insert(lost_node_numbers.begin(), lost_node_numbers.end());
+  fill_all_vacancies(lost_node_numbers);
   release_surplus_nodes();
-  has_new_vacancy_ = count_nodes() < rules_.max_node_count && std::ranges::any_of(lost_numbers, [this](int number) {
-                       return plan_.vacant_numbers.contains(number);
-                     });
+  has_new_vacancy_ =
+      count_nodes() < rules_.max_node_count &&
+      std::ranges::any_of(lost_node_numbers, [this](int number) { return plan_.vacant_node_numbers.contains(number); });
   replace_faulty_nodes();
 }
 
 bool MemberAssignment::has_excluded_host() const {
-  return has_vacated_node_ || (rules_.may_vacate_faulty_hosts && !plan_.vacant_numbers.empty() && !candidates_.empty());
+  return has_vacated_node_ ||
+         (rules_.may_vacate_faulty_hosts && !plan_.vacant_node_numbers.empty() && !candidates_.empty());
 }
 
 bool MemberAssignment::recall_former_hosts(const std::map<int, int>& incomplete_nodes) {
@@ -60,28 +61,28 @@ RestartPlan MemberAssignment::create_plan() const {
   return plan;
 }
 
-void MemberAssignment::fill_all_vacancies(const std::set<int>& lost_numbers) {
-  const std::set<int> numbers = plan_.vacant_numbers;
+void MemberAssignment::fill_all_vacancies(const std::set<int>& lost_node_numbers) {
+  const std::set<int> numbers = plan_.vacant_node_numbers;
   const auto is_usable = [this](const Member& member, int) {
     return !rules_.may_vacate_faulty_hosts || get_health(member).is_usable_as_replacement();
   };
   fill_vacancies(numbers, [&](const Member& member, int number) {
     const int fault_count = get_health(member).fault_count;
-    return find_former_number(member) == number && is_usable(member, number) &&
+    return find_former_node_number(member) == number && is_usable(member, number) &&
            (fault_count < kRepeatedFaultCount || fault_count <= get_health(candidates_.front()).fault_count);
   });
-  fill_vacancies(lost_numbers, is_usable);
+  fill_vacancies(lost_node_numbers, is_usable);
   fill_vacancies(numbers, is_usable);
 }
 
 int MemberAssignment::count_nodes() const {
-  return options_.placement.get_node_count() - static_cast<int>(plan_.vacant_numbers.size());
+  return options_.placement.get_node_count() - static_cast<int>(plan_.vacant_node_numbers.size());
 }
 
 // No vacancy has been filled if there is a surplus.
 void MemberAssignment::release_surplus_nodes() {
   for (int index = view_.get_node_count() - 1; count_nodes() > rules_.max_node_count; --index) {
-    if (!plan_.vacant_numbers.insert(view_.roster.node_numbers[index]).second) continue;
+    if (!plan_.vacant_node_numbers.insert(view_.roster.node_numbers[index]).second) continue;
     record_former_host(index);
     new_spares_.push_back(view_.get_member(index));
   }
@@ -92,7 +93,7 @@ void MemberAssignment::replace_faulty_nodes() {
   std::multimap<std::pair<bool, int>, int, std::greater<>> node_indices;
   for (int index = 0; index < view_.get_node_count(); ++index) {
     const int number = view_.roster.node_numbers[index];
-    if (plan_.replacements.contains(number) || plan_.vacant_numbers.contains(number)) continue;
+    if (plan_.replacements.contains(number) || plan_.vacant_node_numbers.contains(number)) continue;
     if (number == 0 && rules_.does_node_zero_hold_input && !rules_.is_last_retry) continue;
     const HostHealth& health = get_health(view_.get_member(index));
     if (health.last_fault_kind || health.has_last_rank_failure)
@@ -115,13 +116,13 @@ void MemberAssignment::replace_faulty_node(int node_index) {
            (rules_.is_last_retry && health.has_last_rank_failure && other.incident_count == 0);
   });
   // A rank that has failed on its host and on a spare has not been tried on the survivors.
-  const bool is_last_chance = rules_.is_last_retry && !health.last_fault_kind && plan_.vacant_numbers.empty() &&
+  const bool is_last_chance = rules_.is_last_retry && !health.last_fault_kind && plan_.vacant_node_numbers.empty() &&
                               view_.get_node_count() == options_.placement.get_node_count() && !candidates_.empty();
   const int number = view_.roster.node_numbers[node_index];
   if (replacement) {
     plan_.replacements[number] = *replacement;
   } else if ((is_faulty || is_last_chance) && rules_.may_vacate_faulty_hosts) {
-    plan_.vacant_numbers.insert(number);
+    plan_.vacant_node_numbers.insert(number);
     has_vacated_node_ = true;
   } else {
     return;
@@ -136,29 +137,30 @@ void MemberAssignment::replace_faulty_node(int node_index) {
   }
 }
 
-std::optional<int> MemberAssignment::find_former_number(const Member& member) const {
+std::optional<int> MemberAssignment::find_former_node_number(const Member& member) const {
   return plan_.history.find_former_node_number(options_.get_original_slot(member.slot));
 }
 
 bool MemberAssignment::may_have_more_files(const Member& member, int file_count) const {
   const auto entry = plan_.history.file_counts.find(member.incarnation);
-  return find_former_number(member) && (entry == plan_.history.file_counts.end() || entry->second > file_count);
+  return find_former_node_number(member) && (entry == plan_.history.file_counts.end() || entry->second > file_count);
 }
 
 void MemberAssignment::replace_incomplete_node(int node_index, int file_count, bool needs_same_number) {
   const int number = view_.roster.node_numbers[node_index];
-  if (plan_.vacant_numbers.contains(number)) return;
+  if (plan_.vacant_node_numbers.contains(number)) return;
   // The standby that takes over from a lost node gives way only if it has no files.
   const bool is_replaced = plan_.replacements.contains(number);
   const Member node = is_replaced ? plan_.replacements[number] : view_.get_member(node_index);
   if (is_replaced && may_have_more_files(node, 0)) return;
   if (is_replaced) file_count = 0;
   const std::optional<Member> former_host = take_candidate([&](const Member& member) {
-    return may_have_more_files(member, file_count) && (!needs_same_number || find_former_number(member) == number);
+    return may_have_more_files(member, file_count) && (!needs_same_number || find_former_node_number(member) == number);
   });
   if (!former_host) return;
   plan_.replacements[number] = *former_host;
-  if (!find_former_number(node)) plan_.history.hosts[options_.get_original_slot(node.slot)].former_node_number = number;
+  if (!find_former_node_number(node))
+    plan_.history.hosts[options_.get_original_slot(node.slot)].former_node_number = number;
   plan_.history.file_counts[node.incarnation] = file_count;
   candidates_.push_back(node);
 }
@@ -174,11 +176,11 @@ std::optional<Member> MemberAssignment::take_candidate(const std::function<bool(
 void MemberAssignment::fill_vacancies(const std::set<int>& numbers,
                                       const std::function<bool(const Member&, int number)>& is_suitable) {
   for (const int number : std::set(numbers)) {
-    if (!plan_.vacant_numbers.contains(number) || count_nodes() >= rules_.max_node_count) continue;
+    if (!plan_.vacant_node_numbers.contains(number) || count_nodes() >= rules_.max_node_count) continue;
     const auto candidate = take_candidate([&](const Member& member) { return is_suitable(member, number); });
     if (!candidate) continue;
     plan_.replacements[number] = *candidate;
-    plan_.vacant_numbers.erase(number);
+    plan_.vacant_node_numbers.erase(number);
   }
 }
 

@@ -25,11 +25,12 @@ struct AssignmentRules {
 
 class MemberAssignment {
  public:
-  // `lost_nodes` are node indices. `candidates` stand by, or ask for admission.
+  // `lost_node_indices` are node indices. `candidates` stand by, or ask for admission.
   MemberAssignment(const JobOptions& options, const View& view, const RestartHistory& history,
-                   const AssignmentRules& rules, const std::vector<int>& lost_nodes, std::deque<Member> candidates);
+                   const AssignmentRules& rules, const std::vector<int>& lost_node_indices,
+                   std::deque<Member> candidates);
 
-  // Whether no candidate was left for one of `lost_nodes`.
+  // Whether no candidate was left for one of `lost_node_indices`.
   bool has_new_vacancy() const { return has_new_vacancy_; }
   // Whether a host is present for a vacant number, but is not used because of its faults.
   bool has_excluded_host() const;
@@ -41,12 +42,12 @@ class MemberAssignment {
 
  private:
   const HostHealth& get_health(const Member& member) const { return health_.at(member.incarnation); }
-  void fill_all_vacancies(const std::set<int>& lost_numbers);
+  void fill_all_vacancies(const std::set<int>& lost_node_numbers);
   int count_nodes() const;
   void release_surplus_nodes();
   void replace_faulty_nodes();
   void replace_faulty_node(int node_index);
-  std::optional<int> find_former_number(const Member& member) const;
+  std::optional<int> find_former_node_number(const Member& member) const;
   bool may_have_more_files(const Member& member, int file_count) const;
   void replace_incomplete_node(int node_index, int file_count, bool needs_same_number);
   std::optional<Member> take_candidate(const std::function<bool(const Member&)>& is_suitable);

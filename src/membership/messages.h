@@ -11,20 +11,20 @@
 namespace libra::membership {
 
 enum class VerdictKind : std::uint8_t {
-  kExited,     // the agents of `nodes` have provably exited
-  kMinority,   // `nodes` are silent or on the smaller side of a partition
-  kEvenSplit,  // `nodes` are one of two equal sides
-  kLinkCut,    // `nodes` are the ends of `cut_links`; other agents reach them
+  kExited,     // the agents of `node_indices` have provably exited
+  kMinority,   // `node_indices` are silent or on the smaller side of a partition
+  kEvenSplit,  // `node_indices` are one of two equal sides
+  kLinkCut,    // `node_indices` are the ends of `cut_links`; other agents reach them
 };
 
 // A finding of the failure detector. Each agent derives its own error text, which depends on its side.
 struct Verdict {
   VerdictKind kind = VerdictKind::kExited;
-  std::set<int> nodes;
+  std::set<int> node_indices;
   std::set<std::pair<int, int>> cut_links;
   double silence_s = 0;
 
-  LIBRA_FIELDS(kind, nodes, cut_links, silence_s)
+  LIBRA_FIELDS(kind, node_indices, cut_links, silence_s)
 };
 
 using Cause = std::variant<StopCause, Verdict>;

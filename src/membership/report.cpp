@@ -29,10 +29,10 @@ std::string format_host_list(const std::vector<int>& node_indices, const View& v
 }
 
 std::vector<int> list_named_nodes(const Verdict& verdict, const View& view, int member_index) {
-  const bool names_other_side = verdict.kind == VerdictKind::kEvenSplit && verdict.nodes.contains(member_index);
+  const bool names_other_side = verdict.kind == VerdictKind::kEvenSplit && verdict.node_indices.contains(member_index);
   std::vector<int> node_indices;
   for (int node_index = 0; node_index < view.get_node_count(); ++node_index) {
-    if (verdict.nodes.contains(node_index) != names_other_side) node_indices.push_back(node_index);
+    if (verdict.node_indices.contains(node_index) != names_other_side) node_indices.push_back(node_index);
   }
   return node_indices;
 }
@@ -41,7 +41,7 @@ std::string describe_finding(const Verdict& verdict, int member_index) {
   if (verdict.kind == VerdictKind::kExited) return "unreachable, agent exited";
   const std::string finding = format_text("unreachable for {:.1f} s", verdict.silence_s);
   if (verdict.kind == VerdictKind::kLinkCut) return finding + " from each other";
-  const bool is_cut_off = verdict.kind == VerdictKind::kMinority && verdict.nodes.contains(member_index);
+  const bool is_cut_off = verdict.kind == VerdictKind::kMinority && verdict.node_indices.contains(member_index);
   return is_cut_off ? finding + ", cut off from the majority" : finding;
 }
 
@@ -169,13 +169,13 @@ std::string describe_host_replacement(int number, const Member& host, int fault_
 std::string describe_survivor_placement(const RestartPlan& plan, const Placement& initial_placement) {
   double max_load = 1;
   for (int number = 0, index = 0; number < initial_placement.get_node_count(); ++number) {
-    if (plan.vacant_numbers.contains(number)) continue;
+    if (plan.vacant_node_numbers.contains(number)) continue;
     max_load = std::max(max_load, static_cast<double>(plan.placement->get_local_rank_count(index++)) /
                                       initial_placement.get_local_rank_count(number));
   }
   return format_text(
       "warning: no spare is left, so the ranks of {} run on the remaining nodes; a step may take {:.2g} times as long",
-      format_node_list({plan.vacant_numbers.begin(), plan.vacant_numbers.end()}), max_load);
+      format_node_list({plan.vacant_node_numbers.begin(), plan.vacant_node_numbers.end()}), max_load);
 }
 
 JobOutcome describe_join_timeout(const JobOptions& options, const std::string& missing_nodes) {

@@ -91,21 +91,22 @@ bool RestartPlanner::may_use_survivors() const { return runtime_.options.should_
 
 std::optional<MemberAssignment> RestartPlanner::assign_members(const StopCause& cause,
                                                                const RestartHistory& history) const {
-  const std::vector<int> vacancies = list_unavailable_nodes();
-  if (!std::ranges::all_of(vacancies, [&](int index) { return is_lost(index); }) || !is_attempt_fenced()) return {};
+  const std::vector<int> lost_node_indices = list_unavailable_nodes();
+  if (!std::ranges::all_of(lost_node_indices, [&](int index) { return is_lost(index); }) || !is_attempt_fenced())
+    return {};
   if (has_undecided_spare()) return std::nullopt;
   // A replacement copies the node's shards, which takes longer than waiting for the remaining links.
-  if (!vacancies.empty() && statuses_.is_reconnecting()) return std::nullopt;
+  if (!lost_node_indices.empty() && statuses_.is_reconnecting()) return std::nullopt;
   const JobOptions& options = runtime_.options;
   AssignmentRules rules{.may_vacate_faulty_hosts = may_use_survivors() && !cause.incomplete_nodes,
                         .max_node_count = stop_state_.checkpoint.get_max_host_count(options.placement.get_node_count()),
                         .is_last_retry = options.max_restarts > 1 && count_retries(history) == options.max_restarts,
                         .does_node_zero_hold_input = options.can_hosts_rejoin && stop_state_.input.byte_count > 0};
-  std::optional<MemberAssignment> assignment(std::in_place, options, view_, history, rules, vacancies,
+  std::optional<MemberAssignment> assignment(std::in_place, options, view_, history, rules, lost_node_indices,
                                              list_candidates());
   if (assignment->has_excluded_host() && !can_survivors_run(assignment->create_plan())) {
     rules.may_vacate_faulty_hosts = false;
-    assignment.emplace(options, view_, history, rules, vacancies, list_candidates());
+    assignment.emplace(options, view_, history, rules, lost_node_indices, list_candidates());
   }
   if (assignment->has_new_vacancy() && !list_suspected_spares().empty()) return std::nullopt;
   return assignment;
@@ -113,7 +114,7 @@ std::optional<MemberAssignment> RestartPlanner::assign_members(const StopCause& 
 
 // Faults on most hosts have a common cause.
 bool RestartPlanner::can_survivors_run(const RestartPlan& plan) const {
-  const auto node_count = runtime_.options.placement.get_node_count() - std::ssize(plan.vacant_numbers);
+  const auto node_count = runtime_.options.placement.get_node_count() - std::ssize(plan.vacant_node_numbers);
   return 2 * node_count >= view_.get_node_count() && place_ranks(plan);
 }
 
@@ -143,7 +144,7 @@ bool RestartPlanner::has_undecided_spare() const {
   return false;
 }
 
-std::set<int> RestartPlanner::list_absent_former_hosts() const {
+std::set<int> RestartPlanner::list_absent_former_slots() const {
   std::set<int> slots;
   for (const auto& [slot, host] : view_.history.hosts) {
     if (host.former_node_number && !view_.find_member(&Member::slot, slot)) slots.insert(slot);
@@ -158,7 +159,7 @@ bool RestartPlanner::may_lost_node_return() const {
 
 bool RestartPlanner::may_former_host_return() const {
   return may_lost_node_return() || !view_.history.silent_incarnations.empty() ||
-         (runtime_.options.can_hosts_rejoin && !list_absent_former_hosts().empty());
+         (runtime_.options.can_hosts_rejoin && !list_absent_former_slots().empty());
 }
 
 // Any rank may be as large as the largest so far. A new host may have as little memory as the smallest known one,
@@ -177,7 +178,7 @@ std::optional<Placement> RestartPlanner::place_ranks(const RestartPlan& plan) co
   }
   std::map<int, int> capacities;
   for (int number = 0; number < initial_placement.get_node_count(); ++number) {
-    if (plan.vacant_numbers.contains(number)) continue;
+    if (plan.vacant_node_numbers.contains(number)) continue;
     const bool is_known = available_sizes.contains(number) && !plan.replacements.contains(number);
     const std::uint64_t available_size = is_known ? available_sizes[number] : min_available_size;
     capacities[number] =
@@ -228,8 +229,8 @@ bool RestartPlanner::may_address_have_moved(int index) const {
 bool RestartPlanner::is_lost(int index) const {
   if (has_exited(index)) return true;
   const auto* verdict = std::get_if<Verdict>(&*stop_state_.cause);
-  const bool is_separated = verdict != nullptr && (verdict->nodes.contains(index) ||
-                                                   verdict->nodes.contains(runtime_.get_header().sender_index));
+  const bool is_separated = verdict != nullptr && (verdict->node_indices.contains(index) ||
+                                                   verdict->node_indices.contains(runtime_.get_header().sender_index));
   const bool needs_full_timeout = view_.is_node(index) && !is_separated;
   return statuses_.get_silence(index) >=
          (needs_full_timeout ? runtime_.get_silence_limit() : statuses_.get_reply_window());
@@ -274,8 +275,8 @@ std::map<int, HostFault> RestartPlanner::list_faults(const StopCause& cause) con
                           .is_refundable = true};
     return faults.try_emplace(get_slot(index), fault).first->second;
   };
-  const std::vector<int> unavailable_nodes = list_unavailable_nodes();
-  for (const int index : unavailable_nodes) add_fault(index, FaultKind::kLoss);
+  const std::vector<int> unavailable_indices = list_unavailable_nodes();
+  for (const int index : unavailable_indices) add_fault(index, FaultKind::kLoss);
   const auto* verdict = std::get_if<Verdict>(&*stop_state_.cause);
   if (verdict == nullptr) {
     std::set<int> ranks = stop_state_.failed_ranks;
@@ -296,8 +297,8 @@ std::map<int, HostFault> RestartPlanner::list_faults(const StopCause& cause) con
         fault.is_isolated = statuses_.find_result(index)->is_isolated;
       }
     }
-  } else if (std::ranges::includes(verdict->nodes, unavailable_nodes)) {
-    for (const int index : verdict->nodes) add_fault(index, FaultKind::kLoss);
+  } else if (std::ranges::includes(verdict->node_indices, unavailable_indices)) {
+    for (const int index : verdict->node_indices) add_fault(index, FaultKind::kLoss);
   }
   return faults;
 }

@@ -33,7 +33,7 @@ class RestartPlanner {
   std::vector<Member> list_suspected_spares() const;
   bool has_undecided_spare() const;
   // The --node-index of each host that has been a node and is no member now.
-  std::set<int> list_absent_former_hosts() const;
+  std::set<int> list_absent_former_slots() const;
   // Whether a node of this attempt may answer again or be rerun.
   bool may_lost_node_return() const;
   // The same for any host that has been a node.

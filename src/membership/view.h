@@ -18,13 +18,13 @@ struct RestartPlan {
   InputSummary input;
   std::string restart_text;
   std::map<int, Member> replacements;  // by node number
-  std::set<int> vacant_numbers;        // of the nodes whose ranks run on the others
+  std::set<int> vacant_node_numbers;   // of the nodes whose ranks run on the others
   std::optional<Placement> placement;  // if it is not the job's first one
   std::vector<Member> spares;
   std::optional<JobProfile> profile;
   double start_delay_s = 0;  // as in View
 
-  LIBRA_FIELDS(plan_id, history, checkpoint, input, restart_text, replacements, vacant_numbers, placement, spares,
+  LIBRA_FIELDS(plan_id, history, checkpoint, input, restart_text, replacements, vacant_node_numbers, placement, spares,
                profile, start_delay_s)
 };
 
@@ -80,7 +80,7 @@ struct View {
               plan.profile,
               plan.start_delay_s};
     for (auto& [number, member] : nodes) {
-      if (plan.vacant_numbers.contains(number)) continue;
+      if (plan.vacant_node_numbers.contains(number)) continue;
       next.roster.node_numbers.push_back(number);
       next.roster.nodes.push_back(std::move(member));
     }

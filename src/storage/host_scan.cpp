@@ -44,19 +44,19 @@ bool contains_first_indices(const std::set<int>& indices, int count) {
 }
 
 // Of equal versions the one in the directory of `slot` counts. An attempt writes one directory on a private disk.
-void scan_node_directories(Disk& disk, const std::string& directory, const std::set<int>& node_indices, int slot,
+void scan_node_directories(Disk& disk, const std::string& directory, const std::set<int>& node_numbers, int slot,
                            StoredCheckpoints& stored) {
   Inventory inventory;
   std::map<std::pair<SeriesId, Generation>, int> directory_counts;
-  for (const int node_index : node_indices) {
+  for (const int node_number : node_numbers) {
     Inventory node_inventory;
-    node_inventory.scan_node_directory(disk, join_path(directory, format_node_name(node_index)));
+    node_inventory.scan_node_directory(disk, join_path(directory, format_node_name(node_number)));
     for (const auto& [id, series] : node_inventory.series) {
       ++directory_counts[{id, series.max_generation}];
       const Version version = find_newest_version(series);
       StoredSeries& newest = stored.series[id];
-      if (version > newest.newest_version || (version == newest.newest_version && node_index == slot))
-        newest = {{}, version, node_index};
+      if (version > newest.newest_version || (version == newest.newest_version && node_number == slot))
+        newest = {{}, version, node_number};
     }
     merge(inventory, std::move(node_inventory));
   }
@@ -75,15 +75,15 @@ StoredCheckpoints scan_host_directory(Disk& disk, const std::string& directory, 
                                       int slot_count, const OmittedHosts& omitted_hosts) {
   StoredCheckpoints stored{.omitted_hosts = omitted_hosts};
   const Outcome failure = capture_failure([&] {
-    std::set<int> node_indices;
+    std::set<int> node_numbers;
     for (const std::string& name : disk.list_directory(directory)) {
-      if (const std::optional<int> node_index = parse_node_name(name)) node_indices.insert(*node_index);
+      if (const std::optional<int> node_number = parse_node_name(name)) node_numbers.insert(*node_number);
     }
-    const bool is_large = node_count > kMaxScannedNodeCount && contains_first_indices(node_indices, node_count);
+    const bool is_large = node_count > kMaxScannedNodeCount && contains_first_indices(node_numbers, node_count);
     // A spare also has the directories of the nodes that it has replaced.
     stored.is_shared =
-        is_large || (slot < node_count && contains_first_indices(node_indices, slot_count + omitted_hosts.host_count));
-    scan_node_directories(disk, directory, is_large ? std::set{slot} : node_indices, slot, stored);
+        is_large || (slot < node_count && contains_first_indices(node_numbers, slot_count + omitted_hosts.host_count));
+    scan_node_directories(disk, directory, is_large ? std::set{slot} : node_numbers, slot, stored);
   });
   return failure ? StoredCheckpoints{.is_unreadable = true, .omitted_hosts = omitted_hosts} : stored;
 }
