@@ -16,8 +16,12 @@ bool has_recent_fault(const RestartHistory& history, int slot, FaultKind kind) {
          });
 }
 
-// A rank that fails on two hosts clears both.
+// A rank that fails on two hosts clears both, unless other ranks have failed on the second one before.
 void clear_hosts_of_same_ranks(RestartHistory& history, int slot, HostFault& fault) {
+  const auto is_own_rank_failure = [&](const HostFault& earlier) {
+    return history.is_recent(earlier) && !earlier.ranks.empty() && !earlier.has_other_cause;
+  };
+  if (std::ranges::any_of(history.hosts[slot].faults, is_own_rank_failure)) return;
   const auto is_shared_rank = [&](int rank) { return fault.ranks.contains(rank); };
   for (auto& [other_slot, host] : history.hosts) {
     for (HostFault& other : host.faults) {

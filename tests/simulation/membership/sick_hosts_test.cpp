@@ -97,6 +97,15 @@ TEST_F(SickHostScenario, TheLastRetryTriesTheSurvivorsIfTheOnlySpareCrashesTheSa
   EXPECT_THAT(list_node_hosts(), ElementsAre(0, 1, 3));
 }
 
+TEST_F(SickHostScenario, ARankThatMovesToAnotherCrashingHostDoesNotClearBoth) {
+  start_sick_job({.node_count = 5, .should_restart_on_survivors = true}, {{1, {.delay = 2s}}});
+  cluster_->scheduler.run_for(1s);
+  job_->hosts.add_host(0, {});
+  cluster_->run_to_end();
+  expect_outcome(2, 0, "");
+  EXPECT_THAT(list_node_hosts(), ElementsAre(2, 3, 4));
+}
+
 TEST_F(SickHostScenario, TheCrashesOfFourHostsDoNotUseUpTheRestarts) {
   start_sick_job({.node_count = 9, .spare_count = 4},
                  {{1, {.delay = 1s}}, {3, {.delay = 2s}}, {5, {.delay = 3s}}, {7, {.delay = 4s}}});
