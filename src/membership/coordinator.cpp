@@ -240,6 +240,7 @@ bool Coordinator::should_detect_failures() const {
 void Coordinator::restart_or_time_out(const RestartPlanner& planner, const StopCause& cause, const JobOutcome& outcome,
                                       const RestartHistory& history) {
   const JobOptions& options = runtime_.options;
+  if (!planner.find_electorate().can_form_quorum()) minority_time_ = runtime_.get_time();
   std::optional<MemberAssignment> assignment = planner.assign_members(cause, history);
   if (assignment && cause.incomplete_nodes && !assignment->recall_former_hosts(*cause.incomplete_nodes)) {
     if (!planner.may_former_host_return()) return end_job(add_restart_refusal(outcome, ""));
@@ -270,6 +271,8 @@ void Coordinator::restart_or_time_out(const RestartPlanner& planner, const StopC
 bool Coordinator::should_wait_for_lost_nodes(const RestartPlanner& planner, const MemberAssignment& assignment) const {
   const Duration remaining_time = *restart_deadline_ - runtime_.get_time();
   if (!planner.may_lost_node_return() || remaining_time < Duration::zero()) return false;
+  // After a power loss or a partition, the hosts return one by one.
+  if (minority_time_ && runtime_.get_elapsed(*minority_time_) < kRerunWait) return true;
   const auto* verdict = std::get_if<Verdict>(&*gossip_.get_stop_state().cause);
   const double absence_s = convert_to_seconds(runtime_.options.restart_timeout - remaining_time) +
                            (verdict != nullptr ? verdict->silence_s : 0);

@@ -62,7 +62,8 @@ class Coordinator {
   int link_cut_tick_count_ = 0;
   std::optional<TimePoint> success_time_;  // when this agent first knew that all ranks have returned 0
   std::optional<TimePoint> restart_deadline_;
-  bool could_restart_ = false;  // at any time so far, with the hosts that were present
+  std::optional<TimePoint> minority_time_;  // when a restart last lacked a quorum
+  bool could_restart_ = false;              // at any time so far, with the hosts that were present
 };
 
 }  // namespace libra::membership

@@ -128,6 +128,13 @@ TEST_F(JobScenario, SurvivorsWait10SecondsForTheRerunOfAnAgentThatHasExited) {
   }
 }
 
+TEST_F(JobScenario, TheFirstHostThatRestoresTheQuorumWaitsForTheNextOne) {
+  start_job({{.node_count = 5, .should_restart_on_survivors = true}});
+  for (const int host : {2, 3, 4}) reboot_host(host, 40s + 3s * host);
+  expect_success({0, 1});
+  EXPECT_THAT(list_node_hosts(0), ElementsAre(0, 1, 2, 3, 4));
+}
+
 TEST_F(JobScenario, SurvivorsThatLackTheMemoryWaitForARerun) {
   start_job({{.max_ranks_per_host = 2, .should_restart_on_survivors = true}});
   reboot_host(2, 100s);
