@@ -1,0 +1,22 @@
+# When the survivors continue, and when a host gets its ranks back
+
+**Problem.** At full size a lost machine cost 33 s with a spare and 168 s without, of which 120 s were `--restart-timeout`: the job waited for a rerun that rarely comes.
+
+**Decision.** The plan is proposed at the verdict, so the survivors rebuild the shards while the lost node's lease runs out. An agent that has exited needs no lease, but a supervisor
+reruns it within seconds; it gets 10 s, since moving its shards twice costs more. So do the remaining hosts when a lost majority returns one by one. If the ranks do not fit the survivors, the job still waits the whole timeout.
+
+MEASUREMENTS
+
+**Giving ranks back.** With the short wait, any reboot would leave the job at 1.5 times its step for good. So node 0 restarts the job right after a checkpoint if a standby is present.
+
+| Option | Result |
+|---|---|
+| At once | Loses up to a save interval of work |
+| As an ordinary failure | Every rank would print a fatal error. The ranks are ended like those of an abort instead |
+| After 30 s on the survivors | Kept. That is about the cost of a restart at full size, so a job that ends soon loses at most as much again |
+
+The delay is four times as long for each further fault of the standby, and doubles with each such restart that did not last. There is none if the nodes alone are no quorum, since a silent spare goes
+unnoticed, or if rank 0 would move in join mode after it has read stdin. A move of the running node should replace this restart.
+
+**Changed tests.** Two job scenarios that asserted the 120 s now assert 16 s. The audit starts another attempt before a scenario if a returned host still stands by.
+The case `known_k16_snapshot_rollback_lets_both_sides_continue` reruns a cut host after 11 s and expects it to get the index, so it needs `--restart-on-survivors no` now.
