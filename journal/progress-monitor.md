@@ -15,6 +15,7 @@ an 18 s step on 512 nodes was named after 60.6 s.
 
 - A rank that polls with `MPI_Iprobe` and sleeps in between never shows on its doorbell, and was named as 99% busy. Its answers to the deadlock detector now count as waiting.
 - That first excluded slow ranks too, which answer a pending query in their next short wait. Only a rank that has started no operation since is excluded.
+- That does not cover a server that polls between frequent messages: NEMO's XIOS server was named as 100% busy against 41% on an overloaded machine. A count of failed tests in `RankStatus` would show it.
 
 **What it cannot tell.** A serial phase is an endless loop until it ends, and more work looks like a slower host. So the texts are notes that state a measurement. A fixed imbalance below 4 gets none, nor does a common slowdown,
 and a regular serial phase gets one. A host that is at half speed from the start is therefore not named. Waits that end while the rank spins count as work, so steps of a few microseconds hide a slow host.

@@ -5,7 +5,14 @@
 **Decision.** The plan is proposed at the verdict, so the survivors rebuild the shards while the lost node's lease runs out. An agent that has exited needs no lease, but a supervisor
 reruns it within seconds; it gets 10 s, since moving its shards twice costs more. So do the remaining hosts when a lost majority returns one by one. If the ranks do not fit the survivors, the job still waits the whole timeout.
 
-MEASUREMENTS
+From the power loss of one of six hosts to the next step, with hosts as network namespaces on four busy cores, a small state, and default options:
+
+| Version | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| b15c303 | 130.9 s | 130.9 s | 131.3 s |
+| now | 15.3 s | 15.7 s | 14.9 s |
+
+The rest is the lease. It has not been measured at full size, where the survivors must also rebuild and repair.
 
 **Giving ranks back.** With the short wait, any reboot would leave the job at 1.5 times its step for good. So node 0 restarts the job right after a checkpoint if a standby is present.
 

@@ -55,7 +55,7 @@ void ProgressMonitor::report_findings(const DelayFindings& findings) const {
   for (const auto& [load, median_busy_percent] : findings.slow_nodes) {
     handlers_.on_note(format_text(
         "note: the job waits for {} on {}, busy for {}% of the last {:g} s against {}% on the median node; that host "
-        "is slower or has more work",
+        "is slower, or those ranks poll or have more work",
         format_rank_list(load.ranks, kMaxRankListLength), handlers_.format_node(load.node_index), load.busy_percent,
         convert_to_seconds(kProgressWindow), median_busy_percent));
   }
