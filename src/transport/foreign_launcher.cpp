@@ -75,12 +75,20 @@ pid_t start_signal_recorder(std::string& path, FileDescriptor& write_end) {
   std::_Exit(EXIT_FAILURE);
 }
 
+// After an earlier exit of the task, the recorder's zombie would keep its group alive, and Slurm would drain the node.
+void wait_for_recorder_to_leave_group(pid_t recorder_pid) {
+  constexpr int kMaxPollCount = 5000;
+  for (int index = 0; index < kMaxPollCount && recorder_pid > 0 && ::getpgid(recorder_pid) == ::getpgrp(); ++index)
+    ::usleep(1000);
+}
+
 // The helper forks and exits at once, so the program never sees a child that it did not start.
 void start_helper(int descriptor) {
   std::string path = locate_mpiexec();
   std::string descriptor_text = std::to_string(descriptor);
   FileDescriptor recorder_pipe;
-  std::string pid_text = std::to_string(start_signal_recorder(path, recorder_pipe));
+  const pid_t recorder_pid = start_signal_recorder(path, recorder_pipe);
+  std::string pid_text = std::to_string(recorder_pid);
   std::string pipe_text = std::to_string(recorder_pipe ? recorder_pipe.get() : 0);
   const std::array<char*, 6> arguments{path.data(), const_cast<char*>(kAttachTaskOption), descriptor_text.data(),
                                        pid_text.data(), pipe_text.data()};
@@ -89,6 +97,7 @@ void start_helper(int descriptor) {
   errno = ::posix_spawn(&pid, path.c_str(), nullptr, nullptr, arguments.data(), environ);
   if (errno != 0) throw_system_error("cannot execute " + path);
   TEMP_FAILURE_RETRY(::waitpid(pid, nullptr, 0));
+  wait_for_recorder_to_leave_group(recorder_pid);
 }
 
 std::optional<ControlMessage> wait_for_message(ControlSocket& socket) {
