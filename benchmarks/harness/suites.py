@@ -35,6 +35,7 @@ BURSTS = [
     *("burst:1024:1000", "burst:1024:10000", "burst:51200:100", "burst:1048584:2"),
 ]
 NEIGHBOR_COUNT = 6
+FILE_SIZE_MIB = 400
 CONSTRUCTORS = [
     *(f"comm_{name}" for name in ("dup", "idup", "split", "split_type", "create", "create_group")),
     *("cart_create", "cart_sub", "graph_create", "dist_graph_create", "dist_graph_create_adjacent", "intercomm_merge"),
@@ -145,6 +146,13 @@ def list_workload_cases(scale: Scale) -> Iterator[Case]:
         yield from (Case(name, rank_count) for name in ("tiles", "solver", "fields", "output"))
 
 
+def list_file_cases(scale: Scale) -> Iterator[Case]:
+    for rank_count in scale.rank_counts or (24, 1024):
+        for name in ("file_write", "file_read"):
+            for pattern in ("plain", "field", "pieces"):
+                yield Case(f"{name}:{pattern}:{FILE_SIZE_MIB}", rank_count, "access_ms", batch=f"{name}:{pattern}")
+
+
 def list_size_cases(name: str, rank_count: int, block_count: int = 1, variant: str = "") -> Iterator[Case]:
     """Reduces the largest sizes so that a buffer of `block_count` blocks fits the limits per rank and per job."""
     limit = min(SWEEP_BYTE_COUNTS[-1], SWEEP_JOB_BYTE_LIMIT // rank_count) // block_count // 8 * 8
@@ -229,6 +237,7 @@ SUITES = {
     "interference": list_interference_cases,
     "operations": list_operation_cases,
     "resources": list_resource_cases,
+    "files": list_file_cases,
     "sweep": list_sweep_cases,
     "fortran": list_fortran_cases,
     "checkpoint": list_checkpoint_cases,

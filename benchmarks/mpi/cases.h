@@ -11,6 +11,7 @@ CaseTable get_collective_cases();
 CaseTable get_communicator_cases();
 CaseTable get_completion_cases();
 CaseTable get_datatype_cases();
+CaseTable get_file_cases();
 CaseTable get_halo_cases();
 CaseTable get_interference_cases();
 CaseTable get_local_call_cases();

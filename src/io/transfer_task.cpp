@@ -56,12 +56,14 @@ TransferTask::TransferTask(Transfer transfer, std::int64_t reported_byte_count, 
       reported_byte_count_(reported_byte_count),
       is_collective_(is_collective),
       predecessor_(std::move(predecessor)),
+      running_task_(predecessor_ ? predecessor_->running_task_ : std::make_shared<const TransferTask*>()),
       routine_(is_collective ? run_collective() : run_independent()),
       suspended_routine_(routine_->get_handle()) {}
 
 bool TransferTask::advance() {
   if (predecessor_ && !predecessor_->is_complete()) return false;
   predecessor_ = {};
+  *running_task_ = this;
   bool has_progress = true;
   if (const std::optional<Error> error = capture_error([&] { has_progress = advance_step(); })) {
     abandon_task(*this);
@@ -97,13 +99,12 @@ void TransferTask::finish(const std::optional<Error>& error) {
   Completion& completion = get_mutable_completion();
   completion.error = error;
   completion.byte_count = error ? 0 : transfer_.is_write() ? reported_byte_count_ : transfer_.byte_count;
+  *running_task_ = nullptr;
   mark_complete();
 }
 
 void TransferTask::collect_pending_operations(std::vector<PendingOperation>& operations) const {
-  const TransferTask* task = this;
-  while (task->predecessor_) task = task->predecessor_.get();
-  const Request* request = task->awaited_request_.get();
+  const Request* request = *running_task_ != nullptr ? (*running_task_)->awaited_request_.get() : nullptr;
   if (request != nullptr && !request->is_complete()) request->collect_pending_operations(operations);
 }
 

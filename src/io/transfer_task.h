@@ -60,6 +60,8 @@ class TransferTask final : public Task {
   const std::int64_t reported_byte_count_;
   const bool is_collective_;
   Ref<TransferTask> predecessor_;
+  // Shared with the predecessors: the one of them that runs, or null.
+  const std::shared_ptr<const TransferTask*> running_task_;
   bool is_error_reported_ = false;
   std::vector<int> aggregators_;
   std::optional<WindowBatch> batch_;
