@@ -81,7 +81,24 @@ void check_value_fits(const NumberChunk& chunk, const std::byte* number) {
               chunk.type.name, chunk.byte_offset + (number - chunk.native.data()), chunk.type.external_size);
 }
 
+template <typename Word>
+void swap_words(const std::byte* input, std::size_t byte_count, std::byte* output) {
+  for (std::size_t offset = 0; offset < byte_count; offset += sizeof(Word)) {
+    const std::uint64_t swapped = __builtin_bswap64(load_number<Word>(input + offset));
+    store_number(output + offset, static_cast<Word>(swapped >> (64 - 8 * sizeof(Word))));
+  }
+}
+
+// Converts the common numbers, which differ only in their byte order, and returns false for others.
+bool try_swap_chunk(const NumberChunk& chunk, const std::byte* input, std::byte* output) {
+  const int size = chunk.get_native_size();
+  if (size != chunk.get_external_size() || (size != 4 && size != 8)) return false;
+  (size == 4 ? swap_words<std::uint32_t> : swap_words<std::uint64_t>)(input, chunk.native.size(), output);
+  return true;
+}
+
 std::byte* encode_chunk(const NumberChunk& chunk, std::byte* external) {
+  if (try_swap_chunk(chunk, chunk.native.data(), external)) return external + chunk.native.size();
   if (is_extended(chunk.type)) convert_in_place<long double, Binary128>(chunk.native);
   for (std::size_t offset = 0; offset < chunk.native.size(); offset += chunk.get_native_size()) {
     std::byte* const number = &chunk.native[offset];
@@ -92,6 +109,7 @@ std::byte* encode_chunk(const NumberChunk& chunk, std::byte* external) {
 }
 
 const std::byte* decode_chunk(const std::byte* external, const NumberChunk& chunk) {
+  if (try_swap_chunk(chunk, external, chunk.native.data())) return external + chunk.native.size();
   const int size = chunk.get_external_size();
   for (std::size_t offset = 0; offset < chunk.native.size(); offset += chunk.get_native_size(), external += size) {
     std::byte* const number = &chunk.native[offset];

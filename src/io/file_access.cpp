@@ -14,6 +14,7 @@ namespace {
 // Up to these limits, a nonblocking access of a local file takes less time than its hand-over to the I/O thread.
 constexpr std::int64_t kMaxImmediateSize = 64 * kKiB;
 constexpr std::int64_t kMaxImmediateBlockCount = 8;
+constexpr std::int64_t kMaxConvertedSize = 512 * kKiB;
 
 class FinishedAccess final : public Request {
  public:
@@ -27,6 +28,20 @@ bool is_short(const Transfer& transfer) {
   const StreamRange range = transfer.get_range();
   return transfer.file->get_kind() == FileSystemKind::kLocal && range.size <= kMaxImmediateSize &&
          transfer.view->count_blocks(range) <= kMaxImmediateBlockCount;
+}
+
+// Bounds the converted copy of an independent access, and keeps it in the cache. `offset` is that of the first
+// instance.
+std::int64_t run_in_parts(File& file, const Access& access, std::int64_t offset, std::int64_t etypes_per_instance) {
+  const auto [base, count, type] = access.buffer;
+  const std::int64_t part_count = std::max<std::int64_t>(1, kMaxConvertedSize / type->get_size());
+  std::int64_t byte_count = 0;
+  for (std::int64_t index = 0; index < count && byte_count == index * type->get_size(); index += part_count) {
+    const TypedBuffer part{offset_address(base, index * type->get_extent()), std::min(part_count, count - index), type};
+    const std::int64_t part_offset = add_sizes(offset, multiply_sizes(index, etypes_per_instance));
+    byte_count += file.run_access({access.kind, Positioning::kExplicit, false, part_offset, part});
+  }
+  return byte_count;
 }
 
 ByteRange find_hull(const FileView& view, StreamRange range) {
@@ -140,6 +155,18 @@ std::int64_t File::run_transfer(const Access& access, Transfer transfer) {
 }
 
 std::int64_t File::run_access(const Access& access) {
+  if (representation_ && !access.is_collective && access.positioning != Positioning::kShared && !is_atomic_ &&
+      access.buffer.count > 1 && access.buffer.get_byte_count() > kMaxConvertedSize) {
+    const std::int64_t size = representation_->compute_size(*access.buffer.type);
+    const std::int64_t etype_size = view_->get_etype_size();
+    if (etype_size > 0 && size % etype_size == 0) {
+      const std::int64_t position = take_position(access, 0);
+      if (access.positioning == Positioning::kIndividual) {
+        position_ = add_sizes(position, multiply_sizes(access.buffer.count, size));
+      }
+      return run_in_parts(*this, access, position / etype_size, size / etype_size);
+    }
+  }
   Transfer transfer = create_transfer(access);
   if (!uses_collective_transfer(access)) {
     if (!access.is_collective || communicator_->get_size() == 1) return run_transfer(access, std::move(transfer));

@@ -37,6 +37,26 @@ TEST_F(RepresentationTest, External32NarrowsAndSwapsLongs) {
   EXPECT_MPI_ERROR(MPI_File_write_all(file_, &large_value, 1, MPI_LONG, &status), MPI_ERR_VALUE_TOO_LARGE);
 }
 
+TEST_F(RepresentationTest, LongIndependentAccessIsConvertedInParts) {
+  constexpr int kCount = 200'001;
+  open_file();
+  MPI_File_set_view(file_, MPI_Offset{4} * kCount * (size_ - 1 - rank_), MPI_INT, MPI_INT, "external32", MPI_INFO_NULL);
+  const std::vector<int> values = create_sequence(kCount, kCount * (size_ - 1 - rank_));
+  MPI_File_write(file_, values.data(), kCount, MPI_INT, MPI_STATUS_IGNORE);
+  MPI_Offset position = 0;
+  MPI_File_get_position(file_, &position);
+  EXPECT_EQ(position, kCount);
+  std::vector<int> contents = read_elements<int>();
+  for (int& value : contents) value = static_cast<int>(ntohl(value));
+  EXPECT_TRUE(contents == create_sequence(kCount * size_));
+  if (rank_ != 0) return;
+  std::vector<int> result(2 * kCount, -1);
+  MPI_Status status;
+  MPI_File_read_at(file_, 0, result.data(), 2 * kCount, MPI_INT, &status);
+  EXPECT_EQ(get_count(status, MPI_INT), kCount);
+  EXPECT_TRUE(std::equal(values.begin(), values.end(), result.begin()) && result[kCount] == -1);
+}
+
 TEST_F(RepresentationTest, OnlyPortableDisplacementsAreScaled) {
   open_file();
   MPI_File_set_view(file_, 0, MPI_BYTE, MPI_BYTE, "external32", MPI_INFO_NULL);
