@@ -42,7 +42,7 @@ def test_file_is_the_same_after_a_crash(runner, tmp_path, crash):
     path = tmp_path / "history.nc"
     options = ("-n", 12, "--virtual-nodes", 3, "--checkpoint-dir", tmp_path / "checkpoints")
     command = (get_program_path("crashing_coastal_model"), *RUN, "--checkpoint-interval", 20, "--output", path)
-    result = runner.run_mpiexec(*options, *command, environment={"CRASH": crash})
+    result = runner.run_mpiexec(*options, *command, environment={"CRASH": crash}, cwd=tmp_path)
     parse_checksum(result)
     assert "killed by signal 9" in result.stderr
     assert path.read_bytes() == write_reference(runner, tmp_path)

@@ -14,7 +14,8 @@ FAILURE_CLASS = 58
 
 
 def run_scenario(runner, scenario, path, *options):
-    return runner.run_mpiexec(*PLACEMENT, *options, get_program_path("file_scenarios"), scenario, path)
+    command = (get_program_path("file_scenarios"), scenario, path)
+    return runner.run_mpiexec(*PLACEMENT, *options, *command, cwd=runner.output_directory)
 
 
 def list_classes(result, name):
