@@ -49,6 +49,7 @@ No limit, workload, seed or assertion has changed.
 | `test_spares_do_not_replace_both_holders_of_a_shard` | slept 0.5 s for the rendezvous port | waits for the port | The same |
 | `test_forecast_survives_a_crash_and_its_timeline_accounts_for_it[512]` | beside 10 other tests | alone | Same timeout |
 | `test_a_rerun_with_other_arguments_is_refused`, `test_killed_command_is_a_lost_node_that_can_rejoin` | default options | `--restart-on-survivors no` | They were written when survivors waited 120 s for a rerun. With the new 10 s the first failed 4 of 30 runs, because the survivors finished the job. A build with a wait of 0 s showed the second among 411 tests of join mode. The option restores the situation that both check |
+| `test_killed_agent_takes_the_processes_of_a_wrapper_along_without_a_lease_wait` | ended the ranks right after its SIGCONT to mpiexec | first waits until the agents have forwarded it | It hung once under ASan, with LeakSanitizer's tracer in `waitpid` and no thread stopped. By reading, the forwarded SIGCONT had cancelled the tracer's SIGSTOP; this was not reproduced. Only a wait is added |
 | 12 known issues with `mark_timing_dependent_bug` | a pass failed the run | a pass is reported as `XPASS` | They still run, and any failure other than the expected assertion still fails the run. Their result depends on the order of exits or signals, on a timeout or on memory growth |
 
 The other sleeps are the duration of a fault, or the time in which something must not happen. A slow machine makes the latter weaker, but cannot fail them.
@@ -60,3 +61,12 @@ All are in a fresh clone on 32 cores.
 | Run | Commit | Conditions | Time | Result |
 |---|---|---|---|---|
 | 1 | 5abf8b5 | beside eight other builds and test runs, load average 100 to 730; release objects cached; lint interrupted after 18:34 | 23:10, and 24,600 CPU seconds | The two wrong guesses above failed. The other 4,733 pytest cases and 190 CTest tests passed |
+| 2 | 9503664 | beside eight other builds and test runs, load average 190 to 310; release objects mostly cached; lint interrupted after 22:42 | release 7:50, races 24:42, sanitized about 28 | `races` passed. `release` had 1 failure, and `sanitized` 11: 3 from [a drained Slurm node](bug-recorder-zombie-drains-node.md), 2 and the one of `release` from the changed tests above, and 6 from new code. clang-format found one line |
+
+The release pytest suite and CTest also ran four times on 6 loaded cores, at 387c6aa, 5efb66b, 378de6d and 8e38518, in 7.6 to 9.0 minutes. Only the last had a failure, the rerun test above.
+
+## Next
+
+- No cold run has had a quiet machine yet. With the code that was added since b15c303, it needs an estimated 38,000 CPU seconds, which is 20 minutes. clang-tidy 22 would take off about 5,000.
+- With sanitizers, `mpi_collective_test_17` has the smallest margin, and only root can raise its weight.
+- One drained Slurm node still fails every later test of that cluster, at 120 s each.

@@ -327,6 +327,7 @@ class Agent : public MembershipHost {
     if (request.is_job_wide && (request.signal_number == SIGSTOP || request.signal_number == SIGCONT))
       is_suspended_ = request.signal_number == SIGSTOP;
     if (attempt_) attempt_->get_ranks().send_signal(request.signal_number, request.is_job_wide);
+    event_log_.record_event("signal", std::to_string(request.signal_number));
   }
 
   const JobDescription& job_;

@@ -176,6 +176,8 @@ def test_killed_agent_takes_the_processes_of_a_wrapper_along_without_a_lease_wai
     wait_until(lambda: state.read_counts().newest_attempt == 1, "the restart")
     wait_for_exit(rank_pids)
     job.process.send_signal(signal.SIGCONT)
+    # In an exiting rank it would cancel the SIGSTOP that LeakSanitizer waits for.
+    agent_events.wait_for_signal(JOB_NODE_COUNT, signal.SIGCONT)
     finish_job(job, state, 1)
 
 

@@ -29,6 +29,14 @@ class AgentEvents:
 
         wait_until(are_connected, f"the connections of {node_count} nodes and {spare_count} spares")
 
+    def wait_for_signal(self, agent_count: int, signal_number: int) -> None:
+        """Waits until `agent_count` agents have passed a signal of the launcher on to their ranks."""
+
+        def count_agents() -> int:
+            return len({pid for pid, number in self.list_events("signal") if int(number) == signal_number})
+
+        wait_until(lambda: count_agents() >= agent_count, f"{agent_count} agents to forward signal {signal_number}")
+
     def wait_for_checkpoint(self, agent_count: int, min_step: int) -> None:
         """Waits until `agent_count` agents, spares included, know of a checkpoint of `min_step` or later."""
 
