@@ -20,6 +20,8 @@
 namespace libra {
 namespace {
 
+// It also works after an installation has replaced the file.
+constexpr const char* kOwnExecutablePath = "/proc/self/exe";
 constexpr Duration kCoreDumpPollInterval = std::chrono::milliseconds(50);
 
 int find_program_index(const std::vector<Program>& programs, int rank) {
@@ -78,7 +80,7 @@ void ChildRanks::start_rank(RankStart start, RankHandlers handlers) {
   spawner_.spawn(
       [launch, &program, options = create_spawn_options(*launch, program),
        environment = std::move(environment)]() mutable {
-        options.executable_path = launch->start.is_restore ? get_own_executable_path() : locate_program(program);
+        options.executable_path = launch->start.is_restore ? kOwnExecutablePath : locate_program(program);
         if (!launch->start.is_restore) select_mpi_library(options.executable_path, environment);
         options.environment = list_environment_entries(environment);
         return std::move(options);
