@@ -97,6 +97,23 @@ The first version restored only the program, and warned that a script's remainin
 
 The hook needs only libc, and loads the image code at the first save, because a preloaded libstdc++ would displace the program's own.
 
+## Trials
+
+A rank was killed at a random moment after every second image, with images 20 or 50 ms apart.
+
+| Program | Restores | Result |
+|---|---|---|
+| seeded random messages and collectives, with one or three threads, direct links | 523 in 68 jobs | three jobs ended with an error; none had a wrong result |
+| the same through the agents | 438 in 52 jobs | correct |
+| Fortran with OpenMP, compressed NetCDF-4 and a scratch unit | 16 in one job | logs and data equal an undisturbed run's |
+| mpi4py with NumPy and a second thread | 26 in one job | logs equal an undisturbed run's |
+
+Two of the three had lowered their descriptor limit below their open descriptors, so the limit is now raised while a process is frozen. In the third, `mpiexec` had been replaced during the
+job, so the restorer now starts from `/proc/self/exe`. Only a run as an ordinary user showed that a file created with mode 0444 could not be opened again.
+
+Between saves, a step of `coastal_model` on two ranks took 888, 911, 919 and 886 µs with `--checkpoint-dir`, and 862, 853, 909 and 887 without, alternately and under load.
+The medians differ by 3%, which is less than the spread; an idle machine has to settle it.
+
 ## Not done
 
 - No other kernel or processor has been tried; time namespaces stood in for another host.
