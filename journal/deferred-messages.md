@@ -57,7 +57,9 @@ takes a notice, a pull and the data, as many hops as a rendezvous.
 - Blocking receives in an order that read-ahead does not predict (descending or random ranks, or reversed tags beyond the credit) still take a round trip each.
 - While the sender computes, each pull by key also waits 0.1 to 0.2 ms for its progress thread: 100,000 tags in reverse order took 8.5 s instead of 0.5.
 - A ping-pong behind a full window takes an extra round trip per message: 2.3 ms against Open MPI's 1.5. A small allowance for messages that overtake would save it.
-- An incast of 255 x 2,000 x 1 KiB on one node with five cores took 2.0 s instead of 1.45 s, in one run on a loaded machine. Repeat that on an idle one.
+- An incast of 255 x 2,000 x 1 KiB on one node with five loaded cores is slower than at b15c303: 1.8 to 2.1 s against 1.6 to 1.7 from any source, and 0.9 to 1.0
+  against 0.6 to 0.8 rank by rank. Read-ahead shares of at least 32 KiB changed nothing. My untested guess is the page faults of the send buffers, which
+  now take all 510 MB where the senders used to block. A local sender could wait for as long as its receiver keeps reading any sender.
 - A round trip each also remains for blocking receives of messages above 256 KiB, and of `MPI_Issend`, as under the peers.
 - The initial allowance for another node is still a share of 1 MiB, at least 256 B. Only the first message of a pair notices that.
 - Nothing here has run on more than 512 ranks or on a real network. The gather window of 1,024 and the divided alltoall are unmeasured at their intended size.
