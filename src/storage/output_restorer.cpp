@@ -199,8 +199,10 @@ std::vector<std::string> OutputRestorer::restore_files() const {
     }
   }
   if (!changed_paths.empty()) {
-    messages.push_back(format_text("restored {} output files from the checkpoint on {}, such as {}",
-                                   changed_paths.size(), HostIdentity::read_own().name, *changed_paths.rbegin()));
+    const std::size_t other_count = changed_paths.size() - 1;
+    const std::string others = format_text(" and {} other file{}", other_count, other_count == 1 ? "" : "s");
+    messages.push_back(format_text("restored {}{} from the checkpoint on {}", *changed_paths.rbegin(),
+                                   other_count > 0 ? others : "", HostIdentity::read_own().name));
   }
   for (const auto& [rank, section] : sections_) {
     for (const FilePatch& patch : section.record.patches) {
