@@ -17,6 +17,8 @@ BLOCKED_THREAD = """
     std::thread([] { write_file(NC_64BIT_OFFSET); is_written = true; sem_wait(&semaphore); }).detach();"""
 WRITING_THREAD = "std::thread([] { write_file(NC_64BIT_OFFSET); is_written = true; for (;;) sleep(1); }).detach();"
 PARALLEL_REGION = '\n#pragma omp parallel num_threads(3)\nassert(write(2, "", 0) == 0);\n'
+# A sanitizer replaces the start routine by which a spinning worker is recognized.
+WAIT_POLICY = "passive" if is_sanitized_build() else "active"
 NETCDF_SOURCE = """
 #include <netcdf.h>
 #include <atomic>
@@ -125,7 +127,7 @@ def test_a_save_flushes_c_and_cpp_streams(model):
         printf("c ");
         std::cout << "cpp\\n";"""
     model.build_program(PARALLEL_REGION + statements + SAVE_AND_EXIT, "-fopenmp")
-    assert model.collect_output(environment={"OMP_WAIT_POLICY": "active"}) == "c cpp\n"
+    assert model.collect_output(environment={"OMP_WAIT_POLICY": WAIT_POLICY}) == "c cpp\n"
     assert model.read_data() == b"c cpp"
 
 
@@ -156,7 +158,7 @@ def test_a_save_flushes_python_files(model):
 )
 def test_idle_threads_do_not_prevent_the_flush_of_netcdf(model, statements):
     model.build_netcdf_program(statements)
-    model.collect_output(environment={"OMP_WAIT_POLICY": "active"})
+    model.collect_output(environment={"OMP_WAIT_POLICY": WAIT_POLICY})
     assert model.read_netcdf_file() == "saved"
 
 
