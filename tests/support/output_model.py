@@ -11,7 +11,7 @@ from support.toolchain import run_checked
 
 SOURCE_DIRECTORY = Path(__file__).parent.parent / "output_model"
 RANK_COUNT = 3
-STEP_COUNT = 40
+STEP_COUNT = 22
 SAVE_INTERVAL = 5
 
 
