@@ -44,3 +44,16 @@ Stopping the threads with a signal would be a proof, but ends their sleeps early
 A rank that polls may give up and call the save, so no verdict is certain. The error uses the deadlock detector's measure of a rank that neither computes nor completes anything,
 with 25 s for a rank that has made no checkpoint call at all and 5 minutes otherwise. The false warning for an idle server came from reporting only the probe that happened to meet the query; the rank now watches
 one pass of its loop first.
+
+## Cost
+Two ranks with 16 MiB of state each, `MPIX_Checkpoint_isave`, the median of 11 saves, three alternating runs. The machine had a load above 250 and a saturated disk, so the time to the
+confirmation (130 to 720 ms, before and after alike) shows nothing.
+
+| Rank 0 writes per save | Stall at b15c303, ms | Now, ms |
+|---|---|---|
+| nothing | 4.1, 4.2, 4.5 | 4.5, 4.8, 4.8 |
+| 16 MiB to a file, and a line to stdout | 4.3, 4.2, 4.0 | 5.2, 9.5, 5.3 |
+| only a line to each | 4.5, 4.0, 4.1 | 156, 135, 110 |
+
+In the last row the flush is the first write to the file since the previous save, so it probably waits for the journal's synced record: the stall is about one sync of that disk.
+Writing that record in the background at the previous save would remove it.

@@ -32,7 +32,7 @@ class OutputJob(JoinJob):
 
     root: object = None
     has_own_disks: bool = False
-    prefix: tuple = ()
+    disk: LoopDisk | None = None  # holds `root`
 
     def get_disk_path(self, host):
         return self.root / f"saves{host}"
@@ -46,7 +46,9 @@ class OutputJob(JoinJob):
         if self.has_own_disks:
             script += f"mount --bind {self.root}/host{host} {self.root}/work; "
         script += f'cd {self.root}/work; exec "$@" >>{self.root}/stdout'
-        super().start_command(host, *self.prefix, "unshare", "-Urm", "sh", "-ec", script, "sh", *command)
+        super().start_command(
+            host, *(self.disk.prefix if self.disk else []), "unshare", "-Urm", "sh", "-ec", script, "sh", *command
+        )
 
 
 @dataclass
@@ -67,8 +69,8 @@ class Forecast:
     def wait_for_checkpoint(self, agent_count):
         self.events.wait_for_checkpoint(agent_count, 2 if self.mode == "image" else 2 * SAVE_INTERVAL)
 
-    def finish(self, hosts, root=None):
-        root = root or self.job.root
+    def finish(self, hosts):
+        root = self.job.disk.outside_path if self.job.disk else self.job.root
         (self.job.directory / "pause").unlink()
         self.job.wait_for_success(hosts)
         self.model.check_files([root / name for name in {self.job.get_output_name(host) for host in hosts}])
@@ -88,7 +90,10 @@ def model(tmp_path_factory):
 def job(request, runner, tmp_path, rendezvous, key_file):
     if runner.run_command("unshare", "-Urm", "mount", "--bind", tmp_path, tmp_path).exit_status != 0:
         pytest.skip("mount namespaces are unavailable")
-    return OutputJob(runner, tmp_path, rendezvous, key_file, root=tmp_path, has_own_disks=request.param)
+    job = OutputJob(runner, tmp_path, rendezvous, key_file, root=tmp_path, has_own_disks=request.param)
+    if (disk := LoopDisk(runner, tmp_path)).is_mounted:
+        job.root, job.disk = disk.path, disk
+    return job
 
 
 @pytest.fixture(params=["application", pytest.param("image", marks=needs_images)])
@@ -119,9 +124,10 @@ def test_loss_of_the_node_of_a_writer(forecast):
     assert "resuming from" in forecast.job.read_stderr()
 
 
-def test_power_loss(forecast, runner, tmp_path):
-    job, disk = forecast.job, LoopDisk(runner, tmp_path)
-    job.root, job.prefix = disk.path, tuple(disk.prefix)
+def test_power_loss(forecast):
+    job, disk = forecast.job, forecast.job.disk
+    if disk is None:
+        pytest.skip("this user cannot mount ext4 on a loop device")
     forecast.start_hosts(0)
     forecast.wait_for_checkpoint(RANK_COUNT)
     for host in range(RANK_COUNT):
@@ -130,4 +136,4 @@ def test_power_loss(forecast, runner, tmp_path):
     job.kill_hosts(*range(RANK_COUNT))
     disk.remount()
     forecast.start_hosts(0, "--resume")
-    forecast.finish(range(RANK_COUNT), disk.outside_path)
+    forecast.finish(range(RANK_COUNT))
