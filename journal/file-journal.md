@@ -72,6 +72,7 @@ An injected disk would have tested a model of the C library. The simulation runs
 | 166, 207 | A directory was renamed over a symbolic link, and the files behind that link were recorded as the destination's |
 | 188, 320 | A loop of symbolic links above a path, and a file that an interrupted rollback had rebuilt without hard links, each gave a false refusal |
 | 771 | Back, forth and back again gave a wrong file: the way forth had dropped the records of a file that its checkpoint lacked. It now keeps them |
+| 628 | Such a rollback removed its link to a file with several names, and the way forth then missed one of them |
 | by reading, after 2 | A file that was to return to its old name was unlinked first. A kill there, and then a rollback to an earlier checkpoint, would have lost it |
 
 Wrong guesses: seeds 2 and 51 looked like that loss, but the copy was under an odd name. Seed 90 came from a simulated file system that allowed `link` and refused `linkat`.
@@ -94,10 +95,16 @@ Hiding the link would need hooks for the whole `stat` family, and a look into th
 
 The last row is a synced copy. `O_TRUNC` could keep the old file by a link and create a new one, but that changes the inode under other ranks that have it open, and loses its striping.
 
+## Power loss
+
+`tests/fixtures/output_model` ran on a loop-mounted ext4 that was shut down without a flush of its log, three times per run. Before saves synced closed files, all three runs with the
+program's own saves ended in a refusal that named such a file. Afterwards two runs of each kind of checkpoint gave the files of an undisturbed run.
+
 ## Next
 
 1. `srun`: the ranks start before the agents, so neither the preload nor a rollback before `main` is possible. The library would have to execute itself again.
 2. Send the paths of new roots to the other agents, for the case in which only a lost host knew one.
 3. One node rolls back a shared root alone. Split it by file for jobs with a file per rank.
 4. Try NFS and Lustre. The lock for `O_APPEND` and the stamps have run only on local file systems.
-5. Free the journal's space when a save fails for lack of it. A program that deletes files to make room gains nothing until two checkpoints later.
+5. Run the simulation over many more seeds: about one in 600 still found something, each time after going back and forth. It does not yet cover copied trees or several ranks.
+6. Free the journal's space when a save fails for lack of it. A program that deletes files to make room gains nothing until two checkpoints later.

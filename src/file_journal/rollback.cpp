@@ -298,12 +298,21 @@ const std::string& Rollback::get_link_path(const OriginalEntry& original) const 
   return entry != link_paths_.end() ? entry->second : original.kept_path;
 }
 
-// The kept intervals of a reversible rollback must not add links to the files that have returned.
+// The kept intervals of a reversible rollback must not add links to the files that have returned. A later rollback
+// finds such a file without a link only if its one name is among this rollback's records.
 void Rollback::unlink_restored_files() const {
-  for (const Interval interval : RootDirectory(root_.get_path()).list_entries(kIntervalPrefix)) {
-    if (interval < *intervals_.begin()) continue;
-    for (const auto& [inode, path] : original_paths_)
-      ::unlink(format_text("{}/{}{:x}", root_.get_path(kIntervalPrefix, interval), kLinkPrefix, inode).c_str());
+  std::set<Interval> intervals = RootDirectory(root_.get_path()).list_entries(kIntervalPrefix);
+  intervals.erase(intervals.begin(), intervals.lower_bound(*intervals_.begin()));
+  for (const EntryChange& change : entry_changes_) {
+    if (!S_ISREG(change.original->header.mode)) continue;
+    std::vector<std::string> links;
+    for (const Interval interval : intervals) {
+      std::string path = format_text("{}/{}{:x}", root_.get_path(kIntervalPrefix, interval), kLinkPrefix,
+                                     change.original->header.inode);
+      if (find_status(path)) links.push_back(std::move(path));
+    }
+    if (const auto status = find_status(change.path); !status || status->st_nlink != links.size() + 1) continue;
+    for (const std::string& path : links) ::unlink(path.c_str());
   }
 }
 
