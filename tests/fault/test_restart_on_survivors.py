@@ -101,8 +101,9 @@ def test_a_host_that_returns_gets_its_ranks_back_at_the_next_restart(client, joi
     assert count_ranks_by_host(join_job) == {0: 3, 1: 0, 2: 3, 3: 2}
     join_job.erase_disk(1)
     join_job.start_host(1)
-    for attempt_count in (3, 4, 5):  # A restart may come before the host has been heard.
-        os.kill(join_job.jobs[0].find_rank(0).pid, signal.SIGKILL)
+    # A restart may come before the host has been heard. The job would leave a host with two crashes.
+    for attempt_count, (host, rank) in enumerate([(0, 0), (2, 3), (3, 6)], start=3):
+        os.kill(join_job.jobs[host].find_rank(rank).pid, signal.SIGKILL)
         join_job.wait_for_output("save 1 ok", 8 * attempt_count)
         if join_job.jobs[1].list_ranks():
             break
