@@ -61,6 +61,20 @@ loaded cores. Images followed each other after 10 or 50 ms, and a rank or an age
 All 91 runs were correct, through 1,949 restores (823 through agents, 1,126 with direct links) and 62 lost hosts. Three earlier runs with three threads and
 a longer workload passed the driver's limit of 90 s; one had just finished and two were still taking images and exchanging messages.
 
+## Cost
+
+Eight ranks of 105 MB on four cores of a loaded virtual machine, as `libra save` reports it. The stall is the agent's, from the start of the round to the thaw.
+
+| Saves | `memcpy`, best of 5, ms | First stall, ms | Later stalls, ms | Storing, s |
+|---|---|---|---|---|
+| one node, 1.5 s apart | 31 | 157 | 54 to 73, median 65 | 0.5 to 0.7 |
+| one node, back to back | 26 | 130 | 59, 55, then 310 to 361 | 0.5 to 0.9 |
+| two nodes, back to back | 28 | 129 | 47, 50, then 559 to 665 | 1.2 to 2.1 |
+
+An image has 847 MB for 840 MB of state. The median stall is 2.1 times the `memcpy`. The jump at the fourth image of a quick series coincides with the first deletion
+of an old checkpoint, and a pause removes it: the frozen ranks wait for their capture files, which the storage thread opens after its present task.
+Only the files on the disk need that thread; opening those in memory on the control thread should remove the jump.
+
 ## Not done, in order of value
 
 1. **A resume after an upgrade of Libra.** An image names the build of its agent, and another build refuses it. The mapped libraries are checked and not stored.
