@@ -136,8 +136,15 @@ void OutputForwarder::append_bytes(Source& source, std::string_view bytes) {
   const Duration delay = bytes.size() >= PIPE_BUF ? kSplitBlockDelay : kPartialLineDelay;
   const bool is_stdio_block = bytes.size() % kStdioBlockSize == 0 && bytes.find('\n') != std::string_view::npos;
   if (const std::size_t last_newline = bytes.rfind('\n'); last_newline != std::string_view::npos) {
-    write_partial_line(source);
-    write_bytes(bytes.substr(0, last_newline + 1));
+    const std::string_view lines = bytes.substr(0, last_newline + 1);
+    if (source.partial_line.empty()) {
+      write_bytes(lines);
+    } else {
+      // With two writes, another launcher that appends to the same file could split the line.
+      source.partial_line += lines;
+      partial_byte_count_ += lines.size();
+      write_partial_line(source);
+    }
     bytes.remove_prefix(last_newline + 1);
   }
   if (bytes.empty()) return;
