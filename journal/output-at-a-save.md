@@ -57,3 +57,7 @@ confirmation (130 to 720 ms, before and after alike) shows nothing.
 
 In the last row the flush is the first write to the file since the previous save, so it probably waits for the journal's synced record: the stall is about one sync of that disk.
 Writing that record in the background at the previous save would remove it.
+
+## A split line
+One of 240 runs of the output tests lacked a line of stdout; its files were gone before they could be read. In those tests three launchers append to one file, and the forwarder
+wrote the start of a line and its rest in two calls, so another launcher could write between them. It now makes one call. That this was the cause is inferred, not shown.

@@ -54,4 +54,5 @@ class OutputModel:
 
     def check_lines(self, stdout: str) -> None:
         """Lines from after a checkpoint may repeat, and a kill may cut one of those."""
-        assert sorted(line[:20] for line in self.expected_lines if line + "\n" not in stdout) == []
+        missing_lines = sorted(line[:20] for line in self.expected_lines if line + "\n" not in stdout)
+        assert not missing_lines, (missing_lines, [(line[:20], len(line)) for line in stdout.splitlines()])
