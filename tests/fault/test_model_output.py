@@ -8,7 +8,7 @@ import signal
 import pytest
 
 from support.buffered_files import query_package_options
-from support.job import JobRunner
+from support.job import AGENT_PROCESS_NAME, JobRunner
 from support.paths import SOURCE_DIRECTORY, get_tool_path, is_sanitized_build
 from support.processes import send_signal_if_alive
 from support.scripted_saves import read_tree
@@ -78,6 +78,19 @@ def wait_for_step(job, step):
     wait_until(has_reached_step, f"step {step}")
 
 
+def find_rank(job, all_jobs, rank):
+    """A process from an image has the environment of the job that saved it, and so that job's marker."""
+
+    def find_process():
+        agent_pids = {process.pid for process in job.list_processes() if process.name == AGENT_PROCESS_NAME}
+        for process in (process for other_job in all_jobs for process in other_job.list_processes()):
+            if process.parent_pid in agent_pids and process.environment.get("LIBRA_RANK") == str(rank):
+                return process
+        return None
+
+    return wait_until(find_process, f"rank {rank} to start")
+
+
 @pytest.mark.parametrize("seed", range(SEED_COUNT))
 def test_files_equal_those_of_an_undisturbed_run(model, runner, tmp_path, seed):
     """A kill hits a rank, an agent with its ranks, or the whole job."""
@@ -89,7 +102,7 @@ def test_files_equal_those_of_an_undisturbed_run(model, runner, tmp_path, seed):
     for step in sorted(generator.sample(range(1, STEP_COUNT), KILL_COUNT)):
         wait_for_step(job, step)
         restart_count = job.read_stderr().count("restarting the job")
-        victim, rank = generator.choice(["rank", "agent", "job"]), job.find_rank(generator.randrange(3))
+        victim, rank = generator.choice(["rank", "agent", "job"]), find_rank(job, runner.jobs, generator.randrange(3))
         if victim == "job":
             job.kill_processes()
             job.wait()
