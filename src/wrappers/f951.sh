@@ -330,5 +330,5 @@ case $output_file in - | /dev/stdout) assembly_file=$log.stdout ;; esac
 if needs_assembly_edits && [ -f "$assembly_file" ]; then
   edit_assembly "$assembly_file" || exit
 fi
-append_module_records || exit
+append_imported_records && append_module_records || exit
 cat "$log.stdout"

@@ -35,6 +35,26 @@ append_module_records() {
   done
 }
 
+# A caller may see a procedure only through a module that re-exports it, so each module of this file repeats the
+# records of the procedures that it names.
+append_imported_records() {
+  [ -s "$module_records" ] || return 0
+  source_text=$source_file
+  if [ "$input_file" != /dev/null ]; then source_text=$input_file; fi
+  LC_ALL=C tr 'A-Z\r;!' 'a-z   ' <"$source_text" | awk '$1 == "module" && $2 != "procedure" { print $2 }' |
+    while read -r module; do
+      module_file=${module_directory:-.}/$module.mod
+      [ -f "$module_file" ] || continue
+      gzip -dcq <"$module_file" >"$work_directory/module_text"
+      sort -u "$module_records" | while read -r kind symbol details; do
+        origin=${symbol%%_MOD_*}
+        if [ "$origin" != "__$module" ] && grep -qF "'${symbol#*_MOD_}'" "$work_directory/module_text"; then
+          printf '\n%s\n' "$kind $symbol $details" >>"$module_file" || exit
+        fi
+      done || exit
+    done
+}
+
 list_link_guards() {
   [ -z "$explicit_points_to_option" ] || return 0
   for guard in external_registration external_save; do if has_finding $guard; then echo $guard; fi; done

@@ -142,6 +142,13 @@ def test_variable_that_a_helper_registers_is_restored(project, declarations, reg
     assert project.run_program("--checkpoint-dir", "checkpoints", "--resume").stdout == "15\n"
 
 
+def test_variable_is_restored_if_only_a_module_that_re_exports_the_helpers_is_visible(project):
+    compile_file(project, "forwarding", "module forwarding ! re-exports\nuse helpers\nend module\n")
+    project.build_program(create_model("", "call register_number(number)", "number"), "-O2", "helpers.o")
+    assert project.run_program("--checkpoint-dir", "checkpoints").stdout == "11\n"
+    assert project.run_program("--checkpoint-dir", "checkpoints", "--resume").stdout == "15\n"
+
+
 @pytest.mark.parametrize("call", ["run_on_argument(number)", "run_on_static_variable()"])
 def test_arguments_and_static_variables_need_no_protection(project, call):
     """The selection of files relies on this, so the analysis is forced on."""
