@@ -19,6 +19,8 @@ Statics and the caller's own dummies count as global memory (`test_arguments_and
 compressed data of the `.mod` file, so that they travel with it and change it when they change. A file is recompiled with the option only if an automatic variable reaches such an argument.
 External procedures have no `.mod` file: a file that saves treats them all as retaining, and a program in which external procedures both register arguments and save does not link.
 
+A module that re-exports such a procedure repeats its records. Without that, a caller that saw only the second `.mod` file kept a stale value.
+
 The first version read the dump that the other checks use. It has no assembler names in its function headers and hides host association, so the analysis takes a second
 compilation at `-O0`, only for files that name a checkpoint call, a nonblocking receive or a recorded procedure.
 

@@ -26,4 +26,4 @@ The delay is four times as long for each further fault of the standby, and doubl
 unnoticed, or if rank 0 would move in join mode after it has read stdin. A move of the running node should replace this restart.
 
 **Changed tests.** Two job scenarios that asserted the 120 s now assert 16 s. The audit starts another attempt before a scenario if a returned host still stands by.
-The case `known_k16_snapshot_rollback_lets_both_sides_continue` reruns a cut host after 11 s and expects it to get the index; the survivors have continued by then. It passes with a rerun after 7 s.
+The case `known_k16_snapshot_rollback_lets_both_sides_continue` reruns a cut host after 11 s and expects it to get the index; the survivors have continued by then. It no longer runs to its end. A copy with a rerun after 7 s passes, which is another timing and so no pass of the case.

@@ -19,7 +19,7 @@ std::string format_region_file_name(const std::string& region_name, int region_i
     const bool is_escaped = byte == '/' || byte == '%' || byte == '\0' || (byte == '.' && name.empty());
     name += is_escaped ? format_text("%{:02X}", int{byte}) : std::string(1, byte);
   }
-  if (!name.empty() && name.size() <= NAME_MAX) return name;
+  if (name.size() <= NAME_MAX) return name;
   const std::string suffix = format_text("%-{}", region_index);
   return name.substr(0, NAME_MAX - suffix.size()) + suffix;
 }

@@ -36,12 +36,13 @@ TEST_F(ShardExtractionTest, WritesRegionsAndFilesInOneSequentialPass) {
 }
 
 TEST_F(ShardExtractionTest, GivesEachRegionAFileOfItsOwn) {
+  // The region with the empty name is the library's own.
   const std::string long_name(254, '/');
   extract(create_shard(
       {.regions = {{"", 0}, {"..", 0}, {"../a", 0}, {long_name + 'a', 0}, {long_name + 'b', 0}, {"a%2F", 0}}}));
-  EXPECT_THAT(PosixDisk().list_directory(output_ / "regions"),
-              UnorderedElementsAre("%-0", "%2E.", "%2E.%2Fa", testing::EndsWith("%2F%-3"), testing::EndsWith("%2F%-4"),
-                                   "a%252F"));
+  EXPECT_THAT(
+      PosixDisk().list_directory(output_ / "regions"),
+      UnorderedElementsAre("%2E.", "%2E.%2Fa", testing::EndsWith("%2F%-2"), testing::EndsWith("%2F%-3"), "a%252F"));
 }
 
 TEST_F(ShardExtractionTest, LeavesNothingOfADamagedShard) {
