@@ -48,4 +48,7 @@ class LoopDisk:
         os.close(descriptor)
 
     def remount(self) -> None:
-        assert self.run_script(f"umount {self.path} && {self.format_mount()}") == 0
+        """Mounts a copy, since the namespace of a killed process can still hold the device and its superblock."""
+        copy_path = self.image_path.with_suffix(".copy")
+        copy = f"cp --sparse=always {self.image_path} {copy_path} && mv {copy_path} {self.image_path}"
+        assert self.run_script(f"umount {self.path} && {copy} && {self.format_mount()}") == 0
