@@ -62,6 +62,8 @@ All are in a fresh clone on 32 cores.
 |---|---|---|---|---|
 | 1 | 5abf8b5 | beside eight other builds and test runs, load average 100 to 730; release objects cached; lint interrupted after 18:34 | 23:10, and 24,600 CPU seconds | The two wrong guesses above failed. The other 4,733 pytest cases and 190 CTest tests passed |
 | 2 | 9503664 | beside eight other builds and test runs, load average 190 to 310; release objects mostly cached; lint interrupted after 22:42 | release 7:50, races 24:42, sanitized about 28 | `races` passed. `release` had 1 failure, and `sanitized` 11: 3 from [a drained Slurm node](bug-recorder-zombie-drains-node.md), 2 and the one of `release` from the changed tests above, and 6 from new code. clang-format found one line |
+| 3 | 65d9b64 | nearly quiet; release objects cached, 815 of 817 files linted afresh | 12:08, and 21,400 CPU seconds | Two failures, both in tests: an expectation that format 4 had outdated, and a loop device that a killed process still held |
+| 4 | fbb1a4c | quiet; warm caches | 9:03 | Passed |
 
 The release pytest suite and CTest also ran four times on 6 loaded cores, at 387c6aa, 5efb66b, 378de6d and 8e38518, in 7.6 to 9.0 minutes. Only the last had a failure, the rerun test above.
 
