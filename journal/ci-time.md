@@ -65,6 +65,7 @@ All are in a fresh clone on 32 cores.
 | 3 | 65d9b64 | nearly quiet; release objects cached, 815 of 817 files linted afresh | 12:08, and 21,400 CPU seconds | Two failures, both in tests: an expectation that format 4 had outdated, and a loop device that a killed process still held |
 | 4 | fbb1a4c | quiet; warm caches | 9:03 | Passed |
 | 5 | the same code | quiet; warm caches | 8:31 | Under ASan, `test_only_ranks_that_never_make_the_call_are_an_error` got an error that named rank 2 and not rank 3. That is not fixed: the complete list is now a known issue with its own test, and this test accepts a part of it, so it is less strict |
+| 6 | d7c4b45 | quiet; warm caches | 8:34 | Under ASan, a recovery in `test_audit.py` took 5.21 s against its limit of 5. The `sanitized` stage now runs after the others; that order has had no full run |
 
 The release pytest suite and CTest also ran four times on 6 loaded cores, at 387c6aa, 5efb66b, 378de6d and 8e38518, in 7.6 to 9.0 minutes. Only the last had a failure, the rerun test above.
 
