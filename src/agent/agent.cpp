@@ -5,13 +5,13 @@
 #include <condition_variable>
 #include <set>
 
-#include "agent/attached_ranks.h"
 #include "agent/attempt.h"
-#include "agent/child_ranks.h"
 #include "agent/event_log.h"
 #include "agent/exit_timer.h"
 #include "agent/membership_options.h"
-#include "agent/signal_scope.h"
+#include "agent/ranks/attached_ranks.h"
+#include "agent/ranks/child_ranks.h"
+#include "agent/signals/signal_scope.h"
 #include "agent/vote_file.h"
 #include "network/mesh.h"
 #include "process/descriptors.h"

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
-#include "agent/host_sharing.h"
-#include "agent/memory_headroom.h"
+#include "agent/resources/host_sharing.h"
+#include "agent/resources/memory_headroom.h"
 #include "base/rank_list.h"
 #include "deadlock/status_text.h"
 #include "process/process_tree.h"

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "affinity/binding_policy.h"
-#include "agent/checkpoint_mode.h"
+#include "agent/checkpoints/checkpoint_mode.h"
 #include "base/clock.h"
 #include "base/codec.h"
 #include "base/placement.h"

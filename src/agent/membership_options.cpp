@@ -7,8 +7,8 @@
 #include <fstream>
 #include <random>
 
-#include "agent/descriptor_budget.h"
-#include "agent/disk_probe.h"
+#include "agent/health/disk_probe.h"
+#include "agent/resources/descriptor_budget.h"
 #include "base/checksum.h"
 #include "process/standard_output.h"
 #include "storage/host_scan.h"

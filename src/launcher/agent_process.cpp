@@ -6,7 +6,7 @@
 #include <cstdio>
 #include <limits>
 
-#include "agent/descriptor_budget.h"
+#include "agent/resources/descriptor_budget.h"
 #include "process/descriptors.h"
 #include "storage/overflow_directory.h"
 #include "transport/rank_inheritance.h"

@@ -85,8 +85,8 @@ bool wait_for_event(const ControlSocket& socket, short event, TimePoint deadline
   return ::poll(&request, 1, static_cast<int>(timeout.count())) > 0;
 }
 
-// The agent has only stopped the ranks that it would have killed (see agent/attached_ranks.h). The others have shut
-// down their sockets.
+// The agent has only stopped the ranks that it would have killed (see agent/ranks/attached_ranks.h). The others have
+// shut down their sockets.
 void end_stopped_tasks(std::vector<FileDescriptor> task_sockets, int exit_status) {
   std::vector<std::pair<ControlSocket, pid_t>> remaining_tasks;
   for (FileDescriptor& descriptor : task_sockets) {

@@ -6,7 +6,7 @@
 #include <numeric>
 #include <thread>
 
-#include "agent/child_ranks.h"
+#include "agent/ranks/child_ranks.h"
 #include "base/signal_blocker.h"
 #include "file_journal/exclusions.h"
 #include "launcher/parse_number.h"

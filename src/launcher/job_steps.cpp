@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <climits>
 
-#include "agent/slurm_task_variables.h"
+#include "agent/ranks/slurm_task_variables.h"
 #include "base/error.h"
 #include "launcher/host_list.h"
 #include "process/command_output.h"

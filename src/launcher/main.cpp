@@ -1,7 +1,7 @@
 #include <cstdio>
 #include <filesystem>
 
-#include "agent/child_ranks.h"
+#include "agent/ranks/child_ranks.h"
 #include "base/output_descriptors.h"
 #include "image/image_protocol.h"
 #include "image/restorer.h"

@@ -6,7 +6,7 @@
 #include <iostream>
 #include <iterator>
 
-#include "agent/child_ranks.h"
+#include "agent/ranks/child_ranks.h"
 #include "launcher/agent_endpoint.h"
 #include "launcher/ssh_tree.h"
 #include "process/descriptors.h"

@@ -6,6 +6,6 @@ target_compile_options(libra_loader_audit PRIVATE -fno-builtin -fno-exceptions -
 target_link_options(libra_loader_audit PRIVATE -nostdlib LINKER:--no-undefined LINKER:--as-needed)
 set_target_properties(libra_loader_audit PROPERTIES PREFIX "" LINKER_LANGUAGE C)
 
-# The directory for LD_LIBRARY_PATH; see src/agent/library_selection.h.
+# The directory for LD_LIBRARY_PATH; see src/agent/ranks/library_selection.h.
 file(MAKE_DIRECTORY ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/libra)
 file(CREATE_LINK ../libmpi_abi.so.1 ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/libra/libmpi_abi.so.1 SYMBOLIC)

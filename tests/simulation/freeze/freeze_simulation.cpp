@@ -4,7 +4,7 @@
 #include <deque>
 #include <map>
 
-#include "agent/freeze_protocol.h"
+#include "agent/images/freeze_protocol.h"
 #include "simulation/framework/scheduler.h"
 #include "simulation/framework/seeds.h"
 

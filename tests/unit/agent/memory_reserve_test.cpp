@@ -1,4 +1,4 @@
-#include "agent/memory_reserve.h"
+#include "agent/resources/memory_reserve.h"
 
 #include <gtest/gtest.h>
 #include <sys/resource.h>

@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
-#include "agent/host_notice.h"
-#include "agent/image_schedule.h"
-#include "agent/segment_image.h"
+#include "agent/images/host_notice.h"
+#include "agent/images/image_schedule.h"
+#include "agent/images/segment_image.h"
 #include "storage/image_shard.h"
 #include "support/error_matcher.h"
 #include "transport/port.h"

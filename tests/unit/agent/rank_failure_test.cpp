@@ -5,7 +5,7 @@
 #include <deque>
 #include <limits>
 
-#include "agent/rank_supervisor.h"
+#include "agent/ranks/rank_supervisor.h"
 #include "network/channel.h"
 
 namespace libra {

@@ -1,4 +1,4 @@
-#include "agent/rank_supervisor.h"
+#include "agent/ranks/rank_supervisor.h"
 
 #include <gtest/gtest.h>
 

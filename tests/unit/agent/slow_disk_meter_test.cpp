@@ -1,4 +1,4 @@
-#include "agent/slow_disk_meter.h"
+#include "agent/health/slow_disk_meter.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "agent/staging_files.h"
+#include "agent/checkpoints/staging_files.h"
 
 #include <gtest/gtest.h>
 #include <sys/mman.h>

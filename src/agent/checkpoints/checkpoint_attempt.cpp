@@ -1,0 +1,183 @@
+#include "agent/checkpoints/checkpoint_attempt.h"
+
+#include <algorithm>
+#include <ctime>
+
+#include "membership/logical_placement.h"
+#include "storage/space_reserve.h"
+
+namespace libra {
+namespace {
+
+std::uint64_t compute_median_size(std::vector<storage::ShardDigest> shards) {
+  const auto median = shards.begin() + (std::ssize(shards) - 1) / 2;
+  std::ranges::nth_element(shards, median, {}, &storage::ShardDigest::byte_count);
+  return median->byte_count;
+}
+
+std::string describe_resume(const storage::CommitRecord& checkpoint) {
+  std::string text = format_text("resuming from {}", checkpoint.describe());
+  if (!checkpoint.unix_time_s)
+    return text + "; this checkpoint does not record its time, its job's command or whether that job finished";
+  const std::time_t time = *checkpoint.unix_time_s;
+  std::tm fields{};
+  std::array<char, 64> time_text{};
+  if (::gmtime_r(&time, &fields) != nullptr) std::strftime(time_text.data(), time_text.size(), "%F %T UTC", &fields);
+  text += format_text(", saved at {}", time_text.data());
+  return checkpoint.command.empty() ? text + "; this checkpoint does not record its job's command" : text;
+}
+
+}  // namespace
+
+CheckpointAttempt::CheckpointAttempt(EventLoop& loop, storage::Disk& disk, Options options, storage::AgentCache& cache,
+                                     StagingFiles& staging_files, storage::Outcome local_failure,
+                                     StorageHandlers handlers)
+    : handlers_(std::move(handlers)),
+      disk_(disk),
+      disk_error_policy_(options.disk_error_policy),
+      transport_(
+          loop, std::move(options.links),
+          {[this](int source, ByteView message) { node_.handle_peer_message(source, message); }, handlers_.on_linked}),
+      node_({disk, transport_, transport_, std::move(options.node), options.archive_executor,
+             std::move(options.adoption_checks)},
+            cache),
+      prober_(loop, disk, node_.get_options().get_node_directory()),
+      finisher_(loop, node_, handlers_.on_message),
+      capture_files_(loop, options.memory_share),
+      output_recovery_(node_, disk, options.has_several_hosts),
+      image_output_(output_recovery_),
+      images_(node_),
+      call_server_({node_, disk, prober_, staging_files, output_recovery_, handlers_,
+                    std::bind_front(&CheckpointAttempt::start_save, this), disk_error_policy_.can_restart}) {
+  node_.start_recovery(std::move(local_failure),
+                       {std::bind_front(&CheckpointAttempt::handle_recovery, this),
+                        std::bind_front(&CheckpointAttempt::handle_repair, this), handlers_.on_message});
+}
+
+void CheckpointAttempt::handle_rank_message(int local_index, ControlMessage message) {
+  if (!is_stopped_) call_server_.handle_message(local_index, std::move(message));
+}
+
+void CheckpointAttempt::stop() {
+  is_stopped_ = true;
+  transport_.stop_tasks();
+  node_.stop_saving();
+  call_server_.drop_submissions();
+  prober_.stop_periodic_probes();
+  if (!finisher_.is_archiving()) transport_.close_links();
+}
+
+void CheckpointAttempt::handle_recovery(const std::optional<storage::Refusal>& refusal) {
+  if (refusal && handle_disk_errors(refusal->failure, true)) return;
+  has_space_reserve_ = storage::create_space_reserve(disk_, node_.get_options());
+  if (refusal) return handlers_.on_prepared({refusal->failure.text, refusal->incomplete_nodes});
+  if (node_.get_checkpoint()) {
+    handlers_.on_message(describe_resume(*node_.get_checkpoint()));
+    report_redundancy();
+  } else if (const storage::NodeOptions& options = node_.get_options();
+             options.mode == StartMode::kResumeOrStart && options.epoch == 1) {
+    handlers_.on_message(
+        format_text("--checkpoint-dir {} holds no checkpoint; starting from the beginning", options.directory));
+  }
+  if (node_.is_rank_count_compatible()) handlers_.on_journal_position(journal_tracker_.compute_position());
+  handlers_.on_prepared(create_preparation());
+  finisher_.start_archiving();
+}
+
+AttemptPreparation CheckpointAttempt::create_preparation() const {
+  AttemptPreparation preparation{.checkpoint = summarize_checkpoint()};
+  const std::optional<storage::CommitRecord>& checkpoint = node_.get_checkpoint();
+  if (!checkpoint || !checkpoint->is_image) return preparation;
+  const Placement& placement = node_.get_options().placement;
+  if (!node_.is_rank_count_compatible()) {
+    return {format_text("{} has {} ranks, but this job has {}", checkpoint->describe(), checkpoint->get_rank_count(),
+                        placement.get_rank_count())};
+  }
+  preparation.image_failure = storage::capture_failure([&] {
+    images_.check_command();
+    if (membership::are_nodes_whole(*preparation.checkpoint->image_nodes, placement))
+      preparation.image = std::make_shared<LoadedImage>(images_.load_image());
+  });
+  return preparation;
+}
+
+std::vector<FileDescriptor> CheckpointAttempt::open_capture_files(const std::vector<std::uint64_t>& byte_counts,
+                                                                  const std::vector<storage::PathUses>& uses) {
+  const storage::NodeOptions& options = node_.get_options();
+  image_output_.capture_output(options.placement.get_first_rank(options.node_index), uses);
+  return capture_files_.open_files(byte_counts, node_.get_store().get_attempt_path());
+}
+
+void CheckpointAttempt::save_image(CapturedImage image, std::function<void(const storage::Outcome&)> handler) {
+  if (is_stopped_) return;
+  node_.try_apply_pending_discards();
+  start_save(images_.create_shards(std::move(image), image_output_),
+             [this, handler = std::move(handler)](const storage::SaveVerdict& verdict) {
+               if (!verdict.failure) {
+                 capture_files_.handle_image_stored();
+                 image_output_.handle_confirmation();
+                 call_server_.print_save_warnings();
+               }
+               handler(verdict.failure);
+             });
+}
+
+void CheckpointAttempt::handle_repair(const storage::Outcome& failure) {
+  if (failure && !handle_disk_errors(*failure, false)) {
+    handlers_.on_message(format_text("warning: cannot restore the redundancy of the checkpoint ({}): {}",
+                                     storage::describe_redundancy(node_.get_tolerated_loss_count()), failure->text));
+  }
+  report_redundancy();
+}
+
+void CheckpointAttempt::start_save(std::vector<storage::RankShard> shards,
+                                   storage::SaveProtocol::VerdictHandler handler) {
+  std::set<std::string> output_paths;
+  for (const storage::RankShard& shard : shards)
+    output_paths.insert(shard.output_paths.begin(), shard.output_paths.end());
+  output_outcome_.reset();
+  handlers_.on_save_started(std::move(output_paths));
+  const auto handle_verdict = [this, handler = std::move(handler)](const storage::SaveVerdict& verdict) {
+    if (node_.is_rank_count_compatible()) handlers_.on_journal_position(journal_tracker_.compute_position());
+    if (verdict.failure) return handle_disk_errors(*verdict.failure, false) ? void() : handler(verdict);
+    handlers_.on_confirmed(*summarize_checkpoint());
+    report_redundancy();
+    handler(verdict);
+    if (!has_space_reserve_) has_space_reserve_ = storage::create_space_reserve(disk_, node_.get_options());
+  };
+  node_.start_save(std::move(shards), handle_verdict, std::bind_front(&CheckpointAttempt::wait_for_output, this));
+}
+
+void CheckpointAttempt::wait_for_output(std::function<void(const storage::Outcome&)> on_synced) {
+  if (output_outcome_) return on_synced(*output_outcome_);
+  on_output_synced_ = std::move(on_synced);
+}
+
+// The error concerns a file system of the program, so it does not count against the disk of this node.
+void CheckpointAttempt::handle_output_synced(const storage::Outcome& failure) {
+  output_outcome_ = storage::add_prefix(failure, format_text("node {}", node_.get_options().get_node_number()));
+  if (on_output_synced_ && !is_stopped_) std::exchange(on_output_synced_, nullptr)(*output_outcome_);
+}
+
+// Returns whether the errors are failures of their nodes.
+bool CheckpointAttempt::handle_disk_errors(const storage::Failure& failure, bool is_recovery) const {
+  const std::map<int, storage::DiskError> errors = disk_error_policy_.list_failed_disks(failure, is_recovery);
+  const auto own_error = errors.find(node_.get_options().get_node_number());
+  if (own_error != errors.end()) handlers_.on_disk_failed(own_error->second.text);
+  return !errors.empty();
+}
+
+void CheckpointAttempt::report_redundancy() const {
+  handlers_.on_redundancy_changed({node_.get_tolerated_loss_count(), node_.is_repairing()});
+}
+
+std::optional<CheckpointSummary> CheckpointAttempt::summarize_checkpoint() const {
+  const std::optional<storage::CommitRecord>& checkpoint = node_.get_checkpoint();
+  if (!checkpoint) return std::nullopt;
+  return CheckpointSummary{
+      checkpoint->version, checkpoint->step,
+      node_.is_rank_count_compatible() ? compute_median_size(checkpoint->shards) : 0,
+      checkpoint->is_image ? std::optional(Placement(checkpoint->mapping_rank_counts)) : std::nullopt};
+}
+
+}  // namespace libra

@@ -1,0 +1,73 @@
+#pragma once
+
+#include "agent/checkpoints/checkpoint_call_server.h"
+#include "agent/checkpoints/checkpoint_finisher.h"
+#include "agent/checkpoints/storage_transport.h"
+#include "agent/images/capture_files.h"
+#include "agent/images/image_store.h"
+#include "storage/disk_error_policy.h"
+
+namespace libra {
+
+// Runs the recovery and the saves of one attempt, and reports their results to the rest of the agent.
+// Create, use and destroy it on the storage thread, where the handlers run too.
+class CheckpointAttempt {
+ public:
+  struct Options {
+    storage::NodeOptions node;
+    LinkSetConfig links;
+    storage::DiskErrorPolicy disk_error_policy;
+    storage::ArchiveExecutor* archive_executor = nullptr;
+    storage::AdoptionChecks adoption_checks;
+    double memory_share = 1;  // as in CaptureFiles
+    bool has_several_hosts = false;
+  };
+
+  // Starts the recovery. `local_failure` refuses the attempt on every node.
+  CheckpointAttempt(EventLoop& loop, storage::Disk& disk, Options options, storage::AgentCache& cache,
+                    StagingFiles& staging_files, storage::Outcome local_failure, StorageHandlers handlers);
+
+  void handle_rank_message(int local_index, ControlMessage message);
+  void handle_output_synced(const storage::Outcome& failure);
+  // Stops the protocols, and closes the links unless the archive needs them. Later messages from ranks are dropped.
+  void stop();
+  OutputRecovery& get_output_recovery() { return output_recovery_; }
+  // Call it while the ranks are frozen. It also captures their output.
+  std::vector<FileDescriptor> open_capture_files(const std::vector<std::uint64_t>& byte_counts,
+                                                 const std::vector<storage::PathUses>& uses);
+  // Every node calls it. The handler does not run if the save ends in a disk failure.
+  void save_image(CapturedImage image, std::function<void(const storage::Outcome&)> handler);
+  CheckpointFinisher& get_finisher() { return finisher_; }
+  storage::TreeReducer& get_journal_reducer() { return node_.get_journal_reducer(); }
+  storage::Outcome probe_disk() { return prober_.probe_disk(); }
+
+ private:
+  void handle_recovery(const std::optional<storage::Refusal>& refusal);
+  AttemptPreparation create_preparation() const;
+  void handle_repair(const storage::Outcome& failure);
+  void start_save(std::vector<storage::RankShard> shards, storage::SaveProtocol::VerdictHandler handler);
+  void wait_for_output(std::function<void(const storage::Outcome&)> on_synced);
+  bool handle_disk_errors(const storage::Failure& failure, bool is_recovery) const;
+  void report_redundancy() const;
+  std::optional<CheckpointSummary> summarize_checkpoint() const;
+
+  StorageHandlers handlers_;
+  storage::Disk& disk_;
+  storage::DiskErrorPolicy disk_error_policy_;
+  bool is_stopped_ = false;
+  bool has_space_reserve_ = false;
+  std::optional<storage::Outcome> output_outcome_;  // of the current save
+  std::function<void(const storage::Outcome&)> on_output_synced_;
+  StorageTransport transport_;
+  storage::StorageNode node_;
+  JournalPositionTracker journal_tracker_{node_};
+  StorageProber prober_;
+  CheckpointFinisher finisher_;
+  CaptureFiles capture_files_;
+  OutputRecovery output_recovery_;
+  ImageOutput image_output_;
+  ImageStore images_;
+  CheckpointCallServer call_server_;
+};
+
+}  // namespace libra

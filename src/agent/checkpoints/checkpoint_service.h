@@ -1,0 +1,80 @@
+// The agent's storage thread. It owns the checkpoint directory, the storage plane's links and the state machines of
+// src/storage. Call the methods on the control thread: they only post work, so a slow disk never blocks that thread.
+// An agent has a service only with --checkpoint-dir; without one, ranks send no kCheckpoint message.
+#pragma once
+
+#include <memory>
+#include <set>
+
+#include "agent/checkpoints/storage_events.h"
+#include "agent/job_description.h"
+#include "agent/output/output_recovery.h"
+#include "agent/output/rollback_protocol.h"
+#include "membership/job.h"
+#include "network/event_loop.h"
+#include "network/link_set.h"
+#include "storage/failure.h"
+
+namespace libra {
+
+class CheckpointService {
+ public:
+  // Touches nothing on disk. The arguments outlive the service.
+  CheckpointService(EventLoop& control_loop, const JobDescription& job);
+  // Waits for the storage thread, which first deletes obsolete files. Destroy it before the listener.
+  ~CheckpointService();
+
+  // Runs the recovery protocol, then on_prepared. Every node of the attempt calls it before it starts ranks. The
+  // handlers run on the control loop, in order, and only until end_attempt().
+  //
+  // The job id tells a restart, which keeps the shards, from the creation of a job, where the start mode applies. The
+  // first attempt therefore also makes the job-wide decision to refuse the directory. The plane of `links` is set here.
+  void prepare_attempt(const Roster& roster, LinkSetConfig links, const StorageHandlers& handlers);
+
+  // Takes a checkpoint that any agent has confirmed. Until its first attempt, this agent then allocates the memory for
+  // the state of a node in the background.
+  void prepare_for_checkpoint(const CheckpointSummary& checkpoint);
+
+  // Takes a ControlService::kCheckpoint message from a rank of the current attempt.
+  void handle_rank_message(int local_index, ControlMessage message);
+
+  // The RollbackProtocol::Reducer of the current attempt.
+  void reduce_rollback_report(RollbackReport report, RollbackProtocol::ReportHandler handler);
+
+  // As in CheckpointAttempt. The handlers run on the control loop, and only until end_attempt().
+  using FilesHandler = std::function<void(const storage::Outcome&, std::vector<FileDescriptor>)>;
+  void open_capture_files(std::vector<std::uint64_t> byte_counts, std::vector<storage::PathUses> uses,
+                          FilesHandler handler);
+  void save_image(CapturedImage image, std::function<void(const storage::Outcome&)> handler);
+
+  // As OutputRecovery::start, after the rollback. The handler runs like those above.
+  void recover_output(OutputRecovery::Handler handler);
+  // Answers on_save_started.
+  void handle_output_synced(const storage::Outcome& failure);
+
+  // Abandons the current attempt, if any, with its preparation, repair or save in progress.
+  void end_attempt();
+
+  // Call it if the current attempt stops for a failure, after which some of its nodes may be gone.
+  void handle_attempt_failure();
+
+  // Call it when the job has ended with exit status 0, to record that. --discard-checkpoints takes effect at the
+  // program's first save or restore, or else here, so that a program that fails to start loses no checkpoint.
+  void handle_job_success();
+
+  // Call it when the job has ended, after end_attempt() and handle_job_success(), to archive and seal the last
+  // checkpoint together with the other nodes of the last attempt. It runs the control loop until that is done or
+  // `is_cancelled` returns true. Returns an error for stderr, or nothing.
+  std::optional<std::string> archive_last_checkpoint(bool has_job_succeeded, const std::function<bool()>& is_cancelled);
+
+  // How long the storage thread has been in one operation. Pauses of the whole agent do not count.
+  Duration get_stall_duration() const;
+  // Runs `on_success` on the control loop once a small file is durable in the directory of the current attempt.
+  void probe_disk(std::function<void()> on_success);
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace libra

@@ -1,0 +1,36 @@
+#include "agent/checkpoints/storage_transport.h"
+
+#include <ctime>
+
+namespace libra {
+
+StorageTransport::StorageTransport(EventLoop& loop, LinkSetConfig links, Handlers handlers)
+    : loop_(loop),
+      on_linked_(std::move(handlers.on_linked)),
+      links_(std::in_place, loop, std::move(links), std::move(handlers.on_message)) {}
+
+void StorageTransport::send_message(int node_index, ByteView header, ByteView payload) {
+  if (linked_nodes_.insert(node_index).second) on_linked_(node_index);
+  links_->send(node_index, header, payload);
+  links_->flush();
+}
+
+void StorageTransport::post_task(std::function<void()> task) {
+  post_archive_task([this, task = std::move(task)] {
+    if (!are_tasks_stopped_) task();
+  });
+}
+
+void StorageTransport::post_archive_task(std::function<void()> task) {
+  loop_.post([lifetime = std::weak_ptr(lifetime_), task = std::move(task)] {
+    if (!lifetime.expired()) task();
+  });
+}
+
+std::int64_t StorageTransport::get_unix_time_s() const { return std::time(nullptr); }
+
+std::int64_t StorageTransport::get_unix_time_ns() const {
+  return std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
+}
+
+}  // namespace libra

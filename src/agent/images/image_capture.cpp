@@ -1,0 +1,201 @@
+#include "agent/images/image_capture.h"
+
+#include <numeric>
+
+#include "agent/images/segment_image.h"
+#include "base/rank_list.h"
+
+namespace libra {
+namespace {
+
+using Kind = FreezeObjection::Kind;
+
+FreezeObjection create_rank_objection(Kind kind, int rank, std::string_view text) {
+  return {kind, format_text("rank {}: {}", rank, text)};
+}
+
+std::optional<FreezeObjection> find_rank_objection(const HostSegments& segments, const ImageChannels& channels,
+                                                   int local_index) {
+  const RankStatus& status = segments.get_rank_status(local_index);
+  const int rank = segments.get_first_rank() + local_index;
+  if (status.uses_checkpoint_calls) return FreezeObjection{Kind::kApplication, "the program saves its own checkpoints"};
+  if (status.phase == RankPhase::kFinalized || status.termination_code != 0 || status.has_error || status.is_deadlocked)
+    return FreezeObjection{Kind::kEnding, format_text("rank {} is ending", rank)};
+  if (const auto text = channels.find_permanent_refusal(local_index))
+    return create_rank_objection(Kind::kUnsupported, rank, *text);
+  if (!channels.is_ready(local_index))
+    return FreezeObjection{Kind::kNotReady, format_text("rank {} has not finished MPI_Init", rank)};
+  if (channels.is_congested(local_index))
+    return FreezeObjection{Kind::kTemporary, format_text("rank {} does not answer", rank)};
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::optional<FreezeObjection> find_freeze_objection(const HostSegments& segments, const ImageChannels& channels) {
+  std::optional<FreezeObjection> result;
+  for (int local_index = 0; local_index < segments.get_local_rank_count(); ++local_index) {
+    auto objection = find_rank_objection(segments, channels, local_index);
+    if (objection && (!result || objection->kind > result->kind)) result = std::move(objection);
+  }
+  return result;
+}
+
+ImageCapture::ImageCapture(const ImageContext& context, ImageChannels& channels, Handlers handlers)
+    : context_(context), channels_(channels), handlers_(std::move(handlers)), copy_timer_(context.loop, [this] {
+        fail_capture({Kind::kTemporary, format_text("the copy of the ranks on {} has stalled", get_host_name())});
+      }) {
+  context_.segments.set_ranks_frozen(true);
+  channels_.start_round();
+  channels_.send_to_all_ranks(ImageMessageKind::kFreeze);
+}
+
+ImageCapture::~ImageCapture() {
+  segment_thread_ = {};
+  pauses_.clear();
+  channels_.send_to_all_ranks(ImageMessageKind::kThaw);
+  context_.segments.set_ranks_frozen(false);
+}
+
+void ImageCapture::handle_answer(int local_index, const ImageMessage& answer) {
+  if (answer.kind == ImageMessageKind::kRefused) {
+    fail_capture(create_rank_objection(answer.is_permanent ? Kind::kUnsupported : Kind::kTemporary,
+                                       context_.segments.get_first_rank() + local_index, answer.get_text()));
+  } else if (answer.kind == ImageMessageKind::kFrozen && phase_ == Phase::kFreezingRanks) {
+    size_bounds_[local_index] = answer.byte_count;
+    if (std::ssize(size_bounds_) == context_.segments.get_local_rank_count()) pause_routers();
+  } else if (answer.kind == ImageMessageKind::kCaptured && phase_ == Phase::kCopying) {
+    image_.processes.at(local_index).byte_count = answer.byte_count;
+    finish_copy();
+  }
+}
+
+void ImageCapture::handle_rank_exit(int local_index) {
+  fail_capture({Kind::kEnding, format_text("rank {} has exited", context_.segments.get_first_rank() + local_index)});
+}
+
+std::string ImageCapture::describe_unfrozen_part() const {
+  std::vector<int> ranks;
+  for (int local_index = 0; local_index < context_.segments.get_local_rank_count(); ++local_index) {
+    if (!size_bounds_.contains(local_index)) ranks.push_back(context_.segments.get_first_rank() + local_index);
+  }
+  return ranks.empty() ? format_text("the agent on {}", get_host_name()) : format_rank_list(ranks);
+}
+
+// A rank may have changed its status between the request and its freeze.
+void ImageCapture::pause_routers() {
+  if (const auto objection = find_freeze_objection(context_.segments, channels_)) return fail_capture(*objection);
+  phase_ = Phase::kPausingRouters;
+  std::list<DataRouter>& routers = context_.routers.get_routers();
+  if (routers.empty()) return handle_router_pause(0, {});
+  auto segment = context_.segments.get_nodes().begin();
+  for (DataRouter& router : routers) {
+    const int local_index = context_.segments.get_local_index((segment++)->get_first_rank());
+    // The data thread may outlive the capture.
+    pauses_.push_back(router.pause(
+        [this, &loop = context_.loop, lifetime = std::weak_ptr(lifetime_), local_index](RouterState state) {
+          loop.post([this, lifetime, local_index, state = std::move(state)]() mutable {
+            if (!lifetime.expired()) handle_router_pause(local_index, std::move(state));
+          });
+        }));
+  }
+}
+
+void ImageCapture::handle_router_pause(int first_local_index, RouterState state) {
+  if (phase_ != Phase::kPausingRouters) return;
+  const storage::Outcome failure = storage::capture_failure([&] {
+    image_.nodes[first_local_index].state = {std::move(state), context_.processes.read_input_position(),
+                                             context_.segments.get_rank_time().time_since_epoch().count()};
+  });
+  if (failure) return fail_capture({Kind::kTemporary, failure->text});
+  if (image_.nodes.size() == context_.segments.get_nodes().size()) start_copies();
+}
+
+void ImageCapture::start_copies() {
+  phase_ = Phase::kCopying;
+  post_task([on_frozen = handlers_.on_frozen] { on_frozen(std::nullopt); });
+  std::vector<std::uint64_t> byte_counts;
+  for (const auto& [local_index, byte_count] : size_bounds_) byte_counts.push_back(byte_count);
+  open_copy_count_ = context_.segments.get_local_rank_count() + 2;
+  copy_timer_.start_after(compute_image_copy_timeout(std::reduce(byte_counts.begin(), byte_counts.end())));
+  context_.storage.open_capture_files(
+      std::move(byte_counts), context_.read_path_uses(),
+      [this, lifetime = std::weak_ptr(lifetime_)](const storage::Outcome& failure, std::vector<FileDescriptor> files) {
+        if (!lifetime.expired() && phase_ == Phase::kCopying) send_capture_requests(failure, std::move(files));
+      });
+  copy_partial_lines();
+  try {
+    segment_thread_ = std::jthread([this](const std::stop_token& stop) { copy_segments(stop); });
+  } catch (const std::system_error& error) {
+    fail_capture({Kind::kTemporary, format_text("cannot start a thread on {}: {}", get_host_name(), error.what())});
+  }
+}
+
+void ImageCapture::send_capture_requests(const storage::Outcome& failure, std::vector<FileDescriptor> files) {
+  if (failure) return fail_capture({Kind::kTemporary, failure->text});
+  for (int local_index = 0; local_index < std::ssize(files); ++local_index) {
+    channels_.send_request(local_index, {.kind = ImageMessageKind::kCapture}, files[local_index].get());
+    image_.processes.push_back({std::move(files[local_index])});
+  }
+}
+
+// The thread of the output may outlive the capture.
+void ImageCapture::copy_partial_lines() {
+  context_.processes.copy_partial_lines([this, &loop = context_.loop, lifetime = std::weak_ptr(lifetime_)](auto lines) {
+    loop.post([this, lifetime, lines = std::move(lines)] {
+      if (lifetime.expired() || phase_ != Phase::kCopying) return;
+      for (const auto& entry : lines) {
+        const int local_index = context_.segments.get_local_index(entry.first);
+        if (local_index < 0 || local_index >= context_.segments.get_local_rank_count()) continue;
+        const auto next_node = image_.nodes.upper_bound(local_index);
+        std::prev(next_node)->second.state.partial_lines.insert(entry);
+      }
+      finish_copy();
+    });
+  });
+}
+
+// Runs on a thread of its own, so that a large segment delays no heartbeat.
+void ImageCapture::copy_segments(const std::stop_token& stop) {
+  std::vector<Bytes> copies;
+  const storage::Outcome failure = storage::capture_failure([&] {
+    for (const NodeSegment& segment : context_.segments.get_nodes()) copies.push_back(copy_segment(segment, stop));
+  });
+  post_task([this, failure, copies = std::move(copies)]() mutable {
+    if (phase_ != Phase::kCopying) return;
+    if (failure) return fail_capture({Kind::kTemporary, failure->text});
+    auto copy = copies.begin();
+    for (auto& [local_index, node] : image_.nodes) node.segment = std::move(*copy++);
+    finish_copy();
+  });
+}
+
+// The agent may have written a deadlock into the segment during the copy.
+void ImageCapture::finish_copy() {
+  if (--open_copy_count_ > 0) return;
+  const std::optional<FreezeObjection> objection = find_freeze_objection(context_.segments, channels_);
+  objection ? fail_capture(*objection) : report_image();
+}
+
+void ImageCapture::fail_capture(const FreezeObjection& objection) {
+  if (phase_ == Phase::kCopying) {
+    image_.failure = {ErrorClass::kOther, objection.text};
+    return report_image();
+  }
+  if (std::exchange(phase_, Phase::kOver) != Phase::kOver)
+    post_task([on_frozen = handlers_.on_frozen, objection] { on_frozen(objection); });
+}
+
+void ImageCapture::report_image() {
+  phase_ = Phase::kOver;
+  copy_timer_.cancel();
+  post_task([this, on_captured = handlers_.on_captured] { on_captured(std::move(image_)); });
+}
+
+void ImageCapture::post_task(std::function<void()> task) const {
+  context_.loop.post([lifetime = std::weak_ptr(lifetime_), task = std::move(task)] {
+    if (!lifetime.expired()) task();
+  });
+}
+
+}  // namespace libra

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <thread>
+
+#include "agent/images/freeze_protocol.h"
+#include "agent/images/image_channels.h"
+#include "agent/images/image_context.h"
+
+namespace libra {
+
+// Returns why this agent's ranks cannot be saved now, as far as that is known without asking them.
+std::optional<FreezeObjection> find_freeze_objection(const HostSegments& segments, const ImageChannels& channels);
+
+// Freezes the nodes of this agent and copies them. They stay frozen for as long as the object exists.
+class ImageCapture {
+ public:
+  // Each runs once, from the event loop, and may destroy the capture.
+  struct Handlers {
+    // No rank and no data thread runs, unless there is an objection.
+    std::function<void(const std::optional<FreezeObjection>&)> on_frozen;
+    // Follows on_frozen without an objection, also if the copy has failed.
+    std::function<void(CapturedImage)> on_captured;
+  };
+
+  ImageCapture(const ImageContext& context, ImageChannels& channels, Handlers handlers);
+  ~ImageCapture();
+
+  void handle_answer(int local_index, const ImageMessage& answer);
+  void handle_rank_exit(int local_index);
+  std::string describe_unfrozen_part() const;
+
+ private:
+  enum class Phase : std::uint8_t { kFreezingRanks, kPausingRouters, kCopying, kOver };
+
+  void pause_routers();
+  void handle_router_pause(int first_local_index, RouterState state);
+  void start_copies();
+  void send_capture_requests(const storage::Outcome& failure, std::vector<FileDescriptor> files);
+  void copy_partial_lines();
+  void copy_segments(const std::stop_token& stop);
+  void finish_copy();
+  void fail_capture(const FreezeObjection& objection);
+  void report_image();
+  // Thread-safe. `task` runs on the event loop, unless the capture has been destroyed.
+  void post_task(std::function<void()> task) const;
+
+  const ImageContext& context_;
+  ImageChannels& channels_;
+  Handlers handlers_;
+  Phase phase_ = Phase::kFreezingRanks;
+  std::map<int, std::uint64_t> size_bounds_;  // of the frozen ranks, by local index
+  int open_copy_count_ = 0;                   // one per rank, and one for the segments
+  CapturedImage image_;
+  Timer copy_timer_;
+  std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
+  std::vector<DataRouter::Pause> pauses_;
+  std::jthread segment_thread_;
+};
+
+}  // namespace libra

@@ -1,0 +1,51 @@
+#include "agent/images/image_command_server.h"
+
+#include "storage/failure.h"
+
+namespace libra {
+namespace {
+
+constexpr std::size_t kMaxClientCount = 16;
+
+}  // namespace
+
+ImageCommandServer::ImageCommandServer(EventLoop& loop, std::uint64_t job_id,
+                                       std::function<void(ImageRequest)> on_request)
+    : loop_(loop),
+      on_request_(std::move(on_request)),
+      listener_(open_job_listener(JobSocketKind::kCommand, job_id)),
+      watch_(loop, listener_.get(), EPOLLIN, [this](std::uint32_t) { accept_client(); }) {}
+
+void ImageCommandServer::handle_round_start(ImageRequest purpose) {
+  for (Client& client : clients_) client.is_served |= client.request && *client.request <= purpose;
+}
+
+void ImageCommandServer::answer_served_clients(const ImageCommandResult& result) {
+  clients_.remove_if([&](const Client& client) {
+    if (client.is_served) client.socket.send_message(ControlService::kCheckpoint, encode(result), -1, false);
+    return client.is_served;
+  });
+}
+
+void ImageCommandServer::accept_client() {
+  std::optional<ControlSocket> socket = accept_job_client(listener_.get());
+  if (!socket || clients_.size() == kMaxClientCount) return;
+  const auto client = clients_.emplace(clients_.end(), std::move(*socket));
+  client->watch.emplace(loop_, client->socket.get_descriptor(), EPOLLIN,
+                        [this, client](std::uint32_t) { read_request(client); });
+}
+
+void ImageCommandServer::read_request(std::list<Client>::iterator client) {
+  std::optional<ImageRequest> request;
+  storage::capture_failure([&] {
+    if (const auto message = client->socket.receive_message()) request = decode<ImageRequest>(message->body);
+  });
+  if (!request || *request > ImageRequest::kStop) {
+    clients_.erase(client);
+    return;
+  }
+  client->request = request;
+  on_request_(*request);
+}
+
+}  // namespace libra

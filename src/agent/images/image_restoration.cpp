@@ -1,0 +1,56 @@
+#include "agent/images/image_restoration.h"
+
+namespace libra {
+
+ImageRestoration::ImageRestoration(const ImageContext& context, ImageChannels& channels, LoadedImage image,
+                                   Handlers handlers)
+    : context_(context),
+      channels_(channels),
+      image_(std::move(image)),
+      handlers_(std::move(handlers)),
+      timer_(context.loop, [this] { context_.segments.set_ranks_frozen(false); }) {
+  context_.segments.replace_nodes(std::move(image_.segments));
+  context_.segments.set_ranks_frozen(true);
+  context_.segments.set_rank_time(TimePoint(Duration(image_.states.front().rank_time_ns)));
+}
+
+void ImageRestoration::prepare_rank_start(RankStart& start) {
+  if (start.local_index == 0) {
+    std::uint64_t byte_count = 0;
+    for (const ProcessImageFile& process : image_.processes) byte_count += process.byte_count;
+    timer_.start_after(compute_image_copy_timeout(byte_count));
+  }
+  start.is_restore = true;
+  start.input_position = image_.states.front().input;
+  for (const NodeState& state : image_.states) {
+    if (state.partial_lines.contains(start.get_rank())) start.partial_lines = state.partial_lines.at(start.get_rank());
+  }
+  const ProcessImageFile process = std::move(image_.processes[start.local_index]);
+  channels_.send_request(
+      start.local_index,
+      {.kind = ImageMessageKind::kRestore, .file_offset = process.offset, .byte_count = process.byte_count},
+      process.file.get());
+}
+
+void ImageRestoration::handle_answer(int local_index, const ImageMessage& answer) {
+  if (answer.kind != ImageMessageKind::kRestored) {
+    const int rank = context_.segments.get_first_rank() + local_index;
+    return handlers_.on_refused(format_text("rank {}: {}", rank, answer.get_text()));
+  }
+  if (++restored_count_ < context_.segments.get_local_rank_count()) return;
+  timer_.cancel();
+  context_.segments.set_ranks_frozen(true);
+  handlers_.on_restored();
+}
+
+void ImageRestoration::release_nodes() {
+  std::vector<RouterState> states;
+  states.reserve(image_.states.size());
+  for (NodeState& state : image_.states) states.push_back(std::move(state.router));
+  context_.routers.start_threads(states);
+  context_.segments.set_rank_time(TimePoint(Duration(image_.states.front().rank_time_ns)));
+  channels_.send_to_all_ranks(ImageMessageKind::kThaw);
+  context_.segments.set_ranks_frozen(false);
+}
+
+}  // namespace libra

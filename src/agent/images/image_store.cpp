@@ -1,0 +1,90 @@
+#include "agent/images/image_store.h"
+
+#include <fmt/ranges.h>
+
+#include "agent/build_identity.h"
+#include "agent/images/segment_image.h"
+#include "storage/composite_file.h"
+#include "storage/image_shard.h"
+#include "storage/posix_disk.h"
+
+namespace libra {
+
+using storage::ImageSection;
+
+std::vector<storage::RankShard> ImageStore::create_shards(CapturedImage image, ImageOutput& image_output) const {
+  const std::optional<storage::CommitRecord>& checkpoint = node_.get_checkpoint();
+  storage::SaveVote vote{.failure = image.failure, .has_state = true, .is_image = true};
+  vote.step_ranks[checkpoint ? checkpoint->step + 1 : 1] = get_first_rank();
+  if (vote.failure) return {{vote}};
+  std::vector<storage::RankShard> shards;
+  for (int local_index = 0; local_index < std::ssize(image.processes); ++local_index) {
+    ProcessImageFile& process = image.processes[local_index];
+    const int rank = get_first_rank() + local_index;
+    std::map<ImageSection, storage::FilePart> sections;
+    sections[ImageSection::kProcess] = {
+        storage::adopt_file(std::move(process.file), format_text("the image of rank {}", rank),
+                            storage::ReadMode::kCached),
+        process.offset, process.byte_count};
+    if (const auto node = image.nodes.find(local_index); node != image.nodes.end()) {
+      sections[ImageSection::kNodeState] = storage::create_memory_part(encode(node->second.state));
+      sections[ImageSection::kSegment] = storage::create_memory_part(std::move(node->second.segment));
+    }
+    CapturedOutput output = image_output.take_output(rank);
+    if (!output.section.empty())
+      sections[ImageSection::kOutput] = storage::create_memory_part(std::move(output.section));
+    vote.warning = output.warning;
+    const auto shard = storage::compose_image_shard(rank, get_build_identity(), sections);
+    shards.push_back({vote, shard, shard->get_byte_count(), std::move(output.unsynced_paths)});
+  }
+  return shards;
+}
+
+// The recovery has just verified the checksums of the shards.
+LoadedImage ImageStore::load_image() const {
+  LoadedImage image;
+  for (int rank = get_first_rank(); rank < get_first_rank() + get_local_rank_count(); ++rank) {
+    const std::string path = node_.get_store().get_shard_path(node_.get_checkpoint()->version, rank);
+    const std::shared_ptr<const storage::ReadableFile> shard =
+        storage::adopt_file(storage::open_regular_file(path), path, storage::ReadMode::kCached);
+    const storage::ImageManifest manifest = storage::read_image_manifest(*shard, rank);
+    if (manifest.build_identity != get_build_identity()) {
+      throw_error(ErrorClass::kOther,
+                  "it was saved by Libra {}, but this is Libra {}; resume with the mpiexec that saved it",
+                  manifest.build_identity, get_build_identity());
+    }
+    const storage::FileRange process = manifest.locate_section(ImageSection::kProcess);
+    image.processes.push_back({storage::open_regular_file(path), process.offset, process.byte_count});
+    if (!manifest.section_sizes.contains(ImageSection::kSegment)) continue;
+    const storage::FileRange state = manifest.locate_section(ImageSection::kNodeState);
+    Bytes state_bytes(state.byte_count);
+    shard->read_bytes(state.offset, state_bytes);
+    image.states.push_back(decode<NodeState>(state_bytes));
+    const storage::FileRange segment = manifest.locate_section(ImageSection::kSegment);
+    image.segments.push_back(
+        restore_segment(storage::CompositeFile(path, {{shard, segment.offset, segment.byte_count}})));
+  }
+  return image;
+}
+
+// The restored ranks would ignore the new command. A checkpoint records that of node 0.
+void ImageStore::check_command() const {
+  const storage::CommitRecord& checkpoint = *node_.get_checkpoint();
+  const storage::NodeOptions& options = node_.get_options();
+  if (options.node_index != 0 || options.epoch > 1) return;
+  if (storage::is_same_command(checkpoint.command, checkpoint.argument_targets, options.command,
+                               options.argument_paths))
+    return;
+  throw_error(ErrorClass::kArgument, "an image continues with its own program and arguments, which are: {}",
+              fmt::join(checkpoint.command, " "));
+}
+
+int ImageStore::get_first_rank() const {
+  return node_.get_options().placement.get_first_rank(node_.get_options().node_index);
+}
+
+int ImageStore::get_local_rank_count() const {
+  return node_.get_options().placement.get_local_rank_count(node_.get_options().node_index);
+}
+
+}  // namespace libra

@@ -1,0 +1,45 @@
+// What an image checkpoint holds of one agent's nodes, on its way to and from storage.
+#pragma once
+
+#include "agent/images/input_position.h"
+#include "agent/routing/data_router.h"
+#include "process/partial_lines.h"
+#include "storage/failure.h"
+
+namespace libra {
+
+// The part of a node that is neither in a rank nor in the segment.
+struct NodeState {
+  RouterState router;
+  InputPosition input;            // in the node of rank 0
+  std::int64_t rank_time_ns = 0;  // of the ranks' monotonic clock, which stands still from the image to its restore
+  std::map<int, PartialLines> partial_lines;  // by rank
+
+  LIBRA_FIELDS(router, input, rank_time_ns, partial_lines)
+};
+
+// A range of a file that holds the image of one process.
+struct ProcessImageFile {
+  FileDescriptor file;
+  std::uint64_t offset = 0;
+  std::uint64_t byte_count = 0;
+};
+
+struct CapturedNode {
+  NodeState state;
+  Bytes segment;  // see segment_image.h
+};
+
+struct CapturedImage {
+  storage::Outcome failure;                 // makes the save fail on all nodes; the other fields are then unused
+  std::vector<ProcessImageFile> processes;  // by local index
+  std::map<int, CapturedNode> nodes;        // by the local index of the node's first rank
+};
+
+struct LoadedImage {
+  std::vector<ProcessImageFile> processes;  // by local index
+  std::vector<NodeSegment> segments;        // in rank order
+  std::vector<NodeState> states;            // likewise
+};
+
+}  // namespace libra

@@ -1,0 +1,107 @@
+#include "agent/output/output_recovery.h"
+
+#include <algorithm>
+
+#include "storage/host_files.h"
+#include "storage/image_shard.h"
+#include "storage/shard_reader.h"
+
+namespace libra {
+namespace {
+
+constexpr std::size_t kMaxPathCount = 1000;
+
+struct PathSet {
+  std::map<std::string, std::string> paths;  // as from list_changed_inputs
+
+  LIBRA_FIELDS(paths)
+};
+
+// A bounded union. With the same bound everywhere, it is the start of the full one.
+void merge(PathSet& set, PathSet other) {
+  set.paths.merge(other.paths);
+  while (set.paths.size() > kMaxPathCount) set.paths.erase(std::prev(set.paths.end()));
+}
+
+}  // namespace
+
+void OutputRecovery::start(Handler handler) {
+  select_carry_policy();
+  if (!node_.get_checkpoint() || !node_.is_rank_count_compatible()) return handler({});
+  handler_ = std::move(handler);
+  is_image_ = node_.get_checkpoint()->is_image;
+  const storage::NodeOptions& options = node_.get_options();
+  const int first_rank = options.placement.get_first_rank(options.node_index);
+  failure_ = storage::capture_failure([&] {
+    for (int index = 0; index < options.placement.get_local_rank_count(options.node_index); ++index)
+      add_section(first_rank + index);
+  });
+  if (options.mode != StartMode::kResumeOrStart || options.epoch > 1) return restore_files();
+  node_.get_journal_reducer().start_round(PathSet{restorer_.list_changed_inputs()},
+                                          [this](const PathSet& changed) { check_inputs(changed.paths); });
+}
+
+// On a single host, a file on its disk shares the fate of a checkpoint that is there too.
+void OutputRecovery::select_carry_policy() {
+  const storage::NodeOptions& options = node_.get_options();
+  const storage::FileSystemKind kind = storage::classify_file_system(options.get_node_directory() + "/.");
+  const bool outlives_host =
+      has_several_hosts_ || !options.archive_directory.empty() || kind == storage::FileSystemKind::kShared;
+  carry_policy_ = {outlives_host, outlives_host || kind == storage::FileSystemKind::kDisk};
+}
+
+void OutputRecovery::add_section(int rank) {
+  const storage::CommitRecord& checkpoint = *node_.get_checkpoint();
+  const std::string path = node_.get_store().get_shard_path(checkpoint.version, rank);
+  if (is_image_) return add_image_section(rank, path);
+  const auto open_shard = [this, path, digest = checkpoint.shards[rank], block_size = checkpoint.block_size] {
+    return std::make_shared<storage::ShardReader>(disk_.open_file(path), digest, block_size);
+  };
+  if (!open_shard()->get_manifest().regions.contains(storage::kOutputRegionName)) return;
+  restorer_.add_section(rank, [=] { return std::bind_front(&storage::ShardReader::read_data, open_shard()); });
+}
+
+void OutputRecovery::add_image_section(int rank, const std::string& path) {
+  const storage::ImageManifest manifest = storage::read_image_manifest(*disk_.open_file(path), rank);
+  if (!manifest.section_sizes.contains(storage::ImageSection::kOutput)) return;
+  restorer_.add_section(rank, [this, path, start = manifest.locate_section(storage::ImageSection::kOutput).offset] {
+    return [file = std::shared_ptr(disk_.open_file(path)), offset = start](std::uint64_t byte_count,
+                                                                           const auto& consumer) mutable {
+      for (Bytes part; byte_count > 0; byte_count -= part.size(), offset += part.size()) {
+        part.resize(std::min<std::uint64_t>(byte_count, kMiB));
+        file->read_bytes(offset, part);
+        consumer(part);
+      }
+    };
+  });
+}
+
+// A file that any rank has written is no input, even for the ranks that have only read it.
+void OutputRecovery::check_inputs(const std::map<std::string, std::string>& changed_paths) {
+  if (changed_paths.empty()) return restore_files();
+  PathSet written{changed_paths};
+  std::erase_if(written.paths, [this](const auto& entry) { return !restorer_.has_written(entry.first); });
+  node_.get_journal_reducer().start_round(std::move(written), [this, changed_paths](const PathSet& all_written) {
+    const auto input = std::ranges::find_if(
+        changed_paths, [&](const auto& entry) { return !all_written.paths.contains(entry.first); });
+    if (input == changed_paths.end()) return restore_files();
+    handler_({format_text(
+        "--resume-or-start: {} has changed since the run in --checkpoint-dir {} read it; continue that run with "
+        "--resume, or start afresh with --discard-checkpoints",
+        input->second, node_.get_options().directory)});
+  });
+}
+
+// Hosts may share a disk after all, so no rank starts before every node has its files.
+void OutputRecovery::restore_files() {
+  std::vector<std::string> messages;
+  if (!failure_) failure_ = storage::capture_failure([&] { messages = restorer_.restore_files(); });
+  const std::string prefix =
+      format_text("cannot restore the output files on node {}", node_.get_options().get_node_number());
+  node_.get_journal_reducer().start_round(storage::add_prefix(failure_, prefix),
+                                          [this, messages](const storage::Outcome& failure) {
+                                            handler_({failure ? failure->text : "", messages});
+                                          });
+}
+
+}  // namespace libra

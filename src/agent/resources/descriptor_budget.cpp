@@ -1,0 +1,56 @@
+#include "agent/resources/descriptor_budget.h"
+
+#include <sys/resource.h>
+
+#include <algorithm>
+#include <limits>
+
+namespace libra {
+namespace {
+
+constexpr std::int64_t kBaseCount = 32;
+constexpr int kTypicalLinkCount = 32;
+// Of the links that the deadlock detector and the disk check open at the start.
+constexpr int kInitialLinkCount = 10;
+// The fragments that a save receives, and the files of its records and of a copy to the archive.
+constexpr int kStorageFileCount = 16;
+
+std::int64_t read_descriptor_limit() {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  return static_cast<std::int64_t>(std::min<rlim_t>(limit.rlim_cur, std::numeric_limits<int>::max()));
+}
+
+std::int64_t count_shared_descriptors(const JobDescription& job) {
+  const int peer_count = job.get_slot_count() - 1;
+  return kBaseCount + (job.checkpoint_directory.empty() ? 0 : kStorageFileCount) + 2 * std::int64_t{peer_count} +
+         std::min(peer_count, kTypicalLinkCount) + std::min(2 * peer_count, kInitialLinkCount);
+}
+
+// The output pipes and the control socket; the GroupKiller; the staging file, the state that the rank submits, and the
+// image socket.
+std::int64_t count_descriptors_per_rank(const JobDescription& job, bool has_merged_output) {
+  return (has_merged_output ? 2 : 3) + (job.max_restarts > 0 ? 1 : 0) + (job.checkpoint_directory.empty() ? 0 : 3);
+}
+
+}  // namespace
+
+void check_descriptor_limit(const JobDescription& job, bool has_merged_output) {
+  int rank_count = 0;
+  for (int index = 0; index < job.placement.get_node_count(); ++index)
+    rank_count = std::max(rank_count, job.placement.get_local_rank_count(index));
+  if (rank_count <= count_affordable_ranks(job, has_merged_output)) return;
+  throw_error(ErrorClass::kArgument,
+              "the hard limit on file descriptors (ulimit -Hn) on {} is {}, but a job with up to {} ranks on {} needs "
+              "at least {}",
+              get_host_name(), read_descriptor_limit(), rank_count,
+              job.get_slot_count() == 1 ? "1 node" : format_text("each of {} nodes", job.get_slot_count()),
+              count_shared_descriptors(job) + rank_count * count_descriptors_per_rank(job, has_merged_output));
+}
+
+int count_affordable_ranks(const JobDescription& job, bool has_merged_output) {
+  return static_cast<int>((read_descriptor_limit() - count_shared_descriptors(job)) /
+                          count_descriptors_per_rank(job, has_merged_output));
+}
+
+}  // namespace libra

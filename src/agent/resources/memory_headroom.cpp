@@ -1,0 +1,64 @@
+#include "agent/resources/memory_headroom.h"
+
+#include <algorithm>
+#include <fstream>
+#include <map>
+#include <optional>
+#include <sstream>
+
+#include "base/cgroups.h"
+
+namespace libra {
+namespace {
+
+struct MemoryLimit {
+  std::uint64_t used_size;
+  std::uint64_t limit;
+};
+
+// Each line starts with a name and a number.
+std::map<std::string, std::uint64_t> read_counters(const std::filesystem::path& path) {
+  std::map<std::string, std::uint64_t> counters;
+  std::ifstream file(path);
+  for (std::string line, name; std::getline(file, line);) {
+    std::istringstream fields(line);
+    if (fields >> name) fields >> counters[name];
+  }
+  return counters;
+}
+
+// Reads the files of cgroup v2, or else of v1. Without a limit, memory.max holds "max".
+std::optional<MemoryLimit> read_cgroup_limit(const std::filesystem::path& directory) {
+  std::uint64_t limit = 0;
+  const bool is_unified = static_cast<bool>(std::ifstream(directory / "memory.max") >> limit);
+  if (!is_unified && !(std::ifstream(directory / "memory.limit_in_bytes") >> limit)) return std::nullopt;
+  auto counters = read_counters(directory / "memory.stat");
+  return MemoryLimit{
+      is_unified ? counters["anon"] + counters["shmem"] : counters["total_rss"] + counters["total_shmem"], limit};
+}
+
+std::vector<MemoryLimit> list_memory_limits() {
+  auto host = read_counters("/proc/meminfo");
+  std::vector<MemoryLimit> limits{{(host["MemTotal:"] - host["MemAvailable:"]) * kKiB, host["MemTotal:"] * kKiB}};
+  for (const auto& directory : list_cgroup_directories("memory")) {
+    if (const std::optional<MemoryLimit> limit = read_cgroup_limit(directory)) limits.push_back(*limit);
+  }
+  return limits;
+}
+
+}  // namespace
+
+bool has_memory_headroom() {
+  return std::ranges::all_of(list_memory_limits(), [](const MemoryLimit& memory) {
+    return memory.used_size < memory.limit - memory.limit / 4;
+  });
+}
+
+std::uint64_t measure_available_memory() {
+  std::uint64_t available_size = UINT64_MAX;
+  for (const auto& [used_size, limit] : list_memory_limits())
+    available_size = std::min(available_size, limit - std::min(used_size, limit));
+  return available_size;
+}
+
+}  // namespace libra
