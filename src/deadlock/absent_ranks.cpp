@@ -12,10 +12,13 @@ AbsentRanks AbsentRanks::find(const std::vector<int>& ranks, const BlockedWaits&
   }
   if (absent.caller == nullptr) return absent;
   for (const auto& [rank, wait] : waits) {
-    if (!wait.report->is_in_checkpoint_call && wait.report->checkpoint_sequence < absent.caller->checkpoint_sequence)
-      absent.reports.push_back(wait.report);
+    if (absent.is_absent(*wait.report)) absent.reports.push_back(wait.report);
   }
   return absent;
+}
+
+bool AbsentRanks::is_absent(const WaitReport& report) const {
+  return !report.is_in_checkpoint_call && report.checkpoint_sequence < caller->checkpoint_sequence;
 }
 
 // A rank in a blocking call is absent only because of the others.
@@ -27,11 +30,15 @@ bool AbsentRanks::has_timed_out() const {
   }) && !std::ranges::all_of(reports, &WaitReport::is_conclusive);
 }
 
-std::string AbsentRanks::format_clause() const {
+std::string AbsentRanks::format_clause(std::span<const WaitReport> active_reports) const {
   constexpr std::size_t kMaxListLength = 30;
   if (reports.empty()) return "";
   std::vector<int> ranks(reports.size());
   std::ranges::transform(reports, ranks.begin(), &WaitReport::rank);
+  for (const WaitReport& report : active_reports) {
+    if (is_absent(report)) ranks.push_back(report.rank);
+  }
+  std::ranges::sort(ranks);
   return format_text(
       "; {} did not make the checkpoint call that rank {} waits for; if not every rank can, save process images with "
       "--checkpoint-mode image",

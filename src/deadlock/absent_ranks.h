@@ -4,6 +4,7 @@
 // done nothing but poll for blocked ranks for a timeout. A rank that computes, sleeps or communicates never does.
 #pragma once
 
+#include <span>
 #include <string>
 
 #include "deadlock/wait_graph.h"
@@ -23,7 +24,11 @@ struct AbsentRanks {
 
   bool has_timed_out() const;
   // Empty without absent ranks. Otherwise a clause of at most 210 bytes that starts with "; ".
-  std::string format_clause() const;
+  // It also names each rank of `active_reports` that has not made the call.
+  std::string format_clause(std::span<const WaitReport> active_reports) const;
+
+ private:
+  bool is_absent(const WaitReport& report) const;
 };
 
 }  // namespace libra

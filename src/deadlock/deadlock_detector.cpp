@@ -143,7 +143,8 @@ void DeadlockDetector::confirm_deadlock(std::size_t candidate_count, const Repor
 }
 
 // A rank that waits for a stopped rank gets the error of that rank.
-void DeadlockDetector::announce_deadlock(const std::vector<WaitCycle>& cycles, const BlockedWaits& waits) {
+void DeadlockDetector::announce_deadlock(const std::vector<WaitCycle>& cycles, const BlockedWaits& waits,
+                                         const Reports& active_reports) {
   SurveyCommand command{SurveyCommand::Kind::kRecordVerdicts};
   for (const WaitCycle& entry : cycles) {
     const auto& [cycle, ranks] = entry;
@@ -152,7 +153,8 @@ void DeadlockDetector::announce_deadlock(const std::vector<WaitCycle>& cycles, c
       command.verdicts.clear();
     }
     const bool is_new = !stopped_ranks_.get_ranks().contains(cycle[0]);
-    const std::string text = is_new ? format_deadlock_error(entry, waits) : stopped_ranks_.get_error(cycle[0]);
+    const std::string text =
+        is_new ? format_deadlock_error(entry, waits, active_reports) : stopped_ranks_.get_error(cycle[0]);
     if (is_new) host_.print_diagnostic(text + format_cycle_details(cycle, waits));
     for (const int rank : ranks) stopped_ranks_.add_rank(*waits.at(rank).report, text);
     command.verdicts.push_back({text, ranks});
@@ -181,12 +183,14 @@ void DeadlockDetector::note_inactive_cycle(Reports reports) {
 
 void DeadlockDetector::warn_of_suspected_cycles(Reports reports) {
   if (!has_printed_note_ && std::ranges::any_of(reports, is_inactive)) note_inactive_cycle(reports);
+  Reports active_reports;
+  std::ranges::copy_if(reports, std::back_inserter(active_reports), std::not_fn(is_stalled));
   std::erase_if(reports, std::not_fn(is_stalled));
   const BlockedWaits waits = find_blocked_waits(reports, rank_count_, {}, WaitCriterion::kSuspected);
   const std::vector<WaitCycle> cycles = group_by_cycle(waits);
   if (std::ranges::any_of(
           cycles, [&](const WaitCycle& entry) { return AbsentRanks::find(entry.ranks, waits).has_timed_out(); }))
-    return announce_deadlock(cycles, waits);
+    return announce_deadlock(cycles, waits, active_reports);
   for (const WaitCycle& entry : cycles) {
     if (is_idle_server_cycle(entry.cycle, waits) || !suspected_cycles_.insert(entry.cycle).second) continue;
     host_.print_diagnostic("warning: suspected " + format_deadlock_error(entry, waits) +

@@ -34,7 +34,8 @@ class DeadlockDetector {
   void select_candidates(Reports reports);
   void survey_candidates(const BlockedWaits& waits);
   void confirm_deadlock(std::size_t candidate_count, const Reports& earlier, Reports later);
-  void announce_deadlock(const std::vector<WaitCycle>& cycles, const BlockedWaits& waits);
+  void announce_deadlock(const std::vector<WaitCycle>& cycles, const BlockedWaits& waits,
+                         const Reports& active_reports = {});
   void note_inactive_cycle(Reports reports);
   void warn_of_suspected_cycles(Reports reports);
   void end_round();

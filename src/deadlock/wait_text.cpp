@@ -38,7 +38,8 @@ std::optional<std::string> find_mismatch_text(const std::vector<int>& cycle, con
 
 }  // namespace
 
-std::string format_deadlock_error(const WaitCycle& entry, const BlockedWaits& waits) {
+std::string format_deadlock_error(const WaitCycle& entry, const BlockedWaits& waits,
+                                  std::span<const WaitReport> active_reports) {
   const std::vector<int>& cycle = entry.cycle;
   std::string text = "deadlock: ";
   std::size_t listed_count = 0;
@@ -48,7 +49,8 @@ std::string format_deadlock_error(const WaitCycle& entry, const BlockedWaits& wa
   text += listed_count == cycle.size() ? format_text("rank {}", cycle[0]) : format_text("... ({} ranks)", cycle.size());
   const std::string limit_text = find_limit_text(cycle, waits);
   return text + find_mismatch_text(cycle, waits)
-                    .value_or(limit_text.empty() ? AbsentRanks::find(entry.ranks, waits).format_clause() : limit_text);
+                    .value_or(limit_text.empty() ? AbsentRanks::find(entry.ranks, waits).format_clause(active_reports)
+                                                 : limit_text);
 }
 
 std::string format_cycle_details(const std::vector<int>& cycle, const BlockedWaits& waits) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <string>
 
 #include "deadlock/wait_graph.h"
@@ -7,8 +8,9 @@
 namespace libra {
 
 // Returns "deadlock: rank 0 -> rank 1 -> rank 0", in at most 511 bytes, with any limit that blocks the cycle, or
-// the ranks that have not made a checkpoint call.
-std::string format_deadlock_error(const WaitCycle& entry, const BlockedWaits& waits);
+// the ranks that have not made a checkpoint call. `active_reports` are those of ranks that compute between their polls.
+std::string format_deadlock_error(const WaitCycle& entry, const BlockedWaits& waits,
+                                  std::span<const WaitReport> active_reports = {});
 
 // Returns one indented line for each rank of `cycle`, with its call, peer, tag, communicator and byte count.
 std::string format_cycle_details(const std::vector<int>& cycle, const BlockedWaits& waits);

@@ -1,5 +1,6 @@
 // The lower half of the ranks are clients, and the others are servers that poll all ranks: io_server SCENARIO SECONDS
 //   restore    the clients restore, which the servers never do
+//   computing  the same, but the last server computes between its polls
 //   blocking   the same, but the servers wait in MPI_Recv
 //   isave      the clients start a save and wait for it
 //   late       all ranks register a region; the servers poll for SECONDS before they join the restore
@@ -9,10 +10,12 @@
 #include <string.h>
 #include <unistd.h>
 
-static void poll_ranks(int rank_count, double duration_s) {
+static void poll_ranks(int rank_count, double duration_s, int is_computing) {
   const double end_time_s = MPI_Wtime() + duration_s;
   while (MPI_Wtime() < end_time_s) {
+    const double poll_time_s = MPI_Wtime() + 0.002;
     usleep(1000);
+    while (is_computing && MPI_Wtime() < poll_time_s) continue;
     for (int source = rank_count - 1, is_found = 0; source >= 0; --source) {
       MPI_Iprobe(source, 0, MPI_COMM_WORLD, &is_found, MPI_STATUS_IGNORE);
     }
@@ -32,7 +35,7 @@ int main(int argc, char** argv) {
   if (!is_client && strcmp(scenario, "blocking") == 0) {
     MPI_Recv(&state, 1, MPI_INT, 0, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
   } else if (!is_client) {
-    poll_ranks(rank_count, duration_s);
+    poll_ranks(rank_count, duration_s, rank == rank_count - 1 && strcmp(scenario, "computing") == 0);
     if (is_late) MPIX_Checkpoint_restore(&step, &found);
   } else if (strcmp(scenario, "idle") == 0) {
     sleep(duration_s);
