@@ -100,9 +100,22 @@ The last row is a synced copy. `O_TRUNC` could keep the old file by a link and c
 `tests/fixtures/output_model` ran on a loop-mounted ext4 that was shut down without a flush of its log, three times per run. Before saves synced closed files, all three runs with the
 program's own saves ended in a refusal that named such a file. Afterwards two runs of each kind of checkpoint gave the files of an undisturbed run.
 
+## Ranks that `srun` starts
+
+They exist before their agent, so nobody can set `LD_PRELOAD` for them, and a resume appended duplicates with status 0.
+
+| Option | Why not |
+|---|---|
+| Attach to the agent before `main`, then execute again | A tool that links MPI and never calls `MPI_Init` would take the task's only PMI connection |
+| Execute again in `MPI_Init` | It repeats whatever the program has done until then |
+| Patch the relocations of the loaded libraries | It misses each later `dlopen`, and a hook for that changes whose run path counts |
+| Execute again before `main` only to preload, and attach in `MPI_Init` (chosen) | It cannot serve a library from `dlopen`, which gets a warning |
+
+A file that a resumed rank opens before `MPI_Init` is opened before the rollback. With `O_APPEND` that is harmless. Otherwise its offset would lie beyond the new end, or
+a wrapper's `> log` would refuse every resume, so such a file is left out.
+
 ## Next
 
-1. `srun`: the ranks start before the agents, so neither the preload nor a rollback before `main` is possible. The library would have to execute itself again.
 2. Send the paths of new roots to the other agents, for the case in which only a lost host knew one.
 3. One node rolls back a shared root alone. Split it by file for jobs with a file per rank.
 4. Try NFS and Lustre. The lock for `O_APPEND` and the stamps have run only on local file systems.

@@ -2,11 +2,13 @@
 
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <cstdlib>
 #include <cstring>
 
 #include "file_journal/access_ring.h"
 #include "file_journal/path_filter.h"
+#include "file_journal/record.h"
 #include "journal_preload/path_buffer.h"
 #include "journal_preload/system_calls.h"
 
@@ -64,7 +66,8 @@ bool attach_to_node() {
 }
 
 bool is_journaled_path(const char* path) {
-  return !is_internal_path(get_node_state(), path) && !matches_any_pattern(path, get_node_state().exclusions);
+  return !is_internal_path(get_node_state(), path) && !matches_any_pattern(path, get_node_state().exclusions) &&
+         std::ranges::count(libra_file_journal_1.excluded_path_hashes, hash_path(path)) == 0;
 }
 
 void list_access(AccessKind kind, std::string_view path) {

@@ -11,14 +11,18 @@ extern "C" [[gnu::visibility("hidden")]] libra::file_journal::NextFunction __sta
     __stop_libra_next_functions[];
 // NOLINTEND(bugprone-reserved-identifier)
 
-constinit libra::file_journal::PreloadInterface libra_file_journal_1{
-    nullptr, 0, libra::file_journal::declare_checkpoints, libra::file_journal::pass_boundary,
-    libra::file_journal::resume_after_freeze};
-
 namespace libra::file_journal {
 namespace {
 
 [[gnu::constructor]] void initialize_at_load() { is_journal_attached(); }
+
+bool start_recording() {
+  if (libra_file_journal_1.state != nullptr) return true;
+  if (!attach_to_node()) return false;
+  ::pthread_atfork(nullptr, nullptr, Recording::reset_lock);
+  install_stream_hooks();
+  return true;
+}
 
 }  // namespace
 
@@ -33,13 +37,16 @@ bool initialize_process() {
   for (NextFunction* function = __start_libra_next_functions; function != __stop_libra_next_functions; ++function)
     find_next_function(*function);
   ::dlerror();  // An old C library lacks some.
-  const bool is_attached = attach_to_node();
-  if (is_attached) {
-    ::pthread_atfork(nullptr, nullptr, Recording::reset_lock);
-    install_stream_hooks();
-  }
+  const bool is_attached = start_recording();
   errno = previous_error;
   return is_attached;
 }
 
 }  // namespace libra::file_journal
+
+constinit libra::file_journal::PreloadInterface libra_file_journal_1{nullptr,
+                                                                     0,
+                                                                     libra::file_journal::declare_checkpoints,
+                                                                     libra::file_journal::pass_boundary,
+                                                                     libra::file_journal::resume_after_freeze,
+                                                                     libra::file_journal::start_recording};

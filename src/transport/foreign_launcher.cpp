@@ -14,9 +14,11 @@
 #include <csignal>
 #include <cstdio>
 #include <cstdlib>
+#include <cstring>
 #include <filesystem>
 
 #include "base/signal_blocker.h"
+#include "file_journal/late_attachment.h"
 #include "transport/control_socket.h"
 #include "transport/rank_inheritance.h"
 
@@ -52,11 +54,11 @@ void reject_unsupported_launcher() {
   }
 }
 
-std::string locate_mpiexec() {
+std::filesystem::path locate_library_directory() {
   Dl_info library{};
   ::dladdr(&attached_descriptor, &library);
   std::error_code error;
-  return std::filesystem::canonical(library.dli_fname, error).parent_path() / LIBRA_RELATIVE_BINARY_DIR / "mpiexec";
+  return std::filesystem::canonical(library.dli_fname, error).parent_path();
 }
 
 // The recorder is a sibling, so the program never sees it as a child. Returns 0 if it is not needed or cannot start,
@@ -84,7 +86,7 @@ void wait_for_recorder_to_leave_group(pid_t recorder_pid) {
 
 // The helper forks and exits at once, so the program never sees a child that it did not start.
 void start_helper(int descriptor) {
-  std::string path = locate_mpiexec();
+  std::string path = locate_library_directory() / LIBRA_RELATIVE_BINARY_DIR / "mpiexec";
   std::string descriptor_text = std::to_string(descriptor);
   FileDescriptor recorder_pipe;
   const pid_t recorder_pid = start_signal_recorder(path, recorder_pipe);
@@ -122,8 +124,8 @@ ControlMessage receive_setup_message(ControlSocket& socket) {
   return std::move(*message);
 }
 
-void receive_variables(ControlSocket& socket) {
-  const auto setup = decode<TaskSetup>(receive_setup_message(socket).body);
+void set_variables(const ControlMessage& message) {
+  const auto setup = decode<TaskSetup>(message.body);
   if (const auto* error = std::get_if<std::string>(&setup)) throw_error(ErrorClass::kOther, "{}", *error);
   for (const auto& [name, value] : std::get<TaskVariables>(setup))
     ::setenv(name.c_str(), std::to_string(value).c_str(), 1);
@@ -134,6 +136,12 @@ void receive_descriptor(ControlSocket& socket, const char* variable) {
   if (!message.attachment)
     throw_error(ErrorClass::kOther, "{}", std::get<std::string>(decode<TaskSetup>(message.body)));
   ::setenv(variable, std::to_string(message.attachment.release()).c_str(), 1);
+}
+
+void receive_journal(ControlSocket& socket) {
+  ControlMessage message = receive_setup_message(socket);
+  if (!message.attachment) return set_variables(message);
+  file_journal::attach_to_journal(message.attachment.release(), read_number("PMI_RANK"));
 }
 
 ControlSocket connect_to_helper() {
@@ -149,6 +157,19 @@ void replace_success_status(int exit_status, void* /*argument*/) {
   std::_Exit(EXIT_FAILURE);
 }
 
+// After a rank's MPI_Init the segment's variable is empty, and any launcher variable is new.
+bool is_started_by_agent() {
+  const char* segment_descriptor = std::getenv(kSegmentDescriptorVariable);
+  return segment_descriptor != nullptr ? *segment_descriptor != '\0' : std::getenv("LIBRA_RANK") != nullptr;
+}
+
+[[gnu::constructor]] void preload_journal_at_load(int /*argument_count*/, char** arguments) {
+  const char* options = std::getenv("LIBRA_OPTIONS");
+  if (std::getenv("PMI_FD") == nullptr || options == nullptr || is_started_by_agent()) return;
+  if (std::strstr(options, "--checkpoint-dir") != nullptr)
+    file_journal::execute_with_journal(locate_library_directory(), arguments);
+}
+
 // It runs after the program's exit handlers and static destructors, which may call MPI_Finalize.
 [[gnu::destructor]] void handle_process_exit() { wait_for_foreign_job_end(); }
 
@@ -161,17 +182,16 @@ bool needs_signal_recorder() {
 }
 
 void attach_to_foreign_launcher() {
-  // An agent has started this process. After a rank's MPI_Init the value is empty, and any launcher variable is new.
-  const char* segment_descriptor = std::getenv(kSegmentDescriptorVariable);
-  if (segment_descriptor != nullptr ? *segment_descriptor != '\0' : std::getenv("LIBRA_RANK") != nullptr) return;
+  if (is_started_by_agent()) return;
   const bool needs_agent = read_number("PMI_SIZE") > 1 || std::getenv("LIBRA_OPTIONS") != nullptr;
   if (std::getenv("PMI_FD") == nullptr || !needs_agent) return reject_unsupported_launcher();
   check_inherited_descriptor("PMI_FD", read_number("PMI_FD"));
   ControlSocket socket = connect_to_helper();
-  receive_variables(socket);
+  set_variables(receive_setup_message(socket));
   for (const char* variable : {kSegmentDescriptorVariable, kDoorbellDescriptorVariable, kControlDescriptorVariable}) {
     receive_descriptor(socket, variable);
   }
+  receive_journal(socket);
   attached_descriptor = check_system_call(::fcntl(socket.get_descriptor(), F_DUPFD_CLOEXEC, 0), "duplicate a socket");
   attached_pid = ::getpid();
   ::on_exit([](int exit_status, void* /*argument*/) { own_exit_status = exit_status & UINT8_MAX; }, nullptr);

@@ -9,10 +9,11 @@
 namespace libra {
 
 // The helper's command line is "mpiexec --attach-task DESCRIPTOR RECORDER_PID RECORDER_PIPE", with zeros if the rank
-// has started no signal recorder (see process/signal_recorder.h). Over that ControlSocket the rank receives four
-// kAttachment messages: its variables, the segment, the doorbell and its control socket. An error text can replace
-// each. One at the end of the job keeps the rank from exiting with status 0. A rank that is still running then
-// gets the exit status with which it must end. A rank that calls exit with a nonzero status sends that status.
+// has started no signal recorder (see process/signal_recorder.h). Over that ControlSocket the rank receives five
+// kAttachment messages: its variables, the segment, the doorbell, its control socket, and the state of the file journal
+// or else empty variables. An error text can replace each. One at the end of the job keeps the rank from exiting with
+// status 0. A rank that is still running then gets the exit status with which it must end. A rank that calls exit with
+// a nonzero status sends that status.
 inline constexpr const char* kAttachTaskOption = "--attach-task";
 inline constexpr const char* kRecordSignalsOption = "--record-signals";
 using TaskVariables = std::map<std::string, int>;

@@ -2,46 +2,13 @@
 
 import os
 import signal
-import socket
-import threading
 
 import pytest
 
 from support.paths import get_program_path
+from support.pmi_tasks import start_tasks
 
 MODEL = get_program_path("save_on_signal")
-
-
-def serve_pmi_requests(connection, values, barrier):
-    with connection, connection.makefile() as lines:
-        for line in lines:
-            fields = dict(word.split("=", 1) for word in line.split())
-            if fields["cmd"] == "put":
-                values[fields["key"]] = fields["value"]
-            if fields["cmd"] == "barrier_in":
-                barrier.wait()
-            value = values.get(fields.get("key"), "")
-            connection.sendall(f"cmd=result rc=0 kvsname=job appnum=0 value={value}\n".encode())
-
-
-def start_tasks(runner, directory, rank_count, *command):
-    values = {"PMI_process_mapping": f"(vector,(0,1,{rank_count}))"}
-    barrier = threading.Barrier(rank_count)
-    tasks = []
-    for rank in range(rank_count):
-        launcher_end, task_end = socket.socketpair()
-        threading.Thread(target=serve_pmi_requests, args=(launcher_end, values, barrier), daemon=True).start()
-        with task_end:
-            environment = {
-                "LIBRA_OPTIONS": f"--checkpoint-dir {directory} --resume-or-start",
-                "MPI_LOCALRANKID": str(rank),
-                "PMI_FD": str(task_end.fileno()),
-                "PMI_RANK": str(rank),
-                "PMI_SIZE": str(rank_count),
-            }
-            options = {"environment": environment, "pass_fds": [task_end.fileno()], "start_new_session": True}
-            tasks.append(runner.start_command(*command, **options))
-    return tasks
 
 
 def start_task(runner, directory):

@@ -8,6 +8,7 @@
 #include "process/descriptors.h"
 #include "process/environment.h"
 #include "process/process_tree.h"
+#include "transport/foreign_launcher.h"
 
 namespace libra {
 namespace {
@@ -42,6 +43,7 @@ void AttachedRanks::start_rank(RankStart start, RankHandlers handlers) {
         start.control_socket.get_descriptor()}) {
     task.socket.send_message(ControlService::kAttachment, {}, descriptor);
   }
+  task.socket.send_message(ControlService::kAttachment, encode(TaskSetup()), journal_descriptor);
   const RankStatus& status = start.segments.get_rank_status(start.local_index);
   task.exit_watch.emplace(loop_, task.socket.get_descriptor(), EPOLLIN,
                           [&task, &status, on_exit = std::move(handlers.on_exit)](std::uint32_t) {

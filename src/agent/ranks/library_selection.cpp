@@ -13,6 +13,7 @@
 #include "base/foreign_library_names.h"
 #include "base/loader_variables.h"
 #include "file_journal/node_state.h"
+#include "file_journal/preload_variables.h"
 #include "loader_audit/static_storage_tunable.h"
 #include "process/spawn.h"
 
@@ -88,15 +89,9 @@ const std::string& get_library_directory() {
 
 }  // namespace
 
-// LD_PRELOAD is also split at spaces, and LD_LIBRARY_PATH is not. AddressSanitizer wants to be the first library, but
-// works behind one that calls its functions.
 void preload_file_journal(int state_descriptor, int local_index, Environment& environment) {
-  const std::string name = "libra_file_journal.so";
-  const bool has_space = get_library_directory().find(' ') != std::string::npos;
   environment[file_journal::kStateVariable] = format_text("{}:{}", state_descriptor, local_index);
-  prepend_element(environment["LD_PRELOAD"], has_space ? name : format_text("{}/{}", get_library_directory(), name));
-  if (has_space) prepend_element(environment["LD_LIBRARY_PATH"], get_library_directory());
-  prepend_element(environment["ASAN_OPTIONS"], "verify_asan_link_order=0");
+  file_journal::add_preload_variables(get_library_directory(), environment);
 }
 
 void select_mpi_library(const std::string& executable_path, Environment& environment) {
