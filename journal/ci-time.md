@@ -35,7 +35,7 @@ That is about 31,000 s, so the limit for a cold run is 16 minutes on 32 cores. T
 | The same weight for every session | `mpi_collective_test_17` took 270 of its 300 s under ASan in run 2, because 17 ranks had the share of one busy thread. MPI tests of 10 or more ranks now have nice -10, as root. On 6 lightly contended cores a part of that test took 10.6 s instead of 12.9 s, in one run each |
 | The job of 4,096 ranks first, beside the rest | Wrong guess. It has one session's weight, exceeded its 120 s, and put 4,400 threads on the run queues. It is now `exclusive` |
 | Precompiled standard headers | 6.4 to 5.5 s, 4.9 to 4.2 s and 2.4 to 1.5 s for three files. They would hide missing includes; not used |
-| clang-tidy 22 with the checks of version 14 | 1,540 CPU seconds for the tree, because it skips system headers; 14 findings at 7 locations. It would save 2 minutes of a cold run and none of a warm one, for 750 MB from conda-forge. Not adopted yet: it changes the findings for all code in progress |
+| clang-tidy 22 with the checks of version 14 | 1,540 CPU seconds for the tree, because it skips system headers; 14 findings at 7 locations. Adopted, for 950 MB from conda-forge. Every check of version 14 stays. Of the 47 checks that are new, the 15 with findings are off |
 | A PID namespace for each worker | Not built: small, equal pids would collide in names under `/tmp` and `/dev/shm` |
 
 ## Changed tests

@@ -13,7 +13,7 @@ list_packages() {
       python3-pytest-xdist iproute2 nftables pkg-config libhdf5-dev libnetcdf-dev ;;
     # Debian starts a system-wide sshd with these, so `make test` leaves them out and skips their tests.
     launchers) echo openssh-client openssh-server slurmctld slurmd slurm-client munge ;;
-    lint) echo clang-format clang-tidy mypy ;;
+    lint) echo clang-format mypy ;;
     cache) echo ccache ;;
     *) echo "install_packages.sh: group '$1' is not build, package, test, launchers, lint or cache" >&2; exit 2 ;;
   esac

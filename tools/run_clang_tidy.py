@@ -10,7 +10,6 @@ import hashlib
 import json
 import os
 import re
-import shutil
 import subprocess
 import sys
 import tempfile
@@ -95,10 +94,11 @@ def check_source(clang_tidy: Path, build_directory: Path, source: Path) -> bool:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--build-directory", type=Path, required=True)
+    parser.add_argument("--clang-tidy", type=Path, required=True)
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("sources", type=Path, nargs="+")
     options = parser.parse_args()
-    clang_tidy = Path(shutil.which("clang-tidy") or sys.exit("clang-tidy is not in PATH")).resolve()
+    clang_tidy = options.clang_tidy.resolve()
     build_directory = options.build_directory.resolve()
     sources = [source.resolve() for source in options.sources]
 

@@ -64,6 +64,7 @@ struct MeshBoundary {
 
   Ref<Datatype> create_type() const {
     std::vector<std::int64_t> displacements;
+    displacements.reserve(cells.size());
     for (const int cell : cells) displacements.push_back(cell * sizeof(double));
     return create_indexed_block_type(1, displacements, get_predefined_type(TypeId::kDouble));
   }

@@ -168,7 +168,7 @@ void MemberAssignment::replace_incomplete_node(int node_index, int file_count, b
 std::optional<Member> MemberAssignment::take_candidate(const std::function<bool(const Member&)>& is_suitable) {
   const auto candidate = std::ranges::find_if(candidates_, is_suitable);
   if (candidate == candidates_.end()) return std::nullopt;
-  const Member member = *candidate;
+  Member member = std::move(*candidate);
   candidates_.erase(candidate);
   return member;
 }

@@ -90,7 +90,7 @@ std::optional<std::string> search_path(const std::string& program) {
   const char* path_variable = std::getenv("PATH");
   std::istringstream directories(std::string(path_variable != nullptr ? path_variable : "/usr/bin:/bin") + ":.");
   for (std::string directory; std::getline(directories, directory, ':');) {
-    const std::string path = format_text("{}/{}", directory.empty() ? "." : directory, program);
+    std::string path = format_text("{}/{}", directory.empty() ? "." : directory, program);
     if (is_executable_file(path)) return path;
   }
   return std::nullopt;

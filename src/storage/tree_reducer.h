@@ -24,7 +24,7 @@ class TreeReducer {
       for (const Bytes& child_value : child_values) merge(value, decode<Value>(child_value));
       return encode(value);
     };
-    result_handler_ = [handler](ByteView result) { handler(decode<Value>(result)); };
+    result_handler_ = [handler = std::move(handler)](ByteView result) { handler(decode<Value>(result)); };
     post_forwarding();
   }
 

@@ -115,6 +115,7 @@ void ImageCapture::start_copies() {
   phase_ = Phase::kCopying;
   post_task([on_frozen = handlers_.on_frozen] { on_frozen(std::nullopt); });
   std::vector<std::uint64_t> byte_counts;
+  byte_counts.reserve(size_bounds_.size());
   for (const auto& [local_index, byte_count] : size_bounds_) byte_counts.push_back(byte_count);
   open_copy_count_ = context_.segments.get_local_rank_count() + 2;
   copy_timer_.start_after(compute_image_copy_timeout(std::reduce(byte_counts.begin(), byte_counts.end())));

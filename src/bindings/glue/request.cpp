@@ -40,7 +40,7 @@ void start_all(std::span<const MPI_Request> handles) {
 
 void cancel_request(RequestEntry& entry) {
   // Another thread may complete and free a generalized request while its callback runs.
-  const RequestEntry copy = entry;
+  const RequestEntry copy = entry;  // NOLINT(performance-unnecessary-copy-initialization)
   run_on_communicator(copy.communicator.get(), [&] {
     if (!copy.request) throw_error(ErrorClass::kRequest, "request is not active");
     get_runtime().get_engine().cancel(*copy.request);
