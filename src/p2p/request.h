@@ -12,6 +12,7 @@
 #include "base/clock.h"
 #include "base/error.h"
 #include "base/ref.h"
+#include "base/window_wait.h"
 #include "p2p/envelope.h"
 #include "profile/activity.h"
 
@@ -67,6 +68,7 @@ struct PendingOperation {
   Buffering buffering = Buffering::kNotAllowed;
   bool is_generalized = false;                      // Only this rank can complete it. It has no envelope.
   std::optional<RequiredMembers> required_members;  // set for one operation of a collective call
+  WindowWait window_wait = WindowWait::kNone;
 };
 
 // An incomplete collective call. The members' calls with one `sequence` on `context` must have the same `id`.

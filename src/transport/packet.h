@@ -25,6 +25,8 @@ enum class PacketKind : std::uint8_t {
   kCreditYield,      // amount: the answer to kCreditRecall
   kLaneSwitch,       // amount: the index of the lane that carries the endpoint's later packets; internal to Port
   kLinkControl,      // amount: a step in the life of a direct link; internal to DirectRouter
+  kWindowCommands,   // window: see window/command.h
+  kWindowReply,      // window
   kDeferral,    // deferral: the source has messages that wait for credit; deferred_sends.h describes this and the next
                 // four
   kPull,        // amount: the budget; the payload is keys of the source's pending receives and probes
@@ -68,6 +70,13 @@ struct OrderFields {
   std::uint64_t sequence;
 };
 
+struct WindowFields {
+  std::uint64_t position;    // the cost of all commands from the origin to the target, those of this packet included
+  std::uint32_t reply_size;  // of kWindowCommands
+  std::uint32_t allowance;   // of kWindowReply
+  bool needs_reply;
+};
+
 struct PacketHeader {
   PacketKind kind;
   bool is_last_range;        // of a transfer, or the last fragment of an eager message
@@ -80,6 +89,7 @@ struct PacketHeader {
     TransferFields transfer;
     DeferralFields deferral;
     OrderFields order;
+    WindowFields window;
     std::uint32_t amount;
   };
 };
