@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "checkpoint/file_holes.h"
+#include "checkpoint/file_references.h"
 #include "storage/failure.h"
 #include "storage/posix_disk.h"
 
@@ -63,6 +64,7 @@ class FileTreeLister {
   // `prefix` is the relative path of a subdirectory with a final slash, or empty.
   void collect_statuses(const std::string& prefix) {
     for (const std::string& name : storage::PosixDisk().list_directory(storage::join_path(directory_, prefix))) {
+      if (is_deleted_nfs_file(name)) continue;
       const std::string full_path = storage::join_path(directory_, prefix + name);
       struct stat& status = statuses_[prefix + name];
       if (::lstat(full_path.c_str(), &status) < 0) storage::throw_file_error("read", full_path);

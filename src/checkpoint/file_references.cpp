@@ -40,7 +40,7 @@ void append_descriptors(pid_t process_id, const std::string& prefix, std::vector
     FileReference reference{process_id, std::stoi(name)};
     std::error_code code;
     const std::string path = std::filesystem::read_symlink(reference.get_link_path(), code);
-    if (!path.starts_with(prefix)) continue;
+    if (!path.starts_with(prefix) || is_deleted_nfs_file(path)) continue;
     reference.open_flags = process_id == 0 ? ::fcntl(reference.descriptor, F_GETFL)
                                            : read_descriptor_info(process_id, reference.descriptor).open_flags;
     struct stat status {};
@@ -63,7 +63,8 @@ void append_mappings(pid_t process_id, const std::string& prefix, std::vector<Fi
     std::uintmax_t inode = 0;
     int path_index = 0;
     std::sscanf(line.c_str(), "%*s %4s %*s %*s %" SCNuMAX " %n", permissions, &inode, &path_index);
-    if (permissions[3] != 's' || line.compare(path_index, prefix.size(), prefix) != 0) continue;
+    if (permissions[3] != 's' || line.compare(path_index, prefix.size(), prefix) != 0 || is_deleted_nfs_file(line))
+      continue;
     references.push_back({process_id, FileReference::kMapping, permissions[1] == 'w' ? O_RDWR : O_RDONLY, inode,
                           line.substr(path_index + prefix.size())});
   }
@@ -123,6 +124,14 @@ std::vector<FileReference> list_written_references() {
            (path.starts_with("dev/") && !path.starts_with("dev/shm/"));
   });
   return references;
+}
+
+bool is_deleted_nfs_file(std::string_view path) {
+  constexpr std::string_view kPrefix = ".nfs";
+  constexpr std::size_t kDigitCount = 24;
+  const std::string_view name = path.substr(path.rfind('/') + 1);
+  return name.starts_with(kPrefix) && name.size() == kPrefix.size() + kDigitCount &&
+         name.find_first_not_of("0123456789abcdef", kPrefix.size()) == std::string_view::npos;
 }
 
 void append_standard_streams(std::vector<FileReference>& references) {

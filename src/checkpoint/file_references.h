@@ -40,6 +40,9 @@ std::vector<FileReference> list_written_references();
 // Adds stdout and stderr, unless they are regular files.
 void append_standard_streams(std::vector<FileReference>& references);
 
+// NFS gives a file that is deleted while it is open a name of this form.
+bool is_deleted_nfs_file(std::string_view path);
+
 storage::FileUses merge_file_references(const std::vector<FileReference>& references);
 
 }  // namespace libra

@@ -1,5 +1,6 @@
 #include "launcher/job_steps.h"
 
+#include <CLI/StringTools.hpp>
 #include <algorithm>
 #include <climits>
 
@@ -28,8 +29,14 @@ std::map<std::string, int> parse_gpu_counts(const std::string& job_text) {
   return counts;
 }
 
+bool has_gpu_request() {
+  return std::ranges::any_of(list_task_request_variables(), [](const auto& variable) {
+    return variable.first.find("GPU") != std::string::npos || variable.second.find("gpu") != std::string::npos;
+  });
+}
+
 std::map<std::string, int> query_gpu_counts() {
-  if (list_gpu_request_variables().empty()) return {};
+  if (!has_gpu_request()) return {};
   const std::string job_id = find_variable("SLURM_JOB_ID").value_or("");
   const auto text = read_command_output({"scontrol", "--details", "show", "job", job_id});
   if (!text) throw_error(ErrorClass::kOther, "cannot list the allocation's GPUs: scontrol show job {} failed", job_id);
@@ -38,21 +45,19 @@ std::map<std::string, int> query_gpu_counts() {
   return parse_gpu_counts(text->substr(start, text->find("\nJobId=", start) - start));
 }
 
-// The step outlives the loss of a node. SLURM_EXACT contradicts --whole.
-std::vector<std::string> create_step_command(const std::vector<std::string>& host_names,
-                                             const std::string& gpu_option) {
-  std::string node_list;
-  for (const std::string& name : host_names) node_list += (node_list.empty() ? "" : ",") + name;
-  const std::vector<std::string> command = split_text(
-      format_text(
-          "env --unset=SLURM_EXACT srun --quiet --nodes={0} --ntasks={0} --ntasks-per-node=1 --nodelist={1} --no-kill "
-          "--kill-on-bad-exit=0 --wait=0 --whole --overlap --cpu-bind=none --mpi=none --input=all --export=ALL {2}",
-          host_names.size(), node_list, gpu_option),
-      " ");
-  return gpu_option.empty() ? command : omit_gpu_request(command);
-}
-
 }  // namespace
+
+// SLURM_EXACT contradicts --whole. Without SLURM_OOM_KILL_STEP=0, a site's OOMKillStep would end the agents of all
+// nodes when one rank exceeds the memory limit.
+std::vector<std::string> create_step_command(const std::vector<std::string>& host_names, const std::string& options) {
+  std::string command = "env --unset=SLURM_EXACT";
+  for (const auto& [name, value] : list_task_request_variables()) command += " --unset=" + name;
+  command += format_text(
+      " SLURM_OOM_KILL_STEP=0 srun --quiet --nodes={0} --ntasks={0} --ntasks-per-node=1 --nodelist={1} --no-kill "
+      "--kill-on-bad-exit=0 --wait=0 --whole --overlap --cpu-bind=none --mpi=none --export=ALL {2}",
+      host_names.size(), CLI::detail::join(host_names, ","), options);
+  return split_text(command, " ");
+}
 
 std::vector<std::vector<std::string>> plan_job_steps(const std::vector<std::string>& host_names) {
   find_executable("srun");
@@ -63,33 +68,24 @@ std::vector<std::vector<std::string>> plan_job_steps(const std::vector<std::stri
   std::vector<std::string> common_names;
   for (const std::string& name : host_names) {
     if (gpu_counts[name] > min_count) {
-      commands.push_back(create_step_command({name}, format_text("--gpus={}", gpu_counts[name])));
+      commands.push_back(create_step_command({name}, format_text("--input=all --gpus={}", gpu_counts[name])));
     } else {
       common_names.push_back(name);
     }
   }
-  if (!common_names.empty())
-    commands.push_back(create_step_command(common_names, min_count > 0 ? format_text("--gres=gpu:{}", min_count) : ""));
+  const std::string gpu_option = min_count > 0 ? format_text("--gres=gpu:{}", min_count) : "";
+  if (!common_names.empty()) commands.push_back(create_step_command(common_names, "--input=all " + gpu_option));
   return commands;
 }
 
-Environment list_gpu_request_variables() {
+Environment list_task_request_variables() {
   Environment variables;
-  for (const std::string name :
-       {"SLURM_GPUS", "SLURM_GPUS_PER_NODE", "SLURM_GPUS_PER_SOCKET", "SLURM_GPUS_PER_TASK", "SLURM_NTASKS_PER_GPU",
-        "SLURM_CPUS_PER_GPU", "SLURM_MEM_PER_GPU", "SLURM_GPU_BIND", "SLURM_TRES_BIND", "SLURM_TRES_PER_TASK"}) {
-    const std::optional<std::string> value = find_variable(name);
-    if (value && (name.find("GPU") != std::string::npos || value->find("gpu") != std::string::npos))
-      variables[name] = *value;
+  for (const std::string name : {"SLURM_CPUS_PER_TASK", "SRUN_CPUS_PER_TASK", "SLURM_TRES_PER_TASK", "SLURM_TRES_BIND",
+                                 "SLURM_GPUS", "SLURM_GPUS_PER_NODE", "SLURM_GPUS_PER_SOCKET", "SLURM_GPUS_PER_TASK",
+                                 "SLURM_NTASKS_PER_GPU", "SLURM_CPUS_PER_GPU", "SLURM_MEM_PER_GPU", "SLURM_GPU_BIND"}) {
+    if (const std::optional<std::string> value = find_variable(name)) variables[name] = *value;
   }
   return variables;
-}
-
-std::vector<std::string> omit_gpu_request(const std::vector<std::string>& command) {
-  std::vector<std::string> words{"env"};
-  for (const auto& [name, value] : list_gpu_request_variables()) words.push_back("--unset=" + name);
-  words.insert(words.end(), command.begin(), command.end());
-  return words;
 }
 
 }  // namespace libra

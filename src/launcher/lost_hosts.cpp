@@ -5,12 +5,16 @@
 #include <set>
 
 #include "launcher/job_steps.h"
+#include "launcher/shell_quoting.h"
 #include "process/command_output.h"
 #include "process/slurm_query.h"
 #include "transport/mailbox.h"
 
 namespace libra {
 namespace {
+
+// Slurm's optional rate limit allows a user 30 requests at once and then 2 per second, and a step makes about 3.
+constexpr std::ptrdiff_t kMaxConcurrentStepCount = 4;
 
 void place_on_fewer_nodes(JobDescription& job, int node_count, const std::string& finding) {
   const int rank_count = job.placement.get_rank_count();
@@ -31,17 +35,37 @@ std::vector<Host> query_remaining_hosts() {
   return node_list.empty() ? std::vector<Host>() : parse_slurm_hosts(node_list, "");
 }
 
-std::vector<Host> list_responsive_hosts(const std::vector<std::string>& names) {
-  std::vector<std::string> command{"sh", "-c",
-                                   "for name; do timeout -s KILL 15 srun --nodes=1 --ntasks=1 --nodelist=$name "
-                                   "--overlap --gres=none --mpi=none echo $name & done",
-                                   "sh"};
-  command.insert(command.end(), names.begin(), names.end());
+std::vector<Host> list_responsive_hosts(const std::vector<std::string>& names, const HostProbe& probe) {
+  std::set<std::string> responsive_names;
+  for (HostGroups queue{names}; !queue.empty();) {
+    const HostGroups groups(queue.begin(), queue.begin() + std::min(std::ssize(queue), kMaxConcurrentStepCount));
+    queue.erase(queue.begin(), queue.begin() + std::ssize(groups));
+    for (const std::string& name : probe(groups)) responsive_names.insert(name);
+    for (std::vector<std::string> group : groups) {
+      if (group.size() == 1) continue;
+      std::erase_if(group, [&](const std::string& name) { return responsive_names.contains(name); });
+      const std::ptrdiff_t part_count = std::min(std::ssize(group), kMaxConcurrentStepCount);
+      const auto get_bound = [&](std::ptrdiff_t index) {
+        return group.begin() + std::ssize(group) * index / part_count;
+      };
+      for (std::ptrdiff_t index = 0; index < part_count; ++index)
+        queue.emplace_back(get_bound(index), get_bound(index + 1));
+    }
+  }
   std::vector<Host> hosts;
-  for (const std::string& name : split_text(read_command_output(omit_gpu_request(command)).value_or(""), " \n")) {
-    if (std::ranges::find(names, name) != names.end()) hosts.push_back({name});
+  for (const std::string& name : names) {
+    if (responsive_names.contains(name)) hosts.push_back({name});
   }
   return hosts;
+}
+
+std::vector<std::string> run_probe_steps(const HostGroups& groups) {
+  std::string script;
+  for (const std::vector<std::string>& group : groups) {
+    script += format_text("timeout -s KILL 15 {} printenv SLURMD_NODENAME & ",
+                          format_shell_command(create_step_command(group, "--gres=none")));
+  }
+  return split_text(read_command_output({"sh", "-c", script}).value_or(""), " \n");
 }
 
 bool replace_lost_hosts(JobPlan& plan, const std::vector<Host>& remaining_hosts) {

@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "launcher/agent_endpoint.h"
+#include "launcher/host_limits.h"
 #include "launcher/input_reader.h"
 #include "launcher/job_steps.h"
 #include "launcher/launcher.h"
@@ -142,7 +143,7 @@ class RemoteLaunch {
   // srun only starts a step, and is then killed: despite --no-kill it would kill the step when a connection to a
   // slurmstepd is reset, a node reboots, or it gets SIGTERM.
   void start_job_steps() {
-    bootstrap_.environment = list_gpu_request_variables();
+    bootstrap_.environment = list_task_request_variables();
     bootstrap_.slurm_node_names = plan_.host_names;
     for (const std::vector<std::string>& command : plan_job_steps(plan_.host_names)) {
       srun_pids_.push_back(
@@ -192,6 +193,7 @@ class RemoteLaunch {
 }  // namespace
 
 int run_remote_job(JobPlan plan, const std::string& ssh_command) {
+  check_host_limits(std::ssize(plan.host_names));
   plan.job.input_copy = read_complete_input();
   if (plan.mode == LaunchMode::kSlurm) replace_lost_hosts(plan, query_remaining_hosts());
   for (;;) {

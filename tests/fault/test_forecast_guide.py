@@ -1,6 +1,5 @@
 """The batch script and the submissions of docs/forecast.md work under a real Slurm."""
 
-import os
 import re
 import shutil
 
@@ -21,7 +20,7 @@ def read_example(first_word):
 @pytest.fixture
 def slurm_environment(tmp_path_factory):
     with run_slurm(tmp_path_factory.mktemp("slurm")) as environment:
-        yield {**environment, "PATH": f"{get_tool_path('mpiexec').parent}:{os.environ['PATH']}"}
+        yield {**environment, "PATH": f"{get_tool_path('mpiexec').parent}:{environment['PATH']}"}
 
 
 @needs_images

@@ -5,8 +5,10 @@ import getpass
 import os
 import pwd
 import shutil
+import signal
 import socket
 import subprocess
+import sys
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -17,6 +19,9 @@ from support.waiting import wait_until
 
 SLURM_NODE_COUNT = 3
 SLURM_CORE_COUNT = 4
+# From tools/unpack_current_slurm.sh. Without it the tests use the system's Slurm.
+SLURM_PREFIX = os.environ.get("LIBRA_SLURM_PREFIX")
+REAPER = [sys.executable, "-S", Path(__file__).with_name("reaper.py")]
 
 
 def find_daemon(name: str) -> str:
@@ -97,6 +102,7 @@ def write_slurm_configuration(directory: Path, ports: list[int], extra_settings:
         "SlurmdParameters": "config_overrides",
         "MailProg": "/bin/true",
         "MpiDefault": "none",
+        **({"PluginDir": f"{SLURM_PREFIX}/plugins"} if SLURM_PREFIX else {}),
         **extra_settings,
     }
     lines = [f"{name}={value}" for name, value in settings.items()]
@@ -104,6 +110,8 @@ def write_slurm_configuration(directory: Path, ports: list[int], extra_settings:
         (directory / f"node{index}").mkdir()
         lines.append(f"NodeName=node{index} NodeHostname={host} Port={port} CPUs={SLURM_CORE_COUNT}")
     lines.append("PartitionName=test Nodes=ALL Default=YES")
+    if SLURM_PREFIX:
+        (directory / "cgroup.conf").write_text("CgroupPlugin=disabled\n")
     path = directory / "slurm.conf"
     path.write_text("\n".join(lines) + "\n")
     return path
@@ -119,9 +127,15 @@ def count_idle_nodes(environment: dict[str, str]) -> int:
 def run_slurm(directory: Path, **settings: str) -> Iterator[dict[str, str]]:
     """Yields the environment that selects a cluster of SLURM_NODE_COUNT nodes. `settings` go to slurm.conf."""
     munged, slurmctld, slurmd = map(find_daemon, ("munged", "slurmctld", "slurmd"))
+    environment = {"PATH": os.environ["PATH"]}
+    slurmd_options = []
+    if SLURM_PREFIX:
+        environment["PATH"] = f"{SLURM_PREFIX}/bin:{os.environ['PATH']}"
+        slurmctld, slurmd = f"{SLURM_PREFIX}/bin/slurmctld", f"{SLURM_PREFIX}/bin/slurmd"
+        slurmd_options = ["-d", f"{SLURM_PREFIX}/bin/slurmstepd"]
     with contextlib.ExitStack() as stack:
         ports = [stack.enter_context(reserve_port()).getsockname()[1] for _ in range(SLURM_NODE_COUNT + 1)]
-        environment = {"SLURM_CONF": str(write_slurm_configuration(directory, ports, settings))}
+        environment["SLURM_CONF"] = str(write_slurm_configuration(directory, ports, settings))
         (directory / "munge.key").touch(mode=0o600)
         (directory / "munge.key").write_bytes(os.urandom(128))
         paths = {"socket": "socket", "key-file": "key", "pid-file": "pid", "seed-file": "seed"}
@@ -130,6 +144,12 @@ def run_slurm(directory: Path, **settings: str) -> Iterator[dict[str, str]]:
         wait_until((directory / "munge.socket").exists, "munged to listen")
         stack.enter_context(run_daemon([slurmctld, "-D", "-c"], directory / "slurmctld.log", environment))
         for name in (f"node{index + 1}" for index in range(SLURM_NODE_COUNT)):
-            stack.enter_context(run_daemon([slurmd, "-D", "-N", name], directory / f"{name}.log", environment))
+            command = [*REAPER, slurmd, "-D", "-N", name, *slurmd_options]
+            stack.enter_context(run_daemon(command, directory / f"{name}.log", environment))
         wait_until(lambda: count_idle_nodes(environment) == SLURM_NODE_COUNT, "the Slurm nodes to register")
         yield environment
+
+
+def kill_slurm_node(environment: dict[str, str], name: str) -> None:
+    """Kills the node's slurmd, and with it every process of its jobs."""
+    os.kill(int(Path(environment["SLURM_CONF"]).with_name(f"{name}.pid").read_text()), signal.SIGKILL)

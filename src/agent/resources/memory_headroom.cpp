@@ -27,14 +27,22 @@ std::map<std::string, std::uint64_t> read_counters(const std::filesystem::path& 
   return counters;
 }
 
+// Version 1 counts page tables only together with the kernel's reclaimable caches.
+std::uint64_t measure_page_tables(const std::filesystem::path& directory) {
+  std::uint64_t kernel_size = 0;
+  std::ifstream(directory / "memory.kmem.usage_in_bytes") >> kernel_size;
+  return std::min(kernel_size, read_counters("/proc/meminfo")["PageTables:"] * kKiB);
+}
+
 // Reads the files of cgroup v2, or else of v1. Without a limit, memory.max holds "max".
 std::optional<MemoryLimit> read_cgroup_limit(const std::filesystem::path& directory) {
   std::uint64_t limit = 0;
   const bool is_unified = static_cast<bool>(std::ifstream(directory / "memory.max") >> limit);
   if (!is_unified && !(std::ifstream(directory / "memory.limit_in_bytes") >> limit)) return std::nullopt;
   auto counters = read_counters(directory / "memory.stat");
-  return MemoryLimit{
-      is_unified ? counters["anon"] + counters["shmem"] : counters["total_rss"] + counters["total_shmem"], limit};
+  // Each rank has page tables for the mailboxes of the others, so they grow with the square of a node's rank count.
+  if (is_unified) return MemoryLimit{counters["anon"] + counters["shmem"] + counters["pagetables"], limit};
+  return MemoryLimit{counters["total_rss"] + counters["total_shmem"] + measure_page_tables(directory), limit};
 }
 
 std::vector<MemoryLimit> list_memory_limits() {

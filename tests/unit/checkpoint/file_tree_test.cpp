@@ -89,6 +89,14 @@ TEST_F(FileTreeTest, AWrittenFileThatCannotKeepItsInodeIsAnErrorAndChangesNothin
   }
 }
 
+TEST_F(FileTreeTest, OmitsTheNameThatNfsGivesToADeletedFile) {
+  std::ofstream(source_ / ".nfs00000000000a1b2c00000001") << "deleted";
+  std::ofstream(source_ / ".nfsrc") << "kept";
+  restore_source();
+  EXPECT_FALSE(fs::exists(destination_ / ".nfs00000000000a1b2c00000001"));
+  EXPECT_EQ(read_text(destination_ / ".nfsrc"), "kept");
+}
+
 TEST_F(FileTreeTest, AFileThatIsWrittenAfterTheListingIsAnError) {
   std::ofstream(source_ / "a") << "12345";
   fs::last_write_time(source_ / "a", fs::last_write_time(source_ / "a") - std::chrono::seconds(1));
