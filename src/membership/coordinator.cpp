@@ -177,7 +177,7 @@ void Coordinator::check_for_failure() {
   if (!verdict || (is_link_cut && link_cut_tick_count_ < kLinkCutConfirmationTicks)) return;
   if (!stop_state.cause) return runtime_.send(runtime_.get_self(), GossipUpdate{{std::move(*verdict)}});
   const std::vector<int> ranks = describe_cause(*verdict, view_, runtime_.get_header().sender_index).failed_ranks;
-  runtime_.send(runtime_.get_self(), GossipUpdate{{.failed_ranks = {ranks.begin(), ranks.end()}}});
+  runtime_.send(runtime_.get_self(), GossipUpdate{{.failed_ranks = RankSet(ranks)}});
 }
 
 void Coordinator::decide_after_stop(const StopCause& cause) {
@@ -230,7 +230,7 @@ bool Coordinator::should_detect_failures() const {
   const StopState& stop_state = gossip_.get_stop_state();
   if (runtime_.options.failure_timeout == Duration::zero()) return false;
   if (!stop_state.cause) return true;
-  if (get_stop_kind(*stop_state.cause) != StopKind::kInterrupt || !stop_state.failed_ranks.empty()) return false;
+  if (get_stop_kind(*stop_state.cause) != StopKind::kInterrupt || !stop_state.failed_ranks.is_empty()) return false;
   for (int index = 0; index < view_.get_node_count(); ++index) {
     if (statuses_->is_responsive(index) && statuses_->find_result(index) == nullptr) return true;
   }

@@ -122,8 +122,10 @@ void Epoch::merge_stop_state(StopState stop_state) {
   if (stop_state.has_succeeded) coordinator_.send_polls();
   if (!get_stop_state().cause) return;
   attempt_.stop(describe_cause(*get_stop_state().cause, view_, index_));
-  if (const auto failure = describe_further_failures(get_stop_state(), view_, index_); failure && attempt_.is_running())
-    runtime_.host.raise_failure(*failure);
+  if (attempt_.is_running()) {
+    if (const auto failure = describe_further_failures(get_stop_state(), view_, index_))
+      runtime_.host.raise_failure(*failure);
+  }
   // A partition can disconnect the overlay within one side, but polls reach all of that side.
   if (!had_cause) coordinator_.send_polls();
   coordinator_.decide_next_step();

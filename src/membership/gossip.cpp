@@ -38,8 +38,7 @@ bool Gossip::merge_stop_state(const StopState& other) {
   has_changed |= other.input > stop_state_.input;
   stop_state_.input = std::max(stop_state_.input, other.input);
   if (has_changed) flood_update({stop_state_});
-  for (const int rank : other.failed_ranks) has_changed |= stop_state_.failed_ranks.insert(rank).second;
-  return has_changed;
+  return stop_state_.failed_ranks.merge(other.failed_ranks) || has_changed;
 }
 
 void Gossip::merge_notices(const Notices& notices) {

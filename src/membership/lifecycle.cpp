@@ -121,7 +121,7 @@ void Lifecycle::report_cause(StopCause cause) {
 }
 
 void Lifecycle::report_failed_ranks(const std::vector<int>& ranks) {
-  if (epoch_ && !shutdown_) epoch_->merge_stop_state({.failed_ranks = {ranks.begin(), ranks.end()}});
+  if (epoch_ && !shutdown_) epoch_->merge_stop_state({.failed_ranks = RankSet(ranks)});
 }
 
 void Lifecycle::report_blocked_link(std::uint64_t epoch, int node_index, Duration blocked_time) {

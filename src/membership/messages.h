@@ -5,6 +5,7 @@
 #include <set>
 #include <variant>
 
+#include "base/rank_set.h"
 #include "membership/lease_messages.h"
 #include "membership/view.h"
 
@@ -40,7 +41,7 @@ struct StopState {
   bool has_succeeded = false;
   // Those that have failed by themselves, before or after the cause. All ranks may crash at once, so this spreads with
   // the polls and their answers, and is not flooded.
-  std::set<int> failed_ranks;
+  RankSet failed_ranks;
 
   LIBRA_FIELDS(cause, has_deadlock, exited_members, checkpoint, input, has_succeeded, failed_ranks)
 };

@@ -124,11 +124,11 @@ std::optional<StopCause> describe_further_failures(const StopState& state, const
   const StopCause cause = describe_cause(*state.cause, view, member_index);
   if (cause.kind == StopKind::kAbort) return std::nullopt;
   const Verdict exits{VerdictKind::kExited, state.exited_members};
-  std::set<int> ranks = state.failed_ranks;
-  std::ranges::copy(describe_cause(exits, view, member_index).failed_ranks, std::inserter(ranks, ranks.end()));
-  for (const int rank : cause.failed_ranks) ranks.erase(rank);
-  if (ranks.empty()) return std::nullopt;
-  StopCause failure{.failed_ranks = {ranks.begin(), ranks.end()}};
+  RankSet ranks = state.failed_ranks;
+  ranks.merge(RankSet(describe_cause(exits, view, member_index).failed_ranks));
+  ranks.subtract(RankSet(cause.failed_ranks));
+  if (ranks.is_empty()) return std::nullopt;
+  StopCause failure{.failed_ranks = ranks.list_ranks()};
   failure.text = format_rank_list(failure.failed_ranks, kMaxRankListLength) + " failed before the job had stopped";
   return failure;
 }

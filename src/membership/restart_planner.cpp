@@ -279,14 +279,16 @@ std::map<int, HostFault> RestartPlanner::list_faults(const StopCause& cause) con
   for (const int index : unavailable_indices) add_fault(index, FaultKind::kLoss);
   const auto* verdict = std::get_if<Verdict>(&*stop_state_.cause);
   if (verdict == nullptr) {
-    std::set<int> ranks = stop_state_.failed_ranks;
-    ranks.insert(cause.failed_ranks.begin(), cause.failed_ranks.end());
-    for (const int rank : ranks) {
+    RankSet ranks(cause.failed_ranks);
+    ranks.merge(stop_state_.failed_ranks);
+    const std::vector<int> crashed_ranks = stop_state_.failed_ranks.list_ranks();
+    for (const int rank : ranks.list_ranks()) {
       HostFault& fault = add_fault(view_.roster.placement.get_node_index(rank), FaultKind::kRankFailure);
       if (fault.kind != FaultKind::kRankFailure) continue;
       fault.ranks.insert(rank);
       // After one rank's exit, the exits of the others do not show whether they would have failed too.
-      fault.is_refundable = stop_state_.failed_ranks.contains(rank) || cause.failure_kind == FailureKind::kNoProgress;
+      fault.is_refundable =
+          std::ranges::binary_search(crashed_ranks, rank) || cause.failure_kind == FailureKind::kNoProgress;
     }
   } else if (verdict->kind == VerdictKind::kLinkCut) {
     for (const auto& [first_index, second_index] : verdict->cut_links) {
