@@ -60,6 +60,7 @@ Attempt::Attempt(const AgentContext& agent, Roster roster, int node_index)
       deadlock_service_(agent.loop, segments_, links_, create_deadlock_handlers()),
       progress_service_(agent.loop, segments_, convert_to_duration(agent.job.progress_timeout_s),
                         create_progress_handlers()),
+      balance_service_(agent.loop, segments_, agent.processes, agent.job.balance),
       link_tester_(agent.loop, links_, [this] { report_result_if_complete(); }),
       deferral_timer_(agent.loop, [this] { end_deferral(); }) {
   if (agent_.checkpoint_service == nullptr) {

@@ -11,6 +11,7 @@
 #include "agent/images/image_output.h"
 #include "agent/images/image_service.h"
 #include "agent/monitoring/attempt_profiler.h"
+#include "agent/monitoring/balance_service.h"
 #include "agent/monitoring/deadlock_service.h"
 #include "agent/monitoring/progress_service.h"
 #include "agent/output/attempt_journal.h"
@@ -105,6 +106,7 @@ class Attempt {
   std::optional<ImageService> images_;
   std::vector<std::pair<int, ControlMessage>> held_requests_;  // of checkpoint calls, until an image is saved
   ProgressService progress_service_;
+  BalanceService balance_service_;
   LinkTester link_tester_;
   std::optional<StopCause> deferred_cause_;  // a SIGTERM that waits for the final image
   std::optional<StopCause> revised_cause_;

@@ -7,11 +7,13 @@
 
 #include "affinity/binding_policy.h"
 #include "agent/checkpoints/checkpoint_mode.h"
+#include "balance/balance_settings.h"
 #include "base/clock.h"
 #include "base/codec.h"
 #include "base/placement.h"
 #include "base/resume_evidence.h"
 #include "process/environment.h"
+#include "progress/slow_host_mode.h"
 #include "storage/command.h"
 #include "storage/redundancy_layout.h"
 #include "storage/start_mode.h"
@@ -62,6 +64,8 @@ struct JobDescription {
   std::string resume_or_start_command;
   std::string original_command;
   BindingPolicy binding;
+  BalanceSettings balance;
+  SlowHostMode slow_host_mode = SlowHostMode::kMove;
   bool should_print_bindings = false;
   bool should_print_report = false;
   std::string report_path;                // for JSON; may be empty
@@ -89,8 +93,8 @@ struct JobDescription {
                rollback, checkpoint_redundancy, checkpoint_mode, checkpoint_interval_s, node_mtbf_days, max_restarts,
                should_restart_on_survivors, is_join_mode, is_on_one_host, storage_timeout_s, command, argument_paths,
                failure_timeout_s, progress_timeout_s, grace_period_s, join_timeout_s, restart_timeout_s, is_strict_send,
-               network_mode, resume_command, resume_or_start_command, original_command, binding, should_print_bindings,
-               should_print_report, report_path, input_copy, rollback_exclusions)
+               network_mode, resume_command, resume_or_start_command, original_command, binding, balance,
+               slow_host_mode, should_print_bindings, should_print_report, report_path, input_copy, rollback_exclusions)
 };
 
 inline Duration convert_to_duration(double seconds) {

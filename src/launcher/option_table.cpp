@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "launcher/balance_syntax.h"
 #include "launcher/binding_syntax.h"
 #include "launcher/parse_number.h"
 #include "launcher/report_file.h"
@@ -99,6 +100,9 @@ void define_binding_options(CLI::App& parser, CommandLine& command) {
   parser.add_flag_callback(
       "--report-bindings", [&command] { command.job.should_print_bindings = true; },
       "Print the CPUs of each bound rank");
+  add_text(parser, "--balance-cores", "MODE[:MS]",
+           "Exchange the ranks of slow and fast cores: auto, off, rotate, pull or both [auto:20]",
+           [&command](const std::string& text) { command.job.balance = parse_balance_settings(text); });
 }
 
 void define_placement_options(CLI::App& parser, CommandLine& command, Program& program) {

@@ -66,13 +66,18 @@ void WaitLoop::handle_failed_test(const Wait& wait, bool has_progress) {
   }
   if (is_idle && has_observer_work() && hub_.connection.has_agent()) observer_->handle_idle_wait(wait);
   if (has_progress) return;
+  std::atomic<std::uint32_t>& test_count = hub_.status.failed_test_count;
+  test_count.store(test_count.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
   follow_host();
   is_oversubscribed_ ? yield_after_test(wait) : core_placement_->count_wait();
 }
 
 // A yield lasts a time slice of another rank. With one per test, a finite burst of tests would look like a stall.
 void WaitLoop::yield_after_test(const Wait& wait) {
-  if (!polling_meter_.is_enabled() || polling_meter_.take_yield_turn(wait.requests.size())) ::sched_yield();
+  if (polling_meter_.is_enabled() && !polling_meter_.take_yield_turn(wait.requests.size())) return;
+  hub_.port.set_yielding(true);
+  ::sched_yield();
+  hub_.port.set_yielding(false);
 }
 
 void WaitLoop::report_stall(const Wait& wait, TimePoint now, TimePoint delay_time) {

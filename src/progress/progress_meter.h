@@ -1,7 +1,7 @@
 // Measures how much of the time the ranks of one node wait, and for how long each has been blocked or outside MPI.
 //
 // The ranks do no work for it: it takes samples of the state that they publish anyway. A wait that ends while the rank
-// still spins, and a loop of tests, count as busy time.
+// still spins counts as busy time.
 #pragma once
 
 #include <deque>

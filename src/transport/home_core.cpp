@@ -1,6 +1,7 @@
 #include "transport/home_core.h"
 
 #include "base/core_set.h"
+#include "transport/core_lock.h"
 
 namespace libra {
 namespace {
@@ -34,11 +35,16 @@ void HomeCore::check_core(TimePoint now) {
   const int current_core = ::sched_getcpu();
   if (is_assigned_) {
     core_ = get_published_core();
-    if (core_ != current_core) move_to_core(core_);
+    if (core_ != current_core) move_to_published_core();
   } else if (current_core >= 0 && current_core < CPU_SETSIZE) {
     publish_core(core_ = current_core);
     if (has_lower_rank(core_)) try_move_to_spare_core([](int /*core*/) { return true; });
   }
+}
+
+void HomeCore::move_to_published_core() const {
+  const CoreLock lock(segment_.get_rank_status(local_index_));
+  if (const int core = get_published_core(); lock.is_held() && core >= 0) move_to_core(core);
 }
 
 bool HomeCore::has_lower_rank(int core) const {
@@ -58,7 +64,7 @@ bool HomeCore::try_move_to_spare_core(const std::function<bool(int)>& is_accepta
     const int core = select_core(spare_cores, core_, 0);
     if (is_acceptable(core)) {
       publish_core(core_ = core);
-      move_to_core(core);
+      move_to_published_core();
       return true;
     }
     CPU_CLR(core, &spare_cores);

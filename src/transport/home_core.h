@@ -20,7 +20,7 @@ class HomeCore {
   HomeCore(const NodeSegment& segment, int local_index);
 
   bool is_enabled() const { return next_check_time_ != TimePoint::max(); }
-  // If so, RankStatus::core_number names the home, and other ranks may change it.
+  // If so, RankStatus::core_number names the home, and the agent or other ranks may change it.
   bool is_assigned() const { return is_assigned_; }
   void move_if_displaced(TimePoint now) {
     if (now >= next_check_time_ || (is_assigned_ && get_published_core() != core_)) check_core(now);
@@ -32,6 +32,7 @@ class HomeCore {
   int get_published_core() const { return core_number_.load(std::memory_order_relaxed) - 1; }
   void publish_core(int core) { core_number_.store(core + 1, std::memory_order_relaxed); }
   void check_core(TimePoint now);
+  void move_to_published_core() const;
   bool has_lower_rank(int core) const;
 
   const NodeSegment& segment_;

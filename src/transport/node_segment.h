@@ -56,12 +56,14 @@ struct alignas(kCacheLineSize) RankStatus {
   std::atomic<int> termination_code;
   // Increases in MPI_Init and with each send, receive and blocking wait that the rank starts.
   std::atomic<std::uint64_t> activity_count;
-  std::atomic<std::uint32_t> probe_count;      // Other ranks time its increment; see rank_pairing.h.
-  std::atomic<bool> uses_checkpoint_calls;     // so the job takes no further image
-  std::atomic<std::uint32_t> send_buffer_end;  // no message in the send buffer extends beyond this offset
+  std::atomic<std::uint32_t> failed_test_count;  // of tests and probes that have found nothing to do
+  std::atomic<std::uint32_t> probe_count;        // Other ranks time its increment; see rank_pairing.h.
+  std::atomic<bool> uses_checkpoint_calls;       // so the job takes no further image
+  std::atomic<std::uint32_t> send_buffer_end;    // no message in the send buffer extends beyond this offset
   char deadlock_text[kMaxErrorTextLength + 1];
-  // Any rank of the node may write these. They are on a line that calls do not use.
-  std::atomic<int> core_number;  // 1 + the rank's home core or the core where it last waited, or 0
+  // The agent and any rank of the node may write these. They are on a line that calls do not use.
+  std::atomic<int> core_number;      // 1 + the rank's home core or the core where it last waited, or 0
+  std::atomic<bool> is_core_locked;  // see CoreLock
   std::atomic<bool> is_partner_distant;
   // No rank starts a move before this time, which also serves as their lock. Only that of local rank 0 is used.
   std::atomic<TimePoint> next_move_time;

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/format.h"
+#include "transport/core_lock.h"
 
 namespace libra {
 namespace {
@@ -122,6 +123,9 @@ bool RankPairing::try_swap_with(RankStatus& other) const {
     return false;
   if (!probe_.is_in_own_numa_node(partner.core_number - 1) || !probe_.is_in_own_numa_node(other.core_number - 1))
     return false;
+  const CoreLock partner_lock(partner);
+  const CoreLock other_lock(other);
+  if (!partner_lock.is_held() || !other_lock.is_held()) return false;
   own.is_partner_distant = partner.is_partner_distant = other.is_partner_distant = false;
   partner.core_number = other.core_number.exchange(partner.core_number);
   return true;

@@ -1,7 +1,7 @@
 // Runs the progress monitor of one attempt on the agent's control thread.
 #pragma once
 
-#include "agent/routing/host_segments.h"
+#include "agent/monitoring/rank_sampler.h"
 #include "process/observer_timer.h"
 #include "progress/progress_monitor.h"
 
@@ -14,12 +14,11 @@ class ProgressService {
   ProgressMonitor& get_monitor() { return monitor_; }
 
  private:
-  RankSample sample_rank(int local_index) const;
   void sample_ranks(Duration interval);
 
   const HostSegments& segments_;
   ProgressMonitor monitor_;
-  std::vector<RankSample> samples_;
+  RankSampler sampler_;
   ObserverTimer timer_;
 };
 

@@ -1,5 +1,9 @@
 #pragma once
 
+#include <memory>
+#include <mutex>
+#include <shared_mutex>
+
 #include "transport/node_segment.h"
 
 namespace libra {
@@ -24,7 +28,16 @@ class HostSegments {
 
   // While an image is taken or restored, the ranks neither run nor answer.
   bool are_ranks_frozen() const { return are_ranks_frozen_; }
-  void set_ranks_frozen(bool are_frozen) { are_ranks_frozen_ = are_frozen; }
+  void set_ranks_frozen(bool are_frozen) {
+    const std::lock_guard lock(*freeze_mutex_);
+    are_ranks_frozen_ = are_frozen;
+  }
+  // For other threads. The lock delays a freeze, and is empty if one has begun.
+  std::shared_lock<std::shared_mutex> try_prevent_freeze() const {
+    std::shared_lock lock(*freeze_mutex_, std::try_to_lock);
+    if (lock && are_ranks_frozen_) lock.unlock();
+    return lock;
+  }
   // The monotonic clock of the ranks, which a restore continues from its value in the image.
   TimePoint get_rank_time() const { return Clock::now() + rank_clock_offset_; }
   void set_rank_time(TimePoint time) { rank_clock_offset_ = time - Clock::now(); }
@@ -42,6 +55,7 @@ class HostSegments {
 
   NodeConfiguration configuration_;
   std::vector<NodeSegment> nodes_;
+  std::unique_ptr<std::shared_mutex> freeze_mutex_ = std::make_unique<std::shared_mutex>();
   bool are_ranks_frozen_ = false;
   Duration rank_clock_offset_{};
 };

@@ -1,0 +1,1 @@
+libra_add_module(balance libra_base Threads::Threads)

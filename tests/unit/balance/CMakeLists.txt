@@ -1,0 +1,1 @@
+libra_add_test(balance_test libra_balance)
