@@ -95,7 +95,7 @@ VoteClaim Acceptor::create_claim() const {
   const Vote& vote = record_.vote;
   int member_count = record_.member_count;
   if (const std::optional<RestartPlan>& plan = vote.accepted_plan) {
-    const auto node_count = runtime_.options.placement.get_node_count() - std::ssize(plan->vacant_node_numbers);
+    const auto node_count = runtime_.options.placement.get_node_count() - std::ssize(plan->hosts.vacant_node_numbers);
     member_count = std::min(member_count, static_cast<int>(node_count + std::ssize(plan->spares)));
   }
   return {vote.voter,           record_.incarnations,   vote.promised_ballot != Ballot(),

@@ -202,6 +202,8 @@ void Coordinator::decide_after_stop(const StopCause& cause) {
     return end_job(has_given_up ? add_restart_refusal(outcome, "") : outcome);
   }
   const RestartHistory history = planner.update_history(cause);
+  if (cause.move && continue_move(planner, *cause.move, outcome, history)) return;
+  if (cause.move) append_line(outcome.text, "the move has failed");
   if (cause.incomplete_nodes && view_.roster.epoch == 1 && !history.has_former_host()) {
     end_job(outcome);
   } else if (options.max_restarts == 0) {
@@ -235,6 +237,25 @@ bool Coordinator::should_detect_failures() const {
     if (statuses_->is_responsive(index) && statuses_->find_result(index) == nullptr) return true;
   }
   return false;
+}
+
+// Returns false if only a restart from the checkpoint is possible now. The hosts that a move has drained ask for
+// admission again, which its reversal must await.
+bool Coordinator::continue_move(const RestartPlanner& planner, Move move, const JobOutcome& outcome,
+                                const RestartHistory& history) {
+  Electorate electorate = planner.find_electorate();
+  if (!planner.can_ranks_continue(move) || !electorate.can_form_quorum()) return false;
+  if (!move_time_) move_time_ = runtime_.get_time();
+  if (runtime_.get_elapsed(*move_time_) > runtime_.options.restart_timeout + runtime_.get_silence_limit()) return false;
+  if (planner.has_undecided_spare()) return true;
+  std::optional<RestartPlan> plan = planner.assign_moved_nodes(move, history);
+  if (!plan && move.is_reversed()) return runtime_.get_elapsed(*move_time_) < runtime_.get_silence_limit();
+  if (!plan) {
+    move.error_text = "a new host has stopped answering";
+    plan = planner.assign_moved_nodes(move, history);
+  }
+  if (plan && proposer_.is_idle()) start_ballot(planner, std::move(*plan), std::move(electorate), outcome);
+  return plan.has_value();
 }
 
 void Coordinator::restart_or_time_out(const RestartPlanner& planner, const StopCause& cause, const JobOutcome& outcome,
@@ -283,28 +304,35 @@ void Coordinator::propose_plan(const RestartPlanner& planner, RestartPlan plan, 
                                const JobOutcome& outcome) {
   const std::string host_changes = std::exchange(plan.restart_text, outcome.text);
   append_line(plan.restart_text, host_changes);
-  // As a mere requester, a spare would have no vote in the next restart.
-  std::ranges::copy(planner.list_suspected_spares(), std::back_inserter(plan.spares));
   const CheckpointSummary& checkpoint = gossip_.get_stop_state().checkpoint;
-  if (!plan.vacant_node_numbers.empty() || checkpoint.image_nodes) {
-    plan.placement = planner.place_ranks(plan);
-    if (!plan.placement) {
+  if (!plan.hosts.vacant_node_numbers.empty() || checkpoint.image_nodes) {
+    plan.hosts.placement = planner.place_ranks(plan);
+    if (!plan.hosts.placement) {
       const Placement& placement = runtime_.options.placement;
-      const std::int64_t node_count = placement.get_node_count() - std::ssize(plan.vacant_node_numbers);
+      const std::int64_t node_count = placement.get_node_count() - std::ssize(plan.hosts.vacant_node_numbers);
       const bool fits_limit = node_count * runtime_.options.max_local_rank_count >= placement.get_rank_count();
       return end_job(add_restart_refusal(
           outcome, format_text("no spare is left, and the remaining nodes lack the {} for the ranks of {}",
                                fits_limit ? "memory" : "file descriptors",
-                               format_node_list({plan.vacant_node_numbers.begin(), plan.vacant_node_numbers.end()}))));
+                               format_node_list(
+                                   {plan.hosts.vacant_node_numbers.begin(), plan.hosts.vacant_node_numbers.end()}))));
     }
-    if (plan.placement->get_node_count() < checkpoint.get_max_host_count(runtime_.options.placement.get_node_count()))
+    if (plan.hosts.placement->get_node_count() <
+        checkpoint.get_max_host_count(runtime_.options.placement.get_node_count()))
       append_line(plan.restart_text, describe_survivor_placement(plan, runtime_.options.placement));
   }
+  start_ballot(planner, std::move(plan), std::move(electorate), outcome);
+}
+
+void Coordinator::start_ballot(const RestartPlanner& planner, RestartPlan plan, Electorate electorate,
+                               const JobOutcome& outcome) {
+  // As a mere requester, a spare would have no vote in the next restart.
+  std::ranges::copy(planner.list_suspected_spares(), std::back_inserter(plan.spares));
   const std::optional<double> start_delay_s = fence_lost_nodes(planner, electorate);
   if (!start_delay_s) return;
   plan.start_delay_s = *start_delay_s;
   plan.plan_id = runtime_.draw_id();
-  plan.checkpoint = checkpoint;
+  plan.checkpoint = gossip_.get_stop_state().checkpoint;
   plan.input = gossip_.get_stop_state().input;
   // Rank 0 has not started, and the input is still that of its first host.
   if (plan.input == InputSummary()) plan.input.source_incarnation = view_.roster.nodes.front().incarnation;

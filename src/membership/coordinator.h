@@ -43,10 +43,13 @@ class Coordinator {
   bool have_all_ranks_succeeded() const;
   bool decide_on_success();
   void decide_after_stop(const StopCause& cause);
+  bool continue_move(const RestartPlanner& planner, Move move, const JobOutcome& outcome,
+                     const RestartHistory& history);
   void restart_or_time_out(const RestartPlanner& planner, const StopCause& cause, const JobOutcome& outcome,
                            const RestartHistory& history);
   bool should_wait_for_lost_nodes(const RestartPlanner& planner, const MemberAssignment& assignment) const;
   void propose_plan(const RestartPlanner& planner, RestartPlan plan, Electorate electorate, const JobOutcome& outcome);
+  void start_ballot(const RestartPlanner& planner, RestartPlan plan, Electorate electorate, const JobOutcome& outcome);
   std::optional<double> fence_lost_nodes(const RestartPlanner& planner, const Electorate& electorate);
   std::vector<AttemptResult> list_results() const;
   void end_job(JobOutcome outcome);
@@ -62,6 +65,7 @@ class Coordinator {
   int link_cut_tick_count_ = 0;
   std::optional<TimePoint> success_time_;  // when this agent first knew that all ranks have returned 0
   std::optional<TimePoint> restart_deadline_;
+  std::optional<TimePoint> move_time_;      // when the ranks of a move were first known to have ended
   std::optional<TimePoint> minority_time_;  // when a restart last lacked a quorum
   bool could_restart_ = false;              // at any time so far, with the hosts that were present
 };

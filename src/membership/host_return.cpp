@@ -3,23 +3,13 @@
 #include <algorithm>
 
 #include "membership/host_assessment.h"
+#include "membership/move_planner.h"
 
 namespace libra::membership {
 namespace {
 
 constexpr Duration kMinAttemptTime = std::chrono::seconds(30);
 constexpr int kMaxDoublingCount = 16;
-
-std::vector<Member> list_standbys(const View& view, const StopState& state, const RequesterTable& requesters) {
-  std::vector<Member> standbys;
-  for (int index = view.get_node_count(); index < view.get_member_count(); ++index) {
-    if (!state.exited_members.contains(index)) standbys.push_back(view.get_member(index));
-  }
-  for (const auto& [slot, requester] : requesters.get_requesters()) {
-    if (!view.find_member(&Member::slot, slot)) standbys.push_back(requester.member);
-  }
-  return standbys;
-}
 
 // The nodes alone must be a quorum, since silent spares go unnoticed. A host that gets rank 0 may lack its input.
 bool is_restart_safe(const JobOptions& options, const View& view, const StopState& state) {
@@ -38,7 +28,7 @@ std::optional<StopCause> plan_host_return(const JobOptions& options, const View&
       checkpoint.step <= view.history.highest_step || !is_restart_safe(options, view, state))
     return std::nullopt;
   const HostAssessment assessment(options, view, view.history);
-  for (const Member& standby : list_standbys(view, state, requesters)) {
+  for (const Member& standby : list_standbys(options, view, state, requesters)) {
     const int further_fault_count = std::max(assessment.assess_host(standby).suspicion_count - 1, 0);
     const int doubling_count =
         std::min(2 * further_fault_count + view.history.planned_restart_count, kMaxDoublingCount);

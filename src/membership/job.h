@@ -5,6 +5,7 @@
 #include <limits>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -86,6 +87,35 @@ enum class VoterRole : std::uint8_t {
   kStandby,  // under a raised slot, whose vote no rerun can continue
 };
 
+// How the hosts of the next attempt differ from those of the current one.
+struct HostChange {
+  std::map<int, Member> replacements;  // by node number
+  std::set<int> vacant_node_numbers;   // of the nodes whose ranks run on the others
+  std::optional<Placement> placement;  // if it is not the job's first one
+
+  bool operator==(const HostChange& other) const = default;
+  LIBRA_FIELDS(replacements, vacant_node_numbers, placement)
+};
+
+// A change of hosts after which the ranks continue where they were frozen; see docs/moves.md.
+struct Move {
+  std::uint64_t id = 0;  // random
+  HostChange change;
+  HostChange reversal;  // gives the hosts from before the move, whether `change` has been applied or not
+  std::optional<Placement> logical_nodes;        // if they are not the nodes of the job's first placement
+  std::set<std::uint64_t> drained_incarnations;  // of the hosts that leave the job
+  // The storage generations in which the ranks have run since the last checkpoint.
+  std::set<std::uint32_t> continued_generations;
+  double image_delay_s = 0;  // until the next image is due
+  std::string text;          // such as "node 2 moves from A to B"
+  std::string error_text;    // if it is not empty, `reversal` applies
+
+  bool is_reversed() const { return !error_text.empty(); }
+  bool operator==(const Move& other) const = default;
+  LIBRA_FIELDS(id, change, reversal, logical_nodes, drained_incarnations, continued_generations, image_delay_s, text,
+               error_text)
+};
+
 // One attempt of a job.
 struct Roster {
   std::uint64_t job_id = 0;   // random; a job that is started with --resume has a new one
@@ -101,11 +131,15 @@ struct Roster {
   InputSummary input;              // what the earlier attempts got from stdin
   ResumeEvidence resume_evidence;  // from the hosts of the first attempt, spares included
   int spare_count = 0;             // that stand by in this attempt; set only for MembershipHost::start_attempt
+  std::optional<Move> move;        // if the ranks continue from one, and not from the checkpoint
+  int move_epoch_count = 0;        // of the attempts so far that have begun with a move, reversed ones included
+  int move_count = 0;              // of the moves that have not been reversed
 
-  int get_restart_count() const { return static_cast<int>(epoch) - 1; }
+  int get_restart_count() const { return static_cast<int>(epoch) - 1 - move_epoch_count; }
 
   bool operator==(const Roster& other) const = default;
-  LIBRA_FIELDS(job_id, epoch, plan_id, nodes, restart_text, placement, node_numbers, checkpoint, input, resume_evidence)
+  LIBRA_FIELDS(job_id, epoch, plan_id, nodes, restart_text, placement, node_numbers, checkpoint, input, resume_evidence,
+               move, move_epoch_count, move_count)
 };
 
 // The period in which a node's ranks may run, on the clock of MembershipHost::get_lease_time_s.
@@ -139,8 +173,9 @@ struct StopCause {
   // the node indices that lack any of their files, each with the number of files that it contributes.
   std::optional<std::map<int, int>> incomplete_nodes;
   FailureKind failure_kind = FailureKind::kOrdinary;
+  std::optional<Move> move;  // with FailureKind::kPlanned; the restart from the checkpoint is its fallback
 
-  LIBRA_FIELDS(kind, exit_status, text, failed_ranks, incomplete_nodes, failure_kind)
+  LIBRA_FIELDS(kind, exit_status, text, failed_ranks, incomplete_nodes, failure_kind, move)
 };
 
 // An error that ended `ranks` through the fatal error handler.
@@ -169,8 +204,9 @@ struct AttemptResult {
   bool is_isolated = false;  // after FailureKind::kCutLink, a large message on a new connection has reached no node
   // Replaces the job's cause, if a signal has ended in a stop at a checkpoint.
   std::optional<StopCause> revised_cause;
+  std::uint64_t move_id = 0;  // of the move whose images this host holds, if no rank has run since they were taken
 
-  LIBRA_FIELDS(exit_status, fatal_errors, profile, memory, is_complete, is_isolated, revised_cause)
+  LIBRA_FIELDS(exit_status, fatal_errors, profile, memory, is_complete, is_isolated, revised_cause, move_id)
 };
 
 struct JobOutcome {

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "membership/move_planner.h"
 #include "membership/overlay.h"
 #include "membership/report.h"
 
@@ -76,6 +77,8 @@ void Lifecycle::handle_message(Message message) {
                    {past_end->outcome, EndScope::kJob});
   } else if (!has_same_parameters) {
     return;
+  } else if (const auto* direct = std::get_if<DirectNotice>(&message.payload)) {
+    runtime_.host.deliver_notice(direct->notice);
   } else if (const auto* conflict = std::get_if<SlotConflict>(&message.payload)) {
     runtime_.send(conflict->requester, Rejection{describe_duplicate_slot(self), true});
   } else if (auto* view = std::get_if<View>(&message.payload)) {
@@ -151,6 +154,19 @@ void Lifecycle::handle_attempt_ended(AttemptResult result) {
 
 void Lifecycle::broadcast_notice(Bytes notice) {
   if (epoch_) epoch_->broadcast_notice(std::move(notice));
+}
+
+std::vector<Member> Lifecycle::list_standbys() const {
+  if (!epoch_) return {};
+  return membership::list_standbys(runtime_.options, epoch_->get_view(), epoch_->get_stop_state(), requesters_);
+}
+
+Move Lifecycle::plan_move(const MoveRequest& request, const MoveConditions& conditions) {
+  if (!epoch_) throw_error(ErrorClass::kOther, "the job is ending or restarting");
+  Move move = membership::plan_move(runtime_.options, epoch_->get_view(), epoch_->get_stop_state(), requesters_,
+                                    request, conditions);
+  move.id = runtime_.draw_id();
+  return move;
 }
 
 bool Lifecycle::end_job_if_complete() {
@@ -309,6 +325,7 @@ void Lifecycle::handle_view(View view) {
   const std::optional<Cause> cause = epoch_ ? epoch_->get_stop_state().cause : std::nullopt;
   peer_addresses_ = sample_addresses(view, index.value_or(header.sender.slot) + 1);
   non_members_.update_members(epoch_ ? epoch_->list_neighbors() : std::vector<Member>(), view);
+  runtime_.host.handle_members(view.roster, view.spares);
   if (index && !attempt_.is_running()) {
     enter_epoch(std::move(view), *index);
   } else {

@@ -30,6 +30,8 @@ class Lifecycle {
   void handle_attempt_ended(AttemptResult result);
   void broadcast_notice(Bytes notice);
   void report_last_copy(const std::string& error_text);
+  std::vector<Member> list_standbys() const;
+  Move plan_move(const MoveRequest& request, const MoveConditions& conditions);
   bool is_attempt_superseded() const { return attempt_.is_superseded(); }
 
   // Gives the host its last command when that is due. Returns true once the shutdown is complete.

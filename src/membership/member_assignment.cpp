@@ -17,25 +17,26 @@ MemberAssignment::MemberAssignment(const JobOptions& options, const View& view, 
     return std::pair(!get_health(member).is_usable_as_replacement(), get_health(member).get_score());
   });
   for (int number = 0; number < options.placement.get_node_count(); ++number) {
-    if (!std::ranges::binary_search(view.roster.node_numbers, number)) plan_.vacant_node_numbers.insert(number);
+    if (!std::ranges::binary_search(view.roster.node_numbers, number)) plan_.hosts.vacant_node_numbers.insert(number);
   }
   std::set<int> lost_node_numbers;
   for (const int index : lost_node_indices) {
     record_former_host(index);
     lost_node_numbers.insert(view.roster.node_numbers[index]);
   }
-  plan_.vacant_node_numbers.insert(lost_node_numbers.begin(), lost_node_numbers.end());
+  plan_.hosts.vacant_node_numbers.insert(lost_node_numbers.begin(), lost_node_numbers.end());
   fill_all_vacancies(lost_node_numbers);
   release_surplus_nodes();
   has_new_vacancy_ =
-      count_nodes() < rules_.max_node_count &&
-      std::ranges::any_of(lost_node_numbers, [this](int number) { return plan_.vacant_node_numbers.contains(number); });
+      count_nodes() < rules_.max_node_count && std::ranges::any_of(lost_node_numbers, [this](int number) {
+        return plan_.hosts.vacant_node_numbers.contains(number);
+      });
   replace_faulty_nodes();
 }
 
 bool MemberAssignment::has_excluded_host() const {
   return has_vacated_node_ ||
-         (rules_.may_vacate_faulty_hosts && !plan_.vacant_node_numbers.empty() && !candidates_.empty());
+         (rules_.may_vacate_faulty_hosts && !plan_.hosts.vacant_node_numbers.empty() && !candidates_.empty());
 }
 
 bool MemberAssignment::recall_former_hosts(const std::map<int, int>& incomplete_nodes) {
@@ -48,7 +49,7 @@ bool MemberAssignment::recall_former_hosts(const std::map<int, int>& incomplete_
       if (!needs_same_number || file_count == 0) replace_incomplete_node(index, file_count, needs_same_number);
     }
   }
-  return std::ranges::any_of(plan_.replacements,
+  return std::ranges::any_of(plan_.hosts.replacements,
                              [this](const auto& entry) { return may_have_more_files(entry.second, 0); });
 }
 
@@ -57,12 +58,13 @@ RestartPlan MemberAssignment::create_plan() const {
   plan.spares.assign(candidates_.begin(), candidates_.end());
   plan.spares.insert(plan.spares.end(), new_spares_.begin(), new_spares_.end());
   for (const Member& spare : plan.spares) plan.history.silent_incarnations.erase(spare.incarnation);
-  for (const auto& [number, member] : plan.replacements) plan.history.silent_incarnations.erase(member.incarnation);
+  for (const auto& [number, member] : plan.hosts.replacements)
+    plan.history.silent_incarnations.erase(member.incarnation);
   return plan;
 }
 
 void MemberAssignment::fill_all_vacancies(const std::set<int>& lost_node_numbers) {
-  const std::set<int> numbers = plan_.vacant_node_numbers;
+  const std::set<int> numbers = plan_.hosts.vacant_node_numbers;
   const auto is_usable = [this](const Member& member, int) {
     return !rules_.may_vacate_faulty_hosts || get_health(member).is_usable_as_replacement();
   };
@@ -76,13 +78,13 @@ void MemberAssignment::fill_all_vacancies(const std::set<int>& lost_node_numbers
 }
 
 int MemberAssignment::count_nodes() const {
-  return options_.placement.get_node_count() - static_cast<int>(plan_.vacant_node_numbers.size());
+  return options_.placement.get_node_count() - static_cast<int>(plan_.hosts.vacant_node_numbers.size());
 }
 
 // No vacancy has been filled if there is a surplus.
 void MemberAssignment::release_surplus_nodes() {
   for (int index = view_.get_node_count() - 1; count_nodes() > rules_.max_node_count; --index) {
-    if (!plan_.vacant_node_numbers.insert(view_.roster.node_numbers[index]).second) continue;
+    if (!plan_.hosts.vacant_node_numbers.insert(view_.roster.node_numbers[index]).second) continue;
     record_former_host(index);
     new_spares_.push_back(view_.get_member(index));
   }
@@ -93,7 +95,7 @@ void MemberAssignment::replace_faulty_nodes() {
   std::multimap<std::pair<bool, int>, int, std::greater<>> node_indices;
   for (int index = 0; index < view_.get_node_count(); ++index) {
     const int number = view_.roster.node_numbers[index];
-    if (plan_.replacements.contains(number) || plan_.vacant_node_numbers.contains(number)) continue;
+    if (plan_.hosts.replacements.contains(number) || plan_.hosts.vacant_node_numbers.contains(number)) continue;
     if (number == 0 && rules_.does_node_zero_hold_input && !rules_.is_last_retry) continue;
     const HostHealth& health = get_health(view_.get_member(index));
     if (health.last_fault_kind || health.has_last_rank_failure)
@@ -116,13 +118,14 @@ void MemberAssignment::replace_faulty_node(int node_index) {
            (rules_.is_last_retry && health.has_last_rank_failure && other.incident_count == 0);
   });
   // A rank that has failed on its host and on a spare has not been tried on the survivors.
-  const bool is_last_chance = rules_.is_last_retry && !health.last_fault_kind && plan_.vacant_node_numbers.empty() &&
+  const bool is_last_chance = rules_.is_last_retry && !health.last_fault_kind &&
+                              plan_.hosts.vacant_node_numbers.empty() &&
                               view_.get_node_count() == options_.placement.get_node_count() && !candidates_.empty();
   const int number = view_.roster.node_numbers[node_index];
   if (replacement) {
-    plan_.replacements[number] = *replacement;
+    plan_.hosts.replacements[number] = *replacement;
   } else if ((is_faulty || is_last_chance) && rules_.may_vacate_faulty_hosts) {
-    plan_.vacant_node_numbers.insert(number);
+    plan_.hosts.vacant_node_numbers.insert(number);
     has_vacated_node_ = true;
   } else {
     return;
@@ -148,17 +151,17 @@ bool MemberAssignment::may_have_more_files(const Member& member, int file_count)
 
 void MemberAssignment::replace_incomplete_node(int node_index, int file_count, bool needs_same_number) {
   const int number = view_.roster.node_numbers[node_index];
-  if (plan_.vacant_node_numbers.contains(number)) return;
+  if (plan_.hosts.vacant_node_numbers.contains(number)) return;
   // The standby that takes over from a lost node gives way only if it has no files.
-  const bool is_replaced = plan_.replacements.contains(number);
-  const Member node = is_replaced ? plan_.replacements[number] : view_.get_member(node_index);
+  const bool is_replaced = plan_.hosts.replacements.contains(number);
+  const Member node = is_replaced ? plan_.hosts.replacements[number] : view_.get_member(node_index);
   if (is_replaced && may_have_more_files(node, 0)) return;
   if (is_replaced) file_count = 0;
   const std::optional<Member> former_host = take_candidate([&](const Member& member) {
     return may_have_more_files(member, file_count) && (!needs_same_number || find_former_node_number(member) == number);
   });
   if (!former_host) return;
-  plan_.replacements[number] = *former_host;
+  plan_.hosts.replacements[number] = *former_host;
   if (!find_former_node_number(node))
     plan_.history.hosts[options_.get_original_slot(node.slot)].former_node_number = number;
   plan_.history.file_counts[node.incarnation] = file_count;
@@ -176,11 +179,11 @@ std::optional<Member> MemberAssignment::take_candidate(const std::function<bool(
 void MemberAssignment::fill_vacancies(const std::set<int>& numbers,
                                       const std::function<bool(const Member&, int number)>& is_suitable) {
   for (const int number : std::set(numbers)) {
-    if (!plan_.vacant_node_numbers.contains(number) || count_nodes() >= rules_.max_node_count) continue;
+    if (!plan_.hosts.vacant_node_numbers.contains(number) || count_nodes() >= rules_.max_node_count) continue;
     const auto candidate = take_candidate([&](const Member& member) { return is_suitable(member, number); });
     if (!candidate) continue;
-    plan_.replacements[number] = *candidate;
-    plan_.vacant_node_numbers.erase(number);
+    plan_.hosts.replacements[number] = *candidate;
+    plan_.hosts.vacant_node_numbers.erase(number);
   }
 }
 

@@ -31,6 +31,8 @@ class Membership::Implementation {
   }
 
   bool has_ended() const { return has_ended_; }
+  membership::AgentRuntime& get_runtime() { return runtime_; }
+  membership::Lifecycle& get_lifecycle() { return lifecycle_; }
   bool is_attempt_superseded() const { return lifecycle_.is_attempt_superseded(); }
 
  private:
@@ -120,6 +122,20 @@ void Membership::handle_attempt_ended(AttemptResult result) {
 void Membership::broadcast_notice(Bytes notice) {
   implementation_->post_event([notice = std::move(notice)](auto& lifecycle) { lifecycle.broadcast_notice(notice); });
 }
+
+void Membership::send_notice(const Member& recipient, Bytes notice) {
+  implementation_->post_event([this, recipient, notice = std::move(notice)](auto&) {
+    implementation_->get_runtime().send(recipient, membership::DirectNotice{notice});
+  });
+}
+
+std::vector<Member> Membership::list_standbys() const { return implementation_->get_lifecycle().list_standbys(); }
+
+Move Membership::plan_move(const MoveRequest& request, const MoveConditions& conditions) {
+  return implementation_->get_lifecycle().plan_move(request, conditions);
+}
+
+const Member& Membership::get_own_member() const { return implementation_->get_runtime().get_self(); }
 
 void Membership::report_last_copy(std::string error_text) {
   implementation_->post_event(

@@ -4,7 +4,7 @@
 
 #include <memory>
 
-#include "membership/job.h"
+#include "membership/move_request.h"
 
 namespace libra {
 
@@ -51,7 +51,9 @@ class MembershipHost {
   virtual void handle_checkpoint(const CheckpointSummary& checkpoint) = 0;
   // On the node of a one-node attempt: every spare that may still restart the job knows of the checkpoint of `version`.
   virtual void handle_checkpoint_acknowledged(std::uint64_t version) = 0;
-  // A notice from broadcast_notice(), once on every agent, the sender included.
+  // The job has a new attempt, with or without this agent. It precedes start_attempt().
+  virtual void handle_members(const Roster& /*roster*/, const std::vector<Member>& /*spares*/) {}
+  // A notice from broadcast_notice(), once on every agent, the sender included, or one from send_notice().
   virtual void deliver_notice(ByteView notice) = 0;
   // Instead of end_job(), on a standby whose job is gone: continue with a new Membership, as a rerun would.
   virtual void join_next_job() = 0;
@@ -94,6 +96,12 @@ class Membership {
   // Reliably floods a small notice to all agents within the current attempt, in no particular order. An agent that
   // falls more than 64 notices behind misses the oldest.
   void broadcast_notice(Bytes notice);
+  // Sends a notice to one agent of the job, which need not be a member. Best effort, as MembershipHost::send_message.
+  void send_notice(const Member& recipient, Bytes notice);
+  // As in move_planner.h. Report the result as a cause once every host has its images.
+  std::vector<Member> list_standbys() const;
+  Move plan_move(const MoveRequest& request, const MoveConditions& conditions);
+  const Member& get_own_member() const;
   // Call after end_job(), with the error of the last copy to the archive or an empty text, and exit once has_ended().
   // In join mode each standby has an exit status of its own, so the nodes withhold their success until then.
   void report_last_copy(std::string error_text);

@@ -216,8 +216,16 @@ struct PastJobEnd {
   LIBRA_FIELDS(job_id, epoch, outcome)
 };
 
-using Payload = std::variant<JoinRequest, JoinReply, SlotConflict, Rejection, AddressReused, View, Heartbeat,
-                             GossipUpdate, Poll, Status, VoteRequest, Vote, JobEnd, ChosenPlan, PastJobEnd>;
+// For the host of one agent, whatever its role and its epoch.
+struct DirectNotice {
+  Bytes notice;
+
+  LIBRA_FIELDS(notice)
+};
+
+using Payload =
+    std::variant<JoinRequest, JoinReply, SlotConflict, Rejection, AddressReused, View, Heartbeat, GossipUpdate, Poll,
+                 Status, VoteRequest, Vote, JobEnd, ChosenPlan, PastJobEnd, DirectNotice>;
 
 struct Header {
   std::uint64_t parameter_digest = 0;

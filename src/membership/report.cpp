@@ -169,13 +169,13 @@ std::string describe_host_replacement(int number, const Member& host, int fault_
 std::string describe_survivor_placement(const RestartPlan& plan, const Placement& initial_placement) {
   double max_load = 1;
   for (int number = 0, index = 0; number < initial_placement.get_node_count(); ++number) {
-    if (plan.vacant_node_numbers.contains(number)) continue;
-    max_load = std::max(max_load, static_cast<double>(plan.placement->get_local_rank_count(index++)) /
+    if (plan.hosts.vacant_node_numbers.contains(number)) continue;
+    max_load = std::max(max_load, static_cast<double>(plan.hosts.placement->get_local_rank_count(index++)) /
                                       initial_placement.get_local_rank_count(number));
   }
   return format_text(
       "warning: no spare is left, so the ranks of {} run on the remaining nodes; a step may take {:.2g} times as long",
-      format_node_list({plan.vacant_node_numbers.begin(), plan.vacant_node_numbers.end()}), max_load);
+      format_node_list({plan.hosts.vacant_node_numbers.begin(), plan.hosts.vacant_node_numbers.end()}), max_load);
 }
 
 JobOutcome describe_join_timeout(const JobOptions& options, const std::string& missing_nodes) {

@@ -74,7 +74,7 @@ RestartHistory RestartPlanner::update_history(const StopCause& cause) const {
     if (view_.get_node_count() == runtime_.options.placement.get_node_count()) history.planned_restart_count = 0;
   }
   const bool is_planned = cause.failure_kind == FailureKind::kPlanned;
-  history.planned_restart_count += is_planned ? 1 : 0;
+  history.planned_restart_count += is_planned && !cause.move ? 1 : 0;
   if (!cause.incomplete_nodes) history.file_counts.clear();
   history.record_failure(list_faults(cause), view_.get_node_count(), !is_planned && !cause.incomplete_nodes);
   for (const int index : list_unavailable_nodes()) {
@@ -112,9 +112,40 @@ std::optional<MemberAssignment> RestartPlanner::assign_members(const StopCause& 
   return assignment;
 }
 
+bool RestartPlanner::can_ranks_continue(const Move& move) const {
+  for (int index = 0; index < view_.get_node_count(); ++index) {
+    if (!is_available(index) || statuses_.find_result(index)->move_id != move.id) return false;
+  }
+  return true;
+}
+
+std::optional<RestartPlan> RestartPlanner::assign_moved_nodes(const Move& move, const RestartHistory& history) const {
+  RestartPlan plan{.history = history, .hosts = move.is_reversed() ? move.reversal : move.change, .move = move};
+  plan.restart_text = move.is_reversed() ? "the nodes stay on their hosts: " + move.error_text : move.text;
+  std::deque<Member> standbys = list_candidates();
+  standbys.insert(standbys.end(), view_.roster.nodes.begin(), view_.roster.nodes.end());
+  std::set<std::uint64_t> node_incarnations;
+  for (const Member& node : apply_host_change(view_.roster, plan.hosts, runtime_.options.placement).nodes)
+    node_incarnations.insert(node.incarnation);
+  const auto is_node = [&](const Member& member) { return node_incarnations.contains(member.incarnation); };
+  if (std::erase_if(standbys, is_node) != node_incarnations.size()) return std::nullopt;
+  for (int index = 0; index < view_.get_node_count(); ++index) {
+    if (const Member& node = view_.get_member(index); !is_node(node))
+      plan.history.hosts[runtime_.options.get_original_slot(node.slot)].former_node_number =
+          view_.roster.node_numbers[index];
+  }
+  for (const Member& standby : standbys) {
+    plan.history.silent_incarnations.erase(standby.incarnation);
+    if (move.is_reversed() || !move.drained_incarnations.contains(standby.incarnation)) plan.spares.push_back(standby);
+  }
+  for (const auto& [number, member] : plan.hosts.replacements)
+    plan.history.silent_incarnations.erase(member.incarnation);
+  return plan;
+}
+
 // Faults on most hosts have a common cause.
 bool RestartPlanner::can_survivors_run(const RestartPlan& plan) const {
-  const auto node_count = runtime_.options.placement.get_node_count() - std::ssize(plan.vacant_node_numbers);
+  const auto node_count = runtime_.options.placement.get_node_count() - std::ssize(plan.hosts.vacant_node_numbers);
   return 2 * node_count >= view_.get_node_count() && place_ranks(plan);
 }
 
@@ -178,8 +209,8 @@ std::optional<Placement> RestartPlanner::place_ranks(const RestartPlan& plan) co
   }
   std::map<int, int> capacities;
   for (int number = 0; number < initial_placement.get_node_count(); ++number) {
-    if (plan.vacant_node_numbers.contains(number)) continue;
-    const bool is_known = available_sizes.contains(number) && !plan.replacements.contains(number);
+    if (plan.hosts.vacant_node_numbers.contains(number)) continue;
+    const bool is_known = available_sizes.contains(number) && !plan.hosts.replacements.contains(number);
     const std::uint64_t available_size = is_known ? available_sizes[number] : min_available_size;
     capacities[number] =
         static_cast<int>(std::min<std::uint64_t>(available_size / rank_size, runtime_.options.max_local_rank_count));

@@ -29,6 +29,10 @@ class RestartPlanner {
   bool may_use_survivors() const;
   // Returns nothing while a member is undecided.
   std::optional<MemberAssignment> assign_members(const StopCause& cause, const RestartHistory& history) const;
+  // Whether every node has ended its ranks where `move` has frozen them.
+  bool can_ranks_continue(const Move& move) const;
+  // Returns the plan for `move`, or nothing if one of its hosts is not present.
+  std::optional<RestartPlan> assign_moved_nodes(const Move& move, const RestartHistory& history) const;
   // The spares that do not answer, but have been silent too briefly to count as lost.
   std::vector<Member> list_suspected_spares() const;
   bool has_undecided_spare() const;

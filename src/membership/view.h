@@ -17,16 +17,28 @@ struct RestartPlan {
   CheckpointSummary checkpoint;
   InputSummary input;
   std::string restart_text;
-  std::map<int, Member> replacements;  // by node number
-  std::set<int> vacant_node_numbers;   // of the nodes whose ranks run on the others
-  std::optional<Placement> placement;  // if it is not the job's first one
+  HostChange hosts;
   std::vector<Member> spares;
   std::optional<JobProfile> profile;
   double start_delay_s = 0;  // as in View
+  std::optional<Move> move;  // as in Roster
 
-  LIBRA_FIELDS(plan_id, history, checkpoint, input, restart_text, replacements, vacant_node_numbers, placement, spares,
-               profile, start_delay_s)
+  LIBRA_FIELDS(plan_id, history, checkpoint, input, restart_text, hosts, spares, profile, start_delay_s, move)
 };
+
+// Returns a roster with only the nodes, their numbers and the placement.
+inline Roster apply_host_change(const Roster& roster, const HostChange& change, const Placement& initial_placement) {
+  std::map<int, Member> nodes = change.replacements;
+  for (std::size_t index = 0; index < roster.nodes.size(); ++index)
+    nodes.emplace(roster.node_numbers[index], roster.nodes[index]);
+  Roster next{.placement = change.placement.value_or(initial_placement)};
+  for (auto& [number, member] : nodes) {
+    if (change.vacant_node_numbers.contains(number)) continue;
+    next.node_numbers.push_back(number);
+    next.nodes.push_back(std::move(member));
+  }
+  return next;
+}
 
 struct View {
   Roster roster;
@@ -64,27 +76,20 @@ struct View {
   }
 
   View apply_plan(const RestartPlan& plan, const Placement& initial_placement) const {
-    std::map<int, Member> nodes = plan.replacements;
-    for (int index = 0; index < get_node_count(); ++index)
-      nodes.emplace(roster.node_numbers[index], roster.nodes[index]);
-    View next{{.job_id = roster.job_id,
-               .epoch = roster.epoch + 1,
-               .plan_id = plan.plan_id,
-               .restart_text = plan.restart_text,
-               .placement = plan.placement.value_or(initial_placement),
-               .checkpoint = plan.checkpoint,
-               .input = plan.input,
-               .resume_evidence = roster.resume_evidence},
-              plan.spares,
-              plan.history,
-              plan.profile,
-              plan.start_delay_s};
-    for (auto& [number, member] : nodes) {
-      if (plan.vacant_node_numbers.contains(number)) continue;
-      next.roster.node_numbers.push_back(number);
-      next.roster.nodes.push_back(std::move(member));
-    }
-    return next;
+    Roster next = apply_host_change(roster, plan.hosts, initial_placement);
+    next.job_id = roster.job_id;
+    next.epoch = roster.epoch + 1;
+    next.plan_id = plan.plan_id;
+    next.restart_text = plan.restart_text;
+    next.checkpoint = plan.checkpoint;
+    next.input = plan.input;
+    next.resume_evidence = roster.resume_evidence;
+    next.move = plan.move;
+    next.move_epoch_count = roster.move_epoch_count + (plan.move ? 1 : 0);
+    next.move_count = roster.move_count;
+    if (plan.move && !plan.move->is_reversed()) ++next.move_count;
+    if (plan.move && plan.move->is_reversed() && roster.move && roster.move->id == plan.move->id) --next.move_count;
+    return {std::move(next), plan.spares, plan.history, plan.profile, plan.start_delay_s};
   }
 
   LIBRA_FIELDS(roster, spares, history, profile, start_delay_s)

@@ -73,6 +73,11 @@ struct NodeOptions {
   ResumeEvidence resume_evidence;
   ArgumentPaths argument_paths;  // of `command`
 
+  // These are set after a move, whose ranks continue in this attempt without a restore from the checkpoint.
+  bool trusts_stored_files = false;            // the recovery reads none of them, since the ranks wait for it
+  std::optional<Placement> logical_placement;  // the ranks' own nodes
+  std::set<Generation> continued_generations;  // the next checkpoint includes all that the ranks did in them
+
   int get_node_number() const { return node_number.value_or(node_index); }
   std::string get_node_directory() const { return join_path(directory, format_node_name(get_node_number())); }
   RedundancyLayout get_layout() const { return {placement.get_node_count(), redundancy}; }

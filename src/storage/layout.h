@@ -43,6 +43,11 @@ constexpr std::uint32_t get_save_number(Version version) {
   return static_cast<std::uint32_t>(version) % kRepetitionStride;
 }
 
+// As an ancestor, it stands for all that the ranks did in `generation`: no save has a higher sequence or save number.
+constexpr Version compose_final_version(Generation generation) {
+  return compose_version(generation, 4 * kRepetitionStride - 1);
+}
+
 // A shard, or a fragment of the shards from `rank` on.
 struct FileId {
   std::int32_t rank = 0;

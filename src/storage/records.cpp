@@ -92,10 +92,12 @@ bool CommitRecord::has_same_contents(const CommitRecord& other) const {
   return job_id == other.job_id && step == other.step && block_size == other.block_size && shards == other.shards;
 }
 
-void CommitRecord::inherit_ancestors(const CommitRecord& parent) {
+void CommitRecord::inherit_ancestors(const CommitRecord& parent, const std::set<Generation>& continued_generations) {
   ancestors = parent.ancestors;
+  for (const Generation generation : continued_generations)
+    ancestors.emplace(compose_final_version(generation), job_id);
   if (get_generation(parent.version) != get_generation(version)) ancestors.emplace(parent.version, parent.job_id);
-  if (ancestors.size() > kMaxAncestorCount) ancestors.erase(ancestors.begin());
+  while (ancestors.size() > kMaxAncestorCount) ancestors.erase(ancestors.begin());
 }
 
 std::optional<bool> CommitRecord::is_descendant_of(const CommitRecord& other) const {

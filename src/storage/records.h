@@ -68,7 +68,8 @@ struct CommitRecord {
   std::int64_t get_unix_time_ns() const;
   // Whether both are revisions of one checkpoint.
   bool has_same_contents(const CommitRecord& other) const;
-  void inherit_ancestors(const CommitRecord& parent);
+  // `continued_generations` are those of this job whose ranks have continued in a later one; see compose_final_version.
+  void inherit_ancestors(const CommitRecord& parent, const std::set<Generation>& continued_generations = {});
   // Whether this checkpoint is `other` or continues it. Returns nothing if `other` precedes the recorded ancestors.
   std::optional<bool> is_descendant_of(const CommitRecord& other) const;
   // The fragments that cover the shard of `rank`, in ascending order.

@@ -166,9 +166,9 @@ void RecoveryProtocol::verify_next_block() {
   const Outcome damage = capture_failure([&] {
     if (!reader_)
       reader_ = open_stored_file(context_.environment.disk, copy.checkpoint_path, *plan_.checkpoint, copy.file);
-    if (!reader_->is_at_end()) reader_->read_block();
+    if (!reader_->is_at_end() && !options_.trusts_stored_files) reader_->read_block();
   });
-  if (damage || reader_->is_at_end()) {
+  if (damage || reader_->is_at_end() || options_.trusts_stored_files) {
     record_copy(copy, add_prefix(damage, format_text("node {}", options_.get_node_number())));
     reader_.reset();
     unverified_copies_.pop_front();

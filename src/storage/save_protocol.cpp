@@ -107,9 +107,10 @@ CommitRecord SaveProtocol::create_commit_record(const StoreReport& report) const
                       .fragment_sets = report.files.fragment_sets,
                       .argument_targets = report.argument_targets,
                       .is_image = report.vote.is_image};
-  record.mapping_rank_counts =
-      context_.checkpoint ? context_.checkpoint->mapping_rank_counts : list_rank_counts(options_.placement);
-  if (context_.checkpoint) record.inherit_ancestors(*context_.checkpoint);
+  record.mapping_rank_counts = context_.checkpoint
+                                   ? context_.checkpoint->mapping_rank_counts
+                                   : list_rank_counts(options_.logical_placement.value_or(options_.placement));
+  if (context_.checkpoint) record.inherit_ancestors(*context_.checkpoint, options_.continued_generations);
   for (const auto& [rank, digest] : report.files.digests) record.shards.push_back(digest);
   return record;
 }

@@ -86,7 +86,7 @@ void ReferenceModel::record_vote(const SimulatedAgent& agent) {
   if (vote.voter.epoch > last_epoch_.epoch) {
     require(highest_vote_.accepted_plan.has_value(), "an epoch begins without an accepted plan");
     const membership::RestartPlan plan = *std::exchange(highest_vote_, {}).accepted_plan;
-    node_count_ = cluster_.config.node_count - static_cast<int>(plan.vacant_node_numbers.size());
+    node_count_ = cluster_.config.node_count - static_cast<int>(plan.hosts.vacant_node_numbers.size());
     member_count_ = node_count_ + static_cast<int>(plan.spares.size());
     last_epoch_ = vote.voter;
     epoch_start_time_ = cluster_.scheduler.get_time();
