@@ -53,6 +53,7 @@ class Agent : public MembershipHost {
         membership_(std::in_place, create_membership_options(job, options_), *this),
         membership_timer_(loop_, [this] { membership_->handle_timer(); }),
         slow_vote_timer_(loop_, [this] { checkpoint_service_->probe_disk([] {}); }) {
+    processes_->signal_state.try_stop_job = [this] { return stop_scheduler_.try_stop_for_signal(); };
     processes_->watchdog_lease = options_.watchdog_lease;
     if (job.checkpoint_directory.empty()) return;
     vote_file_.emplace(loop_, job.get_node_directory(options_.slot));
@@ -71,10 +72,10 @@ class Agent : public MembershipHost {
     signal_scope_.handle_job_end();
     attempt_.reset();
     if (is_launcher_closed_ && !outcome_) return;
-    if (outcome_ && outcome_->exit_status == 0 && checkpoint_service_) checkpoint_service_->handle_job_success();
-    if (outcome_ && outcome_->exit_status == 0)
-      journal_.thread.handle_job_success([this] { return is_launcher_closed_; });
-    if (outcome_ && checkpoint_service_ && !membership_->is_attempt_superseded()) archive_last_checkpoint();
+    const bool has_finished = outcome_ && outcome_->exit_status == 0 && !stop_scheduler_.has_ended_for_signal();
+    if (has_finished && checkpoint_service_) checkpoint_service_->handle_job_success();
+    if (has_finished) journal_.thread.handle_job_success([this] { return is_launcher_closed_; });
+    if (outcome_ && checkpoint_service_ && !membership_->is_attempt_superseded()) archive_last_checkpoint(has_finished);
     while (is_shutting_down_ && !membership_->has_ended() && !is_launcher_closed_) loop_.run_once();
     if (outcome_) send_to_launcher(*outcome_);
     const TimePoint deadline = Clock::now() + kFlushTimeout;
@@ -198,7 +199,20 @@ class Agent : public MembershipHost {
                 }};
   }
 
+  StopScheduler::Handlers create_stop_handlers() {
+    return {
+        .is_first_node = [this] { return attempt_ && signal_scope_.is_first_node(); },
+        .has_checkpoint = [this] { return is_checkpoint_known_; },
+        .get_readiness = [this] { return attempt_ ? attempt_->get_stop_readiness() : StopReadiness::kImpossible; },
+        .get_longest_archive_copy =
+            [this] { return checkpoint_service_ ? checkpoint_service_->get_longest_archive_copy() : Duration::zero(); },
+        .request_stop = [this] { attempt_->request_stop(); },
+        .interrupt_job = [this](const auto&... causes) { attempt_->interrupt_job(causes...); },
+        .print_diagnostic = [this](const std::string& text) { send_to_launcher(Diagnostic{text}); }};
+  }
+
   void handle_user_signal(int signal_number) {
+    stop_scheduler_.record_user_signal();
     if (!attempt_) {
       processes_->signal_state.pending_signals[signal_number] = Clock::now();
       return;
@@ -236,9 +250,9 @@ class Agent : public MembershipHost {
         [this] { loop_.post([this] { send_to_launcher(FlushNotice{.is_pending = --pending_flush_count_ > 0}); }); });
   }
 
-  void archive_last_checkpoint() {
-    const std::optional<std::string> error_text = checkpoint_service_->archive_last_checkpoint(
-        outcome_->exit_status == 0, [this] { return is_launcher_closed_; });
+  void archive_last_checkpoint(bool has_finished) {
+    const std::optional<std::string> error_text =
+        checkpoint_service_->archive_last_checkpoint(has_finished, [this] { return is_launcher_closed_; });
     send_to_launcher(error_text ? AgentMessage(ArchiveFailure{*error_text}) : ArchiveSuccess());
     membership_->report_last_copy(error_text.value_or(""));
   }
@@ -260,7 +274,7 @@ class Agent : public MembershipHost {
       attempt_.emplace(AgentContext{loop_, job_, listener_, *membership_, *processes_, storage, print_diagnostic,
                                     std::bind_front(&Agent::leave_job, this), first_attempt_time_,
                                     std::bind_front(&Agent::report_pending_output, this), journal_, output_sync_,
-                                    [this] { send_to_launcher(FinalImageNotice()); }},
+                                    [this] { send_to_launcher(FinalImageNotice()); }, stop_scheduler_},
                        roster, node_index);
       if (is_suspended_) attempt_->get_ranks().send_signal(SIGSTOP, true);
     } catch (const Error& error) {
@@ -353,6 +367,7 @@ class Agent : public MembershipHost {
   std::optional<VoteFile> vote_file_;
   std::optional<CheckpointService> checkpoint_service_;
   JobJournal journal_{loop_};
+  StopScheduler stop_scheduler_{loop_, job_, create_stop_handlers()};
   bool is_checkpoint_known_ = false;
   bool is_standing_by_ = true;  // until the first attempt
   bool is_suspended_ = false;

@@ -109,7 +109,11 @@ ImageService::Handlers Attempt::create_image_handlers() {
               },
           .on_frozen = [this](std::uint32_t save_number) { journal_.pass_boundary(save_number); },
           .on_unsupported = [this] { journal_.handle_image_refusal(); },
-          .on_captured = [this](Duration stall_time) { profiler_.record_image_stall(segments_, stall_time); },
+          .on_captured =
+              [this](Duration stall_time) {
+                profiler_.record_image_stall(segments_, stall_time);
+                agent_.stop_scheduler.record_stall(stall_time);
+              },
           .on_save_ended = std::bind_front(&Attempt::handle_image_save_end, this),
           .print_diagnostic = agent_.print_diagnostic};
 }
@@ -185,6 +189,12 @@ void Attempt::stop(const StopCause& cause) {
   deferred_cause_ = cause;
   deferral_timer_.start_after(convert_to_duration(agent_.job.grace_period_s));
   agent_.report_final_image();
+}
+
+void Attempt::interrupt_job(const StopCause& cause, const std::optional<StopCause>& final_cause) {
+  if (deferred_cause_ || (is_stopping_ && !has_failure())) return;
+  if (!have_ranks_ended_) revised_cause_ = final_cause;
+  agent_.membership.report_cause(have_ranks_ended_ ? final_cause.value_or(cause) : cause);
 }
 
 // An image that is under way may take longer than the grace period. Membership's own deadline ends the wait for it.
@@ -294,6 +304,7 @@ void Attempt::handle_checkpoint(const CheckpointSummary& checkpoint) {
 
 void Attempt::handle_confirmation(const CheckpointSummary& checkpoint) {
   profiler_.handle_checkpoint_confirmed();
+  agent_.stop_scheduler.record_save_end(checkpoint.image_nodes.has_value());
   const bool has_verdicts = !checkpoint.image_nodes;
   if (has_verdicts && !std::exchange(has_confirmed_save_, true) && roster_.nodes.size() == 1) held_replies_.emplace();
   handle_checkpoint(checkpoint);
@@ -314,6 +325,7 @@ void Attempt::handle_checkpoint_acknowledged(std::uint64_t version) {
 }
 
 void Attempt::sync_output(std::set<std::string> paths) const {
+  agent_.stop_scheduler.record_save_start();
   agent_.output_sync.start(agent_.processes, std::move(paths),
                            std::bind_front(&CheckpointService::handle_output_synced, agent_.checkpoint_service));
 }

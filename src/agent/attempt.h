@@ -44,6 +44,7 @@ struct AgentContext {
   JobJournal& journal;
   OutputSync& output_sync;
   std::function<void()> report_final_image;  // see FinalImageNotice
+  StopScheduler& stop_scheduler;
 };
 
 class Attempt {
@@ -54,6 +55,12 @@ class Attempt {
 
   void renew_lease(const Lease& lease);
   void stop(const StopCause& cause);
+  StopReadiness get_stop_readiness() const {
+    return images_ ? images_->get_stop_readiness() : StopReadiness::kImpossible;
+  }
+  void request_stop() { images_->request_stop(); }
+  // As in StopScheduler::Handlers. A job that is already ending keeps its cause.
+  void interrupt_job(const StopCause& cause, const std::optional<StopCause>& final_cause);
   void handle_remote_exit(const StopCause& cause) { early_exit_detector_.handle_remote_exit(cause); }
   void handle_checkpoint_acknowledged(std::uint64_t version);
   std::vector<int> list_linked_nodes() const;

@@ -55,6 +55,8 @@ struct JobDescription {
   double join_timeout_s = 120;
   double restart_timeout_s = 120;
   double storage_timeout_s = 60;
+  double time_limit_s = 0;  // from the agent's start; zero for none
+  bool is_time_limit_explicit = false;
   bool is_strict_send = false;
   NetworkMode network_mode = NetworkMode::kAuto;
   // What a checkpoint records: the path and arguments of each program. Empty if they are unknown.
@@ -68,6 +70,8 @@ struct JobDescription {
   SlowHostMode slow_host_mode = SlowHostMode::kMove;
   bool should_print_bindings = false;
   bool should_print_report = false;
+  std::string output_label;               // starts each line of a rank, with its number for "%r"
+  std::string network_description;        // for the report; only the launcher has it
   std::string report_path;                // for JSON; may be empty
   std::optional<std::string> input_copy;  // all of stdin, if rank 0 can have it without the launcher
 
@@ -94,7 +98,8 @@ struct JobDescription {
                should_restart_on_survivors, is_join_mode, is_on_one_host, storage_timeout_s, command, argument_paths,
                failure_timeout_s, progress_timeout_s, grace_period_s, join_timeout_s, restart_timeout_s, is_strict_send,
                network_mode, resume_command, resume_or_start_command, original_command, binding, balance,
-               slow_host_mode, should_print_bindings, should_print_report, report_path, input_copy, rollback_exclusions)
+               slow_host_mode, should_print_bindings, should_print_report, report_path, input_copy, rollback_exclusions,
+               time_limit_s, is_time_limit_explicit, output_label)
 };
 
 inline Duration convert_to_duration(double seconds) {

@@ -36,6 +36,8 @@ JobDescription read_job_options() {
       throw_error(ErrorClass::kArgument, "--bind-to={} needs Libra's mpiexec; use srun --cpu-bind",
                   job.binding.get_unit_name());
     }
+    if (!job.output_label.empty())
+      throw_error(ErrorClass::kArgument, "rank labels need Libra's mpiexec; use srun --label");
     job.spare_count = job.max_restarts = 0;
     job.resume_command.clear();
     return job;

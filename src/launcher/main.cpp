@@ -15,6 +15,7 @@
 #include "launcher/relay_protocol.h"
 #include "launcher/remote_launch.h"
 #include "launcher/remote_shell.h"
+#include "launcher/time_limit.h"
 #include "process/descriptors.h"
 #include "process/signal_reader.h"
 #include "process/signal_recorder.h"
@@ -34,8 +35,11 @@ void check_resumed_directory(const JobDescription& job) {
 
 int run_job(const CommandLine& command, rlim_t rank_descriptor_limit) {
   block_signals({SIGUSR1, SIGUSR2});  // until the launcher reads them
-  const JobPlan plan = plan_job(command, list_slurm_hosts());
+  JobPlan plan = plan_job(command, list_slurm_hosts());
   report_ignored_settings(command);
+  if (!plan.job.is_time_limit_explicit && !plan.job.checkpoint_directory.empty()) {
+    if (const auto remaining_s = query_remaining_time()) plan.job.time_limit_s = std::max(*remaining_s, kMinTimeLimitS);
+  }
   const bool is_remote = plan.mode == LaunchMode::kSsh || plan.mode == LaunchMode::kSlurm;
   if (is_remote) return run_remote_job(plan, command.ssh_command);
   for (const Program& program : plan.job.programs) locate_program(program);

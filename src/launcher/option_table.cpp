@@ -9,6 +9,7 @@
 #include "launcher/binding_syntax.h"
 #include "launcher/parse_number.h"
 #include "launcher/report_file.h"
+#include "launcher/time_limit.h"
 
 namespace libra {
 namespace {
@@ -174,6 +175,12 @@ void define_recovery_options(CLI::App& parser, CommandLine& command) {
   add_seconds(parser, "--progress-timeout",
               "Time outside MPI after which a rank that the job waits for has failed; 0 for never",
               kMinProgressTimeoutS, job.progress_timeout_s);
+  add_text(parser, "--time-limit", "TIME",
+           "Stop at a checkpoint within SECONDS or H:MM:SS; 0 for never [the allocation's]",
+           [&job](const std::string& text) {
+             job.time_limit_s = parse_time_limit(text);
+             job.is_time_limit_explicit = true;
+           });
   add_seconds(parser, "--grace-period", "Time for survivors to exit", 0, job.grace_period_s);
   add_seconds(parser, "--join-timeout", "Time for all nodes to join", 0, job.join_timeout_s);
   add_seconds(parser, "--restart-timeout", "Time for lost nodes to be replaced", 0, job.restart_timeout_s);
@@ -221,6 +228,13 @@ void define_network_option(CLI::App& parser, JobDescription& job) {
       ->envname(job.programs.size() == 1 ? "LIBRA_NETWORK" : "");
 }
 
+void define_label_options(CLI::App& parser, JobDescription& job) {
+  parser.add_flag_callback(
+      "-l,--label,--prepend-rank,--tag-output", [&job] { job.output_label = "[%r] "; },
+      "Start each line of output with [RANK]");
+  add_string(parser, "--prepend-pattern", "TEXT", "Start it with TEXT, in which %r is the rank", job.output_label);
+}
+
 // These ask for what Libra does anyway, or tune another library.
 void define_ignored_options(CLI::App& parser, CommandLine& command) {
   parser.add_flag("--oversubscribe,--allow-run-as-root,--use-hwthread-cpus,--genvall,--envall")->group("");
@@ -241,6 +255,7 @@ void define_options(CLI::App& parser, CommandLine& command, Environment& job_env
   define_network_option(parser, command.job);
   parser.add_flag_callback(
       "--strict-send", [&command] { command.job.is_strict_send = true; }, "Make every standard send synchronous");
+  define_label_options(parser, command.job);
   add_path(parser, "--wdir,--wd", "DIRECTORY", "Working directory of this program",
            [&program](const std::string& path) { program.working_directory = std::filesystem::absolute(path); });
   add_variable(parser, "-x", "Set a variable for all programs", job_environment);

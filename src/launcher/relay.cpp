@@ -9,6 +9,7 @@
 #include "launcher/agent_relay.h"
 #include "launcher/lease_watchdog.h"
 #include "launcher/relay_setup.h"
+#include "launcher/time_limit.h"
 #include "network/mesh.h"
 #include "network/socket.h"
 #include "process/job_signals.h"
@@ -54,7 +55,10 @@ class Relay {
     if (is_job_step()) agent.slurm_daemon_pid = ::getppid();
     const SignalReader signal_reader(loop_, list_job_signals({get_relay_signal()}),
                                      std::bind_front(&Relay::handle_signal, this));
-    AgentHandle handle = fork_agent(bootstrap_.job, std::move(agent), bootstrap_.has_merged_output);
+    JobDescription job = bootstrap_.job;
+    if (job.time_limit_s > 0)
+      job.time_limit_s = std::max(job.time_limit_s - convert_to_seconds(Clock::now() - launch_time_), kMinTimeLimitS);
+    AgentHandle handle = fork_agent(job, std::move(agent), bootstrap_.has_merged_output);
     agent_pid_ = handle.pid;
     LeaseWatchdog lease_watchdog(loop_, handle);
     agent_relay_.emplace(loop_, bootstrap_.job, std::move(handle),
@@ -113,7 +117,10 @@ class Relay {
     connect_error_.reset();
     is_launcher_lost_ = false;
     is_job_over_ |= std::holds_alternative<RelayShutdown>(message);
-    if (const auto* welcome = std::get_if<RelayWelcome>(&message)) rendezvous_address_ = welcome->rendezvous_address;
+    if (const auto* welcome = std::get_if<RelayWelcome>(&message)) {
+      rendezvous_address_ = welcome->rendezvous_address;
+      launch_time_ = Clock::now() - convert_to_duration(welcome->elapsed_s);
+    }
     if (!agent_relay_ || is_job_over_) return;
     agent_relay_->handle_message(message);
     agent_relay_->set_launcher_reachable(!agent_relay_->is_output_unanswered());
@@ -175,6 +182,7 @@ class Relay {
   Address launcher_source_;  // what the launcher advertises, which may have the wildcard host
   std::optional<RelayMessage> request_;
   std::optional<Address> rendezvous_address_;
+  TimePoint launch_time_;
   std::optional<AgentRelay> agent_relay_;
   std::optional<ConnectError> connect_error_;  // since the launcher's last message
   Duration silence_{};

@@ -12,8 +12,9 @@ constexpr Duration kProbeDuration = std::chrono::seconds(10);
 
 }  // namespace
 
-RelayHub::RelayHub(EventLoop& loop, const JobKey& key, Endpoint endpoint, Handlers handlers)
+RelayHub::RelayHub(EventLoop& loop, const JobKey& key, Endpoint endpoint, TimePoint launch_time, Handlers handlers)
     : loop_(loop),
+      launch_time_(launch_time),
       handlers_(std::move(handlers)),
       listener_(loop, key, std::move(endpoint.socket)),
       mesh_(loop, listener_, endpoint.address,
@@ -51,6 +52,10 @@ void RelayHub::send_message(int slot, const RelayMessage& message) {
   if (relays_[slot].address) mesh_.send(*relays_[slot].address, encode(RelayPacket{slot, message}));
 }
 
+void RelayHub::send_welcome(int slot) {
+  send_message(slot, RelayWelcome{*rendezvous_address_, convert_to_seconds(Clock::now() - launch_time_)});
+}
+
 void RelayHub::handle_packet(const Address& source, const RelayPacket& packet) {
   Relay& relay = relays_.at(packet.slot);
   relay.silence = {};
@@ -69,10 +74,10 @@ void RelayHub::handle_packet(const Address& source, const RelayPacket& packet) {
 }
 
 void RelayHub::handle_hello(int slot, const RelayHello& hello) {
-  if (rendezvous_address_) return send_message(slot, RelayWelcome{*rendezvous_address_});
+  if (rendezvous_address_) return send_welcome(slot);
   if (slot != 0) return;
   rendezvous_address_ = hello.agent_address;
-  for (int other = 0; other < std::ssize(relays_); ++other) send_message(other, RelayWelcome{*rendezvous_address_});
+  for (int other = 0; other < std::ssize(relays_); ++other) send_welcome(other);
 }
 
 void RelayHub::handle_connect_error(const Address& destination, ConnectError error) {
@@ -89,7 +94,7 @@ void RelayHub::handle_tick(Duration observed_time) {
     relay.control_sender->retransmit_chunk();
     relay.silence += observed_time;
     const bool needs_probe = relay.silence > 2 * kLauncherHeartbeatInterval && relay.silence < kProbeDuration;
-    if (needs_probe && rendezvous_address_) send_message(slot, RelayWelcome{*rendezvous_address_});
+    if (needs_probe && rendezvous_address_) send_welcome(slot);
   }
 }
 

@@ -20,7 +20,7 @@ class RelayHub {
     std::function<void(int slot)> on_exit;
   };
 
-  RelayHub(EventLoop& loop, const JobKey& key, Endpoint endpoint, Handlers handlers);
+  RelayHub(EventLoop& loop, const JobKey& key, Endpoint endpoint, TimePoint launch_time, Handlers handlers);
 
   // Adds the agent of the next slot.
   AgentHandle add_agent(const std::string& host_name);
@@ -40,12 +40,14 @@ class RelayHub {
   };
 
   void send_message(int slot, const RelayMessage& message);
+  void send_welcome(int slot);
   void handle_packet(const Address& source, const RelayPacket& packet);
   void handle_hello(int slot, const RelayHello& hello);
   void handle_connect_error(const Address& destination, ConnectError error);
   void handle_tick(Duration observed_time);
 
   EventLoop& loop_;
+  TimePoint launch_time_;
   Handlers handlers_;
   Listener listener_;
   Mesh mesh_;

@@ -57,8 +57,9 @@ struct RelayError {
 // The answer to a hello, once the relay of slot 0 has sent one.
 struct RelayWelcome {
   Address rendezvous_address;
+  double elapsed_s = 0;  // since the launcher's start, from which the time limit counts
 
-  LIBRA_FIELDS(rendezvous_address)
+  LIBRA_FIELDS(rendezvous_address, elapsed_s)
 };
 
 // The job has ended. If this message is lost, the relay learns it from refused connections.

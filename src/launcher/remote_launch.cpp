@@ -54,14 +54,14 @@ std::vector<std::string> list_working_directories() {
 
 class RemoteLaunch {
  public:
-  RemoteLaunch(const JobPlan& plan, Endpoint endpoint)
+  RemoteLaunch(const JobPlan& plan, Endpoint endpoint, TimePoint launch_time)
       : plan_(plan),
         bootstrap_{.job = plan.job,
                    .key = generate_job_key(),
                    .launcher_address = endpoint.address,
                    .working_directories = list_working_directories(),
                    .has_merged_output = is_output_merged()},
-        hub_(loop_, bootstrap_.key, std::move(endpoint),
+        hub_(loop_, bootstrap_.key, std::move(endpoint), launch_time,
              {.on_error =
                   [this](int slot, const RelayError& error) {
                     handle_start_failure(is_spare(slot), {error.exit_status, error.text});
@@ -193,11 +193,12 @@ class RemoteLaunch {
 }  // namespace
 
 int run_remote_job(JobPlan plan, const std::string& ssh_command) {
+  const TimePoint launch_time = Clock::now();
   check_host_limits(std::ssize(plan.host_names));
   plan.job.input_copy = read_complete_input();
   if (plan.mode == LaunchMode::kSlurm) replace_lost_hosts(plan, query_remaining_hosts());
   for (;;) {
-    auto launch = std::make_unique<RemoteLaunch>(plan, open_endpoint(select_launcher_address(plan)));
+    auto launch = std::make_unique<RemoteLaunch>(plan, open_endpoint(select_launcher_address(plan)), launch_time);
     const int exit_status = launch->run(ssh_command);
     if (exit_status != 1 || !launch->has_step_failed()) return exit_status;
     launch.reset();

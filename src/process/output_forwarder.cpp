@@ -30,6 +30,12 @@ bool sync_regular_file(int descriptor) {
   return sync_descriptor(descriptor);
 }
 
+std::string format_label(std::string label, int source_id) {
+  for (std::size_t index = 0; (index = label.find("%r")) != std::string::npos;)
+    label.replace(index, 2, std::to_string(source_id));
+  return label;
+}
+
 }  // namespace
 
 struct OutputForwarder::Source {
@@ -40,9 +46,10 @@ struct OutputForwarder::Source {
   std::optional<Timer> partial_line_timer;
 };
 
-OutputForwarder::OutputForwarder(int destination, ErrorHandler on_error)
+OutputForwarder::OutputForwarder(int destination, ErrorHandler on_error, std::string label)
     : destination_(destination),
       on_error_(std::move(on_error)),
+      label_(std::move(label)),
       read_buffer_(kReadSize),
       thread_([this] { loop_.run(); }) {}
 
@@ -138,7 +145,7 @@ void OutputForwarder::append_bytes(Source& source, std::string_view bytes) {
   if (const std::size_t last_newline = bytes.rfind('\n'); last_newline != std::string_view::npos) {
     const std::string_view lines = bytes.substr(0, last_newline + 1);
     if (source.partial_line.empty()) {
-      write_bytes(lines);
+      write_source_bytes(source, lines);
     } else {
       // With two writes, another launcher that appends to the same file could split the line.
       source.partial_line += lines;
@@ -171,15 +178,26 @@ void OutputForwarder::finish_long_line(Source& source) {
     if (byte_count <= 0) return;
     const std::string_view bytes(read_buffer_.data(), byte_count);
     if (bytes.find('\n') != std::string_view::npos) return append_bytes(source, bytes);
-    write_bytes(bytes);
+    write_source_bytes(source, bytes);
   }
 }
 
 void OutputForwarder::write_partial_line(Source& source) {
   source.partial_line_timer->cancel();
   partial_byte_count_ -= source.partial_line.size();
-  write_bytes(source.partial_line);
+  write_source_bytes(source, source.partial_line);
   std::string().swap(source.partial_line);
+}
+
+// With labels, an incomplete line ends where another source writes, so that no line has the output of two.
+void OutputForwarder::write_source_bytes(const Source& source, std::string_view bytes) {
+  if (label_.empty() || source.id == kAnonymousSource || bytes.empty()) return write_bytes(bytes);
+  const bool continues_line = std::exchange(last_source_id_, source.id) == source.id && !is_at_line_start_;
+  const std::string label = format_label(label_, source.id);
+  std::string text = continues_line ? "" : is_at_line_start_ ? label : '\n' + label;
+  for (std::size_t index = 0; (index = bytes.find('\n')) < bytes.size() - 1; bytes.remove_prefix(index + 1))
+    text.append(bytes.substr(0, index + 1)).append(label);
+  write_bytes(text.append(bytes));
 }
 
 void OutputForwarder::write_bytes(std::string_view bytes) {

@@ -1,9 +1,9 @@
 // Copies several pipes to one descriptor on its own thread, by whole lines.
 //
-// Bytes are never changed, dropped or reordered within a source. An incomplete line is written when its source has
-// been silent for a short time, has ended, or exceeds the memory limit; the tail of a full stdio buffer waits for the
-// next. Writes block, so a slow reader throttles the sources through their pipes and never the caller. A write that
-// fails loses its bytes, but later ones are tried, since a full disk may have space again.
+// Without a label, bytes are never changed, dropped or reordered within a source. An incomplete line is written when
+// its source has been silent for a short time, has ended, or exceeds the memory limit; the tail of a full stdio buffer
+// waits for the next. Writes block, so a slow reader throttles the sources through their pipes and never the caller. A
+// write that fails loses its bytes, but later ones are tried, since a full disk may have space again.
 #pragma once
 
 #include <atomic>
@@ -26,7 +26,8 @@ class OutputForwarder {
   // Runs once, on the forwarder's thread, with the errno of the first failed write.
   using ErrorHandler = std::function<void(int error_number)>;
 
-  explicit OutputForwarder(int destination, ErrorHandler on_error = {});
+  // `label`, with the source's id for each "%r", starts every line of a source that has an id.
+  explicit OutputForwarder(int destination, ErrorHandler on_error = {}, std::string label = {});
   ~OutputForwarder();
 
   // These are thread-safe and never block.
@@ -55,16 +56,19 @@ class OutputForwarder {
   void append_bytes(Source& source, std::string_view bytes);
   void finish_long_line(Source& source);
   void write_partial_line(Source& source);
+  void write_source_bytes(const Source& source, std::string_view bytes);
   void write_bytes(std::string_view bytes);
   void report_error();
 
   int destination_;
   ErrorHandler on_error_;
+  std::string label_;
   EventLoop loop_;
   std::map<Source*, std::shared_ptr<Source>> sources_;
   std::vector<char> read_buffer_;
   std::size_t partial_byte_count_ = 0;
   bool is_at_line_start_ = true;
+  int last_source_id_ = kAnonymousSource;
   bool has_failed_ = false;
   bool has_unsynced_bytes_ = false;
   bool should_sync_ = false;

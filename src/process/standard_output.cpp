@@ -15,9 +15,10 @@ OutputPipes create_output_pipes(bool is_merged) {
           {std::move(output.write_end), std::move(error.write_end)}};
 }
 
-StandardOutput::StandardOutput(const ErrorHandler& on_error)
-    : error_forwarder_(STDERR_FILENO, std::bind_front(on_error, is_output_merged() ? STDOUT_FILENO : STDERR_FILENO)) {
-  if (!is_output_merged()) output_forwarder_.emplace(STDOUT_FILENO, std::bind_front(on_error, STDOUT_FILENO));
+StandardOutput::StandardOutput(const ErrorHandler& on_error, const std::string& label)
+    : error_forwarder_(STDERR_FILENO, std::bind_front(on_error, is_output_merged() ? STDOUT_FILENO : STDERR_FILENO),
+                       label) {
+  if (!is_output_merged()) output_forwarder_.emplace(STDOUT_FILENO, std::bind_front(on_error, STDOUT_FILENO), label);
 }
 
 OutputForwarder& StandardOutput::get_forwarder(int descriptor) {

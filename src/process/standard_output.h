@@ -36,7 +36,9 @@ class StandardOutput {
   // count as stdout.
   using ErrorHandler = std::function<void(int descriptor, int error_number)>;
 
-  explicit StandardOutput(const ErrorHandler& on_error = [](int, int) {});
+  // `label` is as in OutputForwarder.
+  explicit StandardOutput(
+      const ErrorHandler& on_error = [](int, int) {}, const std::string& label = {});
 
   void add_child(OutputDescriptors read_ends, int child_id = OutputForwarder::kAnonymousSource,
                  PartialLines lines = {});

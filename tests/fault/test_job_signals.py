@@ -121,10 +121,10 @@ def test_repeated_signal_of_timeout_counts_once(runner, tmp_path):
 def test_forwarded_signal_that_kills_the_ranks_ends_the_job(runner, tmp_path, wrapper):
     job = runner.start_mpiexec(*list_job_options(tmp_path), *wrapper, SUPERVISED, "run", 0, tmp_path / "stop")
     job.wait_for_output("ready", 4)
-    job.process.send_signal(signal.SIGUSR1)
+    job.process.send_signal(signal.SIGUSR2)
     result = job.wait()
-    assert (result.exit_status, result.stdout.count("ready")) == (128 + signal.SIGUSR1, 4)
-    assert "killed by the forwarded signal 10" in result.stderr
+    assert (result.exit_status, result.stdout.count("ready")) == (128 + signal.SIGUSR2, 4)
+    assert "killed by the forwarded signal 12" in result.stderr
 
 
 def test_user_signal_waits_for_the_ranks_and_their_handlers(runner, tmp_path, disk_faults):

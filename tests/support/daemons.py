@@ -124,8 +124,8 @@ def count_idle_nodes(environment: dict[str, str]) -> int:
 
 
 @contextlib.contextmanager
-def run_slurm(directory: Path, **settings: str) -> Iterator[dict[str, str]]:
-    """Yields the environment that selects a cluster of SLURM_NODE_COUNT nodes. `settings` go to slurm.conf."""
+def run_slurm(directory: Path, node_count: int = SLURM_NODE_COUNT, **settings: str) -> Iterator[dict[str, str]]:
+    """Yields the environment that selects the cluster. `settings` go to slurm.conf."""
     munged, slurmctld, slurmd = map(find_daemon, ("munged", "slurmctld", "slurmd"))
     environment = {"PATH": os.environ["PATH"]}
     slurmd_options = []
@@ -134,7 +134,7 @@ def run_slurm(directory: Path, **settings: str) -> Iterator[dict[str, str]]:
         slurmctld, slurmd = f"{SLURM_PREFIX}/bin/slurmctld", f"{SLURM_PREFIX}/bin/slurmd"
         slurmd_options = ["-d", f"{SLURM_PREFIX}/bin/slurmstepd"]
     with contextlib.ExitStack() as stack:
-        ports = [stack.enter_context(reserve_port()).getsockname()[1] for _ in range(SLURM_NODE_COUNT + 1)]
+        ports = [stack.enter_context(reserve_port()).getsockname()[1] for _ in range(node_count + 1)]
         environment["SLURM_CONF"] = str(write_slurm_configuration(directory, ports, settings))
         (directory / "munge.key").touch(mode=0o600)
         (directory / "munge.key").write_bytes(os.urandom(128))
@@ -143,10 +143,10 @@ def run_slurm(directory: Path, **settings: str) -> Iterator[dict[str, str]]:
         stack.enter_context(run_daemon([munged, "--foreground", "--force", *munge_options], directory / "munged.log"))
         wait_until((directory / "munge.socket").exists, "munged to listen")
         stack.enter_context(run_daemon([slurmctld, "-D", "-c"], directory / "slurmctld.log", environment))
-        for name in (f"node{index + 1}" for index in range(SLURM_NODE_COUNT)):
+        for name in (f"node{index + 1}" for index in range(node_count)):
             command = [*REAPER, slurmd, "-D", "-N", name, *slurmd_options]
             stack.enter_context(run_daemon(command, directory / f"{name}.log", environment))
-        wait_until(lambda: count_idle_nodes(environment) == SLURM_NODE_COUNT, "the Slurm nodes to register")
+        wait_until(lambda: count_idle_nodes(environment) == node_count, "the Slurm nodes to register")
         yield environment
 
 

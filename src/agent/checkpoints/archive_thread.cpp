@@ -64,6 +64,7 @@ void ArchiveThread::cancel_tasks() {
 void ArchiveThread::start_next_task() {
   if (running_task_ || requests_.empty()) return;
   stall_duration_ = {};
+  task_start_time_ = Clock::now();
   running_task_ = requests_.front().task;
   try {
     running_task_->end_event = FileDescriptor(::eventfd(0, EFD_CLOEXEC));
@@ -78,6 +79,7 @@ void ArchiveThread::start_next_task() {
 
 void ArchiveThread::handle_task_end() {
   if (!running_task_->has_ended) return;
+  record_task_duration();
   end_watch_.reset();
   const std::shared_ptr<Task> task = std::exchange(running_task_, nullptr);
   if (!task->is_cancelled) finish_request(task->failure);
@@ -88,12 +90,18 @@ void ArchiveThread::handle_task_end() {
 void ArchiveThread::observe_task(Duration observed_time) {
   if (!running_task_) return;
   if (running_task_->has_ended) return handle_task_end();
+  record_task_duration();
   stall_duration_ = running_task_->has_progressed.exchange(false) ? Duration::zero() : stall_duration_ + observed_time;
   if (requests_.empty() || timeout_ == Duration::zero() || stall_duration_ < timeout_) return;
   running_task_->is_cancelled = true;
   finish_request(
       storage::Failure{ErrorClass::kIo, format_text("{} has stalled for --storage-timeout of {:g} s",
                                                     running_task_->directory, convert_to_seconds(timeout_))});
+}
+
+void ArchiveThread::record_task_duration() {
+  if (!running_task_->is_cancelled)
+    longest_task_duration_ = std::max(get_longest_task_duration(), Clock::now() - task_start_time_);
 }
 
 void ArchiveThread::finish_request(storage::Outcome failure) {

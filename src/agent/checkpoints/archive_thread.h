@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <memory>
 
@@ -20,6 +21,8 @@ class ArchiveThread final : public storage::ArchiveExecutor {
                 std::function<void(storage::Outcome)> handler) override;
   // Drops all tasks with their handlers. A running one ends at its next block.
   void cancel_tasks();
+  // Includes the running task. Any thread may call it.
+  Duration get_longest_task_duration() const { return longest_task_duration_; }
 
  private:
   struct Task;
@@ -32,6 +35,7 @@ class ArchiveThread final : public storage::ArchiveExecutor {
   void start_next_task();
   void handle_task_end();
   void observe_task(Duration observed_time);
+  void record_task_duration();
   void finish_request(storage::Outcome failure);
 
   EventLoop& loop_;
@@ -39,6 +43,8 @@ class ArchiveThread final : public storage::ArchiveExecutor {
   std::deque<Request> requests_;
   std::shared_ptr<Task> running_task_;  // that of the first request, unless it is cancelled
   Duration stall_duration_{};
+  TimePoint task_start_time_;
+  std::atomic<Duration> longest_task_duration_{};
   std::optional<Watch> end_watch_;
   std::optional<ObserverTimer> timer_;
 };

@@ -206,6 +206,7 @@ class CheckpointService::Implementation {
     });
   }
 
+  Duration get_longest_archive_copy() const { return archive_thread_.get_longest_task_duration(); }
   Duration get_stall_duration() const { return stall_meter_.get_stall_duration(); }
 
  private:
@@ -370,6 +371,8 @@ std::optional<std::string> CheckpointService::archive_last_checkpoint(bool has_j
 void CheckpointService::handle_job_success() {
   implementation_->post_to_attempt([](CheckpointAttempt& attempt) { attempt.get_finisher().record_job_success(); });
 }
+
+Duration CheckpointService::get_longest_archive_copy() const { return implementation_->get_longest_archive_copy(); }
 
 Duration CheckpointService::get_stall_duration() const { return implementation_->get_stall_duration(); }
 

@@ -67,6 +67,8 @@ class CheckpointService {
   // `is_cancelled` returns true. Returns an error for stderr, or nothing.
   std::optional<std::string> archive_last_checkpoint(bool has_job_succeeded, const std::function<bool()>& is_cancelled);
 
+  // The longest time that this node's part of one copy to or from the archive has taken, or is taking.
+  Duration get_longest_archive_copy() const;
   // How long the storage thread has been in one operation. Pauses of the whole agent do not count.
   Duration get_stall_duration() const;
   // Runs `on_success` on the control loop once a small file is durable in the directory of the current attempt.

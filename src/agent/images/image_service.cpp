@@ -82,12 +82,28 @@ bool ImageService::are_ranks_expendable() const {
 }
 
 // A rank reports that it is ready a moment after MPI_Init has returned.
-void ImageService::request_final_image() {
-  bool are_ranks_initialized = true;
-  for (int local_index = 0; local_index < context_.segments.get_local_rank_count(); ++local_index)
-    are_ranks_initialized &= context_.segments.get_rank_status(local_index).phase == RankPhase::kRunning;
+bool ImageService::are_ranks_initialized() const {
+  for (int local_index = 0; local_index < context_.segments.get_local_rank_count(); ++local_index) {
+    if (context_.segments.get_rank_status(local_index).phase != RankPhase::kRunning) return false;
+  }
+  return is_running_;
+}
+
+StopReadiness ImageService::get_stop_readiness() const {
+  if (round_ && round_->purpose == ImageRequest::kStop) return StopReadiness::kInProgress;
+  if (restoration_ && !is_stopped_) return StopReadiness::kPossible;
   const std::optional<FreezeObjection> objection = find_objection();
-  is_final_image_pending_ = is_running_ && are_ranks_initialized && (!objection || objection->kind <= Kind::kTemporary);
+  const bool is_ruled_out = objection && (objection->kind == Kind::kUnsupported || objection->kind == Kind::kEnding);
+  return are_ranks_initialized() && !is_ruled_out ? StopReadiness::kPossible : StopReadiness::kImpossible;
+}
+
+void ImageService::request_stop() {
+  if (!should_stop_after_save_) protocol_.send_request(ImageRequest::kStop);
+}
+
+void ImageService::request_final_image() {
+  const std::optional<FreezeObjection> objection = find_objection();
+  is_final_image_pending_ = are_ranks_initialized() && (!objection || objection->kind <= Kind::kTemporary);
   if (is_final_image_pending_) protocol_.send_request(ImageRequest::kStop);
 }
 
@@ -224,8 +240,8 @@ void ImageService::handle_objection(const FreezeObjection& objection) {
     return end_round(std::min(kReadinessPollInterval, schedule_.get_interval()));
   }
   if (objection.kind == Kind::kApplication && round_->purpose == ImageRequest::kStop) {
-    should_stop_after_save_ = true;
-    if (protocol_.is_root()) handlers_.print_diagnostic("the job will stop after the program's next save");
+    if (!std::exchange(should_stop_after_save_, true) && protocol_.is_root())
+      handlers_.print_diagnostic("the job will stop after the program's next save");
     return end_round(std::nullopt);
   }
   commands_.answer_served_clients({false, objection.text});

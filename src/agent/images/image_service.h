@@ -6,11 +6,9 @@
 #include "agent/images/image_command_server.h"
 #include "agent/images/image_restoration.h"
 #include "agent/images/image_schedule.h"
+#include "agent/stops/stop_scheduler.h"
 
 namespace libra {
-
-// The exit status of a job that has stopped at a checkpoint on request: EX_TEMPFAIL.
-inline constexpr int kStoppedExitStatus = 75;
 
 class ImageService final : private FreezeHost {
  public:
@@ -43,6 +41,9 @@ class ImageService final : private FreezeHost {
   // Asks for an image to stop at, unless it is clear that there can be none. Handlers::on_cause reports its success.
   void request_final_image();
   bool is_final_image_pending() const { return is_final_image_pending_; }
+  StopReadiness get_stop_readiness() const;
+  // As `libra stop`.
+  void request_stop();
   // Takes no further image.
   void stop();
   std::vector<int> list_linked_nodes() const { return links_.list_linked_nodes(); }
@@ -67,6 +68,7 @@ class ImageService final : private FreezeHost {
   void handle_decision(const std::optional<FreezeObjection>& objection, bool is_intact) override;
   void handle_request(ImageRequest request) override;
 
+  bool are_ranks_initialized() const;
   std::optional<FreezeObjection> find_objection() const;
   void handle_answer(int local_index, const ImageMessage& answer);
   void start_next_round();

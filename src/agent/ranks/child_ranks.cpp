@@ -52,6 +52,7 @@ ChildRanks::ChildRanks(EventLoop& loop, const JobDescription& job, rlim_t descri
       input_handlers_(std::move(input_handlers)),
       environment_(copy_environment()),
       child_signal_reader_(loop, {SIGCHLD}, [this](const SignalEvent&) { reap_children(); }),
+      output_([](int, int) {}, job.output_label),
       spawner_(loop) {
   become_subreaper();
 }

@@ -102,6 +102,7 @@ bool RankSignals::is_signal_expected(int signal_number) const {
 }
 
 void RankSignals::deliver_signal(int signal_number) {
+  if (signal_number == SIGUSR1 && state_.try_stop_job && !is_signal_expected(SIGUSR1) && state_.try_stop_job()) return;
   if (is_user_signal(signal_number)) state_.user_signal_times[signal_number] = Clock::now();
   for (const int local_index : running_ranks_) signal_rank(local_index, signal_number);
 }
