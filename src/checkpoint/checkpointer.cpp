@@ -10,6 +10,7 @@
 #include "communicator/context.h"
 #include "communicator/mapping_placement.h"
 #include "file_journal/rank_journal.h"
+#include "storage/layered_shard.h"
 #include "storage/posix_disk.h"
 #include "transport/agent_connection.h"
 
@@ -19,13 +20,16 @@ namespace {
 // The agent's answer to a CheckpointQuery.
 struct LatestCheckpoint {
   storage::QueryResult result;
-  FileDescriptor descriptor;
+  std::map<int, FileDescriptor> descriptors;  // by layer
 
   // Can be called once. Returns nothing if there is no checkpoint.
   std::optional<storage::ShardReader> open_shard() {
     if (result.failure) throw result.failure->convert_to_error();
     if (!result.shard) return std::nullopt;
-    return std::make_optional<storage::ShardReader>(storage::adopt_file(std::move(descriptor), result.shard->path),
+    const auto open_layer = [this, path = result.shard->path](int layer) {
+      return storage::adopt_file(std::move(descriptors[layer]), storage::get_layer_path(path, layer));
+    };
+    return std::make_optional<storage::ShardReader>(storage::open_shard(open_layer(storage::kTopLayer), open_layer),
                                                     result.shard->digest, result.shard->block_size);
   }
 };
@@ -39,11 +43,19 @@ bool has_checkpoint_directory(Engine& engine) {
   return node.has_checkpoint_directory && !node.ignores_checkpoint_calls;
 }
 
+// No save is confirmed between the queries, since it would need this rank.
 LatestCheckpoint query_latest_checkpoint(Engine& engine, bool is_restore) {
-  if (!has_checkpoint_directory(engine)) return {};
-  const Ref<AgentCall> call = AgentCall::start(engine, storage::CheckpointQuery{is_restore});
-  engine.wait(*call);
-  return {call->get_reply<storage::QueryResult>(), call->take_attachment()};
+  LatestCheckpoint checkpoint;
+  if (!has_checkpoint_directory(engine)) return checkpoint;
+  for (int layer = storage::kTopLayer; layer <= storage::kMaxBaseLayerCount && !checkpoint.result.failure; ++layer) {
+    const std::optional<storage::ShardLocation>& shard = checkpoint.result.shard;
+    if (layer != storage::kTopLayer && (!shard || !shard->layers.contains(layer))) continue;
+    const Ref<AgentCall> call = AgentCall::start(engine, storage::CheckpointQuery{is_restore, layer});
+    engine.wait(*call);
+    checkpoint.result = call->get_reply<storage::QueryResult>();
+    checkpoint.descriptors[layer] = call->take_attachment();
+  }
+  return checkpoint;
 }
 
 FileDescriptor query_staging_file(Engine& engine) {

@@ -57,7 +57,7 @@ void ArchiveProtocol::select_if_ready() {
   Selection selection{context_.checkpoint, is_finishing_};
   if (selection.checkpoint) {
     selection.checkpoint->revision = 0;
-    selection.checkpoint->fragment_sets.clear();
+    selection.checkpoint->remove_fragment_sets([](int) { return true; });
   }
   reducer_.start_round(std::move(selection), std::bind_front(&ArchiveProtocol::prepare_copy, this));
 }
@@ -69,10 +69,9 @@ void ArchiveProtocol::prepare_copy(const Selection& selection) {
   const CommitRecord& checkpoint = *selection.checkpoint;
   ShardFiles shards;
   const Outcome failure = context_.run_locally([&] {
-    const Placement& placement = options_.placement;
-    for (int rank = placement.get_first_rank(options_.node_index);
-         rank < placement.get_first_rank(options_.node_index + 1); ++rank)
-      shards[rank] = context_.environment.disk.open_file(context_.store.get_shard_path(checkpoint.version, rank));
+    const std::string path = context_.store.get_version_path(checkpoint.version);
+    for (const FileId& shard : checkpoint.list_shard_files(options_.get_first_rank(), options_.get_end_rank()))
+      shards[shard] = context_.environment.disk.open_file(join_path(path, checkpoint.get_file_name(shard)));
   });
   const ArchiveTask task = [attempt = context_.store.get_attempt(), version = checkpoint.version,
                             mode = options_.mode](ArchiveStore& store) {
@@ -86,9 +85,9 @@ void ArchiveProtocol::prepare_copy(const Selection& selection) {
 }
 
 void ArchiveProtocol::copy_shards(ShardFiles shards) {
-  auto task = [attempt = context_.store.get_attempt(), checkpoint = *selection_.checkpoint,
+  auto task = [attempt = context_.store.get_attempt(), checkpoint = *selection_.checkpoint, previous = last_copy_,
                shards = std::move(shards)](ArchiveStore& store) mutable {
-    for (auto& [rank, shard] : shards) store.store_shard(attempt, checkpoint, rank, std::move(shard));
+    for (auto& [shard, contents] : shards) store.store_shard(attempt, checkpoint, shard, std::move(contents), previous);
   };
   run_step(std::move(task), std::nullopt, std::bind_front(&ArchiveProtocol::commit_copy, this));
 }
@@ -146,6 +145,7 @@ void ArchiveProtocol::end_copy(const Outcome& failure) {
   }
   if (failure) handlers_.on_copy_failed(*failure);
   archived_version_ = failure ? 0 : get_version(selection_.checkpoint);
+  if (!failure) last_copy_ = selection_.checkpoint;
   is_idle_ = true;
   select_if_ready();
 }

@@ -8,7 +8,7 @@
 //   5. Seal, if the job has ended on every node: the nodes record the archive in D, and then node 0 writes the seal.
 //
 // Invariants: a commit record exists only while all its shards do. A seal is written only once no attempt can follow.
-// Cost per checkpoint: one read and one write of the node's state, and O(ranks) bytes per tree edge.
+// Cost per checkpoint: one read of the node's state, one write of its new files, and O(ranks) bytes per tree edge.
 #pragma once
 
 #include "storage/protocol_context.h"
@@ -61,7 +61,7 @@ class ArchiveProtocol {
 
  private:
   using Continuation = std::function<void(const Outcome&)>;
-  using ShardFiles = std::map<int, std::shared_ptr<const ReadableFile>>;  // by rank
+  using ShardFiles = std::map<FileId, std::shared_ptr<const ReadableFile>>;
 
   void select_if_ready();
   void prepare_copy(const Selection& selection);
@@ -82,6 +82,7 @@ class ArchiveProtocol {
   Version finished_version_ = 0;
   Selection selection_;
   Version archived_version_ = 0;
+  std::optional<CommitRecord> last_copy_;  // of this attempt; the next copy can link to its files
   StepStatus step_status_;
   Continuation continuation_;  // empty outside a step
   bool is_in_round_ = false;

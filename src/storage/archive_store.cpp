@@ -158,27 +158,53 @@ int ArchiveStore::rename_seals(const AttemptRecord& attempt, const std::string& 
   return seal_count;
 }
 
-void ArchiveStore::fetch_shard(const CommitRecord& checkpoint, int rank, const std::string& temporary_directory,
-                               const std::string& destination) {
+void ArchiveStore::fetch_shard(const CommitRecord& checkpoint, const FileId& shard,
+                               const std::string& temporary_directory, const std::string& destination) {
   const std::string path = get_checkpoint_path(directory_, checkpoint.series, checkpoint.version);
+  const std::string name = checkpoint.get_file_name(shard);
   const Outcome failure = capture_failure(
-      [&] { copy_shard(open_stored_file(disk_, path, checkpoint, {rank}), rank, temporary_directory, destination); });
+      [&] { copy_shard(open_stored_file(disk_, path, checkpoint, shard), name, temporary_directory, destination); });
   if (!failure) return;
-  if (std::ranges::count(disk_.list_directory(path), format_shard_name(rank)) == 0) throw DamageError(failure->text);
+  if (std::ranges::count(disk_.list_directory(path), name) == 0) throw DamageError(failure->text);
   failure->rethrow();
 }
 
-void ArchiveStore::store_shard(const AttemptRecord& attempt, const CommitRecord& checkpoint, int rank,
-                               std::shared_ptr<const ReadableFile> shard) {
+void ArchiveStore::store_shard(const AttemptRecord& attempt, const CommitRecord& checkpoint, const FileId& shard,
+                               std::shared_ptr<const ReadableFile> contents,
+                               const std::optional<CommitRecord>& previous) {
+  if (is_intact(checkpoint, shard) || (previous && link_shard(attempt, checkpoint, shard, *previous))) return;
+  on_progress_();
+  copy_shard({std::move(contents), checkpoint.get_digest(shard), checkpoint.block_size},
+             checkpoint.get_file_name(shard), create_attempt_directory(attempt),
+             get_checkpoint_path(directory_, checkpoint.series, checkpoint.version));
+}
+
+bool ArchiveStore::is_intact(const CommitRecord& checkpoint, const FileId& shard) {
   const std::string path = get_checkpoint_path(directory_, checkpoint.series, checkpoint.version);
-  const Outcome damage = capture_failure([&] {
-    for (BlockReader reader = open_stored_file(disk_, path, checkpoint, {rank}); !reader.is_at_end(); on_progress_())
+  return !capture_failure([&] {
+    for (BlockReader reader = open_stored_file(disk_, path, checkpoint, shard); !reader.is_at_end(); on_progress_())
       reader.read_block();
   });
-  if (!damage) return;
-  on_progress_();
-  copy_shard({std::move(shard), checkpoint.shards[rank], checkpoint.block_size}, rank,
-             create_attempt_directory(attempt), path);
+}
+
+// The archive has no redundancy, so it reads the earlier file before another checkpoint depends on that.
+bool ArchiveStore::link_shard(const AttemptRecord& attempt, const CommitRecord& checkpoint, const FileId& shard,
+                              const CommitRecord& previous) {
+  if (shard.layer == kTopLayer) return false;
+  const std::vector<FileId> candidates = previous.list_shard_files(shard.rank);
+  const auto source = std::ranges::find(candidates, checkpoint.get_digest(shard),
+                                        std::bind_front(&CommitRecord::get_digest, &previous));
+  if (source == candidates.end() || !is_intact(previous, *source)) return false;
+  const std::string name = checkpoint.get_file_name(shard);
+  return !capture_failure([&] {
+    const std::string temporary_path =
+        join_path(create_attempt_directory(attempt), kLinkPrefix + name + kTemporarySuffix);
+    disk_.remove_path(temporary_path);
+    disk_.link_file(
+        join_path(get_checkpoint_path(directory_, previous.series, previous.version), previous.get_file_name(*source)),
+        temporary_path);
+    publish_file(temporary_path, get_checkpoint_path(directory_, checkpoint.series, checkpoint.version), name);
+  });
 }
 
 void ArchiveStore::check_is_current(const AttemptRecord& attempt) const {
@@ -253,9 +279,9 @@ void ArchiveStore::write_attempt_record(const AttemptRecord& attempt) {
 // A network file system may answer a listing from its cache, but not an open.
 void ArchiveStore::write_commit_record(const AttemptRecord& attempt, const CommitRecord& checkpoint) {
   const std::string path = get_checkpoint_path(directory_, checkpoint.series, checkpoint.version);
-  for (int rank = 0; rank < checkpoint.get_rank_count(); ++rank) {
+  for (const FileId& shard : checkpoint.list_shard_files()) {
     on_progress_();
-    if (const Outcome failure = capture_failure([&] { open_stored_file(disk_, path, checkpoint, {rank}); }))
+    if (const Outcome failure = capture_failure([&] { open_stored_file(disk_, path, checkpoint, shard); }))
       throw_error(ErrorClass::kIo, "{}; all nodes must share --archive-dir", failure->text);
   }
   write_record(attempt, encode_record(checkpoint), path, kCommitFileName);
@@ -329,15 +355,15 @@ void ArchiveStore::create_directory(const std::string& path) {
   disk_.sync_directory(path.substr(0, path.rfind('/')));
 }
 
-void ArchiveStore::copy_shard(BlockReader reader, int rank, const std::string& temporary_directory,
+void ArchiveStore::copy_shard(BlockReader reader, const std::string& name, const std::string& temporary_directory,
                               const std::string& destination) {
-  const std::string temporary_path = get_temporary_path(temporary_directory, format_shard_name(rank));
+  const std::string temporary_path = get_temporary_path(temporary_directory, name);
   const Outcome failure = capture_failure([&] {
     const std::unique_ptr<WritableFile> file = disk_.create_file(temporary_path);
     file->disable_caching();
     for (; !reader.is_at_end(); on_progress_()) file->append_bytes(reader.read_block());
     file->close(Durability::kDurable);
-    publish_file(temporary_path, destination, format_shard_name(rank));
+    publish_file(temporary_path, destination, name);
   });
   if (!failure) return;
   capture_failure([&] { disk_.remove_path(temporary_path); });

@@ -31,12 +31,12 @@ class ArchiveStore {
   // Throws ErrorClass::kOther if another job has started on the archive since it was read, with a seal if `was_sealed`.
   void remove_seals(const AttemptRecord& attempt, bool was_sealed);
   // Copies a shard to the checkpoint directory `destination`, through a file in `temporary_directory`.
-  void fetch_shard(const CommitRecord& checkpoint, int rank, const std::string& temporary_directory,
+  void fetch_shard(const CommitRecord& checkpoint, const FileId& shard, const std::string& temporary_directory,
                    const std::string& destination);
 
-  // Does nothing if the archive has an intact copy.
-  void store_shard(const AttemptRecord& attempt, const CommitRecord& checkpoint, int rank,
-                   std::shared_ptr<const ReadableFile> shard);
+  // Does nothing if the archive has an intact copy. It links to an equal, intact file of `previous` if it can.
+  void store_shard(const AttemptRecord& attempt, const CommitRecord& checkpoint, const FileId& shard,
+                   std::shared_ptr<const ReadableFile> contents, const std::optional<CommitRecord>& previous);
 
   // One node calls the remaining methods, while no node stores a shard.
   // Throws if another job has discarded or continued the series in this archive.
@@ -67,7 +67,11 @@ class ArchiveStore {
   void remove_other_series(const AttemptRecord& attempt, const Inventory& inventory);
   std::string create_attempt_directory(const AttemptRecord& attempt);
   void create_directory(const std::string& path);
-  void copy_shard(BlockReader reader, int rank, const std::string& temporary_directory, const std::string& destination);
+  bool is_intact(const CommitRecord& checkpoint, const FileId& shard);
+  bool link_shard(const AttemptRecord& attempt, const CommitRecord& checkpoint, const FileId& shard,
+                  const CommitRecord& previous);
+  void copy_shard(BlockReader reader, const std::string& name, const std::string& temporary_directory,
+                  const std::string& destination);
   void write_record(const AttemptRecord& attempt, ByteView record, const std::string& destination,
                     const std::string& name);
   void publish_file(const std::string& temporary_path, const std::string& destination, const std::string& name);

@@ -30,19 +30,22 @@ FilePart create_memory_part(Bytes bytes) {
   return {std::make_shared<MemoryFile>(std::move(bytes)), 0, byte_count};
 }
 
-std::uint64_t CompositeFile::get_byte_count() const {
-  std::uint64_t byte_count = 0;
-  for (const FilePart& part : parts_) byte_count += part.byte_count;
-  return byte_count;
+CompositeFile::CompositeFile(std::string path, std::vector<FilePart> parts)
+    : path_(std::move(path)), parts_(std::move(parts)) {
+  end_offsets_.reserve(parts_.size());
+  std::uint64_t end_offset = 0;
+  for (const FilePart& part : parts_) end_offsets_.push_back(end_offset += part.byte_count);
 }
 
 void CompositeFile::read_bytes(std::uint64_t offset, MutableByteView destination) const {
-  for (const FilePart& part : parts_) {
-    const std::uint64_t skipped_count = std::min(offset, part.byte_count);
-    const MutableByteView bytes = destination.first(std::min(destination.size(), part.byte_count - skipped_count));
+  for (std::size_t index = std::ranges::upper_bound(end_offsets_, offset) - end_offsets_.begin();
+       index < parts_.size() && !destination.empty(); ++index) {
+    const FilePart& part = parts_[index];
+    const std::uint64_t remaining_count = end_offsets_[index] - offset;
+    const MutableByteView bytes = destination.first(std::min(destination.size(), remaining_count));
     if (!part.file) std::ranges::fill(bytes, std::byte{0});
-    if (part.file && !bytes.empty()) part.file->read_bytes(part.offset + skipped_count, bytes);
-    offset -= skipped_count;
+    if (part.file && !bytes.empty()) part.file->read_bytes(part.offset + part.byte_count - remaining_count, bytes);
+    offset += bytes.size();
     destination = destination.subspan(bytes.size());
   }
   if (!destination.empty()) throw_damage(path_, format_text("it lacks {} bytes at its end", destination.size()));

@@ -16,15 +16,16 @@ FilePart create_memory_part(Bytes bytes);
 // Reads a sequence of parts as one file.
 class CompositeFile final : public ReadableFile {
  public:
-  CompositeFile(std::string path, std::vector<FilePart> parts) : path_(std::move(path)), parts_(std::move(parts)) {}
+  CompositeFile(std::string path, std::vector<FilePart> parts);
 
   const std::string& get_path() const override { return path_; }
-  std::uint64_t get_byte_count() const override;
+  std::uint64_t get_byte_count() const override { return end_offsets_.empty() ? 0 : end_offsets_.back(); }
   void read_bytes(std::uint64_t offset, MutableByteView destination) const override;
 
  private:
   std::string path_;
   std::vector<FilePart> parts_;
+  std::vector<std::uint64_t> end_offsets_;  // of the parts
 };
 
 }  // namespace libra::storage

@@ -13,41 +13,47 @@ void CopyMap::add_copies(const FileId& file, FileCopies copies) {
   if (merged.source) merged.damage.reset();
 }
 
-std::vector<FileId> CopyMap::select_sources(const CommitRecord& checkpoint, int rank) const {
-  if (count_copies({rank}) > 0) return {{rank}};
-  std::vector<FileId> fragments = list_intact_fragments(checkpoint, rank);
-  if (!fragments.empty()) fragments.resize(checkpoint.fragment_sets.at(fragments.front().rank).data_count);
+std::vector<FileId> CopyMap::select_sources(const CommitRecord& checkpoint, const FileId& shard) const {
+  if (count_copies(shard) > 0) return {shard};
+  std::vector<FileId> fragments = list_intact_fragments(checkpoint, shard);
+  if (!fragments.empty()) fragments.resize(checkpoint.get_fragment_set(fragments.front()).data_count);
   return fragments;
 }
 
-int CopyMap::count_tolerated_losses(const CommitRecord& checkpoint, int rank) const {
-  const std::vector<FileId> fragments = list_intact_fragments(checkpoint, rank);
-  if (fragments.empty()) return count_copies({rank}) - 1;
-  return count_copies({rank}) + std::ssize(fragments) - checkpoint.fragment_sets.at(fragments.front().rank).data_count;
+int CopyMap::count_tolerated_losses(const CommitRecord& checkpoint, const FileId& shard) const {
+  const std::vector<FileId> fragments = list_intact_fragments(checkpoint, shard);
+  if (fragments.empty()) return count_copies(shard) - 1;
+  return count_copies(shard) + std::ssize(fragments) - checkpoint.get_fragment_set(fragments.front()).data_count;
+}
+
+std::vector<FileId> CopyMap::list_lost_files(const CommitRecord& checkpoint) const {
+  std::vector<FileId> shards = checkpoint.list_shard_files();
+  std::erase_if(shards, [&](const FileId& shard) { return !select_sources(checkpoint, shard).empty(); });
+  return shards;
 }
 
 std::vector<int> CopyMap::list_lost_ranks(const CommitRecord& checkpoint) const {
   std::vector<int> ranks;
-  for (int rank = 0; rank < checkpoint.get_rank_count(); ++rank) {
-    if (select_sources(checkpoint, rank).empty()) ranks.push_back(rank);
+  for (const FileId& shard : list_lost_files(checkpoint)) {
+    if (ranks.empty() || ranks.back() != shard.rank) ranks.push_back(shard.rank);
   }
   return ranks;
 }
 
 bool CopyMap::can_other_files_decode(const CommitRecord& checkpoint) const {
   CopyMap others;
-  for (int rank = 0; rank < checkpoint.get_rank_count(); ++rank) {
-    std::vector<FileId> rank_files = checkpoint.list_fragments(rank);
-    rank_files.push_back({rank});
-    for (const FileId& file : rank_files) others.files[file].count = count_copies(file) == 0 ? 1 : 0;
+  for (const FileId& shard : checkpoint.list_shard_files()) {
+    std::vector<FileId> sources = checkpoint.list_fragments(shard.rank, shard.layer);
+    sources.push_back(shard);
+    for (const FileId& file : sources) others.files[file].count = count_copies(file) == 0 ? 1 : 0;
   }
-  return others.list_lost_ranks(checkpoint).empty();
+  return others.list_lost_files(checkpoint).empty();
 }
 
 void CopyMap::check_is_complete(const CommitRecord& checkpoint) const {
   const std::vector<int> missing_ranks = list_lost_ranks(checkpoint);
   Outcome damage;
-  for (const int rank : missing_ranks) merge(damage, find_damage(checkpoint, rank));
+  for (const FileId& shard : list_lost_files(checkpoint)) merge(damage, find_damage(checkpoint, shard));
   if (missing_ranks.empty()) return;
   throw_error(ErrorClass::kIo, "the checkpoint of step {} is missing {}, of which no node has an intact copy{}{}",
               checkpoint.step, format_rank_list(missing_ranks),
@@ -56,17 +62,16 @@ void CopyMap::check_is_complete(const CommitRecord& checkpoint) const {
 }
 
 // Returns none if they are too few to decode.
-std::vector<FileId> CopyMap::list_intact_fragments(const CommitRecord& checkpoint, int rank) const {
-  std::vector<FileId> fragments = checkpoint.list_fragments(rank);
+std::vector<FileId> CopyMap::list_intact_fragments(const CommitRecord& checkpoint, const FileId& shard) const {
+  std::vector<FileId> fragments = checkpoint.list_fragments(shard.rank, shard.layer);
   std::erase_if(fragments, [this](const FileId& file) { return count_copies(file) == 0; });
-  if (!fragments.empty() && fragments.size() < checkpoint.fragment_sets.at(fragments.front().rank).data_count)
-    return {};
+  if (!fragments.empty() && fragments.size() < checkpoint.get_fragment_set(fragments.front()).data_count) return {};
   return fragments;
 }
 
-Outcome CopyMap::find_damage(const CommitRecord& checkpoint, int rank) const {
-  std::vector<FileId> candidates = checkpoint.list_fragments(rank);
-  candidates.insert(candidates.begin(), FileId{rank});
+Outcome CopyMap::find_damage(const CommitRecord& checkpoint, const FileId& shard) const {
+  std::vector<FileId> candidates = checkpoint.list_fragments(shard.rank, shard.layer);
+  candidates.insert(candidates.begin(), shard);
   for (const FileId& file : candidates) {
     if (files.contains(file) && files.at(file).damage) return files.at(file).damage;
   }

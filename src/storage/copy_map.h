@@ -24,10 +24,11 @@ struct CopyMap {
   void add_copies(const FileId& file, FileCopies copies);
   bool is_in_place(const FileId& file) const { return files.contains(file) && files.at(file).is_in_place; }
 
-  // Returns intact files from which a ShardAssembler rebuilds the shard, or none if it is lost.
-  std::vector<FileId> select_sources(const CommitRecord& checkpoint, int rank) const;
-  // The number of further files that the shard can lose, or -1 if it is lost.
-  int count_tolerated_losses(const CommitRecord& checkpoint, int rank) const;
+  // Returns intact files from which a ShardAssembler rebuilds `shard`, or none if it is lost.
+  std::vector<FileId> select_sources(const CommitRecord& checkpoint, const FileId& shard) const;
+  // The number of further files that `shard` can lose, or -1 if it is lost.
+  int count_tolerated_losses(const CommitRecord& checkpoint, const FileId& shard) const;
+  std::vector<FileId> list_lost_files(const CommitRecord& checkpoint) const;  // of the shards
   std::vector<int> list_lost_ranks(const CommitRecord& checkpoint) const;
   // Whether the files that this map lacks would suffice to decode `checkpoint`.
   bool can_other_files_decode(const CommitRecord& checkpoint) const;
@@ -38,8 +39,8 @@ struct CopyMap {
 
  private:
   int count_copies(const FileId& file) const { return files.contains(file) ? files.at(file).count : 0; }
-  std::vector<FileId> list_intact_fragments(const CommitRecord& checkpoint, int rank) const;
-  Outcome find_damage(const CommitRecord& checkpoint, int rank) const;
+  std::vector<FileId> list_intact_fragments(const CommitRecord& checkpoint, const FileId& shard) const;
+  Outcome find_damage(const CommitRecord& checkpoint, const FileId& shard) const;
 };
 
 void merge(CopyMap& map, CopyMap other);

@@ -13,6 +13,7 @@ namespace {
 
 // The size and the alignment of a direct read: one huge page.
 constexpr std::size_t kWindowSize = 2 * kMiB;
+constexpr std::uint64_t kMaxReadAmplification = 4;
 
 }  // namespace
 
@@ -24,12 +25,14 @@ DirectReader::DirectReader(int descriptor) : descriptor_(descriptor) {
 std::size_t DirectReader::read_prefix(std::uint64_t offset, MutableByteView destination) {
   if (offset < window_offset_ || offset - window_offset_ >= window_.size()) {
     if (!is_enabled_ || is_cached(offset)) return 0;
-    is_enabled_ = fill_window(offset);
+    is_enabled_ = filled_byte_count_ <= kMaxReadAmplification * (used_byte_count_ + kWindowSize) && fill_window(offset);
+    filled_byte_count_ += kWindowSize;
     if (!is_enabled_) return 0;
   }
   const ByteView available = window_.subspan(offset - window_offset_);
   const std::size_t byte_count = std::min(available.size(), destination.size());
   std::copy_n(available.begin(), byte_count, destination.begin());
+  used_byte_count_ += byte_count;
   return byte_count;
 }
 

@@ -16,7 +16,7 @@ class DirectReader {
   explicit DirectReader(int descriptor);
 
   // Fills a prefix of `destination` and returns its size. The result is 0 if the caller must use an ordinary read:
-  // the byte at `offset` is cached, the file is small, or a direct read fails.
+  // the byte at `offset` is cached, the file is small, the reads are scattered, or a direct read fails.
   std::size_t read_prefix(std::uint64_t offset, MutableByteView destination);
 
  private:
@@ -27,6 +27,8 @@ class DirectReader {
   bool is_enabled_ = false;
   std::unique_ptr<std::byte, decltype(&std::free)> buffer_{nullptr, &std::free};
   std::uint64_t window_offset_ = 0;
+  std::uint64_t filled_byte_count_ = 0;
+  std::uint64_t used_byte_count_ = 0;
   ByteView window_;  // the bytes of the file from window_offset_, in buffer_
 };
 

@@ -51,6 +51,10 @@ class Disk {
   virtual void sync_directory(const std::string& path) = 0;
   // Atomically replaces `destination`.
   virtual void rename_file(const std::string& source, const std::string& destination) = 0;
+  // Gives a file a further name, which must not exist. Some file systems cannot.
+  virtual void link_file(const std::string& source, const std::string& destination) = 0;
+  // Of the last write to a file. Only the order of these times has a meaning.
+  virtual std::int64_t read_modification_time(const std::string& path) = 0;
   // Removes a file or a directory tree, if it exists.
   virtual void remove_path(const std::string& path) = 0;
 

@@ -72,6 +72,9 @@ struct NodeOptions {
   RollbackRequest rollback;
   ResumeEvidence resume_evidence;
   ArgumentPaths argument_paths;  // of `command`
+  // The unit in which a save finds unchanged bytes, and the fewest of those that a node keeps in a base layer.
+  std::uint32_t page_size = 4 * kKiB;
+  std::uint64_t min_base_size = kMiB;
 
   // These are set after a move, whose ranks continue in this attempt without a restore from the checkpoint.
   bool trusts_stored_files = false;            // the recovery reads none of them, since the ranks wait for it
@@ -80,6 +83,9 @@ struct NodeOptions {
 
   int get_node_number() const { return node_number.value_or(node_index); }
   std::string get_node_directory() const { return join_path(directory, format_node_name(get_node_number())); }
+  // This node has the ranks in [get_first_rank(), get_end_rank()).
+  int get_first_rank() const { return placement.get_first_rank(node_index); }
+  int get_end_rank() const { return placement.get_first_rank(node_index + 1); }
   RedundancyLayout get_layout() const { return {placement.get_node_count(), redundancy}; }
 };
 

@@ -61,7 +61,8 @@ void FragmentSender::copy_block() {
   const ByteView block = reader_->is_at_end() ? ByteView() : reader_->read_block();
   const Duration elapsed = environment_.scheduler.get_time() - start_time_;
   if (encoder_) encoder_->append_block(block, is_compression_worthwhile(read_byte_count_, elapsed));
-  if (batch_.should_write_shards) local_writer_.append_bytes(environment_.options.node_index, {rank_}, block);
+  if (batch_.should_write_shards)
+    local_writer_.append_bytes(environment_.options.node_index, {.rank = rank_, .layer = batch_.layer}, block);
   read_byte_count_ += block.size();
   if (!reader_->is_at_end()) return;
   report_.digests[rank_++] = reader_->get_digest();
@@ -73,7 +74,8 @@ void FragmentSender::copy_block() {
 
 void FragmentSender::send_piece(int fragment_index, ByteView piece) {
   unwritten_byte_counts_[holders_[fragment_index]] += piece.size();
-  send_to_peer(environment_.network, holders_[fragment_index], FragmentPiece{{first_rank_, fragment_index}}, piece);
+  send_to_peer(environment_.network, holders_[fragment_index],
+               FragmentPiece{{first_rank_, fragment_index, batch_.layer}}, piece);
 }
 
 bool FragmentSender::is_window_full() const {

@@ -18,6 +18,7 @@ struct ShardBatch {
   std::uint32_t block_size = 0;
   bool should_write_shards = false;
   std::deque<std::function<BlockReader()>> shards;  // opens each rank of this node in turn; may be empty
+  int layer = kTopLayer;
 };
 
 // What one node, or after merging a set of nodes, has made durable.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <tuple>
+#include <utility>
 
 #include "storage/first_save.h"
 #include "storage/removal_record.h"
@@ -37,7 +38,15 @@ void merge_times(std::map<Key, std::int64_t>& times, const std::map<Key, std::in
   for (const auto& [key, time_ns] : other) times[key] = std::max(times[key], time_ns);
 }
 
-bool is_shard_name(const std::string& name) { return parse_shard_name(name).has_value(); }
+bool has_all_shard_files(const std::vector<std::string>& names, const CommitRecord& checkpoint) {
+  const auto is_shard_name = [&](const std::string& name) {
+    const std::optional<FileId> file = checkpoint.find_file(name);
+    return file && file->is_shard();
+  };
+  std::size_t file_count = checkpoint.shards.size();
+  for (const auto& [layer, base] : checkpoint.layering.bases) file_count += base.files.size();
+  return std::cmp_equal(std::ranges::count_if(names, is_shard_name), file_count);
+}
 
 void scan_checkpoint(Disk& disk, const std::string& path, SeriesId id, Version version, SeriesInventory& series) {
   const std::vector<std::string> names = disk.list_directory(path);
@@ -67,7 +76,7 @@ void scan_checkpoint(Disk& disk, const std::string& path, SeriesId id, Version v
   } else if (const Outcome failure =
                  capture_failure([&] { series.add_commit(read_commit_record(disk, path, id, version)); })) {
     series.damaged_commits.emplace(version, failure->text);
-  } else if (std::ranges::count_if(names, is_shard_name) < series.commits.at(version).get_rank_count()) {
+  } else if (!has_all_shard_files(names, series.commits.at(version))) {
     series.incomplete_versions.insert(version);
   }
 }

@@ -8,6 +8,8 @@
 namespace libra::storage {
 namespace {
 
+constexpr std::string_view kBasePrefix = "base-";
+
 // Returns the number after the '-' at `separator_index`, or zero.
 template <typename Number>
 Number read_number(const std::string& name, std::size_t separator_index, int base = 10) {
@@ -44,8 +46,9 @@ std::string format_unseal_name(Generation generation, std::uint64_t job_id) {
 }
 
 std::string format_file_name(const FileId& file, Generation generation) {
-  if (file.is_shard()) return format_shard_name(file.rank);
-  return format_text("fragment-{}-{}-{}", file.rank, file.fragment_index, generation);
+  const std::string prefix = file.layer == kTopLayer ? "" : format_text("{}{}-", kBasePrefix, file.layer);
+  if (file.is_shard()) return prefix + format_shard_name(file.rank);
+  return format_text("{}fragment-{}-{}-{}", prefix, file.rank, file.fragment_index, generation);
 }
 
 std::string format_checkpoint_name(Version version) {
@@ -86,11 +89,24 @@ std::optional<std::pair<Generation, std::uint64_t>> parse_unseal_name(const std:
 }
 
 std::optional<std::pair<FileId, Generation>> parse_fragment_name(const std::string& name) {
-  const std::size_t separator_index = name.find('-');
-  const FileId file{read_number<int>(name, separator_index),
-                    read_number<int>(name, name.find('-', separator_index + 1))};
-  const auto generation = read_number<Generation>(name, name.rfind('-'));
-  if (file.rank < 0 || file.is_shard() || format_file_name(file, generation) != name) return std::nullopt;
+  const auto file = parse_file_name(name);
+  return file && !file->first.is_shard() ? file : std::nullopt;
+}
+
+std::optional<std::pair<FileId, Generation>> parse_file_name(const std::string& name) {
+  FileId file;
+  Generation generation = 0;
+  std::size_t separator_index = name.find('-');
+  if (name.starts_with(kBasePrefix)) {
+    file.layer = read_number<int>(name, separator_index);
+    separator_index = name.find('-', name.find('-', separator_index + 1) + 1);
+  }
+  file.rank = read_number<int>(name, separator_index);
+  if (separator_index != name.rfind('-')) {
+    file.fragment_index = read_number<int>(name, name.find('-', separator_index + 1));
+    generation = read_number<Generation>(name, name.rfind('-'));
+  }
+  if (file.rank < 0 || file.layer < 0 || format_file_name(file, generation) != name) return std::nullopt;
   return std::pair(file, generation);
 }
 

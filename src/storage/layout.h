@@ -8,6 +8,7 @@
 //   D/node-I/job-ID/checkpoint-G-S/rollback-H   empty; generation H has gone back to this checkpoint
 //   D/node-I/job-ID/checkpoint-G-S/rank-R       a shard
 //   D/node-I/job-ID/checkpoint-G-S/fragment-R-J-H   fragment J of the shards from rank R on, written in generation H
+//   D/node-I/job-ID/checkpoint-G-S/base-L-NAME  either of these two in base layer L; see layered_shard.h
 //
 // An archive A has the same names below A/archive, without fragments, and checkpoint-G-S/seal-H, which the next job
 // renames to unsealed-H-ID.
@@ -48,18 +49,27 @@ constexpr Version compose_final_version(Generation generation) {
   return compose_version(generation, 4 * kRepetitionStride - 1);
 }
 
-// A shard, or a fragment of the shards from `rank` on.
+// Every rank has a file in the top layer of a checkpoint. The base layers are numbered from 1.
+inline constexpr int kTopLayer = 0;
+inline constexpr int kMaxBaseLayerCount = 4;
+
+// One layer of a shard, or a fragment of that layer of the shards from `rank` on.
 struct FileId {
   std::int32_t rank = 0;
   std::int32_t fragment_index = -1;
+  std::int32_t layer = kTopLayer;
 
   bool is_shard() const { return fragment_index < 0; }
+  bool is_top_shard() const { return is_shard() && layer == kTopLayer; }
   auto operator<=>(const FileId& other) const = default;  // NOLINT(modernize-use-nullptr)
-  LIBRA_FIELDS(rank, fragment_index)
+  LIBRA_FIELDS(rank, fragment_index, layer)
 };
 
 inline constexpr const char* kArchiveName = "archive";
 inline constexpr const char* kTemporarySuffix = ".tmp";
+// Of the temporary name of a hard link. No file with such a name is opened for writing, which would truncate the
+// original.
+inline constexpr const char* kLinkPrefix = "link-";
 inline constexpr const char* kProbeFileName = "probe";
 inline constexpr const char* kAttemptFileName = "record";
 inline constexpr const char* kCommitFileName = "commit";
@@ -96,6 +106,7 @@ std::optional<Generation> parse_rollback_name(const std::string& name);
 std::optional<Generation> parse_seal_name(const std::string& name);
 std::optional<std::pair<Generation, std::uint64_t>> parse_unseal_name(const std::string& name);
 std::optional<std::pair<FileId, Generation>> parse_fragment_name(const std::string& name);
+std::optional<std::pair<FileId, Generation>> parse_file_name(const std::string& name);  // a shard has generation 0
 
 std::string get_checkpoint_path(const std::string& node_directory, SeriesId series, Version version);
 

@@ -215,6 +215,26 @@ void NodeStore::publish_files(Version version, const std::vector<std::string>& n
   move_temporary_files(names, get_version_path(version));
 }
 
+void NodeStore::link_files(Version source_version, Version version, const std::vector<FileLink>& links) {
+  const std::string source_directory = get_version_path(source_version);
+  const std::int64_t commit_time = disk_.read_modification_time(join_path(source_directory, kCommitFileName));
+  std::vector<std::string> names;
+  const Outcome failure = capture_failure([&] {
+    for (const auto& [source, layer, byte_count] : links) {
+      const std::string path = join_path(source_directory, format_file_name(source, get_attempt().generation));
+      if (disk_.open_file(path)->get_byte_count() != byte_count || disk_.read_modification_time(path) > commit_time)
+        throw_damage(path, "it has changed since its commit");
+      names.push_back(format_file_name({source.rank, source.fragment_index, layer}, get_attempt().generation));
+      disk_.link_file(path, get_temporary_path(kLinkPrefix + names.back()));
+    }
+    create_subdirectory(get_series_path(directories_.front()), format_checkpoint_name(version));
+    move_temporary_files(names, get_version_path(version), kLinkPrefix);
+  });
+  if (!failure) return;
+  for (const std::string& name : names) remove_temporary_file(kLinkPrefix + name);
+  failure->rethrow();
+}
+
 void NodeStore::write_commit_record(const CommitRecord& record) {
   disk_.write_file(get_temporary_path(kCommitFileName), encode_record(record), Durability::kDurable);
   publish_files(record.version, {kCommitFileName});
@@ -271,12 +291,11 @@ void NodeStore::remove_adopted_files(Version version) {
   const auto is_current_attempt = [this](const std::string& name) {
     return parse_attempt_name(name).value_or(0) >= get_attempt().generation;
   };
-  const auto is_data_name = [](const std::string& name) { return parse_shard_name(name) || parse_fragment_name(name); };
   for (const std::string& directory : std::span(directories_).subspan(1)) {
     capture_failure([&] {
       if (!list_paths(disk_, get_series_path(directory), is_current_attempt).empty()) return;
       remove_shared_files(
-          list_paths(disk_, get_checkpoint_path(directory, get_attempt().series, version), is_data_name));
+          list_paths(disk_, get_checkpoint_path(directory, get_attempt().series, version), parse_file_name));
     });
   }
 }
@@ -367,9 +386,11 @@ void NodeStore::create_subdirectory(const std::string& parent, const std::string
   disk_.sync_directory(parent);
 }
 
-void NodeStore::move_temporary_files(const std::vector<std::string>& names, const std::string& destination) {
+void NodeStore::move_temporary_files(const std::vector<std::string>& names, const std::string& destination,
+                                     const std::string& temporary_prefix) {
   check_has_no_successor();
-  for (const std::string& name : names) disk_.rename_file(get_temporary_path(name), join_path(destination, name));
+  for (const std::string& name : names)
+    disk_.rename_file(get_temporary_path(temporary_prefix + name), join_path(destination, name));
   disk_.sync_directory(destination);
 }
 

@@ -4,6 +4,15 @@
 
 namespace libra::storage {
 
+// Makes a file of one checkpoint a file of `layer` in another.
+struct FileLink {
+  FileId source;
+  int layer = 0;
+  std::uint64_t byte_count = 0;
+
+  LIBRA_FIELDS(source, layer, byte_count)
+};
+
 // The files of one node during one attempt. Its writes are atomic, and durable on return.
 //
 // An agent that was replaced while it was paused may continue in a shared directory. It changes no checkpoint and no
@@ -46,6 +55,8 @@ class NodeStore {
   std::unique_ptr<WritableFile> create_temporary_file(const std::string& name);
   // Moves the named temporary files, whose contents are durable, to the directory of the checkpoint.
   void publish_files(Version version, const std::vector<std::string>& names);
+  // Both checkpoints are of this attempt. Throws if a file has changed since the commit of `source_version`.
+  void link_files(Version source_version, Version version, const std::vector<FileLink>& links);
   void write_commit_record(const CommitRecord& record);
   // Tells a later loss of the commit records from an interrupted save. Ignores errors.
   void mark_confirmed(Version version);
@@ -80,7 +91,8 @@ class NodeStore {
   bool is_successor_name(const std::string& name) const;
   bool is_claimed(const std::string& directory) const;
   void create_subdirectory(const std::string& parent, const std::string& name);
-  void move_temporary_files(const std::vector<std::string>& names, const std::string& destination);
+  void move_temporary_files(const std::vector<std::string>& names, const std::string& destination,
+                            const std::string& temporary_prefix = "");
 
   Disk& disk_;
   const Scheduler& scheduler_;

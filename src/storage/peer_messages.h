@@ -2,7 +2,7 @@
 #pragma once
 
 #include "storage/block_compression.h"
-#include "storage/environment.h"
+#include "storage/node_store.h"
 #include "storage/shard_assembler.h"
 
 namespace libra::storage {
@@ -46,6 +46,21 @@ struct BatchResult {
   LIBRA_FIELDS(failure)
 };
 
+// Asks a holder to keep fragments of the last checkpoint in the next one, durably.
+struct LinkRequest {
+  Version source_version = 0;
+  Version version = 0;
+  std::vector<FileLink> links;
+
+  LIBRA_FIELDS(source_version, version, links)
+};
+
+struct LinkResult {
+  Outcome failure;
+
+  LIBRA_FIELDS(failure)
+};
+
 // Asks for one piece of a stripe, from a file that the receiver has verified.
 struct ReadRequest {
   std::uint64_t stripe_id = 0;
@@ -66,8 +81,8 @@ struct ReadReply {
   LIBRA_FIELDS(stripe_id, piece_index, failure, encoding)
 };
 
-using PeerHeader =
-    std::variant<ReductionPart, FragmentPiece, PieceAcknowledgement, BatchEnd, BatchResult, ReadRequest, ReadReply>;
+using PeerHeader = std::variant<ReductionPart, FragmentPiece, PieceAcknowledgement, BatchEnd, BatchResult, ReadRequest,
+                                ReadReply, LinkRequest, LinkResult>;
 
 inline void send_to_peer(Network& network, int node_index, const PeerHeader& header, ByteView payload = {}) {
   network.send_message(node_index, encode(header), payload);

@@ -8,6 +8,7 @@
 #include <cerrno>
 #include <filesystem>
 #include <optional>
+#include <ratio>
 #include <system_error>
 #include <utility>
 
@@ -196,6 +197,16 @@ void PosixDisk::rename_file(const std::string& source, const std::string& destin
   if (errno != EISDIR) throw_file_error("create", destination);
   remove_path(destination);
   if (::rename(source.c_str(), destination.c_str()) < 0) throw_file_error("create", destination);
+}
+
+void PosixDisk::link_file(const std::string& source, const std::string& destination) {
+  if (::link(source.c_str(), destination.c_str()) < 0) throw_file_error("link", source);
+  on_progress_();
+}
+
+std::int64_t PosixDisk::read_modification_time(const std::string& path) {
+  const timespec time = read_status(open_regular_file(path), path).st_mtim;
+  return static_cast<std::int64_t>(static_cast<std::uint64_t>(time.tv_sec) * std::nano::den + time.tv_nsec);
 }
 
 // Each entry counts as progress, or a large directory would look like a stall. remove_all reports the errors.

@@ -45,6 +45,8 @@ class PosixDisk final : public Disk {
   std::unique_ptr<WritableFile> create_file(const std::string& path) override;
   void sync_directory(const std::string& path) override;
   void rename_file(const std::string& source, const std::string& destination) override;
+  void link_file(const std::string& source, const std::string& destination) override;
+  std::int64_t read_modification_time(const std::string& path) override;
   void remove_path(const std::string& path) override;
 
  private:

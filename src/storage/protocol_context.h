@@ -1,7 +1,7 @@
 #pragma once
 
 #include "storage/archive_store.h"
-#include "storage/fragment_sender.h"
+#include "storage/layer_writer.h"
 #include "storage/retention.h"
 #include "storage/shard_fetcher.h"
 #include "storage/tree_reducer.h"
@@ -16,6 +16,7 @@ struct ProtocolContext {
         reducer(environment),
         writer(environment, store),
         sender(environment, store, writer),
+        layers(environment, store, sender),
         server(environment),
         fetcher(environment, server, writer) {}
   ProtocolContext(const ProtocolContext&) = delete;
@@ -40,6 +41,7 @@ struct ProtocolContext {
   TreeReducer reducer;
   BatchWriter writer;
   FragmentSender sender;
+  LayerWriter layers;
   FileServer server;
   ShardFetcher fetcher;
   std::optional<CommitRecord> checkpoint;  // the latest one that is confirmed or resumed from

@@ -11,8 +11,9 @@ namespace libra::storage {
 // Asks for the latest confirmed checkpoint.
 struct CheckpointQuery {
   bool is_restore = false;
+  int layer = kTopLayer;  // of the file to attach
 
-  LIBRA_FIELDS(is_restore)
+  LIBRA_FIELDS(is_restore, layer)
 };
 
 // Asks for the memory file that the agent keeps for this rank across attempts. The reply is a StagingQuery too, with
@@ -44,14 +45,15 @@ struct DiskCheck {
   LIBRA_FIELDS()
 };
 
-// One rank's part of a checkpoint. The attachment of the reply is the shard.
+// One rank's part of a checkpoint. The attachment of the reply is one layer of the shard.
 struct ShardLocation {
   std::int64_t step = 0;
   std::string path;
   ShardDigest digest;
   std::uint32_t block_size = 0;
+  std::set<int> layers;
 
-  LIBRA_FIELDS(step, path, digest, block_size)
+  LIBRA_FIELDS(step, path, digest, block_size, layers)
 };
 
 struct QueryResult {

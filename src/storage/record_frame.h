@@ -8,7 +8,7 @@
 
 namespace libra::storage {
 
-inline constexpr std::uint32_t kFormatVersion = 4;
+inline constexpr std::uint32_t kFormatVersion = 5;
 inline constexpr std::size_t kFrameHeaderSize = 24;
 inline constexpr std::size_t kMaxRecordSize = 64 * kMiB;
 
@@ -39,6 +39,7 @@ Record decode_record(const FrameBody& body, const std::string& path) {
     Record record = body.format_version == 1   ? Record::decode_version_1(body.bytes)
                     : body.format_version == 2 ? Record::decode_version_2(body.bytes)
                     : body.format_version == 3 ? Record::decode_version_3(body.bytes)
+                    : body.format_version == 4 ? Record::decode_version_4(body.bytes)
                                                : decode<Record>(body.bytes);
     record.check_fields();
     return record;

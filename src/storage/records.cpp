@@ -17,11 +17,33 @@ constexpr std::uint64_t kMaxEncodedSize = std::uint64_t{1} << 46;
 constexpr std::size_t kMaxSetRankCount = std::size_t{1} << 16;
 constexpr std::size_t kMaxAncestorCount = 1024;
 constexpr std::size_t kEmptyCollectionSize = sizeof(std::uint32_t);
+constexpr std::size_t kEmptyLayeringSize = 2 * kEmptyCollectionSize;
 
 bool is_valid_set(const FragmentSet& set) {
   return 0 < set.data_count && set.data_count <= set.checksums.size() && set.checksums.size() <= kMaxFragmentCount &&
          !set.encoded_sizes.empty() && set.encoded_sizes.size() <= kMaxSetRankCount &&
          std::ranges::min(set.encoded_sizes) > 0 && std::ranges::max(set.encoded_sizes) <= kMaxEncodedSize;
+}
+
+void check_fragment_sets(const FragmentSets& sets, int rank_count) {
+  std::int64_t end_rank = 0;
+  for (const auto& [first_rank, set] : sets) {
+    const bool is_disjoint = first_rank >= std::exchange(end_rank, first_rank + std::ssize(set.encoded_sizes));
+    if (!is_disjoint || end_rank > rank_count || !is_valid_set(set))
+      throw_error(ErrorClass::kIo, "its fragment set at rank {} is invalid", first_rank);
+  }
+}
+
+void check_layering(const Layering& layering, int rank_count) {
+  for (const auto& [rank, digest] : layering.difference_files) {
+    if (rank < 0 || rank >= rank_count) throw_error(ErrorClass::kIo, "it has a difference file for rank {}", rank);
+  }
+  for (const auto& [layer, base] : layering.bases) {
+    const auto has_difference_file = [&](const auto& entry) { return layering.difference_files.contains(entry.first); };
+    if (layer <= kTopLayer || layer > kMaxBaseLayerCount || !std::ranges::all_of(base.files, has_difference_file))
+      throw_error(ErrorClass::kIo, "its base layer {} is invalid", layer);
+    check_fragment_sets(base.fragment_sets, rank_count);
+  }
 }
 
 template <typename... Fields>
@@ -48,6 +70,14 @@ std::uint64_t FragmentSet::compute_fragment_size() const {
   return (std::accumulate(encoded_sizes.begin(), encoded_sizes.end(), std::uint64_t{0}) + data_count - 1) / data_count;
 }
 
+void merge(Layering& layering, Layering other) {
+  layering.difference_files.merge(other.difference_files);
+  for (auto& [layer, base] : other.bases) {
+    layering.bases[layer].files.merge(base.files);
+    layering.bases[layer].fragment_sets.merge(base.fragment_sets);
+  }
+}
+
 CommitRecord CommitRecord::decode_version_1(ByteView body) {
   CommitRecord record;
   decode_fields(body, record.series, record.version, record.job_id, record.step, record.block_size,
@@ -56,11 +86,15 @@ CommitRecord CommitRecord::decode_version_1(ByteView body) {
 }
 
 CommitRecord CommitRecord::decode_version_2(ByteView body) {
-  return decode_with_empty_fields<CommitRecord>(body, 2 * kEmptyCollectionSize + sizeof(bool));
+  return decode_with_empty_fields<CommitRecord>(body, 2 * kEmptyCollectionSize + sizeof(bool) + kEmptyLayeringSize);
 }
 
 CommitRecord CommitRecord::decode_version_3(ByteView body) {
-  return decode_with_empty_fields<CommitRecord>(body, sizeof(bool));
+  return decode_with_empty_fields<CommitRecord>(body, sizeof(bool) + kEmptyLayeringSize);
+}
+
+CommitRecord CommitRecord::decode_version_4(ByteView body) {
+  return decode_with_empty_fields<CommitRecord>(body, kEmptyLayeringSize);
 }
 
 void CommitRecord::check_fields() const {
@@ -75,12 +109,8 @@ void CommitRecord::check_fields() const {
   if (shards.empty() || mapped_rank_count != shards.size()) {
     throw_error(ErrorClass::kIo, "it has {} shards and maps {} ranks", shards.size(), mapped_rank_count);
   }
-  std::int64_t end_rank = 0;
-  for (const auto& [first_rank, set] : fragment_sets) {
-    const bool is_disjoint = first_rank >= std::exchange(end_rank, first_rank + std::ssize(set.encoded_sizes));
-    if (!is_disjoint || end_rank > get_rank_count() || !is_valid_set(set))
-      throw_error(ErrorClass::kIo, "its fragment set at rank {} is invalid", first_rank);
-  }
+  check_fragment_sets(fragment_sets, get_rank_count());
+  check_layering(layering, get_rank_count());
 }
 
 std::int64_t CommitRecord::get_unix_time_ns() const {
@@ -109,34 +139,80 @@ std::optional<bool> CommitRecord::is_descendant_of(const CommitRecord& other) co
   return entry == lineage.begin() ? std::nullopt : std::optional(false);
 }
 
-std::vector<FileId> CommitRecord::list_fragments(int rank) const {
-  const auto next_entry = fragment_sets.upper_bound(rank);
-  if (next_entry == fragment_sets.begin()) return {};
+std::vector<FileId> CommitRecord::list_shard_files(int first_rank, int end_rank) const {
+  std::vector<FileId> files;
+  for (int rank = first_rank; rank < end_rank; ++rank) {
+    files.push_back({rank});
+    for (const auto& [layer, base] : layering.bases) {
+      if (base.files.contains(rank)) files.push_back({.rank = rank, .layer = layer});
+    }
+  }
+  return files;
+}
+
+std::set<int> CommitRecord::list_layers(int first_rank, int end_rank) const {
+  std::set<int> layers{kTopLayer};
+  for (const auto& [layer, base] : layering.bases) {
+    if (base.files.lower_bound(first_rank) != base.files.lower_bound(end_rank)) layers.insert(layer);
+  }
+  return layers;
+}
+
+const FragmentSets& CommitRecord::get_fragment_sets(int layer) const {
+  return layer == kTopLayer ? fragment_sets : layering.bases.at(layer).fragment_sets;
+}
+
+FragmentSets& CommitRecord::get_fragment_sets(int layer) {
+  return layer == kTopLayer ? fragment_sets : layering.bases.at(layer).fragment_sets;
+}
+
+const FragmentSet& CommitRecord::get_fragment_set(const FileId& fragment) const {
+  return get_fragment_sets(fragment.layer).at(fragment.rank);
+}
+
+void CommitRecord::remove_fragment_sets(const std::function<bool(int)>& is_removed) {
+  const auto is_removed_entry = [&](const auto& entry) { return is_removed(entry.first); };
+  std::erase_if(fragment_sets, is_removed_entry);
+  for (auto& [layer, base] : layering.bases) std::erase_if(base.fragment_sets, is_removed_entry);
+}
+
+std::vector<FileId> CommitRecord::list_fragments(int rank, int layer) const {
+  const FragmentSets& sets = get_fragment_sets(layer);
+  const auto next_entry = sets.upper_bound(rank);
+  if (next_entry == sets.begin()) return {};
   const auto& [first_rank, set] = *std::prev(next_entry);
   std::vector<FileId> fragments;
   for (int index = 0; rank - first_rank < std::ssize(set.encoded_sizes) && index < std::ssize(set.checksums); ++index)
-    fragments.push_back({first_rank, index});
+    fragments.push_back({first_rank, index, layer});
   return fragments;
 }
 
 std::optional<FileId> CommitRecord::find_file(const std::string& name) const {
-  if (const std::optional<int> rank = parse_shard_name(name))
-    return *rank < get_rank_count() ? std::optional(FileId{*rank}) : std::nullopt;
-  const auto fragment = parse_fragment_name(name);
-  const auto entry = fragment ? fragment_sets.find(fragment->first.rank) : fragment_sets.end();
-  if (entry == fragment_sets.end() || entry->second.generation != fragment->second ||
-      fragment->first.fragment_index >= std::ssize(entry->second.checksums))
+  const auto parsed_name = parse_file_name(name);
+  if (!parsed_name) return std::nullopt;
+  const auto& [file, generation] = *parsed_name;
+  if (file.rank >= get_rank_count() || (file.layer != kTopLayer && !layering.bases.contains(file.layer)))
     return std::nullopt;
-  return fragment->first;
+  if (file.is_top_shard()) return file;
+  if (file.is_shard())
+    return layering.bases.at(file.layer).files.contains(file.rank) ? std::optional(file) : std::nullopt;
+  if (!get_fragment_sets(file.layer).contains(file.rank)) return std::nullopt;
+  const FragmentSet& set = get_fragment_set(file);
+  if (set.generation != generation || file.fragment_index >= std::ssize(set.checksums)) return std::nullopt;
+  return file;
 }
 
 std::string CommitRecord::get_file_name(const FileId& file) const {
-  return format_file_name(file, file.is_shard() ? 0 : fragment_sets.at(file.rank).generation);
+  return format_file_name(file, file.is_shard() ? 0 : get_fragment_set(file).generation);
 }
 
 ShardDigest CommitRecord::get_digest(const FileId& file) const {
-  if (file.is_shard()) return shards[file.rank];
-  const FragmentSet& set = fragment_sets.at(file.rank);
+  if (file.is_top_shard()) {
+    const auto entry = layering.difference_files.find(file.rank);
+    return entry == layering.difference_files.end() ? shards[file.rank] : entry->second;
+  }
+  if (file.is_shard()) return layering.bases.at(file.layer).files.at(file.rank);
+  const FragmentSet& set = get_fragment_set(file);
   return {set.compute_fragment_size(), set.checksums[file.fragment_index]};
 }
 

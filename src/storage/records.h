@@ -1,6 +1,7 @@
-// The records on disk. Their encodings are format version 4: a change needs a new version and a reader for this one.
+// The records on disk. Their encodings are format version 5: a change needs a new version and a reader for this one.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 #include <vector>
@@ -34,6 +35,28 @@ struct FragmentSet {
   LIBRA_FIELDS(generation, data_count, encoded_sizes, checksums)
 };
 
+using FragmentSets = std::map<int, FragmentSet>;  // by first rank
+
+// Files that the top layer refers to; see layered_shard.h. A node's set may cover ranks that have no file.
+struct BaseLayer {
+  std::map<int, ShardDigest> files;  // by rank
+  FragmentSets fragment_sets;
+
+  LIBRA_FIELDS(files, fragment_sets)
+};
+
+// How shards are stored that share pages with earlier checkpoints.
+struct Layering {
+  // By rank. The top layer of any other rank is its shard.
+  std::map<int, ShardDigest> difference_files;
+  std::map<int, BaseLayer> bases;  // by layer
+
+  LIBRA_FIELDS(difference_files, bases)
+};
+
+// `other` describes other nodes.
+void merge(Layering& layering, Layering other);
+
 // It exists only if the save was valid and every shard and fragment that it names was durable.
 struct CommitRecord {
   static constexpr Magic kMagic{'L', 'I', 'B', 'R', 'A', 'C', 'M', 'T'};
@@ -48,18 +71,20 @@ struct CommitRecord {
   // Format version 1 lacks the remaining fields. Its redundancy is a second whole copy of each shard.
   std::optional<std::int64_t> unix_time_s;
   Command command;
-  Generation revision = 0;                   // of the last repair; the highest one of a version counts
-  std::map<int, FragmentSet> fragment_sets;  // by first rank
+  Generation revision = 0;     // of the last repair; the highest one of a version counts
+  FragmentSets fragment_sets;  // of the top layer
   // Since format version 3: the last version of each earlier generation that this checkpoint descends from, with the id
   // of its job. The oldest ones may be missing.
   std::map<Version, std::uint64_t> ancestors;
   ArgumentTargets argument_targets;  // of `command`
   // Since format version 4: the shards are images of the nodes in mapping_rank_counts, and `step` counts the images.
   bool is_image = false;
+  Layering layering;  // since format version 5
 
   static CommitRecord decode_version_1(ByteView body);
   static CommitRecord decode_version_2(ByteView body);
   static CommitRecord decode_version_3(ByteView body);
+  static CommitRecord decode_version_4(ByteView body);
   void check_fields() const;
 
   int get_rank_count() const { return static_cast<int>(shards.size()); }
@@ -72,15 +97,27 @@ struct CommitRecord {
   void inherit_ancestors(const CommitRecord& parent, const std::set<Generation>& continued_generations = {});
   // Whether this checkpoint is `other` or continues it. Returns nothing if `other` precedes the recorded ancestors.
   std::optional<bool> is_descendant_of(const CommitRecord& other) const;
-  // The fragments that cover the shard of `rank`, in ascending order.
-  std::vector<FileId> list_fragments(int rank) const;
+  // The files that the shards of the ranks in [first_rank, end_rank) consist of, by rank and then by layer.
+  std::vector<FileId> list_shard_files(int first_rank, int end_rank) const;
+  std::vector<FileId> list_shard_files(int rank) const { return list_shard_files(rank, rank + 1); }
+  std::vector<FileId> list_shard_files() const { return list_shard_files(0, get_rank_count()); }
+  // The layers of those files.
+  std::set<int> list_layers(int first_rank, int end_rank) const;
+  // `layer` exists.
+  const FragmentSets& get_fragment_sets(int layer) const;
+  FragmentSets& get_fragment_sets(int layer);
+  const FragmentSet& get_fragment_set(const FileId& fragment) const;
+  // Removes the sets of all layers for whose first rank `is_removed` returns true.
+  void remove_fragment_sets(const std::function<bool(int first_rank)>& is_removed);
+  // The fragments that cover one layer of the shard of `rank`, in ascending order.
+  std::vector<FileId> list_fragments(int rank, int layer = kTopLayer) const;
   // Returns nothing unless `name` is that of a shard or fragment of this revision.
   std::optional<FileId> find_file(const std::string& name) const;
   std::string get_file_name(const FileId& file) const;
   ShardDigest get_digest(const FileId& file) const;
 
   LIBRA_FIELDS(series, version, job_id, step, block_size, mapping_rank_counts, shards, unix_time_s, command, revision,
-               fragment_sets, ancestors, argument_targets, is_image)
+               fragment_sets, ancestors, argument_targets, is_image, layering)
 };
 
 // The versions above `base` and below `horizon` were never confirmed, and their shards may have been deleted.
@@ -134,6 +171,7 @@ struct AttemptRecord {
   static AttemptRecord decode_version_1(ByteView body);
   static AttemptRecord decode_version_2(ByteView body);
   static AttemptRecord decode_version_3(ByteView body) { return decode<AttemptRecord>(body); }
+  static AttemptRecord decode_version_4(ByteView body) { return decode<AttemptRecord>(body); }
   void check_fields() const;
   LIBRA_FIELDS(series, generation, job_id, void_range, discarded_series, pending_discards, may_have_confirmed,
                finished_version, rollbacks, sealed_archive, missing_archives, decision_time_ns, rollback_time_ns)

@@ -196,19 +196,20 @@ void RecoveryProtocol::check_copies(const CopyMap& copies) {
   if (!loss) return rebuild_shards(copies);
   // A minority of the disks may be those of nodes that the job went on without. Damaged shards count too.
   // If the other half needed the archive for that, its attempt record there has made these disks stale.
-  const auto is_shard = [](const auto& entry) { return entry.first.is_shard(); };
+  const auto is_shard = [](const auto& entry) { return entry.first.is_top_shard(); };
   const auto margin = 2 * std::ranges::count_if(copies.files, is_shard) - checkpoint.get_rank_count();
   if (plan_.unsealed_archive_refusal && (margin < 0 || (margin == 0 && copies.can_other_files_decode(checkpoint))))
     return refuse_attempt(plan_.unsealed_archive_refusal);
   if (!options_.archive_directory.empty() && !std::exchange(has_tried_archive_, true)) {
     if (options_.epoch > 1) plan_.archives_to_unseal.insert(options_.archive_directory);
-    return fetch_archived_shards(checkpoint, copies.list_lost_ranks(checkpoint));
+    return fetch_archived_shards(checkpoint, copies.list_lost_files(checkpoint));
   }
   if (copies.fetch_failure) {
     const std::string text =
         format_text("cannot resume: the checkpoint of step {} is missing {}, which cannot be copied from --archive-dir",
                     checkpoint.step, format_rank_list(copies.list_lost_ranks(checkpoint)));
-    return refuse_attempt(add_prefix(copies.fetch_failure, text), assess_redundancy(options_, copies).incomplete_nodes);
+    return refuse_attempt(add_prefix(copies.fetch_failure, text),
+                          assess_redundancy(checkpoint, options_, copies).incomplete_nodes);
   }
   if (plan_.rollback.allows_older && !plan_.older_versions.empty()) {
     warnings_.push_back("warning: going back: " + loss->text);
@@ -222,35 +223,34 @@ void RecoveryProtocol::check_copies(const CopyMap& copies) {
         "; {} hosts hold its files, but spares serve none, so resume once with more nodes and fewer --spare-nodes",
         evidence.holder_count);
   loss->text += plan_.format_rollback_hint();
-  refuse_attempt(add_prefix(loss, "cannot resume"), assess_redundancy(options_, copies).incomplete_nodes);
+  refuse_attempt(add_prefix(loss, "cannot resume"), assess_redundancy(checkpoint, options_, copies).incomplete_nodes);
 }
 
 // After one failure the node's other shards are of no use. An error that is not damage leaves the archive's copy the
 // last checkpoint, so that --allow-older-checkpoint does not give it up.
-void RecoveryProtocol::fetch_archived_shards(const CommitRecord& checkpoint, const std::vector<int>& lost_ranks) {
-  std::vector<int> ranks = lost_ranks;
-  std::erase_if(ranks, [this](int rank) {
-    return options_.placement.get_node_index(rank % options_.placement.get_rank_count()) != options_.node_index;
+void RecoveryProtocol::fetch_archived_shards(const CommitRecord& checkpoint, std::vector<FileId> shards) {
+  std::erase_if(shards, [this](const FileId& shard) {
+    return options_.placement.get_node_index(shard.rank % options_.placement.get_rank_count()) != options_.node_index;
   });
-  if (ranks.empty()) return reduce_copies();
+  if (shards.empty()) return reduce_copies();
   const std::string path = context_.store.get_version_path(checkpoint.version);
   context_.run_archive_task(
       options_.archive_directory,
-      [checkpoint, ranks, path, attempt_path = context_.store.get_attempt_path()](ArchiveStore& store) {
-        for (const int rank : ranks) store.fetch_shard(checkpoint, rank, attempt_path, path);
+      [checkpoint, shards, path, attempt_path = context_.store.get_attempt_path()](ArchiveStore& store) {
+        for (const FileId& shard : shards) store.fetch_shard(checkpoint, shard, attempt_path, path);
       },
-      [this, ranks, path](const Outcome& failure) {
+      [this, shards, path](const Outcome& failure) {
         if (failure && !failure->is_damage &&
             std::ranges::count(plan_.archived_versions, plan_.checkpoint->version) > 0)
           local_copies_.fetch_failure = failure;
-        for (const int rank : ranks) record_copy({{rank}, path, true}, failure);
+        for (const FileId& shard : shards) record_copy({shard, path, true}, failure);
         reduce_copies();
       });
 }
 
 void RecoveryProtocol::rebuild_shards(const CopyMap& copies) {
   const CommitRecord& checkpoint = *plan_.checkpoint;
-  RedundancyState state = assess_redundancy(options_, copies);
+  RedundancyState state = assess_redundancy(checkpoint, options_, copies);
   // With another rank count the program gets an error from every checkpoint call, so the directory stays as it is.
   if (checkpoint.get_rank_count() != options_.placement.get_rank_count()) {
     context_.checkpoint = checkpoint;
@@ -262,12 +262,9 @@ void RecoveryProtocol::rebuild_shards(const CopyMap& copies) {
   context_.has_misplaced_files = std::ranges::any_of(
       copies.files, [](const auto& entry) { return entry.second.count > (entry.second.is_in_place ? 1 : 0); });
   copies_ = copies;
-  std::vector<int> ranks;
-  for (int rank = options_.placement.get_first_rank(options_.node_index);
-       rank < options_.placement.get_first_rank(options_.node_index + 1); ++rank) {
-    if (!copies.is_in_place({rank})) ranks.push_back(rank);
-  }
-  context_.fetcher.start(checkpoint, copies, ranks, std::bind_front(&RecoveryProtocol::write_commit_record, this));
+  std::vector<FileId> shards = checkpoint.list_shard_files(options_.get_first_rank(), options_.get_end_rank());
+  std::erase_if(shards, [&](const FileId& shard) { return copies.is_in_place(shard); });
+  context_.fetcher.start(checkpoint, copies, shards, std::bind_front(&RecoveryProtocol::write_commit_record, this));
 }
 
 // The decision is evidence that the checkpoint counts, so every node has its commit record first.
@@ -277,7 +274,7 @@ void RecoveryProtocol::write_commit_record(Outcome rebuild_failure) {
     if (!failure) return remove_next_seal();
     const bool may_evict = failure->error_class == ErrorClass::kNoSpace && options_.epoch <= 1 && !has_evicted_;
     if (!may_evict) return finish_recovery(failure);
-    const auto is_intact_shard = [](const auto& entry) { return entry.first.is_shard() && entry.second.count > 0; };
+    const auto is_intact_shard = [](const auto& entry) { return entry.first.is_top_shard() && entry.second.count > 0; };
     const std::set<Version> versions = plan_.list_interrupted_save_versions(
         !has_tried_archive_ &&
         std::ranges::count_if(copies_.files, is_intact_shard) == plan_.checkpoint->get_rank_count());
@@ -366,11 +363,11 @@ void RecoveryProtocol::handle_rebuild_failure(const Failure& failure) {
     const auto handle_fetch = [this, failure](const Outcome&) {
       context_.reducer.start_round(Outcome(), [this, failure](const Outcome&) { refuse_attempt(failure); });
     };
-    context_.fetcher.start(*plan_.checkpoint, copies_, select_ranks_to_evacuate(full_nodes.indices), handle_fetch);
+    context_.fetcher.start(*plan_.checkpoint, copies_, select_shards_to_evacuate(full_nodes.indices), handle_fetch);
   });
 }
 
-std::vector<int> RecoveryProtocol::select_ranks_to_evacuate(const std::set<int>& full_nodes) const {
+std::vector<FileId> RecoveryProtocol::select_shards_to_evacuate(const std::set<int>& full_nodes) const {
   if (full_nodes.contains(options_.node_index)) return {};
   CopyMap remaining_copies = copies_;
   std::erase_if(remaining_copies.files,
@@ -378,11 +375,11 @@ std::vector<int> RecoveryProtocol::select_ranks_to_evacuate(const std::set<int>&
   const std::ptrdiff_t node_count = options_.placement.get_node_count() - std::ssize(full_nodes);
   const std::ptrdiff_t position =
       options_.node_index - std::distance(full_nodes.begin(), full_nodes.lower_bound(options_.node_index));
-  std::vector<int> ranks = remaining_copies.list_lost_ranks(*plan_.checkpoint);
-  std::erase_if(ranks, [&](int rank) {
-    return !full_nodes.contains(options_.placement.get_node_index(rank)) || rank % node_count != position;
+  std::vector<FileId> shards = remaining_copies.list_lost_files(*plan_.checkpoint);
+  std::erase_if(shards, [&](const FileId& shard) {
+    return !full_nodes.contains(options_.placement.get_node_index(shard.rank)) || shard.rank % node_count != position;
   });
-  return ranks;
+  return shards;
 }
 
 void RecoveryProtocol::refuse_attempt(const Outcome& failure, std::optional<std::map<int, int>> incomplete_nodes) {

@@ -71,7 +71,7 @@ class RecoveryProtocol {
   void verify_next_block();
   void record_copy(const StoredCopy& copy, Outcome damage);
   void check_copies(const CopyMap& copies);
-  void fetch_archived_shards(const CommitRecord& checkpoint, const std::vector<int>& lost_ranks);
+  void fetch_archived_shards(const CommitRecord& checkpoint, std::vector<FileId> shards);
   void reduce_copies();
   void rebuild_shards(const CopyMap& copies);
   void write_commit_record(Outcome rebuild_failure);
@@ -82,7 +82,7 @@ class RecoveryProtocol {
   void write_decision();
   void finish_recovery(const Outcome& failure);
   void handle_rebuild_failure(const Failure& failure);
-  std::vector<int> select_ranks_to_evacuate(const std::set<int>& full_nodes) const;
+  std::vector<FileId> select_shards_to_evacuate(const std::set<int>& full_nodes) const;
   void refuse_attempt(const Outcome& failure, std::optional<std::map<int, int>> incomplete_nodes = std::nullopt);
   Version get_horizon() const { return compose_version(plan_.attempt.generation, 0); }
 

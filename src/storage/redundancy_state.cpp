@@ -3,9 +3,9 @@
 namespace libra::storage {
 namespace {
 
-bool has_current_fragments(const CommitRecord& checkpoint, const NodeOptions& options, int node_index) {
-  const auto entry = checkpoint.fragment_sets.find(options.placement.get_first_rank(node_index));
-  if (entry == checkpoint.fragment_sets.end()) return false;
+bool has_current_fragments(const FragmentSets& sets, const NodeOptions& options, int node_index) {
+  const auto entry = sets.find(options.placement.get_first_rank(node_index));
+  if (entry == sets.end()) return false;
   const FragmentSet& set = entry->second;
   const RedundancyLayout layout = options.get_layout();
   return std::ssize(set.encoded_sizes) == options.placement.get_local_rank_count(node_index) &&
@@ -19,12 +19,13 @@ std::optional<int> find_assigned_node(const CommitRecord& checkpoint, const Node
   if (file.rank >= options.placement.get_rank_count()) return std::nullopt;
   const int owner = options.placement.get_node_index(file.rank);
   if (file.is_shard()) return owner;
-  if (file.rank != options.placement.get_first_rank(owner) || !has_current_fragments(checkpoint, options, owner))
+  if (file.rank != options.placement.get_first_rank(owner) ||
+      !has_current_fragments(checkpoint.get_fragment_sets(file.layer), options, owner))
     return std::nullopt;
   return options.get_layout().list_holders(owner)[file.fragment_index];
 }
 
-RedundancyState assess_redundancy(const NodeOptions& options, const CopyMap& copies) {
+RedundancyState assess_redundancy(const CommitRecord& checkpoint, const NodeOptions& options, const CopyMap& copies) {
   const Placement& placement = options.placement;
   const RedundancyLayout layout = options.get_layout();
   RedundancyState state{layout.get_loss_count()};
@@ -35,14 +36,18 @@ RedundancyState assess_redundancy(const NodeOptions& options, const CopyMap& cop
     if (!is_in_place) state.incomplete_nodes.try_emplace(node_index);
     return is_in_place;
   };
-  for (int rank = 0; rank < placement.get_rank_count(); ++rank) check_file({rank}, placement.get_node_index(rank));
+  for (const FileId& shard : checkpoint.list_shard_files(0, placement.get_rank_count()))
+    check_file(shard, placement.get_node_index(shard.rank));
   for (int owner = 0; owner < placement.get_node_count(); ++owner) {
-    int missing_count = 0;
-    int fragment_index = 0;
-    for (const int holder : layout.list_holders(owner))
-      missing_count += check_file({placement.get_first_rank(owner), fragment_index++}, holder) ? 0 : 1;
-    if (missing_count > 0) state.unprotected_nodes.insert(owner);
-    state.tolerated_loss_count = std::clamp(layout.get_loss_count() - missing_count, 0, state.tolerated_loss_count);
+    const int first_rank = placement.get_first_rank(owner);
+    for (const int layer : checkpoint.list_layers(first_rank, placement.get_first_rank(owner + 1))) {
+      int missing_count = 0;
+      int fragment_index = 0;
+      for (const int holder : layout.list_holders(owner))
+        missing_count += check_file({first_rank, fragment_index++, layer}, holder) ? 0 : 1;
+      if (missing_count > 0) state.unprotected_nodes.insert(owner);
+      state.tolerated_loss_count = std::clamp(layout.get_loss_count() - missing_count, 0, state.tolerated_loss_count);
+    }
   }
   for (const auto& [file, file_copies] : copies.files) {
     if (file_copies.source && !file_copies.is_in_place) ++file_counts[*file_copies.source];

@@ -18,6 +18,6 @@ struct RedundancyState {
 };
 
 // Cost: O(ranks + fragments) lookups.
-RedundancyState assess_redundancy(const NodeOptions& options, const CopyMap& copies);
+RedundancyState assess_redundancy(const CommitRecord& checkpoint, const NodeOptions& options, const CopyMap& copies);
 
 }  // namespace libra::storage

@@ -1,33 +1,48 @@
 #include "storage/repair_protocol.h"
 
+#include "storage/composite_file.h"
 #include "storage/redundancy_state.h"
 
 namespace libra::storage {
+
+void merge(RepairReport& report, RepairReport other) {
+  merge(report.failure, std::move(other.failure));
+  for (auto& [layer, sets] : other.fragment_sets) report.fragment_sets[layer].merge(sets);
+}
 
 void RepairProtocol::start(const std::set<int>& unprotected_nodes, OutcomeHandler handler) {
   handler_ = std::move(handler);
   record_ = *context_.checkpoint;
   record_.revision = context_.store.get_attempt().generation;
-  const Placement& placement = options_.placement;
-  std::erase_if(record_.fragment_sets,
-                [&](const auto& entry) { return unprotected_nodes.contains(placement.get_node_index(entry.first)); });
-  ShardBatch batch{record_.version, record_.block_size};
-  for (int rank = placement.get_first_rank(options_.node_index);
-       unprotected_nodes.contains(options_.node_index) && rank < placement.get_first_rank(options_.node_index + 1);
-       ++rank) {
-    batch.shards.emplace_back([this, rank] {
+  record_.remove_fragment_sets(
+      [&](int first_rank) { return unprotected_nodes.contains(options_.placement.get_node_index(first_rank)); });
+  const bool is_unprotected = unprotected_nodes.contains(options_.node_index);
+  encode_layers(
+      is_unprotected ? record_.list_layers(options_.get_first_rank(), options_.get_end_rank()) : std::set<int>(), {});
+}
+
+void RepairProtocol::encode_layers(std::set<int> layers, RepairReport report) {
+  if (layers.empty() || report.failure) {
+    return context_.reducer.start_round(std::move(report),
+                                        [this](RepairReport result) { commit_fragments(std::move(result)); });
+  }
+  const int layer = layers.extract(layers.begin()).value();
+  ShardBatch batch{.version = record_.version, .block_size = record_.block_size, .layer = layer};
+  for (int rank = options_.get_first_rank(); rank < options_.get_end_rank(); ++rank) {
+    batch.shards.emplace_back([this, rank, layer] {
+      if (layer != kTopLayer && !record_.layering.bases.at(layer).files.contains(rank))
+        return BlockReader(create_memory_part({}).file, 0, record_.block_size);
       return open_stored_file(context_.environment.disk, context_.store.get_version_path(record_.version), record_,
-                              {rank});
+                              {.rank = rank, .layer = layer});
     });
   }
-  context_.sender.start_batch(std::move(batch), [this](BatchReport report) {
-    report.digests.clear();
-    context_.reducer.start_round(std::move(report),
-                                 [this](BatchReport result) { commit_fragments(std::move(result)); });
+  context_.sender.start_batch(std::move(batch), [this, layer, layers, report](BatchReport files) mutable {
+    merge(report, {std::move(files.failure), {{layer, std::move(files.fragment_sets)}}});
+    encode_layers(std::move(layers), std::move(report));
   });
 }
 
-void RepairProtocol::commit_fragments(BatchReport report) {
+void RepairProtocol::commit_fragments(RepairReport report) {
   if (report.failure) {
     context_.store.remove_checkpoint_files(record_.version, [this](const std::string& name) {
       const auto fragment = parse_fragment_name(name);
@@ -35,7 +50,7 @@ void RepairProtocol::commit_fragments(BatchReport report) {
     });
     return handler_(report.failure);
   }
-  record_.fragment_sets.merge(report.fragment_sets);
+  for (auto& [layer, sets] : report.fragment_sets) record_.get_fragment_sets(layer).merge(sets);
   context_.reducer.start_round(context_.run_locally([this] { context_.store.write_commit_record(record_); }),
                                [this](const Outcome& failure) { failure ? handler_(failure) : confirm_revision(); });
 }

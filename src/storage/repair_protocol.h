@@ -1,6 +1,6 @@
 // Restores the redundancy of the checkpoint that an attempt resumes from, in two rounds. Every node has its own shards.
 //
-//   1. Encode: each node that lacks a fragment on one of its holders sends new fragments to all of them.
+//   1. Encode: each node that lacks a fragment on one of its holders sends new fragments of each layer to all of them.
 //   2. Commit: each node replaces the commit record by a revision that names the new fragments.
 //
 // Invariants: new fragments have names of their own, a revision exists only once all its files are durable, and files
@@ -12,6 +12,16 @@
 
 namespace libra::storage {
 
+// The value of round 1.
+struct RepairReport {
+  Outcome failure;
+  std::map<int, FragmentSets> fragment_sets;  // by layer
+
+  LIBRA_FIELDS(failure, fragment_sets)
+};
+
+void merge(RepairReport& report, RepairReport other);
+
 class RepairProtocol {
  public:
   // Gets the same outcome on every node.
@@ -22,7 +32,9 @@ class RepairProtocol {
   void start(const std::set<int>& unprotected_nodes, OutcomeHandler handler);
 
  private:
-  void commit_fragments(BatchReport report);
+  // Sends the fragments of `layers`, and adds them to `report`.
+  void encode_layers(std::set<int> layers, RepairReport report);
+  void commit_fragments(RepairReport report);
   void confirm_revision();
 
   ProtocolContext& context_;

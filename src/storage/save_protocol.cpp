@@ -5,6 +5,9 @@
 namespace libra::storage {
 namespace {
 
+// One more repetition leaves the 32 bits of a sequence room for further saves.
+constexpr std::uint32_t kMaxRepeatableSequence = 3 * kRepetitionStride;
+
 std::vector<int> list_rank_counts(const Placement& placement) {
   std::vector<int> rank_counts(placement.get_node_count());
   for (int index = 0; index < placement.get_node_count(); ++index)
@@ -17,6 +20,7 @@ std::vector<int> list_rank_counts(const Placement& placement) {
 void merge(StoreReport& report, StoreReport other) {
   merge(report.vote, std::move(other.vote));
   merge(report.files, std::move(other.files));
+  merge(report.layering, std::move(other.layering));
 }
 
 void merge(RevocationReport& report, RevocationReport other) {
@@ -32,6 +36,8 @@ void SaveProtocol::start(std::vector<RankShard> shards, VerdictHandler handler, 
     const bool lacks_space = verdict.failure && verdict.failure->error_class == ErrorClass::kNoSpace &&
                              !verdict.failure->disk_errors.empty();
     if (!lacks_space || verdict.may_be_committed) return handler(verdict);
+    if (context_.evictable_versions.contains(context_.previous_checkpoint.value_or(KeptCheckpoint()).version))
+      context_.previous_checkpoint.reset();
     context_.store.evict_checkpoints(std::exchange(context_.evictable_versions, {}));
     if (has_evictable_files()) evict_misplaced_files(*context_.checkpoint);
     sequence_ += kRepetitionStride - 1;
@@ -58,20 +64,21 @@ void SaveProtocol::store_shards(std::vector<RankShard> shards, VerdictHandler ha
   if (needs_void_range_) void_save();
   ++sequence_;
   SaveVote vote;
-  ShardBatch batch{get_version(), options_.block_size, true};
+  std::vector<FilePart> contents;
   for (RankShard& shard : shards) {
     merge(vote, std::move(shard.vote));
-    batch.shards.emplace_back([this, shard] { return BlockReader(shard.file, shard.byte_count, options_.block_size); });
+    contents.push_back({shard.file, 0, shard.byte_count});
   }
-  if (vote.failure) batch.shards.clear();
+  if (vote.failure) contents.clear();
   const StoreReport report{vote,
                            {},
                            context_.environment.scheduler.get_unix_time_s(),
                            resolve_arguments(options_.command, options_.argument_paths),
                            list_argument_targets(options_.argument_paths)};
-  context_.sender.start_batch(std::move(batch), [this, report](BatchReport files) {
+  context_.layers.start_save(get_version(), std::move(contents), [this, report](BatchReport files, Layering layering) {
     StoreReport own_report = report;
     own_report.files = std::move(files);
+    own_report.layering = std::move(layering);
     precondition_([this, own_report](const Outcome& failure) mutable {
       merge(own_report.vote.failure, failure);
       context_.reducer.start_round(std::move(own_report), [this](const StoreReport& result) { commit_shards(result); });
@@ -106,7 +113,8 @@ CommitRecord SaveProtocol::create_commit_record(const StoreReport& report) const
                       .command = report.command,
                       .fragment_sets = report.files.fragment_sets,
                       .argument_targets = report.argument_targets,
-                      .is_image = report.vote.is_image};
+                      .is_image = report.vote.is_image,
+                      .layering = report.layering};
   record.mapping_rank_counts = context_.checkpoint
                                    ? context_.checkpoint->mapping_rank_counts
                                    : list_rank_counts(options_.logical_placement.value_or(options_.placement));
@@ -124,13 +132,17 @@ void SaveProtocol::confirm_save() {
   context_.previous_checkpoint = select_previous_checkpoint(record_.step, earlier_checkpoints);
   // No later save or job looks for the misplaced files of the previous checkpoint.
   const std::optional<CommitRecord> moved_checkpoint = has_evictable_files() ? context_.checkpoint : std::nullopt;
-  context_.checkpoint = std::move(record_);
   context_.evictable_versions.clear();
+  if (context_.previous_checkpoint && context_.checkpoint && sequence_ <= kMaxRepeatableSequence &&
+      has_excess_bytes(*context_.checkpoint, record_, options_.placement))
+    context_.evictable_versions = {context_.previous_checkpoint->version};
+  context_.checkpoint = std::move(record_);
   context_.has_misplaced_files = false;
   needs_void_range_ = false;
   context_.tolerated_loss_count = options_.get_layout().get_loss_count();
   context_.store.get_cache().confirmed_version = version;
   context_.store.mark_confirmed(version);
+  context_.layers.handle_confirmation(*context_.checkpoint);
   std::exchange(handler_, nullptr)({});
   context_.store.remove_obsolete_files(version, {context_.previous_checkpoint.value_or(KeptCheckpoint()).version});
   if (moved_checkpoint) evict_misplaced_files(*moved_checkpoint);

@@ -4,8 +4,9 @@
 //   2. Commit: if the save is valid, each node makes the commit record durable. The result confirms the save.
 //   3. Revoke, only if round 2 failed on some node: each node removes its commit record and voids the version.
 //
-// After a rollback D may hold more than two checkpoints, and after a change of the placement two copies of a file. A
-// save that lacks space then evicts the excess and is repeated.
+// After a rollback D may hold more than two checkpoints, and after a change of the placement two copies of a file. Base
+// layers may make two checkpoints larger than two states. A save that lacks space then evicts the excess and is
+// repeated.
 //
 // Invariants: a commit record exists only while all its shards and fragments do; any other checkpoint is deleted only
 // after a later one is confirmed. Cost per node: writes of its ranks' state and of as many fragments as it sends, and
@@ -33,8 +34,9 @@ struct StoreReport {
   std::int64_t unix_time_s = 0;  // of node 0, like the command
   Command command;
   ArgumentTargets argument_targets;
+  Layering layering;
 
-  LIBRA_FIELDS(vote, files, unix_time_s, command, argument_targets)
+  LIBRA_FIELDS(vote, files, unix_time_s, command, argument_targets, layering)
 };
 
 void merge(StoreReport& report, StoreReport other);

@@ -7,14 +7,14 @@ namespace libra::storage {
 
 ShardAssembler::ShardAssembler(const CommitRecord& checkpoint, int rank, const std::vector<FileId>& files)
     : rank_(rank),
-      expected_digest_(checkpoint.shards[rank]),
+      expected_digest_(checkpoint.get_digest({.rank = rank, .layer = files.front().layer})),
       block_size_(checkpoint.block_size),
       file_count_(files.size()),
       is_whole_copy_(files.front().is_shard()),
       file_size_(checkpoint.get_digest(files.front()).byte_count),
       end_offset_(file_size_) {
   if (!is_whole_copy_) {
-    const std::vector<std::uint64_t>& sizes = checkpoint.fragment_sets.at(files.front().rank).encoded_sizes;
+    const std::vector<std::uint64_t>& sizes = checkpoint.get_fragment_set(files.front()).encoded_sizes;
     const auto size = sizes.begin() + (rank - files.front().rank);
     start_offset_ = std::accumulate(sizes.begin(), size, std::uint64_t{0});
     end_offset_ = start_offset_ + *size;

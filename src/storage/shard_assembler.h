@@ -17,7 +17,7 @@ struct ByteRange {
 
 class ShardAssembler {
  public:
-  // `files` is the shard itself, or data_count fragments of its set in ascending order.
+  // `files` is one layer of the shard itself, or data_count fragments of its set in ascending order.
   ShardAssembler(const CommitRecord& checkpoint, int rank, const std::vector<FileId>& files);
 
   // At least 1.

@@ -4,19 +4,19 @@
 
 namespace libra::storage {
 
-void ShardFetcher::start(const CommitRecord& checkpoint, const CopyMap& copies, const std::vector<int>& ranks,
+void ShardFetcher::start(const CommitRecord& checkpoint, const CopyMap& copies, const std::vector<FileId>& shards,
                          OutcomeHandler handler) {
   failure_.reset();
   handler_ = std::move(handler);
   version_ = checkpoint.version;
   const int node_index = environment_.options.node_index;
-  for (const int rank : ranks) {
-    const std::vector<FileId> files = copies.select_sources(checkpoint, rank);
+  for (const FileId& shard : shards) {
+    const std::vector<FileId> files = copies.select_sources(checkpoint, shard);
     std::vector<int> source_nodes(files.size());
     std::ranges::transform(files, source_nodes.begin(), [&](const FileId& file) {
       return local_server_.has_file(file) ? node_index : *copies.files.at(file).source;
     });
-    shards_.push_back(std::make_shared<Shard>(Shard{rank, files, source_nodes, {checkpoint, rank, files}}));
+    shards_.push_back(std::make_shared<Shard>(Shard{shard, files, source_nodes, {checkpoint, shard.rank, files}}));
   }
   environment_.scheduler.post_task([this] { advance(); });
 }
@@ -77,7 +77,7 @@ void ShardFetcher::request_stripe() {
 void ShardFetcher::write_stripe(const Stripe& stripe) {
   failure_ = capture_failure([&] {
     stripe.shard->assembler.append_stripe(stripe.pieces, [&](ByteView block) {
-      writer_.append_bytes(environment_.options.node_index, {stripe.shard->rank}, block);
+      writer_.append_bytes(environment_.options.node_index, stripe.shard->id, block);
     });
   });
 }

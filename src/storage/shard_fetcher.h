@@ -19,14 +19,14 @@ class ShardFetcher {
   ShardFetcher(const Environment& environment, FileServer& local_server, BatchWriter& writer)
       : environment_(environment), local_server_(local_server), writer_(writer) {}
 
-  // `copies` has a source for the shards of `ranks`. `handler` runs, never from this call, once the shards are durable.
-  void start(const CommitRecord& checkpoint, const CopyMap& copies, const std::vector<int>& ranks,
+  // `copies` has sources for `shards`. `handler` runs, never from this call, once the shards are durable.
+  void start(const CommitRecord& checkpoint, const CopyMap& copies, const std::vector<FileId>& shards,
              OutcomeHandler handler);
   void handle_reply(const ReadReply& reply, ByteView payload);
 
  private:
   struct Shard {
-    int rank;
+    FileId id;
     std::vector<FileId> files;
     std::vector<int> source_nodes;  // of the files
     ShardAssembler assembler;

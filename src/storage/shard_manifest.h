@@ -73,6 +73,7 @@ struct ShardManifest {
   static ShardManifest decode_version_1(ByteView body);
   static ShardManifest decode_version_2(ByteView body);
   static ShardManifest decode_version_3(ByteView body) { return decode_version_2(body); }
+  static ShardManifest decode_version_4(ByteView body) { return decode_version_2(body); }
   // The bytes that follow the manifest.
   std::uint64_t compute_data_size() const;
   // The parent of each valid entry is a directory entry, so no path leads through a link.

@@ -36,6 +36,10 @@ void StorageNode::handle_peer_message(int source, ByteView message) {
     send_to_peer(network, source, BatchResult{context_.writer.finish_batch(source, *end)});
   } else if (const auto* result = std::get_if<BatchResult>(&header)) {
     context_.sender.handle_batch_result(source, result->failure);
+  } else if (const auto* link_request = std::get_if<LinkRequest>(&header)) {
+    send_to_peer(network, source, LinkResult{context_.layers.link_files(*link_request)});
+  } else if (const auto* link_result = std::get_if<LinkResult>(&header)) {
+    context_.layers.handle_link_result(link_result->failure);
   } else if (const auto* request = std::get_if<ReadRequest>(&header)) {
     const auto [reply, payload] = context_.server.read_range(source, *request);
     send_to_peer(network, source, reply, payload);

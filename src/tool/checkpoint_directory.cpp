@@ -1,6 +1,7 @@
 #include "tool/checkpoint_directory.h"
 
 #include <algorithm>
+#include <climits>
 
 #include "storage/block_reader.h"
 
@@ -13,11 +14,19 @@ bool is_name_below_node(const std::string& name) {
 
 }  // namespace
 
-// After a change of the node count one directory can hold several files of a rank, of which only one counts.
 int VerifiedCheckpoint::count_tolerated_disk_losses(const storage::CommitRecord& commit, int rank) const {
-  if (copies.select_sources(commit, rank).empty()) return -1;
-  std::vector<storage::FileId> files = commit.list_fragments(rank);
-  files.insert(files.begin(), storage::FileId{rank});
+  int loss_count = INT_MAX;
+  for (const storage::FileId& shard : commit.list_shard_files(rank))
+    loss_count = std::min(loss_count, count_tolerated_disk_losses(commit, shard));
+  return loss_count;
+}
+
+// After a change of the node count one directory can hold several files of a rank, of which only one counts.
+int VerifiedCheckpoint::count_tolerated_disk_losses(const storage::CommitRecord& commit,
+                                                    const storage::FileId& shard) const {
+  if (copies.select_sources(commit, shard).empty()) return -1;
+  std::vector<storage::FileId> files = commit.list_fragments(shard.rank, shard.layer);
+  files.insert(files.begin(), shard);
   storage::CopyMap independent_copies;
   std::set<std::string> counted_directories;
   for (const storage::FileId& file : files) {
@@ -28,7 +37,7 @@ int VerifiedCheckpoint::count_tolerated_disk_losses(const storage::CommitRecord&
       if (!file.is_shard()) break;
     }
   }
-  return std::max(independent_copies.count_tolerated_losses(commit, rank), 0);
+  return std::max(independent_copies.count_tolerated_losses(commit, shard), 0);
 }
 
 CheckpointDirectory::CheckpointDirectory(const std::string& directory) {

@@ -15,6 +15,8 @@ struct VerifiedCheckpoint {
 
   // Returns a number of node directories that the shard of `rank` can lose, whichever they are, or -1 if it is lost.
   int count_tolerated_disk_losses(const storage::CommitRecord& commit, int rank) const;
+  // The same for one of its layers.
+  int count_tolerated_disk_losses(const storage::CommitRecord& commit, const storage::FileId& shard) const;
 };
 
 // The node directories of a checkpoint directory that this host can see, or an archive. It only reads.

@@ -1,5 +1,6 @@
 #include "tool/extract_command.h"
 
+#include "storage/layered_shard.h"
 #include "storage/shard_assembler.h"
 #include "storage/shard_extraction.h"
 #include "tool/checkpoint_directory.h"
@@ -29,14 +30,14 @@ storage::CommitRecord select_checkpoint(const CheckpointDirectory& checkpoints, 
   throw_error(ErrorClass::kIo, "D={} holds no checkpoint of --step={}", directory, *step);
 }
 
-void rebuild_shard(const storage::CommitRecord& commit, int rank, const VerifiedCheckpoint& checkpoint,
+void rebuild_shard(const storage::CommitRecord& commit, const storage::FileId& id, const VerifiedCheckpoint& checkpoint,
                    const std::string& path) {
   storage::PosixDisk disk;
-  const std::vector<storage::FileId> files = checkpoint.copies.select_sources(commit, rank);
+  const std::vector<storage::FileId> files = checkpoint.copies.select_sources(commit, id);
   std::vector<std::unique_ptr<storage::ReadableFile>> sources;
   sources.reserve(files.size());
   for (const storage::FileId& file : files) sources.push_back(disk.open_file(checkpoint.paths.at(file)));
-  storage::ShardAssembler assembler(commit, rank, files);
+  storage::ShardAssembler assembler(commit, id.rank, files);
   const std::unique_ptr<storage::WritableFile> shard = disk.create_file(path);
   Bytes pieces;
   for (std::size_t stripe_index = 0; stripe_index < assembler.get_stripe_count(); ++stripe_index) {
@@ -50,14 +51,14 @@ void rebuild_shard(const storage::CommitRecord& commit, int rank, const Verified
 }
 
 // A rebuilt shard passes through a file, which is deleted once it is open.
-std::unique_ptr<storage::ReadableFile> open_shard(const storage::CommitRecord& commit, int rank,
+std::unique_ptr<storage::ReadableFile> open_layer(const storage::CommitRecord& commit, const storage::FileId& id,
                                                   const VerifiedCheckpoint& checkpoint,
                                                   const std::string& temporary_path) {
   storage::PosixDisk disk;
-  if (checkpoint.paths.contains({rank})) return disk.open_file(checkpoint.paths.at({rank}));
+  if (checkpoint.paths.contains(id)) return disk.open_file(checkpoint.paths.at(id));
   std::unique_ptr<storage::ReadableFile> shard;
   const storage::Outcome failure = storage::capture_failure([&] {
-    rebuild_shard(commit, rank, checkpoint, temporary_path);
+    rebuild_shard(commit, id, checkpoint, temporary_path);
     shard = disk.open_file(temporary_path);
   });
   disk.remove_path(temporary_path);
@@ -80,10 +81,13 @@ void run_extract_command(const std::string& directory, std::optional<std::int64_
   const VerifiedCheckpoint checkpoint = checkpoints.verify_checkpoint(commit);
   disk.create_directory(output_directory);
   for (int rank = 0; rank < commit.get_rank_count(); ++rank) {
-    if (checkpoint.copies.count_tolerated_losses(commit, rank) < 0) continue;
+    if (checkpoint.count_tolerated_disk_losses(commit, rank) < 0) continue;
     const std::string path = join_path(output_directory, storage::format_shard_name(rank));
-    storage::extract_shard(open_shard(commit, rank, checkpoint, path + ".tmp"), commit.shards[rank], commit.block_size,
-                           path);
+    const auto open_own_layer = [&](int layer) {
+      return open_layer(commit, {.rank = rank, .layer = layer}, checkpoint, path + ".tmp");
+    };
+    storage::extract_shard(storage::open_shard(open_own_layer(storage::kTopLayer), open_own_layer), commit.shards[rank],
+                           commit.block_size, path);
   }
   checkpoint.copies.check_is_complete(commit);
   output << format_text("extracted step {} of {} ranks to {}\n", commit.step, commit.get_rank_count(),

@@ -1,5 +1,6 @@
 #include "agent/checkpoints/checkpoint_call_server.h"
 
+#include "storage/layered_shard.h"
 #include "storage/posix_disk.h"
 
 namespace libra {
@@ -42,11 +43,12 @@ void CheckpointCallServer::answer_query(int local_index, std::uint64_t request_i
   result.carry_policy = dependencies_.output_recovery.get_carry_policy();
   if (!query.is_restore) result.output_history = dependencies_.output_recovery.get_history(rank);
   FileDescriptor shard;
-  if (has_saved_regions()) result.failure = storage::capture_failure([&] { shard = locate_shard(rank, result); });
+  if (has_saved_regions())
+    result.failure = storage::capture_failure([&] { shard = locate_shard(rank, query.layer, result); });
   send_reply(local_index, {request_id, std::move(result)}, std::move(shard));
 }
 
-FileDescriptor CheckpointCallServer::locate_shard(int rank, storage::QueryResult& result) {
+FileDescriptor CheckpointCallServer::locate_shard(int rank, int layer, storage::QueryResult& result) {
   const storage::CommitRecord& checkpoint = *node_.get_checkpoint();
   if (!node_.is_rank_count_compatible()) {
     throw_error(ErrorClass::kArgument, "the checkpoint of step {} has {} ranks, but this job has {}", checkpoint.step,
@@ -54,8 +56,8 @@ FileDescriptor CheckpointCallServer::locate_shard(int rank, storage::QueryResult
   }
   result.mapping_rank_counts = checkpoint.mapping_rank_counts;
   result.shard = {checkpoint.step, node_.get_store().get_shard_path(checkpoint.version, rank), checkpoint.shards[rank],
-                  checkpoint.block_size};
-  return storage::open_regular_file(result.shard->path);
+                  checkpoint.block_size, checkpoint.list_layers(rank, rank + 1)};
+  return storage::open_regular_file(storage::get_layer_path(result.shard->path, layer));
 }
 
 // The recovery of the next attempt rebuilds a lost shard, and decides whether errors are a failure of this node.
@@ -72,9 +74,9 @@ void CheckpointCallServer::check_disk_for_rank(int local_index, std::uint64_t re
 
 void CheckpointCallServer::verify_shard(int rank) {
   storage::QueryResult result;
-  if (has_saved_regions()) locate_shard(rank, result);
+  if (has_saved_regions()) locate_shard(rank, storage::kTopLayer, result);
   if (!result.shard) return;
-  storage::BlockReader reader(dependencies_.disk.open_file(result.shard->path), result.shard->digest,
+  storage::BlockReader reader(storage::open_shard(dependencies_.disk, result.shard->path), result.shard->digest,
                               result.shard->block_size);
   while (!reader.is_at_end()) reader.read_block();
 }

@@ -47,7 +47,7 @@ class CheckpointCallServer {
   bool has_saved_regions() const;
   int get_rank(int local_index) const;
   void answer_query(int local_index, std::uint64_t request_id, const storage::CheckpointQuery& query);
-  FileDescriptor locate_shard(int rank, storage::QueryResult& result);
+  FileDescriptor locate_shard(int rank, int layer, storage::QueryResult& result);
   void check_disk_for_rank(int local_index, std::uint64_t request_id);
   void verify_shard(int rank);
   void add_submission(int local_index, Submission submission);

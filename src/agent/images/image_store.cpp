@@ -4,13 +4,28 @@
 
 #include "agent/build_identity.h"
 #include "agent/images/segment_image.h"
+#include "image/scatter_list.h"
 #include "storage/composite_file.h"
 #include "storage/image_shard.h"
+#include "storage/layered_shard.h"
 #include "storage/posix_disk.h"
 
 namespace libra {
 
 using storage::ImageSection;
+
+namespace {
+
+FileDescriptor open_for_restorer(const std::string& path) {
+  const std::vector<storage::LayerExtent> extents = storage::read_layer_extents(*storage::PosixDisk().open_file(path));
+  if (extents.empty()) return storage::open_regular_file(path);
+  image::ScatterList list;
+  for (const auto& [layer, offset, byte_count] : extents)
+    list.append_range(storage::get_layer_path(path, layer), offset, byte_count);
+  return list.create_file();
+}
+
+}  // namespace
 
 std::vector<storage::RankShard> ImageStore::create_shards(CapturedImage image, ImageOutput& image_output) const {
   const std::optional<storage::CommitRecord>& checkpoint = node_.get_checkpoint();
@@ -45,8 +60,12 @@ LoadedImage ImageStore::load_image() const {
   LoadedImage image;
   for (int rank = get_first_rank(); rank < get_first_rank() + get_local_rank_count(); ++rank) {
     const std::string path = node_.get_store().get_shard_path(node_.get_checkpoint()->version, rank);
+    const auto open_layer = [&](int layer) {
+      const std::string layer_path = storage::get_layer_path(path, layer);
+      return storage::adopt_file(storage::open_regular_file(layer_path), layer_path, storage::ReadMode::kCached);
+    };
     const std::shared_ptr<const storage::ReadableFile> shard =
-        storage::adopt_file(storage::open_regular_file(path), path, storage::ReadMode::kCached);
+        storage::open_shard(open_layer(storage::kTopLayer), open_layer);
     const storage::ImageManifest manifest = storage::read_image_manifest(*shard, rank);
     if (manifest.build_identity != get_build_identity()) {
       throw_error(ErrorClass::kOther,
@@ -54,7 +73,7 @@ LoadedImage ImageStore::load_image() const {
                   manifest.build_identity, get_build_identity());
     }
     const storage::FileRange process = manifest.locate_section(ImageSection::kProcess);
-    image.processes.push_back({storage::open_regular_file(path), process.offset, process.byte_count});
+    image.processes.push_back({open_for_restorer(path), process.offset, process.byte_count});
     if (!manifest.section_sizes.contains(ImageSection::kSegment)) continue;
     const storage::FileRange state = manifest.locate_section(ImageSection::kNodeState);
     Bytes state_bytes(state.byte_count);

@@ -18,7 +18,7 @@ struct NodeState {
   LIBRA_FIELDS(router, input, rank_time_ns, partial_lines)
 };
 
-// A range of a file that holds the image of one process.
+// A range of a file that holds the image of one process. In a LoadedImage the file may be an image::ScatterList.
 struct ProcessImageFile {
   FileDescriptor file;
   std::uint64_t offset = 0;

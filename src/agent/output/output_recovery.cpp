@@ -4,6 +4,7 @@
 
 #include "storage/host_files.h"
 #include "storage/image_shard.h"
+#include "storage/layered_shard.h"
 #include "storage/shard_reader.h"
 
 namespace libra {
@@ -55,18 +56,18 @@ void OutputRecovery::add_section(int rank) {
   const std::string path = node_.get_store().get_shard_path(checkpoint.version, rank);
   if (is_image_) return add_image_section(rank, path);
   const auto open_shard = [this, path, digest = checkpoint.shards[rank], block_size = checkpoint.block_size] {
-    return std::make_shared<storage::ShardReader>(disk_.open_file(path), digest, block_size);
+    return std::make_shared<storage::ShardReader>(storage::open_shard(disk_, path), digest, block_size);
   };
   if (!open_shard()->get_manifest().regions.contains(storage::kOutputRegionName)) return;
   restorer_.add_section(rank, [=] { return std::bind_front(&storage::ShardReader::read_data, open_shard()); });
 }
 
 void OutputRecovery::add_image_section(int rank, const std::string& path) {
-  const storage::ImageManifest manifest = storage::read_image_manifest(*disk_.open_file(path), rank);
+  const storage::ImageManifest manifest = storage::read_image_manifest(*storage::open_shard(disk_, path), rank);
   if (!manifest.section_sizes.contains(storage::ImageSection::kOutput)) return;
   restorer_.add_section(rank, [this, path, start = manifest.locate_section(storage::ImageSection::kOutput).offset] {
-    return [file = std::shared_ptr(disk_.open_file(path)), offset = start](std::uint64_t byte_count,
-                                                                           const auto& consumer) mutable {
+    return [file = storage::open_shard(disk_, path), offset = start](std::uint64_t byte_count,
+                                                                     const auto& consumer) mutable {
       for (Bytes part; byte_count > 0; byte_count -= part.size(), offset += part.size()) {
         part.resize(std::min<std::uint64_t>(byte_count, kMiB));
         file->read_bytes(offset, part);

@@ -4,7 +4,8 @@
 
 namespace libra::image {
 
-ImageFile::ImageFile(FileDescriptor& file, Extent extent) : file_(file), extent_(extent) {
+ImageFile::ImageFile(FileDescriptor& file, Extent extent)
+    : file_(file), extent_(extent), scatter_list_(ScatterList::read_from_file(file)) {
   read_bytes(0, std::as_writable_bytes(std::span(&header_, 1)));
   if (header_.magic != kImageMagic) throw_malformed_image("header");
   if (header_.version != kImageVersion) {
@@ -28,13 +29,8 @@ Extent ImageFile::locate_wrapper_image() const {
 
 void ImageFile::read_bytes(std::uint64_t offset, MutableByteView bytes) const {
   check_extent({offset, bytes.size()});
-  for (auto position = static_cast<off_t>(extent_.offset + offset); !bytes.empty();) {
-    const ssize_t size =
-        check_system_call(::pread(file_.get(), bytes.data(), bytes.size(), position), "read the image");
-    if (size == 0) throw_malformed_image("size");
-    bytes = bytes.subspan(size);
-    position += size;
-  }
+  if (scatter_list_) return scatter_list_->read_bytes(extent_.offset + offset, bytes);
+  read_image_bytes(file_, extent_.offset + offset, bytes);
 }
 
 void ImageFile::check_extent(Extent extent) const {

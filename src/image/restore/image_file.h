@@ -6,10 +6,11 @@
 #include "base/bytes.h"
 #include "base/file_descriptor.h"
 #include "image/image_format.h"
+#include "image/scatter_list.h"
 
 namespace libra::image {
 
-// An image in a range of a file. All methods throw Error if it is malformed or cannot be read.
+// An image in a range of a file, or of a ScatterList. All methods throw Error if it is malformed or cannot be read.
 class ImageFile {
  public:
   ImageFile(FileDescriptor& file, Extent extent);
@@ -36,6 +37,7 @@ class ImageFile {
 
   FileDescriptor& file_;
   Extent extent_;
+  std::optional<ScatterList> scatter_list_;
   ImageHeader header_{};
   std::vector<char> text_;
 };

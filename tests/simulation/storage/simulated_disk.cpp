@@ -60,14 +60,16 @@ void undo_unsynced_changes(Inode& inode, Random& random) {
 std::shared_ptr<Inode> copy_tree(const Inode& inode) {
   auto copy = std::make_shared<Inode>(Inode{inode.is_directory, inode.data, inode.is_corrupted});
   for (const auto& [name, child] : inode.entries) copy->entries[name] = copy_tree(*child);
+  copy->modification_time = inode.modification_time;
   mark_durable(*copy);
   return copy;
 }
 
-void corrupt_tree(Inode& inode, Random& random) {
-  for (const auto& [name, child] : inode.entries) corrupt_tree(*child, random);
+void corrupt_tree(Inode& inode, Random& random, std::int64_t time) {
+  for (const auto& [name, child] : inode.entries) corrupt_tree(*child, random, time);
   if (inode.data.empty() || draw_below(random, 2) == 0) return;
   inode.is_corrupted = true;
+  inode.modification_time = time;
   const int offset = draw_below(random, inode.data.size());
   inode.data[offset] ^= std::byte{1} << draw_below(random, 8);
   if (draw_below(random, 4) == 0) inode.data.resize(offset);
@@ -103,6 +105,7 @@ std::unique_ptr<WritableFile> SimulatedDisk::create_file(const std::string& path
   return std::make_unique<MemoryWriter>(
       [this, inode, path](ByteView bytes) {
         if (interceptor_(DiskOperation::kWrite, path)) codec::write_bytes(inode->data, bytes);
+        inode->modification_time = ++time_;
       },
       [this, inode, path] {
         if (interceptor_(DiskOperation::kSyncFile, path)) mark_durable(*inode);
@@ -118,6 +121,13 @@ void SimulatedDisk::rename_file(const std::string& source, const std::string& de
   if (!interceptor_(DiskOperation::kRename, destination)) return;
   get_parent_entries(destination)[get_base_name(destination)] = get_inode(source);
   get_parent_entries(source).erase(get_base_name(source));
+}
+
+void SimulatedDisk::link_file(const std::string& source, const std::string& destination) {
+  const auto inode = get_inode(source);
+  if (find_inode(destination)) throw_error(ErrorClass::kIo, "cannot link {}: File exists", source);
+  if (interceptor_(DiskOperation::kCreate, destination))
+    get_parent_entries(destination)[get_base_name(destination)] = inode;
 }
 
 // Entry by entry, so that a crash can interrupt it.
@@ -141,7 +151,7 @@ void SimulatedDisk::restore_snapshot(const std::string& name, const std::shared_
 }
 
 void SimulatedDisk::corrupt_files(const std::string& name, Random& random) {
-  if (const auto inode = find_inode('/' + name)) corrupt_tree(*inode, random);
+  if (const auto inode = find_inode('/' + name)) corrupt_tree(*inode, random, ++time_);
 }
 
 std::shared_ptr<Inode> SimulatedDisk::find_inode(const std::string& path) const {

@@ -24,6 +24,7 @@ struct Inode {
   std::size_t durable_size = 0;
   Entries entries;
   Entries durable_entries;
+  std::int64_t modification_time = 0;
 };
 
 std::unique_ptr<ReadableFile> create_memory_reader(std::string path, Bytes data);
@@ -43,6 +44,8 @@ class SimulatedDisk final : public Disk {
   std::unique_ptr<WritableFile> create_file(const std::string& path) override;
   void sync_directory(const std::string& path) override;
   void rename_file(const std::string& source, const std::string& destination) override;
+  void link_file(const std::string& source, const std::string& destination) override;
+  std::int64_t read_modification_time(const std::string& path) override { return get_inode(path)->modification_time; }
   void remove_path(const std::string& path) override;
 
   bool is_corrupted(const std::string& path) const { return get_inode(path)->is_corrupted; }
@@ -60,6 +63,7 @@ class SimulatedDisk final : public Disk {
   Inode::Entries& get_parent_entries(const std::string& path) const;
 
   Interceptor interceptor_;
+  std::int64_t time_ = 0;  // counts the writes
   std::shared_ptr<Inode> root_ = std::make_shared<Inode>(Inode{.is_directory = true});
 };
 
