@@ -1,6 +1,7 @@
 #include "storage/layer_plan.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace libra::storage {
 namespace {

@@ -217,7 +217,8 @@ void NodeStore::publish_files(Version version, const std::vector<std::string>& n
 
 void NodeStore::link_files(Version source_version, Version version, const std::vector<FileLink>& links) {
   const std::string source_directory = get_version_path(source_version);
-  const std::int64_t commit_time = disk_.read_modification_time(join_path(source_directory, kCommitFileName));
+  const std::int64_t commit_time =
+      commit_times_.contains(source_version) ? commit_times_.at(source_version) : INT64_MIN;
   std::vector<std::string> names;
   const Outcome failure = capture_failure([&] {
     for (const auto& [source, layer, byte_count] : links) {
@@ -237,6 +238,9 @@ void NodeStore::link_files(Version source_version, Version version, const std::v
 
 void NodeStore::write_commit_record(const CommitRecord& record) {
   disk_.write_file(get_temporary_path(kCommitFileName), encode_record(record), Durability::kDurable);
+  capture_failure([&] {
+    commit_times_.emplace(record.version, disk_.read_modification_time(get_temporary_path(kCommitFileName)));
+  });
   publish_files(record.version, {kCommitFileName});
 }
 
@@ -326,6 +330,7 @@ void NodeStore::remove_series(const std::set<SeriesId>& series_ids) {
 }
 
 void NodeStore::remove_obsolete_files(Version horizon, const std::set<Version>& kept_versions) {
+  commit_times_.erase(commit_times_.begin(), commit_times_.lower_bound(horizon));
   const auto is_obsolete = [&](const std::string& name) {
     return is_obsolete_name(name, get_attempt().generation, horizon, kept_versions);
   };

@@ -100,6 +100,7 @@ class NodeStore {
   AdoptionChecks adoption_checks_;
   AgentCache& cache_;
   std::vector<std::string> directories_;
+  std::map<Version, std::int64_t> commit_times_;  // the modification times of the records that this attempt has written
 };
 
 }  // namespace libra::storage

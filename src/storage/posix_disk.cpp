@@ -205,7 +205,9 @@ void PosixDisk::link_file(const std::string& source, const std::string& destinat
 }
 
 std::int64_t PosixDisk::read_modification_time(const std::string& path) {
-  const timespec time = read_status(open_regular_file(path), path).st_mtim;
+  struct stat status {};
+  if (::stat(path.c_str(), &status) < 0) throw_file_error("read", path);
+  const timespec time = status.st_mtim;
   return static_cast<std::int64_t>(static_cast<std::uint64_t>(time.tv_sec) * std::nano::den + time.tv_nsec);
 }
 

@@ -4,6 +4,7 @@
 
 #include "simulation/framework/seeds.h"
 #include "simulation/storage/disk_array.h"
+#include "simulation/storage/evolving_state.h"
 #include "simulation/storage/promise_checker.h"
 #include "simulation/storage/simulated_attempt.h"
 
@@ -16,11 +17,10 @@ constexpr int kRankCount = 4;
 constexpr std::uint32_t kBlockSize = 16;
 constexpr const char* kArchiveDirectory = "/shared";
 
-Bytes create_shard(std::int64_t step, int rank) { return encode(std::tuple(step, rank, step * rank)); }
-
 class ArchiveScenario final : private ArchiveExecutor {
  public:
-  ArchiveScenario(std::uint64_t seed, Coverage& coverage) : random_(seed), coverage_(coverage) {
+  ArchiveScenario(std::uint64_t seed, Coverage& coverage, bool has_unchanged_pages)
+      : seed_(seed), has_unchanged_pages_(has_unchanged_pages), random_(seed), coverage_(coverage) {
     for (const char* directory : {"/local", kArchiveDirectory}) disk_.create_directory(directory);
     disk_.sync_directory("");
   }
@@ -39,6 +39,13 @@ class ArchiveScenario final : private ArchiveExecutor {
   int draw(std::size_t limit) { return draw_below(random_, limit); }
   int get_node_count() const { return options_.placement.get_node_count(); }
 
+  Bytes create_shard(std::int64_t step, int rank) const {
+    return has_unchanged_pages_ ? create_evolving_shard(seed_, step, rank)
+                                : encode(std::tuple(step, rank, step * rank));
+  }
+  // Those shards take about this many times the operations.
+  int get_size_factor() const { return has_unchanged_pages_ ? 10 : 1; }
+
   void count_operation() {
     if (--remaining_operation_count_ == 0) throw Interruption{};
   }
@@ -46,6 +53,8 @@ class ArchiveScenario final : private ArchiveExecutor {
   bool intercept_operation(DiskOperation operation, const std::string& path) {
     count_operation();
     const bool needs_space = operation == DiskOperation::kCreate || operation == DiskOperation::kWrite;
+    if (path.starts_with(kArchiveDirectory) && path.find(kLinkPrefix) != std::string::npos)
+      ++coverage_["link in the archive"];
     if (needs_space && path.starts_with(kArchiveDirectory) && --archive_capacity_ < 0)
       throw_error(ErrorClass::kNoSpace, "cannot write {}: No space left on device", path);
     return true;
@@ -63,6 +72,7 @@ class ArchiveScenario final : private ArchiveExecutor {
     options_ = {"/local", steps_.empty() ? StartMode::kResumeOrStart : StartMode::kResume, random_(), 1,
                 0,        Placement::create_even(kRankCount, 1 + draw(kRankCount)),        kBlockSize};
     options_.command = {"model"};
+    if (has_unchanged_pages_) enable_small_pages(options_);
     if (is_refused_) {
       options_.rollback.allows_older = true;
     } else if (!is_wiped_ && has_saved_ && steps_.size() > 1 && draw(6) == 0) {
@@ -75,10 +85,10 @@ class ArchiveScenario final : private ArchiveExecutor {
     select_options();
     const bool was_sealed = std::exchange(is_sealed_, false);
     const bool is_full = draw(5) == 0;
-    archive_capacity_ = is_full ? draw(30) : std::numeric_limits<std::int64_t>::max();
-    remaining_operation_count_ = draw(2) == 0 ? 1 + draw(300 * get_node_count()) : 0;
+    archive_capacity_ = is_full ? draw(30 * get_size_factor()) : std::numeric_limits<std::int64_t>::max();
+    remaining_operation_count_ = draw(2) == 0 ? 1 + draw(300 * get_size_factor() * get_node_count()) : 0;
     first_step_ = end_step_;
-    end_step_ += draw(4);
+    end_step_ += draw(has_unchanged_pages_ ? 7 : 4);
     refusal_text_.clear();
     final_outcomes_.clear();
     ended_node_count_ = 0;
@@ -160,6 +170,7 @@ class ArchiveScenario final : private ArchiveExecutor {
     StorageNode& node = attempt_->get_node(node_index);
     if (!std::exchange(has_started_ranks_, true)) {
       if (is_wiped_) ++coverage_[is_refused_ ? "resume from an unsealed archive" : "resume from a sealed archive"];
+      if (is_wiped_ && !node.get_checkpoint()->layering.bases.empty()) ++coverage_["layers from the archive"];
       if (options_.rollback.step) ++coverage_["rollback"];
       is_wiped_ = is_refused_ = has_saved_ = false;
       record_step(node.get_checkpoint() ? node.get_checkpoint()->step : 0);
@@ -182,11 +193,10 @@ class ArchiveScenario final : private ArchiveExecutor {
 
   void check_shards(StorageNode& node) {
     const CommitRecord& checkpoint = *node.get_checkpoint();
-    const int rank = options_.placement.get_first_rank(node.get_options().node_index);
-    const auto file = disk_.open_file(node.get_store().get_shard_path(checkpoint.version, rank));
-    Bytes shard(file->get_byte_count());
-    file->read_bytes(0, shard);
-    check_promise(shard == create_shard(checkpoint.step, rank), "{} has wrong bytes", file->get_path());
+    for (int rank = node.get_options().get_first_rank(); rank < node.get_options().get_end_rank(); ++rank) {
+      const std::string path = node.get_store().get_shard_path(checkpoint.version, rank);
+      check_promise(read_shard(disk_, path) == create_shard(checkpoint.step, rank), "{} has wrong bytes", path);
+    }
   }
 
   void post_save(int node_index, std::int64_t step) {
@@ -216,6 +226,8 @@ class ArchiveScenario final : private ArchiveExecutor {
     }
   }
 
+  std::uint64_t seed_;
+  bool has_unchanged_pages_;
   Random random_;
   Coverage& coverage_;
   std::int64_t remaining_operation_count_ = 0;                                // until the interruption; zero means none
@@ -244,13 +256,24 @@ class ArchiveScenario final : private ArchiveExecutor {
 
 TEST(ArchiveSimulation, NeverTakesAStaleArchiveForTheLastCheckpoint) {
   Coverage coverage;
-  simulation::run_seeds(kDefaultSeedCount, [&](std::uint64_t seed) { ArchiveScenario(seed, coverage).run_jobs(); });
+  simulation::run_seeds(kDefaultSeedCount,
+                        [&](std::uint64_t seed) { ArchiveScenario(seed, coverage, false).run_jobs(); });
   if (simulation::read_setting("LIBRA_SIMULATION_SEED_COUNT", kDefaultSeedCount) < kDefaultSeedCount) return;
   for (const char* event :
        {"interrupted job", "interrupted recovery", "job without the archive", "seal", "failed last copy", "refusal",
         "resume from an unsealed archive", "resume from a sealed archive", "rollback"}) {
     EXPECT_GT(coverage[event], 0) << event;
   }
+}
+
+TEST(ArchiveSimulation, RestoresCheckpointsThatShareFiles) {
+  constexpr std::uint64_t kSeedCount = 40;
+  Coverage coverage;
+  simulation::run_seeds(kSeedCount, [&](std::uint64_t seed) { ArchiveScenario(seed, coverage, true).run_jobs(); });
+  if (simulation::read_setting("LIBRA_SIMULATION_SEED_COUNT", kSeedCount) < kSeedCount) return;
+  for (const char* event :
+       {"interrupted job", "failed last copy", "rollback", "link in the archive", "layers from the archive"})
+    EXPECT_GT(coverage[event], 0) << event;
 }
 
 }  // namespace

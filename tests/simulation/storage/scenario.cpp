@@ -1,8 +1,10 @@
 #include "simulation/storage/scenario.h"
 
 #include "simulation/storage/disk_array.h"
+#include "simulation/storage/evolving_state.h"
 #include "simulation/storage/promise_checker.h"
 #include "simulation/storage/simulated_attempt.h"
+#include "storage/redundancy_state.h"
 
 namespace libra::storage {
 namespace {
@@ -13,7 +15,7 @@ constexpr std::size_t kWindowBlockCount = 2;
 constexpr int kOperationsPerSave = 80;
 
 // Whole blocks, then a partial one; the size and the bytes differ between steps and ranks. Some shards are empty.
-Bytes create_shard(std::int64_t step, int rank) {
+Bytes create_changing_shard(std::int64_t step, int rank) {
   if ((step + rank) % 11 == 0) return {};
   Bytes shard = encode(std::pair(step, rank));
   shard.resize(shard.size() + 20 * ((step + rank) % 7), static_cast<std::byte>(step * 31 + rank));
@@ -23,7 +25,11 @@ Bytes create_shard(std::int64_t step, int rank) {
 class Scenario {
  public:
   Scenario(const ScenarioOptions& options, Coverage& coverage)
-      : random_(options.seed), coverage_(coverage), disks_(random_, coverage, draw(3) == 0, options.bug) {
+      : seed_(options.seed),
+        has_unchanged_pages_(options.has_unchanged_pages),
+        random_(options.seed),
+        coverage_(coverage),
+        disks_(random_, coverage, draw(3) == 0, options.bug) {
     redundancy_ = draw(4) == 0 ? draw(5) : RedundancyLayout::kDefaultLossCount;
     const int node_count = options.node_count > 0 ? options.node_count : 1 + draw(draw(8) == 0 ? 20 : 4);
     start_job(StartMode::kFresh, Placement::create_even(node_count + draw(node_count + 2), node_count));
@@ -32,7 +38,8 @@ class Scenario {
   // The last attempt is not interrupted, so every history ends with a recovery that must finish.
   void run_attempts(int attempt_count) {
     for (int index = 1; index < attempt_count && !is_refused_; ++index) {
-      run_attempt(1 + draw(get_node_count() * kOperationsPerSave * (draw(2) == 0 ? 2 : 5)));
+      run_attempt(
+          1 + draw(get_node_count() * kOperationsPerSave * (has_unchanged_pages_ ? 15 : 1) * (draw(2) == 0 ? 2 : 5)));
       inject_faults();
       if (checker_.has_checkpoint() && draw(3) == 0) start_next_job();
     }
@@ -40,13 +47,17 @@ class Scenario {
   }
 
  private:
-  static constexpr int kSavesPerAttempt = 4;
+  int get_saves_per_attempt() const { return has_unchanged_pages_ ? 12 : 4; }
+  Bytes create_shard(std::int64_t step, int rank) const {
+    return has_unchanged_pages_ ? create_evolving_shard(seed_, step, rank) : create_changing_shard(step, rank);
+  }
 
   int draw(std::size_t limit) { return draw_below(random_, limit); }
   int get_node_count() const { return options_.placement.get_node_count(); }
 
   void start_job(StartMode mode, const Placement& placement) {
     options_ = {"", mode, random_(), 0, 0, placement, kBlockSize, kWindowBlockCount * kBlockSize, redundancy_};
+    if (has_unchanged_pages_) enable_small_pages(options_);
     tolerated_loss_count_ = std::min(tolerated_loss_count_, options_.get_layout().get_loss_count());
     caches_.assign(get_node_count(), {});
   }
@@ -100,7 +111,7 @@ class Scenario {
       ++coverage_[has_started_ranks_ ? "interrupted save" : "interrupted recovery"];
     }
     disks_.clear_error();
-    first_step_ += kSavesPerAttempt;
+    first_step_ += get_saves_per_attempt();
   }
 
   void start_attempt() {
@@ -109,7 +120,7 @@ class Scenario {
     ++options_.epoch;
     finished_node_count_ = 0;
     has_started_ranks_ = false;
-    invalid_step_ = first_step_ + draw(4 * kSavesPerAttempt);
+    invalid_step_ = first_step_ + draw(4 * get_saves_per_attempt());
     for (int index = 0; index < get_node_count(); ++index) {
       options_.node_index = index;
       attempt_->add_node(disks_.get_disk(index), options_, caches_[index]);
@@ -148,6 +159,8 @@ class Scenario {
     ++coverage_[damaged_nodes_.empty() ? "recovery" : "recovery with repair"];
     if (node.is_repairing()) ++coverage_["repair behind the ranks"];
     if (damaged_nodes_.size() > 1 && node.get_checkpoint()) ++coverage_["recovery from several lost disks"];
+    if (node.get_checkpoint() && !node.get_checkpoint()->layering.bases.empty())
+      ++coverage_[damaged_nodes_.empty() ? "recovery of layers" : "recovery of layers with repair"];
     damaged_nodes_.clear();
     prepared_node_count_ = get_node_count();
     const int loss_count = options_.get_layout().get_loss_count();
@@ -174,7 +187,7 @@ class Scenario {
 
   void post_save(int node_index, std::int64_t step) {
     attempt_->post_task(node_index, [this, node_index, step] {
-      if (step == first_step_ + kSavesPerAttempt) return void(++finished_node_count_);
+      if (step == first_step_ + get_saves_per_attempt()) return void(++finished_node_count_);
       if (++submission_counts_[step] == get_node_count()) handle_last_submission(step);
       attempt_->get_node(node_index)
           .start_save(create_rank_shards(node_index, step), [this, node_index, step](const SaveVerdict& verdict) {
@@ -209,8 +222,38 @@ class Scenario {
       checker_.record_checkpoint(step);
       check_shards(node_index);
       tolerated_loss_count_ = options_.get_layout().get_loss_count();
+      if (has_unchanged_pages_) inspect_layers(node_index, step);
     }
     post_save(node_index, step + 1);
+  }
+
+  // A save must not take over files that are damaged while the job runs.
+  void inspect_layers(int node_index, std::int64_t step) {
+    StorageNode& node = attempt_->get_node(node_index);
+    const CommitRecord& checkpoint = *node.get_checkpoint();
+    for (const FileId& shard : checkpoint.list_shard_files()) {
+      std::vector<FileId> files = checkpoint.list_fragments(shard.rank, shard.layer);
+      files.push_back(shard);
+      for (const FileId& file : files) {
+        if (find_assigned_node(checkpoint, options_, file) == node_index) check_stored_file(node, file);
+      }
+    }
+    if (node_index == 0) ++coverage_[format_text("save with {} base layers", checkpoint.layering.bases.size())];
+    if (submission_counts_[step + 1] > 0 || !damaged_nodes_.empty() || tolerated_loss_count_ == 0 || draw(20) != 0)
+      return;
+    ++coverage_["disk corrupted between saves"];
+    damaged_nodes_.insert(node_index);
+    disks_.get_disk(node_index).corrupt_files(format_node_name(node_index), random_);
+  }
+
+  void check_stored_file(StorageNode& node, const FileId& file) {
+    const CommitRecord& checkpoint = *node.get_checkpoint();
+    const Outcome damage = capture_failure([&] {
+      BlockReader reader = open_stored_file(disks_.get_disk(node.get_options().node_index),
+                                            node.get_store().get_version_path(checkpoint.version), checkpoint, file);
+      while (!reader.is_at_end()) reader.read_block();
+    });
+    check_promise(!damage, "a confirmed save lacks a file: {}", damage ? damage->text : "");
   }
 
   // The node must hold the exact bytes of its own ranks.
@@ -219,11 +262,11 @@ class Scenario {
     const CommitRecord& checkpoint = *node.get_checkpoint();
     const Placement& placement = options_.placement;
     for (int rank = placement.get_first_rank(node_index); rank < placement.get_first_rank(node_index + 1); ++rank) {
-      const auto file =
-          disks_.get_disk(node_index).open_file(node.get_store().get_shard_path(checkpoint.version, rank));
-      Bytes shard(file->get_byte_count());
-      file->read_bytes(0, shard);
-      check_promise(shard == create_shard(checkpoint.step, rank), "{} has wrong bytes", file->get_path());
+      const std::string path = node.get_store().get_shard_path(checkpoint.version, rank);
+      const Bytes shard = read_shard(disks_.get_disk(node_index), path);
+      check_promise(shard == create_shard(checkpoint.step, rank), "{} has wrong bytes", path);
+      BlockReader reader(create_memory_reader(path, shard), checkpoint.shards[rank], kBlockSize);
+      while (!reader.is_at_end()) reader.read_block();
     }
   }
 
@@ -238,6 +281,8 @@ class Scenario {
                   "a node sends to {} peers", peer_count);
   }
 
+  std::uint64_t seed_;
+  bool has_unchanged_pages_;
   Random random_;
   Coverage& coverage_;
   DiskArray disks_;

@@ -16,6 +16,7 @@ struct ScenarioOptions {
   int node_count = 0;  // 0 draws a small count
   int attempt_count = 10;
   SeededBug bug = SeededBug::kNone;
+  bool has_unchanged_pages = false;  // see evolving_state.h
 };
 
 // How often each kind of event has happened.

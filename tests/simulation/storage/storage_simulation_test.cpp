@@ -27,6 +27,20 @@ TEST(StorageSimulation, KeepsThePromisesUnderRandomFaults) {
   }
 }
 
+TEST(StorageSimulation, KeepsThePromisesWithUnchangedPages) {
+  constexpr std::uint64_t kSeedCount = 100;
+  Coverage coverage;
+  simulation::run_seeds(
+      kSeedCount, [&](std::uint64_t seed) { run_scenario({.seed = seed, .has_unchanged_pages = true}, coverage); });
+  for (const auto& [event, count] : coverage) std::cout << event << ": " << count << '\n';
+  if (read_seed_count() < kSeedCount) return;
+  for (const char* event : {"save with 0 base layers", "save with 1 base layers", "save with 4 base layers",
+                            "recovery of layers", "recovery of layers with repair", "disk corrupted between saves",
+                            "failed save", "interrupted save", "resume on another node count"}) {
+    EXPECT_GT(coverage[event], 0) << event;
+  }
+}
+
 TEST(StorageSimulation, KeepsThePromisesOnAThousandNodes) {
   Coverage coverage;
   const std::uint64_t first_seed = simulation::read_setting("LIBRA_SIMULATION_FIRST_SEED", 1);
