@@ -32,7 +32,10 @@ CommitRecord create_example() {
           {"/bin/model", "-v"},
           2,
           {{0, {2, 1, {28, 38}, {4}}}, {2, {1, 2, {48}, {5, 6, 7}}}},
-          {{compose_version(1, 4), 7}}};
+          {{compose_version(1, 4), 7}},
+          {},
+          false,
+          {{{1, {12, 8}}}, {{2, {{{1, {16, 9}}}, {{0, {2, 1, {18, 34}, {10}}}}}}}}};
 }
 template <>
 AttemptRecord create_example() {
@@ -89,9 +92,27 @@ TYPED_TEST(RecordTest, BoundsEveryLengthOfAMutatedBody) {
 
 TYPED_TEST(RecordTest, NamesAnUnknownFormatVersion) {
   Bytes bytes = encode_record(create_example<TypeParam>());
-  bytes[sizeof(Magic)] = std::byte{5};
+  bytes[sizeof(Magic)] = std::byte{6};
   EXPECT_THAT([&] { read_record<TypeParam>(*create_file(bytes)); },
-              throws_error(ErrorClass::kIo, "has format version 5"));
+              throws_error(ErrorClass::kIo, "has format version 6"));
+}
+
+TEST(CommitRecord, ReadsFormatVersionFour) {
+  auto record = create_example<CommitRecord>();
+  record.layering = {};
+  record.is_image = true;
+  Bytes body = encode(record);
+  body.resize(body.size() - encode(record.layering).size());
+  EXPECT_EQ(encode(decode_record<CommitRecord>({4, body}, kPath)), encode(record));
+}
+
+TEST(CommitRecord, FindsOnlyTheFilesOfItsBaseLayers) {
+  const auto record = create_example<CommitRecord>();
+  EXPECT_EQ(record.find_file("base-2-rank-1"), (FileId{.rank = 1, .layer = 2}));
+  EXPECT_EQ(record.find_file("base-2-fragment-0-0-2"), (FileId{0, 0, 2}));
+  for (const char* name : {"base-2-rank-0", "base-1-rank-1", "base-0-rank-1", "base-2-fragment-0-1-2",
+                           "base-2-fragment-0-0-1", "base-2", "base-"})
+    EXPECT_EQ(record.find_file(name), std::nullopt) << name;
 }
 
 TEST(ShardManifest, RejectsPathsOutsideTheDirectory) {

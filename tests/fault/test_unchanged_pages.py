@@ -1,0 +1,166 @@
+"""A checkpoint stores only the pages that have changed, and is still complete in itself."""
+
+import errno
+import shutil
+from pathlib import Path
+
+import pytest
+
+from support.image_job import ImageJob, needs_images
+from support.paths import get_program_path, get_tool_path
+from support.waiting import wait_until
+
+MEBIBYTE = 1 << 20
+RANK_COUNT = 4
+
+each_mode = pytest.mark.parametrize(
+    "features", [pytest.param((), marks=needs_images), ("saves",)], ids=["image", "own"]
+)
+
+
+def start_model(forecast: ImageJob, *options, features=(), mebibytes=4, constant_percent=50, nodes=4, interval_s=0.05):
+    forecast.job = forecast.runner.start_mpiexec(
+        *("-n", RANK_COUNT, "--virtual-nodes", nodes, "--checkpoint-dir", forecast.checkpoint_directory),
+        *("--checkpoint-interval", interval_s, *options),
+        *(get_program_path("partly_constant_model"), forecast.directory, mebibytes, constant_percent, *features),
+        cwd=forecast.directory,
+    )
+    return forecast.job
+
+
+def save_next_step(forecast: ImageJob) -> None:
+    forecast.job.wait_for_output("\nstep ", forecast.job.read_stdout().count("\nstep ") + 2)
+    assert forecast.run_tool("save").exit_status == 0
+
+
+def list_sizes_by_inode(directory: Path, checkpoint_name: str) -> dict[int, int]:
+    return {path.stat().st_ino: path.stat().st_size for path in directory.glob(f"*/job-*/{checkpoint_name}/*")}
+
+
+def count_new_bytes(directory: Path, sequence: int) -> int:
+    previous = list_sizes_by_inode(directory, f"checkpoint-1-{sequence - 1}")
+    sizes = list_sizes_by_inode(directory, f"checkpoint-1-{sequence}")
+    return sum(size for inode, size in sizes.items() if inode not in previous)
+
+
+def find_last_checkpoint_name(directory: Path) -> str:
+    names = [path.parent.name for path in directory.glob("*/job-*/checkpoint-*/commit")]
+    return max(names, key=lambda name: [int(number) for number in name.split("-")[1:]])
+
+
+def stop_with_base_layers(forecast: ImageJob) -> str:
+    forecast.wait_for_images(3)
+    forecast.run_tool("stop")
+    assert forecast.job.wait().exit_status == 75
+    name = find_last_checkpoint_name(forecast.checkpoint_directory)
+    assert len(list(forecast.checkpoint_directory.glob(f"*/*/{name}/base-1-rank-*"))) == RANK_COUNT
+    return name
+
+
+def resume_to_end(forecast: ImageJob, *options, **model_options) -> None:
+    (forecast.directory / "finish").touch()
+    start_model(forecast, "--resume", *options, **model_options)
+    assert "started at step 0" not in forecast.finish().stdout
+
+
+@needs_images
+def test_second_image_of_a_half_constant_state_stores_about_half(image_job, tmp_path):
+    start_model(image_job, "--archive-dir", tmp_path / "archive", mebibytes=16, interval_s=1000)
+    save_next_step(image_job)
+    wait_until(lambda: list(tmp_path.glob("archive/*/*/checkpoint-1-1/commit")), "the first copy")
+    save_next_step(image_job)
+    wait_until(lambda: list(tmp_path.glob("archive/*/*/checkpoint-1-2/commit")), "the second copy")
+    for directory in (image_job.checkpoint_directory, tmp_path / "archive"):
+        assert 0.4 < count_new_bytes(directory, 2) / count_new_bytes(directory, 1) < 0.55
+    assert count_new_bytes(tmp_path / "archive", 1) < 1.1 * RANK_COUNT * 16 * MEBIBYTE + RANK_COUNT * MEBIBYTE
+    image_job.finish()
+
+
+@each_mode
+def test_job_continues_after_a_killed_rank_and_a_lost_node(image_job, features):
+    job = start_model(image_job, "--spare-nodes", 1, features=features)
+    image_job.wait_for_images(3)
+    image_job.kill_rank(1)
+    job.wait_for_output("resuming from")
+    image_job.wait_for_images(3)
+    image_job.kill_node_of(2)
+    job.wait_for_output("resuming from", 2)
+    image_job.wait_for_images(2)
+    assert image_job.finish().stdout.count("started at step 0") == 1
+
+
+@each_mode
+def test_last_checkpoint_alone_survives_two_lost_disks_and_another_node_count(image_job, features):
+    start_model(image_job, features=features)
+    name = stop_with_base_layers(image_job)
+    directory = image_job.checkpoint_directory
+    for path in [directory / "node-1", directory / "node-2"]:
+        shutil.rmtree(path)
+    for path in directory.glob("*/*/checkpoint-*"):
+        if path.name != name:
+            shutil.rmtree(path)
+    resume_to_end(image_job, features=features, nodes=2)
+
+
+@each_mode
+def test_archive_alone_resumes(image_job, features, tmp_path):
+    options = ("--archive-dir", tmp_path / "archive")
+    start_model(image_job, *options, features=features)
+    stop_with_base_layers(image_job)
+    shutil.rmtree(image_job.checkpoint_directory)
+    resume_to_end(image_job, *options, features=features)
+
+
+def test_tool_names_a_damaged_base_and_extracts_from_its_fragments(image_job, runner, tmp_path):
+    start_model(image_job, features=["saves"])
+    name = stop_with_base_layers(image_job)
+    command = (get_tool_path("libra"), "checkpoints", image_job.checkpoint_directory)
+    assert runner.run_command(*command).stdout.count("survives the loss of 2 disks") == 2
+    assert runner.run_command(*command, "--extract", tmp_path / "intact").exit_status == 0
+    (base,) = image_job.checkpoint_directory.glob(f"*/*/{name}/base-1-rank-2")
+    with base.open("r+b") as file:
+        file.seek(MEBIBYTE)
+        file.write(b"damage")
+    listing = runner.run_command(*command)
+    assert listing.exit_status == 1 and f"{base} is damaged" in listing.stdout
+    assert "survives the loss of 1 disk" in listing.stdout
+    assert runner.run_command(*command, "--extract", tmp_path / "rebuilt").exit_status == 0
+    intact, rebuilt = ((tmp_path / copy / "rank-2/regions/constant").read_bytes() for copy in ("intact", "rebuilt"))
+    assert intact == rebuilt and len(intact) == 2 * MEBIBYTE
+
+
+@needs_images
+@pytest.mark.parametrize("pattern", ["node-1/*/*/rank-1", "node-2/*/*/fragment-1-*"])
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_save_does_not_keep_a_file_that_was_changed_while_the_job_ran(image_job, runner, pattern, is_deleted):
+    start_model(image_job, interval_s=1000)
+    save_next_step(image_job)
+    (path,) = image_job.checkpoint_directory.glob(pattern)
+    wait_until(lambda: (path.parent / "confirmed").exists(), "the confirmation")
+    commit_time_ns = (path.parent / "commit").stat().st_mtime_ns
+    wait_until(
+        lambda: path.write_bytes(bytes(path.stat().st_size)) and path.stat().st_mtime_ns > commit_time_ns, "a tick"
+    )
+    if is_deleted:
+        path.unlink()
+    save_next_step(image_job)
+    image_job.finish()
+    listing = runner.run_command(get_tool_path("libra"), "checkpoints", image_job.checkpoint_directory).stdout
+    (line,) = (line for line in listing.splitlines() if "checkpoint-1-2: " in line)
+    assert line.endswith("survives the loss of 2 disks")
+    bases = image_job.checkpoint_directory.glob("*/*/checkpoint-1-2/base-1-rank-*")
+    assert sorted(base.name for base in bases) == ["base-1-rank-0", "base-1-rank-2", "base-1-rank-3"]
+
+
+@needs_images
+def test_failed_save_leaves_the_base_of_the_next_one(image_job, disk_faults):
+    job = start_model(image_job, "--rollback-exclude", "injections", interval_s=1000)
+    save_next_step(image_job)
+    disk_faults.fail_calls("open_new", "checkpoints/node-1/*/rank-1.tmp", errno.ENOSPC)
+    assert image_job.run_tool("save").exit_status == 1
+    disk_faults.clear_rules()
+    save_next_step(image_job)
+    assert len(list(image_job.checkpoint_directory.glob("*/*/checkpoint-1-3/base-1-rank-*"))) == RANK_COUNT
+    image_job.kill_rank(1)
+    job.wait_for_output("resuming from image 2")
+    image_job.finish()
