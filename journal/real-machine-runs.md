@@ -6,3 +6,16 @@ Each run answers a question that one machine cannot. The machines are virtual, s
 
 **Questions.** Does an image restore on another machine, with its host-local files, with a spare and without? Why does a round of small messages take over 20 ms
 over direct links? The second needs eight cores and enough nodes for a tree of two levels.
+
+**Images** (f3c85a4). `forecast_probe 150 30 0` on 14 machines and one spare, 8 ranks of 105 MB each, with an image every 10 s. Each rank appended a line per step to a file on its machine's own disk.
+Two machines were destroyed in turn. The job ended with the checksum of a run without checkpoints, and all 112 files had steps 1 to 150 once each, those of the lost machines included.
+
+| Seconds after the last step | With the spare | Without one |
+|---|---|---|
+| The loss is reported | 11.0 | 10.3 |
+| The image is loaded | 15.2 | 20.4 |
+| The next step has ended | 17.4 | 22.0 |
+
+The run also showed negative times in `--report` after a restore.
+
+**Rounds.** Ranks that poll made a round take 31 to 72 ms, and ranks that sleep 16 to 37 ms, against 9 to 15 ms for one process per machine over plain TCP.
