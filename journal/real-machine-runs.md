@@ -19,3 +19,7 @@ Two machines were destroyed in turn. The job ended with the checksum of a run wi
 The run also showed negative times in `--report` after a restore.
 
 **Rounds.** Ranks that poll made a round take 31 to 72 ms, and ranks that sleep 16 to 37 ms, against 9 to 15 ms for one process per machine over plain TCP.
+
+## 2. Sixteen machines of eight cores
+
+**Question.** Which variant of `--balance-cores` shortens the step on cores that are really uneven? Interfering processes on one machine only imitate a hypervisor.

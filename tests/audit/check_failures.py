@@ -48,18 +48,24 @@ def find_format_problem(error: RankError) -> str | None:
     classes = ("PROC_ABORTED", "IN_STATUS") if error.function_name == "MPI_Waitall" else ("PROC_ABORTED",)
     if error.class_name not in classes:
         return "expected MPI_ERR_PROC_ABORTED"
+    named_ranks = find_named_ranks(error)
+    if not named_ranks:
+        return "the text names no ranks"
+    return None if named_ranks <= error.failed_ranks else f"MPIX_Get_failed_ranks returned {sorted(error.failed_ranks)}"
+
+
+def find_named_ranks(error: RankError) -> set[int]:
+    """A text that abbreviates its list stands for the result of MPIX_Get_failed_ranks too."""
     match = re.match(r"ranks? (\d[\d,-]*)( ?\.\.\. \(\d+ ranks\))? failed: ", error.text)
     if not match:
-        return "the text names no ranks"
-    named_ranks = set(parse_ranks(match[1].rstrip(",")))
-    is_consistent = named_ranks <= error.failed_ranks if match[2] else named_ranks == error.failed_ranks
-    return None if is_consistent else f"MPIX_Get_failed_ranks returned {sorted(error.failed_ranks)}"
+        return set()
+    return set(parse_ranks(match[1].rstrip(","))) | (error.failed_ranks if match[2] else set())
 
 
 def find_naming_problem(attempt: Attempt, causes: list[Fault], rank: Rank, error: RankError) -> str | None:
-    """After several faults, an error must name all ranks of one, and may name those of the others."""
+    """After several faults, the text must name all ranks of one. It and the list may have those of the others."""
     expected = [fault.get_expected_ranks(attempt, rank) for fault in causes]
-    is_complete = any(ranks <= error.failed_ranks for ranks in expected)
+    is_complete = any(ranks <= find_named_ranks(error) for ranks in expected)
     if not is_complete or error.failed_ranks.difference(*expected):
         return f"expected ranks {' or '.join(str(sorted(ranks)) for ranks in expected)}"
     # Once a cut has healed, the minority can learn the verdict from the majority.

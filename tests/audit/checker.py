@@ -7,10 +7,11 @@ from pathlib import Path
 
 from audit.check_failures import check_failures
 from audit.check_fencing import check_fencing
+from audit.check_histories import check_histories
 from audit.check_restarts import check_restarts
 from audit.check_traffic import check_traffic
 from audit.faults import FAULT_FILE_NAME, read_faults
-from audit.records import LOG_PATTERN, OUTPUT_PATTERN, Attempt, LogDirectory, read_output
+from audit.records import HISTORY_PATTERN, LOG_PATTERN, OUTPUT_PATTERN, Attempt, LogDirectory, read_output
 from audit.report import Evidence, Report
 from support.paths import get_program_path, get_tool_path
 
@@ -42,12 +43,14 @@ def read_evidence(directory: Path, reference: Attempt | None = None) -> Evidence
     fault_path = directory / FAULT_FILE_NAME
     faults = read_faults(fault_path) if fault_path.exists() else []
     outputs = {path: read_output(path) for path in directory.rglob(OUTPUT_PATTERN)}
-    return Evidence(attempts, faults, outputs, reference or run_reference(attempts))
+    paths = [path for path in directory.rglob(HISTORY_PATTERN) if ".libra-journal-" not in str(path)]
+    histories = {path: path.read_text(errors="replace").splitlines() for path in paths}
+    return Evidence(attempts, faults, outputs, histories, reference or run_reference(attempts))
 
 
 def check_evidence(evidence: Evidence) -> Report:
     report = Report()
     report.counts["faults"] = len(evidence.faults)
-    for check in (check_traffic, check_failures, check_restarts, check_fencing):
+    for check in (check_traffic, check_failures, check_restarts, check_fencing, check_histories):
         check(evidence, report)
     return report

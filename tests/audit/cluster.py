@@ -47,6 +47,8 @@ class Cluster:
         self.workload_options = ["--seed", seed, "--sleep-ms", generator.choice([1, 10, 20])]
         self.workload_options += ["--field-bytes", generator.choice([100_000, 1_000_000, 4_000_000])]
         self.workload_options += ["--log-directory", directory / "logs", "--stop-file", directory / "stop"]
+        self.workload_options += ["--history-directory", directory / "history"]
+        (directory / "history").mkdir()
         self.uses_resume_or_start = generator.random() < 0.5
         self.hosts = list(range(self.node_count + self.spare_count))
         self.run_index = 0
@@ -79,10 +81,11 @@ class Cluster:
         self.jobs[host] = self.runner.start_command(
             *self.network.create_prefix(self.network.host_pids[host]),
             self.disks.get_nsenter_option(),
+            *("env", "--chdir", self.directory / "history"),
             *(self.disks.create_mock_prefix(host, self.layout.has_archive) if self.layout.mocks_disks else ()),
             *command,
             # The workload's logs are the evidence of all attempts.
-            environment={"AUDIT_RUN_INDEX": str(self.run_index), "LIBRA_ROLLBACK_EXCLUDE": "*"},
+            environment={"AUDIT_RUN_INDEX": str(self.run_index), "LIBRA_ROLLBACK_EXCLUDE": str(self.logs.path)},
         )
         self.started_jobs.append((host, self.jobs[host]))
 

@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 LOG_PATTERN = "attempt-*.log"
 OUTPUT_PATTERN = "output-*.txt"
+HISTORY_PATTERN = "history-*.txt"
 
 
 class AttemptKey(NamedTuple):

@@ -7,9 +7,9 @@ from audit.cluster import format_hosts
 from audit.faults import SILENCE_REPORT_LIMIT_S, SPARE_RECOVERY_LIMIT_S, Fault
 from audit.injector import Duration, Injector, wait_for_new_item
 from audit.layouts import RESTART_TIMEOUT_S
-from audit.process_scenarios import admit_spare, start_next_attempt
+from audit.process_scenarios import admit_spare
 from audit.records import AttemptKey
-from audit.storage_scenarios import cut_all_power, cut_power
+from audit.storage_scenarios import cut_all_power, cut_power, prepare_old_disks
 
 
 def damage_disks(injector: Injector, hosts: list[int]) -> None:
@@ -181,11 +181,9 @@ def lose_both_nodes(injector: Injector) -> None:
 
 def lose_both_disks(injector: Injector) -> None:
     """Only the spares know of the last checkpoint. They must stop the job until the real disks are back."""
+    prepare_old_disks(injector)
     cluster, hosts = injector.cluster, injector.choose_hosts(2)
     damage = injector.choose_detail("empty", "old")
-    for host in hosts:
-        cluster.disks.take_snapshot(host)
-    start_next_attempt(injector)
     cut_power(injector, hosts)
     with cluster.disks.substitute_disks(hosts, damage, injector.generator):
         time.sleep(injector.generator.uniform(0, SILENCE_REPORT_LIMIT_S))

@@ -15,6 +15,7 @@ class Evidence:
     attempts: list[Attempt]
     faults: list[Fault]
     outputs: dict[Path, list[OutputLine]]
+    histories: dict[Path, list[str]]
     # A run of the same workload on one node, without faults or checkpoints.
     reference: Attempt
     clock_tolerance_s: float = 0

@@ -1,13 +1,17 @@
 """Jobs that end, and what the start options and the archive then do."""
 
 import time
+from functools import partial
 
 from audit.check_restarts import collect_steps
+from audit.cluster import PROGRESS_TIMEOUT_S
 from audit.disks import DISK_FAULTS
 from audit.injector import Injector
 from audit.layouts import STORAGE_TIMEOUT_S
 from audit.process_scenarios import kill_rank_now, start_next_attempt
+from audit.records import AttemptKey
 from audit.storage_scenarios import cut_all_power, fill_disk_until_saves_fail
+from support.waiting import wait_until
 
 MAX_RESTART_COUNT = 3
 NAMES_START_OPTIONS = r"--resume .*--discard-checkpoints"
@@ -60,6 +64,30 @@ def exhaust_restarts(injector: Injector) -> None:
             kill_rank_now(injector, rank)
             if restart_index < MAX_RESTART_COUNT:
                 cluster.wait_for_restart(rank.key, "restore")
+        results = cluster.wait_for_refusal("--max-restarts")
+    cluster.run_resume_commands(results)
+
+
+def crash_ranks_without_progress(injector: Injector) -> None:
+    """Random ranks crash beside a full disk. Each host may be blamed twice, and then the job must give up."""
+    cluster, (host,) = injector.cluster, injector.choose_hosts()
+
+    def has_restored_or_ended(key: AttemptKey) -> bool:
+        attempt = cluster.read_attempt()
+        return has_given_up() or (attempt.key > key and attempt.count_ranks_with("restore") == cluster.rank_count)
+
+    def has_given_up() -> bool:
+        return any(job.process.poll() is not None for job in cluster.jobs.values())
+
+    with fill_disk_until_saves_fail(injector, host):
+        for _ in range(MAX_RESTART_COUNT + 2 * cluster.node_count + 1):
+            other_hosts = set(cluster.list_active_hosts()) - {host}
+            rank = injector.generator.choice(cluster.list_ranks(other_hosts))
+            cluster.disks.fill_disk(host)
+            kill_rank_now(injector, rank)
+            wait_until(partial(has_restored_or_ended, rank.key), f"the restart after {rank.key}", PROGRESS_TIMEOUT_S)
+            if has_given_up():
+                break
         results = cluster.wait_for_refusal("--max-restarts")
     cluster.run_resume_commands(results)
 

@@ -59,8 +59,6 @@ GENERAL_SCENARIOS: dict[str, Scenario] = {
     "lose_all_hosts": storage.lose_all_hosts,
     "lose_disks_in_turn": storage.lose_disks_in_turn,
     "fill_disk": partial(storage.fill_disk, next_event="none"),
-    "fill_disk_then_crash": partial(storage.fill_disk, next_event="crash"),
-    "fill_disk_then_lose_power": partial(storage.fill_disk, next_event="power_loss"),
     "resume_finished_job": resume.resume_finished_job,
     "resume_other_command": resume.resume_other_command,
     "resume_from_previous_checkpoint": resume.resume_from_previous_checkpoint,
@@ -102,6 +100,9 @@ SCENARIOS_BY_LAYOUT: dict[layouts.Layout, dict[str, Scenario]] = {
     },
     layouts.NO_SPARE: {
         "wake_host_after_restart_on_survivors": fencing.wake_host_after_restart_on_survivors,
+        "fill_disk_then_crash": partial(storage.fill_disk, next_event="crash"),
+        "fill_disk_then_lose_power": partial(storage.fill_disk, next_event="power_loss"),
+        "crash_ranks_without_progress": resume.crash_ranks_without_progress,
         "lose_host_for_good": partial(recovery.lose_host_for_good, count=1),
         "lose_two_hosts_for_good": partial(recovery.lose_host_for_good, count=2),
         **{f"survive_disk_{effect}": partial(disk_failure.fail_disk, effect=effect) for effect in ("error", "stall")},

@@ -26,17 +26,18 @@ def cut_power(injector: Injector, hosts: list[int], waits_for_save: bool = True)
     return fault
 
 
-def prepare_old_disk(injector: Injector, host: int) -> None:
-    """docs/restart-rules.md excludes a snapshot of the running attempt, so a crash ends that attempt."""
-    injector.cluster.disks.take_snapshot(host)
+def prepare_old_disks(injector: Injector) -> None:
+    """docs/restart-rules.md excludes a snapshot of the running attempt, so a crash ends it. That may move a node."""
+    for host in injector.cluster.jobs:
+        injector.cluster.disks.take_snapshot(host)
     start_next_attempt(injector)
 
 
 def lose_host(injector: Injector, damage: str) -> None:
     """The host reboots before its loss is noticed, or after that, or after a spare has replaced it."""
-    cluster, hosts = injector.cluster, injector.choose_hosts()
     if damage == "old":
-        prepare_old_disk(injector, hosts[0])
+        prepare_old_disks(injector)
+    cluster, hosts = injector.cluster, injector.choose_hosts()
     key = cluster.read_attempt().key
     is_late = injector.choose_detail("early-reboot", "late-reboot", "late-reboot") == "late-reboot"
     fault = cut_power(injector, hosts)
@@ -159,8 +160,8 @@ def replace_full_disk(injector: Injector) -> None:
 
 
 def fill_disk(injector: Injector, next_event: str) -> None:
-    """`next_event` is a crash or a power loss on the full disk, or none. A spare takes over before either."""
-    if injector.cluster.spare_count:
+    """`next_event` is a crash or a power loss on the full disk, or none. Only the last allows a spare."""
+    if next_event == "none" and injector.cluster.spare_count:
         replace_full_disk(injector)
         return
     cluster, (host,) = injector.cluster, injector.choose_hosts()

@@ -58,6 +58,12 @@ def append_old_output(directory):
     path.write_text(text + text.splitlines(keepends=True)[0])
 
 
+def repeat_history_line(directory):
+    path = directory / "history" / "history-0.txt"
+    lines = path.read_text().splitlines(keepends=True)
+    path.write_text("".join([*lines[:30], *lines[29:]]))
+
+
 def add_rollback(directory):
     faults = read_faults(directory / FAULT_FILE_NAME)
     write_faults(directory / FAULT_FILE_NAME, [*faults, Fault("rollback", faults[0].time, resume_step=1)])
@@ -108,6 +114,7 @@ TAMPERINGS = [
     ("P6: .* expected step 1$", add_rollback),
     ("P8: attempt 0-0 wrote to output-0", append_old_output),
     ("P8: a rank of attempt 0-0 ran", edit_log(FIRST_RANK, r"^(block) (\S+)", add_seconds(60))),
+    ("P9: history-0.txt has .* at line 31", repeat_history_line),
 ]
 
 

@@ -57,6 +57,7 @@ def test_restores_files_on_a_disk_that_stays_full(job, calls):
 
 
 def test_saves_the_moved_files_once_there_is_space(job):
+    job.excluded_names = ("filler",)
     commands = ["directory", f"shell=rm -f {job.directory / 'filler'}", "restore", "shell=touch later", "save=2"]
     check = job.create_command("directory", CHECK_FILES, "shell=ls later", resume=True)
     result = resume_on_full_disk(job, "fatal", *commands, after=[check])

@@ -52,6 +52,7 @@ def test_keeps_attributes(job, tmp_path, script):
     def list_files(name):
         return f"shell={LIST_FILES} > {tmp_path / name}"
 
+    job.excluded_names = ("restored",)
     commands = ["directory", f"shell={script}", list_files("saved"), "save=1", "shell=touch later", "restore"]
     assert list_results(job.collect_output(*commands, list_files("restored"))) == ["save ok", "restore 1 ok"]
     job.collect_output("restore", "directory", list_files("resumed"), "save=2", resume=True)

@@ -13,11 +13,12 @@ class CommandJob:
     runner: JobRunner
     directory: Path
     rank_count: int = 1
+    excluded_names: tuple[str, ...] = ()  # of the test's own files, which a resume must not roll back
 
     def create_command(self, *commands: str, resume: bool = False) -> list[object]:
         """Each rank has a node of its own."""
         options = ["-n", self.rank_count, "--virtual-nodes", self.rank_count, "--checkpoint-dir", self.directory]
-        options += ["--rollback-exclude", "*"]  # The commands record what they find outside the rank's directory.
+        options += [f"--rollback-exclude={name}" for name in self.excluded_names]
         options += ["--resume"] if resume else []
         return [get_tool_path("mpiexec"), *options, get_program_path("checkpoint_commands"), *commands]
 

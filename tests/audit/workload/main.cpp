@@ -8,6 +8,7 @@
 
 #include "checkpoints.h"
 #include "errors.h"
+#include "history.h"
 #include "output_writer.h"
 #include "program_faults.h"
 #include "record_log.h"
@@ -20,6 +21,7 @@ using HostName = std::array<char, MPI_MAX_PROCESSOR_NAME>;
 
 struct Options {
   std::filesystem::path log_directory;
+  std::filesystem::path history_directory;
   std::filesystem::path stop_file;
   std::uint64_t seed = 1;
   std::int64_t step_count = INT64_MAX;
@@ -35,6 +37,7 @@ enum Decision { keep_running, stop_running, start_deadlock };
 void declare_options(CLI::App& parser, Options& options) {
   parser.option_defaults()->always_capture_default();
   parser.add_option("--log-directory", options.log_directory, "Receives one log per rank and attempt")->required();
+  parser.add_option("--history-directory", options.history_directory, "Receives the output of each block");
   parser.add_option("--stop-file", options.stop_file, "The job ends once any rank finds this file");
   parser.add_option("--seed", options.seed, "Selects the traffic");
   parser.add_option("--steps", options.step_count, "The last step");
@@ -89,6 +92,8 @@ int agree_on_decision(const Options& options) {
 void run_steps(const Options& options, Model& model) {
   std::optional<Checkpoints> checkpoints;
   if (options.save_interval != 0) checkpoints.emplace(model);
+  std::optional<History> history;
+  if (!options.history_directory.empty()) history.emplace(options.history_directory, model);
   while (model.step < options.step_count) {
     const int decision = agree_on_decision(options);
     if (decision == stop_running) break;
@@ -98,6 +103,7 @@ void run_steps(const Options& options, Model& model) {
     run_collectives(model);
     run_node_collectives(model, options.node_call_count);
     model.finish_step();
+    if (history) history->write_step();
     if (checkpoints && model.step % options.save_interval == 0) checkpoints->start_save();
     std::this_thread::sleep_for(std::chrono::milliseconds(options.sleep_ms));
     compute_if_requested();
