@@ -67,6 +67,8 @@ Rollback::Rollback(RootDirectory root, RollbackOptions options)
 // its attempt. Undoing it would destroy later output.
 std::set<Interval> Rollback::select_intervals() const {
   std::set<Interval> intervals = root_.list_entries(kIntervalPrefix);
+  for (const Interval first : root_.list_entries(kObsoletePrefix))
+    intervals.erase(intervals.lower_bound(first), intervals.end());
   const auto last_included = std::find_if(intervals.rbegin(), intervals.rend(),
                                           [this](Interval interval) { return options_.history.includes(interval); });
   intervals.erase(intervals.begin(), last_included.base());
@@ -215,6 +217,7 @@ void Rollback::check_is_unmodified(const std::string& path, const struct stat& s
 }
 
 RollbackResult Rollback::apply() const {
+  discard_obsolete_intervals();
   RollbackResult result;
   const bool has_changes = !entry_changes_.empty() || !content_changes_.empty();
   // A file that an earlier rollback has brought back may have changed since, although the checkpoint lacks it.
@@ -222,16 +225,34 @@ RollbackResult Rollback::apply() const {
   const bool is_reversible = (options_.has_later_checkpoint || undoes_rollback) && (!has_changes || record_changes());
   if (has_changes) apply_changes(is_reversible, result);
   if (has_changes && is_reversible) unlink_restored_files();
-  std::for_each(intervals_.rbegin(), is_reversible ? intervals_.rbegin() : intervals_.rend(),
-                [this](Interval interval) {
-                  options_.check_may_change();
-                  root_.discard_entry(kIntervalPrefix, interval);
-                });
+  if (!is_reversible && !intervals_.empty()) discard_undone_intervals();
   for (const Interval interval : root_.list_entries(kPrunedPrefix)) {
     if (interval.generation >= options_.generation) root_.discard_entry(kPrunedPrefix, interval);
   }
   ::unlink(root_.get_path(kRollbackMarkerName).c_str());
   return result;
+}
+
+// The earlier intervals alone may not describe a file that was rebuilt, so all become obsolete at once. The rename
+// needs no free space, and fails if no file has changed.
+void Rollback::discard_undone_intervals() const {
+  options_.check_may_change();
+  const std::string marker_path = root_.get_path(kObsoletePrefix, *intervals_.begin());
+  if (::rename(root_.get_path(kRollbackMarkerName).c_str(), marker_path.c_str()) == 0) sync_directory(root_.get_path());
+  discard_intervals_from(*intervals_.begin());
+}
+
+void Rollback::discard_obsolete_intervals() const {
+  for (const Interval first : root_.list_entries(kObsoletePrefix)) discard_intervals_from(first);
+}
+
+void Rollback::discard_intervals_from(Interval first) const {
+  const std::set<Interval> intervals = root_.list_entries(kIntervalPrefix);
+  for (auto interval = intervals.rbegin(); interval != intervals.rend() && *interval >= first; ++interval) {
+    options_.check_may_change();
+    root_.discard_entry(kIntervalPrefix, *interval);
+  }
+  root_.discard_entry(kObsoletePrefix, first);
 }
 
 // The interval follows all that exist, and precedes those of this attempt.

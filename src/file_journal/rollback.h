@@ -66,6 +66,9 @@ class Rollback {
   bool is_excluded(const std::string& path) const;
   std::optional<struct stat> find_entry_status(const std::string& path) const;
   void check_is_unmodified(const std::string& path, const struct stat& status, ChangeOrigin origin) const;
+  void discard_undone_intervals() const;
+  void discard_obsolete_intervals() const;
+  void discard_intervals_from(Interval first) const;
   bool record_changes() const;
   void apply_changes(bool is_reversible, RollbackResult& result) const;
   void link_moved_files() const;

@@ -12,9 +12,10 @@
 namespace libra::file_journal {
 
 // Each is followed by a generation and a boundary.
-inline constexpr char kTrashPrefix[] = "trash-";      // a directory that is being deleted
-inline constexpr char kUndonePrefix[] = "undone-";    // lists the paths that a rollback of this interval has changed
-inline constexpr char kPrunedPrefix[] = "pruned-";    // lists paths of this interval, the last one that was deleted
+inline constexpr char kTrashPrefix[] = "trash-";        // a directory that is being deleted
+inline constexpr char kObsoletePrefix[] = "obsolete-";  // this interval and all later ones are undone
+inline constexpr char kUndonePrefix[] = "undone-";      // lists the paths that a rollback of this interval has changed
+inline constexpr char kPrunedPrefix[] = "pruned-";      // lists paths of this interval, the last one that was deleted
 inline constexpr char kRemovedPrefix[] = "removed-";  // what a rollback has removed; the second number makes it unique
 inline constexpr char kCheckedPrefix[] = "checked-";  // see keep_truncated_files
 inline constexpr char kOwnerPrefix[] = "owner-";      // a node of this generation prunes the root

@@ -198,8 +198,9 @@ LIBRA_INTERPOSE(int, fcntl, (int descriptor, int command, ...)) {
   const int result = get_next_fcntl()(descriptor, command, va_arg(arguments, void*));
   va_end(arguments);
   if (command == F_DUPFD || command == F_DUPFD_CLOEXEC) reset_descriptor(result);
-  // Duplicates share O_APPEND.
-  if (command == F_SETFL && get_descriptor_state(descriptor).interval_key > DescriptorState::kIgnored)
+  // Duplicates share O_APPEND, and may have been written to although this descriptor has not.
+  if (command == F_SETFL && get_descriptor_state(descriptor).interval_key != DescriptorState::kIgnored &&
+      is_journal_attached() && classify_descriptor(descriptor))
     reset_all_descriptors();
   return result;
 }

@@ -199,15 +199,27 @@ class SimulatedJob {
   std::vector<Checkpoint> given_up_checkpoints_;  // newest first
 };
 
+void run_job(std::uint64_t seed) {
+  SimulatedJob job(seed);
+  for (int attempt = 0; attempt < 4; ++attempt) {
+    job.run_attempt();
+    job.roll_back();
+  }
+}
+
 TEST(SeededCrashes, RollbackRestoresTheCheckpointAndLosesNothing) {
   if (!TracedProcess::is_tracing_allowed()) GTEST_SKIP() << "ptrace is not allowed";
-  simulation::run_seeds(20, [](std::uint64_t seed) {
-    SimulatedJob job(seed);
-    for (int attempt = 0; attempt < 4; ++attempt) {
-      job.run_attempt();
-      job.roll_back();
-    }
-  });
+  simulation::run_seeds(20, run_job);
+}
+
+TEST(SeededCrashes, ADuplicateDescriptorMayEndTheAppendMode) {
+  if (!TracedProcess::is_tracing_allowed()) GTEST_SKIP() << "ptrace is not allowed";
+  run_job(1037);
+}
+
+TEST(SeededCrashes, ARollbackMayBeKilledWhileItDeletesIntervals) {
+  if (!TracedProcess::is_tracing_allowed()) GTEST_SKIP() << "ptrace is not allowed";
+  run_job(1435);
 }
 
 }  // namespace
