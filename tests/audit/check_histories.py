@@ -13,7 +13,7 @@ def check_histories(evidence: Evidence, report: Report) -> None:
         copies = [lines for path, lines in evidence.histories.items() if path.name == name]
         report.counts["history lines"] += len(expected)
         if expected not in copies:
-            lines = max(copies, key=len, default=[])
+            lines: list[str] = max(copies, key=len, default=[])
             index = next((index for index, line in enumerate(expected) if lines[index : index + 1] != [line]), None)
             text = "further lines" if index is None else f"{lines[index : index + 1]} at line {index + 1}"
             report.add_violation("P9", f"{name} has {text}, unlike the fault-free run")

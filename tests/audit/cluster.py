@@ -47,7 +47,7 @@ class Cluster:
         self.workload_options = ["--seed", seed, "--sleep-ms", generator.choice([1, 10, 20])]
         self.workload_options += ["--field-bytes", generator.choice([100_000, 1_000_000, 4_000_000])]
         self.workload_options += ["--log-directory", directory / "logs", "--stop-file", directory / "stop"]
-        self.workload_options += ["--history-directory", directory / "history"]
+        self.workload_options += ["--history-directory", directory / "history", "--no-save-file", directory / "no-save"]
         (directory / "history").mkdir()
         self.uses_resume_or_start = generator.random() < 0.5
         self.hosts = list(range(self.node_count + self.spare_count))

@@ -69,26 +69,26 @@ def exhaust_restarts(injector: Injector) -> None:
 
 
 def crash_ranks_without_progress(injector: Injector) -> None:
-    """Random ranks crash beside a full disk. Each host may be blamed twice, and then the job must give up."""
-    cluster, (host,) = injector.cluster, injector.choose_hosts()
+    """Random ranks crash while the program does not save. Each host may be blamed twice, and then the job gives up."""
+    cluster = injector.cluster
+
+    def has_given_up() -> bool:
+        return any(job.process.poll() is not None for job in cluster.jobs.values())
 
     def has_restored_or_ended(key: AttemptKey) -> bool:
         attempt = cluster.read_attempt()
         return has_given_up() or (attempt.key > key and attempt.count_ranks_with("restore") == cluster.rank_count)
 
-    def has_given_up() -> bool:
-        return any(job.process.poll() is not None for job in cluster.jobs.values())
-
-    with fill_disk_until_saves_fail(injector, host):
-        for _ in range(MAX_RESTART_COUNT + 2 * cluster.node_count + 1):
-            other_hosts = set(cluster.list_active_hosts()) - {host}
-            rank = injector.generator.choice(cluster.list_ranks(other_hosts))
-            cluster.disks.fill_disk(host)
-            kill_rank_now(injector, rank)
-            wait_until(partial(has_restored_or_ended, rank.key), f"the restart after {rank.key}", PROGRESS_TIMEOUT_S)
-            if has_given_up():
-                break
-        results = cluster.wait_for_refusal("--max-restarts")
+    (cluster.directory / "no-save").touch()
+    # The first crash may follow the confirmation of a last save.
+    for _ in range(1 + 2 * len(cluster.hosts) + MAX_RESTART_COUNT + 1):
+        rank = injector.choose_rank()
+        kill_rank_now(injector, rank)
+        wait_until(partial(has_restored_or_ended, rank.key), f"the restart after {rank.key}", PROGRESS_TIMEOUT_S)
+        if has_given_up():
+            break
+    results = cluster.wait_for_refusal("--max-restarts")
+    (cluster.directory / "no-save").unlink()
     cluster.run_resume_commands(results)
 
 

@@ -23,6 +23,7 @@ struct Options {
   std::filesystem::path log_directory;
   std::filesystem::path history_directory;
   std::filesystem::path stop_file;
+  std::filesystem::path no_save_file;
   std::uint64_t seed = 1;
   std::int64_t step_count = INT64_MAX;
   unsigned save_interval = 20;
@@ -32,13 +33,14 @@ struct Options {
 };
 
 // In order of precedence.
-enum Decision { keep_running, stop_running, start_deadlock };
+enum Decision { keep_running, skip_save, stop_running, start_deadlock };
 
 void declare_options(CLI::App& parser, Options& options) {
   parser.option_defaults()->always_capture_default();
   parser.add_option("--log-directory", options.log_directory, "Receives one log per rank and attempt")->required();
   parser.add_option("--history-directory", options.history_directory, "Receives the output of each block");
   parser.add_option("--stop-file", options.stop_file, "The job ends once any rank finds this file");
+  parser.add_option("--no-save-file", options.no_save_file, "Saves are skipped while any rank finds this file");
   parser.add_option("--seed", options.seed, "Selects the traffic");
   parser.add_option("--steps", options.step_count, "The last step");
   parser.add_option("--save-interval", options.save_interval, "Steps between saves; 0 for none");
@@ -83,7 +85,8 @@ void start_log(const Options& options) {
 
 // No rank leaves this call before all have entered it, so a wildcard receive never matches a send of a later step.
 int agree_on_decision(const Options& options) {
-  int decision = std::filesystem::exists(options.stop_file) ? stop_running : keep_running;
+  int decision = std::filesystem::exists(options.no_save_file) ? skip_save : keep_running;
+  if (std::filesystem::exists(options.stop_file)) decision = stop_running;
   if (is_deadlock_requested()) decision = start_deadlock;
   CALL_MPI(MPI_Allreduce, MPI_IN_PLACE, &decision, 1, MPI_INT, MPI_MAX, MPI_COMM_WORLD);
   return decision;
@@ -104,7 +107,7 @@ void run_steps(const Options& options, Model& model) {
     run_node_collectives(model, options.node_call_count);
     model.finish_step();
     if (history) history->write_step();
-    if (checkpoints && model.step % options.save_interval == 0) checkpoints->start_save();
+    if (checkpoints && decision != skip_save && model.step % options.save_interval == 0) checkpoints->start_save();
     std::this_thread::sleep_for(std::chrono::milliseconds(options.sleep_ms));
     compute_if_requested();
     if (checkpoints) checkpoints->poll_save();
