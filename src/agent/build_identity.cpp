@@ -6,6 +6,9 @@
 
 #include "base/checksum.h"
 #include "base/format.h"
+#include "base/loaded_object.h"
+#include "base/program_digest.h"
+#include "storage/program_file_store.h"
 
 namespace libra {
 namespace {
@@ -30,6 +33,20 @@ const std::string& get_build_identity() {
     return format_text("{} (build {:016x})", LIBRA_VERSION, checksum);
   }();
   return identity;
+}
+
+// The link in /proc also works after an installation has replaced the file.
+const ProgramFilePaths& list_agent_files() {
+  static const ProgramFilePaths files = [] {
+    constexpr const char* kExecutablePath = "/proc/self/exe";
+    const std::uint64_t digest = storage::compute_program_digest(*storage::open_program_file(kExecutablePath));
+    ProgramFilePaths paths{{std::string(storage::kStoredAgentPrefix) + format_program_digest(digest), kExecutablePath}};
+    for (const LoadedObject& object : list_loaded_objects()) {
+      if (object.get_file_name().starts_with("libisal.")) paths.emplace(object.get_file_name(), object.get_path());
+    }
+    return paths;
+  }();
+  return files;
 }
 
 }  // namespace libra

@@ -39,6 +39,7 @@ struct JobDescription {
   std::string checkpoint_directory;  // may be empty
   std::string archive_directory;     // may be empty
   StartMode start_mode = StartMode::kFresh;
+  bool is_image_resume = false;  // known to the launcher
   RollbackRequest rollback;
   std::vector<std::string> rollback_exclusions;
   int checkpoint_redundancy = storage::RedundancyLayout::kDefaultLossCount;
@@ -94,12 +95,12 @@ struct JobDescription {
   }
 
   LIBRA_FIELDS(placement, spare_count, omitted_hosts, programs, checkpoint_directory, archive_directory, start_mode,
-               rollback, checkpoint_redundancy, checkpoint_mode, checkpoint_interval_s, node_mtbf_days, max_restarts,
-               should_restart_on_survivors, is_join_mode, is_on_one_host, storage_timeout_s, command, argument_paths,
-               failure_timeout_s, progress_timeout_s, grace_period_s, join_timeout_s, restart_timeout_s, is_strict_send,
-               network_mode, resume_command, resume_or_start_command, original_command, binding, balance,
-               slow_host_mode, should_print_bindings, should_print_report, report_path, input_copy, rollback_exclusions,
-               time_limit_s, is_time_limit_explicit, output_label)
+               is_image_resume, rollback, checkpoint_redundancy, checkpoint_mode, checkpoint_interval_s, node_mtbf_days,
+               max_restarts, should_restart_on_survivors, is_join_mode, is_on_one_host, storage_timeout_s, command,
+               argument_paths, failure_timeout_s, progress_timeout_s, grace_period_s, join_timeout_s, restart_timeout_s,
+               is_strict_send, network_mode, resume_command, resume_or_start_command, original_command, binding,
+               balance, slow_host_mode, should_print_bindings, should_print_report, report_path, input_copy,
+               rollback_exclusions, time_limit_s, is_time_limit_explicit, output_label)
 };
 
 inline Duration convert_to_duration(double seconds) {

@@ -52,7 +52,7 @@ struct ImageMessage {
   std::uint64_t file_offset = 0;
   // kCaptured, kRestore: the size of the image. kFrozen: an upper bound of it.
   std::uint64_t byte_count = 0;
-  // kRefused: the cause, such as "descriptor 7 is a socket".
+  // kRefused: the cause, such as "descriptor 7 is a socket". kRestore: the directory of program_files.h.
   std::array<char, 512> text{};
 };
 

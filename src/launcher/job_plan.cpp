@@ -175,12 +175,17 @@ void set_redundancy(JobDescription& job, int loss_count) {
   job.checkpoint_redundancy = loss_count;
 }
 
-// One name can mean different programs in different directories. A missing program is reported later.
+// One name can mean different programs in different directories. A missing program is reported later, unless
+// the job resumes from an image.
 std::string resolve_program_path(const Program& program) {
   try {
     return std::filesystem::canonical(locate_program(program));
   } catch (const std::runtime_error&) {
-    return program.arguments.front();
+    const std::filesystem::path path = program.arguments.front();
+    std::error_code error;
+    const std::filesystem::path directory =
+        std::filesystem::absolute(std::filesystem::path(program.working_directory) / ".", error);
+    return path.has_parent_path() ? std::filesystem::weakly_canonical(directory / path, error) : path;
   }
 }
 

@@ -15,6 +15,7 @@
 #include "launcher/relay_protocol.h"
 #include "launcher/remote_launch.h"
 #include "launcher/remote_shell.h"
+#include "launcher/stored_agent.h"
 #include "launcher/time_limit.h"
 #include "process/descriptors.h"
 #include "process/signal_reader.h"
@@ -33,16 +34,20 @@ void check_resumed_directory(const JobDescription& job) {
               job.checkpoint_directory);
 }
 
-int run_job(const CommandLine& command, rlim_t rank_descriptor_limit) {
+int run_job(const CommandLine& command, const std::vector<std::string>& arguments, rlim_t rank_descriptor_limit) {
   block_signals({SIGUSR1, SIGUSR2});  // until the launcher reads them
   JobPlan plan = plan_job(command, list_slurm_hosts());
+  const bool is_remote = plan.mode == LaunchMode::kSsh || plan.mode == LaunchMode::kSlurm;
+  if (const std::optional<std::string> agent_path = find_stored_agent(plan.job)) {
+    hand_over_to_stored_agent(*agent_path, is_remote, arguments, rank_descriptor_limit);
+    plan.job.is_image_resume = true;
+  }
   report_ignored_settings(command);
   if (!plan.job.is_time_limit_explicit && !plan.job.checkpoint_directory.empty()) {
     if (const auto remaining_s = query_remaining_time()) plan.job.time_limit_s = std::max(*remaining_s, kMinTimeLimitS);
   }
-  const bool is_remote = plan.mode == LaunchMode::kSsh || plan.mode == LaunchMode::kSlurm;
   if (is_remote) return run_remote_job(plan, command.ssh_command);
-  for (const Program& program : plan.job.programs) locate_program(program);
+  check_programs_exist(plan.job);
   if (plan.mode == LaunchMode::kJoin) return run_join_node(plan.job, command, rank_descriptor_limit);
   check_resumed_directory(plan.job);
   return run_local_job(plan.job, rank_descriptor_limit);
@@ -72,7 +77,8 @@ int run_mpiexec(const std::vector<std::string>& arguments) {
     return run_task_helper(FileDescriptor(parse_argument(2)), parse_argument(3), parse_argument(4));
   record_inherited_children();
   const CommandLine command = parse_command_line(arguments);
-  return command.information ? print_information(*command.information) : run_job(command, rank_descriptor_limit);
+  return command.information ? print_information(*command.information)
+                             : run_job(command, arguments, rank_descriptor_limit);
 }
 
 }  // namespace

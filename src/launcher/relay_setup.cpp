@@ -31,7 +31,7 @@ void prepare_relay_process(const RelayBootstrap& bootstrap) {
   const auto try_enter = [](const std::string& path) { return ::chdir(path.c_str()) == 0; };
   if (std::ranges::none_of(bootstrap.working_directories, try_enter))
     throw_system_error("cannot enter " + bootstrap.working_directories.back());
-  for (const Program& program : bootstrap.job.programs) locate_program(program);
+  check_programs_exist(bootstrap.job);
 }
 
 void leave_ssh_session() {

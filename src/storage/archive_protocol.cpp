@@ -74,9 +74,11 @@ void ArchiveProtocol::prepare_copy(const Selection& selection) {
       shards[shard] = context_.environment.disk.open_file(join_path(path, checkpoint.get_file_name(shard)));
   });
   const ArchiveTask task = [attempt = context_.store.get_attempt(), version = checkpoint.version,
+                            is_image = checkpoint.is_image, directory = options_.get_node_directory(),
                             mode = options_.mode](ArchiveStore& store) {
     store.check_is_current(attempt);
     capture_failure([&] { store.free_space(create_archive_record(store, attempt, mode), version); });
+    if (is_image) store.store_program_files(attempt, directory, 0);  // so that the other nodes find most of theirs
   };
   run_step(options_.node_index == 0 && !failure ? task : ArchiveTask(), failure,
            [this, shards = std::move(shards)](const Outcome& result) mutable {
@@ -86,7 +88,9 @@ void ArchiveProtocol::prepare_copy(const Selection& selection) {
 
 void ArchiveProtocol::copy_shards(ShardFiles shards) {
   auto task = [attempt = context_.store.get_attempt(), checkpoint = *selection_.checkpoint, previous = last_copy_,
+               directory = options_.get_node_directory(), node_index = options_.node_index,
                shards = std::move(shards)](ArchiveStore& store) mutable {
+    if (checkpoint.is_image && node_index != 0) store.store_program_files(attempt, directory, node_index);
     for (auto& [shard, contents] : shards) store.store_shard(attempt, checkpoint, shard, std::move(contents), previous);
   };
   run_step(std::move(task), std::nullopt, std::bind_front(&ArchiveProtocol::commit_copy, this));

@@ -34,6 +34,12 @@ class ArchiveStore {
   void fetch_shard(const CommitRecord& checkpoint, const FileId& shard, const std::string& temporary_directory,
                    const std::string& destination);
 
+  // Copies those of `names` that are intact to `destination`; see program_file_store.h.
+  void fetch_program_files(SeriesId series, const std::vector<std::string>& names,
+                           const std::string& temporary_directory, const std::string& destination);
+  // Copies the program files of the directory of node `node_index` that the archive lacks.
+  void store_program_files(const AttemptRecord& attempt, const std::string& node_directory, int node_index);
+
   // Does nothing if the archive has an intact copy. It links to an equal, intact file of `previous` if it can.
   void store_shard(const AttemptRecord& attempt, const CommitRecord& checkpoint, const FileId& shard,
                    std::shared_ptr<const ReadableFile> contents, const std::optional<CommitRecord>& previous);

@@ -115,10 +115,12 @@ def test_application_mode_takes_no_image_and_stops_after_a_save(image_job, tmp_p
 
 
 @needs_images
-def test_image_of_another_build_is_refused(image_job, tmp_path):
+def test_image_of_another_build_is_refused_without_its_stored_agent(image_job, tmp_path):
     image_job.start(interval_s=1000).wait_for_output("started")
     image_job.run_tool("stop")
     image_job.job.wait()
+    for path in image_job.checkpoint_directory.glob("*/job-*/program-files/mpiexec-*"):
+        path.unlink()
     result = image_job.start("--resume", launcher=[create_other_build(tmp_path / "other")]).wait()
     assert result.exit_status == 1 and "cannot restore image 1: it was saved by Libra" in result.stderr
 

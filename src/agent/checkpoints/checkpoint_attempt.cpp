@@ -36,7 +36,7 @@ CheckpointAttempt::CheckpointAttempt(EventLoop& loop, storage::Disk& disk, Optio
       disk_(disk),
       disk_error_policy_(options.disk_error_policy),
       transport_(
-          loop, std::move(options.links),
+          loop, options.links,
           {[this](int source, ByteView message) { node_.handle_peer_message(source, message); }, handlers_.on_linked}),
       node_({disk, transport_, transport_, std::move(options.node), options.archive_executor,
              std::move(options.adoption_checks)},
@@ -49,6 +49,7 @@ CheckpointAttempt::CheckpointAttempt(EventLoop& loop, storage::Disk& disk, Optio
       images_(node_),
       call_server_({node_, disk, prober_, staging_files, output_recovery_, handlers_,
                     std::bind_front(&CheckpointAttempt::start_save, this), disk_error_policy_.can_restart}) {
+  program_files_.emplace(loop, options.links, disk, node_, options.archive_executor);
   node_.start_recovery(std::move(local_failure),
                        {std::bind_front(&CheckpointAttempt::handle_recovery, this),
                         std::bind_front(&CheckpointAttempt::handle_repair, this), handlers_.on_message});
@@ -62,6 +63,7 @@ void CheckpointAttempt::stop() {
   is_stopped_ = true;
   transport_.stop_tasks();
   node_.stop_saving();
+  program_files_.reset();
   call_server_.drop_submissions();
   prober_.stop_periodic_probes();
   if (!finisher_.is_archiving()) transport_.close_links();
@@ -80,7 +82,10 @@ void CheckpointAttempt::handle_recovery(const std::optional<storage::Refusal>& r
         format_text("--checkpoint-dir {} holds no checkpoint; starting from the beginning", options.directory));
   }
   if (node_.is_rank_count_compatible()) handlers_.on_journal_position(journal_tracker_.compute_position());
-  handlers_.on_prepared(create_preparation());
+  const AttemptPreparation preparation = create_preparation();
+  const auto report_preparation = [this, preparation] { handlers_.on_prepared(preparation); };
+  preparation.image&& program_files_ ? program_files_->fetch_files(*preparation.image, report_preparation)
+                                     : report_preparation();
   finisher_.start_archiving();
 }
 
@@ -111,6 +116,13 @@ std::vector<FileDescriptor> CheckpointAttempt::open_capture_files(const std::vec
 void CheckpointAttempt::save_image(CapturedImage image, std::function<void(const storage::Outcome&)> handler) {
   if (is_stopped_) return;
   node_.try_apply_pending_discards();
+  const auto stored_image = std::make_shared<CapturedImage>(std::move(image));
+  program_files_->store_files(*stored_image, [this, stored_image, handler = std::move(handler)] {
+    start_image_save(std::move(*stored_image), handler);
+  });
+}
+
+void CheckpointAttempt::start_image_save(CapturedImage image, std::function<void(const storage::Outcome&)> handler) {
   start_save(images_.create_shards(std::move(image), image_output_),
              [this, handler = std::move(handler)](const storage::SaveVerdict& verdict) {
                if (!verdict.failure) {

@@ -5,6 +5,7 @@
 #include "agent/checkpoints/storage_transport.h"
 #include "agent/images/capture_files.h"
 #include "agent/images/image_store.h"
+#include "agent/images/program_file_service.h"
 #include "storage/disk_error_policy.h"
 
 namespace libra {
@@ -44,6 +45,7 @@ class CheckpointAttempt {
  private:
   void handle_recovery(const std::optional<storage::Refusal>& refusal);
   AttemptPreparation create_preparation() const;
+  void start_image_save(CapturedImage image, std::function<void(const storage::Outcome&)> handler);
   void handle_repair(const storage::Outcome& failure);
   void start_save(std::vector<storage::RankShard> shards, storage::SaveProtocol::VerdictHandler handler);
   void wait_for_output(std::function<void(const storage::Outcome&)> on_synced);
@@ -67,6 +69,7 @@ class CheckpointAttempt {
   OutputRecovery output_recovery_;
   ImageOutput image_output_;
   ImageStore images_;
+  std::optional<ProgramFileService> program_files_;  // until the attempt stops
   CheckpointCallServer call_server_;
 };
 

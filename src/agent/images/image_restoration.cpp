@@ -26,10 +26,10 @@ void ImageRestoration::prepare_rank_start(RankStart& start) {
     if (state.partial_lines.contains(start.get_rank())) start.partial_lines = state.partial_lines.at(start.get_rank());
   }
   const ProcessImageFile process = std::move(image_.processes[start.local_index]);
-  channels_.send_request(
-      start.local_index,
-      {.kind = ImageMessageKind::kRestore, .file_offset = process.offset, .byte_count = process.byte_count},
-      process.file.get());
+  ImageMessage request{
+      .kind = ImageMessageKind::kRestore, .file_offset = process.offset, .byte_count = process.byte_count};
+  image_.program_file_directory.copy(request.text.data(), request.text.size() - 1);
+  channels_.send_request(start.local_index, request, process.file.get());
 }
 
 void ImageRestoration::handle_answer(int local_index, const ImageMessage& answer) {

@@ -9,6 +9,7 @@
 #include "storage/image_shard.h"
 #include "storage/layered_shard.h"
 #include "storage/posix_disk.h"
+#include "storage/program_file_store.h"
 
 namespace libra {
 
@@ -48,7 +49,7 @@ std::vector<storage::RankShard> ImageStore::create_shards(CapturedImage image, I
     CapturedOutput output = image_output.take_output(rank);
     if (!output.section.empty())
       sections[ImageSection::kOutput] = storage::create_memory_part(std::move(output.section));
-    vote.warning = output.warning;
+    vote.warning = image.warning.empty() ? output.warning : image.warning;
     const auto shard = storage::compose_image_shard(rank, get_build_identity(), sections);
     shards.push_back({vote, shard, shard->get_byte_count(), std::move(output.unsynced_paths)});
   }
@@ -68,9 +69,12 @@ LoadedImage ImageStore::load_image() const {
         storage::open_shard(open_layer(storage::kTopLayer), open_layer);
     const storage::ImageManifest manifest = storage::read_image_manifest(*shard, rank);
     if (manifest.build_identity != get_build_identity()) {
-      throw_error(ErrorClass::kOther,
-                  "it was saved by Libra {}, but this is Libra {}; resume with the mpiexec that saved it",
-                  manifest.build_identity, get_build_identity());
+      throw_error(
+          ErrorClass::kOther,
+          "it was saved by Libra {}, but this is Libra {}; resume with the mpiexec that saved it, which is stored in "
+          "{}",
+          manifest.build_identity, get_build_identity(),
+          storage::get_program_files_path(node_.get_options().get_node_directory(), node_.get_checkpoint()->series));
     }
     const storage::FileRange process = manifest.locate_section(ImageSection::kProcess);
     image.processes.push_back({open_for_restorer(path), process.offset, process.byte_count});

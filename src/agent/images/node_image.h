@@ -34,12 +34,14 @@ struct CapturedImage {
   storage::Outcome failure;                 // makes the save fail on all nodes; the other fields are then unused
   std::vector<ProcessImageFile> processes;  // by local index
   std::map<int, CapturedNode> nodes;        // by the local index of the node's first rank
+  std::string warning;                      // printed once the image is confirmed
 };
 
 struct LoadedImage {
   std::vector<ProcessImageFile> processes;  // by local index
   std::vector<NodeSegment> segments;        // in rank order
   std::vector<NodeState> states;            // likewise
+  std::string program_file_directory;       // see image/program_files.h; may be empty
 };
 
 }  // namespace libra

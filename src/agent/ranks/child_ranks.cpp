@@ -44,6 +44,10 @@ std::string locate_program(const Program& program) {
   return std::filesystem::absolute(find_executable(is_nested ? nested_path.string() : name));
 }
 
+void check_programs_exist(const JobDescription& job) {
+  if (!job.is_image_resume) std::ranges::for_each(job.programs, locate_program);
+}
+
 ChildRanks::ChildRanks(EventLoop& loop, const JobDescription& job, rlim_t descriptor_limit,
                        RankInput::Handlers input_handlers)
     : loop_(loop),

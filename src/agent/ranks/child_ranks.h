@@ -19,6 +19,8 @@ namespace libra {
 
 // Returns the path of the executable of `program`. Throws Error if it or the working directory is missing.
 std::string locate_program(const Program& program);
+// An image needs none, since its checkpoint has copies.
+void check_programs_exist(const JobDescription& job);
 
 // Runs ranks as children of this process, each in a process group of its own, and forwards their standard streams.
 // Create it before any thread starts. The destructor waits until the output and any core dump are written.

@@ -3,13 +3,13 @@
 #include <array>
 
 #include "base/checksum.h"
+#include "base/program_digest.h"
 #include "image/system_call.h"
 
 namespace libra::image {
 namespace {
 
-constexpr off_t kMaxHashedFileSize = 512 * kMiB;
-constexpr off_t kChunkSize = 32 * kKiB;
+constexpr off_t kChunkSize = kProgramDigestChunkSize;
 
 }  // namespace
 

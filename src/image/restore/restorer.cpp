@@ -46,8 +46,11 @@ pid_t fork_below_wrapper() {
 
 class Restorer {
  public:
-  Restorer(FileDescriptor file, std::uint64_t round, std::vector<InheritedFile>& inherited_files)
-      : file_(std::move(file)), round_(round), inherited_files_(inherited_files) {
+  Restorer(FileDescriptor file, const ImageMessage& request, std::vector<InheritedFile>& inherited_files)
+      : file_(std::move(file)),
+        round_(request.round),
+        copy_directory_(request.get_text()),
+        inherited_files_(inherited_files) {
     std::ranges::transform(inherited_files, std::back_inserter(identities_), create_identity);
   }
 
@@ -61,7 +64,7 @@ class Restorer {
     if (header.wrapper_image.byte_count > 0) restore_image(image.locate_wrapper_image(), true);
     const char* directory = image.get_text(header.working_directory);
     check_system_call(::chdir(directory), format_text("enter the working directory {}", directory));
-    const StagedMemory memory = stage_memory(image, inherited_files_);
+    const StagedMemory memory = stage_memory(image, inherited_files_, copy_directory_);
     const auto watches = image.read_table<EpollWatchRecord>(header.epoll_watches);
     restore_descriptors(image, inherited_files_);
     const pid_t child_pid = is_wrapper ? fork_below_wrapper() : 0;
@@ -92,6 +95,7 @@ class Restorer {
 
   FileDescriptor file_;
   std::uint64_t round_;
+  std::string copy_directory_;
   std::vector<InheritedFile>& inherited_files_;
   std::vector<InheritedIdentity> identities_;
   const pid_t agent_pid_ = ::getppid();
@@ -111,7 +115,7 @@ int libra::run_restorer() {
   const ImageMessage& message = request->message;
   try {
     if (const auto obstacle = find_image_obstacle()) throw Error(ErrorClass::kOther, *obstacle);
-    image::Restorer(std::move(request->file), message.round, files)
+    image::Restorer(std::move(request->file), message, files)
         .restore_image({message.file_offset, message.byte_count}, false);
   } catch (const std::exception& error) {
     image::Refusal refusal;

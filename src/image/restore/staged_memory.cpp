@@ -6,9 +6,9 @@
 #include <algorithm>
 
 #include "base/error.h"
-#include "image/capture/file_digest.h"
 #include "image/capture/proc_files.h"
 #include "image/restore/lock_owner_search.h"
+#include "image/restore/mapped_files.h"
 
 namespace libra::image {
 namespace {
@@ -57,20 +57,6 @@ std::uintptr_t find_free_address(std::vector<AddressRange> ranges, std::size_t b
   return round_up(gap.begin + (gap.get_size() - byte_count) / 2, kHugePageSize);
 }
 
-FileDescriptor open_mapped_file(const char* path, const MappedFileRecord& record) {
-  FileDescriptor file(check_system_call(::open(path, record.is_writable != 0 ? O_RDWR : O_RDONLY),
-                                        format_text("open the mapped file {}", path)));
-  struct stat status {};
-  ::fstat(file.get(), &status);
-  const auto byte_count = static_cast<std::uint64_t>(status.st_size);
-  if (record.is_writable != 0
-          ? byte_count < record.byte_count
-          : byte_count != record.byte_count || compute_file_digest(file.get(), status) != record.digest) {
-    throw_error(ErrorClass::kOther, "the mapped file {} has changed since the image was taken", path);
-  }
-  return file;
-}
-
 void map_at(std::uintptr_t address, std::size_t byte_count, int protection, int flags, int file, std::uint64_t offset) {
   flags |= MAP_FIXED_NOREPLACE | (file < 0 ? MAP_ANONYMOUS : 0);
   void* const expected = reinterpret_cast<void*>(address);
@@ -80,9 +66,10 @@ void map_at(std::uintptr_t address, std::size_t byte_count, int protection, int 
 
 class MappingBuilder {
  public:
-  MappingBuilder(const ImageFile& image, std::span<const InheritedFile> inherited_files)
+  MappingBuilder(const ImageFile& image, std::span<const InheritedFile> inherited_files, std::string copy_directory)
       : image_(image),
         inherited_files_(inherited_files),
+        copy_directory_(std::move(copy_directory)),
         mapped_files_(image.read_table<MappedFileRecord>(image.get_header().mapped_files)),
         runs_(image.read_table<PageRun>(image.get_header().page_runs)),
         lock_search_(image.read_table<pid_t>(image.get_header().lock_owner_ids)) {}
@@ -114,9 +101,11 @@ class MappingBuilder {
     if (mapping.source_index >= mapped_files_.size()) throw_malformed_image("file index");
     if (!open_file_ || open_file_index_ != mapping.source_index) {
       const MappedFileRecord& record = mapped_files_[open_file_index_ = mapping.source_index];
-      open_file_ = open_mapped_file(image_.get_text(record.path), record);
+      open_file_ = open_mapped_file(image_.get_text(record.path), record, copy_directory_);
     }
-    return open_file_.get();
+    if ((mapping.protection & PROT_EXEC) == 0) return open_file_.get();
+    executable_copy_ = copy_unless_executable(open_file_);
+    return executable_copy_ ? executable_copy_.get() : open_file_.get();
   }
 
   void read_run(const PageRun& run, const MappingRecord& mapping, MutableByteView bytes) {
@@ -141,10 +130,12 @@ class MappingBuilder {
 
   const ImageFile& image_;
   std::span<const InheritedFile> inherited_files_;
+  std::string copy_directory_;
   std::vector<MappedFileRecord> mapped_files_;
   std::vector<PageRun> runs_;
   std::size_t run_index_ = 0;
   FileDescriptor open_file_;
+  FileDescriptor executable_copy_;
   std::uint32_t open_file_index_ = 0;
   LockOwnerSearch lock_search_;
 };
@@ -166,7 +157,8 @@ void plan_kernel_moves(const OwnMappings& own, std::span<const MappingRecord> ma
 
 }  // namespace
 
-StagedMemory stage_memory(const ImageFile& image, std::span<const InheritedFile> inherited_files) {
+StagedMemory stage_memory(const ImageFile& image, std::span<const InheritedFile> inherited_files,
+                          const std::string& copy_directory) {
   const ImageHeader& header = image.get_header();
   const auto mappings = image.read_table<MappingRecord>(header.mappings);
   const OwnMappings own = list_own_mappings();
@@ -189,7 +181,7 @@ StagedMemory stage_memory(const ImageFile& image, std::span<const InheritedFile>
                       .work_range = {area + kHugePageSize, area + kHugePageSize + work_size}};
   map_at(memory.work_range.begin, work_size, PROT_READ | PROT_WRITE, MAP_PRIVATE, -1, 0);
   plan_kernel_moves(own, mappings, area, memory);
-  MappingBuilder builder(image, inherited_files);
+  MappingBuilder builder(image, inherited_files, copy_directory);
   for (std::size_t index = 0; index < mappings.size(); ++index) {
     const std::uintptr_t address = area + offsets[index];
     builder.build_mapping(mappings[index], address);

@@ -34,8 +34,10 @@ struct StagedMemory {
   std::vector<pid_t> lock_owner_ids;
 };
 
-// Throws Error if a mapped file is missing or has changed, or memory is short.
-StagedMemory stage_memory(const ImageFile& image, std::span<const InheritedFile> inherited_files);
+// `copy_directory` is that of program_files.h. Throws Error if a mapped file is missing or has changed, or memory is
+// short.
+StagedMemory stage_memory(const ImageFile& image, std::span<const InheritedFile> inherited_files,
+                          const std::string& copy_directory);
 
 // Throws Error if the agent has not passed the file.
 const InheritedFile& find_inherited_file(std::span<const InheritedFile> files, std::string_view name);
