@@ -28,9 +28,9 @@ inline InheritedIdentity create_identity(const InheritedFile& file) {
 
 struct Handover {
   std::uint64_t round;
-  int image_socket;
+  int image_socket;  // to the agent, or else to the rank
+  int tree_socket;   // see process_tree.h; -1 if the tree has one member
   pid_t agent_pid;
-  pid_t child_pid;  // only in a wrapper
   std::uintptr_t vdso_address;
   // The restorer's remaining memory, which holds this object and the stack of the entry function.
   std::uintptr_t work_address;

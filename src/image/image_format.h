@@ -1,5 +1,6 @@
-// The layout of a process image: an ImageHeader in the first page, the image of a wrapper, the data pages, the contents
-// of deleted files, and the tables. Offsets count from the header. docs/image-format.md describes the fields.
+// The layout of a process image: an ImageHeader in the first page, the images of the other processes of a rank, the
+// data pages, the contents of deleted files, and the tables. Offsets count from the header. docs/image-format.md
+// describes the fields.
 //
 // An image holds what the restorer needs to rebuild the address space and the descriptors. All other state, such as
 // threads, signal handlers and timers, is in the saved memory, and the code at `entry_address` gives it to the kernel.
@@ -23,8 +24,10 @@ inline constexpr std::uint64_t kPageSize = 4096;
 // The image restores RLIMIT_NOFILE itself. The other limits belong to the allocation in which the image is restored.
 inline constexpr std::array kSavedResources{RLIMIT_STACK, RLIMIT_CORE, RLIMIT_FSIZE};
 
-// With the number of a descriptor, it names an inherited file that a process shares with its wrapper.
-inline constexpr std::string_view kWrapperFilePrefix = "wrapper-";
+// With "INDEX-DESCRIPTOR", it names an inherited file that a process shares with an earlier member of its tree.
+inline constexpr std::string_view kMemberFilePrefix = "member-";
+// With an inode number, it names a memory file of kScratchFileName. The record's `value` is its size.
+inline constexpr std::string_view kScratchFilePrefix = "scratch-";
 
 struct Extent {
   std::uint64_t offset;
@@ -69,6 +72,7 @@ enum class DescriptorKind : std::uint32_t {
   kEventCounter,  // `value` is the count, and `position` the flags of eventfd
   kEpoll,
   kLibrarySocket,  // `value` is the socket type
+  kPipe,           // `value` identifies it, `position` is its capacity, and `contents` lies in the text table
   kUnusable        // only in the restorer: an optional inherited file that it lacks
 };
 
@@ -109,7 +113,7 @@ struct ImageHeader {
   prctl_mm_map memory_bounds;
   std::array<std::uint64_t, kSavedResources.size()> soft_limits;
   std::uint64_t working_directory;  // a TextOffset
-  Extent wrapper_image;             // a whole image, of the parent process; empty if that is the agent
+  Extent wrapper_image;             // a ProcessTree and the images of its other members; empty if there is none
   Extent text, mapped_files, mappings, page_runs, descriptors, file_locks, epoll_watches;
   Extent lock_owner_ids;  // the thread ids that the C library writes into locks, as 32-bit integers
 };

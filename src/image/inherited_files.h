@@ -19,6 +19,10 @@ inline constexpr std::string_view kStandardStreamNames[] = {"stdin", "stdout", "
 // If the restorer has no file of such a name, every use of the rank's descriptor fails with EBADF.
 inline constexpr std::string_view kOptionalFilePrefix = "optional-";
 
+// An image leaves out the contents of a memory file of this name, the copy of a program's own checkpoint. The restored
+// process has a new one of the same size.
+inline constexpr const char* kScratchFileName = "libra-checkpoint";
+
 struct InheritedFile {
   std::string name;
   int descriptor = -1;  // in the child

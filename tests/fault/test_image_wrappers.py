@@ -29,6 +29,13 @@ with open("python-" + os.environ["LIBRA_RANK"], "x") as file:
     print(status, file=file)
 """
 
+POPEN_SCRIPT = """
+import ctypes, sys
+library = ctypes.CDLL(None)
+library.popen.restype = ctypes.c_void_p
+library.pclose(ctypes.c_void_p(library.popen(sys.argv[1].encode(), b'w')))
+"""
+
 
 def kill_program(image_job):
     programs = [rank for rank in image_job.job.list_processes() if rank.name == "unported_model"]
@@ -95,9 +102,11 @@ def test_resume_refuses_a_changed_script(image_job, tmp_path):
 @pytest.mark.parametrize(
     ("script", "cause"),
     [
-        ('"$@" & while [ ! -e finish ]; do :; done; wait $!', "(bash): it is not blocked in a wait for the program"),
-        ('sleep 1000 & "$@"; kill $!', "(bash): it has the child process"),
-        ('"$@" | cat', "descriptor 1 is a pipe"),
+        ('"$@" & while [ ! -e finish ]; do :; done; wait $!', "(bash): it has not blocked in a system call"),
+        ('env -u LD_PRELOAD sleep 1000 & "$@"; kill $!', "(sleep): it lacks Libra's preloaded library"),
+        ('mkfifo fifo; cat fifo & "$@" >fifo; wait', "is a pipe with a name"),
+        ('exec > >(cat <&0 &); "$@"; true', "is a pipe to a process that is not saved"),
+        (f'exec {sys.executable} -c "{POPEN_SCRIPT}" "$*"', "it has a child process from popen"),
     ],
 )
 def test_wrapper_that_cannot_be_saved_is_named(image_job, script, cause):

@@ -8,6 +8,8 @@
 
 #include "image/capture/file_digest.h"
 #include "image/capture/proc_files.h"
+#include "image/capture/shared_descriptors.h"
+#include "image/capture/system_services.h"
 #include "image/renewal.h"
 
 namespace libra::image {
@@ -18,24 +20,6 @@ constexpr unsigned kMemoryDeviceMajor = 1;
 constexpr off_t kMaxScriptSize = kMiB;
 
 long get_flags(int descriptor) { return invoke_system_call(SYS_fcntl, descriptor, F_GETFL); }
-
-long read_wrapper_flags(int descriptor) {
-  LineReader reader(format_short_path("/proc/%d/fdinfo/%d", ::getppid(), descriptor).data());
-  while (const auto line = reader.read_line()) {
-    if (const auto flags = find_labeled_number(*line, "flags:", 8)) return static_cast<long>(*flags & ~O_CLOEXEC);
-  }
-  return -1;
-}
-
-// Containers forbid kcmp. Duplicates share their status flags, and `flag` has no effect on this kind of file.
-bool is_duplicate(int descriptor, int other_descriptor, int flag, long (*read_other_flags)(int) = get_flags) {
-  const long flags = get_flags(descriptor);
-  if (flags != read_other_flags(other_descriptor)) return false;
-  invoke_system_call(SYS_fcntl, descriptor, F_SETFL, flags ^ flag);
-  const bool has_changed = read_other_flags(other_descriptor) != flags;
-  invoke_system_call(SYS_fcntl, descriptor, F_SETFL, flags);
-  return has_changed;
-}
 
 // The line is "lock: 1: POSIX ADVISORY WRITE 1234 fe:00:567 0 EOF".
 std::optional<FileLockRecord> parse_lock(int descriptor, std::string_view line) {
@@ -73,11 +57,18 @@ class DescriptorInspector {
       inspect_socket();
     } else if (is_anonymous()) {
       inspect_anonymous_file();
-    } else if (S_ISREG(status_.st_mode) || S_ISDIR(status_.st_mode) || is_memory_device) {
-      const bool may_be_shared = inheritance.has_wrapper() && S_ISREG(status_.st_mode);
-      if (!may_be_shared || !record_wrapper_file()) inspect_file();
+    } else if (is_scratch_file(path_)) {
+      record_.kind = DescriptorKind::kInherited;
+      record_.path = tables_.add_text(format_scratch_name(status_.st_ino).data());
+      record_.value = status_.st_size;
+    } else if (S_ISREG(status_.st_mode)) {
+      inspect_regular_file(inheritance);
+    } else if (S_ISDIR(status_.st_mode) || is_memory_device) {
+      inspect_file();
+    } else if (S_ISFIFO(status_.st_mode)) {
+      inspect_pipe(inheritance.tree);
     } else {
-      refuse_descriptor(S_ISFIFO(status_.st_mode) ? "a pipe" : "a device");
+      refuse_descriptor("a device");
     }
     tables_.descriptors.append(record_);
     tables_.descriptor_files.append(get_identity());
@@ -111,7 +102,8 @@ class DescriptorInspector {
 
   bool record_duplicate(int test_flag) {
     const int original = find_earlier_descriptor([&](const DescriptorRecord& other) {
-      return other.kind != DescriptorKind::kDuplicate && is_duplicate(record_.descriptor, other.descriptor, test_flag);
+      return other.kind != DescriptorKind::kDuplicate &&
+             is_same_description(record_.descriptor, 0, other.descriptor, test_flag);
     });
     if (original < 0) return false;
     record_.kind = DescriptorKind::kDuplicate;
@@ -119,26 +111,38 @@ class DescriptorInspector {
     return true;
   }
 
-  // The two processes have one position in such a file.
-  bool record_wrapper_file() {
-    const RawFile directory(format_short_path("/proc/%d/fd", ::getppid()).data());
-    int shared_descriptor = -1;
-    visit_numbered_entries(directory.get_descriptor(), [&](int descriptor) {
-      struct stat status {};
-      if (is_path_of_inode(format_short_path("/proc/%d/fd/%d", ::getppid(), descriptor).data(), status_.st_ino,
-                           status) &&
-          is_duplicate(record_.descriptor, descriptor, O_NONBLOCK, read_wrapper_flags)) {
-        shared_descriptor = descriptor;
-      }
-    });
-    if (shared_descriptor < 0) return false;
-    record_.kind = DescriptorKind::kInherited;
-    record_.path = tables_.add_text(format_short_path("%s%d", kWrapperFilePrefix.data(), shared_descriptor).data());
-    return true;
+  // Processes that share a description have one position in the file.
+  void inspect_regular_file(const Inheritance& inheritance) {
+    if (const auto holder = find_earlier_holder(inheritance, record_.descriptor, status_.st_ino, true)) {
+      record_.kind = DescriptorKind::kInherited;
+      record_.path = tables_.add_text(
+          format_short_path("%s%zu-%d", kMemberFilePrefix.data(), holder->member_index, holder->descriptor).data());
+      return read_information();
+    }
+    inspect_file();
+    if (record_.kind != DescriptorKind::kDeletedFile || record_.value >= 0) return;
+    if (find_earlier_holder(inheritance, record_.descriptor, status_.st_ino, false))
+      refuse_descriptor("a deleted file that another process has opened separately");
+  }
+
+  void inspect_pipe(const ProcessTree& tree) {
+    const bool is_read_end = (record_.flags & O_ACCMODE) == O_RDONLY;
+    if (!path_.starts_with("pipe:")) return refuse_descriptor("a pipe with a name");
+    if ((record_.flags & O_ACCMODE) == O_RDWR || (record_.flags & (O_DIRECT | O_ASYNC)) != 0)
+      return refuse_descriptor("a pipe with O_RDWR, O_DIRECT or O_ASYNC");
+    if (!is_internal_pipe(tree, record_.descriptor, status_.st_ino, is_read_end))
+      return refuse_descriptor("a pipe to a process that is not saved with the rank");
+    record_.kind = DescriptorKind::kPipe;
+    record_.value = static_cast<std::int64_t>(status_.st_ino);
+    record_.position = invoke_system_call(SYS_fcntl, record_.descriptor, F_GETPIPE_SZ);
+    if (is_read_end) record_.contents = copy_pipe_contents(record_.descriptor, tables_, refusal_);
   }
 
   void inspect_socket() {
-    if (!is_library_socket(record_.descriptor)) return refuse_descriptor("a socket");
+    if (!is_library_socket(record_.descriptor)) {
+      if (!is_service_connection(record_.descriptor)) return refuse_descriptor("a socket");
+      if (has_pending_request(record_.descriptor)) return refuse_descriptor("a socket with a pending request to sssd");
+    }
     int type = 0;
     socklen_t size = sizeof type;
     invoke_system_call(SYS_getsockopt, record_.descriptor, SOL_SOCKET, SO_TYPE, &type, &size);

@@ -111,7 +111,7 @@ class ImageWriter {
 
   // The descriptor may be open for writing only.
   void append_deleted_file(DescriptorRecord& record) {
-    if (record.contents.byte_count == 0) return;
+    if (record.kind != DescriptorKind::kDeletedFile || record.contents.byte_count == 0) return;
     record.contents.offset = position_;
     const RawFile source(format_short_path("/proc/self/fd/%d", record.descriptor).data());
     std::array<std::byte, 32 * kKiB> chunk;

@@ -1,21 +1,19 @@
 #pragma once
 
-#include <unistd.h>
-
 #include "image/capture/fixed_vector.h"
 #include "image/handover.h"
+#include "image/process_tree.h"
 
 namespace libra::image {
 
 using InheritedIdentities = FixedVector<InheritedIdentity, 64>;
 
-// What a rank and its wrappers have from the agent.
+// What the processes of a rank have from the agent, and where one of them is in their tree.
 struct Inheritance {
-  // A process outside the PID namespace has the id 0.
-  bool has_wrapper() const { return ::getppid() != agent_pid || agent_pid == 0; }
-
   InheritedIdentities files;
-  pid_t agent_pid;
+  pid_t agent_pid;  // 0 if it is outside the PID namespace
+  ProcessTree tree;
+  std::size_t member_index;
 };
 
 }  // namespace libra::image

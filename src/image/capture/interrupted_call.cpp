@@ -1,6 +1,7 @@
 #include "image/capture/interrupted_call.h"
 
 #include <linux/futex.h>
+#include <poll.h>
 
 #include <algorithm>
 #include <cstring>
@@ -97,6 +98,7 @@ InterruptedCall::InterruptedCall(ucontext_t& context, const BlockedCall& blocked
   if (registers[REG_RAX] != -EINTR || registers[REG_RCX] != registers[REG_RIP]) return;
   if (address == reinterpret_cast<std::uintptr_t>(libra_continued_call_end)) {
     registers[REG_RAX] = kRepeatResult;
+    continued_number_ = reinterpret_cast<const long*>(registers[REG_RSP])[1];
     return;
   }
   const bool is_known = blocked_call.instruction_pointer == address && blocked_call.number != SYS_restart_syscall &&
@@ -111,6 +113,12 @@ InterruptedCall::InterruptedCall(ucontext_t& context, const BlockedCall& blocked
 long InterruptedCall::get_argument(int index) const {
   constexpr int kRegisters[] = {REG_RDI, REG_RSI, REG_RDX, REG_R10, REG_R8, REG_R9};
   return context_.uc_mcontext.gregs[kRegisters[index]];
+}
+
+std::optional<int> InterruptedCall::find_polled_descriptor() const {
+  const long number = continued_number_ >= 0 ? continued_number_ : number_;
+  if ((number != SYS_poll && number != SYS_ppoll) || get_argument(1) != 1) return std::nullopt;
+  return reinterpret_cast<const pollfd*>(get_argument(0))->fd;
 }
 
 // Where the kernel reports no remaining time, the whole timeout starts again, but only once.

@@ -26,6 +26,8 @@ class InterruptedCall {
  public:
   InterruptedCall(ucontext_t& context, const BlockedCall& blocked_call);
 
+  // The descriptor of a poll that has only one.
+  std::optional<int> find_polled_descriptor() const;
   // Waits for the rest of the call's timeout, if any, and puts its result into the context.
   void finish();
 
@@ -37,7 +39,8 @@ class InterruptedCall {
   void restart();
 
   ucontext_t& context_;
-  long number_ = -1;  // -1 if the signal has interrupted no call that needs help
+  long number_ = -1;            // -1 if the signal has interrupted no call that needs help
+  long continued_number_ = -1;  // of a call that the handler of an earlier freeze is finishing
   std::optional<TimePoint> deadline_;
   std::int64_t clock_offset_ns_ = 0;
 };

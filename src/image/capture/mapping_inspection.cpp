@@ -7,6 +7,8 @@
 
 #include "image/capture/file_digest.h"
 #include "image/capture/proc_files.h"
+#include "image/capture/shared_descriptors.h"
+#include "image/capture/system_services.h"
 
 namespace libra::image {
 namespace {
@@ -115,6 +117,11 @@ class MappingInspector {
       record_.source_index = tables_.add_text(file.name.data());
       return;
     }
+    if (is_scratch_file(entry.name)) {
+      record_.source = MappingSource::kInheritedFile;
+      record_.source_index = tables_.add_text(format_scratch_name(entry.inode).data());
+      return;
+    }
     struct stat status {};
     const bool has_path = is_path_of_inode(entry.name.data(), entry.inode, status);
     const bool is_shared = (record_.flags & MAP_SHARED) != 0;
@@ -123,8 +130,9 @@ class MappingInspector {
     const bool is_writable = is_shared && may_write;
     if (is_shared && (is_memory_file(entry.name) || (is_writable && !has_path)))
       return refuse_mapping(entry, "shared memory");
-    if (has_path && add_mapped_file(entry.name, status, is_writable)) return;
-    // The file has been deleted or replaced, as by a system update, but the mapping still has its pages.
+    const bool is_cache = is_shared && !is_writable && is_service_cache(entry.name);
+    if (has_path && !is_cache && add_mapped_file(entry.name, status, is_writable)) return;
+    // The file has been deleted or replaced, as by a system update, or may be at any time. The mapping has its pages.
     record_.flags = MAP_PRIVATE;
     record_.file_offset = 0;
     if (record_.protection != PROT_NONE) selection_ = PageSelection::kAllReadable;

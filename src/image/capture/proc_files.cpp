@@ -77,6 +77,30 @@ bool is_path_of_inode(const char* path, std::uint64_t inode, struct stat& status
   return invoke_system_call(SYS_newfstatat, AT_FDCWD, path, &status, 0) == 0 && status.st_ino == inode;
 }
 
+// The second field is a name that can contain any character.
+ProcessFields read_process_fields(pid_t pid) {
+  LineReader reader(format_short_path("/proc/%d/stat", pid).data());
+  ProcessFields fields{};
+  while (std::optional<std::string_view> line = reader.read_line()) {
+    line->remove_prefix(line->rfind(')') + 1);
+    const std::string_view state = take_word(*line);
+    fields.state = state.empty() ? '\0' : state.front();
+    for (std::uint64_t& number : std::span(fields.numbers).subspan(4)) number = parse_leading_number(take_word(*line));
+  }
+  return fields;
+}
+
+std::size_t list_children(pid_t pid, std::span<pid_t> child_pids) {
+  const RawFile directory(format_short_path("/proc/%d/task", pid).data());
+  std::size_t count = 0;
+  visit_numbered_entries(directory.get_descriptor(), [&](int thread_id) {
+    LineReader list(format_short_path("/proc/%d/task/%d/children", pid, thread_id).data());
+    for (std::string_view text = list.read_line().value_or(""); !text.empty() && count < child_pids.size();)
+      child_pids[count++] = static_cast<pid_t>(parse_leading_number(take_word(text)));
+  });
+  return count;
+}
+
 MapsEntry parse_maps_entry(std::string_view line) {
   MapsEntry entry{};
   const std::string_view range = take_word(line);

@@ -10,6 +10,7 @@
 #include <cstdint>
 #include <cstdlib>
 #include <optional>
+#include <span>
 #include <string_view>
 
 #include "image/system_call.h"
@@ -66,6 +67,16 @@ std::optional<std::uint64_t> find_labeled_number(std::string_view line, std::str
 // Whether `path` leads to the file with this inode. Layered file systems report different devices for one file.
 bool is_path_of_inode(const char* path, std::uint64_t inode, struct stat& status);
 
+// The fields of /proc/PID/stat, by their numbers in proc(5). All are 0 if it cannot be read.
+struct ProcessFields {
+  char state;
+  std::array<std::uint64_t, 53> numbers;
+};
+
+ProcessFields read_process_fields(pid_t pid);
+// Returns their number, up to the size of `child_pids`.
+std::size_t list_children(pid_t pid, std::span<pid_t> child_pids);
+
 // Calls `visit` with the number of each entry of the open directory whose name is one.
 template <typename Visitor>
 void visit_numbered_entries(int directory, Visitor visit) {
@@ -78,6 +89,13 @@ void visit_numbered_entries(int directory, Visitor visit) {
       offset += entry->d_reclen;
     }
   }
+}
+
+// Calls `visit` with the id of each child of the process, zombies included.
+template <typename Visitor>
+void visit_children(pid_t pid, Visitor visit) {
+  std::array<pid_t, 64> child_pids{};
+  for (const pid_t child_pid : std::span(child_pids).first(list_children(pid, child_pids))) visit(child_pid);
 }
 
 // A line of /proc/self/maps.

@@ -18,6 +18,7 @@
 #include "image/capture/proc_files.h"
 #include "image/capture/process_state.h"
 #include "image/capture/thread_freezer.h"
+#include "image/capture/tree_resumption.h"
 #include "image/renewal.h"
 #include "image/soft_limit.h"
 
@@ -32,12 +33,14 @@ void move_to_main_core() { move_to_core(static_cast<int>(get_main_thread().cpu))
 
 }  // namespace
 
-ProcessSaver::ProcessSaver(const Inheritance& inheritance, void (*prepare_thaw)(), pid_t* child_pid)
+ProcessSaver::ProcessSaver(const Inheritance& inheritance, void (*prepare_thaw)(), bool is_rank)
     : inheritance_(inheritance),
       prepare_thaw_(prepare_thaw),
-      child_pid_(child_pid),
+      is_rank_(is_rank),
+      hooks_(static_cast<const ProcessHooks*>(::dlsym(RTLD_DEFAULT, kProcessHooksName))),
       task_directory_(static_cast<int>(invoke_system_call(SYS_openat, AT_FDCWD, "/proc/self/task", O_CLOEXEC))),
-      output_(/*may_map=*/child_pid == nullptr) {
+      output_(/*may_map=*/is_rank) {
+  ::dlerror();
   if (std::exchange(current_saver, this) == nullptr) {
     locate_vdso();
     locate_lock_code();
@@ -62,8 +65,10 @@ void ProcessSaver::run_round(ImageSocket& socket, std::uint64_t round) {
     const SignalSet mask = set_signal_mask(kAllSignals);
     const rlim_t descriptor_limit = exchange_soft_limit(RLIMIT_NOFILE, RLIM_INFINITY);
     release_descriptors();
+    if (is_rank_) tree_client_.emplace(inheritance_, refusal_);
     const auto serve = [](void* saver) { static_cast<ProcessSaver*>(saver)->serve_frozen_process(); };
     if (run_as_resumable(own_state, serve, this)) finish_restore();
+    tree_client_.reset();
     prepare_thaw_();
     reserve_descriptors();
     exchange_soft_limit(RLIMIT_NOFILE, descriptor_limit);
@@ -81,37 +86,45 @@ void ProcessSaver::serve_frozen_process() {
   if (memory == MAP_FAILED) return refusal_.record_error("allocate", "the tables of the image", errno);
   ImageTables& tables = *static_cast<ImageTables*>(memory);
   move_to_main_core();
-  inspect_process(tables);
-  WrapperClient wrapper(inheritance_, refusal_);
-  const std::uint64_t wrapper_size = wrapper.freeze_wrapper();
-  if (!refusal_) send_answer(ImageMessageKind::kFrozen, wrapper_size + compute_max_image_size(tables));
+  is_rank_ ? tree_client_->freeze_members() : receive_inheritance();
+  if (!refusal_) inspect_process(tables);
+  const std::uint64_t member_size = is_rank_ ? tree_client_->inspect_members() : 0;
+  if (!refusal_) send_answer(ImageMessageKind::kFrozen, member_size + compute_max_image_size(tables));
   while (!refusal_) {
     const std::optional<ImageSocket::Delivery> request = socket_->wait_for_message();
     if (!request || request->message.kind == ImageMessageKind::kThaw) break;
     if (request->message.kind == ImageMessageKind::kCapture && request->message.round == round_) {
-      capture_process(tables, wrapper, *request);
+      capture_process(tables, *request);
     }
   }
   ::munmap(memory, sizeof(ImageTables));
 }
 
+void ProcessSaver::receive_inheritance() {
+  send_answer(ImageMessageKind::kReady, 0);
+  const long size = invoke_system_call(SYS_recvfrom, socket_->get_descriptor(), &inheritance_, sizeof inheritance_);
+  if (size != sizeof inheritance_) refusal_.record("the rank has ended the round");
+}
+
 void ProcessSaver::inspect_process(ImageTables& tables) {
   tables.header = {.host = host_, .entry_address = reinterpret_cast<std::uintptr_t>(enter_restored_process)};
-  tables.is_wrapper = child_pid_ != nullptr;
+  tables.is_wrapper = !is_rank_;
   tables.output_address = output_.get_mapping_address();
   save_clocks();
   save_cpu_usage();
-  refuse_children(child_pid_ != nullptr ? *child_pid_ : 0, refusal_);
+  if (hooks_ != nullptr && hooks_->has_library_child() && has_children())
+    refusal_.record("it has a child process from popen, or from system in another thread than the first");
   save_process_state(tables, refusal_);
   inspect_descriptors(inheritance_, tables, refusal_);
   if (!refusal_) inspect_mappings(inheritance_.files, tables, refusal_);
   if (tables.has_overflowed()) refusal_.record("it has more than 65,536 mappings or descriptors");
 }
 
-void ProcessSaver::capture_process(ImageTables& tables, WrapperClient& wrapper, const ImageSocket::Delivery& request) {
+void ProcessSaver::capture_process(ImageTables& tables, const ImageSocket::Delivery& request) {
   move_to_main_core();
   const std::uint64_t file_offset = request.message.file_offset;
-  tables.header.wrapper_image = {kPageSize, wrapper.capture_wrapper(request.file.get(), file_offset + kPageSize)};
+  if (is_rank_)
+    tables.header.wrapper_image = {kPageSize, tree_client_->capture_members(request.file.get(), file_offset)};
   tables.page_runs.clear();
   output_.open_file(request.file.get());
   const std::uint64_t byte_count = write_image(tables, output_, file_offset, refusal_);
@@ -123,6 +136,7 @@ void ProcessSaver::enter_restored_process(const Handover& handover) {
   ProcessSaver& saver = *current_saver;
   saver.handover_ = &handover;
   saver.round_ = handover.round;
+  saver.restore_socket_ = handover.image_socket;
   restore_clocks(handover.vdso_address, saver.refusal_);
   for (ThreadState* thread : list_frozen_threads()) {
     if (thread == &get_main_thread() || saver.refusal_) continue;
@@ -147,10 +161,21 @@ void ProcessSaver::finish_restore() {
     if (result < 0) refusal_.record_error("restore", "an epoll instance", -result);
   }
   if (refusal_) abandon_restore();
-  if (child_pid_ != nullptr) *child_pid_ = handover_->child_pid;
+  const int tree_socket = handover_->tree_socket;
   invoke_system_call(SYS_munmap, handover_->work_address, handover_->work_byte_count);
-  // A wrapper need not wait for the thaw, since it goes on waiting for its child.
-  child_pid_ != nullptr ? void(invoke_system_call(SYS_kill, *child_pid_, kWrapperRestoredSignal)) : wait_for_thaw();
+  resume_tree(tree_socket);
+}
+
+void ProcessSaver::resume_tree(int tree_socket) {
+  ImageSocket socket{FileDescriptor(tree_socket)};
+  const ProcessTree tree = is_rank_ ? wait_for_members(socket, inheritance_.tree, refusal_)
+                                    : wait_for_rank(socket, inheritance_.member_index);
+  if (refusal_) abandon_restore();
+  if (hooks_ != nullptr) renumber_processes(*hooks_, inheritance_.tree, tree, inheritance_.member_index);
+  inheritance_.tree = tree;
+  if (!is_rank_) return;
+  wait_for_thaw();
+  thaw_members(socket, tree);
 }
 
 void ProcessSaver::wait_for_thaw() {
@@ -173,7 +198,9 @@ void ProcessSaver::update_inheritance() {
 }
 
 void ProcessSaver::abandon_restore() const {
-  ImageSocket(FileDescriptor(handover_->image_socket)).send_message(refusal_.create_message(round_));
+  ImageSocket socket{FileDescriptor(restore_socket_)};
+  if (!is_rank_) report_member_refusal(std::move(socket), refusal_);
+  socket.send_message(refusal_.create_message(round_));
   for (;;) invoke_system_call(SYS_exit_group, EXIT_FAILURE);
 }
 

@@ -5,15 +5,15 @@
 #include "image/capture/image_output.h"
 #include "image/capture/image_tables.h"
 #include "image/capture/refusal.h"
-#include "image/capture/wrapper_client.h"
+#include "image/capture/tree_client.h"
 
 namespace libra::image {
 
 // A process has at most one object at a time.
 class ProcessSaver {
  public:
-  // In a wrapper, `child_pid` is the child for which it waits, and follows a restore. It is null in a rank.
-  ProcessSaver(const Inheritance& inheritance, void (*prepare_thaw)(), pid_t* child_pid = nullptr);
+  // Another member of the rank's tree gets its inheritance from the rank.
+  ProcessSaver(const Inheritance& inheritance, void (*prepare_thaw)(), bool is_rank = true);
   ProcessSaver(const ProcessSaver&) = delete;
   ProcessSaver& operator=(const ProcessSaver&) = delete;
   ~ProcessSaver();
@@ -29,9 +29,11 @@ class ProcessSaver {
   [[noreturn]] static void enter_restored_process(const Handover& handover);
 
   void serve_frozen_process();
+  void receive_inheritance();
   void inspect_process(ImageTables& tables);
-  void capture_process(ImageTables& tables, WrapperClient& wrapper, const ImageSocket::Delivery& request);
+  void capture_process(ImageTables& tables, const ImageSocket::Delivery& request);
   void finish_restore();
+  void resume_tree(int tree_socket);
   void wait_for_thaw();
   void update_inheritance();
   [[noreturn]] void abandon_restore() const;
@@ -41,16 +43,19 @@ class ProcessSaver {
 
   Inheritance inheritance_;
   void (*prepare_thaw_)();
-  pid_t* child_pid_;
+  bool is_rank_;
+  const ProcessHooks* hooks_;  // null without the preloaded library
   const HostFingerprint host_ = read_host_fingerprint();
   FileDescriptor task_directory_;
   std::array<int, kReservedDescriptorCount> reserved_descriptors_{};
   ImageOutput output_;
   // These belong to the current round.
   ImageSocket* socket_ = nullptr;
+  std::optional<TreeClient> tree_client_;
   std::uint64_t round_ = 0;
   Refusal refusal_;
   const Handover* handover_ = nullptr;
+  int restore_socket_ = -1;  // Handover::image_socket
 };
 
 // If this process can never be saved, sends the cause and returns true.

@@ -26,16 +26,9 @@ SignalSet process_signals = 0;
 long creation_mask = 0;
 std::uint64_t permitted_components = 0;
 
-// The field numbers are those of proc(5). The second field is a name that can contain any character.
 prctl_mm_map read_memory_bounds(Refusal& refusal) {
-  constexpr const char* kPath = "/proc/self/stat";
-  LineReader reader(kPath);
-  std::array<std::uint64_t, 52> fields{};
-  while (std::optional<std::string_view> line = reader.read_line()) {
-    line->remove_prefix(line->rfind(')') + 1);
-    for (std::uint64_t& field : std::span(fields).subspan(3)) field = parse_leading_number(take_word(*line));
-  }
-  if (reader.get_error() != 0) refusal.record_error("read", kPath, reader.get_error());
+  const auto [state, fields] = read_process_fields(::getpid());
+  if (state == '\0') refusal.record("cannot read /proc/self/stat");
   return {.start_code = fields[26],
           .end_code = fields[27],
           .start_data = fields[45],
@@ -81,23 +74,9 @@ void raise_pending_signals() {
 
 }  // namespace
 
-// Zombies count too, since the program may still wait for them.
-void refuse_children(pid_t saved_child_pid, Refusal& refusal) {
+bool has_children() {
   siginfo_t information{};
-  const long result = invoke_system_call(SYS_waitid, P_ALL, 0, &information, WEXITED | WNOHANG | WNOWAIT | __WALL);
-  if (result == -ECHILD && saved_child_pid == 0) return;
-  bool has_saved_child = false;
-  for (const ThreadState* thread : list_frozen_threads()) {
-    LineReader list(format_short_path("/proc/self/task/%d/children", thread->id).data());
-    for (std::string_view pids = list.read_line().value_or(""); !pids.empty();) {
-      const auto pid = static_cast<pid_t>(parse_leading_number(take_word(pids)));
-      has_saved_child |= pid == saved_child_pid;
-      if (pid == saved_child_pid) continue;
-      LineReader name(format_short_path("/proc/%d/comm", pid).data());
-      refusal.record("it has the child process %d (%s)", pid, name.read_line().value_or("").data());
-    }
-  }
-  if (!has_saved_child) refusal.record("it has a child process that /proc does not list");
+  return invoke_system_call(SYS_waitid, P_ALL, 0, &information, WEXITED | WNOHANG | WNOWAIT | __WALL) != -ECHILD;
 }
 
 void save_process_state(ImageTables& tables, Refusal& refusal) {

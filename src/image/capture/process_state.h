@@ -6,8 +6,10 @@
 
 namespace libra::image {
 
-// Call these two with all threads frozen. `saved_child_pid` is the child of a wrapper, or 0.
-void refuse_children(pid_t saved_child_pid, Refusal& refusal);
+// Zombies included.
+bool has_children();
+
+// Call it with all threads frozen.
 // What the restorer does not need stays in the memory of the process.
 void save_process_state(ImageTables& tables, Refusal& refusal);
 

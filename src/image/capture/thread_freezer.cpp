@@ -71,8 +71,8 @@ struct Parking {
   std::uint32_t parked_word;
 };
 
-void park_thread(Parking parking, const ucontext_t& context) {
-  ThreadState state{};
+void park_thread(Parking parking, const ucontext_t& context, const InterruptedCall& call) {
+  ThreadState state{.polled_descriptor = call.find_polled_descriptor()};
   save_thread_state(state, &context);
   parking.slot.state = &state;
   const auto report_and_wait = [](void* argument) {
@@ -104,7 +104,7 @@ void handle_signal(int signal_number, siginfo_t* information, void* untyped_cont
   if (is_current && is_in_clock_code(context.uc_mcontext.gregs[REG_RIP])) {
     slot.word.store(create_word(attempt, Phase::kRunning));  // It gets another signal at the next poll.
   } else if (is_current) {
-    park_thread({slot, create_word(attempt, Phase::kParked)}, context);
+    park_thread({slot, create_word(attempt, Phase::kParked)}, context, call);
   }
   call.finish();
 }

@@ -7,6 +7,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 
 #include "image/kernel_signals.h"
 
@@ -29,6 +30,7 @@ struct ThreadState {
   // Whether a lock or a register may hold the cached id, which then has to stay as it is.
   bool must_keep_cached_id;
   bool has_tile_registers;
+  std::optional<int> polled_descriptor;  // if the thread was waiting for just one
   std::uintptr_t thread_pointer;
   std::uintptr_t free_stack_end;
   std::uintptr_t robust_list;

@@ -9,12 +9,14 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <map>
 #include <set>
 
 #include "base/error.h"
 #include "image/capture/file_digest.h"
 #include "image/capture/proc_files.h"
 #include "image/renewal.h"
+#include "image/restore/shared_files.h"
 #include "image/restore/staged_memory.h"
 
 namespace libra::image {
@@ -81,18 +83,50 @@ void acquire_lock(const FileLockRecord& lock) {
   throw_system_error(format_text("lock {}", path));
 }
 
+FileDescriptor open_existing_file(const ImageFile& image, const DescriptorRecord& record) {
+  const char* path = image.get_text(record.path);
+  FileDescriptor file = open_file(path, record.flags, record.position);
+  struct stat status {};
+  check_system_call(::fstat(file.get(), &status), format_text("inspect {}", path));
+  if (record.digest != 0 && compute_file_digest(file.get(), status) != record.digest) {
+    throw_error(ErrorClass::kOther, "{}, which a wrapper is reading, has changed since the image was taken", path);
+  }
+  if (status.st_size >= record.value) return file;
+  throw_error(ErrorClass::kOther, "{} has {} bytes, but had at least {} when the image was taken", path, status.st_size,
+              record.value);
+}
+
+FileDescriptor create_deleted_file(const ImageFile& image, const DescriptorRecord& record) {
+  const std::filesystem::path path = image.get_text(record.path);
+  const bool is_memory_file = path.native().starts_with("/memfd:");
+  FileDescriptor file(is_memory_file ? -1 : ::open(path.parent_path().c_str(), O_TMPFILE | O_RDWR, S_IRUSR | S_IWUSR));
+  if (!file) file.reset(check_system_call(::memfd_create("libra-deleted-file", 0), "memfd_create"));
+  Bytes buffer(std::min<std::size_t>(kMiB, record.contents.byte_count));
+  for (std::uint64_t offset = 0; offset < record.contents.byte_count;) {
+    const auto chunk = std::span(buffer).first(std::min(buffer.size(), record.contents.byte_count - offset));
+    image.read_bytes(record.contents.offset + offset, chunk);
+    offset +=
+        check_system_call(::write(file.get(), chunk.data(), chunk.size()), format_text("restore {}", path.native()));
+  }
+  return file;
+}
+
 // The process may have used every descriptor up to the hard limit, so nothing is kept open longer than necessary.
 class DescriptorRestorer {
  public:
-  DescriptorRestorer(ImageFile& image, std::span<InheritedFile> inherited_files)
+  DescriptorRestorer(ImageFile& image, std::size_t member_index, std::span<InheritedFile> inherited_files)
       : image_(image),
         inherited_files_(inherited_files),
         records_(image.read_table<DescriptorRecord>(image.get_header().descriptors)) {
     for (DescriptorRecord& record : records_) {
-      if (record.kind != DescriptorKind::kInherited) continue;
-      const std::string_view name = image.get_text(record.path);
-      if (name.starts_with(kOptionalFilePrefix) && std::ranges::count(inherited_files, name, &InheritedFile::name) == 0)
+      const std::string name = get_shared_name(image, member_index, record);
+      if (std::ranges::count(inherited_files, name, &InheritedFile::name) != 0 ||
+          (record.kind == DescriptorKind::kInherited && !name.starts_with(kOptionalFilePrefix))) {
+        sources_[record.descriptor] =
+            &inherited_files[&find_inherited_file(inherited_files, name) - inherited_files.data()];
+      } else if (record.kind == DescriptorKind::kInherited) {
         record.kind = DescriptorKind::kUnusable;
+      }
     }
   }
 
@@ -106,10 +140,9 @@ class DescriptorRestorer {
  private:
   void close_unused_descriptors() {
     std::set<int> used_descriptors{image_.get_file().get()};
-    for (const DescriptorRecord& record : records_) {
-      if (record.kind == DescriptorKind::kInherited) used_descriptors.insert(find_source(record).descriptor);
-    }
+    for (const auto& [descriptor, source] : sources_) used_descriptors.insert(source->descriptor);
     for (InheritedFile& file : inherited_files_) {
+      if (file.name == kTreeSocketName) used_descriptors.insert(file.descriptor);
       if (!used_descriptors.contains(file.descriptor)) file.descriptor = -1;
     }
     const RawFile directory("/proc/self/fd");
@@ -117,11 +150,6 @@ class DescriptorRestorer {
     visit_numbered_entries(directory.get_descriptor(), [&](int descriptor) {
       if (!used_descriptors.contains(descriptor)) ::close(descriptor);
     });
-  }
-
-  InheritedFile& find_source(const DescriptorRecord& record) const {
-    return inherited_files_[&find_inherited_file(inherited_files_, image_.get_text(record.path)) -
-                            inherited_files_.data()];
   }
 
   void restore_descriptor(const DescriptorRecord& record) {
@@ -134,8 +162,9 @@ class DescriptorRestorer {
       check_system_call(::dup2(file.get(), number), format_text("open descriptor {}", number));
     }
     ::fcntl(number, F_SETFD, (record.flags & O_CLOEXEC) != 0 ? FD_CLOEXEC : 0);
-    if (record.kind != DescriptorKind::kInherited) return void(::fcntl(number, F_SETFL, record.flags));
-    InheritedFile& source = find_source(record);
+    if (record.kind != DescriptorKind::kInherited) ::fcntl(number, F_SETFL, record.flags);
+    if (!sources_.contains(number)) return;
+    InheritedFile& source = *sources_.at(number);
     if (placed_names_.insert(source.name).second) ::close(std::exchange(source.descriptor, number));
   }
 
@@ -147,16 +176,13 @@ class DescriptorRestorer {
   }
 
   FileDescriptor create_file(const DescriptorRecord& record) const {
+    if (sources_.contains(record.descriptor)) return duplicate_descriptor(sources_.at(record.descriptor)->descriptor);
     switch (record.kind) {
       case DescriptorKind::kDuplicate:
         return duplicate_descriptor(static_cast<int>(record.value));
-      case DescriptorKind::kInherited:
-        return duplicate_descriptor(find_source(record).descriptor);
       case DescriptorKind::kPath:
-        return open_existing_file(record);
       case DescriptorKind::kDeletedFile:
-        if (record.value >= 0) return reopen_descriptor(static_cast<int>(record.value), record);
-        return reopen_descriptor(create_deleted_file(record).get(), record);
+        return open_recorded_file(image_, record, static_cast<int>(record.value));
       case DescriptorKind::kEventCounter: {
         FileDescriptor counter(check_system_call(::eventfd(0, static_cast<int>(record.position)), "eventfd"));
         ::eventfd_write(counter.get(), record.value);
@@ -168,49 +194,30 @@ class DescriptorRestorer {
         return FileDescriptor(check_system_call(::epoll_create1(0), "epoll_create1"));
       case DescriptorKind::kLibrarySocket:
         return create_socket(static_cast<int>(record.value));
+      case DescriptorKind::kInherited:
+      case DescriptorKind::kPipe:
+        break;
     }
     throw_malformed_image("descriptor kind");
-  }
-
-  FileDescriptor open_existing_file(const DescriptorRecord& record) const {
-    const char* path = image_.get_text(record.path);
-    FileDescriptor file = open_file(path, record.flags, record.position);
-    struct stat status {};
-    check_system_call(::fstat(file.get(), &status), format_text("inspect {}", path));
-    if (record.digest != 0 && compute_file_digest(file.get(), status) != record.digest) {
-      throw_error(ErrorClass::kOther, "{}, which a wrapper is reading, has changed since the image was taken", path);
-    }
-    if (status.st_size >= record.value) return file;
-    throw_error(ErrorClass::kOther, "{} has {} bytes, but had at least {} when the image was taken", path,
-                status.st_size, record.value);
-  }
-
-  FileDescriptor create_deleted_file(const DescriptorRecord& record) const {
-    const std::filesystem::path path = image_.get_text(record.path);
-    const bool is_memory_file = path.native().starts_with("/memfd:");
-    FileDescriptor file(is_memory_file ? -1
-                                       : ::open(path.parent_path().c_str(), O_TMPFILE | O_RDWR, S_IRUSR | S_IWUSR));
-    if (!file) file.reset(check_system_call(::memfd_create("libra-deleted-file", 0), "memfd_create"));
-    Bytes buffer(std::min<std::size_t>(kMiB, record.contents.byte_count));
-    for (std::uint64_t offset = 0; offset < record.contents.byte_count;) {
-      const auto chunk = std::span(buffer).first(std::min(buffer.size(), record.contents.byte_count - offset));
-      image_.read_bytes(record.contents.offset + offset, chunk);
-      offset +=
-          check_system_call(::write(file.get(), chunk.data(), chunk.size()), format_text("restore {}", path.native()));
-    }
-    return file;
   }
 
   ImageFile& image_;
   std::span<InheritedFile> inherited_files_;
   std::vector<DescriptorRecord> records_;
-  std::set<std::string> placed_names_;  // of the inherited files that have one of the image's numbers
+  std::map<int, InheritedFile*> sources_;  // by descriptor
+  std::set<std::string> placed_names_;     // of the inherited files that have one of the image's numbers
 };
 
 }  // namespace
 
-void restore_descriptors(ImageFile& image, std::span<InheritedFile> inherited_files) {
-  DescriptorRestorer(image, inherited_files).restore_all();
+FileDescriptor open_recorded_file(const ImageFile& image, const DescriptorRecord& record, int original) {
+  if (record.kind == DescriptorKind::kPath) return open_existing_file(image, record);
+  if (record.kind != DescriptorKind::kDeletedFile) throw_malformed_image("shared descriptor");
+  return reopen_descriptor(original >= 0 ? original : create_deleted_file(image, record).get(), record);
+}
+
+void restore_descriptors(ImageFile& image, std::size_t member_index, std::span<InheritedFile> inherited_files) {
+  DescriptorRestorer(image, member_index, inherited_files).restore_all();
 }
 
 }  // namespace libra::image

@@ -21,10 +21,23 @@ const char* ImageFile::get_text(TextOffset offset) const {
   return &text_[offset];
 }
 
-Extent ImageFile::locate_wrapper_image() const {
-  check_extent(header_.wrapper_image);
-  if (header_.wrapper_image.offset == 0) throw_malformed_image("wrapper offset");
-  return {extent_.offset + header_.wrapper_image.offset, header_.wrapper_image.byte_count};
+std::string_view ImageFile::get_text(Extent extent) const {
+  if (extent.offset > text_.size() || extent.byte_count > text_.size() - extent.offset)
+    throw_malformed_image("text size");
+  return {text_.data() + extent.offset, extent.byte_count};
+}
+
+ProcessTree ImageFile::read_tree() const {
+  ProcessTree tree{.member_count = 1};
+  if (header_.wrapper_image.byte_count > 0)
+    read_bytes(header_.wrapper_image.offset, std::as_writable_bytes(std::span(&tree, 1)));
+  if (tree.member_count > kMaxTreeSize || tree.rank_index >= tree.member_count) throw_malformed_image("process tree");
+  for (TreeMember& member : tree.get_members()) {
+    check_extent(member.image);
+    member.image.offset += extent_.offset;
+  }
+  tree.members[tree.rank_index].image = extent_;
+  return tree;
 }
 
 void ImageFile::read_bytes(std::uint64_t offset, MutableByteView bytes) const {

@@ -5,7 +5,7 @@
 
 #include "base/bytes.h"
 #include "base/file_descriptor.h"
-#include "image/image_format.h"
+#include "image/process_tree.h"
 #include "image/scatter_list.h"
 
 namespace libra::image {
@@ -17,8 +17,9 @@ class ImageFile {
 
   const ImageHeader& get_header() const { return header_; }
   const char* get_text(TextOffset offset) const;
-  // Returns its range in the file.
-  Extent locate_wrapper_image() const;
+  std::string_view get_text(Extent extent) const;
+  // Each member has the range of its image in the file.
+  ProcessTree read_tree() const;
   // The descriptor may be moved to another number.
   FileDescriptor& get_file() { return file_; }
 

@@ -35,7 +35,6 @@ bool is_program_file(std::string_view path, const MappedFileRecord& record, bool
 void add_program_files(FileDescriptor& file, Extent extent, ProgramFilePaths& paths) {
   const ImageFile image(file, extent);
   const ImageHeader& header = image.get_header();
-  if (header.wrapper_image.byte_count > 0) add_program_files(file, image.locate_wrapper_image(), paths);
   std::set<std::size_t> executable_indices;
   for (const MappingRecord& mapping : image.read_table<MappingRecord>(header.mappings)) {
     if (mapping.source == MappingSource::kMappedFile && (mapping.protection & PROT_EXEC) != 0)
@@ -79,6 +78,9 @@ FileDescriptor copy_unless_executable(const FileDescriptor& file) {
 
 libra::ProgramFilePaths libra::list_program_files(FileDescriptor& file, image::Extent extent) {
   ProgramFilePaths paths;
-  image::add_program_files(file, extent, paths);
+  const image::ProcessTree tree = image::ImageFile(file, extent).read_tree();
+  for (const image::TreeMember& member : tree.get_members()) {
+    if (!member.has_exited) image::add_program_files(file, member.image, paths);
+  }
   return paths;
 }

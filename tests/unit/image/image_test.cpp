@@ -58,9 +58,9 @@ INSTANTIATE_TEST_SUITE_P(Image, ScenarioTest,
                                          "mapped_output_file", "later_library", "open_files", "scratch_file",
                                          "write_protected_file", "file_locks", "epoll_and_event_counter",
                                          "all_descriptors_used", "lowered_descriptor_limit", "library_socket",
-                                         "computing_threads", "short_lived_threads", "contended_locks", "held_locks",
-                                         "thread_identity", "identity_of_lock_owner", "signals_and_timers", "waits",
-                                         "interrupted_sleep", "clocks"),
+                                         "own_pipes", "computing_threads", "short_lived_threads", "contended_locks",
+                                         "held_locks", "thread_identity", "identity_of_lock_owner",
+                                         "signals_and_timers", "waits", "interrupted_sleep", "clocks"),
                          [](const auto& test) { return test.param; });
 
 class RefusalTest : public ImageTest, public testing::WithParamInterface<std::pair<const char*, const char*>> {};
@@ -76,6 +76,8 @@ TEST_P(RefusalTest, NamesTheCauseAndSavesOnceItHasEnded) {
 
 INSTANTIATE_TEST_SUITE_P(Image, RefusalTest,
                          testing::Values(std::pair{"socket", "is a socket"}, std::pair{"pipe", "is a pipe"},
+                                         std::pair{"pipe_to_outside", "is a pipe to a process that is not saved"},
+                                         std::pair{"pending_request", "pending request to sssd"},
                                          std::pair{"device", "is a device (/dev/"},
                                          std::pair{"kernel_object", "inotify"}, std::pair{"child", "child process"},
                                          std::pair{"shared_memory", "is shared memory"}),
@@ -85,6 +87,27 @@ TEST_F(ImageTest, LeavesOutZeroUntouchedAndFilePages) {
   SubjectProcess subject("sparse_memory");
   EXPECT_LT(subject.save_image().byte_count, 33 * kMiB);
   ASSERT_THAT(subject.restore_image(), HasKind(ImageMessageKind::kRestored));
+  EXPECT_EQ(subject.finish(), 0);
+}
+
+TEST_F(ImageTest, RestoresTheConnectionsOfSystemServicesAsBroken) {
+  SubjectProcess subject("service_connections");
+  save_and_restore(subject, 2);
+  EXPECT_EQ(subject.finish(), 0);
+}
+
+TEST_F(ImageTest, ContainsTheCacheOfANameService) {
+  SubjectProcess subject("service_cache");
+  ASSERT_THAT(subject.save_image(), HasKind(ImageMessageKind::kCaptured));
+  std::ofstream(subject.get_directory() / "var/lib/sss/mc/passwd") << "other";
+  ASSERT_THAT(subject.restore_image(), HasKind(ImageMessageKind::kRestored));
+  EXPECT_EQ(subject.finish(), 0);
+}
+
+TEST_F(ImageTest, LeavesOutTheCopyOfAProgramsOwnCheckpoint) {
+  SubjectProcess subject("scratch_memory");
+  EXPECT_LT(subject.save_image().byte_count, 4 * kMiB);
+  save_and_restore(subject, 2);
   EXPECT_EQ(subject.finish(), 0);
 }
 

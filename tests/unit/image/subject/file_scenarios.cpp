@@ -16,6 +16,7 @@
 #include <vector>
 
 #include "base/file_descriptor.h"
+#include "image/image_protocol.h"
 #include "image/renewal.h"
 #include "unit/image/subject/scenario.h"
 
@@ -161,9 +162,37 @@ SCENARIO(socket_reader) {
 }
 
 SCENARIO(pipe) {
+  REQUIRE(::mkfifo("fifo", S_IRUSR | S_IWUSR) == 0);
+  hold_descriptors({::open("fifo", O_RDONLY | O_NONBLOCK)});
+}
+
+// The other end is on its way through a socket, so no process has it.
+SCENARIO(pipe_to_outside) {
   std::array<int, 2> ends{};
   REQUIRE(::pipe(ends.data()) == 0);
-  hold_descriptors({ends[0], ends[1]});
+  auto [sender, receiver] = libra::ImageSocket::create_pair();
+  for (const auto* socket : {&sender, &receiver}) libra::mark_library_socket(socket->get_descriptor());
+  REQUIRE(sender.send_message({}, ends[0]) && ::close(ends[0]) == 0);
+  hold_descriptors({ends[1]});
+}
+
+SCENARIO(own_pipes) {
+  constexpr int kCapacity = 1 << 17;
+  std::array<int, 2> ends{}, closed_ends{};
+  REQUIRE(::pipe2(ends.data(), O_NONBLOCK) == 0 && ::pipe(closed_ends.data()) == 0);
+  REQUIRE(::fcntl(ends[1], F_SETPIPE_SZ, kCapacity) == kCapacity);
+  std::string contents(kCapacity, '\0');
+  for (std::size_t index = 0; index < contents.size(); ++index) contents[index] = static_cast<char>(index % 251);
+  REQUIRE(::write(ends[1], contents.data(), contents.size()) == kCapacity);
+  REQUIRE(::write(closed_ends[1], "last", 4) == 4 && ::close(closed_ends[1]) == 0);
+  const int duplicate = ::dup(ends[0]);
+  wait_for_test();
+  std::string bytes(2 * contents.size(), '\0');
+  REQUIRE(::read(duplicate, bytes.data(), bytes.size()) == kCapacity && bytes.starts_with(contents));
+  REQUIRE(::read(ends[0], bytes.data(), 1) < 0 && errno == EAGAIN);
+  REQUIRE(::write(ends[1], "x", 1) == 1 && ::read(ends[0], bytes.data(), 2) == 1);
+  REQUIRE(::read(closed_ends[0], bytes.data(), 9) == 4 && ::read(closed_ends[0], bytes.data(), 9) == 0);
+  REQUIRE((::fcntl(closed_ends[0], F_GETFL) & O_NONBLOCK) == 0);
 }
 
 SCENARIO(device) { hold_descriptors({::posix_openpt(O_RDWR | O_NOCTTY)}); }
