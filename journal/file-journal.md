@@ -97,6 +97,9 @@ Hiding the link would need hooks for the whole `stat` family, and a look into th
 
 The last row is a synced copy. `O_TRUNC` could keep the old file by a link and create a new one, but that changes the inode under other ranks that have it open, and loses its striping.
 
+**A model's steps** (c8ed006, 16 ranks on an idle 32-core EPYC, seven alternating runs). `coastal_model --grid 512x256x20 --steps 3000` with a record every 200 steps took a median of 736 µs per step
+without `--checkpoint-dir` (657 to 1,750), and 682 µs with the journal and images enabled (639 to 1,511). With a second model that appends a line per rank and step, the two runs together took 5.54 and 5.44 s.
+
 ## Power loss
 
 `tests/fixtures/output_model` ran on a loop-mounted ext4 that was shut down without a flush of its log, three times per run. Before saves synced closed files, all three runs with the

@@ -23,3 +23,9 @@ The run also showed negative times in `--report` after a restore.
 ## 2. Sixteen machines of eight cores
 
 **Question.** Which variant of `--balance-cores` shortens the step on cores that are really uneven? Interfering processes on one machine only imitate a hypervisor.
+
+A host's slowest rank took 1.19 times its harmonic mean without balancing, 1.16 with pulls, and 1.03 to 1.05 with rotation.
+
+## 3. Sixteen machines of eight cores
+
+**Questions.** Do joined messages beat direct links there, now that ranks poll less? Does the random offset of the stack make one rank in a hundred slower on these processors?
