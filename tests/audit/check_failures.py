@@ -16,8 +16,9 @@ def check_failures(evidence: Evidence, report: Report) -> None:
         for fault in evidence.list_faults_in(attempt):
             if fault.is_pause_longer_than(FAILURE_TIMEOUT_S) and fault not in causes:
                 report.counts["unreported pauses past the failure timeout"] += 1
-        is_restarted = any(other.key > attempt.key and other.key[0] == attempt.key[0] for other in evidence.attempts)
-        if is_restarted and not causes:
+        later = [other for other in evidence.attempts if other.key > attempt.key and other.key[0] == attempt.key[0]]
+        # A job that runs on the survivors restarts to give ranks to a host that has returned.
+        if later and not causes and count_hosts(later[0]) <= count_hosts(attempt):
             report.add_violation("P4", f"{attempt.key} was restarted without a failure")
         if attempt.list_records("deadlock") and not causes:
             check_deadlock(evidence, attempt, report)
@@ -27,6 +28,10 @@ def check_failures(evidence: Evidence, report: Report) -> None:
                 report.counts["errors"] += 1
                 check_error(evidence, attempt, causes, rank, error, report)
             check_report_time(evidence, attempt, rank, report)
+
+
+def count_hosts(attempt: Attempt) -> int:
+    return len(set(attempt.map_hosts().values()))
 
 
 def check_error(
