@@ -75,6 +75,7 @@ An injected disk would have tested a model of the C library. The simulation runs
 | 628 | Such a rollback removed its link to a file with several names, and the way forth then missed one of them |
 | 1000, 1037 and four more of the first 2,600 | **Wrong bytes.** `F_SETFL` on a duplicate that had not been written to cleared `O_APPEND` unnoticed, so its sibling's overwrites passed as appends |
 | 1435, 2600 | Without hard links, a kill between the deletions of two undone intervals refused the next rollback. One rename now makes them all obsolete |
+| 6856 | After going back and forth, the changes of a file with two names were applied to the newer file that one name had got |
 | by reading, after 2 | A file that was to return to its old name was unlinked first. A kill there, and then a rollback to an earlier checkpoint, would have lost it |
 
 Wrong guesses: seeds 2 and 51 looked like that loss, but the copy was under an odd name. Seed 90 came from a simulated file system that allowed `link` and refused `linkat`.

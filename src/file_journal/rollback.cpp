@@ -169,7 +169,9 @@ void Rollback::plan_contents_in_place(std::uint64_t inode, const OriginalContent
   } else {
     for (const std::string& path : original.paths) {
       const std::optional<struct stat> status = find_entry_status(path);
-      if (status && S_ISREG(status->st_mode) && (status->st_ino == inode || may_have_other_inode))
+      // A path with an entry of its own may name any other file.
+      if (status && S_ISREG(status->st_mode) && !plan_.entries.contains(path) &&
+          (status->st_ino == inode || may_have_other_inode))
         return plan_content_change({path, path, path, &original});
     }
   }

@@ -217,6 +217,11 @@ TEST(SeededCrashes, ADuplicateDescriptorMayEndTheAppendMode) {
   run_job(1037);
 }
 
+TEST(SeededCrashes, AFormerNameOfAFileMayNameAnother) {
+  if (!TracedProcess::is_tracing_allowed()) GTEST_SKIP() << "ptrace is not allowed";
+  run_job(6856);
+}
+
 TEST(SeededCrashes, ARollbackMayBeKilledWhileItDeletesIntervals) {
   if (!TracedProcess::is_tracing_allowed()) GTEST_SKIP() << "ptrace is not allowed";
   run_job(1435);
