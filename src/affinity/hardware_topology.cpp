@@ -41,12 +41,10 @@ std::shared_ptr<hwloc_topology> load_topology() {
   return topology;
 }
 
-}  // namespace
-
-std::vector<CpuList> list_hardware_units(const BindingPolicy& policy, const CpuList& allowed_cpus) {
-  const auto topology = load_topology();
+std::vector<CpuList> list_units(const std::shared_ptr<hwloc_topology>& topology, BindingUnit unit,
+                                const CpuList& allowed_cpus) {
   const auto is_set = LIBRA_HWLOC_FUNCTION(hwloc_bitmap_isset);
-  const hwloc_obj_type_t type = kObjectTypes.at(static_cast<std::size_t>(policy.unit));
+  const hwloc_obj_type_t type = kObjectTypes.at(static_cast<std::size_t>(unit));
   const int depth = LIBRA_HWLOC_FUNCTION(hwloc_get_type_depth)(topology.get(), type);
   std::vector<CpuList> units;
   for (const hwloc_obj* object = LIBRA_HWLOC_FUNCTION(hwloc_get_obj_by_depth)(topology.get(), depth, 0);
@@ -57,6 +55,27 @@ std::vector<CpuList> list_hardware_units(const BindingPolicy& policy, const CpuL
     if (!cpus.empty() && std::ranges::find(units, cpus) == units.end()) units.push_back(std::move(cpus));
   }
   return units;
+}
+
+}  // namespace
+
+std::vector<CpuList> list_hardware_units(const BindingPolicy& policy, const CpuList& allowed_cpus) {
+  const auto topology = load_topology();
+  const auto [domain, rank_count] = policy.mapping;
+  if (rank_count == 0) return list_units(topology, policy.unit, allowed_cpus);
+  const std::size_t required_count = static_cast<std::size_t>(rank_count) * policy.unit_count;
+  std::vector<CpuList> selected_units;
+  for (const CpuList& domain_cpus : list_units(topology, domain, allowed_cpus)) {
+    const std::vector<CpuList> units = list_units(topology, policy.unit, domain_cpus);
+    if (units.empty() || (policy.unit_count > 1 && units.size() < required_count)) {
+      throw_error(ErrorClass::kArgument, "--map-by ppr:{}:{} needs {} of unit {} in each, but one has {}", rank_count,
+                  BindingPolicy{domain}.get_unit_name(), required_count, policy.get_unit_name(), units.size());
+    }
+    const std::size_t used_count = std::min(units.size(), required_count);
+    for (std::size_t index = 0; index < required_count; ++index)
+      selected_units.push_back(units[index * used_count / required_count]);
+  }
+  return selected_units;
 }
 
 }  // namespace libra

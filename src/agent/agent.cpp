@@ -178,7 +178,8 @@ class Agent : public MembershipHost {
     outcome_ = is_reporter || !has_shared_stderr_ ? outcome : JobOutcome{outcome.exit_status};
     if (!job_.should_print_report || !outcome_->profile) return;
     // The cause of a failure stays in the last lines.
-    outcome_->text = format_profile_text(*outcome_->profile, job_.placement) + '\n' + outcome_->text;
+    const std::string network = job_.network_description.empty() ? "" : "\nnetwork: " + job_.network_description;
+    outcome_->text = format_profile_text(*outcome_->profile, job_.placement) + network + '\n' + outcome_->text;
   }
 
  private:

@@ -72,7 +72,7 @@ struct JobDescription {
   bool should_print_bindings = false;
   bool should_print_report = false;
   std::string output_label;               // starts each line of a rank, with its number for "%r"
-  std::string network_description;        // for the report; only the launcher has it
+  std::string network_description;        // for the report; each launcher or relay sets it
   std::string report_path;                // for JSON; may be empty
   std::optional<std::string> input_copy;  // all of stdin, if rank 0 can have it without the launcher
 

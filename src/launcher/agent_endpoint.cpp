@@ -9,6 +9,7 @@
 #include <cstring>
 #include <fstream>
 #include <memory>
+#include <random>
 #include <set>
 #include <thread>
 
@@ -63,7 +64,6 @@ void try_each(const std::vector<Item>& items, std::size_t max_success_count, Act
 // The agent of a killed launcher keeps the port while it ends its ranks. A live launcher holds `marker` under the
 // port's name, so only the former is awaited.
 bool try_rendezvous_port(AgentOptions& agent, const Address& address, const FileDescriptor& marker) {
-  if (!is_local_address(address)) return false;
   const std::string name = format_text("libra-rendezvous/{}", address.port);
   const TimePoint deadline = Clock::now() + kPortTimeout;
   for (; Clock::now() < deadline; std::this_thread::sleep_for(kPortRetryInterval)) {
@@ -97,24 +97,53 @@ Address find_allocation_address() {
   return find_external_address();
 }
 
+// A random start keeps the next job off the ports of one that has just ended.
+Endpoint open_endpoint_in_range(const Address& address, const PortRange& ports) {
+  const unsigned port_count = ports.last - ports.first + 1;
+  const unsigned start_offset = std::random_device()() % port_count;
+  std::string error_text;
+  for (unsigned index = 0; index < port_count; ++index) {
+    try {
+      return open_endpoint(
+          {address.host, static_cast<std::uint16_t>(ports.first + (start_offset + index) % port_count)});
+    } catch (const Error& error) {
+      error_text = error.what();
+    }
+  }
+  throw_error(ErrorClass::kArgument, "--port-range={}-{} has no free port: {}", ports.first, ports.last, error_text);
+}
+
 }  // namespace
 
-Endpoint open_endpoint(const Address& address) {
+Endpoint open_endpoint(const Address& address, const PortRange& ports) {
+  if (address.port == 0 && ports.first != 0) return open_endpoint_in_range(address, ports);
   FileDescriptor socket = open_listening_socket(is_loopback(address) ? address : create_wildcard_address(address.port));
   const std::uint16_t port = get_socket_address(socket).port;
   return {std::move(socket), {address.host, port}};
 }
 
-FileDescriptor open_join_endpoint(AgentOptions& agent, const std::string& rendezvous) {
+Endpoint open_agent_endpoint(const Address& route_address, const NetworkOptions& options) {
+  return open_endpoint(select_address(options, list_network_interfaces(), route_address), options.ports);
+}
+
+FileDescriptor open_join_endpoint(AgentOptions& agent, const std::string& rendezvous, const NetworkOptions& options) {
   FileDescriptor marker = create_marker_socket();
   std::vector<Address>& addresses = agent.rendezvous_addresses;
   // A rendezvous host may be down, and its name unknown.
   try_each(split_text(rendezvous, ", "), SIZE_MAX,
            [&](const std::string& entry) { addresses.push_back(resolve_rendezvous_address(entry)); });
   for (std::size_t offset = 0; offset < addresses.size(); ++offset) {
-    if (try_rendezvous_port(agent, addresses[(agent.slot + offset) % addresses.size()], marker)) return marker;
+    Address& address = addresses[(agent.slot + offset) % addresses.size()];
+    if (!is_local_address(address)) continue;
+    const Address own_address = select_address(options, list_network_interfaces(), address);
+    if (!try_rendezvous_port(agent, own_address, marker)) continue;
+    // Membership recognizes a rendezvous host by its advertised address.
+    address = own_address;
+    return marker;
   }
-  try_each(addresses, 1, [&](const Address& address) { agent.endpoint = open_endpoint(find_local_address(address)); });
+  Address route_address;
+  try_each(addresses, 1, [&](const Address& address) { route_address = find_local_address(address); });
+  agent.endpoint = open_agent_endpoint(route_address, options);
   return {};
 }
 

@@ -2,6 +2,7 @@
 
 #include <syslog.h>
 
+#include "agent/stops/stop_scheduler.h"
 #include "launcher/report_file.h"
 
 namespace libra {
@@ -90,7 +91,11 @@ void AgentRelay::handle_agent_message(ByteView bytes) {
     return advance_output_sync();
   }
   send_to_launcher(message);
-  if (const auto* diagnostic = std::get_if<Diagnostic>(&message)) unlogged_text_ = diagnostic->text;
+  if (const auto* diagnostic = std::get_if<Diagnostic>(&message)) {
+    unlogged_text_ = diagnostic->text;
+    has_run_ranks_ |= diagnostic->epoch.has_value();
+  }
+  has_run_ranks_ |= std::holds_alternative<StartNotice>(message);
   if (const auto* outcome = std::get_if<JobOutcome>(&message)) outcome_ = *outcome;
   log_diagnostic();
 }
@@ -117,6 +122,13 @@ void AgentRelay::advance_output_sync() {
 
 void AgentRelay::log_diagnostic() {
   if (!is_launcher_reachable_) log_.append_message(std::exchange(unlogged_text_, {}));
+}
+
+std::optional<int> AgentRelay::find_unreported_exit_status() const {
+  if (is_launcher_reachable_ || !outcome_) return std::nullopt;
+  const int exit_status = outcome_->exit_status;
+  const bool is_failure = exit_status != 0 && exit_status != kStoppedExitStatus;
+  return has_run_ranks_ || is_failure ? std::optional(exit_status) : std::nullopt;
 }
 
 void AgentRelay::log_outcome() {

@@ -23,6 +23,9 @@ class AgentRelay {
   bool is_finished() const;
   // Whether the job has ended on this node with output that the launcher has not acknowledged.
   bool has_undelivered_result() const;
+  // Returns the job's exit status if the launcher has not got it. A spare's can precede the last copy to the archive,
+  // so it counts only if it is that of a failure.
+  std::optional<int> find_unreported_exit_status() const;
   // Does what an unreachable launcher would have done last: writes the report file, and the outcome to the log.
   void log_outcome();
 
@@ -43,6 +46,7 @@ class AgentRelay {
   bool is_launcher_reachable_ = true;
   std::string unlogged_text_;  // the agent's last diagnostic
   std::optional<JobOutcome> outcome_;
+  bool has_run_ranks_ = false;
   bool has_agent_exited_ = false;
   std::optional<OutputSyncMarker> unanswered_marker_;
   bool has_forwarded_marker_ = false;

@@ -29,9 +29,10 @@ constexpr Duration kTaskExitTimeout = std::chrono::seconds(2);
 
 int read_count_variable(const std::string& name) { return parse_count(name, find_variable(name).value_or(""), 0); }
 
-JobDescription read_job_options() {
+JobPlan read_job_options() {
   try {
-    JobDescription job = plan_job(parse_option_text(find_variable("LIBRA_OPTIONS").value_or("")), {}).job;
+    JobPlan plan = plan_job(parse_option_text(find_variable("LIBRA_OPTIONS").value_or("")), {});
+    JobDescription& job = plan.job;
     if (job.binding.unit != BindingUnit::kNone) {
       throw_error(ErrorClass::kArgument, "--bind-to={} needs Libra's mpiexec; use srun --cpu-bind",
                   job.binding.get_unit_name());
@@ -40,16 +41,17 @@ JobDescription read_job_options() {
       throw_error(ErrorClass::kArgument, "rank labels need Libra's mpiexec; use srun --label");
     job.spare_count = job.max_restarts = 0;
     job.resume_command.clear();
-    return job;
+    return plan;
   } catch (const Error& error) {
     throw_error(ErrorClass::kArgument, "LIBRA_OPTIONS: {}", error.what());
   }
 }
 
-void publish_job(PmiClient& pmi, const JobDescription& job, AgentOptions& agent) {
+void publish_job(PmiClient& pmi, const JobPlan& plan, AgentOptions& agent) {
   agent.key = generate_job_key();
-  const int node_count = job.placement.get_node_count();
-  agent.endpoint = open_endpoint(node_count == 1 ? create_loopback_address() : find_task_address());
+  const int node_count = plan.job.placement.get_node_count();
+  agent.endpoint = node_count == 1 ? open_endpoint(create_loopback_address())
+                                   : open_agent_endpoint(find_task_address(), plan.network);
   std::array<char, 2 * sizeof(JobKey) + 1> key_text{};
   pmi.put_value("libra-key",
                 ::sodium_bin2hex(key_text.data(), key_text.size(), agent.key.bytes.data(), sizeof(JobKey)));
@@ -57,11 +59,11 @@ void publish_job(PmiClient& pmi, const JobDescription& job, AgentOptions& agent)
   agent.rendezvous_addresses = {agent.endpoint.address};
 }
 
-void look_up_job(PmiClient& pmi, AgentOptions& agent) {
+void look_up_job(PmiClient& pmi, const NetworkOptions& network, AgentOptions& agent) {
   const std::string key_text = pmi.get_value("libra-key");
   ::sodium_hex2bin(agent.key.bytes.data(), sizeof(JobKey), key_text.data(), key_text.size(), nullptr, nullptr, nullptr);
   agent.rendezvous_addresses = {resolve_address(pmi.get_value("libra-rendezvous"))};
-  agent.endpoint = open_endpoint(find_local_address(agent.rendezvous_addresses.front()));
+  agent.endpoint = open_agent_endpoint(find_local_address(agent.rendezvous_addresses.front()), network);
 }
 
 void send_setup(const ControlSocket& socket, const TaskSetup& setup) {
@@ -106,14 +108,16 @@ void end_stopped_tasks(std::vector<FileDescriptor> task_sockets, int exit_status
   }
 }
 
-int run_node(PmiClient& pmi, const JobDescription& job, int node_index, const ControlSocket& task_socket,
-             pid_t recorder_pid, TimePoint deadline) {
+int run_node(PmiClient& pmi, JobPlan& plan, int node_index, const ControlSocket& task_socket, pid_t recorder_pid,
+             TimePoint deadline) {
+  JobDescription& job = plan.job;
   AgentOptions agent{.slot = node_index, .signal_recorder_pid = recorder_pid};
   const TaskCollector collector;
   pmi.put_value(format_text("libra-node-{}", node_index), collector.get_name());
-  if (node_index == 0) publish_job(pmi, job, agent);
+  if (node_index == 0) publish_job(pmi, plan, agent);
   pass_barrier(pmi, job, job.placement.get_first_rank(node_index), task_socket);
-  if (node_index != 0) look_up_job(pmi, agent);
+  if (node_index != 0) look_up_job(pmi, plan.network, agent);
+  job.network_description = describe_network(list_network_interfaces(), agent.endpoint.address);
   pmi.finalize();
   // These stay open until this process has printed the outcome, which keeps the ranks from exiting.
   std::vector<FileDescriptor> task_sockets(job.placement.get_local_rank_count(node_index));
@@ -136,7 +140,8 @@ std::vector<std::string> read_command(pid_t pid) {
 }
 
 int attach_task(const ControlSocket& task_socket, pid_t task_pid, pid_t recorder_pid) {
-  JobDescription job = read_job_options();
+  JobPlan plan = read_job_options();
+  JobDescription& job = plan.job;
   job.command = read_command(task_pid);
   storage::add_argument_paths(job.command, 1, "", job.argument_paths);
   const TimePoint deadline = Clock::now() + convert_to_duration(job.join_timeout_s);
@@ -147,7 +152,7 @@ int attach_task(const ControlSocket& task_socket, pid_t task_pid, pid_t recorder
     throw_error(ErrorClass::kOther, "PMI_RANK={} is not below PMI_SIZE", rank);
   const int node_index = job.placement.get_node_index(rank);
   const int local_index = rank - job.placement.get_first_rank(node_index);
-  if (local_index == 0) return run_node(pmi, job, node_index, task_socket, recorder_pid, deadline);
+  if (local_index == 0) return run_node(pmi, plan, node_index, task_socket, recorder_pid, deadline);
   pass_barrier(pmi, job, rank, task_socket);
   submit_task(pmi.get_value(format_text("libra-node-{}", node_index)), local_index, task_socket.get_descriptor());
   pmi.finalize();

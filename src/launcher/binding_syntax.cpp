@@ -38,8 +38,11 @@ BindingPolicy parse_binding_policy(const std::string& text) {
 MappingPolicy parse_mapping_policy(const std::string& text) {
   const std::vector<std::string> fields = split_text(CLI::detail::to_lower(text), ":,");
   MappingPolicy policy;
-  if (fields.size() >= 3 && fields[0] == "ppr" && fields[2] == "node") {
+  const std::string domain_name = fields.size() >= 3 && fields[0] == "ppr" ? fields[2] : "";
+  if (domain_name == "node") {
     policy.ranks_per_node = parse_count("--map-by: ppr", fields[1], 1);
+  } else if (const auto domain = find_binding_unit(domain_name); domain > BindingUnit::kNone) {
+    policy.domain_mapping = {*domain, parse_count("--map-by: ppr", fields[1], 1)};
   } else if (!text.starts_with(':') && (fields.empty() || (fields[0] != "slot" && !find_binding_unit(fields[0])))) {
     throw_error(ErrorClass::kArgument, "--map-by={} is not supported; use --ranks-per-node", text);
   }

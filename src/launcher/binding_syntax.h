@@ -13,8 +13,9 @@ BindingPolicy parse_binding_policy(const std::string& text);
 
 // What --map-by can change. Ranks are always placed in blocks.
 struct MappingPolicy {
-  std::optional<int> ranks_per_node;  // from "ppr:R:node"
-  std::optional<int> cores_per_rank;  // from "PE=N"
+  std::optional<int> ranks_per_node;            // from "ppr:R:node"
+  std::optional<DomainMapping> domain_mapping;  // from "ppr:R:UNIT"
+  std::optional<int> cores_per_rank;            // from "PE=N"
 };
 
 // Throws an Error that names the value.

@@ -6,6 +6,8 @@
 #include <vector>
 
 #include "agent/job_description.h"
+#include "launcher/binding_syntax.h"
+#include "launcher/network_options.h"
 
 namespace libra {
 
@@ -16,6 +18,7 @@ struct CommandLine {
   std::optional<int> ranks_per_node;
   std::optional<BindingPolicy> binding;
   std::optional<int> cores_per_rank;
+  std::optional<DomainMapping> domain_mapping;
   std::optional<int> virtual_node_count;
   std::optional<int> max_restarts;
   std::optional<int> checkpoint_redundancy;
@@ -26,7 +29,9 @@ struct CommandLine {
   std::optional<int> node_index;
   std::optional<std::string> rendezvous;
   std::optional<std::string> key_file;
-  std::vector<std::string> mca_names;
+  NetworkOptions network;
+  bool should_release_allocation = false;
+  std::vector<std::string> mca_names;  // of the settings without effect
   // The text that --help or --version asks for. No other field is valid if it is set.
   std::optional<std::string> information;
 };

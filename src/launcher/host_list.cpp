@@ -21,6 +21,7 @@ struct HostEntry {
   std::string name;
   std::optional<int> slot_count;
   std::optional<int> max_slot_count;
+  std::string interface_host;
 };
 
 bool is_number(const std::string& word) { return parse_number<int>(word).has_value(); }
@@ -72,7 +73,10 @@ void apply_attribute(HostEntry& entry, const std::string& word, const std::strin
   } else if (name == "user" || name == "username") {
     if (!is_valid_host_name(value)) throw_error(ErrorClass::kArgument, "{}: {} is not a user name", source, word);
     entry.name = value + '@' + entry.name;
-  } else if (name != "ifhn" && name != "binding") {
+  } else if (name == "ifhn") {
+    if (!is_valid_host_name(value)) throw_error(ErrorClass::kArgument, "{}: {} is not a host name", source, word);
+    entry.interface_host = value;
+  } else if (name != "binding") {
     throw_error(ErrorClass::kArgument, "{}: unknown attribute {}", source, spelling);
   }
 }
@@ -122,7 +126,8 @@ std::vector<HostEntry> parse_host_line(const std::string& line, const std::strin
 // As in Open MPI, max_slots is the slot count of an entry that has no other.
 void add_hosts(const std::vector<HostEntry>& entries, std::vector<Host>& hosts) {
   for (const HostEntry& entry : entries) {
-    hosts.push_back({entry.name, entry.slot_count.value_or(std::max(entry.max_slot_count.value_or(1), 1))});
+    hosts.push_back(
+        {entry.name, entry.slot_count.value_or(std::max(entry.max_slot_count.value_or(1), 1)), entry.interface_host});
   }
 }
 
@@ -147,6 +152,7 @@ std::vector<Host> merge_entries(std::vector<Host> entries, const std::string& so
   for (const Host& entry : entries) {
     const auto [position, is_new] = host_indices.emplace(normalize_host_name(entry.name), hosts.size());
     if (is_new) hosts.push_back({entry.name, 0});
+    if (!entry.interface_host.empty()) hosts[position->second].interface_host = entry.interface_host;
     int& slot_count = hosts[position->second].slot_count;
     slot_count = std::min(slot_count + entry.slot_count, kMaxRankCount);
   }

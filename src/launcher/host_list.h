@@ -10,6 +10,7 @@ struct Host {
   std::string name;
   // The sum over the entries with this name in any letter case, where an entry without a count adds one.
   int slot_count = 1;
+  std::string interface_host;  // from ifhn=: the name or address under which the other nodes reach it
 
   bool operator==(const Host& other) const = default;
 };

@@ -6,9 +6,11 @@
 #include <numeric>
 #include <thread>
 
+#include "affinity/hardware_topology.h"
 #include "agent/ranks/child_ranks.h"
 #include "base/signal_blocker.h"
 #include "file_journal/exclusions.h"
+#include "launcher/batch_allocation.h"
 #include "launcher/parse_number.h"
 #include "transport/mailbox.h"
 
@@ -150,9 +152,10 @@ Placement place_on_hosts(const CommandLine& command, std::span<const Host> hosts
   return Placement::create_even(rank_count, (rank_count - 1) / *command.ranks_per_node + 1);
 }
 
-// As in Open MPI, "--map-by slot:PE=N" implies a binding to cores.
+// As in Open MPI, "--map-by slot:PE=N" implies a binding to cores, and "--map-by ppr:N:UNIT" one to that unit.
 BindingPolicy select_binding(const CommandLine& command) {
-  if (!command.cores_per_rank) return command.binding.value_or(BindingPolicy());
+  if (!command.cores_per_rank)
+    return command.binding.value_or(BindingPolicy{command.domain_mapping.value_or(DomainMapping()).domain});
   const BindingPolicy policy{command.binding ? command.binding->unit : BindingUnit::kCore, *command.cores_per_rank};
   if (policy.unit <= BindingUnit::kCore) return policy;
   throw_error(ErrorClass::kArgument, "--map-by PE={} contradicts --bind-to={}", policy.unit_count,
@@ -201,34 +204,49 @@ void describe_command(JobDescription& job) {
   }
 }
 
-std::pair<LaunchMode, std::vector<Host>> select_hosts(const CommandLine& command,
-                                                      const std::vector<Host>& slurm_hosts) {
-  if (command.node_count) return {LaunchMode::kJoin, {}};
-  if (command.hosts) return {LaunchMode::kSsh, parse_host_list(*command.hosts)};
-  if (command.host_file) return {LaunchMode::kSsh, read_host_file(*command.host_file)};
-  if (command.virtual_node_count || slurm_hosts.empty()) return {LaunchMode::kLocal, {}};
-  return {LaunchMode::kSlurm, slurm_hosts};
+Allocation select_hosts(const CommandLine& command, const Allocation& allocation) {
+  if (command.node_count) return {{}, LaunchMode::kJoin};
+  if (command.hosts) return {parse_host_list(*command.hosts), LaunchMode::kSsh};
+  if (command.host_file) return {read_host_file(*command.host_file), LaunchMode::kSsh};
+  if (command.virtual_node_count || allocation.hosts.empty()) return {{}, LaunchMode::kLocal};
+  return allocation;
+}
+
+// The other hosts are taken to have as many domains as this one.
+int count_mapped_ranks(const DomainMapping& mapping) {
+  const BindingPolicy domains{mapping.domain};
+  const auto rank_count = std::ssize(list_hardware_units(domains, CpuMask::list_allowed_cpus())) * mapping.rank_count;
+  if (rank_count > 0 && rank_count <= kMaxLocalRankCount) return static_cast<int>(rank_count);
+  throw_error(ErrorClass::kArgument, "--map-by ppr:{}:{} gives {} ranks per node on this host", mapping.rank_count,
+              domains.get_unit_name(), rank_count);
 }
 
 }  // namespace
 
-std::vector<Host> list_slurm_hosts() {
+Allocation find_allocation(const CommandLine& command) {
+  if (command.node_count || command.hosts || command.host_file || command.virtual_node_count) return {};
   const auto node_list = find_variable("SLURM_JOB_NODELIST");
-  if (!node_list || !find_variable("SLURM_JOB_ID")) return {};
-  return parse_slurm_hosts(*node_list, find_variable("SLURM_TASKS_PER_NODE").value_or(""));
+  if (!node_list || !find_variable("SLURM_JOB_ID")) return {list_batch_hosts(), LaunchMode::kSsh};
+  return {parse_slurm_hosts(*node_list, find_variable("SLURM_TASKS_PER_NODE").value_or(""))};
 }
 
-JobPlan plan_job(const CommandLine& command, const std::vector<Host>& slurm_hosts) {
+JobPlan plan_job(CommandLine command, const Allocation& allocation) {
   check_mode_options(command);
   check_recovery_options(command);
-  const auto [mode, hosts] = select_hosts(command, slurm_hosts);
-  JobPlan plan{mode, command.job};
+  if (command.domain_mapping && !command.ranks_per_node)
+    command.ranks_per_node = count_mapped_ranks(*command.domain_mapping);
+  const auto [hosts, mode] = select_hosts(command, allocation);
+  JobPlan plan{.mode = mode,
+               .job = command.job,
+               .network = add_network_variables(command.network),
+               .should_release_allocation = command.should_release_allocation};
   JobDescription& job = plan.job;
   job.max_restarts = command.max_restarts.value_or(job.checkpoint_directory.empty() ? 0 : kDefaultMaxRestarts);
   if (!job.archive_directory.empty()) check_archive_directory(job);
   if (job.rollback.is_set()) job.start_mode = select_rollback_mode(job);
   file_journal::complete_exclusions(job.rollback_exclusions);
   job.binding = select_binding(command);
+  job.binding.mapping = command.domain_mapping.value_or(DomainMapping());
   job.is_join_mode = mode == LaunchMode::kJoin;
   job.is_on_one_host = mode == LaunchMode::kLocal;
   if (!job.checkpoint_directory.empty()) describe_command(job);
@@ -239,7 +257,10 @@ JobPlan plan_job(const CommandLine& command, const std::vector<Host>& slurm_host
   }
   if (command.checkpoint_redundancy) set_redundancy(job, *command.checkpoint_redundancy);
   if (hosts.empty()) return plan;
-  for (const Host& host : std::span(hosts).first(job.get_slot_count())) plan.host_names.push_back(host.name);
+  for (const Host& host : std::span(hosts).first(job.get_slot_count())) {
+    plan.host_names.push_back(host.name);
+    if (!host.interface_host.empty()) plan.interface_hosts[host.name] = host.interface_host;
+  }
   if (std::ranges::all_of(plan.host_names, is_own_host_name)) plan.mode = LaunchMode::kLocal;
   return plan;
 }

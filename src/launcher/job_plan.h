@@ -11,14 +11,22 @@ enum class LaunchMode { kLocal, kJoin, kSsh, kSlurm };
 struct JobPlan {
   LaunchMode mode = LaunchMode::kLocal;
   JobDescription job;
-  std::vector<std::string> host_names;  // by slot, for kSsh and kSlurm
+  std::vector<std::string> host_names;                 // by slot, for kSsh and kSlurm
+  std::map<std::string, std::string> interface_hosts;  // by host name
+  NetworkOptions network;
+  bool should_release_allocation = false;
 };
 
-// Returns the hosts of the Slurm allocation that this process runs in, if any.
-std::vector<Host> list_slurm_hosts();
+struct Allocation {
+  std::vector<Host> hosts;
+  LaunchMode mode = LaunchMode::kSlurm;
+};
+
+// Returns the allocation of a batch system that this process runs in, unless `command` selects the hosts itself.
+Allocation find_allocation(const CommandLine& command);
 
 // Throws an Error that names the options which contradict each other.
-JobPlan plan_job(const CommandLine& command, const std::vector<Host>& slurm_hosts);
+JobPlan plan_job(CommandLine command, const Allocation& allocation);
 
 // Returns whether `name` denotes this machine without a name lookup.
 bool is_own_host_name(const std::string& name);

@@ -29,12 +29,13 @@ int run_local_job(const JobDescription& job, rlim_t rank_descriptor_limit) {
   return supervise_agents(job, std::move(agents));
 }
 
-int run_join_node(const JobDescription& job, const CommandLine& command, rlim_t rank_descriptor_limit) {
+int run_join_node(JobPlan plan, const CommandLine& command, rlim_t rank_descriptor_limit) {
   AgentOptions options{.slot = *command.node_index,
                        .key = read_job_key(*command.key_file),
                        .rank_descriptor_limit = rank_descriptor_limit};
-  const FileDescriptor port_marker = open_join_endpoint(options, *command.rendezvous);
-  return run_single_agent(job, std::move(options));
+  const FileDescriptor port_marker = open_join_endpoint(options, *command.rendezvous, plan.network);
+  plan.job.network_description = describe_network(list_network_interfaces(), options.endpoint.address);
+  return run_single_agent(plan.job, std::move(options));
 }
 
 int run_single_agent(const JobDescription& job, AgentOptions options) {

@@ -36,7 +36,7 @@ void check_resumed_directory(const JobDescription& job) {
 
 int run_job(const CommandLine& command, const std::vector<std::string>& arguments, rlim_t rank_descriptor_limit) {
   block_signals({SIGUSR1, SIGUSR2});  // until the launcher reads them
-  JobPlan plan = plan_job(command, list_slurm_hosts());
+  JobPlan plan = plan_job(command, find_allocation(command));
   const bool is_remote = plan.mode == LaunchMode::kSsh || plan.mode == LaunchMode::kSlurm;
   if (const std::optional<std::string> agent_path = find_stored_agent(plan.job)) {
     hand_over_to_stored_agent(*agent_path, is_remote, arguments, rank_descriptor_limit);
@@ -48,7 +48,7 @@ int run_job(const CommandLine& command, const std::vector<std::string>& argument
   }
   if (is_remote) return run_remote_job(plan, command.ssh_command);
   check_programs_exist(plan.job);
-  if (plan.mode == LaunchMode::kJoin) return run_join_node(plan.job, command, rank_descriptor_limit);
+  if (plan.mode == LaunchMode::kJoin) return run_join_node(plan, command, rank_descriptor_limit);
   check_resumed_directory(plan.job);
   return run_local_job(plan.job, rank_descriptor_limit);
 }

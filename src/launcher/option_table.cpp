@@ -88,6 +88,7 @@ void add_variable(CLI::App& parser, const std::string& names, const std::string&
 
 void apply_mapping_policy(const MappingPolicy& policy, CommandLine& command) {
   if (policy.ranks_per_node) command.ranks_per_node = policy.ranks_per_node;
+  if (policy.domain_mapping) command.domain_mapping = policy.domain_mapping;
   if (policy.cores_per_rank) command.cores_per_rank = policy.cores_per_rank;
 }
 
@@ -181,6 +182,9 @@ void define_recovery_options(CLI::App& parser, CommandLine& command) {
              job.time_limit_s = parse_time_limit(text);
              job.is_time_limit_explicit = true;
            });
+  parser.add_flag_callback(
+      "--requeue-on-batch-host-loss", [&command] { command.should_release_allocation = true; },
+      "Requeue the Slurm job if it stops or fails after the loss of this host");
   add_seconds(parser, "--grace-period", "Time for survivors to exit", 0, job.grace_period_s);
   add_seconds(parser, "--join-timeout", "Time for all nodes to join", 0, job.join_timeout_s);
   add_seconds(parser, "--restart-timeout", "Time for lost nodes to be replaced", 0, job.restart_timeout_s);
@@ -228,6 +232,14 @@ void define_network_option(CLI::App& parser, JobDescription& job) {
       ->envname(job.programs.size() == 1 ? "LIBRA_NETWORK" : "");
 }
 
+void define_interface_options(CLI::App& parser, NetworkOptions& network) {
+  add_text(parser, "--interface,--iface", "LIST",
+           "Interfaces or subnets for traffic between nodes [the fastest shared one]",
+           [&network](const std::string& text) { network.selectors = parse_interface_selectors("--interface", text); });
+  add_text(parser, "--port-range", "FIRST-LAST", "Listen only on these TCP ports",
+           [&network](const std::string& text) { network.ports = parse_port_range(text); });
+}
+
 void define_label_options(CLI::App& parser, JobDescription& job) {
   parser.add_flag_callback(
       "-l,--label,--prepend-rank,--tag-output", [&job] { job.output_label = "[%r] "; },
@@ -239,7 +251,12 @@ void define_label_options(CLI::App& parser, JobDescription& job) {
 void define_ignored_options(CLI::App& parser, CommandLine& command) {
   parser.add_flag("--oversubscribe,--allow-run-as-root,--use-hwthread-cpus,--genvall,--envall")->group("");
   add_text(parser, "--mca", "NAME", "", [&command](const std::string& setting) {
-    command.mca_names.push_back(setting.substr(0, setting.find('=')));
+    const std::string name = setting.substr(0, setting.find('='));
+    if (name != "btl_tcp_if_include" && name != "btl_tcp_if_exclude") return command.mca_names.push_back(name);
+    std::vector<std::string>& selectors =
+        name.ends_with("include") ? command.network.selectors : command.network.excluded_selectors;
+    std::ranges::copy(parse_interface_selectors("--mca " + name, setting.substr(name.size() + 1)),
+                      std::back_inserter(selectors));
   })->take_all();
   add_text(parser, "--genvlist,--envlist", "NAME", "", [](const std::string&) {})->take_all();
 }
@@ -255,6 +272,7 @@ void define_options(CLI::App& parser, CommandLine& command, Environment& job_env
   define_network_option(parser, command.job);
   parser.add_flag_callback(
       "--strict-send", [&command] { command.job.is_strict_send = true; }, "Make every standard send synchronous");
+  define_interface_options(parser, command.network);
   define_label_options(parser, command.job);
   add_path(parser, "--wdir,--wd", "DIRECTORY", "Working directory of this program",
            [&program](const std::string& path) { program.working_directory = std::filesystem::absolute(path); });

@@ -7,6 +7,7 @@
 #include "agent/launcher_protocol.h"
 #include "launcher/agent_endpoint.h"
 #include "launcher/agent_relay.h"
+#include "launcher/allocation_release.h"
 #include "launcher/lease_watchdog.h"
 #include "launcher/relay_setup.h"
 #include "launcher/time_limit.h"
@@ -33,13 +34,16 @@ class Relay {
  public:
   Relay(const RelayBootstrap& bootstrap, Endpoint endpoint)
       : bootstrap_(bootstrap),
+        job_(bootstrap.job),
         slot_(get_relay_slot(bootstrap)),
         listener_(loop_, bootstrap.key, std::move(endpoint.socket)),
         mesh_(loop_, listener_, endpoint.address,
               {[this](const Address& source, ByteView bytes) {
                  handle_message(source, decode<RelayPacket>(bytes).message);
                },
-               [this](const Address&, ConnectError error) { handle_connect_error(error); }}),
+               [this](const Address& destination, ConnectError error) {
+                 if (destination == bootstrap_.launcher_address) handle_connect_error(error);
+               }}),
         timer_(loop_, kRelayRetryInterval, [this](Duration time) { handle_tick(time); }) {
     // A launcher may be suspended for any time, and only its orderly close proves that it has then been killed.
     mesh_.disable_receiver_expiry();
@@ -51,24 +55,54 @@ class Relay {
     if (!bootstrap_.hosts.empty()) leave_ssh_session();
     ::prctl(PR_SET_NAME, "libra-relay");
     become_subreaper();
-    agent.rendezvous_addresses = {*rendezvous_address_};
+    apply_welcome(agent);
     if (is_job_step()) agent.slurm_daemon_pid = ::getppid();
     const SignalReader signal_reader(loop_, list_job_signals({get_relay_signal()}),
                                      std::bind_front(&Relay::handle_signal, this));
-    JobDescription job = bootstrap_.job;
-    if (job.time_limit_s > 0)
-      job.time_limit_s = std::max(job.time_limit_s - convert_to_seconds(Clock::now() - launch_time_), kMinTimeLimitS);
-    AgentHandle handle = fork_agent(job, std::move(agent), bootstrap_.has_merged_output);
+    AgentHandle handle = fork_agent(job_, std::move(agent), bootstrap_.has_merged_output);
     agent_pid_ = handle.pid;
     LeaseWatchdog lease_watchdog(loop_, handle);
-    agent_relay_.emplace(loop_, bootstrap_.job, std::move(handle),
+    agent_relay_.emplace(loop_, job_, std::move(handle),
                          [this](const RelayMessage& message) { send_message(message); });
     while (!is_job_over_ && !agent_relay_->is_finished()) loop_.run_once();
     if (agent_relay_->has_undelivered_result()) log_remaining_output();
     agent_relay_->log_outcome();
+    if (const auto exit_status = agent_relay_->find_unreported_exit_status();
+        exit_status && !bootstrap_.batch_host.empty())
+      release_allocation(slot_, *exit_status, bootstrap_.batch_host,
+                         std::bind_front(&Relay::wait_without_launcher, this));
   }
 
  private:
+  // A spare that has come too late for the selection may lack the subnet.
+  void apply_welcome(AgentOptions& agent) {
+    agent.rendezvous_addresses = {welcome_->rendezvous_address};
+    if (const auto* interface = welcome_->subnet ? find_interface(interfaces_, *welcome_->subnet) : nullptr)
+      agent.endpoint.address.host = interface->address.host;
+    job_.network_description = welcome_->network_description;
+    const double elapsed_s = welcome_->elapsed_s + convert_to_seconds(Clock::now() - welcome_time_);
+    if (job_.time_limit_s > 0) job_.time_limit_s = std::max(job_.time_limit_s - elapsed_s, kMinTimeLimitS);
+  }
+
+  bool wait_without_launcher(Duration duration) {
+    const auto is_orphaned = [this] { return is_launcher_lost_ && !is_job_over_ && !is_terminating_; };
+    for (const TimePoint deadline = Clock::now() + duration; is_orphaned() && Clock::now() < deadline;)
+      loop_.run_once();
+    return is_orphaned();
+  }
+
+  Endpoint open_own_agent_endpoint() const {
+    NetworkOptions options = bootstrap_.network;
+    Address address = find_local_address(bootstrap_.launcher_address);
+    if (const std::string name = is_job_step() ? "" : bootstrap_.hosts.front().interface_host; !name.empty()) {
+      address = resolve_host(name, 0);
+      if (!is_local_address(address))
+        throw_error(ErrorClass::kArgument, "ifhn={} is not an address of this host", name);
+      options.selectors.clear();
+    }
+    return open_agent_endpoint(address, options);
+  }
+
   // The launcher has given up on this node before the relay's own timeout.
   void log_remaining_output() {
     agent_relay_->set_launcher_reachable(false);
@@ -77,11 +111,12 @@ class Relay {
   }
 
   // Returns whether the launcher has welcomed this relay and the subtree runs.
-  bool start_node(const AgentOptions& agent) {
+  bool start_node(AgentOptions& agent) {
     try {
       prepare_relay_process(bootstrap_);
+      agent.endpoint = open_own_agent_endpoint();
       const SubtreeStart subtree(bootstrap_);
-      repeat_request(RelayHello{agent.endpoint.address}, [this] { return rendezvous_address_.has_value(); });
+      repeat_request(RelayHello{{agent.endpoint.address, interfaces_}}, [this] { return welcome_.has_value(); });
       if (!is_job_over_) subtree.wait_for_start();
     } catch (const Error& error) {
       if (is_launcher_lost_) throw;
@@ -112,14 +147,17 @@ class Relay {
   }
 
   void handle_message(const Address& source, const RelayMessage& message) {
+    if (std::holds_alternative<NetworkProbe>(message)) return send_message(message);
+    if (const auto* request = std::get_if<ProbeRequest>(&message))
+      mesh_.send(request->target_address, encode(RelayPacket{slot_, NetworkProbe{request->subnet}}));
     launcher_source_ = source;
     silence_ = {};
     connect_error_.reset();
     is_launcher_lost_ = false;
     is_job_over_ |= std::holds_alternative<RelayShutdown>(message);
     if (const auto* welcome = std::get_if<RelayWelcome>(&message)) {
-      rendezvous_address_ = welcome->rendezvous_address;
-      launch_time_ = Clock::now() - convert_to_duration(welcome->elapsed_s);
+      welcome_ = *welcome;
+      welcome_time_ = Clock::now();
     }
     if (!agent_relay_ || is_job_over_) return;
     agent_relay_->handle_message(message);
@@ -175,14 +213,16 @@ class Relay {
   }
 
   const RelayBootstrap& bootstrap_;
+  JobDescription job_;  // with what the welcome adds
   int slot_;
+  NetworkInterfaces interfaces_ = list_network_interfaces();
   EventLoop loop_;
   Listener listener_;
   Mesh mesh_;
   Address launcher_source_;  // what the launcher advertises, which may have the wildcard host
   std::optional<RelayMessage> request_;
-  std::optional<Address> rendezvous_address_;
-  TimePoint launch_time_;
+  std::optional<RelayWelcome> welcome_;
+  TimePoint welcome_time_;
   std::optional<AgentRelay> agent_relay_;
   std::optional<ConnectError> connect_error_;  // since the launcher's last message
   Duration silence_{};
@@ -199,8 +239,8 @@ class Relay {
 int run_relay(rlim_t rank_descriptor_limit) {
   const RelayBootstrap bootstrap = read_bootstrap();
   const Address host = find_local_address(bootstrap.launcher_address);
-  Relay(bootstrap, open_endpoint(host))
-      .run({.key = bootstrap.key, .endpoint = open_endpoint(host), .rank_descriptor_limit = rank_descriptor_limit});
+  Relay(bootstrap, open_endpoint(host, bootstrap.network.ports))
+      .run({.key = bootstrap.key, .rank_descriptor_limit = rank_descriptor_limit});
   kill_descendants();
   if (!bootstrap.job.checkpoint_directory.empty()) storage::remove_unused_overflow_directories();
   return 0;

@@ -12,9 +12,11 @@ constexpr Duration kProbeDuration = std::chrono::seconds(10);
 
 }  // namespace
 
-RelayHub::RelayHub(EventLoop& loop, const JobKey& key, Endpoint endpoint, TimePoint launch_time, Handlers handlers)
+RelayHub::RelayHub(EventLoop& loop, const JobKey& key, Endpoint endpoint, TimePoint launch_time,
+                   NetworkSelector selector, Handlers handlers)
     : loop_(loop),
       launch_time_(launch_time),
+      selector_(std::move(selector)),
       handlers_(std::move(handlers)),
       listener_(loop, key, std::move(endpoint.socket)),
       mesh_(loop, listener_, endpoint.address,
@@ -53,7 +55,8 @@ void RelayHub::send_message(int slot, const RelayMessage& message) {
 }
 
 void RelayHub::send_welcome(int slot) {
-  send_message(slot, RelayWelcome{*rendezvous_address_, convert_to_seconds(Clock::now() - launch_time_)});
+  send_message(slot, RelayWelcome{selector_.get_first_address(), convert_to_seconds(Clock::now() - launch_time_),
+                                  selector_.get_subnet(), selector_.describe_result()});
 }
 
 void RelayHub::handle_packet(const Address& source, const RelayPacket& packet) {
@@ -65,6 +68,10 @@ void RelayHub::handle_packet(const Address& source, const RelayPacket& packet) {
     handlers_.on_error(packet.slot, *error);
   if (is_shut_down_ || relay.has_failed) return send_message(packet.slot, RelayShutdown());
   if (const auto* hello = std::get_if<RelayHello>(&packet.message)) handle_hello(packet.slot, *hello);
+  if (const auto* probe = std::get_if<NetworkProbe>(&packet.message)) {
+    selector_.record_probe(packet.slot, probe->subnet);
+    advance_selection(false);
+  }
   if (const auto* chunk = std::get_if<StreamChunk>(&packet.message)) {
     relay.receivers.at(static_cast<std::size_t>(chunk->stream)).handle_chunk(*chunk);
   }
@@ -74,10 +81,23 @@ void RelayHub::handle_packet(const Address& source, const RelayPacket& packet) {
 }
 
 void RelayHub::handle_hello(int slot, const RelayHello& hello) {
-  if (rendezvous_address_) return send_welcome(slot);
-  if (slot != 0) return;
-  rendezvous_address_ = hello.agent_address;
-  for (int other = 0; other < std::ssize(relays_); ++other) send_welcome(other);
+  if (selector_.is_complete()) return send_welcome(slot);
+  selector_.add_host(slot, hello.networks);
+  advance_selection(false);
+}
+
+void RelayHub::advance_selection(bool should_repeat_probes) {
+  if (selector_.is_complete() || is_shut_down_) return;
+  const std::optional<Subnet> previous_subnet = selector_.get_subnet();
+  selector_.advance(Clock::now());
+  if (selector_.is_complete()) {
+    handlers_.on_network_selected(selector_);
+    for (int slot = 0; slot < std::ssize(relays_); ++slot) send_welcome(slot);
+  } else if (should_repeat_probes || selector_.get_subnet() != previous_subnet) {
+    for (const auto& [source_slot, target_slot, address] : selector_.list_probes())
+      send_message(source_slot,
+                   ProbeRequest{{address.host, relays_[target_slot].address->port}, *selector_.get_subnet()});
+  }
 }
 
 void RelayHub::handle_connect_error(const Address& destination, ConnectError error) {
@@ -88,13 +108,14 @@ void RelayHub::handle_connect_error(const Address& destination, ConnectError err
 
 // A message to a silent relay is refused if it has exited.
 void RelayHub::handle_tick(Duration observed_time) {
+  advance_selection(true);
   for (int slot = 0; slot < std::ssize(relays_); ++slot) {
     Relay& relay = relays_[slot];
     if (relay.has_exited) continue;
     relay.control_sender->retransmit_chunk();
     relay.silence += observed_time;
     const bool needs_probe = relay.silence > 2 * kLauncherHeartbeatInterval && relay.silence < kProbeDuration;
-    if (needs_probe && rendezvous_address_) send_welcome(slot);
+    if (needs_probe && selector_.is_complete()) send_welcome(slot);
   }
 }
 

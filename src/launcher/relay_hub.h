@@ -16,11 +16,13 @@ class RelayHub {
     // Runs once for a relay, which is then told to exit.
     std::function<void(int slot, const RelayError&)> on_error;
     std::function<void()> on_all_connected;
+    std::function<void(const NetworkSelector&)> on_network_selected;
     // The relay has provably exited, which a lost host cannot show.
     std::function<void(int slot)> on_exit;
   };
 
-  RelayHub(EventLoop& loop, const JobKey& key, Endpoint endpoint, TimePoint launch_time, Handlers handlers);
+  RelayHub(EventLoop& loop, const JobKey& key, Endpoint endpoint, TimePoint launch_time, NetworkSelector selector,
+           Handlers handlers);
 
   // Adds the agent of the next slot.
   AgentHandle add_agent(const std::string& host_name);
@@ -43,16 +45,17 @@ class RelayHub {
   void send_welcome(int slot);
   void handle_packet(const Address& source, const RelayPacket& packet);
   void handle_hello(int slot, const RelayHello& hello);
+  void advance_selection(bool should_repeat_probes);
   void handle_connect_error(const Address& destination, ConnectError error);
   void handle_tick(Duration observed_time);
 
   EventLoop& loop_;
   TimePoint launch_time_;
+  NetworkSelector selector_;
   Handlers handlers_;
   Listener listener_;
   Mesh mesh_;
   std::deque<Relay> relays_;
-  std::optional<Address> rendezvous_address_;
   std::size_t connected_count_ = 0;
   bool is_shut_down_ = false;
   ObserverTimer retry_timer_;

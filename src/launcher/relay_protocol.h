@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "agent/job_description.h"
+#include "launcher/network_selector.h"
 #include "network/address.h"
 #include "network/job_key.h"
 
@@ -18,8 +19,9 @@ inline constexpr int kUsageStatus = 2;
 struct RemoteHost {
   int slot = 0;
   std::string name;
+  std::string interface_host;  // see Host
 
-  LIBRA_FIELDS(slot, name)
+  LIBRA_FIELDS(slot, name, interface_host)
 };
 
 struct RelayBootstrap {
@@ -34,16 +36,33 @@ struct RelayBootstrap {
   // This host, then those that it must start. Empty under srun, which starts all of them.
   std::vector<RemoteHost> hosts;
   std::vector<std::string> slurm_node_names;  // by slot, under srun
+  NetworkOptions network;
+  std::string batch_host;  // its name in Slurm, if the relays are to release the allocation after its loss
 
   LIBRA_FIELDS(version, job, key, launcher_address, working_directories, environment, has_merged_output, ssh_command,
-               hosts, slurm_node_names)
+               hosts, slurm_node_names, network, batch_host)
 };
 
 // From a relay.
 struct RelayHello {
-  Address agent_address;
+  HostNetworks networks;
 
-  LIBRA_FIELDS(agent_address)
+  LIBRA_FIELDS(networks)
+};
+
+// Asks a relay to send a NetworkProbe to another one.
+struct ProbeRequest {
+  Address target_address;
+  Subnet subnet;
+
+  LIBRA_FIELDS(target_address, subnet)
+};
+
+// Its target passes it on to the launcher.
+struct NetworkProbe {
+  Subnet subnet;
+
+  LIBRA_FIELDS(subnet)
 };
 
 // From a relay that cannot start its agent or its subtree. The answer is a RelayShutdown.
@@ -54,12 +73,14 @@ struct RelayError {
   LIBRA_FIELDS(text, exit_status)
 };
 
-// The answer to a hello, once the relay of slot 0 has sent one.
+// The answer to a hello, once the relay of slot 0 has sent one and the network is selected.
 struct RelayWelcome {
   Address rendezvous_address;
-  double elapsed_s = 0;  // since the launcher's start, from which the time limit counts
+  double elapsed_s = 0;          // since the launcher's start, from which the time limit counts
+  std::optional<Subnet> subnet;  // in which the agent is to advertise its address
+  std::string network_description;
 
-  LIBRA_FIELDS(rendezvous_address, elapsed_s)
+  LIBRA_FIELDS(rendezvous_address, elapsed_s, subnet, network_description)
 };
 
 // The job has ended. If this message is lost, the relay learns it from refused connections.
@@ -86,8 +107,8 @@ struct StreamAcknowledgement {
   LIBRA_FIELDS(stream, sequence, is_blocked)
 };
 
-using RelayMessage =
-    std::variant<RelayHello, RelayError, RelayWelcome, RelayShutdown, StreamChunk, StreamAcknowledgement>;
+using RelayMessage = std::variant<RelayHello, RelayError, RelayWelcome, RelayShutdown, StreamChunk,
+                                  StreamAcknowledgement, ProbeRequest, NetworkProbe>;
 
 struct RelayPacket {
   int slot = 0;

@@ -52,21 +52,30 @@ std::vector<std::string> list_working_directories() {
   return paths;
 }
 
+// ifhn= rules the automatic selection out, as --interface does.
+NetworkSelector create_network_selector(const JobPlan& plan) {
+  NetworkOptions options = plan.network;
+  for (const auto& [name, interface_host] : plan.interface_hosts) options.selectors.push_back(interface_host);
+  return {std::move(options), plan.host_names, plan.job.placement.get_node_count()};
+}
+
 class RemoteLaunch {
  public:
-  RemoteLaunch(const JobPlan& plan, Endpoint endpoint, TimePoint launch_time)
+  RemoteLaunch(JobPlan& plan, Endpoint endpoint, TimePoint launch_time)
       : plan_(plan),
         bootstrap_{.job = plan.job,
                    .key = generate_job_key(),
                    .launcher_address = endpoint.address,
                    .working_directories = list_working_directories(),
-                   .has_merged_output = is_output_merged()},
-        hub_(loop_, bootstrap_.key, std::move(endpoint), launch_time,
+                   .has_merged_output = is_output_merged(),
+                   .network = plan.network},
+        hub_(loop_, bootstrap_.key, std::move(endpoint), launch_time, create_network_selector(plan),
              {.on_error =
                   [this](int slot, const RelayError& error) {
                     handle_start_failure(is_spare(slot), {error.exit_status, error.text});
                   },
               .on_all_connected = [this] { kill_sruns(); },
+              .on_network_selected = [this](const NetworkSelector& selector) { report_network(selector); },
               .on_exit = [this](int slot) { launcher_.handle_relay_exit(slot); }}),
         launcher_(loop_, plan.job, add_agents()),
         join_timer_(loop_, [this] { check_for_missing_hosts(); }) {}
@@ -80,6 +89,11 @@ class RemoteLaunch {
   bool has_step_failed() const { return has_step_failed_; }
 
  private:
+  void report_network(const NetworkSelector& selector) {
+    plan_.job.network_description = selector.describe_result();
+    for (const std::string& text : selector.get_warnings()) launcher_.print_message(text);
+  }
+
   std::vector<AgentHandle> add_agents() {
     std::vector<AgentHandle> agents;
     agents.reserve(plan_.host_names.size());
@@ -102,7 +116,7 @@ class RemoteLaunch {
     // No node depends on the session of a spare.
     std::vector<RemoteHost> remote_nodes, remote_spares;
     for (int slot = 0; slot < std::ssize(plan_.host_names); ++slot) {
-      const RemoteHost host{slot, plan_.host_names[slot]};
+      const RemoteHost host{slot, plan_.host_names[slot], plan_.interface_hosts[plan_.host_names[slot]]};
       is_own_host_name(host.name) ? start_hosts({host})
                                   : (is_spare(slot) ? remote_spares : remote_nodes).push_back(host);
     }
@@ -144,6 +158,7 @@ class RemoteLaunch {
   // slurmstepd is reset, a node reboots, or it gets SIGTERM.
   void start_job_steps() {
     bootstrap_.environment = list_task_request_variables();
+    if (plan_.should_release_allocation) bootstrap_.batch_host = find_variable("SLURMD_NODENAME").value_or("");
     bootstrap_.slurm_node_names = plan_.host_names;
     for (const std::vector<std::string>& command : plan_job_steps(plan_.host_names)) {
       srun_pids_.push_back(
@@ -180,7 +195,7 @@ class RemoteLaunch {
 
   void abort_launch(const std::string& text) { launcher_.abort_job({1, text}); }
 
-  const JobPlan& plan_;
+  JobPlan& plan_;
   EventLoop loop_;
   RelayBootstrap bootstrap_;
   RelayHub hub_;
@@ -198,7 +213,8 @@ int run_remote_job(JobPlan plan, const std::string& ssh_command) {
   plan.job.input_copy = read_complete_input();
   if (plan.mode == LaunchMode::kSlurm) replace_lost_hosts(plan, query_remaining_hosts());
   for (;;) {
-    auto launch = std::make_unique<RemoteLaunch>(plan, open_endpoint(select_launcher_address(plan)), launch_time);
+    auto launch = std::make_unique<RemoteLaunch>(plan, open_endpoint(select_launcher_address(plan), plan.network.ports),
+                                                 launch_time);
     const int exit_status = launch->run(ssh_command);
     if (exit_status != 1 || !launch->has_step_failed()) return exit_status;
     launch.reset();

@@ -42,7 +42,8 @@ void write_report_file(const JobDescription& job, const JobOutcome& outcome,
     if (outcome.text.empty()) return;  // Under srun, one node reports for all.
     throw_error(ErrorClass::kOther, "no node has measured the job, so --report-json={} is unchanged", job.report_path);
   }
-  const std::string text = format_profile_json(*outcome.profile, job.placement, outcome.exit_status);
+  const std::string text =
+      format_profile_json(*outcome.profile, job.placement, outcome.exit_status, job.network_description);
   for (const int descriptor : {STDOUT_FILENO, STDERR_FILENO}) {
     if (is_open_as(job.report_path, descriptor))
       return print_line(descriptor, text.substr(0, text.find_last_not_of('\n') + 1));

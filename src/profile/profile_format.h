@@ -9,6 +9,7 @@ namespace libra {
 // Returns lines without a final newline.
 std::string format_profile_text(const JobProfile& profile, const Placement& placement);
 
-std::string format_profile_json(const JobProfile& profile, const Placement& placement, int exit_status);
+std::string format_profile_json(const JobProfile& profile, const Placement& placement, int exit_status,
+                                const std::string& network_description = {});
 
 }  // namespace libra

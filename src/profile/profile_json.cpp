@@ -34,7 +34,8 @@ Json convert_attempt(const AttemptProfile& attempt) {
 
 }  // namespace
 
-std::string format_profile_json(const JobProfile& profile, const Placement& placement, int exit_status) {
+std::string format_profile_json(const JobProfile& profile, const Placement& placement, int exit_status,
+                                const std::string& network_description) {
   Json mean = append_seconds({}, profile.mean_seconds);
   mean["remaining_s"] = profile.compute_remaining_seconds();
   const auto [byte_count, rank] = profile.peak_unexpected;
@@ -42,6 +43,7 @@ std::string format_profile_json(const JobProfile& profile, const Placement& plac
                     {"exit_status", exit_status},
                     {"rank_count", placement.get_rank_count()},
                     {"node_count", profile.get_node_count(placement)},
+                    {"network", network_description.empty() ? Json() : Json(network_description)},
                     {"elapsed_s", profile.elapsed_s},
                     {"mean", mean},
                     {"restart_count", profile.restart_count},

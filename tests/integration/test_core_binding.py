@@ -41,6 +41,9 @@ def parse_affinities(result):
         ("-n 2 --bind-to L3cache", [BOTH, BOTH]),
         ("-n 1 -bind-to core:2", [BOTH]),
         ("-n 2 --map-by slot:PE=1", [FIRST, SECOND]),
+        ("--map-by ppr:2:socket:PE=1", [FIRST, SECOND]),
+        ("--map-by ppr:1:socket:PE=2 --virtual-nodes 2", [BOTH, BOTH]),
+        ("--map-by ppr:2:core", [FIRST, FIRST, SECOND, SECOND]),
     ],
 )
 def test_affinity_of_each_rank(runner, options, expected):
@@ -66,6 +69,8 @@ def test_bound_ranks_communicate_and_are_listed(runner):
         ("--bind-to core:0", "--bind-to=core:0: count=0"),
         ("--bind-to core:3", "--bind-to=core needs 3 per rank, but the host's affinity mask has 2"),
         ("--bind-to l2cache", "--bind-to=l2cache needs 1 per rank, but the host's affinity mask has 0"),
+        ("--map-by ppr:2:socket:PE=2", "ppr:2:package needs 4 of unit core in each, but one has 2"),
+        ("--map-by ppr:1:l2cache", "ppr:1:l2cache gives 0 ranks per node"),
         ("--bind-to numa --map-by slot:PE=2", "--map-by PE=2 contradicts --bind-to=numa"),
     ],
 )

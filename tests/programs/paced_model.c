@@ -1,6 +1,6 @@
 // A model that mostly sleeps. Usage: paced_model STEP_COUNT [save]. Only with "save" does it make checkpoint calls.
 // Each step takes 50 ms until the file "no-delay" exists. Each rank appends its value to history-R.txt in each step.
-// Rank 0 prints "step N" after each step, and "checksum HEX" at the end.
+// Rank 0 prints "step N" after each step, also to steps.log, and "checksum HEX" at the end.
 #include <inttypes.h>
 #include <mpix.h>
 #include <stdio.h>
@@ -8,6 +8,13 @@
 #include <unistd.h>
 
 enum { kStepDelayUs = 50000, kSaveInterval = 10 };
+
+static void print_step(int step) {
+  printf("step %d\n", step);
+  FILE* log = fopen("steps.log", "a");
+  fprintf(log, "step %d\n", step);
+  fclose(log);
+}
 
 int main(int argument_count, char** arguments) {
   MPI_Init(&argument_count, &arguments);
@@ -32,7 +39,7 @@ int main(int argument_count, char** arguments) {
     fprintf(history, "%d %" PRIx64 "\n", step, value);
     fflush(history);
     if (argument_count > 2 && step % kSaveInterval == 0) MPIX_Checkpoint_save(step);
-    if (rank == 0) printf("step %d\n", step);
+    if (rank == 0) print_step(step);
   }
   if (rank == 0) printf("checksum %" PRIx64 "\n", checksum);
   fclose(history);

@@ -27,6 +27,18 @@ TEST(HardwareTopology, KeepsOnlyAllowedCpus) {
   EXPECT_EQ(list_units(BindingUnit::kCore, {1, 3, 5}), (CpuLists{{1, 5}, {3}}));
 }
 
+TEST(HardwareTopology, AMappingTakesTheSameNumberOfUnitsFromEachDomain) {
+  const auto list_mapped_units = [](BindingUnit unit, int unit_count, int rank_count) {
+    list_units(unit);
+    return list_hardware_units({unit, unit_count, {BindingUnit::kPackage, rank_count}}, {0, 1, 2, 3, 4, 5, 6, 7});
+  };
+  EXPECT_EQ(list_mapped_units(BindingUnit::kCore, 1, 1), (CpuLists{{0, 4}, {2, 6}}));
+  EXPECT_EQ(list_mapped_units(BindingUnit::kHardwareThread, 3, 1), (CpuLists{{0}, {4}, {1}, {2}, {6}, {3}}));
+  EXPECT_EQ(list_mapped_units(BindingUnit::kPackage, 1, 2),
+            (CpuLists{{0, 1, 4, 5}, {0, 1, 4, 5}, {2, 3, 6, 7}, {2, 3, 6, 7}}));
+  EXPECT_THROW(list_mapped_units(BindingUnit::kCore, 2, 2), Error);
+}
+
 TEST(HardwareTopology, ListsNothingForAnAbsentLevel) { EXPECT_EQ(list_units(BindingUnit::kL2Cache), CpuLists()); }
 
 }  // namespace

@@ -19,7 +19,7 @@ TEST(HostList, ParsesCountsAndMergesRepeatedNames) {
 TEST(HostFile, AcceptsTheFormsOfMpichAndOpenMpi) {
   const std::string content =
       "\xEF\xBB\xBF# comment\r\n\r\n  a:8 ifhn=a-ib\r\nb\tslots=2 max_slots=4  # comment\nc slots = 3\rb\n\td";
-  EXPECT_EQ(parse_host_file(content, "f"), (Hosts{{"a", 8}, {"b", 3}, {"c", 3}, {"d", 1}}));
+  EXPECT_EQ(parse_host_file(content, "f"), (Hosts{{"a", 8, "a-ib"}, {"b", 3}, {"c", 3}, {"d", 1}}));
 }
 
 TEST(HostList, AHostWithAndWithoutALoginIsOneNode) {

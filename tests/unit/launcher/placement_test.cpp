@@ -7,7 +7,7 @@ namespace libra {
 namespace {
 
 JobPlan plan_command(const std::string& options, const std::vector<Host>& slurm_hosts = {}) {
-  return plan_job(parse_command_line(split_text("mpiexec " + options + " program", " ")), slurm_hosts);
+  return plan_job(parse_command_line(split_text("mpiexec " + options + " program", " ")), {slurm_hosts});
 }
 
 TEST(JobPlan, PlacesRanksOnHosts) {
