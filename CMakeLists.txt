@@ -11,6 +11,7 @@ include(cmake/targets.cmake)
 
 libra_add_subdirectories(src)
 libra_add_subdirectories(examples)
+include(cmake/manual_pages.cmake)
 include(cmake/install.cmake)
 include(cmake/debian_package.cmake)
 if(LIBRA_BUILD_TESTS)

@@ -33,3 +33,10 @@ check_cxx_symbol_exists(__AVX__ "" LIBRA_DEFAULTS_TO_AVX)
 if(LIBRA_DEFAULTS_TO_AVX)
   add_compile_options($<$<COMPILE_LANGUAGE:C,CXX>:-mno-avx>)
 endif()
+
+# A directory that replaces the compile options keeps these flags.
+check_cxx_symbol_exists(MADV_POPULATE_READ sys/mman.h LIBRA_HAS_RECENT_GLIBC)
+if(NOT LIBRA_HAS_RECENT_GLIBC)
+  string(APPEND CMAKE_CXX_FLAGS " -include \"${PROJECT_SOURCE_DIR}/src/base/old_glibc.h\"")
+  link_libraries(${CMAKE_DL_LIBS})
+endif()

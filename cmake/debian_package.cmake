@@ -2,7 +2,7 @@
 # alternative, and names its commands in /usr/bin as they do theirs, such as mpicc.libra beside mpicc.mpich.
 set(system_files ${PROJECT_BINARY_DIR}/package_system_files)
 file(REMOVE_RECURSE ${system_files})
-file(MAKE_DIRECTORY ${system_files}/bin ${system_files}/share/doc)
+file(MAKE_DIRECTORY ${system_files}/bin ${system_files}/share/doc ${system_files}/share/man/man1)
 
 set(commands mpiexec mpirun mpicc mpicxx mpic++)
 if(LIBRA_HAS_FORTRAN)
@@ -10,7 +10,9 @@ if(LIBRA_HAS_FORTRAN)
 endif()
 foreach(command IN LISTS commands)
   file(CREATE_LINK ../lib/libra/bin/${command} ${system_files}/bin/${command}.libra SYMBOLIC)
+  file(CREATE_LINK ../../../lib/libra/share/man/man1/${command}.1 ${system_files}/share/man/man1/${command}.libra.1 SYMBOLIC)
 endforeach()
+file(CREATE_LINK ../../../lib/libra/share/man/man1/libra.1 ${system_files}/share/man/man1/libra.1 SYMBOLIC)
 file(CREATE_LINK ../lib/libra/bin/libra ${system_files}/bin/libra SYMBOLIC)
 file(CREATE_LINK ../../lib/libra/share/doc/libra ${system_files}/share/doc/libra-mpi SYMBOLIC)
 libra_write_pkgconfig_files(${system_files}/lib/pkgconfig /usr/lib/libra)

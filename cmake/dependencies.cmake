@@ -23,7 +23,10 @@ function(libra_import_static_libraries target)
   endforeach()
 endfunction()
 
-libra_import_static_libraries(external::sodium sodium)
+# conda-forge has no archive of libsodium. Programs then load it from that environment, like its libstdc++.
+find_library(LIBRA_SODIUM_LIBRARY NAMES libsodium.a sodium NAMES_PER_DIR REQUIRED)
+add_library(external::sodium INTERFACE IMPORTED GLOBAL)
+target_link_libraries(external::sodium INTERFACE ${LIBRA_SODIUM_LIBRARY})
 libra_import_static_libraries(external::xxhash xxhash)
 libra_import_static_libraries(external::png png z)
 

@@ -18,6 +18,8 @@ if(LIBRA_HAS_FORTRAN)
   install(DIRECTORY ${PROJECT_BINARY_DIR}/${LIBRA_GFORTRAN_DIRECTORY} DESTINATION lib
           PATTERN f951 PERMISSIONS ${executable_permissions})
 endif()
+install(DIRECTORY ${PROJECT_BINARY_DIR}/share/man DESTINATION share)
+install(PROGRAMS examples/slurm/forecast.sbatch DESTINATION share/libra)
 install(DIRECTORY docs/ DESTINATION share/doc/libra)
 install(FILES LICENSE DESTINATION share/doc/libra)
 

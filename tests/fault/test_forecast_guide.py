@@ -26,10 +26,9 @@ def slurm_environment(tmp_path_factory):
 @needs_images
 def test_second_allocation_continues_from_the_archive(runner, slurm_environment, tmp_path):
     scratch_directory = tmp_path / "scratch"
-    script = read_example("#!/bin/bash").replace("/local/forecast", str(scratch_directory))
-    (tmp_path / "forecast.sh").write_text(
-        script.replace("./model", f"{get_program_path('unported_model')} {tmp_path} files")
-    )
+    shutil.copy(SOURCE_DIRECTORY / "examples/slurm/forecast.sbatch", tmp_path)
+    submission = read_example("sbatch").replace("/local/forecast", str(scratch_directory))
+    submission = submission.replace("./model", f"{get_program_path('unported_model')} {tmp_path} files")
     log_path, record_path = tmp_path / "forecast.log", tmp_path / "rank-0.txt"
 
     def run_shell(command):
@@ -40,15 +39,14 @@ def test_second_allocation_continues_from_the_archive(runner, slurm_environment,
         return re.search(r"ExitCode=(\d+)", run_shell(f"scontrol show job {job_id}"))[1]
 
     try:
-        second_id, first_id = run_shell(read_example("first=") + "echo $first").split()[-2:]
-        run_shell(f"scontrol hold {second_id}")
+        first_id = run_shell(submission).split()[-1]
         wait_until(lambda: record_path.exists() and record_path.read_text(), "the first step", timeout_s=90)
         run_shell(f"scancel --batch --signal=TERM {first_id}")
         assert wait_for_job(first_id) == "75", log_path.read_text()
 
         shutil.rmtree(scratch_directory)
         (tmp_path / "finish").touch()
-        run_shell(f"scontrol release {second_id}")
+        second_id = run_shell(submission).split()[-1]
         assert wait_for_job(second_id) == "0", log_path.read_text()
     finally:
         run_shell("scancel --me")
