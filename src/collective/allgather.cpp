@@ -47,7 +47,7 @@ Routine allgather_among_leaders(Call& call, const Partition& partition, int unit
 
 Routine allgather_long_array(Call& call, const PackedBlocks& blocks, TypedBuffer array) {
   const bool is_by_node = !call.get_plan().is_single_node();
-  const Partition partition(call.get_order(), is_by_node ? call.get_order().get_max_node_size() : 1);
+  const Partition partition(call.get_order());
   const int position = call.get_hierarchy().get_position();
   const int unit = partition.find_unit(position);
   if (position == partition.get_first_position(unit)) {

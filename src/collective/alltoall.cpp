@@ -9,7 +9,8 @@ namespace {
 Routine start_alltoall(Call& call, const std::optional<BlockBuffer>& input, const BlockBuffer& output) {
   if (output.is_uniform() && !call.get_communicator().is_intercommunicator() &&
       should_use_bruck_alltoall(call, output.get_byte_count(0))) {
-    return run_bruck_alltoall(call, input ? *input : output, output);
+    return run_bruck_alltoall(call, AlltoallLayout(call.get_order(), output.get_byte_count(0)), input ? *input : output,
+                              output);
   }
   if (!input) return exchange_pairwise(call, nullptr, output);
   return exchange_pairwise(

@@ -5,159 +5,204 @@
 namespace libra {
 namespace {
 
-constexpr int kRadix = Hierarchy::kRadix;
-constexpr int kMaxPairwiseRankCount = 2 * kRadix;
+constexpr int kMaxPairwiseRankCount = 2 * Hierarchy::kRadix;
 constexpr std::int64_t kMaxBlockBytes = 256;
-// A leader copies its bundle array in every step, so a larger one is divided among more leaders.
-constexpr std::int64_t kMaxBundleArrayBytes = 1 * kMiB;
+// Between nodes, the messages that a bundle saves rise with the node's size.
+constexpr std::int64_t kMaxBlockBytesPerNodeMember = 128;
+constexpr std::int64_t kMaxBlockBytesOnDenseNodes = 2 * kKiB;
 
-int select_max_unit_size(const Plan& plan, std::int64_t block_bytes) {
-  if (plan.is_single_node()) return 1;
-  const RankOrder& order = plan.get_order();
-  const std::int64_t row_bytes = std::max<std::int64_t>(block_bytes, 1) * order.get_size();
-  int unit_size =
-      static_cast<int>(std::clamp<std::int64_t>(kMaxBundleArrayBytes / row_bytes, 1, order.get_max_node_size()));
-  // Nodes that are smaller than a unit add padding.
-  while (unit_size > 1 && block_bytes * unit_size * unit_size * order.get_node_count() > kMaxBundleArrayBytes)
-    unit_size /= 2;
-  return unit_size;
-}
-
-// A member's row has its blocks in the order [distance][member of the other unit], and the bundle array has the order
-// [distance][source member][destination member].
+// The arrays have these orders, padded to the largest unit and lane. A distance is that of the other unit.
+//   a rank's input      [lane][distance][member of that lane]
+//   a leader's input    [source member][distance][member of the lane]
+//   its bundles         [distance][member of the lane][source member]
+//   its output          [member of the lane][distance][source member]
 class BruckAlltoall {
  public:
-  BruckAlltoall(Call& call, std::int64_t block_bytes)
+  BruckAlltoall(Call& call, const AlltoallLayout& layout)
       : call_(call),
-        partition_(call.get_order(), select_max_unit_size(call.get_plan(), block_bytes)),
-        unit_(partition_.find_unit(call.get_hierarchy().get_position())),
-        unit_count_(partition_.get_unit_count()),
-        members_(partition_.get_positions(unit_)),
-        unit_size_(partition_.get_max_unit_size()),
-        block_bytes_(block_bytes),
-        bundle_bytes_(block_bytes * unit_size_ * unit_size_),
-        row_bytes_(block_bytes * unit_size_ * unit_count_) {}
+        layout_(layout),
+        units_(layout_.get_units()),
+        position_(units_.get_order().get_position(call.get_rank())),
+        unit_(units_.find_unit(position_)),
+        unit_count_(units_.get_unit_count()),
+        members_(units_.get_positions(unit_)),
+        lane_(layout_.find_lane(unit_, position_)),
+        lane_members_(layout_.get_lane_positions(unit_, lane_)),
+        slice_bytes_(layout_.get_slice_byte_count()),
+        lane_input_bytes_(slice_bytes_ * layout_.get_max_lane_size() * unit_count_),
+        run_bytes_(slice_bytes_ * layout_.get_max_unit_size()),
+        bundle_bytes_(run_bytes_ * layout_.get_max_lane_size()) {
+    input_ = allocate_zeroed(lane_input_bytes_ * layout_.get_lane_count());
+    output_ = input_;
+    if (!is_leader()) return;
+    bundles_ = allocate_zeroed(bundle_bytes_ * unit_count_);
+    output_ = call.allocate(bundle_bytes_ * unit_count_);
+    incoming_ = call.allocate(bundle_bytes_ * unit_count_);
+  }
 
   Routine run(const BlockBuffer& input, const BlockBuffer& output) {
-    const bool is_leader = call_.get_hierarchy().get_position() == members_.begin;
-    rows_ = allocate_zeroed(row_bytes_ * (is_leader ? members_.get_size() : 1));
-    visit_row(1, [&](int rank, std::byte* data) {
-      call_.copy_block(call_.get_rank(), input.get_block(rank), wrap_bytes(data, block_bytes_));
-    });
-    if (is_leader) {
-      co_await exchange_rows();
-    } else {
-      call_.send(partition_.get_leader_rank(unit_), get_row(0));
-      call_.receive(partition_.get_leader_rank(unit_), get_row(0));
+    const std::int64_t block_bytes = output.get_byte_count(0);
+    call_.check_byte_count(call_.get_rank(), input.get_byte_count(0), block_bytes);
+    std::int64_t offset = 0;
+    do {
+      const std::int64_t byte_count = std::min(slice_bytes_, block_bytes - offset);
+      if (!call_.has_failed()) pack_slices(input, offset, byte_count);
+      post_input();
       co_await call_.wait_for_all();
-    }
-    visit_row(-1, [&](int rank, std::byte* data) { call_.unpack(data, output.get_block(rank)); });
+      if (is_leader()) {
+        co_await exchange_bundles();
+      } else {
+        call_.receive(get_leader_rank(unit_, lane_), get_output(0));
+      }
+      co_await call_.wait_for_all();
+      if (!call_.has_failed()) unpack_slices(output, offset, byte_count);
+      offset += slice_bytes_;
+    } while (offset < block_bytes);
   }
 
  private:
+  bool is_leader() const { return position_ == lane_members_.begin; }
+  int get_rank(int position) const { return units_.get_order().get_rank(position); }
+  int get_leader_rank(int unit, int lane) const { return get_rank(layout_.get_lane_positions(unit, lane).begin); }
+  std::byte* get_output_data(int lane_member) const { return output_ + run_bytes_ * unit_count_ * lane_member; }
+  TypedBuffer get_output(int lane_member) const {
+    return wrap_bytes(get_output_data(lane_member), run_bytes_ * unit_count_);
+  }
+
   // Padding is sent, so it must not hold earlier contents of the heap.
   std::byte* allocate_zeroed(std::int64_t byte_count) {
     return static_cast<std::byte*>(std::memset(call_.allocate(byte_count), 0, byte_count));
   }
-  TypedBuffer get_row(int member) const { return wrap_bytes(rows_ + member * row_bytes_, row_bytes_); }
-  int get_member_rank(int member) const { return call_.get_order().get_rank(members_.begin + member); }
 
-  // Calls visit(rank, address) for each block of this rank's row. `direction` is 1 for destinations and -1 for sources.
-  template <typename Visit>
-  void visit_row(int direction, Visit visit) const {
+  void pack_slices(const BlockBuffer& input, std::int64_t offset, std::int64_t byte_count) const {
+    std::byte* run = input_;
+    for (int lane = 0; lane < layout_.get_lane_count(); ++lane) {
+      for (int distance = 0; distance < unit_count_; ++distance, run += slice_bytes_ * layout_.get_max_lane_size()) {
+        const Interval positions = layout_.get_lane_positions(units_.shift_unit(unit_, distance), lane);
+        for (int member = 0; member < positions.get_size(); ++member) {
+          input.get_block(get_rank(positions.begin + member))
+              .pack(offset, MutableByteView(run + member * slice_bytes_, byte_count));
+        }
+      }
+    }
+  }
+
+  void unpack_slices(const BlockBuffer& output, std::int64_t offset, std::int64_t byte_count) const {
     for (int distance = 0; distance < unit_count_; ++distance) {
-      const Interval positions = partition_.get_positions(partition_.shift_unit(unit_, direction * distance));
+      const Interval positions = units_.get_positions(units_.shift_unit(unit_, -distance));
       for (int member = 0; member < positions.get_size(); ++member) {
-        visit(call_.get_order().get_rank(positions.begin + member),
-              rows_ + (distance * unit_size_ + member) * block_bytes_);
+        output.get_block(get_rank(positions.begin + member))
+            .unpack(offset, ByteView(output_ + distance * run_bytes_ + member * slice_bytes_, byte_count));
       }
     }
   }
 
-  Routine exchange_rows() {
-    for (int member = 1; member < members_.get_size(); ++member)
-      call_.receive(get_member_rank(member), get_row(member));
-    co_await call_.wait_for_all();
-    bundles_ = allocate_zeroed(unit_count_ * bundle_bytes_);
-    copy_rows_to_bundles();
-    std::byte* outgoing = call_.allocate(unit_count_ * bundle_bytes_);
-    std::byte* incoming = call_.allocate(unit_count_ * bundle_bytes_);
-    for (int weight = 1; weight < unit_count_; weight *= kRadix) {
-      post_step(weight, outgoing, incoming);
-      co_await call_.wait_for_all();
-      const std::byte* next = incoming;
-      for (int digit = 1; digit < kRadix; ++digit) {
-        visit_bundles(weight, digit, [&](std::byte* bundle) {
-          copy_bytes(std::exchange(next, next + bundle_bytes_), bundle, bundle_bytes_);
-        });
+  // The members start with different lanes, so that they do not all write to one mailbox.
+  void post_input() {
+    for (int member = 0; is_leader() && member < members_.get_size(); ++member) {
+      std::byte* data = incoming_ + member * lane_input_bytes_;
+      if (members_.begin + member == position_) {
+        copy_bytes(input_ + lane_ * lane_input_bytes_, data, lane_input_bytes_);
+      } else {
+        call_.receive(get_rank(members_.begin + member), wrap_bytes(data, lane_input_bytes_));
       }
     }
-    copy_bundles_to_rows();
-    for (int member = 1; member < members_.get_size(); ++member) call_.send(get_member_rank(member), get_row(member));
-  }
-
-  template <typename Visit>
-  void visit_bundles(int weight, int digit, Visit visit) const {
-    for (int distance = digit * weight; distance < unit_count_; ++distance) {
-      if (distance / weight % kRadix == digit) visit(bundles_ + distance * bundle_bytes_);
+    for (int distance = is_leader() ? 1 : 0; distance < layout_.get_lane_count(); ++distance) {
+      const int lane = (lane_ + distance) % layout_.get_lane_count();
+      call_.send(get_leader_rank(unit_, lane), wrap_bytes(input_ + lane * lane_input_bytes_, lane_input_bytes_));
     }
   }
 
-  void post_step(int weight, std::byte* outgoing, std::byte* incoming) {
-    std::int64_t end = 0;
-    for (int digit = 1; digit < kRadix && digit * weight < unit_count_; ++digit) {
-      const std::int64_t begin = end;
-      visit_bundles(weight, digit, [&](std::byte* bundle) {
-        copy_bytes(bundle, outgoing + std::exchange(end, end + bundle_bytes_), bundle_bytes_);
-      });
-      call_.receive(partition_.get_leader_rank(partition_.shift_unit(unit_, -digit * weight)),
-                    wrap_bytes(incoming + begin, end - begin));
-      call_.send(partition_.get_leader_rank(partition_.shift_unit(unit_, digit * weight)),
-                 wrap_bytes(outgoing + begin, end - begin));
+  Routine exchange_bundles() {
+    copy_input_to_bundles();
+    for (std::int64_t weight = 1; weight < unit_count_; weight *= layout_.get_radix()) {
+      co_await run_step(static_cast<int>(weight));
     }
-  }
-
-  void copy_rows_to_bundles() const {
-    const std::int64_t run_bytes = unit_size_ * block_bytes_;
-    for (int member = 0; member < members_.get_size(); ++member) {
+    for (int member = 0; member < lane_members_.get_size(); ++member) {
       for (int distance = 0; distance < unit_count_; ++distance) {
-        copy_bytes(rows_ + member * row_bytes_ + distance * run_bytes,
-                   bundles_ + distance * bundle_bytes_ + member * run_bytes, run_bytes);
+        copy_bytes(bundles_ + distance * bundle_bytes_ + member * run_bytes_,
+                   get_output_data(member) + distance * run_bytes_, run_bytes_);
+      }
+      if (member > 0) call_.send(get_rank(lane_members_.begin + member), get_output(member));
+    }
+  }
+
+  void copy_input_to_bundles() const {
+    const std::byte* slice = incoming_;
+    for (int source = 0; source < members_.get_size(); ++source) {
+      for (int index = 0; index < unit_count_ * layout_.get_max_lane_size(); ++index, slice += slice_bytes_) {
+        copy_bytes(slice, bundles_ + index * run_bytes_ + source * slice_bytes_, slice_bytes_);
       }
     }
   }
 
-  void copy_bundles_to_rows() const {
-    for (int member = 0; member < members_.get_size(); ++member) {
-      for (int index = 0; index < unit_count_ * unit_size_; ++index) {
-        copy_bytes(bundles_ + (index * unit_size_ + member) * block_bytes_,
-                   rows_ + member * row_bytes_ + index * block_bytes_, block_bytes_);
-      }
+  // The outgoing messages use the space of the output.
+  Routine run_step(int weight) {
+    const int digit_count = std::min(layout_.get_radix(), (unit_count_ - 1) / weight + 1);
+    std::byte* outgoing = output_;
+    std::byte* incoming = incoming_;
+    for (int digit = 1; digit < digit_count; ++digit) {
+      const std::byte* const first_incoming = incoming;
+      const std::byte* const first_outgoing = outgoing;
+      const int source_unit = units_.shift_unit(unit_, -digit * weight);
+      visit_bundles(source_unit, weight, digit, [&](std::byte* /*bundle*/, std::int64_t size) { incoming += size; });
+      visit_bundles(unit_, weight, digit, [&](const std::byte* bundle, std::int64_t size) {
+        copy_bytes(bundle, std::exchange(outgoing, outgoing + size), size);
+      });
+      call_.receive(get_leader_rank(source_unit, lane_), wrap_bytes(first_incoming, incoming - first_incoming));
+      call_.send(get_leader_rank(units_.shift_unit(unit_, digit * weight), lane_),
+                 wrap_bytes(first_outgoing, outgoing - first_outgoing));
+      co_await call_.wait_for_window(2 * Call::kWindowSize);
     }
+    co_await call_.wait_for_all();
+    incoming = incoming_;
+    for (int digit = 1; digit < digit_count; ++digit) {
+      visit_bundles(units_.shift_unit(unit_, -digit * weight), weight, digit,
+                    [&](std::byte* bundle, std::int64_t size) {
+                      copy_bytes(std::exchange(incoming, incoming + size), bundle, size);
+                    });
+    }
+  }
+
+  // Calls visit(address in this rank's array, byte count) for each bundle of one message of `source_unit`.
+  template <typename Visit>
+  void visit_bundles(int source_unit, int weight, int digit, Visit visit) const {
+    layout_.visit_bundles(source_unit, lane_, weight, digit, [&](int distance, int block_count) {
+      visit(bundles_ + distance * bundle_bytes_, block_count * slice_bytes_);
+    });
   }
 
   Call& call_;
-  const Partition partition_;
+  const AlltoallLayout& layout_;
+  const Partition& units_;
+  const int position_;
   const int unit_;
   const int unit_count_;
   const Interval members_;
-  const int unit_size_;
-  const std::int64_t block_bytes_;
+  const int lane_;
+  const Interval lane_members_;
+  const std::int64_t slice_bytes_;
+  const std::int64_t lane_input_bytes_;  // from one member to one leader
+  const std::int64_t run_bytes_;         // from one unit to one rank
   const std::int64_t bundle_bytes_;
-  const std::int64_t row_bytes_;
-  std::byte* rows_ = nullptr;
+  std::byte* input_;
+  std::byte* output_;  // Only a leader's is apart from its input.
   std::byte* bundles_ = nullptr;
+  std::byte* incoming_ = nullptr;
 };
 
 }  // namespace
 
 bool should_use_bruck_alltoall(Call& call, std::int64_t block_byte_count) {
-  return block_byte_count <= kMaxBlockBytes &&
-         (!call.get_plan().is_single_node() || call.get_size() > kMaxPairwiseRankCount);
+  if (call.get_plan().is_single_node())
+    return block_byte_count <= kMaxBlockBytes && call.get_size() > kMaxPairwiseRankCount;
+  const std::int64_t mean_node_size = call.get_size() / call.get_order().get_node_count();
+  return block_byte_count <=
+         std::clamp(kMaxBlockBytesPerNodeMember * mean_node_size, kMaxBlockBytes, kMaxBlockBytesOnDenseNodes);
 }
 
-Routine run_bruck_alltoall(Call& call, const BlockBuffer& input, const BlockBuffer& output) {
-  BruckAlltoall alltoall(call, output.get_byte_count(0));
+Routine run_bruck_alltoall(Call& call, AlltoallLayout layout, const BlockBuffer& input, const BlockBuffer& output) {
+  BruckAlltoall alltoall(call, layout);
   co_await alltoall.run(input, output);
 }
 

@@ -1,6 +1,8 @@
 #include "collective/rank_order.h"
 
 #include <algorithm>
+#include <cstdint>
+#include <utility>
 
 namespace libra {
 namespace {
@@ -44,18 +46,38 @@ int RankOrder::find_node(int position) const {
          1;
 }
 
-Partition::Partition(const RankOrder& order, int max_unit_size) : order_(order) {
-  if (max_unit_size == 1) return;
-  bounds_.reserve(order.get_node_count() + 1);
-  bounds_.push_back(0);
-  for (int node = 0; node < order.get_node_count(); ++node) {
-    const Interval positions = order.get_node_positions(node);
-    const int unit_count = (positions.get_size() - 1) / max_unit_size + 1;
-    for (int unit = 1; unit <= unit_count; ++unit) {
-      bounds_.push_back(positions.begin + positions.get_size() * unit / unit_count);
-    }
-    max_unit_size_ = std::max(max_unit_size_, (positions.get_size() - 1) / unit_count + 1);
+Partition::Partition(const RankOrder& order) : order_(order) {
+  if (order.get_node_count() == 1) return;
+  for (int node = 0; node <= order.get_node_count(); ++node) bounds_.push_back(order.get_first_position(node));
+}
+
+Partition Partition::create_balanced(const RankOrder& order) {
+  Partition partition(order);
+  if (partition.is_by_rank()) return partition;
+  const std::int64_t size = order.get_size();
+  const int node_size = order.get_max_node_size();
+  std::vector<int>& bounds = partition.bounds_;
+  for (const int bound : std::exchange(bounds, {0})) {
+    if (2 * (bound - bounds.back()) >= node_size && 2 * (size - bound) >= node_size) bounds.push_back(bound);
   }
+  bounds.push_back(order.get_size());
+  if (std::int64_t{partition.find_max_unit_size()} * partition.get_unit_count() <= size + size / 3) return partition;
+  const int unit_count = (order.get_size() - 1) / node_size + 1;
+  bounds.clear();
+  for (int unit = 0; unit <= unit_count; ++unit) bounds.push_back(static_cast<int>(size * unit / unit_count));
+  return partition;
+}
+
+int Partition::find_min_unit_size() const {
+  int size = get_positions(0).get_size();
+  for (int unit = 1; unit + 1 < std::ssize(bounds_); ++unit) size = std::min(size, get_positions(unit).get_size());
+  return size;
+}
+
+int Partition::find_max_unit_size() const {
+  int size = get_positions(0).get_size();
+  for (int unit = 1; unit + 1 < std::ssize(bounds_); ++unit) size = std::max(size, get_positions(unit).get_size());
+  return size;
 }
 
 int Partition::find_unit(int position) const {

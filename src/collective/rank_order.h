@@ -45,14 +45,17 @@ class RankOrder {
   int max_node_size_ = 0;
 };
 
-// A division of the positions into consecutive intervals, the units: the nodes, parts of them, or the single ranks.
+// A division of the positions into consecutive intervals, the units: the nodes, or the ranks of a single node.
 class Partition {
  public:
-  // Divides each node evenly into the fewest units of at most `max_unit_size` ranks.
-  Partition(const RankOrder& order, int max_unit_size);
+  explicit Partition(const RankOrder& order);
+  // The units have similar sizes: a small node joins its neighbour, and very uneven nodes give way to equal intervals.
+  static Partition create_balanced(const RankOrder& order);
 
+  const RankOrder& get_order() const { return order_; }
   int get_unit_count() const { return is_by_rank() ? order_.get_size() : static_cast<int>(bounds_.size()) - 1; }
-  int get_max_unit_size() const { return max_unit_size_; }
+  int find_min_unit_size() const;
+  int find_max_unit_size() const;
   int find_unit(int position) const;
   int get_first_position(int unit) const { return is_by_rank() ? unit : bounds_[unit]; }
   Interval get_positions(int unit) const { return {get_first_position(unit), get_first_position(unit + 1)}; }
@@ -65,7 +68,6 @@ class Partition {
 
   const RankOrder& order_;
   std::vector<int> bounds_;
-  int max_unit_size_ = 1;
 };
 
 }  // namespace libra
