@@ -7,6 +7,9 @@ constexpr std::int32_t kMaxAllowance = 4 * kMiB;
 // The last kReservedBudget bytes go only to first grants, so that busy senders cannot starve new ones.
 constexpr std::int32_t kReservedBudget = 1 * kMiB;
 constexpr Duration kRecallInterval = std::chrono::milliseconds(100);
+// The neighbours of a stencil also look idle for that long, so they keep enough for short messages.
+constexpr Duration kIncastRecallInterval = std::chrono::milliseconds(2);
+constexpr std::int32_t kAllowanceKeptInIncast = 2 * kBaseAllowance;
 
 }  // namespace
 
@@ -18,20 +21,19 @@ InitialAllowances compute_initial_allowances(const NodeSegment& segment) {
 }
 
 void Credits::grow_allowance(Peer& peer, std::int64_t required_allowance) {
-  if (deferring_sender_count_ > kMaxNeighborCount) return;
+  if (is_incast()) return;
   const std::int64_t allowance = peer.receive_allowance;
   const std::int64_t target =
       std::clamp<std::int64_t>(std::max(required_allowance, allowance * 5 / 4), kBaseAllowance, kMaxAllowance);
-  const std::int64_t available = std::max<std::int64_t>(
-      free_budget_ - kReservedBudget, std::min<std::int64_t>(free_budget_, kBaseAllowance - allowance));
-  if (available < target - allowance) {
-    if (const TimePoint now = Clock::now(); now >= next_recall_time_) recall_idle_allowances(now);
-  }
+  const std::int64_t budget = free_budget_ - lent_budget_;
+  const std::int64_t available = std::max(budget - kReservedBudget, std::min(budget, kBaseAllowance - allowance));
+  if (available < target - allowance) recall_idle_allowances(kRecallInterval, 0);
   grant_credit(peer, std::min(available, target - allowance));
 }
 
 void Credits::grant_credit(Peer& peer, std::int64_t amount) {
   if (amount <= 0) return;
+  if (peer.receive_allowance == peers_.get_initial_allowance(peer.is_local)) grantees_.push_back(&peer);
   free_budget_ -= static_cast<std::int32_t>(amount);
   peer.receive_allowance += static_cast<std::int32_t>(amount);
   outbox_.send_control(peer, {.kind = PacketKind::kCreditGrant, .amount = static_cast<std::uint32_t>(amount)});
@@ -39,20 +41,23 @@ void Credits::grant_credit(Peer& peer, std::int64_t amount) {
 
 void Credits::return_credit(Peer& peer) { outbox_.send_control(peer, {PacketKind::kCredit}); }
 
+void Credits::recall_for_window() { recall_idle_allowances(kIncastRecallInterval, kAllowanceKeptInIncast); }
+
 // A peer is idle if nothing has arrived from it since the previous sweep.
-void Credits::recall_idle_allowances(TimePoint now) {
-  next_recall_time_ = now + kRecallInterval;
-  peers_.visit_peers([&](Peer& peer) {
-    const bool is_idle = !std::exchange(peer.has_recent_arrival, false) && peer.unconsumed_cost == 0;
-    if (is_idle && peer.receive_allowance > peers_.get_initial_allowance(peer.is_local) && !outbox_.has_backlog(peer) &&
-        !std::exchange(peer.is_recalled, true)) {
-      outbox_.send_control(peer, {PacketKind::kCreditRecall});
+void Credits::recall_idle_allowances(Duration interval, std::int32_t kept_allowance) {
+  const TimePoint now = Clock::now();
+  if (now - recall_time_ < interval) return;
+  recall_time_ = now;
+  for (Peer* peer : grantees_) {
+    const bool is_idle = !std::exchange(peer->has_recent_arrival, false) && peer->unconsumed_cost <= kept_allowance;
+    if (is_idle && peer->receive_allowance > kept_allowance && !outbox_.has_backlog(*peer) && !std::exchange(peer->is_recalled, true)) {
+      outbox_.send_control(*peer, {.kind = PacketKind::kCreditRecall, .amount = static_cast<std::uint32_t>(kept_allowance)});
     }
-  });
+  }
 }
 
-void Credits::yield_unused_allowance(Peer& peer) {
-  const std::int32_t amount = peer.send_credit - peers_.get_initial_allowance(peer.is_local);
+void Credits::yield_unused_allowance(Peer& peer, std::int32_t kept_allowance) {
+  const std::int32_t amount = peer.send_credit - std::max(kept_allowance, peers_.get_initial_allowance(peer.is_local));
   if (amount <= 0) return;
   peer.send_credit -= amount;
   peer.send_allowance -= amount;
@@ -66,10 +71,12 @@ void Credits::handle_packet(Peer& peer, Packet& packet) {
     peer.send_allowance += amount;
     peer.send_credit += amount;
   } else if (header.kind == PacketKind::kCreditRecall) {
-    yield_unused_allowance(peer);
+    yield_unused_allowance(peer, amount);
   } else if (header.kind == PacketKind::kCreditYield) {
     peer.receive_allowance -= amount;
     free_budget_ += amount;
+    peer.is_recalled = false;
+    if (peer.receive_allowance == peers_.get_initial_allowance(peer.is_local)) std::erase(grantees_, &peer);
   }
 }
 

@@ -84,8 +84,17 @@ class Credits final : public PacketService {
     grow_allowance(peer, std::max(2 * std::int64_t{peer.receive_allowance}, 3 * cost));
   }
   // With more deferring senders than a stencil has neighbours, larger allowances would serve only the first few.
-  void set_deferring_sender_count(std::size_t count) { deferring_sender_count_ = count; }
+  // That state lasts until few senders are left.
+  bool is_incast() const { return is_incast_; }
+  void set_deferring_sender_count(std::size_t count) {
+    deferring_sender_count_ = count;
+    is_incast_ = count > (is_incast_ ? kMaxDoubledSenderCount : kMaxNeighborCount);
+  }
   std::int32_t get_free_budget() const { return free_budget_; }
+  // The part of the free budget that the PullScheduler has lent, and that allowances must not take.
+  void set_lent_budget(std::int64_t amount) { lent_budget_ = amount; }
+  // For a rank that reads an incast, whose first senders have got allowances that the window now needs.
+  void recall_for_window();
 
   // Credit returns with the next packet to the peer, or in a packet of its own once much is owed.
   void refund(Peer& peer, std::int32_t cost) {
@@ -107,14 +116,17 @@ class Credits final : public PacketService {
   void grow_allowance(Peer& peer, std::int64_t required_allowance);
   void grant_credit(Peer& peer, std::int64_t amount);
   void return_credit(Peer& peer);
-  void recall_idle_allowances(TimePoint now);
-  void yield_unused_allowance(Peer& peer);
+  void recall_idle_allowances(Duration interval, std::int32_t kept_allowance);
+  void yield_unused_allowance(Peer& peer, std::int32_t kept_allowance);
 
   PeerTable& peers_;
   Outbox& outbox_;
   std::int32_t free_budget_ = kGrowthCreditBudget;
   std::size_t deferring_sender_count_ = 0;
-  TimePoint next_recall_time_;
+  bool is_incast_ = false;
+  std::int64_t lent_budget_ = 0;
+  std::vector<Peer*> grantees_;  // the peers whose allowance exceeds the initial one
+  TimePoint recall_time_;
 };
 
 }  // namespace libra

@@ -51,19 +51,27 @@ void PullScheduler::record_unexpected_message(const MatchKey& key) {
 std::int32_t PullScheduler::repay_loan(Peer& peer, std::int32_t cost) {
   const auto amount = static_cast<std::int32_t>(std::min<std::int64_t>(cost, peer.lent_cost));
   peer.lent_cost -= amount;
-  lent_cost_ -= amount;
+  add_lent_cost(-amount);
   if (peer.lent_cost == 0) handle_repayment(peer);
   return cost - amount;
 }
 
 // A source that repays twice in a row is being read sequentially.
 void PullScheduler::handle_repayment(const Peer& peer) {
+  if (credits_.is_incast()) credits_.recall_for_window();
   const auto entry = sources_.find(peer.rank);
   if (entry != sources_.end() && entry->second.open_pull_count > 0) return;
-  const bool is_sequential = std::exchange(latest_rank_, peer.rank) == peer.rank;
+  const bool is_sequential = latest_rank_ == peer.rank;
+  set_latest_rank(peer.rank);
   if (entry != sources_.end() && !(is_sequential && try_pull_in_order(entry->second))) ready_ranks_.insert(peer.rank);
   has_new_demand_ = true;
   read_ahead();
+}
+
+void PullScheduler::set_latest_rank(int rank) {
+  if (rank == latest_rank_) return;
+  is_reading_whole_queues_ = emptied_queue_cost_ > 0 && !sources_.contains(latest_rank_);
+  latest_rank_ = rank;
 }
 
 void PullScheduler::handle_packet(Peer& peer, Packet& packet) {
@@ -80,9 +88,17 @@ void PullScheduler::handle_packet(Peer& peer, Packet& packet) {
     return credits_.record_deferral(peer, deferral.cost);
   }
   --open_pull_count_;
-  if (--source.open_pull_count == 0 && source.cost == 0) sources_.erase(peer.rank);
+  source.pulled_cost -= deferral.unused_budget;
+  if (--source.open_pull_count == 0 && source.cost == 0) {
+    emptied_queue_cost_ = source.pulled_cost;
+    sources_.erase(peer.rank);
+  }
   credits_.set_deferring_sender_count(sources_.size());
-  if (sources_.empty()) probed_keys_.clear();
+  if (sources_.empty()) {
+    probed_keys_.clear();
+    emptied_queue_cost_ = 0;
+    is_reading_whole_queues_ = false;
+  }
   credits_.refund(peer, repay_loan(peer, deferral.unused_budget));
 }
 
@@ -96,7 +112,7 @@ bool PullScheduler::poll(bool is_forced) {
   const bool has_match = !overtaking_.is_empty() && match_overtaking_();
   collect_demands(is_new_period);
   visit_demanded_sources([&](Source& source, std::span<const Demand> /*demands*/) {
-    if (source.peer->lent_cost == 0 && try_pull_in_order(source)) latest_rank_ = source.peer->rank;
+    if (source.peer->lent_cost == 0 && try_pull_in_order(source)) set_latest_rank(source.peer->rank);
   });
   read_ahead();
   next_poll_time_ = compute_next_time(now, demands_.size());
@@ -181,15 +197,20 @@ void PullScheduler::send_keys(Source& source, std::span<const Demand> demands, s
   }
 }
 
-// It may fill a third of the window, and two thirds from the sources just after the latest one.
+// It may fill a third of the window, and another from the sources just after the latest one. If an incast is read queue by queue, it takes
+// whole queues and most of the window instead, since the bytes in flight per round trip bound the rate.
 void PullScheduler::read_ahead() {
+  const bool is_deep = credits_.is_incast() && is_reading_whole_queues_;
+  const std::int64_t far_size = compute_read_ahead_size();
+  const std::int64_t near_size = is_deep ? compute_window_size() * 3 / 4 : far_size;
+  const std::int64_t max_size = is_deep ? compute_window_size() * 7 / 8 : 2 * far_size;
   while (!ready_ranks_.empty()) {
     const auto next = ready_ranks_.upper_bound(latest_rank_);
     const int rank = next != ready_ranks_.end() ? *next : *ready_ranks_.begin();
     Source& source = sources_.at(rank);
-    const std::int64_t budget = compute_share(source);
-    const bool is_near = rank > latest_rank_ && (rank - latest_rank_) * budget <= compute_read_ahead_size();
-    if (lent_cost_ + budget > (is_near ? 2 : 1) * compute_read_ahead_size()) return;
+    const std::int64_t budget = std::max(compute_share(source), is_deep ? std::min(emptied_queue_cost_, far_size) : 0);
+    const bool is_near = rank > latest_rank_ && (rank - latest_rank_) * budget <= near_size;
+    if (lent_cost_ + budget > (is_near ? max_size : far_size)) return;
     send_pull(source, budget, {});
   }
 }
@@ -204,7 +225,8 @@ bool PullScheduler::try_pull_in_order(Source& source) {
 void PullScheduler::send_pull(Source& source, std::int64_t budget, std::span<const MatchKey> keys) {
   Peer& peer = *source.peer;
   peer.lent_cost += budget;
-  lent_cost_ += budget;
+  add_lent_cost(budget);
+  source.pulled_cost += budget;
   ++source.open_pull_count;
   ++open_pull_count_;
   ++sent_pull_count_;
@@ -217,8 +239,15 @@ void PullScheduler::send_pull(Source& source, std::int64_t budget, std::span<con
   });
 }
 
-// The window also uses half of the budget that the allowances leave beyond its own minimum.
+void PullScheduler::add_lent_cost(std::int64_t cost) {
+  lent_cost_ += cost;
+  credits_.set_lent_budget(std::max<std::int64_t>(lent_cost_ - kMinWindowSize, 0));
+}
+
+// The window also uses the budget that the allowances leave: most of it in an incast, where they do not grow, and
+// otherwise half of what exceeds its own minimum.
 std::int64_t PullScheduler::compute_window_size() const {
+  if (credits_.is_incast()) return kMinWindowSize + credits_.get_free_budget() * 3 / 4;
   return kMinWindowSize + std::max<std::int64_t>(credits_.get_free_budget() - kMinWindowSize, 0) / 2;
 }
 

@@ -55,6 +55,7 @@ class PullScheduler final : public PacketService {
     std::int32_t first_cost;
     int open_pull_count;
     std::uint64_t key_hash;  // of the keys that matched nothing in the present queue, or 0
+    std::int64_t pulled_cost;
   };
 
   struct Demand {
@@ -74,6 +75,8 @@ class PullScheduler final : public PacketService {
   bool try_pull_in_order(Source& source);
   void send_pull(Source& source, std::int64_t budget, std::span<const MatchKey> keys);
   void handle_repayment(const Peer& peer);
+  void set_latest_rank(int rank);
+  void add_lent_cost(std::int64_t cost);
   std::int64_t compute_window_size() const;
   std::int64_t compute_read_ahead_size() const { return compute_window_size() / 3; }
   std::int64_t compute_share(const Source& source) const;
@@ -93,6 +96,8 @@ class PullScheduler final : public PacketService {
   std::uint64_t sent_pull_count_ = 0;
   int latest_rank_ = -1;  // that was demanded or has repaid its loan
   int next_swept_rank_ = 0;
+  std::int64_t emptied_queue_cost_ = 0;  // of the latest queue that pulls have emptied
+  bool is_reading_whole_queues_ = false;
   bool has_new_demand_ = false;
   TimePoint next_period_time_;
   TimePoint next_poll_time_;
