@@ -3,6 +3,7 @@
 // forms only one end knows a block's size, so the sizes pass through the tree first, in the direction of the data.
 // On an intercommunicator all blocks go directly.
 #include <algorithm>
+#include <numeric>
 
 #include "collective/definition.h"
 #include "collective/stream_transfers.h"
@@ -14,6 +15,11 @@ namespace {
 constexpr std::int64_t kMaxForwardedBytes = 2 * kKiB;
 // The shortest direct blocks fill a clearance window of 2 MiB per round trip.
 constexpr std::int64_t kRootWindowSize = 1024;
+// The root posts transfers in batches, so that their control packets share writes.
+constexpr std::int64_t kRootBatchSize = 256;
+// This many nodes take turns of a few blocks, since one connection rarely fills the root's link.
+constexpr int kConcurrentNodeCount = 16;
+constexpr int kBlocksPerTurn = 4;
 
 struct RootedArguments {
   std::optional<RetainedBuffer> own_block;  // Empty for MPI_IN_PLACE and at the root of an intercommunicator.
@@ -46,6 +52,25 @@ void post_direct_transfer(Call& call, bool is_send, int peer_rank, const TypedBu
   call.receive_from_peer(peer_rank, block);
 }
 
+PooledVector<int> list_peers_in_transfer_order(const Call& call) {
+  PooledVector<int> ranks(call.get_communicator().get_peer_count());
+  std::iota(ranks.begin(), ranks.end(), 0);
+  if (call.get_communicator().is_intercommunicator() || call.get_plan().is_single_node()) return ranks;
+  const RankOrder& order = call.get_order();
+  ranks.clear();
+  for (int first_node = 0; first_node < order.get_node_count(); first_node += kConcurrentNodeCount) {
+    const int end_node = std::min(first_node + kConcurrentNodeCount, order.get_node_count());
+    for (int offset = 0; offset < order.get_max_node_size(); offset += kBlocksPerTurn) {
+      for (int node = first_node; node < end_node; ++node) {
+        const auto [begin, end] = order.get_node_positions(node);
+        for (int position = begin + offset; position < std::min(begin + offset + kBlocksPerTurn, end); ++position)
+          ranks.push_back(order.get_rank(position));
+      }
+    }
+  }
+  return ranks;
+}
+
 // `is_direct(rank)` selects the blocks. A rank other than the root is asked only about its own.
 template <typename IsDirect>
 Routine transfer_directly(Call& call, const RootedArguments& arguments, IsDirect is_direct) {
@@ -54,10 +79,11 @@ Routine transfer_directly(Call& call, const RootedArguments& arguments, IsDirect
       post_direct_transfer(call, arguments.is_gather, arguments.root, *arguments.own_block);
     co_return;
   }
-  for (int rank = 0; rank < call.get_communicator().get_peer_count(); ++rank) {
+  int count = 0;
+  for (const int rank : list_peers_in_transfer_order(call)) {
     if (!is_direct(rank)) continue;
     post_direct_transfer(call, !arguments.is_gather, rank, arguments.root_blocks.get_block(rank));
-    co_await call.wait_for_window(kRootWindowSize);
+    if (++count % kRootBatchSize == 0) co_await call.wait_for_window(kRootWindowSize - kRootBatchSize);
   }
 }
 
