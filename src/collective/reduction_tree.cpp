@@ -20,8 +20,8 @@ bool are_siblings(Interval left, Interval right, int rank_count) {
 // Replaces siblings by their parent until none remain. Returns the subtrees in rank order and appends the merges.
 std::vector<Subtree> merge_siblings(std::vector<Subtree> subtrees, int rank_count,
                                     std::vector<MergeProgram::Step>& steps) {
-  std::sort(subtrees.begin(), subtrees.end(),
-            [](const Subtree& left, const Subtree& right) { return left.ranks.begin < right.ranks.begin; });
+  const auto get_first_rank = [](const Subtree& subtree) { return subtree.ranks.begin; };
+  if (!std::ranges::is_sorted(subtrees, {}, get_first_rank)) std::ranges::sort(subtrees, {}, get_first_rank);
   std::vector<Subtree> merged;
   for (Subtree subtree : subtrees) {
     while (!merged.empty() && are_siblings(merged.back().ranks, subtree.ranks, rank_count)) {
@@ -34,14 +34,20 @@ std::vector<Subtree> merge_siblings(std::vector<Subtree> subtrees, int rank_coun
   return merged;
 }
 
+// Each run of consecutive ranks enters as aligned blocks, so the merges are few.
 std::vector<Subtree> list_whole_subtrees(const RankOrder& order, Interval positions) {
-  std::vector<Subtree> leaves;
-  for (int position = positions.begin; position < positions.end; ++position) {
-    const int rank = order.get_rank(position);
-    leaves.push_back({{rank, rank + 1}});
+  std::vector<Subtree> blocks;
+  for (int position = positions.begin; position < positions.end;) {
+    int rank = order.get_rank(position);
+    int end_rank = rank + 1;
+    for (++position; position < positions.end && order.get_rank(position) == end_rank; ++position) ++end_rank;
+    for (; rank < end_rank; rank = blocks.back().ranks.end) {
+      const auto max_size = std::bit_floor(static_cast<unsigned>(end_rank - rank));
+      blocks.push_back({{rank, rank + (1 << std::countr_zero(static_cast<unsigned>(rank) | max_size))}});
+    }
   }
   std::vector<MergeProgram::Step> steps;
-  return merge_siblings(std::move(leaves), order.get_size(), steps);
+  return merge_siblings(std::move(blocks), order.get_size(), steps);
 }
 
 }  // namespace

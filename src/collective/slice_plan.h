@@ -45,7 +45,7 @@ struct SlicePlan {
   std::vector<Slice> final_slices;
 };
 
-// O(ranks) time, and O(kMaxSliceCount * levels) memory.
+// O(nodes) time, and O(kMaxSliceCount * levels) memory.
 SlicePlan create_slice_plan(const RankOrder& order, int position);
 
 }  // namespace libra

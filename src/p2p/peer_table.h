@@ -1,9 +1,9 @@
 #pragma once
 
 #include <cstdint>
-#include <vector>
 
 #include "base/index_pool.h"
+#include "base/zeroed_array.h"
 #include "p2p/fragment_writer.h"
 #include "p2p/queue_index.h"
 #include "transport/node_segment.h"
@@ -50,15 +50,15 @@ struct InitialAllowances {
   std::int32_t remote;
 };
 
-// Creates peers on first use. A rank that is never contacted costs 4 bytes.
+// Creates peers on first use. Ranks that are never contacted cost only address space.
 class PeerTable {
  public:
   PeerTable(const NodeSegment& segment, InitialAllowances initial_allowances)
       : segment_(segment),
         initial_allowances_(initial_allowances),
-        indices_(segment.get_configuration().placement.get_rank_count(), kNoEntry) {}
+        peers_by_rank_(segment.get_configuration().placement.get_rank_count()) {}
 
-  Peer& get_peer(int rank) { return indices_[rank] != kNoEntry ? peers_[indices_[rank]] : create_peer(rank); }
+  Peer& get_peer(int rank) { return peers_by_rank_[rank] != nullptr ? *peers_by_rank_[rank] : create_peer(rank); }
   std::int32_t get_initial_allowance(bool is_local) const {
     return is_local ? initial_allowances_.local : initial_allowances_.remote;
   }
@@ -73,18 +73,18 @@ class PeerTable {
     const int local_index = segment_.get_local_index(rank);
     const bool is_local = local_index >= 0 && local_index < segment_.get_local_rank_count();
     const std::int32_t allowance = get_initial_allowance(is_local);
-    indices_[rank] = peers_.allocate();
-    return peers_[indices_[rank]] = {.rank = rank,
-                                     .endpoint = is_local ? local_index : segment_.get_agent_endpoint(),
-                                     .is_local = is_local,
-                                     .send_allowance = allowance,
-                                     .send_credit = allowance,
-                                     .receive_allowance = allowance};
+    peers_by_rank_[rank] = &peers_[peers_.allocate()];
+    return *peers_by_rank_[rank] = {.rank = rank,
+                                    .endpoint = is_local ? local_index : segment_.get_agent_endpoint(),
+                                    .is_local = is_local,
+                                    .send_allowance = allowance,
+                                    .send_credit = allowance,
+                                    .receive_allowance = allowance};
   }
 
   const NodeSegment& segment_;
   InitialAllowances initial_allowances_;
-  std::vector<std::uint32_t> indices_;
+  ZeroedArray<Peer*> peers_by_rank_;
   IndexPool<Peer> peers_;
 };
 

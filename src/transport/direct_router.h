@@ -18,6 +18,7 @@
 #include <map>
 
 #include "base/file_descriptor.h"
+#include "base/zeroed_array.h"
 #include "transport/remote_transport.h"
 
 namespace libra {
@@ -85,7 +86,7 @@ class DirectRouter final : public RemoteTransport {
   const NodeSegment& segment_;
   Port& port_;
   PacketHandler handler_;
-  std::vector<std::uint8_t> packet_counts_;  // by destination, until it counts as frequent
+  ZeroedArray<std::uint8_t> packet_counts_;  // by destination, until it counts as frequent
   bool may_switch_ = true;
   std::uint64_t poll_count_ = 0;
   std::vector<Release> releases_;
