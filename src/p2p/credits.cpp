@@ -50,8 +50,10 @@ void Credits::recall_idle_allowances(Duration interval, std::int32_t kept_allowa
   recall_time_ = now;
   for (Peer* peer : grantees_) {
     const bool is_idle = !std::exchange(peer->has_recent_arrival, false) && peer->unconsumed_cost <= kept_allowance;
-    if (is_idle && peer->receive_allowance > kept_allowance && !outbox_.has_backlog(*peer) && !std::exchange(peer->is_recalled, true)) {
-      outbox_.send_control(*peer, {.kind = PacketKind::kCreditRecall, .amount = static_cast<std::uint32_t>(kept_allowance)});
+    if (is_idle && peer->receive_allowance > kept_allowance && !outbox_.has_backlog(*peer) &&
+        !std::exchange(peer->is_recalled, true)) {
+      outbox_.send_control(*peer,
+                           {.kind = PacketKind::kCreditRecall, .amount = static_cast<std::uint32_t>(kept_allowance)});
     }
   }
 }

@@ -197,8 +197,9 @@ void PullScheduler::send_keys(Source& source, std::span<const Demand> demands, s
   }
 }
 
-// It may fill a third of the window, and another from the sources just after the latest one. If an incast is read queue by queue, it takes
-// whole queues and most of the window instead, since the bytes in flight per round trip bound the rate.
+// It may fill a third of the window, and another from the sources just after the latest one. If an incast is read queue
+// by queue, it takes whole queues and most of the window instead, since the bytes in flight per round trip bound the
+// rate.
 void PullScheduler::read_ahead() {
   const bool is_deep = credits_.is_incast() && is_reading_whole_queues_;
   const std::int64_t far_size = compute_read_ahead_size();

@@ -11,8 +11,9 @@ constexpr std::int64_t kMinSingleCopySize = 16 * kKiB;
 // few if timeouts are rare, and up to kMaxPacingDelay if they recur.
 constexpr Duration kPacingTimeout = std::chrono::milliseconds(50);
 constexpr int kMaxPacingDelay = 1000;
-// An overlapped eager send from this size leaves over a direct link without a copy, and completes on the peer's
-// acknowledgement. If the program waits this many copy times for that, the bytes are copied after all.
+// An overlapped send from this size leaves over a direct link without a copy, and completes on the peer's
+// acknowledgement. If the program waits this many copy times for that, the bytes are copied after all. Any other
+// rendezvous copies only what is unacknowledged after its last write.
 constexpr std::int64_t kMinInPlaceSize = 192 * kKiB;
 constexpr int kInPlaceCopyDelayFactor = 16;
 // A clearance over a direct link takes a round trip, and the data then takes several copy times.
@@ -54,8 +55,14 @@ class Sender::Send final : public Request, public Recycled<Send> {
 
   ByteView get_contiguous_bytes() const { return ByteView(buffer.get_contiguous_data(), get_byte_count()); }
 
+  RemoteTransport* find_in_place_transport() const {
+    if (get_byte_count() < kMinInPlaceSize || buffer.get_contiguous_data() == nullptr) return nullptr;
+    return sender.outbox_.find_in_place_transport(peer);
+  }
+
   void complete() {
     transport = nullptr;
+    is_written = false;
     --sender.open_send_count_;
     sender.open_user_send_count_ -= is_library_context(header.message.context) ? 0 : 1;
     mark_complete();
@@ -95,10 +102,22 @@ class Sender::Send final : public Request, public Recycled<Send> {
     } else if (now - stall_start >= (is_served_directly ? kDirectStagingDelayFactor : 1) * copy_time) {
       sender.try_stage(*this, /*is_awaited=*/true);
     }
-    if (transport != nullptr && now - stall_start >= kInPlaceCopyDelayFactor * copy_time) {
-      transport->copy_payloads(peer.rank, get_contiguous_bytes());
-      complete();
-    }
+    if (is_written && now - stall_start >= kInPlaceCopyDelayFactor * copy_time) complete_by_copy();
+  }
+
+  void complete_by_copy() {
+    transport->copy_payloads(peer.rank, get_contiguous_bytes());
+    complete();
+  }
+
+  // Follows the last fragment.
+  void finish_writing() {
+    if (transport == nullptr) return complete();
+    is_written = true;
+    transport->request_release(peer.rank, [send = Ref(this)] {
+      if (!send->is_complete()) send->complete();
+    });
+    if (mode != SendMode::kOverlapped) complete_by_copy();
   }
 
   Sender& sender;
@@ -112,6 +131,7 @@ class Sender::Send final : public Request, public Recycled<Send> {
   bool is_paced = false;
   bool is_served_directly = false;  // see kServedBySenderFlag
   bool is_cancel_requested = false;
+  bool is_written = false;       // in place, and it waits only for the acknowledgement
   std::uint32_t slot_index = 0;  // or the index in DeferredSends
   std::int64_t written_byte_count = 0;
   RemoteTransport* transport = nullptr;  // set while it refers to the buffer
@@ -221,13 +241,7 @@ bool Sender::write_message(Send& send) {
     return false;
   }
   if (!write_fragments(send, {PacketKind::kEagerData}, send.get_byte_count())) return false;
-  if (send.transport == nullptr) {
-    send.complete();
-  } else {
-    send.transport->request_release(send.peer.rank, [send = Ref(&send)] {
-      if (!send->is_complete()) send->complete();
-    });
-  }
+  send.finish_writing();
   return true;
 }
 
@@ -235,10 +249,7 @@ bool Sender::try_start_eager(Send& send) {
   if (!try_write_eager(send.peer, send.header, send.buffer)) return false;
   send.state = Send::State::kEager;
   send.written_byte_count = static_cast<std::int64_t>(get_fragment_size(send.get_byte_count()));
-  if (send.get_byte_count() >= kMinInPlaceSize && send.mode == SendMode::kOverlapped &&
-      send.buffer.get_contiguous_data() != nullptr) {
-    send.transport = outbox_.find_in_place_transport(send.peer);
-  }
+  if (send.mode == SendMode::kOverlapped) send.transport = send.find_in_place_transport();
   return true;
 }
 
@@ -351,8 +362,15 @@ void Sender::stream_range(Peer& peer, const PacketHeader& clearance) {
   send->state = Send::State::kStreaming;
   if (clearance.is_last_range) transfers_.free(send->slot_index);
   outbox_.submit(peer, [this, send, range = clearance.transfer, is_last_range = clearance.is_last_range] {
+    // A link closes only after it has released all payloads.
+    send->transport = send->find_in_place_transport();
     if (!write_fragments(*send, {.kind = PacketKind::kData, .transfer = range}, range.end_offset)) return false;
-    if (is_last_range) send->complete();
+    if (is_last_range) {
+      send->stall_start = {};
+      send->finish_writing();
+    } else if (send->transport != nullptr) {
+      send->transport->request_release(send->peer.rank, [] {});
+    }
     return true;
   });
 }

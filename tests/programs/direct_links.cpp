@@ -133,6 +133,26 @@ void run_stream() {
   print_maximum("write_count", write_count);
 }
 
+// A rendezvous leaves from the program's buffer, which is overwritten as soon as its send has completed.
+void run_long_messages() {
+  establish_link();
+  fault_interval = 12;
+  for (int sequence = 0; sequence < 18; ++sequence) {
+    const int word_count = (sequence % 2 == 0 ? 140'000 : 700'000) + sequence;
+    if (rank == 1) {
+      receive_words(word_count, 0, sequence);
+      continue;
+    }
+    Words words = create_words(word_count, rank, sequence);
+    MPI_Request request = MPI_REQUEST_NULL;
+    if (sequence % 3 == 0) MPI_Isend(words.data(), word_count, MPI_LONG, 1, 0, MPI_COMM_WORLD, &request);
+    if (sequence % 3 == 1) MPI_Send(words.data(), word_count, MPI_LONG, 1, 0, MPI_COMM_WORLD);
+    if (sequence % 3 == 2) MPI_Ssend(words.data(), word_count, MPI_LONG, 1, 0, MPI_COMM_WORLD);
+    MPI_Wait(&request, MPI_STATUS_IGNORE);
+    std::ranges::fill(words, -1);
+  }
+}
+
 // Every third write fails while the ranks finalize.
 void run_finalize() {
   establish_link();
@@ -313,6 +333,7 @@ int main(int argc, char** argv) {
                                                     {"computing_sender", run_computing_sender},
                                                     {"computing_receiver", run_computing_receiver},
                                                     {"stopped_receiver", run_stopped_receiver},
+                                                    {"long_messages", run_long_messages},
                                                     {"exhausted_descriptors", run_exhausted_descriptors},
                                                     {"lowered_descriptor_limit", run_lowered_descriptor_limit},
                                                     {"lowered_soft_limit", run_lowered_soft_limit},
