@@ -1,5 +1,7 @@
 #include "network/link.h"
 
+#include "network/round_trip.h"
+
 namespace libra {
 namespace {
 
@@ -39,6 +41,7 @@ void Link::adopt_connection(Connection connection) {
     close_connection();
     reserved_descriptor_.reset();
     socket_ = std::move(connection.socket);
+    context_.counters.slow_connection_count += has_long_round_trip(socket_) ? 1 : 0;
     watch_.emplace(context_.loop, socket_.get(), EPOLLIN, [this](std::uint32_t events) { handle_events(events); });
   }
   advance(now);

@@ -38,9 +38,11 @@ class LinkSet::Implementation {
     return link ? link->get_queued_byte_count() : 0;
   }
 
+  bool is_acknowledged(int node_index) const { return links_.at(node_index)->is_acknowledged(); }
+
   bool is_acknowledged() const {
     return std::all_of(linked_nodes_.begin(), linked_nodes_.end(),
-                       [&](int node_index) { return links_[node_index]->is_acknowledged(); });
+                       [&](int node_index) { return is_acknowledged(node_index); });
   }
 
   std::vector<int> list_linked_nodes() const {
@@ -126,6 +128,8 @@ std::size_t LinkSet::get_queued_byte_count(int node_index) const {
 std::size_t LinkSet::get_queued_byte_count() const { return implementation_->get_context().queued_byte_count; }
 
 bool LinkSet::is_acknowledged() const { return implementation_->is_acknowledged(); }
+
+bool LinkSet::is_acknowledged(int node_index) const { return implementation_->is_acknowledged(node_index); }
 
 std::vector<int> LinkSet::list_linked_nodes() const { return implementation_->list_linked_nodes(); }
 

@@ -65,6 +65,8 @@ class LinkSet {
 
   // Returns whether every message has reached its peer's handler. Acknowledgements lag by up to 200 ms.
   bool is_acknowledged() const;
+  // The same for one of list_linked_nodes().
+  bool is_acknowledged(int node_index) const;
 
   // The nodes that this one has sent to or been connected from, in ascending order. Thread-safe.
   std::vector<int> list_linked_nodes() const;

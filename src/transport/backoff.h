@@ -65,6 +65,7 @@ class Backoff {
   static constexpr int kUntimedYieldCount = 8;
   static constexpr Duration kYieldDuration = std::chrono::milliseconds(2);
   static constexpr Duration kDedicatedYieldDuration = std::chrono::milliseconds(20);
+  static constexpr Duration kSlowNetworkYieldDuration = std::chrono::microseconds(50);
   static constexpr Duration kMinTimeSlice = std::chrono::microseconds(500);
   static constexpr Duration kMaxSlowYieldInterval = std::chrono::milliseconds(10);
   static constexpr Duration kContentionDuration = std::chrono::milliseconds(200);
@@ -74,7 +75,8 @@ class Backoff {
   static Duration select_yield_duration(const WaitPolicy& policy) {
     // A core that goes idle is slow to wake, and a hypervisor may move it away from its partner's cache.
     if (!policy.is_oversubscribed && policy.is_only_node_in_job) return kDedicatedYieldDuration;
-    return policy.is_overloaded_cluster_host ? Duration() : kYieldDuration;
+    if (policy.is_overloaded_cluster_host) return Duration();
+    return policy.has_slow_network ? kSlowNetworkYieldDuration : kYieldDuration;
   }
 
   // A yield gives a busy process on this core a whole time slice, whereas a sleeper preempts it when it wakes.

@@ -14,6 +14,15 @@ constexpr int kLargePacketWeight = 6;
 constexpr int kMaxUnjoinedMessageCount = 3;
 // The fragments of a large message leave in writes of about this size.
 constexpr std::size_t kWriteSize = 256 * kKiB;
+// The agent's one thread could not keep up with more.
+constexpr int kMaxJoinedRankCount = 16;
+
+// On a slow network the hop through the agents costs less than the packets that their shared writes save
+// (journal/slow-networks.md).
+bool should_join_short_packets(const NodeSegment& segment) {
+  return segment.has_slow_network() && segment.get_local_rank_count() <= kMaxJoinedRankCount &&
+         segment.get_configuration().network_mode == NetworkMode::kAuto;
+}
 
 // Returns the payload for the caller to fill.
 MutableByteView append_packet(Link& link, const PacketHeader& header, std::size_t payload_size) {
@@ -34,7 +43,11 @@ DirectRouter::DirectRouter(AgentConnection& connection, Port& port, PacketHandle
 bool DirectRouter::try_send(const PacketHeader& header, std::size_t payload_size, const PayloadWriter& fill) {
   std::uint8_t& packet_count = packet_counts_[header.destination];
   if (packet_count < kPacketCountBeforeLink) {
-    packet_count += payload_size > kMaxRingPayloadSize ? kLargePacketWeight : 1;
+    if (payload_size > kMaxRingPayloadSize) {
+      packet_count += kLargePacketWeight;
+    } else if (!should_join_short_packets(segment_)) {
+      ++packet_count;
+    }
     if (packet_count >= kPacketCountBeforeLink) try_offer(header.destination);
   }
   if (RankLinkSet* links = links_.load(); links != nullptr && header.kind != PacketKind::kClearance) {

@@ -36,6 +36,9 @@ struct WaitPolicy {
   bool is_only_node_in_job = false;
   bool is_only_node_on_host = false;
   bool has_other_hosts = false;
+  // Most of the node's connections have a round trip of 0.4 ms or more. Polling then gains little, and slows a network
+  // that runs on the host's own cores (journal/slow-networks.md).
+  bool has_slow_network = false;
 };
 
 struct HostPolicy {

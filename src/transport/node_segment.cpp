@@ -34,6 +34,7 @@ struct NodeSegment::Header {
   HostLoad initial_load;
   std::atomic<int> process_count, rank_count, usable_core_count;  // the present HostLoad
   std::atomic<std::uint32_t> host_generation;
+  std::atomic<bool> has_slow_network;
   std::atomic<bool> has_failure;
   ErrorClass failure_class;
   char failure_text[kMaxErrorTextLength + 1];
@@ -108,9 +109,17 @@ NodeSegment::NodeSegment(FileDescriptor memory, FileDescriptor agent_doorbell, N
 }
 
 HostPolicy NodeSegment::get_host_policy() const {
-  return compute_host_policy(configuration_, header_->initial_load,
-                             {header_->process_count, header_->rank_count, header_->usable_core_count});
+  HostPolicy policy = compute_host_policy(configuration_, header_->initial_load,
+                                          {header_->process_count, header_->rank_count, header_->usable_core_count});
+  policy.waiting.has_slow_network = has_slow_network();
+  return policy;
 }
+
+void NodeSegment::set_slow_network(bool is_slow) const {
+  if (header_->has_slow_network.exchange(is_slow) != is_slow) ++header_->host_generation;
+}
+
+bool NodeSegment::has_slow_network() const { return header_->has_slow_network.load(std::memory_order_relaxed); }
 
 void NodeSegment::set_host_load(const HostLoad& load) const {
   header_->process_count = load.process_count;

@@ -112,7 +112,10 @@ class NodeSegment {
   // For the agent of a node that continues on another host, or whose host has gained or lost a node. Each process
   // adopts the new WaitPolicy when it next finds nothing to do.
   void set_host_load(const HostLoad& load) const;
-  // Increases with each set_host_load.
+  // For the data thread; see WaitPolicy::has_slow_network.
+  void set_slow_network(bool is_slow) const;
+  bool has_slow_network() const;
+  // Increases with each set_host_load, and with each change by set_slow_network.
   std::uint32_t get_host_generation() const { return host_generation_->load(std::memory_order_acquire); }
   int get_memory_descriptor() const { return memory_.get(); }
   // An eventfd that becomes readable when a rank wakes the agent's data thread.

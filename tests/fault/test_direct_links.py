@@ -6,7 +6,7 @@ import re
 import pytest
 
 from support.join_mode import create_join_options
-from support.paths import get_program_path, get_tool_path, is_sanitized_build
+from support.paths import BUILD_DIRECTORY, get_program_path, get_tool_path, is_sanitized_build
 
 MAX_LINK_COUNT = 32
 WRITE_FAULTS = ["short_write", "reset", "corruption"]
@@ -43,6 +43,17 @@ def test_network_option_selects_the_path(runner, network, layout, core_count, ex
     result = run_scenario(
         runner, "all_pairs", layout=layout, network=network, preexec_fn=lambda: os.sched_setaffinity(0, cores)
     )
+    assert (read_figures(result)["socket_count"] > 0) == expects_links
+
+
+@pytest.mark.parametrize(("network", "expects_links"), [("auto", False), ("direct", True)])
+def test_short_messages_stay_with_the_agents_on_a_slow_network(runner, network, expects_links):
+    delay = (BUILD_DIRECTORY / "benchmarks" / "bin" / "delayed_loopback", 500)
+    probe = runner.run_command(*delay, "true")
+    if probe.exit_status != 0:
+        pytest.skip(probe.stderr)
+    job = (get_tool_path("mpiexec"), "-n", 2, "--virtual-nodes", 2, "--network", network)
+    result = runner.run_command(*delay, *job, get_program_path("direct_links"), "all_pairs")
     assert (read_figures(result)["socket_count"] > 0) == expects_links
 
 
@@ -115,6 +126,11 @@ def test_messages_stay_in_order_while_the_receiver_computes(runner, fault):
 @pytest.mark.parametrize("fault", WRITE_FAULTS)
 def test_completed_send_is_independent_of_its_buffer(runner, fault):
     assert read_figures(run_scenario(runner, "stopped_receiver", fault))["fault_count"] == 1
+
+
+@pytest.mark.parametrize("fault", WRITE_FAULTS)
+def test_completed_rendezvous_is_independent_of_its_buffer(runner, fault):
+    assert read_figures(run_scenario(runner, "long_messages", fault))["fault_count"] > 0
 
 
 @pytest.mark.parametrize("seed", range(8))

@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "agent/routing/link_activity.h"
 #include "agent/routing/write_batcher.h"
 #include "transport/backoff.h"
 #include "transport/home_core.h"
@@ -27,6 +28,7 @@ class DataRouter::Implementation {
         port_(segment, segment.get_agent_endpoint()),
         deliveries_(port_),
         batcher_(segment),
+        activity_(placement_.get_node_count()),
         links_(loop_, links.select_plane(Plane::kData),
                [this](int node_index, ByteView message) { handle_message(node_index, message); }),
         doorbell_watch_(loop_, segment.get_agent_doorbell_descriptor(), EPOLLIN,
@@ -35,7 +37,9 @@ class DataRouter::Implementation {
       port_.restore_state(state->port);
       deliveries_.restore_state(state->deliveries);
       links_.restore_state(state->links);
+      for (const int node_index : state->nodes_with_direct_links) activity_.record_direct_link(node_index);
     }
+    start_activity_period();
     thread_ = std::thread([this] { run(); });
   }
 
@@ -47,13 +51,18 @@ class DataRouter::Implementation {
   Pause pause(std::function<void(RouterState)> on_paused) {
     Pause pause;
     loop_.post([this, end = pause.get_future().share(), on_paused = std::move(on_paused)] {
-      on_paused({port_.save_state(), deliveries_.save_state(), links_.save_state()});
+      on_paused({port_.save_state(), deliveries_.save_state(), links_.save_state(),
+                 activity_.list_nodes_with_direct_links()});
       end.wait();
     });
     return pause;
   }
 
-  std::vector<int> list_linked_nodes() const { return links_.list_linked_nodes(); }
+  std::vector<int> list_linked_nodes() const {
+    std::vector<int> node_indices = links_.list_linked_nodes();
+    std::erase_if(node_indices, [this](int node_index) { return activity_.is_idle(node_index); });
+    return node_indices;
+  }
 
  private:
   void run() {
@@ -69,9 +78,24 @@ class DataRouter::Implementation {
     }
   }
 
+  void start_activity_period() {
+    activity_.start_next_period();
+    for (const int node_index : links_.list_linked_nodes()) {
+      if (!links_.is_acknowledged(node_index)) activity_.record_use(node_index);
+    }
+    activity_timer_.start_no_later_than(Clock::now() + LinkActivity::kPeriod);
+  }
+
+  void record_packet(int node_index, const PacketHeader& header) {
+    activity_.record_use(node_index);
+    if (header.kind == PacketKind::kLinkControl) activity_.record_direct_link(node_index);
+  }
+
   bool collect_packets() {
     return links_.get_queued_byte_count() < kMaxQueuedByteCount && port_.poll([this](Packet& packet) {
-      links_.send(placement_.get_node_index(packet.header.destination), view_bytes(packet.header), packet.payload);
+      const int node_index = placement_.get_node_index(packet.header.destination);
+      record_packet(node_index, packet.header);
+      links_.send(node_index, view_bytes(packet.header), packet.payload);
     });
   }
 
@@ -91,7 +115,14 @@ class DataRouter::Implementation {
   bool poll_links(Duration timeout) {
     if (!loop_.run_once(timeout)) return false;
     links_.flush();
+    publish_network_speed();
     return true;
+  }
+
+  void publish_network_speed() {
+    const LinkCounters& counters = links_.get_counters();
+    if (std::exchange(connection_count_, counters.connection_count) == counters.connection_count) return;
+    segment_.set_slow_network(2 * counters.slow_connection_count > counters.connection_count);
   }
 
   // Returns false after a timeout.
@@ -112,6 +143,7 @@ class DataRouter::Implementation {
 
   void handle_message(int node_index, ByteView message) {
     PacketHeader header = read_packet_header(message);
+    record_packet(node_index, header);
     const int endpoint = header.destination - segment_.get_first_rank();
     LIBRA_ASSERT(endpoint >= 0 && endpoint < segment_.get_local_rank_count());
     if (header.kind == PacketKind::kClearance && try_serve_clearance(node_index, header)) {
@@ -140,9 +172,12 @@ class DataRouter::Implementation {
   Port port_;
   DeliveryQueue deliveries_;
   WriteBatcher batcher_;
+  LinkActivity activity_;
   EventLoop loop_;
   LinkSet links_;
   Watch doorbell_watch_;
+  Timer activity_timer_{loop_, [this] { start_activity_period(); }};
+  std::uint64_t connection_count_ = 0;  // at the last publication
   bool is_stopped_ = false;
   std::thread thread_;
 };

@@ -17,8 +17,9 @@ struct RouterState {
   PortState port;
   DeliveryQueue::State deliveries;
   std::map<int, LinkState> links;
+  std::vector<int> nodes_with_direct_links;
 
-  LIBRA_FIELDS(port, deliveries, links)
+  LIBRA_FIELDS(port, deliveries, links, nodes_with_direct_links)
 };
 
 class DataRouter {
@@ -36,7 +37,7 @@ class DataRouter {
   // Makes the thread wait between two events, and touch neither the segment nor a link. `on_paused` runs on it.
   [[nodiscard]] Pause pause(std::function<void(RouterState)> on_paused);
 
-  // Thread-safe.
+  // Leaves out the links that are idle; see LinkActivity. Thread-safe.
   std::vector<int> list_linked_nodes() const;
 
  private:
