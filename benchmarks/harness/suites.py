@@ -147,10 +147,25 @@ def list_workload_cases(scale: Scale) -> Iterator[Case]:
 
 
 def list_file_cases(scale: Scale) -> Iterator[Case]:
+    for sizes in ("64:64", f"{4 * MIB}:8", f"{4 * MIB}:512"):
+        yield from (Case(f"file_ranges:{sizes}:{form}", 2) for form in ("collective", "independent"))
     for rank_count in scale.rank_counts or (24, 1024):
         for name in ("file_write", "file_read"):
             for pattern in ("plain", "field", "pieces"):
                 yield Case(f"{name}:{pattern}:{FILE_SIZE_MIB}", rank_count, "access_ms", batch=f"{name}:{pattern}")
+
+
+def list_window_cases(scale: Scale) -> Iterator[Case]:
+    pair_names = [
+        *(f"{name}:{size}" for name in ("put", "get", "accumulate") for size in (8, 32 * KIB, 4 * MIB)),
+        *(f"put_strided:{32 * KIB}", "put_burst:8", f"put_burst:{4 * KIB}", "fetch_add", "swap", "lock"),
+    ]
+    group_names = [*(f"{name}:{size}" for name in ("fence", "pscw") for size in (8, 32 * KIB)), "lock", "creation"]
+    for transport in (Transport.SHARED_MEMORY, Transport.TCP):
+        for kind in ("allocate", "create") if transport is Transport.SHARED_MEMORY else ("allocate",):
+            yield from (Case(f"win_{name}:{kind}", 2, transport=transport) for name in pair_names)
+            for rank_count in scale.rank_counts or (16,):
+                yield from (Case(f"win_{name}:{kind}", rank_count, transport=transport) for name in group_names)
 
 
 def list_size_cases(name: str, rank_count: int, block_count: int = 1, variant: str = "") -> Iterator[Case]:
@@ -238,6 +253,7 @@ SUITES = {
     "operations": list_operation_cases,
     "resources": list_resource_cases,
     "files": list_file_cases,
+    "windows": list_window_cases,
     "sweep": list_sweep_cases,
     "fortran": list_fortran_cases,
     "checkpoint": list_checkpoint_cases,

@@ -19,6 +19,7 @@ CaseTable get_point_to_point_cases();
 CaseTable get_queue_cases();
 CaseTable get_thread_cases();
 CaseTable get_type_constructor_cases();
+CaseTable get_window_cases();
 CaseTable get_workload_cases();
 
 }  // namespace benchmarks

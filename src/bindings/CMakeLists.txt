@@ -33,7 +33,7 @@ add_dependencies(mpi_abi generated_bindings)
 target_include_directories(mpi_abi PUBLIC ${PROJECT_BINARY_DIR}/include)
 target_compile_definitions(mpi_abi PRIVATE LIBRA_VERSION="${PROJECT_VERSION}")
 target_compile_options(mpi_abi PRIVATE -fno-tree-slp-vectorize) # See src/p2p/CMakeLists.txt.
-target_link_libraries(mpi_abi PRIVATE libra_construction libra_io libra_runtime)
+target_link_libraries(mpi_abi PRIVATE libra_construction libra_io libra_runtime libra_window)
 target_link_options(mpi_abi PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map LINKER:-z,defs
                                     LINKER:-z,nodelete LINKER:-Bsymbolic-functions)
 # A profiling library may replace the Fortran procedures that the adapters for array descriptors call.

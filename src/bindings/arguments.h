@@ -34,6 +34,7 @@ void prepare_output(T* output, const char* parameter) {
   // A program that continues after a failed construction must not find an old handle there.
   if constexpr (std::is_same_v<T, MPI_Comm>) *output = MPI_COMM_NULL;
   if constexpr (std::is_same_v<T, MPI_File>) *output = MPI_FILE_NULL;
+  if constexpr (std::is_same_v<T, MPI_Win>) *output = MPI_WIN_NULL;
 }
 
 template <typename T>

@@ -24,7 +24,7 @@ template <typename Handle>
 int AttributeKey<Handle>::create_id(CopyFunction* copy_function, DeleteFunction* delete_function, void* extra_state) {
   const auto copy_value = [=](Handle original, int id, const AttributeValue& value) -> std::optional<AttributeValue> {
     if (copy_function == nullptr) return std::nullopt;
-    // MPI_TYPE_DUP_FN has the same value.
+    // MPI_TYPE_DUP_FN and MPI_WIN_DUP_FN have the same value.
     if (reinterpret_cast<void*>(copy_function) == reinterpret_cast<void*>(MPI_COMM_DUP_FN)) return value;
     void* copy = nullptr;
     int is_copied = 0;
@@ -176,7 +176,9 @@ void AttributeList<Handle>::delete_attribute(Handle object, const AttributePoint
 
 template class AttributeKey<MPI_Comm>;
 template class AttributeKey<MPI_Datatype>;
+template class AttributeKey<MPI_Win>;
 template class AttributeList<MPI_Comm>;
 template class AttributeList<MPI_Datatype>;
+template class AttributeList<MPI_Win>;
 
 }  // namespace libra::bindings

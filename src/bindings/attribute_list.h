@@ -1,4 +1,4 @@
-// Attribute keys and the attributes of one object. Handle is MPI_Comm or MPI_Datatype.
+// Attribute keys and the attributes of one object. Handle is MPI_Comm, MPI_Datatype or MPI_Win.
 #pragma once
 
 #include <functional>

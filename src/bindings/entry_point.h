@@ -8,3 +8,4 @@
 #include "bindings/info_handles.h"
 #include "bindings/library_state.h"
 #include "bindings/request_handles.h"
+#include "bindings/window_handles.h"

@@ -4,6 +4,7 @@
 #include "bindings/error_codes.h"
 #include "bindings/file_handles.h"
 #include "bindings/library_state.h"
+#include "bindings/window_handles.h"
 
 namespace libra::bindings {
 namespace {
@@ -113,6 +114,12 @@ int raise_current_exception(const char* call_name, MPI_File file) {
     return pass_to_handler(call_name, convert_current_exception(), get_file_error_handler(file),
                            reinterpret_cast<MPI_Comm>(file));
   }
+}
+
+int raise_current_exception(const char* call_name, MPI_Win window) {
+  const WindowEntry* const entry = is_library_running() ? window_table.find(window) : nullptr;
+  if (entry == nullptr) return raise_current_exception(call_name, MPI_COMM_NULL);
+  return dispatch_error(call_name, convert_current_exception(), entry->communicator, {});
 }
 
 int raise_unsupported(const char* call_name, MPI_Comm communicator) {

@@ -45,12 +45,13 @@ void check_callback_result(int code, const char* callback_name);
 [[gnu::cold]] int raise_current_exception(const char* call_name, MPI_Errhandler handler);
 // Without a valid file, the error goes to the default handler of files.
 [[gnu::cold]] int raise_current_exception(const char* call_name, MPI_File file);
+[[gnu::cold]] int raise_current_exception(const char* call_name, MPI_Win window);
 
 int raise_unsupported(const char* call_name, MPI_Comm communicator);
 int raise_unsupported(const char* call_name, MPI_Errhandler handler);
 int create_unsupported_code(const char* call_name) noexcept;
 
-// `handle` may be that of a file.
+// `handle` may be that of a file or a window.
 void call_handler_with_code(const char* call_name, const Ref<ErrorHandler>& handler, MPI_Comm handle, int code);
 void call_error_handler(Communicator& communicator, int code);
 

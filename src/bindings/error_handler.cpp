@@ -14,7 +14,9 @@ ErrorHandler::~ErrorHandler() {
 void ErrorHandler::check_object_kind(HandleKind object_kind) const {
   if (function_ == nullptr || object_kind == object_kind_) return;
   throw_error(ErrorClass::kErrorHandler, "errhandler was created for a {}",
-              object_kind_ == HandleKind::kFile ? "file" : "communicator");
+              object_kind_ == HandleKind::kFile     ? "file"
+              : object_kind_ == HandleKind::kWindow ? "window"
+                                                    : "communicator");
 }
 
 void ErrorHandler::add_program_reference() {
@@ -54,6 +56,11 @@ Ref<ErrorHandler> create_error_handler(MPI_Comm_errhandler_function* function) {
 Ref<ErrorHandler> create_file_error_handler(MPI_File_errhandler_function* function) {
   check_pointer(function, "file_errhandler_fn");
   return make_ref<ErrorHandler>(reinterpret_cast<MPI_Comm_errhandler_function*>(function), HandleKind::kFile);
+}
+
+Ref<ErrorHandler> create_window_error_handler(MPI_Win_errhandler_function* function) {
+  check_pointer(function, "win_errhandler_fn");
+  return make_ref<ErrorHandler>(reinterpret_cast<MPI_Comm_errhandler_function*>(function), HandleKind::kWindow);
 }
 
 void free_error_handler(MPI_Errhandler& handle) {

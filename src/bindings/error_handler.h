@@ -11,7 +11,7 @@ namespace libra::bindings {
 class ErrorHandler final : public RefCounted {
  public:
   explicit ErrorHandler(MPI_Errhandler predefined_handle) : handle_(predefined_handle) {}
-  // The function of a file's handler differs only in the type of the handle.
+  // The function of a file's or a window's handler differs only in the type of the handle.
   ErrorHandler(MPI_Comm_errhandler_function* function, HandleKind object_kind);
   ~ErrorHandler() override;
 
@@ -43,6 +43,7 @@ void write_error_handler(MPI_Errhandler* output, const Ref<ErrorHandler>& handle
 
 Ref<ErrorHandler> create_error_handler(MPI_Comm_errhandler_function* function);
 Ref<ErrorHandler> create_file_error_handler(MPI_File_errhandler_function* function);
+Ref<ErrorHandler> create_window_error_handler(MPI_Win_errhandler_function* function);
 void free_error_handler(MPI_Errhandler& handle);
 
 }  // namespace libra::bindings

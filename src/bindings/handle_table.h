@@ -25,7 +25,8 @@ enum class HandleKind {
   kMessage,
   kOperation,
   kRequest,
-  kFile
+  kFile,
+  kWindow
 };
 
 template <typename Handle>

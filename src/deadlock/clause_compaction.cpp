@@ -12,7 +12,9 @@ void merge_edges(std::vector<Element>& elements, EdgeGroup group, const GetEdge&
   std::map<CallKey, std::set<int>> peers_by_call;
   const auto try_merge = [&](const Element& element) {
     const WaitEdge* edge = get_edge(element);
-    if (edge == nullptr || edge->is_matched || edge->is_generalized || !edge->alternatives.empty()) return false;
+    if (edge == nullptr || edge->is_matched || edge->is_generalized || !edge->alternatives.empty() ||
+        is_lock_wait(edge->window_wait))
+      return false;
     peers_by_call[edge->get_call_key()].insert(edge->peer);
     return true;
   };

@@ -18,6 +18,7 @@ constexpr std::int64_t kNoteDurationMs = 20'000;
 constexpr std::size_t kMaxVerdictCount = 1500;
 constexpr std::size_t kMaxContextCount = 256;
 constexpr std::size_t kMaxPersistentCallCount = 256;
+constexpr std::size_t kMaxLockCount = 1024;
 
 // The communicators of the collective calls that ranks wait in.
 std::vector<std::uint64_t> list_awaited_contexts(const std::vector<WaitReport>& reports) {
@@ -39,6 +40,16 @@ std::vector<PersistentCallKey> list_awaited_persistent_calls(const std::vector<W
     }
   }
   return {calls.begin(), calls.end()};
+}
+
+std::vector<LockKey> list_awaited_locks(const std::vector<WaitReport>& reports) {
+  std::set<LockKey> locks;
+  for (const WaitReport& report : reports) {
+    for (const WaitEdge* edge : report.list_call_edges()) {
+      if (is_lock_wait(edge->window_wait) && locks.size() < kMaxLockCount) locks.emplace(edge->context, edge->peer);
+    }
+  }
+  return {locks.begin(), locks.end()};
 }
 
 bool is_unchanged(const WaitReport& earlier, const WaitReport& later) {
@@ -92,8 +103,11 @@ void DeadlockDetector::collect_status(ReportHandler handler) {
 
 void DeadlockDetector::survey_waits(const std::vector<int>& candidates, const ReportHandler& handler) {
   const std::set<int>& stopped_ranks = stopped_ranks_.get_ranks();
-  const WaitQuery query{
-      candidates, {stopped_ranks.begin(), stopped_ranks.end()}, awaited_contexts_, awaited_persistent_calls_};
+  const WaitQuery query{candidates,
+                        {stopped_ranks.begin(), stopped_ranks.end()},
+                        awaited_contexts_,
+                        awaited_persistent_calls_,
+                        awaited_locks_};
   tree_.start_survey({SurveyCommand::Kind::kCollectLongWaits, query}, [this, handler](Reports reports) {
     std::erase_if(reports,
                   [&](const WaitReport& report) { return stopped_ranks_.may_reach(report, host_.get_time()); });
@@ -111,6 +125,7 @@ void DeadlockDetector::select_candidates(Reports reports) {
   if (!waits.empty()) return survey_candidates(waits);
   awaited_contexts_ = list_awaited_contexts(reports);
   awaited_persistent_calls_ = list_awaited_persistent_calls(reports);
+  awaited_locks_ = list_awaited_locks(reports);
   warn_of_suspected_cycles(std::move(reports));
 }
 

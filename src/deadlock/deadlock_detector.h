@@ -48,6 +48,7 @@ class DeadlockDetector {
   StoppedRanks stopped_ranks_;
   std::vector<std::uint64_t> awaited_contexts_;              // as of the previous round
   std::vector<PersistentCallKey> awaited_persistent_calls_;  // likewise
+  std::vector<LockKey> awaited_locks_;                       // likewise
   bool has_printed_note_ = false;
   std::set<std::vector<int>> suspected_cycles_;
 };

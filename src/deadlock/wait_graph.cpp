@@ -55,6 +55,10 @@ class WaitGraph {
       if (is_certain_ && !report.is_conclusive) continue;
       reports_.push_back(&report);
       reports_by_rank_[report.rank] = &report;
+      for (const auto& [lock, is_exclusive] : report.held_locks) {
+        conflicting_holders_[{lock, WindowWait::kExclusiveLock}].push_back(report.rank);
+        if (is_exclusive) conflicting_holders_[{lock, WindowWait::kSharedLock}].push_back(report.rank);
+      }
       thresholds[report.rank] = is_certain_ ? 1 : report.call_clauses.size();
     }
     for (const int rank : stopped_ranks) thresholds[rank] = 1;
@@ -78,6 +82,8 @@ class WaitGraph {
   }
 
  private:
+  using LockRequest = std::pair<LockKey, WindowWait>;
+
   struct CallEdge {
     const WaitReport* report;
     const WaitEdge* edge;
@@ -118,6 +124,7 @@ class WaitGraph {
     if (edge.required_sequence) return is_certain_ ? add_required_members(edge) : graph_.add_node(0);
     // Another thread or a signal handler may call MPI_Grequest_complete, at any thread level.
     if (edge.is_generalized && is_certain_ && !reports_by_rank_[rank]->is_program_idle) return graph_.add_node(0);
+    if (is_lock_wait(edge.window_wait)) return get_lock_node(edge);
     if (edge.is_matched) return graph_.add_node(stopped_ranks_.contains(edge.peer) ? 1 : 0);
     const int node = graph_.add_node(1);
     if (edge.peer >= 0) graph_.add_input(node, get_source_node(edge.peer, edge));
@@ -127,6 +134,14 @@ class WaitGraph {
       graph_.add_input(node, add_group(rank, edge));
     }
     return node;
+  }
+
+  static LockRequest get_lock_request(const WaitEdge& edge) { return {{edge.context, edge.peer}, edge.window_wait}; }
+
+  // A holder without a report runs, and so does not count.
+  int get_lock_node(const WaitEdge& edge) {
+    const auto [entry, is_new] = lock_nodes_.try_emplace(get_lock_request(edge));
+    return is_new ? entry->second = combine_nodes(conflicting_holders_[entry->first], true) : entry->second;
   }
 
   // It is released once the released ranks can free `byte_count` bytes of the send buffer of `rank`.
@@ -208,6 +223,10 @@ class WaitGraph {
   }
 
   int select_next_rank(int rank, const WaitEdge& edge) const {
+    if (is_lock_wait(edge.window_wait)) {
+      return *std::ranges::find_if(conflicting_holders_.at(get_lock_request(edge)),
+                                   [this](int holder) { return !graph_.is_released(holder); });
+    }
     if (edge.peer >= 0) return edge.peer;
     for (const RankRange& range : edge.alternatives) {
       for (int index = 0, member = range.first; index < range.count; ++index, member += range.stride) {
@@ -231,6 +250,8 @@ class WaitGraph {
       int>
       member_nodes_;
   std::map<std::pair<int, std::int64_t>, int> free_space_nodes_;
+  std::map<LockRequest, std::vector<int>> conflicting_holders_;
+  std::map<LockRequest, int> lock_nodes_;
   std::vector<CallEdge> call_edges_;
 };
 

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/codec.h"
+#include "base/window_wait.h"
 
 namespace libra {
 
@@ -41,6 +42,9 @@ using CallKey = std::optional<std::pair<std::uint64_t, int>>;
 // The context of a persistent collective and the sequence number of its initialization.
 using PersistentCallKey = std::pair<std::uint64_t, std::uint64_t>;
 
+// The context of a window and the rank whose part is locked.
+using LockKey = std::pair<std::uint64_t, int>;
+
 // The sequence number of the collective calls in MPI_Finalize, which have none on their communicator.
 inline constexpr std::uint64_t kFinalizeSequence = UINT64_MAX;
 
@@ -67,6 +71,8 @@ struct WaitEdge {
   std::int64_t missing_byte_count = 0;
   // If set, `required_sequence` initializes a persistent collective, and they must start this execution of it.
   std::optional<std::uint64_t> required_execution_index;
+  // For a lock, the edge needs all ranks whose WaitReport::held_locks conflict with it, and nothing from `peer`.
+  WindowWait window_wait = WindowWait::kNone;
 
   bool is_wildcard() const { return peer < 0 && group == EdgeGroup::kNone; }
   CallKey get_call_key() const { return is_library ? CallKey({context, tag}) : std::nullopt; }
@@ -77,7 +83,7 @@ struct WaitEdge {
   }
 
   LIBRA_FIELDS(is_send, is_library, is_matched, group, peer, tag, context, byte_count, communicator_name, alternatives,
-               other_call, required_sequence, is_generalized, missing_byte_count, required_execution_index)
+               other_call, required_sequence, is_generalized, missing_byte_count, required_execution_index, window_wait)
 };
 
 // Edges that must all complete. An empty clause can complete without other ranks.
@@ -89,8 +95,9 @@ struct WaitQuery {
   std::vector<int> stopped_ranks;                   // ascending
   std::vector<std::uint64_t> contexts;              // for WaitReport::collective_counts
   std::vector<PersistentCallKey> persistent_calls;  // for WaitReport::execution_counts
+  std::vector<LockKey> locks;                       // for WaitReport::held_locks
 
-  LIBRA_FIELDS(candidates, stopped_ranks, contexts, persistent_calls)
+  LIBRA_FIELDS(candidates, stopped_ranks, contexts, persistent_calls, locks)
 };
 
 // A rank's packets, modulo 2^32, by the role of the other end in a query.
@@ -153,6 +160,7 @@ struct WaitReport {
   bool is_in_checkpoint_call = false;       // a call edge belongs to a save or a restore
   bool uses_checkpoints = false;            // the rank has made any MPIX_Checkpoint call
   std::uint64_t checkpoint_sequence = 0;    // the collectives that its saves and restores have started
+  std::map<LockKey, bool> held_locks;       // those of the query that the rank holds, and whether exclusively
 
   std::vector<const WaitEdge*> list_call_edges() const {
     std::vector<const WaitEdge*> edges;
@@ -171,7 +179,7 @@ struct WaitReport {
   LIBRA_FIELDS(rank, activity_count, duration_ms, call, is_conclusive, call_clauses, task_clauses, packet_counts,
                stall_ms, limit_texts, inactive_ms, has_staged_any, collective_counts, is_program_idle,
                staged_byte_counts, collective_calls, execution_counts, is_probing_several_sources,
-               is_in_checkpoint_call, uses_checkpoints, checkpoint_sequence)
+               is_in_checkpoint_call, uses_checkpoints, checkpoint_sequence, held_locks)
 };
 
 }  // namespace libra

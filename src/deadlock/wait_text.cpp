@@ -36,6 +36,21 @@ std::optional<std::string> find_mismatch_text(const std::vector<int>& cycle, con
   return std::nullopt;
 }
 
+std::string describe_window_wait(const WaitEdge& edge) {
+  switch (edge.window_wait) {
+    case WindowWait::kPost:
+      return format_text("MPI_Win_post of rank {}", edge.peer);
+    case WindowWait::kComplete:
+      return format_text("MPI_Win_complete of rank {}", edge.peer);
+    case WindowWait::kSharedLock:
+      return format_text("the shared lock of rank {}", edge.peer);
+    case WindowWait::kExclusiveLock:
+      return format_text("the exclusive lock of rank {}", edge.peer);
+    default:
+      return format_text("a reply from rank {}", edge.peer);
+  }
+}
+
 }  // namespace
 
 std::string format_deadlock_error(const WaitCycle& entry, const BlockedWaits& waits,
@@ -72,6 +87,8 @@ std::string describe_wait(const WaitReport& report, const WaitEdge& edge) {
     return format_text("{}: operations with {} ranks beyond the first {}", call, edge.count_alternatives(),
                        kMaxListedEdgeCount);
   }
+  if (edge.window_wait != WindowWait::kNone)
+    return format_text("{}: {}, on {}", call, describe_window_wait(edge), edge.communicator_name);
   const std::string peer = edge.peer < 0 ? "MPI_ANY_SOURCE" : format_text("rank {}", edge.peer);
   const std::string tag = edge.is_library ? "collective"
                           : edge.tag < 0  ? "MPI_ANY_TAG"

@@ -3,9 +3,9 @@
 #include <bit>
 #include <filesystem>
 
+#include "base/capture_error.h"
 #include "construction/duplication.h"
-#include "io/agreement.h"
-#include "io/capture_error.h"
+#include "construction/step_agreement.h"
 #include "io/io_buffer.h"
 #include "p2p/engine.h"
 

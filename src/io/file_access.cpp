@@ -1,11 +1,11 @@
 // The data access methods of File.
 
+#include "base/capture_error.h"
 #include "collective/collectives.h"
+#include "construction/step_agreement.h"
 #include "datatype/checked_size.h"
 #include "datatype/element_count.h"
-#include "io/agreement.h"
 #include "io/background_tasks.h"
-#include "io/capture_error.h"
 #include "io/file.h"
 
 namespace libra::io {
@@ -42,12 +42,6 @@ std::int64_t run_in_parts(File& file, const Access& access, std::int64_t offset,
     byte_count += file.run_access({access.kind, Positioning::kExplicit, false, part_offset, part});
   }
   return byte_count;
-}
-
-ByteRange find_hull(const FileView& view, StreamRange range) {
-  if (!view.is_ordered(range)) return {0, INT64_MAX};
-  const std::int64_t offset = view.get_offset(range.position);
-  return {offset, view.get_offset(range.get_end() - 1) + 1 - offset};
 }
 
 }  // namespace
@@ -133,7 +127,7 @@ void File::run_independent_transfer(Transfer& transfer) {
   if (transfer.byte_count == 0) return;
   std::optional<std::int64_t> lock_id;
   if (is_atomic_ && communicator_->get_size() > 1) {
-    lock_id = coordinator_->lock_range(find_hull(*transfer.view, transfer.get_range()), transfer.is_write());
+    lock_id = coordinator_->lock_range(transfer.view->find_hull(transfer.get_range()), transfer.is_write());
   }
   // The lock of the library orders the atomic accesses of a single rank.
   is_atomic_ && !lock_id ? transfer.access_directly() : run_unlocked_([&transfer] { transfer.access_directly(); });

@@ -55,51 +55,6 @@ class LayoutSummarizer {
   std::unordered_map<const LayoutNode*, LayoutSummary> summaries_;
 };
 
-// In these functions `range` is a part of the packed bytes of the layout or loop, and is not empty.
-void visit_layout(const Layout& layout, std::int64_t offset, StreamRange range, const RunVisitor& visit);
-
-// `loop` has the offsets of the iterations.
-void visit_uniform_loop(const Layout& child, const BlockRun& loop, StreamRange range, const RunVisitor& visit) {
-  std::int64_t index = range.position / child.size;
-  if (const std::int64_t skipped_size = range.position % child.size; skipped_size > 0) {
-    const std::int64_t size = std::min(range.size, child.size - skipped_size);
-    visit_layout(child, loop.get_offset(index++), {skipped_size, size}, visit);
-    range.size -= size;
-  }
-  const std::int64_t end_index = index + range.size / child.size;
-  if (!child.is_block()) {
-    for (; index < end_index; ++index) visit_layout(child, loop.get_offset(index), {0, child.size}, visit);
-  } else if (index < end_index && loop.offsets != nullptr) {
-    visit({loop.offset, child.size, end_index - index, 0, loop.offsets + index});
-  } else if (index < end_index) {
-    visit({loop.get_offset(index), child.size, end_index - index, loop.stride});
-  }
-  if (const std::int64_t size = range.size % child.size; size > 0) {
-    visit_layout(child, loop.get_offset(end_index), {0, size}, visit);
-  }
-}
-
-void visit_irregular_loop(const LayoutNode& node, std::int64_t offset, StreamRange range, const RunVisitor& visit) {
-  const std::vector<std::int64_t>& starts = node.packed_offsets;
-  std::size_t index = std::ranges::upper_bound(starts, range.position) - starts.begin() - 1;
-  for (std::int64_t position = range.position; position < range.get_end(); position = starts[++index]) {
-    const StreamRange part{position - starts[index], std::min(starts[index + 1], range.get_end()) - position};
-    if (node.kind == Kind::kBlockList) {
-      visit({offset + node.offsets[index] + part.position, part.size});
-    } else {
-      visit_layout(node.children[index], offset + node.children[index].offset, part, visit);
-    }
-  }
-}
-
-void visit_layout(const Layout& layout, std::int64_t offset, StreamRange range, const RunVisitor& visit) {
-  if (layout.is_block()) return visit({offset + range.position, range.size});
-  const LayoutNode& node = *layout.node;
-  if (!node.is_uniform()) return visit_irregular_loop(node, offset, range, visit);
-  const std::int64_t* const offsets = node.kind == Kind::kIndexed ? node.offsets.data() : nullptr;
-  visit_uniform_loop(node.child, {.offset = offset, .stride = node.stride, .offsets = offsets}, range, visit);
-}
-
 }  // namespace
 
 FileView::FileView(std::int64_t displacement, std::int64_t etype_size, const Datatype& filetype)
@@ -142,11 +97,7 @@ bool FileView::is_ordered(StreamRange range) const {
 }
 
 void FileView::visit_runs(StreamRange range, const RunVisitor& visit) const {
-  if (range.size == 0) return;
-  const Layout& layout = filetype_->get_layout();
-  const std::int64_t offset = displacement_ + layout.offset;
-  if (filetype_->is_contiguous(2)) return visit({offset + range.position, range.size});
-  visit_uniform_loop(layout, {.offset = offset, .stride = filetype_->get_extent()}, range, visit);
+  visit_block_runs(*filetype_, displacement_, range, visit);
 }
 
 std::int64_t FileView::count_blocks(StreamRange range) const {
@@ -159,6 +110,12 @@ std::int64_t FileView::get_offset(std::int64_t position) const {
   std::int64_t offset = displacement_;
   if (!is_empty()) visit_runs({position, 1}, [&](const BlockRun& run) { offset = run.get_offset(0); });
   return offset;
+}
+
+ByteRange FileView::find_hull(StreamRange range) const {
+  if (!is_ordered(range)) return {0, INT64_MAX};
+  const std::int64_t offset = get_offset(range.position);
+  return {offset, get_offset(range.get_end() - 1) + 1 - offset};
 }
 
 std::int64_t FileView::find_position(StreamRange range, std::int64_t offset) const {

@@ -6,34 +6,10 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 
-#include "datatype/datatype.h"
+#include "datatype/block_runs.h"
 
 namespace libra::io {
-
-// `count` blocks of `size` bytes that are consecutive in the stream.
-struct BlockRun {
-  std::int64_t offset = 0;
-  std::int64_t size = 0;
-  std::int64_t count = 1;
-  std::int64_t stride = 0;
-  const std::int64_t* offsets = nullptr;  // relative to `offset`; replaces `stride`
-
-  std::int64_t get_offset(std::int64_t index) const {
-    return offset + (offsets != nullptr ? offsets[index] : index * stride);
-  }
-};
-
-using RunVisitor = std::function<void(const BlockRun&)>;
-
-// Bytes of the stream.
-struct StreamRange {
-  std::int64_t position = 0;
-  std::int64_t size = 0;
-
-  std::int64_t get_end() const { return position + size; }
-};
 
 class FileView final : public RefCounted {
  public:
@@ -56,6 +32,8 @@ class FileView final : public RefCounted {
   // Adjacent blocks may count separately.
   std::int64_t count_blocks(StreamRange range) const;
   std::int64_t get_offset(std::int64_t position) const;
+  // From the first to the last byte of a nonempty `range`, or the whole file unless it is ordered.
+  ByteRange find_hull(StreamRange range) const;
   // Returns the first position of an ordered `range` whose offset is at least `offset`, or the end of the range.
   std::int64_t find_position(StreamRange range, std::int64_t offset) const;
   // Returns the position of the first etype that starts at or beyond `file_size`.

@@ -6,8 +6,8 @@
 #include <deque>
 #include <mutex>
 
+#include "base/capture_error.h"
 #include "io/background_tasks.h"
-#include "io/capture_error.h"
 #include "p2p/engine.h"
 #include "transport/agent_connection.h"
 #include "transport/library_thread.h"

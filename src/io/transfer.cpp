@@ -1,6 +1,6 @@
 #include "io/transfer.h"
 
-#include "io/capture_error.h"
+#include "base/capture_error.h"
 #include "io/direct_access.h"
 
 namespace libra::io {

@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
+#include "base/capture_error.h"
 #include "collective/collectives.h"
+#include "construction/step_agreement.h"
 #include "io/aggregator.h"
-#include "io/agreement.h"
-#include "io/capture_error.h"
 #include "io/staged_access.h"
 #include "io/window_client.h"
 

@@ -14,6 +14,7 @@ class Runtime {
   Runtime();
 
   Engine& get_engine() { return engine_; }
+  WaitReporter& get_wait_reporter() { return wait_reporter_; }
   Communicator& get_world() { return *world_; }
   Communicator& get_self() { return *self_; }
   Checkpointer& get_checkpointer() { return checkpointer_; }

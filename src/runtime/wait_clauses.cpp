@@ -19,7 +19,7 @@ auto create_edge_key(const PendingOperation& operation) {
   const Envelope& envelope = operation.envelope;
   const int call_tag = is_library_context(envelope.context) ? envelope.tag : 0;
   return std::tuple(envelope.context, call_tag, envelope.peer, operation.is_send, operation.is_matched,
-                    operation.buffering, operation.is_generalized);
+                    operation.buffering, operation.is_generalized, operation.window_wait);
 }
 
 std::vector<RankRange> list_peer_ranges(const Engine& engine, ContextId context) {
@@ -140,7 +140,8 @@ class ClauseBuilder {
                   .tag = envelope.tag,
                   .context = envelope.context,
                   .byte_count = operation.byte_count,
-                  .communicator_name = describe_context(engine_, envelope.context)};
+                  .communicator_name = describe_context(engine_, envelope.context),
+                  .window_wait = operation.window_wait};
     if (envelope.peer == kAnySource) edge.alternatives = list_peer_ranges(engine_, envelope.context);
     if (operation.buffering == Buffering::kWaitingForSpace) edge.alternatives = staged_destinations_;
     if (operation.buffering != Buffering::kNotAllowed && !operation.is_matched) {

@@ -127,6 +127,7 @@ void WaitReporter::answer_query(const Wait& wait) {
     WaitReport report = create_report(engine_, idle_check_, wait, query);
     add_probed_sources(wait, report);
     add_checkpoint_state(report);
+    if (find_lock_) add_held_locks(query, report);
     report.stall_ms = std::chrono::duration_cast<std::chrono::milliseconds>(stall_duration).count();
     report.inactive_ms = std::chrono::duration_cast<std::chrono::milliseconds>(inactive_duration).count();
     body = encode(report);
@@ -158,6 +159,13 @@ void WaitReporter::add_checkpoint_state(WaitReport& report) const {
   report.is_in_checkpoint_call = std::ranges::any_of(report.list_call_edges(), [&](const WaitEdge* edge) {
     return find_communicator(engine_, edge->context) == communicator;
   });
+}
+
+void WaitReporter::add_held_locks(const WaitQuery& query, WaitReport& report) const {
+  for (const LockKey& lock : query.locks) {
+    if (const std::optional<bool> is_exclusive = find_lock_(lock.first, lock.second))
+      report.held_locks[lock] = *is_exclusive;
+  }
 }
 
 UsageSample WaitReporter::sample_usage() const {

@@ -16,9 +16,13 @@ namespace libra {
 // An answer needs no free descriptor, and never makes the program's call fail.
 class WaitReporter final : public WaitObserver {
  public:
+  // Returns whether this rank holds the lock of a window's part exclusively, or nothing if it does not hold it.
+  using LockFinder = std::function<std::optional<bool>(ContextId context, int world_rank)>;
+
   explicit WaitReporter(Engine& engine);
 
   void set_checkpointer(const Checkpointer& checkpointer) { checkpointer_ = &checkpointer; }
+  void set_lock_finder(LockFinder finder) { find_lock_ = std::move(finder); }
   void handle_idle_wait(const Wait& wait) override;
 
  private:
@@ -26,11 +30,13 @@ class WaitReporter final : public WaitObserver {
   void answer_query(const Wait& wait);
   void add_probed_sources(const Wait& wait, WaitReport& report) const;
   void add_checkpoint_state(WaitReport& report) const;
+  void add_held_locks(const WaitQuery& query, WaitReport& report) const;
   UsageSample sample_usage() const;
   void reserve_address_space();
 
   Engine& engine_;
   const Checkpointer* checkpointer_ = nullptr;
+  LockFinder find_lock_;  // empty without windows
   IdleProgramCheck idle_check_;
   ProbeLoop probe_loop_;
   StallTimer stall_timer_;

@@ -37,6 +37,7 @@ def read_cases(tmp_path, suite):
         ("bursts", ["--ranks", 3, "--cases", "[!d]*:2@*,[!d]*:2[0:]*:rows@*,burst:1024:1000@*"], 4),
         ("operations", ["--ranks", 3], 11),
         ("resources", ["--ranks", 3], 3),
+        ("windows", ["--ranks", 3], 60),
         ("checkpoint", ["--ranks", 3, "--state-mb", 1], 9),
         ("sweep", ["--ranks", 3, "--cases", "*:0[:@]*,*:8[:@]*,*:1024[:@]*,*:4[:@]*,*[a-z]@*"], 230),
         pytest.param(

@@ -68,8 +68,8 @@ def is_result(parameter: Parameter) -> bool:
 
 
 def get_communicator_value(function: Function) -> str:
-    if file := function.find_input("file"):
-        return f"{file.name}_value.get_communicator()"
+    if owner := function.find_input("file") or function.find_input("win"):
+        return f"{owner.name}_value.get_communicator()"
     communicator = function.find_input("comm")
     return f"{communicator.name}_value" if communicator else "get_runtime().get_world()"
 
@@ -96,6 +96,8 @@ def convert_buffer(function: Function, parameter: Parameter) -> str:
         value = f"is_in_place({quote_argument(parameter.name)}, {is_allowed}) ? std::nullopt : std::optional({value})"
     if is_significant := format_role_test(parameter, get_communicator_value(function), "root"):
         value = f"{is_significant} ? ({value}) : {insignificant_value}"
+    if "operand" in parameter.modifiers:
+        value = f"op == MPI_NO_OP ? {insignificant_value} : {value}"
     if peers := list_peers(function, parameter):
         null_tests = [f"{'*' * (item.kind == 'message')}{item.name} == {NULL_PEERS[item.kind]}" for item in peers]
         value = f"{parameter.name} == nullptr && {' && '.join(null_tests)} ? {insignificant_value} : {value}"

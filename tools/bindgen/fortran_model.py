@@ -69,7 +69,7 @@ class Procedure:
     def retains_address(self) -> bool:
         """Whether the address of a buffer outlives the call."""
         choices = [item for item in self.parameters if is_choice(item)]
-        retains_address = self.request or any(item.modifiers & {"retained", "location"} for item in choices)
+        retains_address = self.request or any(item.modifiers & {"retained", "location", "fetched"} for item in choices)
         return bool(self.function.glue and choices and retains_address)
 
     @property

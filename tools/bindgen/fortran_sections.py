@@ -59,6 +59,8 @@ def format_use_test(function: Function, parameter: Parameter, address_suffix: st
         tests.append(f"(is_in_place_argument(sendbuf{address_suffix}) || {output_test})")
     if peers := list_peers(function, parameter):
         tests.append(f"({' || '.join(map(format_peer_test, peers))})")
+    if "operand" in parameter.modifiers:
+        tests.append("to_handle<MPI_Op>(*op) != MPI_NO_OP")
     if "in_place" in parameter.modifiers:
         tests.append(f"!is_in_place_argument({parameter.name}{address_suffix})")
     if parameter.kind == "blocks":
@@ -120,7 +122,17 @@ def format_temporary_handling(procedure: Procedure, parameter: Parameter) -> str
     name, request = parameter.name, procedure.request
     if request is not None and request.kind == "request" and parameter.direction == "in":
         return f"{name} = sections.copy_if_temporary(*{name}, {name}_storage);"
-    return f'reject_temporary(*{name}, "{name}");'
+    is_read_at_once = (
+        procedure.function.find_input("win") and parameter.direction == "in" and "location" not in parameter.modifiers
+    )
+    return "" if is_read_at_once else f'reject_temporary(*{name}, "{name}");'
+
+
+def format_completion(procedure: Procedure, call: str) -> str:
+    """Returns the expression that makes `call` and then updates the sections that it got copies of."""
+    if any("fetched" in item.modifiers for item in procedure.parameters):
+        call = f"complete_staged_fetch(sections, {call}, win, target_rank)"
+    return f"sections.finish({', '.join([call, *([procedure.request.name] if procedure.request else [])])})"
 
 
 def format_section(procedure: Procedure, parameter: Parameter) -> str:

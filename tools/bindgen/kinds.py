@@ -65,5 +65,5 @@ KINDS = {
     "message": create_handle_kind("MPI_Message"),
     "file": create_handle_kind("MPI_File", "file"),
     "session": create_handle_kind("MPI_Session"),
-    "win": create_handle_kind("MPI_Win"),
+    "win": create_handle_kind("MPI_Win", "window"),
 }

@@ -34,8 +34,10 @@ class Function:
         return next((item for item in inputs if item.kind == kind), None)
 
     def find_handler_object(self) -> Parameter | None:
-        """Returns the file or communicator whose error handler gets the errors."""
-        return None if "file_handler" in self.attributes else self.find_input("file") or self.find_input("comm")
+        """Returns the file, window or communicator whose error handler gets the errors."""
+        if "file_handler" in self.attributes:
+            return None
+        return self.find_input("file") or self.find_input("win") or self.find_input("comm")
 
     @property
     def default_handler_object(self) -> str:

@@ -36,6 +36,8 @@ MODIFIERS = frozenset(
         "in_place",
         "location",
         "raw",
+        "fetched",
+        "operand",
         "retained",
         "scattered",
         "to_destinations",

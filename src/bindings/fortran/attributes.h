@@ -40,6 +40,12 @@ template <typename Handle, typename Integer>
 int get_attribute(const int* object, const int* key_id, Integer* output, int* flag) {
   const AttributeList<Handle>& attributes = get_attributes(to_handle<Handle>(*object));
   *flag = 1;
+  if constexpr (std::is_same_v<Handle, MPI_Win>) {
+    if (const auto predefined = find_predefined_attribute(to_handle<Handle>(*object), *key_id)) {
+      *output = predefined->integer;
+      return MPI_SUCCESS;
+    }
+  }
   if (const int* value = std::is_same_v<Handle, MPI_Comm> ? find_predefined_attribute(*key_id) : nullptr) {
     *output = *value;
   } else if (const std::optional<AttributeValue> attribute = attributes.find_value(*key_id)) {

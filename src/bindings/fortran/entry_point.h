@@ -11,6 +11,7 @@
 #include "bindings/fortran/section_bounds.h"
 #include "bindings/fortran/section_datatype.h"
 #include "bindings/fortran/special_arguments.h"
+#include "bindings/fortran/staged_fetch.h"
 #include "bindings/fortran/strings.h"
 
 namespace libra::bindings::fortran {

@@ -34,6 +34,8 @@ class SectionList {
     return array.is_temporary() ? describe_address(add_section(array, false), storage) : &array;
   }
 
+  bool has_copies() const { return static_cast<bool>(sections_); }
+
   // Each takes and returns the error code of the C call. The second leaves the copies to the call's request.
   int finish(int code) const {
     if (sections_) sections_->write_back();

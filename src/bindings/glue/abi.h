@@ -35,7 +35,7 @@ template <typename Handle>
   auto handle = reinterpret_cast<Handle>(static_cast<std::uintptr_t>(value));
   const auto look_up_in = [&](auto&... tables) { (look_up_in_table(tables, value, &handle), ...); };
   look_up_in(communicator_table, datatype_table, error_handler_table, group_table, info_table, message_table,
-             operation_table, request_table, file_table);
+             operation_table, request_table, file_table, window_table);
   return handle;
 }
 

@@ -79,4 +79,34 @@ bool get_datatype_attribute(MPI_Datatype handle, int key_id, void* output) {
 
 void delete_datatype_attribute(MPI_Datatype handle, int key_id) { get_attributes(handle).delete_value(handle, key_id); }
 
+std::optional<PredefinedWindowAttribute> find_predefined_attribute(MPI_Win handle, int key_id) {
+  static int model = MPI_WIN_UNIFIED;
+  WindowEntry& entry = read_window_entry(handle);
+  switch (key_id) {
+    case MPI_WIN_BASE:
+      return {{entry.base, reinterpret_cast<MPI_Aint>(entry.base)}};
+    case MPI_WIN_SIZE:
+      return {{&entry.size, entry.size}};
+    case MPI_WIN_DISP_UNIT:
+      return {{&entry.displacement_unit, entry.displacement_unit}};
+    case MPI_WIN_CREATE_FLAVOR:
+      return {{&entry.flavor, entry.flavor}};
+    case MPI_WIN_MODEL:
+      return {{&model, model}};
+    default:
+      return std::nullopt;
+  }
+}
+
+void set_window_attribute(MPI_Win handle, int key_id, void* value) {
+  get_attributes(handle).set_value(handle, key_id, value);
+}
+
+bool get_window_attribute(MPI_Win handle, int key_id, void* output) {
+  const std::optional<PredefinedWindowAttribute> predefined = find_predefined_attribute(handle, key_id);
+  return write_attribute(output, predefined ? predefined->pointer : get_attributes(handle).find_value(key_id));
+}
+
+void delete_window_attribute(MPI_Win handle, int key_id) { get_attributes(handle).delete_value(handle, key_id); }
+
 }  // namespace libra::bindings

@@ -28,10 +28,14 @@ std::string get_communicator_name(MPI_Comm handle) {
   return handle == MPI_COMM_NULL ? "MPI_COMM_NULL" : read_local_communicator(handle, "comm").get_name();
 }
 
-void set_communicator_name(Communicator& communicator, std::string_view name) {
+std::string trim_object_name(std::string_view name) {
   name = name.substr(0, MPI_MAX_OBJECT_NAME - 1);
   // The standard makes trailing spaces insignificant.
-  communicator.set_name(std::string(name.substr(0, name.find_last_not_of(' ') + 1)));
+  return std::string(name.substr(0, name.find_last_not_of(' ') + 1));
+}
+
+void set_communicator_name(Communicator& communicator, std::string_view name) {
+  communicator.set_name(trim_object_name(name));
 }
 
 Hints get_communicator_info(const Communicator& communicator) { return add_default_hints(communicator.get_hints()); }

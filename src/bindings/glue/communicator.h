@@ -24,6 +24,7 @@ Ref<const Group> get_remote_group(Communicator& communicator);
 
 // Also accepts MPI_COMM_NULL.
 std::string get_communicator_name(MPI_Comm handle);
+std::string trim_object_name(std::string_view name);
 void set_communicator_name(Communicator& communicator, std::string_view name);
 
 Hints get_communicator_info(const Communicator& communicator);

@@ -1,10 +1,10 @@
 #include "bindings/glue/file.h"
 
+#include "base/capture_error.h"
 #include "bindings/call_guard.h"
 #include "bindings/error_dispatch.h"
 #include "bindings/glue/status.h"
 #include "io/background_tasks.h"
-#include "io/capture_error.h"
 #include "runtime/runtime.h"
 
 namespace libra::bindings {
@@ -68,7 +68,7 @@ void end_split_file_access(io::File& file, const AccessForm& form, MPI_Status* s
 std::optional<Error> complete_file_accesses() {
   Engine& engine = get_runtime().get_engine();
   if (engine.has_raised_failure()) return std::nullopt;
-  std::optional<Error> error = io::capture_error([&] { io::complete_background_transfers(engine); });
+  std::optional<Error> error = capture_error([&] { io::complete_background_transfers(engine); });
   file_table.visit_entries([&](const Ref<io::File>& file) {
     if (file && !error) error = file->find_unreported_error();
   });

@@ -95,11 +95,11 @@ TEST(ErrorCodeTest, ProgramAddsAndRemovesClassesAndCodes) {
 }
 
 TEST(UnsupportedFunctionTest, RaisesItsName) {
-  MPI_Win window;
+  MPI_Comm joined;
   MPI_Session session;
   int level = 0;
   constexpr int kExpected = MPI_ERR_UNSUPPORTED_OPERATION;
-  EXPECT_MPI_ERROR(MPI_Win_create_dynamic(MPI_INFO_NULL, MPI_COMM_WORLD, &window), kExpected, "MPI_Win_create_dynamic");
+  EXPECT_MPI_ERROR(MPI_Comm_join(0, &joined), kExpected, "MPI_Comm_join");
   EXPECT_EQ(get_error_class(MPI_Session_init(MPI_INFO_NULL, MPI_ERRORS_RETURN, &session)), kExpected);
   EXPECT_EQ(get_error_class(MPI_T_init_thread(MPI_THREAD_SINGLE, &level)), kExpected);
 }

@@ -157,7 +157,7 @@ contains
   end subroutine
 
   subroutine test_invalid_arguments()
-    integer :: values(1), window
+    integer :: values(1), joined
     integer(MPI_ADDRESS_KIND) :: attribute
     logical :: is_set
     call MPI_Send(values, -1, MPI_INTEGER, right, 0, MPI_COMM_WORLD, ierror)
@@ -168,8 +168,8 @@ contains
     call check_error_class(ierror, MPI_ERR_COUNT, 'MPI_Waitall: count = -1')
     call MPI_Comm_get_attr(MPI_COMM_WORLD, 77, attribute, is_set, ierror)
     call check_error_class(ierror, MPI_ERR_KEYVAL, 'MPI_Comm_get_attr: keyval = 77')
-    call MPI_Win_create_dynamic(MPI_INFO_NULL, MPI_COMM_WORLD, window, ierror)
-    call check_error_class(ierror, MPI_ERR_UNSUPPORTED_OPERATION, 'MPI_Win_create_dynamic')
+    call MPI_Comm_join(0, joined, ierror)
+    call check_error_class(ierror, MPI_ERR_UNSUPPORTED_OPERATION, 'MPI_Comm_join')
   end subroutine
 
 end program

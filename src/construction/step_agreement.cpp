@@ -1,10 +1,10 @@
-#include "io/agreement.h"
+#include "construction/step_agreement.h"
 
 #include <cstring>
 
 #include "construction/agreement.h"
 
-namespace libra::io {
+namespace libra {
 
 ErrorRecord::ErrorRecord(const std::optional<Error>& error) {
   if (!error) return;
@@ -51,4 +51,4 @@ std::int64_t broadcast_value(Communicator& communicator, std::int64_t value, int
   return value;
 }
 
-}  // namespace libra::io
+}  // namespace libra

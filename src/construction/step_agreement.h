@@ -1,5 +1,5 @@
-// How the ranks of a file agree on the outcome of a collective call. The steps are nonblocking collectives, which take
-// none of the node's few shared-memory regions from the program's communicators.
+// How the ranks of a file or a window agree on the outcome of a collective call. The steps are nonblocking collectives,
+// which take none of the node's few shared-memory regions from the program's communicators.
 #pragma once
 
 #include <array>
@@ -10,7 +10,7 @@
 #include "communicator/communicator.h"
 #include "p2p/request.h"
 
-namespace libra::io {
+namespace libra {
 
 // An error in a form that can be broadcast.
 struct ErrorRecord {
@@ -37,4 +37,4 @@ void agree_on_step(Communicator& communicator, std::string_view step, const std:
 
 std::int64_t broadcast_value(Communicator& communicator, std::int64_t value, int root);
 
-}  // namespace libra::io
+}  // namespace libra

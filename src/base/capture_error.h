@@ -5,7 +5,7 @@
 
 #include "base/error.h"
 
-namespace libra::io {
+namespace libra {
 
 // Returns the error that `function` throws.
 template <typename Function>
@@ -20,4 +20,4 @@ std::optional<Error> capture_error(const Function& function) {
   }
 }
 
-}  // namespace libra::io
+}  // namespace libra

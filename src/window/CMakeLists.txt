@@ -1,0 +1,1 @@
+libra_add_module(window libra_construction)
