@@ -185,8 +185,40 @@ void run_file_read(Trial& trial) {
   trial.add_errors(values != field.get_values());
 }
 
+// Each rank writes BYTES in ranges of RANGE_BYTES to an open file. The ranks' ranges alternate, and a hole of the same
+// size follows each.
+void run_file_ranges(Trial& trial) {
+  const int count = trial.parse_byte_count_as_words();
+  const int range_count = std::max(1, trial.parse_byte_count_as_words());
+  const auto write =
+      trial.parse_choice({"collective", "independent"}) == "collective" ? MPI_File_write_at_all : MPI_File_write_at;
+  trial.require_no_more_parameters();
+  const MPI_Aint range_size = MPI_Aint{8} * range_count;
+  MPI_Datatype range_type = MPI_DATATYPE_NULL, filetype = MPI_DATATYPE_NULL;
+  MPI_Type_contiguous(range_count, MPI_DOUBLE, &range_type);
+  MPI_Type_create_resized(range_type, 0, 2 * range_size * trial.get_rank_count(), &filetype);
+  MPI_Type_commit(&filetype);
+  MPI_File file = MPI_FILE_NULL;
+  MPI_File_set_errhandler(MPI_FILE_NULL, MPI_ERRORS_ARE_FATAL);
+  MPI_File_open(MPI_COMM_WORLD, kPath, MPI_MODE_CREATE | MPI_MODE_RDWR | MPI_MODE_DELETE_ON_CLOSE, MPI_INFO_NULL,
+                &file);
+  MPI_File_set_view(file, 2 * range_size * trial.get_rank(), MPI_DOUBLE, filetype, "native", MPI_INFO_NULL);
+  std::vector<double> values(count), contents(count);
+  std::iota(values.begin(), values.end(), trial.get_rank());
+  trial.record_metric("mean_us", trial.measure_mean_us([&](const Step&) {
+    write(file, 0, values.data(), count, MPI_DOUBLE, MPI_STATUS_IGNORE);
+  }));
+  MPI_Barrier(MPI_COMM_WORLD);
+  MPI_File_read_at(file, 0, contents.data(), count, MPI_DOUBLE, MPI_STATUS_IGNORE);
+  trial.add_errors(contents != values);
+  MPI_File_close(&file);
+  for (MPI_Datatype* type : {&range_type, &filetype}) MPI_Type_free(type);
+}
+
 }  // namespace
 
-CaseTable get_file_cases() { return {{"file_write", run_file_write}, {"file_read", run_file_read}}; }
+CaseTable get_file_cases() {
+  return {{"file_write", run_file_write}, {"file_read", run_file_read}, {"file_ranges", run_file_ranges}};
+}
 
 }  // namespace benchmarks

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "datatype/block_copy.h"
 #include "io/block_message.h"
 #include "io/message_tags.h"
 #include "p2p/engine.h"
@@ -71,6 +72,29 @@ bool try_finish_job(Transfer& transfer, std::shared_ptr<const IoJob>& job) {
   return true;
 }
 
+void write_covered_ranges(const SystemFile& file, std::int64_t window_offset, std::byte* data,
+                          const CoverageMap& coverage) {
+  ByteRange hull;
+  std::int64_t range_count = 0;
+  coverage.visit_ranges([&](ByteRange range) {
+    if (range_count++ == 0) hull.offset = range.offset;
+    hull.size = range.offset + range.size - hull.offset;
+  });
+  if (range_count == 1) return file.write(window_offset + hull.offset, ByteView(data + hull.offset, hull.size));
+  const auto store = [&](std::byte* base) {
+    coverage.visit_ranges([&](ByteRange range) {
+      copy_block<Direction::kUnpack>(offset_address(base, window_offset + range.offset), data + range.offset,
+                                     range.size);
+    });
+  };
+  if (file.should_store(range_count, hull.size) &&
+      file.try_store({window_offset + hull.offset, hull.size}, data[hull.offset + hull.size - 1], store)) {
+    return;
+  }
+  coverage.visit_ranges(
+      [&](ByteRange range) { file.write(window_offset + range.offset, ByteView(data + range.offset, range.size)); });
+}
+
 class WriteAggregator final : public TransferPhase {
  public:
   WriteAggregator(Transfer& transfer, const WindowBatch& batch)
@@ -115,9 +139,7 @@ class WriteAggregator final : public TransferPhase {
     if (transfer_.error) return;
     const SystemFile& file = *transfer_.file;
     window.job = IoJob::start(transfer_.communicator->get_engine(), transfer_.job_thread, [&, window_offset] {
-      window.coverage.visit_ranges([&](ByteRange range) {
-        file.write(window_offset + range.offset, ByteView(window.data.get_data() + range.offset, range.size));
-      });
+      write_covered_ranges(file, window_offset, window.data.get_data(), window.coverage);
       window.coverage.clear();
     });
     if (!window.job->is_done()) open_slot_ = 1 - open_slot_;

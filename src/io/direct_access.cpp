@@ -11,6 +11,8 @@ constexpr std::int64_t kChunkSize = 512 * kKiB;
 // A system call takes about as long as the kernel needs to copy this much.
 constexpr std::int64_t kMaxSievedGapSize = 4 * kKiB;
 constexpr std::size_t kMaxSievedRangeCount = 4096;
+// Bounds the span of one mapping.
+constexpr std::int64_t kMaxStoredRangeCount = 16384;
 
 // Calls visit(ByteRange) for the ranges of the file, in stream order and with adjacent ones merged.
 template <typename Visitor>
@@ -32,11 +34,31 @@ void visit_file_ranges(const FileView& view, StreamRange range, Visitor visit) {
   if (state.pending.size > 0) visit(state.pending);
 }
 
-void write_stream(const SystemFile& file, const FileView& view, std::int64_t position, ByteView data) {
+void write_ranges(const SystemFile& file, const FileView& view, std::int64_t position, ByteView data) {
   visit_file_ranges(view, {position, std::ssize(data)}, [&](ByteRange range) {
     file.write(range.offset, data.first(range.size));
     data = data.subspan(range.size);
   });
+}
+
+bool try_store_ranges(const SystemFile& file, const FileView& view, std::int64_t position, ByteView data) {
+  const StreamRange range{position, std::ssize(data)};
+  const ByteRange hull = view.find_hull(range);
+  if (hull.size == range.size || !file.should_store(view.count_blocks(range), hull.size)) return false;
+  return file.try_store(hull, data.back(), [&](std::byte* base) {
+    const std::byte* input = data.data();
+    view.visit_runs(range, [&](const BlockRun& run) { input = unpack_run(run, base, input); });
+  });
+}
+
+void write_stream(const SystemFile& file, const FileView& view, std::int64_t position, ByteView data) {
+  const std::int64_t chunk_size = std::min(view.get_min_block_size(), kChunkSize) * kMaxStoredRangeCount;
+  if (!file.should_store(std::ssize(data) / view.get_min_block_size(), std::ssize(data)))
+    return write_ranges(file, view, position, data);
+  for (ByteView chunk; !data.empty(); data = data.subspan(chunk.size()), position += std::ssize(chunk)) {
+    chunk = data.first(std::min({chunk_size, kChunkSize, std::ssize(data)}));
+    if (!try_store_ranges(file, view, position, chunk)) write_ranges(file, view, position, chunk);
+  }
 }
 
 class StreamReader {

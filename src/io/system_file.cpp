@@ -3,16 +3,25 @@
 #include <dirent.h>
 #include <fcntl.h>
 #include <linux/magic.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
 
 #include <cstring>
 #include <filesystem>
 
+#include "datatype/typed_buffer.h"
+#include "image/freeze_hold.h"
+
 namespace libra::io {
 namespace {
 
 constexpr long kZfsMagic = 0x2fc12fc1;
+// MADV_POPULATE_WRITE, from Linux 5.14.
+constexpr int kPopulateWriteAdvice = 23;
+// A mapping costs as much as this many writes, and as much as one more for each kStoredSizePerWrite bytes.
+constexpr std::int64_t kWritesPerMapping = 32;
+constexpr std::int64_t kStoredSizePerWrite = 2 * kKiB;
 
 ErrorClass classify_errno(int error_number) {
   switch (error_number) {
@@ -65,6 +74,12 @@ FileSystemKind classify_file_system(long magic) {
   }
 }
 
+// These overwrite in place, so a store to a page that has been writable once needs no more space, and cannot fail.
+bool can_map_safely(long magic) {
+  return magic == EXT4_SUPER_MAGIC || magic == XFS_SUPER_MAGIC || magic == TMPFS_MAGIC ||
+         magic == OVERLAYFS_SUPER_MAGIC;
+}
+
 int convert_to_open_flags(int access_mode) {
   int flags = O_CLOEXEC | O_NOCTTY;
   if ((access_mode & kModeReadOnly) == 0) flags |= (access_mode & kModeWriteOnly) != 0 ? O_WRONLY : O_RDWR;
@@ -90,7 +105,12 @@ void revalidate_directory(const std::string& path) {
 void SystemFile::throw_errno(const char* action) const { throw_file_error(rank_, action, path_, errno); }
 
 void SystemFile::open(int access_mode, int permissions, bool has_other_nodes) {
-  const auto open_file = [&] { return ::open(path_.c_str(), convert_to_open_flags(access_mode), permissions); };
+  // A mapping needs read access.
+  const auto open_file = [&, flags = convert_to_open_flags(access_mode)] {
+    const int descriptor =
+        ::open(path_.c_str(), (flags & O_WRONLY) != 0 ? flags ^ O_WRONLY ^ O_RDWR : flags, permissions);
+    return descriptor < 0 && errno == EACCES ? ::open(path_.c_str(), flags, permissions) : descriptor;
+  };
   descriptor_.reset(retry_interrupted(open_file));
   if (!descriptor_ && errno == ENOENT && has_other_nodes) {
     revalidate_directory(path_);
@@ -106,6 +126,7 @@ void SystemFile::inspect_file_system(int access_mode, bool has_other_nodes) {
   if (::fstat(descriptor_.get(), &status) < 0 || ::fstatfs(descriptor_.get(), &file_system) < 0) throw_errno("inspect");
   if (S_ISDIR(status.st_mode)) throw_file_error(rank_, "open", path_, EISDIR);
   kind_ = classify_file_system(file_system.f_type);
+  can_map_ = S_ISREG(status.st_mode) && can_map_safely(file_system.f_type);
   block_size_ = status.st_blksize;
   // An NFS client serves stale pages, and writes a cached page back whole, over the bytes of other clients. Direct I/O
   // bypasses that cache and, on NFS, needs no alignment.
@@ -138,6 +159,24 @@ void SystemFile::write(std::int64_t offset, ByteView data) const {
     offset += size;
     data = data.subspan(size);
   }
+}
+
+bool SystemFile::should_store(std::int64_t range_count, std::int64_t hull_size) const {
+  return can_map_ && range_count > kWritesPerMapping + hull_size / kStoredSizePerWrite;
+}
+
+// The write extends the file. The advice allocates the pages' blocks, and fails where a store would raise SIGBUS.
+bool SystemFile::try_store(ByteRange hull, std::byte last_byte, const std::function<void(std::byte*)>& store) const {
+  write(hull.offset + hull.size - 1, view_bytes(last_byte));
+  const std::int64_t offset = hull.offset - hull.offset % ::sysconf(_SC_PAGESIZE);
+  const std::int64_t size = hull.offset + hull.size - offset;
+  const FreezeHold hold;  // An image never contains the mapping.
+  void* const address = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor_.get(), offset);
+  if (address == MAP_FAILED) return false;
+  const bool is_writable = ::madvise(address, size, kPopulateWriteAdvice) == 0;
+  if (is_writable) store(offset_address(address, -offset));
+  ::munmap(address, size);
+  return is_writable;
 }
 
 std::int64_t SystemFile::read(std::int64_t offset, MutableByteView data) const {

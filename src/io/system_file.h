@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -11,6 +12,7 @@
 #include "base/error.h"
 #include "base/file_descriptor.h"
 #include "base/ref.h"
+#include "datatype/datatype.h"
 
 namespace libra::io {
 
@@ -46,6 +48,11 @@ class SystemFile final : public RefCounted {
   std::int64_t get_block_size() const { return block_size_; }
 
   void write(std::int64_t offset, ByteView data) const;
+  // Whether `range_count` ranges within `hull_size` bytes are written faster by try_store than one by one.
+  bool should_store(std::int64_t range_count, std::int64_t hull_size) const;
+  // Writes scattered bytes within `hull`, the last of which is `last_byte`, through a mapping of the file: `store` gets
+  // the address of offset 0. Returns false if the caller must write them all; that then reports any error.
+  bool try_store(ByteRange hull, std::byte last_byte, const std::function<void(std::byte*)>& store) const;
   // Returns the number of bytes before the end of the file.
   std::int64_t read(std::int64_t offset, MutableByteView data) const;
   // After one failure every later call and `close` fail too, since the kernel drops the data and reports that once.
@@ -63,6 +70,7 @@ class SystemFile final : public RefCounted {
   FileDescriptor descriptor_;
   FileSystemKind kind_ = FileSystemKind::kLocal;
   std::int64_t block_size_ = 0;
+  bool can_map_ = false;
   mutable std::atomic<bool> has_unsynced_changes_{false};
   std::optional<Error> sync_error_;
 };
