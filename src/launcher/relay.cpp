@@ -174,9 +174,10 @@ class Relay {
     handle_launcher_exit();
   }
 
-  // Slurm's signal can reach this node after the batch host's.
+  // Slurm's signal can reach this node after the batch host's. Slurm also kills the launcher when it takes the batch
+  // host out of service; if only the launcher has been killed, the end of its script ends this step.
   void handle_launcher_exit() {
-    if (is_terminating_) return give_up_launcher();
+    if (is_terminating_ || (agent_relay_ && !bootstrap_.batch_host.empty())) return give_up_launcher();
     is_job_over_ |= !agent_relay_ || !is_job_step() || Clock::now() - *launcher_exit_time_ > kMaxSignalSkew;
   }
 

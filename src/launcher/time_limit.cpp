@@ -5,8 +5,6 @@
 #include <algorithm>
 #include <array>
 #include <ctime>
-#include <fstream>
-#include <iterator>
 
 #include "launcher/host_list.h"
 #include "launcher/parse_number.h"
@@ -37,15 +35,15 @@ std::optional<double> parse_duration(const std::string& text) {
 
 // Finds "NAME = DURATION" or "NAME=DURATION".
 std::optional<double> find_duration(const std::string& text, const std::string& name) {
-  const std::vector<std::string> words = split_text(text, " \t\n=");
+  const std::vector<std::string> words = split_text(text, " \t\n=,");
   const auto position = std::ranges::find(words, name);
   return words.end() - position > 1 ? parse_duration(position[1]) : std::nullopt;
 }
 
-// A batch system writes the file that `variable` names when the job starts.
-double measure_file_age_s(const char* variable) {
+// A batch system writes the file when the job starts.
+double measure_file_age_s(const std::string& path) {
   struct stat status {};
-  if (::stat(find_variable(variable).value_or("").c_str(), &status) < 0) return 0;
+  if (::stat(path.c_str(), &status) < 0) return 0;
   return std::max(std::difftime(std::time(nullptr), status.st_mtime), 0.0);
 }
 
@@ -62,8 +60,8 @@ std::optional<double> query_pbs(const std::string& job_id) {
   const std::string text = read_command_output({"qstat", "-f", job_id}).value_or("");
   const std::optional<double> limit_s = find_duration(text, "Resource_List.walltime");
   if (!limit_s) return std::nullopt;
-  return *limit_s -
-         std::max(find_duration(text, "resources_used.walltime").value_or(0), measure_file_age_s("PBS_NODEFILE"));
+  return *limit_s - std::max(find_duration(text, "resources_used.walltime").value_or(0),
+                             measure_file_age_s(find_variable("PBS_NODEFILE").value_or("")));
 }
 
 // The answer is "HOURS:MINUTES L" if the time comes from a limit and not from an estimate.
@@ -74,12 +72,12 @@ std::optional<double> query_lsf(std::string job_id) {
   return words.size() == 2 && words[1] == "L" ? parse_duration(words[0] + ":00") : std::nullopt;
 }
 
+// The answer has a line such as "hard resource_list: h_rt=3600,s_rt=3500".
 std::optional<double> query_sge(const std::string& spool_directory) {
-  std::ifstream file(spool_directory + "/config");
-  const std::string text(std::istreambuf_iterator<char>(file), {});
+  const std::string text = read_command_output({"qstat", "-j", find_variable("JOB_ID").value_or("")}).value_or("");
   const double limit_s =
       std::min(find_duration(text, "h_rt").value_or(kMaxLimitS), find_duration(text, "s_rt").value_or(kMaxLimitS));
-  return limit_s < kMaxLimitS ? std::optional(limit_s - measure_file_age_s("PE_HOSTFILE")) : std::nullopt;
+  return limit_s < kMaxLimitS ? std::optional(limit_s - measure_file_age_s(spool_directory + "/config")) : std::nullopt;
 }
 
 }  // namespace

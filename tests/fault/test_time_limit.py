@@ -82,19 +82,22 @@ def create_batch_system(directory, name):
     """Returns the variables of a job that has a few seconds left, or under LSF less than a minute."""
     outputs = {
         "squeue": "7 0:05" if name == "slurm" else "",
-        "qstat": "Job Id: 7.server\n    resources_used.walltime = 05:59:55\n    Resource_List.walltime = 06:00:00",
+        "qstat": "hard resource_list:         h_vmem=1G,h_rt=3605,s_rt=7200"
+        if name == "sge"
+        else "Job Id: 7.server\n    resources_used.walltime = 05:59:55\n    Resource_List.walltime = 06:00:00",
         "bjobs": "0:00 L",
     }
     for command, output in outputs.items():
         (directory / command).write_text(f"#!/bin/sh\necho '{output}'\n")
         (directory / command).chmod(0o700)
-    (directory / "config").write_text("s_rt=INFINITY\nh_rt=0:00:05\n")
+    (directory / "config").touch()
+    os.utime(directory / "config", 2 * (time.time() - 3600,))
     variables = {
         "slurm": {"SLURM_JOB_ID": "7"},
         "slurm_variable": {"SLURM_JOB_ID": "7", "SLURM_JOB_END_TIME": str(int(time.time()) + 15)},
         "pbs": {"PBS_JOBID": "7.server"},
         "lsf": {"LSB_JOBID": "7"},
-        "sge": {"SGE_JOB_SPOOL_DIR": str(directory)},
+        "sge": {"JOB_ID": "7", "SGE_JOB_SPOOL_DIR": str(directory)},
     }
     return {**variables[name], "PATH": f"{directory}:{os.environ['PATH']}"}
 

@@ -15,7 +15,6 @@ from pathlib import Path
 import pytest
 
 from support.join_mode import reserve_port
-from support.processes import read_process_info
 from support.waiting import wait_until
 
 SLURM_NODE_COUNT = 3
@@ -151,17 +150,6 @@ def run_slurm(directory: Path, node_count: int = SLURM_NODE_COUNT, **settings: s
         yield environment
 
 
-def read_slurmd_pid(environment: dict[str, str], name: str) -> int:
-    return int(Path(environment["SLURM_CONF"]).with_name(f"{name}.pid").read_text())
-
-
-def silence_slurm_node(environment: dict[str, str], name: str) -> None:
-    """Stops all of the node's processes. Unlike killed ones, and like a dead host, they close no connection."""
-    slurmd = read_process_info(read_slurmd_pid(environment, name))
-    assert slurmd is not None
-    os.kill(slurmd.parent_pid, signal.SIGUSR1)
-
-
 def kill_slurm_node(environment: dict[str, str], name: str) -> None:
     """Kills the node's slurmd, and with it every process of its jobs."""
-    os.kill(read_slurmd_pid(environment, name), signal.SIGKILL)
+    os.kill(int(Path(environment["SLURM_CONF"]).with_name(f"{name}.pid").read_text()), signal.SIGKILL)

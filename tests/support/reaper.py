@@ -1,6 +1,6 @@
 """Usage: reaper.py COMMAND... Kills all descendants once the command exits or this process gets SIGTERM.
 
-SIGUSR1 stops them. slurmd leaves its slurmstepd processes running, in sessions of their own.
+slurmd leaves its slurmstepd processes running, in sessions of their own.
 """
 
 import contextlib
@@ -36,10 +36,13 @@ def signal_processes(pids: list[int], signal_number: int) -> None:
 
 
 def kill_descendants() -> None:
-    """Stops all of them first, so that none can report the death of another."""
+    """Stops all of them first, so that none can report the death of another.
+
+    Children die before their parents, since a stopped process group that is orphaned gets SIGHUP and continues.
+    """
     while pids := list_descendants():
         signal_processes(pids, signal.SIGSTOP)
-        signal_processes(pids, signal.SIGKILL)
+        signal_processes(pids[::-1], signal.SIGKILL)
         with contextlib.suppress(ChildProcessError):
             os.wait()
             while os.waitpid(-1, os.WNOHANG)[0] != 0:
@@ -51,7 +54,6 @@ def run_command(command: list[str]) -> None:
     library.prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
     library.prctl(PR_SET_PDEATHSIG, int(signal.SIGTERM), 0, 0, 0)
     signal.signal(signal.SIGTERM, lambda *_: sys.exit())
-    signal.signal(signal.SIGUSR1, lambda *_: signal_processes(list_descendants(), signal.SIGSTOP))
     try:
         pid = os.posix_spawn(command[0], command, os.environ, setsigdef=[signal.SIGPIPE, signal.SIGXFSZ])
         while os.wait()[0] != pid:
