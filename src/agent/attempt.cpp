@@ -61,6 +61,8 @@ Attempt::Attempt(const AgentContext& agent, Roster roster, int node_index)
       progress_service_(agent.loop, segments_, convert_to_duration(agent.job.progress_timeout_s),
                         create_progress_handlers()),
       balance_service_(agent.loop, segments_, agent.processes, agent.job.balance),
+      save_pacer_(agent.loop, agent.job, segments_,
+                  std::bind_front(&CheckpointService::set_pace, agent.checkpoint_service)),
       link_tester_(agent.loop, links_, [this] { report_result_if_complete(); }),
       deferral_timer_(agent.loop, [this] { end_deferral(); }) {
   if (agent_.checkpoint_service == nullptr) {
@@ -114,6 +116,7 @@ ImageService::Handlers Attempt::create_image_handlers() {
                 profiler_.record_image_stall(segments_, stall_time);
                 agent_.stop_scheduler.record_stall(stall_time);
               },
+          .get_paced_time = [this] { return save_pacer_.get_paced_time(); },
           .on_save_ended = std::bind_front(&Attempt::handle_image_save_end, this),
           .print_diagnostic = agent_.print_diagnostic};
 }
@@ -166,7 +169,8 @@ StorageHandlers Attempt::create_storage_handlers() {
           .on_message = std::bind_front(&Attempt::print_job_message, this),
           .on_linked = [this](int node_index) { storage_peers_.insert(node_index); },
           .on_journal_position = [this](const JournalPosition& position) { journal_.handle_position(position); },
-          .on_save_started = std::bind_front(&Attempt::sync_output, this)};
+          .on_save_started = std::bind_front(&Attempt::sync_output, this),
+          .on_transfer = std::bind_front(&SavePacer::handle_transfer, &save_pacer_)};
 }
 
 AttemptJournal::Handlers Attempt::create_journal_handlers() {
@@ -182,6 +186,7 @@ void Attempt::renew_lease(const Lease& lease) {
 
 // Ranks that would die from SIGTERM get an image first.
 void Attempt::stop(const StopCause& cause) {
+  save_pacer_.disable();
   const bool is_termination =
       cause.kind == StopKind::kInterrupt && cause.exit_status == get_signal_exit_status(SIGTERM);
   if (is_termination && images_ && !ranks_.is_signal_expected(SIGTERM)) images_->request_final_image();
@@ -252,6 +257,7 @@ void Attempt::handle_storage_prepared(const AttemptPreparation& preparation) {
 
 // The next attempt may leave hosts out, so their files must be redundant first.
 void Attempt::request_placement_once_repaired() {
+  save_pacer_.disable();
   if (redundancy_ && redundancy_->is_repairing) return;
   agent_.membership.report_cause(
       {.text = format_text("{} has {} nodes, which this placement on {} hosts would split", checkpoint_.describe(),

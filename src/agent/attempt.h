@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "agent/checkpoints/checkpoint_service.h"
+#include "agent/checkpoints/save_pacer.h"
 #include "agent/health/disk_watchdog.h"
 #include "agent/health/link_tester.h"
 #include "agent/images/host_notice.h"
@@ -114,6 +115,7 @@ class Attempt {
   std::vector<std::pair<int, ControlMessage>> held_requests_;  // of checkpoint calls, until an image is saved
   ProgressService progress_service_;
   BalanceService balance_service_;
+  SavePacer save_pacer_;
   LinkTester link_tester_;
   std::optional<StopCause> deferred_cause_;  // a SIGTERM that waits for the final image
   std::optional<StopCause> revised_cause_;

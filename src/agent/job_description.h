@@ -45,6 +45,7 @@ struct JobDescription {
   int checkpoint_redundancy = storage::RedundancyLayout::kDefaultLossCount;
   CheckpointMode checkpoint_mode = CheckpointMode::kAuto;
   double checkpoint_interval_s = 0;  // between images; 0 selects it from their cost
+  double checkpoint_pacing_s = 70;   // the longest time for which a save waits for idle cores
   double node_mtbf_days = 150;
   int max_restarts = 0;
   bool should_restart_on_survivors = true;
@@ -95,12 +96,13 @@ struct JobDescription {
   }
 
   LIBRA_FIELDS(placement, spare_count, omitted_hosts, programs, checkpoint_directory, archive_directory, start_mode,
-               is_image_resume, rollback, checkpoint_redundancy, checkpoint_mode, checkpoint_interval_s, node_mtbf_days,
-               max_restarts, should_restart_on_survivors, is_join_mode, is_on_one_host, storage_timeout_s, command,
-               argument_paths, failure_timeout_s, progress_timeout_s, grace_period_s, join_timeout_s, restart_timeout_s,
-               is_strict_send, network_mode, resume_command, resume_or_start_command, original_command, binding,
-               balance, slow_host_mode, should_print_bindings, should_print_report, report_path, input_copy,
-               rollback_exclusions, time_limit_s, is_time_limit_explicit, output_label)
+               is_image_resume, rollback, checkpoint_redundancy, checkpoint_mode, checkpoint_interval_s,
+               checkpoint_pacing_s, node_mtbf_days, max_restarts, should_restart_on_survivors, is_join_mode,
+               is_on_one_host, storage_timeout_s, command, argument_paths, failure_timeout_s, progress_timeout_s,
+               grace_period_s, join_timeout_s, restart_timeout_s, is_strict_send, network_mode, resume_command,
+               resume_or_start_command, original_command, binding, balance, slow_host_mode, should_print_bindings,
+               should_print_report, report_path, input_copy, rollback_exclusions, time_limit_s, is_time_limit_explicit,
+               output_label)
 };
 
 inline Duration convert_to_duration(double seconds) {

@@ -202,6 +202,8 @@ void define_image_options(CLI::App& parser, JobDescription& job) {
            });
   add_seconds(parser, "--checkpoint-interval", "Time between images; 0 selects it from their cost",
               kMinCheckpointIntervalS, job.checkpoint_interval_s);
+  add_seconds(parser, "--checkpoint-pacing", "Longest time for which a save uses only idle cores; 0 for never", 0,
+              job.checkpoint_pacing_s);
   add_text(parser, "--node-mtbf", "DAYS",
            format_text("Mean time between failures of one node, for that selection [{}]", job.node_mtbf_days),
            [&job](const std::string& text) {

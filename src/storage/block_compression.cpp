@@ -8,6 +8,7 @@
 
 #include "base/checksum.h"
 #include "storage/records.h"
+#include "storage/word_encoder_avx512.h"
 
 namespace libra::storage {
 namespace {
@@ -101,8 +102,8 @@ std::optional<BlockEncoding> choose_encoding(ByteView block) {
   return is_worth_sending(best_size, kSampleCount * kWordSize) ? std::optional(best) : std::nullopt;
 }
 
-// Returns the size of the payload.
-std::size_t encode_words(auto differences, const Layout layout, const std::byte* words, std::byte* payload) {
+// These two return the size of the payload.
+std::size_t encode_single_words(auto differences, const Layout layout, const std::byte* words, std::byte* payload) {
   std::byte* lengths = payload + layout.get_lengths_offset();
   std::byte* codes = payload + layout.get_codes_offset();
   const auto append_code = [&](const std::byte* word) {
@@ -117,6 +118,16 @@ std::size_t encode_words(auto differences, const Layout layout, const std::byte*
     lengths[index] = static_cast<std::byte>(first_length | append_code(words + kWordSize) << 4);
   }
   return codes - payload;
+}
+
+std::size_t encode_words(WordEncoder encoder, int order, const Layout layout, const std::byte* words,
+                         std::byte* payload) {
+  if (encoder == WordEncoder::kPortable || !has_avx512_word_encoder())
+    return use_differences(order,
+                           [&](auto differences) { return encode_single_words(differences, layout, words, payload); });
+  return encode_words_with_avx512(order, words, layout.pair_count, payload + layout.get_lengths_offset(),
+                                  payload + layout.get_codes_offset()) -
+         payload;
 }
 
 // Returns whether the lengths account for exactly the codes of `payload`.
@@ -146,16 +157,15 @@ void reserve_bytes(Bytes& buffer, std::size_t size) { buffer.resize(std::max(buf
 
 }  // namespace
 
-EncodedBlock compress_block(ByteView block, Bytes& buffer) {
+EncodedBlock compress_block(ByteView block, Bytes& buffer, WordEncoder encoder) {
   std::optional<BlockEncoding> encoding = block.size() >= kMinBlockSize ? choose_encoding(block) : std::nullopt;
   if (!encoding) return {std::nullopt, block};
   const Layout layout(*encoding);
-  reserve_bytes(buffer, block.size() + layout.pair_count);
+  reserve_bytes(buffer, block.size() + layout.pair_count + kMaxCodeOverrun);
   std::ranges::copy(block.first(layout.head_size), buffer.data());
   std::ranges::copy(block.last(layout.tail_size), &buffer[layout.head_size]);
-  const std::size_t size = use_differences(encoding->difference_order, [&](auto differences) {
-    return encode_words(differences, layout, &block[layout.head_size], buffer.data());
-  });
+  const std::size_t size =
+      encode_words(encoder, encoding->difference_order, layout, &block[layout.head_size], buffer.data());
   if (!is_worth_sending(size, block.size())) return {std::nullopt, block};
   encoding->checksum = compute_checksum(block);
   return {encoding, ByteView(buffer).first(size)};

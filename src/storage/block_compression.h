@@ -37,10 +37,13 @@ inline bool is_compression_worthwhile(std::uint64_t byte_count, Duration elapsed
   return static_cast<double>(byte_count) <= kMaxBytesPerSecond * convert_to_seconds(elapsed);
 }
 
+// Both give the same bytes.
+enum class WordEncoder { kFastest, kPortable };
+
 // The results refer to the argument or to `buffer`.
 
 // Leaves the block as it is unless that saves a tenth of it. A sample decides, so random data costs almost nothing.
-EncodedBlock compress_block(ByteView block, Bytes& buffer);
+EncodedBlock compress_block(ByteView block, Bytes& buffer, WordEncoder encoder = WordEncoder::kFastest);
 // Throws unless the result has the checksum of the original.
 ByteView decompress_block(const EncodedBlock& block, Bytes& buffer);
 

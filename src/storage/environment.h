@@ -23,6 +23,9 @@ class Network {
   virtual void send_message(int node_index, ByteView header, ByteView payload) = 0;
 };
 
+// Less work does not pay for starting threads.
+inline constexpr std::uint64_t kMinParallelBlockCount = 32;
+
 class Scheduler {
  public:
   virtual ~Scheduler() = default;
@@ -31,6 +34,12 @@ class Scheduler {
   virtual void post_task(std::function<void()> task) = 0;
   // The same for the archive's protocol, which continues after the others have stopped.
   virtual void post_archive_task(std::function<void()> task) { post_task(std::move(task)); }
+  // Calls `task` for each index below `task_count`, on up to `thread_count` threads, and returns when all calls have.
+  virtual void run_in_parallel(int task_count, int /*thread_count*/, const std::function<void(int index)>& task) {
+    for (int index = 0; index < task_count; ++index) task(index);
+  }
+  // The number of threads that this node's cores can run at once.
+  virtual int get_thread_count() const { return 1; }
   // Only to measure the speed of a transfer.
   virtual TimePoint get_time() const = 0;
   // Only to record the time of a save.

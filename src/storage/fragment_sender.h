@@ -1,15 +1,16 @@
 // Sends the fragments of this node's shards to their holders and, in a save, writes the shards to this node's disk. It
-// reads each shard once.
+// reads each shard once. A batch advances at the pace of the slowest holder and takes constant memory.
 //
-// Invariant: no holder has more than options.window_size bytes and two pieces that are sent and not yet written, so a
-// batch advances at the pace of the slowest holder and takes constant memory.
+// A large batch at full speed is a pipeline of three threads: one encodes and sends blocks while the second writes
+// them and the third reads the next ones.
 #pragma once
 
 #include <deque>
 
+#include "storage/batch_reader.h"
 #include "storage/batch_writer.h"
-#include "storage/block_reader.h"
 #include "storage/fragment_encoder.h"
+#include "storage/piece_flow.h"
 
 namespace libra::storage {
 
@@ -17,7 +18,7 @@ struct ShardBatch {
   Version version = 0;
   std::uint32_t block_size = 0;
   bool should_write_shards = false;
-  std::deque<std::function<BlockReader()>> shards;  // opens each rank of this node in turn; may be empty
+  ShardOpeners shards;  // of all ranks of this node, or of none
   int layer = kTopLayer;
 };
 
@@ -36,37 +37,43 @@ class FragmentSender {
  public:
   using ReportHandler = std::function<void(BatchReport)>;
 
-  FragmentSender(const Environment& environment, const NodeStore& store, BatchWriter& local_writer);
+  FragmentSender(const Environment& environment, const NodeStore& store, BatchWriter& local_writer, PieceFlow& flow);
 
   // `handler` runs, never from this call, once every destination has made the batch durable or dropped it.
   void start_batch(ShardBatch batch, ReportHandler handler);
 
-  void handle_acknowledgement(int holder, const PieceAcknowledgement& acknowledgement);
+  // For other work of a save, which waits while this node is paused.
+  void post_paced_task(std::function<void()> task) { flow_.post_paced_task(std::move(task)); }
+  // Call it after each change of the flow.
+  void resume_if_waiting();
   void handle_batch_result(int holder, Outcome failure);
 
  private:
-  void post_next_block();
-  void send_next_block();
-  void copy_block();
+  void post_next_step();
+  void run_next_step();
+  void copy_blocks();
+  void write_blocks();
+  std::size_t encode_blocks();
   void send_piece(int fragment_index, ByteView piece);
-  bool is_window_full() const;
   void end_batch();
   void finish_if_complete();
 
   const Environment& environment_;
   const NodeStore& store_;
   BatchWriter& local_writer_;
+  PieceFlow& flow_;
   const int first_rank_;
   const std::vector<int> holders_;
 
   ShardBatch batch_;
-  int rank_ = 0;
-  std::optional<BlockReader> reader_;  // of rank_
+  BatchReader reader_;
+  std::deque<ShardBlock> blocks_;  // read and not yet encoded
+  std::size_t written_count_ = 0;  // of blocks_
   std::optional<FragmentEncoder> encoder_;
   TimePoint start_time_;
-  std::uint64_t read_byte_count_ = 0;
-  std::map<int, std::uint64_t> unwritten_byte_counts_;  // by holder, from its first piece until its result
-  bool is_waiting_for_window_ = false;
+  std::uint64_t encoded_byte_count_ = 0;
+  std::set<int> syncing_holders_;  // from the end of the batch until their results
+  bool is_waiting_for_flow_ = false;
   BatchReport report_;
   ReportHandler handler_;
 };

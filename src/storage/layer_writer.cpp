@@ -28,7 +28,7 @@ void LayerWriter::hash_shards(bool is_sample, Continuation continuation) {
   save_.pages.clear();
   save_.is_sample = is_sample;
   digests_.clear();
-  environment_.scheduler.post_task([this, continuation = std::move(continuation)] { hash_next_block(continuation); });
+  sender_.post_paced_task([this, continuation = std::move(continuation)] { hash_next_block(continuation); });
 }
 
 void LayerWriter::hash_next_block(Continuation continuation) {
@@ -47,7 +47,7 @@ void LayerWriter::hash_next_block(Continuation continuation) {
     if (!confirmed_save_.pages.empty()) locate_pages(pages, confirmed_save_.pages[index]);
     hasher_.reset();
   });
-  environment_.scheduler.post_task([this, continuation = std::move(continuation)] { hash_next_block(continuation); });
+  sender_.post_paced_task([this, continuation = std::move(continuation)] { hash_next_block(continuation); });
 }
 
 void LayerWriter::evaluate_sample() {

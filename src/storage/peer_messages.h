@@ -81,8 +81,13 @@ struct ReadReply {
   LIBRA_FIELDS(stripe_id, piece_index, failure, encoding)
 };
 
+// Travels along the edges of the reduction tree. The current or next save runs at full speed.
+struct ExpediteRequest {
+  LIBRA_FIELDS()
+};
+
 using PeerHeader = std::variant<ReductionPart, FragmentPiece, PieceAcknowledgement, BatchEnd, BatchResult, ReadRequest,
-                                ReadReply, LinkRequest, LinkResult>;
+                                ReadReply, LinkRequest, LinkResult, ExpediteRequest>;
 
 inline void send_to_peer(Network& network, int node_index, const PeerHeader& header, ByteView payload = {}) {
   network.send_message(node_index, encode(header), payload);

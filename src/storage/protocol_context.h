@@ -15,7 +15,8 @@ struct ProtocolContext {
         store(environment, cache),
         reducer(environment),
         writer(environment, store),
-        sender(environment, store, writer),
+        flow(environment),
+        sender(environment, store, writer, flow),
         layers(environment, store, sender),
         server(environment),
         fetcher(environment, server, writer) {}
@@ -40,6 +41,7 @@ struct ProtocolContext {
   NodeStore store;
   TreeReducer reducer;
   BatchWriter writer;
+  PieceFlow flow;
   FragmentSender sender;
   LayerWriter layers;
   FileServer server;

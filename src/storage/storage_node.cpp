@@ -10,6 +10,8 @@ void StorageNode::start_recovery(Outcome local_failure, RecoveryHandlers handler
 void StorageNode::start_save(std::vector<RankShard> shards, SaveProtocol::VerdictHandler handler,
                              SaveProtocol::Precondition precondition) {
   handler = [this, handler = std::move(handler)](const SaveVerdict& verdict) {
+    is_expedited_ = false;
+    set_pace(pace_);
     handler(verdict);
     if (!verdict.failure) archive_.handle_confirmation();
   };
@@ -17,6 +19,22 @@ void StorageNode::start_save(std::vector<RankShard> shards, SaveProtocol::Verdic
   delayed_save_ = [this, shards = std::move(shards), handler = std::move(handler), precondition] {
     save_.start(shards, handler, precondition);
   };
+}
+
+void StorageNode::set_pace(Pace pace) {
+  pace_ = pace;
+  if (is_stopped_) return;
+  context_.flow.set_pace(is_expedited_ ? Pace::kFullSpeed : pace);
+  context_.sender.resume_if_waiting();
+}
+
+void StorageNode::forward_expedite_request(int source) {
+  if (is_stopped_) return;
+  for (const int neighbor : context_.reducer.list_neighbors()) {
+    if (neighbor != source) send_to_peer(context_.environment.network, neighbor, ExpediteRequest());
+  }
+  is_expedited_ = true;
+  set_pace(pace_);
 }
 
 void StorageNode::handle_peer_message(int source, ByteView message) {
@@ -29,10 +47,12 @@ void StorageNode::handle_peer_message(int source, ByteView message) {
     (part->channel == Channel::kFileJournal ? journal_reducer_ : context_.reducer).handle_part(source, *part, message);
   } else if (const auto* piece = std::get_if<FragmentPiece>(&header)) {
     context_.writer.append_bytes(source, piece->file, message);
-    send_to_peer(network, source, PieceAcknowledgement{message.size()});
+    context_.flow.acknowledge_piece(source, message.size());
   } else if (const auto* acknowledgement = std::get_if<PieceAcknowledgement>(&header)) {
-    context_.sender.handle_acknowledgement(source, *acknowledgement);
+    context_.flow.handle_acknowledgement(source, *acknowledgement);
+    context_.sender.resume_if_waiting();
   } else if (const auto* end = std::get_if<BatchEnd>(&header)) {
+    context_.flow.handle_batch_end(source);
     send_to_peer(network, source, BatchResult{context_.writer.finish_batch(source, *end)});
   } else if (const auto* result = std::get_if<BatchResult>(&header)) {
     context_.sender.handle_batch_result(source, result->failure);
@@ -43,6 +63,8 @@ void StorageNode::handle_peer_message(int source, ByteView message) {
   } else if (const auto* request = std::get_if<ReadRequest>(&header)) {
     const auto [reply, payload] = context_.server.read_range(source, *request);
     send_to_peer(network, source, reply, payload);
+  } else if (std::holds_alternative<ExpediteRequest>(header)) {
+    forward_expedite_request(source);
   } else {
     context_.fetcher.handle_reply(std::get<ReadReply>(header), message);
   }

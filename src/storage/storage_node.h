@@ -34,6 +34,10 @@ class StorageNode {
   void start_save(
       std::vector<RankShard> shards, SaveProtocol::VerdictHandler handler,
       SaveProtocol::Precondition precondition = [](const auto& proceed) { proceed({}); });
+  // Applies to the saves and repairs of this node, and to the pieces that it receives.
+  void set_pace(Pace pace);
+  // Until the next verdict of a save, all nodes run at full speed whatever their pace.
+  void expedite_save() { forward_expedite_request(get_options().node_index); }
   // Throws Error for a malformed message.
   void handle_peer_message(int source, ByteView message);
 
@@ -65,6 +69,7 @@ class StorageNode {
  private:
   void handle_recovery(const RecoveryResult& result);
   void handle_repair(const Outcome& failure, bool is_start_delayed);
+  void forward_expedite_request(int source);
 
   ProtocolContext context_;
   RecoveryProtocol recovery_;
@@ -75,6 +80,8 @@ class StorageNode {
   RecoveryHandlers handlers_;
   bool is_repairing_ = false;
   bool is_stopped_ = false;
+  Pace pace_ = Pace::kFullSpeed;
+  bool is_expedited_ = false;
   std::function<void()> delayed_save_;
 };
 

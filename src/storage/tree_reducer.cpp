@@ -33,6 +33,12 @@ void TreeReducer::handle_part(int source, const ReductionPart& part, ByteView pa
   forward_if_complete();
 }
 
+std::vector<int> TreeReducer::list_neighbors() const {
+  std::vector<int> neighbors = children_;
+  if (parent_ >= 0) neighbors.push_back(parent_);
+  return neighbors;
+}
+
 void TreeReducer::post_forwarding() {
   const auto task = [this] { forward_if_complete(); };
   channel_ == Channel::kArchive ? environment_.scheduler.post_archive_task(task)

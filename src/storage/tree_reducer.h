@@ -29,6 +29,8 @@ class TreeReducer {
   }
 
   void handle_part(int source, const ReductionPart& part, ByteView payload);
+  // The parent and the children.
+  std::vector<int> list_neighbors() const;
 
  private:
   void post_forwarding();

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ctime>
 
+#include "base/usable_cores.h"
 #include "membership/logical_placement.h"
 #include "storage/space_reserve.h"
 
@@ -36,7 +37,7 @@ CheckpointAttempt::CheckpointAttempt(EventLoop& loop, storage::Disk& disk, Optio
       disk_(disk),
       disk_error_policy_(options.disk_error_policy),
       transport_(
-          loop, options.links,
+          loop, options.links, static_cast<int>(count_usable_cores() * options.memory_share),
           {[this](int source, ByteView message) { node_.handle_peer_message(source, message); }, handlers_.on_linked}),
       node_({disk, transport_, transport_, std::move(options.node), options.archive_executor,
              std::move(options.adoption_checks)},
@@ -82,6 +83,7 @@ void CheckpointAttempt::handle_recovery(const std::optional<storage::Refusal>& r
         format_text("--checkpoint-dir {} holds no checkpoint; starting from the beginning", options.directory));
   }
   if (node_.is_rank_count_compatible()) handlers_.on_journal_position(journal_tracker_.compute_position());
+  if (node_.is_repairing()) report_repair_start();
   const AttemptPreparation preparation = create_preparation();
   const auto report_preparation = [this, preparation] { handlers_.on_prepared(preparation); };
   preparation.image&& program_files_ ? program_files_->fetch_files(*preparation.image, report_preparation)
@@ -134,7 +136,14 @@ void CheckpointAttempt::start_image_save(CapturedImage image, std::function<void
              });
 }
 
+void CheckpointAttempt::report_repair_start() const {
+  const storage::NodeOptions& options = node_.get_options();
+  const int rank_count = options.placement.get_local_rank_count(options.node_index);
+  handlers_.on_transfer(Transfer{rank_count * compute_median_size(node_.get_checkpoint()->shards), true});
+}
+
 void CheckpointAttempt::handle_repair(const storage::Outcome& failure) {
+  if (!is_saving_) handlers_.on_transfer(std::nullopt);
   if (failure && !handle_disk_errors(*failure, false)) {
     handlers_.on_message(format_text("warning: cannot restore the redundancy of the checkpoint ({}): {}",
                                      storage::describe_redundancy(node_.get_tolerated_loss_count()), failure->text));
@@ -145,11 +154,18 @@ void CheckpointAttempt::handle_repair(const storage::Outcome& failure) {
 void CheckpointAttempt::start_save(std::vector<storage::RankShard> shards,
                                    storage::SaveProtocol::VerdictHandler handler) {
   std::set<std::string> output_paths;
-  for (const storage::RankShard& shard : shards)
+  Transfer transfer;
+  for (const storage::RankShard& shard : shards) {
     output_paths.insert(shard.output_paths.begin(), shard.output_paths.end());
+    transfer.byte_count += shard.byte_count;
+  }
+  is_saving_ = true;
+  handlers_.on_transfer(transfer);
   output_outcome_.reset();
   handlers_.on_save_started(std::move(output_paths));
   const auto handle_verdict = [this, handler = std::move(handler)](const storage::SaveVerdict& verdict) {
+    is_saving_ = false;
+    handlers_.on_transfer(std::nullopt);
     if (node_.is_rank_count_compatible()) handlers_.on_journal_position(journal_tracker_.compute_position());
     if (verdict.failure) return handle_disk_errors(*verdict.failure, false) ? void() : handler(verdict);
     handlers_.on_confirmed(*summarize_checkpoint());

@@ -30,6 +30,8 @@ class CheckpointAttempt {
 
   void handle_rank_message(int local_index, ControlMessage message);
   void handle_output_synced(const storage::Outcome& failure);
+  void set_pace(storage::Pace pace) { node_.set_pace(pace); }
+  void expedite_save() { node_.expedite_save(); }
   // Stops the protocols, and closes the links unless the archive needs them. Later messages from ranks are dropped.
   void stop();
   OutputRecovery& get_output_recovery() { return output_recovery_; }
@@ -46,6 +48,7 @@ class CheckpointAttempt {
   void handle_recovery(const std::optional<storage::Refusal>& refusal);
   AttemptPreparation create_preparation() const;
   void start_image_save(CapturedImage image, std::function<void(const storage::Outcome&)> handler);
+  void report_repair_start() const;
   void handle_repair(const storage::Outcome& failure);
   void start_save(std::vector<storage::RankShard> shards, storage::SaveProtocol::VerdictHandler handler);
   void wait_for_output(std::function<void(const storage::Outcome&)> on_synced);
@@ -57,6 +60,7 @@ class CheckpointAttempt {
   storage::Disk& disk_;
   storage::DiskErrorPolicy disk_error_policy_;
   bool is_stopped_ = false;
+  bool is_saving_ = false;
   bool has_space_reserve_ = false;
   std::optional<storage::Outcome> output_outcome_;  // of the current save
   std::function<void(const storage::Outcome&)> on_output_synced_;

@@ -290,7 +290,8 @@ class CheckpointService::Implementation {
             forward_handler(handlers.on_message),
             forward_handler(handlers.on_linked),
             forward_handler(handlers.on_journal_position),
-            forward_handler(handlers.on_save_started)};
+            forward_handler(handlers.on_save_started),
+            forward_handler(handlers.on_transfer)};
   }
 
   EventLoop& control_loop_;
@@ -358,6 +359,12 @@ void CheckpointService::recover_output(OutputRecovery::Handler handler) {
 void CheckpointService::handle_output_synced(const storage::Outcome& failure) {
   implementation_->post_to_attempt([failure](CheckpointAttempt& attempt) { attempt.handle_output_synced(failure); });
 }
+
+void CheckpointService::set_pace(storage::Pace pace) {
+  implementation_->post_to_attempt([pace](CheckpointAttempt& attempt) { attempt.set_pace(pace); });
+}
+
+void CheckpointService::expedite_save() { implementation_->post_to_attempt(&CheckpointAttempt::expedite_save); }
 
 void CheckpointService::end_attempt() { implementation_->end_attempt(); }
 

@@ -14,6 +14,7 @@
 #include "network/event_loop.h"
 #include "network/link_set.h"
 #include "storage/failure.h"
+#include "storage/pace.h"
 
 namespace libra {
 
@@ -51,6 +52,11 @@ class CheckpointService {
   void recover_output(OutputRecovery::Handler handler);
   // Answers on_save_started.
   void handle_output_synced(const storage::Outcome& failure);
+
+  // As in StorageNode, for the current attempt.
+  void set_pace(storage::Pace pace);
+  // Call it on any one node when something waits for the current or the next save.
+  void expedite_save();
 
   // Abandons the current attempt, if any, with its preparation, repair or save in progress.
   void end_attempt();

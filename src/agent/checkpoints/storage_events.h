@@ -33,6 +33,12 @@ struct RedundancyStatus {
   bool is_repairing = false;
 };
 
+// A save or a repair, which moves about as many bytes as this node's shards have.
+struct Transfer {
+  std::uint64_t byte_count = 0;
+  bool is_repair = false;
+};
+
 struct StorageHandlers {
   std::function<void(const AttemptPreparation&)> on_prepared;
   // Send `message` to the rank with this local index, with its attachment if it has one, then notify that rank.
@@ -51,6 +57,8 @@ struct StorageHandlers {
   std::function<void(const JournalPosition&)> on_journal_position;
   // Sync these paths and the ranks' stdout and stderr, then call CheckpointService::handle_output_synced.
   std::function<void(std::set<std::string> output_paths)> on_save_started;
+  // Runs when a transfer that may wait for idle time begins, and without one when it has ended.
+  std::function<void(const std::optional<Transfer>&)> on_transfer;
 };
 
 }  // namespace libra

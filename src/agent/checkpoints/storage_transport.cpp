@@ -1,11 +1,13 @@
 #include "agent/checkpoints/storage_transport.h"
 
+#include <algorithm>
 #include <ctime>
 
 namespace libra {
 
-StorageTransport::StorageTransport(EventLoop& loop, LinkSetConfig links, Handlers handlers)
+StorageTransport::StorageTransport(EventLoop& loop, LinkSetConfig links, int thread_count, Handlers handlers)
     : loop_(loop),
+      thread_count_(std::clamp(thread_count, 1, WorkerPool::kMaxThreadCount)),
       on_linked_(std::move(handlers.on_linked)),
       links_(std::in_place, loop, std::move(links), std::move(handlers.on_message)) {}
 

@@ -185,6 +185,7 @@ void ImageService::handle_decision(const std::optional<FreezeObjection>& objecti
 
 // Before the ranks run, it is not known whether round 0 is needed. A stopped root still releases the other nodes.
 void ImageService::handle_request(ImageRequest request) {
+  if (round_) context_.storage.expedite_save();
   pending_request_ = std::max(request, pending_request_.value_or(request));
   if ((is_running_ || (is_stopped_ && !restoration_)) && !round_) round_timer_.start_after({});
 }
@@ -199,6 +200,7 @@ void ImageService::start_next_round() {
   was_round_requested_ = pending_request_.has_value();
   const std::optional<FreezeObjection> objection = find_objection();
   if (!was_round_requested_ && objection && objection->kind >= Kind::kEnding) return;
+  if (was_round_requested_) context_.storage.expedite_save();
   protocol_.start_round(std::exchange(pending_request_, std::nullopt).value_or(ImageRequest::kSave));
 }
 
@@ -220,7 +222,7 @@ void ImageService::handle_verdict(const storage::Outcome& failure) {
     return end_round(schedule_.get_interval());
   }
   const Duration store_time = Clock::now() - round_->start_time - round_->stall_time;
-  schedule_.record_save(round_->stall_time, store_time);
+  schedule_.record_save(round_->stall_time, std::max(store_time - handlers_.get_paced_time(), Duration::zero()));
   has_warned_ = false;
   const bool is_stop = round_->purpose == ImageRequest::kStop;
   commands_.answer_served_clients(

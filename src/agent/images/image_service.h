@@ -20,6 +20,7 @@ class ImageService final : private FreezeHost {
     std::function<void(std::uint32_t save_number)> on_frozen;
     std::function<void()> on_unsupported;                  // no later image can succeed
     std::function<void(Duration stall_time)> on_captured;  // the ranks are still frozen
+    std::function<Duration()> get_paced_time;              // as in SavePacer
     std::function<void()> on_save_ended;
     std::function<void(const std::string& text)> print_diagnostic;
   };

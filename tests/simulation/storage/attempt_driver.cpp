@@ -49,7 +49,7 @@ void AttemptDriver::post_save(int node_index, std::int64_t step) {
     std::vector<RankShard> shards;
     const Placement& placement = options_.placement;
     for (int rank = placement.get_first_rank(node_index); rank < placement.get_first_rank(node_index + 1); ++rank) {
-      const Bytes shard = encode(std::pair(step, rank));
+      const Bytes shard = create_shard_(step, rank);
       shards.push_back({{.step_ranks = {{step, rank}}}, create_memory_reader("state", shard), shard.size()});
     }
     attempt_.get_node(node_index).start_save(shards, [this, node_index, step](const SaveVerdict& verdict) {

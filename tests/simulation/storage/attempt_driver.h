@@ -9,6 +9,11 @@ class AttemptDriver final : private ArchiveExecutor {
  public:
   AttemptDriver(Random& random, Disk& disk, NodeOptions options, std::int64_t first_step, int save_count);
 
+  // Call it before the first event.
+  void set_shard_creator(std::function<Bytes(std::int64_t step, int rank)> creator) {
+    create_shard_ = std::move(creator);
+  }
+  SimulatedAttempt& get_attempt() { return attempt_; }
   // Returns false if no event is left.
   bool run_next_event() { return attempt_.run_next_event(); }
   void run_all_events();
@@ -34,6 +39,9 @@ class AttemptDriver final : private ArchiveExecutor {
   std::int64_t end_step_;
   std::vector<AgentCache> caches_;
   SimulatedAttempt attempt_;
+  std::function<Bytes(std::int64_t, int)> create_shard_ = [](std::int64_t step, int rank) {
+    return encode(std::pair(step, rank));
+  };
   Outcome failure_;
   int ended_node_count_ = 0;
   bool has_repaired_ = false;

@@ -10,7 +10,25 @@ void SimulatedAttempt::add_node(Disk& disk, const NodeOptions& options, AgentCac
   host.node.emplace(Environment{disk, host, host, options, archive_executor}, cache);
 }
 
+void SimulatedAttempt::fix_pace(int node_index, Pace pace) {
+  are_paces_fixed_ = true;
+  get_node(node_index).set_pace(pace);
+}
+
+void SimulatedAttempt::change_paces() {
+  const auto set_pace = [](Host& host, Pace pace) { host.node->set_pace(host.pace = pace); };
+  if (nodes_.empty() || are_paces_fixed_) return;
+  Host& host = nodes_[draw_below(pace_random_, nodes_.size())];
+  if (draw_below(pace_random_, 16) == 0) set_pace(host, static_cast<Pace>(draw_below(pace_random_, 3)));
+  if (draw_below(pace_random_, 2000) == 0) host.node->expedite_save();
+  if (!nonempty_queues_.empty()) return;
+  for (Host& other : nodes_) {
+    if (other.pace == Pace::kPaused) set_pace(other, Pace::kLimited);
+  }
+}
+
 bool SimulatedAttempt::run_next_event() {
+  change_paces();
   if (nonempty_queues_.empty()) return false;
   std::swap(nonempty_queues_[draw_below(random_, nonempty_queues_.size())], nonempty_queues_.back());
   EventQueue& queue = *nonempty_queues_.back();
@@ -31,6 +49,11 @@ void SimulatedAttempt::post_event(const Link& link, std::function<void()> event)
   EventQueue& queue = queues_[link];
   if (queue.empty()) nonempty_queues_.push_back(&queue);
   queue.push_back(std::move(event));
+}
+
+void SimulatedAttempt::Host::run_in_parallel(int task_count, int thread_count, const std::function<void(int)>& task) {
+  const int first_index = thread_count > 1 ? draw_below(attempt.pace_random_, task_count) : 0;
+  for (int count = 0; count < task_count; ++count) task((first_index + count) % task_count);
 }
 
 void SimulatedAttempt::Host::send_message(int destination, ByteView header, ByteView payload) {

@@ -8,16 +8,19 @@
 
 namespace libra::storage {
 
-// Runs the StorageNode of every node. Each link and each node's task queue is in order; they interleave at random.
+// Runs the StorageNode of every node. Each link and each node's task queue is in order; they interleave at random. The
+// nodes change their paces at random too, and no pause lasts for ever.
 class SimulatedAttempt {
  public:
-  explicit SimulatedAttempt(Random& random) : random_(random) {}
+  explicit SimulatedAttempt(Random& random) : random_(random), pace_random_(Random(random)()) {}
 
   // Nodes are added in the order of their indices, before any event runs.
   void add_node(Disk& disk, const NodeOptions& options, AgentCache& cache, ArchiveExecutor* archive_executor = nullptr);
   StorageNode& get_node(int node_index) { return *nodes_[node_index].node; }
 
   void post_task(int node_index, std::function<void()> task) { post_event({node_index, node_index}, std::move(task)); }
+  // From now on no pace changes by itself.
+  void fix_pace(int node_index, Pace pace);
   // Returns false if no event is left.
   bool run_next_event();
 
@@ -32,6 +35,9 @@ class SimulatedAttempt {
     Host(SimulatedAttempt& owner, int index) : attempt(owner), node_index(index) {}
     void send_message(int destination, ByteView header, ByteView payload) override;
     void post_task(std::function<void()> task) override { attempt.post_task(node_index, std::move(task)); }
+    // In a random order, since the tasks must not depend on each other.
+    void run_in_parallel(int task_count, int thread_count, const std::function<void(int)>& task) override;
+    int get_thread_count() const override { return 1 + node_index % 3; }
     TimePoint get_time() const override { return {}; }
     std::int64_t get_unix_time_s() const override { return 0; }
     // Only the order of these times matters, so one counter serves all seeds.
@@ -42,14 +48,18 @@ class SimulatedAttempt {
 
     SimulatedAttempt& attempt;
     int node_index;
+    Pace pace = Pace::kFullSpeed;
     std::set<int> peers;
     std::map<int, std::size_t> unwritten_byte_counts;  // of fragments, by holder
     std::optional<StorageNode> node;
   };
 
+  void change_paces();
   void post_event(const Link& link, std::function<void()> event);
 
   Random& random_;
+  Random pace_random_;
+  bool are_paces_fixed_ = false;
   std::deque<Host> nodes_;
   std::map<Link, EventQueue> queues_;
   std::vector<EventQueue*> nonempty_queues_;

@@ -90,6 +90,16 @@ TEST(BlockCompressionTest, EveryBlockIsRestoredAndNoneGrows) {
   });
 }
 
+TEST(BlockCompressionTest, BothWordEncodersGiveTheSameBytes) {
+  check_property(3000, [] {
+    const Bytes block = draw_block(0, 64);
+    Bytes fastest_buffer;
+    Bytes portable_buffer;
+    RC_ASSERT(std::ranges::equal(compress_block(block, fastest_buffer).payload,
+                                 compress_block(block, portable_buffer, WordEncoder::kPortable).payload));
+  });
+}
+
 TEST(BlockCompressionTest, DamageGivesAnErrorOrTheOriginalBlock) {
   check_property(3000, [] {
     const Bytes block = draw_block(16, 24);

@@ -1,0 +1,43 @@
+// Samples the ranks during a save or a repair, and tells the storage thread when a core is idle. It runs on the
+// control thread; storage/pacing_policy.h has the rules.
+#pragma once
+
+#include "agent/checkpoints/storage_events.h"
+#include "agent/job_description.h"
+#include "agent/routing/host_segments.h"
+#include "network/event_loop.h"
+#include "storage/pacing_policy.h"
+
+namespace libra {
+
+class SavePacer {
+ public:
+  SavePacer(EventLoop& loop, const JobDescription& job, const HostSegments& segments,
+            std::function<void(storage::Pace)> on_pace_changed);
+
+  // As StorageHandlers::on_transfer.
+  void handle_transfer(const std::optional<Transfer>& transfer);
+  // This and all later transfers run at full speed.
+  void disable();
+  // How long the last transfer has used only idle time.
+  Duration get_paced_time() const { return policy_.get_elapsed_time(); }
+
+ private:
+  void end_transfer();
+  void sample_ranks();
+  bool has_idle_core() const;
+  int count_runnable_threads(int local_index, bool may_have_threads) const;
+  void set_pace(storage::Pace pace);
+
+  const HostSegments& segments_;
+  std::function<void(storage::Pace)> on_pace_changed_;
+  Duration max_duration_;
+  Duration image_interval_;  // zero unless the user has set it
+  TimePoint last_save_time_ = Clock::now();
+  TimePoint last_sample_time_;
+  storage::PacingPolicy policy_{{}};
+  storage::Pace pace_ = storage::Pace::kFullSpeed;
+  Timer timer_;
+};
+
+}  // namespace libra

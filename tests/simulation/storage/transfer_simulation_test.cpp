@@ -1,0 +1,115 @@
+// Saves and recoveries of shards with many blocks, which take the paths for large transfers.
+#include <gtest/gtest.h>
+
+#include "simulation/framework/seeds.h"
+#include "simulation/storage/attempt_driver.h"
+
+namespace libra::storage {
+namespace {
+
+constexpr std::uint64_t kDefaultSeedCount = 40;
+constexpr std::uint32_t kBlockSize = 64;
+constexpr int kRanksPerNode = 2;
+
+// Every fifth shard is empty.
+Bytes create_shard(std::int64_t step, int rank) {
+  Random random(step * 1000 + rank);
+  Bytes shard(rank % 5 == 4 ? 0 : (30 + draw_below(random, 40)) * kBlockSize + draw_below(random, 2) * 7);
+  for (std::byte& byte : shard) byte = static_cast<std::byte>(random());
+  return shard;
+}
+
+class TransferScenario {
+ public:
+  TransferScenario(std::uint64_t seed, int node_count) : random_(seed) {
+    options_.placement = Placement::create_even(kRanksPerNode * node_count, node_count);
+    disk_.create_directory(options_.directory);
+  }
+
+  AttemptDriver& start_attempt(int save_count) {
+    ++options_.epoch;
+    driver_.emplace(random_, disk_, options_, 10 * options_.epoch, save_count);
+    driver_->set_shard_creator(create_shard);
+    return *driver_;
+  }
+
+  void fix_paces(Pace pace) {
+    for (int index = 0; index < options_.placement.get_node_count(); ++index)
+      driver_->get_attempt().fix_pace(index, pace);
+  }
+
+  void check_shards(std::int64_t step) {
+    ASSERT_FALSE(driver_->get_failure());
+    ASSERT_TRUE(driver_->has_ended());
+    for (int rank = 0; rank < options_.placement.get_rank_count(); ++rank) {
+      StorageNode& node = driver_->get_attempt().get_node(options_.placement.get_node_index(rank));
+      const Version version = node.get_checkpoint().value_or(CommitRecord()).version;
+      const auto file = disk_.open_file(node.get_store().get_shard_path(version, rank));
+      Bytes contents(file->get_byte_count());
+      file->read_bytes(0, contents);
+      ASSERT_EQ(contents, create_shard(step, rank)) << "rank " << rank;
+    }
+  }
+
+  void empty_disk(int node_index) { disk_.remove_path(join_path(options_.directory, format_node_name(node_index))); }
+  int get_fragment_write_count(int node_index) { return fragment_write_counts_[format_node_name(node_index)]; }
+
+ private:
+  bool count_operation(DiskOperation operation, const std::string& path) {
+    const std::size_t offset = options_.directory.size() + 1;
+    if (operation == DiskOperation::kWrite && path.find("fragment-") != std::string::npos)
+      ++fragment_write_counts_[path.substr(offset, path.find('/', offset) - offset)];
+    return true;
+  }
+
+  Random random_;
+  NodeOptions options_{"/shared", StartMode::kFresh, 7, 0, 0, Placement::create_even(1, 1), kBlockSize, 2 * kBlockSize};
+  std::map<std::string, int> fragment_write_counts_;  // by node directory
+  SimulatedDisk disk_{std::bind_front(&TransferScenario::count_operation, this)};
+  std::optional<AttemptDriver> driver_;
+};
+
+TEST(TransferSimulation, StoresAndRebuildsLargeShardsAtChangingPaces) {
+  simulation::run_seeds(kDefaultSeedCount, [](std::uint64_t seed) {
+    const int node_count = 2 + static_cast<int>(seed % 11);
+    TransferScenario scenario(seed, node_count);
+    scenario.start_attempt(2).run_all_events();
+    scenario.check_shards(11);
+    for (int index = 0; index < 2; ++index) {
+      scenario.empty_disk(static_cast<int>((seed + index) % node_count));
+      scenario.start_attempt(0).run_all_events();
+      scenario.check_shards(11);
+    }
+  });
+}
+
+TEST(TransferSimulation, PausedNodeGetsOnePiecePerSender) {
+  TransferScenario scenario(1, 10);
+  AttemptDriver& driver = scenario.start_attempt(1);
+  scenario.fix_paces(Pace::kLimited);
+  driver.get_attempt().fix_pace(3, Pace::kPaused);
+  driver.run_all_events();
+  EXPECT_EQ(scenario.get_fragment_write_count(3), 9);
+  EXPECT_GT(scenario.get_fragment_write_count(4), 2 * 8);
+  EXPECT_EQ(driver.get_confirmed_step(), 0);
+  driver.get_attempt().fix_pace(3, Pace::kLimited);
+  driver.run_all_events();
+  scenario.check_shards(10);
+}
+
+TEST(TransferSimulation, RequestOnAnyNodeExpeditesExactlyOneSave) {
+  TransferScenario scenario(1, 12);
+  AttemptDriver& driver = scenario.start_attempt(2);
+  scenario.fix_paces(Pace::kPaused);
+  for (const std::int64_t step : {10, 11}) {
+    driver.run_all_events();
+    EXPECT_LT(driver.get_confirmed_step(), step);
+    driver.get_attempt().get_node(11).expedite_save();
+    driver.run_all_events();
+    EXPECT_EQ(driver.get_confirmed_step(), step);
+  }
+  scenario.check_shards(11);
+}
+
+}  // namespace
+}  // namespace libra::storage
