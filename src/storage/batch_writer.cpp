@@ -1,5 +1,7 @@
 #include "storage/batch_writer.h"
 
+#include <algorithm>
+
 namespace libra::storage {
 namespace {
 
@@ -28,18 +30,60 @@ void BatchWriter::append_bytes(int source, const FileId& file, ByteView bytes) {
 }
 
 Outcome BatchWriter::finish_batch(int source, const BatchEnd& end) {
+  Batch batch = take_batch(source, end);
+  finish_batches({&batch, 1});
+  return batch.failure;
+}
+
+void BatchWriter::post_batch_end(int source, const BatchEnd& end, std::function<void(const Outcome&)> handler) {
+  ended_batches_.push_back(take_batch(source, end));
+  ended_batches_.back().handler = std::move(handler);
+  if (ended_batches_.size() > 1) return;
+  environment_.scheduler.post_task([this] {
+    std::vector<Batch> batches = std::exchange(ended_batches_, {});
+    finish_batches(batches);
+    for (const Batch& batch : batches) batch.handler(batch.failure);
+  });
+}
+
+BatchWriter::Batch BatchWriter::take_batch(int source, const BatchEnd& end) {
   Batch batch = std::move(batches_[source]);
   batches_.erase(source);
-  if (end.is_complete && !batch.failure && !batch.files.empty()) {
-    batch.failure = environment_.run_locally([&] {
-      for (const auto& file : batch.files) file->close(Durability::kDurable);
-      store_.publish_files(end.version, batch.file_names);
-    });
-    if (!batch.failure) return std::nullopt;
+  batch.end = end;
+  return batch;
+}
+
+void BatchWriter::finish_batches(std::span<Batch> batches) {
+  std::map<Version, std::vector<Batch*>> groups;
+  for (Batch& batch : batches) {
+    if (batch.end.is_complete && !batch.failure && !batch.files.empty()) groups[batch.end.version].push_back(&batch);
   }
-  batch.files.clear();
-  for (const std::string& name : batch.file_names) store_.remove_temporary_file(name);
-  return batch.failure;
+  for (const auto& group : groups) {
+    const Outcome failure = environment_.run_locally([&] {
+      sync_files(group.second);
+      std::vector<std::string> names;
+      for (const Batch* batch : group.second) std::ranges::copy(batch->file_names, std::back_inserter(names));
+      store_.publish_files(group.first, names);
+    });
+    for (Batch* batch : group.second) batch->failure = failure;
+  }
+  for (Batch& batch : batches) {
+    batch.files.clear();
+    if (batch.end.is_complete && !batch.failure) continue;
+    for (const std::string& name : batch.file_names) store_.remove_temporary_file(name);
+  }
+}
+
+// Syncs that overlap share the file system's commits and the disk's cache flushes.
+void BatchWriter::sync_files(const std::vector<Batch*>& batches) const {
+  std::vector<WritableFile*> files;
+  for (const Batch* batch : batches) {
+    for (const auto& file : batch->files) files.push_back(file.get());
+  }
+  for (WritableFile* file : files) file->start_writeback();
+  Scheduler& scheduler = environment_.scheduler;
+  scheduler.run_in_parallel(static_cast<int>(files.size()), scheduler.get_thread_count(),
+                            [&](int index) { files[index]->close(Durability::kDurable); });
 }
 
 // A fragment can arrive before this node's ranks save, and the space of the discarded files must be free for it.

@@ -33,6 +33,8 @@ class WritableFile {
   virtual void close(Durability durability) = 0;
   // A hint: bytes that are appended from now on leave the page cache once they are on the disk.
   virtual void disable_caching() {}
+  // A hint: the disk can write the bytes so far while other files are synced.
+  virtual void start_writeback() {}
 };
 
 // A power loss may undo any change that has not been made durable.

@@ -11,6 +11,8 @@ std::pair<ReadReply, ByteView> FileServer::read_range(int reader_node, const Rea
   ReadReply reply{request.stripe_id, request.piece_index};
   EncodedBlock block;
   reply.failure = environment_.run_locally([&] {
+    // A prefetch asks for files that may since have failed their verification.
+    if (!has_file(request.file)) throw DamageError(format_text("a file of rank {} is damaged", request.file.rank));
     auto& files = open_files_[reader_node];
     if (!files.contains(request.file)) {
       std::erase_if(files, [&](const auto& entry) { return entry.first.rank != request.file.rank; });

@@ -1,4 +1,5 @@
-// The intact files of the checkpoint that this node has verified. Nodes that rebuild shards read them through it.
+// The files of the checkpoint on this node that are not known to be damaged. Nodes that rebuild shards read them
+// through it.
 #pragma once
 
 #include "storage/peer_messages.h"

@@ -43,10 +43,10 @@ void FragmentSender::resume_if_waiting() {
   if (std::exchange(is_waiting_for_flow_, false)) post_next_step();
 }
 
-void FragmentSender::handle_batch_result(int holder, Outcome failure) {
+void FragmentSender::handle_batch_result(int node_index, Outcome failure) {
   merge(report_.failure, std::move(failure));
-  syncing_holders_.erase(holder);
-  finish_if_complete();
+  syncing_nodes_.erase(node_index);
+  if (syncing_nodes_.empty()) std::exchange(handler_, nullptr)(std::exchange(report_, {}));
 }
 
 void FragmentSender::post_next_step() {
@@ -117,14 +117,12 @@ void FragmentSender::end_batch() {
   written_count_ = 0;
   encoder_.reset();
   const BatchEnd end{batch_.version, !report_.failure};
-  syncing_holders_ = flow_.end_batch();
-  for (const int holder : syncing_holders_) send_to_peer(environment_.network, holder, end);
-  merge(report_.failure, local_writer_.finish_batch(environment_.options.node_index, end));
-  finish_if_complete();
-}
-
-void FragmentSender::finish_if_complete() {
-  if (syncing_holders_.empty()) std::exchange(handler_, nullptr)(std::exchange(report_, {}));
+  syncing_nodes_ = flow_.end_batch();
+  for (const int holder : syncing_nodes_) send_to_peer(environment_.network, holder, end);
+  const int node_index = environment_.options.node_index;
+  syncing_nodes_.insert(node_index);
+  local_writer_.post_batch_end(node_index, end,
+                               std::bind_front(&FragmentSender::handle_batch_result, this, node_index));
 }
 
 }  // namespace libra::storage

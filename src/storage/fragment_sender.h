@@ -46,7 +46,7 @@ class FragmentSender {
   void post_paced_task(std::function<void()> task) { flow_.post_paced_task(std::move(task)); }
   // Call it after each change of the flow.
   void resume_if_waiting();
-  void handle_batch_result(int holder, Outcome failure);
+  void handle_batch_result(int node_index, Outcome failure);
 
  private:
   void post_next_step();
@@ -56,7 +56,6 @@ class FragmentSender {
   std::size_t encode_blocks();
   void send_piece(int fragment_index, ByteView piece);
   void end_batch();
-  void finish_if_complete();
 
   const Environment& environment_;
   const NodeStore& store_;
@@ -72,7 +71,7 @@ class FragmentSender {
   std::optional<FragmentEncoder> encoder_;
   TimePoint start_time_;
   std::uint64_t encoded_byte_count_ = 0;
-  std::set<int> syncing_holders_;  // from the end of the batch until their results
+  std::set<int> syncing_nodes_;  // from the end of the batch until their results
   bool is_waiting_for_flow_ = false;
   BatchReport report_;
   ReportHandler handler_;

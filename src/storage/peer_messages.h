@@ -61,7 +61,7 @@ struct LinkResult {
   LIBRA_FIELDS(failure)
 };
 
-// Asks for one piece of a stripe, from a file that the receiver has verified.
+// Asks for one piece of a stripe, from a file that the receiver has listed.
 struct ReadRequest {
   std::uint64_t stripe_id = 0;
   std::uint32_t piece_index = 0;

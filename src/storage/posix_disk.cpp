@@ -101,8 +101,7 @@ class PosixWritableFile final : public WritableFile {
       bytes = bytes.subspan(count);
     }
     if (byte_count_ - writeback_offset_ < kWritebackByteCount) return;
-    const off_t offset = std::exchange(writeback_offset_, byte_count_);
-    sync_range(offset, byte_count_ - offset, SYNC_FILE_RANGE_WRITE);
+    start_writeback();
     if (byte_count_ > kMaxUnwrittenByteCount)
       sync_range(0, byte_count_ - kMaxUnwrittenByteCount, SYNC_FILE_RANGE_WAIT_BEFORE);
   }
@@ -115,6 +114,11 @@ class PosixWritableFile final : public WritableFile {
   }
 
   void disable_caching() override { flags_ = kUncachedFlag; }
+
+  void start_writeback() override {
+    const off_t offset = std::exchange(writeback_offset_, byte_count_);
+    sync_range(offset, byte_count_ - offset, SYNC_FILE_RANGE_WRITE);
+  }
 
  private:
   // A sandbox may deny the call with EPERM.

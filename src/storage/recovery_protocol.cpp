@@ -137,9 +137,14 @@ void RecoveryProtocol::verify_checkpoint() {
   local_copies_ = {};
   has_tried_archive_ = false;
   local_copies_.failure = context_.run_locally([this] { context_.store.write_attempt_record(plan_.attempt); });
-  if (plan_.checkpoint)
-    merge(local_copies_.failure, read_directories(std::bind_front(&RecoveryProtocol::list_stored_copies, this)));
-  verify_next_block();
+  if (!plan_.checkpoint) return reduce_copies();
+  std::vector<StoredCopy> copies;
+  merge(local_copies_.failure,
+        read_directories([&](const std::string& directory) { list_stored_copies(directory, copies); }));
+  survey_.start(*plan_.checkpoint, std::move(copies), [this](CopyMap result) {
+    merge(local_copies_, std::move(result));
+    reduce_copies();
+  });
 }
 
 // An error in an adopted directory is not one of this node's disk. A restart, which knows the last checkpoint, takes
@@ -154,34 +159,10 @@ Outcome RecoveryProtocol::read_directories(const std::function<void(const std::s
   return failure;
 }
 
-void RecoveryProtocol::list_stored_copies(const std::string& directory) {
+void RecoveryProtocol::list_stored_copies(const std::string& directory, std::vector<StoredCopy>& copies) const {
   const std::string path = get_checkpoint_path(directory, plan_.attempt.series, plan_.checkpoint->version);
   for (const FileId& file : list_stored_files(context_.environment.disk, path, *plan_.checkpoint))
-    unverified_copies_.push_back({file, path, directory == context_.store.get_directories().front()});
-}
-
-void RecoveryProtocol::verify_next_block() {
-  if (unverified_copies_.empty()) return reduce_copies();
-  const StoredCopy& copy = unverified_copies_.front();
-  const Outcome damage = capture_failure([&] {
-    if (!reader_)
-      reader_ = open_stored_file(context_.environment.disk, copy.checkpoint_path, *plan_.checkpoint, copy.file);
-    if (!reader_->is_at_end() && !options_.trusts_stored_files) reader_->read_block();
-  });
-  if (damage || reader_->is_at_end() || options_.trusts_stored_files) {
-    record_copy(copy, add_prefix(damage, format_text("node {}", options_.get_node_number())));
-    reader_.reset();
-    unverified_copies_.pop_front();
-  }
-  context_.environment.scheduler.post_task([this] { verify_next_block(); });
-}
-
-void RecoveryProtocol::record_copy(const StoredCopy& copy, Outcome damage) {
-  if (damage) return local_copies_.add_copies(copy.file, {.damage = std::move(damage)});
-  context_.server.add_file(copy.file, join_path(copy.checkpoint_path, plan_.checkpoint->get_file_name(copy.file)));
-  const bool is_assigned = find_assigned_node(*plan_.checkpoint, options_, copy.file) == options_.node_index;
-  local_copies_.add_copies(
-      copy.file, {.source = options_.node_index, .count = 1, .is_in_place = copy.is_in_own_directory && is_assigned});
+    copies.push_back({file, path, directory == context_.store.get_directories().front()});
 }
 
 void RecoveryProtocol::reduce_copies() {
@@ -194,6 +175,7 @@ void RecoveryProtocol::check_copies(const CopyMap& copies) {
   const CommitRecord& checkpoint = *plan_.checkpoint;
   Outcome loss = capture_failure([&] { copies.check_is_complete(checkpoint); });
   if (!loss) return rebuild_shards(copies);
+  context_.fetcher.discard_prefetched_shards();
   // A minority of the disks may be those of nodes that the job went on without. Damaged shards count too.
   // If the other half needed the archive for that, its attempt record there has made these disks stale.
   const auto is_shard = [](const auto& entry) { return entry.first.is_top_shard(); };
@@ -243,7 +225,7 @@ void RecoveryProtocol::fetch_archived_shards(const CommitRecord& checkpoint, std
         if (failure && !failure->is_damage &&
             std::ranges::count(plan_.archived_versions, plan_.checkpoint->version) > 0)
           local_copies_.fetch_failure = failure;
-        for (const FileId& shard : shards) record_copy({shard, path, true}, failure);
+        for (const FileId& shard : shards) survey_.record_copy({shard, path, true, failure}, local_copies_);
         reduce_copies();
       });
 }
@@ -383,6 +365,7 @@ std::vector<FileId> RecoveryProtocol::select_shards_to_evacuate(const std::set<i
 }
 
 void RecoveryProtocol::refuse_attempt(const Outcome& failure, std::optional<std::map<int, int>> incomplete_nodes) {
+  context_.fetcher.discard_prefetched_shards();
   context_.server.clear();
   handler_({Refusal{*failure, std::move(incomplete_nodes)}});
 }

@@ -2,7 +2,8 @@
 //
 //   1. Claim: each node marks its directory, so that directories without a node can be told apart.
 //   2. Scan: the records of all directories are merged, and give the plan.
-//   3. Verify: each node makes the new generation durable and checks its files of the chosen checkpoint.
+//   3. Verify: each node makes the new generation durable and checks its files of the chosen checkpoint. A restart
+//      fetches the missing shards meanwhile (copy_survey.h).
 //   4. Rebuild: each node gets its missing shards and the commit record.
 //   5. Decide: each node voids the versions above the chosen one.
 //
@@ -17,7 +18,7 @@
 // above it. Cost: one read of the node's files, and O(ranks) bytes per tree edge.
 #pragma once
 
-#include "storage/protocol_context.h"
+#include "storage/copy_survey.h"
 #include "storage/recovery_plan.h"
 
 namespace libra::storage {
@@ -55,21 +56,13 @@ class RecoveryProtocol {
   void start(Outcome local_failure, ResultHandler handler);
 
  private:
-  struct StoredCopy {
-    FileId file;
-    std::string checkpoint_path;
-    bool is_in_own_directory;
-  };
-
   void scan_directories(const Outcome& claim_failure);
   void scan_archive(ScanResult scan);
   void apply_scan(const ScanResult& scan);
   void inspect_next_archive(std::set<std::string> directories);
   void verify_checkpoint();
   Outcome read_directories(const std::function<void(const std::string&)>& read_directory) const;
-  void list_stored_copies(const std::string& directory);
-  void verify_next_block();
-  void record_copy(const StoredCopy& copy, Outcome damage);
+  void list_stored_copies(const std::string& directory, std::vector<StoredCopy>& copies) const;
   void check_copies(const CopyMap& copies);
   void fetch_archived_shards(const CommitRecord& checkpoint, std::vector<FileId> shards);
   void reduce_copies();
@@ -90,8 +83,7 @@ class RecoveryProtocol {
   const NodeOptions& options_;
   ResultHandler handler_;
   RecoveryPlan plan_;
-  std::deque<StoredCopy> unverified_copies_;
-  std::optional<BlockReader> reader_;  // of the first unverified copy
+  CopySurvey survey_{context_};
   CopyMap local_copies_;
   CopyMap copies_;                  // of all nodes, from the start of the rebuild
   bool has_tried_archive_ = false;  // for the shards of plan_.checkpoint

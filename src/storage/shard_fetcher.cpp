@@ -10,7 +10,9 @@ void ShardFetcher::start(const CommitRecord& checkpoint, const CopyMap& copies, 
   handler_ = std::move(handler);
   version_ = checkpoint.version;
   const int node_index = environment_.options.node_index;
+  is_prefetching_ = false;
   for (const FileId& shard : shards) {
+    if (prefetched_shards_.erase(shard) > 0) continue;
     const std::vector<FileId> files = copies.select_sources(checkpoint, shard);
     std::vector<int> source_nodes(files.size());
     std::ranges::transform(files, source_nodes.begin(), [&](const FileId& file) {
@@ -18,7 +20,22 @@ void ShardFetcher::start(const CommitRecord& checkpoint, const CopyMap& copies, 
     });
     shards_.push_back(std::make_shared<Shard>(Shard{shard, files, source_nodes, {checkpoint, shard.rank, files}}));
   }
+  LIBRA_ASSERT(prefetched_shards_.empty());
   environment_.scheduler.post_task([this] { advance(); });
+}
+
+void ShardFetcher::start_prefetch(const CommitRecord& checkpoint, const CopyMap& copies,
+                                  const std::vector<FileId>& shards, std::function<void()> handler) {
+  start(checkpoint, copies, shards, [this, shards, handler = std::move(handler)](const Outcome& failure) {
+    if (!failure) prefetched_shards_.insert(shards.begin(), shards.end());
+    handler();
+  });
+  is_prefetching_ = true;
+}
+
+void ShardFetcher::discard_prefetched_shards() {
+  if (!std::exchange(prefetched_shards_, {}).empty())
+    writer_.finish_batch(environment_.options.node_index, {version_, false});
 }
 
 void ShardFetcher::handle_reply(const ReadReply& reply, ByteView payload) {
@@ -48,7 +65,9 @@ void ShardFetcher::advance() {
   while (!shards_.empty() && window_byte_count_ < environment_.options.window_size) request_stripe();
   if (!stripes_.empty()) return;
   recycled_buffer_ = Bytes();
-  merge(failure_, writer_.finish_batch(environment_.options.node_index, {version_, !failure_}));
+  const int node_index = environment_.options.node_index;
+  if (!is_prefetching_ || failure_ || writer_.has_failure(node_index))
+    merge(failure_, writer_.finish_batch(node_index, {version_, !failure_}));
   std::exchange(handler_, nullptr)(std::move(failure_));
 }
 

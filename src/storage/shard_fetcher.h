@@ -22,6 +22,11 @@ class ShardFetcher {
   // `copies` has sources for `shards`. `handler` runs, never from this call, once the shards are durable.
   void start(const CommitRecord& checkpoint, const CopyMap& copies, const std::vector<FileId>& shards,
              OutcomeHandler handler);
+  // The same, but the shards stay temporary files, which the next start() publishes instead of fetching them. It must
+  // ask for all of them. After a failure there are none.
+  void start_prefetch(const CommitRecord& checkpoint, const CopyMap& copies, const std::vector<FileId>& shards,
+                      std::function<void()> handler);
+  void discard_prefetched_shards();
   void handle_reply(const ReadReply& reply, ByteView payload);
 
  private:
@@ -53,6 +58,8 @@ class ShardFetcher {
   std::uint64_t window_byte_count_ = 0;  // one piece of each of stripes_
   Bytes recycled_buffer_;
   Bytes decompression_buffer_;
+  bool is_prefetching_ = false;
+  std::set<FileId> prefetched_shards_;
   Outcome failure_;
   OutcomeHandler handler_;
 };

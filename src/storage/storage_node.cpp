@@ -53,7 +53,9 @@ void StorageNode::handle_peer_message(int source, ByteView message) {
     context_.sender.resume_if_waiting();
   } else if (const auto* end = std::get_if<BatchEnd>(&header)) {
     context_.flow.handle_batch_end(source);
-    send_to_peer(network, source, BatchResult{context_.writer.finish_batch(source, *end)});
+    context_.writer.post_batch_end(source, *end, [&network, source](const Outcome& failure) {
+      send_to_peer(network, source, BatchResult{failure});
+    });
   } else if (const auto* result = std::get_if<BatchResult>(&header)) {
     context_.sender.handle_batch_result(source, result->failure);
   } else if (const auto* link_request = std::get_if<LinkRequest>(&header)) {

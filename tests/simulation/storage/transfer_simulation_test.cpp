@@ -52,10 +52,26 @@ class TransferScenario {
   }
 
   void empty_disk(int node_index) { disk_.remove_path(join_path(options_.directory, format_node_name(node_index))); }
+  // Flips a bit in each fragment on that node.
+  void damage_fragments(int node_index) {
+    NodeStore& store = driver_->get_attempt().get_node(node_index).get_store();
+    const std::string directory = store.get_version_path(store.get_cache().confirmed_version);
+    for (const std::string& name : disk_.list_directory(directory)) {
+      if (!name.starts_with("fragment-")) continue;
+      const auto file = disk_.open_file(join_path(directory, name));
+      Bytes contents(file->get_byte_count());
+      file->read_bytes(0, contents);
+      contents[draw_below(random_, contents.size() / 2)] ^= std::byte{1};
+      disk_.write_file(join_path(directory, name), contents, Durability::kDurable);
+    }
+  }
+
+  int take_shard_creation_count() { return std::exchange(shard_creation_count_, 0); }
   int get_fragment_write_count(int node_index) { return fragment_write_counts_[format_node_name(node_index)]; }
 
  private:
   bool count_operation(DiskOperation operation, const std::string& path) {
+    if (operation == DiskOperation::kCreate && path.find("/rank-") != std::string::npos) ++shard_creation_count_;
     const std::size_t offset = options_.directory.size() + 1;
     if (operation == DiskOperation::kWrite && path.find("fragment-") != std::string::npos)
       ++fragment_write_counts_[path.substr(offset, path.find('/', offset) - offset)];
@@ -64,6 +80,7 @@ class TransferScenario {
 
   Random random_;
   NodeOptions options_{"/shared", StartMode::kFresh, 7, 0, 0, Placement::create_even(1, 1), kBlockSize, 2 * kBlockSize};
+  int shard_creation_count_ = 0;
   std::map<std::string, int> fragment_write_counts_;  // by node directory
   SimulatedDisk disk_{std::bind_front(&TransferScenario::count_operation, this)};
   std::optional<AttemptDriver> driver_;
@@ -80,6 +97,27 @@ TEST(TransferSimulation, StoresAndRebuildsLargeShardsAtChangingPaces) {
       scenario.start_attempt(0).run_all_events();
       scenario.check_shards(11);
     }
+  });
+}
+
+TEST(TransferSimulation, PrefetchedShardsAreWrittenOnce) {
+  TransferScenario scenario(1, 10);
+  scenario.start_attempt(1).run_all_events();
+  scenario.empty_disk(0);
+  scenario.take_shard_creation_count();
+  scenario.start_attempt(0).run_all_events();
+  scenario.check_shards(10);
+  EXPECT_EQ(scenario.take_shard_creation_count(), kRanksPerNode);
+}
+
+TEST(TransferSimulation, PrefetchFromDamagedFragmentsIsRepeatedFromIntactOnes) {
+  simulation::run_seeds(kDefaultSeedCount, [](std::uint64_t seed) {
+    TransferScenario scenario(seed, 10);
+    scenario.start_attempt(1).run_all_events();
+    scenario.damage_fragments(1 + static_cast<int>(seed % 9));
+    scenario.empty_disk(0);
+    scenario.start_attempt(0).run_all_events();
+    scenario.check_shards(10);
   });
 }
 
