@@ -1,0 +1,31 @@
+"""A save waits for idle cores, but only until its deadline."""
+
+import os
+
+from support.paths import get_program_path, get_tool_path
+
+# The deadline of this state is 3 s, and a node without idle time gives up after a third of that.
+BYTE_COUNT = 16 * 2**20 + 36_000_000
+MIN_PAUSE_S = 1
+# Three quarters of the time since the start limit the deadline too.
+DELAY_S = 4
+
+
+def test_save_stays_off_a_busy_core_and_is_still_confirmed(runner, tmp_path):
+    directory = tmp_path / "checkpoints"
+    result = runner.run_command(
+        *("taskset", "-c", max(os.sched_getaffinity(0)), get_tool_path("mpiexec")),
+        *("-n", 2, "--virtual-nodes", 2, "--checkpoint-dir", directory),
+        *(get_program_path("busy_save"), directory, BYTE_COUNT, DELAY_S),
+        cwd=tmp_path,
+    )
+    assert (result.exit_status, result.stderr) == (0, "")
+    stored_times_s = [float(line) for line in result.stdout.split()]
+    assert len(stored_times_s) == 2
+    assert min(stored_times_s) >= 0.9 * MIN_PAUSE_S
+
+
+def test_negative_pacing_time_is_refused(runner):
+    result = runner.run_mpiexec("-n", 1, "--checkpoint-pacing=-1", "true")
+    assert result.exit_status != 0
+    assert "--checkpoint-pacing=-1 is not a number of seconds" in result.stderr
