@@ -162,7 +162,7 @@ void LinkProtocol::restore_state(const LinkState& state) {
   received_message_count_ = state.received_message_count;
   generation_ = state.generation;
   for (const Bytes& message : state.unacknowledged_messages)
-    std::ranges::copy(message, append_message(message.size()).begin());
+    std::copy(message.begin(), message.end(), append_message(message.size()).begin());
   max_written_offset_ = queue_.get_end_offset();
 }
 

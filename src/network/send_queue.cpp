@@ -44,7 +44,7 @@ void SendQueue::copy_references(ByteView source) {
   std::erase_if(references_, [&](const Reference& reference) {
     const ByteView bytes = reference.bytes;
     if (bytes.data() < source.data() || bytes.data() + bytes.size() > source.data() + source.size()) return false;
-    std::ranges::copy(bytes, get_contiguous_bytes(reference.get_begin_offset()).begin());
+    std::copy(bytes.begin(), bytes.end(), get_contiguous_bytes(reference.get_begin_offset()).begin());
     return true;
   });
 }

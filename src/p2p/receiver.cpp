@@ -278,6 +278,8 @@ void Receiver::admit_message(const OvertakingMessages::Entry& entry) {
   credits_.record_arrival(
       peer, message.is_eager ? compute_eager_cost(message.byte_count) : compute_rendezvous_cost(key.context),
       message.is_eager ? 0 : message.byte_count);
+  if (!message.is_eager && is_library_context(key.context))
+    credits_.record_library_rendezvous(peer, message.byte_count);
   if (peer.is_next_overtaking) [[unlikely]] {
     return store_overtaking(peer, packet);
   }

@@ -301,7 +301,7 @@ void Sender::submit_deferred(Peer& peer, const MatchKey& key, const DeferredMess
 bool Sender::try_write_fragment(Peer& peer, PacketHeader header, ByteView& unsent) {
   const ByteView fragment = unsent.first(get_fragment_size(std::ssize(unsent)));
   header.is_last_range = fragment.size() == unsent.size();
-  const auto fill = [&](MutableByteView payload) { std::ranges::copy(fragment, payload.begin()); };
+  const auto fill = [&](MutableByteView payload) { std::copy(fragment.begin(), fragment.end(), payload.begin()); };
   if (!outbox_.try_write(peer, header, fragment.size(), fill)) return false;
   unsent = unsent.subspan(fragment.size());
   return true;

@@ -71,7 +71,7 @@ void DirectRouter::send_in_place(const PacketHeader& header, ByteView payload) {
   if (payload.size() % 8 == 0) {
     link.get_protocol().add_reference(payload);
   } else {
-    std::ranges::copy(payload, space.begin());
+    std::copy(payload.begin(), payload.end(), space.begin());
   }
   if (!header.is_last_range && link.get_queued_byte_count() >= kWriteSize) get_links().flush(link);
 }
