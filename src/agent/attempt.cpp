@@ -251,6 +251,8 @@ void Attempt::handle_storage_prepared(const AttemptPreparation& preparation) {
   if (preparation.image) images_->prepare_restore(std::move(*preparation.image));
   if (!preparation.image && !images_->prepare_fresh_start(preparation.checkpoint.has_value())) return;
   if (segments_.get_configuration().takes_images) journal_.expect_images();
+  if (segments_.get_configuration().takes_images && roster_.epoch == 1 && links_.node_index == 0)
+    agent_.membership.broadcast_notice(encode(Notice(HostNotice{get_host_name(), read_host_fingerprint()})));
   journal_.roll_back_files(preparation.checkpoint ? checkpoint_.describe() : "the job's start", roster_.epoch <= 1,
                            std::bind_front(&Attempt::handle_rollback, this));
 }
@@ -314,8 +316,6 @@ void Attempt::handle_confirmation(const CheckpointSummary& checkpoint) {
   const bool has_verdicts = !checkpoint.image_nodes;
   if (has_verdicts && !std::exchange(has_confirmed_save_, true) && roster_.nodes.size() == 1) held_replies_.emplace();
   handle_checkpoint(checkpoint);
-  if (checkpoint.image_nodes && checkpoint.step == 1 && links_.node_index == 0)
-    agent_.membership.broadcast_notice(encode(Notice(HostNotice{get_host_name(), read_host_fingerprint()})));
   images_->handle_confirmation(checkpoint);
 }
 

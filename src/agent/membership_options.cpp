@@ -75,6 +75,8 @@ JobOptions create_membership_options(const JobDescription& job, const AgentOptio
       .machine_id = compute_machine_id("/etc/machine-id").value_or(draw_number()),
       .command_digest = compute_command_digest(job),
       .directory_digest = compute_directory_digest(job),
+      .fingerprint =
+          job.checkpoint_directory.empty() || find_image_obstacle() ? HostFingerprint() : read_host_fingerprint(),
       .parameter_digest = compute_parameter_digest(job),
       .max_restarts = job.max_restarts,
       .should_restart_on_survivors = job.should_restart_on_survivors,

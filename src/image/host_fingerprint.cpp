@@ -77,9 +77,7 @@ constexpr InstructionSet kInstructionSets[] = {
     {"rdtscp", 0x8000'0001, 0, kEdx, 27},
 };
 
-// x87, SSE, AVX, MPX, AVX-512, the protection keys and APX. The dynamic loader has sized its save area for them, and
-// the kernel silently drops the vector registers of a signal frame that is larger than its own.
-constexpr std::uint64_t kRegisterComponentMask = 0x8'02ff;
+constexpr std::uint64_t kRegisterComponentMask = HostFingerprint::kRegisterComponentMask;
 // It only makes a signal frame longer, and the kernel accepts shorter ones.
 constexpr std::uint64_t kTileConfigurationBit = 1 << 17;
 constexpr unsigned kRegisterLeaf = 13;
@@ -114,17 +112,13 @@ HostFingerprint read_host_fingerprint() {
 }
 
 std::optional<std::string> find_host_mismatch(const HostFingerprint& source, const HostFingerprint& target) {
+  if (target.can_restore_images_of(source)) return std::nullopt;
   std::string names;
   for (const InstructionSet& set : kInstructionSets) {
     if (((source.instruction_sets & ~target.instruction_sets) >> (&set - kInstructionSets) & 1) == 0) continue;
     names += format_text("{}{}", names.empty() ? "" : ", ", set.name);
   }
   if (!names.empty()) return format_text("the processor lacks the instruction sets {}", names);
-  const std::uint64_t compared_bits = kRegisterComponentMask | source.register_components;
-  if (source.register_components == (target.register_components & compared_bits) &&
-      source.register_area_size == target.register_area_size) {
-    return std::nullopt;
-  }
   return format_text("the processor has another register layout (XCR0 {:#x} in {} bytes, instead of {:#x} in {})",
                      target.register_components, target.register_area_size, source.register_components,
                      source.register_area_size);

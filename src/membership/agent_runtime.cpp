@@ -13,8 +13,8 @@ AgentRuntime::AgentRuntime(JobOptions job_options, MembershipHost& membership_ho
       tick_(std::clamp<Duration>(get_silence_limit() / 20, 10ms, 500ms)) {
   header_.parameter_digest = options.parameter_digest;
   header_.sender = {
-      options.slot,           draw_id(),          options.address,         options.host_name, options.host_id,
-      options.command_digest, options.machine_id, options.directory_digest};
+      options.slot,           draw_id(),          options.address,          options.host_name,  options.host_id,
+      options.command_digest, options.machine_id, options.directory_digest, options.fingerprint};
 }
 
 void AgentRuntime::advance_time() {

@@ -14,6 +14,7 @@
 #include "base/codec.h"
 #include "base/placement.h"
 #include "base/resume_evidence.h"
+#include "image/host_fingerprint.h"
 #include "membership/checkpoint_summary.h"
 #include "membership/input_summary.h"
 #include "profile/job_profile.h"
@@ -30,6 +31,7 @@ struct JobOptions {
   std::uint64_t machine_id = 0;        // as host_id, but a reboot keeps it
   std::uint64_t command_digest = 0;    // of the programs and their arguments
   std::uint64_t directory_digest = 0;  // of the path of --checkpoint-dir
+  HostFingerprint fingerprint;         // empty if the host can restore no image
   // Any of them may be down or be this agent. Start-up is fastest if the first one belongs to slot 0.
   std::vector<std::string> rendezvous_addresses;
   // Digest of the parameters that must be equal on all agents. It must not cover those that a rejoining host may
@@ -66,11 +68,13 @@ struct Member {
   std::uint64_t command_digest = 0;
   std::uint64_t machine_id = 0;
   std::uint64_t directory_digest = 0;
+  HostFingerprint fingerprint;
 
   std::string_view get_ip_address() const { return std::string_view(address).substr(0, address.rfind(':')); }
 
   bool operator==(const Member& other) const = default;
-  LIBRA_FIELDS(slot, incarnation, address, host_name, host_id, command_digest, machine_id, directory_digest)
+  LIBRA_FIELDS(slot, incarnation, address, host_name, host_id, command_digest, machine_id, directory_digest,
+               fingerprint)
 };
 
 // What is known about the origin of a refused connection.

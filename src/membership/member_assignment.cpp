@@ -63,10 +63,23 @@ RestartPlan MemberAssignment::create_plan() const {
   return plan;
 }
 
+// The ranks of a vacant number may run on any node.
+bool MemberAssignment::can_restore_node(const Member& member, int node_number) const {
+  const auto can_replace = [&](const Member& node) {
+    return member.fingerprint.can_restore_images_of(node.fingerprint);
+  };
+  if (!rules_.has_image) return true;
+  const std::vector<int>& numbers = view_.roster.node_numbers;
+  const auto number = std::ranges::find(numbers, node_number);
+  return number != numbers.end() ? can_replace(view_.roster.nodes[number - numbers.begin()])
+                                 : std::ranges::all_of(view_.roster.nodes, can_replace);
+}
+
 void MemberAssignment::fill_all_vacancies(const std::set<int>& lost_node_numbers) {
   const std::set<int> numbers = plan_.hosts.vacant_node_numbers;
-  const auto is_usable = [this](const Member& member, int) {
-    return !rules_.may_vacate_faulty_hosts || get_health(member).is_usable_as_replacement();
+  const auto is_usable = [this](const Member& member, int number) {
+    return can_restore_node(member, number) &&
+           (!rules_.may_vacate_faulty_hosts || get_health(member).is_usable_as_replacement());
   };
   fill_vacancies(numbers, [&](const Member& member, int number) {
     const int fault_count = get_health(member).fault_count;
@@ -75,6 +88,8 @@ void MemberAssignment::fill_all_vacancies(const std::set<int>& lost_node_numbers
   });
   fill_vacancies(lost_node_numbers, is_usable);
   fill_vacancies(numbers, is_usable);
+  // The image may be from an older processor than the lost host had, and a refusal names the cause.
+  if (!rules_.may_vacate_faulty_hosts) fill_vacancies(lost_node_numbers, [](const Member&, int) { return true; });
 }
 
 int MemberAssignment::count_nodes() const {
@@ -113,7 +128,8 @@ void MemberAssignment::replace_faulty_node(int node_index) {
   const bool is_faulty = health.last_fault_kind && health.is_faulty();
   const std::optional<Member> replacement = take_candidate([&](const Member& member) {
     const HostHealth& other = get_health(member);
-    if (!other.is_usable_as_replacement()) return false;
+    if (!other.is_usable_as_replacement() || !can_restore_node(member, view_.roster.node_numbers[node_index]))
+      return false;
     return is_faulty || (is_suspect && other.fault_count < health.fault_count) ||
            (rules_.is_last_retry && health.has_last_rank_failure && other.incident_count == 0);
   });

@@ -21,6 +21,7 @@ struct AssignmentRules {
   int max_node_count = std::numeric_limits<int>::max();  // further hosts stand by
   bool is_last_retry = false;              // so the host of a failed rank gives way to any host without a recent fault
   bool does_node_zero_hold_input = false;  // which another host may lack, so it gives way only at the last retry
+  bool has_image = false;                  // so a host that cannot restore it counts as faulty
 };
 
 class MemberAssignment {
@@ -42,6 +43,7 @@ class MemberAssignment {
 
  private:
   const HostHealth& get_health(const Member& member) const { return health_.at(member.incarnation); }
+  bool can_restore_node(const Member& member, int node_number) const;
   void fill_all_vacancies(const std::set<int>& lost_node_numbers);
   int count_nodes() const;
   void release_surplus_nodes();

@@ -101,7 +101,8 @@ std::optional<MemberAssignment> RestartPlanner::assign_members(const StopCause& 
   AssignmentRules rules{.may_vacate_faulty_hosts = may_use_survivors() && !cause.incomplete_nodes,
                         .max_node_count = stop_state_.checkpoint.get_max_host_count(options.placement.get_node_count()),
                         .is_last_retry = options.max_restarts > 1 && count_retries(history) == options.max_restarts,
-                        .does_node_zero_hold_input = options.can_hosts_rejoin && stop_state_.input.byte_count > 0};
+                        .does_node_zero_hold_input = options.can_hosts_rejoin && stop_state_.input.byte_count > 0,
+                        .has_image = stop_state_.checkpoint.image_nodes.has_value()};
   std::optional<MemberAssignment> assignment(std::in_place, options, view_, history, rules, lost_node_indices,
                                              list_candidates());
   if (assignment->has_excluded_host() && !can_survivors_run(assignment->create_plan())) {

@@ -4,7 +4,7 @@
 
 namespace libra {
 
-// From node 0 to all agents, spares included, at the job's first image.
+// From node 0 to all agents, spares included, at the job's start.
 struct HostNotice {
   std::string host_name;
   HostFingerprint fingerprint;

@@ -12,7 +12,8 @@ endfunction()
 
 libra_add_simulation(membership_simulation membership_simulation_objects diagnosis_test.cpp exit_evidence_test.cpp
                      failure_handling_test.cpp idle_route_test.cpp job_boundary_test.cpp job_end_test.cpp join_test.cpp
-                     mass_crash_test.cpp scenarios_test.cpp sick_hosts_test.cpp vote_record_test.cpp)
+                     mass_crash_test.cpp processor_types_test.cpp
+                     scenarios_test.cpp sick_hosts_test.cpp vote_record_test.cpp)
 # Under AddressSanitizer, a single process would come close to the timeout of one CTest entry.
 foreach(shard_index RANGE 3)
   set(test_name membership_simulation)
