@@ -25,6 +25,25 @@ thread.join()
 sys.exit(status or source.wait() != 7)
 """
 
+# A thread waits for a mutex with priority inheritance that the main thread has held since before the restores.
+PYTHON_MUTEX = """
+import ctypes, subprocess, sys, threading
+library = ctypes.CDLL(None)
+attributes, mutex = ctypes.c_int(), (ctypes.c_uint * 10)()
+library.pthread_mutexattr_setprotocol(ctypes.byref(attributes), 1)
+library.pthread_mutex_init(mutex, ctypes.byref(attributes))
+library.pthread_mutex_lock(mutex)
+status = subprocess.run(sys.argv[1:], close_fds=False).returncode
+uncontended_word = mutex[0]
+thread = threading.Thread(target=library.pthread_mutex_lock, args=[mutex])
+thread.start()
+while mutex[0] == uncontended_word:
+    pass
+library.pthread_mutex_unlock(mutex)
+thread.join()
+sys.exit(status)
+"""
+
 # Each leaves the program's stdout in $LOG.
 SCRIPTS = {
     "tee": 'set -o pipefail; "$@" 2>&1 | tee $LOG >/dev/null',
@@ -39,6 +58,7 @@ SCRIPTS = {
     "session": 'setsid --wait "$@" >$LOG; exit $?',
     "system": f"""exec {sys.executable} -c 'import os, sys; sys.exit(os.system(sys.argv[1]) != 0)' "$* >$LOG\"""",
     "python_thread_and_zombie": f'exec {sys.executable} filter.py $LOG "$@"',
+    "python_mutex": f'exec {sys.executable} mutex.py "$@" >$LOG',
 }
 
 
@@ -70,6 +90,7 @@ def test_script_gives_the_log_of_an_undisturbed_run(image_job, tmp_path, name):
     if name == "time" and not shutil.which("/usr/bin/time"):
         pytest.skip("GNU time is not installed")
     (tmp_path / "filter.py").write_text(PYTHON_FILTER)
+    (tmp_path / "mutex.py").write_text(PYTHON_MUTEX)
     start_script(image_job, SCRIPTS[name])
     for count in (1, 2):
         kill_programs(image_job)

@@ -1,8 +1,11 @@
 #include "image/capture/cached_thread_ids.h"
 
 #include <pthread.h>
+#include <sys/prctl.h>
 
 #include <algorithm>
+#include <atomic>
+#include <cstdlib>
 #include <cstring>
 #include <optional>
 
@@ -12,6 +15,8 @@
 
 namespace libra::image {
 namespace {
+
+constexpr pid_t kSubstituteIdBit = 1 << 22;
 
 struct RenumberedThread {
   pthread_t handle;
@@ -73,6 +78,44 @@ int get_affinity(pthread_t handle, std::size_t size, cpu_set_t* cpus) {
   return result ? *result : call_original<get_affinity>(handle, size, cpus);
 }
 
+struct ThreadStart {
+  void* (*function)(void*);
+  void* argument;
+};
+
+// The kernel may give a new thread the id that another one keeps. No real id has kSubstituteIdBit.
+void* start_with_unused_id(void* untyped_start) {
+  static std::atomic_flag is_appending;
+  const ThreadStart start = *static_cast<ThreadStart*>(untyped_start);
+  std::free(untyped_start);
+  {
+    const FreezeHold hold;
+    const auto id = static_cast<pid_t>(invoke_system_call(SYS_gettid));
+    pid_t* cached_id = nullptr;
+    invoke_system_call(SYS_prctl, PR_GET_TID_ADDRESS, &cached_id);
+    while (is_appending.test_and_set()) continue;
+    if (cached_id != nullptr && *cached_id == id &&
+        std::ranges::count(renumbered_threads, id, &RenumberedThread::kept_id) != 0) {
+      do {
+        *cached_id = (*cached_id + 1) | kSubstituteIdBit;
+      } while (std::ranges::count(renumbered_threads, *cached_id, &RenumberedThread::kept_id) != 0);
+      renumbered_threads.append({::pthread_self(), cached_id, *cached_id, id});
+    }
+    is_appending.clear();
+  }
+  return start.function(start.argument);
+}
+
+int create_thread(pthread_t* handle, const pthread_attr_t* attributes, void* (*function)(void*), void* argument) {
+  if (renumbered_threads.size() == 0) return call_original<create_thread>(handle, attributes, function, argument);
+  auto* const start = static_cast<ThreadStart*>(std::malloc(sizeof(ThreadStart)));
+  if (start == nullptr) return EAGAIN;
+  *start = {function, argument};
+  const int result = call_original<create_thread>(handle, attributes, start_with_unused_id, start);
+  if (result != 0) std::free(start);
+  return result;
+}
+
 // Two threads with one cached id would both own a lock.
 bool has_collision(std::span<ThreadState* const> threads) {
   return std::ranges::any_of(threads, [&](const ThreadState* thread) {
@@ -85,6 +128,7 @@ bool has_collision(std::span<ThreadState* const> threads) {
 }  // namespace
 
 void add_thread_functions(FunctionReplacements& replacements) {
+  replacements.add_function<create_thread>("pthread_create");
   replacements.add_function<signal_thread>("pthread_kill");
   replacements.add_function<cancel_thread>("pthread_cancel");
   replacements.add_function<set_affinity>("pthread_setaffinity_np");

@@ -132,6 +132,16 @@ TEST_F(ImageTest, ClocksAndDeadlinesContinueOnAHostWithAnotherUptime) {
 }
 
 // The restorer's vDSO then lies where the image has its own.
+TEST_F(ImageTest, ANewThreadWithTheIdOfALockOwnerDoesNotOwnItsLock) {
+  const std::vector<std::string> prefix{"unshare", "--map-root-user", "--pid", "--kill-child", "--mount-proc"};
+  if (std::system(
+          "unshare --map-root-user --pid --kill-child --mount-proc sh -c 'echo 9 >/proc/sys/kernel/ns_last_pid'") != 0)
+    GTEST_SKIP() << "no PID namespaces";
+  SubjectProcess subject("reused_owner_id");
+  save_and_restore(subject, 1, prefix);
+  EXPECT_EQ(subject.finish(), 0);
+}
+
 TEST_F(ImageTest, RestoresWithoutAddressRandomization) {
   if (std::system("setarch -R true") != 0) GTEST_SKIP() << "address randomization cannot be turned off";
   const std::vector<std::string> prefix{"prlimit", "--stack=4000000", "setarch", "-R"};

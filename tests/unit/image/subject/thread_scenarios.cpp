@@ -6,6 +6,7 @@
 #include <atomic>
 #include <cfenv>
 #include <csignal>
+#include <fstream>
 #include <latch>
 #include <mutex>
 #include <optional>
@@ -178,6 +179,18 @@ SCENARIO(identity_of_lock_owner) {
   REQUIRE(signal_cpu == cpu && ::pthread_cancel(owner.native_handle()) == 0);
   owner.join();
   REQUIRE(mutex.try_lock());
+}
+
+// The test restores it as the first process of a PID namespace, in which it chooses the next id.
+SCENARIO(reused_owner_id) {
+  static pthread_mutex_t mutex = PTHREAD_RECURSIVE_MUTEX_INITIALIZER_NP;
+  const pid_t owner_id = ::gettid();
+  ::pthread_mutex_lock(&mutex);
+  wait_for_test();
+  REQUIRE(::getpid() == 1);
+  std::ofstream("/proc/sys/kernel/ns_last_pid") << owner_id - 1;
+  std::thread([&] { REQUIRE(::gettid() == owner_id && ::pthread_mutex_trylock(&mutex) == EBUSY); }).join();
+  REQUIRE(::pthread_mutex_unlock(&mutex) == 0);
 }
 
 SCENARIO(signals_and_timers) {
