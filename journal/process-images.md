@@ -116,7 +116,6 @@ The medians differ by 3%, which is less than the spread; an idle machine has to 
 
 ## Not done
 
-- No other kernel or processor has been tried; time namespaces stood in for another host.
 - Unchanged pages. A `PageRun` has its own extent, so it can refer to an earlier image. The rank still maps the previous image when it copies, so a comparison costs one more read. Storage must then keep and rebuild chains.
-- Mapped files are identified by size and digest, but not stored. A library update between a save and a restore refuses the image.
-- `libnss_sss` keeps a socket after `getpwuid`, which prevents every save, and `nscd` maps a cache that changes. The socket could be restored closed, and the cache copied.
+
+`program-files.md` and `process-trees.md` continue this with updates, pipelines and other kernels.
