@@ -125,3 +125,11 @@ def test_refusal_of_a_filter_is_named_and_changes_nothing(image_job, tmp_path):
     (tmp_path / "filter").mkdir()
     start_script(image_job, script, "--resume")
     finish_and_check_log(image_job, tmp_path)
+
+
+@pytest.mark.parametrize("command", ["sleep", "setsid sleep"])
+def test_process_without_a_parent_is_named(image_job, command):
+    image_job.start("bash", "-c", f'({command} 1000 >/dev/null 2>&1 &); "$@"; true', "bash", ranks=1, nodes=1)
+    image_job.job.wait_for_output("is not part of the images, since its parent has exited")
+    image_job.wait_for_images()
+    assert image_job.finish().stderr.count("warning") == 1

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "agent/build_identity.h"
+#include "agent/images/orphan_processes.h"
 #include "agent/images/segment_image.h"
 #include "image/scatter_list.h"
 #include "storage/composite_file.h"
@@ -33,6 +34,7 @@ std::vector<storage::RankShard> ImageStore::create_shards(CapturedImage image, I
   storage::SaveVote vote{.failure = image.failure, .has_state = true, .is_image = true};
   vote.step_ranks[checkpoint ? checkpoint->step + 1 : 1] = get_first_rank();
   if (vote.failure) return {{vote}};
+  if (image.warning.empty()) image.warning = describe_orphan_process(get_local_rank_count());
   std::vector<storage::RankShard> shards;
   for (int local_index = 0; local_index < std::ssize(image.processes); ++local_index) {
     ProcessImageFile& process = image.processes[local_index];
