@@ -102,7 +102,8 @@ def test_installed_tree_needs_only_the_c_and_cxx_runtimes(prefix):
         assert "libc" in libraries
         run_paths = re.findall(r"Library r\w+path: \[(.*)\]", section)
         if path in ("bin/mpiexec", "bin/libra"):
-            assert run_paths == ["$ORIGIN/../lib/libra-private"]
+            own_directory = "$ORIGIN:" if path == "bin/mpiexec" else ""  # for the copy in a checkpoint directory
+            assert run_paths == [own_directory + "$ORIGIN/../lib/libra-private"]
             assert f"libisal.so.2 => {prefix}/" in run_checked("ldd", prefix / path)
             libraries.remove("libisal")
         else:
