@@ -48,7 +48,7 @@ void DelayDetector::check_for_stall(const StallSummary& stall, Duration interval
 }
 
 std::vector<SlowNode> DelayDetector::list_slow_nodes(const ProgressSummary& summary, Duration interval) {
-  const std::optional<int> median_percent = summary.find_median_busy_percent(placement_.get_node_count());
+  const std::optional<int> median_percent = find_median(summary.node_counts, placement_.get_node_count());
   if (!median_percent) return {};
   const auto get_imbalance = [&](const NodeLoad& load) {
     return 1.0 * load.busy_percent / std::max(*median_percent, 1);

@@ -6,6 +6,8 @@ namespace libra {
 namespace {
 
 constexpr Duration kPeriodLength = std::chrono::seconds(2);
+constexpr std::size_t kRecentPeriodCount = 8;
+constexpr Duration kMinRecentWindow = std::chrono::seconds(8);
 // Above the longest interval between two heartbeats of a rank.
 constexpr Duration kMaxHeartbeatAge = std::chrono::milliseconds(1500);
 // The deadlock detector queries a rank that polls at least this often.
@@ -40,11 +42,8 @@ void ProgressMeter::record_wait(int local_index) {
 }
 
 std::optional<NodeLoad> ProgressMeter::find_load() const {
-  const auto has_finalized = [](const Rank& rank) { return rank.sample.has_finalized; };
-  if (measured_time_ < kProgressWindow || std::ranges::any_of(ranks_, has_finalized)) return std::nullopt;
-  std::vector<Duration> busy_times(ranks_.size());
-  for (const Period& period : periods_)
-    std::ranges::transform(busy_times, period.busy_times, busy_times.begin(), std::plus());
+  if (!has_measured_for(kProgressWindow)) return std::nullopt;
+  const std::vector<Duration> busy_times = join_last_periods(periods_.size()).busy_times;
   const Duration longest_time = std::ranges::max(busy_times);
   NodeLoad load{node_index_, static_cast<int>(100 * longest_time / measured_time_),
                 std::ranges::none_of(periods_, &Period::has_long_absence)};
@@ -62,7 +61,26 @@ ProgressSummary ProgressMeter::create_summary(Duration timeout) const {
     summary.node_counts[load->busy_percent] = 1;
     summary.busiest_nodes = {*load};
   }
+  if (has_measured_for(kMinRecentWindow)) {
+    const Period window = join_last_periods(kRecentPeriodCount);
+    const auto busy_percent = static_cast<int>(100 * std::ranges::max(window.busy_times) / window.length);
+    summary.recent_loads = {{{busy_percent, 1}}, {{node_index_, busy_percent}}};
+  }
   return summary;
+}
+
+bool ProgressMeter::has_measured_for(Duration time) const {
+  return measured_time_ >= time &&
+         std::ranges::none_of(ranks_, [](const Rank& rank) { return rank.sample.has_finalized; });
+}
+
+ProgressMeter::Period ProgressMeter::join_last_periods(std::size_t count) const {
+  Period window{std::vector<Duration>(ranks_.size())};
+  for (std::size_t index = periods_.size() - std::min(count, periods_.size()); index < periods_.size(); ++index) {
+    std::ranges::transform(window.busy_times, periods_[index].busy_times, window.busy_times.begin(), std::plus());
+    window.length += periods_[index].length;
+  }
+  return window;
 }
 
 // A suspension or a debugger stops the heartbeat, and that time counts for nothing.

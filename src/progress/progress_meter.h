@@ -49,6 +49,8 @@ class ProgressMeter {
   };
 
   static bool is_paused(const Rank& rank);
+  bool has_measured_for(Duration time) const;
+  Period join_last_periods(std::size_t count) const;
   void record_load(Duration interval);
   StallSummary summarize_stall(Duration threshold) const;
 

@@ -14,18 +14,25 @@ void merge_stall(StallSummary& stall, const StallSummary& other) {
   stall.absent_ranks.resize(std::min(stall.absent_ranks.size(), kMaxListedRankCount));
 }
 
+template <typename Loads>
+void merge_loads(Loads& loads, const Loads& other, std::size_t max_listed_count) {
+  for (const auto& [busy_percent, count] : other.node_counts) loads.node_counts[busy_percent] += count;
+  auto& nodes = loads.busiest_nodes;
+  nodes.insert(nodes.end(), other.busiest_nodes.begin(), other.busiest_nodes.end());
+  std::ranges::stable_sort(nodes, std::greater(), [](const auto& node) { return node.busy_percent; });
+  nodes.resize(std::min(nodes.size(), max_listed_count));
+}
+
 }  // namespace
 
 void ProgressSummary::merge(const ProgressSummary& other) {
   merge_stall(window_stall, other.window_stall);
   merge_stall(timeout_stall, other.timeout_stall);
-  for (const auto& [busy_percent, count] : other.node_counts) node_counts[busy_percent] += count;
-  busiest_nodes.insert(busiest_nodes.end(), other.busiest_nodes.begin(), other.busiest_nodes.end());
-  std::ranges::stable_sort(busiest_nodes, std::greater(), &NodeLoad::busy_percent);
-  busiest_nodes.resize(std::min(busiest_nodes.size(), kMaxBusiestNodeCount));
+  merge_loads(*this, other, kMaxBusiestNodeCount);
+  merge_loads(recent_loads, other.recent_loads, kMaxRecentLoadCount);
 }
 
-std::optional<int> ProgressSummary::find_median_busy_percent(int node_count) const {
+std::optional<int> find_median(const std::map<int, int>& node_counts, int node_count) {
   std::optional<int> median;
   int total = 0;
   for (const auto& [busy_percent, count] : node_counts) {

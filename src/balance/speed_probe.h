@@ -1,0 +1,35 @@
+// Measures how fast this host would run a rank, whatever the program's work.
+//
+// The result is the product of:
+// - the rate of a fixed kernel per processor second, in short samples on all cores in turn. It shows a slower
+//   processor, a lower clock, and a hardware thread that shares its core. The samples take 1% of one core;
+// - the share of its runnable time in which the busiest rank had a core, which shows other processes and a CPU quota;
+// - the share of the cores' busy time that the hypervisor has not withheld.
+// A host without ranks runs the kernel in their place, so that it is measured under the same load.
+#pragma once
+
+#include <sys/types.h>
+
+#include <functional>
+#include <stop_token>
+#include <vector>
+
+#include "base/clock.h"
+
+namespace libra {
+
+struct SpeedProbeOptions {
+  Duration duration{};
+  int rank_count = 1;               // for which the result is to hold, if they outnumber the cores
+  std::vector<pid_t> rank_pids;     // empty on a spare
+  std::function<bool()> is_loaded;  // whether most ranks compute; an idle host is faster, so it gives no sample
+};
+
+// Blocks for `duration`, and changes the affinity mask of the calling thread. Returns runs of the kernel per second, or
+// 0 if there were too few samples. Throws std::system_error if a thread cannot start.
+double measure_host_speed(const SpeedProbeOptions& options, const std::stop_token& stop);
+
+// Returns a digest of this machine, and of the cores and the control groups of this process.
+std::uint64_t read_hardware_id();
+
+}  // namespace libra
