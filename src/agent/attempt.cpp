@@ -169,7 +169,11 @@ StorageHandlers Attempt::create_storage_handlers() {
           .on_message = std::bind_front(&Attempt::print_job_message, this),
           .on_linked = [this](int node_index) { storage_peers_.insert(node_index); },
           .on_journal_position = [this](const JournalPosition& position) { journal_.handle_position(position); },
-          .on_save_started = std::bind_front(&Attempt::sync_output, this),
+          .on_save_started =
+              [this](std::set<std::string> paths) {
+                profiler_.handle_save_started();
+                sync_output(std::move(paths));
+              },
           .on_transfer = std::bind_front(&SavePacer::handle_transfer, &save_pacer_)};
 }
 
@@ -394,7 +398,7 @@ void Attempt::handle_ranks_ended(AttemptResult result) {
   const std::uint64_t staging_size = segments_.get_local_rank_count() * checkpoint_.median_shard_size;
   result.memory = {agent_.processes.size_meter.get_peak_size(), measure_available_memory() + staging_size};
   if (agent_.job.is_profiled() && (agent_.checkpoint_service == nullptr || is_storage_prepared_))
-    result.profile = profiler_.create_profile(segments_, roster_.node_numbers[links_.node_index], get_host_name());
+    result.profile = profiler_.create_profile(segments_, roster_);
   if (result.exit_status == 0) agent_.report_pending_output();
   if (const int signal_number = agent_.processes.find_missed_signal(); signal_number != 0 && !is_stopping_) {
     agent_.membership.report_cause({StopKind::kInterrupt, get_signal_exit_status(signal_number),

@@ -74,10 +74,12 @@ std::string format_fatal_errors(const std::vector<FatalError>& errors) {
 std::optional<JobProfile> extend_profile(const View& view, const std::vector<AttemptResult>& results) {
   const auto has_profile = [](const AttemptResult& result) { return result.profile.has_value(); };
   if (!view.profile && std::ranges::none_of(results, has_profile)) return std::nullopt;
-  AttemptProfile attempt;
-  for (const AttemptResult& result : results) attempt.merge(result.profile.value_or(AttemptProfile()));
+  std::vector<AttemptProfile> nodes;
+  for (const AttemptResult& result : results) {
+    if (result.profile) nodes.push_back(*result.profile);
+  }
   JobProfile job = view.profile.value_or(JobProfile());
-  job.append_attempt(view.roster.get_restart_count(), attempt);
+  job.append_attempt(view.roster.get_restart_count(), view.roster.move_count, nodes);
   return job;
 }
 

@@ -10,6 +10,7 @@
 #include "base/codec.h"
 #include "base/placement.h"
 #include "profile/rank_meter.h"
+#include "profile/step_table.h"
 
 namespace libra {
 
@@ -28,6 +29,39 @@ struct ProfileEntry {
   LIBRA_FIELDS(index, host_name, seconds)
 };
 
+struct SaveProfile {
+  int count = 0;       // of the confirmed saves
+  double total_s = 0;  // from their starts to their confirmations
+  double longest_s = 0;
+
+  void append(const SaveProfile& later);
+
+  bool operator==(const SaveProfile& other) const = default;
+  LIBRA_FIELDS(count, total_s, longest_s)
+};
+
+struct SlowHostProfile {
+  std::string host_name;
+  int node_number = 0;
+  double relative_speed = 0;  // 1 is that of the ordinary nodes
+
+  bool operator==(const SlowHostProfile& other) const = default;
+  LIBRA_FIELDS(host_name, node_number, relative_speed)
+};
+
+struct LinkProfile {
+  std::string source_host;
+  std::string destination_host;
+  double round_trip_s = 0;  // the shortest one
+  double retransmitted_share = 0;
+
+  // With the timeouts of the retransmissions.
+  double compute_delay_s() const { return round_trip_s + 0.2 * retransmitted_share; }
+
+  bool operator==(const LinkProfile& other) const = default;
+  LIBRA_FIELDS(source_host, destination_host, round_trip_s, retransmitted_share)
+};
+
 // Some of the nodes during one attempt. Only ranks that called MPI_Init count.
 struct AttemptProfile {
   int rank_count = 0;
@@ -40,28 +74,47 @@ struct AttemptProfile {
   double elapsed_s = 0;
   double job_elapsed_s = 0;  // since the agent's first attempt
   double unsaved_s = 0;      // since the last confirmed checkpoint, or the start of the attempt
+  double preparation_s = 0;  // until the ranks ran
+  SaveProfile saves;
+  std::vector<SlowHostProfile> slow_hosts;
+  std::vector<LinkProfile> slowest_links;
+  int link_count = 0;
+  double total_round_trip_s = 0;
+  SampledSteps steps;  // of a single node; merge() leaves them out
 
   void merge(const AttemptProfile& other);
+  void set_links(const std::vector<LinkProfile>& links);
+  double compute_mean_round_trip_s() const { return total_round_trip_s / std::max(link_count, 1); }
   ActivitySeconds compute_mean_seconds() const;
 
   bool operator==(const AttemptProfile& other) const = default;
   LIBRA_FIELDS(rank_count, node_count, total_seconds, slowest_ranks, slowest_nodes, peak_unexpected, elapsed_s,
-               job_elapsed_s, unsaved_s)
+               job_elapsed_s, unsaved_s, preparation_s, saves, slow_hosts, slowest_links, link_count,
+               total_round_trip_s, steps)
 };
 
-// `meters` belong to consecutive ranks. The caller sets the three elapsed times.
+// `meters` belong to consecutive ranks. The caller sets what they do not measure.
 AttemptProfile create_node_profile(int node_index, const std::string& host_name, int first_rank,
                                    std::span<const RankMeter> meters);
 
 struct JobProfile {
   int restart_count = 0;
+  int move_count = 0;
   double elapsed_s = 0;
   ActivitySeconds mean_seconds{};  // the sum of the attempts' means
-  double discarded_s = 0;          // the unsaved time of the attempts before the last one
+  double discarded_s = 0;          // the unsaved time of the attempts that ended in a restart
+  double unsaved_s = 0;            // as in AttemptProfile, but through moves
+  // From the end of the ranks until they ran again.
+  double recovery_s = 0;
+  double move_s = 0;
+  SaveProfile saves;
+  std::vector<SlowHostProfile> slow_hosts;  // slowest first
+  StepTable steps;
   std::pair<std::int64_t, int> peak_unexpected;
   AttemptProfile last_attempt;
 
-  void append_attempt(int attempt_restart_count, const AttemptProfile& attempt);
+  // The counts are those of the attempt's roster.
+  void append_attempt(int attempt_restart_count, int attempt_move_count, std::span<const AttemptProfile> nodes);
   // The time outside MPI_Init and MPI_Finalize: start-up, shutdown and restarts.
   double compute_remaining_seconds() const;
   // The last attempt may have had fewer nodes than `placement`, which is that of the first.
@@ -70,7 +123,8 @@ struct JobProfile {
   }
 
   bool operator==(const JobProfile& other) const = default;
-  LIBRA_FIELDS(restart_count, elapsed_s, mean_seconds, discarded_s, peak_unexpected, last_attempt)
+  LIBRA_FIELDS(restart_count, move_count, elapsed_s, mean_seconds, discarded_s, unsaved_s, recovery_s, move_s, saves,
+               slow_hosts, steps, peak_unexpected, last_attempt)
 };
 
 }  // namespace libra

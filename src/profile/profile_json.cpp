@@ -24,12 +24,51 @@ Json convert_entries(const std::vector<ProfileEntry>& entries, const char* index
   return array;
 }
 
+Json convert_steps(const StepTable& steps) {
+  constexpr std::array<const char*, kPhaseCount> kPhaseKeys{"exchange", "computation", "collective"};
+  if (steps.sample_count == 0) return {};
+  Json object{{"count", steps.step_count}, {"sampled_count", steps.sample_count}};
+  for (std::size_t index = 0; index < kPhaseCount; ++index) {
+    const PhaseTimes& times = steps.phases[index];
+    object[kPhaseKeys[index]] = {{"half_s", times.half_s}, {"p90_s", times.ninety_percent_s}, {"last_s", times.last_s}};
+  }
+  for (const LateNode& node : steps.late_nodes)
+    object["last_nodes"].push_back({{"node", node.node_number}, {"host", node.host_name}, {"count", node.step_count}});
+  return object;
+}
+
+Json convert_slow_hosts(const std::vector<SlowHostProfile>& hosts) {
+  Json array = Json::array();
+  for (const SlowHostProfile& host : hosts)
+    array.push_back({{"host", host.host_name}, {"node", host.node_number}, {"relative_speed", host.relative_speed}});
+  return array;
+}
+
+Json convert_links(const AttemptProfile& attempt) {
+  if (attempt.link_count == 0) return {};
+  Json object{{"mean_round_trip_s", attempt.compute_mean_round_trip_s()}};
+  for (const LinkProfile& link : attempt.slowest_links) {
+    object["slowest"].push_back({{"from", link.source_host},
+                                 {"to", link.destination_host},
+                                 {"round_trip_s", link.round_trip_s},
+                                 {"retransmitted_share", link.retransmitted_share}});
+  }
+  return object;
+}
+
+Json convert_saves(const SaveProfile& saves) {
+  return {{"count", saves.count},
+          {"mean_confirmation_s", saves.total_s / std::max(saves.count, 1)},
+          {"longest_confirmation_s", saves.longest_s}};
+}
+
 Json convert_attempt(const AttemptProfile& attempt) {
   return {{"elapsed_s", attempt.elapsed_s},
           {"measured_rank_count", attempt.rank_count},
           {"mean", append_seconds({}, attempt.compute_mean_seconds())},
           {"slowest_ranks", convert_entries(attempt.slowest_ranks, "rank")},
-          {"slowest_nodes", convert_entries(attempt.slowest_nodes, "node")}};
+          {"slowest_nodes", convert_entries(attempt.slowest_nodes, "node")},
+          {"links", convert_links(attempt)}};
 }
 
 }  // namespace
@@ -48,6 +87,12 @@ std::string format_profile_json(const JobProfile& profile, const Placement& plac
                     {"mean", mean},
                     {"restart_count", profile.restart_count},
                     {"discarded_s", profile.discarded_s},
+                    {"recovery_s", profile.recovery_s},
+                    {"move_count", profile.move_count},
+                    {"move_s", profile.move_s},
+                    {"saves", convert_saves(profile.saves)},
+                    {"slow_hosts", convert_slow_hosts(profile.slow_hosts)},
+                    {"steps", convert_steps(profile.steps)},
                     {"peak_unexpected", {{"bytes", byte_count}, {"rank", byte_count > 0 ? Json(rank) : Json()}}},
                     {"last_attempt", convert_attempt(profile.last_attempt)}};
   // A host name need not be valid UTF-8.

@@ -21,10 +21,59 @@ std::string format_shares(const JobProfile& profile) {
   for (std::size_t index = 0; index < kActivityCount; ++index) {
     text += format_share(kActivityLabels[index], profile.mean_seconds[index], profile);
   }
-  text += format_share("start-up, shutdown, restarts", profile.compute_remaining_seconds(), profile);
-  if (profile.restart_count == 0) return text;
-  return text + format_text("{} discarded {:.3f} s that no checkpoint had saved\n",
-                            format_count(profile.restart_count, "restart"), profile.discarded_s);
+  return text + format_share("start-up, shutdown, restarts", profile.compute_remaining_seconds(), profile);
+}
+
+std::string format_interruptions(const JobProfile& profile) {
+  std::string text;
+  if (const SaveProfile& saves = profile.saves; saves.count > 0) {
+    text += format_text("{} took a mean of {:.3f} s until confirmed, and at most {:.3f} s\n",
+                        format_count(saves.count, "save"), saves.total_s / saves.count, saves.longest_s);
+  }
+  if (profile.restart_count > 0) {
+    text += format_text("{} discarded {:.3f} s that no checkpoint had saved, and took {:.3f} s\n",
+                        format_count(profile.restart_count, "restart"), profile.discarded_s, profile.recovery_s);
+  }
+  if (profile.move_count > 0)
+    text += format_text("{} took {:.3f} s\n", format_count(profile.move_count, "move"), profile.move_s);
+  return text;
+}
+
+std::string format_steps(const StepTable& steps, int node_count) {
+  constexpr std::array<const char*, kPhaseCount> kPhaseLabels{"exchange", "computation", "collective"};
+  if (steps.sample_count == 0) return "";
+  std::string text = format_text("mean of {} of {} steps, each up to the end of a collective call:\n",
+                                 steps.sample_count, steps.step_count);
+  text += format_text("  {:<12}{:>16}{:>16}{:>16}{:>16}\n", "finished on", "half", "90%", "all nodes", "long tail");
+  for (std::size_t index = 0; index < kPhaseCount; ++index) {
+    const auto [half_s, ninety_percent_s, last_s] = steps.phases[index];
+    text += format_text("  {:<12}{:>14.6f} s{:>14.6f} s{:>14.6f} s{:>14.6f} s\n", kPhaseLabels[index], half_s,
+                        ninety_percent_s, last_s, last_s - ninety_percent_s);
+  }
+  if (node_count == 1) return text;
+  for (const LateNode& node : steps.late_nodes) {
+    text += format_text("  last in {}: node {} ({})\n", format_count(node.step_count, "step"), node.node_number,
+                        node.host_name);
+  }
+  return text;
+}
+
+std::string format_slow_hosts_and_links(const JobProfile& profile) {
+  constexpr double kMinSlowLinkFactor = 2;
+  constexpr double kMinSlowLinkExcessS = 0.001;
+  std::string text;
+  for (const SlowHostProfile& host : profile.slow_hosts) {
+    text += format_text("slow host: {} ran node {} at {:.0f}% of the others' speed\n", host.host_name, host.node_number,
+                        100 * host.relative_speed);
+  }
+  const double mean_s = profile.last_attempt.compute_mean_round_trip_s();
+  for (const LinkProfile& link : profile.last_attempt.slowest_links) {
+    if (link.compute_delay_s() < kMinSlowLinkFactor * mean_s + kMinSlowLinkExcessS) continue;
+    text += format_text("slow link: {} to {} has a round trip of {:.2f} ms (mean {:.2f} ms), and resent {:.1f}%\n",
+                        link.source_host, link.destination_host, 1000 * link.round_trip_s, 1000 * mean_s,
+                        100 * link.retransmitted_share);
+  }
+  return text;
 }
 
 std::string format_row(const std::string& label, const ActivitySeconds& seconds, const std::string& host_name) {
@@ -35,8 +84,10 @@ std::string format_row(const std::string& label, const ActivitySeconds& seconds,
 
 std::string format_slowest_entries(const JobProfile& profile) {
   const AttemptProfile& attempt = profile.last_attempt;
-  std::string text =
-      format_text("slowest ranks and nodes{}:\n{:14}", profile.restart_count > 0 ? " of the last attempt" : "", "");
+  const char* period = profile.move_count > 0      ? " since the last move or restart"
+                       : profile.restart_count > 0 ? " of the last attempt"
+                                                   : "";
+  std::string text = format_text("slowest ranks and nodes{}:\n{:14}", period, "");
   for (const char* label : kActivityLabels) text += format_text("{:>16}", label);
   text += '\n' + format_row("mean", attempt.compute_mean_seconds(), "");
   for (const auto& [noun, entries] : {std::pair{"rank", &attempt.slowest_ranks}, {"node", &attempt.slowest_nodes}}) {
@@ -55,7 +106,9 @@ std::string format_profile_text(const JobProfile& profile, const Placement& plac
                   format_count(profile.get_node_count(placement), "node"), profile.elapsed_s);
   const int measured_count = profile.last_attempt.rank_count;
   if (measured_count == 0 && profile.restart_count == 0) return text + "no rank that called MPI_Init was measured";
-  text += format_shares(profile) + format_slowest_entries(profile);
+  text += format_shares(profile) + format_interruptions(profile) +
+          format_steps(profile.steps, profile.get_node_count(placement)) + format_slow_hosts_and_links(profile) +
+          format_slowest_entries(profile);
   if (measured_count < placement.get_rank_count()) {
     text += format_text("only {} of the last attempt's ranks were measured\n", measured_count);
   }

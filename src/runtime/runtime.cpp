@@ -1,5 +1,8 @@
 #include "runtime/runtime.h"
 
+#include <sys/syscall.h>
+#include <unistd.h>
+
 #include <cstdio>
 #include <exception>
 
@@ -62,11 +65,19 @@ void drain_messages(Communicator& world) {
   engine.flush();
 }
 
+// The system call bypasses the offset that a restore adds to the monotonic clock.
+TimePoint read_host_time() {
+  timespec time{};
+  ::syscall(SYS_clock_gettime, CLOCK_MONOTONIC, &time);
+  return TimePoint(std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec));
+}
+
 void start_image_service(const AgentConnection& connection) {
   std::function<void()> service = connection.has_agent() ? create_image_service(file_journal::handle_thaw) : nullptr;
   if (!service) return;
   static const Renewal renewal("the process id", [&status = connection.get_status()] {
     status.pid.store(::getpid());
+    status.meter.set_clock_offset(Clock::now() - read_host_time());
     return true;
   });
   start_library_thread(std::move(service));

@@ -104,8 +104,7 @@ void ImageCapture::pause_routers() {
 void ImageCapture::handle_router_pause(int first_local_index, RouterState state) {
   if (phase_ != Phase::kPausingRouters) return;
   const storage::Outcome failure = storage::capture_failure([&] {
-    image_.nodes[first_local_index].state = {std::move(state), context_.processes.read_input_position(),
-                                             context_.segments.get_rank_time().time_since_epoch().count()};
+    image_.nodes[first_local_index].state = {std::move(state), context_.processes.read_input_position()};
   });
   if (failure) return fail_capture({Kind::kTemporary, failure->text});
   if (image_.nodes.size() == context_.segments.get_nodes().size()) start_copies();

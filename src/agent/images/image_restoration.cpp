@@ -11,7 +11,6 @@ ImageRestoration::ImageRestoration(const ImageContext& context, ImageChannels& c
       timer_(context.loop, [this] { context_.segments.set_ranks_frozen(false); }) {
   context_.segments.replace_nodes(std::move(image_.segments));
   context_.segments.set_ranks_frozen(true);
-  context_.segments.set_rank_time(TimePoint(Duration(image_.states.front().rank_time_ns)));
 }
 
 void ImageRestoration::prepare_rank_start(RankStart& start) {
@@ -48,7 +47,8 @@ void ImageRestoration::release_nodes() {
   states.reserve(image_.states.size());
   for (NodeState& state : image_.states) states.push_back(std::move(state.router));
   context_.routers.start_threads(states);
-  context_.segments.set_rank_time(TimePoint(Duration(image_.states.front().rank_time_ns)));
+  for (int index = 0; index < context_.segments.get_local_rank_count(); ++index)
+    context_.segments.get_rank_status(index).meter.resume(Clock::now());
   channels_.send_to_all_ranks(ImageMessageKind::kThaw);
   context_.segments.set_ranks_frozen(false);
 }

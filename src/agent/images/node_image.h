@@ -11,11 +11,10 @@ namespace libra {
 // The part of a node that is neither in a rank nor in the segment.
 struct NodeState {
   RouterState router;
-  InputPosition input;            // in the node of rank 0
-  std::int64_t rank_time_ns = 0;  // of the ranks' monotonic clock, which stands still from the image to its restore
+  InputPosition input;                        // in the node of rank 0
   std::map<int, PartialLines> partial_lines;  // by rank
 
-  LIBRA_FIELDS(router, input, rank_time_ns, partial_lines)
+  LIBRA_FIELDS(router, input, partial_lines)
 };
 
 // A range of a file that holds the image of one process. In a LoadedImage the file may be an image::ScatterList.

@@ -212,7 +212,7 @@ void RankSupervisor::report_exit(int local_index, const RankExit& rank_exit) {
   if (const int code = segments_.get_rank_status(local_index).termination_code; code != 0) {
     handle_termination(local_index, {.is_abort = true, .exit_status = code - 1, .text = "ended during its abort"});
   }
-  segments_.get_rank_status(local_index).meter.stop(segments_.get_rank_time());
+  segments_.get_rank_status(local_index).meter.stop_after_exit(Clock::now());
   const RankPhase phase = segments_.get_rank_status(local_index).phase.load();
   const int exit_status = rank_exit.get_exit_status();
   if (result_.exit_status == 0) result_.exit_status = exit_status;

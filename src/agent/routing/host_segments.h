@@ -38,9 +38,6 @@ class HostSegments {
     if (lock && are_ranks_frozen_) lock.unlock();
     return lock;
   }
-  // The monotonic clock of the ranks, which a restore continues from its value in the image.
-  TimePoint get_rank_time() const { return Clock::now() + rank_clock_offset_; }
-  void set_rank_time(TimePoint time) { rank_clock_offset_ = time - Clock::now(); }
 
   // As in NodeSegment.
   RankStatus& get_rank_status(int local_index) const;
@@ -57,7 +54,6 @@ class HostSegments {
   std::vector<NodeSegment> nodes_;
   std::unique_ptr<std::shared_mutex> freeze_mutex_ = std::make_unique<std::shared_mutex>();
   bool are_ranks_frozen_ = false;
-  Duration rank_clock_offset_{};
 };
 
 }  // namespace libra

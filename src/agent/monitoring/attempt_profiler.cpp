@@ -1,0 +1,43 @@
+#include "agent/monitoring/attempt_profiler.h"
+
+#include "agent/monitoring/link_statistics.h"
+
+namespace libra {
+
+void AttemptProfiler::handle_checkpoint_confirmed() {
+  save_time_ = Clock::now();
+  if (const std::optional<TimePoint> start_time = std::exchange(save_start_time_, std::nullopt)) {
+    const double duration_s = convert_to_seconds(save_time_ - *start_time);
+    saves_.append({1, duration_s, duration_s});
+  }
+}
+
+void AttemptProfiler::record_image_stall(const HostSegments& segments, Duration stall_time) {
+  for (int index = 0; index < segments.get_local_rank_count(); ++index)
+    stall_times_[{index, segments.get_rank_status(index).meter.get_activity()}] += stall_time;
+}
+
+AttemptProfile AttemptProfiler::create_profile(const HostSegments& segments, const Roster& roster) const {
+  const TimePoint now = Clock::now();
+  std::vector<RankMeter> meters(segments.get_local_rank_count());
+  TimePoint run_start_time = now;
+  for (int index = 0; index < std::ssize(meters); ++index) {
+    meters[index] = segments.get_rank_status(index).meter;
+    if (meters[index].has_started()) run_start_time = std::min(run_start_time, meters[index].get_start_time());
+  }
+  for (const auto& [key, time] : stall_times_) meters[key.first].charge_to_checkpoints(key.second, time);
+  const int node_index = segments.get_configuration().node_index;
+  AttemptProfile profile = create_node_profile(roster.node_numbers[node_index], roster.nodes[node_index].host_name,
+                                               segments.get_first_rank(), meters);
+  profile.node_count = static_cast<int>(roster.nodes.size());
+  profile.elapsed_s = convert_to_seconds(now - start_time_);
+  profile.job_elapsed_s = convert_to_seconds(now - job_start_time_);
+  profile.unsaved_s = convert_to_seconds(now - save_time_);
+  profile.preparation_s = convert_to_seconds(std::max(run_start_time, start_time_) - start_time_);
+  profile.saves = saves_;
+  profile.slow_hosts = slow_hosts_;
+  profile.set_links(measure_links(roster, node_index));
+  return profile;
+}
+
+}  // namespace libra
