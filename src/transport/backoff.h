@@ -1,6 +1,7 @@
 #pragma once
 
 #include <sched.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 #include <utility>
@@ -50,8 +51,9 @@ class Backoff {
     }
     if (now - idle_start_ >= yield_duration_) return false;
     if (now < contention_end_) return now - idle_start_ < kContendedSpinDuration;
+    const long switch_count = now < repetition_deadline_ ? count_context_switches() : 0;
     ::sched_yield();
-    if (has_own_core_) detect_contention(now);
+    if (has_own_core_) detect_contention(now, switch_count);
     return true;
   }
 
@@ -79,11 +81,19 @@ class Backoff {
     return policy.has_slow_network ? kSlowNetworkYieldDuration : kYieldDuration;
   }
 
-  // A yield gives a busy process on this core a whole time slice, whereas a sleeper preempts it when it wakes.
-  void detect_contention(TimePoint yield_time) {
+  static long count_context_switches() {
+    rusage usage{};
+    ::getrusage(RUSAGE_THREAD, &usage);
+    return usage.ru_nivcsw;
+  }
+
+  // A yield gives a busy process on this core a whole time slice, whereas a sleeper preempts it when it wakes. A yield
+  // that is slow without a context switch has lost its time to a hypervisor, and sleeping does not help with that.
+  void detect_contention(TimePoint yield_time, long switch_count) {
     const TimePoint now = Clock::now();
     if (now - yield_time < kMinTimeSlice) return;
-    if (yield_time < repetition_deadline_) contention_end_ = now + kContentionDuration;
+    if (yield_time < repetition_deadline_ && count_context_switches() != switch_count)
+      contention_end_ = now + kContentionDuration;
     repetition_deadline_ = now + kMaxSlowYieldInterval;
   }
 
