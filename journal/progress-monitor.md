@@ -15,13 +15,12 @@ an 18 s step on 512 nodes was named after 60.6 s.
 
 - A rank that polls with `MPI_Iprobe` and sleeps in between never shows on its doorbell, and was named as 99% busy. Its answers to the deadlock detector now count as waiting.
 - That first excluded slow ranks too, which answer a pending query in their next short wait. Only a rank that has started no operation since is excluded.
-- That does not cover a server that polls between frequent messages: NEMO's XIOS server was named as 100% busy against 41% on an overloaded machine. A count of failed tests in `RankStatus` would show it.
+- That does not cover a server that polls between frequent messages: NEMO's XIOS server was named as 100% busy against 41% on an overloaded machine. A rank now counts its failed tests, and one per 10 µs counts as waiting.
 
 **What it cannot tell.** A serial phase is an endless loop until it ends, and more work looks like a slower host. So the texts are notes that state a measurement. A fixed imbalance below 4 gets none, nor does a common slowdown,
 and a regular serial phase gets one. A host that is at half speed from the start is therefore not named. Waits that end while the rank spins count as work, so steps of a few microseconds hide a slow host.
 
-**For moves.** `ProgressMeter::find_load` and `DelayDetector`'s `SlowNode` are the input. They lack evidence about the hardware, which should come first: a fixed kernel timed on every agent, spares included,
-and the ranks' run-queue delay from `schedstat`. A summary lists only the eight busiest nodes.
+**For moves** see `slow-hosts.md`.
 
 **Images.** An image of a stalled job has a higher step too, so of consecutive timeouts only the first counts its images as progress. Such images still displace the last one from before the stall.
 Periodic images should wait while the job is stalled, and the older image should stay until the ranks have started an operation after the newer one.

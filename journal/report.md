@@ -28,3 +28,21 @@ have been 130 KB in each restart plan and outcome. The price is that the slowest
 
 **Cost.** A rank's `MPI_Irecv`, `MPI_Isend` to itself and `MPI_Waitall`, counted by callgrind over 100,000 rounds, took 2,235
 instructions before the change and 2,241 after it with the report off. With it on, the round has eight clock readings.
+
+## The table of a step
+
+The table needs order statistics over the nodes for each step, and the library knows no steps.
+
+| Option | Why not, or why |
+|---|---|
+| a gather in each step | changes what it measures |
+| one histogram per node, pooled | has no "last of each step", and mixes short and long steps |
+| every 2^k-th step | a model that makes four reductions in turn would show one of them |
+| the steps whose number hashes below a limit, which halves at 64 samples (chosen) | all ranks choose the same steps without a message; 1 KiB per node at the end, and exact quantiles for those steps |
+
+A step ends with a collective call. A rare long step, such as one with output, is missed or overweighted by the sample.
+
+## Restored ranks
+
+A job on real machines reported -0.4 s of point-to-point time after two restores. The agent stopped the meters of killed ranks with a clock that stood still during a restart, whereas the ranks' clock counts that time.
+A restored rank now publishes its clock's offset, and the agent sets the time from which the meter counts. That is a field of its own, because a rank may be frozen in the middle of a change.

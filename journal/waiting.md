@@ -53,3 +53,13 @@ On a one-core machine with 8 ranks, a step had 63 context switches of ranks, whi
 and so did the first timeouts of 4 and 8 ms, which guard against a lost wake-up. When processes outnumber cores, senders now publish
 with a fence, so the timeout can be 500 ms, and count down the messages that the wait still needs. Together with the shared stage of
 the reduction, a step has 27 switches and 0.8 ms. The countdown alone was within the noise of those machines.
+
+## Stolen time is not a busy process
+
+Two slow yields switched a rank to sleeping for 200 ms, also if the hypervisor had taken the time. A timer signal that spins for 1 ms about every 9 ms in each rank stands in for that, since it causes no context switch either.
+The second slow yield must now show a context switch. The small halo on 4 cores under that signal:
+
+| | Mean | p99 |
+|---|---|---|
+| b15c303, without the detection | 10.6, 11.7, 12.3 | 30, 40, 45 |
+| with it | 12.4, 12.7, 19.0 | 60, 69, 603 |
