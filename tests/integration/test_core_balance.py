@@ -76,6 +76,12 @@ def test_images_taken_during_swaps_restore_unbound_ranks(runner, agent_events, t
     assert parse_field(job.wait(), "allowed_cores") == [2, 2]
 
 
+def test_ranks_of_a_job_with_checkpoints_share_one_stack_offset(runner, tmp_path):
+    options = ["-n", 6, "--virtual-nodes", 2, "--checkpoint-dir", tmp_path / "saves"]
+    offsets = parse_field(runner.run_mpiexec(*options, PROGRAM, 1, 0, cwd=tmp_path), "stack_offset")
+    assert offsets == offsets[:1] * 6
+
+
 @pytest.mark.parametrize(
     ("value", "expected"), [("yes", "is not auto, off, rotate, pull or both"), ("auto:1", "has no interval from 2")]
 )

@@ -1,4 +1,4 @@
-// Computes in phases that end with a reduction, and reports how often it has changed its core.
+// Computes in phases that end with a reduction, and reports how often it has changed its core, and its stack's offset.
 //
 // Usage: uneven_cores STEP_COUNT PHASE_MS [MODE]
 // The length of a phase is processor time. MODE is "threads" (a second thread computes all the time) or "imbalance"
@@ -7,6 +7,7 @@
 #include <mpi.h>
 #include <pthread.h>
 #include <sched.h>
+#include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -62,5 +63,6 @@ int main(int argc, char** argv) {
   cpu_set_t cores;
   sched_getaffinity(0, sizeof cores, &cores);
   printf("rank=%d steps=%d moves=%d allowed_cores=%d step_s=%.3f\n", rank, step, move_count, CPU_COUNT(&cores), step_s);
+  printf("stack_offset=%d\n", (int)((uintptr_t)__builtin_frame_address(0) % 4096));
   return 0;
 }
