@@ -63,3 +63,6 @@ The second slow yield must now show a context switch. The small halo on 4 cores 
 |---|---|---|
 | b15c303, without the detection | 10.6, 11.7, 12.3 | 30, 40, 45 |
 | with it | 12.4, 12.7, 19.0 | 60, 69, 603 |
+| with the context switch | 11.1, 10.4, 11.9 | 37, 27, 37 |
+
+Beside a busy process, 4 ranks with 250 µs of work per step on 4 cores still take 565 to 595 µs on one node (b15c303: 584 to 657; half a core allows 574), and 767 to 819 µs over TCP (1,063 to 1,197).
