@@ -91,8 +91,8 @@ std::vector<HostId> SlowHostPolicy::start_round(std::span<const NodeShare> suspe
     const auto index = static_cast<int>(random_() % nodes_.size());
     if (indices.insert(index).second) round_->references.push_back(nodes_[index]);
   }
-  std::vector<HostId> hosts;
-  for (const int index : indices) hosts.push_back(nodes_[index]);
+  std::vector<HostId> hosts(indices.size());
+  std::ranges::transform(indices, hosts.begin(), [&](int index) { return nodes_[index]; });
   if (needs_spare_speeds_) hosts.insert(hosts.end(), spares.begin(), spares.end());
   return hosts;
 }
