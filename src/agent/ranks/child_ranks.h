@@ -32,7 +32,7 @@ class ChildRanks : public RankProcesses {
 
   void start_rank(RankStart start, RankHandlers handlers) override;
   void send_signal(int local_index, int signal_number) override;
-  pid_t get_pid(int local_index) const override { return pids_.at(local_index); }
+  pid_t get_pid(int local_index) const override { return pids_.contains(local_index) ? pids_.at(local_index) : 0; }
   void signal_all_processes(int signal_number) override;
   bool has_active_process() const override;
   void kill_remaining_processes() override;
