@@ -27,4 +27,8 @@ subreaper. That also gives the tests a node that dies with all its processes.
 
 Nine files used `gettid`, `tgkill`, `getcpu`, `strerrordesc_np` or `MADV_POPULATE_*`. One header that the build includes on old systems supplies
 them, so the other sources need no conditions. Linking against the sysroot would prove only that the symbols exist; the image code depends on glibc's
-internals, so the check also runs the programs with the sysroot's loader and libraries.
+internals, so the check also runs the programs with the sysroot's loader and libraries. That found a bug at once: before 2.32 a new thread inherits a blocked signal 32, so the library's threads never
+froze and no image was ever taken.
+
+The build takes about 30 CPU minutes without ccache. -O0, -Og and -O2 differ by less than 20% (7.4, 6.3 and 7.0 s for one file), so the check uses
+the flags that users get.

@@ -59,6 +59,12 @@ void publish_thread_id(std::atomic<pid_t>& id) {
   id.notify_all();
 }
 
+// Before version 2.32, glibc lets a new thread inherit the FreezeHold of its creator.
+void release_inherited_hold() {
+  const std::uint64_t mask = std::uint64_t{1} << (kFreezeSignal - 1);
+  invoke_system_call(SYS_rt_sigprocmask, SIG_UNBLOCK, &mask, 0, sizeof mask);
+}
+
 void start_thread(std::function<void()> body) {
   const SignalBlocker blocker;
   const FloatingPointScope scope;
@@ -67,6 +73,7 @@ void start_thread(std::function<void()> body) {
   const FreezeHold hold;  // A restore renews only the entries that are in the list.
   std::thread thread([&id = new_ids.front(), body = std::move(body)] {
     publish_thread_id(id);
+    release_inherited_hold();
     body();
   });
   avoid_starvation(thread.native_handle());
