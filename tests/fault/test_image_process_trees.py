@@ -8,6 +8,7 @@ import sys
 import pytest
 
 from support.image_job import needs_images
+from support.paths import BUILD_DIRECTORY
 
 pytestmark = needs_images
 
@@ -133,3 +134,11 @@ def test_process_without_a_parent_is_named(image_job, command):
     image_job.job.wait_for_output("is not part of the images, since its parent has exited")
     image_job.wait_for_images()
     assert image_job.finish().stderr.count("warning") == 1
+
+
+def test_preloaded_profiler_does_not_disturb_the_restorer(image_job):
+    image_job.start(ranks=2, nodes=2, environment={"LD_PRELOAD": str(BUILD_DIRECTORY / "lib" / "libmpi_abi.so.1")})
+    image_job.wait_for_images()
+    image_job.kill_rank(0)
+    image_job.wait_for_restore()
+    image_job.finish()

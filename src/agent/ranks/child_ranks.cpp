@@ -148,6 +148,10 @@ Environment ChildRanks::create_environment(const RankStart& start, int program_i
     environment[name] = std::to_string(value);
   }
   if (!start.lease_file) environment.erase(kLeaseDescriptorVariable);
+  // Such a library may give the restorer threads and timers. The image has an environment of its own.
+  for (const char* name : {"LD_PRELOAD", "LD_AUDIT"}) {
+    if (start.is_restore) environment.erase(name);
+  }
   // The index is unique among consecutive ranks, also after an image has brought other nodes to this host.
   if (journal_descriptor >= 0 && !start.is_restore)
     preload_file_journal(journal_descriptor, start.get_rank() % file_journal::NodeState::kMaxRankCount, environment);
