@@ -118,4 +118,4 @@ The medians differ by 3%, which is less than the spread; an idle machine has to 
 
 - Unchanged pages. A `PageRun` has its own extent, so it can refer to an earlier image. The rank still maps the previous image when it copies, so a comparison costs one more read. Storage must then keep and rebuild chains.
 
-`program-files.md` and `process-trees.md` continue this with updates, pipelines and other kernels.
+`program-files.md` and `process-trees.md` continue this with updates and pipelines, and `images-on-other-systems.md` has their trials.
