@@ -162,7 +162,8 @@ def list_window_cases(scale: Scale) -> Iterator[Case]:
     ]
     group_names = [*(f"{name}:{size}" for name in ("fence", "pscw") for size in (8, 32 * KIB)), "lock", "creation"]
     for transport in (Transport.SHARED_MEMORY, Transport.TCP):
-        for kind in ("allocate", "create") if transport is Transport.SHARED_MEMORY else ("allocate",):
+        # Open MPI shares an allocated window among the ranks of a host, whatever the transport.
+        for kind in ("allocate", "create") if transport is Transport.SHARED_MEMORY else ("create",):
             yield from (Case(f"win_{name}:{kind}", 2, transport=transport) for name in pair_names)
             for rank_count in scale.rank_counts or (16,):
                 yield from (Case(f"win_{name}:{kind}", rank_count, transport=transport) for name in group_names)

@@ -7,6 +7,13 @@
 
 namespace libra::window {
 
+// The sizes that are constants take no call.
+[[gnu::always_inline]] inline bool are_equal(const std::byte* left, const std::byte* right, std::int64_t size) {
+  return (size == 8   ? std::memcmp(left, right, 8)
+          : size == 4 ? std::memcmp(left, right, 4)
+                      : std::memcmp(left, right, size)) == 0;
+}
+
 // What an access does to packed elements.
 struct Update {
   CommandKind kind;
@@ -21,7 +28,7 @@ struct Update {
     if (has_output(kind)) copy_block<Direction::kPack>(memory, output, size);
     if (is_read_only()) return;
     if (kernel != nullptr) return kernel(input, memory, size);
-    if (kind == CommandKind::kCompareAndSwap && std::memcmp(memory, input + size, size) != 0) return;
+    if (kind == CommandKind::kCompareAndSwap && !are_equal(memory, input + size, size)) return;
     copy_block<Direction::kUnpack>(memory, const_cast<std::byte*>(input), size);
   }
 };

@@ -15,7 +15,7 @@ constexpr std::int64_t kChunkSize = 8 * kKiB;
 // The largest predefined type.
 constexpr std::int64_t kMaxElementSize = 32;
 
-ByteRange compute_hull(const TypedBuffer& target) {
+[[gnu::always_inline]] inline ByteRange compute_hull(const TypedBuffer& target) {
   if (!target.type->is_contiguous(target.count)) return target.type->get_data_range(target.count);
   return {target.type->get_layout().offset, target.get_byte_count()};
 }

@@ -59,14 +59,16 @@ void Window::complete_all_accesses(bool is_local) {
   });
 }
 
-// Direct calls never wait, but other ranks may need this one's packets, or its core.
+// Direct calls never wait, but other ranks may need this one's packets, or its core. They count as operations, so
+// that an idle server which polls its window is not suspected of a deadlock.
 void Window::poll_between_direct_calls() {
-  const AgentConnection& connection = engine_.get_agent_connection();
-  const std::uint64_t activity_count = connection.get_status().activity_count.load(std::memory_order_relaxed);
-  if (std::exchange(latest_activity_count_, activity_count) != activity_count) repeated_read_count_ = 0;
+  PacketHub& hub = engine_.get_packet_hub();
+  if (hub.status.activity_count.load(std::memory_order_relaxed) != latest_activity_count_) repeated_read_count_ = 0;
+  hub.begin_operation();
+  latest_activity_count_ = hub.status.activity_count.load(std::memory_order_relaxed);
   if (engine_.poll() || repeated_read_count_ < kDirectCallsPerPoll) return;
   repeated_read_count_ = 0;
-  if (connection.get_segment().get_host_policy().waiting.is_oversubscribed) ::sched_yield();
+  if (hub.segment.get_host_policy().waiting.is_oversubscribed) ::sched_yield();
 }
 
 void Window::fence(int assertion) {

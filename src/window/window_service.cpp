@@ -24,7 +24,7 @@ std::byte* append_space(Bytes& batch, std::size_t size) {
 
 [[gnu::always_inline]] inline void encode_access(const OutgoingAccess& access, std::byte* output) {
   std::memcpy(output, &access.command, sizeof(Command));
-  output = std::ranges::copy(access.block_list, output + sizeof(Command)).out;
+  output = std::copy(access.block_list.begin(), access.block_list.end(), output + sizeof(Command));
   access.input.pack(access.stream_position, {output, access.command.get_input_size()});
 }
 
@@ -133,7 +133,7 @@ void WindowService::send_packet(Peer& peer, const PacketHeader& header, std::siz
   if (payload_size > 0) fill(MutableByteView(copy));
   outbox.submit(peer, [&outbox, &peer, header, copy = std::move(copy)] {
     return outbox.try_write(peer, header, copy.size(),
-                            [&](MutableByteView payload) { std::ranges::copy(copy, payload.begin()); });
+                            [&](MutableByteView payload) { std::copy(copy.begin(), copy.end(), payload.data()); });
   });
   BackgroundProgress::request_update();
 }
@@ -159,8 +159,9 @@ void WindowService::send_batch(Channel& channel, bool needs_reply, bool needs_al
       create_commands_header(channel, std::exchange(channel.batch_output_size, 0), needs_reply, needs_allowance);
   header.is_last_range = true;
   hub_.run_or_fail([&] {
-    send_packet(channel.peer, header, channel.batch.size(),
-                [&](MutableByteView payload) { std::ranges::copy(channel.batch, payload.begin()); });
+    send_packet(channel.peer, header, channel.batch.size(), [&](MutableByteView payload) {
+      std::copy(channel.batch.begin(), channel.batch.end(), payload.data());
+    });
   });
   channel.batch.clear();
   if (channels_.size() > kMaxKeptBatchCount) channel.batch.shrink_to_fit();
@@ -171,7 +172,7 @@ void WindowService::send_notice(Channel& channel, const Command& notice, ByteVie
   if (channel.batch.size() + size > channel.get_max_batch_size()) send_batch(channel, /*needs_reply=*/false);
   std::byte* const output = hub_.run_or_fail([&] { return append_space(channel.batch, size); });
   std::memcpy(output, &notice, sizeof notice);
-  std::ranges::copy(input, output + sizeof notice);
+  std::copy(input.begin(), input.end(), output + sizeof notice);
   send_batch(channel, needs_reply);
 }
 

@@ -1,6 +1,7 @@
 #include "bindings/glue/window.h"
 
 #include <array>
+#include <bitset>
 
 #include "bindings/glue/communicator.h"
 #include "datatype/basic_type.h"
@@ -25,6 +26,16 @@ window::WindowService& get_window_service() {
 bool is_one_element(const Datatype& type) {
   const Combiner combiner = type.get_contents().combiner;
   return type.is_predefined() || (combiner >= Combiner::kF90Real && combiner <= Combiner::kF90Integer);
+}
+
+bool is_comparable(TypeId id) {
+  static const std::bitset<kTypeIdCount> kIds = [] {
+    std::bitset<kTypeIdCount> ids;
+    for (const BasicType& type : list_basic_types())
+      ids[static_cast<std::size_t>(type.id)] = type.type_class <= TypeClass::kUnsigned;
+    return ids;
+  }();
+  return kIds[static_cast<std::size_t>(id)];
 }
 
 TypedBuffer read_element(const void* address, const char* parameter, const Datatype& type, bool is_used) {
@@ -109,14 +120,16 @@ void start_fetch_and_operate(const void* input, void* result, const Datatype& ty
 
 void start_compare_and_swap(const void* input, const void* expected, void* result, const Datatype& type, int rank,
                             MPI_Aint displacement, Window& window) {
-  const BasicType* const basic_type = is_one_element(type) ? find_basic_type(type.get_element_id()) : nullptr;
-  if (basic_type == nullptr || basic_type->type_class > TypeClass::kUnsigned)
+  if (!is_one_element(type) || !is_comparable(type.get_element_id()))
     throw_error(ErrorClass::kType, "datatype is not a predefined integer, logical or byte type");
   if (rank == MPI_PROC_NULL) return;
-  const int size = basic_type->size;
-  std::array<std::byte, 2 * sizeof(__int128_t)> operands;
-  read_element(input, "origin_addr", type, true).pack(0, std::span(operands).first(size));
-  read_element(expected, "compare_addr", type, true).pack(0, std::span(operands).subspan(size, size));
+  const std::int64_t size = type.get_size();
+  std::array<std::byte, 2 * kCacheLineSize> operands;
+  const auto append = [size](std::byte* output, const TypedBuffer& element) {
+    return copy_block<Direction::kPack>(static_cast<std::byte*>(element.base), output, size);
+  };
+  append(append(operands.data(), read_element(input, "origin_addr", type, true)),
+         read_element(expected, "compare_addr", type, true));
   start_window_access<CommandKind::kCompareAndSwap, void>(window, {{operands.data(), 2, &type},
                                                                    read_element(result, "result_addr", type, true),
                                                                    rank,
