@@ -17,7 +17,7 @@ keep one writer busy. `fallocate` first gave 10 to 15% more; it is not used, sin
 | Describing blocks | runs from the layout tree: 16 bytes per strided run, 4 per listed block | a flat list: 16 bytes per block |
 | Finding a window's bytes | binary search on the position, with the layout's seek | a flattened type |
 | Which bytes are covered | a bitmap | a byte count: an overlap and a hole cancel, and garbage fills the hole. A telescoping hash of the range ends would detect dense windows without a bitmap, but holes need the bitmap anyway |
-| Holes | one write per range | read, modify and write: it loses the data of any other handle's concurrent write unless every write takes a lock |
+| Holes | stores through a mapping on ext4, XFS, tmpfs and overlay; elsewhere one write per range | read, modify and write: it loses the data of any other handle's concurrent write unless every write takes a lock |
 | Inside a node | messages | a shared window saves two copies, but each rank faults in every page that it touches: by estimate 8 s of processor time for 1,024 ranks and 32 MiB. Not built |
 | Nonblocking calls | the task polled under `BackgroundProgress`, and system calls on a second thread | the I/O thread using the program's buffer: the program may free it as soon as a wait returns a failure |
 | Shared pointer, atomic mode | requests to rank 0 | `fcntl` locks and a hidden file: not on every file system, and not in a process image |
@@ -58,6 +58,32 @@ The thresholds for aggregation (32 KiB and 8 blocks on a local file, 1 MiB elsew
 - Short calls on 2 ranks, in microseconds, with MPICH's in parentheses: open and close 51-129 (275 and more), `set_view` 1.2-2.0 (2.0-2.4),
   a 64-byte `write_at` 2.5-5.8 (1.4-3.8) and `write_at_all` 10-23 (4-7).
 
+## Holes through a mapping
+
+A store changes only its own bytes, so it needs no lock, and on a local file system it shares the page cache with `pwrite` and `pread`. A one-byte write extends the file,
+`MADV_POPULATE_WRITE` allocates the blocks or fails without a signal, and a `FreezeHold` keeps the mapping out of images. The file journal records the mapped range like any other.
+With 4 MiB per rank on 2 ranks, in ms: 8-byte ranges went from 681-823 to 13 (independent; MPICH 26) and from 570-608 to 25 (collective; MPICH 192). Independent 512-byte ranges
+went from 27 only to 20 (MPICH 11): both ranks populate all 4,096 pages. Copy-on-write file systems are left out, since a later store can need space and raise SIGBUS.
+Parallel file systems still take a system call per range.
+
+## 1,024 ranks on 4 cores
+
+Measured at a load average of 300 to 400, so only the proportions count. Open, `set_view` and close take 90 to 150 ms together, and the write 1,100 to 1,700. `pwrite` has 3% of the
+samples and `sched_yield` with its context switches a quarter: the 4 aggregators share their cores with 1,020 ranks that wake for each of 25,600 clearances, and then yield about ten times.
+
+| Tried | Write, ms |
+|---|---|
+| as it is | 1,113-1,737 |
+| messages from the send buffer (`SendMode::kBuffered`) | 1,388-1,787. A wrong guess: within a node the sender still answers each clearance itself |
+| 8 windows of 64 MiB, so a quarter of the messages | 838-1,037 |
+| 4 windows of 128 MiB | 1,026-1,093 |
+| 25 aggregators | 951-1,094 |
+
+None was kept. The benchmark's `plain` case took 1,018 ms under that load too, so the ratio needs an idle machine.
+
+A 64-byte `write_at_all` takes two reductions, one to choose the method and one to share errors, which makes it 1.8 times as slow as Open MPI's and faster than MPICH's. Writing before the first
+reduction would save one, but a rank could then overtake another's earlier independent write, which under ROMIO it never does. Blocking reductions in shared memory would take one of the node's few regions for each open file.
+
 ## Outside tests
 
 | Suite | Layouts | Result |
@@ -65,6 +91,7 @@ The thresholds for aggregation (32 KiB and 8 blocks on a local file, 1 MiB elsew
 | MPICH `test/mpi/{io,errors/io,f77/io,f08/io}` and ROMIO's C tests | one node, two nodes | 106 of 109 |
 | HDF5 1.14.6 `testpar`, 6 ranks, express level 3 | one node; three nodes | 13 programs pass, among them `t_mpi`, `testphdf5`, `t_shapesame`, `t_filters_parallel` and `t_cache`; 11 of them were run on three nodes, and pass |
 | PnetCDF 1.14.1 | `make check`; `make ptest` on one node and on two | 101 of 101; 173 passes and no failure each |
+| netcdf-c 4.9.2: `run_par_test.sh` and `run_par_tests.sh` | one node, two nodes | 24 of 24 runs each |
 | mpi4py `test_io`, `test_file`, `test_errhandler` | 1 and 4 ranks, and 4 on two nodes | all but the six that need sessions |
 
 Exclusions:
@@ -75,15 +102,16 @@ Exclusions:
 - Not run from ROMIO: `syshints` (its system hints file), `large_array`, `perf` and `coll_perf`.
 - `t_cache_image` did not end within 120 s. HDF5 removes it from its own test list, and the cause was not examined.
 - `t_pflush1` exits without `MPI_Finalize` on purpose, so a slower rank's `MPI_File_close` can get the failure error. `t_pflush2` accepts its files.
-- Not run from HDF5: `t_bigio`, `t_2Gio` and the subfiling tests. netcdf-c's tests were not run.
+- Not run from HDF5: `t_bigio`, `t_2Gio` and the subfiling tests.
 
 They changed three things. `MPI_File_open` synchronizes before rank 0 creates the file, since `creat_excl` deletes it on all ranks just before.
 A file's error handler can change the returned code. A disordered view of a writable file is `MPI_ERR_IO`.
 
 ## What to do next
 
-1. Run the `files` suite on an idle machine with a core per rank, and profile 1,024 ranks.
-2. Offer read-modify-write for holes where it is safe: under `MPI_MODE_UNIQUE_OPEN` or a hint, with the range locks of rank 0.
+1. Run the `files` suite on an idle machine. For crowded hosts, let each rank pack its messages into a range of the node's memory file, as `window/node_memory.h` allocates them. The two
+   reductions of a batch already order the aggregators' reads, so no rank would wake for a message.
+2. On parallel file systems, offer read-modify-write for holes where it is safe: under `MPI_MODE_UNIQUE_OPEN` or a hint, with the range locks of rank 0.
 3. Combine a node's messages for one window. With 32,768 ranks and irregular pieces, each rank now sends about 512 bytes per window.
 4. Try a real NFS server and Lustre, and set Lustre's layout from `striping_factor`.
 5. Let only aggregators open the file under `romio_no_indep_rw`.

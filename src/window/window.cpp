@@ -151,7 +151,10 @@ WindowPart Window::query_part(int rank) const {
   const auto member = std::ranges::find_if(local_members_, [rank](const Member& candidate) {
     return rank == kProcNull ? candidate.part.size > 0 : candidate.rank == rank;
   });
-  if (member == local_members_.end()) return {nullptr, 0, own_->part.displacement_unit};
+  // The part of a lower rank that is not mapped here may be the first.
+  const bool is_known =
+      member != local_members_.end() && (rank != kProcNull || member->rank == member - local_members_.begin());
+  if (!is_known) return {nullptr, 0, own_->part.displacement_unit};
   const bool has_address = member->part.size > 0 || is_contiguous(flavor_, hints_);
   return {has_address ? member->part.base : nullptr, member->part.size, member->part.displacement_unit};
 }

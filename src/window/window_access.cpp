@@ -151,7 +151,7 @@ template <CommandKind kKind>
   }
   if (!is_contiguous || size > kMaxElementSize) return update_in_chunks(member, access, update, target, size);
   // Programs pass one variable as the input and the result.
-  std::array<std::byte, kMaxElementSize> previous;
+  std::array<std::byte, kCacheLineSize> previous;
   if (!member.control->update_lock.try_acquire(has_job_failed_)) return engine_.throw_if_failed();
   update.apply(input, memory, previous.data(), size);
   member.control->update_lock.release();

@@ -84,6 +84,8 @@ TEST_P(WindowTest, PartsInSharedMemoryCanBeQueried) {
     EXPECT_EQ(base - elements_.data(), (rank * (rank - 1) - rank_ * (rank_ - 1)) / 2);
   }
   MPI_Win_unlock_all(window_);
+  query(MPI_PROC_NULL);
+  EXPECT_THAT(size, testing::AnyOf(GetParam() == MPI_WIN_FLAVOR_SHARED && size_ > 1 ? 8 : 0, 8));
 }
 
 TEST(DynamicWindowTest, OneAccessSpansSeparateRegionsUntilOneIsDetached) {

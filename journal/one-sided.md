@@ -1,0 +1,68 @@
+# One-sided communication
+
+## Problem
+
+XIOS 3 needs windows, and polls them with atomic calls. Access must complete while the target computes, memory must stay bounded on 32,768 ranks, and the failure error, the deadlock
+detector and images must all cover it.
+
+## Design
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Shared memory | a range of the node's memory file, which `fallocate` extends. Images needed no change at all | a file per window: images would have to learn of it. A fixed sparse area: a job without windows would fail under `ulimit -f` |
+| Offsets in that file | a counter; freed ranges become holes | a free list: 63 bits never run out |
+| Windows over the program's memory | commands, also within a node | cross-memory attach: containers deny it, and a process id that was read before an image is another process's after the restore |
+| Target datatypes | each packet lists its own blocks, as runs | a cache of types at the target: state per origin and type |
+| An access beyond the allowance | the call waits | a queue of operations: unbounded, or it waits too. Waiting also means that a call has always consumed its input, so Fortran temporaries and sections are safe |
+| Flow control | an allowance per target, with grants that expire after 1 s | the credit of messages: unexpected messages could use it up and stall a window |
+| Short accesses | batches, so an access and its flush are one packet | a packet each: a system call per access on a direct link |
+| Sizes of other ranks | known if all are equal, or in shared memory; otherwise the target checks | a table: O(ranks) per window |
+| `MPI_Win_lock_all` | local members at once, others on first access | a message to every rank |
+| Atomicity | one spin lock per target | hardware atomics for single elements: they are not atomic with a concurrent array update |
+
+**The lock's order.** A ticket lock for readers and writers is the simplest fair one. With lazy `MPI_Win_lock_all` it deadlocks correct programs: two ranks each hold one shared lock and
+queue for the other behind an exclusive request. Plain reader preference starves a writer that readers poll for. So exclusive requests take tickets, and shared ones defer to them for at most 20 ms.
+
+**Lock edges.** Tracking holders at the lock costs an atomic operation more, and the target may be running or paused. Instead each rank reports which of the awaited locks it holds, and a wait
+needs all reporting holders that conflict with it. That is sound whatever is in flight, because a holder that is blocked keeps holding. It takes one more round of the detector.
+A holder that has already received a deadlock error sends no report, so a later wait for its lock is found only when it exits.
+
+**Polling programs.** Direct calls never wait, so every 32nd synchronization polls the engine. Yielding there on a crowded host would give away a time slice per 32 accesses, so
+a rank yields only when it reads one address again and again.
+
+## Measurements
+
+Microseconds on 4 cores of a machine with a load average of 100 to 400, as the better of two runs, so differences below 30% mean little. `docs/windows.md` has the table.
+
+| Change | Case | Before | After |
+|---|---|---|---|
+| no shared lock words for windows that commands serve | create and free; lock, add and unlock | 50; 1.0 | 5.8; 2.5 (Open MPI 2.5) |
+| the counter's page stays mapped | allocate and free | 49 | 38 |
+| fragments of 8 KiB within a node | put and get of 32 KiB | 9.5; 9.9 | 7.9; 8.8 |
+| 64 KiB instead of 8 KiB per hold of the spin lock | direct accumulation of 32 KiB, against Open MPI | 1.79 times | 1.77 times: a wrong guess. The kernel makes NaNs canonical and uses AVX2 |
+
+Open MPI shares an allocated window among the ranks of a host even when told to use TCP, so the TCP cases use `MPI_Win_create`.
+
+## Outside tests
+
+| Suite | Layouts | Result |
+|---|---|---|
+| MPICH `test/mpi/{rma,errors/rma,threads/rma,f77/rma,f08/rma}` | one node; two through the agents; a node per rank with direct links | 231 of 231 cases |
+| mpi4py `test_rma`, `test_rma_nb`, `test_win`, `test_attributes`, `test_errhandler`, `test_exceptions` and five more | 1 and 4 ranks, and 4 on two nodes | 540 tests; all but the six that need sessions |
+
+Not run: the GPU list, the removed C++ bindings, and the cases that differ only in MPICH's own variables. `rma_contig -iter=10000` is a benchmark, and exceeded 100 s through the agents.
+One line of `test_exceptions` that starts a session at import was replaced.
+
+They changed three things: a lock or a start ends the epoch of a fence; an empty part of a noncontiguous window has a null address; and a query for `MPI_PROC_NULL` answers only if it can see the first part.
+
+**NEMO 5.0 GYRE with XIOS 3**, 360 steps, 2 model ranks and 2 servers, `one_file` output through netcdf-c 4.9.2 and parallel HDF5 1.14.6. Two calls of NEMO that query XIOS before it has a context
+(in `tra_ldf_init` and `dia_detide_init`) were removed, since XIOS 3 rejects them under MPICH too. All 23 files equal those of MPICH 4.3.2, on one node. They also do on four nodes with an image every 2 s,
+where a server and its agent were killed within the 5th, 120th and 260th `MPI_File_write_at_all`, the last time without a spare.
+The first run got a suspected-deadlock warning for the two idle servers, whose direct window calls did not count as operations. Now they do.
+
+## What to do next
+
+1. Wake the progress thread for a command. It polls, so a computing target answers after up to 8 ms, and first after up to 200.
+2. Allocate `MPI_Alloc_mem` from the node's memory file, which would make created and dynamic windows direct within a node. That closes the gap at 32 KiB.
+3. Send long puts in place on direct links, as messages are.
+4. Let a fence count commands in its barrier, instead of waiting for replies first.
