@@ -8,7 +8,7 @@ All ran on one virtual machine with Linux 7.3 and glibc 2.36, at load averages o
 | the same images, from a Haswell model on a Nehalem one | refused, with the 13 missing instruction sets |
 | NEMO 5 below `timeout ... \| tee` with an XIOS 2 server, stopped at step 301 of 1,080. Then D and both executables were deleted, and Libra was replaced with a stripped copy | resumed from the archive through the stored agent; all 29 files equal. 74 program files of 160 MB, once in the archive |
 | `getpwnam` and `syslog` in every step, with sssd 2.8 and then with nscd; five killed ranks each | no wrong lookup in 1,006 steps, and each restored process logs again. sssd's client leaves one descriptor open per restore. Its files provider has no mapped cache, so only a unit test covers that |
-| aarch64, cross-compiled | `mpiexec` and the preloaded library build, and the restorer prints `process images need x86-64 and glibc`. QEMU's user mode lacks subreapers, so no job ran |
+| aarch64, cross-compiled | `mpiexec`, the libraries and `coastal_model` build, and the restorer prints `process images need x86-64 and glibc`. QEMU's user mode lacks subreapers, so no job ran |
 
 ## Between saves
 
@@ -18,11 +18,12 @@ was 1.40 to 2.28 s with it (median 1.75) and 1.53 to 2.25 s without (1.86). Wall
 ## Random restores
 
 Two seeded programs on 2 to 6 ranks and 2 or 3 nodes, a quarter with three threads and a third below `timeout ... | cat`. Images followed each other after 10 or 50 ms. Ranks, restorers and agents were killed at random
-moments, so also during saves and restores. All 72 jobs were correct, through 9 lost hosts.
+moments, so also during saves and restores. All 74 jobs that ran to their end were correct, through 9 lost hosts; four others were cut off with the driver.
+One log has an error line without its text, from a rank that was killed just after its peer. It was probably reporting that peer's failure. The code was that of the commit that names daemons.
 
 | Program | Restores through the agents | With direct links |
 |---|---|---|
-| messages | 278 | 508 |
+| messages | 334 | 559 |
 | collectives | 780 | 585 |
 
 ## Found by others
