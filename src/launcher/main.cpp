@@ -42,7 +42,7 @@ int run_job(const CommandLine& command, const std::vector<std::string>& argument
     hand_over_to_stored_agent(*agent_path, is_remote, arguments, rank_descriptor_limit);
     plan.job.is_image_resume = true;
   }
-  report_ignored_settings(command);
+  report_ignored_settings(command, plan.mode);
   if (!plan.job.is_time_limit_explicit && !plan.job.checkpoint_directory.empty()) {
     if (const auto remaining_s = query_remaining_time()) plan.job.time_limit_s = std::max(*remaining_s, kMinTimeLimitS);
   }

@@ -124,6 +124,7 @@ def test_sigusr1_without_a_handler_stops_the_job_at_an_image(image_job):
     job.process.send_signal(signal.SIGUSR1)
     result = job.wait()
     assert (result.exit_status, "stopped at image 1" in result.stderr) == (75, True), result
+    assert result.stderr.count("after signal 10, which no rank handles") == 1
     image_job.start("--resume", features=["files"]).wait_for_output("resuming from image 1")
     image_job.finish()
 

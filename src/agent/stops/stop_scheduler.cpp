@@ -33,6 +33,8 @@ void StopScheduler::record_save_end(bool is_image) {
 bool StopScheduler::try_stop_for_signal() {
   if (handlers_.get_readiness() == StopReadiness::kImpossible || std::exchange(has_got_stop_signal_, true))
     return false;
+  if (job_.is_join_mode || handlers_.is_first_node())
+    handlers_.print_diagnostic(format_text("stopping at a checkpoint after signal {}, which no rank handles", SIGUSR1));
   next_request_time_ = next_request_time_.value_or(Clock::now());
   if (!timer_) timer_.emplace(loop_, kTickInterval, [this](Duration) { handle_tick(); });
   return true;
