@@ -15,7 +15,7 @@ class MemoryFile final : public ReadableFile {
   const std::string& get_path() const override { return path_; }
   std::uint64_t get_byte_count() const override { return bytes_.size(); }
   void read_bytes(std::uint64_t offset, MutableByteView destination) const override {
-    std::ranges::copy(std::span(bytes_).subspan(offset, destination.size()), destination.begin());
+    std::copy_n(bytes_.data() + offset, destination.size(), destination.data());
   }
 
  private:

@@ -45,7 +45,7 @@ void ShardFetcher::handle_reply(const ReadReply& reply, ByteView payload) {
     failure_ = capture_failure([&] {
       const ByteView piece = decompress_block({reply.encoding, payload}, decompression_buffer_);
       LIBRA_ASSERT(piece.size() * stripe.shard->files.size() == stripe.pieces.size());
-      std::ranges::copy(piece, stripe.pieces.begin() + reply.piece_index * piece.size());
+      std::copy(piece.begin(), piece.end(), stripe.pieces.begin() + reply.piece_index * piece.size());
     });
   }
   --stripe.missing_piece_count;

@@ -27,10 +27,11 @@ SavePacer::SavePacer(EventLoop& loop, const JobDescription& job, const HostSegme
 // A save should be confirmed before the next one is due, which the last interval predicts.
 void SavePacer::handle_transfer(const std::optional<Transfer>& transfer) {
   if (!transfer) return end_transfer();
-  last_sample_time_ = Clock::now();
+  const TimePoint now = Clock::now();
+  sampler_.sample_ranks(now - std::exchange(last_sample_time_, now));  // Earlier tests do not count.
   Duration max_duration = max_duration_;
   if (!transfer->is_repair) {
-    const Duration interval = last_sample_time_ - std::exchange(last_save_time_, last_sample_time_);
+    const Duration interval = now - std::exchange(last_save_time_, now);
     max_duration = std::min(max_duration, interval * 3 / 4);
     if (image_interval_ > Duration::zero()) max_duration = std::min(max_duration, image_interval_);
   }
@@ -51,20 +52,22 @@ void SavePacer::disable() {
 void SavePacer::sample_ranks() {
   if (policy_.has_ended()) return end_transfer();
   const TimePoint previous_time = std::exchange(last_sample_time_, Clock::now());
-  set_pace(policy_.record_sample(has_idle_core(), last_sample_time_ - previous_time));
+  const Duration interval = last_sample_time_ - previous_time;
+  set_pace(policy_.record_sample(has_idle_core(interval), interval));
   timer_.start_after(std::clamp(kMinIntervalPerSampleTime * (Clock::now() - last_sample_time_),
                                 pace_ == storage::Pace::kPaused ? kPausedSampleInterval : kRunningSampleInterval,
                                 kMaxSampleInterval));
 }
 
 // Nodes that share a host share its cores in proportion to their ranks.
-bool SavePacer::has_idle_core() const {
+bool SavePacer::has_idle_core(Duration interval) {
   const int rank_count = segments_.get_local_rank_count();
   const int host_core_count = segments_.get_nodes().front().get_host_policy().waiting.usable_core_count;
   const int core_count = std::max(1, host_core_count * rank_count / segments_.get_configuration().host_rank_count);
   int runnable_count = 0;
-  for (int local_index = 0; local_index < rank_count && runnable_count < core_count; ++local_index)
-    runnable_count += count_runnable_threads(local_index, core_count >= 2 * rank_count);
+  const std::span<const RankSample> samples = sampler_.sample_ranks(interval);
+  for (int index = 0; index < rank_count && runnable_count < core_count; ++index)
+    runnable_count += samples[index].is_waiting ? 0 : count_runnable_threads(index, core_count >= 2 * rank_count);
   return runnable_count < core_count;
 }
 
@@ -72,9 +75,6 @@ bool SavePacer::has_idle_core() const {
 int SavePacer::count_runnable_threads(int local_index, bool may_have_threads) const {
   const pid_t pid = segments_.get_rank_status(local_index).pid.load();
   if (pid == 0) return 1;
-  const NodeSegment& segment = segments_.get_segment(local_index);
-  const Doorbell& doorbell = segment.get_doorbell(segment.get_local_index(segments_.get_first_rank() + local_index));
-  if (doorbell.is_sleeping.load() != 0 || doorbell.is_yielding.load()) return 0;
   if (!may_have_threads) return read_process_status(pid).state == 'R' ? 1 : 0;
   return static_cast<int>(std::ranges::count(read_thread_statuses(pid), 'R', &TaskStatus::state));
 }

@@ -4,7 +4,7 @@
 
 #include "agent/checkpoints/storage_events.h"
 #include "agent/job_description.h"
-#include "agent/routing/host_segments.h"
+#include "agent/monitoring/rank_sampler.h"
 #include "network/event_loop.h"
 #include "storage/pacing_policy.h"
 
@@ -25,11 +25,12 @@ class SavePacer {
  private:
   void end_transfer();
   void sample_ranks();
-  bool has_idle_core() const;
+  bool has_idle_core(Duration interval);
   int count_runnable_threads(int local_index, bool may_have_threads) const;
   void set_pace(storage::Pace pace);
 
   const HostSegments& segments_;
+  RankSampler sampler_{segments_};
   std::function<void(storage::Pace)> on_pace_changed_;
   Duration max_duration_;
   Duration image_interval_;  // zero unless the user has set it
