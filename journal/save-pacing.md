@@ -1,0 +1,62 @@
+# Hiding a save in idle time
+
+**Problem.** At full size a save delayed the steps by 20 to 26 s, although it needs about 10 s of each machine's core and the cores were idle 43% of the time. It ran at once on
+every machine, so it also ran on the one that all others were waiting for. Three quarters of its cost are the kernel's, for the network, and no priority reaches those.
+
+## The signal
+
+| Option | Verdict |
+|---|---|
+| `SCHED_IDLE` for the storage thread | Not built. An ordinary user cannot undo it at a deadline, it has no effect across sessions under autogroups, and the kernel still receives at once |
+| The running count of `/proc/loadavg` | Not built. It counts the whole host, whatever the affinity mask or the container |
+| The ranks' doorbells alone | Not built. A rank that sleeps or does I/O would count as busy |
+| Doorbells and failed tests, then the state in `/proc` of the other ranks (chosen) | One file read per sample on a one-core machine, since the count stops at the number of cores |
+
+The control thread samples, every 10 ms during a pause and every 4 ms otherwise, so the storage thread never touches a segment that an attempt may replace.
+
+## The flow
+
+A busy holder reads and writes what arrives, but withholds the acknowledgement. While a node is paced it has one piece of 256 KiB in flight per holder, so a machine that becomes busy gets at most 2.3 MB more.
+The ordinary window would allow 18 MB, about 0.2 s per step on those machines. Up to 4 MiB per holder wait at the sender, so that one busy holder does not stop the other eight at once.
+
+The wire format gained one message, which makes all nodes run the current save at full speed for `libra save` and `libra stop`.
+
+## The bound
+
+A ramp, which forces a minimum rate, was rejected on paper: nodes would take their forced shares at different moments, and a job with short steps pays the sum of them. With one deadline all nodes
+do the rest at the same time, and the job pays the largest rest. A node without any idle time gives up after a third of the time, since waiting only delays the confirmation.
+
+The price is that a failure loses more: a checkpoint counts about 45 s later. With a save every 10 minutes and three failures in six hours, that is 135 s against 36 saves.
+
+## Measurements
+
+Four network namespaces, each with one core and 8 ranks. Packets of 1,500 bytes without offloads, received on the destination's core, make the network about as expensive as on the real machines.
+The nodes compute for the times of four machines of the full-size trace: the slowest, and the 11th, 101st and 251st. No step is shorter than the trace's slowest machine. Times and state are
+halved (52 MB per rank, a deadline of 33 s). The code is 2 + 1 here, so a node sends a third more than with 8 + 1. Alternating runs, beside compilers on other cores:
+
+| | Delay of the steps, s | Until confirmed, s |
+|---|---|---|
+| `--checkpoint-pacing 0` | 6.0, 7.9, 4.6 | 18, 19, 15 |
+| default | 3.0, 2.6, 2.1 | 40, 44, 41 |
+
+In the first paced run the steps before the deadline were no longer than without a save. In a traced run the slowest core had no idle time left. Almost the whole delay came from the three steps after the deadline.
+In an earlier run on a quieter machine it was 1.3 s.
+
+The repair after a lost machine is paced too. With 105 MB per rank, the four steps after the restart took 4.0 to 4.2 s in b15c303, and take 2.5 to 2.9 s, as without a repair.
+
+## What stands in the way of 5 s
+
+A machine stays slow for a minute or two, and then has little idle time. A replay of the trace gives each of the 496 machines its idle time until the deadline, and work in proportion to its slowness.
+The largest rest in seconds, for saves that start at four different steps:
+
+| Work of an average machine | Deadline of 45 s | 60 s | 70 s |
+|---|---|---|---|
+| 6 s | 3.2 to 7.2 | 1.5 to 6.1 | 0.7 to 5.4 |
+| 8 s | 6.4 to 10.4 | 4.3 to 9.3 | 3.9 to 8.6 |
+| 10 s, as measured | 9.6 to 13.6 | 7.4 to 12.5 | 7.1 to 11.8 |
+
+So pacing alone should bring the full size from 20 to 26 s to about 7 to 12 s, and a confirmation within 90 s allows no later deadline. The slowest machine needs less work. Half of it is holding
+the fragments of others, so the next step is to let a sender choose, per save, nine of ten or more holders, and skip the busiest. The commit record would then have to name the holders.
+Moving off slow machines, and unchanged pages, shrink the same rest.
+
+A program without idle time gains nothing from pacing. See `save-pipeline.md` for that.
