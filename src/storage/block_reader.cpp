@@ -5,7 +5,7 @@
 namespace libra::storage {
 
 BlockReader::BlockReader(std::shared_ptr<const ReadableFile> file, std::uint64_t byte_count, std::uint32_t block_size)
-    : file_(std::move(file)), byte_count_(byte_count), block_size_(block_size) {}
+    : file_(std::move(file)), byte_count_(byte_count), buffer_(std::min<std::uint64_t>(block_size, byte_count)) {}
 
 BlockReader::BlockReader(std::shared_ptr<const ReadableFile> file, const ShardDigest& expected,
                          std::uint32_t block_size)
@@ -17,14 +17,15 @@ BlockReader::BlockReader(std::shared_ptr<const ReadableFile> file, const ShardDi
   }
 }
 
-ByteView BlockReader::read_block(Bytes& buffer) {
-  buffer.resize(std::min<std::uint64_t>(block_size_, byte_count_ - digest_.byte_count));
-  file_->read_bytes(digest_.byte_count, buffer);
-  digest_.append_block(buffer);
+ByteView BlockReader::read_block() {
+  const MutableByteView block(buffer_.data(),
+                              std::min<std::uint64_t>(buffer_.size(), byte_count_ - digest_.byte_count));
+  file_->read_bytes(digest_.byte_count, block);
+  digest_.append_block(block);
   if (is_at_end() && expected_checksum_ && digest_.checksum != *expected_checksum_) {
     throw_damage(file_->get_path(), "its checksum differs from the one in the commit record");
   }
-  return buffer;
+  return block;
 }
 
 BlockReader open_stored_file(Disk& disk, const std::string& checkpoint_path, const CommitRecord& checkpoint,

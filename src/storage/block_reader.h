@@ -14,15 +14,12 @@ class BlockReader {
 
   bool is_at_end() const { return digest_.byte_count == byte_count_; }
   // The result is valid until the next call.
-  ByteView read_block() { return read_block(buffer_); }
-  // Replaces the contents of `buffer` by the block.
-  ByteView read_block(Bytes& buffer);
+  ByteView read_block();
   const ShardDigest& get_digest() const { return digest_; }
 
  private:
   std::shared_ptr<const ReadableFile> file_;
   std::uint64_t byte_count_;
-  std::uint32_t block_size_;
   std::optional<std::uint64_t> expected_checksum_;
   Bytes buffer_;
   ShardDigest digest_;

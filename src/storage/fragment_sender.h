@@ -1,14 +1,11 @@
 // Sends the fragments of this node's shards to their holders and, in a save, writes the shards to this node's disk. It
 // reads each shard once. A batch advances at the pace of the slowest holder and takes constant memory.
-//
-// A large batch at full speed is a pipeline of three threads: one encodes and sends blocks while the second writes
-// them and the third reads the next ones.
 #pragma once
 
 #include <deque>
 
-#include "storage/batch_reader.h"
 #include "storage/batch_writer.h"
+#include "storage/block_reader.h"
 #include "storage/fragment_encoder.h"
 #include "storage/piece_flow.h"
 
@@ -18,7 +15,7 @@ struct ShardBatch {
   Version version = 0;
   std::uint32_t block_size = 0;
   bool should_write_shards = false;
-  ShardOpeners shards;  // of all ranks of this node, or of none
+  std::deque<std::function<BlockReader()>> shards;  // opens each rank of this node in turn; may be empty
   int layer = kTopLayer;
 };
 
@@ -51,9 +48,7 @@ class FragmentSender {
  private:
   void post_next_step();
   void run_next_step();
-  void copy_blocks();
-  void write_blocks();
-  std::size_t encode_blocks();
+  void copy_block();
   void send_piece(int fragment_index, ByteView piece);
   void end_batch();
 
@@ -65,12 +60,11 @@ class FragmentSender {
   const std::vector<int> holders_;
 
   ShardBatch batch_;
-  BatchReader reader_;
-  std::deque<ShardBlock> blocks_;  // read and not yet encoded
-  std::size_t written_count_ = 0;  // of blocks_
+  int rank_ = 0;
+  std::optional<BlockReader> reader_;  // of rank_
   std::optional<FragmentEncoder> encoder_;
   TimePoint start_time_;
-  std::uint64_t encoded_byte_count_ = 0;
+  std::uint64_t read_byte_count_ = 0;
   std::set<int> syncing_nodes_;  // from the end of the batch until their results
   bool is_waiting_for_flow_ = false;
   BatchReport report_;

@@ -21,7 +21,6 @@ class PieceFlow {
   explicit PieceFlow(const Environment& environment) : environment_(environment) {}
 
   void set_pace(Pace pace);
-  Pace get_pace() const { return pace_; }
   // As Scheduler::post_task, but not while the pace is Pace::kPaused.
   void post_paced_task(std::function<void()> task);
 
