@@ -5,7 +5,7 @@ import os
 from support.paths import get_program_path, get_tool_path
 
 # The deadline of this state is 3 s, and a node without idle time gives up after a third of that.
-BYTE_COUNT = 16 * 2**20 + 36_000_000
+BYTE_COUNT = 16 * 2**20 + 45_000_000
 MIN_PAUSE_S = 1
 # Three quarters of the time since the start limit the deadline too.
 DELAY_S = 4
