@@ -26,7 +26,7 @@ The wire format gained one message, which makes all nodes run the current save a
 A ramp, which forces a minimum rate, was rejected on paper: nodes would take their forced shares at different moments, and a job with short steps pays the sum of them. With one deadline all nodes
 do the rest at the same time, and the job pays the largest rest. A node without any idle time gives up after a third of the time, since waiting only delays the confirmation.
 
-The price is that a failure loses more: a checkpoint counts about 45 s later. With a save every 10 minutes and three failures in six hours, that is 135 s against 36 saves.
+The price is that a failure loses more: a checkpoint counts up to 55 s later. With a save every 10 minutes and three failures in six hours, that is 165 s, so each of the 36 saves must gain 5 s.
 
 ## Measurements
 
@@ -44,6 +44,19 @@ In an earlier run on a quieter machine it was 1.3 s.
 
 The repair after a lost machine is paced too. With 105 MB per rank, the four steps after the restart took 4.0 to 4.2 s in b15c303, and take 2.5 to 2.9 s, as without a repair.
 
+## On real machines
+
+64 one-core machines, `forecast_probe N 16 45`, one run each, with a deadline of 69 s:
+
+| | Steps during the save, s | Delay | Until confirmed |
+|---|---|---|---|
+| `--checkpoint-pacing 0` | 2.6, 7.2, 7.5, 5.9, 5.6, 3.8 | 18 s | about 30 s |
+| paced | 28 of 2.2 to 2.6, as without a save; then 6.3, 5.6, 5.3, 5.3, 5.3 | 16 s | 95 s |
+
+**That is far less gain than the emulation's.** The pause protects the steps, but some machine did nearly all of its share after the deadline. The progress monitor named two machines that were busy for 95% and 88% of
+the 40 s around that time, against 47% for the median, so the likely cause is a machine that was last in almost every step. A defect of the flow is not excluded: no run has sampled each machine's
+idle time and file sizes, and that should come first. After this run the deadline for 840 MB became 55 s, so that such a save is still confirmed within 90 s.
+
 ## What stands in the way of 5 s
 
 A machine stays slow for a minute or two, and then has little idle time. A replay of the trace gives each of the 496 machines its idle time until the deadline, and work in proportion to its slowness.
@@ -55,7 +68,7 @@ The largest rest in seconds, for saves that start at four different steps:
 | 8 s | 6.4 to 10.4 | 4.3 to 9.3 | 3.9 to 8.6 |
 | 10 s, as measured | 9.6 to 13.6 | 7.4 to 12.5 | 7.1 to 11.8 |
 
-So pacing alone should bring the full size from 20 to 26 s to about 7 to 12 s, and a confirmation within 90 s allows no later deadline. The slowest machine needs less work. Half of it is holding
+So pacing alone cannot bring the full size from 20 to 26 s below about 7 to 12 s, and a confirmation within 90 s allows no later deadline. The slowest machine needs less work. Half of it is holding
 the fragments of others, so the next step is to let a sender choose, per save, nine of ten or more holders, and skip the busiest. The commit record would then have to name the holders.
 Moving off slow machines, and unchanged pages, shrink the same rest.
 
