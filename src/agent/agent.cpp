@@ -65,7 +65,7 @@ class Agent : public MembershipHost {
     send_heartbeat();
     membership_->start(record);
     start_timer_.reset();
-    while (!outcome_ && !is_launcher_closed_ && !has_disk_failed_) {
+    while (!outcome_ && !is_launcher_closed_ && !has_disk_failed_ && !is_drained_) {
       loop_.run_once();
       if (std::exchange(should_join_next_job_, false) && !outcome_) restart_membership();
     }
@@ -77,6 +77,8 @@ class Agent : public MembershipHost {
     if (has_finished) journal_.thread.handle_job_success([this] { return is_launcher_closed_; });
     if (outcome_ && checkpoint_service_ && !membership_->is_attempt_superseded()) archive_last_checkpoint(has_finished);
     while (is_shutting_down_ && !membership_->has_ended() && !is_launcher_closed_) loop_.run_once();
+    if (is_drained_ && !outcome_ && job_.is_join_mode)
+      outcome_ = {kStoppedExitStatus, "this host has been drained, and the job continues without it"};
     if (outcome_) send_to_launcher(*outcome_);
     const TimePoint deadline = Clock::now() + kFlushTimeout;
     while (!launcher_.is_flushed() || (!mesh_.is_flushed() && Clock::now() < deadline)) {
@@ -122,7 +124,9 @@ class Agent : public MembershipHost {
   void start_attempt(const Roster& roster, int node_index) override {
     is_standing_by_ = false;
     signal_scope_.handle_attempt_start(node_index, static_cast<int>(roster.nodes.size()));
-    if (roster.get_restart_count() > 0) {
+    if (roster.move) {
+      send_to_launcher(Diagnostic{roster.restart_text, roster.epoch});
+    } else if (roster.get_restart_count() > 0) {
       const std::string text =
           format_text("{}\nrestarting the job (restart {})", roster.restart_text, roster.get_restart_count());
       send_to_launcher(Diagnostic{text, roster.epoch});
@@ -149,10 +153,22 @@ class Agent : public MembershipHost {
     post_attempt_command([this, failure] { attempt_ ? attempt_->get_ranks().raise_failure(failure) : void(); });
   }
 
+  void handle_members(const Roster& roster, const std::vector<Member>& spares) override {
+    post_attempt_command([this, roster, spares] {
+      // A vacated host's sockets for `libra` would get no answer.
+      if (roster.move && std::ranges::count(roster.nodes, membership_->get_own_member()) == 0 && attempt_ &&
+          attempt_->have_ranks_ended())
+        attempt_.reset();
+      moves_.handle_members(roster, spares);
+      event_log_.record_event("epoch", std::to_string(roster.epoch));
+    });
+  }
+
   void deliver_notice(ByteView notice) override {
     post_attempt_command([this, value = decode<Notice>(notice)] {
       if (const auto* report = std::get_if<SignalReport>(&value)) return signal_scope_.handle_report(*report);
       if (const auto* delivery = std::get_if<SignalDelivery>(&value)) return signal_scope_.handle_delivery(*delivery);
+      if (const auto* move = std::get_if<MoveNotice>(&value)) return moves_.handle_notice(*move);
       if (const auto* host = std::get_if<HostNotice>(&value)) {
         const std::optional<std::string> warning = compare_hosts(*host, {get_host_name(), read_host_fingerprint()});
         return warning ? send_to_launcher(Diagnostic{*warning}) : void();
@@ -197,7 +213,28 @@ class Agent : public MembershipHost {
                 [this](const StopCause& cause) {
                   membership_->report_cause(cause);
                   post_attempt_command([this] { attempt_ ? attempt_->report_result_if_complete() : void(); });
-                }};
+                },
+            .drain_host = std::bind_front(&Agent::drain_host, this)};
+  }
+
+  MoveService::Handlers create_move_handlers() {
+    return {.send_notice =
+                [this](const Member& recipient, const MoveNotice& notice) {
+                  membership_->send_notice(recipient, encode(Notice(notice)));
+                },
+            .get_own_member = [this] { return membership_->get_own_member(); },
+            .on_dismissed = [this] { is_drained_ = true; }};
+  }
+
+  // Most jobs cannot move at all, which needs no message.
+  void drain_host(const std::function<void()>& on_failure) {
+    const Member& self = membership_->get_own_member();
+    if (!checkpoint_service_ || job_.max_restarts == 0 || !attempt_ || !attempt_->is_running()) return on_failure();
+    moves_.request_move({{{self}}, true, "SIGTERM"}, [this, on_failure](const MoveResult& result) {
+      if (result.has_succeeded) return;
+      send_to_launcher(Diagnostic{format_text("cannot move the ranks off {}: {}", get_host_name(), result.text)});
+      on_failure();
+    });
   }
 
   StopScheduler::Handlers create_stop_handlers() {
@@ -218,6 +255,7 @@ class Agent : public MembershipHost {
       processes_->signal_state.pending_signals[signal_number] = Clock::now();
       return;
     }
+    attempt_->postpone_move();
     attempt_->get_ranks().send_signal(signal_number);
     if (signal_scope_.is_first_node() && !attempt_->has_failure())
       membership_->broadcast_notice(encode(Notice(SignalDelivery{signal_number})));
@@ -275,7 +313,7 @@ class Agent : public MembershipHost {
       attempt_.emplace(AgentContext{loop_, job_, listener_, *membership_, *processes_, storage, print_diagnostic,
                                     std::bind_front(&Agent::leave_job, this), first_attempt_time_,
                                     std::bind_front(&Agent::report_pending_output, this), journal_, output_sync_,
-                                    [this] { send_to_launcher(FinalImageNotice()); }, stop_scheduler_},
+                                    [this] { send_to_launcher(FinalImageNotice()); }, stop_scheduler_, moves_},
                        roster, node_index);
       if (is_suspended_) attempt_->get_ranks().send_signal(SIGSTOP, true);
     } catch (const Error& error) {
@@ -369,6 +407,8 @@ class Agent : public MembershipHost {
   std::optional<CheckpointService> checkpoint_service_;
   JobJournal journal_{loop_};
   StopScheduler stop_scheduler_{loop_, job_, create_stop_handlers()};
+  MoveService moves_{loop_, job_, listener_, create_move_handlers()};
+  bool is_drained_ = false;
   bool is_checkpoint_known_ = false;
   bool is_standing_by_ = true;  // until the first attempt
   bool is_suspended_ = false;

@@ -69,13 +69,26 @@ Attempt::Attempt(const AgentContext& agent, Roster roster, int node_index)
     routers_.start_threads();
     ranks_.start_ranks();
   } else {
-    images_.emplace(
-        ImageContext{agent.loop, agent.job, roster_, segments_, routers_, agent.processes, *agent.checkpoint_service,
-                     [this] {
-                       return path_use_reader_.read_uses(journal_.get_state(), segments_.get_first_rank(),
-                                                         segments_.get_local_rank_count());
-                     }},
-        links_, create_image_handlers());
+    const auto read_path_uses = [this](PathUseReader& reader) {
+      return reader.read_uses(journal_.get_state(), segments_.get_first_rank(), segments_.get_local_rank_count());
+    };
+    const ImageContext context{agent.loop,
+                               agent.job,
+                               roster_,
+                               segments_,
+                               routers_,
+                               agent.processes,
+                               *agent.checkpoint_service,
+                               std::bind_front(read_path_uses, std::ref(path_use_reader_))};
+    images_.emplace(context, links_, create_image_handlers());
+    move_rounds_.emplace(
+        MoveRounds::Dependencies{context, *images_, agent.moves, agent.membership, agent.output_sync,
+                                 [read_path_uses] {
+                                   PathUseReader reader;
+                                   return read_path_uses(reader);
+                                 },
+                                 [this](Duration stall_time) { profiler_.record_image_stall(segments_, stall_time); }},
+        links_);
     agent_.checkpoint_service->prepare_attempt(roster_, links_, create_storage_handlers());
     disk_watchdog_.emplace(
         agent.loop, links_, *agent_.checkpoint_service, convert_to_duration(agent.job.storage_timeout_s),
@@ -118,6 +131,7 @@ ImageService::Handlers Attempt::create_image_handlers() {
               },
           .get_paced_time = [this] { return save_pacer_.get_paced_time(); },
           .on_save_ended = std::bind_front(&Attempt::handle_image_save_end, this),
+          .on_released = [this] { move_rounds_->handle_ranks_running(); },
           .print_diagnostic = agent_.print_diagnostic};
 }
 
@@ -157,6 +171,7 @@ StorageHandlers Attempt::create_storage_handlers() {
           .on_redundancy_changed =
               [this](const RedundancyStatus& status) {
                 redundancy_ = status;
+                update_move_storage_state();
                 if (needs_other_placement_) request_placement_once_repaired();
                 report_result_if_complete();
               },
@@ -168,7 +183,11 @@ StorageHandlers Attempt::create_storage_handlers() {
               },
           .on_message = std::bind_front(&Attempt::print_job_message, this),
           .on_linked = [this](int node_index) { storage_peers_.insert(node_index); },
-          .on_journal_position = [this](const JournalPosition& position) { journal_.handle_position(position); },
+          .on_journal_position =
+              [this](const JournalPosition& position) {
+                journal_.handle_position(journal_position_ = position);
+                update_move_storage_state();
+              },
           .on_save_started =
               [this](std::set<std::string> paths) {
                 profiler_.handle_save_started();
@@ -191,6 +210,12 @@ void Attempt::renew_lease(const Lease& lease) {
 // Ranks that would die from SIGTERM get an image first.
 void Attempt::stop(const StopCause& cause) {
   save_pacer_.disable();
+  if (cause.move && (move_rounds_->has_handed_over(cause.move->id) ||
+                     (roster_.move && roster_.move->id == cause.move->id && !images_->have_ranks_run()))) {
+    held_move_id_ = cause.move->id;
+    ranks_.discard_ranks();
+  }
+  if (move_rounds_) move_rounds_->stop(held_move_id_ != 0);
   const bool is_termination =
       cause.kind == StopKind::kInterrupt && cause.exit_status == get_signal_exit_status(SIGTERM);
   if (is_termination && images_ && !ranks_.is_signal_expected(SIGTERM)) images_->request_final_image();
@@ -237,6 +262,7 @@ std::vector<int> Attempt::list_linked_nodes() const {
   std::set<int> nodes = storage_peers_;
   std::ranges::copy(routers_.list_linked_agents(), std::inserter(nodes, nodes.end()));
   if (images_) std::ranges::copy(images_->list_linked_nodes(), std::inserter(nodes, nodes.end()));
+  if (move_rounds_) std::ranges::copy(move_rounds_->list_linked_nodes(), std::inserter(nodes, nodes.end()));
   std::ranges::copy(deadlock_service_.list_linked_nodes(), std::inserter(nodes, nodes.end()));
   return {nodes.begin(), nodes.end()};
 }
@@ -244,6 +270,7 @@ std::vector<int> Attempt::list_linked_nodes() const {
 void Attempt::handle_storage_prepared(const AttemptPreparation& preparation) {
   if (preparation.checkpoint) handle_checkpoint(*preparation.checkpoint);
   is_storage_prepared_ = preparation.error.empty();
+  if (roster_.move) return is_storage_prepared_ ? continue_moved_nodes() : abandon_move(preparation.error);
   if (!is_storage_prepared_) {
     const StopKind kind = preparation.incomplete_nodes ? StopKind::kFailure : StopKind::kInterrupt;
     return agent_.membership.report_cause({kind, 1, preparation.error, {}, preparation.incomplete_nodes});
@@ -261,6 +288,43 @@ void Attempt::handle_storage_prepared(const AttemptPreparation& preparation) {
                            std::bind_front(&Attempt::handle_rollback, this));
 }
 
+void Attempt::continue_moved_nodes() {
+  if (is_stopping_) return;
+  const MovedNodes& nodes = agent_.moves.get_transfers().get_nodes(roster_.move->id);
+  OutputRecovery::Sections sections;
+  const storage::Outcome failure = storage::capture_failure([&] {
+    std::map<int, std::set<std::string>> changed_paths;
+    for (const auto& [rank, output] :
+         list_moved_outputs(nodes, segments_.get_first_rank(), segments_.get_local_rank_count())) {
+      sections[rank] = {output, &output->section};
+      if (output->changed_paths) changed_paths[rank] = *output->changed_paths;
+    }
+    journal_.expect_images();
+    journal_.continue_files(roster_.move->continued_generations, changed_paths);
+    images_->prepare_restore(load_moved_nodes(nodes, segments_.get_first_rank(), segments_.get_local_rank_count()),
+                             checkpoint_.version != 0 && !checkpoint_.image_nodes);
+  });
+  if (failure) return handle_restore_failure(*failure);
+  agent_.checkpoint_service->recover_output(std::bind_front(&Attempt::handle_output_recovery, this),
+                                            std::move(sections));
+}
+
+// No rank has run since the move, so they can continue on their old hosts. If that fails too, the job restarts.
+void Attempt::abandon_move(const std::string& error_text) {
+  StopCause cause{.text = error_text};
+  if (!roster_.move->is_reversed()) {
+    cause.failure_kind = FailureKind::kPlanned;
+    cause.move = roster_.move;
+    cause.move->error_text = error_text;
+  }
+  agent_.membership.report_cause(std::move(cause));
+}
+
+void Attempt::update_move_storage_state() {
+  move_rounds_->set_storage_state(describe_move_storage(roster_.node_numbers[links_.node_index], journal_position_,
+                                                        checkpoint_.version, redundancy_ && redundancy_->is_repairing));
+}
+
 // The next attempt may leave hosts out, so their files must be redundant first.
 void Attempt::request_placement_once_repaired() {
   save_pacer_.disable();
@@ -273,6 +337,8 @@ void Attempt::request_placement_once_repaired() {
 
 // The next recovery repairs a damaged shard, and the job can continue without a replacement host that does not suit.
 void Attempt::handle_restore_failure(const storage::Failure& failure) {
+  if (roster_.move)
+    return abandon_move(format_text("{} cannot restore its ranks: {}", format_own_node(), failure.text));
   const std::string text =
       format_text("{} cannot restore {}: {}", format_own_node(), checkpoint_.describe(), failure.text);
   const bool is_io_error = failure.error_class == ErrorClass::kIo;
@@ -304,6 +370,7 @@ void Attempt::handle_rollback(const std::string& error) {
 
 void Attempt::handle_output_recovery(const OutputRecoveryResult& result) {
   std::ranges::for_each(result.messages, agent_.print_diagnostic);
+  if (!result.error.empty() && roster_.move) return abandon_move(result.error);
   if (!result.error.empty()) return agent_.membership.report_cause({StopKind::kInterrupt, 1, result.error});
   agent_.processes.journal_descriptor = journal_.get_state_descriptor();
   ranks_.start_ranks();
@@ -311,6 +378,7 @@ void Attempt::handle_output_recovery(const OutputRecoveryResult& result) {
 
 void Attempt::handle_checkpoint(const CheckpointSummary& checkpoint) {
   checkpoint_ = checkpoint;
+  update_move_storage_state();
   agent_.membership.report_checkpoint(checkpoint);
 }
 
@@ -433,6 +501,7 @@ void Attempt::report_result_if_complete() {
   if (link_tester_.is_testing()) return;
   result_->is_isolated = link_tester_.is_isolated();
   result_->revised_cause = revised_cause_;
+  result_->move_id = held_move_id_;
   agent_.membership.handle_attempt_ended(*std::exchange(result_, std::nullopt));
 }
 

@@ -15,6 +15,7 @@
 #include "agent/monitoring/balance_service.h"
 #include "agent/monitoring/deadlock_service.h"
 #include "agent/monitoring/progress_service.h"
+#include "agent/moves/move_rounds.h"
 #include "agent/output/attempt_journal.h"
 #include "agent/output/output_sync.h"
 #include "agent/ranks/early_exit_detector.h"
@@ -26,8 +27,8 @@
 
 namespace libra {
 
-// What agents broadcast. A StopCause is a rank's exit before MPI_Init.
-using Notice = std::variant<StopCause, SignalReport, SignalDelivery, HostNotice>;
+// What agents broadcast or send to one. A StopCause is a rank's exit before MPI_Init.
+using Notice = std::variant<StopCause, SignalReport, SignalDelivery, HostNotice, MoveNotice>;
 
 // The parts of the agent that outlive an attempt.
 struct AgentContext {
@@ -46,6 +47,7 @@ struct AgentContext {
   OutputSync& output_sync;
   std::function<void()> report_final_image;  // see FinalImageNotice
   StopScheduler& stop_scheduler;
+  MoveService& moves;
 };
 
 class Attempt {
@@ -66,6 +68,9 @@ class Attempt {
   void handle_checkpoint_acknowledged(std::uint64_t version);
   std::vector<int> list_linked_nodes() const;
   bool has_failure() const { return segments_.has_failure(); }
+  bool have_ranks_ended() const { return have_ranks_ended_; }
+  void postpone_move() { move_rounds_ ? move_rounds_->handle_user_signal() : void(); }
+  bool is_running() const { return !is_stopping_ && !have_ranks_ended_; }
   void report_result_if_complete();
   RankSupervisor& get_ranks() { return ranks_; }
 
@@ -78,6 +83,9 @@ class Attempt {
   ImageService::Handlers create_image_handlers();
   void handle_rank_message(int local_index, ControlMessage message);
   void handle_storage_prepared(const AttemptPreparation& preparation);
+  void continue_moved_nodes();
+  void abandon_move(const std::string& error_text);
+  void update_move_storage_state();
   void request_placement_once_repaired();
   void handle_restore_failure(const storage::Failure& failure);
   void end_deferral();
@@ -112,6 +120,7 @@ class Attempt {
   RankSupervisor ranks_;
   DeadlockService deadlock_service_;
   std::optional<ImageService> images_;
+  std::optional<MoveRounds> move_rounds_;
   std::vector<std::pair<int, ControlMessage>> held_requests_;  // of checkpoint calls, until an image is saved
   ProgressService progress_service_;
   BalanceService balance_service_;
@@ -125,6 +134,8 @@ class Attempt {
   PathUseReader path_use_reader_;
   std::set<int> storage_peers_;
   CheckpointSummary checkpoint_;
+  JournalPosition journal_position_;
+  std::uint64_t held_move_id_ = 0;              // as AttemptResult::move_id
   std::optional<RedundancyStatus> redundancy_;  // of checkpoint_
   // The only node of an attempt holds the verdicts of its first save until the spares know of it.
   bool has_confirmed_save_ = false;

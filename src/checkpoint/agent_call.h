@@ -3,8 +3,11 @@
 #include "p2p/engine.h"
 #include "storage/rank_messages.h"
 #include "transport/control_socket.h"
+#include "transport/node_segment.h"
 
 namespace libra {
+
+RankStatus& get_own_rank_status(Engine& engine);
 
 // One request to the agent's checkpoint service; it completes with the reply. A rank has one call at a time.
 class AgentCall final : public Task {
@@ -12,11 +15,12 @@ class AgentCall final : public Task {
   // `attachment` is a descriptor or -1.
   static Ref<AgentCall> start(Engine& engine, decltype(storage::RankRequest::body) body, int attachment = -1);
 
-  AgentCall(AgentConnection& connection, std::uint64_t id) : connection_(connection), id_(id) {}
+  AgentCall(AgentConnection& connection, RankStatus& status, std::uint64_t id)
+      : connection_(connection), status_(status), id_(id) {}
 
   bool advance() override;
   // Completes the call without a reply. A later call drops that reply.
-  void cancel() override { mark_complete(); }
+  void cancel() override { finish_call(); }
 
   template <typename Body>
   const Body& get_reply() const {
@@ -25,7 +29,10 @@ class AgentCall final : public Task {
   FileDescriptor take_attachment() { return std::move(attachment_); }
 
  private:
+  void finish_call();
+
   AgentConnection& connection_;
+  RankStatus& status_;
   std::uint64_t id_;
   storage::RankReply reply_;
   FileDescriptor attachment_;

@@ -10,6 +10,7 @@
 #include "communicator/context.h"
 #include "communicator/mapping_placement.h"
 #include "file_journal/rank_journal.h"
+#include "image/renewal.h"
 #include "storage/layered_shard.h"
 #include "storage/posix_disk.h"
 #include "transport/agent_connection.h"
@@ -107,6 +108,25 @@ void check_save_boundary(const Engine& engine, const SaveBoundary& boundary, con
   }
 }
 
+// Postpones a move for as long as it exists, since the next attempt would know nothing of a call in progress.
+class OpenCall {
+ public:
+  OpenCall(Engine& engine, const RankDirectory& directory)
+      : status_(get_own_rank_status(engine)), directory_(directory) {
+    ++status_.open_checkpoint_call_count;
+  }
+  OpenCall(const OpenCall&) = delete;
+  OpenCall& operator=(const OpenCall&) = delete;
+  ~OpenCall() {
+    status_.has_checkpoint_files = directory_.is_created();
+    --status_.open_checkpoint_call_count;
+  }
+
+ private:
+  RankStatus& status_;
+  const RankDirectory& directory_;
+};
+
 }  // namespace
 
 class Checkpointer::Implementation {
@@ -133,7 +153,9 @@ class Checkpointer::Implementation {
   }
 
   std::string get_directory() {
+    const OpenCall open_call(engine_, state_.get_directory());
     check_has_directory();
+    follow_move();
     restore_initial_files();
     RankDirectory& directory = state_.get_directory();
     if (!directory.is_published()) run_disk_operation(engine_, [&] { directory.publish_path(); });
@@ -144,8 +166,10 @@ class Checkpointer::Implementation {
   Ref<Request> start_save(std::int64_t step, const OpenRequestCounts& open_requests) {
     if (get_node_configuration(engine_).ignores_checkpoint_calls)
       return start_collective(create_barrier(*communicator_));
+    const OpenCall open_call(engine_, state_.get_directory());
     check_has_directory();
     wait_for_pending_save();
+    follow_move();
     if (last_save_) last_save_->throw_if_abandoned();
     if (last_save_ && !last_save_->get_completion().error) output_files_.handle_confirmation();
     // Raising a repeated failure again would fail every later save.
@@ -167,7 +191,9 @@ class Checkpointer::Implementation {
   // No buffer changes on any rank unless the regions match on all.
   std::optional<std::int64_t> restore() {
     file_journal::declare_checkpoint_calls();
+    const OpenCall open_call(engine_, state_.get_directory());
     wait_for_pending_save();
+    follow_move();
     output_files_.handle_restore_call();
     LatestCheckpoint checkpoint = query_latest_checkpoint(engine_, true);
     std::optional<storage::ShardReader> shard;
@@ -200,6 +226,12 @@ class Checkpointer::Implementation {
         throw_error(ErrorClass::kOther, "a rank has no checkpoint directory under --checkpoint-mode image");
       throw_error(ErrorClass::kOther, "the job has no checkpoint directory: start it with mpiexec --checkpoint-dir D");
     }
+  }
+
+  // The directory's path names the attempt and the node. A rank that has created it does not move.
+  void follow_move() {
+    if (!std::exchange(has_moved_, false)) return;
+    state_.get_directory().set_path(query_latest_checkpoint(engine_, false).result.file_directory);
   }
 
   // A program may read its files without a restore, and a save must not drop files that the program has not asked for.
@@ -260,6 +292,8 @@ class Checkpointer::Implementation {
   RankState state_;
   OutputFiles output_files_;
   Ref<SaveRequest> last_save_;
+  bool has_moved_ = false;
+  Renewal renewal_{"the checkpoint directory", [this] { return has_moved_ = true; }};
 };
 
 Checkpointer::Checkpointer(Engine& engine, Communicator& world) : engine_(engine), world_(world) {
@@ -271,9 +305,7 @@ Checkpointer::Checkpointer(Engine& engine, Communicator& world) : engine_(engine
 Checkpointer::~Checkpointer() = default;
 
 void Checkpointer::begin_call() {
-  const NodeSegment& segment = engine_.get_agent_connection().get_segment();
-  if (has_checkpoint_directory(engine_))
-    segment.get_rank_status(segment.get_local_index(engine_.get_rank())).uses_checkpoint_calls = true;
+  if (has_checkpoint_directory(engine_)) get_own_rank_status(engine_).uses_checkpoint_calls = true;
   if (!implementation_)
     implementation_ = std::make_unique<Implementation>(engine_, world_, query_initial_checkpoint(engine_));
 }

@@ -15,6 +15,9 @@ class RankDirectory {
   const std::string& get_path() const { return path_; }
   // Creates the directory, unless a restore has. From then on the path stays valid until the rank exits.
   void publish_path();
+  bool is_created() const { return static_cast<bool>(parent_descriptor_); }
+  // Requires that the directory has not been created.
+  void set_path(std::string path) { path_ = std::move(path); }
   bool is_published() const { return is_published_; }
 
   // Precedes each save and restore; see flush_python_files.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cstring>
 #include <string_view>
 
 #include "base/bytes.h"
@@ -13,6 +14,18 @@ constexpr std::size_t compute_entry_size(std::size_t path_size) {
   return round_up(sizeof(AccessHeader) + path_size, sizeof(AccessHeader));
 }
 
+// `path` is shorter than PATH_MAX.
+inline void append_access(NodeState& state, AccessKind kind, std::uint32_t local_index, std::string_view path) {
+  const std::size_t size = compute_entry_size(path.size());
+  const std::uint64_t position = state.access_position.fetch_add(size);
+  auto& header = *reinterpret_cast<AccessHeader*>(state.access_ring + position % NodeState::kRingSize);
+  header.path_size = path.size();
+  header.kind = kind;
+  header.local_index = local_index;
+  std::memcpy(reinterpret_cast<char*>(&header + 1), path.data(), path.size());
+  header.end_position = position + size;
+}
+
 // Calls `visit` with the header and the path of each complete entry from `position` on. Returns the position for the
 // next call, which repeats the entries from the first incomplete one.
 template <typename Visit>
@@ -21,6 +34,7 @@ std::uint64_t visit_accesses(const NodeState& state, std::uint64_t position, con
   constexpr std::uint64_t kMaxIncompleteDistance = kMiB;
   const std::uint64_t end = state.access_position.load();
   std::uint64_t next_position = end;
+  position = std::max(position, state.first_access_position);
   for (position = std::max(position, end - std::min<std::uint64_t>(end, NodeState::kRingSize)); position < end;) {
     const auto& header = *reinterpret_cast<const AccessHeader*>(state.access_ring + position % NodeState::kRingSize);
     const std::uint64_t entry_end = header.end_position.load();

@@ -14,7 +14,7 @@ std::set<std::string>& select_paths(FileAccesses& accesses, AccessKind kind) {
 
 FileAccesses read_file_accesses(const NodeState& state, std::uint64_t& position, std::optional<int> local_index) {
   FileAccesses accesses;
-  const std::uint64_t first_position = position;
+  const std::uint64_t first_position = std::max(position, state.first_access_position);
   position = visit_accesses(state, position, [&](const AccessHeader& header, std::string_view path) {
     if (!local_index || static_cast<int>(header.local_index) == *local_index)
       select_paths(accesses, header.kind).emplace(path);

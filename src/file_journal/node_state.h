@@ -55,7 +55,9 @@ struct NodeState {
   char checkpoint_directory[PATH_MAX];
   char exclusions[8 * PATH_MAX];  // see path_filter.h
   RankState ranks[kMaxRankCount];
-  // The number of bytes that have been reserved in the ring. An entry that starts in the ring continues beyond its end.
+  // It exceeds the positions of earlier attempts, which a process that has moved still holds.
+  std::uint64_t first_access_position;
+  // That plus the bytes that have been reserved in the ring. An entry that starts in the ring continues beyond its end.
   std::atomic<std::uint64_t> access_position;
   alignas(sizeof(AccessHeader)) std::byte access_ring[kRingSize + sizeof(AccessHeader) + PATH_MAX];
 

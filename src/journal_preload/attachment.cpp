@@ -73,14 +73,7 @@ bool is_journaled_path(const char* path) {
 void list_access(AccessKind kind, std::string_view path) {
   NodeState& state = get_node_state();
   if (path.size() >= PATH_MAX || is_internal_path(state, path.data())) return;
-  const std::size_t size = compute_entry_size(path.size());
-  const std::uint64_t position = state.access_position.fetch_add(size);
-  auto& header = *reinterpret_cast<AccessHeader*>(state.access_ring + position % NodeState::kRingSize);
-  header.path_size = path.size();
-  header.kind = kind;
-  header.local_index = libra_file_journal_1.local_index;
-  std::memcpy(reinterpret_cast<char*>(&header + 1), path.data(), path.size());
-  header.end_position = position + size;
+  append_access(state, kind, libra_file_journal_1.local_index, path);
 }
 
 }  // namespace libra::file_journal

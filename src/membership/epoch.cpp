@@ -131,6 +131,12 @@ void Epoch::merge_stop_state(StopState stop_state) {
   coordinator_.decide_next_step();
 }
 
+bool Epoch::has_returning_host() const {
+  return find_returning_host(runtime_.options, view_, get_stop_state(), requesters_,
+                             kMoveAdvanceFactor * runtime_.get_elapsed(start_time_))
+      .has_value();
+}
+
 std::vector<Member> Epoch::list_live_neighbors() const {
   std::vector<Member> members;
   for (const int neighbor : neighbors_) {

@@ -29,6 +29,7 @@ class Epoch {
   void merge_stop_state(StopState stop_state);
   void broadcast_notice(Bytes notice) { gossip_.broadcast_notice(std::move(notice)); }
 
+  bool has_returning_host() const;
   const View& get_view() const { return view_; }
   const StopState& get_stop_state() const { return gossip_.get_stop_state(); }
   // The overlay neighbors that have neither exited nor timed out.

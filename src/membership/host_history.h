@@ -47,7 +47,8 @@ struct RestartHistory {
   bool was_stalled = false;                  // the last failure was FailureKind::kNoProgress
   std::map<int, HostRecord> hosts;           // by original slot
 
-  std::set<std::uint64_t> silent_incarnations;  // replaced agents that may still answer again
+  std::set<std::uint64_t> silent_incarnations;   // replaced agents that may still answer again
+  std::set<std::uint64_t> drained_incarnations;  // agents that are about to exit, but still ask for admission
   // By incarnation, how many files an agent contributed when it was replaced after a refusal by storage. Kept until
   // the next failure of another kind.
   std::map<std::uint64_t, int> file_counts;
@@ -61,7 +62,7 @@ struct RestartHistory {
   void record_failure(const std::map<int, HostFault>& faults, int node_count, bool may_be_retry);
 
   LIBRA_FIELDS(progress_epoch, highest_step, retry_count, planned_restart_count, was_stalled, hosts,
-               silent_incarnations, file_counts, command_digests)
+               silent_incarnations, drained_incarnations, file_counts, command_digests)
 };
 
 }  // namespace libra::membership

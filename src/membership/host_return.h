@@ -9,6 +9,13 @@
 
 namespace libra::membership {
 
+// A move loses nothing, so it may come this many times sooner. The restart remains for a job that cannot move.
+inline constexpr int kMoveAdvanceFactor = 6;
+
+// Returns a standby whose time has come.
+std::optional<Member> find_returning_host(const JobOptions& options, const View& view, const StopState& state,
+                                          const RequesterTable& requesters, Duration attempt_time);
+
 // `checkpoint` has just been confirmed, and `state` is from before that. `attempt_time` is the age of `view`.
 std::optional<StopCause> plan_host_return(const JobOptions& options, const View& view,
                                           const CheckpointSummary& checkpoint, const StopState& state,

@@ -32,6 +32,7 @@ class Lifecycle {
   void report_last_copy(const std::string& error_text);
   std::vector<Member> list_standbys() const;
   Move plan_move(const MoveRequest& request, const MoveConditions& conditions);
+  bool has_returning_host() const { return epoch_ && epoch_->has_returning_host(); }
   bool is_attempt_superseded() const { return attempt_.is_superseded(); }
 
   // Gives the host its last command when that is due. Returns true once the shutdown is complete.

@@ -135,6 +135,8 @@ Move Membership::plan_move(const MoveRequest& request, const MoveConditions& con
   return implementation_->get_lifecycle().plan_move(request, conditions);
 }
 
+bool Membership::has_returning_host() const { return implementation_->get_lifecycle().has_returning_host(); }
+
 const Member& Membership::get_own_member() const { return implementation_->get_runtime().get_self(); }
 
 void Membership::report_last_copy(std::string error_text) {

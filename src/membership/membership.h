@@ -101,6 +101,8 @@ class Membership {
   // As in move_planner.h. Report the result as a cause once every host has its images.
   std::vector<Member> list_standbys() const;
   Move plan_move(const MoveRequest& request, const MoveConditions& conditions);
+  // Whether a standby should get a node, if a host runs several; see host_return.h.
+  bool has_returning_host() const;
   const Member& get_own_member() const;
   // Call after end_job(), with the error of the last copy to the archive or an empty text, and exit once has_ended().
   // In join mode each standby has an exit status of its own, so the nodes withhold their success until then.

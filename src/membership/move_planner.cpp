@@ -133,6 +133,7 @@ std::vector<Member> list_standbys(const JobOptions& options, const View& view, c
     if (!state.exited_members.contains(index)) standbys.push_back(view.get_member(index));
   }
   for (const auto& [slot, requester] : requesters.get_requesters()) {
+    if (view.history.drained_incarnations.contains(requester.member.incarnation)) continue;
     const std::optional<int> holder_index = view.find_member(&Member::slot, slot);
     if (!holder_index || state.exited_members.contains(*holder_index)) standbys.push_back(requester.member);
   }

@@ -75,6 +75,9 @@ RestartHistory RestartPlanner::update_history(const StopCause& cause) const {
   }
   const bool is_planned = cause.failure_kind == FailureKind::kPlanned;
   history.planned_restart_count += is_planned && !cause.move ? 1 : 0;
+  // They have the files of the old hosts, also if the move fails.
+  for (const auto& [number, member] : cause.move ? cause.move->change.replacements : std::map<int, Member>())
+    history.hosts[runtime_.options.get_original_slot(member.slot)].former_node_number = number;
   if (!cause.incomplete_nodes) history.file_counts.clear();
   history.record_failure(list_faults(cause), view_.get_node_count(), !is_planned && !cause.incomplete_nodes);
   for (const int index : list_unavailable_nodes()) {
@@ -103,11 +106,13 @@ std::optional<MemberAssignment> RestartPlanner::assign_members(const StopCause& 
                         .is_last_retry = options.max_restarts > 1 && count_retries(history) == options.max_restarts,
                         .does_node_zero_hold_input = options.can_hosts_rejoin && stop_state_.input.byte_count > 0,
                         .has_image = stop_state_.checkpoint.image_nodes.has_value()};
+  // A drained host stays until ranks run again, since the job may need its files.
+  const std::deque<Member> candidates = list_candidates(cause.incomplete_nodes.has_value());
   std::optional<MemberAssignment> assignment(std::in_place, options, view_, history, rules, lost_node_indices,
-                                             list_candidates());
+                                             candidates);
   if (assignment->has_excluded_host() && !can_survivors_run(assignment->create_plan())) {
     rules.may_vacate_faulty_hosts = false;
-    assignment.emplace(options, view_, history, rules, lost_node_indices, list_candidates());
+    assignment.emplace(options, view_, history, rules, lost_node_indices, candidates);
   }
   if (assignment->has_new_vacancy() && !list_suspected_spares().empty()) return std::nullopt;
   return assignment;
@@ -123,7 +128,7 @@ bool RestartPlanner::can_ranks_continue(const Move& move) const {
 std::optional<RestartPlan> RestartPlanner::assign_moved_nodes(const Move& move, const RestartHistory& history) const {
   RestartPlan plan{.history = history, .hosts = move.is_reversed() ? move.reversal : move.change, .move = move};
   plan.restart_text = move.is_reversed() ? "the nodes stay on their hosts: " + move.error_text : move.text;
-  std::deque<Member> standbys = list_candidates();
+  std::deque<Member> standbys = list_candidates(move.is_reversed());
   standbys.insert(standbys.end(), view_.roster.nodes.begin(), view_.roster.nodes.end());
   std::set<std::uint64_t> node_incarnations;
   for (const Member& node : apply_host_change(view_.roster, plan.hosts, runtime_.options.placement).nodes)
@@ -135,10 +140,14 @@ std::optional<RestartPlan> RestartPlanner::assign_moved_nodes(const Move& move, 
       plan.history.hosts[runtime_.options.get_original_slot(node.slot)].former_node_number =
           view_.roster.node_numbers[index];
   }
-  for (const Member& standby : standbys) {
-    plan.history.silent_incarnations.erase(standby.incarnation);
-    if (move.is_reversed() || !move.drained_incarnations.contains(standby.incarnation)) plan.spares.push_back(standby);
-  }
+  std::set<std::uint64_t>& drained_incarnations = plan.history.drained_incarnations;
+  for (const std::uint64_t incarnation : move.drained_incarnations)
+    move.is_reversed() ? void(drained_incarnations.erase(incarnation)) : void(drained_incarnations.insert(incarnation));
+  // A requester may be gone, and as a spare it would raise the quorum that a reversal needs.
+  std::ranges::copy_if(standbys, std::back_inserter(plan.spares), [&](const Member& standby) {
+    return view_.find_member(&Member::incarnation, standby.incarnation) &&
+           !drained_incarnations.contains(standby.incarnation);
+  });
   for (const auto& [number, member] : plan.hosts.replacements)
     plan.history.silent_incarnations.erase(member.incarnation);
   return plan;
@@ -191,6 +200,7 @@ bool RestartPlanner::may_lost_node_return() const {
 
 bool RestartPlanner::may_former_host_return() const {
   return may_lost_node_return() || !view_.history.silent_incarnations.empty() ||
+         !view_.history.drained_incarnations.empty() ||
          (runtime_.options.can_hosts_rejoin && !list_absent_former_slots().empty());
 }
 
@@ -281,7 +291,7 @@ bool RestartPlanner::is_attempt_fenced() const {
   return false;
 }
 
-std::deque<Member> RestartPlanner::list_candidates() const {
+std::deque<Member> RestartPlanner::list_candidates(bool includes_drained_hosts) const {
   std::deque<Member> candidates;
   std::set<int> used_slots;
   for (int index = 0; index < view_.get_member_count(); ++index) {
@@ -290,7 +300,8 @@ std::deque<Member> RestartPlanner::list_candidates() const {
     if (!view_.is_node(index)) candidates.push_back(view_.get_member(index));
   }
   for (const auto& [slot, requester] : requesters_.get_requesters()) {
-    if (!used_slots.contains(slot)) candidates.push_back(requester.member);
+    const bool is_drained = view_.history.drained_incarnations.contains(requester.member.incarnation);
+    if (!used_slots.contains(slot) && (!is_drained || includes_drained_hosts)) candidates.push_back(requester.member);
   }
   return candidates;
 }

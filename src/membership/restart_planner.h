@@ -52,7 +52,7 @@ class RestartPlanner {
   bool is_lost(int index) const;
   bool is_available(int index) const;
   bool is_attempt_fenced() const;
-  std::deque<Member> list_candidates() const;
+  std::deque<Member> list_candidates(bool includes_drained_hosts = false) const;
   bool can_survivors_run(const RestartPlan& plan) const;
   std::map<int, HostFault> list_faults(const StopCause& cause) const;  // by original slot
 

@@ -22,6 +22,8 @@ enum class Plane : std::uint8_t {
   kFreeze,        // The rounds that bring all nodes to rest for an image.
   kLinkTest,      // Whether large messages reach other nodes.
   kProgramFiles,  // The copies of the files that images map.
+  kMoveRounds,    // The rounds of a move.
+  kMoveTransfer,  // Between an old and a new host. The epoch of the channel is a random id.
 };
 
 // Both ends of a connection have the same channel.

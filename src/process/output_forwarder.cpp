@@ -42,6 +42,7 @@ struct OutputForwarder::Source {
   int id = kAnonymousSource;
   FileDescriptor pipe;
   std::string partial_line;
+  bool is_held = false;
   std::optional<Watch> watch;
   std::optional<Timer> partial_line_timer;
 };
@@ -70,7 +71,7 @@ void OutputForwarder::add_source(FileDescriptor pipe, int source_id, std::string
     added.watch.emplace(loop_, added.pipe.get(), EPOLLIN, [this, &added](std::uint32_t) { read_source(added); });
     added.partial_line_timer.emplace(loop_, [this, &added] {
       // If this thread was blocked, the end of the line can be in the pipe. Reading it restarts the timer.
-      if (!has_queued_bytes(added.pipe.get())) write_partial_line(added);
+      if (!added.is_held && !has_queued_bytes(added.pipe.get())) write_partial_line(added);
     });
   });
 }
@@ -83,6 +84,15 @@ void OutputForwarder::copy_partial_lines(std::function<void(std::map<int, std::s
       if (!source->partial_line.empty()) lines[source->id] = source->partial_line;
     }
     handler(std::move(lines));
+  });
+}
+
+void OutputForwarder::hold_partial_lines(bool are_held) {
+  loop_.post([this, are_held] {
+    for (const auto& [address, source] : sources_) {
+      if (std::exchange(source->is_held, are_held) && !source->partial_line.empty())
+        source->partial_line_timer->start_no_later_than(Clock::now() + kSplitBlockDelay);
+    }
   });
 }
 
@@ -121,6 +131,7 @@ void OutputForwarder::read_source(Source& source) {
   if (byte_count > 0) {
     append_bytes(source, {read_buffer_.data(), static_cast<std::size_t>(byte_count)});
   } else if (byte_count == 0 || errno != EAGAIN) {
+    if (source.is_held) partial_byte_count_ -= std::exchange(source.partial_line, {}).size();
     write_partial_line(source);
     sources_.erase(&source);
   }

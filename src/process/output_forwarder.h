@@ -35,6 +35,9 @@ class OutputForwarder {
   void add_source(FileDescriptor pipe, int source_id = kAnonymousSource, std::string partial_line = {});
   // Reads what the sources hold now. `handler` runs on the forwarder's thread, with their incomplete lines by id.
   void copy_partial_lines(std::function<void(std::map<int, std::string>)> handler);
+  // While the present sources are held, neither their silence nor their end writes an incomplete line: a process that
+  // moves continues its line elsewhere.
+  void hold_partial_lines(bool are_held);
   // Writes `line` on a line of its own, after the output that the sources hold now.
   void write_line(std::string line);
   // Writes all that the sources hold now and checks for deferred errors, then runs `on_flushed` on the forwarder's

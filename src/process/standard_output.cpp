@@ -43,6 +43,11 @@ void StandardOutput::copy_partial_lines(std::function<void(std::map<int, Partial
   });
 }
 
+void StandardOutput::hold_partial_lines(bool are_held) {
+  error_forwarder_.hold_partial_lines(are_held);
+  if (output_forwarder_) output_forwarder_->hold_partial_lines(are_held);
+}
+
 void StandardOutput::print_message(const std::string& text, int descriptor) {
   std::istringstream lines(text);
   for (std::string line; std::getline(lines, line);) print_line("mpiexec: " + line, descriptor);

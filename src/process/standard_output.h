@@ -44,6 +44,8 @@ class StandardOutput {
                  PartialLines lines = {});
   // Runs `handler` on another thread, with the lines by child id.
   void copy_partial_lines(std::function<void(std::map<int, PartialLines>)> handler);
+  // As in OutputForwarder, for both streams.
+  void hold_partial_lines(bool are_held);
   void print_line(std::string line, int descriptor) { get_forwarder(descriptor).write_line(std::move(line)); }
   // Writes each line of `text` as "mpiexec: LINE".
   void print_message(const std::string& text, int descriptor = STDERR_FILENO);

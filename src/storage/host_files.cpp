@@ -68,6 +68,12 @@ std::optional<HostFile> inspect_host_file(const std::string& path) {
   return file;
 }
 
+std::string find_unused_path(const std::string& prefix) {
+  for (int number = 1;; ++number) {
+    if (std::string path = format_text("{}-{}", prefix, number); !inspect_host_file(path)) return path;
+  }
+}
+
 FileIdentity read_directory_identity(const std::string& path) {
   return inspect_host_file(std::filesystem::path(path).parent_path()).value_or(HostFile()).identity;
 }

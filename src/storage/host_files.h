@@ -17,6 +17,9 @@ FileSystemKind classify_file_system(const std::string& path);
 std::optional<HostFile> inspect_host_file(const std::string& path);
 FileIdentity read_directory_identity(const std::string& path);
 
+// Returns PREFIX-N with the lowest free N from 1.
+std::string find_unused_path(const std::string& prefix);
+
 // Returns nothing unless `path` is a readable regular file of at most 1 MiB, and no program or library.
 std::optional<std::uint64_t> compute_input_checksum(const std::string& path);
 

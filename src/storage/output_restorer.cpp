@@ -40,12 +40,6 @@ std::string read_working_directory() {
   return std::filesystem::current_path(code);
 }
 
-std::string find_unused_path(const std::string& prefix) {
-  for (int number = 1;; ++number) {
-    if (std::string path = format_text("{}-{}", prefix, number); !inspect_host_file(path)) return path;
-  }
-}
-
 void set_modification_time(const std::string& path, const FileTime& time) {
   const std::array<timespec, 2> times{{{0, UTIME_OMIT}, {time.seconds, time.nanoseconds}}};
   ::utimensat(AT_FDCWD, path.c_str(), times.data(), AT_SYMLINK_NOFOLLOW);
@@ -182,7 +176,7 @@ std::map<int, std::map<std::string, std::string>> OutputRestorer::plan_writes(
   return writes;
 }
 
-std::vector<std::string> OutputRestorer::restore_files() const {
+std::vector<std::string> OutputRestorer::restore_files(std::set<std::string>* moved_paths) const {
   std::vector<std::string> messages;
   std::set<std::string> changed_paths;
   for (const auto& [rank, destinations] : plan_writes(messages)) {
@@ -195,10 +189,11 @@ std::vector<std::string> OutputRestorer::restore_files() const {
         reader(file.get_stored_size(), [](ByteView) {});
       } else if (write_entry(destination->second, file.entry, reader, messages)) {
         changed_paths.insert(destination->second);
+        if (moved_paths != nullptr) moved_paths->insert(destination->second);
       }
     }
   }
-  if (!changed_paths.empty()) {
+  if (!changed_paths.empty() && moved_paths == nullptr) {
     const std::size_t other_count = changed_paths.size() - 1;
     const std::string others = format_text(" and {} other file{}", other_count, other_count == 1 ? "" : "s");
     messages.push_back(format_text("restored {}{} from the checkpoint on {}", *changed_paths.rbegin(),

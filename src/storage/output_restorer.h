@@ -16,8 +16,8 @@ class OutputRestorer {
 
   // Each of these throws Error.
   void add_section(int rank, SectionOpener open_section);
-  // Returns lines for stderr.
-  std::vector<std::string> restore_files() const;
+  // Returns lines for stderr. After a move, `moved_paths` gets the files that it writes, which need no message.
+  std::vector<std::string> restore_files(std::set<std::string>* moved_paths = nullptr) const;
 
   // The inputs that exist with other contents than the ranks have read: their paths then, and now. An input below the
   // working directory moves with that.

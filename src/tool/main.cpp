@@ -15,7 +15,7 @@ namespace {
 constexpr int kUsageExitStatus = 2;
 
 int run_tool(int argument_count, char** arguments) {
-  CLI::App parser("Inspects, saves and stops Libra jobs, and inspects their checkpoints.", "libra");
+  CLI::App parser("Inspects, saves, moves and stops Libra jobs, and inspects their checkpoints.", "libra");
   parser.set_version_flag("-V,--version", "libra (Libra) " LIBRA_VERSION);
   parser.require_subcommand(1);
   parser.failure_message([](const CLI::App* command, const CLI::Error& error) {
@@ -37,6 +37,12 @@ int run_tool(int argument_count, char** arguments) {
   };
   add_save_command("save", "Take an image of a running job now", libra::ImageRequest::kSave);
   add_save_command("stop", "End a running job at a checkpoint, with status 75", libra::ImageRequest::kStop);
+
+  std::vector<std::string> host_names;
+  CLI::App* drain = parser.add_subcommand("drain", "Move a running job off some of its hosts");
+  drain->add_option("HOST", host_names, "A host name, an IP address, or node-N for the host of node N")->required();
+  drain->add_option("--job", job_id, "The job's id in libra status, if this host runs several")->type_name("JOB");
+  drain->callback([&] { libra::run_drain_command(host_names, job_id, std::cout); });
 
   std::string directory;
   CLI::App* checkpoints = parser.add_subcommand("checkpoints", "List and verify the checkpoints in a directory");

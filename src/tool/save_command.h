@@ -11,4 +11,7 @@ namespace libra {
 // this host. Throws Error if no checkpoint was saved.
 void run_save_command(ImageRequest request, const std::string& job_id, std::ostream& output);
 
+// Runs `libra drain`, and returns once the hosts have no node. Throws Error like run_save_command.
+void run_drain_command(const std::vector<std::string>& host_names, const std::string& job_id, std::ostream& output);
+
 }  // namespace libra

@@ -1,4 +1,4 @@
-// The messages of `libra save` and `libra stop` on a job socket: one request, and one result.
+// The messages of `libra save`, `libra stop` and `libra drain` on a job socket: one request, and one result.
 #pragma once
 
 #include "transport/job_socket.h"
@@ -7,6 +7,12 @@ namespace libra {
 
 // With kStop the ranks do not continue after the checkpoint.
 enum class ImageRequest : std::uint8_t { kSave, kStop };
+
+struct DrainCommand {
+  std::vector<std::string> host_names;
+
+  LIBRA_FIELDS(host_names)
+};
 
 struct ImageCommandResult {
   bool has_succeeded = false;

@@ -13,7 +13,8 @@ namespace {
 constexpr int kJobIdLength = 16;
 
 std::string get_name_prefix(JobSocketKind kind) {
-  return format_text("libra-{}/{}/", kind == JobSocketKind::kStatus ? "status" : "command", ::geteuid());
+  constexpr const char* kKindNames[] = {"status", "command", "drain"};
+  return format_text("libra-{}/{}/", kKindNames[static_cast<int>(kind)], ::geteuid());
 }
 
 FileDescriptor create_socket() {

@@ -11,7 +11,7 @@
 
 namespace libra {
 
-enum class JobSocketKind : std::uint8_t { kStatus, kCommand };
+enum class JobSocketKind : std::uint8_t { kStatus, kCommand, kDrain };
 
 FileDescriptor open_job_listener(JobSocketKind kind, std::uint64_t job_id);
 // Returns nothing if no connection is queued or it comes from another user.

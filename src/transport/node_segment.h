@@ -59,6 +59,8 @@ struct alignas(kCacheLineSize) RankStatus {
   std::atomic<std::uint32_t> failed_test_count;  // of tests and probes that have found nothing to do
   std::atomic<std::uint32_t> probe_count;        // Other ranks time its increment; see rank_pairing.h.
   std::atomic<bool> uses_checkpoint_calls;       // so the job takes no further image
+  std::atomic<bool> has_checkpoint_files;        // in a directory that belongs to the attempt, so the rank cannot move
+  std::atomic<int> open_checkpoint_call_count;   // a move waits while such a call or its request to the agent is open
   std::atomic<std::uint32_t> send_buffer_end;    // no message in the send buffer extends beyond this offset
   char deadlock_text[kMaxErrorTextLength + 1];
   // The agent and any rank of the node may write these. They are on a line that calls do not use.

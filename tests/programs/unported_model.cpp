@@ -3,18 +3,24 @@
 //
 //   files      each rank appends a line per step to DIRECTORY/rank-R.txt
 //   lines      rank 0 prints a line per step
+//   split_lines  it writes the first word of that line at the start of the step
 //   stdin      rank 0 reads the step number from stdin in each step, until the input ends
 //   socket     rank 1 holds a socket until DIRECTORY/release exists
 //   late_save  once DIRECTORY/release exists, the ranks restore and save one checkpoint of their own
+//   own_saves  the ranks restore at their start, and save every 50 steps, alternately with MPIX_Checkpoint_isave
+//   own_files  once DIRECTORY/release exists, the ranks create a file in MPIX_Checkpoint_get_directory
+//   large      each rank has 40 MiB more, of which each step changes one page
 #include <fcntl.h>
 #include <mpi.h>
 #include <mpix.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
+#include <climits>
 #include <cstdint>
 #include <cstdio>
 #include <cstdlib>
+#include <numeric>
 #include <set>
 #include <string>
 #include <vector>
@@ -25,6 +31,8 @@ namespace {
 constexpr int kMessageSizes[] = {1, 100, 3000, 20000, 200000};
 constexpr int kInputLineSize = 8;
 constexpr int kStepDelayUs = 1000;
+constexpr int kSaveInterval = 50;
+constexpr std::size_t kLargeWordCount = 5 << 20;
 
 using Words = std::vector<std::uint64_t>;
 
@@ -85,6 +93,36 @@ void save_own_checkpoint(long step) {
   if (rank == 0) std::printf("saved by the program, found=%d\n", is_found);
 }
 
+long restore_field(Words& field) {
+  MPIX_Checkpoint_register("field", field.data(), static_cast<MPI_Count>(field.size() * sizeof field[0]));
+  std::int64_t step = 0;
+  int is_found = 0;
+  MPIX_Checkpoint_restore(&step, &is_found);
+  return is_found != 0 ? step : 0;
+}
+
+void save_field(long step, MPI_Request& request) {
+  MPI_Wait(&request, MPI_STATUS_IGNORE);  // NOLINT(clang-analyzer-optin.mpi.MPI-Checker)
+  step / kSaveInterval % 2 == 0 ? MPIX_Checkpoint_save(step) : MPIX_Checkpoint_isave(step, &request);
+}
+
+void create_own_file() {
+  char directory[PATH_MAX];
+  MPIX_Checkpoint_get_directory(directory, sizeof directory);
+  std::FILE* file = std::fopen((std::string(directory) + "/state").c_str(), "w");
+  require(file != nullptr && std::fclose(file) == 0, "directory", 0);
+  if (rank == 0) std::printf("created a file in %s\n", directory);
+}
+
+// Word i is i plus the number of the steps that have changed it.
+void check_large_state(const Words& state, long step_count) {
+  const std::size_t page_count = state.size() / 512;
+  for (std::size_t index = 0; index < state.size(); ++index) {
+    const std::size_t change_count = index % 512 == 0 ? (step_count + page_count - 1 - index / 512) / page_count : 0;
+    require(state[index] == index + change_count, "large state", step_count);
+  }
+}
+
 }  // namespace
 
 int main(int argument_count, char** arguments) {
@@ -99,22 +137,32 @@ int main(int argument_count, char** arguments) {
   const int file = features.contains("files") ? ::open(file_path.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0600) : -1;
   int socket = features.contains("socket") && rank == 1 ? ::socket(AF_UNIX, SOCK_STREAM, 0) : -1;
   Words field(1 << 16);
+  Words large_state(features.contains("large") ? kLargeWordCount : 0);
+  std::iota(large_state.begin(), large_state.end(), 0);
+  long step = features.contains("own_saves") ? restore_field(field) : 0;
+  MPI_Request save_request = MPI_REQUEST_NULL;
   MPI_Barrier(MPI_COMM_WORLD);
   if (rank == 0) std::puts("started");
 
-  long step = 0;
   for (; !does_file_exist(directory + "/finish"); ++step) {
+    const bool is_line_split = rank == 0 && features.contains("split_lines");
+    if (is_line_split) ::dprintf(STDOUT_FILENO, "step ");
     exchange_messages(rank_count, step);
     for (std::size_t index = 0; index < field.size(); index += 512)
       require(field[index]++ == std::uint64_t(step), "field", step);
     if (file >= 0) ::dprintf(file, "%ld\n", step);
-    if (rank == 0 && features.contains("lines")) std::printf("step %ld\n", step);
+    if (rank == 0 && features.contains("lines")) std::printf("%s%ld\n", is_line_split ? "" : "step ", step);
     if (rank == 0 && features.contains("stdin")) check_input_line(step);
+    if (!large_state.empty()) ++large_state[step * 512 % large_state.size()];
+    if (features.contains("own_saves") && (step + 1) % kSaveInterval == 0) save_field(step + 1, save_request);
     if (!does_file_exist(directory + "/release")) continue;
+    if (features.erase("own_files") > 0) create_own_file();
     if (socket >= 0) ::close(socket);
     socket = -1;
     if (features.erase("late_save") > 0) save_own_checkpoint(step);
   }
+  MPI_Wait(&save_request, MPI_STATUS_IGNORE);  // NOLINT(clang-analyzer-optin.mpi.MPI-Checker)
+  check_large_state(large_state, step);
   if (rank == 0) std::printf("finished %ld steps\n", step);
   MPI_Finalize();
   return 0;

@@ -29,6 +29,10 @@ class AgentEvents:
 
         wait_until(are_connected, f"the connections of {node_count} nodes and {spare_count} spares")
 
+    def wait_for_members(self, agent_count: int) -> None:
+        """Waits until `agent_count` agents, spares included, know their job."""
+        wait_until(lambda: len(dict(self.list_events("epoch"))) >= agent_count, f"{agent_count} agents to join")
+
     def wait_for_signal(self, agent_count: int, signal_number: int) -> None:
         """Waits until `agent_count` agents have passed a signal of the launcher on to their ranks."""
 

@@ -1,5 +1,6 @@
 """Runs tests/programs/unported_model.cpp with image checkpoints."""
 
+import contextlib
 import os
 import re
 import signal
@@ -9,6 +10,7 @@ import pytest
 
 from support.agent_events import AgentEvents
 from support.job import Job, JobResult, JobRunner
+from support.moves import check_rank_files
 from support.paths import BUILD_DIRECTORY, get_program_path, get_tool_path, is_sanitized_build
 from support.waiting import wait_until
 
@@ -19,6 +21,16 @@ def list_ranks(job: Job, agent_pids: set[int]):
     for process in job.list_processes():
         if process.parent_pid in agent_pids and "LIBRA_RANK" in process.environment:
             yield int(process.environment["LIBRA_RANK"]), process
+
+
+def read_job_id(agent_pid: int) -> str:
+    links = set()
+    for path in Path(f"/proc/{agent_pid}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            links.add(os.readlink(path))
+    table = Path(f"/proc/{agent_pid}/net/unix").read_text(errors="replace")
+    sockets = re.findall(r"(\d+) @libra-command/\d+/([0-9a-f]{16})/", table)
+    return next(job_id for inode, job_id in sockets if f"socket:[{inode}]" in links)
 
 
 def create_other_build(directory: Path) -> Path:
@@ -51,7 +63,8 @@ class ImageJob:
         self.job = self.runner.start_command(
             *(launcher or [get_tool_path("mpiexec")]),
             *("-n", ranks, "--virtual-nodes", nodes, "--checkpoint-dir", self.checkpoint_directory),
-            *("--checkpoint-interval", interval_s, *options),
+            *(("--checkpoint-interval", interval_s) if interval_s else ()),
+            *options,
             *(get_program_path("unported_model"), self.directory, *features),
             cwd=self.directory,
             **popen_options,
@@ -89,11 +102,7 @@ class ImageJob:
         os.kill(self.job.find_rank(rank).parent_pid, signal.SIGKILL)
 
     def find_job_id(self) -> str:
-        agent_pid = self.job.find_rank(0).parent_pid
-        links = wait_until(lambda: set(map(os.readlink, Path(f"/proc/{agent_pid}/fd").iterdir())), "the agent's files")
-        table = Path("/proc/net/unix").read_text(errors="replace")
-        sockets = re.findall(r"(\d+) @libra-command/\d+/([0-9a-f]{16})/", table)
-        return next(job_id for inode, job_id in sockets if f"socket:[{inode}]" in links)
+        return read_job_id(self.job.find_rank(0).parent_pid)
 
     def start_tool(self, command: str) -> Job:
         """Starts `libra save` or `libra stop` for the current job."""
@@ -107,9 +116,7 @@ class ImageJob:
         (self.directory / "finish").touch()
         result = self.job.wait()
         assert result.exit_status == 0, result.stderr
-        step_count = int(re.findall(r"finished (\d+) steps", result.stdout)[-1])
-        for path in self.directory.glob("rank-*.txt"):
-            assert path.read_text().split() == [str(step) for step in range(step_count)], path
+        check_rank_files(self.directory, result.stdout)
         return result
 
 

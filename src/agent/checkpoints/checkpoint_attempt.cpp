@@ -36,6 +36,7 @@ CheckpointAttempt::CheckpointAttempt(EventLoop& loop, storage::Disk& disk, Optio
     : handlers_(std::move(handlers)),
       disk_(disk),
       disk_error_policy_(options.disk_error_policy),
+      is_move_(options.is_move),
       transport_(
           loop, options.links, static_cast<int>(count_usable_cores() * options.memory_share),
           {[this](int source, ByteView message) { node_.handle_peer_message(source, message); }, handlers_.on_linked}),
@@ -75,7 +76,7 @@ void CheckpointAttempt::handle_recovery(const std::optional<storage::Refusal>& r
   has_space_reserve_ = storage::create_space_reserve(disk_, node_.get_options());
   if (refusal) return handlers_.on_prepared({refusal->failure.text, refusal->incomplete_nodes});
   if (node_.get_checkpoint()) {
-    handlers_.on_message(describe_resume(*node_.get_checkpoint()));
+    if (!is_move_) handlers_.on_message(describe_resume(*node_.get_checkpoint()));
     report_redundancy();
   } else if (const storage::NodeOptions& options = node_.get_options();
              options.mode == StartMode::kResumeOrStart && options.epoch == 1) {
@@ -94,7 +95,7 @@ void CheckpointAttempt::handle_recovery(const std::optional<storage::Refusal>& r
 AttemptPreparation CheckpointAttempt::create_preparation() const {
   AttemptPreparation preparation{.checkpoint = summarize_checkpoint()};
   const std::optional<storage::CommitRecord>& checkpoint = node_.get_checkpoint();
-  if (!checkpoint || !checkpoint->is_image) return preparation;
+  if (!checkpoint || !checkpoint->is_image || is_move_) return preparation;
   const Placement& placement = node_.get_options().placement;
   if (!node_.is_rank_count_compatible()) {
     return {format_text("{} has {} ranks, but this job has {}", checkpoint->describe(), checkpoint->get_rank_count(),
@@ -113,6 +114,14 @@ std::vector<FileDescriptor> CheckpointAttempt::open_capture_files(const std::vec
   const storage::NodeOptions& options = node_.get_options();
   image_output_.capture_output(options.placement.get_first_rank(options.node_index), uses);
   return capture_files_.open_files(byte_counts, node_.get_store().get_attempt_path());
+}
+
+std::vector<CapturedOutput> CheckpointAttempt::take_captured_output() {
+  const storage::NodeOptions& options = node_.get_options();
+  std::vector<CapturedOutput> outputs(options.placement.get_local_rank_count(options.node_index));
+  int rank = options.placement.get_first_rank(options.node_index);
+  for (CapturedOutput& output : outputs) output = image_output_.take_output(rank++);
+  return outputs;
 }
 
 void CheckpointAttempt::save_image(CapturedImage image, std::function<void(const storage::Outcome&)> handler) {

@@ -22,6 +22,7 @@ class CheckpointAttempt {
     storage::AdoptionChecks adoption_checks;
     double memory_share = 1;  // as in CaptureFiles
     bool has_several_hosts = false;
+    bool is_move = false;  // the ranks do not start from the checkpoint
   };
 
   // Starts the recovery. `local_failure` refuses the attempt on every node.
@@ -38,6 +39,8 @@ class CheckpointAttempt {
   // Call it while the ranks are frozen. It also captures their output.
   std::vector<FileDescriptor> open_capture_files(const std::vector<std::uint64_t>& byte_counts,
                                                  const std::vector<storage::PathUses>& uses);
+  // Of the last capture, by local index, for a move.
+  std::vector<CapturedOutput> take_captured_output();
   // Every node calls it. The handler does not run if the save ends in a disk failure.
   void save_image(CapturedImage image, std::function<void(const storage::Outcome&)> handler);
   CheckpointFinisher& get_finisher() { return finisher_; }
@@ -59,6 +62,7 @@ class CheckpointAttempt {
   StorageHandlers handlers_;
   storage::Disk& disk_;
   storage::DiskErrorPolicy disk_error_policy_;
+  bool is_move_;
   bool is_stopped_ = false;
   bool is_saving_ = false;
   bool has_space_reserve_ = false;

@@ -79,7 +79,7 @@ class CheckpointService::Implementation {
          .resume_evidence = roster.resume_evidence,
          .argument_paths = job_.argument_paths},
         std::move(links),
-        {job_.max_restarts > 0, roster.get_restart_count() == 0, roster.placement.get_node_count(), roster.spare_count},
+        {job_.max_restarts > 0, roster.epoch == 1, roster.placement.get_node_count(), roster.spare_count},
         &archive_thread_,
         {[this, node_numbers = roster.node_numbers](int node_number) {
            return std::ranges::binary_search(node_numbers, node_number) || probe_lost_directory(node_number);
@@ -89,6 +89,11 @@ class CheckpointService::Implementation {
     options.memory_share = static_cast<double>(roster.placement.get_local_rank_count(options.node.node_index)) /
                            compute_host_sharing(roster, roster.placement, options.node.node_index).rank_count;
     options.has_several_hosts = !job_.is_on_one_host && job_.get_slot_count() > 1;
+    if (roster.move) {
+      options.is_move = options.node.trusts_stored_files = true;
+      options.node.logical_placement = roster.move->logical_nodes.value_or(job_.placement);
+      options.node.continued_generations = roster.move->continued_generations;
+    }
     has_attempt_failed_ = false;
     attempt_lifetime_ = std::make_shared<bool>();
     storage_loop_.post([this, options = std::move(options), version = roster.checkpoint.version,
@@ -100,7 +105,8 @@ class CheckpointService::Implementation {
       cache_.confirmed_version = std::max(cache_.confirmed_version, version);
       attempt_.emplace(storage_loop_, disk_, options, cache_, staging_files_, lock_directory(options.node), handlers);
       // Only now, so that the reserve gets the pages of an interrupted save's files. The ranks would get those first.
-      if (is_recovering_) reserve_memory(options.node.placement.get_local_rank_count(options.node.node_index));
+      if (is_recovering_ && !options.is_move)
+        reserve_memory(options.node.placement.get_local_rank_count(options.node.node_index));
     });
   }
 
@@ -114,9 +120,14 @@ class CheckpointService::Implementation {
     });
   }
 
-  void recover_output(OutputRecovery::Handler handler) {
+  void recover_output(OutputRecovery::Handler handler, OutputRecovery::Sections moved_sections) {
+    post_to_attempt([handler = forward_handler(std::move(handler)), sections = std::move(moved_sections)](
+                        CheckpointAttempt& attempt) { attempt.get_output_recovery().start(handler, sections); });
+  }
+
+  void take_captured_output(std::function<void(std::vector<CapturedOutput>)> handler) {
     post_to_attempt([handler = forward_handler(std::move(handler))](CheckpointAttempt& attempt) {
-      attempt.get_output_recovery().start(handler);
+      handler(attempt.take_captured_output());
     });
   }
 
@@ -352,8 +363,12 @@ void CheckpointService::save_image(CapturedImage image, std::function<void(const
   implementation_->save_image(std::move(image), std::move(handler));
 }
 
-void CheckpointService::recover_output(OutputRecovery::Handler handler) {
-  implementation_->recover_output(std::move(handler));
+void CheckpointService::take_captured_output(std::function<void(std::vector<CapturedOutput>)> handler) {
+  implementation_->take_captured_output(std::move(handler));
+}
+
+void CheckpointService::recover_output(OutputRecovery::Handler handler, OutputRecovery::Sections moved_sections) {
+  implementation_->recover_output(std::move(handler), std::move(moved_sections));
 }
 
 void CheckpointService::handle_output_synced(const storage::Outcome& failure) {

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "agent/checkpoints/storage_events.h"
+#include "agent/images/image_output.h"
 #include "agent/job_description.h"
 #include "agent/output/output_recovery.h"
 #include "agent/output/rollback_protocol.h"
@@ -47,9 +48,10 @@ class CheckpointService {
   void open_capture_files(std::vector<std::uint64_t> byte_counts, std::vector<storage::PathUses> uses,
                           FilesHandler handler);
   void save_image(CapturedImage image, std::function<void(const storage::Outcome&)> handler);
+  void take_captured_output(std::function<void(std::vector<CapturedOutput>)> handler);
 
   // As OutputRecovery::start, after the rollback. The handler runs like those above.
-  void recover_output(OutputRecovery::Handler handler);
+  void recover_output(OutputRecovery::Handler handler, OutputRecovery::Sections moved_sections = {});
   // Answers on_save_started.
   void handle_output_synced(const storage::Outcome& failure);
 

@@ -18,21 +18,23 @@ Duration compute_vote_timeout(int node_index, int node_count, Duration timeout) 
 
 }  // namespace
 
-FreezeProtocol::FreezeProtocol(FreezeHost& host, int node_index, int node_count, Duration timeout)
+FreezeProtocol::FreezeProtocol(FreezeHost& host, int node_index, int node_count, std::optional<Duration> timeout)
     : host_(host),
       node_index_(node_index),
       parent_((node_index + kRadix - 1) / kRadix - 1),
-      vote_timeout_(compute_vote_timeout(node_index, node_count, timeout)),
-      decision_timeout_(compute_vote_timeout(0, node_count, timeout) + timeout / kLevelDelayDivisor) {
+      has_timeout_(timeout.has_value()),
+      vote_timeout_(timeout ? compute_vote_timeout(node_index, node_count, *timeout) : Duration()),
+      decision_timeout_(timeout ? compute_vote_timeout(0, node_count, *timeout) + *timeout / kLevelDelayDivisor
+                                : Duration()) {
   for (int child = node_index * kRadix + 1; child <= (node_index + 1) * kRadix && child < node_count; ++child)
     children_.insert(child);
   missing_voters_ = children_;
   missing_voters_.insert(node_index);
 }
 
-void FreezeProtocol::start_round(ImageRequest purpose) {
+void FreezeProtocol::start_round(ImageRequest purpose, Bytes argument) {
   LIBRA_ASSERT(is_root());
-  handle_start({round_ + 1, purpose});
+  handle_start({round_ + 1, purpose, std::move(argument)});
 }
 
 void FreezeProtocol::cast_vote(const std::optional<FreezeObjection>& objection) { add_vote(node_index_, objection); }
@@ -65,6 +67,7 @@ void FreezeProtocol::handle_timer() {
 
 void FreezeProtocol::handle_start(const Start& start) {
   round_ = start.round;
+  argument_ = start.argument;
   sent_request_.reset();
   phase_ = Phase::kCollecting;
   missing_voters_ = children_;
@@ -102,6 +105,7 @@ void FreezeProtocol::send_to_children(const Message& message) {
 }
 
 void FreezeProtocol::set_deadline(Duration delay) {
+  if (!has_timeout_) return;
   deadline_ = host_.get_time() + delay;
   host_.set_timer(deadline_);
 }

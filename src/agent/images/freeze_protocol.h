@@ -18,9 +18,12 @@
 
 namespace libra {
 
+inline constexpr Duration kFreezeTimeout = std::chrono::seconds(5);
+
 // Why a node cannot be saved.
 struct FreezeObjection {
   enum class Kind : std::uint8_t {
+    kBusy,         // a move must wait for a save or a repair
     kNotReady,     // a rank has not finished MPI_Init
     kTemporary,    // the cause, such as a child process, may end
     kUnsupported,  // no later round can succeed
@@ -30,9 +33,10 @@ struct FreezeObjection {
 
   Kind kind = Kind::kTemporary;
   std::string text;
+  std::uint64_t host_incarnation = 0;  // of a move's new host, if that is the cause
 
   bool operator==(const FreezeObjection& other) const = default;
-  LIBRA_FIELDS(kind, text)
+  LIBRA_FIELDS(kind, text, host_incarnation)
 };
 
 class FreezeHost {
@@ -62,12 +66,14 @@ class FreezeProtocol {
  public:
   static constexpr int kRadix = 8;
 
-  // `timeout` limits the freeze of one node.
-  FreezeProtocol(FreezeHost& host, int node_index, int node_count, Duration timeout);
+  // `timeout` limits the freeze of one node. Without it, a node that has voted waits for the decision for ever.
+  FreezeProtocol(FreezeHost& host, int node_index, int node_count, std::optional<Duration> timeout);
 
   bool is_root() const { return parent_ < 0; }
   // On the root, between rounds.
-  void start_round(ImageRequest purpose);
+  void start_round(ImageRequest purpose, Bytes argument = {});
+  // That of the last start, on every node.
+  const Bytes& get_round_argument() const { return argument_; }
   // Does nothing if this node has abandoned the round or knows its decision.
   void cast_vote(const std::optional<FreezeObjection>& objection);
   // A node passes each request on once between two starts.
@@ -79,8 +85,9 @@ class FreezeProtocol {
   struct Start {
     std::uint64_t round = 0;
     ImageRequest purpose = ImageRequest::kSave;
+    Bytes argument;
 
-    LIBRA_FIELDS(round, purpose)
+    LIBRA_FIELDS(round, purpose, argument)
   };
 
   struct Vote {
@@ -110,9 +117,11 @@ class FreezeProtocol {
   int node_index_;
   int parent_;
   std::set<int> children_;
+  bool has_timeout_;
   Duration vote_timeout_;
   Duration decision_timeout_;
   std::uint64_t round_ = 0;
+  Bytes argument_;
   Phase phase_ = Phase::kCollecting;
   std::set<int> missing_voters_;  // of the children and this node
   std::optional<ImageRequest> sent_request_;

@@ -15,34 +15,45 @@ FreezeObjection create_rank_objection(Kind kind, int rank, std::string_view text
 }
 
 std::optional<FreezeObjection> find_rank_objection(const HostSegments& segments, const ImageChannels& channels,
-                                                   int local_index) {
+                                                   int local_index, CapturePurpose purpose) {
   const RankStatus& status = segments.get_rank_status(local_index);
   const int rank = segments.get_first_rank() + local_index;
-  if (status.uses_checkpoint_calls) return FreezeObjection{Kind::kApplication, "the program saves its own checkpoints"};
+  if (status.uses_checkpoint_calls && purpose == CapturePurpose::kCheckpoint)
+    return FreezeObjection{Kind::kApplication, "the program saves its own checkpoints"};
   if (status.phase == RankPhase::kFinalized || status.termination_code != 0 || status.has_error || status.is_deadlocked)
     return FreezeObjection{Kind::kEnding, format_text("rank {} is ending", rank)};
   if (const auto text = channels.find_permanent_refusal(local_index))
     return create_rank_objection(Kind::kUnsupported, rank, *text);
+  if (status.has_checkpoint_files)
+    return create_rank_objection(Kind::kUnsupported, rank, "it has files in MPIX_Checkpoint_get_directory");
   if (!channels.is_ready(local_index))
     return FreezeObjection{Kind::kNotReady, format_text("rank {} has not finished MPI_Init", rank)};
   if (channels.is_congested(local_index))
     return FreezeObjection{Kind::kTemporary, format_text("rank {} does not answer", rank)};
+  if (status.open_checkpoint_call_count > 0)
+    return create_rank_objection(Kind::kBusy, rank, "it is in a checkpoint call");
   return std::nullopt;
 }
 
 }  // namespace
 
-std::optional<FreezeObjection> find_freeze_objection(const HostSegments& segments, const ImageChannels& channels) {
+std::optional<FreezeObjection> find_freeze_objection(const HostSegments& segments, const ImageChannels& channels,
+                                                     CapturePurpose purpose) {
   std::optional<FreezeObjection> result;
   for (int local_index = 0; local_index < segments.get_local_rank_count(); ++local_index) {
-    auto objection = find_rank_objection(segments, channels, local_index);
+    auto objection = find_rank_objection(segments, channels, local_index, purpose);
     if (objection && (!result || objection->kind > result->kind)) result = std::move(objection);
   }
   return result;
 }
 
-ImageCapture::ImageCapture(const ImageContext& context, ImageChannels& channels, Handlers handlers)
-    : context_(context), channels_(channels), handlers_(std::move(handlers)), copy_timer_(context.loop, [this] {
+ImageCapture::ImageCapture(const ImageContext& context, ImageChannels& channels, Handlers handlers,
+                           CapturePurpose purpose)
+    : context_(context),
+      channels_(channels),
+      handlers_(std::move(handlers)),
+      purpose_(purpose),
+      copy_timer_(context.loop, [this] {
         fail_capture({Kind::kTemporary, format_text("the copy of the ranks on {} has stalled", get_host_name())});
       }) {
   context_.segments.set_ranks_frozen(true);
@@ -84,7 +95,8 @@ std::string ImageCapture::describe_unfrozen_part() const {
 
 // A rank may have changed its status between the request and its freeze.
 void ImageCapture::pause_routers() {
-  if (const auto objection = find_freeze_objection(context_.segments, channels_)) return fail_capture(*objection);
+  if (const auto objection = find_freeze_objection(context_.segments, channels_, purpose_))
+    return fail_capture(*objection);
   phase_ = Phase::kPausingRouters;
   std::list<DataRouter>& routers = context_.routers.get_routers();
   if (routers.empty()) return handle_router_pause(0, {});
@@ -173,7 +185,7 @@ void ImageCapture::copy_segments(const std::stop_token& stop) {
 // The agent may have written a deadlock into the segment during the copy.
 void ImageCapture::finish_copy() {
   if (--open_copy_count_ > 0) return;
-  const std::optional<FreezeObjection> objection = find_freeze_objection(context_.segments, channels_);
+  const std::optional<FreezeObjection> objection = find_freeze_objection(context_.segments, channels_, purpose_);
   objection ? fail_capture(*objection) : report_image();
 }
 

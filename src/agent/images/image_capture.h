@@ -8,8 +8,12 @@
 
 namespace libra {
 
+// A move also takes the ranks of a program that saves its own checkpoints.
+enum class CapturePurpose : std::uint8_t { kCheckpoint, kMove };
+
 // Returns why this agent's ranks cannot be saved now, as far as that is known without asking them.
-std::optional<FreezeObjection> find_freeze_objection(const HostSegments& segments, const ImageChannels& channels);
+std::optional<FreezeObjection> find_freeze_objection(const HostSegments& segments, const ImageChannels& channels,
+                                                     CapturePurpose purpose = CapturePurpose::kCheckpoint);
 
 // Freezes the nodes of this agent and copies them. They stay frozen for as long as the object exists.
 class ImageCapture {
@@ -22,7 +26,8 @@ class ImageCapture {
     std::function<void(CapturedImage)> on_captured;
   };
 
-  ImageCapture(const ImageContext& context, ImageChannels& channels, Handlers handlers);
+  ImageCapture(const ImageContext& context, ImageChannels& channels, Handlers handlers,
+               CapturePurpose purpose = CapturePurpose::kCheckpoint);
   ~ImageCapture();
 
   void handle_answer(int local_index, const ImageMessage& answer);
@@ -47,6 +52,7 @@ class ImageCapture {
   const ImageContext& context_;
   ImageChannels& channels_;
   Handlers handlers_;
+  CapturePurpose purpose_;
   Phase phase_ = Phase::kFreezingRanks;
   std::map<int, std::uint64_t> size_bounds_;  // of the frozen ranks, by local index
   int open_copy_count_ = 0;                   // one per rank, and one for the segments

@@ -5,7 +5,6 @@ namespace {
 
 using Kind = FreezeObjection::Kind;
 
-constexpr Duration kFreezeTimeout = std::chrono::seconds(5);
 constexpr Duration kReadinessPollInterval = std::chrono::milliseconds(250);
 // Rounds that a rank postpones before the user is told.
 constexpr int kSilentRetryCount = 4;
@@ -48,18 +47,20 @@ bool ImageService::prepare_fresh_start(bool has_checkpoint) {
     report_unsupported_job(*standing_objection_);
     return false;
   }
+  handlers_.on_released();
   end_round(standing_objection_ == kApplicationObjection ? std::nullopt : std::optional(schedule_.get_interval()));
   return true;
 }
 
-void ImageService::prepare_restore(LoadedImage image) {
+void ImageService::prepare_restore(LoadedImage image, bool has_checkpoint) {
+  if (has_checkpoint) standing_objection_ = kApplicationObjection;
   restoration_.emplace(
       context_, channels_, std::move(image),
       ImageRestoration::Handlers{[this] { vote_timer_.start_after({}); }, handlers_.on_restore_refused});
 }
 
 void ImageService::prepare_rank_start(RankStart& start) {
-  if (standing_objection_ && !restoration_) return;
+  if (!context_.segments.get_configuration().takes_images && !restoration_) return;
   start.image_socket = channels_.add_rank(start.local_index);
   if (restoration_) restoration_->prepare_rank_start(start);
 }
@@ -68,6 +69,7 @@ void ImageService::handle_rank_exit(int local_index) {
   channels_.read_messages(local_index);
   has_rank_exited_ = true;
   if (capture_) capture_->handle_rank_exit(local_index);
+  if (move_capture_) move_capture_->handle_rank_exit(local_index);
 }
 
 void ImageService::handle_confirmation(const CheckpointSummary& checkpoint) {
@@ -117,6 +119,26 @@ void ImageService::stop() {
   round_->is_decided ? store_image_if_complete() : protocol_.cast_vote(find_objection());
 }
 
+std::optional<FreezeObjection> ImageService::find_move_objection() const {
+  if (is_stopped_ || has_rank_exited_ || should_stop_after_save_ || (capture_ && !round_))
+    return FreezeObjection{Kind::kEnding, "the job is ending"};
+  if (context_.job.checkpoint_mode == CheckpointMode::kApplication)
+    return FreezeObjection{Kind::kUnsupported, "the job has --checkpoint-mode application"};
+  if (const std::optional<std::string> obstacle = context_.processes.find_image_obstacle())
+    return FreezeObjection{Kind::kUnsupported, *obstacle};
+  if (restoration_ || round_) return FreezeObjection{Kind::kBusy, "an image is being saved or restored"};
+  return find_freeze_objection(context_.segments, channels_, CapturePurpose::kMove);
+}
+
+void ImageService::start_move_capture(ImageCapture::Handlers handlers) {
+  move_capture_.emplace(context_, channels_, std::move(handlers), CapturePurpose::kMove);
+}
+
+void ImageService::set_paused(bool is_paused) {
+  is_paused_ = is_paused;
+  if (!is_paused && std::exchange(has_missed_round_, false)) round_timer_.start_after({});
+}
+
 void ImageService::send_message(int node_index, const Bytes& message) {
   links_.send(node_index, message);
   links_.flush();
@@ -145,10 +167,11 @@ std::optional<FreezeObjection> ImageService::find_objection() const {
     return FreezeObjection{Kind::kEnding, "the job is ending"};
   std::optional<FreezeObjection> objection = find_freeze_objection(context_.segments, channels_);
   if (standing_objection_ && (!objection || objection->kind < standing_objection_->kind)) return standing_objection_;
-  return objection;
+  return !objection && move_capture_ ? FreezeObjection{Kind::kNotReady, "a move is in progress"} : objection;
 }
 
 std::string ImageService::describe_unfrozen_part() {
+  if (move_capture_) return move_capture_->describe_unfrozen_part();
   return capture_ ? capture_->describe_unfrozen_part()
                   : describe_node(context_.segments.get_configuration().node_index);
 }
@@ -169,7 +192,9 @@ void ImageService::handle_decision(const std::optional<FreezeObjection>& objecti
     restoration_->release_nodes();
     restoration_.reset();
     is_running_ = context_.processes.has_run_program = true;
-    return end_round(schedule_.get_interval());
+    handlers_.on_released();
+    const std::optional<Move>& move = context_.roster.move;
+    return end_round(move ? convert_to_duration(move->image_delay_s) : schedule_.get_interval());
   }
   // Without this node's vote, the decision is an objection.
   if (std::exchange(delayed_start_, std::nullopt)) return;
@@ -193,10 +218,13 @@ void ImageService::handle_request(ImageRequest request) {
 void ImageService::handle_answer(int local_index, const ImageMessage& answer) {
   if (restoration_) restoration_->handle_answer(local_index, answer);
   if (capture_) capture_->handle_answer(local_index, answer);
+  if (move_capture_) move_capture_->handle_answer(local_index, answer);
 }
 
 // Where this node's ranks show that no image is needed, the other nodes are not disturbed.
 void ImageService::start_next_round() {
+  has_missed_round_ = is_paused_;
+  if (is_paused_) return;
   was_round_requested_ = pending_request_.has_value();
   const std::optional<FreezeObjection> objection = find_objection();
   if (!was_round_requested_ && objection && objection->kind >= Kind::kEnding) return;
@@ -267,7 +295,9 @@ void ImageService::end_round(std::optional<Duration> next_round_delay) {
   if (round_ && round_->purpose == ImageRequest::kStop) is_final_image_pending_ = false;
   round_.reset();
   if (pending_request_) next_round_delay = std::min(next_round_delay.value_or(Duration::max()), kReadinessPollInterval);
-  if (next_round_delay && protocol_.is_root()) round_timer_.start_after(*next_round_delay);
+  has_missed_round_ = false;
+  next_round_time_ = Clock::now() + next_round_delay.value_or(schedule_.get_interval());
+  if (next_round_delay && protocol_.is_root()) round_timer_.start_at(next_round_time_);
   handlers_.on_save_ended();
   if (!delayed_start_ || delayed_start_->is_decided) return;
   const Round start = *std::exchange(delayed_start_, std::nullopt);

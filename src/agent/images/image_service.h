@@ -22,6 +22,7 @@ class ImageService final : private FreezeHost {
     std::function<void(Duration stall_time)> on_captured;  // the ranks are still frozen
     std::function<Duration()> get_paced_time;              // as in SavePacer
     std::function<void()> on_save_ended;
+    std::function<void()> on_released;  // the ranks are about to start, or have been restored on all nodes
     std::function<void(const std::string& text)> print_diagnostic;
   };
 
@@ -30,7 +31,7 @@ class ImageService final : private FreezeHost {
   // Call one of the two before the ranks start. The first returns false if they must not.
   // `has_checkpoint` means one that the program has saved.
   bool prepare_fresh_start(bool has_checkpoint);
-  void prepare_restore(LoadedImage image);
+  void prepare_restore(LoadedImage image, bool has_checkpoint = false);
   void prepare_rank_start(RankStart& start);
   void handle_rank_exit(int local_index);
   // Call it for each confirmed save of either kind.
@@ -48,6 +49,16 @@ class ImageService final : private FreezeHost {
   // Takes no further image.
   void stop();
   std::vector<int> list_linked_nodes() const { return links_.list_linked_nodes(); }
+  bool have_ranks_run() const { return is_running_; }
+  std::string describe_unfrozen_part() override;
+
+  // For moves. The capture needs the absence of an objection, and its ranks stay frozen until its end.
+  std::optional<FreezeObjection> find_move_objection() const;
+  void start_move_capture(ImageCapture::Handlers handlers);
+  void end_move_capture() { move_capture_.reset(); }
+  // On node 0: no round begins while it is paused.
+  void set_paused(bool is_paused);
+  Duration get_time_until_image() const { return std::max(next_round_time_ - Clock::now(), Duration()); }
 
  private:
   struct Round {
@@ -63,7 +74,6 @@ class ImageService final : private FreezeHost {
   void set_timer(TimePoint deadline) override { protocol_timer_.start_at(deadline); }
   void send_message(int node_index, const Bytes& message) override;
   void freeze_node(ImageRequest purpose) override;
-  std::string describe_unfrozen_part() override;
   std::string describe_node(int node_index) override;
   void abandon_freeze() override;
   void handle_decision(const std::optional<FreezeObjection>& objection, bool is_intact) override;
@@ -94,6 +104,7 @@ class ImageService final : private FreezeHost {
   ImageChannels channels_;
   std::optional<ImageRestoration> restoration_;
   std::optional<ImageCapture> capture_;
+  std::optional<ImageCapture> move_capture_;
   std::optional<Round> round_;          // from its start until its objection or its verdict
   std::optional<Round> delayed_start_;  // it has overtaken the last round's verdict
   FreezeProtocol protocol_;
@@ -107,6 +118,9 @@ class ImageService final : private FreezeHost {
   std::optional<ImageRequest> pending_request_;
   bool was_round_requested_ = false;
   bool has_warned_ = false;  // since the last save
+  bool is_paused_ = false;
+  bool has_missed_round_ = false;  // during the pause
+  TimePoint next_round_time_;
   Timer round_timer_;
 };
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "file_journal/access_ring.h"
 #include "file_journal/activity_stamps.h"
 #include "file_journal/exclusions.h"
 
@@ -16,6 +17,7 @@ using file_journal::NodeState;
 using file_journal::RootKeeper;
 
 constexpr std::size_t kMaxKeptFileMessageCount = 8;
+constexpr int kAccessPositionBitCount = 40;  // for the positions of one generation
 
 std::string resolve_path(const std::string& path) {
   std::error_code error;
@@ -88,8 +90,7 @@ void AttemptJournal::roll_back_files(const std::string& target, bool is_first_at
           "warning: the undo records in {} are missing, so no file is rolled back to {}", report.pointed_root, target));
     }
     if (report.changed_count > 0) handlers_.on_job_message(describe_rollback(report, target));
-    job_journal_.thread.set_success_task(create_keeper_task(&RootKeeper::handle_job_success));
-    stamp_timer_.start_after(file_journal::kStampInterval);
+    start_keeper();
     on_finished("");
   };
   if (const storage::Outcome failure = storage::capture_failure([this] { create_state(); }))
@@ -101,6 +102,29 @@ void AttemptJournal::roll_back_files(const std::string& target, bool is_first_at
                    is_first_attempt && job_.start_mode == StartMode::kResumeOrStart && position_->history.is_start(),
                    handlers_.reduce,
                    handle_report});
+}
+
+// The ranks have not yet read the last entries of the previous attempt's ring, so the new one repeats its paths.
+void AttemptJournal::continue_files(const std::set<std::uint32_t>& continued_generations,
+                                    const std::map<int, std::set<std::string>>& changed_paths) {
+  job_journal_.has_checkpoint_calls |= !changed_paths.empty();
+  create_state();
+  for (const auto& [rank, paths] : changed_paths) {
+    for (const std::string& path : paths)
+      append_access(*get_state(), file_journal::AccessKind::kChangedName, rank % NodeState::kMaxRankCount, path);
+  }
+  file_journal::History history = position_->history;
+  for (const std::uint32_t generation : continued_generations) {
+    if (!history.is_start())
+      history.last_boundaries[generation] = storage::get_save_number(storage::compose_final_version(generation));
+  }
+  keeper_ = std::make_shared<RootKeeper>(location_, position_->generation, node_index_, std::move(history));
+  start_keeper();
+}
+
+void AttemptJournal::start_keeper() {
+  job_journal_.thread.set_success_task(create_keeper_task(&RootKeeper::handle_job_success));
+  stamp_timer_.start_after(file_journal::kStampInterval);
 }
 
 void AttemptJournal::create_state() {
@@ -116,6 +140,7 @@ void AttemptJournal::create_state() {
   state.series = position_->series;
   state.generation = position_->generation;
   state.node_index = node_index_;
+  state.access_position = state.first_access_position = std::uint64_t{state.generation} << kAccessPositionBitCount;
   state.has_checkpoints = has_checkpoints();
   store_text(state.working_directory, location_.working_directory, "the working directory");
   store_text(state.checkpoint_directory, location_.checkpoint_directory, "--checkpoint-dir");

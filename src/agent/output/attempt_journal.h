@@ -39,6 +39,10 @@ class AttemptJournal {
   // which gets the same error on every node, or an empty one.
   void roll_back_files(const std::string& target, bool is_first_attempt,
                        const std::function<void(const std::string& error)>& on_finished);
+  // Instead, after a move: the ranks continue on their files as they are. `changed_paths` has those of each rank that
+  // makes checkpoint calls. Throws Error.
+  void continue_files(const std::set<std::uint32_t>& continued_generations,
+                      const std::map<int, std::set<std::string>>& changed_paths);
   void stop_rollback() { rollback_.cancel(); }
   bool is_changing_files() const { return rollback_.is_changing_files(); }
 
@@ -60,6 +64,7 @@ class AttemptJournal {
   bool has_checkpoint_calls() const;
   bool has_checkpoints() const { return expects_images_ || has_checkpoint_calls(); }
   void create_state();
+  void start_keeper();
   void post_operation(void (file_journal::RootKeeper::*operation)());
   JournalThread::Task create_keeper_task(KeeperOperation operation) const;
   void renew_stamps();

@@ -5,6 +5,7 @@
 #include "storage/host_files.h"
 #include "storage/image_shard.h"
 #include "storage/layered_shard.h"
+#include "storage/moved_files.h"
 #include "storage/shard_reader.h"
 
 namespace libra {
@@ -26,10 +27,18 @@ void merge(PathSet& set, PathSet other) {
 
 }  // namespace
 
-void OutputRecovery::start(Handler handler) {
+void OutputRecovery::start(Handler handler, const Sections& moved_sections) {
   select_carry_policy();
-  if (!node_.get_checkpoint() || !node_.is_rank_count_compatible()) return handler({});
+  if (!node_.is_rank_count_compatible()) return handler({});
   handler_ = std::move(handler);
+  if (!moved_sections.empty()) {
+    is_image_ = is_move_ = true;
+    failure_ = storage::capture_failure([&] {
+      for (const auto& [rank, section] : moved_sections) add_moved_section(rank, section);
+    });
+    return restore_files();
+  }
+  if (!node_.get_checkpoint()) return node_.get_options().epoch > 1 ? restore_files() : handler_({});
   is_image_ = node_.get_checkpoint()->is_image;
   const storage::NodeOptions& options = node_.get_options();
   const int first_rank = options.placement.get_first_rank(options.node_index);
@@ -60,6 +69,17 @@ void OutputRecovery::add_section(int rank) {
   };
   if (!open_shard()->get_manifest().regions.contains(storage::kOutputRegionName)) return;
   restorer_.add_section(rank, [=] { return std::bind_front(&storage::ShardReader::read_data, open_shard()); });
+}
+
+void OutputRecovery::add_moved_section(int rank, const std::shared_ptr<const Bytes>& section) {
+  if (section->empty()) return;
+  restorer_.add_section(rank, [weak_section = std::weak_ptr(section)] {
+    const std::shared_ptr<const Bytes> bytes = weak_section.lock();
+    if (!bytes) throw_error(ErrorClass::kOther, "the move has ended");
+    return [bytes, input = ByteView(*bytes)](std::uint64_t byte_count, const auto& consumer) mutable {
+      consumer(codec::read_bytes(input, byte_count));
+    };
+  });
 }
 
 void OutputRecovery::add_image_section(int rank, const std::string& path) {
@@ -93,10 +113,22 @@ void OutputRecovery::check_inputs(const std::map<std::string, std::string>& chan
   });
 }
 
+void OutputRecovery::write_files(std::vector<std::string>& messages) {
+  const storage::NodeStore& store = node_.get_store();
+  messages = storage::set_aside_moved_files(disk_, store.get_directories(), node_.get_options(),
+                                            store.get_attempt().series, node_.get_checkpoint());
+  std::set<std::string> moved_paths;
+  const storage::Outcome failure = storage::capture_failure([&] {
+    std::ranges::move(restorer_.restore_files(is_move_ ? &moved_paths : nullptr), std::back_inserter(messages));
+  });
+  storage::record_moved_files(disk_, node_.get_options(), store.get_attempt(), moved_paths);
+  if (failure) failure->rethrow();
+}
+
 // Hosts may share a disk after all, so no rank starts before every node has its files.
 void OutputRecovery::restore_files() {
   std::vector<std::string> messages;
-  if (!failure_) failure_ = storage::capture_failure([&] { messages = restorer_.restore_files(); });
+  if (!failure_) failure_ = storage::capture_failure([&] { write_files(messages); });
   const std::string prefix =
       format_text("cannot restore the output files on node {}", node_.get_options().get_node_number());
   node_.get_journal_reducer().start_round(storage::add_prefix(failure_, prefix),

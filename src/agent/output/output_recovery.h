@@ -15,26 +15,31 @@ struct OutputRecoveryResult {
 class OutputRecovery {
  public:
   using Handler = std::function<void(const OutputRecoveryResult&)>;
+  using Sections = std::map<int, std::shared_ptr<const Bytes>>;  // by rank; one may be empty
 
   OutputRecovery(storage::StorageNode& node, storage::Disk& disk, bool has_several_hosts)
       : node_(node), disk_(disk), has_several_hosts_(has_several_hosts) {}
 
   // Every node calls it. It takes one round of the journal's reducer, and up to two more for --resume-or-start.
-  void start(Handler handler);
+  // After a move, `moved_sections` has all local ranks, and replaces the sections of the checkpoint.
+  void start(Handler handler, const Sections& moved_sections = {});
   storage::OutputHistory get_history(int rank) const { return restorer_.get_history(rank, !is_image_); }
   storage::CarryPolicy get_carry_policy() const { return carry_policy_; }
 
  private:
   void select_carry_policy();
   void add_section(int rank);
+  void add_moved_section(int rank, const std::shared_ptr<const Bytes>& section);
   void add_image_section(int rank, const std::string& path);
   void check_inputs(const std::map<std::string, std::string>& changed_paths);
   void restore_files();
+  void write_files(std::vector<std::string>& messages);
 
   storage::StorageNode& node_;
   storage::Disk& disk_;
   bool has_several_hosts_;
   bool is_image_ = false;  // the checkpoint that the attempt has started from
+  bool is_move_ = false;
   storage::CarryPolicy carry_policy_;
   storage::OutputRestorer restorer_;
   storage::Outcome failure_;

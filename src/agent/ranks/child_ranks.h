@@ -43,6 +43,7 @@ class ChildRanks : public RankProcesses {
   void copy_partial_lines(const std::function<void(std::map<int, PartialLines>)>& handler) override {
     output_.copy_partial_lines(handler);
   }
+  void hold_partial_lines(bool are_held) override { output_.hold_partial_lines(are_held); }
   void handle_input_reply(const InputReply& reply) override;
   InputPosition read_input_position() const override { return input_ ? input_->read_position() : InputPosition(); }
   std::optional<std::string> find_image_obstacle() const override;

@@ -127,7 +127,7 @@ InputPosition RankInput::read_position() const {
   check_system_call(pipe ? ::ioctl(pipe.get(), FIONREAD, &pipe_byte_count) : -1, "measure the unread stdin of rank 0");
   const std::uint64_t unread_byte_count = pipe_byte_count + writer_.get_queued_byte_count();
   return {std::max(passed_byte_count_ - unread_byte_count, start_position_.byte_count),
-          has_passed_end_ && unread_byte_count == 0};
+          has_passed_end_ && unread_byte_count == 0, passed_byte_count_ > 0};
 }
 
 void RankInput::report_summary() const {

@@ -46,8 +46,9 @@ class RankProcesses {
 
   // One start is in progress at a time. Throws Error if this process lacks a resource.
   virtual void start_rank(RankStart start, RankHandlers handlers) = 0;
-  // These two are valid between the rank's on_start and on_exit. The pid is 0 if it is unknown.
+  // Valid between the rank's on_start and on_exit.
   virtual void send_signal(int local_index, int signal_number) = 0;
+  // The pid is 0 if it is unknown.
   virtual pid_t get_pid(int local_index) const = 0;
   // Signals the ranks and all of their descendants. SIGKILL cancels a start, and spares a process that dumps core.
   virtual void signal_all_processes(int signal_number) = 0;
@@ -70,6 +71,8 @@ class RankProcesses {
   virtual void sync_output_lines(const std::function<void(bool has_written)>& on_synced) { on_synced(false); }
   // Runs `handler`, on any thread, with the lines by rank.
   virtual void copy_partial_lines(const std::function<void(std::map<int, PartialLines>)>& handler) { handler({}); }
+  // As in OutputForwarder.
+  virtual void hold_partial_lines(bool /*are_held*/) {}
   // Returns a termination signal that the ranks have got in that way, or 0.
   virtual int find_missed_signal() const { return 0; }
   // Only ranks whose stdin comes from the launcher request input.

@@ -105,7 +105,7 @@ void RankSupervisor::handle_start(int local_index) {
 void RankSupervisor::handle_start_error(int local_index, const std::string& error) {
   cancel_start();
   StopCause cause = create_failure({local_index}, kStartFailureStatus, error);
-  if (roster_.get_restart_count() > 0 && !processes_.has_started_rank) {
+  if (roster_.epoch > 1 && !processes_.has_started_rank) {
     handlers_.on_unusable_host(error);
   } else {
     cause.kind = StopKind::kAbort;

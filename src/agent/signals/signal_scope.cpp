@@ -20,7 +20,7 @@ SignalScope::SignalScope(EventLoop& loop, const JobDescription& job, int slot, p
       handlers_(std::move(handlers)),
       state_(state),
       node_count_(job.placement.get_node_count()),
-      exit_timer_(loop, [this] { raise_with_default_action(host_signal_); }),
+      exit_timer_(loop, [this] { leave_job(); }),
       reader_(loop, list_job_signals({get_relay_signal()}), std::bind_front(&SignalScope::handle_signal, this)) {
   state_.is_job_step = slurm_daemon_pid != 0;
 }
@@ -51,7 +51,7 @@ void SignalScope::handle_report(const SignalReport& report) {
 
 void SignalScope::handle_job_end() {
   state_.is_terminating = true;
-  state_.is_scope_undecided = false;
+  state_.is_scope_undecided = is_draining_ = false;
   exit_timer_.cancel();
 }
 
@@ -64,12 +64,20 @@ void SignalScope::handle_signal(const SignalEvent& event) {
 }
 
 void SignalScope::handle_host_signal(int signal_number) {
+  if (is_draining_) return leave_job();
   if (state_.is_terminating) return;
   if (job_.get_slot_count() == 1) return handle_job_signal(signal_number);
   host_signal_ = signal_number;
   state_.is_terminating = state_.is_scope_undecided = true;
   exit_timer_.start_after(kMaxSignalSkew);
   if (is_witness()) handlers_.broadcast_report({is_spare() ? kSpareWitnessSlot : slot_, signal_number});
+}
+
+// A second signal ends the drain.
+void SignalScope::leave_job() {
+  if (host_signal_ != SIGTERM || std::exchange(is_draining_, true)) return raise_with_default_action(host_signal_);
+  state_.is_scope_undecided = false;
+  handlers_.drain_host([this] { is_draining_ ? leave_job() : void(); });
 }
 
 void SignalScope::handle_job_signal(int signal_number) {

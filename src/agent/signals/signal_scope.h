@@ -2,7 +2,8 @@
 //
 // It is meant for the job if Slurm has sent it, if a launcher of all nodes has got it too, or if every witness reports
 // it within kMaxSignalSkew. The witnesses are a few nodes, spread over the job so that no rack holds all. Otherwise the
-// host is shutting down, and the agent ends by that signal, which is the loss of its node.
+// host is shutting down, and the agent ends by that signal, which is the loss of its node. After SIGTERM it first tries
+// to move its nodes away.
 #pragma once
 
 #include <map>
@@ -35,6 +36,8 @@ class SignalScope {
     std::function<void(const SignalReport&)> broadcast_report;
     // The scope is no longer undecided when it runs.
     std::function<void(const StopCause&)> on_interrupt;
+    // Ends the agent once its nodes have moved, or else calls `on_failure`.
+    std::function<void(const std::function<void()>& on_failure)> drain_host;
   };
 
   // The process must have no thread that accepts the job's signals. `slurm_daemon_pid` is 0 outside a job step.
@@ -59,6 +62,7 @@ class SignalScope {
 
   void handle_signal(const SignalEvent& event);
   void handle_host_signal(int signal_number);
+  void leave_job();
   void handle_job_signal(int signal_number);
   void interrupt_job(const StopCause& cause);
   void forward_user_signal(int signal_number, bool is_from_relay);
@@ -74,6 +78,7 @@ class SignalScope {
   std::optional<int> node_index_;
   int node_count_;
   int host_signal_ = 0;
+  bool is_draining_ = false;
   std::map<int, TimePoint> report_times_;          // by the slot of the witness
   std::map<int, Delivery> deliveries_;             // the last one of each user signal
   std::map<int, TimePoint> handled_signal_times_;  // of the last SignalDelivery of each user signal

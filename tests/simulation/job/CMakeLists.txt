@@ -32,6 +32,10 @@ libra_add_job_defect(without_resume_hint membership/report.cpp "needs_resume_hin
                      "the job ends without a resume command")
 libra_add_job_defect(with_refused_first_save storage/inventory.cpp "|| entry->second)" "|| true)"
                      "the resume command fails")
+libra_add_seeded_defect(job_simulation_with_move_of_thawed_ranks job_simulation_objects membership/restart_planner.cpp
+                        "move_id != move.id" "move_id == ~move.id" "ranks continue from")
+set_tests_properties(job_simulation_with_move_of_thawed_ranks
+                     PROPERTIES ENVIRONMENT "GTEST_FILTER=SeededMoves.Keep*;LIBRA_SIMULATION_SEED_COUNT=5000")
 libra_add_scenario_defect(without_resume_evidence membership/initial_member_selection.cpp
                           "(evidence.summary, get_series(candidate, evidence.series).summary)" "(evidence.summary, {})"
                           AResumeThatLosesTheHostWithTheLastCheckpoint)

@@ -9,8 +9,9 @@ constexpr std::array kOperationCounts{60, 20, 100, 4};
 
 }  // namespace
 
-FaultInjector::FaultInjector(SimulatedJob& job, Coverage& coverage)
+FaultInjector::FaultInjector(SimulatedJob& job, Coverage& coverage, bool has_schedule)
     : job_(job), random_(job.cluster.scheduler), coverage_(coverage) {
+  if (!has_schedule) return;
   const Duration attempt_time = job.config.save_count * job.config.save_interval;
   for (int count = random_.draw_integer(1, 3); count > 0; --count) {
     const Duration delay = random_.draw_duration(random_.draw_chance(0.8) ? job.config.save_interval : 0s,

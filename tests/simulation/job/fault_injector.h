@@ -9,8 +9,11 @@ using Coverage = std::map<std::string, int>;
 
 class FaultInjector {
  public:
-  // Schedules faults at random times, and aims others at the disk operations of each Phase.
-  FaultInjector(SimulatedJob& job, Coverage& coverage);
+  // With `has_schedule` it schedules faults at random times, and aims others at the disk operations of each Phase.
+  FaultInjector(SimulatedJob& job, Coverage& coverage, bool has_schedule = true);
+
+  int draw_host();
+  void inject_fault(int host);
 
  private:
   struct Trigger {
@@ -19,9 +22,7 @@ class FaultInjector {
   };
 
   Duration draw_downtime();
-  int draw_host();
   void handle_disk_operation(const SimulatedAgent& agent, Phase phase);
-  void inject_fault(int host);
   void inject_burst(int host);
   void inject_power_loss(int host);
   void inject_cut(int host);

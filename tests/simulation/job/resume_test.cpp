@@ -35,6 +35,25 @@ class ResumeScenario : public JobScenario {
   }
 };
 
+// The image's nodes are those of the survivors, which had taken single ranks before it.
+TEST_F(ResumeScenario, AResumeWhosePlacementSplitsANodeOfTheImageRestartsOnce) {
+  SimulatedJob& job =
+      start_job({.cluster = {.node_count = 4, .is_exit_provable = true, .should_restart_on_survivors = true},
+                 .takes_images = true},
+                0);
+  run_for(1s);
+  job.kill_agent(3);
+  wait_for_step(101);
+  cut_all_power();
+  job.start_resume(StartMode::kResume);
+  EXPECT_TRUE(job.run_agents());
+  EXPECT_EQ(job.model.get_start_steps().back(), 101);
+  const std::vector<AttemptRecord>& attempts = job.cluster.get_agent(0).attempts;
+  ASSERT_EQ(attempts.size(), 2);
+  EXPECT_EQ(attempts.front().cause.value_or(StopCause()).text, "the placement splits a node");
+  EXPECT_EQ(attempts.back().roster.placement, attempts.back().roster.checkpoint.image_nodes);
+}
+
 TEST_F(JobScenario, AResumeThatLosesTheHostWithTheLastCheckpointNeverStartsFromAnEarlierStep) {
   for (int index = 1; index < 60; ++index) {
     SimulatedJob& job = start_job({{.node_count = 2, .is_exit_provable = true, .should_restart_on_survivors = true}});

@@ -79,8 +79,7 @@ TEST(SeededImageJobs, ContinueWheneverTheyCan) {
   Coverage coverage;
   run_seeds(kDefaultSeedCount / 2, [&](std::uint64_t seed) { run_job(seed, true, coverage); });
   if (read_setting("LIBRA_SIMULATION_SEED_COUNT", kDefaultSeedCount) < kDefaultSeedCount / 2) return;
-  for (const char* event : {"success", "resume", "attempt on survivors", "split node"})
-    EXPECT_GT(coverage[event], 0) << event;
+  for (const char* event : {"success", "resume", "attempt on survivors"}) EXPECT_GT(coverage[event], 0) << event;
 }
 
 }  // namespace

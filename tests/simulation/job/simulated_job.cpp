@@ -156,6 +156,11 @@ void SimulatedJob::prepare_attempt(SimulatedAgent& agent) {
                                .node_number = roster.node_numbers[record.node_index],
                                .rollback = rollback_,
                                .resume_evidence = roster.resume_evidence};
+  if (roster.move) {
+    options.trusts_stored_files = true;
+    options.logical_placement = roster.move->logical_nodes.value_or(agent.options.placement);
+    options.continued_generations = roster.move->continued_generations;
+  }
   process.node =
       &nodes_.emplace_back(*this, agent, std::move(options), process.cache, attempt.nodes, attempt.first_step);
   attempt.nodes[record.node_index] = process.node;

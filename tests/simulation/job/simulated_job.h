@@ -51,6 +51,8 @@ class SimulatedJob : Workload {
   const std::optional<std::string>& get_obstacle() const { return obstacle_; }
   // Whether another job has started later on the shared disk of `agent`. The directory lock is not simulated.
   bool is_taken_over(const SimulatedAgent& agent) const;
+  // That of the agent's last attempt, or null.
+  SimulatedNode* find_node(const SimulatedAgent& agent) { return processes_[&agent].node; }
   void run_on_node(SimulatedNode& node, const std::function<void()>& event);
 
   const JobConfig config;
@@ -62,6 +64,8 @@ class SimulatedJob : Workload {
   // If it is positive, resume() cuts the power of the host that makes this disk operation of the recovery, and runs the
   // command again if the job then gives up.
   int resume_loss_index = 0;
+  std::function<void(const SimulatedNode&)> on_moved_rank_start;
+  std::set<std::uint64_t> refused_move_ids;  // whose new hosts cannot restore the ranks
 
  private:
   struct Process {

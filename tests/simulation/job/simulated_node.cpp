@@ -38,12 +38,17 @@ SimulatedNode::SimulatedNode(SimulatedJob& job, SimulatedAgent& agent, storage::
 
 void SimulatedNode::start_ranks() {
   job_.model.check_start(agent_, node_.get_checkpoint());
-  if (node_.get_checkpoint()) check_shards();
+  if (get_record().roster.move) job_.on_moved_rank_start(*this);
+  if (node_.get_checkpoint() && !get_record().roster.move) check_shards();
   if (job_.config.should_repeat_step && node_.get_checkpoint()) first_step_ = node_.get_checkpoint()->step;
   schedule_event(job_.config.save_interval, [this] { start_save(); });
 }
 
 bool SimulatedNode::has_finished() const { return save_count_ == job_.config.save_count && !node_.is_repairing(); }
+
+bool SimulatedNode::can_freeze() const {
+  return is_active() && !agent_.is_paused() && agent_.can_ranks_run() && !is_saving_ && !node_.is_repairing();
+}
 
 Phase SimulatedNode::get_phase() const {
   if (node_.is_repairing()) return Phase::kRepair;
@@ -104,12 +109,19 @@ void SimulatedNode::deliver_next_message(int node_index) {
 void SimulatedNode::handle_recovery(const std::optional<storage::Refusal>& refusal) {
   if (refusal) {
     if (handle_disk_errors(refusal->failure, true)) return;
+    if (get_record().roster.move) return reverse_move(refusal->failure.text);
     if (refusal->incomplete_nodes) job_.model.record_refusal();
     const StopKind kind = refusal->incomplete_nodes ? StopKind::kFailure : StopKind::kInterrupt;
     return report_cause({kind, 1, refusal->failure.text, {}, refusal->incomplete_nodes});
   }
   has_recovered_ = true;
   if (node_.get_checkpoint()) report_checkpoint();
+  // No rank runs until all nodes are restored.
+  if (const auto& move = get_record().roster.move;
+      move && !move->is_reversed() && job_.refused_move_ids.contains(move->id))
+    return node_.get_options().node_index == std::ssize(get_record().roster.nodes) - 1
+               ? reverse_move("a restorer has refused")
+               : void();
   if (is_image_split()) return node_.is_repairing() ? void() : request_other_placement();
   if (is_active()) agent_.finish_preparation();
 }
@@ -126,9 +138,19 @@ void SimulatedNode::request_other_placement() {
   report_cause({.text = "the placement splits a node", .failure_kind = FailureKind::kPlanned});
 }
 
+void SimulatedNode::reverse_move(const std::string& error_text) {
+  StopCause cause{.text = error_text, .failure_kind = FailureKind::kPlanned, .move = get_record().roster.move};
+  if (cause.move->is_reversed()) {
+    job_.model.record_retries(1);
+    return report_cause({.text = error_text});
+  }
+  cause.move->error_text = error_text;
+  report_cause(cause);
+}
+
 bool SimulatedNode::handle_disk_errors(const storage::Failure& failure, bool is_recovery) {
   const Roster& roster = agent_.attempts[attempt_index_].roster;
-  const storage::DiskErrorPolicy policy{true, roster.get_restart_count() == 0, roster.placement.get_node_count(),
+  const storage::DiskErrorPolicy policy{true, roster.epoch == 1, roster.placement.get_node_count(),
                                         agent_.options.spare_count};
   const std::map<int, storage::DiskError> errors = policy.list_failed_disks(failure, is_recovery);
   if (errors.empty()) return false;
@@ -140,7 +162,9 @@ bool SimulatedNode::handle_disk_errors(const storage::Failure& failure, bool is_
 }
 
 void SimulatedNode::start_save() {
-  if (!agent_.can_ranks_run()) return schedule_event(kRetryInterval, [this] { start_save(); });
+  if (!agent_.can_ranks_run() || get_record().frozen_move_id != 0)
+    return schedule_event(kRetryInterval, [this] { start_save(); });
+  is_saving_ = true;
   const std::int64_t step = first_step_ + save_count_;
   const storage::NodeOptions& options = node_.get_options();
   std::vector<storage::RankShard> shards;
@@ -158,6 +182,7 @@ void SimulatedNode::start_save() {
 // The program ignores a failed save.
 void SimulatedNode::handle_verdict(const storage::SaveVerdict& verdict) {
   if (verdict.failure && handle_disk_errors(*verdict.failure, false)) return;
+  is_saving_ = false;
   if (verdict.failure) {
     const bool is_taken_over =
         job_.is_taken_over(agent_) && verdict.failure->text.find("another job has resumed") != std::string::npos;

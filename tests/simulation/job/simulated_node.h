@@ -24,6 +24,11 @@ class SimulatedNode final : storage::Network, storage::Scheduler {
   bool has_finished() const;
   Phase get_phase() const;
   SimulatedAgent& get_agent() const { return agent_; }
+  AttemptRecord& get_record() const { return agent_.attempts[attempt_index_]; }
+  const std::map<int, SimulatedNode*>& get_peers() const { return peers_; }
+  storage::StorageNode& get_storage() { return node_; }
+  // Whether its ranks run, and storage is idle.
+  bool can_freeze() const;
 
  private:
   void send_message(int node_index, ByteView header, ByteView payload) override;
@@ -44,6 +49,7 @@ class SimulatedNode final : storage::Network, storage::Scheduler {
   bool handle_disk_errors(const storage::Failure& failure, bool is_recovery);
   bool is_image_split() const;
   void request_other_placement();
+  void reverse_move(const std::string& error_text);
   void start_save();
   void handle_verdict(const storage::SaveVerdict& verdict);
   void check_shards();
@@ -60,6 +66,7 @@ class SimulatedNode final : storage::Network, storage::Scheduler {
   std::int64_t first_step_;
   int save_count_ = 0;
   bool has_recovered_ = false;
+  bool is_saving_ = false;
 };
 
 }  // namespace libra::simulation

@@ -116,6 +116,7 @@ void SimulatedAgent::start_attempt(const Roster& roster, int node_index) {
   require(attempts.empty() || attempts.back().roster.epoch < roster.epoch, "the epoch does not increase");
   scheduler_.trace_event("host {} is node {} in epoch {}", host, roster.node_numbers[node_index], roster.epoch);
   attempts.push_back({roster, node_index, get_time()});
+  if (roster.move) attempts.back().frozen_move_id = roster.move->id;
   cluster_.handle_attempt_start(*this);
   cluster_.workload->prepare_attempt(*this);
 }
@@ -143,6 +144,8 @@ void SimulatedAgent::stop_attempt(const StopCause& cause) {
   attempt.stop_time = get_time();
   if (attempt.has_finalized && cause.kind == StopKind::kFailure) return;
   AttemptResult result{.exit_status = 1, .is_isolated = is_isolated && cause.failure_kind == FailureKind::kCutLink};
+  if (!cause.move || cause.move->id != attempt.frozen_move_id) attempt.frozen_move_id = 0;
+  result.move_id = attempt.frozen_move_id;
   const std::uint64_t epoch = attempt.roster.epoch;
   if (cluster_.config.has_checkpoints) membership_.report_checkpoint({epoch, static_cast<std::int64_t>(epoch)});
   if (cause.kind == StopKind::kFailure) {
@@ -192,6 +195,7 @@ void SimulatedAgent::start_ranks_within_lease() {
   if (attempt.rank_start_time || attempt.cause || !attempt.is_prepared || !attempt.lease) return;
   if (now_s < attempt.lease->start_time_s || now_s >= attempt.lease->expiry_time_s) return;
   attempt.rank_start_time = get_time();
+  attempt.frozen_move_id = 0;
   cluster_.handle_rank_start(*this);
   cluster_.workload->start_ranks(*this);
 }

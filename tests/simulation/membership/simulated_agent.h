@@ -22,6 +22,7 @@ struct AttemptRecord {
   std::optional<Lease> lease;
   bool is_lease_final = false;
   std::optional<TimePoint> rank_start_time;
+  std::uint64_t frozen_move_id = 0;  // while the ranks have not run since their images for that move
 };
 
 class SimulatedAgent : public MembershipHost {

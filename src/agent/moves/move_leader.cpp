@@ -1,0 +1,212 @@
+#include "agent/moves/move_leader.h"
+
+namespace libra {
+namespace {
+
+using Kind = FreezeObjection::Kind;
+
+constexpr Duration kProbeInterval = std::chrono::milliseconds(100);
+constexpr Duration kProbeTimeout = std::chrono::seconds(2);
+// While this node's own state shows an objection, the others are not disturbed.
+constexpr Duration kLocalRetryInterval = std::chrono::milliseconds(10);
+constexpr Duration kRoundRetryInterval = std::chrono::milliseconds(250);
+// For a socket or a child process to end, or for the ranks to finish MPI_Init.
+constexpr Duration kObjectionTimeout = std::chrono::seconds(5);
+constexpr Duration kReturnCheckInterval = std::chrono::milliseconds(500);
+
+}  // namespace
+
+MoveLeader::MoveLeader(Dependencies dependencies)
+    : dependencies_(std::move(dependencies)),
+      context_(dependencies_.context),
+      service_(dependencies_.service),
+      timer_(context_.loop, [this] { handle_timer(); }),
+      return_timer_(context_.loop, [this] { check_for_returning_host(); }) {
+  service_.set_leader(this);
+}
+
+void MoveLeader::handle_ranks_running() {
+  are_ranks_running_ = true;
+  if (context_.roster.move) release_hosts(*context_.roster.move);
+  const bool has_shared_host = context_.segments.get_nodes().front().get_configuration().placement.get_node_count() >
+                               std::ssize(context_.roster.nodes);
+  const bool has_vacancy = std::ssize(context_.roster.nodes) < context_.job.placement.get_node_count();
+  const bool has_move_failed = context_.roster.move && context_.roster.move->is_reversed();
+  if (has_shared_host && has_vacancy && !has_move_failed) return_timer_.start_after(kReturnCheckInterval);
+}
+
+// After a refusal, membership restarts the job at a checkpoint instead.
+void MoveLeader::check_for_returning_host() {
+  if (is_stopped_) return;
+  if (is_busy() || !dependencies_.membership.has_returning_host())
+    return return_timer_.start_after(kReturnCheckInterval);
+  service_.request_move({.reason = "a host stands by"}, [](const MoveResult&) {});
+}
+
+void MoveLeader::handle_decision(const std::optional<FreezeObjection>& objection) {
+  if (is_stopped_) return;
+  if (objection) return handle_objection(*objection);
+  phase_ == Phase::kPreparing ? start_round(true) : commit_move();
+}
+
+// After the commit, the members of the next attempt tell the requesters the outcome.
+void MoveLeader::stop() {
+  if (std::exchange(is_stopped_, true) || phase_ == Phase::kCommitted) return;
+  std::ranges::move(std::exchange(queue_, {}), std::back_inserter(batch_));
+  refuse_batch("the job is ending or restarting");
+}
+
+// A sender that has missed a view may also have missed the failure of its request.
+void MoveLeader::handle_request(const RequestNotice& notice) {
+  if (refusals_.contains(notice.id))
+    return service_.send_notice(notice.sender, ResultNotice{notice.id, refusals_[notice.id]});
+  const bool is_move_in_progress = phase_ == Phase::kCommitted || (context_.roster.move && !are_ranks_running_);
+  if (is_move_in_progress || notice.epoch > context_.roster.epoch) return;
+  if (is_fulfilled(notice)) return are_ranks_running_ ? confirm_request(notice) : void();
+  if (notice.epoch < context_.roster.epoch) return;
+  if (is_stopped_ || (!are_ranks_running_ && context_.roster.epoch > 1))
+    return service_.send_notice(notice.sender, ResultNotice{notice.id, {false, "the job is ending or restarting"}});
+  if (std::ranges::count(batch_, notice.id, &RequestNotice::id) +
+          std::ranges::count(queue_, notice.id, &RequestNotice::id) >
+      0)
+    return;
+  queue_.push_back(notice);
+  if (phase_ == Phase::kIdle) timer_.start_after({});
+  // Hosts with a notice of shutdown share one pause.
+  if (phase_ == Phase::kPreparing && notice.request.is_drain) dependencies_.cancel_round();
+}
+
+void MoveLeader::handle_probe_reply(const ProbeReply& reply) {
+  if (phase_ != Phase::kProbing) return;
+  conditions_.responsive_incarnations.insert(reply.incarnation);
+  if (reply.is_leaving) conditions_.objections[reply.incarnation] = "it is being drained";
+  if (std::ranges::all_of(dependencies_.membership.list_standbys(), [this](const Member& standby) {
+        return conditions_.responsive_incarnations.contains(standby.incarnation);
+      }))
+    timer_.start_after({});
+}
+
+bool MoveLeader::is_fulfilled(const RequestNotice& notice) const {
+  if (notice.request.hosts.empty()) return context_.roster.move_count > notice.move_count;
+  return !has_source_among_nodes(notice.request, context_.roster);
+}
+
+void MoveLeader::confirm_request(const RequestNotice& notice) {
+  const Roster& roster = context_.roster;
+  MoveResult result{true, "no node has to move"};
+  if (roster.move && roster.move_count > notice.move_count)
+    result = {true, roster.move->text, service_.get_last_pause_s()};
+  service_.send_notice(notice.sender, ResultNotice{notice.id, result});
+  for (const HostMove& host : notice.request.hosts) {
+    if (notice.request.is_drain) service_.send_notice(host.source, Dismissal{roster.epoch});
+  }
+}
+
+void MoveLeader::handle_timer() {
+  if (phase_ == Phase::kProbing) return probe_standbys();
+  const bool has_new_drain =
+      std::ranges::any_of(queue_, [](const RequestNotice& notice) { return notice.request.is_drain; });
+  if (phase_ == Phase::kIdle || has_new_drain) return start_batch();
+  move_ ? start_round(false) : plan_move();
+}
+
+// Drains come first, and all at once.
+void MoveLeader::start_batch() {
+  if (move_) release_hosts(*std::exchange(move_, std::nullopt));
+  std::ranges::move(queue_, std::back_inserter(batch_));
+  const auto others =
+      std::ranges::stable_partition(batch_, [](const RequestNotice& notice) { return notice.request.is_drain; });
+  const auto batch_end = std::max(others.begin(), batch_.begin() + 1);
+  queue_.assign(batch_end, batch_.end());
+  batch_.erase(batch_end, batch_.end());
+  phase_ = Phase::kProbing;
+  conditions_ = {};
+  has_expedited_save_ = false;
+  batch_time_ = Clock::now();
+  objection_time_.reset();
+  dependencies_.images.set_paused(true);
+  probe_standbys();
+}
+
+void MoveLeader::probe_standbys() {
+  bool is_complete = true;
+  for (const Member& standby : dependencies_.membership.list_standbys()) {
+    if (conditions_.responsive_incarnations.contains(standby.incarnation)) continue;
+    is_complete = false;
+    service_.send_notice(standby, StandbyProbe{dependencies_.membership.get_own_member()});
+  }
+  const bool has_timed_out = Clock::now() - batch_time_ > kProbeTimeout;
+  is_complete || has_timed_out ? plan_move() : timer_.start_after(kProbeInterval);
+}
+
+// The segments are those of the logical nodes only once the ranks run.
+void MoveLeader::plan_move() {
+  phase_ = Phase::kWaiting;
+  if (!are_ranks_running_) return handle_objection({Kind::kNotReady, "the ranks have not started"});
+  MoveRequest request = batch_.front().request;
+  for (const RequestNotice& notice : std::span(batch_).subspan(1))
+    std::ranges::copy(notice.request.hosts, std::back_inserter(request.hosts));
+  conditions_.logical_nodes = context_.segments.get_nodes().front().get_configuration().placement;
+  const storage::Outcome failure =
+      storage::capture_failure([&] { move_ = dependencies_.membership.plan_move(request, conditions_); });
+  failure ? refuse_batch(failure->text) : start_round(false);
+}
+
+void MoveLeader::start_round(bool is_handover) {
+  phase_ = Phase::kWaiting;
+  if (const std::optional<FreezeObjection> objection = dependencies_.find_local_objection())
+    return handle_objection(*objection);
+  phase_ = is_handover ? Phase::kHandingOver : Phase::kPreparing;
+  has_expedited_save_ = false;
+  dependencies_.start_round({*move_, is_handover});
+}
+
+void MoveLeader::commit_move() {
+  phase_ = Phase::kCommitted;
+  std::set<std::uint32_t>& generations = move_->continued_generations;
+  if (context_.roster.move) generations = context_.roster.move->continued_generations;
+  generations.insert(dependencies_.storage.generation);
+  generations.erase(generations.begin(), generations.lower_bound(dependencies_.storage.checkpoint_generation));
+  move_->image_delay_s = convert_to_seconds(dependencies_.images.get_time_until_image());
+  dependencies_.membership.report_cause({.text = move_->text, .failure_kind = FailureKind::kPlanned, .move = move_});
+}
+
+void MoveLeader::handle_objection(const FreezeObjection& objection) {
+  const Duration retry_interval =
+      std::exchange(phase_, Phase::kWaiting) == Phase::kWaiting ? kLocalRetryInterval : kRoundRetryInterval;
+  if (objection.host_incarnation != 0) {
+    const std::vector<Member>& nodes = context_.roster.nodes;
+    if (const auto node = std::ranges::find(nodes, objection.host_incarnation, &Member::incarnation);
+        node != nodes.end())
+      return refuse_batch(format_text("{} cannot take a further node: {}", node->host_name, objection.text));
+    conditions_.objections[objection.host_incarnation] = objection.text;
+    release_hosts(*std::exchange(move_, std::nullopt));
+    return timer_.start_after({});
+  }
+  if (objection.kind == Kind::kBusy && !std::exchange(has_expedited_save_, true)) context_.storage.expedite_save();
+  if (objection.kind != Kind::kBusy && !objection_time_) objection_time_ = Clock::now();
+  const bool has_timed_out = objection.kind == Kind::kBusy
+                                 ? Clock::now() - batch_time_ > convert_to_duration(context_.job.restart_timeout_s)
+                                 : Clock::now() - *objection_time_ > kObjectionTimeout;
+  objection.kind > Kind::kTemporary || has_timed_out ? refuse_batch(objection.text)
+                                                     : timer_.start_after(retry_interval);
+}
+
+void MoveLeader::refuse_batch(const std::string& text) {
+  for (const RequestNotice& notice : std::exchange(batch_, {}))
+    service_.send_notice(notice.sender, ResultNotice{notice.id, refusals_[notice.id] = {false, text}});
+  if (move_) release_hosts(*std::exchange(move_, std::nullopt));
+  phase_ = Phase::kIdle;
+  dependencies_.images.set_paused(false);
+  queue_.empty() ? timer_.cancel() : timer_.start_after({});
+}
+
+void MoveLeader::release_hosts(const Move& move) const {
+  for (const HostChange* change : {&move.change, &move.reversal}) {
+    for (const auto& [number, member] : change->replacements) {
+      if (std::ranges::count(context_.roster.nodes, member) == 0) service_.send_notice(member, MoveEnd{move.id});
+    }
+  }
+}
+
+}  // namespace libra

@@ -1,0 +1,23 @@
+#include "agent/moves/move_storage_state.h"
+
+#include "storage/program_file_store.h"
+
+namespace libra {
+
+// The records come first, so that an interrupted copy looks like a disk that has lost files.
+MoveStorageState describe_move_storage(int node_number, const JournalPosition& position, storage::Version version,
+                                       bool is_repairing) {
+  using storage::join_path;
+  MoveStorageState state{position.generation, storage::get_generation(version), {}, is_repairing};
+  if (version == 0) return state;
+  const std::string node_path = storage::format_node_name(node_number);
+  const std::string series_path = join_path(node_path, storage::format_series_name(position.series));
+  const std::string attempt_path = join_path(series_path, storage::format_attempt_name(position.generation));
+  const std::string checkpoint_path = storage::get_checkpoint_path(node_path, position.series, version);
+  state.checkpoint_paths = {join_path(attempt_path, storage::kAttemptFileName),
+                            join_path(checkpoint_path, storage::kCommitFileName), checkpoint_path,
+                            storage::get_program_files_path(node_path, position.series)};
+  return state;
+}
+
+}  // namespace libra

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "agent/output/journal_position.h"
+
+namespace libra {
+
+// What a move needs to know about the storage of one node.
+struct MoveStorageState {
+  std::uint32_t generation = 0;               // of this attempt
+  std::uint32_t checkpoint_generation = 0;    // 0 without a checkpoint
+  std::vector<std::string> checkpoint_paths;  // as in TransferSender::Options
+  bool is_repairing = false;
+};
+
+// `version` is that of the last checkpoint, or 0.
+MoveStorageState describe_move_storage(int node_number, const JournalPosition& position, storage::Version version,
+                                       bool is_repairing);
+
+}  // namespace libra

@@ -1,0 +1,89 @@
+#include "agent/moves/move_transfers.h"
+
+#include "agent/moves/transfer_receiver.h"
+
+namespace libra {
+namespace {
+
+constexpr Duration kInvitationInterval = std::chrono::milliseconds(100);
+
+}  // namespace
+
+MoveTransfers::Sending::Sending(MoveTransfers& transfers, Shipment shipment)
+    : transfers_(transfers),
+      receiver_(shipment.receiver),
+      invitation_{shipment.sender,
+                  shipment.job_id,
+                  shipment.epoch,
+                  shipment.move_id,
+                  draw_random_id(),
+                  ++transfers.transfer_count_,
+                  shipment.options.pass == TransferPass::kFinal},
+      stall_timeout_(shipment.stall_timeout),
+      on_finished_(std::make_shared<decltype(shipment.options.on_finished)>(std::move(shipment.options.on_finished))),
+      timer_(transfers.loop_, kInvitationInterval, [this](Duration time) { check_progress(time); }) {
+  TransferSender::Options& options = shipment.options;
+  options.link = transfers.create_link_config(shipment.job_id, invitation_.channel_id, kTransferSenderIndex, receiver_);
+  options.checkpoint_directory = transfers.checkpoint_directory_;
+  options.progress = progress_;
+  options.on_finished = [&loop = transfers.loop_, handler = std::weak_ptr(on_finished_)](const std::string& error_text,
+                                                                                         bool is_remote) {
+    loop.post([=] {
+      if (const auto on_finished = handler.lock()) (*on_finished)(error_text, is_remote);
+    });
+  };
+  transfers.send_notice_(receiver_, invitation_);
+  sender_ = transfers.thread_.create_object<TransferSender>(std::move(options));
+}
+
+void MoveTransfers::Sending::check_progress(Duration observed_time) {
+  if (!progress_->has_reply) transfers_.send_notice_(receiver_, invitation_);
+  const std::uint64_t event_count = progress_->event_count;
+  stall_time_ = std::exchange(event_count_, event_count) == event_count ? stall_time_ + observed_time : Duration();
+  if (stall_time_ < stall_timeout_) return;
+  const auto on_finished = on_finished_;
+  (*on_finished)(format_text("the transfer has stalled for {:.1f} s", convert_to_seconds(stall_time_)), true);
+}
+
+MoveTransfers::MoveTransfers(EventLoop& loop, const JobDescription& job, Listener& listener, NoticeSender send_notice)
+    : loop_(loop),
+      checkpoint_directory_(job.checkpoint_directory),
+      listener_(listener),
+      send_notice_(std::move(send_notice)) {}
+
+// Without a receiver, the sender names a stall.
+void MoveTransfers::handle_invitation(const TransferInvitation& invitation) {
+  std::uint64_t& number = invitation_numbers_[invitation.sender.incarnation];
+  if (invitation.number <= number) return;
+  number = invitation.number;
+  HeldMove& move = moves_[invitation.move_id];
+  std::shared_ptr<void>& receiver = move.receivers[invitation.sender.incarnation];
+  receiver.reset();
+  const auto hold_received_nodes = [this, id = invitation.move_id](MovedNodes nodes) {
+    loop_.post([this, id, nodes = std::make_shared<MovedNodes>(std::move(nodes))] {
+      if (moves_.contains(id)) hold_nodes(id, std::move(*nodes));
+    });
+  };
+  storage::capture_failure([&] {
+    receiver = thread_.create_object<TransferReceiver>(TransferReceiver::Options{
+        create_link_config(invitation.job_id, invitation.channel_id, kTransferReceiverIndex, invitation.sender),
+        checkpoint_directory_, move.ahead_files, hold_received_nodes});
+  });
+}
+
+void MoveTransfers::hold_nodes(std::uint64_t move_id, MovedNodes nodes) {
+  for (auto& [first_rank, node] : nodes) moves_[move_id].nodes[first_rank] = std::move(node);
+}
+
+void MoveTransfers::drop_other_moves(std::uint64_t kept_move_id) {
+  std::erase_if(moves_, [&](const auto& entry) { return entry.first != kept_move_id; });
+  for (auto& [id, move] : moves_) move = {std::move(move.nodes)};
+}
+
+LinkSetConfig MoveTransfers::create_link_config(std::uint64_t job_id, std::uint64_t channel_id, int own_index,
+                                                const Member& peer) const {
+  const Address peer_address = resolve_address(peer.address);
+  return {&listener_, {Plane::kMoveTransfer, job_id, channel_id}, own_index, {peer_address, peer_address}};
+}
+
+}  // namespace libra

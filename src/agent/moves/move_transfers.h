@@ -1,0 +1,78 @@
+// The transfers of one agent, in both directions, and the images that it holds for a move. Use it on the control
+// thread.
+#pragma once
+
+#include "agent/job_description.h"
+#include "agent/moves/move_notices.h"
+#include "agent/moves/transfer_sender.h"
+#include "agent/moves/transfer_thread.h"
+#include "process/observer_timer.h"
+
+namespace libra {
+
+class MoveTransfers {
+ public:
+  using NoticeSender = std::function<void(const Member& recipient, const MoveNotice&)>;
+
+  struct Shipment {
+    Member sender;
+    Member receiver;
+    std::uint64_t job_id = 0;
+    std::uint64_t epoch = 0;
+    std::uint64_t move_id = 0;
+    TransferSender::Options options;  // without the link, the directory and the progress
+    Duration stall_timeout{};
+  };
+
+  // A transfer runs for as long as this exists. Its handler runs on the control loop, and may destroy it.
+  class Sending {
+   public:
+    Sending(MoveTransfers& transfers, Shipment shipment);
+
+    std::uint64_t get_sent_byte_count() const { return progress_->sent_byte_count; }
+
+   private:
+    void check_progress(Duration observed_time);
+
+    MoveTransfers& transfers_;
+    Member receiver_;
+    TransferInvitation invitation_;
+    Duration stall_timeout_;
+    std::shared_ptr<decltype(TransferSender::Options::on_finished)> on_finished_;
+    std::shared_ptr<TransferProgress> progress_ = std::make_shared<TransferProgress>();
+    std::uint64_t event_count_ = 0;
+    Duration stall_time_{};
+    std::shared_ptr<void> sender_;
+    ObserverTimer timer_;
+  };
+
+  MoveTransfers(EventLoop& loop, const JobDescription& job, Listener& listener, NoticeSender send_notice);
+
+  void handle_invitation(const TransferInvitation& invitation);
+  void hold_nodes(std::uint64_t move_id, MovedNodes nodes);
+  const MovedNodes& get_nodes(std::uint64_t move_id) { return moves_[move_id].nodes; }
+  void drop_move(std::uint64_t move_id) { moves_.erase(move_id); }
+  // Ends all incoming transfers. 0 keeps no move.
+  void drop_other_moves(std::uint64_t kept_move_id);
+
+ private:
+  struct HeldMove {
+    MovedNodes nodes;
+    std::shared_ptr<std::map<int, FileDescriptor>> ahead_files = std::make_shared<std::map<int, FileDescriptor>>();
+    std::map<std::uint64_t, std::shared_ptr<void>> receivers;  // by the sender's incarnation
+  };
+
+  LinkSetConfig create_link_config(std::uint64_t job_id, std::uint64_t channel_id, int own_index,
+                                   const Member& peer) const;
+
+  EventLoop& loop_;
+  std::string checkpoint_directory_;
+  Listener& listener_;
+  NoticeSender send_notice_;
+  std::uint64_t transfer_count_ = 0;
+  std::map<std::uint64_t, std::uint64_t> invitation_numbers_;  // the last one of each sender, by its incarnation
+  TransferThread thread_;
+  std::map<std::uint64_t, HeldMove> moves_;  // by id
+};
+
+}  // namespace libra

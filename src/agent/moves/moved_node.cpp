@@ -1,0 +1,70 @@
+#include "agent/moves/moved_node.h"
+
+#include <fcntl.h>
+
+#include "agent/images/segment_image.h"
+#include "storage/composite_file.h"
+
+namespace libra {
+namespace {
+
+template <typename Visit>
+void visit_nodes(const MovedNodes& nodes, int first_rank, int rank_count, const Visit& visit) {
+  for (int rank = first_rank; rank < first_rank + rank_count;) {
+    const auto node = nodes.find(rank);
+    if (node == nodes.end()) throw_error(ErrorClass::kOther, "it lacks the image of rank {}", rank);
+    visit(rank, node->second);
+    rank += static_cast<int>(node->second.processes.size());
+  }
+}
+
+}  // namespace
+
+ProcessImageFile duplicate_process_file(const FileDescriptor& file, std::uint64_t offset, std::uint64_t byte_count) {
+  return {FileDescriptor(check_system_call(::fcntl(file.get(), F_DUPFD_CLOEXEC, 0), "duplicate the file of an image")),
+          offset, byte_count};
+}
+
+MovedNode MovedNode::duplicate() const {
+  MovedNode copy{record};
+  for (const ProcessImageFile& process : processes)
+    copy.processes.push_back(duplicate_process_file(process.file, process.offset, process.byte_count));
+  return copy;
+}
+
+MovedNodes split_captured_image(CapturedImage image, int first_rank, std::vector<MovedOutput> outputs) {
+  MovedNodes nodes;
+  int end_index = static_cast<int>(image.processes.size());
+  for (auto entry = image.nodes.rbegin(); entry != image.nodes.rend(); end_index = (entry++)->first) {
+    auto record =
+        std::make_shared<NodeRecord>(NodeRecord{std::move(entry->second.state), std::move(entry->second.segment)});
+    MovedNode& node = nodes[first_rank + entry->first];
+    for (int local_index = entry->first; local_index < end_index; ++local_index) {
+      record->outputs.push_back(std::move(outputs[local_index]));
+      node.processes.push_back(std::move(image.processes[local_index]));
+    }
+    node.record = std::move(record);
+  }
+  return nodes;
+}
+
+LoadedImage load_moved_nodes(const MovedNodes& nodes, int first_rank, int rank_count) {
+  LoadedImage image;
+  visit_nodes(nodes, first_rank, rank_count, [&](int, const MovedNode& node) {
+    std::ranges::move(node.duplicate().processes, std::back_inserter(image.processes));
+    image.states.push_back(node.record->state);
+    image.segments.push_back(restore_segment(*storage::create_memory_part(node.record->segment).file));
+  });
+  return image;
+}
+
+std::map<int, std::shared_ptr<const MovedOutput>> list_moved_outputs(const MovedNodes& nodes, int first_rank,
+                                                                     int rank_count) {
+  std::map<int, std::shared_ptr<const MovedOutput>> outputs;
+  visit_nodes(nodes, first_rank, rank_count, [&](int rank, const MovedNode& node) {
+    for (const MovedOutput& output : node.record->outputs) outputs[rank++] = {node.record, &output};
+  });
+  return outputs;
+}
+
+}  // namespace libra

@@ -1,0 +1,49 @@
+// What a move carries of one logical node. Unlike a checkpoint it stays in memory, and serves one attempt.
+#pragma once
+
+#include "agent/images/image_output.h"
+#include "agent/images/node_image.h"
+
+namespace libra {
+
+// What the ranks' files need on the new host.
+struct MovedOutput {
+  Bytes section;  // see storage/output_record.h; may be empty
+  // Set for a rank that makes checkpoint calls, and so follows its own files: those that it has changed in the attempt.
+  std::optional<std::set<std::string>> changed_paths;
+
+  LIBRA_FIELDS(section, changed_paths)
+};
+
+// Throws Error.
+ProcessImageFile duplicate_process_file(const FileDescriptor& file, std::uint64_t offset, std::uint64_t byte_count);
+
+// All but the processes.
+struct NodeRecord {
+  NodeState state;
+  Bytes segment;
+  std::vector<MovedOutput> outputs;  // in rank order
+
+  LIBRA_FIELDS(state, segment, outputs)
+};
+
+struct MovedNode {
+  std::shared_ptr<const NodeRecord> record;
+  std::vector<ProcessImageFile> processes;  // in rank order
+
+  // Throws Error.
+  MovedNode duplicate() const;
+};
+
+using MovedNodes = std::map<int, MovedNode>;  // by first rank
+
+// `outputs` is by local index.
+MovedNodes split_captured_image(CapturedImage image, int first_rank, std::vector<MovedOutput> outputs);
+
+// Both take the nodes of `rank_count` ranks from `first_rank` on, and throw Error if one is missing.
+LoadedImage load_moved_nodes(const MovedNodes& nodes, int first_rank, int rank_count);
+// By rank.
+std::map<int, std::shared_ptr<const MovedOutput>> list_moved_outputs(const MovedNodes& nodes, int first_rank,
+                                                                     int rank_count);
+
+}  // namespace libra

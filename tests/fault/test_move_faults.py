@@ -1,0 +1,155 @@
+"""A failure at any moment of a move costs at most the steps since the last checkpoint."""
+
+import signal
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import pytest
+
+from support.agent_events import AgentEvents
+from support.image_job import needs_images, read_job_id
+from support.join_job import JoinJob
+from support.moves import check_no_step_repeats, check_rank_files, drain_hosts, start_drain
+from support.paths import get_program_path, get_tool_path
+from support.processes import send_signal_if_alive
+from support.waiting import wait_until
+
+pytestmark = needs_images
+
+MOMENTS = {"preparation": ("capture", "scan"), "handover": ("capture", "final"), "restore": ("epoch", "2")}
+
+
+@pytest.mark.parametrize("moment", MOMENTS)
+@pytest.mark.parametrize("victim", ["old_host", "new_host", "node_0", "rank"])
+def test_kill_during_a_move(image_job, moment, victim):
+    job = image_job.start("--spare-nodes", 1, features=["files", "lines", "large"], ranks=4, interval_s=3600)
+    job.wait_for_output("step 3\n")
+    image_job.events.wait_for_connections(3, 1)
+    assert image_job.run_tool("save").exit_status == 0
+    agents = image_job.list_agents_by_rank()
+    (spare,) = set(dict(image_job.events.list_events("epoch"))) - set(agents)
+    pid = {"old_host": agents[2], "new_host": spare, "node_0": agents[0], "rank": job.find_rank(3).pid}[victim]
+    drain = start_drain(image_job.runner, image_job.find_job_id(), "node-1")
+    name, value = MOMENTS[moment]
+    wait_until(lambda: any(event[1] == value for event in image_job.events.list_events(name)), moment)
+    send_signal_if_alive(pid, signal.SIGKILL)
+    drain.wait()
+    job.wait_for_output("\nstep ", job.read_stdout().count("\nstep ") + 3)
+    result = image_job.finish()
+    assert result.stdout.count("started\n") == 1
+    if victim == "new_host" and moment == "preparation" and "restarting" not in result.stderr:
+        check_no_step_repeats(result.stdout, result.stderr)
+
+
+@dataclass
+class MovingJob(JoinJob):
+    """Each host can have bind mounts of its own, as pairs of a source and a target."""
+
+    events: AgentEvents | None = None
+    mounts: dict[int, tuple[Path, Path]] = field(default_factory=dict)
+
+    def start_command(self, host, *command):
+        if host in self.mounts:
+            script = 'mount --bind "$1" "$2"; cd work; shift 2; exec "$@"'
+            command = ("unshare", "-Urm", "sh", "-ec", script, "sh", *self.mounts[host], *command)
+        super().start_command(host, *command)
+
+    def start_model(self, node_count, spare_count, *features):
+        """Returns the job's id."""
+        (self.directory / "work").mkdir(exist_ok=True)
+        model = (get_program_path("unported_model"), self.directory / "work", "files", "lines", *features)
+        self.start_hosts(node_count, spare_count, "-ppn", 1, "--checkpoint-interval", 3600, *model)
+        self.wait_for_output("step 3\n")
+        self.events.wait_for_members(node_count + spare_count)
+        return read_job_id(self.jobs[0].find_rank(0).parent_pid)
+
+    def wait_for_steps(self):
+        self.wait_for_output("\nstep ", self.read_stdout().count("\nstep ") + 3)
+
+    def kill_rank_on(self, host):
+        (process,) = self.list_rank_processes(host)
+        send_signal_if_alive(process.pid, signal.SIGKILL)
+
+    def list_rank_processes(self, host):
+        """A rank that has moved has the environment, and so the marker, of its first host."""
+        pids = {process.pid for process in self.jobs[host].list_processes() if "LIBRA_RANK" not in process.environment}
+        processes = [process for job in self.all_jobs for process in job.list_processes()]
+        return [process for process in processes if "LIBRA_RANK" in process.environment and process.parent_pid in pids]
+
+    def finish(self, hosts, directories=("work",)):
+        self.wait_for_steps()
+        for name in directories:
+            (self.directory / name / "finish").touch()
+        self.wait_for_success(hosts)
+
+
+@pytest.fixture
+def job(runner, tmp_path, rendezvous, key_file, agent_events):
+    return MovingJob(runner, tmp_path, rendezvous, key_file, events=agent_events)
+
+
+@pytest.fixture
+def _needs_mounts(runner, tmp_path):
+    if runner.run_command("unshare", "-Urm", "mount", "--bind", tmp_path, tmp_path).exit_status != 0:
+        pytest.skip("mount namespaces are unavailable")
+
+
+def test_checkpoint_survives_the_disks_of_all_drained_hosts(job):
+    job_id = job.start_model(4, 3)
+    assert job.runner.run_command(get_tool_path("libra"), "save", job_id).exit_status == 0
+    drain_hosts(job.runner, job_id, "node-0", "node-1", "node-3")
+    for host in (0, 1, 3):
+        assert job.jobs[host].process.wait(60) == 75
+        assert "this host has been drained" in job.jobs[host].read_stderr()
+        job.erase_disk(host)
+    job.kill_rank_on(2)
+    job.wait_for_output("resuming from image 1")
+    job.finish([2, 4, 5, 6])
+    check_rank_files(job.directory / "work", job.read_stdout())
+    assert job.read_stdout().count("started\n") == 1
+
+
+def test_host_that_returns_gets_its_node_back(job):
+    job_id = job.start_model(3, 0)
+    drain_hosts(job.runner, job_id, "node-1")
+    job.jobs[1].process.wait(60)
+    job.start_host(1)
+    job.wait_for_output("node 1 moves to", 3)
+    job.finish([0, 1, 2])
+    check_no_step_repeats(job.read_stdout(), job.read_stderr())
+
+
+@pytest.mark.usefixtures("_needs_mounts")
+def test_refused_restore_returns_the_node_to_its_old_host(job):
+    job.mounts[2] = (Path("/bin/true"), get_program_path("unported_model"))
+    result = start_drain(job.runner, job.start_model(2, 1), "node-1").wait()
+    assert result.exit_status == 1 and "cannot restore its ranks: rank 1: " in result.stderr
+    assert "unported_model" in result.stderr
+    job.finish([0, 1, 2])
+    check_no_step_repeats(job.read_stdout(), job.read_stderr())
+
+
+@pytest.mark.usefixtures("_needs_mounts")
+@pytest.mark.parametrize("restart", ["none", "from_start", "from_later_checkpoint"])
+@pytest.mark.parametrize("features", [(), ("own_saves",)], ids=["images", "own_saves"])
+def test_files_on_the_old_host_follow_their_rank(job, restart, features):
+    if features and restart == "from_start":
+        pytest.skip("the program saves before the move")
+    names = [f"host{host}" for host in range(3)]
+    for host, name in enumerate(names):
+        (job.directory / name).mkdir()
+        job.mounts[host] = (job.directory / name, job.directory / "work")
+    job_id = job.start_model(2, 1, *features)
+    drain_hosts(job.runner, job_id, "node-1")
+    job.wait_for_steps()
+    if restart == "from_later_checkpoint" and features:
+        job.events.wait_for_checkpoint(1, job.read_stdout().count("\nstep ") + 100)
+    elif restart == "from_later_checkpoint":
+        assert job.runner.run_command(get_tool_path("libra"), "save", job_id).exit_status == 0
+    if restart != "none":
+        job.kill_rank_on(0)
+        job.wait_for_output("resuming from" if restart == "from_later_checkpoint" else "started\n", 2)
+    job.finish([0, 2], names)
+    assert (job.directory / "host2" / "rank-1.txt").exists()
+    for name in ("host0", "host2"):
+        check_rank_files(job.directory / name, job.jobs[0].read_stdout())

@@ -1,0 +1,40 @@
+// Moves the nodes of a SimulatedJob at random times. Membership plans and decides each move, and storage recovers after
+// it. The rounds among the nodes are reduced to their effects: all ranks freeze, and the checkpoint files are copied.
+//
+// It checks that ranks continue from a move only if no rank has run since its freeze.
+#pragma once
+
+#include "simulation/job/fault_injector.h"
+
+namespace libra::simulation {
+
+class MoveDriver {
+ public:
+  // `on_freeze` gets the hosts of the move, and the time until it is committed.
+  using FreezeHandler = std::function<void(const std::vector<int>& hosts, Duration transfer_time)>;
+
+  MoveDriver(SimulatedJob& job, Coverage& coverage, int move_count, FreezeHandler on_freeze);
+
+  // Whether a host has got files for a move that never began an attempt. Membership need not know of those.
+  bool has_unused_copy() const { return started_epochs_.size() < leaders_.size(); }
+
+ private:
+  void schedule_move();
+  SimulatedNode* find_leader() const;
+  void start_move();
+  std::optional<Move> plan_move(SimulatedNode& leader);
+  bool copy_checkpoint_files(SimulatedNode& leader, const Move& move);
+  void finish_transfer(SimulatedNode& leader, Move move, bool has_copied);
+  void handle_rank_start(const SimulatedNode& node);
+  SimulatedAgent* find_reachable_agent(const Member& member, int source_host) const;
+
+  SimulatedJob& job_;
+  Scheduler& random_;
+  Coverage& coverage_;
+  int remaining_count_;
+  FreezeHandler on_freeze_;
+  std::map<std::uint64_t, const SimulatedNode*> leaders_;  // by move id
+  std::map<std::uint64_t, std::uint64_t> started_epochs_;  // likewise
+};
+
+}  // namespace libra::simulation
