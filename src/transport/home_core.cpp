@@ -10,6 +10,15 @@ namespace {
 constexpr Duration kCheckInterval = std::chrono::milliseconds(1);
 constexpr Duration kOversubscribedCheckInterval = std::chrono::milliseconds(10);
 
+bool have_ranks_distinct_cores(const NodeSegment& segment, cpu_set_t free_cores) {
+  for (int index = 0; index < segment.get_local_rank_count(); ++index) {
+    const int core = segment.get_rank_status(index).core_number - 1;
+    if (core < 0 || !CPU_ISSET(core, &free_cores)) return false;
+    CPU_CLR(core, &free_cores);
+  }
+  return true;
+}
+
 }  // namespace
 
 // A rank that is bound, or limited by a CPU quota, has another core count than the node and is left alone.
@@ -26,7 +35,9 @@ HomeCore::HomeCore(const NodeSegment& segment, int local_index)
       is_whole_job ? segment.get_configuration().placement.get_rank_count() : segment.get_local_rank_count();
   const int rank_index = local_index + (is_whole_job ? segment.get_first_rank() : 0);
   is_assigned_ = rank_count >= core_count;
-  if (is_assigned_) publish_core(select_core(allowed, 0, rank_index * core_count / rank_count));
+  // The ranks adopt a new policy at different times. Homes that have been exchanged stay, or two could end up equal.
+  const bool keeps_home = rank_count == core_count && have_ranks_distinct_cores(segment, allowed);
+  if (is_assigned_ && !keeps_home) publish_core(select_core(allowed, 0, rank_index * core_count / rank_count));
   check_core(Clock::now());
 }
 
