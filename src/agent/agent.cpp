@@ -169,6 +169,7 @@ class Agent : public MembershipHost {
       if (const auto* report = std::get_if<SignalReport>(&value)) return signal_scope_.handle_report(*report);
       if (const auto* delivery = std::get_if<SignalDelivery>(&value)) return signal_scope_.handle_delivery(*delivery);
       if (const auto* move = std::get_if<MoveNotice>(&value)) return moves_.handle_notice(*move);
+      if (const auto* speed = std::get_if<SpeedNotice>(&value)) return slow_hosts_.handle_notice(*speed);
       if (const auto* host = std::get_if<HostNotice>(&value)) {
         const std::optional<std::string> warning = compare_hosts(*host, {get_host_name(), read_host_fingerprint()});
         return warning ? send_to_launcher(Diagnostic{*warning}) : void();
@@ -215,6 +216,15 @@ class Agent : public MembershipHost {
                   post_attempt_command([this] { attempt_ ? attempt_->report_result_if_complete() : void(); });
                 },
             .drain_host = std::bind_front(&Agent::drain_host, this)};
+  }
+
+  SlowHostService::Handlers create_slow_host_handlers() {
+    return {[this](const Member& recipient, const SpeedNotice& notice) {
+              membership_->send_notice(recipient, encode(Notice(notice)));
+            },
+            [this] { return membership_->get_own_member(); },
+            [this](const std::string& text) { send_to_launcher(Diagnostic{text}); },
+            [this](const std::string& speed) { event_log_.record_event("speed", speed); }};
   }
 
   MoveService::Handlers create_move_handlers() {
@@ -310,11 +320,12 @@ class Agent : public MembershipHost {
     const auto print_diagnostic = [this](const std::string& text) { send_to_launcher(Diagnostic{text}); };
     first_attempt_time_ = std::min(first_attempt_time_, Clock::now());
     try {
-      attempt_.emplace(AgentContext{loop_, job_, listener_, *membership_, *processes_, storage, print_diagnostic,
-                                    std::bind_front(&Agent::leave_job, this), first_attempt_time_,
-                                    std::bind_front(&Agent::report_pending_output, this), journal_, output_sync_,
-                                    [this] { send_to_launcher(FinalImageNotice()); }, stop_scheduler_, moves_},
-                       roster, node_index);
+      attempt_.emplace(
+          AgentContext{loop_, job_, listener_, *membership_, *processes_, storage, print_diagnostic,
+                       std::bind_front(&Agent::leave_job, this), first_attempt_time_,
+                       std::bind_front(&Agent::report_pending_output, this), journal_, output_sync_,
+                       [this] { send_to_launcher(FinalImageNotice()); }, stop_scheduler_, moves_, slow_hosts_},
+          roster, node_index);
       if (is_suspended_) attempt_->get_ranks().send_signal(SIGSTOP, true);
     } catch (const Error& error) {
       membership_->report_cause(
@@ -408,6 +419,7 @@ class Agent : public MembershipHost {
   JobJournal journal_{loop_};
   StopScheduler stop_scheduler_{loop_, job_, create_stop_handlers()};
   MoveService moves_{loop_, job_, listener_, create_move_handlers()};
+  SlowHostService slow_hosts_{loop_, job_, moves_, create_slow_host_handlers()};
   bool is_drained_ = false;
   bool is_checkpoint_known_ = false;
   bool is_standing_by_ = true;  // until the first attempt

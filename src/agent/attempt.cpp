@@ -58,7 +58,8 @@ Attempt::Attempt(const AgentContext& agent, Roster roster, int node_index)
       journal_(agent.loop, agent.job, agent.journal, node_index, create_journal_handlers()),
       ranks_(agent.loop, agent.job, roster_, segments_, agent.processes, create_rank_handlers()),
       deadlock_service_(agent.loop, segments_, links_, create_deadlock_handlers()),
-      progress_service_(agent.loop, segments_, convert_to_duration(agent.job.progress_timeout_s),
+      progress_service_({agent.loop, agent.job, segments_, agent.processes, agent.slow_hosts,
+                         std::bind_front(&AttemptProfiler::record_slow_host, &profiler_)},
                         create_progress_handlers()),
       balance_service_(agent.loop, segments_, agent.processes, agent.job.balance),
       save_pacer_(agent.loop, agent.job, segments_,
@@ -462,6 +463,8 @@ void Attempt::handle_rank_message(int local_index, ControlMessage message) {
 }
 
 void Attempt::handle_ranks_ended(AttemptResult result) {
+  progress_service_.stop();
+  balance_service_.stop();
   // The agent keeps the staging files for the ranks of the next attempt, whose resident size includes them.
   const std::uint64_t staging_size = segments_.get_local_rank_count() * checkpoint_.median_shard_size;
   result.memory = {agent_.processes.size_meter.get_peak_size(), measure_available_memory() + staging_size};

@@ -28,7 +28,7 @@
 namespace libra {
 
 // What agents broadcast or send to one. A StopCause is a rank's exit before MPI_Init.
-using Notice = std::variant<StopCause, SignalReport, SignalDelivery, HostNotice, MoveNotice>;
+using Notice = std::variant<StopCause, SignalReport, SignalDelivery, HostNotice, MoveNotice, SpeedNotice>;
 
 // The parts of the agent that outlive an attempt.
 struct AgentContext {
@@ -48,6 +48,7 @@ struct AgentContext {
   std::function<void()> report_final_image;  // see FinalImageNotice
   StopScheduler& stop_scheduler;
   MoveService& moves;
+  SlowHostService& slow_hosts;
 };
 
 class Attempt {

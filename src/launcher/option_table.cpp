@@ -185,6 +185,15 @@ void define_recovery_options(CLI::App& parser, CommandLine& command) {
   parser.add_flag_callback(
       "--requeue-on-batch-host-loss", [&command] { command.should_release_allocation = true; },
       "Requeue the Slurm job if it stops or fails after the loss of this host");
+  add_text(parser, "--slow-hosts", "ACTION",
+           "What to do about a host that is slower than the others: move, warn or ignore [move]",
+           [&job](const std::string& text) {
+             const std::map<std::string, SlowHostMode> modes{
+                 {"move", SlowHostMode::kMove}, {"warn", SlowHostMode::kWarn}, {"ignore", SlowHostMode::kIgnore}};
+             if (!modes.contains(text))
+               throw_error(ErrorClass::kArgument, "--slow-hosts={} is not move, warn or ignore", text);
+             job.slow_host_mode = modes.at(text);
+           });
   add_seconds(parser, "--grace-period", "Time for survivors to exit", 0, job.grace_period_s);
   add_seconds(parser, "--join-timeout", "Time for all nodes to join", 0, job.join_timeout_s);
   add_seconds(parser, "--restart-timeout", "Time for lost nodes to be replaced", 0, job.restart_timeout_s);

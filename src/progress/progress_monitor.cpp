@@ -13,10 +13,12 @@ constexpr std::size_t kMaxRankListLength = 120;
 
 }  // namespace
 
-ProgressMonitor::ProgressMonitor(const Placement& placement, int node_index, Duration timeout, Handlers handlers)
+ProgressMonitor::ProgressMonitor(const Placement& placement, int node_index, Duration timeout, Handlers handlers,
+                                 SlowHostMode slow_host_mode)
     : placement_(placement),
       timeout_(timeout),
       handlers_(std::move(handlers)),
+      slow_host_mode_(slow_host_mode),
       meter_(node_index, placement.get_first_rank(node_index), placement.get_local_rank_count(node_index)) {
   if (node_index == 0) detector_.emplace(placement);
 }
@@ -30,6 +32,8 @@ void ProgressMonitor::record_samples(std::span<const RankSample> samples, Durati
   for (const auto& [index, child_summary] : child_summaries_) summary.merge(child_summary);
   if (!detector_) return handlers_.send_to_parent(summary);
   report_findings(detector_->check_summary(summary, elapsed_time));
+  if (slow_host_mode_ != SlowHostMode::kIgnore && handlers_.on_recent_loads)
+    handlers_.on_recent_loads(summary.recent_loads);
 }
 
 // `ranks` is ascending.
@@ -52,10 +56,11 @@ void ProgressMonitor::report_findings(const DelayFindings& findings) const {
         format_rank_list(ranks, kMaxRankListLength), format_nodes_of_ranks(ranks),
         timeout_ > Duration::zero() ? "" : "; if that is no serial phase, --progress-timeout limits it"));
   }
+  if (slow_host_mode_ == SlowHostMode::kIgnore) return;
   for (const auto& [load, median_busy_percent] : findings.slow_nodes) {
     handlers_.on_note(format_text(
         "note: the job waits for {} on {}, busy for {}% of the last {:g} s against {}% on the median node; that host "
-        "is slower, or those ranks poll or have more work",
+        "is slower, or those ranks have more work",
         format_rank_list(load.ranks, kMaxRankListLength), handlers_.format_node(load.node_index), load.busy_percent,
         convert_to_seconds(kProgressWindow), median_busy_percent));
   }

@@ -9,6 +9,7 @@
 
 #include "progress/delay_detector.h"
 #include "progress/progress_meter.h"
+#include "progress/slow_host_mode.h"
 
 namespace libra {
 
@@ -20,10 +21,12 @@ class ProgressMonitor {
     std::function<std::string(int node_index)> format_node;  // as "node 2 (HOST)"
     std::function<void(const std::string& text)> on_note;
     std::function<void(const std::vector<int>& ranks, const std::string& text)> on_timeout;
+    std::function<void(const RecentLoads& loads)> on_recent_loads;  // may be empty
   };
 
   // A zero `timeout` disables on_timeout.
-  ProgressMonitor(const Placement& placement, int node_index, Duration timeout, Handlers handlers);
+  ProgressMonitor(const Placement& placement, int node_index, Duration timeout, Handlers handlers,
+                  SlowHostMode slow_host_mode = SlowHostMode::kWarn);
 
   void record_samples(std::span<const RankSample> samples, Duration interval);
   void record_wait(int local_index) { meter_.record_wait(local_index); }
@@ -36,6 +39,7 @@ class ProgressMonitor {
   Placement placement_;
   Duration timeout_;
   Handlers handlers_;
+  SlowHostMode slow_host_mode_;
   ProgressMeter meter_;
   std::optional<DelayDetector> detector_;  // on node 0
   std::map<int, ProgressSummary> child_summaries_;

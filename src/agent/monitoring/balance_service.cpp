@@ -123,7 +123,6 @@ void BalanceService::swap_cores(const CoreSwap& swap, pid_t first_pid, pid_t sec
   first.core_number = second.core_number.exchange(first.core_number);
   move_to_core(swap.first.core, second_pid);
   move_to_core(swap.second.core, first_pid);
-  ++swap_count_;
 }
 
 }  // namespace libra

@@ -20,7 +20,7 @@ class BalanceService {
   BalanceService(EventLoop& loop, const HostSegments& segments, const RankProcesses& processes,
                  BalanceSettings settings);
 
-  std::uint64_t get_swap_count() const { return swap_count_; }
+  void stop() { timer_.cancel(); }
 
  private:
   struct Rank {
@@ -51,7 +51,6 @@ class BalanceService {
   TimePoint active_end_time_;
   TimePoint next_check_time_;
   bool are_ranks_movable_ = false;
-  std::atomic<std::uint64_t> swap_count_ = 0;
   Timer timer_;
   CoreRendezvous rendezvous_;  // last, because its threads use the other members
 };

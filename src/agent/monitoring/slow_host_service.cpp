@@ -1,0 +1,118 @@
+#include "agent/monitoring/slow_host_service.h"
+
+#include <algorithm>
+
+#include "balance/speed_probe.h"
+
+namespace libra {
+
+SlowHostService::SlowHostService(EventLoop& loop, const JobDescription& job, MoveService& moves, Handlers handlers)
+    : loop_(loop), job_(job), moves_(moves), handlers_(std::move(handlers)) {}
+
+void SlowHostService::handle_notice(const SpeedNotice& notice) {
+  if (const auto* request = std::get_if<SpeedRequest>(&notice)) return start_measurement(*request);
+  const auto& reply = std::get<SpeedReply>(notice);
+  policy_.record_speed(reply.incarnation, reply.speed);
+}
+
+// A spare that gets a node needs its cores.
+void SlowHostService::start_node(NodeHandlers handlers) {
+  measurement_thread_.request_stop();
+  node_ = std::move(handlers);
+}
+
+void SlowHostService::record_samples(std::span<const RankSample> samples) {
+  is_loaded_ = 2 * std::ranges::count(samples, false, &RankSample::is_waiting) >= std::ssize(samples);
+}
+
+// A host that cannot measure does not answer, and so is neither left nor chosen.
+void SlowHostService::start_measurement(const SpeedRequest& request) {
+  if (is_measuring_) return;
+  SpeedProbeOptions options{kSpeedMeasurementDuration, request.rank_count, {}, [this] { return is_loaded_.load(); }};
+  if (node_) options.rank_pids = node_->list_rank_pids();
+  if (options.rank_pids.empty() != request.is_for_spare) return;
+  const auto measure = [this, options, sender = request.sender](const std::stop_token& stop) {
+    HostSpeed speed{.hardware_id = read_hardware_id()};
+    try {
+      speed.speed = measure_host_speed(options, stop);
+    } catch (const std::exception&) {
+      speed.speed = 0;
+    }
+    is_measuring_ = false;
+    loop_.post([this, sender, speed] {
+      handlers_.record_measurement(format_text("{:.0f}", speed.speed));
+      handlers_.send_notice(sender, SpeedReply{handlers_.get_own_member().incarnation, speed});
+    });
+  };
+  try {
+    is_measuring_ = true;
+    measurement_thread_ = std::jthread(measure);
+  } catch (const std::system_error&) {
+    is_measuring_ = false;
+  }
+}
+
+void SlowHostService::check_loads(const RecentLoads& loads) {
+  if (!node_ || is_move_pending_ || loads.node_counts.empty()) return;
+  if (moves_.get_roster().epoch != policy_epoch_) adopt_roster(moves_.get_roster());
+  std::vector<HostId> spares;
+  if (job_.slow_host_mode == SlowHostMode::kMove && !job_.checkpoint_directory.empty() && job_.max_restarts > 0 &&
+      !moves_.is_busy())
+    std::ranges::transform(moves_.get_spares(), std::back_inserter(spares), &Member::incarnation);
+  const SlowHostActions actions = policy_.check_loads(loads, spares, Clock::now());
+  for (const HostId host : actions.hosts_to_measure) request_speed(host);
+  for (const SlowHost& slow_host : actions.hosts_to_name) {
+    const SlowHostProfile host = describe_host(slow_host);
+    handlers_.print_diagnostic(
+        format_text("warning: the host of node {} ({}) has {:.0f}% of the others' speed, and the job waits for it",
+                    host.node_number, host.host_name, 100 * host.relative_speed));
+    if (node_) node_->on_slow_host(host);
+  }
+  if (!actions.moves.empty()) request_moves(actions.moves);
+}
+
+void SlowHostService::adopt_roster(const Roster& roster) {
+  policy_epoch_ = roster.epoch;
+  node_indices_.clear();
+  max_rank_count_ = 0;
+  std::vector<HostId> nodes;
+  for (int index = 0; index < std::ssize(roster.nodes); ++index) {
+    node_indices_[nodes.emplace_back(roster.nodes[index].incarnation)] = index;
+    max_rank_count_ = std::max(max_rank_count_, roster.placement.get_local_rank_count(index));
+  }
+  policy_.set_nodes(std::move(nodes));
+  if (roster.move && !roster.move->is_reversed() && moves_.get_last_pause_s() > 0)
+    policy_.record_pause(moves_.get_last_pause_s());
+}
+
+void SlowHostService::request_speed(HostId host) const {
+  const auto node = node_indices_.find(host);
+  const bool is_spare = node == node_indices_.end();
+  const Member& recipient = is_spare ? *std::ranges::find(moves_.get_spares(), host, &Member::incarnation)
+                                     : moves_.get_roster().nodes[node->second];
+  handlers_.send_notice(recipient, SpeedRequest{handlers_.get_own_member(), max_rank_count_, is_spare});
+}
+
+void SlowHostService::request_moves(const std::vector<PlannedMove>& moves) {
+  MoveRequest request{.reason = "--slow-hosts move"};
+  for (const PlannedMove& move : moves) {
+    request.hosts.push_back({moves_.get_roster().nodes[move.source.node_index],
+                             *std::ranges::find(moves_.get_spares(), move.spare, &Member::incarnation)});
+    if (node_) node_->on_slow_host(describe_host(move.source));
+  }
+  is_move_pending_ = true;
+  moves_.request_move(std::move(request), [this](const MoveResult& result) {
+    is_move_pending_ = false;
+    if (result.has_succeeded) return;
+    policy_.record_refusal(Clock::now());
+    if (std::exchange(last_refusal_, result.text) != result.text)
+      handlers_.print_diagnostic("warning: the job cannot leave its slow hosts: " + result.text);
+  });
+}
+
+SlowHostProfile SlowHostService::describe_host(const SlowHost& host) const {
+  const Roster& roster = moves_.get_roster();
+  return {roster.nodes[host.node_index].host_name, roster.node_numbers[host.node_index], host.relative_speed};
+}
+
+}  // namespace libra
