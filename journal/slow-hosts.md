@@ -34,4 +34,7 @@ The constants come from one trace of 270 s; the thresholds for a slow host and f
 - With a horizon that grows without limit, noise alone moved a node to an equally slow spare after 30 minutes. A spare must now be 1.3 times as fast, in two measurements.
 - The step was first estimated as the 10-norm of the loads. On 1,024 nodes that hid a host at half speed for 64 s. The exponent now grows with the logarithm of the node count.
 
+On real processes, a host whose one core was shared with seven busy processes was named and left about 22 s after the start. Half speed has been shown only in the simulation, and the kernel has not been
+compared with traces of real machines.
+
 **Not covered.** A job of one node has nothing to compare with. A host whose memory bus is contended, but whose cores are not, looks fast. The policy does not know when the job will end.
