@@ -64,3 +64,25 @@ takes a notice, a pull and the data, as many hops as a rendezvous.
 - The initial allowance for another node is still a share of 1 MiB, at least 256 B. Only the first message of a pair notices that.
 - Nothing here has run on more than 512 ranks or on a real network. The gather window of 1,024 and the divided alltoall are unmeasured at their intended size.
 - A direct link still copies each fragment for retransmission, except in large eager sends, so 1 MiB faces over loopback take 1.5 to 1.8 times Open MPI's time.
+
+## A second pass
+
+`dense-nodes.md` has the incast's window. These are medians of three alternating runs on an idle 32-core machine, in ms:
+
+| Case | b15c303 | Now | Open MPI |
+|---|---|---|---|
+| one node, 255 x 2,000 x 1 KiB: any source; rank by rank | 716; 504 | 584; 302 | |
+| ring of 1 MiB + 8 B; 8 MiB over loopback | 2.63; 18.2 | 1.37; 12.6 | 1.12; 11.6 |
+| 100 faces of 51,200 B, blocking receives | 8.1 | 7.1 | 5.0 |
+| 5,000 x 1 KiB at 1.2 ms per round trip: sends; broadcasts | | 52; 40 | 51; 50 |
+| `alltoall:136`, 512 ranks on two nodes | 102 | 35 | |
+| the halo on 32 ranks, µs: small; Juno's | 13.7; 1,143 | 12.6; 995 | |
+
+- **My guess about the slower incast was wrong.** Page faults were a tenth of the profile. `std::ranges::copy` between two spans of bytes, which GCC 12 compiles to a loop over
+  single bytes, was 18%. The same call copied the unacknowledged part of a send in place.
+- **A rendezvous now leaves in place** over a direct link. By itself that gained 10 to 25% at 1 and 8 MiB on loaded cores.
+- **A root that ran ahead kept its first allowance**, because allowances grew with unconsumed messages, and its receivers kept up. On loaded cores 5,000 broadcasts took 3 to 5 times
+  Open MPI's time. A short library message that arrives as a rendezvous now counts like a deferral.
+- **Unexpected faces** cost page faults, since the heap was trimmed in every step. With trimming disabled the step was 10 to 27% faster, so `FragmentPool` keeps up to 4 MiB.
+- Two checksums take 16% of the processor with faces of 512 KiB, and the copy out of the read window 10%. Both remain.
+- Receiving 4 MiB while the sender computes takes 2.4 ms, against 1.3 with Open MPI's `process_vm_readv`, which `copies.md` rejects for all other cases.
