@@ -14,8 +14,8 @@ constexpr Duration kMaxRoundInterval = std::chrono::seconds(4);
 constexpr Duration kRoundIntervalPerRank = std::chrono::milliseconds(1);
 // With the first query and the interval of the rounds, the note comes within 30 s.
 constexpr std::int64_t kNoteDurationMs = 20'000;
-// These keep the messages within the size limit.
-constexpr std::size_t kMaxVerdictCount = 1500;
+// These keep the messages within the size limit, half of which the ranks of a job of 131,072 can take.
+constexpr std::size_t kMaxVerdictCount = 900;
 constexpr std::size_t kMaxContextCount = 256;
 constexpr std::size_t kMaxPersistentCallCount = 256;
 constexpr std::size_t kMaxLockCount = 1024;
