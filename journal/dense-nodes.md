@@ -87,7 +87,7 @@ at 1,024 nodes. A data link now needs none after 20 s without use. After an allt
 
 - **The constructors.** Their seconds on one-core machines are 128 ranks taking turns at 20 ms each. With 16 ranks per core, split and reorder took 44 to 70 ms on 2,048 ranks.
   At 131,072 ranks the mapping and its group take 18 to 28 ms per rank. A faster lookup of nodes in `create_plan` gained nothing (5.7 against 6.2 ms, beside other load). Computing them once per node would help only hosts with far too few cores.
-- **`reordered_sum`.** P2 fixes the tree over the ranks, so a tile forwards at least one partial result per row: 32 to 124 per group at 131,072 ranks. Fewer would need other bits.
+- **`reordered_sum`.** P2 fixes the tree over the ranks, so a tile forwards at least one partial result per row: 32 to 124 per group at 131,072 ranks. Fewer would need other bits. A busy host hid the ratio on 900 ranks (0.5 to 1.2 times an integer sum).
 - **First allowances.** No fixed allowance for each of 131,072 senders fits 16 MiB. Only a pair's first message above 64 B notices, by one round trip.
 - **Page tables** take 8 KiB per pair of ranks on a node that have exchanged large messages, 1 MiB per rank at 128. Adjacent rings would halve that at best, since the blocks need the other half.
 - A checkpoint's commit record lists every shard on every node.
