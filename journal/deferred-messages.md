@@ -83,7 +83,8 @@ takes a notice, a pull and the data, as many hops as a rendezvous.
 - **A rendezvous now leaves in place** over a direct link. By itself that gained 10 to 25% at 1 and 8 MiB on loaded cores.
 - **A root that ran ahead kept its first allowance**, because allowances grew with unconsumed messages, and its receivers kept up. On loaded cores 5,000 broadcasts took 3 to 5 times
   Open MPI's time. A short library message that arrives as a rendezvous now counts like a deferral.
-- **Unexpected faces** cost page faults, since the heap was trimmed in every step. With trimming disabled the step was 10 to 27% faster, so `FragmentPool` keeps up to 4 MiB.
-  It is not in the table above. On a busy host it gave 7.0, 6.7 and 8.4 ms instead of 12.3, 9.2 and 9.4 (Open MPI: 6.1 to 6.4), with a fifth of the page faults.
+- **Unexpected faces** cost page faults, since the heap was trimmed in every step. With trimming disabled the step was 10 to 27% faster.
+  A pool of up to 4 MiB gave 7.0, 6.7 and 8.4 ms instead of 12.3, 9.2 and 9.4 on a busy host (Open MPI: 6.1 to 6.4). It was taken out again: the packets that the links' thread
+  stores while a rank computes would come on top of its idle buffers, and the memory bound has no room for that. Both would have to share the pool.
 - Two checksums take 16% of the processor with faces of 512 KiB, and the copy out of the read window 10%. Both remain.
 - Receiving 4 MiB while the sender computes takes 2.4 ms, against 1.3 with Open MPI's `process_vm_readv`, which `copies.md` rejects for all other cases.

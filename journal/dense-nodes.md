@@ -45,6 +45,9 @@ locally, with 250 KiB in flight. The first senders had been granted three times 
   of the next 64 senders, and left the sender that was being read a sixteenth.
 - In half of the runs the recall did nothing. The ranks of the receiver's node had sent the next barrier's message, and so did not count as idle.
 - With the whole free budget as the window, the memory test reached 15.1 of its 16 MiB. The window takes three quarters.
+- That was not enough. With 39 senders on direct links the test took up to 16.2 MiB in one of a dozen runs, against 14.4 before. The large window now applies only after pulls have
+  emptied a queue, and not if a sender has a direct link or is about to get one. That still left 15.6 MiB; with the minimal window beside direct links it is 12.5 to 13.7 MiB.
+  The tables were measured before that change.
 - A stencil's neighbours also look idle during an incast, and no allowance grows until it ends. So that recall leaves 32 KiB.
 
 The bound of 16 MiB caps the rate at about 4 MiB per round trip. A rank-ordered incast also reads one connection at a time, each from its slow start.

@@ -17,6 +17,7 @@ class Outbox {
   // `transport` may be null.
   Outbox(Port& port, RemoteTransport* transport, int rank) : port_(port), transport_(transport), rank_(rank) {}
 
+  bool has_transport() const { return transport_ != nullptr; }
   bool has_backlog() const { return !backlogs_.empty(); }
   bool has_backlog(const Peer& peer) const { return has_backlog() && backlogs_.contains(peer.endpoint); }
   bool has_unread_packets(const Peer& peer) const { return port_.has_unread_packets(peer.endpoint); }

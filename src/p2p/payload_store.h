@@ -4,7 +4,6 @@
 #include <new>
 #include <utility>
 
-#include "p2p/fragment_pool.h"
 #include "transport/port.h"
 
 namespace libra {
@@ -27,7 +26,7 @@ class PayloadStore {
     if (packet.payload.empty()) return;
     const auto size = static_cast<std::uint32_t>(packet.payload.size());
     const bool keeps_block = packet.block_index != kNoBlock && kept_block_count_ < kMaxKeptBlockCount;
-    auto* fragment = new (pool_.allocate(sizeof(Fragment) + (keeps_block ? 0 : size)))
+    auto* fragment = new (::operator new(sizeof(Fragment) + (keeps_block ? 0 : size)))
         Fragment{nullptr, packet.payload.data(), size, kNoBlock};
     if (keeps_block) {
       fragment->block_index = std::exchange(packet.block_index, kNoBlock);
@@ -45,12 +44,11 @@ class PayloadStore {
     if (last == nullptr) return;
     for (Fragment* fragment = std::exchange(last->next, nullptr); fragment != nullptr;) {
       consume(ByteView(fragment->data, fragment->size));
-      const std::size_t own_size = fragment->block_index == kNoBlock ? fragment->size : 0;
       if (fragment->block_index != kNoBlock) {
         port_.release_block(fragment->block_index);
         --kept_block_count_;
       }
-      pool_.free(std::exchange(fragment, fragment->next), sizeof(Fragment) + own_size);
+      ::operator delete(std::exchange(fragment, fragment->next));
     }
   }
 
@@ -58,7 +56,6 @@ class PayloadStore {
   static constexpr int kMaxKeptBlockCount = kBlockCount * 3 / 4;
 
   Port& port_;
-  FragmentPool pool_;
   int kept_block_count_ = 0;
 };
 

@@ -58,7 +58,7 @@ std::int32_t PullScheduler::repay_loan(Peer& peer, std::int32_t cost) {
 
 // A source that repays twice in a row is being read sequentially.
 void PullScheduler::handle_repayment(const Peer& peer) {
-  if (credits_.is_incast()) credits_.recall_for_window();
+  if (has_large_window()) credits_.recall_for_window();
   const auto entry = sources_.find(peer.rank);
   if (entry != sources_.end() && entry->second.open_pull_count > 0) return;
   const bool is_sequential = latest_rank_ == peer.rank;
@@ -79,6 +79,9 @@ void PullScheduler::handle_packet(Peer& peer, Packet& packet) {
   const bool is_answer = packet.header.kind == PacketKind::kPullAnswer;
   Source& source = sources_.try_emplace(peer.rank, Source{&peer}).first->second;
   credits_.set_deferring_sender_count(sources_.size());
+  // A source with more to send after a pull is about to get a link.
+  const bool is_frequent = (is_answer && deferral.cost > 0) || outbox_.find_in_place_transport(peer) != nullptr;
+  has_linked_source_ |= is_frequent && !peer.is_local && outbox_.has_transport();
   source.cost = deferral.cost;
   source.first_cost = deferral.first_cost;
   if (!deferral.is_pull_empty) source.key_hash = 0;
@@ -97,6 +100,7 @@ void PullScheduler::handle_packet(Peer& peer, Packet& packet) {
   if (sources_.empty()) {
     probed_keys_.clear();
     emptied_queue_cost_ = 0;
+    has_linked_source_ = false;
     is_reading_whole_queues_ = false;
   }
   credits_.refund(peer, repay_loan(peer, deferral.unused_budget));
@@ -201,7 +205,7 @@ void PullScheduler::send_keys(Source& source, std::span<const Demand> demands, s
 // by queue, it takes whole queues and most of the window instead, since the bytes in flight per round trip bound the
 // rate.
 void PullScheduler::read_ahead() {
-  const bool is_deep = credits_.is_incast() && is_reading_whole_queues_;
+  const bool is_deep = has_large_window() && is_reading_whole_queues_;
   const std::int64_t far_size = compute_read_ahead_size();
   const std::int64_t near_size = is_deep ? compute_window_size() * 3 / 4 : far_size;
   const std::int64_t max_size = is_deep ? compute_window_size() * 7 / 8 : 2 * far_size;
@@ -245,10 +249,11 @@ void PullScheduler::add_lent_cost(std::int64_t cost) {
   credits_.set_lent_budget(std::max<std::int64_t>(lent_cost_ - kMinWindowSize, 0));
 }
 
-// The window also uses the budget that the allowances leave: most of it in an incast, where they do not grow, and
+// The window also uses the budget that the allowances leave: in an incast most of it, or none beside direct links, and
 // otherwise half of what exceeds its own minimum.
 std::int64_t PullScheduler::compute_window_size() const {
-  if (credits_.is_incast()) return kMinWindowSize + credits_.get_free_budget() * 3 / 4;
+  if (has_large_window()) return kMinWindowSize + credits_.get_free_budget() * 3 / 4;
+  if (credits_.is_incast() && has_linked_source_) return kMinWindowSize;
   return kMinWindowSize + std::max<std::int64_t>(credits_.get_free_budget() - kMinWindowSize, 0) / 2;
 }
 

@@ -77,6 +77,8 @@ class PullScheduler final : public PacketService {
   void handle_repayment(const Peer& peer);
   void set_latest_rank(int rank);
   void add_lent_cost(std::int64_t cost);
+  // Only once pulls have emptied a queue, and not beside direct links, whose buffers need that memory.
+  bool has_large_window() const { return credits_.is_incast() && emptied_queue_cost_ > 0 && !has_linked_source_; }
   std::int64_t compute_window_size() const;
   std::int64_t compute_read_ahead_size() const { return compute_window_size() / 3; }
   std::int64_t compute_share(const Source& source) const;
@@ -97,6 +99,7 @@ class PullScheduler final : public PacketService {
   int latest_rank_ = -1;  // that was demanded or has repaid its loan
   int next_swept_rank_ = 0;
   std::int64_t emptied_queue_cost_ = 0;  // of the latest queue that pulls have emptied
+  bool has_linked_source_ = false;
   bool is_reading_whole_queues_ = false;
   bool has_new_demand_ = false;
   TimePoint next_period_time_;
