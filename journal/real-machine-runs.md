@@ -29,3 +29,10 @@ A host's slowest rank took 1.19 times its harmonic mean without balancing, 1.16 
 ## 3. Sixteen machines of eight cores
 
 **Questions.** Do joined messages beat direct links there, now that ranks poll less? Does the random offset of the stack make one rank in a hundred slower on these processors?
+
+Polling less halved a round, to 4.4 to 7.3 ms beside a floor of 4.1 to 7.3. Two of 256 offsets of the stack cost the model's kernel 25%.
+
+## 4. Sixty-five machines of one core
+
+**Questions.** Does pacing hide a save where the network takes the ranks' own core, and how soon does the job step again after a loss? The delay comes from the slowest
+machine of each step, so it needs dozens of machines, but not the full size.
