@@ -36,3 +36,6 @@ Polling less halved a round, to 4.4 to 7.3 ms beside a floor of 4.1 to 7.3. Two 
 
 **Questions.** Does pacing hide a save where the network takes the ranks' own core, and how soon does the job step again after a loss? The delay comes from the slowest
 machine of each step, so it needs dozens of machines, but not the full size.
+
+At e4ecac8, with a mean step of 2.4 s, a save at full speed delayed the steps by 18 s. A paced one delayed nothing for 70 s, and then 16 s at its deadline: it had made almost no progress.
+The script missed the moment for the loss.
