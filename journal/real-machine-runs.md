@@ -39,3 +39,7 @@ machine of each step, so it needs dozens of machines, but not the full size.
 
 At e4ecac8, with a mean step of 2.4 s, a save at full speed delayed the steps by 18 s. A paced one delayed nothing for 70 s, and then 16 s at its deadline: it had made almost no progress.
 The script missed the moment for the loss.
+
+## 5. Thirty-three machines of one core
+
+**Questions.** Which machines hold a paced save back, and how soon does the job step again after a loss?
