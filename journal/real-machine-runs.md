@@ -43,3 +43,6 @@ The script missed the moment for the loss.
 ## 5. Thirty-three machines of one core
 
 **Questions.** Which machines hold a paced save back, and how soon does the job step again after a loss?
+
+At e4ecac8 a paced save delayed the steps by about 7 s, 5 of them at its deadline, and an unpaced one by 15 s. Without a spare the job resumed 33.4 s after its last step, and then stepped at its former speed.
+The spare had started 200 s before the nodes and had timed out, so the time with a spare is not measured.
