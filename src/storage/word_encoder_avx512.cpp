@@ -34,7 +34,7 @@ template <int kOrder>
     for (__m512i& previous_values : previous) {
       const __m512i predecessors = _mm512_maskz_alignr_epi64(kAllWords, values, previous_values, 7);
       previous_values = values;
-      values -= predecessors;
+      values = _mm512_maskz_sub_epi64(kAllWords, values, predecessors);
     }
     values = _mm512_maskz_slli_epi64(present_words, values, 1) ^ _mm512_maskz_srai_epi64(present_words, values, 63);
     const __m512i sizes = _mm512_set1_epi64(8) - _mm512_maskz_srli_epi64(kAllWords, _mm512_lzcnt_epi64(values), 3);
