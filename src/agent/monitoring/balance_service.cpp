@@ -14,6 +14,8 @@ constexpr Duration kIdleInterval = std::chrono::milliseconds(97);
 // Longer than the wait of a node for the slowest one.
 constexpr Duration kActiveDuration = std::chrono::seconds(5);
 constexpr Duration kCheckInterval = std::chrono::milliseconds(500);
+// A rank cannot get a core and start a thread in less.
+constexpr Duration kMaxUnseenMoveDuration = std::chrono::microseconds(30);
 
 }  // namespace
 
@@ -88,6 +90,7 @@ bool BalanceService::check_movability(int local_index) {
     rank.pid = root_pid > 0 ? find_mpi_process(root_pid, status) : 0;
     rank.process.emplace(rank.pid);
   }
+  if (rank.pid > 0) rank.mask_repair.widen_new_tasks(rank.pid);
   return rank.pid > 0 && rank.process && rank.process->check_movability();
 }
 
@@ -121,8 +124,14 @@ void BalanceService::swap_cores(const CoreSwap& swap, pid_t first_pid, pid_t sec
       second.core_number != swap.second.core + 1)
     return;
   first.core_number = second.core_number.exchange(first.core_number);
-  move_to_core(swap.first.core, second_pid);
-  move_to_core(swap.second.core, first_pid);
+  move_rank(swap.second.local_index, second_pid, swap.first.core);
+  move_rank(swap.first.local_index, first_pid, swap.second.core);
+}
+
+void BalanceService::move_rank(int local_index, pid_t pid, int core) {
+  const TimePoint start_time = Clock::now();
+  move_to_core(core, pid);
+  if (Clock::now() - start_time > kMaxUnseenMoveDuration) ranks_[local_index].mask_repair.record_slow_move(core);
 }
 
 }  // namespace libra

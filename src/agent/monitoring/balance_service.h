@@ -4,6 +4,7 @@
 // whole host alone if a rank is bound or computes in several threads. journal/core-balance.md has the measurements.
 #pragma once
 
+#include "agent/monitoring/mask_repair.h"
 #include "agent/monitoring/rank_sampler.h"
 #include "agent/ranks/rank_processes.h"
 #include "balance/balance_settings.h"
@@ -30,6 +31,7 @@ class BalanceService {
     pid_t reported_pid = 0;
     pid_t pid = 0;
     std::optional<MovableProcess> process;
+    MaskRepair mask_repair;
   };
 
   void handle_timer();
@@ -37,6 +39,7 @@ class BalanceService {
   bool check_movability(int local_index);
   std::vector<RankPlacement> list_placements(std::span<const RankSample> samples);
   void request_swap(const CoreSwap& swap);
+  void move_rank(int local_index, pid_t pid, int core);
   void swap_cores(const CoreSwap& swap, pid_t first_pid, pid_t second_pid);
 
   const HostSegments& segments_;
