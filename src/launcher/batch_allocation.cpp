@@ -23,6 +23,7 @@ std::vector<Host> read_allocation_file(const char* variable, const std::string& 
     const std::vector<std::string> words = split_text(line, " \t");
     for (std::size_t index = 0; index < std::min<std::size_t>(words.size(), 2); ++index) content += words[index] + ' ';
   }
+  if (split_text(content, " \n").empty()) throw_error(ErrorClass::kArgument, "{}={} lists no host", variable, path);
   return parse_host_file(content, path);
 }
 

@@ -27,7 +27,8 @@ std::optional<double> parse_duration(const std::string& text) {
   double total_s = 0;
   for (std::size_t index = 0; index < fields.size(); ++index) {
     const std::optional<double> count = parse_number<double>(fields[fields.size() - 1 - index]);
-    if (!count) return std::nullopt;
+    const bool has_larger_unit = index + 1 < fields.size();
+    if (!count || (has_larger_unit && *count * kUnitsS[index] >= kUnitsS[index + 1])) return std::nullopt;
     total_s += *count * kUnitsS[index];
   }
   return total_s <= kMaxLimitS ? std::optional(total_s) : std::nullopt;

@@ -47,3 +47,8 @@ def test_allocation_of_this_host_needs_no_ssh(runner, tmp_path, options, rank_co
 def test_unreadable_host_file_is_reported(runner, tmp_path):
     result = runner.run_mpiexec("-n", 2, "true", environment={"PBS_NODEFILE": str(tmp_path / "missing")})
     assert (result.exit_status, "warning: cannot read PBS_NODEFILE=" in result.stderr) == (0, True)
+
+
+def test_empty_host_file_is_refused_by_its_variable(runner, tmp_path):
+    result = runner.run_mpiexec("true", environment=write_allocation(tmp_path, "PBS_NODEFILE", ""))
+    assert (result.exit_status, result.stderr) == (2, f"mpiexec: PBS_NODEFILE={tmp_path}/nodes lists no host\n")

@@ -15,7 +15,8 @@ TEST(TimeLimit, TakesSecondsOrAClockTime) {
 }
 
 TEST(TimeLimit, RefusesOtherText) {
-  for (const char* text : {"6:00", "1-12", "1-12:00", "6h", "-5", "nan", "inf", "1e30", "1::2", "1:2:3:4", "-1:2:3"})
+  for (const char* text :
+       {"6:00", "1-12", "1-12:00", "0:99:00", "6h", "-5", "nan", "inf", "1e30", "1::2", "1:2:3:4", "-1:2:3"})
     EXPECT_THAT([&] { parse_time_limit(text); }, throws_error(ErrorClass::kArgument, text)) << text;
 }
 
