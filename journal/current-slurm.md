@@ -30,5 +30,5 @@ them, so the other sources need no conditions. Linking against the sysroot would
 internals, so the check also runs the programs with the sysroot's loader and libraries. That found a bug at once: before 2.32 a new thread inherits a blocked signal 32, so the library's threads never
 froze and no image was ever taken.
 
-The build takes about 30 CPU minutes without ccache. -O0, -Og and -O2 differ by less than 20% (7.4, 6.3 and 7.0 s for one file), so the check uses
+The build takes about 45 CPU minutes without ccache, on a loaded machine. -O0, -Og and -O2 differ by less than 20% (7.4, 6.3 and 7.0 s for one file), so the check uses
 the flags that users get.
