@@ -32,3 +32,10 @@ froze and no image was ever taken.
 
 The build takes about 45 CPU minutes without ccache, on a loaded machine. -O0, -Og and -O2 differ by less than 20% (7.4, 6.3 and 7.0 s for one file), so the check uses
 the flags that users get.
+
+## Open
+
+- Join mode and `srun --mpi=pmi2` select no network by themselves. Under PMI a second barrier could gather the interfaces.
+- PBS and LSF have not been run, and their hosts start through ssh. `pbs_tmrsh`, `blaunch` and `qrsh -inherit` end a task's processes with its session, which a relay leaves.
+- In a conda environment the wrappers need `$LDFLAGS` to link; they could add its `-rpath-link` themselves.
+- Only C programs have been restored from images on glibc 2.28. The image tests should run there once.
