@@ -273,6 +273,7 @@ class Checkpointer::Implementation {
         submission.vote.warning = output.warning;
       });
       submission.shard_size = shard.byte_count;
+      submission.snapshots = std::move(shard.snapshots);
       submission.vote.has_state = shard.has_state;
     });
     submission.vote.failure = storage::add_prefix(outcome, format_text("rank {}", engine_.get_rank()));

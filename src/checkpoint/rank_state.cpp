@@ -56,14 +56,15 @@ CapturedShard RankState::capture_shard(std::int64_t step, const storage::OutputS
   const PendingWrites pending_writes =
       add_pending_writes(directory_.get_path(), std::move(open_files.pending_files), manifest.files);
   manifest.check_fields();
+  const std::uint64_t copied_size = output_section.get_copied_byte_count();
   const Bytes header = storage::encode_record(manifest);
-  const std::uint64_t shard_size = header.size() + manifest.compute_data_size();
+  const std::uint64_t shard_size = header.size() + manifest.compute_data_size() - output_size + copied_size;
   MutableByteView output = staging_.reserve_bytes(shard_size);
   append_bytes(output, header);
-  output_section.copy_bytes(std::exchange(output, output.subspan(output_size)).first(output_size));
+  output_section.copy_bytes(std::exchange(output, output.subspan(copied_size)).first(copied_size));
   for (const auto& [name, bytes] : regions_) append_bytes(output, bytes);
   copy_file_data(directory_.get_path(), manifest.files, output, open_files.uses, pending_writes);
-  return {shard_size, !regions_.empty() || !manifest.files.empty()};
+  return {shard_size, !regions_.empty() || !manifest.files.empty(), output_section.list_snapshots(header.size())};
 }
 
 void RankState::check_regions(const storage::ShardReader& shard) const {

@@ -11,7 +11,8 @@ namespace libra {
 
 struct CapturedShard {
   std::uint64_t byte_count = 0;
-  bool has_state = false;  // a region or a file
+  bool has_state = false;                             // a region or a file
+  std::vector<storage::SnapshotInsertion> snapshots;  // the staging buffer and byte_count lack them
 };
 
 // What one rank saves and restores: its registered regions and the files in its directory.

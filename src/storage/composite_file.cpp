@@ -30,6 +30,11 @@ FilePart create_memory_part(Bytes bytes) {
   return {std::make_shared<MemoryFile>(std::move(bytes)), 0, byte_count};
 }
 
+FilePart compose_parts(std::string path, std::vector<FilePart> parts) {
+  const auto file = std::make_shared<CompositeFile>(std::move(path), std::move(parts));
+  return {file, 0, file->get_byte_count()};
+}
+
 CompositeFile::CompositeFile(std::string path, std::vector<FilePart> parts)
     : path_(std::move(path)), parts_(std::move(parts)) {
   end_offsets_.reserve(parts_.size());

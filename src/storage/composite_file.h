@@ -12,6 +12,8 @@ struct FilePart {
 };
 
 FilePart create_memory_part(Bytes bytes);
+// Returns all of a CompositeFile.
+FilePart compose_parts(std::string path, std::vector<FilePart> parts);
 
 // Reads a sequence of parts as one file.
 class CompositeFile final : public ReadableFile {

@@ -60,11 +60,6 @@ void append_extent(std::vector<LayerExtent>& extents, const Page& page) {
   extents.back().byte_count += page.byte_count;
 }
 
-FilePart compose_file(const std::string& path, std::vector<FilePart> parts) {
-  const auto file = std::make_shared<CompositeFile>(path, std::move(parts));
-  return {file, 0, file->get_byte_count()};
-}
-
 }  // namespace
 
 LayerPlan plan_layers(const std::map<int, LayerUsage>& usages, std::uint64_t byte_count, std::uint64_t min_base_size) {
@@ -112,13 +107,13 @@ ShardSplit split_shard(const FilePart& shard, PageList& pages, const LayerPlan& 
     offset += page.byte_count;
   }
   const std::string& path = shard.file->get_path();
-  split.base_file = compose_file(path, plan.new_base ? std::move(parts[*plan.new_base]) : std::vector<FilePart>());
+  split.base_file = compose_parts(path, plan.new_base ? std::move(parts[*plan.new_base]) : std::vector<FilePart>());
   split.top_file = shard;
   if (split.base_layers.empty()) return split;
   const FilePart frame = create_memory_part(encode_difference_frame(extents));
   for (Page& page : pages) page.offset += page.layer == kTopLayer ? frame.byte_count : 0;
   parts[kTopLayer].insert(parts[kTopLayer].begin(), frame);
-  split.top_file = compose_file(path, std::move(parts[kTopLayer]));
+  split.top_file = compose_parts(path, std::move(parts[kTopLayer]));
   return split;
 }
 

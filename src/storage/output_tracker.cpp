@@ -35,15 +35,22 @@ Outcome read_file(const std::string& path, MutableByteView bytes) {
 }
 
 // Open files come first, since a restart cannot continue without them, and then the smaller ones.
-void apply_size_limit(std::map<std::string, HostFile>& host_files) {
-  std::vector<HostFile*> files;
-  files.reserve(host_files.size());
-  for (auto& [path, file] : host_files) files.push_back(&file);
-  std::ranges::sort(files, {}, [](const HostFile* file) { return std::pair(!file->is_open, file->entry.byte_count); });
+std::vector<std::string> list_by_priority(const std::map<std::string, HostFile>& files) {
+  std::vector<std::string> paths;
+  paths.reserve(files.size());
+  for (const auto& [path, file] : files) paths.push_back(path);
+  std::ranges::sort(paths, {}, [&](const std::string& path) {
+    return std::pair(!files.at(path).is_open, files.at(path).entry.byte_count);
+  });
+  return paths;
+}
+
+void apply_memory_limit(std::map<std::string, HostFile>& files, std::uint64_t max_byte_count) {
   std::uint64_t byte_count = 0;
-  for (HostFile* file : files) {
-    file->is_carried = byte_count + file->entry.byte_count <= kMaxCarriedByteCount;
-    byte_count += file->get_stored_size();
+  for (const std::string& path : list_by_priority(files)) {
+    HostFile& file = files.at(path);
+    file.is_carried = byte_count + file.entry.byte_count <= max_byte_count;
+    byte_count += file.get_stored_size();
   }
 }
 
@@ -54,10 +61,27 @@ void PathUses::apply_exclusions(const std::function<bool(const std::string&)>& i
     std::ranges::copy_if(*paths, std::inserter(excluded_paths, excluded_paths.end()), is_excluded);
 }
 
-OutputSection::OutputSection(OutputRecord record) : record_(std::move(record)) {
+OutputSection::OutputSection(OutputRecord record, std::map<std::string, std::string> snapshot_paths)
+    : record_(std::move(record)), snapshot_paths_(std::move(snapshot_paths)) {
   if (record_.is_empty()) return;
-  byte_count_ = header_size_ = encode_output_record(record_).size();
-  for (const auto& [path, file] : record_.host_files) byte_count_ += file.get_stored_size();
+  byte_count_ = copied_byte_count_ = header_size_ = encode_output_record(record_).size();
+  for (const auto& [path, file] : record_.host_files) {
+    byte_count_ += file.get_stored_size();
+    if (!snapshot_paths_.contains(path)) copied_byte_count_ += file.get_stored_size();
+  }
+}
+
+std::vector<SnapshotInsertion> OutputSection::list_snapshots(std::uint64_t section_offset) const {
+  std::vector<SnapshotInsertion> insertions;
+  std::uint64_t offset = section_offset + header_size_;
+  for (const auto& [path, file] : record_.host_files) {
+    if (snapshot_paths_.contains(path)) {
+      insertions.push_back({offset, snapshot_paths_.at(path), file.get_stored_size()});
+    } else {
+      offset += file.get_stored_size();
+    }
+  }
+  return insertions;
 }
 
 void OutputSection::copy_bytes(MutableByteView output) const {
@@ -65,6 +89,7 @@ void OutputSection::copy_bytes(MutableByteView output) const {
   OutputRecord record = record_;
   std::size_t offset = header_size_;
   for (auto& [path, file] : record.host_files) {
+    if (snapshot_paths_.contains(path)) continue;
     const MutableByteView bytes = output.subspan(offset, file.get_stored_size());
     offset += bytes.size();
     const Outcome failure = bytes.empty() ? std::nullopt : read_file(path, bytes);
@@ -80,8 +105,10 @@ void OutputTracker::add_uses(const PathUses& uses) {
   if (!uses.is_complete) ::sync();
   open_paths_ = uses.open_paths;
   unsynced_paths_.insert(open_paths_.begin(), open_paths_.end());
+  for (const std::string& path : open_paths_) snapshots_.mark_changed(path);
   for (const std::string& path : uses.changed_paths) {
     unsynced_paths_.insert(path);
+    snapshots_.mark_changed(path);
     if (uses.excluded_paths.contains(path)) continue;
     history_.inputs.written_path_checksums.insert(compute_path_checksum(path));
     history_.inputs.checksums.erase(path);
@@ -141,7 +168,8 @@ std::vector<std::string> OutputTracker::start_sync() {
   return {paths.begin(), paths.end()};
 }
 
-OutputSection OutputTracker::create_section(std::vector<FilePatch> patches) {
+OutputSection OutputTracker::create_section(std::vector<FilePatch> patches, SnapshotMode mode,
+                                            std::uint64_t max_copied_byte_count) {
   OutputRecord record{.host = HostIdentity::read_own(),
                       .unix_time_ns = std::chrono::system_clock::now().time_since_epoch() / std::chrono::nanoseconds(1),
                       .patches = std::move(patches),
@@ -154,17 +182,35 @@ OutputSection OutputTracker::create_section(std::vector<FilePatch> patches) {
     record.host_files.emplace(path, std::move(*file));
     history_.host_paths.insert(path);
   }
-  apply_size_limit(record.host_files);
-  return OutputSection(std::move(record));
+  apply_memory_limit(record.host_files, max_copied_byte_count);
+  std::map<std::string, std::string> snapshot_paths = update_snapshots(record.host_files, mode);
+  return OutputSection(std::move(record), std::move(snapshot_paths));
+}
+
+std::map<std::string, std::string> OutputTracker::update_snapshots(std::map<std::string, HostFile>& files,
+                                                                   SnapshotMode mode) {
+  std::map<std::string, std::string> snapshot_paths;
+  if (mode == SnapshotMode::kNone) return snapshot_paths;
+  for (const std::string& path : list_by_priority(files)) {
+    HostFile& file = files.at(path);
+    if (file.is_carried) continue;
+    const FileSnapshots::Status status = snapshots_.update_snapshot(path, file);
+    file.is_carried = status == FileSnapshots::Status::kCurrent;
+    if (file.is_carried) snapshot_paths[path] = snapshots_.get_snapshot_path(file);
+    if (status == FileSnapshots::Status::kOwnedByOtherRank && mode == SnapshotMode::kFrozenRanks) files.erase(path);
+  }
+  snapshots_.finish_updates();
+  return snapshot_paths;
 }
 
 std::string OutputTracker::take_warning(const OutputRecord& record) {
   for (const auto& [path, file] : record.host_files) {
     if (file.is_carried || !reported_paths_.insert(path).second) continue;
     return format_text(
-        "{} is on a disk of {} and does not survive the loss of that host, because a checkpoint carries at most {} "
-        "MiB of such files per rank; write large output to a shared file system",
-        path, record.host.name, kMaxCarriedByteCount / kMiB);
+        "{} is on a disk of {} and does not survive the loss of that host, because a checkpoint carries more than {} "
+        "MiB of such files per rank only if one rank writes each, up to {} MiB per node, and while the disk of "
+        "--checkpoint-dir has room for them; write large output to a shared file system",
+        path, record.host.name, kMaxCopiedByteCount / kMiB, kMaxSnapshotByteCount / kMiB);
   }
   return "";
 }

@@ -27,9 +27,10 @@ struct StagingQuery {
 struct SaveSubmission {
   SaveVote vote;
   std::uint64_t shard_size = 0;
-  std::vector<std::string> output_paths;  // as in RankShard
+  std::vector<std::string> output_paths;     // as in RankShard
+  std::vector<SnapshotInsertion> snapshots;  // the attachment and shard_size lack them
 
-  LIBRA_FIELDS(vote, shard_size, output_paths)
+  LIBRA_FIELDS(vote, shard_size, output_paths, snapshots)
 };
 
 // Brackets the disk I/O that the library does in a rank. Meanwhile the agent probes the disk, to notice a stall.

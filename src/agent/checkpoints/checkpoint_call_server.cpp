@@ -21,9 +21,11 @@ void CheckpointCallServer::handle_message(int local_index, ControlMessage messag
   auto& submission = std::get<storage::SaveSubmission>(request.body);
   auto file = storage::adopt_file(std::move(message.attachment), format_text("the state of local rank {}", local_index),
                                   storage::ReadMode::kCached);
-  add_submission(local_index, {request.id,
-                               {std::move(submission.vote), std::move(file), submission.shard_size,
-                                std::move(submission.output_paths)}});
+  const storage::FilePart shard =
+      storage::insert_snapshots({std::move(file), 0, submission.shard_size}, submission.snapshots);
+  add_submission(
+      local_index,
+      {request.id, {std::move(submission.vote), shard.file, shard.byte_count, std::move(submission.output_paths)}});
 }
 
 // A program whose first call follows an image finds no checkpoint.
