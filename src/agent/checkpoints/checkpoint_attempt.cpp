@@ -10,6 +10,8 @@
 namespace libra {
 namespace {
 
+constexpr Duration kMemoryCheckInterval = std::chrono::milliseconds(500);
+
 std::uint64_t compute_median_size(std::vector<storage::ShardDigest> shards) {
   const auto median = shards.begin() + (std::ssize(shards) - 1) / 2;
   std::ranges::nth_element(shards, median, {}, &storage::ShardDigest::byte_count);
@@ -33,7 +35,8 @@ std::string describe_resume(const storage::CommitRecord& checkpoint) {
 CheckpointAttempt::CheckpointAttempt(EventLoop& loop, storage::Disk& disk, Options options, storage::AgentCache& cache,
                                      StagingFiles& staging_files, storage::Outcome local_failure,
                                      StorageHandlers handlers)
-    : handlers_(std::move(handlers)),
+    : loop_(loop),
+      handlers_(std::move(handlers)),
       disk_(disk),
       disk_error_policy_(options.disk_error_policy),
       is_move_(options.is_move),
@@ -45,9 +48,8 @@ CheckpointAttempt::CheckpointAttempt(EventLoop& loop, storage::Disk& disk, Optio
             cache),
       prober_(loop, disk, node_.get_options().get_node_directory()),
       finisher_(loop, node_, handlers_.on_message),
-      capture_files_(loop, options.memory_share),
+      captures_(std::move(options.captures)),
       output_recovery_(node_, disk, options.has_several_hosts),
-      image_output_(output_recovery_),
       images_(node_),
       call_server_({node_, disk, prober_, staging_files, output_recovery_, handlers_,
                     std::bind_front(&CheckpointAttempt::start_save, this), disk_error_policy_.can_restart}) {
@@ -55,6 +57,11 @@ CheckpointAttempt::CheckpointAttempt(EventLoop& loop, storage::Disk& disk, Optio
   node_.start_recovery(std::move(local_failure),
                        {std::bind_front(&CheckpointAttempt::handle_recovery, this),
                         std::bind_front(&CheckpointAttempt::handle_repair, this), handlers_.on_message});
+}
+
+CheckpointAttempt::~CheckpointAttempt() {
+  if (has_snapshots_)
+    storage::capture_failure([this] { disk_.remove_path(output_recovery_.get_carry_policy().snapshot_directory); });
 }
 
 void CheckpointAttempt::handle_rank_message(int local_index, ControlMessage message) {
@@ -109,18 +116,23 @@ AttemptPreparation CheckpointAttempt::create_preparation() const {
   return preparation;
 }
 
-std::vector<FileDescriptor> CheckpointAttempt::open_capture_files(const std::vector<std::uint64_t>& byte_counts,
-                                                                  const std::vector<storage::PathUses>& uses) {
-  const storage::NodeOptions& options = node_.get_options();
-  image_output_.capture_output(options.placement.get_first_rank(options.node_index), uses);
-  return capture_files_.open_files(byte_counts, node_.get_store().get_attempt_path());
+void CheckpointAttempt::recover_output(OutputRecovery::Handler handler,
+                                       const OutputRecovery::Sections& moved_sections) {
+  output_recovery_.start(
+      [this, handler = std::move(handler)](const OutputRecoveryResult& result) {
+        captures_->files.set_directory(node_.get_store().get_attempt_path());
+        captures_->output.start_tracking(output_recovery_, node_.get_options().get_first_rank(),
+                                         node_.get_options().get_end_rank());
+        handler(result);
+      },
+      moved_sections);
 }
 
 std::vector<CapturedOutput> CheckpointAttempt::take_captured_output() {
   const storage::NodeOptions& options = node_.get_options();
   std::vector<CapturedOutput> outputs(options.placement.get_local_rank_count(options.node_index));
   int rank = options.placement.get_first_rank(options.node_index);
-  for (CapturedOutput& output : outputs) output = image_output_.take_output(rank++);
+  for (CapturedOutput& output : outputs) output = captures_->output.take_output(rank++);
   return outputs;
 }
 
@@ -134,11 +146,10 @@ void CheckpointAttempt::save_image(CapturedImage image, std::function<void(const
 }
 
 void CheckpointAttempt::start_image_save(CapturedImage image, std::function<void(const storage::Outcome&)> handler) {
-  start_save(images_.create_shards(std::move(image), image_output_),
+  start_save(images_.create_shards(std::move(image), captures_->output),
              [this, handler = std::move(handler)](const storage::SaveVerdict& verdict) {
                if (!verdict.failure) {
-                 capture_files_.handle_image_stored();
-                 image_output_.handle_confirmation();
+                 handle_image_stored();
                  call_server_.print_save_warnings();
                }
                handler(verdict.failure);
@@ -171,6 +182,9 @@ void CheckpointAttempt::start_save(std::vector<storage::RankShard> shards,
   is_saving_ = true;
   handlers_.on_transfer(transfer);
   output_outcome_.reset();
+  storage::capture_failure([this] {
+    has_snapshots_ |= !disk_.list_directory(output_recovery_.get_carry_policy().snapshot_directory).empty();
+  });
   handlers_.on_save_started(std::move(output_paths));
   const auto handle_verdict = [this, handler = std::move(handler)](const storage::SaveVerdict& verdict) {
     is_saving_ = false;
@@ -202,6 +216,13 @@ bool CheckpointAttempt::handle_disk_errors(const storage::Failure& failure, bool
   const auto own_error = errors.find(node_.get_options().get_node_number());
   if (own_error != errors.end()) handlers_.on_disk_failed(own_error->second.text);
   return !errors.empty();
+}
+
+void CheckpointAttempt::handle_image_stored() {
+  captures_->output.handle_confirmation();
+  captures_->files.handle_image_stored();
+  captures_->files.free_memory_if_scarce();
+  memory_timer_.emplace(loop_, kMemoryCheckInterval, [this](Duration) { captures_->files.free_memory_if_scarce(); });
 }
 
 void CheckpointAttempt::report_redundancy() const {

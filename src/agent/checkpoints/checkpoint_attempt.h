@@ -3,9 +3,10 @@
 #include "agent/checkpoints/checkpoint_call_server.h"
 #include "agent/checkpoints/checkpoint_finisher.h"
 #include "agent/checkpoints/storage_transport.h"
-#include "agent/images/capture_files.h"
+#include "agent/images/capture_thread.h"
 #include "agent/images/image_store.h"
 #include "agent/images/program_file_service.h"
+#include "process/observer_timer.h"
 #include "storage/disk_error_policy.h"
 
 namespace libra {
@@ -21,6 +22,7 @@ class CheckpointAttempt {
     storage::ArchiveExecutor* archive_executor = nullptr;
     storage::AdoptionChecks adoption_checks;
     double memory_share = 1;  // as in CaptureFiles
+    std::shared_ptr<CaptureState> captures;
     bool has_several_hosts = false;
     bool is_move = false;  // the ranks do not start from the checkpoint
   };
@@ -28,6 +30,7 @@ class CheckpointAttempt {
   // Starts the recovery. `local_failure` refuses the attempt on every node.
   CheckpointAttempt(EventLoop& loop, storage::Disk& disk, Options options, storage::AgentCache& cache,
                     StagingFiles& staging_files, storage::Outcome local_failure, StorageHandlers handlers);
+  ~CheckpointAttempt();
 
   void handle_rank_message(int local_index, ControlMessage message);
   void handle_output_synced(const storage::Outcome& failure);
@@ -35,10 +38,8 @@ class CheckpointAttempt {
   void expedite_save() { node_.expedite_save(); }
   // Stops the protocols, and closes the links unless the archive needs them. Later messages from ranks are dropped.
   void stop();
-  OutputRecovery& get_output_recovery() { return output_recovery_; }
-  // Call it while the ranks are frozen. It also captures their output.
-  std::vector<FileDescriptor> open_capture_files(const std::vector<std::uint64_t>& byte_counts,
-                                                 const std::vector<storage::PathUses>& uses);
+  // As OutputRecovery::start.
+  void recover_output(OutputRecovery::Handler handler, const OutputRecovery::Sections& moved_sections);
   // Of the last capture, by local index, for a move.
   std::vector<CapturedOutput> take_captured_output();
   // Every node calls it. The handler does not run if the save ends in a disk failure.
@@ -56,9 +57,11 @@ class CheckpointAttempt {
   void start_save(std::vector<storage::RankShard> shards, storage::SaveProtocol::VerdictHandler handler);
   void wait_for_output(std::function<void(const storage::Outcome&)> on_synced);
   bool handle_disk_errors(const storage::Failure& failure, bool is_recovery) const;
+  void handle_image_stored();
   void report_redundancy() const;
   std::optional<CheckpointSummary> summarize_checkpoint() const;
 
+  EventLoop& loop_;
   StorageHandlers handlers_;
   storage::Disk& disk_;
   storage::DiskErrorPolicy disk_error_policy_;
@@ -66,6 +69,7 @@ class CheckpointAttempt {
   bool is_stopped_ = false;
   bool is_saving_ = false;
   bool has_space_reserve_ = false;
+  bool has_snapshots_ = false;
   std::optional<storage::Outcome> output_outcome_;  // of the current save
   std::function<void(const storage::Outcome&)> on_output_synced_;
   StorageTransport transport_;
@@ -73,9 +77,9 @@ class CheckpointAttempt {
   JournalPositionTracker journal_tracker_{node_};
   StorageProber prober_;
   CheckpointFinisher finisher_;
-  CaptureFiles capture_files_;
+  std::shared_ptr<CaptureState> captures_;
+  std::optional<ObserverTimer> memory_timer_;  // from the first stored image
   OutputRecovery output_recovery_;
-  ImageOutput image_output_;
   ImageStore images_;
   std::optional<ProgramFileService> program_files_;  // until the attempt stops
   CheckpointCallServer call_server_;

@@ -88,6 +88,7 @@ class CheckpointService::Implementation {
          [this] { return lock_ && lock_->is_conclusive(); }}};
     options.memory_share = static_cast<double>(roster.placement.get_local_rank_count(options.node.node_index)) /
                            compute_host_sharing(roster, roster.placement, options.node.node_index).rank_count;
+    options.captures = capture_thread_.start_attempt(options.memory_share);
     options.has_several_hosts = !job_.is_on_one_host && job_.get_slot_count() > 1;
     if (roster.move) {
       options.is_move = options.node.trusts_stored_files = true;
@@ -122,7 +123,7 @@ class CheckpointService::Implementation {
 
   void recover_output(OutputRecovery::Handler handler, OutputRecovery::Sections moved_sections) {
     post_to_attempt([handler = forward_handler(std::move(handler)), sections = std::move(moved_sections)](
-                        CheckpointAttempt& attempt) { attempt.get_output_recovery().start(handler, sections); });
+                        CheckpointAttempt& attempt) { attempt.recover_output(handler, sections); });
   }
 
   void take_captured_output(std::function<void(std::vector<CapturedOutput>)> handler) {
@@ -131,16 +132,7 @@ class CheckpointService::Implementation {
     });
   }
 
-  void open_capture_files(std::vector<std::uint64_t> byte_counts, std::vector<storage::PathUses> uses,
-                          FilesHandler handler) {
-    post_to_attempt([byte_counts = std::move(byte_counts), uses = std::move(uses),
-                     handler = forward_handler(std::move(handler))](CheckpointAttempt& attempt) {
-      std::vector<FileDescriptor> files;
-      const storage::Outcome failure =
-          storage::capture_failure([&] { files = attempt.open_capture_files(byte_counts, uses); });
-      handler(failure, std::move(files));
-    });
-  }
+  CaptureThread& get_capture_thread() { return capture_thread_; }
 
   void save_image(CapturedImage image, std::function<void(const storage::Outcome&)> handler) {
     post_to_attempt([image = std::make_shared<CapturedImage>(std::move(image)),
@@ -150,6 +142,7 @@ class CheckpointService::Implementation {
   }
 
   void end_attempt() {
+    capture_thread_.end_attempt();
     attempt_lifetime_.reset();
     post_to_attempt([this](CheckpointAttempt& attempt) {
       attempt.stop();
@@ -314,6 +307,7 @@ class CheckpointService::Implementation {
   // Used by the control thread only.
   std::shared_ptr<bool> attempt_lifetime_;
   bool has_attempt_failed_ = false;
+  CaptureThread capture_thread_{control_loop_};
 
   // Used by the storage thread only.
   storage::PosixDisk disk_;
@@ -354,10 +348,7 @@ void CheckpointService::reduce_rollback_report(RollbackReport report, RollbackPr
   implementation_->reduce_rollback_report(std::move(report), std::move(handler));
 }
 
-void CheckpointService::open_capture_files(std::vector<std::uint64_t> byte_counts, std::vector<storage::PathUses> uses,
-                                           FilesHandler handler) {
-  implementation_->open_capture_files(std::move(byte_counts), std::move(uses), std::move(handler));
-}
+CaptureThread& CheckpointService::get_capture_thread() { return implementation_->get_capture_thread(); }
 
 void CheckpointService::save_image(CapturedImage image, std::function<void(const storage::Outcome&)> handler) {
   implementation_->save_image(std::move(image), std::move(handler));

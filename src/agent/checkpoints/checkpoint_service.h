@@ -7,7 +7,7 @@
 #include <set>
 
 #include "agent/checkpoints/storage_events.h"
-#include "agent/images/image_output.h"
+#include "agent/images/capture_thread.h"
 #include "agent/job_description.h"
 #include "agent/output/output_recovery.h"
 #include "agent/output/rollback_protocol.h"
@@ -43,10 +43,8 @@ class CheckpointService {
   // The RollbackProtocol::Reducer of the current attempt.
   void reduce_rollback_report(RollbackReport report, RollbackProtocol::ReportHandler handler);
 
+  CaptureThread& get_capture_thread();
   // As in CheckpointAttempt. The handlers run on the control loop, and only until end_attempt().
-  using FilesHandler = std::function<void(const storage::Outcome&, std::vector<FileDescriptor>)>;
-  void open_capture_files(std::vector<std::uint64_t> byte_counts, std::vector<storage::PathUses> uses,
-                          FilesHandler handler);
   void save_image(CapturedImage image, std::function<void(const storage::Outcome&)> handler);
   void take_captured_output(std::function<void(std::vector<CapturedOutput>)> handler);
 

@@ -5,23 +5,22 @@
 
 #include "agent/resources/memory_headroom.h"
 #include "base/memory_mapping.h"
+#include "process/process_files.h"
 #include "storage/posix_disk.h"
 
 namespace libra {
 namespace {
 
-// The program may need more memory while the image is stored.
-constexpr double kMaxShareOfAvailableMemory = 0.5;
-constexpr Duration kHeadroomCheckInterval = std::chrono::milliseconds(500);
+// The program may need more memory while the image is stored, and even more until the next one.
+constexpr std::uint64_t kSpareMemoryPerCopiedByte = 2;
+constexpr std::uint64_t kSpareMemoryPerKeptByte = 3;
 
-std::uint64_t count_missing_bytes(const FileDescriptor& file, std::uint64_t byte_count) {
+std::uint64_t subtract_or_zero(std::uint64_t value, std::uint64_t other) { return value - std::min(value, other); }
+
+std::uint64_t count_allocated_bytes(const FileDescriptor& file) {
   struct stat status {};
-  if (::fstat(file.get(), &status) < 0) return byte_count;
-  return byte_count - std::min<std::uint64_t>(byte_count, status.st_blocks * S_BLKSIZE);
+  return ::fstat(file.get(), &status) < 0 ? 0 : status.st_blocks * S_BLKSIZE;
 }
-
-// A rank keeps its file mapped, so closing it would free nothing.
-void free_pages(const FileDescriptor& file) { std::ignore = ::ftruncate(file.get(), 0); }
 
 // Network file systems lack O_TMPFILE.
 FileDescriptor create_unnamed_file(const std::string& directory) {
@@ -33,35 +32,74 @@ FileDescriptor create_unnamed_file(const std::string& directory) {
 
 }  // namespace
 
-std::vector<FileDescriptor> CaptureFiles::open_files(const std::vector<std::uint64_t>& byte_counts,
-                                                     const std::string& directory) {
-  headroom_timer_.reset();
-  auto budget = static_cast<std::uint64_t>(kMaxShareOfAvailableMemory * memory_share_ *
-                                           static_cast<double>(measure_available_memory()));
-  std::vector<FileDescriptor> files;
-  for (int local_index = 0; local_index < std::ssize(byte_counts); ++local_index) {
-    FileDescriptor& file = memory_files_[local_index];
-    if (!file) file = create_memory_file("libra-image", 0);
-    if (const std::uint64_t missing_count = count_missing_bytes(file, byte_counts[local_index]);
-        missing_count <= budget) {
-      budget -= missing_count;
-      files.emplace_back(check_system_call(::fcntl(file.get(), F_DUPFD_CLOEXEC, 0), "duplicate the file for an image"));
-    } else {
-      free_pages(file);
-      files.push_back(create_unnamed_file(directory));
+void CaptureFiles::set_directory(std::string directory) {
+  const std::lock_guard lock(mutex_);
+  directory_ = std::move(directory);
+}
+
+std::vector<FileDescriptor> CaptureFiles::open_files(const std::vector<CaptureSource>& sources) {
+  std::unique_lock lock(mutex_);
+  is_in_use_ = true;
+  for (std::size_t index = 0; index < sources.size(); ++index) {
+    MemoryFile& memory = memory_files_[index];
+    if (!memory.file) memory.file = create_memory_file("libra-image", 0);
+    if (sources[index].pid == 0) continue;
+    const std::uint64_t released_count =
+        subtract_or_zero(read_released_resident_size(sources[index].pid), memory.freed_byte_count);
+    memory.reserved_byte_count = std::max(memory.reserved_byte_count, released_count);
+  }
+  remaining_budget_ = measure_spare_memory() / kSpareMemoryPerCopiedByte;
+  std::vector<FileDescriptor> files(sources.size());
+  for (auto& [index, memory] : memory_files_) {
+    const std::uint64_t missing_count =
+        subtract_or_zero(sources.at(index).max_byte_count, count_allocated_bytes(memory.file));
+    if (missing_count > remaining_budget_) {
+      free_pages(memory);
+      continue;
     }
+    remaining_budget_ -= missing_count;
+    files[index] = FileDescriptor(
+        check_system_call(::fcntl(memory.file.get(), F_DUPFD_CLOEXEC, 0), "duplicate the file for an image"));
+  }
+  const std::string directory = directory_;
+  lock.unlock();  // The disk may hang.
+  for (FileDescriptor& file : files) {
+    if (!file) file = create_unnamed_file(directory);
   }
   return files;
 }
 
-void CaptureFiles::handle_image_stored() {
-  free_memory_if_scarce();
-  headroom_timer_.emplace(loop_, kHeadroomCheckInterval, [this](Duration) { free_memory_if_scarce(); });
+std::uint64_t CaptureFiles::get_remaining_budget() const {
+  const std::lock_guard lock(mutex_);
+  return remaining_budget_;
 }
 
-void CaptureFiles::free_memory_if_scarce() const {
-  if (has_memory_headroom()) return;
-  for (const auto& [local_index, file] : memory_files_) free_pages(file);
+void CaptureFiles::handle_image_stored() {
+  const std::lock_guard lock(mutex_);
+  is_in_use_ = false;
+}
+
+void CaptureFiles::free_memory_if_scarce() {
+  const std::lock_guard lock(mutex_);
+  std::uint64_t byte_count = 0;
+  for (const auto& [index, memory] : memory_files_) byte_count += count_allocated_bytes(memory.file);
+  if (is_in_use_ || byte_count == 0) return;
+  if (has_memory_headroom() && measure_spare_memory() >= kSpareMemoryPerKeptByte * byte_count) return;
+  for (auto& [index, memory] : memory_files_) free_pages(memory);
+}
+
+// It leaves the ranks the memory to return to their peaks.
+std::uint64_t CaptureFiles::measure_spare_memory() const {
+  auto byte_count = static_cast<std::uint64_t>(memory_share_ * static_cast<double>(measure_available_memory()));
+  for (const auto& [index, memory] : memory_files_)
+    byte_count = subtract_or_zero(byte_count, memory.reserved_byte_count);
+  return byte_count;
+}
+
+// A rank keeps its file mapped, so closing it would free nothing.
+void CaptureFiles::free_pages(MemoryFile& memory) {
+  memory.freed_byte_count = std::max(memory.freed_byte_count, count_allocated_bytes(memory.file));
+  std::ignore = ::ftruncate(memory.file.get(), 0);
 }
 
 }  // namespace libra

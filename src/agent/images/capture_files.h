@@ -1,31 +1,56 @@
 #pragma once
 
-#include <map>
+#include <sys/types.h>
 
-#include "process/observer_timer.h"
+#include <map>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "base/file_descriptor.h"
 
 namespace libra {
 
-// The files into which the ranks of one attempt copy their images. Those in memory are kept for the next image, which
-// then allocates no page, but only for as long as memory is ample.
+// A segment or a rank that is about to be copied.
+struct CaptureSource {
+  std::uint64_t max_byte_count = 0;
+  pid_t pid = 0;  // of a rank
+};
+
+// The files into which the nodes of one attempt are copied. Those in memory are kept for the next image, which then
+// allocates no page, but only for as long as memory is ample. Thread-safe.
 class CaptureFiles {
  public:
   // `memory_share` is this agent's fraction of the job's ranks on this machine.
-  CaptureFiles(EventLoop& loop, double memory_share) : loop_(loop), memory_share_(memory_share) {}
+  explicit CaptureFiles(double memory_share) : memory_share_(memory_share) {}
 
-  // Returns a file for each rank's image, whose size is at most its entry of `byte_counts`. Those that do not fit the
-  // memory are in `directory`, without a name. The ranks are frozen. Throws Error.
-  std::vector<FileDescriptor> open_files(const std::vector<std::uint64_t>& byte_counts, const std::string& directory);
+  // The files that do not fit the memory are created there, without a name.
+  void set_directory(std::string directory);
+  // Returns a file for each source. The ranks are frozen. Throws Error.
+  std::vector<FileDescriptor> open_files(const std::vector<CaptureSource>& sources);
+  // What the last open_files() has left of the memory that an image may take.
+  std::uint64_t get_remaining_budget() const;
   // Nothing uses the files until the next open_files().
   void handle_image_stored();
+  // Call it periodically.
+  void free_memory_if_scarce();
 
  private:
-  void free_memory_if_scarce() const;
+  struct MemoryFile {
+    FileDescriptor file;
+    std::uint64_t freed_byte_count = 0;     // the most that it has had; the rank's peak includes those
+    std::uint64_t reserved_byte_count = 0;  // by which the rank has been larger than it is
+  };
 
-  EventLoop& loop_;
+  std::uint64_t measure_spare_memory() const;
+  static void free_pages(MemoryFile& memory);
+
   double memory_share_;
-  std::map<int, FileDescriptor> memory_files_;  // by local index
-  std::optional<ObserverTimer> headroom_timer_;
+  mutable std::mutex mutex_;
+  std::string directory_;
+  std::map<std::size_t, MemoryFile> memory_files_;  // by the index of the source
+  std::uint64_t remaining_budget_ = 0;
+  bool is_in_use_ = false;
 };
 
 }  // namespace libra

@@ -1,14 +1,21 @@
 #include "agent/images/image_capture.h"
 
-#include <numeric>
-
 #include "agent/images/segment_image.h"
 #include "base/rank_list.h"
+#include "base/signal_blocker.h"
+#include "storage/posix_disk.h"
 
 namespace libra {
 namespace {
 
 using Kind = FreezeObjection::Kind;
+
+// For the snapshots of large files, whose size the ranks do not know.
+constexpr Duration kOutputTimeout = std::chrono::minutes(10);
+
+FreezeObjection describe_thread_error(const std::system_error& error) {
+  return {Kind::kTemporary, format_text("cannot start a thread on {}: {}", get_host_name(), error.what())};
+}
 
 FreezeObjection create_rank_objection(Kind kind, int rank, std::string_view text) {
   return {kind, format_text("rank {}: {}", rank, text)};
@@ -125,30 +132,61 @@ void ImageCapture::handle_router_pause(int first_local_index, RouterState state)
 void ImageCapture::start_copies() {
   phase_ = Phase::kCopying;
   post_task([on_frozen = handlers_.on_frozen] { on_frozen(std::nullopt); });
-  std::vector<std::uint64_t> byte_counts;
-  byte_counts.reserve(size_bounds_.size());
-  for (const auto& [local_index, byte_count] : size_bounds_) byte_counts.push_back(byte_count);
-  open_copy_count_ = context_.segments.get_local_rank_count() + 2;
-  copy_timer_.start_after(compute_image_copy_timeout(std::reduce(byte_counts.begin(), byte_counts.end())));
-  context_.storage.open_capture_files(
-      std::move(byte_counts), context_.read_path_uses(),
-      [this, lifetime = std::weak_ptr(lifetime_)](const storage::Outcome& failure, std::vector<FileDescriptor> files) {
-        if (!lifetime.expired() && phase_ == Phase::kCopying) send_capture_requests(failure, std::move(files));
-      });
+  CaptureRequest request = create_request();
+  std::uint64_t byte_count = 0;
+  for (const CaptureSource& source : request.sources) byte_count += source.max_byte_count;
+  open_copy_count_ = context_.segments.get_local_rank_count() + 3;
+  copy_timer_.start_after(compute_image_copy_timeout(byte_count));
   copy_partial_lines();
   try {
-    segment_thread_ = std::jthread([this](const std::stop_token& stop) { copy_segments(stop); });
+    context_.storage.get_capture_thread().start_capture(std::move(request));
   } catch (const std::system_error& error) {
-    fail_capture({Kind::kTemporary, format_text("cannot start a thread on {}: {}", get_host_name(), error.what())});
+    fail_capture(describe_thread_error(error));
   }
 }
 
-void ImageCapture::send_capture_requests(const storage::Outcome& failure, std::vector<FileDescriptor> files) {
+// The segments are the first sources.
+CaptureRequest ImageCapture::create_request() {
+  CaptureRequest request{.uses = context_.read_path_uses(),
+                         .may_use_snapshots = purpose_ == CapturePurpose::kCheckpoint};
+  for (const NodeSegment& segment : context_.segments.get_nodes())
+    request.sources.push_back({estimate_segment_image_size(segment)});
+  for (const auto& [local_index, byte_count] : size_bounds_)
+    request.sources.push_back({byte_count, context_.segments.get_rank_status(local_index).pid});
+  const auto is_copying = [this, lifetime = std::weak_ptr(lifetime_)] {
+    return !lifetime.expired() && phase_ == Phase::kCopying;
+  };
+  request.on_files_opened = [this, is_copying](const storage::Outcome& failure, std::vector<FileDescriptor> files) {
+    if (is_copying()) handle_files(failure, std::move(files));
+  };
+  request.on_output_captured = [this, is_copying](const storage::Outcome& failure) {
+    if (is_copying()) handle_output(failure);
+  };
+  return request;
+}
+
+void ImageCapture::handle_files(const storage::Outcome& failure, std::vector<FileDescriptor> files) {
   if (failure) return fail_capture({Kind::kTemporary, failure->text});
-  for (int local_index = 0; local_index < std::ssize(files); ++local_index) {
-    channels_.send_request(local_index, {.kind = ImageMessageKind::kCapture}, files[local_index].get());
-    image_.processes.push_back({std::move(files[local_index])});
+  const std::size_t segment_count = image_.nodes.size();
+  for (int local_index = 0; local_index < std::ssize(size_bounds_); ++local_index) {
+    FileDescriptor& file = files[segment_count + local_index];
+    channels_.send_request(local_index, {.kind = ImageMessageKind::kCapture}, file.get());
+    image_.processes.push_back({std::move(file)});
   }
+  files.resize(segment_count);
+  try {
+    const SignalBlocker blocker;  // so that a limit on the size of a file fails the write
+    segment_thread_ = std::jthread([this, files = std::move(files)](const std::stop_token& stop) mutable {
+      copy_segments(std::move(files), stop);
+    });
+  } catch (const std::system_error& error) {
+    fail_capture(describe_thread_error(error));
+  }
+}
+
+void ImageCapture::handle_output(const storage::Outcome& failure) {
+  has_output_ = true;
+  failure ? fail_capture({Kind::kTemporary, failure->text}) : finish_copy();
 }
 
 // The thread of the output may outlive the capture.
@@ -168,10 +206,15 @@ void ImageCapture::copy_partial_lines() {
 }
 
 // Runs on a thread of its own, so that a large segment delays no heartbeat.
-void ImageCapture::copy_segments(const std::stop_token& stop) {
-  std::vector<Bytes> copies;
+void ImageCapture::copy_segments(std::vector<FileDescriptor> files, const std::stop_token& stop) {
+  std::vector<storage::FilePart> copies;
   const storage::Outcome failure = storage::capture_failure([&] {
-    for (const NodeSegment& segment : context_.segments.get_nodes()) copies.push_back(copy_segment(segment, stop));
+    for (const NodeSegment& segment : context_.segments.get_nodes()) {
+      FileDescriptor& file = files[copies.size()];
+      const std::uint64_t byte_count = copy_segment(segment, file, stop);
+      copies.push_back(
+          {storage::adopt_file(std::move(file), "the image of a segment", storage::ReadMode::kCached), 0, byte_count});
+    }
   });
   post_task([this, failure, copies = std::move(copies)]() mutable {
     if (phase_ != Phase::kCopying) return;
@@ -184,7 +227,8 @@ void ImageCapture::copy_segments(const std::stop_token& stop) {
 
 // The agent may have written a deadlock into the segment during the copy.
 void ImageCapture::finish_copy() {
-  if (--open_copy_count_ > 0) return;
+  if (--open_copy_count_ == 1 && !has_output_) copy_timer_.start_after(kOutputTimeout);
+  if (open_copy_count_ > 0) return;
   const std::optional<FreezeObjection> objection = find_freeze_objection(context_.segments, channels_, purpose_);
   objection ? fail_capture(*objection) : report_image();
 }

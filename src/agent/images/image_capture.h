@@ -40,9 +40,11 @@ class ImageCapture {
   void pause_routers();
   void handle_router_pause(int first_local_index, RouterState state);
   void start_copies();
-  void send_capture_requests(const storage::Outcome& failure, std::vector<FileDescriptor> files);
+  CaptureRequest create_request();
+  void handle_files(const storage::Outcome& failure, std::vector<FileDescriptor> files);
+  void handle_output(const storage::Outcome& failure);
   void copy_partial_lines();
-  void copy_segments(const std::stop_token& stop);
+  void copy_segments(std::vector<FileDescriptor> files, const std::stop_token& stop);
   void finish_copy();
   void fail_capture(const FreezeObjection& objection);
   void report_image();
@@ -55,7 +57,8 @@ class ImageCapture {
   CapturePurpose purpose_;
   Phase phase_ = Phase::kFreezingRanks;
   std::map<int, std::uint64_t> size_bounds_;  // of the frozen ranks, by local index
-  int open_copy_count_ = 0;                   // one per rank, and one for the segments
+  int open_copy_count_ = 0;                   // one per rank, and one each for the segments, lines and output
+  bool has_output_ = false;
   CapturedImage image_;
   Timer copy_timer_;
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();

@@ -24,22 +24,41 @@ std::vector<storage::PathUses> PathUseReader::read_uses(const file_journal::Node
   return all_uses;
 }
 
+void ImageOutput::start_tracking(const OutputRecovery& recovery, int first_rank, int end_rank) {
+  const std::lock_guard lock(mutex_);
+  has_snapshot_directory_ = !recovery.get_carry_policy().snapshot_directory.empty();
+  for (int rank = first_rank; rank < end_rank; ++rank)
+    trackers_.try_emplace(rank, recovery.get_carry_policy(), recovery.get_history(rank));
+}
+
 // The uses come first, so that an error loses none.
-void ImageOutput::capture_output(int first_rank, const std::vector<storage::PathUses>& uses) {
-  for (int rank = first_rank; rank < first_rank + std::ssize(uses); ++rank) {
-    if (!trackers_.contains(rank))
-      trackers_.try_emplace(rank, recovery_.get_carry_policy(), recovery_.get_history(rank));
-    trackers_.at(rank).add_uses(uses[rank - first_rank]);
-  }
+void ImageOutput::capture_output(const std::vector<storage::PathUses>& uses, bool may_use_snapshots,
+                                 std::uint64_t memory_budget) {
+  const std::lock_guard lock(mutex_);
+  outputs_.clear();
+  for (auto& [rank, tracker] : trackers_) tracker.add_uses(uses.at(rank - trackers_.begin()->first));
+  may_use_snapshots &= has_snapshot_directory_;
   for (auto& [rank, tracker] : trackers_) {
-    const storage::OutputSection section = tracker.create_section();
+    const storage::OutputSection section =
+        may_use_snapshots
+            ? tracker.create_section({}, storage::SnapshotMode::kFrozenRanks,
+                                     std::clamp<std::uint64_t>(memory_budget, kMiB, storage::kMaxCopiedByteCount))
+            : tracker.create_section({}, storage::SnapshotMode::kNone);
+    memory_budget -= std::min(memory_budget, section.get_copied_byte_count());
     CapturedOutput& output = outputs_[rank];
-    output = {tracker.start_sync(), Bytes(section.get_byte_count()), tracker.take_warning(section.get_record())};
+    output = {tracker.start_sync(), Bytes(section.get_copied_byte_count()), tracker.take_warning(section.get_record()),
+              section.list_snapshots(0)};
     section.copy_bytes(output.section);
   }
 }
 
+CapturedOutput ImageOutput::take_output(int rank) {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(outputs_[rank], {});
+}
+
 void ImageOutput::handle_confirmation() {
+  const std::lock_guard lock(mutex_);
   for (auto& [rank, tracker] : trackers_) tracker.handle_confirmation();
 }
 

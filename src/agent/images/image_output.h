@@ -1,6 +1,8 @@
 // The output of ranks that are saved as images. Their buffers are in the images, so the agent needs only the files.
 #pragma once
 
+#include <mutex>
+
 #include "agent/output/output_recovery.h"
 #include "file_journal/node_state.h"
 
@@ -20,20 +22,23 @@ struct CapturedOutput {
   std::vector<std::string> unsynced_paths;
   Bytes section;  // may be empty
   std::string warning;
+  std::vector<storage::SnapshotInsertion> snapshots;  // `section` lacks them
 };
 
-// Use it on the storage thread.
+// Thread-safe.
 class ImageOutput {
  public:
-  explicit ImageOutput(const OutputRecovery& recovery) : recovery_(recovery) {}
-
-  // Call it while the ranks are frozen. `uses` is by local index. Throws Error if a file cannot be read.
-  void capture_output(int first_rank, const std::vector<storage::PathUses>& uses);
-  CapturedOutput take_output(int rank) { return std::exchange(outputs_[rank], {}); }
+  // Call it once `recovery` has ended, and before the ranks in [first_rank, end_rank) start.
+  void start_tracking(const OutputRecovery& recovery, int first_rank, int end_rank);
+  // Call it while the ranks are frozen. `uses` is by local index. With snapshots, the sections take about
+  // `memory_budget` bytes at most. Throws Error if a file cannot be read.
+  void capture_output(const std::vector<storage::PathUses>& uses, bool may_use_snapshots, std::uint64_t memory_budget);
+  CapturedOutput take_output(int rank);
   void handle_confirmation();
 
  private:
-  const OutputRecovery& recovery_;
+  std::mutex mutex_;
+  bool has_snapshot_directory_ = false;
   std::map<int, storage::OutputTracker> trackers_;  // by rank, like the next
   std::map<int, CapturedOutput> outputs_;
 };

@@ -46,11 +46,12 @@ std::vector<storage::RankShard> ImageStore::create_shards(CapturedImage image, I
         process.offset, process.byte_count};
     if (const auto node = image.nodes.find(local_index); node != image.nodes.end()) {
       sections[ImageSection::kNodeState] = storage::create_memory_part(encode(node->second.state));
-      sections[ImageSection::kSegment] = storage::create_memory_part(std::move(node->second.segment));
+      sections[ImageSection::kSegment] = std::move(node->second.segment);
     }
     CapturedOutput output = image_output.take_output(rank);
     if (!output.section.empty())
-      sections[ImageSection::kOutput] = storage::create_memory_part(std::move(output.section));
+      sections[ImageSection::kOutput] =
+          storage::insert_snapshots(storage::create_memory_part(std::move(output.section)), output.snapshots);
     vote.warning = image.warning.empty() ? output.warning : image.warning;
     const auto shard = storage::compose_image_shard(rank, get_build_identity(), sections);
     shards.push_back({vote, shard, shard->get_byte_count(), std::move(output.unsynced_paths)});

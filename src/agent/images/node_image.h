@@ -4,6 +4,7 @@
 #include "agent/images/input_position.h"
 #include "agent/routing/data_router.h"
 #include "process/partial_lines.h"
+#include "storage/composite_file.h"
 #include "storage/failure.h"
 
 namespace libra {
@@ -26,7 +27,7 @@ struct ProcessImageFile {
 
 struct CapturedNode {
   NodeState state;
-  Bytes segment;  // see segment_image.h
+  storage::FilePart segment;  // see segment_image.h
 };
 
 struct CapturedImage {

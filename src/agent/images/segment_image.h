@@ -1,4 +1,5 @@
-// The used pages of a node's segment, as a sequence of extents: an offset, a size and that many bytes.
+// The used pages of a node's segment: the bytes of each extent at a multiple of the page size, so that storage finds
+// unchanged pages, and then the table of the extents.
 #pragma once
 
 #include <stop_token>
@@ -8,8 +9,12 @@
 
 namespace libra {
 
-// No process may write to the segment meanwhile. The result is incomplete if `stop` is requested.
-Bytes copy_segment(const NodeSegment& segment, const std::stop_token& stop = {});
+// An estimate from above, which is cheap to compute.
+std::uint64_t estimate_segment_image_size(const NodeSegment& segment);
+
+// Writes the image to the start of `output`, and returns its size. No process may write to the segment meanwhile. The
+// image is incomplete if `stop` is requested.
+std::uint64_t copy_segment(const NodeSegment& segment, const FileDescriptor& output, const std::stop_token& stop = {});
 
 // Creates a segment with the contents of `image`, without what belonged to the saved processes and their host.
 NodeSegment restore_segment(const storage::ReadableFile& image);

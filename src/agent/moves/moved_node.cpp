@@ -8,6 +8,12 @@
 namespace libra {
 namespace {
 
+Bytes read_part(const storage::FilePart& part) {
+  Bytes bytes(part.byte_count);
+  part.file->read_bytes(part.offset, bytes);
+  return bytes;
+}
+
 template <typename Visit>
 void visit_nodes(const MovedNodes& nodes, int first_rank, int rank_count, const Visit& visit) {
   for (int rank = first_rank; rank < first_rank + rank_count;) {
@@ -37,7 +43,7 @@ MovedNodes split_captured_image(CapturedImage image, int first_rank, std::vector
   int end_index = static_cast<int>(image.processes.size());
   for (auto entry = image.nodes.rbegin(); entry != image.nodes.rend(); end_index = (entry++)->first) {
     auto record =
-        std::make_shared<NodeRecord>(NodeRecord{std::move(entry->second.state), std::move(entry->second.segment)});
+        std::make_shared<NodeRecord>(NodeRecord{std::move(entry->second.state), read_part(entry->second.segment)});
     MovedNode& node = nodes[first_rank + entry->first];
     for (int local_index = entry->first; local_index < end_index; ++local_index) {
       record->outputs.push_back(std::move(outputs[local_index]));

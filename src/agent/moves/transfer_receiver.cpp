@@ -24,7 +24,7 @@ void write_range(const FileDescriptor& file, int rank, std::uint64_t offset, Byt
 }  // namespace
 
 TransferReceiver::TransferReceiver(EventLoop& loop, Options options)
-    : loop_(loop), options_(std::move(options)), link_(loop, options_.link, [this](int, ByteView message) {
+    : options_(std::move(options)), link_(loop, options_.link, [this](int, ByteView message) {
         if (has_failed_) return;
         const storage::Outcome failure = storage::capture_failure([&] { handle_message(message); });
         has_failed_ = failure.has_value();
@@ -82,12 +82,13 @@ void TransferReceiver::handle_offer(const TransferOffer& offer) {
 
 void TransferReceiver::open_process_files() {
   std::vector<int> ranks;
-  std::vector<std::uint64_t> byte_counts;
+  std::vector<CaptureSource> sources;
   std::uint64_t total_byte_count = 0;
   for (const TransferFile& file : files_) {
     if (file.kind != TransferFileKind::kProcess) continue;
     ranks.push_back(file.rank);
-    total_byte_count += byte_counts.emplace_back(file.byte_count);
+    sources.push_back({file.byte_count});
+    total_byte_count += file.byte_count;
   }
   if (const std::uint64_t available_byte_count = measure_available_memory(); available_byte_count < total_byte_count) {
     throw_error(ErrorClass::kNoMemory, "it has {} MiB of available memory, and the ranks need {} MiB",
@@ -95,7 +96,9 @@ void TransferReceiver::open_process_files() {
   }
   if (pass_ == TransferPass::kScan) return;
   disk_.create_directory(options_.checkpoint_directory);
-  std::vector<FileDescriptor> files = CaptureFiles(loop_, 1).open_files(byte_counts, options_.checkpoint_directory);
+  CaptureFiles capture_files(1);
+  capture_files.set_directory(options_.checkpoint_directory);
+  std::vector<FileDescriptor> files = capture_files.open_files(sources);
   for (std::size_t index = 0; index < ranks.size(); ++index) process_files_[ranks[index]] = std::move(files[index]);
 }
 

@@ -32,7 +32,6 @@ class TransferReceiver {
   std::string get_path(const TransferFile& file) const;
   void send_message(const TransferMessage& message) { link_.send(kTransferSenderIndex, encode(message)); }
 
-  EventLoop& loop_;
   Options options_;
   LinkSet link_;
   storage::PosixDisk disk_;

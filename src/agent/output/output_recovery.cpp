@@ -58,6 +58,10 @@ void OutputRecovery::select_carry_policy() {
   const bool outlives_host =
       has_several_hosts_ || !options.archive_directory.empty() || kind == storage::FileSystemKind::kShared;
   carry_policy_ = {outlives_host, outlives_host || kind == storage::FileSystemKind::kDisk};
+  if (kind != storage::FileSystemKind::kMemory) {
+    carry_policy_.snapshot_directory =
+        storage::join_path(node_.get_store().get_attempt_path(), std::string("snapshots") + storage::kTemporarySuffix);
+  }
 }
 
 void OutputRecovery::add_section(int rank) {

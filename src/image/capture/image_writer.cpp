@@ -155,6 +155,8 @@ std::uint64_t compute_max_image_size(const ImageTables& tables) {
 }
 
 std::uint64_t write_image(ImageTables& tables, ImageOutput& output, std::uint64_t file_offset, Refusal& refusal) {
+  // This thread may have displaced the agent, which has yet to ask the other ranks for their copies.
+  invoke_system_call(SYS_sched_yield);
   output.set_max_size(file_offset + tables.header.wrapper_image.byte_count + compute_max_image_size(tables));
   return ImageWriter(tables, output, file_offset, refusal).write_image();
 }

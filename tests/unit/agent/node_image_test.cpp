@@ -4,6 +4,7 @@
 #include "agent/images/image_schedule.h"
 #include "agent/images/segment_image.h"
 #include "storage/image_shard.h"
+#include "storage/posix_disk.h"
 #include "support/error_matcher.h"
 #include "transport/port.h"
 
@@ -59,7 +60,9 @@ TEST(SegmentImage, KeepsUnreadPacketsAndLeavesOutFreeBlocks) {
   for (int index = 0; index < kBlockCount; ++index) send_packet(sender, 0xff);
   while (receiver.poll([](Packet&) {})) continue;
   send_packet(sender, 1);
-  const storage::FilePart image = storage::create_memory_part(copy_segment(segment));
+  FileDescriptor file = create_memory_file("image", 0);
+  const std::uint64_t byte_count = copy_segment(segment, file);
+  const storage::FilePart image{storage::adopt_file(std::move(file), "image"), 0, byte_count};
   EXPECT_LT(image.byte_count, 3 * kMaxPayloadSize);
 
   const NodeSegment restored = restore_segment(storage::CompositeFile("segment", {image}));

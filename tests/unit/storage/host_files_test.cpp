@@ -157,7 +157,7 @@ TEST_F(HostFilesTest, KeepsTheFilesOfTwoHostsWithOnePath) {
 
 TEST_F(HostFilesTest, NamesAFileThatIsTooLargeToCarry) {
   const std::string path = write_file("data", "");
-  fs::resize_file(path, kMaxCarriedByteCount + 1);
+  fs::resize_file(path, kMaxCopiedByteCount + 1);
   const OutputRecord record = save_file(0, path, "lost");
   EXPECT_THAT(OutputTracker({}, {}).take_warning(record), HasSubstr(path + " is on a disk of lost"));
   fs::remove(path);

@@ -1,0 +1,45 @@
+// Opens the files for a capture and copies the ranks' output. The frozen ranks wait for that, so it does not share the
+// storage thread, which may be deleting a checkpoint or syncing a file.
+#pragma once
+
+#include "agent/images/capture_files.h"
+#include "agent/images/image_output.h"
+#include "agent/output/journal_thread.h"
+
+namespace libra {
+
+// What the captures and the saves of one attempt share.
+struct CaptureState {
+  explicit CaptureState(double memory_share) : files(memory_share) {}
+
+  CaptureFiles files;
+  ImageOutput output;
+};
+
+struct CaptureRequest {
+  std::vector<CaptureSource> sources;
+  std::vector<storage::PathUses> uses;  // by local index
+  bool may_use_snapshots = true;
+  // These run in this order on the loop, also after the end of the attempt.
+  std::function<void(const storage::Outcome&, std::vector<FileDescriptor>)> on_files_opened;
+  std::function<void(const storage::Outcome&)> on_output_captured;
+};
+
+// Use it on the control thread.
+class CaptureThread {
+ public:
+  explicit CaptureThread(EventLoop& loop) : thread_(loop) {}
+
+  std::shared_ptr<CaptureState> start_attempt(double memory_share) {
+    return state_ = std::make_shared<CaptureState>(memory_share);
+  }
+  void end_attempt() { state_.reset(); }
+  // Does nothing outside an attempt. Throws std::system_error if the thread cannot start.
+  void start_capture(CaptureRequest request);
+
+ private:
+  JournalThread thread_;
+  std::shared_ptr<CaptureState> state_;
+};
+
+}  // namespace libra
