@@ -1,36 +1,16 @@
 """A checkpoint stores only the pages that have changed, and is still complete in itself."""
 
 import errno
+import random
 import shutil
 from pathlib import Path
 
 import pytest
 
 from support.image_job import ImageJob, needs_images
-from support.paths import get_program_path, get_tool_path
+from support.partly_constant_model import MEBIBYTE, RANK_COUNT, each_mode, save_next_step, start_model
+from support.paths import get_tool_path
 from support.waiting import wait_until
-
-MEBIBYTE = 1 << 20
-RANK_COUNT = 4
-
-each_mode = pytest.mark.parametrize(
-    "features", [pytest.param((), marks=needs_images), ("saves",)], ids=["image", "own"]
-)
-
-
-def start_model(forecast: ImageJob, *options, features=(), mebibytes=4, constant_percent=50, nodes=4, interval_s=0.05):
-    forecast.job = forecast.runner.start_mpiexec(
-        *("-n", RANK_COUNT, "--virtual-nodes", nodes, "--checkpoint-dir", forecast.checkpoint_directory),
-        *("--checkpoint-interval", interval_s, *options),
-        *(get_program_path("partly_constant_model"), forecast.directory, mebibytes, constant_percent, *features),
-        cwd=forecast.directory,
-    )
-    return forecast.job
-
-
-def save_next_step(forecast: ImageJob) -> None:
-    forecast.job.wait_for_output("\nstep ", forecast.job.read_stdout().count("\nstep ") + 2)
-    assert forecast.run_tool("save").exit_status == 0
 
 
 def list_sizes_by_inode(directory: Path, checkpoint_name: str) -> dict[int, int]:
@@ -164,3 +144,29 @@ def test_failed_save_leaves_the_base_of_the_next_one(image_job, disk_faults):
     image_job.kill_rank(1)
     job.wait_for_output("resuming from image 2")
     image_job.finish()
+
+
+@pytest.mark.slow
+@each_mode
+def test_host_file_beyond_the_memory_limit_is_carried_and_stored_once(image_job, features, tmp_path):
+    image_job.directory = tmp_path / "work"
+    image_job.directory.mkdir()
+    history, tail = image_job.directory / "history", random.Random(1).randbytes(MEBIBYTE)
+    with history.open("wb") as file:
+        file.seek(260 * MEBIBYTE)
+        file.write(tail)
+    options = ("--archive-dir", tmp_path / "archive")
+    model_options = {"features": (*features, "history"), "nodes": 1}
+    job = start_model(image_job, *options, **model_options)
+    name = stop_with_base_layers(image_job)
+    assert "does not survive" not in job.read_stderr()
+    directory = image_job.checkpoint_directory
+    assert count_new_bytes(directory, int(name.split("-")[-1])) < 128 * MEBIBYTE
+    assert not list(directory.glob("*/*/*/snapshots.tmp"))
+    shutil.rmtree(directory)
+    shutil.rmtree(image_job.directory)
+    image_job.directory.mkdir()
+    resume_to_end(image_job, *options, **model_options)
+    with history.open("rb") as file:
+        file.seek(260 * MEBIBYTE)
+        assert file.read() == tail

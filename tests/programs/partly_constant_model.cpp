@@ -4,6 +4,7 @@
 //
 //   saves    the ranks save their own checkpoint after every step
 //   history  rank 0 appends 1 MiB per step to DIRECTORY/history, and counts those steps in its first word
+//   peaks    every fourth step needs as much memory again for a moment
 #include <fcntl.h>
 #include <mpi.h>
 #include <mpix.h>
@@ -63,6 +64,12 @@ struct Field {
   std::int64_t step = 0;
 };
 
+void use_temporary_memory(std::size_t word_count) {
+  Field field{Words(word_count)};
+  field.write_words(0);
+  field.check_words();
+}
+
 void append_history(int file, std::int64_t step) {
   Field record{Words(kWordsPerMebibyte)};
   record.write_words(step);
@@ -109,6 +116,7 @@ int main(int argument_count, char** arguments) {
     variable.check_words();
     variable.write_words(variable.step + 1);
     if (does_file_exist(directory + "/change")) constant.write_words(constant.step - 1);
+    if (features.contains("peaks") && variable.step % 4 == 1) use_temporary_memory(word_count);
     if (has_history) append_history(history, variable.step);
     if (features.contains("saves")) MPIX_Checkpoint_save(variable.step);
     if (rank == 0) std::printf("step %ld\n", static_cast<long>(variable.step));

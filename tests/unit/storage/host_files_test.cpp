@@ -155,6 +155,66 @@ TEST_F(HostFilesTest, KeepsTheFilesOfTwoHostsWithOnePath) {
   EXPECT_EQ(read_file("data.rank-1"), "arriving");
 }
 
+class SnapshotTest : public HostFilesTest {
+ protected:
+  OutputTracker create_tracker() const { return {{true, true, get_path("snapshots")}, {}}; }
+
+  // Only files of up to 4 bytes in all are copied into memory.
+  static OutputSection create_section(OutputTracker& tracker, const std::set<std::string>& changed_paths,
+                                      SnapshotMode mode = SnapshotMode::kRunningRanks) {
+    tracker.add_uses({.changed_paths = changed_paths});
+    return tracker.create_section({}, mode, 4);
+  }
+
+  static std::string read_carried_bytes(const OutputSection& section) {
+    Bytes copied_bytes(section.get_copied_byte_count());
+    section.copy_bytes(copied_bytes);
+    const FilePart whole = insert_snapshots(create_memory_part(copied_bytes), section.list_snapshots(0));
+    EXPECT_EQ(whole.byte_count, section.get_byte_count());
+    std::string text(whole.byte_count, '\0');
+    whole.file->read_bytes(0, std::as_writable_bytes(std::span(text)));
+    return text.substr(encode_output_record(section.get_record()).size());
+  }
+};
+
+TEST_F(SnapshotTest, KeepsTheBytesOfTheSaveBetweenThoseOfSmallFiles) {
+  OutputTracker tracker = create_tracker();
+  const OutputSection section =
+      create_section(tracker, {write_file("a", "1"), write_file("b", "large"), write_file("c", "3")});
+  write_file("b", "later");
+  EXPECT_EQ(read_carried_bytes(section), "1large3");
+}
+
+TEST_F(SnapshotTest, FollowsAChangeThatKeepsTheSizeAndTheTime) {
+  OutputTracker tracker = create_tracker();
+  const std::string path = write_file("data", "first");
+  create_section(tracker, {path});
+  const fs::file_time_type time = fs::last_write_time(path);
+  fs::last_write_time(write_file("data", "other"), time);
+  EXPECT_EQ(read_carried_bytes(create_section(tracker, {path})), "other");
+  write_file("data", "changed by something else");
+  EXPECT_EQ(read_carried_bytes(create_section(tracker, {})), "changed by something else");
+  fs::remove(path);
+  create_section(tracker, {path});
+  EXPECT_TRUE(fs::is_empty(get_path("snapshots")));
+}
+
+TEST_F(SnapshotTest, OneRankCarriesAFileThatSeveralWrite) {
+  OutputTracker first = create_tracker(), second = create_tracker();
+  const std::string path = write_file("data", "shared");
+  EXPECT_EQ(read_carried_bytes(create_section(first, {path})), "shared");
+  EXPECT_FALSE(create_section(second, {path}).get_record().host_files.at(path).is_carried);
+  EXPECT_THAT(create_section(second, {path}, SnapshotMode::kFrozenRanks).get_record().host_files, IsEmpty());
+}
+
+TEST_F(SnapshotTest, WarnsOfAFileBeyondTheLimit) {
+  OutputTracker tracker = create_tracker();
+  const std::string path = write_file("data", "");
+  fs::resize_file(path, kMaxSnapshotByteCount + 1);
+  EXPECT_THAT(tracker.take_warning(create_section(tracker, {path}).get_record()), HasSubstr(path + " is on a disk"));
+  EXPECT_TRUE(fs::is_empty(get_path("snapshots")));
+}
+
 TEST_F(HostFilesTest, NamesAFileThatIsTooLargeToCarry) {
   const std::string path = write_file("data", "");
   fs::resize_file(path, kMaxCopiedByteCount + 1);
