@@ -14,7 +14,8 @@ struct SavedOutput {
 
 class OutputFiles {
  public:
-  OutputFiles(storage::CarryPolicy policy, storage::OutputHistory history) : tracker_(policy, std::move(history)) {}
+  OutputFiles(storage::CarryPolicy policy, storage::OutputHistory history)
+      : tracker_(std::move(policy), std::move(history)) {}
 
   // Passes the buffers of these files to the kernel, and those of HDF5 and NetCDF also inside `rank_directory`. Call it
   // without the library lock, since an interpreter has a lock of its own and a parallel I/O library calls MPI.

@@ -79,7 +79,4 @@ class LayerWriter {
   ReportHandler handler_;
 };
 
-// Whether the files of two consecutive checkpoints are larger than their shards on any node of `placement`.
-bool has_excess_bytes(const CommitRecord& previous, const CommitRecord& last, const Placement& placement);
-
 }  // namespace libra::storage

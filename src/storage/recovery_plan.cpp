@@ -54,13 +54,17 @@ std::set<Version> list_surplus_versions(const ScanResult& scan, const RecoveryPl
 }
 
 // The newest of the other kept checkpoints stays, so that a rollback can be undone in any case.
-std::set<Version> list_evictable_versions(const ScanResult& scan, const RecoveryPlan& plan) {
+std::set<Version> list_evictable_versions(const ScanResult& scan, const NodeOptions& options,
+                                          const RecoveryPlan& plan) {
   if (!plan.checkpoint) return {};
   std::set<Version> versions = plan.list_kept_versions();
   std::erase_if(versions, [&](Version version) {
     return version == plan.checkpoint->version || !scan.inventory.has_commit(plan.attempt.series, version);
   });
   if (!versions.empty()) versions.erase(std::prev(versions.end()));
+  const std::optional<KeptCheckpoint>& previous = plan.previous_checkpoint;
+  if (previous && has_excess_bytes(plan.series.commits.at(previous->version), *plan.checkpoint, options.placement))
+    versions.insert(previous->version);
   return versions;
 }
 
@@ -175,7 +179,7 @@ RecoveryPlan create_recovery_plan(const ScanResult& scan, const NodeOptions& opt
   }
   plan.attempt.generation = static_cast<Generation>(generation);
   plan.surplus_versions = list_surplus_versions(scan, plan);
-  plan.evictable_versions = list_evictable_versions(scan, plan);
+  plan.evictable_versions = list_evictable_versions(scan, options, plan);
   return plan;
 }
 

@@ -4,7 +4,8 @@
 #include <optional>
 #include <vector>
 
-#include "storage/layout.h"
+#include "base/placement.h"
+#include "storage/records.h"
 
 namespace libra::storage {
 
@@ -21,5 +22,9 @@ inline std::optional<KeptCheckpoint> select_previous_checkpoint(std::int64_t ste
   const auto other = std::ranges::find_if(earlier, [&](const KeptCheckpoint& kept) { return kept.step != step; });
   return other == earlier.end() ? earlier.front() : *other;
 }
+
+// Whether the files of two consecutive checkpoints are larger than their shards on any node of `placement`. D is sized
+// for three states, so a save that lacks space then evicts `previous`.
+bool has_excess_bytes(const CommitRecord& previous, const CommitRecord& last, const Placement& placement);
 
 }  // namespace libra::storage

@@ -170,3 +170,23 @@ def test_host_file_beyond_the_memory_limit_is_carried_and_stored_once(image_job,
     with history.open("rb") as file:
         file.seek(260 * MEBIBYTE)
         assert file.read() == tail
+
+
+@pytest.mark.parametrize("event", ["change", "restart"])
+def test_space_for_three_states_suffices(image_job, runner, event):
+    """Shared files hold unused bytes, and either event leads to whole saves."""
+    directory = image_job.checkpoint_directory
+    directory.mkdir()
+    script = f'mount -t tmpfs -o size={int(3.08 * RANK_COUNT * 16 * MEBIBYTE)} tmpfs {directory} && exec "$@"'
+    prefix = ("unshare", "-Urm", "sh", "-c", script, "sh")
+    if runner.run_command(*prefix, "true").exit_status != 0:
+        pytest.skip("mount namespaces are unavailable")
+    job = start_model(image_job, features=["saves"], mebibytes=16, constant_percent=42, nodes=1, prefix=prefix)
+    image_job.wait_for_images(3)
+    if event == "change":
+        (image_job.directory / "change").touch()
+    else:
+        image_job.kill_rank(1)
+        job.wait_for_output("resuming from")
+    image_job.wait_for_images(5)
+    assert image_job.finish().stderr.count("restarting") == (event == "restart")

@@ -4,7 +4,7 @@
 #include <random>
 
 #include "storage/layer_plan.h"
-#include "storage/layer_writer.h"
+#include "storage/retention.h"
 #include "storage/shard_manifest.h"
 
 namespace libra::storage {
