@@ -11,9 +11,10 @@ namespace {
 
 // For directories and attempt records, and for the commit record.
 constexpr std::size_t kFixedByteCount = 128 * kKiB;
-constexpr std::size_t kByteCountPerRank = 28;
-constexpr std::size_t kByteCountPerNode = 96;
-constexpr std::size_t kByteCountPerParityFragment = 8;
+constexpr std::size_t kLayerCount = kMaxBaseLayerCount + 1;
+constexpr std::size_t kByteCountPerRank = 20 + 28 * kLayerCount;
+constexpr std::size_t kByteCountPerNode = 96 * kLayerCount;
+constexpr std::size_t kByteCountPerParityFragment = 8 * kLayerCount;
 // For the lock, the vote, the directories and the records, under a quota on the number of files.
 constexpr int kEmptyFileCount = 8;
 // XFS and Btrfs create no file unless they have space for the worst case of its metadata.
