@@ -11,8 +11,15 @@ A checkpoint survives the loss of two hosts, but the history file on the writer'
 | Packs of changed blocks, replicated beside the checkpoints | Cheap saves, no limit | A second store with its own holders, repair, garbage collection and archive. Not built |
 | Ranks send their files to partner ranks | No change to the agent | `MPIX_Checkpoint_isave` would wait for other ranks, and images have no call |
 
-The limit is the main thing left to do. Once storage shares unchanged blocks between checkpoints, which images need too, the section needs three changes: each file starts at a block
-boundary; a file with the same identity, size and time takes its blocks from the last checkpoint without being read; and the agent reads the new blocks from the file instead of from memory.
+Storage now [shares unchanged pages](unchanged-pages.md), so the wire and the disks no longer set the limit. What remained was the copy in memory, which must be from the moment of the save.
+
+| Option for larger files | Verdict |
+|---|---|
+| Read the file after the thaw, and apply the journal's undo records | No stall at all, but a write that the journal misses would give a wrong file in silence. Not built |
+| Take unchanged files from the last shard | The rank would need a protocol with the agent for each file, and a growing file is never unchanged. Not built |
+| A private copy on the checkpoint's disk, updated by comparison (chosen) | The same code serves a rank and the agent, and takes only page cache. It costs disk space, and a stall of two reads of each changed file |
+
+The limit is now 16 GiB per node, because a restart verifies all of it and the next save sends it again. A move still carries only what fits the memory.
 
 ## Which file counts
 Hosts that look separate can share a disk, as in every test on one machine, or when a node is the NFS server. Writing a rank's copy over such a file would undo the other ranks' writes.

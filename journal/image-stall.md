@@ -1,0 +1,37 @@
+# The stall of an image, and its memory
+
+## Problem
+
+The ranks stood still for 2.1 to 2.3 times a `memcpy` of their state, and for 0.3 to 0.7 s when an image followed another at once. All figures are from a virtual machine with a load of 130 to 200, on cores that other
+work used only at idle priority.
+
+## The copy
+
+For 100 MiB on one core, in ms of CPU time, as medians of 11:
+
+| Change | Before | After |
+|---|---|---|
+| non-temporal copy of four pages at once; `memcpy` takes 18.1 | 20.7 | 16.3 |
+| a read of `smaps`, with the previous image in huge pages | 4.7 | 0.7 |
+| the first image: `pwrite` and mapping, against `MADV_COLLAPSE` and the copy | 94 | 57 |
+
+My first version collapsed one huge page at a time, and the first stall rose from 110 to 290 ms. I had measured CPU time, and each call waits for all processors. In wall time the first image takes 123 to 198 ms with
+50 calls, 72 to 96 with 10, and 56 to 62 with one. It now makes about four.
+
+A trace also showed the first woken rank displacing the agent for 5 ms, before that had asked the second rank for its copy. A rank now yields once before it copies.
+
+## Back-to-back images
+
+The frozen ranks waited for the storage thread, which was deleting the checkpoint before the last.
+
+| Option | Verdict |
+|---|---|
+| Start the next round after the deletion | The nodes delete at different speeds, and a repair or a sync blocks that thread too. Not built |
+| Unlink an open file, and close it on another thread | NFS then keeps the directory, and the space is free too late. Not built |
+| A thread of its own for the capture's files and output (chosen) | The output is now also captured while the ranks copy |
+
+## Memory
+
+The segment, which holds windows, and up to 256 MiB of carried files per rank were copied to the agent's heap, outside the budget. They now go to the disk like the ranks' images.
+A program may also need its peak again, so the budget leaves each rank the difference between its `VmHWM` and its size. A peak that first occurs during a save is still unknown;
+half of the spare memory is left for it.
