@@ -90,7 +90,7 @@ def test_node_without_memory_for_a_copy_saves_through_its_disk(image_job, runner
             sizes += [path.stat().st_blocks] if "memfd:libra-image" in os.readlink(path) else []
         except FileNotFoundError:
             continue
-    assert sizes == [0, 0]
+    assert sizes == [0, 0, 0]  # of the segment and of two ranks
     image_job.finish()
 
 
