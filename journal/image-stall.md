@@ -35,3 +35,14 @@ The frozen ranks waited for the storage thread, which was deleting the checkpoin
 The segment, which holds windows, and up to 256 MiB of carried files per rank were copied to the agent's heap, outside the budget. They now go to the disk like the ranks' images.
 A program may also need its peak again, so the budget leaves each rank the difference between its `VmHWM` and its size. A peak that first occurs during a save is still unknown;
 half of the spare memory is left for it.
+
+## Result
+
+`image_stall 105`, old and new alternately, three runs each. The old build has the layers, but none of the above.
+
+| Ranks and cores | Interval, s | Later stalls over `memcpy`, old | New | First stall in ms, old | New |
+|---|---|---|---|---|---|
+| 2 on 2 | 0.7 | 2.43, 2.36, 2.30 | 1.65, 2.08, 1.51 | 113, 91, 88 | 87, 86, 116 |
+| 3 on 3 | 0.01 | 1.99, 1.46, 1.27 | 1.30, 1.24, 1.15 | | |
+
+In the second row the saves also slow the `memcpy`. The first image of an attempt still takes about five times a `memcpy`, since it allocates the copy.

@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from support.image_job import ImageJob, needs_images
+from support.moves import start_drain
 from support.partly_constant_model import MEBIBYTE, RANK_COUNT, each_mode, save_next_step, start_model
 from support.paths import get_tool_path
 from support.waiting import wait_until
@@ -190,3 +191,15 @@ def test_space_for_three_states_suffices(image_job, runner, event):
         job.wait_for_output("resuming from")
     image_job.wait_for_images(5)
     assert image_job.finish().stderr.count("restarting") == (event == "restart")
+
+
+@needs_images
+def test_move_that_would_leave_a_large_host_file_behind_is_refused(image_job, runner, tmp_path):
+    history = tmp_path / "history"
+    with history.open("wb") as file:
+        file.truncate(260 * MEBIBYTE)
+    options = ("--archive-dir", tmp_path / "archive", "--spare-nodes", 1)
+    start_model(image_job, *options, features=["history"], nodes=2, interval_s=1000).wait_for_output("step 2\n")
+    result = start_drain(runner, image_job.find_job_id(), "node-0").wait()
+    assert result.exit_status == 1 and f"rank 0 has written {history}" in result.stderr
+    assert "restarting" not in image_job.finish().stderr

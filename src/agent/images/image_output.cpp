@@ -49,6 +49,9 @@ void ImageOutput::capture_output(const std::vector<storage::PathUses>& uses, boo
     output = {tracker.start_sync(), Bytes(section.get_copied_byte_count()), tracker.take_warning(section.get_record()),
               section.list_snapshots(0)};
     section.copy_bytes(output.section);
+    for (const auto& [path, file] : section.get_record().host_files) {
+      if (!file.is_carried) output.uncarried_path = path;
+    }
   }
 }
 

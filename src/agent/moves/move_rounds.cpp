@@ -150,6 +150,15 @@ void MoveRounds::hand_over(CapturedImage image, std::vector<CapturedOutput> capt
   std::vector<MovedOutput> outputs;
   for (int local_index = 0; local_index < std::ssize(captured_outputs); ++local_index) {
     CapturedOutput& captured = captured_outputs[local_index];
+    const int node_rank = context_.segments.get_segment(local_index).get_first_rank();
+    const auto has_node = [node_rank](const auto& entry) { return entry.second.first_ranks.contains(node_rank); };
+    if (!captured.uncarried_path.empty() && std::ranges::any_of(routes_, has_node)) {
+      return object(
+          Kind::kUnsupported,
+          format_text(
+              "rank {} has written {} on a disk of {}, and a move carries at most {} MiB of such files per rank",
+              first_rank + local_index, captured.uncarried_path, get_host_name(), storage::kMaxCopiedByteCount / kMiB));
+    }
     unsynced_paths.insert(captured.unsynced_paths.begin(), captured.unsynced_paths.end());
     outputs.push_back({std::move(captured.section)});
     if (context_.segments.get_rank_status(local_index).uses_checkpoint_calls)
