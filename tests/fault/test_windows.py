@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from support.image_job import needs_images
+from support.moves import drain_hosts
 from support.paths import get_program_path, is_sanitized_build
 
 
@@ -91,15 +92,31 @@ def test_an_access_must_not_cross_a_save(runner, tmp_path):
     assert result.exit_status == 0 and result.stdout.count("saves: 0 1") == 4, result
 
 
+def start_model(image_job, *options):
+    placement = ("-n", 6, "--virtual-nodes", 3, *options)
+    saves = ("--checkpoint-dir", image_job.checkpoint_directory, "--checkpoint-interval", 0.05)
+    command = (get_program_path("window_model"), image_job.directory)
+    image_job.job = image_job.runner.start_mpiexec(*placement, *saves, *command, cwd=image_job.directory)
+    image_job.wait_for_images(3)
+
+
 @needs_images
 @pytest.mark.usefixtures("each_network")
 def test_open_epochs_survive_restores_at_random_moments(image_job):
-    placement = ("-n", 6, "--virtual-nodes", 3, "--max-restarts", 10)
-    options = ("--checkpoint-dir", image_job.checkpoint_directory, "--checkpoint-interval", 0.05)
-    command = (get_program_path("window_model"), image_job.directory)
-    image_job.job = image_job.runner.start_mpiexec(*placement, *options, *command, cwd=image_job.directory)
-    image_job.wait_for_images(3)
+    start_model(image_job, "--max-restarts", 10)
     for count in range(1, 4):
         image_job.kill_rank(random.randrange(6))
         image_job.wait_for_restore(count)
     assert "wrong value" not in image_job.finish().stderr
+
+
+@needs_images
+@pytest.mark.usefixtures("each_network")
+def test_open_epochs_survive_moves_to_a_spare_and_to_a_member(image_job):
+    start_model(image_job, "--spare-nodes", 1)
+    job_id = image_job.find_job_id()
+    for node in ("node-0", "node-1"):
+        drain_hosts(image_job.runner, job_id, node)
+        image_job.wait_for_images(2)
+    stderr = image_job.finish().stderr
+    assert stderr.count("(libra drain)") == 2 and "restart" not in stderr
