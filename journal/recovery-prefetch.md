@@ -32,3 +32,5 @@ both bound by the common disk. Separate machines have a disk each, and the slowe
 The fetcher copied each piece with `std::ranges::copy`, which GCC 12 compiles to a loop over bytes at about 1 GB/s. That was fixed after these runs.
 
 At full size, plain TCP needs 5 to 6 s to bring 680 MB to one core, and the ranks' start took 1.5 to 3 s on 15 machines. That predicts 18 to 21 s. It has not been measured.
+
+One run on 32 real one-core machines without a spare, with `--checkpoint-pacing 0` and before the fix of the copy: 33.4 s from the last step until the job resumed.

@@ -54,8 +54,12 @@ The repair after a lost machine is paced too. With 105 MB per rank, the four ste
 | paced | 28 of 2.2 to 2.6, as without a save; then 6.3, 5.6, 5.3, 5.3, 5.3 | 16 s | 95 s |
 
 **That is far less gain than the emulation's.** The pause protects the steps, but some machine did nearly all of its share after the deadline. The progress monitor named two machines that were busy for 95% and 88% of
-the 40 s around that time, against 47% for the median, so the likely cause is a machine that was last in almost every step. A defect of the flow is not excluded: no run has sampled each machine's
-idle time and file sizes, and that should come first. After this run the deadline for 840 MB became 55 s, so that such a save is still confirmed within 90 s.
+the 40 s around that time, against 47% for the median, so the likely cause is a machine that was last in almost every step. After this run the deadline for 840 MB became 55 s, so that such a save is still confirmed within 90 s.
+
+On 32 other machines a paced save delayed the steps by about 7 s, against 15 s unpaced, and was confirmed after 77 s. That run sampled each machine. After 63 s, 18 machines had stored all of their own
+shards. The five least idle machines were in one group, and had stored 43 to 75%. One of them had 5 s of idle time to give; the others had 11 to 12 s and left 7 to 12 s
+of idle time or disk wait unused. **So the coupling within a group costs more than I assumed:** a sender stops once it is 4 MiB ahead of its busiest holder, and several busy holders are rarely idle together.
+A cursor per holder would remove that. It needs data fragments that can be cut independently, and a second pass for the parity.
 
 ## What stands in the way of 5 s
 
