@@ -211,8 +211,7 @@ void Attempt::renew_lease(const Lease& lease) {
 // Ranks that would die from SIGTERM get an image first.
 void Attempt::stop(const StopCause& cause) {
   save_pacer_.disable();
-  if (cause.move && (move_rounds_->has_handed_over(cause.move->id) ||
-                     (roster_.move && roster_.move->id == cause.move->id && !images_->have_ranks_run()))) {
+  if (cause.move && move_rounds_->has_handed_over(cause.move->id)) {
     held_move_id_ = cause.move->id;
     ranks_.discard_ranks();
   }
@@ -504,7 +503,8 @@ void Attempt::report_result_if_complete() {
   if (link_tester_.is_testing()) return;
   result_->is_isolated = link_tester_.is_isolated();
   result_->revised_cause = revised_cause_;
-  result_->move_id = held_move_id_;
+  // A restorer that refuses can end the ranks before the attempt is stopped.
+  result_->move_id = roster_.move && !images_->have_ranks_run() ? roster_.move->id : held_move_id_;
   agent_.membership.handle_attempt_ended(*std::exchange(result_, std::nullopt));
 }
 

@@ -136,7 +136,7 @@ class Attempt {
   std::set<int> storage_peers_;
   CheckpointSummary checkpoint_;
   JournalPosition journal_position_;
-  std::uint64_t held_move_id_ = 0;              // as AttemptResult::move_id
+  std::uint64_t held_move_id_ = 0;              // of the move that has ended the ranks
   std::optional<RedundancyStatus> redundancy_;  // of checkpoint_
   // The only node of an attempt holds the verdicts of its first save until the spares know of it.
   bool has_confirmed_save_ = false;
