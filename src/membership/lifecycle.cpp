@@ -91,6 +91,9 @@ void Lifecycle::handle_message(Message message) {
     handle_epoch_message(std::move(message));
   } else if (const auto* reply = std::get_if<JoinReply>(&message.payload)) {
     if (joiner_) handle_join_reply(header, *reply);
+  } else if (std::holds_alternative<Poll>(message.payload) && move_view_ &&
+             header.job_id == move_view_->roster.job_id && header.epoch < move_view_->roster.epoch) {
+    runtime_.send(header.sender, *move_view_);
   }
 }
 
@@ -428,6 +431,7 @@ void Lifecycle::leave_epoch(const View& next_view) {
     attempt_.stop(describe_cause(verdict, epoch_->get_view(), index));
     attempt_.end_lease();
   }
+  if (next_view.roster.move) move_view_ = next_view;
   epoch_.reset();
   runtime_.set_epoch(next_view.roster, -1);
   if (!attempt_.is_running()) start_joining(peer_addresses_);

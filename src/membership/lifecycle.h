@@ -68,6 +68,8 @@ class Lifecycle {
   std::optional<CopyWait> copy_wait_;  // together with a shutdown among the nodes
   bool has_reported_outcome_ = false;
   std::vector<std::string> peer_addresses_;  // some members of the newest view
+  // Of the last move that has drained this agent. The drained hosts may be the only ones that have learned of it.
+  std::optional<View> move_view_;
   bool should_join_next_job_ = false;
   std::optional<TimePoint> command_rejection_time_;  // of the first one
 };
