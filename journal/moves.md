@@ -48,6 +48,20 @@ A move is a new attempt whose ranks come from memory instead of the checkpoint.
 - A drained host asked node 0 for the result of its move, and waited 120 s when node 0 was lost just then. Other nodes now pass the request on.
 - The balancing service asked for the process of a rank that had been killed before it was first observed, which ended the agent.
 
+## Measurements
+
+Two nodes of eight ranks and their spares in network namespaces, each limited to 150 MB/s, all on four cores of a machine with a load average of 200. There was no checkpoint to copy.
+
+| Program | Sent ahead | Sent in the pause | Its time on the wire | Pause, two moves |
+|---|---|---|---|---|
+| `forecast_probe`, which changes all of its 105 MB per rank in each step | 5 MB | 861 MB | 5.7 s | 7.06, 7.08 s |
+| `unported_model large`, with 42 MB per rank that hardly change | 341 MB | 33 MB | 0.2 s | 1.03, 1.12 s |
+
+The probe's checksum equals an undisturbed run's. While test suites shared those four cores, its pauses were 15 and 19 s. Separate machines have not been measured.
+
+Of 3,000 seeds of each simulated test, one failed: both drained hosts of three had chosen the plan, and the third was cut off before it learned that (seed 2174). A drained host now
+answers a poll with that view. Repeating the real tests found a restorer whose exit ended the ranks before the attempt was stopped, so that the node's result lacked the move.
+
 ## Next
 
 1. Keep the processes of the nodes that stay: give `Attempt` new links, storage and journal state around its `RankSupervisor`, and freeze without refusing sockets.
@@ -55,4 +69,5 @@ A move is a new attempt whose ranks come from memory instead of the checkpoint.
 3. The pause of a model that changes all its pages is the transfer. Only running the new copy before its pages have arrived, or sending them over several hosts' links, can shorten it.
 4. Carry the files of `MPIX_Checkpoint_get_directory`. Their path names the attempt, and the recovery deletes it.
 5. Notice the loss of a new host from its refused connection, instead of after `--failure-timeout` with frozen ranks.
-6. The simulation runs membership and storage, but not `MoveRounds` and `MoveLeader`, which need an event loop. Real processes test those.
+6. Choose spares by `Member::fingerprint`, instead of learning of a mismatch from the first transfer.
+7. The simulation runs membership and storage, but not `MoveRounds` and `MoveLeader`, which need an event loop. Real processes test those.
