@@ -46,3 +46,8 @@ The script missed the moment for the loss.
 
 At e4ecac8 a paced save delayed the steps by about 7 s, 5 of them at its deadline, and an unpaced one by 15 s. Without a spare the job resumed 33.4 s after its last step, and then stepped at its former speed.
 The spare had started 200 s before the nodes and had timed out, so the time with a spare is not measured.
+
+## 6. Thirty-six machines of eight cores
+
+**Questions.** With default settings, how near is the forecast to its limit and to MPICH, on 32 machines and 4 spares? How long does a move pause the job on a real network?
+Slow hosts are rare among fewer machines, and only real ones stay slow in the way that the policy assumes.
