@@ -31,13 +31,14 @@ std::optional<FreezeObjection> find_rank_objection(const HostSegments& segments,
     return FreezeObjection{Kind::kEnding, format_text("rank {} is ending", rank)};
   if (const auto text = channels.find_permanent_refusal(local_index))
     return create_rank_objection(Kind::kUnsupported, rank, *text);
-  if (status.has_checkpoint_files)
+  if (status.has_checkpoint_files && purpose == CapturePurpose::kMove)
     return create_rank_objection(Kind::kUnsupported, rank, "it has files in MPIX_Checkpoint_get_directory");
   if (!channels.is_ready(local_index))
     return FreezeObjection{Kind::kNotReady, format_text("rank {} has not finished MPI_Init", rank)};
   if (channels.is_congested(local_index))
     return FreezeObjection{Kind::kTemporary, format_text("rank {} does not answer", rank)};
-  if (status.open_checkpoint_call_count > 0)
+  // Under --checkpoint-mode image, such a call does not involve the agent.
+  if (status.open_checkpoint_call_count > 0 && purpose == CapturePurpose::kMove)
     return create_rank_objection(Kind::kBusy, rank, "it is in a checkpoint call");
   return std::nullopt;
 }

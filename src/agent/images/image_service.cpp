@@ -263,7 +263,7 @@ void ImageService::handle_verdict(const storage::Outcome& failure) {
 
 void ImageService::handle_objection(const FreezeObjection& objection) {
   capture_.reset();
-  if (objection.kind == Kind::kNotReady) {
+  if (objection.kind <= Kind::kNotReady) {
     if (was_round_requested_ && !is_stopped_)
       pending_request_ = std::max(round_->purpose, pending_request_.value_or(round_->purpose));
     round_.reset();  // so that a final image stays pending
