@@ -17,8 +17,7 @@ def check_failures(evidence: Evidence, report: Report) -> None:
             if fault.is_pause_longer_than(FAILURE_TIMEOUT_S) and fault not in causes:
                 report.counts["unreported pauses past the failure timeout"] += 1
         later = [other for other in evidence.attempts if other.key > attempt.key and other.key[0] == attempt.key[0]]
-        # A job that runs on the survivors restarts to give ranks to a host that has returned.
-        if later and not causes and count_hosts(later[0]) <= count_hosts(attempt):
+        if later and not causes and not is_planned_restart(evidence, attempt, later[0]):
             report.add_violation("P4", f"{attempt.key} was restarted without a failure")
         if attempt.list_records("deadlock") and not causes:
             check_deadlock(evidence, attempt, report)
@@ -30,8 +29,11 @@ def check_failures(evidence: Evidence, report: Report) -> None:
             check_report_time(evidence, attempt, rank, report)
 
 
-def count_hosts(attempt: Attempt) -> int:
-    return len(set(attempt.map_hosts().values()))
+def is_planned_restart(evidence: Evidence, attempt: Attempt, next_attempt: Attempt) -> bool:
+    """A job that runs on the survivors restarts to give ranks to a host that has returned, and says so."""
+    pattern = rf"stands by, so it takes ranks .*\n.*restarting the job \(restart {next_attempt.key.restart_count}\)"
+    has_more_hosts = len(set(next_attempt.map_hosts().values())) > len(set(attempt.map_hosts().values()))
+    return has_more_hosts and re.search(pattern, evidence.stderr) is not None
 
 
 def check_error(

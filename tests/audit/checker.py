@@ -45,7 +45,8 @@ def read_evidence(directory: Path, reference: Attempt | None = None) -> Evidence
     outputs = {path: read_output(path) for path in directory.rglob(OUTPUT_PATTERN)}
     paths = [path for path in directory.rglob(HISTORY_PATTERN) if ".libra-journal-" not in str(path)]
     histories = {path: path.read_text(errors="replace").splitlines() for path in paths}
-    return Evidence(attempts, faults, outputs, histories, reference or run_reference(attempts))
+    stderr = "".join(path.read_text(errors="replace") for path in directory.rglob("stderr.txt"))
+    return Evidence(attempts, faults, outputs, histories, reference or run_reference(attempts), stderr)
 
 
 def check_evidence(evidence: Evidence) -> Report:

@@ -18,6 +18,8 @@ class Evidence:
     histories: dict[Path, list[str]]
     # A run of the same workload on one node, without faults or checkpoints.
     reference: Attempt
+    # Of all hosts, if it was collected.
+    stderr: str = ""
     clock_tolerance_s: float = 0
     allows_truncated_logs: bool = False
 

@@ -10,6 +10,13 @@
 
 namespace libra::simulation {
 
+// Sanitizers make a simulation about ten times slower.
+#ifdef __SANITIZE_ADDRESS__
+inline constexpr bool kIsSanitized = true;
+#else
+inline constexpr bool kIsSanitized = false;
+#endif
+
 inline std::uint64_t read_setting(const char* name, std::uint64_t default_value) {
   const char* text = std::getenv(name);
   return text != nullptr ? std::stoull(text) : default_value;

@@ -267,7 +267,7 @@ TEST(ArchiveSimulation, NeverTakesAStaleArchiveForTheLastCheckpoint) {
 }
 
 TEST(ArchiveSimulation, RestoresCheckpointsThatShareFiles) {
-  constexpr std::uint64_t kSeedCount = 25;
+  constexpr std::uint64_t kSeedCount = simulation::kIsSanitized ? 25 : 40;
   Coverage coverage;
   simulation::run_seeds(kSeedCount, [&](std::uint64_t seed) { ArchiveScenario(seed, coverage, true).run_jobs(); });
   if (simulation::read_setting("LIBRA_SIMULATION_SEED_COUNT", kSeedCount) < kSeedCount) return;

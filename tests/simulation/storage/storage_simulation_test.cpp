@@ -28,7 +28,7 @@ TEST(StorageSimulation, KeepsThePromisesUnderRandomFaults) {
 }
 
 TEST(StorageSimulation, KeepsThePromisesWithUnchangedPages) {
-  constexpr std::uint64_t kSeedCount = 30;
+  constexpr std::uint64_t kSeedCount = simulation::kIsSanitized ? 30 : 100;
   Coverage coverage;
   simulation::run_seeds(
       kSeedCount, [&](std::uint64_t seed) { run_scenario({.seed = seed, .has_unchanged_pages = true}, coverage); });
