@@ -1,5 +1,6 @@
 #include "balance/movable_process.h"
 
+#include <algorithm>
 #include <ctime>
 #include <filesystem>
 #include <utility>
@@ -14,6 +15,8 @@ namespace {
 
 // Above the library's own threads, and the lag of the kernel's counters.
 constexpr Duration kMaxOtherThreadTime = std::chrono::milliseconds(12);
+// On a busy host, another thread may get no core between two checks.
+constexpr int kMinSerialCheckCount = 4;
 
 }  // namespace
 
@@ -28,8 +31,9 @@ bool MovableProcess::check_movability() {
   const Duration process_increase = *process_time - std::exchange(process_time_, *process_time);
   const cpu_set_t own_cores = read_allowed_cores();
   const cpu_set_t cores = read_allowed_cores(pid_);
-  return std::exchange(has_earlier_check_, true) && CPU_EQUAL(&cores, &own_cores) &&
-         process_increase - main_thread_increase < kMaxOtherThreadTime + main_thread_increase / 10;
+  const bool is_serial = process_increase - main_thread_increase < kMaxOtherThreadTime + main_thread_increase / 10;
+  serial_check_count_ = is_serial ? std::min(serial_check_count_ + 1, kMinSerialCheckCount) : 0;
+  return serial_check_count_ == kMinSerialCheckCount && CPU_EQUAL(&cores, &own_cores);
 }
 
 int read_numa_node(int core) {

@@ -11,15 +11,15 @@ class MovableProcess {
  public:
   explicit MovableProcess(pid_t pid) : pid_(pid) {}
 
-  // Returns whether the process still exists, has the caller's affinity mask, and has done nearly all its work since
-  // the last call in its main thread. The first call returns false.
+  // Returns whether the process still exists, has the caller's affinity mask, and has done nearly all its work in
+  // its main thread before each of the last four calls.
   bool check_movability();
 
  private:
   pid_t pid_;
   Duration main_thread_time_{};
   Duration process_time_{};
-  bool has_earlier_check_ = false;
+  int serial_check_count_ = 0;
 };
 
 // Returns 0 on a kernel without NUMA support.

@@ -96,7 +96,9 @@ def test_tool_names_a_damaged_base_and_extracts_from_its_fragments(image_job, ru
     start_model(image_job, features=["saves"])
     name = stop_with_base_layers(image_job)
     command = (get_tool_path("libra"), "checkpoints", image_job.checkpoint_directory)
-    assert runner.run_command(*command).stdout.count("survives the loss of 2 disks") == 2
+    listing = runner.run_command(*command)
+    # The stop may precede the deletion of the third checkpoint.
+    assert listing.stdout.count("survives the loss of 2 disks") == listing.stdout.count(": complete") >= 2
     assert runner.run_command(*command, "--extract", tmp_path / "intact").exit_status == 0
     (base,) = image_job.checkpoint_directory.glob(f"*/*/{name}/base-1-rank-2")
     with base.open("r+b") as file:
@@ -159,6 +161,8 @@ def test_host_file_beyond_the_memory_limit_is_carried_and_stored_once(image_job,
     options = ("--archive-dir", tmp_path / "archive")
     model_options = {"features": (*features, "history"), "nodes": 1}
     job = start_model(image_job, *options, **model_options)
+    job.wait_for_output("\nstep ")  # An earlier image lacks the file.
+    image_job.wait_for_images()
     name = stop_with_base_layers(image_job)
     assert "does not survive" not in job.read_stderr()
     directory = image_job.checkpoint_directory

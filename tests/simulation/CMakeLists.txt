@@ -13,6 +13,18 @@ function(libra_add_simulation name objects)
   set_tests_properties(${name} PROPERTIES COST 100)  # The longest tests start first.
 endfunction()
 
+# Splits the test `name` into four. Under AddressSanitizer, one process would come close to CTest's timeout.
+function(libra_shard_test name)
+  foreach(shard_index RANGE 3)
+    set(test_name ${name})
+    if(shard_index GREATER 0)
+      string(APPEND test_name _shard_${shard_index})
+      libra_add_isolated_test(${test_name} $<TARGET_FILE:${name}>)
+    endif()
+    set_tests_properties(${test_name} PROPERTIES COST 100 ENVIRONMENT "GTEST_TOTAL_SHARDS=4;GTEST_SHARD_INDEX=${shard_index}")
+  endforeach()
+endfunction()
+
 # Builds a simulation with `original` replaced by `defect` in a copy of src/`file`. The test passes if the simulation
 # then reports `violation`.
 function(libra_add_seeded_defect name objects file original defect violation)

@@ -3,6 +3,7 @@ add_library(job_simulation_objects OBJECT ${sources} ../storage/simulated_disk.c
 target_link_libraries(job_simulation_objects PUBLIC GTest::gmock_main simulated_cluster libra_storage)
 
 libra_add_simulation(job_simulation job_simulation_objects)
+libra_shard_test(job_simulation)
 
 # The faults that an audit once found in real jobs. Each test stops at the first seed that shows its defect.
 function(libra_add_job_defect name)

@@ -14,15 +14,7 @@ libra_add_simulation(membership_simulation membership_simulation_objects diagnos
                      failure_handling_test.cpp idle_route_test.cpp job_boundary_test.cpp job_end_test.cpp join_test.cpp
                      mass_crash_test.cpp processor_types_test.cpp
                      scenarios_test.cpp sick_hosts_test.cpp vote_record_test.cpp)
-# Under AddressSanitizer, a single process would come close to the timeout of one CTest entry.
-foreach(shard_index RANGE 3)
-  set(test_name membership_simulation)
-  if(shard_index GREATER 0)
-    string(APPEND test_name _shard_${shard_index})
-    libra_add_isolated_test(${test_name} $<TARGET_FILE:membership_simulation>)
-  endif()
-  set_tests_properties(${test_name} PROPERTIES COST 100 ENVIRONMENT "GTEST_TOTAL_SHARDS=4;GTEST_SHARD_INDEX=${shard_index}")
-endforeach()
+libra_shard_test(membership_simulation)
 
 libra_add_membership_defect(without_quorum Invariants proposer.cpp "return twice_count > member_count" "return true"
                             "two rosters for one epoch")

@@ -1,1 +1,2 @@
 libra_add_test(storage_simulation libra_storage)
+libra_shard_test(storage_simulation)
