@@ -47,8 +47,7 @@ class Cluster:
         self.workload_options = ["--seed", seed, "--sleep-ms", generator.choice([1, 10, 20])]
         self.workload_options += ["--field-bytes", generator.choice([100_000, 1_000_000, 4_000_000])]
         self.workload_options += ["--log-directory", directory / "logs", "--stop-file", directory / "stop"]
-        self.workload_options += ["--history-directory", directory / "history", "--no-save-file", directory / "no-save"]
-        (directory / "history").mkdir()
+        self.workload_options += ["--history-directory", ".", "--no-save-file", directory / "no-save"]
         self.uses_resume_or_start = generator.random() < 0.5
         self.hosts = list(range(self.node_count + self.spare_count))
         self.run_index = 0
@@ -81,7 +80,7 @@ class Cluster:
         self.jobs[host] = self.runner.start_command(
             *self.network.create_prefix(self.network.host_pids[host]),
             self.disks.get_nsenter_option(),
-            *("env", "--chdir", self.directory / "history"),
+            *("env", "--chdir", self.disks.get_history_directory()),
             *(self.disks.create_mock_prefix(host, self.layout.has_archive) if self.layout.mocks_disks else ()),
             *command,
             # The workload's logs are the evidence of all attempts.

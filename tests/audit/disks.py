@@ -22,7 +22,7 @@ class Disks:
         self.mount_path = mount_path
         self.holder_pid = network.start_namespace(*network.create_prefix(network.bridge_pid), "unshare", "-m")
         mount_path.mkdir()
-        script = f"mount -t tmpfs disks . && cd '{mount_path}' && mount -t tmpfs shm /dev/shm"
+        script = f"mount -t tmpfs disks . && cd '{mount_path}' && mount -t tmpfs shm /dev/shm && mkdir history"
         for host in range(len(network.host_pids)):
             script += f" && mkdir {host} && mount -t tmpfs -o size={DISK_SIZE} disk {host}"
         command = [*network.create_prefix(network.bridge_pid), self.get_nsenter_option(), "sh", "-c"]
@@ -37,6 +37,10 @@ class Disks:
 
     def get_checkpoint_directory(self, host: int) -> Path:
         return self.mount_path / str(host) / "checkpoints"
+
+    def get_history_directory(self) -> Path:
+        """All hosts share it. Like their disks, it is in memory, so that a recovery does not wait for other tests."""
+        return self.mount_path / "history"
 
     def get_archive_directory(self) -> Path:
         return self.mount_path / "archive"

@@ -72,6 +72,8 @@ def audit_job(options: JobOptions, seed: int) -> Report:
             send_signal(cluster.list_pids(cluster.jobs), signal.SIGSTOP)
         write_faults(directory / FAULT_FILE_NAME, injector.faults)
         (directory / "stderr.txt").write_text(cluster.read_stderr())
+        history_directory = cluster.disks.translate_path(cluster.disks.get_history_directory())
+        shutil.copytree(history_directory, directory / "history", ignore=shutil.ignore_patterns(".libra-journal-*"))
     finally:
         runner.kill_jobs()
     if cluster.logs.ranks:

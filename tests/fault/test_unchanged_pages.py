@@ -1,5 +1,6 @@
 """A checkpoint stores only the pages that have changed, and is still complete in itself."""
 
+import contextlib
 import errno
 import random
 import shutil
@@ -36,6 +37,12 @@ def stop_with_base_layers(forecast: ImageJob) -> str:
     name = find_last_checkpoint_name(forecast.checkpoint_directory)
     assert len(list(forecast.checkpoint_directory.glob(f"*/*/{name}/base-1-rank-*"))) == RANK_COUNT
     return name
+
+
+def has_large_base(directory: Path) -> bool:
+    with contextlib.suppress(FileNotFoundError):
+        return any(path.stat().st_size > 128 * MEBIBYTE for path in directory.glob("*/*/checkpoint-*/base-1-rank-0"))
+    return False
 
 
 def resume_to_end(forecast: ImageJob, *options, **model_options) -> None:
@@ -161,8 +168,8 @@ def test_host_file_beyond_the_memory_limit_is_carried_and_stored_once(image_job,
     options = ("--archive-dir", tmp_path / "archive")
     model_options = {"features": (*features, "history"), "nodes": 1}
     job = start_model(image_job, *options, **model_options)
-    job.wait_for_output("\nstep ")  # An earlier image lacks the file.
-    image_job.wait_for_images()
+    # An early image lacks the file, and the two after it are whole.
+    wait_until(lambda: has_large_base(image_job.checkpoint_directory), "a base with the file", 120)
     name = stop_with_base_layers(image_job)
     assert "does not survive" not in job.read_stderr()
     directory = image_job.checkpoint_directory

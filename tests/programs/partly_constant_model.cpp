@@ -3,13 +3,14 @@
 // exists. Once DIRECTORY/change exists, no part is constant.
 //
 //   saves    the ranks save their own checkpoint after every step
-//   history  rank 0 appends 1 MiB per step to DIRECTORY/history, and counts those steps in its first word
+//   history  rank 0 writes 1 MiB per step into a ring of 32 in DIRECTORY/history, and the step into its first word
 //   peaks    every fourth step needs as much memory again for a moment
 #include <fcntl.h>
 #include <mpi.h>
 #include <mpix.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <cstdio>
 #include <set>
@@ -70,17 +71,23 @@ void use_temporary_memory(std::size_t word_count) {
   field.check_words();
 }
 
-void append_history(int file, std::int64_t step) {
+// The ring bounds the bytes that change between two images, however long a save takes.
+constexpr std::int64_t kHistoryRecordCount = 32;
+
+off_t locate_record(std::int64_t step) { return (1 + step % kHistoryRecordCount) << 20; }
+
+void write_history(int file, std::int64_t step) {
   Field record{Words(kWordsPerMebibyte)};
   record.write_words(step);
-  require(::pwrite(file, record.words.data(), 1 << 20, step << 20) == 1 << 20, "size of a write");
+  require(::pwrite(file, record.words.data(), 1 << 20, locate_record(step)) == 1 << 20, "size of a write");
   require(::pwrite(file, &step, sizeof step, 0) == sizeof step, "size of a write");
 }
 
 void check_history(int file, std::int64_t step_count) {
   Field record{Words(kWordsPerMebibyte)};
-  for (record.step = 1; record.step <= step_count; ++record.step) {
-    require(::pread(file, record.words.data(), 1 << 20, record.step << 20) == 1 << 20, "size of the history");
+  for (record.step = std::max<std::int64_t>(1, step_count - kHistoryRecordCount + 1); record.step <= step_count;
+       ++record.step) {
+    require(::pread(file, record.words.data(), 1 << 20, locate_record(record.step)) == 1 << 20, "size of the history");
     record.check_words();
   }
 }
@@ -117,7 +124,7 @@ int main(int argument_count, char** arguments) {
     variable.write_words(variable.step + 1);
     if (does_file_exist(directory + "/change")) constant.write_words(constant.step - 1);
     if (features.contains("peaks") && variable.step % 4 == 1) use_temporary_memory(word_count);
-    if (has_history) append_history(history, variable.step);
+    if (has_history) write_history(history, variable.step);
     if (features.contains("saves")) MPIX_Checkpoint_save(variable.step);
     if (rank == 0) std::printf("step %ld\n", static_cast<long>(variable.step));
     ::usleep(kStepDelayUs);
