@@ -19,6 +19,9 @@ All ran on fbb1a4c, on one 32-core machine.
 - Seeds 21 and 22, `lose_*_hosts_in_takeover`: a second host failed between a rank's error and its call of `MPIX_Get_failed_ranks`. The list rightly gained those ranks, and the checker requires it to equal the text.
   Whether b15c303 shows the same under this load was not tested.
 
+**After the repair of the audit,** which also compares output files now, 81 of 85 jobs passed on the code of f3c85a4. The four others were errors of the audit: three of a new scenario, and
+a planned restart that the checker did not know. The corrected scenario passed 8 of 8 jobs. With incremental saves, 15 of 15 jobs passed before the run was stopped. No run has included moves.
+
 ## The halo against b15c303
 
 Alternating runs on an otherwise idle 32-core EPYC virtual machine; mean us per step, as the range of three runs.

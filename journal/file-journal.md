@@ -78,7 +78,7 @@ An injected disk would have tested a model of the C library. The simulation runs
 | 6856 | After going back and forth, the changes of a file with two names were applied to the newer file that one name had got |
 | by reading, after 2 | A file that was to return to its old name was unlinked first. A kill there, and then a rollback to an earlier checkpoint, would have lost it |
 
-Wrong guesses: seeds 2 and 51 looked like that loss, but the copy was under an odd name. Seed 90 came from a simulated file system that allowed `link` and refused `linkat`.
+Seeds 1 to 8,000 now pass. Wrong guesses: seeds 2 and 51 looked like that loss, but the copy was under an odd name. Seed 90 came from a simulated file system that allowed `link` and refused `linkat`.
 
 ## A link that programs could see
 
@@ -122,8 +122,8 @@ a wrapper's `> log` would refuse every resume, so such a file is left out.
 
 ## Next
 
-2. Send the paths of new roots to the other agents, for the case in which only a lost host knew one.
-3. One node rolls back a shared root alone. Split it by file for jobs with a file per rank.
-4. Try NFS and Lustre. The lock for `O_APPEND` and the stamps have run only on local file systems.
-5. Run the simulation over many more seeds: about one in 600 still found something, each time after going back and forth. It does not yet cover copied trees or several ranks.
-6. Free the journal's space when a save fails for lack of it. A program that deletes files to make room gains nothing until two checkpoints later.
+1. Send the paths of new roots to the other agents, for the case in which only a lost host knew one.
+2. One node rolls back a shared root alone, with several syncs per file. On a disk that other jobs kept busy, a restart with about ten files took 6.8 s. Sync once, and split the root by file.
+3. Try NFS and Lustre. The lock for `O_APPEND` and the stamps have run only on local file systems.
+4. The simulation does not yet cover copied trees or several ranks.
+5. Free the journal's space when a save fails for lack of it. A program that deletes files to make room gains nothing until two checkpoints later.

@@ -51,3 +51,33 @@ The spare had started 200 s before the nodes and had timed out, so the time with
 
 **Questions.** With default settings, how near is the forecast to its limit and to MPICH, on 32 machines and 4 spares? How long does a move pause the job on a real network?
 Slow hosts are rare among fewer machines, and only real ones stay slow in the way that the policy assumes.
+
+**The forecast** (bf00864). `forecast_probe 300 60 0`, in this order; all three gave one checksum. Libra had `--checkpoint-dir` and default settings, and MPICH 5.0.2 was throttled, over UCX.
+The limit is each run's own harmonic mean of the computation times plus 0.02 s. The phases are from `--report`, as means of a sample of about 37 steps.
+
+| | Libra | MPICH | Libra |
+|---|---|---|---|
+| **Mean step**, with moves and one save | **1.500 s** | **1.179 s** | **1.201 s** |
+| Limit | 0.657 s | 0.544 s | 0.652 s |
+| Step / limit | 2.28 | 2.17 | 1.84 |
+| Median processor time of a rank's computation | 0.594 s | 0.530 s | 0.586 s |
+| Exchange finished on half; 90%; all machines | 0.02; 0.06; 0.09 s | | 0.02; 0.04; 0.06 s |
+| Computation finished | 0.67; 0.91; 1.33 s | | 0.64; 0.80; 1.13 s |
+| Reduction finished | 1.35; 1.36; 1.37 s | | 1.15; 1.15; 1.16 s |
+| Long tail of the computation | 0.43 s | | 0.33 s |
+| Ranks computing; exchanging; in the reduction | 47; 2; 50% | | 54; 1; 44% |
+| Moves; the steps that held them | 4; 12.8, 8.2, 13.1, 9.2 s | | 2; 11.0, 14.6 s |
+
+**Libra was not faster than MPICH,** against a target of 1.5 times. At b15c303 the step was 2.7 times its limit. The machines drifted between the runs, and three of each were not made.
+Three alternations of 15 steps, too short for a move, gave 1.81, 1.26 and 1.22 s under MPICH, 1.67, 1.32 and 1.46 s with `--balance-cores off`, and 1.41, 1.20 and 1.37 s by default.
+
+What stands in the way:
+
+- **The last machines are slow hosts, and there are more of them than spares.** 16 hosts were named in the first run. The first move of each run paid: steps fell from about 2.4 to 1.1 s, and from 1.6 to 0.9 s.
+  Of the four later ones, two were followed by shorter steps and two were not. Two spares were named as slow within 25 s of taking a node.
+- **A move pauses the job for 7 to 13 s,** where the policy's replay assumed 6.
+- **The same source needs 5 to 12% more time per rank under Libra,** also without balancing and without `--checkpoint-dir`. The cause is not known. The two executables differ, since only one includes `mpix.h`; run one standard-ABI executable under both next.
+- **`--report` understates moves:** "4 moves took 3.644 s" stood for about 38 s of pauses.
+
+**A drain.** On 28 machines with an image every 20 s, `libra drain` of eight hosts returned after 30 s, and the ranks stood still for 10.4 s of it. The job finished with status 0; its checksum had no reference run.
+That leaves no margin in a notice of 30 s.

@@ -93,3 +93,5 @@ The machines mostly wait, and communication is not the cause. In order of the se
 | A save delays the steps by 20 to 26 s while machines idle | coordination | encode and send in idle time |
 | A lost machine costs 33 s, or 168 s without a spare | coordination | fetch during the lease; do not wait for a rerun |
 | An incast runs at 15 MB/s on a machine that moves 64 MB/s | coordination | flow control without a round trip per message |
+
+[Runs on real machines](real-machine-runs.md#6-thirty-six-machines-of-eight-cores) has the table for Juno's node shape after core balancing and moves.
