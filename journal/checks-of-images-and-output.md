@@ -40,3 +40,11 @@ Eight more pairs of the small halo on 32 ranks gave medians of 12.05 and 12.1. T
 The untested suspect is `Backoff::detect_contention`, which may take stolen time for a busy process and then sleeps for 200 ms instead of yielding.
 
 **No new table of where the time goes.** No cluster was used, and nothing here changes the step of the forecast. The next table needs a full-size run with images.
+
+## At 2c36096
+
+| Check | Result |
+|---|---|
+| The 258 regression cases | 248 pass, 5 fail as at b15c303, 3 need a build of f333647, and the same 2 depend on changed behaviour |
+| The cases of lost output, sick hosts and launching | 17 of 17 |
+| The tests of moves, slow hosts, image memory and the rollback under other launchers, beside other load | 22 of 22 runs, ten of them on slightly earlier commits |

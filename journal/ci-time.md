@@ -66,11 +66,15 @@ All are in a fresh clone on 32 cores.
 | 4 | fbb1a4c | quiet; warm caches | 9:03 | Passed |
 | 5 | the same code | quiet; warm caches | 8:31 | Under ASan, `test_only_ranks_that_never_make_the_call_are_an_error` got an error that named rank 2 and not rank 3. That is not fixed: the complete list is now a known issue with its own test, and this test accepts a part of it, so it is less strict |
 | 6 | d7c4b45 | quiet; warm caches | 8:34 | Under ASan, a recovery in `test_audit.py` took 5.21 s against its limit of 5. The `sanitized` stage now runs after the others; that order has had no full run |
+| 7 | e4ecac8 | beside eight other builds and test runs | interrupted after 37:00 | A run path, the coverage of a simulation, and a signed overflow that failed hundreds of sanitized tests |
+| 8 | c7d75a3, three stages | the same | over 20:00 | Two tests showed that images stopped in silence once a round met a checkpoint call; one test counted checkpoints during a deletion. The storage simulation came near its timeout under ASan, and is split now |
+| 9 | 9e8beb9 | beside four loops of fault tests, load average 170 | interrupted before the sanitized tests | A recovery in `test_audit.py` took 6.8 s, with its history on a busy disk |
+| 10 | 2c36096 | quiet; objects mostly cached, all 937 files linted afresh | 15:23 | Passed |
 
 The release pytest suite and CTest also ran four times on 6 loaded cores, at 387c6aa, 5efb66b, 378de6d and 8e38518, in 7.6 to 9.0 minutes. Only the last had a failure, the rerun test above.
 
 ## Next
 
-- No cold run has had a quiet machine yet. With the code that was added since b15c303, it needs an estimated 38,000 CPU seconds, which is 20 minutes. clang-tidy 22 would take off about 5,000.
+- No cold run has had a quiet machine yet. With the code that was added since b15c303, it will exceed 20 minutes: run 10 took 21,000 CPU seconds with most objects cached.
 - With sanitizers, `mpi_collective_test_17` has the smallest margin, and only root can raise its weight.
 - One drained Slurm node still fails every later test of that cluster, at 120 s each.

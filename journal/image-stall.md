@@ -46,3 +46,5 @@ half of the spare memory is left for it.
 | 3 on 3 | 0.01 | 1.99, 1.46, 1.27 | 1.30, 1.24, 1.15 | | |
 
 In the second row the saves also slow the `memcpy`. The first image of an attempt still takes about five times a `memcpy`, since it allocates the copy.
+
+With 8 ranks of 105 MB on a quiet 32-core Xeon (2c36096, three runs), later stalls had medians of 35 to 39 ms, or 1.52, 1.53 and 1.66 times a `memcpy`. The first took 74 to 89 ms, or 3.5 times.

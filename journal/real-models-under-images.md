@@ -22,3 +22,16 @@ A run is equal if every variable of every NetCDF file has the same bytes, and ev
   signals while it changes its core, which counted as a handler of SIGTERM. After the fix, 24 of 24 passed.
 
 **Not shown.** Separate machines, hosts' own disks, XIOS 3, and any time.
+
+## At 2c36096
+
+One run each, on virtual nodes beside other tests. Every run resumed from an image, and ended with the files of an undisturbed run.
+
+| Fault | NEMO with XIOS 2, 29 files | MITgcm, 67 files | An mpi4py program, 4 files |
+|---|---|---|---|
+| killed rank | equal | equal | equal |
+| lost node, with a spare | equal | equal | equal |
+| lost node, without one | equal | equal | equal |
+| `libra stop`, and a resume from the archive alone on fewer nodes | equal | equal | equal |
+
+Two more runs of NEMO and one of MITgcm lost their node before the first image, and ended with equal files too.
