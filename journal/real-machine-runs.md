@@ -81,3 +81,8 @@ What stands in the way:
 
 **A drain.** On 28 machines with an image every 20 s, `libra drain` of eight hosts returned after 30 s, and the ranks stood still for 10.4 s of it. The job finished with status 0; its checksum had no reference run.
 That leaves no margin in a notice of 30 s.
+
+## 7. Five hundred machines of one core
+
+**Questions.** The main job has not run at full size with images. What do a step, a save and a loss cost there, with a spare and without, beside b15c303 on the same machines?
+Do the incast, the collectives and the crash of all ranks meet their targets on 256 machines and more, and does a job of 131,072 ranks survive a lost node? Each of these is a property of the size.
