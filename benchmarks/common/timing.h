@@ -17,4 +17,8 @@ inline double compute_quantile(std::vector<double>& samples, double fraction) {
   return samples[static_cast<std::size_t>(fraction * samples.size())];
 }
 
+inline double get_unix_time_s() {
+  return std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch()).count();
+}
+
 }  // namespace benchmarks

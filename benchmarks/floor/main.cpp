@@ -20,6 +20,7 @@ struct Options {
   std::vector<int> face_byte_counts;
   std::vector<std::string> schedules;
   int step_count = 200;
+  int star_byte_count = 0;
 };
 
 void add_options(CLI::App& application, Options& options) {
@@ -41,6 +42,9 @@ void add_options(CLI::App& application, Options& options) {
       ->delimiter(',')
       ->check(CLI::Range(0, 1 << 30));
   application.add_option("--schedule", options.schedules, "Stages of the sum, such as t8,x8; repeatable")->required();
+  application
+      .add_option("--star-bytes", options.star_byte_count, "Also time these bytes from and to each host at host 0")
+      ->check(CLI::Range(0, 1 << 30));
   application.add_option("--steps", options.step_count, "Timed steps per schedule")->check(count_range);
   application.add_option("--listen-address", network.listen_address, "Local IPv4 address");
   application.add_option("--congestion-control", network.congestion_control, "Such as cubic or bbr");
@@ -90,12 +94,44 @@ void print_result(const std::string& schedule, std::vector<double> step_times_us
             << std::endl;
 }
 
+std::set<int> list_star_peers(const Options& options) {
+  if (options.star_byte_count == 0) return {};
+  if (options.network.host_index != 0) return {0};
+  std::set<int> peers;
+  for (int peer = 1; peer < std::ssize(options.network.hosts); ++peer) peers.insert(peer);
+  return peers;
+}
+
+// Host 0 starts each round with a word to every peer, and a word from every peer ends it.
+void time_star(const Options& options, const Connections& connections, bool is_inward) {
+  constexpr int kRoundCount = 4;
+  const bool is_center = options.network.host_index == 0;
+  const std::size_t byte_count = options.star_byte_count;
+  const std::set<int> peers = list_star_peers(options);
+  std::map<int, PeerTraffic> traffic;
+  for (const int peer : peers)
+    traffic[peer] = is_center == is_inward ? PeerTraffic{0, byte_count} : PeerTraffic{byte_count, 0};
+  Exchange exchange(connections, traffic, options.network.host_index);
+  if (is_center) std::cout << R"({"star": ")" << (is_inward ? "inward" : "outward") << '"';
+  for (int index = 0; index < kRoundCount; ++index) {
+    const double start_s = get_time_s();
+    for (const int peer : peers) is_center ? connections.send_word(peer, 0) : void(connections.receive_word(peer));
+    std::uint64_t mismatch_count = exchange.exchange_faces({index, kSeed, false});
+    for (const int peer : peers) {
+      is_center ? void(mismatch_count += connections.receive_word(peer)) : connections.send_word(peer, mismatch_count);
+    }
+    if (mismatch_count != 0) libra::throw_error(libra::ErrorClass::kOther, "wrong data; all hosts need equal options");
+    if (is_center) std::cout << R"(, "round_)" << index + 1 << R"(_s": )" << get_time_s() - start_s;
+  }
+  if (is_center) std::cout << '}' << std::endl;
+}
+
 void measure_floor(Options options) {
   validate_options(options);
   const int host_index = options.network.host_index;
   options.face_byte_counts.resize(options.grid.size(), options.face_byte_counts.front());
   const auto neighbors = list_neighbors(options.grid, options.face_byte_counts, host_index);
-  std::set<int> peers;
+  std::set<int> peers = list_star_peers(options);
   std::vector<Schedule> schedules;
   for (const auto& neighbor : neighbors) peers.insert(neighbor.first);
   for (const std::string& text : options.schedules) {
@@ -108,6 +144,9 @@ void measure_floor(Options options) {
     const std::vector<double> step_times_us = time_steps(options, connections, exchange, schedules[index]);
     if (host_index == 0) print_result(options.schedules[index], step_times_us);
   }
+  if (options.star_byte_count == 0) return;
+  time_star(options, connections, true);
+  time_star(options, connections, false);
 }
 
 }  // namespace

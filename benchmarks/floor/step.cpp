@@ -15,25 +15,30 @@ std::size_t get_transferred_size(ssize_t result, int peer) {
 
 }  // namespace
 
-std::map<int, std::size_t> list_neighbors(const std::vector<int>& grid, const std::vector<int>& face_byte_counts,
+std::map<int, PeerTraffic> list_neighbors(const std::vector<int>& grid, const std::vector<int>& face_byte_counts,
                                           int host_index) {
-  std::map<int, std::size_t> neighbors;
+  std::map<int, PeerTraffic> neighbors;
   int stride = 1;
   for (int axis = std::ssize(grid) - 1; axis >= 0; stride *= grid[axis--]) {
     const int position = host_index / stride % grid[axis];
     for (const int offset : {1, grid[axis] - 1}) {
       const int peer = host_index + ((position + offset) % grid[axis] - position) * stride;
-      if (peer != host_index) neighbors[peer] += face_byte_counts[axis];
+      if (peer == host_index) continue;
+      neighbors[peer].outgoing_byte_count += face_byte_counts[axis];
+      neighbors[peer].incoming_byte_count += face_byte_counts[axis];
     }
   }
   return neighbors;
 }
 
-Exchange::Exchange(const Connections& connections, const std::map<int, std::size_t>& neighbors, int host_index)
+Exchange::Exchange(const Connections& connections, const std::map<int, PeerTraffic>& neighbors, int host_index)
     : host_index_(host_index), timeout_s_(connections.get_timeout_s()) {
-  for (const auto& [peer, byte_count] : neighbors) {
-    const std::size_t word_count = (byte_count + sizeof(double) - 1) / sizeof(double);
-    transfers_.push_back({peer, Buffer(word_count), Buffer(word_count)});
+  const auto create_buffer = [](std::size_t byte_count) {
+    return Buffer((byte_count + sizeof(double) - 1) / sizeof(double));
+  };
+  for (const auto& [peer, traffic] : neighbors) {
+    transfers_.push_back(
+        {peer, create_buffer(traffic.outgoing_byte_count), create_buffer(traffic.incoming_byte_count)});
     poll_entries_.push_back({.fd = connections.get_descriptor(peer)});
   }
 }

@@ -10,14 +10,19 @@
 
 namespace benchmarks {
 
+struct PeerTraffic {
+  std::size_t outgoing_byte_count = 0;
+  std::size_t incoming_byte_count = 0;
+};
+
 // Maps each other host next to `host_index`, on a periodic row-major grid, to the bytes exchanged with it per step.
 // Faces for one host travel as one message.
-std::map<int, std::size_t> list_neighbors(const std::vector<int>& grid, const std::vector<int>& face_byte_counts,
+std::map<int, PeerTraffic> list_neighbors(const std::vector<int>& grid, const std::vector<int>& face_byte_counts,
                                           int host_index);
 
 class Exchange {
  public:
-  Exchange(const Connections& connections, const std::map<int, std::size_t>& neighbors, int host_index);
+  Exchange(const Connections& connections, const std::map<int, PeerTraffic>& neighbors, int host_index);
 
   // Sends and receives all faces concurrently, and returns the number of wrong words.
   std::int64_t exchange_faces(const Step& step);

@@ -15,6 +15,7 @@
 #include <utility>
 #include <vector>
 
+#include "bulk_cases.h"
 #include "common/payload.h"
 #include "common/timing.h"
 #include "process_usage.h"
@@ -23,10 +24,6 @@ namespace benchmarks {
 namespace {
 
 constexpr int kUsageStatus = 2;
-
-double get_unix_time_s() {
-  return std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch()).count();
-}
 
 double reduce_value(double value, MPI_Op operation, MPI_Comm communicator = MPI_COMM_WORLD) {
   MPI_Allreduce(MPI_IN_PLACE, &value, 1, MPI_DOUBLE, operation, communicator);
@@ -113,6 +110,11 @@ class Job {
     if (error_class != MPIX_ERR_DEADLOCK) MPI_Abort(MPI_COMM_WORLD, EXIT_FAILURE);
   }
 
+  void record_measurement(const Measurement& measurement) {
+    metrics_ = measurement.metrics;
+    error_count_ += reduce_value(static_cast<double>(measurement.error_count), MPI_SUM);
+  }
+
   // Returns whether no rank has counted an error.
   bool report_result(const std::string& name) {
     const double error_count = std::exchange(error_count_, 0);
@@ -149,16 +151,25 @@ int run_cases(const std::vector<std::string>& specifications) {
       {"idle", [&](double duration_s) { job.measure_idle_job(duration_s, false); }},
       {"blocked", [&](double duration_s) { job.measure_idle_job(duration_s, true); }},
       {"exchange", [&](double byte_count) { job.measure_exchange(byte_count); }},
+      {"incast", [&](double byte_count) { job.record_measurement(measure_incast(byte_count)); }},
+      {"gatherv", [&](double byte_count) { job.record_measurement(measure_gatherv(byte_count)); }},
+      {"scatterv", [&](double byte_count) { job.record_measurement(measure_scatterv(byte_count)); }},
+      {"alltoall", [&](double byte_count) { job.record_measurement(measure_alltoall(byte_count)); }},
+      {"sum", [&](double call_count) { job.record_measurement(measure_sum(call_count)); }},
+      {"crash", [&](double delay_s) { job.record_measurement(measure_crash(delay_s)); }},
+      {"constructors", [&](double) { job.record_measurement(measure_constructors()); }},
       {"deadlock", [&](double) { job.measure_deadlock(); }}};
   int status = EXIT_SUCCESS;
   for (const std::string& specification : specifications) {
     const std::string name = specification.substr(0, specification.find(':'));
     const double parameter = name == specification ? 0 : std::strtod(&specification[name.size() + 1], nullptr);
-    if (!cases.contains(name) || (name != "deadlock" && !(parameter > 0))) {
-      std::fprintf(stderr,
-                   "scale_benchmark: case '%s' is not start:UNIX_TIME, idle:SECONDS, blocked:SECONDS, exchange:BYTES "
-                   "or deadlock\n",
-                   specification.c_str());
+    if (!cases.contains(name) || (name != "deadlock" && name != "constructors" && !(parameter > 0))) {
+      std::fprintf(
+          stderr,
+          "scale_benchmark: case '%s' is not start:UNIX_TIME, idle:SECONDS, blocked:SECONDS, exchange:BYTES, "
+          "incast:BYTES, gatherv:BYTES, scatterv:BYTES, alltoall:BYTES, sum:CALLS, crash:SECONDS, constructors "
+          "or deadlock\n",
+          specification.c_str());
       return kUsageStatus;
     }
     cases.at(name)(parameter);
