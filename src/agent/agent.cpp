@@ -224,7 +224,7 @@ class Agent : public MembershipHost {
             },
             [this] { return membership_->get_own_member(); },
             [this](const std::string& text) { send_to_launcher(Diagnostic{text}); },
-            [this](const std::string& speed) { event_log_.record_event("speed", speed); }};
+            std::bind_front(&EventLog::record_event, &event_log_)};
   }
 
   MoveService::Handlers create_move_handlers() {

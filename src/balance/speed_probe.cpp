@@ -105,10 +105,10 @@ double compute_running_share(const std::vector<ThreadTimes>& start, const std::v
 
 }  // namespace
 
-double measure_host_speed(const SpeedProbeOptions& options, const std::stop_token& stop) {
+SpeedFactors measure_host_speed(const SpeedProbeOptions& options, const std::stop_token& stop) {
   const cpu_set_t cores = read_allowed_cores();
   const int core_count = count_usable_cores();
-  if (CPU_COUNT(&cores) == 0) return 0;
+  if (CPU_COUNT(&cores) == 0) return {};
   const int busy_core_count = std::min(core_count, options.rank_count);
   std::vector<std::jthread> load_threads;
   const std::vector<pid_t> thread_ids =
@@ -118,19 +118,19 @@ double measure_host_speed(const SpeedProbeOptions& options, const std::stop_toke
   double kernel_s = 0;
   int sample_count = 0;
   for (const TimePoint end_time = Clock::now() + options.duration; Clock::now() < end_time;) {
-    if (stop.stop_requested()) return 0;
+    if (stop.stop_requested()) return {};
     bind_to_core(0, select_core(cores, 0, sample_count % CPU_COUNT(&cores)));
     std::this_thread::sleep_for(kSampleInterval);
     if (load_threads.empty() && !options.is_loaded()) continue;
     kernel_s += time_kernel_s();
     ++sample_count;
   }
-  if (sample_count < kMinSampleCount || kernel_s <= 0) return 0;
+  if (sample_count < kMinSampleCount || kernel_s <= 0) return {};
   const CoreTicks end_ticks = read_core_ticks(cores);
   const double busy_count = std::max(end_ticks.busy_count - start_ticks.busy_count, 1.0);
   const double granted_share = busy_count / (busy_count + end_ticks.stolen_count - start_ticks.stolen_count);
   const double running_share = compute_running_share(start_times, read_all_times(thread_ids), core_count);
-  return sample_count / kernel_s * running_share * granted_share * busy_core_count / options.rank_count;
+  return {sample_count / kernel_s * busy_core_count / options.rank_count, running_share, granted_share};
 }
 
 std::uint64_t read_hardware_id() {

@@ -25,9 +25,17 @@ struct SpeedProbeOptions {
   std::function<bool()> is_loaded;  // whether most ranks compute; an idle host is faster, so it gives no sample
 };
 
-// Blocks for `duration`, and changes the affinity mask of the calling thread. Returns runs of the kernel per second, or
-// 0 if there were too few samples. Throws std::system_error if a thread cannot start.
-double measure_host_speed(const SpeedProbeOptions& options, const std::stop_token& stop);
+struct SpeedFactors {
+  double kernel_rate = 0;  // runs per second for one rank; 0 if there were too few samples
+  double running_share = 1;
+  double granted_share = 1;
+
+  double compute_speed() const { return kernel_rate * running_share * granted_share; }
+};
+
+// Blocks for `duration`, and changes the affinity mask of the calling thread. Throws std::system_error if a thread
+// cannot start.
+SpeedFactors measure_host_speed(const SpeedProbeOptions& options, const std::stop_token& stop);
 
 // Returns a digest of this machine, and of the cores and the control groups of this process.
 std::uint64_t read_hardware_id();

@@ -5,6 +5,15 @@
 #include "balance/speed_probe.h"
 
 namespace libra {
+namespace {
+
+std::string format_loads(const RecentLoads& loads) {
+  std::string text;
+  for (const NodeShare& node : loads.busiest_nodes) text += format_text(" {}:{}", node.node_index, node.busy_percent);
+  return text;
+}
+
+}  // namespace
 
 SlowHostService::SlowHostService(EventLoop& loop, const JobDescription& job, MoveService& moves, Handlers handlers)
     : loop_(loop), job_(job), moves_(moves), handlers_(std::move(handlers)) {}
@@ -12,6 +21,7 @@ SlowHostService::SlowHostService(EventLoop& loop, const JobDescription& job, Mov
 void SlowHostService::handle_notice(const SpeedNotice& notice) {
   if (const auto* request = std::get_if<SpeedRequest>(&notice)) return start_measurement(*request);
   const auto& reply = std::get<SpeedReply>(notice);
+  record_event("reply", format_text("{} {:.0f}", reply.incarnation, reply.speed.speed));
   policy_.record_speed(reply.incarnation, reply.speed);
 }
 
@@ -33,14 +43,18 @@ void SlowHostService::start_measurement(const SpeedRequest& request) {
   if (options.rank_pids.empty() != request.is_for_spare) return;
   const auto measure = [this, options, sender = request.sender](const std::stop_token& stop) {
     HostSpeed speed{.hardware_id = read_hardware_id()};
+    SpeedFactors factors;
     try {
-      speed.speed = measure_host_speed(options, stop);
+      factors = measure_host_speed(options, stop);
     } catch (const std::exception&) {
-      speed.speed = 0;
+      factors = {};
     }
+    speed.speed = factors.compute_speed();
     is_measuring_ = false;
-    loop_.post([this, sender, speed] {
-      handlers_.record_measurement(format_text("{:.0f}", speed.speed));
+    loop_.post([this, sender, speed, factors] {
+      record_event("speed",
+                   format_text("{} kernel={:.0f} running={:.2f} granted={:.2f}", handlers_.get_own_member().incarnation,
+                               factors.kernel_rate, factors.running_share, factors.granted_share));
       handlers_.send_notice(sender, SpeedReply{handlers_.get_own_member().incarnation, speed});
     });
   };
@@ -59,6 +73,7 @@ void SlowHostService::check_loads(const RecentLoads& loads) {
   if (job_.slow_host_mode == SlowHostMode::kMove && !job_.checkpoint_directory.empty() && job_.max_restarts > 0 &&
       !moves_.is_busy())
     std::ranges::transform(moves_.get_spares(), std::back_inserter(spares), &Member::incarnation);
+  record_event("loads", format_loads(loads));
   const SlowHostActions actions = policy_.check_loads(loads, spares, Clock::now());
   for (const HostId host : actions.hosts_to_measure) request_speed(host);
   for (const SlowHost& slow_host : actions.hosts_to_name) {
@@ -71,6 +86,12 @@ void SlowHostService::check_loads(const RecentLoads& loads) {
   if (!actions.moves.empty()) request_moves(actions.moves);
 }
 
+// The inputs and the decisions of the policy, with their Unix time.
+void SlowHostService::record_event(const char* event, const std::string& value) const {
+  const std::chrono::duration<double> time = std::chrono::system_clock::now().time_since_epoch();
+  handlers_.record_event(event, format_text("{:.2f} {}", time.count(), value));
+}
+
 void SlowHostService::adopt_roster(const Roster& roster) {
   policy_epoch_ = roster.epoch;
   node_indices_.clear();
@@ -78,6 +99,7 @@ void SlowHostService::adopt_roster(const Roster& roster) {
   std::vector<HostId> nodes;
   for (int index = 0; index < std::ssize(roster.nodes); ++index) {
     node_indices_[nodes.emplace_back(roster.nodes[index].incarnation)] = index;
+    record_event("node", format_text("{} {}", index, nodes.back()));
     max_rank_count_ = std::max(max_rank_count_, roster.placement.get_local_rank_count(index));
   }
   policy_.set_nodes(std::move(nodes));
@@ -96,6 +118,7 @@ void SlowHostService::request_speed(HostId host) const {
 void SlowHostService::request_moves(const std::vector<PlannedMove>& moves) {
   MoveRequest request{.reason = "--slow-hosts move"};
   for (const PlannedMove& move : moves) {
+    record_event("move", format_text("{} {:.2f} {}", move.source.node_index, move.source.relative_speed, move.spare));
     request.hosts.push_back({moves_.get_roster().nodes[move.source.node_index],
                              *std::ranges::find(moves_.get_spares(), move.spare, &Member::incarnation)});
     if (node_) node_->on_slow_host(describe_host(move.source));

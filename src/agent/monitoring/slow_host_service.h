@@ -18,7 +18,7 @@ class SlowHostService {
     std::function<void(const Member& recipient, const SpeedNotice& notice)> send_notice;
     std::function<Member()> get_own_member;
     std::function<void(const std::string& text)> print_diagnostic;
-    std::function<void(const std::string& text)> record_measurement;
+    std::function<void(const char* event, const std::string& value)> record_event;
   };
 
   struct NodeHandlers {
@@ -41,6 +41,7 @@ class SlowHostService {
 
  private:
   void start_measurement(const SpeedRequest& request);
+  void record_event(const char* event, const std::string& value) const;
   void adopt_roster(const Roster& roster);
   void request_speed(HostId host) const;
   void request_moves(const std::vector<PlannedMove>& moves);
