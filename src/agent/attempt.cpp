@@ -66,6 +66,7 @@ Attempt::Attempt(const AgentContext& agent, Roster roster, int node_index)
                   std::bind_front(&CheckpointService::set_pace, agent.checkpoint_service)),
       link_tester_(agent.loop, links_, [this] { report_result_if_complete(); }),
       deferral_timer_(agent.loop, [this] { end_deferral(); }) {
+  end_pause_phase(PausePhase::kDecision);
   if (agent_.checkpoint_service == nullptr) {
     routers_.start_threads();
     ranks_.start_ranks();
@@ -132,7 +133,12 @@ ImageService::Handlers Attempt::create_image_handlers() {
               },
           .get_paced_time = [this] { return save_pacer_.get_paced_time(); },
           .on_save_ended = std::bind_front(&Attempt::handle_image_save_end, this),
-          .on_released = [this] { move_rounds_->handle_ranks_running(); },
+          .on_restored = [this] { end_pause_phase(PausePhase::kRestore); },
+          .on_released =
+              [this] {
+                move_rounds_->handle_ranks_running();
+                if (roster_.move) profiler_.record_move_pause(agent_.moves.get_pause_meter().get_pause());
+              },
           .print_diagnostic = agent_.print_diagnostic};
 }
 
@@ -320,6 +326,10 @@ void Attempt::abandon_move(const std::string& error_text) {
   agent_.membership.report_cause(std::move(cause));
 }
 
+void Attempt::end_pause_phase(PausePhase phase) const {
+  if (roster_.move) agent_.moves.get_pause_meter().end_phase(phase);
+}
+
 void Attempt::update_move_storage_state() {
   move_rounds_->set_storage_state(describe_move_storage(roster_.node_numbers[links_.node_index], journal_position_,
                                                         checkpoint_.version, redundancy_ && redundancy_->is_repairing));
@@ -373,6 +383,7 @@ void Attempt::handle_output_recovery(const OutputRecoveryResult& result) {
   if (!result.error.empty() && roster_.move) return abandon_move(result.error);
   if (!result.error.empty()) return agent_.membership.report_cause({StopKind::kInterrupt, 1, result.error});
   agent_.processes.journal_descriptor = journal_.get_state_descriptor();
+  end_pause_phase(PausePhase::kStorage);
   ranks_.start_ranks();
 }
 

@@ -86,6 +86,7 @@ class Attempt {
   void handle_storage_prepared(const AttemptPreparation& preparation);
   void continue_moved_nodes();
   void abandon_move(const std::string& error_text);
+  void end_pause_phase(PausePhase phase) const;
   void update_move_storage_state();
   void request_placement_once_repaired();
   void handle_restore_failure(const storage::Failure& failure);

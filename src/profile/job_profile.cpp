@@ -65,6 +65,7 @@ void AttemptProfile::merge(const AttemptProfile& other) {
   unsaved_s = std::max(unsaved_s, other.unsaved_s);
   preparation_s = std::max(preparation_s, other.preparation_s);
   if (std::pair(other.saves.count, other.saves.total_s) > std::pair(saves.count, saves.total_s)) saves = other.saves;
+  move_pause.merge(other.move_pause);
   merge_slow_hosts(slow_hosts, other.slow_hosts);
   merge_slowest_links(slowest_links, other.slowest_links);
   link_count += other.link_count;
@@ -114,7 +115,9 @@ void JobProfile::append_attempt(int attempt_restart_count, int attempt_move_coun
   // The time between the attempts is known unless every agent of the first one has been replaced.
   const double gap_s = std::max(attempt.job_elapsed_s - elapsed_s - attempt.elapsed_s, 0.0);
   elapsed_s += gap_s + attempt.elapsed_s;
-  if (!is_first) (is_restart ? recovery_s : move_s) += gap_s + attempt.preparation_s;
+  if (!is_first && is_restart) recovery_s += gap_s + attempt.preparation_s;
+  move_pauses.append(attempt.move_pause);
+  longest_move_pause_s = std::max(longest_move_pause_s, attempt.move_pause.get_total_s());
   if (is_restart) discarded_s += std::exchange(unsaved_s, 0);
   unsaved_s = attempt.unsaved_s + (attempt.saves.count > 0 ? 0 : unsaved_s);
   add_seconds(mean_seconds, attempt.compute_mean_seconds());

@@ -9,6 +9,7 @@
 
 #include "base/codec.h"
 #include "base/placement.h"
+#include "profile/move_pause.h"
 #include "profile/rank_meter.h"
 #include "profile/step_table.h"
 
@@ -75,6 +76,7 @@ struct AttemptProfile {
   double job_elapsed_s = 0;  // since the agent's first attempt
   double unsaved_s = 0;      // since the last confirmed checkpoint, or the start of the attempt
   double preparation_s = 0;  // until the ranks ran
+  MovePause move_pause;      // of the move that has begun the attempt
   SaveProfile saves;
   std::vector<SlowHostProfile> slow_hosts;
   std::vector<LinkProfile> slowest_links;
@@ -89,7 +91,7 @@ struct AttemptProfile {
 
   bool operator==(const AttemptProfile& other) const = default;
   LIBRA_FIELDS(rank_count, node_count, total_seconds, slowest_ranks, slowest_nodes, peak_unexpected, elapsed_s,
-               job_elapsed_s, unsaved_s, preparation_s, saves, slow_hosts, slowest_links, link_count,
+               job_elapsed_s, unsaved_s, preparation_s, move_pause, saves, slow_hosts, slowest_links, link_count,
                total_round_trip_s, steps)
 };
 
@@ -104,9 +106,9 @@ struct JobProfile {
   ActivitySeconds mean_seconds{};  // the sum of the attempts' means
   double discarded_s = 0;          // the unsaved time of the attempts that ended in a restart
   double unsaved_s = 0;            // as in AttemptProfile, but through moves
-  // From the end of the ranks until they ran again.
-  double recovery_s = 0;
-  double move_s = 0;
+  double recovery_s = 0;           // from the end of the ranks until they ran again
+  MovePause move_pauses;           // their sum
+  double longest_move_pause_s = 0;
   SaveProfile saves;
   std::vector<SlowHostProfile> slow_hosts;  // slowest first
   StepTable steps;
@@ -123,8 +125,8 @@ struct JobProfile {
   }
 
   bool operator==(const JobProfile& other) const = default;
-  LIBRA_FIELDS(restart_count, move_count, elapsed_s, mean_seconds, discarded_s, unsaved_s, recovery_s, move_s, saves,
-               slow_hosts, steps, peak_unexpected, last_attempt)
+  LIBRA_FIELDS(restart_count, move_count, elapsed_s, mean_seconds, discarded_s, unsaved_s, recovery_s, move_pauses,
+               longest_move_pause_s, saves, slow_hosts, steps, peak_unexpected, last_attempt)
 };
 
 }  // namespace libra

@@ -62,6 +62,13 @@ Json convert_saves(const SaveProfile& saves) {
           {"longest_confirmation_s", saves.longest_s}};
 }
 
+Json convert_move_phases(const MovePause& pause) {
+  Json phases;
+  for (std::size_t index = 0; index < kPausePhaseNames.size(); ++index)
+    phases[std::string(kPausePhaseNames[index]) + "_s"] = pause.compute_phase_s(index);
+  return phases;
+}
+
 Json convert_attempt(const AttemptProfile& attempt) {
   return {{"elapsed_s", attempt.elapsed_s},
           {"measured_rank_count", attempt.rank_count},
@@ -89,7 +96,9 @@ std::string format_profile_json(const JobProfile& profile, const Placement& plac
                     {"discarded_s", profile.discarded_s},
                     {"recovery_s", profile.recovery_s},
                     {"move_count", profile.move_count},
-                    {"move_s", profile.move_s},
+                    {"move_s", profile.move_pauses.get_total_s()},
+                    {"longest_move_s", profile.longest_move_pause_s},
+                    {"move_phases", convert_move_phases(profile.move_pauses)},
                     {"saves", convert_saves(profile.saves)},
                     {"slow_hosts", convert_slow_hosts(profile.slow_hosts)},
                     {"steps", convert_steps(profile.steps)},

@@ -24,6 +24,17 @@ std::string format_shares(const JobProfile& profile) {
   return text + format_share("start-up, shutdown, restarts", profile.compute_remaining_seconds(), profile);
 }
 
+std::string format_moves(const JobProfile& profile) {
+  std::string text = format_text("{} paused the ranks for {:.3f} s, at most {:.3f} s at a time:\n ",
+                                 format_count(profile.move_count, "move"), profile.move_pauses.get_total_s(),
+                                 profile.longest_move_pause_s);
+  for (std::size_t index = 0; index < kPausePhaseNames.size(); ++index) {
+    text += format_text("{} {} {:.3f} s", index == 0 ? "" : ",", kPausePhaseNames[index],
+                        profile.move_pauses.compute_phase_s(index));
+  }
+  return text + '\n';
+}
+
 std::string format_interruptions(const JobProfile& profile) {
   std::string text;
   if (const SaveProfile& saves = profile.saves; saves.count > 0) {
@@ -34,9 +45,7 @@ std::string format_interruptions(const JobProfile& profile) {
     text += format_text("{} discarded {:.3f} s that no checkpoint had saved, and took {:.3f} s\n",
                         format_count(profile.restart_count, "restart"), profile.discarded_s, profile.recovery_s);
   }
-  if (profile.move_count > 0)
-    text += format_text("{} took {:.3f} s\n", format_count(profile.move_count, "move"), profile.move_s);
-  return text;
+  return profile.move_count > 0 ? text + format_moves(profile) : text;
 }
 
 std::string format_steps(const StepTable& steps, int node_count) {

@@ -44,6 +44,7 @@ def test_drained_nodes_continue_on_spares(image_job, interval_s):
     old_agents = image_job.list_agents_by_rank()
     result = drain_hosts(image_job.runner, job_id, "node-1")
     assert "node 1 moves from" in result.stdout and "the ranks stood still for" in result.stdout
+    first_pause_s = float(result.stdout.split()[-2])
     wait_for_steps(image_job)
     drain_hosts(image_job.runner, job_id, "node-0", "node-2")
     assert set(image_job.list_agents_by_rank()).isdisjoint(old_agents)
@@ -52,6 +53,8 @@ def test_drained_nodes_continue_on_spares(image_job, interval_s):
     assert result.stderr.count("(libra drain)") == 2
     report = json.loads(report_path.read_text())
     assert (report["move_count"], report["restart_count"]) == (2, 0)
+    assert sum(report["move_phases"].values()) == pytest.approx(report["move_s"])
+    assert report["move_s"] > report["longest_move_s"] >= first_pause_s - 0.001 and report["move_phases"]["copy_s"] > 0
 
 
 @pytest.mark.usefixtures("each_network")

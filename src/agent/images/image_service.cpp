@@ -54,9 +54,12 @@ bool ImageService::prepare_fresh_start(bool has_checkpoint) {
 
 void ImageService::prepare_restore(LoadedImage image, bool has_checkpoint) {
   if (has_checkpoint) standing_objection_ = kApplicationObjection;
-  restoration_.emplace(
-      context_, channels_, std::move(image),
-      ImageRestoration::Handlers{[this] { vote_timer_.start_after({}); }, handlers_.on_restore_refused});
+  restoration_.emplace(context_, channels_, std::move(image),
+                       ImageRestoration::Handlers{[this] {
+                                                    handlers_.on_restored();
+                                                    vote_timer_.start_after({});
+                                                  },
+                                                  handlers_.on_restore_refused});
 }
 
 void ImageService::prepare_rank_start(RankStart& start) {

@@ -35,6 +35,7 @@ AttemptProfile AttemptProfiler::create_profile(const HostSegments& segments, con
   profile.unsaved_s = convert_to_seconds(now - save_time_);
   profile.preparation_s = convert_to_seconds(std::max(run_start_time, start_time_) - start_time_);
   profile.saves = saves_;
+  profile.move_pause = move_pause_;
   profile.slow_hosts = slow_hosts_;
   profile.set_links(measure_links(roster, node_index));
   return profile;

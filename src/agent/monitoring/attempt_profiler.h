@@ -17,6 +17,7 @@ class AttemptProfiler {
   void handle_checkpoint_confirmed();
   // The ranks are frozen, and have been for `stall_time`.
   void record_image_stall(const HostSegments& segments, Duration stall_time);
+  void record_move_pause(const MovePause& pause) { move_pause_ = pause; }
   void record_slow_host(SlowHostProfile host) { slow_hosts_.push_back(std::move(host)); }
 
   // The ranks must have ended.
@@ -28,6 +29,7 @@ class AttemptProfiler {
   TimePoint save_time_ = start_time_;
   std::optional<TimePoint> save_start_time_;
   SaveProfile saves_;
+  MovePause move_pause_;
   std::vector<SlowHostProfile> slow_hosts_;
   std::map<std::pair<int, Activity>, Duration> stall_times_;  // by local index and interrupted activity
 };

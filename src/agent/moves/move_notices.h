@@ -64,8 +64,9 @@ struct TransferInvitation {
   std::uint64_t channel_id = 0;  // random
   std::uint64_t number = 0;      // ascends with the sender's transfers
   bool is_final = false;
+  double frozen_s = 0;  // for which the sender's ranks have been frozen, if it is final
 
-  LIBRA_FIELDS(sender, job_id, epoch, move_id, channel_id, number, is_final)
+  LIBRA_FIELDS(sender, job_id, epoch, move_id, channel_id, number, is_final, frozen_s)
 };
 
 // From node 0: the images of this move are of no further use.

@@ -71,7 +71,7 @@ void MoveRounds::freeze_node(ImageRequest) {
     return protocol_.cast_vote(objection);
   step_lifetime_ = std::make_shared<bool>();
   if (step_.is_handover) {
-    dependencies_.service.handle_pause_start();
+    dependencies_.service.get_pause_meter().start_pause();
     context_.processes.hold_partial_lines(true);
   }
   if (!step_.is_handover && is_prepared_) return run_guarded([this] { send_nodes(pass_ = TransferPass::kScan, {}); });
@@ -165,6 +165,7 @@ void MoveRounds::hand_over(CapturedImage image, std::vector<CapturedOutput> capt
       outputs.back().changed_paths = std::move(uses[local_index].changed_paths);
   }
   MovedNodes nodes = split_captured_image(std::move(image), first_rank, std::move(outputs));
+  dependencies_.service.get_pause_meter().end_phase(PausePhase::kCopy);
   send_nodes(TransferPass::kFinal, nodes);
   dependencies_.service.get_transfers().hold_nodes(step_.move.id, std::move(nodes));
   ++open_task_count_;

@@ -26,7 +26,7 @@ MoveService::MoveService(EventLoop& loop, const JobDescription& job, Listener& l
     : job_(job),
       loop_(loop),
       handlers_(std::move(handlers)),
-      transfers_(loop, job, listener, handlers_.send_notice),
+      transfers_(loop, job, listener, pause_meter_, handlers_.send_notice),
       request_timer_(loop, [this] { send_requests(); }) {}
 
 void MoveService::request_move(MoveRequest request, ResultHandler handler) {
@@ -83,7 +83,8 @@ void MoveService::handle_notice(const MoveNotice& notice) {
     send_notice(probe->sender, ProbeReply{handlers_.get_own_member().incarnation, is_leaving()});
   } else if (const auto* invitation = std::get_if<TransferInvitation>(&notice)) {
     if (invitation->epoch < roster_.epoch) return;
-    if (invitation->is_final && !has_member(roster_.nodes, handlers_.get_own_member())) handle_pause_start();
+    if (invitation->is_final && !has_member(roster_.nodes, handlers_.get_own_member()))
+      pause_meter_.start_pause(convert_to_duration(invitation->frozen_s));
     transfers_.handle_invitation(*invitation);
   } else if (const auto* end = std::get_if<MoveEnd>(&notice)) {
     transfers_.drop_move(end->move_id);
@@ -94,7 +95,8 @@ void MoveService::handle_notice(const MoveNotice& notice) {
 }
 
 void MoveService::handle_pause_end() {
-  last_pause_s_ = convert_to_seconds(Clock::now() - pause_start_time_);
+  pause_meter_.end_phase(PausePhase::kRelease);
+  last_pause_s_ = pause_meter_.get_pause().get_total_s();
   transfers_.drop_move(roster_.move->id);
 }
 

@@ -48,7 +48,7 @@ class MoveService {
   void send_notice(const Member& recipient, const MoveNotice& notice) const {
     handlers_.send_notice(recipient, notice);
   }
-  void handle_pause_start() { pause_start_time_ = Clock::now(); }
+  PauseMeter& get_pause_meter() { return pause_meter_; }
   void handle_pause_end();
 
  private:
@@ -73,7 +73,7 @@ class MoveService {
   std::vector<Member> spares_;
   std::map<std::uint64_t, OwnRequest> requests_;  // by id
   bool is_dismissed_ = false;
-  TimePoint pause_start_time_;
+  PauseMeter pause_meter_;
   double last_pause_s_ = 0;
   Leader* leader_ = nullptr;
   MoveTransfers transfers_;

@@ -32,12 +32,17 @@ MoveTransfers::Sending::Sending(MoveTransfers& transfers, Shipment shipment)
       if (const auto on_finished = handler.lock()) (*on_finished)(error_text, is_remote);
     });
   };
-  transfers.send_notice_(receiver_, invitation_);
+  send_invitation();
   sender_ = transfers.thread_.create_object<TransferSender>(std::move(options));
 }
 
+void MoveTransfers::Sending::send_invitation() {
+  if (invitation_.is_final) invitation_.frozen_s = convert_to_seconds(transfers_.pause_meter_.get_elapsed_time());
+  transfers_.send_notice_(receiver_, invitation_);
+}
+
 void MoveTransfers::Sending::check_progress(Duration observed_time) {
-  if (!progress_->has_reply) transfers_.send_notice_(receiver_, invitation_);
+  if (!progress_->has_reply) send_invitation();
   const std::uint64_t event_count = progress_->event_count;
   stall_time_ = std::exchange(event_count_, event_count) == event_count ? stall_time_ + observed_time : Duration();
   if (stall_time_ < stall_timeout_) return;
@@ -45,10 +50,12 @@ void MoveTransfers::Sending::check_progress(Duration observed_time) {
   (*on_finished)(format_text("the transfer has stalled for {:.1f} s", convert_to_seconds(stall_time_)), true);
 }
 
-MoveTransfers::MoveTransfers(EventLoop& loop, const JobDescription& job, Listener& listener, NoticeSender send_notice)
+MoveTransfers::MoveTransfers(EventLoop& loop, const JobDescription& job, Listener& listener, PauseMeter& pause_meter,
+                             NoticeSender send_notice)
     : loop_(loop),
       checkpoint_directory_(job.checkpoint_directory),
       listener_(listener),
+      pause_meter_(pause_meter),
       send_notice_(std::move(send_notice)) {}
 
 // Without a receiver, the sender names a stall.
@@ -59,8 +66,10 @@ void MoveTransfers::handle_invitation(const TransferInvitation& invitation) {
   HeldMove& move = moves_[invitation.move_id];
   std::shared_ptr<void>& receiver = move.receivers[invitation.sender.incarnation];
   receiver.reset();
+  if (invitation.is_final) pause_meter_.end_phase(PausePhase::kCopy);
   const auto hold_received_nodes = [this, id = invitation.move_id](MovedNodes nodes) {
     loop_.post([this, id, nodes = std::make_shared<MovedNodes>(std::move(nodes))] {
+      if (!nodes->empty()) pause_meter_.end_phase(PausePhase::kTransfer);
       if (moves_.contains(id)) hold_nodes(id, std::move(*nodes));
     });
   };

@@ -4,6 +4,7 @@
 
 #include "agent/job_description.h"
 #include "agent/moves/move_notices.h"
+#include "agent/moves/pause_meter.h"
 #include "agent/moves/transfer_sender.h"
 #include "agent/moves/transfer_thread.h"
 #include "process/observer_timer.h"
@@ -32,6 +33,7 @@ class MoveTransfers {
     std::uint64_t get_sent_byte_count() const { return progress_->sent_byte_count; }
 
    private:
+    void send_invitation();
     void check_progress(Duration observed_time);
 
     MoveTransfers& transfers_;
@@ -46,7 +48,8 @@ class MoveTransfers {
     ObserverTimer timer_;
   };
 
-  MoveTransfers(EventLoop& loop, const JobDescription& job, Listener& listener, NoticeSender send_notice);
+  MoveTransfers(EventLoop& loop, const JobDescription& job, Listener& listener, PauseMeter& pause_meter,
+                NoticeSender send_notice);
 
   void handle_invitation(const TransferInvitation& invitation);
   void hold_nodes(std::uint64_t move_id, MovedNodes nodes);
@@ -68,6 +71,7 @@ class MoveTransfers {
   EventLoop& loop_;
   std::string checkpoint_directory_;
   Listener& listener_;
+  PauseMeter& pause_meter_;
   NoticeSender send_notice_;
   std::uint64_t transfer_count_ = 0;
   std::map<std::uint64_t, std::uint64_t> invitation_numbers_;  // the last one of each sender, by its incarnation
