@@ -21,6 +21,7 @@ struct Options {
   std::vector<std::string> schedules;
   int step_count = 200;
   int star_byte_count = 0;
+  std::vector<int> star_sender_counts;
 };
 
 void add_options(CLI::App& application, Options& options) {
@@ -45,6 +46,10 @@ void add_options(CLI::App& application, Options& options) {
   application
       .add_option("--star-bytes", options.star_byte_count, "Also time these bytes from and to each host at host 0")
       ->check(CLI::Range(0, 1 << 30));
+  application
+      .add_option("--star-senders", options.star_sender_counts, "Also time it inwards with so many hosts at a time")
+      ->delimiter(',')
+      ->check(count_range);
   application.add_option("--steps", options.step_count, "Timed steps per schedule")->check(count_range);
   application.add_option("--listen-address", network.listen_address, "Local IPv4 address");
   application.add_option("--congestion-control", network.congestion_control, "Such as cubic or bbr");
@@ -102,8 +107,8 @@ std::set<int> list_star_peers(const Options& options) {
   return peers;
 }
 
-// Host 0 starts each round with a word to every peer, and a word from every peer ends it.
-void time_star(const Options& options, const Connections& connections, bool is_inward) {
+// A word from host 0 starts a peer's transfer, and a word from every peer ends the round.
+void time_star(const Options& options, const Connections& connections, bool is_inward, int concurrent_count) {
   constexpr int kRoundCount = 4;
   const bool is_center = options.network.host_index == 0;
   const std::size_t byte_count = options.star_byte_count;
@@ -112,11 +117,18 @@ void time_star(const Options& options, const Connections& connections, bool is_i
   for (const int peer : peers)
     traffic[peer] = is_center == is_inward ? PeerTraffic{0, byte_count} : PeerTraffic{byte_count, 0};
   Exchange exchange(connections, traffic, options.network.host_index);
-  if (is_center) std::cout << R"({"star": ")" << (is_inward ? "inward" : "outward") << '"';
+  if (is_center)
+    std::cout << R"({"star": ")" << (is_inward ? "inward" : "outward") << R"(", "hosts_at_a_time": )"
+              << concurrent_count;
   for (int index = 0; index < kRoundCount; ++index) {
     const double start_s = get_time_s();
-    for (const int peer : peers) is_center ? connections.send_word(peer, 0) : void(connections.receive_word(peer));
-    std::uint64_t mismatch_count = exchange.exchange_faces({index, kSeed, false});
+    auto next_peer = is_center ? peers.begin() : peers.end();
+    const auto start_next_peer = [&] {
+      if (next_peer != peers.end()) connections.send_word(*next_peer++, 0);
+    };
+    for (int count = 0; count < concurrent_count; ++count) start_next_peer();
+    if (!is_center) connections.receive_word(0);
+    std::uint64_t mismatch_count = exchange.exchange_faces({index, kSeed, false}, start_next_peer);
     for (const int peer : peers) {
       is_center ? void(mismatch_count += connections.receive_word(peer)) : connections.send_word(peer, mismatch_count);
     }
@@ -145,8 +157,10 @@ void measure_floor(Options options) {
     if (host_index == 0) print_result(options.schedules[index], step_times_us);
   }
   if (options.star_byte_count == 0) return;
-  time_star(options, connections, true);
-  time_star(options, connections, false);
+  const int peer_count = static_cast<int>(options.network.hosts.size()) - 1;
+  time_star(options, connections, /*is_inward=*/true, peer_count);
+  for (const int count : options.star_sender_counts) time_star(options, connections, /*is_inward=*/true, count);
+  time_star(options, connections, /*is_inward=*/false, peer_count);
 }
 
 }  // namespace

@@ -64,7 +64,7 @@ bool Exchange::wait_for_sockets() {
   libra::throw_error(libra::ErrorClass::kOther, "no neighbor made progress within --timeout {}", timeout_s_);
 }
 
-std::int64_t Exchange::exchange_faces(const Step& step) {
+std::int64_t Exchange::exchange_faces(const Step& step, const std::function<void()>& on_received) {
   for (std::size_t index = 0; index < transfers_.size(); ++index) {
     Transfer& transfer = transfers_[index];
     Payload(step, host_index_).write_words(transfer.outgoing.get_words());
@@ -74,8 +74,11 @@ std::int64_t Exchange::exchange_faces(const Step& step) {
     advance_transfer(transfer, poll_entries_[index]);
   }
   while (wait_for_sockets()) {
-    for (std::size_t index = 0; index < transfers_.size(); ++index)
+    for (std::size_t index = 0; index < transfers_.size(); ++index) {
+      const bool was_receiving = !transfers_[index].unreceived.empty();
       advance_transfer(transfers_[index], poll_entries_[index]);
+      if (on_received && was_receiving && transfers_[index].unreceived.empty()) on_received();
+    }
   }
   std::int64_t mismatch_count = 0;
   for (const Transfer& transfer : transfers_) {

@@ -3,6 +3,8 @@
 
 #include <poll.h>
 
+#include <functional>
+
 #include "common/buffer.h"
 #include "common/payload.h"
 #include "connections.h"
@@ -25,7 +27,8 @@ class Exchange {
   Exchange(const Connections& connections, const std::map<int, PeerTraffic>& neighbors, int host_index);
 
   // Sends and receives all faces concurrently, and returns the number of wrong words.
-  std::int64_t exchange_faces(const Step& step);
+  // `on_received` runs whenever one peer's bytes are complete.
+  std::int64_t exchange_faces(const Step& step, const std::function<void()>& on_received = {});
 
  private:
   struct Transfer {
