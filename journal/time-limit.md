@@ -23,6 +23,9 @@ the same again as slack. The longest is used because the first image is the larg
 separate "archive not measured" state is needed. In the Slurm test (limit 60 s, 4 ranks) the stop began 7 s before the limit; with an archive that
 hangs for 6 s under a limit of 40 s it begins more than 10 s before, instead of 4 s. No reserve has been checked against a real parallel file system.
 
+A paced save lasts up to a minute longer than the stop's own, which runs at full speed. Leaving the paced time out would reserve nothing for a save that has ended within it, and node 0 does not know for how long
+the slowest node was paused. So the paced time, an upper bound for that work, counts once and not three times. For a save of 75 s with 60 s of pacing the reserve is 165 s instead of 285 s, as for the 35 s of an unpaced one at full size.
+
 For a program's own saves, the first design stopped at the last save that would fit. A run of 5.5 h with hourly saves under a limit of 6 h would
 then stop at 5 h, although it finishes in time. So the wait for a save is capped at a tenth of the limit. If that save does not come, SIGTERM at half of the
 reserve still gives a sealed archive. The status is 75 only if this job has saved; otherwise a requeueing script would loop for ever.

@@ -395,7 +395,7 @@ void Attempt::handle_checkpoint(const CheckpointSummary& checkpoint) {
 
 void Attempt::handle_confirmation(const CheckpointSummary& checkpoint) {
   profiler_.handle_checkpoint_confirmed();
-  agent_.stop_scheduler.record_save_end(checkpoint.image_nodes.has_value());
+  agent_.stop_scheduler.record_save_end(checkpoint.image_nodes.has_value(), save_pacer_.get_paced_time());
   const bool has_verdicts = !checkpoint.image_nodes;
   if (has_verdicts && !std::exchange(has_confirmed_save_, true) && roster_.nodes.size() == 1) held_replies_.emplace();
   handle_checkpoint(checkpoint);

@@ -21,10 +21,10 @@ StopScheduler::StopScheduler(EventLoop& loop, const JobDescription& job, Handler
   if (job.time_limit_s > 0) timer_.emplace(loop, kTickInterval, [this](Duration) { handle_tick(); });
 }
 
-void StopScheduler::record_save_end(bool is_image) {
+void StopScheduler::record_save_end(bool is_image, Duration paced_time) {
   const TimePoint previous_time = std::exchange(save_end_time_, Clock::now());
   budget_.record_save(std::exchange(stall_time_, {}) + save_end_time_ - save_start_time_,
-                      is_image ? Duration::zero() : save_end_time_ - previous_time);
+                      is_image ? Duration::zero() : save_end_time_ - previous_time, paced_time);
   const bool follows_signal = user_signal_time_ && *user_signal_time_ < save_start_time_;
   if (follows_signal) user_signal_time_.reset();
   is_last_save_for_signal_ = follows_signal && !is_image;

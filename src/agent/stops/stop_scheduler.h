@@ -37,7 +37,8 @@ class StopScheduler {
   void record_save_start() { save_start_time_ = Clock::now(); }
   // The ranks have stood still for an image, before the start of its save.
   void record_stall(Duration stall_time) { stall_time_ = stall_time; }
-  void record_save_end(bool is_image);
+  // For `paced_time` of the save, it has used only idle time.
+  void record_save_end(bool is_image, Duration paced_time);
   void record_user_signal() { user_signal_time_ = Clock::now(); }
   // Returns false if the ranks must get the signal, which is so for a second one.
   bool try_stop_for_signal();

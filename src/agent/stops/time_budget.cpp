@@ -13,7 +13,9 @@ constexpr int kSafetyFactor = 3;
 
 }  // namespace
 
-void TimeBudget::record_save(Duration duration, Duration interval) {
+void TimeBudget::record_save(Duration duration, Duration interval, Duration paced_time) {
+  // A stop saves at full speed. The paced time is an upper bound for that work, so it needs no safety factor.
+  duration -= std::min(paced_time, duration) * (kSafetyFactor - 1) / kSafetyFactor;
   save_duration_ = std::max(duration, save_duration_.value_or(duration));
   save_interval_ = std::max(save_interval_, interval);
 }

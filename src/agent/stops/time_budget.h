@@ -11,8 +11,9 @@ class TimeBudget {
  public:
   explicit TimeBudget(Duration limit) : limit_(limit) {}
 
-  // `interval` is the time since the program's previous save or start, and zero for an image.
-  void record_save(Duration duration, Duration interval);
+  // `interval` is the time since the program's previous save or start, and zero for an image. `paced_time` is
+  // the part of `duration` in which the save has used only idle time.
+  void record_save(Duration duration, Duration interval, Duration paced_time = {});
   void record_archive_copy(Duration duration);
 
   bool has_save() const { return save_duration_.has_value(); }
@@ -26,7 +27,7 @@ class TimeBudget {
 
   Duration limit_;
   // The longest of each:
-  std::optional<Duration> save_duration_;
+  std::optional<Duration> save_duration_;  // as expected at full speed
   Duration save_interval_{};
   Duration copy_duration_{};
 };

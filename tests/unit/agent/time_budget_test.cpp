@@ -23,6 +23,12 @@ TEST(TimeBudget, FollowsTheLongestSaveAndArchiveCopy) {
   EXPECT_EQ(budget.compute_interrupt_time(), 6h - 16min);
 }
 
+TEST(TimeBudget, ReservesThePacedPartOfASaveOnce) {
+  TimeBudget budget(6h);
+  budget.record_save(75s, 0s, 60s);
+  EXPECT_EQ(budget.compute_stop_time(), 6h - 60s - 3 * 15s - 60s);
+}
+
 TEST(TimeBudget, WaitsForTheProgramsSaveForATenthOfTheLimitAtMost) {
   TimeBudget budget(10h);
   budget.record_save(0s, 8min);
