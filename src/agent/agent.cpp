@@ -13,6 +13,7 @@
 #include "agent/ranks/child_ranks.h"
 #include "agent/signals/signal_scope.h"
 #include "agent/vote_file.h"
+#include "base/phase_log.h"
 #include "network/mesh.h"
 #include "process/descriptors.h"
 #include "profile/profile_format.h"
@@ -123,6 +124,7 @@ class Agent : public MembershipHost {
 
   void start_attempt(const Roster& roster, int node_index) override {
     is_standing_by_ = false;
+    record_phase(format_text("planned {}", roster.epoch).c_str());
     signal_scope_.handle_attempt_start(node_index, static_cast<int>(roster.nodes.size()));
     if (roster.move) {
       send_to_launcher(Diagnostic{roster.restart_text, roster.epoch});
@@ -146,6 +148,7 @@ class Agent : public MembershipHost {
   }
 
   void stop_attempt(const StopCause& cause) override {
+    record_phase("stopped");
     post_attempt_command([this, cause] { attempt_ ? attempt_->stop(cause) : void(); });
   }
 

@@ -1,5 +1,6 @@
 #include "storage/copy_survey.h"
 
+#include "base/phase_log.h"
 #include "storage/redundancy_state.h"
 
 namespace libra::storage {
@@ -16,6 +17,7 @@ void CopySurvey::start(const CommitRecord& checkpoint, std::vector<StoredCopy> c
     context_.reducer.start_round(record_copies(copies), [this](const CopyMap& listing) { prefetch_shards(listing); });
   verifier_.start(checkpoint, std::move(copies), [this](std::vector<StoredCopy> verified_copies) {
     verified_copies_ = std::move(verified_copies);
+    record_phase("verified");
     finish_part();
   });
 }
@@ -36,10 +38,14 @@ CopyMap CopySurvey::record_copies(const std::vector<StoredCopy>& copies) {
 }
 
 void CopySurvey::prefetch_shards(const CopyMap& listing) {
+  record_phase("listed");
   std::vector<FileId> shards = checkpoint_->list_shard_files(options_.get_first_rank(), options_.get_end_rank());
   std::erase_if(shards, [&](const FileId& shard) { return listing.is_in_place(shard); });
   if (shards.empty() || !listing.list_lost_files(*checkpoint_).empty()) return finish_part();
-  context_.fetcher.start_prefetch(*checkpoint_, listing, shards, [this] { finish_part(); });
+  context_.fetcher.start_prefetch(*checkpoint_, listing, shards, [this] {
+    record_phase("fetched");
+    finish_part();
+  });
 }
 
 void CopySurvey::finish_part() {

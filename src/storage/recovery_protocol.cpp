@@ -1,5 +1,6 @@
 #include "storage/recovery_protocol.h"
 
+#include "base/phase_log.h"
 #include "base/rank_list.h"
 #include "storage/redundancy_state.h"
 
@@ -31,6 +32,7 @@ void RecoveryProtocol::start(Outcome local_failure, ResultHandler handler) {
 }
 
 void RecoveryProtocol::scan_directories(const Outcome& claim_failure) {
+  record_phase("claimed");
   if (claim_failure)
     return refuse_attempt(add_prefix(claim_failure, "cannot use --checkpoint-dir " + options_.directory));
   const AgentCache& cache = context_.store.get_cache();
@@ -133,6 +135,7 @@ void RecoveryProtocol::inspect_next_archive(std::set<std::string> directories) {
 }
 
 void RecoveryProtocol::verify_checkpoint() {
+  record_phase("scanned");
   context_.server.clear();
   local_copies_ = {};
   has_tried_archive_ = false;
@@ -170,6 +173,7 @@ void RecoveryProtocol::reduce_copies() {
 }
 
 void RecoveryProtocol::check_copies(const CopyMap& copies) {
+  record_phase("surveyed");
   if (copies.failure) return refuse_attempt(copies.failure);
   if (!plan_.checkpoint) return remove_next_seal();
   const CommitRecord& checkpoint = *plan_.checkpoint;
@@ -251,6 +255,7 @@ void RecoveryProtocol::rebuild_shards(const CopyMap& copies) {
 
 // The decision is evidence that the checkpoint counts, so every node has its commit record first.
 void RecoveryProtocol::write_commit_record(Outcome rebuild_failure) {
+  record_phase("rebuilt");
   merge(rebuild_failure, context_.run_locally([this] { context_.store.write_commit_record(*plan_.checkpoint); }));
   context_.reducer.start_round(std::move(rebuild_failure), [this](const Outcome& failure) {
     if (!failure) return remove_next_seal();
@@ -321,6 +326,7 @@ void RecoveryProtocol::write_decision() {
 
 // The decision is reported as soon as it binds later attempts, and the ranks start during the deletions.
 void RecoveryProtocol::finish_recovery(const Outcome& failure) {
+  record_phase("decided");
   if (failure)
     return handle_rebuild_failure(*add_prefix(failure, "cannot repair --checkpoint-dir " + options_.directory));
   context_.server.clear();

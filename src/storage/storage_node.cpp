@@ -1,5 +1,7 @@
 #include "storage/storage_node.h"
 
+#include "base/phase_log.h"
+
 namespace libra::storage {
 
 void StorageNode::start_recovery(Outcome local_failure, RecoveryHandlers handlers) {
@@ -92,6 +94,7 @@ void StorageNode::handle_recovery(const RecoveryResult& result) {
 }
 
 void StorageNode::handle_repair(const Outcome& failure, bool is_start_delayed) {
+  record_phase("repaired");
   is_repairing_ = false;
   handlers_.on_repaired(failure);
   if (is_start_delayed) handlers_.on_recovered(std::nullopt);

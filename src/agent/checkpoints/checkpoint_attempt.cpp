@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ctime>
 
+#include "base/phase_log.h"
 #include "base/usable_cores.h"
 #include "membership/logical_placement.h"
 #include "storage/space_reserve.h"
@@ -93,7 +94,10 @@ void CheckpointAttempt::handle_recovery(const std::optional<storage::Refusal>& r
   if (node_.is_rank_count_compatible()) handlers_.on_journal_position(journal_tracker_.compute_position());
   if (node_.is_repairing()) report_repair_start();
   const AttemptPreparation preparation = create_preparation();
-  const auto report_preparation = [this, preparation] { handlers_.on_prepared(preparation); };
+  const auto report_preparation = [this, preparation] {
+    record_phase("loaded");
+    handlers_.on_prepared(preparation);
+  };
   preparation.image&& program_files_ ? program_files_->fetch_files(*preparation.image, report_preparation)
                                      : report_preparation();
   finisher_.start_archiving();
@@ -118,8 +122,10 @@ AttemptPreparation CheckpointAttempt::create_preparation() const {
 
 void CheckpointAttempt::recover_output(OutputRecovery::Handler handler,
                                        const OutputRecovery::Sections& moved_sections) {
+  record_phase("rolled_back");
   output_recovery_.start(
       [this, handler = std::move(handler)](const OutputRecoveryResult& result) {
+        record_phase("output_restored");
         captures_->files.set_directory(node_.get_store().get_attempt_path());
         captures_->output.start_tracking(output_recovery_, node_.get_options().get_first_rank(),
                                          node_.get_options().get_end_rank());

@@ -1,5 +1,7 @@
 #include "agent/images/image_restoration.h"
 
+#include "base/phase_log.h"
+
 namespace libra {
 
 ImageRestoration::ImageRestoration(const ImageContext& context, ImageChannels& channels, LoadedImage image,
@@ -38,6 +40,7 @@ void ImageRestoration::handle_answer(int local_index, const ImageMessage& answer
   }
   if (++restored_count_ < context_.segments.get_local_rank_count()) return;
   timer_.cancel();
+  record_phase("restored");
   context_.segments.set_ranks_frozen(true);
   handlers_.on_restored();
 }
@@ -50,6 +53,7 @@ void ImageRestoration::release_nodes() {
   for (int index = 0; index < context_.segments.get_local_rank_count(); ++index)
     context_.segments.get_rank_status(index).meter.resume(Clock::now());
   channels_.send_to_all_ranks(ImageMessageKind::kThaw);
+  record_phase("running");
   context_.segments.set_ranks_frozen(false);
 }
 

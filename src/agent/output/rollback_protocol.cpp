@@ -4,6 +4,7 @@
 #include <list>
 #include <mutex>
 
+#include "base/phase_log.h"
 #include "storage/failure.h"
 #include "transport/lease_page.h"
 
@@ -57,6 +58,7 @@ struct RollbackProtocol::Work {
   RollbackReport list_roots(int node_index, bool repeats_earlier_start) {
     using file_journal::RootDirectory;
     options.check_may_change();
+    record_phase("lease_started");
     RollbackReport report{.has_checkpoints = options.has_checkpoints};
     std::vector<RootDirectory> roots = find_roots(options.job);
     for (const RootDirectory& root : roots) {
