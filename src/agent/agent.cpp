@@ -353,6 +353,7 @@ class Agent : public MembershipHost {
   void handle_connect_error(const Address& destination, ConnectError error) {
     const std::string address = format_address(destination);
     if (error == ConnectError::kRefused) membership_->handle_connection_refused(address, classify_refusal(destination));
+    if (error == ConnectError::kRefused) moves_.get_transfers().handle_connection_refused(destination);
     if (error != ConnectError::kKeyMismatch || usable_rendezvous_addresses_.erase(destination) == 0) return;
     if (usable_rendezvous_addresses_.empty()) {
       outcome_ = {1, format_text("the job at --rendezvous={} has another key than --key-file", address)};

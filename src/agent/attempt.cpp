@@ -384,6 +384,7 @@ void Attempt::handle_output_recovery(const OutputRecoveryResult& result) {
   if (!result.error.empty()) return agent_.membership.report_cause({StopKind::kInterrupt, 1, result.error});
   agent_.processes.journal_descriptor = journal_.get_state_descriptor();
   end_pause_phase(PausePhase::kStorage);
+  if (roster_.move) agent_.moves.get_transfers().release_memory(roster_.move->id);
   ranks_.start_ranks();
 }
 

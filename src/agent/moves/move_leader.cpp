@@ -146,10 +146,23 @@ void MoveLeader::plan_move() {
   MoveRequest request = batch_.front().request;
   for (const RequestNotice& notice : std::span(batch_).subspan(1))
     std::ranges::copy(notice.request.hosts, std::back_inserter(request.hosts));
+  exclude_incompatible_standbys(request);
   conditions_.logical_nodes = context_.segments.get_nodes().front().get_configuration().placement;
   const storage::Outcome failure =
       storage::capture_failure([&] { move_ = dependencies_.membership.plan_move(request, conditions_); });
   failure ? refuse_batch(failure->text) : start_round(false);
+}
+
+// The transfer would find the mismatch too, but only after the old host has been copied.
+void MoveLeader::exclude_incompatible_standbys(const MoveRequest& request) {
+  for (const Member& standby : dependencies_.membership.list_standbys()) {
+    std::optional<std::string> mismatch;
+    for (const HostMove& host : request.hosts) {
+      mismatch = find_host_mismatch(host.source.fingerprint, standby.fingerprint);
+      if (!mismatch) break;
+    }
+    if (mismatch) conditions_.objections.emplace(standby.incarnation, *mismatch);
+  }
 }
 
 void MoveLeader::start_round(bool is_handover) {

@@ -51,6 +51,7 @@ class MoveLeader final : private MoveService::Leader {
   void start_batch();
   void probe_standbys();
   void plan_move();
+  void exclude_incompatible_standbys(const MoveRequest& request);
   void start_round(bool is_handover);
   void commit_move();
   void handle_objection(const FreezeObjection& objection);

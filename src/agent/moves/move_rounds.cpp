@@ -232,7 +232,7 @@ void MoveRounds::end_step() {
   freeze_timer_.cancel();
   ahead_timer_.cancel();
   for (auto& [incarnation, route] : routes_) {
-    if (route.sending) route.histories = std::make_shared<std::map<int, PageHistory>>();
+    if (route.sending) route.histories = std::make_shared<PageHistories>();
     route.sending.reset();
   }
   dependencies_.images.end_move_capture();

@@ -49,7 +49,7 @@ class MoveRounds final : private FreezeHost {
     Member receiver;
     std::set<int> first_ranks;
     bool has_checkpoint_files = false;
-    std::shared_ptr<std::map<int, PageHistory>> histories = std::make_shared<std::map<int, PageHistory>>();
+    std::shared_ptr<PageHistories> histories = std::make_shared<PageHistories>();
     std::optional<MoveTransfers::Sending> sending;
   };
 

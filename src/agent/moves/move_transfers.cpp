@@ -1,7 +1,5 @@
 #include "agent/moves/move_transfers.h"
 
-#include "agent/moves/transfer_receiver.h"
-
 namespace libra {
 namespace {
 
@@ -25,6 +23,7 @@ MoveTransfers::Sending::Sending(MoveTransfers& transfers, Shipment shipment)
   TransferSender::Options& options = shipment.options;
   options.link = transfers.create_link_config(shipment.job_id, invitation_.channel_id, kTransferSenderIndex, receiver_);
   options.checkpoint_directory = transfers.checkpoint_directory_;
+  options.threads = &transfers.threads_;
   options.progress = progress_;
   options.on_finished = [&loop = transfers.loop_, handler = std::weak_ptr(on_finished_)](const std::string& error_text,
                                                                                          bool is_remote) {
@@ -33,7 +32,7 @@ MoveTransfers::Sending::Sending(MoveTransfers& transfers, Shipment shipment)
     });
   };
   send_invitation();
-  sender_ = transfers.thread_.create_object<TransferSender>(std::move(options));
+  sender_ = transfers.threads_.create_object<TransferSender>(0, std::move(options));
 }
 
 void MoveTransfers::Sending::send_invitation() {
@@ -41,13 +40,17 @@ void MoveTransfers::Sending::send_invitation() {
   transfers_.send_notice_(receiver_, invitation_);
 }
 
+// During a stall the invitations find out whether the receiver's agent has exited.
 void MoveTransfers::Sending::check_progress(Duration observed_time) {
-  if (!progress_->has_reply) send_invitation();
   const std::uint64_t event_count = progress_->event_count;
   stall_time_ = std::exchange(event_count_, event_count) == event_count ? stall_time_ + observed_time : Duration();
-  if (stall_time_ < stall_timeout_) return;
+  if (!progress_->has_reply || stall_time_ > Duration()) send_invitation();
+  const std::uint64_t refusal_count = transfers_.refusal_counts_[resolve_address(receiver_.address)];
+  if (stall_time_ == Duration()) refusal_count_ = refusal_count;
   const auto on_finished = on_finished_;
-  (*on_finished)(format_text("the transfer has stalled for {:.1f} s", convert_to_seconds(stall_time_)), true);
+  if (refusal_count > refusal_count_) return (*on_finished)("it refuses connections", true);
+  if (stall_time_ >= stall_timeout_)
+    (*on_finished)(format_text("the transfer has stalled for {:.1f} s", convert_to_seconds(stall_time_)), true);
 }
 
 MoveTransfers::MoveTransfers(EventLoop& loop, const JobDescription& job, Listener& listener, PauseMeter& pause_meter,
@@ -69,14 +72,20 @@ void MoveTransfers::handle_invitation(const TransferInvitation& invitation) {
   if (invitation.is_final) pause_meter_.end_phase(PausePhase::kCopy);
   const auto hold_received_nodes = [this, id = invitation.move_id](MovedNodes nodes) {
     loop_.post([this, id, nodes = std::make_shared<MovedNodes>(std::move(nodes))] {
-      if (!nodes->empty()) pause_meter_.end_phase(PausePhase::kTransfer);
+      pause_meter_.end_phase(PausePhase::kTransfer);
       if (moves_.contains(id)) hold_nodes(id, std::move(*nodes));
     });
   };
+  const auto reserve_memory = [this, id = invitation.move_id,
+                               sender = invitation.sender.incarnation](std::uint64_t byte_count) {
+    loop_.post(
+        [=, this] { moves_.contains(id) ? void(moves_[id].memory_reserves.try_emplace(sender, byte_count)) : void(); });
+  };
   storage::capture_failure([&] {
-    receiver = thread_.create_object<TransferReceiver>(TransferReceiver::Options{
-        create_link_config(invitation.job_id, invitation.channel_id, kTransferReceiverIndex, invitation.sender),
-        checkpoint_directory_, move.ahead_files, hold_received_nodes});
+    receiver = threads_.create_object<TransferReceiver>(
+        0, TransferReceiver::Options{
+               create_link_config(invitation.job_id, invitation.channel_id, kTransferReceiverIndex, invitation.sender),
+               &threads_, checkpoint_directory_, move.prepared_files, reserve_memory, hold_received_nodes});
   });
 }
 
@@ -84,9 +93,29 @@ void MoveTransfers::hold_nodes(std::uint64_t move_id, MovedNodes nodes) {
   for (auto& [first_rank, node] : nodes) moves_[move_id].nodes[first_rank] = std::move(node);
 }
 
+void MoveTransfers::release_memory(std::uint64_t move_id) {
+  for (auto& [sender, reserve] : moves_[move_id].memory_reserves) reserve.start_release();
+}
+
+void MoveTransfers::drop_move(std::uint64_t move_id) {
+  if (auto entry = moves_.extract(move_id)) discard_move(std::move(entry.mapped()));
+}
+
 void MoveTransfers::drop_other_moves(std::uint64_t kept_move_id) {
-  std::erase_if(moves_, [&](const auto& entry) { return entry.first != kept_move_id; });
-  for (auto& [id, move] : moves_) move = {std::move(move.nodes)};
+  for (auto& [id, move] : std::exchange(moves_, {})) {
+    if (id == kept_move_id) moves_[id] = {std::move(move.nodes), std::move(move.memory_reserves)};
+    discard_move(std::move(move));
+  }
+}
+
+// Freeing gigabytes would delay the release of the ranks, and heartbeats.
+void MoveTransfers::discard_move(HeldMove move) {
+  struct Garbage {
+    Garbage(EventLoop&, HeldMove held_move) : move(std::move(held_move)) {}
+    HeldMove move;
+  };
+  move.receivers.clear();
+  storage::capture_failure([&] { threads_.create_object<Garbage>(0, std::move(move)); });
 }
 
 LinkSetConfig MoveTransfers::create_link_config(std::uint64_t job_id, std::uint64_t channel_id, int own_index,

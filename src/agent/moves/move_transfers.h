@@ -5,8 +5,9 @@
 #include "agent/job_description.h"
 #include "agent/moves/move_notices.h"
 #include "agent/moves/pause_meter.h"
+#include "agent/moves/transfer_receiver.h"
 #include "agent/moves/transfer_sender.h"
-#include "agent/moves/transfer_thread.h"
+#include "agent/resources/memory_reserve.h"
 #include "process/observer_timer.h"
 
 namespace libra {
@@ -21,7 +22,7 @@ class MoveTransfers {
     std::uint64_t job_id = 0;
     std::uint64_t epoch = 0;
     std::uint64_t move_id = 0;
-    TransferSender::Options options;  // without the link, the directory and the progress
+    TransferSender::Options options;  // without the link, the threads, the directory and the progress
     Duration stall_timeout{};
   };
 
@@ -42,6 +43,7 @@ class MoveTransfers {
     Duration stall_timeout_;
     std::shared_ptr<decltype(TransferSender::Options::on_finished)> on_finished_;
     std::shared_ptr<TransferProgress> progress_ = std::make_shared<TransferProgress>();
+    std::uint64_t refusal_count_ = transfers_.refusal_counts_[resolve_address(receiver_.address)];
     std::uint64_t event_count_ = 0;
     Duration stall_time_{};
     std::shared_ptr<void> sender_;
@@ -52,19 +54,24 @@ class MoveTransfers {
                 NoticeSender send_notice);
 
   void handle_invitation(const TransferInvitation& invitation);
+  void handle_connection_refused(const Address& address) { ++refusal_counts_[address]; }
   void hold_nodes(std::uint64_t move_id, MovedNodes nodes);
   const MovedNodes& get_nodes(std::uint64_t move_id) { return moves_[move_id].nodes; }
-  void drop_move(std::uint64_t move_id) { moves_.erase(move_id); }
+  // Call it just before the ranks are restored.
+  void release_memory(std::uint64_t move_id);
+  void drop_move(std::uint64_t move_id);
   // Ends all incoming transfers. 0 keeps no move.
   void drop_other_moves(std::uint64_t kept_move_id);
 
  private:
   struct HeldMove {
     MovedNodes nodes;
-    std::shared_ptr<std::map<int, FileDescriptor>> ahead_files = std::make_shared<std::map<int, FileDescriptor>>();
+    std::map<std::uint64_t, MemoryReserve> memory_reserves;  // for the ranks of each sender
+    std::shared_ptr<PreparedFiles> prepared_files = std::make_shared<PreparedFiles>();
     std::map<std::uint64_t, std::shared_ptr<void>> receivers;  // by the sender's incarnation
   };
 
+  void discard_move(HeldMove move);
   LinkSetConfig create_link_config(std::uint64_t job_id, std::uint64_t channel_id, int own_index,
                                    const Member& peer) const;
 
@@ -75,7 +82,8 @@ class MoveTransfers {
   NoticeSender send_notice_;
   std::uint64_t transfer_count_ = 0;
   std::map<std::uint64_t, std::uint64_t> invitation_numbers_;  // the last one of each sender, by its incarnation
-  TransferThread thread_;
+  std::map<Address, std::uint64_t> refusal_counts_;
+  TransferThreads threads_;
   std::map<std::uint64_t, HeldMove> moves_;  // by id
 };
 

@@ -1,50 +1,53 @@
-// What the earlier passes of a move have seen of one process image. Pages are found by their contents, since one that
-// becomes nonzero shifts all later ones in the image.
+// What the earlier passes of a move have seen of one file. Pages are found by their contents, since one that becomes
+// nonzero shifts all later ones in a process image.
 #pragma once
 
+#include <algorithm>
 #include <optional>
-#include <unordered_map>
-#include <unordered_set>
 #include <vector>
 
 #include "base/checksum.h"
 
 namespace libra {
 
+// Several threads may process different pages of one pass.
 class PageHistory {
  public:
   static constexpr std::size_t kPageSize = 4 * kKiB;
 
-  void add_scanned_page(ByteView page) { scanned_checksums_.insert(compute_checksum(page)); }
-
-  // Returns whether the page at `offset` is sent ahead. Call it for the pages in order.
-  bool select_ahead_page(std::uint64_t offset, ByteView page) {
-    const std::uint64_t checksum = compute_checksum(page);
-    const bool is_stable = page.size() == kPageSize && scanned_checksums_.contains(checksum);
-    sent_checksums_.push_back(is_stable ? std::optional(checksum) : std::nullopt);
-    if (is_stable) sent_offsets_.emplace(checksum, offset);
-    return is_stable;
+  // Both surround the scan and the pass that sends ahead.
+  void start_pass(std::uint64_t byte_count) { checksums_.assign(byte_count / kPageSize + 1, kNoChecksum); }
+  void end_pass() {
+    index_.clear();
+    for (std::size_t page = 0; page < checksums_.size(); ++page) {
+      if (checksums_[page] != kNoChecksum) index_.emplace_back(checksums_[page], page * kPageSize);
+    }
+    std::ranges::sort(index_);
+    previous_checksums_ = std::move(checksums_);
   }
 
-  // Returns the offset at which these contents were sent ahead. Of several, `preferred_offset` keeps a run together.
-  std::optional<std::uint64_t> find_sent_page(ByteView page, std::uint64_t preferred_offset) const {
-    if (sent_offsets_.empty() || page.size() != kPageSize) return std::nullopt;
-    const std::uint64_t checksum = compute_checksum(page);
-    const std::size_t index = preferred_offset / kPageSize;
-    if (index < sent_checksums_.size() && sent_checksums_[index] == checksum) return preferred_offset;
-    const auto entry = sent_offsets_.find(checksum);
-    return entry == sent_offsets_.end() ? std::nullopt : std::optional(entry->second);
-  }
+  void add_page(std::uint64_t offset, ByteView page) { checksums_[offset / kPageSize] = compute_checksum(page); }
 
-  void forget_sent_pages() {
-    sent_checksums_.clear();
-    sent_offsets_.clear();
+  // Returns the offset at which the previous pass has added these contents. Of several, `preferred_offset` keeps a run
+  // together.
+  std::optional<std::uint64_t> find_page(ByteView page, std::uint64_t preferred_offset) const {
+    if (index_.empty() || page.size() != kPageSize) return std::nullopt;
+    const std::uint64_t checksum = compute_checksum(page);
+    const std::size_t position = preferred_offset / kPageSize;
+    if (checksum != kNoChecksum && position < previous_checksums_.size() && previous_checksums_[position] == checksum)
+      return preferred_offset;
+    const auto entry = std::ranges::lower_bound(index_, checksum, {}, &Entry::first);
+    return entry == index_.end() || entry->first != checksum ? std::nullopt : std::optional(entry->second);
   }
 
  private:
-  std::unordered_set<std::uint64_t> scanned_checksums_;
-  std::vector<std::optional<std::uint64_t>> sent_checksums_;       // by page index
-  std::unordered_map<std::uint64_t, std::uint64_t> sent_offsets_;  // by checksum
+  using Entry = std::pair<std::uint64_t, std::uint64_t>;  // a checksum and its offset
+
+  static constexpr std::uint64_t kNoChecksum = 0;
+
+  std::vector<std::uint64_t> checksums_;           // by page index
+  std::vector<std::uint64_t> previous_checksums_;  // likewise
+  std::vector<Entry> index_;                       // of the previous pass, sorted
 };
 
 }  // namespace libra

@@ -1,26 +1,36 @@
-// One transfer of a move, over a link of its own from the old host (index 0) to the new one (index 1).
+// One transfer of a move, from the old host (index 0) to the new one (index 1). It has a link for its control messages,
+// and up to kMaxTransferLaneCount lanes: links that take the next chunk of the files whenever their window has space.
 //
-//   sender                        receiver
-//   TransferOffer                 TransferReply           or TransferResult with an error, at any time
-//   TransferPiece, with bytes     PieceReceipt            the files in order
-//   KnownPiece                    PieceReceipt            instead of bytes that were sent ahead
-//   TransferEnd                   TransferResult          checkpoint files are durable, and nodes are held
+//   link      sender                           receiver
+//   control   TransferOffer                    TransferReply, or TransferResult with an error
+//   lane      DataPiece, with its payload      PieceReceipt, or TransferResult with an error
+//   lane      KnownPiece or BlankPiece         the same
+//   control   TransferEnd, after all receipts  TransferResult: checkpoint files are durable, and nodes are held
 #pragma once
 
+#include <set>
 #include <variant>
 
 #include "image/host_fingerprint.h"
 #include "network/link_set.h"
+#include "storage/block_compression.h"
 
 namespace libra {
 
 inline constexpr int kTransferSenderIndex = 0;
 inline constexpr int kTransferReceiverIndex = 1;
+// Between virtual machines one connection carries 100 to 200 MB/s, and 15 carry 500 (journal/move-pause.md).
+inline constexpr int kMaxTransferLaneCount = 16;
 inline constexpr std::uint64_t kKnownPieceSeed = 1;
+
+inline LinkSetConfig select_transfer_lane(LinkSetConfig control_link, int lane_index) {
+  control_link.channel.epoch += 1 + lane_index;
+  return control_link;
+}
 
 // The passes over a process image. Pages that change between the first two would only be sent twice.
 enum class TransferPass : std::uint8_t {
-  kScan,   // sends no page
+  kScan,   // sends no page, and has the receiver allocate the memory for the final pass
   kAhead,  // sends those that the scan has seen
   kFinal,  // sends all others
 };
@@ -45,8 +55,9 @@ struct TransferOffer {
   HostFingerprint fingerprint;
   std::vector<TransferFile> files;
   TransferPass pass = TransferPass::kScan;
+  int lane_count = 1;
 
-  LIBRA_FIELDS(build_identity, fingerprint, files, pass)
+  LIBRA_FIELDS(build_identity, fingerprint, files, pass, lane_count)
 };
 
 struct TransferReply {
@@ -56,20 +67,35 @@ struct TransferReply {
   LIBRA_FIELDS(present_files)
 };
 
-struct TransferPiece {
+struct FileRange {
   int file_index = 0;
   std::uint64_t offset = 0;
+  std::uint32_t byte_count = 0;
 
-  LIBRA_FIELDS(file_index, offset)
+  LIBRA_FIELDS(file_index, offset, byte_count)
 };
 
+struct DataPiece {
+  FileRange range;
+  std::optional<storage::BlockEncoding> encoding;
+
+  LIBRA_FIELDS(range, encoding)
+};
+
+// Stands for bytes that were sent ahead.
 struct KnownPiece {
-  TransferPiece piece;
+  FileRange range;
   std::uint64_t ahead_offset = 0;
-  std::uint32_t byte_count = 0;
   std::uint64_t checksum = 0;  // of the whole piece, so that a collision of two pages' checksums fails the transfer
 
-  LIBRA_FIELDS(piece, ahead_offset, byte_count, checksum)
+  LIBRA_FIELDS(range, ahead_offset, checksum)
+};
+
+// The final pass will write there.
+struct BlankPiece {
+  FileRange range;
+
+  LIBRA_FIELDS(range)
 };
 
 struct PieceReceipt {
@@ -88,7 +114,7 @@ struct TransferResult {
   LIBRA_FIELDS(error_text)
 };
 
-using TransferMessage =
-    std::variant<TransferOffer, TransferReply, TransferPiece, KnownPiece, PieceReceipt, TransferEnd, TransferResult>;
+using TransferMessage = std::variant<TransferOffer, TransferReply, DataPiece, KnownPiece, BlankPiece, PieceReceipt,
+                                     TransferEnd, TransferResult>;
 
 }  // namespace libra

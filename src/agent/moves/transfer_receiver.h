@@ -1,20 +1,29 @@
-// The new host's end of one transfer; see transfer_messages.h. It lives on the transfer thread.
+// The new host's end of one transfer; see transfer_messages.h. It lives on transfer thread 0.
 #pragma once
 
 #include "agent/moves/moved_node.h"
-#include "agent/moves/transfer_messages.h"
+#include "agent/moves/receiver_lane.h"
+#include "agent/moves/transfer_threads.h"
 #include "storage/posix_disk.h"
 
 namespace libra {
+
+// What the successful passes of one move leave for the final one, by rank. Use it on transfer thread 0.
+struct PreparedFiles {
+  std::map<int, std::shared_ptr<const RangeFile>> blank_files;  // have their memory
+  std::map<int, std::shared_ptr<const RangeFile>> ahead_files;
+};
 
 class TransferReceiver {
  public:
   struct Options {
     LinkSetConfig link;
+    TransferThreads* threads = nullptr;
     std::string checkpoint_directory;
-    // By rank, the pages that have been sent ahead in this move.
-    std::shared_ptr<std::map<int, FileDescriptor>> ahead_files;
-    // Runs before the sender learns of the success.
+    std::shared_ptr<PreparedFiles> prepared_files;
+    // The scan has found images of that size.
+    std::function<void(std::uint64_t byte_count)> on_announced;
+    // Runs before the sender learns of the success of the final pass.
     std::function<void(MovedNodes)> on_received;
   };
 
@@ -22,27 +31,22 @@ class TransferReceiver {
   ~TransferReceiver();
 
  private:
-  void handle_message(ByteView message);
-  void handle_offer(const TransferOffer& offer);
+  TransferMessage handle_message(const TransferMessage& message, ByteView payload);
+  TransferReply handle_offer(const TransferOffer& offer);
+  bool open_checkpoint_file(TransferDestination& destination);
   void open_process_files();
-  void copy_known_piece(const KnownPiece& known);
-  void write_piece(const TransferPiece& piece, ByteView bytes);
-  void write_checkpoint_file(const TransferFile& file, std::uint64_t offset, ByteView bytes);
-  MovedNodes collect_nodes();
+  void end_transfer();
+  void publish_checkpoint_files();
+  MovedNodes collect_nodes() const;
   std::string get_path(const TransferFile& file) const;
-  void send_message(const TransferMessage& message) { link_.send(kTransferSenderIndex, encode(message)); }
 
   Options options_;
-  LinkSet link_;
   storage::PosixDisk disk_;
-  std::vector<TransferFile> files_;
   TransferPass pass_ = TransferPass::kScan;
-  std::map<int, FileDescriptor> process_files_;  // by rank
-  Bytes buffer_;
-  std::map<int, Bytes> node_records_;  // by first rank
-  std::unique_ptr<storage::WritableFile> checkpoint_file_;
-  std::string temporary_path_;  // of that file
-  bool has_failed_ = false;
+  std::shared_ptr<TransferDestinations> destinations_;
+  std::string temporary_directory_;  // of the checkpoint files
+  std::vector<std::shared_ptr<void>> lanes_;
+  RespondingLink link_;
 };
 
 }  // namespace libra

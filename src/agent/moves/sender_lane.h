@@ -1,0 +1,76 @@
+// The old host's end of one lane of a transfer; see transfer_messages.h. It lives on a transfer thread.
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <mutex>
+
+#include "agent/moves/page_history.h"
+#include "agent/moves/range_file.h"
+#include "agent/moves/transfer_messages.h"
+
+namespace libra {
+
+// What a transfer shares with the control thread.
+struct TransferProgress {
+  std::atomic<std::uint64_t> event_count = 0;  // rises while the transfer advances
+  std::atomic<bool> has_reply = false;
+  std::atomic<std::uint64_t> sent_byte_count = 0;
+};
+
+struct TransferSource {
+  TransferFile description;
+  RangeFile file;
+  std::uint64_t start_offset = 0;
+  std::shared_ptr<PageHistory> history;  // null if all bytes are sent
+};
+
+// Hands the chunks of a transfer to its lanes. Thread-safe.
+class ChunkQueue {
+ public:
+  explicit ChunkQueue(std::vector<TransferSource> sources);
+
+  const std::vector<TransferSource>& get_sources() const { return sources_; }
+  std::optional<FileRange> take_chunk();
+
+ private:
+  const std::vector<TransferSource> sources_;
+  std::mutex mutex_;
+  std::deque<FileRange> next_chunks_;  // one for each incomplete source, without its size
+};
+
+class SenderLane {
+ public:
+  // `is_remote` tells whether the receiver has reported the error.
+  using EndHandler = std::function<void(const std::string& error_text, bool is_remote)>;
+
+  struct Options {
+    LinkSetConfig link;
+    TransferPass pass = TransferPass::kFinal;
+    std::shared_ptr<ChunkQueue> chunks;
+    std::shared_ptr<TransferProgress> progress;
+    int thread_lane_count = 1;  // that share this lane's thread
+    EndHandler on_finished;     // runs once, on that thread
+  };
+
+  SenderLane(EventLoop& loop, Options options);
+
+ private:
+  void handle_message(ByteView message);
+  void send_next_chunk();
+  void send_new_pages(PageHistory& history, const FileRange& chunk);
+  void send_data_piece(const FileRange& range, ByteView bytes);
+  void send_piece(const TransferMessage& message, const FileRange& range, ByteView payload = {});
+  void run_step(const std::function<void()>& step);
+
+  Options options_;
+  LinkSet link_;
+  TimePoint start_time_ = Clock::now();
+  std::uint64_t data_byte_count_ = 0;  // before compression
+  std::uint64_t unconfirmed_byte_count_ = 0;
+  Bytes buffer_;
+  Bytes compression_buffer_;
+  Timer chunk_timer_;  // lets the loop run between two chunks
+};
+
+}  // namespace libra
