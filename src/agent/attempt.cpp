@@ -62,8 +62,7 @@ Attempt::Attempt(const AgentContext& agent, Roster roster, int node_index)
                          std::bind_front(&AttemptProfiler::record_slow_host, &profiler_)},
                         create_progress_handlers()),
       balance_service_(agent.loop, segments_, agent.processes, agent.job.balance),
-      save_pacer_(agent.loop, agent.job, segments_,
-                  std::bind_front(&CheckpointService::set_pace, agent.checkpoint_service)),
+      save_pacer_(agent.loop, agent.job, segments_, agent.checkpoint_service),
       link_tester_(agent.loop, links_, [this] { report_result_if_complete(); }),
       deferral_timer_(agent.loop, [this] { end_deferral(); }) {
   end_pause_phase(PausePhase::kDecision);

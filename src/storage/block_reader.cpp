@@ -18,13 +18,17 @@ BlockReader::BlockReader(std::shared_ptr<const ReadableFile> file, const ShardDi
 }
 
 ByteView BlockReader::read_block() {
-  const MutableByteView block(buffer_.data(),
-                              std::min<std::uint64_t>(buffer_.size(), byte_count_ - digest_.byte_count));
-  file_->read_bytes(digest_.byte_count, block);
+  const ByteView block = read_block_from(digest_.byte_count);
   digest_.append_block(block);
   if (is_at_end() && expected_checksum_ && digest_.checksum != *expected_checksum_) {
     throw_damage(file_->get_path(), "its checksum differs from the one in the commit record");
   }
+  return block;
+}
+
+ByteView BlockReader::read_block_from(std::uint64_t offset) {
+  const MutableByteView block(buffer_.data(), std::min<std::uint64_t>(buffer_.size(), byte_count_ - offset));
+  if (!block.empty()) file_->read_bytes(offset, block);
   return block;
 }
 

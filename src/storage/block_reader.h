@@ -15,9 +15,13 @@ class BlockReader {
   bool is_at_end() const { return digest_.byte_count == byte_count_; }
   // The result is valid until the next call.
   ByteView read_block();
+  // Reads any block, without the digest.
+  ByteView read_block_at(std::uint64_t block_index) { return read_block_from(block_index * buffer_.size()); }
   const ShardDigest& get_digest() const { return digest_; }
 
  private:
+  ByteView read_block_from(std::uint64_t offset);
+
   std::shared_ptr<const ReadableFile> file_;
   std::uint64_t byte_count_;
   std::optional<std::uint64_t> expected_checksum_;

@@ -9,6 +9,7 @@
 #include "base/resume_evidence.h"
 #include "storage/disk.h"
 #include "storage/failure.h"
+#include "storage/pace.h"
 #include "storage/records.h"
 #include "storage/redundancy_layout.h"
 #include "storage/start_mode.h"
@@ -84,6 +85,8 @@ struct NodeOptions {
   // The unit in which a save finds unchanged bytes, and the fewest of those that a node keeps in a base layer.
   std::uint32_t page_size = 4 * kKiB;
   std::uint64_t min_base_size = kMiB;
+  // A save of at most this many bytes per node is not paced, and skips no holder.
+  std::uint64_t max_unpaced_size = kMaxUnpacedByteCount;
 
   // These are set after a move, whose ranks continue in this attempt without a restore from the checkpoint.
   bool trusts_stored_files = false;            // the recovery reads none of them, since the ranks wait for it
@@ -115,6 +118,8 @@ struct Environment {
   NodeOptions options;
   ArchiveExecutor* archive_executor = nullptr;  // needed if any job of the series has an archive
   AdoptionChecks adoption_checks;
+  // The share of the last few seconds in which this node's ranks have left no core idle.
+  std::function<int()> get_busy_percent = [] { return 0; };
 
   // Runs `operation` and returns its failure, attributed to this node.
   template <typename Operation>

@@ -1,8 +1,7 @@
-// Sends the fragments of this node's shards to their holders and, in a save, writes the shards to this node's disk. It
-// reads each shard once. A batch advances at the pace of the slowest holder and takes constant memory.
+// Sends the fragments of this node's shards to their holders and, in a save, writes the shards to this node's disk. One
+// pass over the shards does both, at the speed of the slowest holder that is not paused. A paused holder lags behind
+// that pass, and its pieces are recomputed when it continues. So the memory is constant, and no holder waits for another.
 #pragma once
-
-#include <deque>
 
 #include "storage/batch_writer.h"
 #include "storage/block_reader.h"
@@ -15,8 +14,10 @@ struct ShardBatch {
   Version version = 0;
   std::uint32_t block_size = 0;
   bool should_write_shards = false;
-  std::deque<std::function<BlockReader()>> shards;  // opens each rank of this node in turn; may be empty
+  std::vector<std::function<BlockReader()>> shards;  // opens each rank of this node, by local index; may be empty
   int layer = kTopLayer;
+  HolderPositions holder_positions;
+  std::function<void()> check_is_needed = [] {};  // runs before each step; an Error ends the batch
 };
 
 // What one node, or after merging a set of nodes, has made durable.
@@ -24,8 +25,9 @@ struct BatchReport {
   Outcome failure;
   std::map<int, ShardDigest> digests;        // by rank
   std::map<int, FragmentSet> fragment_sets;  // by first rank
+  bool has_skipped_holders = false;          // also after a failure
 
-  LIBRA_FIELDS(failure, digests, fragment_sets)
+  LIBRA_FIELDS(failure, digests, fragment_sets, has_skipped_holders)
 };
 
 void merge(BatchReport& report, BatchReport other);
@@ -48,7 +50,13 @@ class FragmentSender {
  private:
   void post_next_step();
   void run_next_step();
+  bool is_lagging(int fragment_index) const { return piece_counts_[fragment_index] < encoder_->get_stripe_count(); }
+  std::optional<int> select_lagging_fragment() const;
+  bool can_copy_block() const;
+  bool has_sent_all_pieces() const;
   void copy_block();
+  void send_recomputed_piece(int fragment_index);
+  void offer_piece(int fragment_index, ByteView piece);
   void send_piece(int fragment_index, ByteView piece);
   void end_batch();
 
@@ -57,11 +65,13 @@ class FragmentSender {
   BatchWriter& local_writer_;
   PieceFlow& flow_;
   const int first_rank_;
-  const std::vector<int> holders_;
 
   ShardBatch batch_;
-  int rank_ = 0;
-  std::optional<BlockReader> reader_;  // of rank_
+  std::vector<int> holders_;               // by fragment index; empty without an encoder
+  std::vector<std::size_t> piece_counts_;  // of the pieces that have been sent, by fragment index
+  int shard_index_ = 0;
+  std::optional<BlockReader> reader_;  // of shard_index_
+  std::optional<std::pair<int, BlockReader>> recomputation_reader_;  // with its shard index
   std::optional<FragmentEncoder> encoder_;
   TimePoint start_time_;
   std::uint64_t read_byte_count_ = 0;

@@ -1,6 +1,7 @@
 #include "storage/layer_writer.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace libra::storage {
 namespace {
@@ -16,12 +17,25 @@ void LayerWriter::start_save(Version version, std::vector<FilePart> shards, Repo
   save_ = {version};
   shards_ = std::move(shards);
   handler_ = std::move(handler);
+  holder_positions_.clear();
+  if (count_shard_bytes() <= options_.max_unpaced_size) return store_shards();
+  selector_.select_holders([this](HolderPositions positions) {
+    holder_positions_ = std::move(positions);
+    store_shards();
+  });
+}
+
+void LayerWriter::store_shards() {
   const std::uint64_t byte_count = count_shard_bytes();
   if (byte_count < options_.min_base_size) return send_whole_shards();
   if (confirmed_save_.pages.empty()) return send_whole_shards_and_hash();
   if (byte_count >= PageHasher::kSamplePeriod * options_.min_base_size)
     return hash_shards(true, [this] { evaluate_sample(); });
   confirmed_save_.is_sample ? send_whole_shards_and_hash() : hash_shards(false, [this] { plan_save(); });
+}
+
+void LayerWriter::check_is_not_abandoned() const {
+  if (is_abandoned_) throw_error(ErrorClass::kOther, "the save was abandoned");
 }
 
 void LayerWriter::hash_shards(bool is_sample, Continuation continuation) {
@@ -38,6 +52,7 @@ void LayerWriter::hash_next_block(Continuation continuation) {
     return continuation();
   }
   failure_ = environment_.run_locally([&] {
+    check_is_not_abandoned();
     const std::optional<int> phase =
         save_.is_sample ? std::optional<int>(options_.get_first_rank() + index) : std::nullopt;
     if (!hasher_) hasher_.emplace(shards_[index], options_.block_size, options_.page_size, phase);
@@ -93,22 +108,20 @@ void LayerWriter::plan_save() {
 }
 
 void LayerWriter::request_links(const LayerPlan& plan) {
-  const int first_rank = options_.get_first_rank();
-  const std::vector<int> holders = options_.get_layout().list_holders(options_.node_index);
   std::map<int, std::vector<FileLink>> links{{options_.node_index, {}}};  // by node
   for (const auto& [source_layer, layer] : plan.kept_layers) {
     const StoredLayer& source = confirmed_save_.layers.at(source_layer);
     StoredLayer kept{{{}, source.contents.fragment_sets}, {source.usage.byte_count, 0, source.usage.reuse_count + 1}};
     for (const auto& [rank, digest] : source.contents.files) {
-      if (!splits_[rank - first_rank].base_layers.contains(layer)) continue;
+      if (!splits_[rank - options_.get_first_rank()].base_layers.contains(layer)) continue;
       kept.contents.files[rank] = digest;
       links[options_.node_index].push_back({{.rank = rank, .layer = source_layer}, layer, digest.byte_count});
     }
     if (kept.contents.files.empty()) continue;
-    for (int index = 0; index < std::ssize(holders); ++index) {
-      links[holders[index]].push_back({{first_rank, index, source_layer},
-                                       layer,
-                                       source.contents.fragment_sets.at(first_rank).compute_fragment_size()});
+    for (const auto& [first_rank, set] : source.contents.fragment_sets) {
+      int index = 0;
+      for (const int holder : options_.get_layout().list_holders(options_.node_index, set.holder_positions))
+        links[holder].push_back({{first_rank, index++, source_layer}, layer, set.compute_fragment_size()});
     }
     save_.layers[layer] = std::move(kept);
   }
@@ -117,8 +130,8 @@ void LayerWriter::request_links(const LayerPlan& plan) {
   const auto create_request = [&](int node_index) {
     return LinkRequest{confirmed_save_.version, save_.version, links.at(node_index)};
   };
-  for (const int holder : holders) {
-    if (links.contains(holder)) send_to_peer(environment_.network, holder, create_request(holder));
+  for (const int holder : links | std::views::keys) {
+    if (holder != options_.node_index) send_to_peer(environment_.network, holder, create_request(holder));
   }
   handle_link_result(link_files(create_request(options_.node_index)));
 }
@@ -147,7 +160,7 @@ void LayerWriter::send_layers(std::optional<int> new_base) {
 
 void LayerWriter::send_layer(int layer, const std::vector<FilePart>& files, Continuation continuation) {
   ShardBatch batch{
-      .version = save_.version, .block_size = options_.block_size, .should_write_shards = true, .layer = layer};
+      .version = save_.version, .block_size = options_.block_size, .should_write_shards = true, .layer = layer, .holder_positions = holder_positions_, .check_is_needed = [this] { check_is_not_abandoned(); }};
   for (const FilePart& file : files)
     batch.shards.emplace_back([this, file] { return BlockReader(file.file, file.byte_count, options_.block_size); });
   sender_.start_batch(std::move(batch), [this, layer, continuation = std::move(continuation)](BatchReport report) {
@@ -162,7 +175,7 @@ void LayerWriter::send_layer(int layer, const std::vector<FilePart>& files, Cont
 
 void LayerWriter::report_save() {
   const BaseLayer& top = save_.layers[kTopLayer].contents;
-  BatchReport report{std::exchange(failure_, std::nullopt), top.files, top.fragment_sets};
+  BatchReport report{std::exchange(failure_, std::nullopt), top.files, top.fragment_sets, !holder_positions_.empty()};
   Layering layering;
   for (int index = 0; index < std::ssize(splits_) && !report.failure; ++index) {
     const int rank = options_.get_first_rank() + index;

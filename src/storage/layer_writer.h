@@ -5,11 +5,12 @@
 //   3. Link: this node and its holders link the kept layers into the new checkpoint. If any cannot, no layer is kept.
 //   4. Send: a new base, if the plan has one, and then the top layer.
 //
-// Invariant: a kept file was written in this attempt, so it has the present placement and holders, and it is durable in
+// Invariant: a kept file was written in this attempt, so it has the present placement and layout, and it is durable in
 // the new checkpoint's directory before the report. The first save of an attempt is whole.
 #pragma once
 
 #include "storage/fragment_sender.h"
+#include "storage/holder_selection.h"
 #include "storage/layer_plan.h"
 
 namespace libra::storage {
@@ -19,11 +20,13 @@ class LayerWriter {
   // The digests of the report are those of the shards, and its fragment sets those of the top layer.
   using ReportHandler = std::function<void(BatchReport, Layering)>;
 
-  LayerWriter(const Environment& environment, NodeStore& store, FragmentSender& sender)
-      : environment_(environment), options_(environment.options), store_(store), sender_(sender) {}
+  LayerWriter(const Environment& environment, NodeStore& store, FragmentSender& sender, HolderSelector& selector)
+      : environment_(environment), options_(environment.options), store_(store), sender_(sender), selector_(selector) {}
 
   // `shards` has this node's ranks in order, or is empty. `handler` never runs from this call.
   void start_save(Version version, std::vector<FilePart> shards, ReportHandler handler);
+  // While it is set, the next step of a save fails.
+  void set_abandoned(bool is_abandoned) { is_abandoned_ = is_abandoned; }
   // `checkpoint` is the result of the last save.
   void handle_confirmation(const CommitRecord& checkpoint);
 
@@ -47,6 +50,8 @@ class LayerWriter {
 
   using Continuation = std::function<void()>;
 
+  void store_shards();
+  void check_is_not_abandoned() const;
   void hash_shards(bool is_sample, Continuation continuation);
   void hash_next_block(Continuation continuation);
   void evaluate_sample();
@@ -63,12 +68,15 @@ class LayerWriter {
   const NodeOptions& options_;
   NodeStore& store_;
   FragmentSender& sender_;
+  HolderSelector& selector_;
   StoredSave confirmed_save_;
   bool may_have_unused_files_ = false;
+  bool is_abandoned_ = false;
 
   // Of the save in progress.
   StoredSave save_;
   std::vector<FilePart> shards_;
+  HolderPositions holder_positions_;
   std::optional<PageHasher> hasher_;
   std::vector<ShardDigest> digests_;  // of the shards that are hashed in full
   std::vector<ShardSplit> splits_;    // empty if the shards are sent whole

@@ -2,15 +2,11 @@
 
 #include <algorithm>
 
-#include "base/bytes.h"
-
 namespace libra::storage {
 namespace {
 
 // With this deadline, a slow one-core machine without idle time still stores 840 MB within about 90 s.
-constexpr double kMinBytesPerSecond = 15e6;
-// A smaller transfer takes less time than the samples resolve.
-constexpr std::uint64_t kUnpacedByteCount = 16 * kMiB;
+constexpr double kMinBytesPerSecond = 13e6;
 // A shorter wait is probably one for messages, which the fragments would delay.
 constexpr Duration kMinIdleStreak = std::chrono::milliseconds(20);
 // After this streak, or one of kBusyTimeFactor times the busy time so far, the ranks probably wait for the transfer.
@@ -23,8 +19,8 @@ constexpr double kMaxPausedShare = 0.98;
 }  // namespace
 
 Duration compute_pacing_duration(std::uint64_t byte_count, Duration max_duration) {
-  if (byte_count <= kUnpacedByteCount) return {};
-  const std::chrono::duration<double> duration(static_cast<double>(byte_count - kUnpacedByteCount) /
+  if (byte_count <= kMaxUnpacedByteCount) return {};
+  const std::chrono::duration<double> duration(static_cast<double>(byte_count - kMaxUnpacedByteCount) /
                                                kMinBytesPerSecond);
   return std::min(max_duration, std::chrono::duration_cast<Duration>(duration));
 }

@@ -20,6 +20,8 @@ class PacingPolicy {
   Pace record_sample(bool has_idle_core, Duration interval);
   // The pace is Pace::kFullSpeed from now on.
   bool has_ended() const;
+  // The ranks have hardly worked since the start, so they probably wait for the transfer.
+  bool is_awaited() const { return 10 * busy_time_ < elapsed_time_; }
   Duration get_elapsed_time() const { return elapsed_time_; }
 
  private:

@@ -28,8 +28,20 @@ struct FragmentPiece {
 
 struct PieceAcknowledgement {
   std::uint64_t byte_count = 0;
+  bool is_paused = false;  // the holder withholds further acknowledgements for now
 
-  LIBRA_FIELDS(byte_count)
+  LIBRA_FIELDS(byte_count, is_paused)
+};
+
+// See holder_selection.h.
+struct LoadRequest {
+  LIBRA_FIELDS()
+};
+
+struct LoadReply {
+  std::int32_t busy_percent = 0;
+
+  LIBRA_FIELDS(busy_percent)
 };
 
 // Ends a batch of files. The receiver makes them durable in the directory of `version`, or else drops them.
@@ -83,11 +95,14 @@ struct ReadReply {
 
 // Travels along the edges of the reduction tree. The current or next save runs at full speed.
 struct ExpediteRequest {
-  LIBRA_FIELDS()
+  // If set, the save that follows this many verdicts fails on each node that has not yet sent all of its fragments.
+  std::optional<std::uint64_t> abandoned_save_index;
+
+  LIBRA_FIELDS(abandoned_save_index)
 };
 
 using PeerHeader = std::variant<ReductionPart, FragmentPiece, PieceAcknowledgement, BatchEnd, BatchResult, ReadRequest,
-                                ReadReply, LinkRequest, LinkResult, ExpediteRequest>;
+                                ReadReply, LinkRequest, LinkResult, LoadRequest, LoadReply, ExpediteRequest>;
 
 inline void send_to_peer(Network& network, int node_index, const PeerHeader& header, ByteView payload = {}) {
   network.send_message(node_index, encode(header), payload);

@@ -18,12 +18,10 @@ void PieceFlow::post_paced_task(std::function<void()> task) {
   pace_ == Pace::kPaused ? paused_tasks_.push_back(std::move(task)) : environment_.scheduler.post_task(std::move(task));
 }
 
-bool PieceFlow::has_capacity() const {
+bool PieceFlow::has_capacity(int holder) const {
+  const auto entry = holders_.find(holder);
   const std::uint64_t limit = (pace_ == Pace::kFullSpeed ? 1 : 2) * environment_.options.window_size;
-  const auto is_below_limit = [limit](const Holder& holder) {
-    return holder.unacknowledged_byte_count + holder.queued_byte_count < limit;
-  };
-  return pace_ != Pace::kPaused && std::ranges::all_of(holders_ | std::views::values, is_below_limit);
+  return entry == holders_.end() || entry->second.unacknowledged_byte_count + entry->second.queued_byte_count < limit;
 }
 
 bool PieceFlow::has_queued_pieces() const {
@@ -46,6 +44,7 @@ void PieceFlow::send_piece(int holder, const FileId& file, ByteView piece) {
 void PieceFlow::handle_acknowledgement(int holder, const PieceAcknowledgement& acknowledgement) {
   if (!holders_.contains(holder)) return;
   holders_[holder].unacknowledged_byte_count -= acknowledgement.byte_count;
+  holders_[holder].is_paused = acknowledgement.is_paused;
   transmit_queued_pieces(holder);
 }
 
@@ -56,11 +55,10 @@ std::set<int> PieceFlow::end_batch() {
 }
 
 void PieceFlow::acknowledge_piece(int source, std::uint64_t byte_count) {
-  if (pace_ == Pace::kPaused) {
-    withheld_byte_counts_[source] += byte_count;
-  } else {
-    send_to_peer(environment_.network, source, PieceAcknowledgement{byte_count});
-  }
+  if (pace_ != Pace::kPaused) return send_to_peer(environment_.network, source, PieceAcknowledgement{byte_count});
+  if (!withheld_byte_counts_.contains(source))
+    send_to_peer(environment_.network, source, PieceAcknowledgement{.is_paused = true});
+  withheld_byte_counts_[source] += byte_count;
 }
 
 bool PieceFlow::may_transmit(const Holder& holder) const {

@@ -21,11 +21,13 @@ class PieceFlow {
   explicit PieceFlow(const Environment& environment) : environment_(environment) {}
 
   void set_pace(Pace pace);
+  Pace get_pace() const { return pace_; }
   // As Scheduler::post_task, but not while the pace is Pace::kPaused.
   void post_paced_task(std::function<void()> task);
 
   // The sender's side.
-  bool has_capacity() const;
+  bool has_capacity(int holder) const;
+  bool is_paused(int holder) const { return holders_.contains(holder) && holders_.at(holder).is_paused; }
   bool has_queued_pieces() const;
   void send_piece(int holder, const FileId& file, ByteView piece);
   void handle_acknowledgement(int holder, const PieceAcknowledgement& acknowledgement);
@@ -47,6 +49,7 @@ class PieceFlow {
     std::uint64_t unacknowledged_byte_count = 0;
     std::uint64_t queued_byte_count = 0;
     std::deque<QueuedPiece> queue;
+    bool is_paused = false;
   };
 
   bool may_transmit(const Holder& holder) const;

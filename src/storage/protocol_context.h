@@ -17,7 +17,8 @@ struct ProtocolContext {
         writer(environment, store),
         flow(environment),
         sender(environment, store, writer, flow),
-        layers(environment, store, sender),
+        selector(environment),
+        layers(environment, store, sender, selector),
         server(environment),
         fetcher(environment, server, writer) {}
   ProtocolContext(const ProtocolContext&) = delete;
@@ -43,6 +44,7 @@ struct ProtocolContext {
   BatchWriter writer;
   PieceFlow flow;
   FragmentSender sender;
+  HolderSelector selector;
   LayerWriter layers;
   FileServer server;
   ShardFetcher fetcher;

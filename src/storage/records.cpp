@@ -17,10 +17,15 @@ constexpr std::uint64_t kMaxEncodedSize = std::uint64_t{1} << 46;
 constexpr std::size_t kMaxSetRankCount = std::size_t{1} << 16;
 constexpr std::size_t kMaxAncestorCount = 1024;
 constexpr std::size_t kEmptyCollectionSize = sizeof(std::uint32_t);
-constexpr std::size_t kEmptyLayeringSize = 2 * kEmptyCollectionSize;
+
+bool has_distinct_holders(const FragmentSet& set) {
+  const HolderPositions& positions = set.holder_positions;
+  return positions.empty() || (positions.size() == set.checksums.size() &&
+                               positions.size() == std::set(positions.begin(), positions.end()).size());
+}
 
 bool is_valid_set(const FragmentSet& set) {
-  return 0 < set.data_count && set.data_count <= set.checksums.size() && set.checksums.size() <= kMaxFragmentCount &&
+  return has_distinct_holders(set) && 0 < set.data_count && set.data_count <= set.checksums.size() && set.checksums.size() <= kMaxFragmentCount &&
          !set.encoded_sizes.empty() && set.encoded_sizes.size() <= kMaxSetRankCount &&
          std::ranges::min(set.encoded_sizes) > 0 && std::ranges::max(set.encoded_sizes) <= kMaxEncodedSize;
 }
@@ -59,6 +64,21 @@ Record decode_with_empty_fields(ByteView body, std::size_t byte_count) {
   return decode<Record>(bytes);
 }
 
+// Before format version 5 a fragment set has no holder_positions. `later_fields` follow the sets.
+CommitRecord decode_without_holder_positions(ByteView body, auto... later_fields) {
+  using Numbers = std::vector<std::uint64_t>;
+  std::map<int, std::tuple<Generation, std::uint32_t, Numbers, Numbers>> sets;
+  CommitRecord record;
+  decode_fields(body, record.series, record.version, record.job_id, record.step, record.block_size,
+                record.mapping_rank_counts, record.shards, record.unix_time_s, record.command, record.revision, sets,
+                record.*later_fields...);
+  for (const auto& [first_rank, fields] : sets) {
+    FragmentSet& set = record.fragment_sets[first_rank];
+    std::tie(set.generation, set.data_count, set.encoded_sizes, set.checksums) = fields;
+  }
+  return record;
+}
+
 }  // namespace
 
 void ShardDigest::append_block(ByteView block) {
@@ -86,15 +106,15 @@ CommitRecord CommitRecord::decode_version_1(ByteView body) {
 }
 
 CommitRecord CommitRecord::decode_version_2(ByteView body) {
-  return decode_with_empty_fields<CommitRecord>(body, 2 * kEmptyCollectionSize + sizeof(bool) + kEmptyLayeringSize);
+  return decode_without_holder_positions(body);
 }
 
 CommitRecord CommitRecord::decode_version_3(ByteView body) {
-  return decode_with_empty_fields<CommitRecord>(body, sizeof(bool) + kEmptyLayeringSize);
+  return decode_without_holder_positions(body, &CommitRecord::ancestors, &CommitRecord::argument_targets);
 }
 
 CommitRecord CommitRecord::decode_version_4(ByteView body) {
-  return decode_with_empty_fields<CommitRecord>(body, kEmptyLayeringSize);
+  return decode_without_holder_positions(body, &CommitRecord::ancestors, &CommitRecord::argument_targets, &CommitRecord::is_image);
 }
 
 void CommitRecord::check_fields() const {
@@ -168,6 +188,12 @@ FragmentSets& CommitRecord::get_fragment_sets(int layer) {
 
 const FragmentSet& CommitRecord::get_fragment_set(const FileId& fragment) const {
   return get_fragment_sets(fragment.layer).at(fragment.rank);
+}
+
+bool CommitRecord::has_skipped_holders() const {
+  const auto has_positions = [](const auto& entry) { return !entry.second.holder_positions.empty(); };
+  return std::ranges::any_of(list_layers(0, get_rank_count()),
+                             [&](int layer) { return std::ranges::any_of(get_fragment_sets(layer), has_positions); });
 }
 
 void CommitRecord::remove_fragment_sets(const std::function<bool(int)>& is_removed) {

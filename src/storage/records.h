@@ -9,6 +9,7 @@
 #include "storage/command.h"
 #include "storage/layout.h"
 #include "storage/record_frame.h"
+#include "storage/redundancy_layout.h"
 
 namespace libra::storage {
 
@@ -30,9 +31,10 @@ struct FragmentSet {
   std::uint32_t data_count = 0;              // of the fragments that suffice
   std::vector<std::uint64_t> encoded_sizes;  // of the shards' block streams
   std::vector<std::uint64_t> checksums;      // by fragment index
+  HolderPositions holder_positions;          // since format version 5
 
   std::uint64_t compute_fragment_size() const;
-  LIBRA_FIELDS(generation, data_count, encoded_sizes, checksums)
+  LIBRA_FIELDS(generation, data_count, encoded_sizes, checksums, holder_positions)
 };
 
 using FragmentSets = std::map<int, FragmentSet>;  // by first rank
@@ -107,6 +109,8 @@ struct CommitRecord {
   const FragmentSets& get_fragment_sets(int layer) const;
   FragmentSets& get_fragment_sets(int layer);
   const FragmentSet& get_fragment_set(const FileId& fragment) const;
+  // Whether any node has left out a holder, so that others hold more than their share.
+  bool has_skipped_holders() const;
   // Removes the sets of all layers for whose first rank `is_removed` returns true.
   void remove_fragment_sets(const std::function<bool(int first_rank)>& is_removed);
   // The fragments that cover one layer of the shard of `rank`, in ascending order.

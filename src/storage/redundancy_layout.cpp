@@ -12,17 +12,21 @@ RedundancyLayout::RedundancyLayout(int node_count, int loss_count)
       loss_count_(std::min(loss_count, node_count - 1)),
       group_count_(std::max(1, node_count / (kMaxDataCount + std::max(loss_count_, kDefaultLossCount)))) {}
 
-int RedundancyLayout::get_data_count(int node_index) const {
+int RedundancyLayout::get_data_count(int node_index, const HolderPositions& positions) const {
+  if (!positions.empty()) return static_cast<int>(positions.size()) - (loss_count_ - 1);
   return std::min(kMaxDataCount, get_group_size(node_index) - loss_count_);
 }
 
-std::vector<int> RedundancyLayout::list_holders(int node_index) const {
+std::vector<int> RedundancyLayout::list_holders(int node_index, const HolderPositions& positions) const {
   if (loss_count_ == 0) return {};
   std::vector<int> holders(get_data_count(node_index) + loss_count_ - 1);
   const int group_index = node_index % group_count_;
   int member_index = node_index / group_count_;
   for (int& holder : holders) holder = group_index + ++member_index % get_group_size(node_index) * group_count_;
-  return holders;
+  if (positions.empty()) return holders;
+  std::vector<int> selected_holders(positions.size());
+  std::ranges::transform(positions, selected_holders.begin(), [&](int position) { return holders.at(position); });
+  return selected_holders;
 }
 
 int RedundancyLayout::get_group_size(int node_index) const {

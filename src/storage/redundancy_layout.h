@@ -6,10 +6,14 @@
 // racks, are in different groups.
 #pragma once
 
+#include <cstdint>
 #include <string>
 #include <vector>
 
 namespace libra::storage {
+
+// For each fragment, the position of its holder in the layout's list of holders. If it is empty, all are used in order.
+using HolderPositions = std::vector<std::uint8_t>;
 
 class RedundancyLayout {
  public:
@@ -21,10 +25,10 @@ class RedundancyLayout {
   RedundancyLayout(int node_count, int loss_count);
 
   int get_loss_count() const { return loss_count_; }
-  // The k of the node's fragments. It needs a positive loss count.
-  int get_data_count(int node_index) const;
+  // The k of the node's fragments. It needs a positive loss count. Each holder that `positions` skips takes 1 from it.
+  int get_data_count(int node_index, const HolderPositions& positions = {}) const;
   // By fragment index. Empty with a loss count of zero.
-  std::vector<int> list_holders(int node_index) const;
+  std::vector<int> list_holders(int node_index, const HolderPositions& positions = {}) const;
 
  private:
   int get_group_size(int node_index) const;

@@ -3,14 +3,19 @@
 namespace libra::storage {
 namespace {
 
-bool has_current_fragments(const FragmentSets& sets, const NodeOptions& options, int node_index) {
+// Returns the holders by fragment index, or none if the node has no set or one of another placement or layout.
+std::vector<int> list_current_holders(const FragmentSets& sets, const NodeOptions& options, int node_index) {
   const auto entry = sets.find(options.placement.get_first_rank(node_index));
-  if (entry == sets.end()) return false;
+  if (entry == sets.end()) return {};
   const FragmentSet& set = entry->second;
+  const HolderPositions& positions = set.holder_positions;
   const RedundancyLayout layout = options.get_layout();
-  return std::ssize(set.encoded_sizes) == options.placement.get_local_rank_count(node_index) &&
-         set.checksums.size() == layout.list_holders(node_index).size() &&
-         static_cast<int>(set.data_count) == layout.get_data_count(node_index);
+  if (!positions.empty() && std::ranges::max(positions) >= layout.list_holders(node_index).size()) return {};
+  std::vector<int> holders = layout.list_holders(node_index, positions);
+  const bool is_current = std::ssize(set.encoded_sizes) == options.placement.get_local_rank_count(node_index) &&
+                          set.checksums.size() == holders.size() &&
+                          static_cast<int>(set.data_count) == layout.get_data_count(node_index, positions);
+  return is_current ? holders : std::vector<int>();
 }
 
 }  // namespace
@@ -19,10 +24,9 @@ std::optional<int> find_assigned_node(const CommitRecord& checkpoint, const Node
   if (file.rank >= options.placement.get_rank_count()) return std::nullopt;
   const int owner = options.placement.get_node_index(file.rank);
   if (file.is_shard()) return owner;
-  if (file.rank != options.placement.get_first_rank(owner) ||
-      !has_current_fragments(checkpoint.get_fragment_sets(file.layer), options, owner))
-    return std::nullopt;
-  return options.get_layout().list_holders(owner)[file.fragment_index];
+  if (file.rank != options.placement.get_first_rank(owner)) return std::nullopt;
+  const std::vector<int> holders = list_current_holders(checkpoint.get_fragment_sets(file.layer), options, owner);
+  return holders.empty() ? std::nullopt : std::optional(holders[file.fragment_index]);
 }
 
 RedundancyState assess_redundancy(const CommitRecord& checkpoint, const NodeOptions& options, const CopyMap& copies) {
@@ -43,7 +47,8 @@ RedundancyState assess_redundancy(const CommitRecord& checkpoint, const NodeOpti
     for (const int layer : checkpoint.list_layers(first_rank, placement.get_first_rank(owner + 1))) {
       int missing_count = 0;
       int fragment_index = 0;
-      for (const int holder : layout.list_holders(owner))
+      const std::vector<int> holders = list_current_holders(checkpoint.get_fragment_sets(layer), options, owner);
+      for (const int holder : holders.empty() ? layout.list_holders(owner) : holders)
         missing_count += check_file({first_rank, fragment_index++, layer}, holder) ? 0 : 1;
       if (missing_count > 0) state.unprotected_nodes.insert(owner);
       state.tolerated_loss_count = std::clamp(layout.get_loss_count() - missing_count, 0, state.tolerated_loss_count);

@@ -5,6 +5,7 @@ namespace libra::storage {
 bool has_excess_bytes(const CommitRecord& previous, const CommitRecord& last, const Placement& placement) {
   const int rank_count = placement.get_rank_count();
   if (previous.get_rank_count() != rank_count || last.get_rank_count() != rank_count) return false;
+  if (previous.has_skipped_holders() || last.has_skipped_holders()) return true;
   if (previous.layering.bases.empty() && last.layering.bases.empty()) return false;
   std::vector<std::int64_t> excess_counts(placement.get_node_count());
   for (int rank = 0; rank < rank_count; ++rank) {

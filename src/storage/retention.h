@@ -23,8 +23,8 @@ inline std::optional<KeptCheckpoint> select_previous_checkpoint(std::int64_t ste
   return other == earlier.end() ? earlier.front() : *other;
 }
 
-// Whether the files of two consecutive checkpoints are larger than their shards on any node of `placement`. D is sized
-// for three states, so a save that lacks space then evicts `previous`.
+// Whether the files of two consecutive checkpoints are larger than their shards on any node of `placement`, or their
+// fragments are spread unevenly. D is sized for three states, so a save that lacks space then evicts `previous`.
 bool has_excess_bytes(const CommitRecord& previous, const CommitRecord& last, const Placement& placement);
 
 }  // namespace libra::storage

@@ -30,12 +30,12 @@ void merge(RevocationReport& report, RevocationReport other) {
 
 void SaveProtocol::start(std::vector<RankShard> shards, VerdictHandler handler, Precondition precondition) {
   precondition_ = std::move(precondition);
-  if (context_.evictable_versions.empty() && !has_evictable_files())
-    return store_shards(std::move(shards), std::move(handler));
   store_shards(shards, [this, shards, handler = std::move(handler)](const SaveVerdict& verdict) {
     const bool lacks_space = verdict.failure && verdict.failure->error_class == ErrorClass::kNoSpace &&
                              !verdict.failure->disk_errors.empty();
-    if (!lacks_space || verdict.may_be_committed) return handler(verdict);
+    const bool has_excess = has_skipped_holders_ || !context_.evictable_versions.empty() || has_evictable_files();
+    if (!lacks_space || !has_excess || verdict.may_be_committed) return handler(verdict);
+    context_.selector.disable();
     if (context_.evictable_versions.contains(context_.previous_checkpoint.value_or(KeptCheckpoint()).version))
       context_.previous_checkpoint.reset();
     context_.store.evict_checkpoints(std::exchange(context_.evictable_versions, {}));
@@ -87,6 +87,7 @@ void SaveProtocol::store_shards(std::vector<RankShard> shards, VerdictHandler ha
 }
 
 void SaveProtocol::commit_shards(const StoreReport& report) {
+  has_skipped_holders_ = report.files.has_skipped_holders;
   SaveVerdict verdict = evaluate_vote(report.vote);
   merge(verdict.failure, report.files.failure);
   if (verdict.failure) return abort_save(verdict);

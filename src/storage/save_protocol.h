@@ -5,8 +5,8 @@
 //   3. Revoke, only if round 2 failed on some node: each node removes its commit record and voids the version.
 //
 // After a rollback D may hold more than two checkpoints, and after a change of the placement two copies of a file. Base
-// layers may make two checkpoints larger than two states. A save that lacks space then evicts the excess and is
-// repeated.
+// layers may make two checkpoints larger than two states, and skipped holders leave more fragments to the others. A
+// save that lacks space then evicts the excess and is repeated, and no later one skips a holder.
 //
 // Invariants: a commit record exists only while all its shards and fragments do; any other checkpoint is deleted only
 // after a later one is confirmed. Cost per node: writes of its ranks' state and of as many fragments as it sends, and
@@ -84,6 +84,7 @@ class SaveProtocol {
   const NodeOptions& options_;
   std::uint32_t sequence_ = 0;
   bool needs_void_range_ = false;  // this node could not record the last revocation
+  bool has_skipped_holders_ = false;  // in the last save, on any node
   VerdictHandler handler_;
   Precondition precondition_;
   CommitRecord record_;

@@ -12,6 +12,8 @@ void StorageNode::start_recovery(Outcome local_failure, RecoveryHandlers handler
 void StorageNode::start_save(std::vector<RankShard> shards, SaveProtocol::VerdictHandler handler,
                              SaveProtocol::Precondition precondition) {
   handler = [this, handler = std::move(handler)](const SaveVerdict& verdict) {
+    ++verdict_count_;
+    context_.layers.set_abandoned(false);
     is_expedited_ = false;
     set_pace(pace_);
     handler(verdict);
@@ -30,10 +32,11 @@ void StorageNode::set_pace(Pace pace) {
   context_.sender.resume_if_waiting();
 }
 
-void StorageNode::forward_expedite_request(int source) {
-  if (is_stopped_) return;
+void StorageNode::forward_expedite_request(int source, const ExpediteRequest& request) {
+  if (is_stopped_ || request.abandoned_save_index.value_or(verdict_count_) != verdict_count_) return;
+  if (request.abandoned_save_index) context_.layers.set_abandoned(true);
   for (const int neighbor : context_.reducer.list_neighbors()) {
-    if (neighbor != source) send_to_peer(context_.environment.network, neighbor, ExpediteRequest());
+    if (neighbor != source) send_to_peer(context_.environment.network, neighbor, request);
   }
   is_expedited_ = true;
   set_pace(pace_);
@@ -67,8 +70,12 @@ void StorageNode::handle_peer_message(int source, ByteView message) {
   } else if (const auto* request = std::get_if<ReadRequest>(&header)) {
     const auto [reply, payload] = context_.server.read_range(source, *request);
     send_to_peer(network, source, reply, payload);
-  } else if (std::holds_alternative<ExpediteRequest>(header)) {
-    forward_expedite_request(source);
+  } else if (std::holds_alternative<LoadRequest>(header)) {
+    context_.selector.handle_request(source);
+  } else if (const auto* load = std::get_if<LoadReply>(&header)) {
+    context_.selector.handle_reply(source, *load);
+  } else if (const auto* expedite_request = std::get_if<ExpediteRequest>(&header)) {
+    forward_expedite_request(source, *expedite_request);
   } else {
     context_.fetcher.handle_reply(std::get<ReadReply>(header), message);
   }

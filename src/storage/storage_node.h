@@ -37,7 +37,9 @@ class StorageNode {
   // Applies to the saves and repairs of this node, and to the pieces that it receives.
   void set_pace(Pace pace);
   // Until the next verdict of a save, all nodes run at full speed whatever their pace.
-  void expedite_save() { forward_expedite_request(get_options().node_index); }
+  void expedite_save() { forward_expedite_request(get_options().node_index, {}); }
+  // The same, and the current or next save fails unless all nodes have already sent their fragments.
+  void abandon_save() { forward_expedite_request(get_options().node_index, {verdict_count_}); }
   // Throws Error for a malformed message.
   void handle_peer_message(int source, ByteView message);
 
@@ -69,7 +71,7 @@ class StorageNode {
  private:
   void handle_recovery(const RecoveryResult& result);
   void handle_repair(const Outcome& failure, bool is_start_delayed);
-  void forward_expedite_request(int source);
+  void forward_expedite_request(int source, const ExpediteRequest& request);
 
   ProtocolContext context_;
   RecoveryProtocol recovery_;
@@ -82,6 +84,7 @@ class StorageNode {
   bool is_stopped_ = false;
   Pace pace_ = Pace::kFullSpeed;
   bool is_expedited_ = false;
+  std::uint64_t verdict_count_ = 0;
   std::function<void()> delayed_save_;
 };
 

@@ -1,11 +1,12 @@
 """A save waits for idle cores, but only until its deadline."""
 
 import os
+import shutil
 
 from support.paths import get_program_path, get_tool_path
 
 # The deadline of this state is 3 s, and a node without idle time gives up after a third of that.
-BYTE_COUNT = 16 * 2**20 + 45_000_000
+BYTE_COUNT = 16 * 2**20 + 39_000_000
 MIN_PAUSE_S = 1
 # Three quarters of the time since the start limit the deadline too.
 DELAY_S = 4
@@ -23,6 +24,23 @@ def test_save_stays_off_a_busy_core_and_is_still_confirmed(runner, tmp_path):
     stored_times_s = [float(line) for line in result.stdout.split()]
     assert len(stored_times_s) == 2
     assert min(stored_times_s) >= 0.9 * MIN_PAUSE_S
+
+
+def test_busiest_node_holds_no_fragment_and_two_disks_can_be_lost(runner, tmp_path):
+    directory = tmp_path / "checkpoints"
+    program = (get_program_path("busy_save"), directory, 17 * 2**20)
+    # Rank 0 is outside MPI for 8 s, while the others wait for it.
+    result = runner.run_mpiexec(
+        *("--virtual-nodes", 10, "--checkpoint-dir", directory), *("-n", 1, *program, 8, ":", "-n", 9, *program, 0)
+    )
+    assert (result.exit_status, result.stderr) == (0, "")
+    assert [len(list(directory.glob(f"node-{index}/*/*/fragment-*"))) for index in range(10)] == [0] + [9] * 9
+    for index in (0, 4):
+        shutil.rmtree(directory / f"node-{index}")
+    listing = runner.run_command(get_tool_path("libra"), "checkpoints", directory, "--extract", tmp_path / "shards")
+    assert listing.exit_status == 0
+    for rank in (0, 4):
+        assert (tmp_path / f"shards/rank-{rank}/regions/state").read_bytes() == b"\1" * (17 * 2**20)
 
 
 def test_negative_pacing_time_is_refused(runner):

@@ -45,7 +45,7 @@ CheckpointAttempt::CheckpointAttempt(EventLoop& loop, storage::Disk& disk, Optio
           loop, options.links, static_cast<int>(count_usable_cores() * options.memory_share),
           {[this](int source, ByteView message) { node_.handle_peer_message(source, message); }, handlers_.on_linked}),
       node_({disk, transport_, transport_, std::move(options.node), options.archive_executor,
-             std::move(options.adoption_checks)},
+             std::move(options.adoption_checks), std::move(options.get_busy_percent)},
             cache),
       prober_(loop, disk, node_.get_options().get_node_directory()),
       finisher_(loop, node_, handlers_.on_message),
@@ -67,6 +67,10 @@ CheckpointAttempt::~CheckpointAttempt() {
 
 void CheckpointAttempt::handle_rank_message(int local_index, ControlMessage message) {
   if (!is_stopped_) call_server_.handle_message(local_index, std::move(message));
+}
+
+void CheckpointAttempt::abandon_save() {
+  if (is_saving_image_) node_.abandon_save();
 }
 
 void CheckpointAttempt::stop() {
@@ -144,6 +148,7 @@ std::vector<CapturedOutput> CheckpointAttempt::take_captured_output() {
 
 void CheckpointAttempt::save_image(CapturedImage image, std::function<void(const storage::Outcome&)> handler) {
   if (is_stopped_) return;
+  is_saving_image_ = true;
   node_.try_apply_pending_discards();
   const auto stored_image = std::make_shared<CapturedImage>(std::move(image));
   program_files_->store_files(*stored_image, [this, stored_image, handler = std::move(handler)] {
@@ -154,6 +159,7 @@ void CheckpointAttempt::save_image(CapturedImage image, std::function<void(const
 void CheckpointAttempt::start_image_save(CapturedImage image, std::function<void(const storage::Outcome&)> handler) {
   start_save(images_.create_shards(std::move(image), captures_->output),
              [this, handler = std::move(handler)](const storage::SaveVerdict& verdict) {
+               is_saving_image_ = false;
                if (!verdict.failure) {
                  handle_image_stored();
                  call_server_.print_save_warnings();

@@ -21,6 +21,7 @@ class CheckpointAttempt {
     storage::DiskErrorPolicy disk_error_policy;
     storage::ArchiveExecutor* archive_executor = nullptr;
     storage::AdoptionChecks adoption_checks;
+    std::function<int()> get_busy_percent;  // as in Environment
     double memory_share = 1;  // as in CaptureFiles
     std::shared_ptr<CaptureState> captures;
     bool has_several_hosts = false;
@@ -36,6 +37,8 @@ class CheckpointAttempt {
   void handle_output_synced(const storage::Outcome& failure);
   void set_pace(storage::Pace pace) { node_.set_pace(pace); }
   void expedite_save() { node_.expedite_save(); }
+  // Does nothing unless an image is being saved.
+  void abandon_save();
   // Stops the protocols, and closes the links unless the archive needs them. Later messages from ranks are dropped.
   void stop();
   // As OutputRecovery::start.
@@ -68,6 +71,7 @@ class CheckpointAttempt {
   bool is_move_;
   bool is_stopped_ = false;
   bool is_saving_ = false;
+  bool is_saving_image_ = false;  // its program files included
   bool has_space_reserve_ = false;
   bool has_snapshots_ = false;
   std::optional<storage::Outcome> output_outcome_;  // of the current save

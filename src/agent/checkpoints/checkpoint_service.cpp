@@ -1,5 +1,6 @@
 #include "agent/checkpoints/checkpoint_service.h"
 
+#include <atomic>
 #include <csignal>
 #include <filesystem>
 #include <thread>
@@ -88,6 +89,7 @@ class CheckpointService::Implementation {
          [this] { return lock_ && lock_->is_conclusive(); }}};
     options.memory_share = static_cast<double>(roster.placement.get_local_rank_count(options.node.node_index)) /
                            compute_host_sharing(roster, roster.placement, options.node.node_index).rank_count;
+    options.get_busy_percent = [this] { return busy_percent_.load(); };
     options.captures = capture_thread_.start_attempt(options.memory_share);
     options.has_several_hosts = !job_.is_on_one_host && job_.get_slot_count() > 1;
     if (roster.move) {
@@ -150,6 +152,7 @@ class CheckpointService::Implementation {
     });
   }
 
+  void set_busy_percent(int busy_percent) { busy_percent_ = busy_percent; }
   void handle_attempt_failure() { has_attempt_failed_ = true; }
 
   std::optional<std::string> archive_last_checkpoint(bool has_job_succeeded,
@@ -303,6 +306,7 @@ class CheckpointService::Implementation {
   const std::string directory_;
   EventLoop storage_loop_;
   StallMeter stall_meter_;
+  std::atomic<int> busy_percent_ = 0;
 
   // Used by the control thread only.
   std::shared_ptr<bool> attempt_lifetime_;
@@ -370,7 +374,11 @@ void CheckpointService::set_pace(storage::Pace pace) {
   implementation_->post_to_attempt([pace](CheckpointAttempt& attempt) { attempt.set_pace(pace); });
 }
 
+void CheckpointService::set_busy_percent(int busy_percent) { implementation_->set_busy_percent(busy_percent); }
+
 void CheckpointService::expedite_save() { implementation_->post_to_attempt(&CheckpointAttempt::expedite_save); }
+
+void CheckpointService::abandon_save() { implementation_->post_to_attempt(&CheckpointAttempt::abandon_save); }
 
 void CheckpointService::end_attempt() { implementation_->end_attempt(); }
 

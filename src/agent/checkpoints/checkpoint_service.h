@@ -55,8 +55,12 @@ class CheckpointService {
 
   // As in StorageNode, for the current attempt.
   void set_pace(storage::Pace pace);
+  // See storage::Environment::get_busy_percent.
+  void set_busy_percent(int busy_percent);
   // Call it on any one node when something waits for the current or the next save.
   void expedite_save();
+  // Call it on any one node after save_image(). That save fails on all nodes, unless it is almost complete.
+  void abandon_save();
 
   // Abandons the current attempt, if any, with its preparation, repair or save in progress.
   void end_attempt();

@@ -13,19 +13,27 @@ constexpr Duration kRunningSampleInterval = std::chrono::milliseconds(4);
 // Bounds the cost of the samples on a node with many ranks.
 constexpr int kMinIntervalPerSampleTime = 20;
 constexpr Duration kMaxSampleInterval = std::chrono::milliseconds(100);
+// A prime, so that the samples do not stay in phase with steps of a round length.
+constexpr Duration kLoadSampleInterval = std::chrono::milliseconds(97);
+// A machine's last few seconds predict its next minute better than a longer history (journal/save-pacing.md).
+constexpr double kLoadTimeConstantS = 4;
 
 }  // namespace
 
 SavePacer::SavePacer(EventLoop& loop, const JobDescription& job, const HostSegments& segments,
-                     std::function<void(storage::Pace)> on_pace_changed)
+                     CheckpointService* service)
     : segments_(segments),
-      on_pace_changed_(std::move(on_pace_changed)),
+      service_(service),
       max_duration_(convert_to_duration(job.checkpoint_pacing_s)),
       image_interval_(convert_to_duration(job.checkpoint_interval_s)),
-      timer_(loop, [this] { sample_ranks(); }) {}
+      timer_(loop, [this] { sample_ranks(); }) {
+  if (service != nullptr && max_duration_ > Duration::zero())
+    load_timer_.emplace(loop, kLoadSampleInterval, std::bind_front(&SavePacer::sample_load, this));
+}
 
 // A save should be confirmed before the next one is due, which the last interval predicts.
 void SavePacer::handle_transfer(const std::optional<Transfer>& transfer) {
+  if (!transfer) was_last_transfer_awaited_ = policy_.is_awaited();
   if (!transfer) return end_transfer();
   const TimePoint now = Clock::now();
   sampler_.sample_ranks(now - std::exchange(last_sample_time_, now));  // Earlier tests do not count.
@@ -59,11 +67,23 @@ void SavePacer::sample_ranks() {
                                 kMaxSampleInterval));
 }
 
+// It runs for the whole job, so it reads nothing from /proc. A blocking save is fastest with all holders.
+void SavePacer::sample_load(Duration interval) {
+  if (segments_.are_ranks_frozen()) return;
+  const auto busy_count = std::ranges::count(load_sampler_.sample_ranks(interval), false, &RankSample::is_waiting);
+  busy_share_ += ((busy_count >= count_cores() ? 1 : 0) - busy_share_) * convert_to_seconds(interval) / kLoadTimeConstantS;
+  service_->set_busy_percent(was_last_transfer_awaited_ ? 0 : static_cast<int>(100 * busy_share_));
+}
+
 // Nodes that share a host share its cores in proportion to their ranks.
+int SavePacer::count_cores() const {
+  const int host_core_count = segments_.get_nodes().front().get_host_policy().waiting.usable_core_count;
+  return std::max(1, host_core_count * segments_.get_local_rank_count() / segments_.get_configuration().host_rank_count);
+}
+
 bool SavePacer::has_idle_core(Duration interval) {
   const int rank_count = segments_.get_local_rank_count();
-  const int host_core_count = segments_.get_nodes().front().get_host_policy().waiting.usable_core_count;
-  const int core_count = std::max(1, host_core_count * rank_count / segments_.get_configuration().host_rank_count);
+  const int core_count = count_cores();
   int runnable_count = 0;
   const std::span<const RankSample> samples = sampler_.sample_ranks(interval);
   for (int index = 0; index < rank_count && runnable_count < core_count; ++index)
@@ -80,7 +100,7 @@ int SavePacer::count_runnable_threads(int local_index, bool may_have_threads) co
 }
 
 void SavePacer::set_pace(storage::Pace pace) {
-  if (std::exchange(pace_, pace) != pace) on_pace_changed_(pace);
+  if (std::exchange(pace_, pace) != pace) service_->set_pace(pace);
 }
 
 }  // namespace libra

@@ -1,19 +1,19 @@
-// Samples the ranks during a save or a repair, and tells the storage thread when a core is idle. It runs on the
-// control thread; storage/pacing_policy.h has the rules.
+// Samples the ranks, and tells the storage thread their recent load and, during a save or a repair, when a core is idle.
+// It runs on the control thread; storage/pacing_policy.h has the rules.
 #pragma once
 
-#include "agent/checkpoints/storage_events.h"
+#include "agent/checkpoints/checkpoint_service.h"
 #include "agent/job_description.h"
 #include "agent/monitoring/rank_sampler.h"
-#include "network/event_loop.h"
+#include "process/observer_timer.h"
 #include "storage/pacing_policy.h"
 
 namespace libra {
 
 class SavePacer {
  public:
-  SavePacer(EventLoop& loop, const JobDescription& job, const HostSegments& segments,
-            std::function<void(storage::Pace)> on_pace_changed);
+  // `service` is null in a job without checkpoints.
+  SavePacer(EventLoop& loop, const JobDescription& job, const HostSegments& segments, CheckpointService* service);
 
   // As StorageHandlers::on_transfer.
   void handle_transfer(const std::optional<Transfer>& transfer);
@@ -25,13 +25,15 @@ class SavePacer {
  private:
   void end_transfer();
   void sample_ranks();
+  void sample_load(Duration interval);
+  int count_cores() const;
   bool has_idle_core(Duration interval);
   int count_runnable_threads(int local_index, bool may_have_threads) const;
   void set_pace(storage::Pace pace);
 
   const HostSegments& segments_;
   RankSampler sampler_{segments_};
-  std::function<void(storage::Pace)> on_pace_changed_;
+  CheckpointService* service_;
   Duration max_duration_;
   Duration image_interval_;  // zero unless the user has set it
   TimePoint last_save_time_ = Clock::now();
@@ -39,6 +41,10 @@ class SavePacer {
   storage::PacingPolicy policy_{{}};
   storage::Pace pace_ = storage::Pace::kFullSpeed;
   Timer timer_;
+  RankSampler load_sampler_{segments_};
+  double busy_share_ = 0;  // a moving average
+  bool was_last_transfer_awaited_ = false;
+  std::optional<ObserverTimer> load_timer_;
 };
 
 }  // namespace libra

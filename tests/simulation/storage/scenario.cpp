@@ -27,6 +27,7 @@ class Scenario {
   Scenario(const ScenarioOptions& options, Coverage& coverage)
       : seed_(options.seed),
         has_unchanged_pages_(options.has_unchanged_pages),
+        may_skip_holders_(options.may_skip_holders),
         random_(options.seed),
         coverage_(coverage),
         disks_(random_, coverage, draw(3) == 0, options.bug) {
@@ -58,6 +59,7 @@ class Scenario {
   void start_job(StartMode mode, const Placement& placement) {
     options_ = {"", mode, random_(), 0, 0, placement, kBlockSize, kWindowBlockCount * kBlockSize, redundancy_};
     if (has_unchanged_pages_) enable_small_pages(options_);
+    if (may_skip_holders_) options_.max_unpaced_size = 0;
     tolerated_loss_count_ = std::min(tolerated_loss_count_, options_.get_layout().get_loss_count());
     caches_.assign(get_node_count(), {});
   }
@@ -161,6 +163,8 @@ class Scenario {
     if (damaged_nodes_.size() > 1 && node.get_checkpoint()) ++coverage_["recovery from several lost disks"];
     if (node.get_checkpoint() && !node.get_checkpoint()->layering.bases.empty())
       ++coverage_[damaged_nodes_.empty() ? "recovery of layers" : "recovery of layers with repair"];
+    if (node.get_checkpoint() && node.get_checkpoint()->has_skipped_holders())
+      ++coverage_[format_text("recovery with skipped holders and {} lost disks", damaged_nodes_.size())];
     damaged_nodes_.clear();
     prepared_node_count_ = get_node_count();
     const int loss_count = options_.get_layout().get_loss_count();
@@ -283,6 +287,7 @@ class Scenario {
 
   std::uint64_t seed_;
   bool has_unchanged_pages_;
+  bool may_skip_holders_;
   Random random_;
   Coverage& coverage_;
   DiskArray disks_;

@@ -17,6 +17,7 @@ struct ScenarioOptions {
   int attempt_count = 10;
   SeededBug bug = SeededBug::kNone;
   bool has_unchanged_pages = false;  // see evolving_state.h
+  bool may_skip_holders = false;     // as if the state were large
 };
 
 // How often each kind of event has happened.

@@ -7,7 +7,8 @@ namespace libra::storage {
 void SimulatedAttempt::add_node(Disk& disk, const NodeOptions& options, AgentCache& cache,
                                 ArchiveExecutor* archive_executor) {
   Host& host = nodes_.emplace_back(*this, options.node_index);
-  host.node.emplace(Environment{disk, host, host, options, archive_executor}, cache);
+  const auto get_busy_percent = [this, &host] { return host.busy_percent.value_or(draw_below(pace_random_, 101)); };
+  host.node.emplace(Environment{disk, host, host, options, archive_executor, {}, get_busy_percent}, cache);
 }
 
 void SimulatedAttempt::fix_pace(int node_index, Pace pace) {

@@ -21,6 +21,8 @@ class SimulatedAttempt {
   void post_task(int node_index, std::function<void()> task) { post_event({node_index, node_index}, std::move(task)); }
   // From now on no pace changes by itself.
   void fix_pace(int node_index, Pace pace);
+  // By default each is drawn anew whenever the node is asked.
+  void fix_busy_percent(int node_index, int busy_percent) { nodes_[node_index].busy_percent = busy_percent; }
   // Returns false if no event is left.
   bool run_next_event();
 
@@ -49,6 +51,7 @@ class SimulatedAttempt {
     SimulatedAttempt& attempt;
     int node_index;
     Pace pace = Pace::kFullSpeed;
+    std::optional<int> busy_percent;
     std::set<int> peers;
     std::map<int, std::size_t> unwritten_byte_counts;  // of fragments, by holder
     std::optional<StorageNode> node;

@@ -41,6 +41,21 @@ TEST(StorageSimulation, KeepsThePromisesWithUnchangedPages) {
   }
 }
 
+TEST(StorageSimulation, KeepsThePromisesWithSkippedHolders) {
+  constexpr std::uint64_t kSeedCount = simulation::kIsSanitized ? 16 : 48;
+  Coverage coverage;
+  simulation::run_seeds(kSeedCount, [&](std::uint64_t seed) {
+    run_scenario({.seed = seed,
+                  .node_count = 9 + static_cast<int>(seed % 13),
+                  .has_unchanged_pages = seed % 8 == 0,
+                  .may_skip_holders = true},
+                 coverage);
+  });
+  if (read_seed_count() < kSeedCount) return;
+  for (int count = 0; count <= 2; ++count)
+    EXPECT_GT(coverage[format_text("recovery with skipped holders and {} lost disks", count)], 0) << count;
+}
+
 TEST(StorageSimulation, KeepsThePromisesOnAThousandNodes) {
   Coverage coverage;
   const std::uint64_t first_seed = simulation::read_setting("LIBRA_SIMULATION_FIRST_SEED", 1);

@@ -38,6 +38,17 @@ class TransferScenario {
       driver_->get_attempt().fix_pace(index, pace);
   }
 
+  // In the current attempt, whose saves are paced from now on.
+  void set_busy_nodes(const std::set<int>& node_indices) {
+    fix_paces(Pace::kLimited);
+    for (int index = 0; index < options_.placement.get_node_count(); ++index)
+      driver_->get_attempt().fix_busy_percent(index, node_indices.contains(index) ? 95 : 50);
+  }
+  // Call it before an attempt.
+  void allow_skipping_holders() { options_.max_unpaced_size = 0; }
+  // The disks are full for a fragment that has another holder than by default.
+  void refuse_moved_fragments() { refuses_moved_fragments_ = true; }
+
   void check_shards(std::int64_t step) {
     ASSERT_FALSE(driver_->get_failure());
     ASSERT_TRUE(driver_->has_ended());
@@ -75,12 +86,24 @@ class TransferScenario {
     const std::size_t offset = options_.directory.size() + 1;
     if (operation == DiskOperation::kWrite && path.find("fragment-") != std::string::npos)
       ++fragment_write_counts_[path.substr(offset, path.find('/', offset) - offset)];
+    if (refuses_moved_fragments_ && operation == DiskOperation::kCreate && is_moved_fragment(path))
+      throw_error(ErrorClass::kNoSpace, "cannot create {}", path);
     return true;
+  }
+
+  bool is_moved_fragment(const std::string& path) const {
+    const std::size_t offset = path.rfind('/') + 1;
+    const auto fragment = parse_fragment_name(path.substr(offset, path.rfind(kTemporarySuffix) - offset));
+    if (!fragment) return false;
+    const FileId& file = fragment->first;
+    const int holder = options_.get_layout().list_holders(file.rank / kRanksPerNode)[file.fragment_index];
+    return !path.starts_with(join_path(options_.directory, format_node_name(holder)) + '/');
   }
 
   Random random_;
   NodeOptions options_{"/shared", StartMode::kFresh, 7, 0, 0, Placement::create_even(1, 1), kBlockSize, 2 * kBlockSize};
   int shard_creation_count_ = 0;
+  bool refuses_moved_fragments_ = false;
   std::map<std::string, int> fragment_write_counts_;  // by node directory
   SimulatedDisk disk_{std::bind_front(&TransferScenario::count_operation, this)};
   std::optional<AttemptDriver> driver_;
@@ -133,6 +156,76 @@ TEST(TransferSimulation, PausedNodeGetsOnePiecePerSender) {
   driver.get_attempt().fix_pace(3, Pace::kLimited);
   driver.run_all_events();
   scenario.check_shards(10);
+}
+
+// The paused node is a data holder of some senders and the parity holder of one.
+TEST(TransferSimulation, PausedHolderDelaysNoOtherHolder) {
+  TransferScenario scenario(1, 10);
+  AttemptDriver& driver = scenario.start_attempt(1);
+  scenario.fix_paces(Pace::kLimited);
+  driver.get_attempt().fix_pace(3, Pace::kPaused);
+  driver.run_all_events();
+  const int early_write_count = scenario.get_fragment_write_count(4);
+  driver.get_attempt().fix_pace(3, Pace::kLimited);
+  driver.run_all_events();
+  const int own_stripe_count = static_cast<int>(
+      (driver.get_attempt().get_node(3).get_checkpoint()->get_digest({3 * kRanksPerNode, 0}).byte_count - 1) / kBlockSize + 1);
+  EXPECT_EQ(scenario.get_fragment_write_count(4), early_write_count + own_stripe_count);
+  for (const int lost_index : {0, 4}) scenario.empty_disk(lost_index);
+  scenario.start_attempt(0).run_all_events();
+  scenario.check_shards(10);
+}
+
+TEST(TransferSimulation, BusiestNodesHoldNoFragmentsAndAnyTwoDisksCanBeLost) {
+  for (int first_index = 0; first_index < 10; ++first_index) {
+    for (int second_index = first_index; second_index < 10; ++second_index) {
+      TransferScenario scenario(first_index, 10);
+      scenario.allow_skipping_holders();
+      AttemptDriver& driver = scenario.start_attempt(1);
+      scenario.set_busy_nodes({2, 7});
+      driver.run_all_events();
+      ASSERT_EQ(scenario.get_fragment_write_count(2) + scenario.get_fragment_write_count(7), 0);
+      AttemptDriver& restart = scenario.start_attempt(0);
+      restart.run_all_events();
+      ASSERT_FALSE(restart.has_repaired());
+      for (const int index : {first_index, second_index}) scenario.empty_disk(index);
+      scenario.start_attempt(0).run_all_events();
+      scenario.check_shards(10);
+    }
+  }
+}
+
+TEST(TransferSimulation, SaveWithoutSpaceForSkippedHoldersIsRepeatedWithAll) {
+  TransferScenario scenario(1, 10);
+  scenario.allow_skipping_holders();
+  scenario.refuse_moved_fragments();
+  AttemptDriver& driver = scenario.start_attempt(2);
+  scenario.set_busy_nodes({2});
+  driver.run_all_events();
+  scenario.check_shards(11);
+  EXPECT_EQ(driver.get_attempt().get_node(0).get_checkpoint()->version % (1ULL << 32), kRepetitionStride + 2);
+}
+
+TEST(TransferSimulation, AbandoningFailsOneSaveAtMost) {
+  int failure_count = 0;
+  simulation::run_seeds(kDefaultSeedCount, [&](std::uint64_t seed) {
+    TransferScenario scenario(seed, 12);
+    AttemptDriver& driver = scenario.start_attempt(3);
+    while (driver.get_confirmed_step() == 0) driver.run_next_event();
+    for (std::uint64_t count = seed % 40 * 200; count > 0 && driver.get_confirmed_step() == 10; --count)
+      driver.run_next_event();
+    StorageNode& node = driver.get_attempt().get_node(0);
+    if (node.get_checkpoint()->step != 10) return;
+    node.abandon_save();
+    driver.run_all_events();
+    ASSERT_TRUE(driver.has_ended());
+    ASSERT_EQ(driver.get_confirmed_step(), 12);
+    failure_count += driver.get_failure() ? 1 : 0;
+    scenario.empty_disk(5);
+    scenario.start_attempt(0).run_all_events();
+    scenario.check_shards(12);
+  });
+  EXPECT_GT(failure_count, 0);
 }
 
 TEST(TransferSimulation, RequestOnAnyNodeExpeditesExactlyOneSave) {

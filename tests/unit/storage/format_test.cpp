@@ -101,9 +101,23 @@ TEST(CommitRecord, ReadsFormatVersionFour) {
   auto record = create_example<CommitRecord>();
   record.layering = {};
   record.is_image = true;
-  Bytes body = encode(record);
-  body.resize(body.size() - encode(record.layering).size());
+  std::map<int, std::tuple<Generation, std::uint32_t, std::vector<std::uint64_t>, std::vector<std::uint64_t>>> sets;
+  for (const auto& [rank, set] : record.fragment_sets)
+    sets[rank] = {set.generation, set.data_count, set.encoded_sizes, set.checksums};
+  const Bytes body = encode(std::tie(record.series, record.version, record.job_id, record.step, record.block_size,
+                                     record.mapping_rank_counts, record.shards, record.unix_time_s, record.command,
+                                     record.revision, sets, record.ancestors, record.argument_targets, record.is_image));
   EXPECT_EQ(encode(decode_record<CommitRecord>({4, body}, kPath)), encode(record));
+}
+
+TEST(CommitRecord, RejectsTwoFragmentsOnOneHolder) {
+  auto record = create_example<CommitRecord>();
+  record.fragment_sets.at(2).holder_positions = {3, 0, 1};
+  record.check_fields();
+  for (const HolderPositions& positions : {HolderPositions{3, 0, 3}, HolderPositions{3, 0}}) {
+    record.fragment_sets.at(2).holder_positions = positions;
+    EXPECT_THROW(record.check_fields(), Error);
+  }
 }
 
 TEST(CommitRecord, FindsOnlyTheFilesOfItsBaseLayers) {

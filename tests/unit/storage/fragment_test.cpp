@@ -28,23 +28,23 @@ struct EncodedNode {
     const int data_count = static_cast<int>(draw_integer(1, 8));
     fragments.resize(data_count + draw_integer(0, 4));
     checkpoint.block_size = draw_integer(0, 1) == 0 ? draw_integer(1, 64) : 16 * kKiB;
-    FragmentEncoder encoder(data_count, static_cast<int>(fragments.size()), checkpoint.block_size,
+    encoder.emplace(data_count, static_cast<int>(fragments.size()), checkpoint.block_size,
                             [&](int index, ByteView piece) { codec::write_bytes(fragments[index], piece); });
     for (std::int64_t count = draw_integer(1, 4); count > 0; --count) {
       shards.push_back(draw_shard(12 * checkpoint.block_size));
-      append_shard(encoder, shards.back());
+      append_shard(shards.back());
     }
     checkpoint.mapping_rank_counts = {checkpoint.get_rank_count()};
-    checkpoint.fragment_sets[0] = encoder.finish(1);
+    checkpoint.fragment_sets[0] = encoder->finish(1);
     checkpoint.check_fields();
   }
 
-  void append_shard(FragmentEncoder& encoder, ByteView shard) {
+  void append_shard(ByteView shard) {
     ShardDigest& digest = checkpoint.shards.emplace_back();
-    encoder.begin_shard();
+    encoder->begin_shard();
     do {
       const ByteView block = codec::read_bytes(shard, std::min<std::size_t>(shard.size(), checkpoint.block_size));
-      encoder.append_block(block, true);
+      encoder->append_block(block, draw_integer(0, 7) > 0);
       if (!block.empty()) digest.append_block(block);
     } while (!shard.empty());
   }
@@ -72,6 +72,17 @@ struct EncodedNode {
     return shard;
   }
 
+  Bytes recompute_fragment(int fragment_index) {
+    const auto load_block = [this](int rank, std::uint64_t block_index) {
+      const ByteView bytes = ByteView(shards[rank]).subspan(block_index * checkpoint.block_size);
+      return bytes.first(std::min<std::size_t>(bytes.size(), checkpoint.block_size));
+    };
+    Bytes fragment;
+    for (std::size_t index = 0; index < encoder->get_stripe_count(); ++index)
+      codec::write_bytes(fragment, encoder->recompute_piece(fragment_index, index, load_block));
+    return fragment;
+  }
+
   // The shard is either exact or rejected. Returns whether it was rejected.
   bool is_rejected(int rank, const std::vector<FileId>& files) const {
     try {
@@ -85,6 +96,7 @@ struct EncodedNode {
   CommitRecord checkpoint;
   std::vector<Bytes> shards;
   std::vector<Bytes> fragments;
+  std::optional<FragmentEncoder> encoder;
 };
 
 TEST(Fragments, AnyDataCountOfThemRestoreEveryShard) {
@@ -99,6 +111,26 @@ TEST(Fragments, AnyDataCountOfThemRestoreEveryShard) {
     }
   });
   EXPECT_GT(compressed_count, 50);
+}
+
+TEST(Fragments, RecomputedPiecesEqualTheEmittedOnes) {
+  check_property(300, [&] {
+    EncodedNode node;
+    for (int index = 0; index < std::ssize(node.fragments); ++index)
+      RC_ASSERT(node.recompute_fragment(index) == node.fragments[index]);
+  });
+}
+
+TEST(Fragments, RecomputingFromAChangedShardFails) {
+  check_property(300, [&] {
+    EncodedNode node;
+    if (node.shards[0].empty()) return;
+    node.shards[0][draw_integer(0, std::ssize(node.shards[0]) - 1)] ^= std::byte{1};
+    const auto recompute_all = [&] {
+      for (int index = 0; index < std::ssize(node.fragments); ++index) node.recompute_fragment(index);
+    };
+    RC_ASSERT_THROWS_AS(recompute_all(), Error);
+  });
 }
 
 TEST(Fragments, DamagedBytesNeverGiveAnotherShard) {

@@ -21,7 +21,7 @@ Pace record_samples(PacingPolicy& policy, bool has_idle_core, Duration duration)
 
 TEST(PacingPolicyTest, DurationGrowsWithTheStateUpToItsLimit) {
   EXPECT_EQ(compute_pacing_duration(16 * kMiB, 70s), 0s);
-  EXPECT_EQ(compute_pacing_duration(16 * kMiB + 150'000'000, 70s), 10s);
+  EXPECT_EQ(compute_pacing_duration(16 * kMiB + 130'000'000, 70s), 10s);
   EXPECT_EQ(compute_pacing_duration(6600 * kMiB, 70s), 70s);
   EXPECT_EQ(compute_pacing_duration(6600 * kMiB, 0s), 0s);
 }

@@ -1,0 +1,59 @@
+#include "storage/holder_selection.h"
+
+#include <algorithm>
+#include <numeric>
+
+namespace libra::storage {
+namespace {
+
+// A shorter code costs the other nodes more than the skipped ones gain.
+constexpr int kMinDataCount = 6;
+// A node with less load has enough idle time, and a smaller difference from the median is noise.
+constexpr int kMinBusyPercent = 60;
+constexpr int kMinExcessPercent = 5;
+
+}  // namespace
+
+// The sender counts among the busiest, so that all senders of a group skip the same nodes.
+HolderPositions select_holder_positions(int own_busy_percent, const std::vector<int>& busy_percents, int data_count) {
+  if (data_count <= kMinDataCount) return {};
+  std::vector<int> descending_percents = busy_percents;
+  descending_percents.push_back(own_busy_percent);
+  std::ranges::sort(descending_percents, std::greater());
+  const int threshold = std::max({kMinBusyPercent, descending_percents[data_count - kMinDataCount] + 1,
+                                  descending_percents[descending_percents.size() / 2] + kMinExcessPercent});
+  HolderPositions positions(busy_percents.size());
+  std::iota(positions.begin(), positions.end(), 0);
+  if (std::erase_if(positions, [&](int position) { return busy_percents[position] >= threshold; }) == 0) return {};
+  // The least busy ones get the parity, which is the most expensive to recompute for a holder that lags.
+  std::ranges::stable_sort(positions, std::greater(), [&](int position) { return busy_percents[position]; });
+  return positions;
+}
+
+HolderSelector::HolderSelector(const Environment& environment)
+    : environment_(environment),
+      holders_(environment.options.get_layout().list_holders(environment.options.node_index)),
+      is_enabled_(!holders_.empty() &&
+                  environment.options.get_layout().get_data_count(environment.options.node_index) > kMinDataCount) {}
+
+void HolderSelector::select_holders(PositionHandler handler) {
+  if (!is_enabled_) return handler({});
+  handler_ = std::move(handler);
+  for (const int holder : holders_) send_to_peer(environment_.network, holder, LoadRequest());
+}
+
+void HolderSelector::handle_request(int source) const {
+  send_to_peer(environment_.network, source, LoadReply{environment_.get_busy_percent()});
+}
+
+void HolderSelector::handle_reply(int source, const LoadReply& reply) {
+  busy_percents_[source] = reply.busy_percent;
+  if (busy_percents_.size() < holders_.size()) return;
+  std::vector<int> busy_percents;
+  for (const int holder : holders_) busy_percents.push_back(busy_percents_.at(holder));
+  busy_percents_.clear();
+  const int data_count = environment_.options.get_layout().get_data_count(environment_.options.node_index);
+  std::exchange(handler_, nullptr)(select_holder_positions(environment_.get_busy_percent(), busy_percents, data_count));
+}
+
+}  // namespace libra::storage
