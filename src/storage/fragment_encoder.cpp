@@ -95,10 +95,12 @@ ByteView FragmentEncoder::recompute_stream_range(std::uint64_t offset, std::size
   auto block = std::prev(std::ranges::upper_bound(blocks_, offset, {}, &BlockEntry::stream_offset));
   std::uint64_t skipped_count = offset - block->stream_offset;
   for (; block != blocks_.end() && recomputed_bytes_.size() < byte_count; ++block) {
-    stream_.encode_block(load_block(block->shard_index, block->block_index), block->should_compress, [&](ByteView bytes) {
-      skipped_count -= codec::read_bytes(bytes, std::min(skipped_count, bytes.size())).size();
-      codec::write_bytes(recomputed_bytes_, bytes.first(std::min(bytes.size(), byte_count - recomputed_bytes_.size())));
-    });
+    stream_.encode_block(
+        load_block(block->shard_index, block->block_index), block->should_compress, [&](ByteView bytes) {
+          skipped_count -= codec::read_bytes(bytes, std::min(skipped_count, bytes.size())).size();
+          codec::write_bytes(recomputed_bytes_,
+                             bytes.first(std::min(bytes.size(), byte_count - recomputed_bytes_.size())));
+        });
   }
   recomputed_bytes_.resize(byte_count);
   return recomputed_bytes_;

@@ -1,6 +1,7 @@
 // Sends the fragments of this node's shards to their holders and, in a save, writes the shards to this node's disk. One
 // pass over the shards does both, at the speed of the slowest holder that is not paused. A paused holder lags behind
-// that pass, and its pieces are recomputed when it continues. So the memory is constant, and no holder waits for another.
+// that pass, and its pieces are recomputed when it continues. So the memory is constant, and no holder waits for
+// another.
 #pragma once
 
 #include "storage/batch_writer.h"
@@ -70,7 +71,7 @@ class FragmentSender {
   std::vector<int> holders_;               // by fragment index; empty without an encoder
   std::vector<std::size_t> piece_counts_;  // of the pieces that have been sent, by fragment index
   int shard_index_ = 0;
-  std::optional<BlockReader> reader_;  // of shard_index_
+  std::optional<BlockReader> reader_;                                // of shard_index_
   std::optional<std::pair<int, BlockReader>> recomputation_reader_;  // with its shard index
   std::optional<FragmentEncoder> encoder_;
   TimePoint start_time_;

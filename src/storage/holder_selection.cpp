@@ -49,8 +49,8 @@ void HolderSelector::handle_request(int source) const {
 void HolderSelector::handle_reply(int source, const LoadReply& reply) {
   busy_percents_[source] = reply.busy_percent;
   if (busy_percents_.size() < holders_.size()) return;
-  std::vector<int> busy_percents;
-  for (const int holder : holders_) busy_percents.push_back(busy_percents_.at(holder));
+  std::vector<int> busy_percents(holders_.size());
+  std::ranges::transform(holders_, busy_percents.begin(), [this](int holder) { return busy_percents_.at(holder); });
   busy_percents_.clear();
   const int data_count = environment_.options.get_layout().get_data_count(environment_.options.node_index);
   std::exchange(handler_, nullptr)(select_holder_positions(environment_.get_busy_percent(), busy_percents, data_count));

@@ -159,8 +159,12 @@ void LayerWriter::send_layers(std::optional<int> new_base) {
 }
 
 void LayerWriter::send_layer(int layer, const std::vector<FilePart>& files, Continuation continuation) {
-  ShardBatch batch{
-      .version = save_.version, .block_size = options_.block_size, .should_write_shards = true, .layer = layer, .holder_positions = holder_positions_, .check_is_needed = [this] { check_is_not_abandoned(); }};
+  ShardBatch batch{.version = save_.version,
+                   .block_size = options_.block_size,
+                   .should_write_shards = true,
+                   .layer = layer,
+                   .holder_positions = holder_positions_,
+                   .check_is_needed = [this] { check_is_not_abandoned(); }};
   for (const FilePart& file : files)
     batch.shards.emplace_back([this, file] { return BlockReader(file.file, file.byte_count, options_.block_size); });
   sender_.start_batch(std::move(batch), [this, layer, continuation = std::move(continuation)](BatchReport report) {

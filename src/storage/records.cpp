@@ -25,9 +25,10 @@ bool has_distinct_holders(const FragmentSet& set) {
 }
 
 bool is_valid_set(const FragmentSet& set) {
-  return has_distinct_holders(set) && 0 < set.data_count && set.data_count <= set.checksums.size() && set.checksums.size() <= kMaxFragmentCount &&
-         !set.encoded_sizes.empty() && set.encoded_sizes.size() <= kMaxSetRankCount &&
-         std::ranges::min(set.encoded_sizes) > 0 && std::ranges::max(set.encoded_sizes) <= kMaxEncodedSize;
+  return has_distinct_holders(set) && 0 < set.data_count && set.data_count <= set.checksums.size() &&
+         set.checksums.size() <= kMaxFragmentCount && !set.encoded_sizes.empty() &&
+         set.encoded_sizes.size() <= kMaxSetRankCount && std::ranges::min(set.encoded_sizes) > 0 &&
+         std::ranges::max(set.encoded_sizes) <= kMaxEncodedSize;
 }
 
 void check_fragment_sets(const FragmentSets& sets, int rank_count) {
@@ -105,16 +106,15 @@ CommitRecord CommitRecord::decode_version_1(ByteView body) {
   return record;
 }
 
-CommitRecord CommitRecord::decode_version_2(ByteView body) {
-  return decode_without_holder_positions(body);
-}
+CommitRecord CommitRecord::decode_version_2(ByteView body) { return decode_without_holder_positions(body); }
 
 CommitRecord CommitRecord::decode_version_3(ByteView body) {
   return decode_without_holder_positions(body, &CommitRecord::ancestors, &CommitRecord::argument_targets);
 }
 
 CommitRecord CommitRecord::decode_version_4(ByteView body) {
-  return decode_without_holder_positions(body, &CommitRecord::ancestors, &CommitRecord::argument_targets, &CommitRecord::is_image);
+  return decode_without_holder_positions(body, &CommitRecord::ancestors, &CommitRecord::argument_targets,
+                                         &CommitRecord::is_image);
 }
 
 void CommitRecord::check_fields() const {

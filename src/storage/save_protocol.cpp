@@ -28,7 +28,7 @@ void merge(RevocationReport& report, RevocationReport other) {
   report.has_void_range |= other.has_void_range;
 }
 
-void SaveProtocol::start(std::vector<RankShard> shards, VerdictHandler handler, Precondition precondition) {
+void SaveProtocol::start(const std::vector<RankShard>& shards, VerdictHandler handler, Precondition precondition) {
   precondition_ = std::move(precondition);
   store_shards(shards, [this, shards, handler = std::move(handler)](const SaveVerdict& verdict) {
     const bool lacks_space = verdict.failure && verdict.failure->error_class == ErrorClass::kNoSpace &&

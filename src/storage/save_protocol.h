@@ -61,7 +61,7 @@ class SaveProtocol {
   explicit SaveProtocol(ProtocolContext& context) : context_(context), options_(context.environment.options) {}
 
   // `shards` has this node's ranks in order. Every node calls it, after the recovery or the previous verdict.
-  void start(std::vector<RankShard> shards, VerdictHandler handler, Precondition precondition);
+  void start(const std::vector<RankShard>& shards, VerdictHandler handler, Precondition precondition);
   std::uint32_t get_last_save_number() const { return get_save_number(sequence_); }
   // Of all ranks, for the last save that was committed.
   const SaveVote& get_vote() const { return vote_; }
@@ -83,7 +83,7 @@ class SaveProtocol {
   ProtocolContext& context_;
   const NodeOptions& options_;
   std::uint32_t sequence_ = 0;
-  bool needs_void_range_ = false;  // this node could not record the last revocation
+  bool needs_void_range_ = false;     // this node could not record the last revocation
   bool has_skipped_holders_ = false;  // in the last save, on any node
   VerdictHandler handler_;
   Precondition precondition_;

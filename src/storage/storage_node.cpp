@@ -19,7 +19,7 @@ void StorageNode::start_save(std::vector<RankShard> shards, SaveProtocol::Verdic
     handler(verdict);
     if (!verdict.failure) archive_.handle_confirmation();
   };
-  if (!is_repairing_) return save_.start(std::move(shards), std::move(handler), std::move(precondition));
+  if (!is_repairing_) return save_.start(shards, std::move(handler), std::move(precondition));
   delayed_save_ = [this, shards = std::move(shards), handler = std::move(handler), precondition] {
     save_.start(shards, handler, precondition);
   };

@@ -22,7 +22,7 @@ class CheckpointAttempt {
     storage::ArchiveExecutor* archive_executor = nullptr;
     storage::AdoptionChecks adoption_checks;
     std::function<int()> get_busy_percent;  // as in Environment
-    double memory_share = 1;  // as in CaptureFiles
+    double memory_share = 1;                // as in CaptureFiles
     std::shared_ptr<CaptureState> captures;
     bool has_several_hosts = false;
     bool is_move = false;  // the ranks do not start from the checkpoint

@@ -71,14 +71,16 @@ void SavePacer::sample_ranks() {
 void SavePacer::sample_load(Duration interval) {
   if (segments_.are_ranks_frozen()) return;
   const auto busy_count = std::ranges::count(load_sampler_.sample_ranks(interval), false, &RankSample::is_waiting);
-  busy_share_ += ((busy_count >= count_cores() ? 1 : 0) - busy_share_) * convert_to_seconds(interval) / kLoadTimeConstantS;
+  busy_share_ +=
+      ((busy_count >= count_cores() ? 1 : 0) - busy_share_) * convert_to_seconds(interval) / kLoadTimeConstantS;
   service_->set_busy_percent(was_last_transfer_awaited_ ? 0 : static_cast<int>(100 * busy_share_));
 }
 
 // Nodes that share a host share its cores in proportion to their ranks.
 int SavePacer::count_cores() const {
   const int host_core_count = segments_.get_nodes().front().get_host_policy().waiting.usable_core_count;
-  return std::max(1, host_core_count * segments_.get_local_rank_count() / segments_.get_configuration().host_rank_count);
+  return std::max(1,
+                  host_core_count * segments_.get_local_rank_count() / segments_.get_configuration().host_rank_count);
 }
 
 bool SavePacer::has_idle_core(Duration interval) {

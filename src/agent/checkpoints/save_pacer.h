@@ -1,5 +1,5 @@
-// Samples the ranks, and tells the storage thread their recent load and, during a save or a repair, when a core is idle.
-// It runs on the control thread; storage/pacing_policy.h has the rules.
+// Samples the ranks, and tells the storage thread their recent load and, during a save or a repair, when a core is
+// idle. It runs on the control thread; storage/pacing_policy.h has the rules.
 #pragma once
 
 #include "agent/checkpoints/checkpoint_service.h"

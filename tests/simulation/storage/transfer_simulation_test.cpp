@@ -169,7 +169,9 @@ TEST(TransferSimulation, PausedHolderDelaysNoOtherHolder) {
   driver.get_attempt().fix_pace(3, Pace::kLimited);
   driver.run_all_events();
   const int own_stripe_count = static_cast<int>(
-      (driver.get_attempt().get_node(3).get_checkpoint()->get_digest({3 * kRanksPerNode, 0}).byte_count - 1) / kBlockSize + 1);
+      (driver.get_attempt().get_node(3).get_checkpoint()->get_digest({3 * kRanksPerNode, 0}).byte_count - 1) /
+          kBlockSize +
+      1);
   EXPECT_EQ(scenario.get_fragment_write_count(4), early_write_count + own_stripe_count);
   for (const int lost_index : {0, 4}) scenario.empty_disk(lost_index);
   scenario.start_attempt(0).run_all_events();

@@ -104,9 +104,10 @@ TEST(CommitRecord, ReadsFormatVersionFour) {
   std::map<int, std::tuple<Generation, std::uint32_t, std::vector<std::uint64_t>, std::vector<std::uint64_t>>> sets;
   for (const auto& [rank, set] : record.fragment_sets)
     sets[rank] = {set.generation, set.data_count, set.encoded_sizes, set.checksums};
-  const Bytes body = encode(std::tie(record.series, record.version, record.job_id, record.step, record.block_size,
-                                     record.mapping_rank_counts, record.shards, record.unix_time_s, record.command,
-                                     record.revision, sets, record.ancestors, record.argument_targets, record.is_image));
+  const Bytes body =
+      encode(std::tie(record.series, record.version, record.job_id, record.step, record.block_size,
+                      record.mapping_rank_counts, record.shards, record.unix_time_s, record.command, record.revision,
+                      sets, record.ancestors, record.argument_targets, record.is_image));
   EXPECT_EQ(encode(decode_record<CommitRecord>({4, body}, kPath)), encode(record));
 }
 

@@ -29,7 +29,7 @@ struct EncodedNode {
     fragments.resize(data_count + draw_integer(0, 4));
     checkpoint.block_size = draw_integer(0, 1) == 0 ? draw_integer(1, 64) : 16 * kKiB;
     encoder.emplace(data_count, static_cast<int>(fragments.size()), checkpoint.block_size,
-                            [&](int index, ByteView piece) { codec::write_bytes(fragments[index], piece); });
+                    [&](int index, ByteView piece) { codec::write_bytes(fragments[index], piece); });
     for (std::int64_t count = draw_integer(1, 4); count > 0; --count) {
       shards.push_back(draw_shard(12 * checkpoint.block_size));
       append_shard(shards.back());
