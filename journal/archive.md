@@ -52,6 +52,18 @@ checkpoints on disks that return. The job skips 100,000 generations.
 
 If A is full and cannot take the record of a rollback, the commit records of the later checkpoints are deleted there.
 
+## Files that two checkpoints share
+
+With layers, each copy first linked to the unchanged files of the copy before. The archive has no fragments, so one damaged file then lost both kept checkpoints.
+
+| Option | Verdict |
+|---|---|
+| No links | Safe, but every copy writes the whole state and its unused bytes |
+| Fragments in the archive | Would repair the last checkpoint too, but a shared file system loses files by purges and mistakes as much as by damaged blocks, and the tool and the fetch would need a decoder |
+| Link to the copy that this one replaces (chosen) | Even and odd copies form two chains. From the third copy on, a half-constant state still writes half; the cost is one more whole copy per attempt |
+
+Before the change, the new check in the simulation and the test with a damaged base both failed.
+
 ## The simulation
 
 Its first model expected `--resume-from` to work for the step before the last, always. After a rollback that step has

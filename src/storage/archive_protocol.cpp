@@ -86,12 +86,20 @@ void ArchiveProtocol::prepare_copy(const Selection& selection) {
            });
 }
 
+// The copy that the commit of this one deletes. Copies thus form two alternating chains, which share no file. A second
+// save of one step would delete the last copy instead; see select_previous_checkpoint.
+std::optional<CommitRecord> ArchiveProtocol::select_link_source() const {
+  if (recent_copies_.size() < 2 || recent_copies_.back().step == selection_.checkpoint->step) return std::nullopt;
+  return recent_copies_.front();
+}
+
 void ArchiveProtocol::copy_shards(ShardFiles shards) {
-  auto task = [attempt = context_.store.get_attempt(), checkpoint = *selection_.checkpoint, previous = last_copy_,
-               directory = options_.get_node_directory(), node_index = options_.node_index,
-               shards = std::move(shards)](ArchiveStore& store) mutable {
+  auto task = [attempt = context_.store.get_attempt(), checkpoint = *selection_.checkpoint,
+               link_source = select_link_source(), directory = options_.get_node_directory(),
+               node_index = options_.node_index, shards = std::move(shards)](ArchiveStore& store) mutable {
     if (checkpoint.is_image && node_index != 0) store.store_program_files(attempt, directory, node_index);
-    for (auto& [shard, contents] : shards) store.store_shard(attempt, checkpoint, shard, std::move(contents), previous);
+    for (auto& [shard, contents] : shards)
+      store.store_shard(attempt, checkpoint, shard, std::move(contents), link_source);
   };
   run_step(std::move(task), std::nullopt, std::bind_front(&ArchiveProtocol::commit_copy, this));
 }
@@ -149,7 +157,9 @@ void ArchiveProtocol::end_copy(const Outcome& failure) {
   }
   if (failure) handlers_.on_copy_failed(*failure);
   archived_version_ = failure ? 0 : get_version(selection_.checkpoint);
-  if (!failure) last_copy_ = selection_.checkpoint;
+  // A failed copy may have been committed all the same.
+  failure ? recent_copies_.clear() : recent_copies_.push_back(*selection_.checkpoint);
+  if (recent_copies_.size() > 2) recent_copies_.pop_front();
   is_idle_ = true;
   select_if_ready();
 }

@@ -8,8 +8,11 @@
 //   5. Seal, if the job has ended on every node: the nodes record the archive in D, and then node 0 writes the seal.
 //
 // Invariants: a commit record exists only while all its shards do. A seal is written only once no attempt can follow.
+// The two kept checkpoints share no file, because the archive has no other redundancy.
 // Cost per checkpoint: one read of the node's state, one write of its new files, and O(ranks) bytes per tree edge.
 #pragma once
+
+#include <deque>
 
 #include "storage/protocol_context.h"
 
@@ -65,6 +68,7 @@ class ArchiveProtocol {
 
   void select_if_ready();
   void prepare_copy(const Selection& selection);
+  std::optional<CommitRecord> select_link_source() const;
   void copy_shards(ShardFiles shards);
   void commit_copy(const Outcome& copy_failure);
   void write_seal(const Outcome& record_failure);
@@ -82,7 +86,7 @@ class ArchiveProtocol {
   Version finished_version_ = 0;
   Selection selection_;
   Version archived_version_ = 0;
-  std::optional<CommitRecord> last_copy_;  // of this attempt; the next copy can link to its files
+  std::deque<CommitRecord> recent_copies_;  // the last two of this attempt, oldest first, with no failure since
   StepStatus step_status_;
   Continuation continuation_;  // empty outside a step
   bool is_in_round_ = false;

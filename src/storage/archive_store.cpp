@@ -171,8 +171,8 @@ void ArchiveStore::fetch_shard(const CommitRecord& checkpoint, const FileId& sha
 
 void ArchiveStore::store_shard(const AttemptRecord& attempt, const CommitRecord& checkpoint, const FileId& shard,
                                std::shared_ptr<const ReadableFile> contents,
-                               const std::optional<CommitRecord>& previous) {
-  if (is_intact(checkpoint, shard) || (previous && link_shard(attempt, checkpoint, shard, *previous))) return;
+                               const std::optional<CommitRecord>& link_source) {
+  if (is_intact(checkpoint, shard) || (link_source && link_shard(attempt, checkpoint, shard, *link_source))) return;
   on_progress_();
   copy_shard({std::move(contents), checkpoint.get_digest(shard), checkpoint.block_size},
              checkpoint.get_file_name(shard), create_attempt_directory(attempt),
@@ -189,20 +189,20 @@ bool ArchiveStore::is_intact(const CommitRecord& checkpoint, const FileId& shard
 
 // The archive has no redundancy, so it reads the earlier file before another checkpoint depends on that.
 bool ArchiveStore::link_shard(const AttemptRecord& attempt, const CommitRecord& checkpoint, const FileId& shard,
-                              const CommitRecord& previous) {
+                              const CommitRecord& link_source) {
   if (shard.layer == kTopLayer) return false;
-  const std::vector<FileId> candidates = previous.list_shard_files(shard.rank);
+  const std::vector<FileId> candidates = link_source.list_shard_files(shard.rank);
   const auto source = std::ranges::find(candidates, checkpoint.get_digest(shard),
-                                        std::bind_front(&CommitRecord::get_digest, &previous));
-  if (source == candidates.end() || !is_intact(previous, *source)) return false;
+                                        std::bind_front(&CommitRecord::get_digest, &link_source));
+  if (source == candidates.end() || !is_intact(link_source, *source)) return false;
   const std::string name = checkpoint.get_file_name(shard);
   return !capture_failure([&] {
     const std::string temporary_path =
         join_path(create_attempt_directory(attempt), kLinkPrefix + name + kTemporarySuffix);
     disk_.remove_path(temporary_path);
-    disk_.link_file(
-        join_path(get_checkpoint_path(directory_, previous.series, previous.version), previous.get_file_name(*source)),
-        temporary_path);
+    disk_.link_file(join_path(get_checkpoint_path(directory_, link_source.series, link_source.version),
+                              link_source.get_file_name(*source)),
+                    temporary_path);
     publish_file(temporary_path, get_checkpoint_path(directory_, checkpoint.series, checkpoint.version), name);
   });
 }

@@ -40,9 +40,9 @@ class ArchiveStore {
   // Copies the program files of the directory of node `node_index` that the archive lacks.
   void store_program_files(const AttemptRecord& attempt, const std::string& node_directory, int node_index);
 
-  // Does nothing if the archive has an intact copy. It links to an equal, intact file of `previous` if it can.
+  // Does nothing if the archive has an intact copy. It links to an equal, intact file of `link_source` if it can.
   void store_shard(const AttemptRecord& attempt, const CommitRecord& checkpoint, const FileId& shard,
-                   std::shared_ptr<const ReadableFile> contents, const std::optional<CommitRecord>& previous);
+                   std::shared_ptr<const ReadableFile> contents, const std::optional<CommitRecord>& link_source);
 
   // One node calls the remaining methods, while no node stores a shard.
   // Throws if another job has discarded or continued the series in this archive.
@@ -75,7 +75,7 @@ class ArchiveStore {
   void create_directory(const std::string& path);
   bool is_intact(const CommitRecord& checkpoint, const FileId& shard);
   bool link_shard(const AttemptRecord& attempt, const CommitRecord& checkpoint, const FileId& shard,
-                  const CommitRecord& previous);
+                  const CommitRecord& link_source);
   void copy_shard(BlockReader reader, const std::string& name, const std::string& temporary_directory,
                   const std::string& destination);
   void write_record(const AttemptRecord& attempt, ByteView record, const std::string& destination,

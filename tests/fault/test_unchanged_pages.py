@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import os
 import random
 import shutil
 from pathlib import Path
@@ -51,17 +52,41 @@ def resume_to_end(forecast: ImageJob, *options, **model_options) -> None:
     assert "started at step 0" not in forecast.finish().stdout
 
 
+def archive_next_step(forecast: ImageJob, archive: Path, sequence: int) -> dict[int, int]:
+    save_next_step(forecast)
+    wait_until(lambda: list(archive.glob(f"*/*/checkpoint-1-{sequence}/commit")), f"copy {sequence}")
+    return list_sizes_by_inode(archive, f"checkpoint-1-{sequence}")
+
+
 @needs_images
-def test_second_image_of_a_half_constant_state_stores_about_half(image_job, tmp_path):
-    start_model(image_job, "--archive-dir", tmp_path / "archive", mebibytes=16, interval_s=1000)
-    save_next_step(image_job)
-    wait_until(lambda: list(tmp_path.glob("archive/*/*/checkpoint-1-1/commit")), "the first copy")
-    save_next_step(image_job)
-    wait_until(lambda: list(tmp_path.glob("archive/*/*/checkpoint-1-2/commit")), "the second copy")
-    for directory in (image_job.checkpoint_directory, tmp_path / "archive"):
-        assert 0.4 < count_new_bytes(directory, 2) / count_new_bytes(directory, 1) < 0.55
-    assert count_new_bytes(tmp_path / "archive", 1) < 1.1 * RANK_COUNT * 16 * MEBIBYTE + RANK_COUNT * MEBIBYTE
+def test_later_images_of_a_half_constant_state_store_about_half(image_job, tmp_path):
+    archive, directory = tmp_path / "archive", image_job.checkpoint_directory
+    start_model(image_job, "--archive-dir", archive, mebibytes=16, interval_s=1000)
+    first_sizes = archive_next_step(image_job, archive, 1)
+    # The extra names keep the inode numbers from being reused.
+    shutil.copytree(next(archive.glob("*/*/checkpoint-1-1")), tmp_path / "links", copy_function=os.link)
+    archive_next_step(image_job, archive, 2)
+    assert 0.4 < count_new_bytes(directory, 2) / count_new_bytes(directory, 1) < 0.55
+    third_sizes = archive_next_step(image_job, archive, 3)
+    new_byte_count = sum(size for inode, size in third_sizes.items() if inode not in first_sizes)
+    assert 0.4 < new_byte_count / sum(first_sizes.values()) < 0.55
+    assert sum(first_sizes.values()) < 1.1 * RANK_COUNT * 16 * MEBIBYTE + RANK_COUNT * MEBIBYTE
     image_job.finish()
+
+
+@each_mode
+def test_a_damaged_base_in_the_archive_leaves_the_other_checkpoint(image_job, features, tmp_path):
+    archive = tmp_path / "archive"
+    start_model(image_job, "--archive-dir", archive, features=features)
+    wait_until(lambda: len(list(archive.glob("*/*/checkpoint-*/commit"))) >= 2, "two copies")
+    stop_with_base_layers(image_job)
+    shutil.rmtree(image_job.checkpoint_directory)
+    (base,) = archive.glob(f"*/*/{find_last_checkpoint_name(archive)}/base-1-rank-2")
+    with base.open("r+b") as file:
+        file.seek(MEBIBYTE)
+        file.write(b"damage")
+    resume_to_end(image_job, "--archive-dir", archive, "--allow-older-checkpoint", features=features)
+    assert "warning: going back" in image_job.job.read_stderr()
 
 
 @each_mode

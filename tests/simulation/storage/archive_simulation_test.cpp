@@ -29,6 +29,7 @@ class ArchiveScenario final : private ArchiveExecutor {
     for (int index = 0; index < kJobCount && !is_lost_; ++index) {
       run_job();
       disk_.lose_power(random_);
+      check_kept_checkpoints_share_no_file();
       if (steps_.empty() || draw(4) != 0) continue;
       disk_.restore_snapshot("local", std::make_shared<Inode>(Inode{.is_directory = true}));
       is_wiped_ = true;
@@ -125,6 +126,27 @@ class ArchiveScenario final : private ArchiveExecutor {
     is_sealed_ = !final_outcomes_.front();
     check_promise(is_sealed_ || is_full, "the last copy failed: {}", is_sealed_ ? "" : final_outcomes_.front()->text);
     ++coverage_[is_sealed_ ? "seal" : "failed last copy"];
+  }
+
+  void check_kept_checkpoints_share_no_file() {
+    const Inventory inventory = ArchiveStore(disk_, kArchiveDirectory, [] {}).scan_records();
+    for (const auto& [id, series] : inventory.series) {
+      const Version last_version = series.get_last_version();
+      const auto previous =
+          last_version != 0 ? series.find_previous_checkpoint(series.commits.at(last_version)) : std::nullopt;
+      if (!previous) continue;
+      std::set<std::shared_ptr<Inode>> last_inodes = list_archived_inodes(id, last_version);
+      std::set<std::shared_ptr<Inode>> previous_inodes = list_archived_inodes(id, previous->version);
+      last_inodes.merge(previous_inodes);
+      check_promise(previous_inodes.empty(), "step {} shares a file with the next checkpoint", previous->step);
+    }
+  }
+
+  std::set<std::shared_ptr<Inode>> list_archived_inodes(SeriesId series, Version version) {
+    const std::string path = get_checkpoint_path(join_path(kArchiveDirectory, kArchiveName), series, version);
+    std::set<std::shared_ptr<Inode>> inodes;
+    for (const std::string& name : disk_.list_directory(path)) inodes.insert(disk_.get_inode(join_path(path, name)));
+    return inodes;
   }
 
   bool has_unconfirmed_save() const { return !steps_.empty() && *allowed_steps_.rbegin() > *steps_.rbegin(); }

@@ -48,6 +48,7 @@ class SimulatedDisk final : public Disk {
   std::int64_t read_modification_time(const std::string& path) override { return get_inode(path)->modification_time; }
   void remove_path(const std::string& path) override;
 
+  std::shared_ptr<Inode> get_inode(const std::string& path) const;
   bool is_corrupted(const std::string& path) const { return get_inode(path)->is_corrupted; }
 
   void lose_power(Random& random);
@@ -59,7 +60,6 @@ class SimulatedDisk final : public Disk {
 
  private:
   std::shared_ptr<Inode> find_inode(const std::string& path) const;
-  std::shared_ptr<Inode> get_inode(const std::string& path) const;
   Inode::Entries& get_parent_entries(const std::string& path) const;
 
   Interceptor interceptor_;
