@@ -8,6 +8,7 @@
 
 #include "agent/resources/descriptor_budget.h"
 #include "process/descriptors.h"
+#include "process/spawn.h"
 #include "storage/overflow_directory.h"
 #include "transport/rank_inheritance.h"
 
@@ -17,12 +18,6 @@ namespace {
 constexpr int kDescriptorsPerRank = 4;
 constexpr int kBaseDescriptorCount = 200;
 
-// Listed once, since the launcher's own descriptors grow with every agent and are all closed on exec.
-const std::vector<int>& get_inherited_descriptors() {
-  static const std::vector<int> descriptors = list_inheritable_descriptors();
-  return descriptors;
-}
-
 void set_up_agent_descriptors(const JobDescription& job, const AgentOptions& options, const DuplexDescriptors& control,
                               const OutputDescriptors& output) {
   ::dup2(open_null_device().get(), STDIN_FILENO);
@@ -31,7 +26,7 @@ void set_up_agent_descriptors(const JobDescription& job, const AgentOptions& opt
   std::set<int> kept_descriptors{STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO};
   kept_descriptors.insert({options.endpoint.socket.get(), control.read_end.get(), control.write_end.get()});
   kept_descriptors.insert(options.task_sockets.begin(), options.task_sockets.end());
-  kept_descriptors.insert(get_inherited_descriptors().begin(), get_inherited_descriptors().end());
+  kept_descriptors.insert(get_caller_descriptors().begin(), get_caller_descriptors().end());
   close_other_descriptors(std::move(kept_descriptors));
   reserve_shell_descriptors();
   reserve_descriptor_table(kBaseDescriptorCount + kDescriptorsPerRank * job.placement.get_local_rank_count(0));
@@ -70,7 +65,7 @@ AgentHandle fork_agent(const JobDescription& job, AgentOptions options, bool has
   OutputPipes pipes = create_output_pipes(has_merged_output);
   const int slot = options.slot;
   const std::shared_ptr<LeaseMapping> lease = options.watchdog_lease = create_watchdog_lease(job);
-  get_inherited_descriptors();  // before the fork, so that the agents share the list
+  get_caller_descriptors();  // before the fork, so that the agents share the list, and none makes it beside its threads
   const pid_t pid = check_system_call(::fork(), "create an agent process");
   if (pid == 0) run_agent_process(job, std::move(options), std::move(agent_end), pipes.write_ends);
   return {slot, get_host_name(), pid, std::move(launcher_end), std::move(pipes.read_ends), lease};

@@ -1,17 +1,21 @@
 #include "process/spawn.h"
 
+#include <dirent.h>
 #include <fcntl.h>
 #include <sys/prctl.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <cstdlib>
 #include <filesystem>
 #include <sstream>
 
 #include "base/error.h"
+#include "process/descriptors.h"
 #include "process/signal_reader.h"
 
 namespace libra {
@@ -22,6 +26,7 @@ constexpr int kExecutionFailureStatus = 127;
 // The child shares the parent's memory until it executes the program, so it must not allocate.
 struct ChildContext {
   const SpawnOptions& options;
+  const std::vector<int>& caller_descriptors;
   std::vector<char*> arguments;
   std::vector<char*> environment;
   pid_t parent_pid;
@@ -36,10 +41,41 @@ std::vector<char*> create_pointer_array(const std::vector<std::string>& strings)
   return pointers;
 }
 
-bool arrange_descriptors(const SpawnOptions& options) {
+bool mark_ranges_close_on_exec(const std::vector<int>& kept_descriptors) {
+  constexpr unsigned kCloseRangeCloseOnExec = 1U << 2;
+  int first = STDERR_FILENO + 1;
+  for (const int kept : kept_descriptors) {
+    if (first < kept && ::syscall(SYS_close_range, first, kept - 1, kCloseRangeCloseOnExec) < 0) return false;
+    first = std::max(first, kept + 1);
+  }
+  return ::syscall(SYS_close_range, first, ~0U, kCloseRangeCloseOnExec) == 0;
+}
+
+// std::ifstream has no O_CLOEXEC, so the child could inherit a file that another thread is reading. A rank that has a
+// file of /proc/PID open can never be saved as an image.
+void mark_others_close_on_exec(const std::vector<int>& kept_descriptors) {
+  if (mark_ranges_close_on_exec(kept_descriptors)) return;
+  // Linux before 5.11 has no CLOSE_RANGE_CLOEXEC.
+  const FileDescriptor directory(::open("/proc/self/fd", O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  alignas(dirent64) std::array<char, 4096> entries;
+  for (long size = 0; (size = ::syscall(SYS_getdents64, directory.get(), entries.data(), entries.size())) > 0;) {
+    for (long offset = 0; offset < size;) {
+      const auto* entry = reinterpret_cast<const dirent64*>(entries.data() + offset);
+      offset += entry->d_reclen;
+      const int descriptor = std::atoi(entry->d_name);
+      if (descriptor > STDERR_FILENO && !std::ranges::binary_search(kept_descriptors, descriptor)) {
+        ::fcntl(descriptor, F_SETFD, FD_CLOEXEC);
+      }
+    }
+  }
+}
+
+bool arrange_descriptors(const ChildContext& context) {
+  const SpawnOptions& options = context.options;
   for (int target = 0; target < 3; ++target) {
     if (::dup2(options.standard_descriptors[target], target) < 0) return false;
   }
+  mark_others_close_on_exec(context.caller_descriptors);
   for (const int descriptor : options.inherited_descriptors) {
     if (::fcntl(descriptor, F_SETFD, 0) < 0) return false;
   }
@@ -65,7 +101,7 @@ void reset_signals() {
   ::prctl(PR_SET_PDEATHSIG, options.parent_death_signal);
   const bool has_directory = options.working_directory.empty() || ::chdir(options.working_directory.c_str()) == 0;
   const bool has_affinity = !options.affinity || options.affinity->apply();
-  if (has_directory && has_affinity && ::getppid() == context.parent_pid && arrange_descriptors(options)) {
+  if (has_directory && has_affinity && ::getppid() == context.parent_pid && arrange_descriptors(context)) {
     reset_signals();
     // Unlike execve, it runs a script that has no "#!" line.
     ::execvpe(options.executable_path.c_str(), context.arguments.data(), context.environment.data());
@@ -99,7 +135,7 @@ std::optional<std::string> search_path(const std::string& program) {
 }  // namespace
 
 pid_t spawn_process(const SpawnOptions& options) {
-  ChildContext context{options, create_pointer_array(options.arguments), create_pointer_array(options.environment),
+  ChildContext context{options, get_caller_descriptors(), create_pointer_array(options.arguments), create_pointer_array(options.environment),
                        ::getpid()};
   const pid_t pid = start_child(context);
   if (pid < 0) throw_system_error(format_text("cannot create a process for program={}", options.executable_path));
@@ -107,6 +143,15 @@ pid_t spawn_process(const SpawnOptions& options) {
   ::waitpid(pid, nullptr, 0);
   errno = context.error_number;
   throw_system_error(format_text("cannot execute program={}", options.executable_path));
+}
+
+const std::vector<int>& get_caller_descriptors() {
+  static const std::vector<int> descriptors = [] {
+    std::vector<int> sorted = list_inheritable_descriptors();
+    std::ranges::sort(sorted);
+    return sorted;
+  }();
+  return descriptors;
 }
 
 std::string find_executable(const std::string& program) {

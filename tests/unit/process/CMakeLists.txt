@@ -1,0 +1,1 @@
+libra_add_test(process_test libra_process)
