@@ -159,8 +159,8 @@ class Agent : public MembershipHost {
   void handle_members(const Roster& roster, const std::vector<Member>& spares) override {
     post_attempt_command([this, roster, spares] {
       // A vacated host's sockets for `libra` would get no answer.
-      if (roster.move && std::ranges::count(roster.nodes, membership_->get_own_member()) == 0 && attempt_ &&
-          attempt_->have_ranks_ended())
+      if (attempt_ && (roster.move || attempt_->get_ranks().is_holding_ranks()) && attempt_->have_ranks_ended() &&
+          std::ranges::count(roster.nodes, membership_->get_own_member()) == 0)
         attempt_.reset();
       moves_.handle_members(roster, spares);
       event_log_.record_event("epoch", std::to_string(roster.epoch));
@@ -323,14 +323,18 @@ class Agent : public MembershipHost {
     const auto print_diagnostic = [this](const std::string& text) { send_to_launcher(Diagnostic{text}); };
     first_attempt_time_ = std::min(first_attempt_time_, Clock::now());
     try {
+      std::optional<HeldRanks> held_ranks = attempt_ ? attempt_->release_held_ranks(roster) : std::nullopt;
+      if (attempt_ && roster.move && attempt_->get_ranks().get_held_rank_failure())
+        membership_->report_cause(*attempt_->get_ranks().get_held_rank_failure());
       attempt_.emplace(
           AgentContext{loop_, job_, listener_, *membership_, *processes_, storage, print_diagnostic,
                        std::bind_front(&Agent::leave_job, this), first_attempt_time_,
                        std::bind_front(&Agent::report_pending_output, this), journal_, output_sync_,
                        [this] { send_to_launcher(FinalImageNotice()); }, stop_scheduler_, moves_, slow_hosts_},
-          roster, node_index);
+          roster, node_index, std::move(held_ranks));
       if (is_suspended_) attempt_->get_ranks().send_signal(SIGSTOP, true);
     } catch (const Error& error) {
+      if (roster.move) processes_->kill_remaining_processes();
       membership_->report_cause(
           {StopKind::kInterrupt, 1,
            format_text("node {} ({}): {}", roster.node_numbers[node_index], get_host_name(), error.what())});

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "agent/images/segment_image.h"
 #include "agent/resources/host_sharing.h"
 #include "agent/resources/memory_headroom.h"
 #include "base/rank_list.h"
@@ -43,7 +44,7 @@ NodeConfiguration create_node_configuration(const AgentContext& agent, const Ros
 
 }  // namespace
 
-Attempt::Attempt(const AgentContext& agent, Roster roster, int node_index)
+Attempt::Attempt(const AgentContext& agent, Roster roster, int node_index, std::optional<HeldRanks> held_ranks)
     : agent_(agent),
       roster_(std::move(roster)),
       profiler_(agent.first_attempt_time),
@@ -88,8 +89,10 @@ Attempt::Attempt(const AgentContext& agent, Roster roster, int node_index)
                                    PathUseReader reader;
                                    return read_path_uses(reader);
                                  },
+                                 std::bind_front(&RankSupervisor::defer_user_signals, &ranks_),
                                  [this](Duration stall_time) { profiler_.record_image_stall(segments_, stall_time); }},
         links_);
+    if (held_ranks) adopt_ranks(std::move(*held_ranks));
     agent_.checkpoint_service->prepare_attempt(roster_, links_, create_storage_handlers());
     disk_watchdog_.emplace(
         agent.loop, links_, *agent_.checkpoint_service, convert_to_duration(agent.job.storage_timeout_s),
@@ -103,6 +106,38 @@ Attempt::Attempt(const AgentContext& agent, Roster roster, int node_index)
 
 Attempt::~Attempt() { end_storage_attempt(); }
 
+// The parts of this attempt use its mappings of the segments until their end.
+std::optional<HeldRanks> Attempt::release_held_ranks(const Roster& next_roster) {
+  if (!ranks_.is_holding_ranks() || !next_roster.move || next_roster.move->id != held_move_id_) return std::nullopt;
+  std::vector<NodeSegment> segments;
+  for (const NodeSegment& segment : segments_.get_nodes()) segments.push_back(reattach_segment(segment));
+  return HeldRanks{std::move(segments), ranks_.release_ranks(), images_->get_channels().release_ranks(),
+                   link_broker_.release_ranks(), journal_.release_state_file()};
+}
+
+void Attempt::adopt_ranks(HeldRanks ranks) {
+  has_adopted_ranks_ = true;
+  segments_.set_ranks_frozen(true);
+  segments_.replace_nodes(std::move(ranks.segments));
+  ranks_.adopt_ranks(std::move(ranks.connections));
+  images_->get_channels().adopt_ranks(std::move(ranks.image_connections));
+  link_broker_.adopt_ranks(std::move(ranks.broker_sockets));
+  journal_.adopt_state_file(std::move(ranks.journal_state));
+}
+
+// Returns whether their processes outlive the attempt. Adopted ranks that have not run do so for a reversal.
+bool Attempt::hold_ranks_for_move(const StopCause& cause) {
+  const bool has_handed_over = cause.move && move_rounds_->has_handed_over(cause.move->id);
+  const bool are_ranks_unreleased = has_adopted_ranks_ && !images_->have_ranks_run();
+  if (!has_handed_over && !are_ranks_unreleased && !ranks_.is_holding_ranks()) return false;
+  if (has_handed_over) images_->end_moved_nodes();
+  const bool should_hold = has_handed_over ? move_rounds_->do_ranks_stay() : cause.move.has_value();
+  const bool is_holding = should_hold && ranks_.hold_ranks();
+  if (!is_holding) ranks_.discard_ranks();
+  if (has_handed_over || is_holding) held_move_id_ = cause.move->id;
+  return is_holding;
+}
+
 RankSupervisor::Handlers Attempt::create_rank_handlers() {
   return {.on_cause = [this](StopCause cause) { agent_.membership.report_cause(std::move(cause)); },
           .on_early_exit = [this](const StopCause& cause) { early_exit_detector_.handle_local_exit(cause); },
@@ -114,7 +149,8 @@ RankSupervisor::Handlers Attempt::create_rank_handlers() {
                 handle_host_failure(format_text("{} cannot start the program: {}", format_own_node(), error));
               },
           .prepare_start = [this](RankStart& start) { images_ ? images_->prepare_rank_start(start) : void(); },
-          .on_exit = [this](int local_index) { images_ ? images_->handle_rank_exit(local_index) : void(); }};
+          .on_exit = [this](int local_index) { images_ ? images_->handle_rank_exit(local_index) : void(); },
+          .on_adopted = [this] { images_->handle_restored_ranks(); }};
 }
 
 ImageService::Handlers Attempt::create_image_handlers() {
@@ -216,11 +252,13 @@ void Attempt::renew_lease(const Lease& lease) {
 // Ranks that would die from SIGTERM get an image first.
 void Attempt::stop(const StopCause& cause) {
   save_pacer_.disable();
-  if (cause.move && move_rounds_->has_handed_over(cause.move->id)) {
-    held_move_id_ = cause.move->id;
-    ranks_.discard_ranks();
-  }
+  const bool is_holding_ranks = hold_ranks_for_move(cause);
   if (move_rounds_) move_rounds_->stop(held_move_id_ != 0);
+  if (is_holding_ranks) {
+    is_stopping_ = true;
+    images_->stop();
+    return have_ranks_ended_ ? void() : handle_ranks_ended({});
+  }
   const bool is_termination =
       cause.kind == StopKind::kInterrupt && cause.exit_status == get_signal_exit_status(SIGTERM);
   if (is_termination && images_ && !ranks_.is_signal_expected(SIGTERM)) images_->request_final_image();
@@ -306,8 +344,9 @@ void Attempt::continue_moved_nodes() {
     }
     journal_.expect_images();
     journal_.continue_files(roster_.move->continued_generations, changed_paths);
-    images_->prepare_restore(load_moved_nodes(nodes, segments_.get_first_rank(), segments_.get_local_rank_count()),
-                             checkpoint_.version != 0 && !checkpoint_.image_nodes);
+    images_->prepare_restore(
+        load_moved_nodes(nodes, segments_.get_first_rank(), segments_.get_local_rank_count(), has_adopted_ranks_),
+        checkpoint_.version != 0 && !checkpoint_.image_nodes);
   });
   if (failure) return handle_restore_failure(*failure);
   agent_.checkpoint_service->recover_output(std::bind_front(&Attempt::handle_output_recovery, this),
@@ -480,7 +519,7 @@ void Attempt::handle_ranks_ended(AttemptResult result) {
   result.memory = {agent_.processes.size_meter.get_peak_size(), measure_available_memory() + staging_size};
   if (agent_.job.is_profiled() && (agent_.checkpoint_service == nullptr || is_storage_prepared_))
     result.profile = profiler_.create_profile(segments_, roster_);
-  if (result.exit_status == 0) agent_.report_pending_output();
+  if (result.exit_status == 0 && !ranks_.is_holding_ranks()) agent_.report_pending_output();
   if (const int signal_number = agent_.processes.find_missed_signal(); signal_number != 0 && !is_stopping_) {
     agent_.membership.report_cause({StopKind::kInterrupt, get_signal_exit_status(signal_number),
                                     format_text("interrupted by signal {}", signal_number)});
@@ -515,7 +554,8 @@ void Attempt::report_result_if_complete() {
   result_->is_isolated = link_tester_.is_isolated();
   result_->revised_cause = revised_cause_;
   // A restorer that refuses can end the ranks before the attempt is stopped.
-  result_->move_id = roster_.move && !images_->have_ranks_run() ? roster_.move->id : held_move_id_;
+  result_->move_id =
+      roster_.move && !has_adopted_ranks_ && !images_->have_ranks_run() ? roster_.move->id : held_move_id_;
   agent_.membership.handle_attempt_ended(*std::exchange(result_, std::nullopt));
 }
 

@@ -15,6 +15,7 @@
 #include "agent/monitoring/balance_service.h"
 #include "agent/monitoring/deadlock_service.h"
 #include "agent/monitoring/progress_service.h"
+#include "agent/moves/held_ranks.h"
 #include "agent/moves/move_rounds.h"
 #include "agent/output/attempt_journal.h"
 #include "agent/output/output_sync.h"
@@ -53,9 +54,13 @@ struct AgentContext {
 
 class Attempt {
  public:
-  // Prepares storage, then starts the ranks. Throws Error if the node lacks a resource.
-  Attempt(const AgentContext& agent, Roster roster, int node_index);
+  // Prepares storage, then starts the ranks or continues `held_ranks`. Throws Error if the node lacks a resource.
+  Attempt(const AgentContext& agent, Roster roster, int node_index, std::optional<HeldRanks> held_ranks);
   ~Attempt();
+
+  // Returns the ranks that this attempt holds for the move of `next_roster`, if any. Then only destroy it. Throws
+  // Error.
+  std::optional<HeldRanks> release_held_ranks(const Roster& next_roster);
 
   void renew_lease(const Lease& lease);
   void stop(const StopCause& cause);
@@ -84,6 +89,8 @@ class Attempt {
   ImageService::Handlers create_image_handlers();
   void handle_rank_message(int local_index, ControlMessage message);
   void handle_storage_prepared(const AttemptPreparation& preparation);
+  void adopt_ranks(HeldRanks ranks);
+  bool hold_ranks_for_move(const StopCause& cause);
   void continue_moved_nodes();
   void abandon_move(const std::string& error_text);
   void end_pause_phase(PausePhase phase) const;
@@ -143,6 +150,7 @@ class Attempt {
   bool has_confirmed_save_ = false;
   std::optional<std::vector<std::pair<int, ControlMessage>>> held_replies_;
   std::optional<std::string> host_failure_;
+  bool has_adopted_ranks_ = false;
   bool is_storage_prepared_ = false;
   bool has_warned_of_slow_disk_ = false;
   bool needs_other_placement_ = false;

@@ -294,7 +294,9 @@ class Checkpointer::Implementation {
   OutputFiles output_files_;
   Ref<SaveRequest> last_save_;
   bool has_moved_ = false;
-  Renewal renewal_{"the checkpoint directory", [this] { return has_moved_ = true; }};
+  Renewal restore_renewal_{"the checkpoint directory", [this] { return has_moved_ = true; }};
+  Renewal adoption_renewal_{"the checkpoint directory", [this] { return has_moved_ = true; },
+                            RenewalTrigger::kAdoption};
 };
 
 Checkpointer::Checkpointer(Engine& engine, Communicator& world) : engine_(engine), world_(world) {

@@ -6,9 +6,13 @@
 //   kCapture, with a file          kCaptured or kRefused  the file has the image
 //   kThaw                          no answer
 //
+//   kHold                          kFrozen or kRefused    as kFreeze, for a rank that stays where it is in a move
+//   kAdopt                         no answer              it now belongs to the next attempt
+//   kThaw                          no answer              if the socket closes instead, the rank's processes end
+//
 //   agent                          restorer
-//   kRestore, with a file          kRestored or kRefused  the process is frozen after kRestored, and exits after
-//   kRefused kThaw                          no answer
+//   kRestore, with a file          kRestored or kRefused  the process is then frozen, or exits
+//   kThaw                          no answer
 //
 // The agent need not wait for an answer before it sends the next request, and may send kThaw at any time. A rank that
 // refuses runs on at once, and ignores the other requests of that round.
@@ -36,7 +40,9 @@ enum class ImageMessageKind : std::uint32_t {
   kFrozen,
   kCaptured,
   kRestored,
-  kRefused
+  kRefused,
+  kHold,
+  kAdopt,
 };
 
 // It has a fixed size, since a frozen process cannot allocate.

@@ -15,6 +15,7 @@ inline constexpr const char* kInheritedFilesVariable = "LIBRA_IMAGE_FILES";
 
 // The names with a meaning for this module. The agent chooses the others, of up to 31 characters without spaces.
 inline constexpr std::string_view kImageSocketName = "image";
+inline constexpr std::string_view kControlSocketName = "control";
 inline constexpr std::string_view kStandardStreamNames[] = {"stdin", "stdout", "stderr"};
 // If the restorer has no file of such a name, every use of the rank's descriptor fails with EBADF.
 inline constexpr std::string_view kOptionalFilePrefix = "optional-";

@@ -20,7 +20,8 @@ void mark_library_socket(int descriptor) { ::fcntl(descriptor, F_SETSIG, kFreeze
 
 bool is_library_socket(int descriptor) { return ::fcntl(descriptor, F_GETSIG) == kFreezeSignal; }
 
-Renewal::Renewal(const char* resource, std::function<bool()> renew) : resource_(resource), renew_(std::move(renew)) {
+Renewal::Renewal(const char* resource, std::function<bool()> renew, RenewalTrigger trigger)
+    : resource_(resource), renew_(std::move(renew)), trigger_(trigger) {
   const std::lock_guard lock(list_mutex);
   const FreezeHold hold;
   next_ = std::exchange(first_renewal, this);
@@ -33,9 +34,9 @@ Renewal::~Renewal() {
   *link = next_;
 }
 
-const char* run_renewals() {
+const char* run_renewals(RenewalTrigger trigger) {
   for (const Renewal* renewal = first_renewal; renewal != nullptr; renewal = renewal->next_) {
-    if (!renewal->renew_()) return renewal->resource_;
+    if (renewal->trigger_ == trigger && !renewal->renew_()) return renewal->resource_;
   }
   return nullptr;
 }

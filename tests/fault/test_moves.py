@@ -8,6 +8,7 @@ import pytest
 
 from support.image_job import needs_images
 from support.moves import check_no_step_repeats, drain_hosts, start_drain
+from support.paths import get_tool_path
 from support.processes import read_process_info
 from support.waiting import wait_until
 
@@ -67,6 +68,29 @@ def test_nodes_move_to_the_remaining_hosts_without_a_spare(image_job):
     drain_hosts(image_job.runner, job_id, "node-3")
     assert len(set(image_job.list_agents_by_rank())) == 1
     finish_without_repetition(image_job)
+
+
+@pytest.mark.usefixtures("each_network")
+@pytest.mark.parametrize("wrapper", [(), ("sh", "-c", '"$@" | cat', "sh")], ids=["program", "pipeline"])
+def test_ranks_that_stay_keep_their_processes_and_sockets(image_job, wrapper):
+    job_id = start_model(image_job, *wrapper, features=["socket"], spares=2)
+
+    def list_pids(rank):
+        processes = image_job.job.list_processes()
+        return {process.pid for process in processes if process.environment.get("LIBRA_RANK") == str(rank)}
+
+    pids = [list_pids(rank) for rank in range(6)]
+    drain_hosts(image_job.runner, job_id, "node-1")
+    assert [list_pids(rank) == pids[rank] for rank in range(6)] == [True, True, False, False, True, True]
+    drain_hosts(image_job.runner, job_id, "node-2")
+    assert [list_pids(rank) for rank in range(2)] == pids[:2]
+    (image_job.directory / "release").touch()
+    wait_until(
+        lambda: image_job.runner.run_command(get_tool_path("libra"), "save", job_id).exit_status == 0, "an image"
+    )
+    os.kill(min(list_pids(3)), signal.SIGKILL)
+    image_job.job.wait_for_output("resuming from image 1")
+    assert image_job.finish().stdout.count("started\n") == 1
 
 
 def test_large_ranks_are_sent_ahead(image_job):

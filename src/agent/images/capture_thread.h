@@ -18,8 +18,8 @@ struct CaptureState {
 
 struct CaptureRequest {
   std::vector<CaptureSource> sources;
-  std::vector<storage::PathUses> uses;  // by local index
-  bool may_use_snapshots = true;
+  std::vector<storage::PathUses> uses;                   // by local index
+  CapturePurpose purpose = CapturePurpose::kCheckpoint;  // kStay opens no file
   // These run in this order on the loop, also after the end of the attempt.
   std::function<void(const storage::Outcome&, std::vector<FileDescriptor>)> on_files_opened;
   std::function<void(const storage::Outcome&)> on_output_captured;

@@ -29,16 +29,17 @@ std::optional<FreezeObjection> find_rank_objection(const HostSegments& segments,
     return FreezeObjection{Kind::kApplication, "the program saves its own checkpoints"};
   if (status.phase == RankPhase::kFinalized || status.termination_code != 0 || status.has_error || status.is_deadlocked)
     return FreezeObjection{Kind::kEnding, format_text("rank {} is ending", rank)};
-  if (const auto text = channels.find_permanent_refusal(local_index))
+  if (const auto text = channels.find_permanent_refusal(local_index);
+      text && (purpose != CapturePurpose::kStay || !channels.is_ready(local_index)))
     return create_rank_objection(Kind::kUnsupported, rank, *text);
-  if (status.has_checkpoint_files && purpose == CapturePurpose::kMove)
+  if (status.has_checkpoint_files && purpose != CapturePurpose::kCheckpoint)
     return create_rank_objection(Kind::kUnsupported, rank, "it has files in MPIX_Checkpoint_get_directory");
   if (!channels.is_ready(local_index))
     return FreezeObjection{Kind::kNotReady, format_text("rank {} has not finished MPI_Init", rank)};
   if (channels.is_congested(local_index))
     return FreezeObjection{Kind::kTemporary, format_text("rank {} does not answer", rank)};
   // Under --checkpoint-mode image, such a call does not involve the agent.
-  if (status.open_checkpoint_call_count > 0 && purpose == CapturePurpose::kMove)
+  if (status.open_checkpoint_call_count > 0 && purpose != CapturePurpose::kCheckpoint)
     return create_rank_objection(Kind::kBusy, rank, "it is in a checkpoint call");
   return std::nullopt;
 }
@@ -66,14 +67,20 @@ ImageCapture::ImageCapture(const ImageContext& context, ImageChannels& channels,
       }) {
   context_.segments.set_ranks_frozen(true);
   channels_.start_round();
-  channels_.send_to_all_ranks(ImageMessageKind::kFreeze);
+  channels_.send_to_all_ranks(purpose == CapturePurpose::kStay ? ImageMessageKind::kHold : ImageMessageKind::kFreeze);
 }
 
 ImageCapture::~ImageCapture() {
   segment_thread_ = {};
   pauses_.clear();
+  if (have_nodes_ended_) return;
   channels_.send_to_all_ranks(ImageMessageKind::kThaw);
   context_.segments.set_ranks_frozen(false);
+}
+
+void ImageCapture::end_nodes() {
+  have_nodes_ended_ = true;
+  for (DataRouter::Pause& pause : pauses_) pause.end_thread();
 }
 
 void ImageCapture::handle_answer(int local_index, const ImageMessage& answer) {
@@ -136,9 +143,9 @@ void ImageCapture::start_copies() {
   CaptureRequest request = create_request();
   std::uint64_t byte_count = 0;
   for (const CaptureSource& source : request.sources) byte_count += source.max_byte_count;
-  open_copy_count_ = context_.segments.get_local_rank_count() + 3;
+  open_copy_count_ = purpose_ == CapturePurpose::kStay ? 1 : context_.segments.get_local_rank_count() + 3;
   copy_timer_.start_after(compute_image_copy_timeout(byte_count));
-  copy_partial_lines();
+  if (purpose_ != CapturePurpose::kStay) copy_partial_lines();
   try {
     context_.storage.get_capture_thread().start_capture(std::move(request));
   } catch (const std::system_error& error) {
@@ -148,8 +155,7 @@ void ImageCapture::start_copies() {
 
 // The segments are the first sources.
 CaptureRequest ImageCapture::create_request() {
-  CaptureRequest request{.uses = context_.read_path_uses(),
-                         .may_use_snapshots = purpose_ == CapturePurpose::kCheckpoint};
+  CaptureRequest request{.uses = context_.read_path_uses(), .purpose = purpose_};
   for (const NodeSegment& segment : context_.segments.get_nodes())
     request.sources.push_back({estimate_segment_image_size(segment)});
   for (const auto& [local_index, byte_count] : size_bounds_)

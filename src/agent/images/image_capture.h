@@ -2,20 +2,19 @@
 
 #include <thread>
 
+#include "agent/images/capture_purpose.h"
 #include "agent/images/freeze_protocol.h"
 #include "agent/images/image_channels.h"
 #include "agent/images/image_context.h"
 
 namespace libra {
 
-// A move also takes the ranks of a program that saves its own checkpoints.
-enum class CapturePurpose : std::uint8_t { kCheckpoint, kMove };
-
 // Returns why this agent's ranks cannot be saved now, as far as that is known without asking them.
 std::optional<FreezeObjection> find_freeze_objection(const HostSegments& segments, const ImageChannels& channels,
                                                      CapturePurpose purpose = CapturePurpose::kCheckpoint);
 
-// Freezes the nodes of this agent and copies them. They stay frozen for as long as the object exists.
+// Freezes the nodes of this agent and copies them. They stay frozen for as long as the object exists. For
+// CapturePurpose::kStay the image has only the states of the nodes.
 class ImageCapture {
  public:
   // Each runs once, from the event loop, and may destroy the capture.
@@ -29,6 +28,9 @@ class ImageCapture {
   ImageCapture(const ImageContext& context, ImageChannels& channels, Handlers handlers,
                CapturePurpose purpose = CapturePurpose::kCheckpoint);
   ~ImageCapture();
+
+  // The image is complete. The data threads end, and the destructor leaves the ranks frozen.
+  void end_nodes();
 
   void handle_answer(int local_index, const ImageMessage& answer);
   void handle_rank_exit(int local_index);
@@ -59,6 +61,7 @@ class ImageCapture {
   std::map<int, std::uint64_t> size_bounds_;  // of the frozen ranks, by local index
   int open_copy_count_ = 0;                   // one per rank, and one each for the segments, lines and output
   bool has_output_ = false;
+  bool have_nodes_ended_ = false;
   CapturedImage image_;
   Timer copy_timer_;
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();

@@ -9,10 +9,31 @@ constexpr std::uint64_t kMaxUnansweredRoundCount = 16;
 
 ImageSocket ImageChannels::add_rank(int local_index) {
   auto [agent_end, rank_end] = ImageSocket::create_pair();
-  Channel& channel = channels_.try_emplace(local_index, std::move(agent_end)).first->second;
+  add_channel(local_index, std::move(agent_end));
+  return std::move(rank_end);
+}
+
+// A held rank has answered all requests.
+ImageChannels::Connections ImageChannels::release_ranks() {
+  Connections connections;
+  for (auto& [local_index, channel] : std::exchange(channels_, {})) {
+    channel.watch.reset();
+    connections.sockets.push_back(std::move(channel.socket));
+  }
+  return connections;
+}
+
+void ImageChannels::adopt_ranks(Connections connections) {
+  for (int local_index = 0; local_index < std::ssize(connections.sockets); ++local_index)
+    add_channel(local_index, std::move(connections.sockets[local_index])).is_ready = true;
+  send_to_all_ranks(ImageMessageKind::kAdopt);
+}
+
+ImageChannels::Channel& ImageChannels::add_channel(int local_index, ImageSocket socket) {
+  Channel& channel = channels_.try_emplace(local_index, std::move(socket)).first->second;
   channel.watch.emplace(loop_, channel.socket.get_descriptor(), EPOLLIN,
                         [this, local_index](std::uint32_t) { read_messages(local_index); });
-  return std::move(rank_end);
+  return channel;
 }
 
 std::optional<std::string> ImageChannels::find_permanent_refusal(int local_index) const {

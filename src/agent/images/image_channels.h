@@ -13,11 +13,19 @@ class ImageChannels {
  public:
   using AnswerHandler = std::function<void(int local_index, const ImageMessage& answer)>;
 
+  // See moves/held_ranks.h.
+  struct Connections {
+    std::vector<ImageSocket> sockets;  // by local index
+  };
+
   // `on_answer` gets the answers to the requests of the current round.
   ImageChannels(EventLoop& loop, AnswerHandler on_answer) : loop_(loop), on_answer_(std::move(on_answer)) {}
 
   // Returns the rank's end.
   ImageSocket add_rank(int local_index);
+  Connections release_ranks();
+  // Sends kAdopt.
+  void adopt_ranks(Connections connections);
   // Whether the rank has finished MPI_Init, or has been restored.
   bool is_ready(int local_index) const { return channels_.contains(local_index) && channels_.at(local_index).is_ready; }
   // Why the rank can never be saved, or nothing.
@@ -41,6 +49,8 @@ class ImageChannels {
     std::uint64_t answered_round = 1;
     std::optional<std::string> permanent_refusal;
   };
+
+  Channel& add_channel(int local_index, ImageSocket socket);
 
   EventLoop& loop_;
   AnswerHandler on_answer_;

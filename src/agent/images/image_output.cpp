@@ -32,21 +32,23 @@ void ImageOutput::start_tracking(const OutputRecovery& recovery, int first_rank,
 }
 
 // The uses come first, so that an error loses none.
-void ImageOutput::capture_output(const std::vector<storage::PathUses>& uses, bool may_use_snapshots,
+void ImageOutput::capture_output(const std::vector<storage::PathUses>& uses, CapturePurpose purpose,
                                  std::uint64_t memory_budget) {
   const std::lock_guard lock(mutex_);
   outputs_.clear();
   for (auto& [rank, tracker] : trackers_) tracker.add_uses(uses.at(rank - trackers_.begin()->first));
-  may_use_snapshots &= has_snapshot_directory_;
+  const bool may_use_snapshots = purpose == CapturePurpose::kCheckpoint && has_snapshot_directory_;
   for (auto& [rank, tracker] : trackers_) {
     const storage::OutputSection section =
         may_use_snapshots
             ? tracker.create_section({}, storage::SnapshotMode::kFrozenRanks,
                                      std::clamp<std::uint64_t>(memory_budget, kMiB, storage::kMaxCopiedByteCount))
-            : tracker.create_section({}, storage::SnapshotMode::kNone);
+            : tracker.create_section({}, storage::SnapshotMode::kNone,
+                                     purpose == CapturePurpose::kStay ? 0 : storage::kMaxCopiedByteCount);
     memory_budget -= std::min(memory_budget, section.get_copied_byte_count());
     CapturedOutput& output = outputs_[rank];
-    output = {tracker.start_sync(), Bytes(section.get_copied_byte_count()), tracker.take_warning(section.get_record()),
+    output = {tracker.start_sync(), Bytes(section.get_copied_byte_count()),
+              purpose == CapturePurpose::kCheckpoint ? tracker.take_warning(section.get_record()) : "",
               section.list_snapshots(0)};
     section.copy_bytes(output.section);
     for (const auto& [path, file] : section.get_record().host_files) {

@@ -3,6 +3,7 @@
 
 #include <mutex>
 
+#include "agent/images/capture_purpose.h"
 #include "agent/output/output_recovery.h"
 #include "file_journal/node_state.h"
 
@@ -33,7 +34,7 @@ class ImageOutput {
   void start_tracking(const OutputRecovery& recovery, int first_rank, int end_rank);
   // Call it while the ranks are frozen. `uses` is by local index. With snapshots, the sections take about
   // `memory_budget` bytes at most. Throws Error if a file cannot be read.
-  void capture_output(const std::vector<storage::PathUses>& uses, bool may_use_snapshots, std::uint64_t memory_budget);
+  void capture_output(const std::vector<storage::PathUses>& uses, CapturePurpose purpose, std::uint64_t memory_budget);
   CapturedOutput take_output(int rank);
   void handle_confirmation();
 

@@ -11,7 +11,7 @@ ImageRestoration::ImageRestoration(const ImageContext& context, ImageChannels& c
       image_(std::move(image)),
       handlers_(std::move(handlers)),
       timer_(context.loop, [this] { context_.segments.set_ranks_frozen(false); }) {
-  context_.segments.replace_nodes(std::move(image_.segments));
+  if (!image_.segments.empty()) context_.segments.replace_nodes(std::move(image_.segments));
   context_.segments.set_ranks_frozen(true);
 }
 

@@ -13,7 +13,7 @@ class ImageRestoration {
     std::function<void(const std::string& text)> on_refused;
   };
 
-  // Replaces the agent's segments.
+  // Replaces the agent's segments. The image of adopted ranks has only the states of their nodes.
   ImageRestoration(const ImageContext& context, ImageChannels& channels, LoadedImage image, Handlers handlers);
 
   // Makes the process of `start` the restorer of its rank.

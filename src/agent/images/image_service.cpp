@@ -55,11 +55,12 @@ bool ImageService::prepare_fresh_start(bool has_checkpoint) {
 void ImageService::prepare_restore(LoadedImage image, bool has_checkpoint) {
   if (has_checkpoint) standing_objection_ = kApplicationObjection;
   restoration_.emplace(context_, channels_, std::move(image),
-                       ImageRestoration::Handlers{[this] {
-                                                    handlers_.on_restored();
-                                                    vote_timer_.start_after({});
-                                                  },
-                                                  handlers_.on_restore_refused});
+                       ImageRestoration::Handlers{[this] { handle_restored_ranks(); }, handlers_.on_restore_refused});
+}
+
+void ImageService::handle_restored_ranks() {
+  handlers_.on_restored();
+  vote_timer_.start_after({});
 }
 
 void ImageService::prepare_rank_start(RankStart& start) {
@@ -122,7 +123,7 @@ void ImageService::stop() {
   round_->is_decided ? store_image_if_complete() : protocol_.cast_vote(find_objection());
 }
 
-std::optional<FreezeObjection> ImageService::find_move_objection() const {
+std::optional<FreezeObjection> ImageService::find_move_objection(CapturePurpose purpose) const {
   if (is_stopped_ || has_rank_exited_ || should_stop_after_save_ || (capture_ && !round_))
     return FreezeObjection{Kind::kEnding, "the job is ending"};
   if (context_.job.checkpoint_mode == CheckpointMode::kApplication)
@@ -130,11 +131,11 @@ std::optional<FreezeObjection> ImageService::find_move_objection() const {
   if (const std::optional<std::string> obstacle = context_.processes.find_image_obstacle())
     return FreezeObjection{Kind::kUnsupported, *obstacle};
   if (restoration_ || round_) return FreezeObjection{Kind::kBusy, "an image is being saved or restored"};
-  return find_freeze_objection(context_.segments, channels_, CapturePurpose::kMove);
+  return find_freeze_objection(context_.segments, channels_, purpose);
 }
 
-void ImageService::start_move_capture(ImageCapture::Handlers handlers) {
-  move_capture_.emplace(context_, channels_, std::move(handlers), CapturePurpose::kMove);
+void ImageService::start_move_capture(ImageCapture::Handlers handlers, CapturePurpose purpose) {
+  move_capture_.emplace(context_, channels_, std::move(handlers), purpose);
 }
 
 void ImageService::set_paused(bool is_paused) {

@@ -54,9 +54,14 @@ class ImageService final : private FreezeHost {
   std::string describe_unfrozen_part() override;
 
   // For moves. The capture needs the absence of an objection, and its ranks stay frozen until its end.
-  std::optional<FreezeObjection> find_move_objection() const;
-  void start_move_capture(ImageCapture::Handlers handlers);
+  std::optional<FreezeObjection> find_move_objection(CapturePurpose purpose) const;
+  void start_move_capture(ImageCapture::Handlers handlers, CapturePurpose purpose);
   void end_move_capture() { move_capture_.reset(); }
+  // The move has been decided, so the ranks stay frozen after the end of the capture.
+  void end_moved_nodes() { move_capture_ ? move_capture_->end_nodes() : void(); }
+  ImageChannels& get_channels() { return channels_; }
+  // Adopted ranks count as restored from this call on.
+  void handle_restored_ranks();
   // On node 0: no round begins while it is paused.
   void set_paused(bool is_paused);
   Duration get_time_until_image() const { return std::max(next_round_time_ - Clock::now(), Duration()); }

@@ -1,5 +1,6 @@
 #include "agent/images/segment_image.h"
 
+#include <fcntl.h>
 #include <sys/eventfd.h>
 #include <sys/stat.h>
 
@@ -110,6 +111,17 @@ NodeSegment restore_segment(const storage::ReadableFile& image) {
   NodeSegment segment = NodeSegment::attach(std::move(file), std::move(doorbell));
   forget_saved_processes(segment);
   return segment;
+}
+
+NodeSegment reattach_segment(const NodeSegment& segment) {
+  const auto duplicate = [](int descriptor) {
+    return FileDescriptor(check_system_call(::fcntl(descriptor, F_DUPFD_CLOEXEC, 0), "duplicate a segment's file"));
+  };
+  NodeSegment copy = NodeSegment::attach(duplicate(segment.get_memory_descriptor()),
+                                         duplicate(segment.get_agent_doorbell_descriptor()));
+  for (int local_index = 0; local_index < copy.get_local_rank_count(); ++local_index)
+    copy.get_rank_status(local_index).meter.clear_durations();
+  return copy;
 }
 
 }  // namespace libra

@@ -19,4 +19,7 @@ std::uint64_t copy_segment(const NodeSegment& segment, const FileDescriptor& out
 // Creates a segment with the contents of `image`, without what belonged to the saved processes and their host.
 NodeSegment restore_segment(const storage::ReadableFile& image);
 
+// Maps the segment of frozen ranks again, for the attempt that adopts them. Throws Error.
+NodeSegment reattach_segment(const NodeSegment& segment);
+
 }  // namespace libra

@@ -23,6 +23,7 @@ AttemptProfile AttemptProfiler::create_profile(const HostSegments& segments, con
   TimePoint run_start_time = now;
   for (int index = 0; index < std::ssize(meters); ++index) {
     meters[index] = segments.get_rank_status(index).meter;
+    meters[index].stop_after_exit(now);  // of a rank that the next attempt adopts
     if (meters[index].has_started()) run_start_time = std::min(run_start_time, meters[index].get_start_time());
   }
   for (const auto& [key, time] : stall_times_) meters[key.first].charge_to_checkpoints(key.second, time);

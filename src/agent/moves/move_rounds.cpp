@@ -36,7 +36,7 @@ MoveRounds::MoveRounds(Dependencies dependencies, const LinkSetConfig& links)
   if (!protocol_.is_root()) return;
   leader_.emplace(MoveLeader::Dependencies{
       context_, dependencies_.images, dependencies_.service, dependencies_.membership, storage_state_,
-      [this] { return find_objection(); },
+      [this] { return find_objection(CapturePurpose::kStay); },
       [this](const MoveStep& step) { protocol_.start_round(ImageRequest::kSave, encode(step)); },
       [this] { object(Kind::kNotReady, "further hosts are to be drained"); }});
 }
@@ -54,7 +54,7 @@ void MoveRounds::stop(bool have_ranks_moved) {
   is_stopped_ = true;
   have_ranks_moved_ = have_ranks_moved;
   if (leader_) leader_->stop();
-  if (step_lifetime_) protocol_.cast_vote(find_objection());
+  if (step_lifetime_) protocol_.cast_vote(find_objection(purpose_));
   end_step();
 }
 
@@ -67,12 +67,13 @@ void MoveRounds::freeze_node(ImageRequest) {
   const std::uint64_t previous_id = step_.move.id;
   step_ = decode<MoveStep>(protocol_.get_round_argument());
   if (step_.move.id != previous_id) select_routes();
-  if (const auto objection = find_objection(); objection || (routes_.empty() && !step_.is_handover))
+  if (const auto objection = find_objection(purpose_); objection || (routes_.empty() && !step_.is_handover))
     return protocol_.cast_vote(objection);
   step_lifetime_ = std::make_shared<bool>();
   if (step_.is_handover) {
     dependencies_.service.get_pause_meter().start_pause();
-    context_.processes.hold_partial_lines(true);
+    context_.processes.hold_partial_lines(!do_ranks_stay());
+    dependencies_.defer_user_signals(true);
   }
   if (!step_.is_handover && is_prepared_) return run_guarded([this] { send_nodes(pass_ = TransferPass::kScan, {}); });
   start_capture(step_.is_handover ? TransferPass::kFinal : TransferPass::kScan);
@@ -85,9 +86,9 @@ void MoveRounds::handle_decision(const std::optional<FreezeObjection>& objection
   if (leader_) leader_->handle_decision(objection);
 }
 
-std::optional<FreezeObjection> MoveRounds::find_objection() const {
+std::optional<FreezeObjection> MoveRounds::find_objection(CapturePurpose purpose) const {
   if (is_stopped_) return FreezeObjection{Kind::kEnding, "the job is ending or restarting"};
-  if (auto objection = dependencies_.images.find_move_objection()) return objection;
+  if (auto objection = dependencies_.images.find_move_objection(purpose)) return objection;
   if (storage_state_.is_repairing) return FreezeObjection{Kind::kBusy, "the checkpoint is being repaired"};
   return std::nullopt;
 }
@@ -105,10 +106,14 @@ void MoveRounds::select_routes() {
     route.first_ranks.insert(segment.get_first_rank());
     route.has_checkpoint_files |= std::exchange(is_vacated, false);
   }
+  const int next_index = next.placement.get_node_index(context_.segments.get_first_rank());
+  const bool has_same_ranks =
+      routes_.empty() && next.placement.get_local_rank_count(next_index) == context_.segments.get_local_rank_count();
+  purpose_ = has_same_ranks ? CapturePurpose::kStay : CapturePurpose::kMove;
 }
 
 void MoveRounds::start_capture(TransferPass pass) {
-  if (const auto objection = find_objection()) return protocol_.cast_vote(objection);
+  if (const auto objection = find_objection(purpose_)) return protocol_.cast_vote(objection);
   pass_ = pass;
   EventLog().record_event("capture", get_pass_name(pass));
   capture_time_ = Clock::now();
@@ -118,7 +123,8 @@ void MoveRounds::start_capture(TransferPass pass) {
          freeze_timer_.cancel();
          if (objection) protocol_.cast_vote(objection);
        },
-       [this](CapturedImage image) { run_guarded([&] { handle_capture(pass_, std::move(image)); }); }});
+       [this](CapturedImage image) { run_guarded([&] { handle_capture(pass_, std::move(image)); }); }},
+      purpose_);
 }
 
 void MoveRounds::handle_capture(TransferPass pass, CapturedImage image) {
@@ -227,7 +233,7 @@ void MoveRounds::object(Kind kind, const std::string& text, std::uint64_t host_i
 
 // It is unknown which pieces of a cancelled transfer have arrived.
 void MoveRounds::end_step() {
-  if (std::exchange(step_lifetime_, nullptr) && !have_ranks_moved_) context_.processes.hold_partial_lines(false);
+  const bool do_ranks_continue = std::exchange(step_lifetime_, nullptr) && !have_ranks_moved_;
   has_handed_over_ = should_send_ahead_ = false;
   freeze_timer_.cancel();
   ahead_timer_.cancel();
@@ -236,6 +242,9 @@ void MoveRounds::end_step() {
     route.sending.reset();
   }
   dependencies_.images.end_move_capture();
+  if (!do_ranks_continue) return;
+  context_.processes.hold_partial_lines(false);
+  dependencies_.defer_user_signals(false);
 }
 
 const Member& MoveRounds::get_own_member() const {

@@ -1,9 +1,9 @@
 // One node's part in the two rounds of a move, which travel over the tree of a FreezeProtocol.
 //
 //   1. Preparation: the ranks run. Each host that gives up nodes sends their new hosts its files of the last
-//   checkpoint,
-//      and the pages that do not seem to change.
-//   2. Handover: every node freezes and copies itself, and syncs its output. The same hosts send the rest. A node votes
+//      checkpoint, and the pages that do not seem to change.
+//   2. Handover: every node freezes and syncs its output. A host that gives up or takes nodes copies its own, and the
+//      same hosts send the rest. A node votes
 //      once its images are where the next attempt needs them.
 //
 // Invariant: a node that has voted in the handover stays frozen until a decision with an objection, or until the
@@ -26,7 +26,8 @@ class MoveRounds final : private FreezeHost {
     OutputSync& output_sync;
     // By local index, what the ranks have changed in this attempt.
     std::function<std::vector<storage::PathUses>()> read_all_path_uses;
-    std::function<void(Duration)> on_stall;  // the ranks are frozen, and have been for that long
+    std::function<void(bool)> defer_user_signals;  // as in RankSupervisor
+    std::function<void(Duration)> on_stall;        // the ranks are frozen, and have been for that long
   };
 
   MoveRounds(Dependencies dependencies, const LinkSetConfig& links);
@@ -39,7 +40,9 @@ class MoveRounds final : private FreezeHost {
   void handle_user_signal();
   // Whether the ranks are frozen, and their images for this move are complete.
   bool has_handed_over(std::uint64_t move_id) const { return has_handed_over_ && step_.move.id == move_id; }
-  // No further move begins. The ranks continue, unless they have moved and been killed.
+  // Whether this host has the same ranks after the move that it has handed over for.
+  bool do_ranks_stay() const { return purpose_ == CapturePurpose::kStay; }
+  // No further move begins. The ranks continue, unless the move has been decided.
   void stop(bool have_ranks_moved);
   std::vector<int> list_linked_nodes() const { return links_.list_linked_nodes(); }
 
@@ -63,7 +66,7 @@ class MoveRounds final : private FreezeHost {
   void handle_decision(const std::optional<FreezeObjection>& objection, bool is_intact) override;
   void handle_request(ImageRequest) override {}
 
-  std::optional<FreezeObjection> find_objection() const;
+  std::optional<FreezeObjection> find_objection(CapturePurpose purpose) const;
   void select_routes();
   void start_capture(TransferPass pass);
   void handle_capture(TransferPass pass, CapturedImage image);
@@ -83,6 +86,7 @@ class MoveRounds final : private FreezeHost {
   bool have_ranks_moved_ = false;
   MoveStep step_;
   std::map<std::uint64_t, Route> routes_;  // of step_.move, by the receiver's incarnation
+  CapturePurpose purpose_ = CapturePurpose::kStay;
   TransferPass pass_ = TransferPass::kScan;
   TimePoint capture_time_;
   bool is_prepared_ = false;  // a repeated preparation sends only the files of a newer checkpoint

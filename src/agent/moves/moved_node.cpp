@@ -10,7 +10,7 @@ namespace {
 
 Bytes read_part(const storage::FilePart& part) {
   Bytes bytes(part.byte_count);
-  part.file->read_bytes(part.offset, bytes);
+  if (part.file) part.file->read_bytes(part.offset, bytes);
   return bytes;
 }
 
@@ -20,7 +20,7 @@ void visit_nodes(const MovedNodes& nodes, int first_rank, int rank_count, const 
     const auto node = nodes.find(rank);
     if (node == nodes.end()) throw_error(ErrorClass::kOther, "it lacks the image of rank {}", rank);
     visit(rank, node->second);
-    rank += static_cast<int>(node->second.processes.size());
+    rank += static_cast<int>(node->second.record->outputs.size());
   }
 }
 
@@ -40,25 +40,27 @@ MovedNode MovedNode::duplicate() const {
 
 MovedNodes split_captured_image(CapturedImage image, int first_rank, std::vector<MovedOutput> outputs) {
   MovedNodes nodes;
-  int end_index = static_cast<int>(image.processes.size());
+  int end_index = static_cast<int>(outputs.size());
   for (auto entry = image.nodes.rbegin(); entry != image.nodes.rend(); end_index = (entry++)->first) {
     auto record =
         std::make_shared<NodeRecord>(NodeRecord{std::move(entry->second.state), read_part(entry->second.segment)});
     MovedNode& node = nodes[first_rank + entry->first];
     for (int local_index = entry->first; local_index < end_index; ++local_index) {
       record->outputs.push_back(std::move(outputs[local_index]));
-      node.processes.push_back(std::move(image.processes[local_index]));
+      if (!image.processes.empty()) node.processes.push_back(std::move(image.processes[local_index]));
     }
     node.record = std::move(record);
   }
   return nodes;
 }
 
-LoadedImage load_moved_nodes(const MovedNodes& nodes, int first_rank, int rank_count) {
+LoadedImage load_moved_nodes(const MovedNodes& nodes, int first_rank, int rank_count, bool has_adopted_ranks) {
   LoadedImage image;
-  visit_nodes(nodes, first_rank, rank_count, [&](int, const MovedNode& node) {
-    std::ranges::move(node.duplicate().processes, std::back_inserter(image.processes));
+  visit_nodes(nodes, first_rank, rank_count, [&](int rank, const MovedNode& node) {
     image.states.push_back(node.record->state);
+    if (has_adopted_ranks) return;
+    if (node.processes.empty()) throw_error(ErrorClass::kOther, "the process of rank {} has ended", rank);
+    std::ranges::move(node.duplicate().processes, std::back_inserter(image.processes));
     image.segments.push_back(restore_segment(*storage::create_memory_part(node.record->segment).file));
   });
   return image;

@@ -21,7 +21,7 @@ ProcessImageFile duplicate_process_file(const FileDescriptor& file, std::uint64_
 // All but the processes.
 struct NodeRecord {
   NodeState state;
-  Bytes segment;
+  Bytes segment;                     // empty without processes
   std::vector<MovedOutput> outputs;  // in rank order
 
   LIBRA_FIELDS(state, segment, outputs)
@@ -29,7 +29,7 @@ struct NodeRecord {
 
 struct MovedNode {
   std::shared_ptr<const NodeRecord> record;
-  std::vector<ProcessImageFile> processes;  // in rank order
+  std::vector<ProcessImageFile> processes;  // in rank order; none if the host holds the ranks themselves
 
   // Throws Error.
   MovedNode duplicate() const;
@@ -41,7 +41,7 @@ using MovedNodes = std::map<int, MovedNode>;  // by first rank
 MovedNodes split_captured_image(CapturedImage image, int first_rank, std::vector<MovedOutput> outputs);
 
 // Both take the nodes of `rank_count` ranks from `first_rank` on, and throw Error if one is missing.
-LoadedImage load_moved_nodes(const MovedNodes& nodes, int first_rank, int rank_count);
+LoadedImage load_moved_nodes(const MovedNodes& nodes, int first_rank, int rank_count, bool has_adopted_ranks);
 // By rank.
 std::map<int, std::shared_ptr<const MovedOutput>> list_moved_outputs(const MovedNodes& nodes, int first_rank,
                                                                      int rank_count);

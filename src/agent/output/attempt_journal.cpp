@@ -133,7 +133,9 @@ void AttemptJournal::create_state() {
   const std::string working_directory = std::filesystem::current_path(error);
   location_ = {position_->series, error ? checkpoint_directory : working_directory, checkpoint_directory};
   exclusions_ = file_journal::compile_exclusions(job_.rollback_exclusions, location_.working_directory);
-  state_file_ = create_memory_file(file_journal::kStateFileName, sizeof(NodeState));
+  if (!state_file_) state_file_ = create_memory_file(file_journal::kStateFileName, sizeof(NodeState));
+  for (const off_t size : {off_t{0}, off_t{sizeof(NodeState)}})
+    check_system_call(::ftruncate(state_file_.get(), size), "clear the state of the file journal");
   state_mapping_ = MemoryMapping(state_file_.get(), 0, sizeof(NodeState));
   NodeState& state = *get_state();
   state.magic = NodeState::kMagic;

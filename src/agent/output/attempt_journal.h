@@ -48,6 +48,9 @@ class AttemptJournal {
 
   // For the ranks to inherit; -1 if the attempt has no journal.
   int get_state_descriptor() const { return state_file_.get(); }
+  // Adopted ranks keep their mapping of the file, so continue_files() fills the same one again.
+  FileDescriptor release_state_file() { return std::move(state_file_); }
+  void adopt_state_file(FileDescriptor file) { state_file_ = std::move(file); }
   // Null if the attempt has no journal.
   file_journal::NodeState* get_state() const;
   // The job's start counts as a checkpoint from the first call, unless the second follows or came in an earlier

@@ -120,7 +120,7 @@ std::vector<InheritedFile> ChildRanks::list_inherited_files(const Launch& launch
       {kImageSocketName, start.image_socket ? start.image_socket->get_descriptor() : -1},
       {"segment", start.get_segment().get_memory_descriptor()},
       {"doorbell", start.get_segment().get_agent_doorbell_descriptor()},
-      {"control", start.control_socket.get_descriptor()},
+      {kControlSocketName, start.control_socket.get_descriptor()},
       {"lease", start.lease_file.get()},
       {"journal", journal_descriptor},
       {"group-killer", launch.group_killer ? launch.group_killer->get_child_descriptor() : -1}};
@@ -193,6 +193,10 @@ FileDescriptor ChildRanks::open_input(const RankStart& start) {
   input_.emplace(loop_, job_, start.roster, start.segments.get_configuration().node_index, std::move(pipe.write_end),
                  input_handlers_, start.input_position);
   return std::move(pipe.read_end);
+}
+
+void ChildRanks::set_exit_handler(int local_index, std::function<void(std::optional<int>)> on_exit) {
+  children_.at(pids_.at(local_index)).on_exit = std::move(on_exit);
 }
 
 void ChildRanks::send_signal(int local_index, int signal_number) {

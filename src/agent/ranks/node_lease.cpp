@@ -51,6 +51,19 @@ void NodeLease::remove_all_ranks() {
   update_watchdog();
 }
 
+NodeLease::RankLeases NodeLease::release_ranks() {
+  update_watchdog();
+  RankLeases leases{std::exchange(mappings_, {}), should_continue_};
+  update_watchdog();
+  return leases;
+}
+
+void NodeLease::adopt_ranks(RankLeases leases) {
+  mappings_ = std::move(leases.mappings);
+  should_continue_ |= leases.are_processes_stopped;
+  renew(lease_);
+}
+
 // The ranks convert it to a timer's deadline.
 double NodeLease::get_rank_expiry_time_s() const {
   return std::min(lease_.expiry_time_s, read_lease_clock_s() + kLongestTimeS);

@@ -13,6 +13,12 @@ namespace libra {
 
 class NodeLease {
  public:
+  // What passes to the attempt that adopts the ranks.
+  struct RankLeases {
+    std::map<int, LeaseMapping> mappings;  // by local index
+    bool are_processes_stopped = false;
+  };
+
   // `on_valid` runs whenever the lease starts or is renewed.
   NodeLease(EventLoop& loop, RankProcesses& processes, std::function<void()> on_valid);
   ~NodeLease() { remove_all_ranks(); }
@@ -31,6 +37,9 @@ class NodeLease {
   FileDescriptor add_rank(int local_index, bool has_images);
   void remove_rank(int local_index);
   void remove_all_ranks();
+  RankLeases release_ranks();
+  // The lease is valid.
+  void adopt_ranks(RankLeases leases);
 
  private:
   double get_rank_expiry_time_s() const;

@@ -18,6 +18,11 @@ class RankChannel {
   bool send_message(const ControlMessage& message) const;
   // Runs the handler for each queued message.
   void read_messages();
+  // The channel is of no further use.
+  ControlSocket release_socket() {
+    watch_.reset();
+    return std::move(socket_);
+  }
 
  private:
   ControlSocket socket_;

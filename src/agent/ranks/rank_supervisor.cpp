@@ -51,7 +51,7 @@ RankSupervisor::RankSupervisor(EventLoop& loop, const JobDescription& job, const
       end_timer_(loop, [this] { end_attempt_once_inactive(); }) {}
 
 RankSupervisor::~RankSupervisor() {
-  if (!has_ended_) processes_.kill_remaining_processes();
+  if (!has_ended_ || is_holding_) processes_.kill_remaining_processes();
 }
 
 void RankSupervisor::start_ranks() {
@@ -71,6 +71,7 @@ void RankSupervisor::start_next_rank() {
     start_state_ = StartState::kWaitingForLease;
     return check_for_end();
   }
+  if (adopted_leases_) return finish_adoption();
   const int local_index = static_cast<int>(channels_.size());
   try {
     auto [agent_end, rank_end] = ControlSocket::create_pair();
@@ -88,17 +89,63 @@ void RankSupervisor::start_next_rank() {
 
 // The rank may have sent a request already. It is read only now, since only a running rank gets a reply.
 void RankSupervisor::handle_start(int local_index) {
-  channels_.push_back(std::make_unique<RankChannel>(
-      loop_, std::move(*starting_socket_), std::bind_front(&RankSupervisor::handle_message, this, local_index)));
-  running_ranks_.insert(local_index);
-  processes_.has_started_rank = true;
-  heartbeat_monitor_.add_rank(local_index);
+  add_running_rank(local_index, std::move(*starting_socket_));
   // A rank whose start was cancelled has missed the signal that ends the others.
   if (start_state_ == StartState::kOver) return processes_.send_signal(local_index, SIGKILL);
   if (is_suspended_) processes_.send_signal(local_index, SIGSTOP);
   if (local_index + 1 < segments_.get_local_rank_count()) return start_timer_.start_after({});
   start_state_ = StartState::kOver;
   signals_.handle_start_end();
+}
+
+void RankSupervisor::add_running_rank(int local_index, ControlSocket socket) {
+  channels_.push_back(std::make_unique<RankChannel>(
+      loop_, std::move(socket), std::bind_front(&RankSupervisor::handle_message, this, local_index)));
+  running_ranks_.insert(local_index);
+  processes_.has_started_rank = true;
+  heartbeat_monitor_.add_rank(local_index);
+}
+
+bool RankSupervisor::hold_ranks() {
+  if (is_holding_) return true;
+  if (has_ended_ || kill_deadline_ || std::ssize(running_ranks_) < segments_.get_local_rank_count()) return false;
+  cancel_start();
+  kill_timer_.cancel();
+  is_stopping_ = has_ended_ = is_holding_ = should_defer_user_signals_ = true;
+  return true;
+}
+
+RankSupervisor::Connections RankSupervisor::release_ranks() {
+  is_holding_ = false;
+  Connections connections{{}, adopted_leases_ ? std::move(*adopted_leases_) : lease_.release_ranks()};
+  for (const auto& channel : std::exchange(channels_, {})) connections.sockets.push_back(channel->release_socket());
+  return connections;
+}
+
+void RankSupervisor::adopt_ranks(Connections connections) {
+  for (int local_index = 0; local_index < std::ssize(connections.sockets); ++local_index) {
+    add_running_rank(local_index, std::move(connections.sockets[local_index]));
+    processes_.set_exit_handler(local_index, std::bind_front(&RankSupervisor::handle_exit, this, local_index));
+  }
+  adopted_leases_ = std::move(connections.leases);
+}
+
+void RankSupervisor::finish_adoption() {
+  start_state_ = StartState::kOver;
+  lease_.adopt_ranks(*std::exchange(adopted_leases_, std::nullopt));
+  signals_.handle_start_end();
+  handlers_.on_adopted();
+}
+
+// The wrapper of a rank that has died would continue.
+void RankSupervisor::fail_held_ranks(StopCause cause) {
+  held_rank_failure_ = std::move(cause);
+  discard_ranks();
+}
+
+void RankSupervisor::defer_user_signals(bool should_defer) {
+  const bool has_deferred = std::exchange(should_defer_user_signals_, should_defer);
+  if (has_deferred && !should_defer && !processes_.signal_state.pending_signals.empty()) signals_.handle_start_end();
 }
 
 // The job can continue without a replacement host that cannot run the program.
@@ -143,8 +190,13 @@ void RankSupervisor::stop_ranks(const StopCause& cause) {
 }
 
 void RankSupervisor::discard_ranks() {
-  processes_.signal_all_processes(SIGKILL);
-  kill_ranks();
+  if (!std::exchange(is_holding_, false)) {
+    processes_.signal_all_processes(SIGKILL);
+    return kill_ranks();
+  }
+  processes_.kill_remaining_processes();
+  lease_.remove_all_ranks();
+  for (const int local_index : std::exchange(running_ranks_, {})) heartbeat_monitor_.remove_rank(local_index);
 }
 
 void RankSupervisor::raise_failure(const StopCause& failure) const {
@@ -161,9 +213,10 @@ void RankSupervisor::send_signal(int signal_number, bool is_job_wide) {
   }
   if (signal_number == SIGKILL) return processes_.signal_all_processes(SIGKILL);
   if (signal_number == SIGCONT && !lease_.is_valid()) return lease_.continue_after_renewal();
-  if (is_user_signal(signal_number) && (start_state_ != StartState::kOver || segments_.has_failure())) {
+  const bool should_defer = start_state_ != StartState::kOver || should_defer_user_signals_;
+  if (is_user_signal(signal_number) && (should_defer || segments_.has_failure())) {
     processes_.signal_state.pending_signals[signal_number] = Clock::now();
-    if (start_state_ != StartState::kOver) return;
+    if (should_defer) return;
   }
   if (signal_number != SIGSTOP && signal_number != SIGCONT) return signals_.send_signal(signal_number);
   for (const int local_index : running_ranks_) processes_.send_signal(local_index, signal_number);
@@ -189,6 +242,7 @@ void RankSupervisor::handle_termination(int local_index, const TerminationNotice
 }
 
 void RankSupervisor::handle_exit(int local_index, std::optional<int> wait_status) {
+  if (is_holding_) return handle_slow_exit(local_index, {wait_status});
   if (!signals_.defer_exit(local_index, wait_status)) finish_exit(local_index, wait_status);
 }
 
@@ -202,6 +256,11 @@ void RankSupervisor::finish_exit(int local_index, std::optional<int> wait_status
 }
 
 void RankSupervisor::handle_slow_exit(int local_index, const RankExit& rank_exit) {
+  if (is_holding_) {
+    return fail_held_ranks(create_failure({local_index}, std::max(rank_exit.get_exit_status(), 1),
+                                          rank_exit.describe(RankPhase::kRunning)));
+  }
+  if (has_ended_) return;
   silent_ranks_.insert(local_index);
   report_exit(local_index, rank_exit);
 }
@@ -236,8 +295,10 @@ void RankSupervisor::report_exit(int local_index, const RankExit& rank_exit) {
 
 void RankSupervisor::handle_silence(const std::vector<int>& local_indices, Duration silence) {
   silent_ranks_.insert(local_indices.begin(), local_indices.end());
-  report_failure(
-      create_failure(local_indices, 1, format_text("no heartbeat for {:.1f} s", convert_to_seconds(silence))), true);
+  StopCause cause =
+      create_failure(local_indices, 1, format_text("no heartbeat for {:.1f} s", convert_to_seconds(silence)));
+  if (is_holding_) return fail_held_ranks(std::move(cause));
+  report_failure(cause, true);
   check_for_end();
 }
 
@@ -290,7 +351,7 @@ void RankSupervisor::kill_ranks_once_flushed() {
 }
 
 void RankSupervisor::kill_ranks() {
-  if (kill_deadline_) return;
+  if (kill_deadline_ || has_ended_) return;
   const Duration timeout = job_.max_restarts > 0 ? convert_to_duration(job_.grace_period_s) : Duration::zero();
   kill_deadline_ = Clock::now() + std::max(timeout, kMinKillTimeout);
   cancel_start();

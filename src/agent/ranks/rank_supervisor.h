@@ -31,6 +31,14 @@ class RankSupervisor {
     std::function<void(RankStart&)> prepare_start = [](RankStart&) {};
     // Runs before the exit is judged.
     std::function<void(int local_index)> on_exit = [](int) {};
+    // Takes the place of the starts for adopted ranks.
+    std::function<void()> on_adopted;
+  };
+
+  // See moves/held_ranks.h.
+  struct Connections {
+    std::vector<ControlSocket> sockets;  // by local index
+    NodeLease::RankLeases leases;
   };
 
   RankSupervisor(EventLoop& loop, const JobDescription& job, const Roster& roster, const HostSegments& segments,
@@ -46,6 +54,17 @@ class RankSupervisor {
   void stop_ranks(const StopCause& cause);
   // Ends the ranks before they can run any further, whatever the cause of the stop that follows.
   void discard_ranks();
+  // Ends the attempt, but not the frozen ranks. Returns false unless all of them exist. The destructor, discard_ranks()
+  // and the failure of any one kill them, unless release_ranks() has passed them on.
+  bool hold_ranks();
+  bool is_holding_ranks() const { return is_holding_; }
+  // Why held ranks have been killed, if one of them has failed.
+  const std::optional<StopCause>& get_held_rank_failure() const { return held_rank_failure_; }
+  Connections release_ranks();
+  // Call it before start_ranks(), and before the loop runs again after release_ranks().
+  void adopt_ranks(Connections connections);
+  // While a move may replace the processes, user signals wait for those that continue.
+  void defer_user_signals(bool should_defer);
   // The ranks get `failure` as their error unless they have one, and add its ranks to the failed ones.
   void raise_failure(const StopCause& failure) const;
   // With `is_job_wide`, ranks that the signal stops do not count as paused.
@@ -60,6 +79,9 @@ class RankSupervisor {
   void continue_start();
   void start_next_rank();
   void handle_start(int local_index);
+  void add_running_rank(int local_index, ControlSocket socket);
+  void finish_adoption();
+  void fail_held_ranks(StopCause cause);
   void handle_start_error(int local_index, const std::string& error);
   void cancel_start();
   void handle_message(int local_index, ControlMessage message);
@@ -102,6 +124,10 @@ class RankSupervisor {
   Duration drain_time_{};
   std::optional<TimePoint> kill_deadline_;  // set once the ranks have been killed
   bool has_ended_ = false;
+  bool is_holding_ = false;
+  bool should_defer_user_signals_ = false;
+  std::optional<StopCause> held_rank_failure_;
+  std::optional<NodeLease::RankLeases> adopted_leases_;  // until the node has a valid lease
   RankSignals signals_;
   Timer start_timer_;
   Timer kill_timer_;

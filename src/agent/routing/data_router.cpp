@@ -49,13 +49,15 @@ class DataRouter::Implementation {
   }
 
   Pause pause(std::function<void(RouterState)> on_paused) {
-    Pause pause;
-    loop_.post([this, end = pause.get_future().share(), on_paused = std::move(on_paused)] {
-      on_paused({port_.save_state(), deliveries_.save_state(), links_.save_state(),
-                 activity_.list_nodes_with_direct_links()});
-      end.wait();
+    std::promise<bool> promise;
+    loop_.post([this, should_end = promise.get_future().share(), on_paused = std::move(on_paused)] {
+      pending_pause_ = [=, this] {
+        on_paused({port_.save_state(), deliveries_.save_state(), links_.save_state(),
+                   activity_.list_nodes_with_direct_links()});
+        is_stopped_ |= should_end.get();
+      };
     });
-    return pause;
+    return Pause(std::move(promise));
   }
 
   std::vector<int> list_linked_nodes() const {
@@ -74,7 +76,9 @@ class DataRouter::Implementation {
       if (home_core && home_core->is_assigned()) home_core->move_if_displaced(Clock::now());
       const bool has_local_progress = poll_mailboxes();
       const bool has_progress = poll_links(Duration::zero()) || has_local_progress;
-      if (has_progress || (!backoff.try_spin() && !backoff.try_yield(Clock::now()) && sleep(backoff))) backoff.reset();
+      if (has_progress || pending_pause_ || (!backoff.try_spin() && !backoff.try_yield(Clock::now()) && sleep(backoff)))
+        backoff.reset();
+      if (pending_pause_) std::exchange(pending_pause_, nullptr)();
     }
   }
 
@@ -179,6 +183,7 @@ class DataRouter::Implementation {
   Timer activity_timer_{loop_, [this] { start_activity_period(); }};
   std::uint64_t connection_count_ = 0;  // at the last publication
   bool is_stopped_ = false;
+  std::function<void()> pending_pause_;  // waits until the loop has returned, so that no event follows its end
   std::thread thread_;
 };
 

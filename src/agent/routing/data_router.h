@@ -25,7 +25,19 @@ struct RouterState {
 class DataRouter {
  public:
   // The thread continues when this is destroyed, which must precede the destruction of the router.
-  using Pause = std::promise<void>;
+  class Pause {
+   public:
+    explicit Pause(std::promise<bool> should_end)
+        : should_end_(std::make_unique<std::promise<bool>>(std::move(should_end))) {}
+    Pause(Pause&&) = default;
+    ~Pause() { should_end_ ? should_end_->set_value(false) : void(); }
+
+    // The thread ends instead, so the segment keeps matching the state from the pause.
+    void end_thread() { should_end_ ? std::exchange(should_end_, nullptr)->set_value(true) : void(); }
+
+   private:
+    std::unique_ptr<std::promise<bool>> should_end_;
+  };
 
   // Starts the thread. The plane of `links` is set here. `segment` and the listener outlive the router.
   // `state` is that of the image which the segment comes from, or null.

@@ -17,10 +17,21 @@ LinkBroker::LinkBroker(EventLoop& loop, const HostSegments& segments, const Link
       }) {}
 
 void LinkBroker::add_rank(int local_index, FileDescriptor socket) {
-  if (!socket) return;
-  const int rank = segments_.get_first_rank() + local_index;
-  channels_.try_emplace(rank, loop_, ControlSocket(std::move(socket)),
-                        std::bind_front(&LinkBroker::handle_request, this, rank));
+  if (socket) add_channel(segments_.get_first_rank() + local_index, ControlSocket(std::move(socket)));
+}
+
+std::map<int, ControlSocket> LinkBroker::release_ranks() {
+  std::map<int, ControlSocket> sockets;
+  for (auto& [rank, channel] : std::exchange(channels_, {})) sockets.emplace(rank, channel.release_socket());
+  return sockets;
+}
+
+void LinkBroker::adopt_ranks(std::map<int, ControlSocket> sockets) {
+  for (auto& [rank, socket] : sockets) add_channel(rank, std::move(socket));
+}
+
+void LinkBroker::add_channel(int rank, ControlSocket socket) {
+  channels_.try_emplace(rank, loop_, std::move(socket), std::bind_front(&LinkBroker::handle_request, this, rank));
 }
 
 void LinkBroker::handle_request(int rank, const ControlMessage& message) {

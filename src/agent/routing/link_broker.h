@@ -17,6 +17,9 @@ class LinkBroker {
 
   // `socket` is the attachment of the rank's ControlService::kLink message.
   void add_rank(int local_index, FileDescriptor socket);
+  // By rank; see moves/held_ranks.h.
+  std::map<int, ControlSocket> release_ranks();
+  void adopt_ranks(std::map<int, ControlSocket> sockets);
 
  private:
   struct Request {
@@ -24,6 +27,7 @@ class LinkBroker {
     std::optional<Connector> connector;
   };
 
+  void add_channel(int rank, ControlSocket socket);
   void handle_request(int rank, const ControlMessage& message);
   void deliver_connection(int rank, Connection connection) const;
 

@@ -83,14 +83,16 @@ void ImageOutput::prepare_next_save() {
     invoke_system_call(SYS_madvise, mapping_.data(), usable_size_, MADV_POPULATE_READ);
 }
 
+void ImageOutput::remove_mapping() {
+  if (!mapping_.empty()) invoke_system_call(SYS_munmap, mapping_.data(), mapping_.size());
+  mapping_ = {};
+  usable_size_ = 0;
+}
+
 void ImageOutput::update_mapping() {
   const struct stat status = read_status(file_);
   const bool should_map = may_map_ && should_map_file(file_);
-  if (!mapping_.empty() && (status.st_ino != inode_ || !should_map)) {
-    invoke_system_call(SYS_munmap, mapping_.data(), mapping_.size());
-    mapping_ = {};
-    usable_size_ = 0;
-  }
+  if (status.st_ino != inode_ || !should_map) remove_mapping();
   inode_ = status.st_ino;
   may_add_huge_pages_ = should_map && is_unlimited(RLIMIT_FSIZE);
   if (!should_map) return;

@@ -25,6 +25,9 @@ class ImageOutput {
   // Maps the pages that write_bytes has added to the file. Call it after the thaw.
   void prepare_next_save();
 
+  // The file is of no further use.
+  void remove_mapping();
+
   // A restored process lacks the mapping.
   std::uintptr_t get_mapping_address() const { return reinterpret_cast<std::uintptr_t>(mapping_.data()); }
   void forget_mapping() { *this = ImageOutput(may_map_); }

@@ -20,7 +20,9 @@ class ImageService {
     ::pthread_setname_np(::pthread_self(), "libra-image");
     socket_.send_message({.kind = ImageMessageKind::kReady});
     while (const std::optional<ImageSocket::Delivery> request = socket_.wait_for_message()) {
-      if (request->message.kind == ImageMessageKind::kFreeze) saver_.run_round(socket_, request->message.round);
+      const ImageMessageKind kind = request->message.kind;
+      if (kind == ImageMessageKind::kFreeze || kind == ImageMessageKind::kHold)
+        saver_.run_round(socket_, request->message.round, kind == ImageMessageKind::kHold);
     }
     for (;;) ::pause();
   }

@@ -4,6 +4,7 @@
 #include <dlfcn.h>
 #include <sys/epoll.h>
 #include <sys/mman.h>
+#include <sys/socket.h>
 
 #include <algorithm>
 
@@ -55,7 +56,7 @@ ProcessSaver::ProcessSaver(const Inheritance& inheritance, void (*prepare_thaw)(
 
 ProcessSaver::~ProcessSaver() { release_descriptors(); }
 
-void ProcessSaver::run_round(ImageSocket& socket, std::uint64_t round) {
+void ProcessSaver::run_round(ImageSocket& socket, std::uint64_t round, bool is_hold) {
   socket_ = &socket;
   round_ = round;
   refusal_ = {};
@@ -67,7 +68,8 @@ void ProcessSaver::run_round(ImageSocket& socket, std::uint64_t round) {
     release_descriptors();
     if (is_rank_) tree_client_.emplace(inheritance_, refusal_);
     const auto serve = [](void* saver) { static_cast<ProcessSaver*>(saver)->serve_frozen_process(); };
-    if (run_as_resumable(own_state, serve, this)) finish_restore();
+    if (is_hold) hold_frozen_process();
+    if (!is_hold && run_as_resumable(own_state, serve, this)) finish_restore();
     tree_client_.reset();
     prepare_thaw_();
     reserve_descriptors();
@@ -98,6 +100,34 @@ void ProcessSaver::serve_frozen_process() {
     }
   }
   ::munmap(memory, sizeof(ImageTables));
+}
+
+// The agent may have reported these processes as ended, so they must not continue without it.
+void ProcessSaver::hold_frozen_process() {
+  tree_client_->freeze_members();
+  if (refusal_) return;
+  send_answer(ImageMessageKind::kFrozen, 0);
+  while (const std::optional<ImageSocket::Delivery> request = socket_->wait_for_message()) {
+    if (request->message.kind == ImageMessageKind::kThaw) return;
+    if (request->message.kind == ImageMessageKind::kAdopt) handle_adoption();
+  }
+  for (const TreeMember& member : inheritance_.tree.get_members()) {
+    if (!member.has_exited && member.pid != ::getpid()) ::kill(member.pid, SIGKILL);
+  }
+  ::kill(::getpid(), SIGKILL);
+}
+
+// As after a restore, the process has neither a message nor a capture file of the previous attempt.
+void ProcessSaver::handle_adoption() {
+  output_.remove_mapping();
+  for (const InheritedIdentity& file : inheritance_.files) {
+    struct stat status {};
+    if (file.name.data() != kControlSocketName || ::fstat(file.descriptor, &status) < 0 || status.st_ino != file.inode)
+      continue;
+    while (invoke_system_call(SYS_recvfrom, file.descriptor, nullptr, 0, MSG_DONTWAIT | MSG_TRUNC, 0, 0) > 0) {
+    }
+  }
+  run_renewals(RenewalTrigger::kAdoption);
 }
 
 void ProcessSaver::receive_inheritance() {
@@ -153,7 +183,7 @@ void ProcessSaver::finish_restore() {
   update_inheritance();
   update_cached_thread_ids(handover_->lock_owner_ids);
   restore_process_state(refusal_);
-  if (const char* resource = run_renewals()) refusal_.record_error("renew", resource, errno);
+  if (const char* resource = run_renewals(RenewalTrigger::kRestore)) refusal_.record_error("renew", resource, errno);
   for (const EpollWatchRecord& watch : handover_->epoll_watches) {
     epoll_event event{static_cast<std::uint32_t>(watch.events), {.u64 = watch.data}};
     const long result =

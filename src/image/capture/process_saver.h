@@ -18,8 +18,8 @@ class ProcessSaver {
   ProcessSaver& operator=(const ProcessSaver&) = delete;
   ~ProcessSaver();
 
-  // Call it after kFreeze. Returns once the other threads run again.
-  void run_round(ImageSocket& socket, std::uint64_t round);
+  // Call it after kFreeze or, with `is_hold`, after kHold. Returns once the other threads run again.
+  void run_round(ImageSocket& socket, std::uint64_t round, bool is_hold = false);
 
  private:
   // A save has up to five files open at a time, and a restore needs as many.
@@ -29,6 +29,8 @@ class ProcessSaver {
   [[noreturn]] static void enter_restored_process(const Handover& handover);
 
   void serve_frozen_process();
+  void hold_frozen_process();
+  void handle_adoption();
   void receive_inheritance();
   void inspect_process(ImageTables& tables);
   void capture_process(ImageTables& tables, const ImageSocket::Delivery& request);
