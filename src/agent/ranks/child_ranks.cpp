@@ -195,8 +195,8 @@ FileDescriptor ChildRanks::open_input(const RankStart& start) {
   return std::move(pipe.read_end);
 }
 
-void ChildRanks::set_exit_handler(int local_index, std::function<void(std::optional<int>)> on_exit) {
-  children_.at(pids_.at(local_index)).on_exit = std::move(on_exit);
+void ChildRanks::set_exit_handler(int local_index, const std::function<void(std::optional<int>)>& on_exit) {
+  children_.at(pids_.at(local_index)).on_exit = on_exit;
 }
 
 void ChildRanks::send_signal(int local_index, int signal_number) {

@@ -31,7 +31,7 @@ class ChildRanks : public RankProcesses {
   ~ChildRanks() override;
 
   void start_rank(RankStart start, RankHandlers handlers) override;
-  void set_exit_handler(int local_index, std::function<void(std::optional<int>)> on_exit) override;
+  void set_exit_handler(int local_index, const std::function<void(std::optional<int>)>& on_exit) override;
   void send_signal(int local_index, int signal_number) override;
   pid_t get_pid(int local_index) const override { return pids_.contains(local_index) ? pids_.at(local_index) : 0; }
   void signal_all_processes(int signal_number) override;

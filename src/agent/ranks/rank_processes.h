@@ -47,7 +47,7 @@ class RankProcesses {
   // One start is in progress at a time. Throws Error if this process lacks a resource.
   virtual void start_rank(RankStart start, RankHandlers handlers) = 0;
   // For a running rank that can be saved as an image: replaces its RankHandlers::on_exit.
-  virtual void set_exit_handler(int /*local_index*/, std::function<void(std::optional<int>)> /*on_exit*/) {}
+  virtual void set_exit_handler(int /*local_index*/, const std::function<void(std::optional<int>)>& /*on_exit*/) {}
   // Valid between the rank's on_start and on_exit.
   virtual void send_signal(int local_index, int signal_number) = 0;
   // The pid is 0 if it is unknown.
