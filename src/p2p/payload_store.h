@@ -4,6 +4,7 @@
 #include <new>
 #include <utility>
 
+#include "transport/packet_memory.h"
 #include "transport/port.h"
 
 namespace libra {
@@ -26,7 +27,7 @@ class PayloadStore {
     if (packet.payload.empty()) return;
     const auto size = static_cast<std::uint32_t>(packet.payload.size());
     const bool keeps_block = packet.block_index != kNoBlock && kept_block_count_ < kMaxKeptBlockCount;
-    auto* fragment = new (::operator new(sizeof(Fragment) + (keeps_block ? 0 : size)))
+    auto* fragment = new (allocate_packet_memory(sizeof(Fragment) + (keeps_block ? 0 : size)))
         Fragment{nullptr, packet.payload.data(), size, kNoBlock};
     if (keeps_block) {
       fragment->block_index = std::exchange(packet.block_index, kNoBlock);
@@ -44,11 +45,13 @@ class PayloadStore {
     if (last == nullptr) return;
     for (Fragment* fragment = std::exchange(last->next, nullptr); fragment != nullptr;) {
       consume(ByteView(fragment->data, fragment->size));
-      if (fragment->block_index != kNoBlock) {
+      const bool has_block = fragment->block_index != kNoBlock;
+      if (has_block) {
         port_.release_block(fragment->block_index);
         --kept_block_count_;
       }
-      ::operator delete(std::exchange(fragment, fragment->next));
+      const std::size_t allocated_size = sizeof(Fragment) + (has_block ? 0 : fragment->size);
+      free_packet_memory(std::exchange(fragment, fragment->next), allocated_size);
     }
   }
 

@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 
+#include "transport/packet_memory.h"
 #include "transport/port.h"
 
 namespace libra {
@@ -19,7 +20,7 @@ class DeliveryQueue {
 
   void deliver(int endpoint, const PacketHeader& header, ByteView payload) {
     if (backlogs_.contains(endpoint) || !try_write(endpoint, header, payload)) {
-      backlogs_[endpoint].push_back({header, Bytes(payload.begin(), payload.end())});
+      backlogs_[endpoint].push_back({header, StoredBytes(payload)});
     }
   }
 
@@ -30,7 +31,7 @@ class DeliveryQueue {
     bool has_progress = false;
     for (auto entry = backlogs_.begin(); entry != backlogs_.end();) {
       auto& [endpoint, packets] = *entry;
-      for (; !packets.empty() && try_write(endpoint, packets.front().header, packets.front().payload);
+      for (; !packets.empty() && try_write(endpoint, packets.front().header, packets.front().payload.get_bytes());
            packets.pop_front()) {
         has_progress = true;
       }
@@ -49,7 +50,7 @@ class DeliveryQueue {
       for (const StoredPacket& packet : packets) {
         Bytes& bytes = state[endpoint].emplace_back();
         codec::write_bytes(bytes, view_bytes(packet.header));
-        codec::write_bytes(bytes, packet.payload);
+        codec::write_bytes(bytes, packet.payload.get_bytes());
       }
     }
     return state;
@@ -59,14 +60,14 @@ class DeliveryQueue {
     for (const auto& [endpoint, packets] : state) {
       for (const Bytes& bytes : packets)
         backlogs_[endpoint].push_back(
-            {read_packet_header(bytes), Bytes(bytes.begin() + sizeof(PacketHeader), bytes.end())});
+            {read_packet_header(bytes), StoredBytes(ByteView(bytes).subspan(sizeof(PacketHeader)))});
     }
   }
 
  private:
   struct StoredPacket {
     PacketHeader header;
-    Bytes payload;
+    StoredBytes payload;
   };
 
   bool try_write(int endpoint, const PacketHeader& header, ByteView payload) {

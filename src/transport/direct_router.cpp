@@ -225,7 +225,7 @@ void DirectRouter::handle_message(int rank, ByteView message) {
   } else if (is_polling_ && route.is_receiving) {
     dispatch_packet(message);
   } else {
-    route.stored_packets.emplace_back(message.begin(), message.end());
+    route.stored_packets.emplace_back(message);
     has_stored_packets_ = true;
     segment_.wake_endpoint(connection_.get_local_index());
   }
@@ -233,7 +233,7 @@ void DirectRouter::handle_message(int rank, ByteView message) {
 
 void DirectRouter::dispatch_stored_packets(Route& route) {
   for (auto& packets = route.stored_packets; route.is_receiving && !packets.empty(); packets.pop_front()) {
-    dispatch_packet(packets.front());
+    dispatch_packet(packets.front().get_bytes());
   }
 }
 

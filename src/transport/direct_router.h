@@ -19,6 +19,7 @@
 
 #include "base/file_descriptor.h"
 #include "base/zeroed_array.h"
+#include "transport/packet_memory.h"
 #include "transport/remote_transport.h"
 
 namespace libra {
@@ -59,7 +60,7 @@ class DirectRouter final : public RemoteTransport {
     bool is_receiving = false;           // after the peer's kSwitch
     std::uint64_t burst_poll_count = 0;  // poll_count_ at the last message
     std::uint64_t burst_length = 0;
-    std::deque<Bytes> stored_packets;
+    std::deque<StoredBytes> stored_packets;
   };
 
   struct Release {
