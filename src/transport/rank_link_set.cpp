@@ -33,14 +33,15 @@ Link& RankLinkSet::add_link(int peer_rank, FileDescriptor reserved_descriptor) {
 }
 
 void RankLinkSet::flush(Link& link) {
+  has_flushed_ = true;
   link.flush();
   if (context_.queued_byte_count > 0) shorten_check_interval();
 }
 
-// Once the thread has taken over, it waits for the sockets only.
+// Once the thread has taken over, it waits for the loop only.
 void RankLinkSet::flush_later(Link& link) {
-  if (has_thread_taken_over_) return flush(link);
   if (!std::exchange(link.is_dirty, true)) dirty_links_.push_back(&link);
+  if (std::exchange(has_thread_taken_over_, false)) loop_.post([] {});
   shorten_check_interval();
 }
 
@@ -68,24 +69,31 @@ void RankLinkSet::sleep(Duration timeout) {
   doorbell_.sleep(loop_.get_descriptor(), timeout);
 }
 
+// A program that has just sent is about to poll. The thread then waits once more, since each packet that it read would
+// cost a copy, and the program would wait for the lock.
 void RankLinkSet::run_thread() {
   ::pthread_setname_np(::pthread_self(), "libra-links");
+  TimePoint poll_time = Clock::now();  // of the latest check that found a poll
   for (Lock lock(mutex_);;) {
     thread_condition_.wait(lock, [this] { return !is_stopped_ && status_.phase.load() != RankPhase::kFinalized; });
-    has_thread_taken_over_ = !std::exchange(has_polled_, false) && !doorbell_.is_sleeping();
+    const bool has_polled = std::exchange(has_polled_, false) || doorbell_.is_sleeping();
+    has_polled ? void(poll_time = Clock::now()) : flush_dirty_links();
+    is_urgent_ = context_.queued_byte_count > 0;
+    has_thread_taken_over_ = !has_polled && (is_urgent_ || Clock::now() - poll_time >= kCheckInterval);
     if (!has_thread_taken_over_) {
-      is_urgent_ = context_.queued_byte_count > 0;
-      if (!is_urgent_) thread_condition_.wait_for(lock, kCheckInterval, [this] { return is_urgent_; });
+      if (!is_urgent_) thread_condition_.wait_until(lock, poll_time + kCheckInterval, [this] { return is_urgent_; });
       if (is_urgent_) thread_condition_.wait_for(lock, kUrgentCheckInterval);
       continue;
     }
-    flush_dirty_links();
     loop_.run_once(Duration::zero());
+    has_flushed_ = false;
     const Duration timeout = loop_.limit_timeout(2 * kCheckInterval);
     lock.unlock();
     pollfd descriptor{loop_.get_descriptor(), POLLIN};
     wait_for_descriptors({&descriptor, 1}, timeout);
     lock.lock();
+    if (!std::exchange(has_thread_taken_over_, false) || has_flushed_)
+      thread_condition_.wait_for(lock, kUrgentCheckInterval);
   }
 }
 

@@ -58,6 +58,7 @@ class RankLinkSet {
   std::vector<Link*> dirty_links_;
   std::condition_variable_any thread_condition_;
   bool has_thread_taken_over_ = false;
+  bool has_flushed_ = false;  // since the thread last ran the loop
   bool is_stopped_ = false;
   bool has_polled_ = true;  // since the thread's last check
   bool is_urgent_ = false;  // whether the thread checks at the short interval
