@@ -83,11 +83,13 @@ class Credits final : public PacketService {
     if (deferring_sender_count_ > kMaxDoubledSenderCount) return;
     grow_allowance(peer, std::max(2 * std::int64_t{peer.receive_allowance}, 3 * cost));
   }
-  // A library message far below the allowance is a rendezvous only if the peer runs ahead and has used up its credit.
-  // Follows record_arrival.
+  // A library message well below the allowance is a rendezvous only if the peer runs ahead and has used up its credit.
+  // Precedes record_arrival.
   void record_library_rendezvous(Peer& peer, std::int64_t byte_count) {
+    const std::int64_t burst_length =
+        byte_count <= std::int64_t{kMaxPayloadSize} ? kMinShortBurstLength : kMinBurstLength;
     if (!peer.is_local &&
-        kMinBurstLength * compute_eager_cost(std::min(byte_count, kMaxEagerSize)) <= peer.receive_allowance)
+        burst_length * compute_eager_cost(std::min(byte_count, kMaxEagerSize)) <= peer.receive_allowance)
       record_deferral(peer, peer.receive_allowance);
   }
   // With more deferring senders than a stencil has neighbours, larger allowances would serve only the first few.
@@ -117,7 +119,9 @@ class Credits final : public PacketService {
  private:
   static constexpr std::int64_t kMaxLocalShortSize = 1 * kKiB;
   static constexpr std::int64_t kMaxRemoteShortSize = 256 * kKiB;
-  static constexpr std::int64_t kMinBurstLength = 6;  // above the multiples of record_arrival
+  static constexpr std::int64_t kMinShortBurstLength = 2;
+  // Above the multiples of record_arrival, so that the large messages of collectives leave the budget to halos.
+  static constexpr std::int64_t kMinBurstLength = 6;
   static constexpr std::size_t kMaxDoubledSenderCount = 8;
   static constexpr std::size_t kMaxNeighborCount = 26;
 

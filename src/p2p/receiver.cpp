@@ -275,11 +275,11 @@ void Receiver::admit_message(const OvertakingMessages::Entry& entry) {
   const MatchKey key{packet.header.message.context, peer.rank, packet.header.message.tag};
   const Message message = read_message(packet);
   arrived_user_message_count_ += is_library_context(key.context) ? 0 : 1;
+  if (!message.is_eager && is_library_context(key.context))
+    credits_.record_library_rendezvous(peer, message.byte_count);
   credits_.record_arrival(
       peer, message.is_eager ? compute_eager_cost(message.byte_count) : compute_rendezvous_cost(key.context),
       message.is_eager ? 0 : message.byte_count);
-  if (!message.is_eager && is_library_context(key.context))
-    credits_.record_library_rendezvous(peer, message.byte_count);
   if (peer.is_next_overtaking) [[unlikely]] {
     return store_overtaking(peer, packet);
   }
