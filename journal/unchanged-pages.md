@@ -54,6 +54,12 @@ The last two rows are equal because a save first hashes a sample of 1/32. The fi
 
 The storage and archive simulations with such states passed 4,000 seeds each: 198,000 confirmed saves, and 12,600 recoveries of layers from damaged disks.
 
+## Whole images beside a large file
+
+Under load, 21 of 76 later images of a job with a carried file of 261 MiB, mostly zeros, were whole. The table had only the first page of each hash, and a match needs two pages. So when the first zero page of
+the previous shard stood alone, no run of zeros could be found, and the file matched only while the process image before it kept its size. A freeze beside a temporary buffer changes that size. The table now has
+pairs of pages, each at its longest run: 0 of 116 were whole. The sample had a similar defect, found by reading: it counted pages from the start of the shard, so two samples of a part that had moved had no page in common.
+
 ## Not done
 
 - A save reads and hashes the whole shard, also a carried file that is known to be unchanged. The shard's checksum would have to follow from the pages' hashes.

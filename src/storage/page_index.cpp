@@ -8,28 +8,42 @@
 namespace libra::storage {
 namespace {
 
-// An open-addressing table of the first page with each hash.
-class PageTable {
+// An open-addressing table of the pairs of consecutive pages. Of equal pairs it has the one that starts the longest run
+// of equal pages, so that a large area of zeros is found as a whole, and in the layer that has it.
+class PairTable {
  public:
-  explicit PageTable(const PageList& pages) : pages_(pages), slots_(std::bit_ceil(2 * pages.size() + 1), kEmpty) {
-    for (std::size_t index = pages.size(); index-- > 0;) slots_[find_slot(pages[index].hash)] = index;
+  explicit PairTable(const PageList& pages) : pages_(pages), slots_(std::bit_ceil(2 * pages.size() + 1)) {
+    std::uint32_t run_length = 1;
+    for (std::size_t next_index = pages.size(); next_index-- > 1;) {
+      const auto index = static_cast<std::uint32_t>(next_index - 1);
+      run_length = pages[index].hash == pages[next_index].hash ? run_length + 1 : 1;
+      Slot& slot = slots_[find_slot(pages[index].hash, pages[next_index].hash)];
+      if (run_length >= slot.run_length) slot = {index, run_length};
+    }
   }
 
-  // The result is past the pages if none has `hash`.
-  std::size_t find_page(const PageHash& hash) const { return std::min(slots_[find_slot(hash)], pages_.size()); }
+  // Returns the index of the pair's first page, or one past the pages if there is no such pair.
+  std::size_t find_pair(const PageHash& first, const PageHash& second) const {
+    const Slot& slot = slots_[find_slot(first, second)];
+    return slot.run_length == 0 ? pages_.size() : slot.page_index;
+  }
 
  private:
-  static constexpr std::size_t kEmpty = SIZE_MAX;
+  struct Slot {
+    std::uint32_t page_index = 0;
+    std::uint32_t run_length = 0;  // 0 if the slot is empty
+  };
 
-  std::size_t find_slot(const PageHash& hash) const {
-    for (std::size_t slot = hash.low;; ++slot) {
-      slot &= slots_.size() - 1;
-      if (slots_[slot] == kEmpty || pages_[slots_[slot]].hash == hash) return slot;
+  std::size_t find_slot(const PageHash& first, const PageHash& second) const {
+    for (std::size_t index = first.low ^ second.high;; ++index) {
+      const Slot& slot = slots_[index &= slots_.size() - 1];
+      if (slot.run_length == 0 || (pages_[slot.page_index].hash == first && pages_[slot.page_index + 1].hash == second))
+        return index;
     }
   }
 
   const PageList& pages_;
-  std::vector<std::size_t> slots_;
+  std::vector<Slot> slots_;
 };
 
 }  // namespace
@@ -70,7 +84,7 @@ void PageHasher::hash_block(ByteView block) {
 }
 
 void PageHasher::hash_next_sample_run(std::uint64_t phase) {
-  const auto is_sampled = [&] { return page_index_ / run_page_count_ % kSamplePeriod == phase; };
+  const auto is_sampled = [&] { return (part_index_ + page_index_ / run_page_count_) % kSamplePeriod == phase; };
   while (!is_at_end() && !is_sampled()) skip_page();
   while (!is_at_end() && is_sampled()) {
     partial_page_.resize(get_page_size());
@@ -87,18 +101,21 @@ void PageHasher::add_page(ByteView bytes) {
 void PageHasher::skip_page() {
   offset_ += get_page_size();
   ++page_index_;
-  if (offset_ == part_ends_[part_index_]) ++part_index_;
+  if (offset_ < part_ends_[part_index_]) return;
+  ++part_index_;
+  page_index_ = 0;
 }
 
 void locate_pages(PageList& pages, const PageList& previous) {
-  const PageTable table(previous);
+  const PairTable table(previous);
   const auto are_equal = [&](std::size_t index, std::size_t source_index) {
     return index < pages.size() && source_index < previous.size() && pages[index].hash == previous[source_index].hash &&
            pages[index].byte_count == previous[source_index].byte_count;
   };
   for (std::size_t index = 0, source_index = 0; index < pages.size(); ++index, ++source_index) {
     if (!are_equal(index, source_index)) {
-      const std::size_t found_index = table.find_page(pages[index].hash);
+      if (index + 1 == pages.size()) break;
+      const std::size_t found_index = table.find_pair(pages[index].hash, pages[index + 1].hash);
       if (!are_equal(index, found_index) || !are_equal(index + 1, found_index + 1)) continue;
       source_index = found_index;
     }

@@ -51,7 +51,7 @@ class PageHasher {
   std::vector<std::uint64_t> part_ends_;
   // Of the next page.
   std::size_t part_index_ = 0;
-  std::uint64_t page_index_ = 0;
+  std::uint64_t page_index_ = 0;  // in its part, so that a sample has the same pages of a part that has moved
   std::uint64_t offset_ = 0;
   Bytes partial_page_;
   PageList pages_;

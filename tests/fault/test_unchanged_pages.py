@@ -195,15 +195,10 @@ def test_host_file_beyond_the_memory_limit_is_carried_and_stored_once(image_job,
     job = start_model(image_job, *options, **model_options)
     # An early image lacks the file, and the two after it are whole.
     wait_until(lambda: has_large_base(image_job.checkpoint_directory), "a base with the file", 120)
-    directory = image_job.checkpoint_directory
-    if features:
-        name = stop_with_base_layers(image_job)
-        assert count_new_bytes(directory, int(name.split("-")[-1])) < 128 * MEBIBYTE
-    else:
-        # That a later image may be whole is checked by tests/known_issues/test_large_host_file.py.
-        image_job.run_tool("stop")
-        assert job.wait().exit_status == 75
+    name = stop_with_base_layers(image_job)
     assert "does not survive" not in job.read_stderr()
+    directory = image_job.checkpoint_directory
+    assert count_new_bytes(directory, int(name.split("-")[-1])) < 128 * MEBIBYTE
     assert not list(directory.glob("*/*/*/snapshots.tmp"))
     shutil.rmtree(directory)
     shutil.rmtree(image_job.directory)

@@ -75,6 +75,26 @@ TEST(PageSearch, KeepsEqualPagesInOneExtent) {
   EXPECT_EQ(measure_difference(zeros, zeros), encode_difference_frame({{}}).size());
 }
 
+TEST(PageSearch, FindsALongRunOfZerosBehindShorterOnes) {
+  for (const std::size_t zero_page_count : {1, 2}) {
+    const auto create_shifted_shard = [&](std::size_t page_count) {
+      return create_shard({{"a", Bytes(zero_page_count * kPageSize)},
+                           {"b", create_random_bytes(page_count, page_count * kPageSize)},
+                           {"c", Bytes(4 * kMiB)}});
+    };
+    EXPECT_LT(measure_difference(create_shifted_shard(2000), create_shifted_shard(3)), 3 * kPageSize + 500);
+  }
+}
+
+TEST(PageSearch, TwoSamplesHaveTheSamePagesOfARegionThatHasMoved) {
+  const Bytes field = create_random_bytes(1, 8 * kMiB);
+  PageList previous_sample = hash_pages(create_shard({{"a", Bytes(100)}, {"b", field}}), 5);
+  for (Page& page : previous_sample) page.layer = kTopLayer;
+  PageList sample = hash_pages(create_shard({{"a", Bytes(100 * kPageSize)}, {"b", field}}), 5);
+  locate_pages(sample, previous_sample);
+  EXPECT_EQ(std::ranges::count(sample, kTopLayer, &Page::layer), field.size() / kPageSize / PageHasher::kSamplePeriod);
+}
+
 TEST(PageSearch, ASampleHasOnePageInThirtyTwo) {
   const FilePart shard = create_memory_part(create_random_bytes(1, 8 * kMiB));
   PageList sample = hash_pages(shard, 5);
