@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Shows what --slow-hosts does on real processes. Four CPUs are the hosts of three nodes and a spare.
 
-Usage: taskset -c 4-7 benchmarks/slow_hosts/run_scenario.py BUILD_DIRECTORY SCENARIO [OPTION...]
-The exit status is 1 if the job has not done what the scenario expects. The CPUs should be idle otherwise.
+Usage: taskset -c 4-7 tools/run_isolated.sh benchmarks/slow_hosts/run_scenario.py BUILD_DIRECTORY SCENARIO [OPTION...]
+The exit status is 1 if the job has not done what the scenario expects. It needs root, and otherwise idle CPUs.
 """
 
 import argparse
@@ -10,7 +10,6 @@ import contextlib
 import json
 import os
 import re
-import socket
 import subprocess
 import sys
 import tempfile
@@ -78,7 +77,7 @@ class Cluster(contextlib.ExitStack):
                 (self.cgroups[host] / "cgroup.procs").write_text("0")
 
         process = subprocess.Popen(
-            [str(word) for word in command],
+            ["unshare", "--uts", "sh", "-c", f'hostname host{host} && exec "$@"', "sh", *map(str, command)],
             cwd=self.directory,
             stdin=subprocess.DEVNULL,
             stdout=self.log,
@@ -102,23 +101,28 @@ class Cluster(contextlib.ExitStack):
         return (self.directory / "log").read_text()
 
 
+def get_address(host: int) -> str:
+    """Returns an address in the subnet of run_isolated.sh."""
+    return f"198.51.100.{10 + host}"
+
+
 def start_job(cluster: Cluster, arguments: argparse.Namespace, scenario: Scenario) -> list[subprocess.Popen[bytes]]:
     build_directory = arguments.build_directory.resolve()
     key_path = cluster.directory / "key"
     key_path.touch(mode=0o600)
     key_path.write_text(os.urandom(32).hex())
-    with socket.create_server(("127.0.0.1", 0)) as reservation:
-        port = reservation.getsockname()[1]
     command = [build_directory / "bin/mpiexec", "--nodes", HOST_COUNT - 1, "--spare-nodes", 1, "--key-file"]
-    command += [key_path, "--rendezvous", f"127.0.0.1:{port}", "-ppn", arguments.ranks_per_host]
+    command += [key_path, "--rendezvous", f"{get_address(0)}:7000", "-ppn", arguments.ranks_per_host]
     sweep_count = round(arguments.step_s * SWEEPS_PER_SECOND / arguments.ranks_per_host)
     program = [build_directory / "benchmarks/bin/uneven_work", ROW_COUNT, sweep_count, arguments.ranks_per_host]
     program += [scenario.work_factor, round(scenario.drift_time_s / arguments.step_s / scenario.work_factor)]
     command += ["--report-json", "report.json"]
-    return [
-        cluster.start_process(host, *command, "--node-index", host, "--checkpoint-dir", f"disk-{host}", *program)
-        for host in range(HOST_COUNT)
-    ]
+    agents = []
+    for host in range(HOST_COUNT):
+        subprocess.run(["ip", "address", "add", f"{get_address(host)}/24", "dev", "test0"], check=True)
+        options = ["--node-index", host, "--interface", f"{get_address(host)}/32", "--checkpoint-dir", f"disk-{host}"]
+        agents.append(cluster.start_process(host, *command, *options, *program))
+    return agents
 
 
 def wait_for_messages(cluster: Cluster) -> dict[str, float]:

@@ -5,19 +5,23 @@
 #include <future>
 #include <sstream>
 #include <thread>
+#include <utility>
 
 #include "balance/thread_statistics.h"
 #include "base/core_set.h"
 #include "base/parse_number.h"
-#include "base/usable_cores.h"
 
 namespace libra {
 namespace {
 
 // A prime, so that the samples do not stay in phase with the steps or the exchanges of cores.
 constexpr Duration kSampleInterval = std::chrono::milliseconds(17);
+// Reading the state of a rank takes a tenth of this.
+constexpr Duration kSampleIntervalPerRank = std::chrono::microseconds(100);
 constexpr int kRunsPerSample = 4;
 constexpr int kMinSampleCount = 5;
+// On virtual machines, the kernel and a tunnel take three times as much processor time for a transfer as the agent.
+constexpr double kTrafficCostFactor = 4;
 
 // About 30 us of a stencil in the first-level cache, which is limited by the core's throughput as a model's loops are.
 void run_kernel() {
@@ -83,54 +87,97 @@ std::vector<ThreadTimes> read_all_times(const std::vector<pid_t>& thread_ids) {
   return times;
 }
 
-// Ranks that outnumber the cores wait for each other, which does not count.
-double compute_running_share(const std::vector<ThreadTimes>& start, const std::vector<ThreadTimes>& end,
-                             int core_count) {
-  const double ranks_per_core = static_cast<double>(start.size()) / core_count;
+// Counts the runnable ranks up to a limit, beginning with one that was runnable before.
+class DemandSampler {
+ public:
+  DemandSampler(const SpeedProbeOptions& options, int max_count) : options_(options), max_count_(max_count) {}
+
+  // The sample stands for the time since the last one. Returns the count.
+  int sample_ranks() {
+    const std::vector<pid_t>& pids = options_.rank_pids;
+    const TimePoint previous_time = std::exchange(sample_time_, Clock::now());
+    int count = pids.empty() ? max_count_ : 0;
+    for (std::size_t offset = 0, start = first_index_; offset < pids.size() && count < max_count_; ++offset) {
+      const std::size_t index = (start + offset) % pids.size();
+      if (options_.is_runnable(pids[index]) && count++ == 0) first_index_ = index;
+    }
+    demand_s_ += count * convert_to_seconds(sample_time_ - previous_time);
+    return count;
+  }
+
+  // The processor time that the ranks would have used on a host of their own.
+  double get_demand_s() const { return demand_s_; }
+
+ private:
+  const SpeedProbeOptions& options_;
+  int max_count_;
+  std::size_t first_index_ = 0;
+  TimePoint sample_time_ = Clock::now();
+  double demand_s_ = 0;
+};
+
+struct ProcessorUse {
   double running_s = 0;
   double runnable_s = 0;
-  for (std::size_t index = 0; index < start.size(); ++index) {
-    const double own_running_s = convert_to_seconds(end[index].running_time - start[index].running_time);
-    const double own_runnable_s = own_running_s + convert_to_seconds(end[index].queued_time - start[index].queued_time);
-    if (ranks_per_core > 1) {
-      running_s += own_running_s * ranks_per_core;
-      runnable_s += own_runnable_s;
-    } else if (own_runnable_s > runnable_s) {
-      running_s = own_running_s;
-      runnable_s = own_runnable_s;
-    }
-  }
-  return runnable_s > 0 ? std::min(running_s / runnable_s, 1.0) : 1;
+};
+
+std::vector<ProcessorUse> subtract_times(const std::vector<ThreadTimes>& end, const std::vector<ThreadTimes>& start) {
+  std::vector<ProcessorUse> uses(start.size());
+  std::ranges::transform(end, start, uses.begin(), [](const ThreadTimes& last, const ThreadTimes& first) {
+    const double running_s = convert_to_seconds(last.running_time - first.running_time);
+    return ProcessorUse{running_s, running_s + convert_to_seconds(last.queued_time - first.queued_time)};
+  });
+  return uses;
+}
+
+// The processor time of the agent, with an estimate of what its traffic has cost outside this process.
+double read_agent_time_s() {
+  const double probe_s = convert_to_seconds(read_processor_clock(CLOCK_THREAD_CPUTIME_ID).value_or(Duration()));
+  const double process_s = convert_to_seconds(read_processor_clock(CLOCK_PROCESS_CPUTIME_ID).value_or(Duration()));
+  return probe_s + kTrafficCostFactor * (process_s - probe_s);
 }
 
 }  // namespace
 
 SpeedFactors measure_host_speed(const SpeedProbeOptions& options, const std::stop_token& stop) {
   const cpu_set_t cores = read_allowed_cores();
-  const int core_count = count_usable_cores();
-  if (CPU_COUNT(&cores) == 0) return {};
+  const int core_count = CPU_COUNT(&cores);
+  if (core_count == 0) return {};
+  const bool is_spare = options.rank_pids.empty();
   const int busy_core_count = std::min(core_count, options.rank_count);
   std::vector<std::jthread> load_threads;
   const std::vector<pid_t> thread_ids =
-      options.rank_pids.empty() ? start_load_threads(busy_core_count, load_threads) : options.rank_pids;
+      is_spare ? start_load_threads(busy_core_count, load_threads) : options.rank_pids;
+  const int max_runnable_count = std::min(core_count, static_cast<int>(thread_ids.size()));
   const std::vector<ThreadTimes> start_times = read_all_times(thread_ids);
   const CoreTicks start_ticks = read_core_ticks(cores);
+  const double start_agent_time_s = read_agent_time_s();
+  DemandSampler demand(options, max_runnable_count);
   double kernel_s = 0;
   int sample_count = 0;
   for (const TimePoint end_time = Clock::now() + options.duration; Clock::now() < end_time;) {
     if (stop.stop_requested()) return {};
-    bind_to_core(0, select_core(cores, 0, sample_count % CPU_COUNT(&cores)));
-    std::this_thread::sleep_for(kSampleInterval);
-    if (load_threads.empty() && !options.is_loaded()) continue;
+    bind_to_core(0, select_core(cores, 0, sample_count % core_count));
+    std::this_thread::sleep_for(kSampleInterval + kSampleIntervalPerRank * options.rank_pids.size());
+    if (2 * demand.sample_ranks() < max_runnable_count) continue;
     kernel_s += time_kernel_s();
     ++sample_count;
   }
   if (sample_count < kMinSampleCount || kernel_s <= 0) return {};
+  const double agent_time_s = is_spare ? 0 : read_agent_time_s() - start_agent_time_s;
   const CoreTicks end_ticks = read_core_ticks(cores);
   const double busy_count = std::max(end_ticks.busy_count - start_ticks.busy_count, 1.0);
   const double granted_share = busy_count / (busy_count + end_ticks.stolen_count - start_ticks.stolen_count);
-  const double running_share = compute_running_share(start_times, read_all_times(thread_ids), core_count);
-  return {sample_count / kernel_s * busy_core_count / options.rank_count, running_share, granted_share};
+  const std::vector<ProcessorUse> uses = subtract_times(read_all_times(thread_ids), start_times);
+  ProcessorUse use = std::ranges::max(uses, {}, &ProcessorUse::runnable_s);
+  if (std::ssize(uses) > core_count) {
+    // The time in the run queue includes the waits for each other, and the demand includes the stolen time.
+    use = {0, demand.get_demand_s() * granted_share / core_count};
+    for (const ProcessorUse& rank : uses) use.running_s += rank.running_s / core_count;
+  }
+  const double own_time_s = use.running_s + agent_time_s / core_count;
+  return {sample_count / kernel_s * busy_core_count / options.rank_count,
+          own_time_s < use.runnable_s ? own_time_s / use.runnable_s : 1, granted_share};
 }
 
 std::uint64_t read_hardware_id() {

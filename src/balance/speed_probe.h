@@ -2,8 +2,11 @@
 //
 // The result is the product of:
 // - the rate of a fixed kernel per processor second, in short samples on all cores in turn. It shows a slower
-//   processor, a lower clock, and a hardware thread that shares its core. The samples take 1% of one core;
-// - the share of its runnable time in which the busiest rank had a core, which shows other processes and a CPU quota;
+//   processor, a lower clock, and a hardware thread that shares its core. The samples take 1% of one core. An idle
+//   host is faster, so there are none unless half of the ranks, or of the cores, are in use;
+// - the share of the processor time for which the ranks were runnable that they have got, which shows other processes
+//   and a CPU quota. What the agent and its traffic have taken counts as theirs, since it would follow them to another
+//   host;
 // - the share of the cores' busy time that the hypervisor has not withheld.
 // A host without ranks runs the kernel in their place, so that it is measured under the same load.
 #pragma once
@@ -20,9 +23,9 @@ namespace libra {
 
 struct SpeedProbeOptions {
   Duration duration{};
-  int rank_count = 1;               // for which the result is to hold, if they outnumber the cores
-  std::vector<pid_t> rank_pids;     // empty on a spare
-  std::function<bool()> is_loaded;  // whether most ranks compute; an idle host is faster, so it gives no sample
+  int rank_count = 1;            // for which the result is to hold, if they outnumber the cores
+  std::vector<pid_t> rank_pids;  // empty on a spare
+  std::function<bool(pid_t)> is_runnable;
 };
 
 struct SpeedFactors {

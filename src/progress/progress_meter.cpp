@@ -15,8 +15,12 @@ constexpr Duration kMaxQueryInterval = std::chrono::seconds(8);
 
 }  // namespace
 
-ProgressMeter::ProgressMeter(int node_index, int first_rank, int rank_count)
-    : node_index_(node_index), first_rank_(first_rank), ranks_(rank_count) {}
+ProgressMeter::ProgressMeter(int node_index, int first_rank, int rank_count, int core_count)
+    : node_index_(node_index), first_rank_(first_rank), core_count_(core_count), ranks_(rank_count) {}
+
+int ProgressMeter::Period::compute_busy_percent() const {
+  return static_cast<int>(100 * std::max(std::ranges::max(busy_times), core_busy_time) / length);
+}
 
 void ProgressMeter::record_samples(std::span<const RankSample> samples, Duration interval) {
   for (std::size_t index = 0; index < ranks_.size(); ++index) {
@@ -43,10 +47,10 @@ void ProgressMeter::record_wait(int local_index) {
 
 std::optional<NodeLoad> ProgressMeter::find_load() const {
   if (!has_measured_for(kProgressWindow)) return std::nullopt;
-  const std::vector<Duration> busy_times = join_last_periods(periods_.size()).busy_times;
+  const Period window = join_last_periods(periods_.size());
+  const std::vector<Duration>& busy_times = window.busy_times;
   const Duration longest_time = std::ranges::max(busy_times);
-  NodeLoad load{node_index_, static_cast<int>(100 * longest_time / measured_time_),
-                std::ranges::none_of(periods_, &Period::has_long_absence)};
+  NodeLoad load{node_index_, window.compute_busy_percent(), std::ranges::none_of(periods_, &Period::has_long_absence)};
   for (int index = 0; index < std::ssize(ranks_) && load.ranks.size() < kMaxListedRankCount; ++index) {
     if (5 * busy_times[index] >= 4 * longest_time && ranks_[index].recent_wait_time == Duration::zero())
       load.ranks.push_back(first_rank_ + index);
@@ -62,8 +66,7 @@ ProgressSummary ProgressMeter::create_summary(Duration timeout) const {
     summary.busiest_nodes = {*load};
   }
   if (has_measured_for(kMinRecentWindow)) {
-    const Period window = join_last_periods(kRecentPeriodCount);
-    const auto busy_percent = static_cast<int>(100 * std::ranges::max(window.busy_times) / window.length);
+    const int busy_percent = join_last_periods(kRecentPeriodCount).compute_busy_percent();
     summary.recent_loads = {{{busy_percent, 1}}, {{node_index_, busy_percent}}};
   }
   return summary;
@@ -79,6 +82,7 @@ ProgressMeter::Period ProgressMeter::join_last_periods(std::size_t count) const 
   for (std::size_t index = periods_.size() - std::min(count, periods_.size()); index < periods_.size(); ++index) {
     std::ranges::transform(window.busy_times, periods_[index].busy_times, window.busy_times.begin(), std::plus());
     window.length += periods_[index].length;
+    window.core_busy_time += periods_[index].core_busy_time;
   }
   return window;
 }
@@ -94,6 +98,8 @@ void ProgressMeter::record_load(Duration interval) {
   Period& period = periods_.back();
   period.length += interval;
   measured_time_ += interval;
+  const auto busy_count = std::ranges::count_if(ranks_, [](const Rank& rank) { return !rank.sample.is_waiting; });
+  period.core_busy_time += interval * std::min<std::ptrdiff_t>(busy_count, core_count_) / core_count_;
   for (std::size_t index = 0; index < ranks_.size(); ++index) {
     if (!ranks_[index].sample.is_waiting) period.busy_times[index] += interval;
     period.has_long_absence |= ranks_[index].absent_time >= kProgressWindow / 4;

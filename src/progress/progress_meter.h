@@ -1,9 +1,11 @@
 // Measures how much of the time the ranks of one node wait, and for how long each has been blocked or outside MPI.
 //
 // The ranks do no work for it: it takes samples of the state that they publish anyway. A wait that ends while the rank
-// still spins counts as busy time.
+// still spins counts as busy time. A node's load is the busy time of its busiest rank or, if that is longer, the time
+// that its cores need for all ranks: ranks that share a core compute one after the other.
 #pragma once
 
+#include <climits>
 #include <deque>
 #include <span>
 
@@ -20,7 +22,7 @@ struct RankSample {
 
 class ProgressMeter {
  public:
-  ProgressMeter(int node_index, int first_rank, int rank_count);
+  ProgressMeter(int node_index, int first_rank, int rank_count, int core_count = INT_MAX);
 
   // `samples` is by local index, and stands for the last `interval`.
   void record_samples(std::span<const RankSample> samples, Duration interval);
@@ -45,7 +47,10 @@ class ProgressMeter {
   struct Period {
     std::vector<Duration> busy_times;  // by local index
     Duration length{};
+    Duration core_busy_time{};  // the mean of the cores
     bool has_long_absence = false;
+
+    int compute_busy_percent() const;
   };
 
   static bool is_paused(const Rank& rank);
@@ -56,6 +61,7 @@ class ProgressMeter {
 
   int node_index_;
   int first_rank_;
+  int core_count_;
   std::vector<Rank> ranks_;
   std::deque<Period> periods_;  // oldest first
   Duration measured_time_{};    // the sum of their lengths

@@ -14,12 +14,12 @@ constexpr std::size_t kMaxRankListLength = 120;
 }  // namespace
 
 ProgressMonitor::ProgressMonitor(const Placement& placement, int node_index, Duration timeout, Handlers handlers,
-                                 SlowHostMode slow_host_mode)
+                                 SlowHostMode slow_host_mode, int core_count)
     : placement_(placement),
       timeout_(timeout),
       handlers_(std::move(handlers)),
       slow_host_mode_(slow_host_mode),
-      meter_(node_index, placement.get_first_rank(node_index), placement.get_local_rank_count(node_index)) {
+      meter_(node_index, placement.get_first_rank(node_index), placement.get_local_rank_count(node_index), core_count) {
   if (node_index == 0) detector_.emplace(placement);
 }
 

@@ -26,7 +26,7 @@ class ProgressMonitor {
 
   // A zero `timeout` disables on_timeout.
   ProgressMonitor(const Placement& placement, int node_index, Duration timeout, Handlers handlers,
-                  SlowHostMode slow_host_mode = SlowHostMode::kWarn);
+                  SlowHostMode slow_host_mode = SlowHostMode::kWarn, int core_count = INT_MAX);
 
   void record_samples(std::span<const RankSample> samples, Duration interval);
   void record_wait(int local_index) { meter_.record_wait(local_index); }

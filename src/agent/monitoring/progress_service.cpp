@@ -1,6 +1,7 @@
 #include "agent/monitoring/progress_service.h"
 
 #include "agent/ranks/rank_exit.h"
+#include "base/usable_cores.h"
 
 namespace libra {
 namespace {
@@ -11,8 +12,12 @@ constexpr Duration kSampleInterval = std::chrono::milliseconds(103);
 ProgressMonitor create_monitor(const ProgressService::Dependencies& dependencies, ProgressMonitor::Handlers handlers) {
   const NodeConfiguration& node = dependencies.segments.get_configuration();
   handlers.on_recent_loads = std::bind_front(&SlowHostService::check_loads, &dependencies.slow_hosts);
-  return {node.placement, node.node_index, convert_to_duration(dependencies.job.progress_timeout_s),
-          std::move(handlers), dependencies.job.slow_host_mode};
+  return {node.placement,
+          node.node_index,
+          convert_to_duration(dependencies.job.progress_timeout_s),
+          std::move(handlers),
+          dependencies.job.slow_host_mode,
+          count_usable_cores()};
 }
 
 }  // namespace
@@ -32,11 +37,8 @@ void ProgressService::stop() {
 }
 
 void ProgressService::sample_ranks(Duration interval) {
-  if (segments_.are_ranks_frozen()) slow_hosts_.handle_freeze();
   if (segments_.are_ranks_frozen() || segments_.has_failure()) return;
-  const std::span<const RankSample> samples = sampler_.sample_ranks(interval);
-  slow_hosts_.record_samples(samples);
-  monitor_.record_samples(samples, interval);
+  monitor_.record_samples(sampler_.sample_ranks(interval), interval);
 }
 
 std::vector<pid_t> ProgressService::list_rank_pids() const {

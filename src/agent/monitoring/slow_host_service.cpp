@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "balance/speed_probe.h"
+#include "process/process_files.h"
 
 namespace libra {
 namespace {
@@ -31,14 +32,12 @@ void SlowHostService::start_node(NodeHandlers handlers) {
   node_ = std::move(handlers);
 }
 
-void SlowHostService::record_samples(std::span<const RankSample> samples) {
-  is_loaded_ = 2 * std::ranges::count(samples, false, &RankSample::is_waiting) >= std::ssize(samples);
-}
-
 // A host that cannot measure does not answer, and so is neither left nor chosen.
 void SlowHostService::start_measurement(const SpeedRequest& request) {
   if (is_measuring_) return;
-  SpeedProbeOptions options{kSpeedMeasurementDuration, request.rank_count, {}, [this] { return is_loaded_.load(); }};
+  SpeedProbeOptions options{kSpeedMeasurementDuration, request.rank_count, {}, [](pid_t pid) {
+                              return read_process_status(pid).state == 'R';
+                            }};
   if (node_) options.rank_pids = node_->list_rank_pids();
   if (options.rank_pids.empty() != request.is_for_spare) return;
   const auto measure = [this, options, sender = request.sender](const std::stop_token& stop) {

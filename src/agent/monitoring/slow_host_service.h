@@ -7,7 +7,6 @@
 #include "agent/job_description.h"
 #include "agent/monitoring/speed_notices.h"
 #include "agent/moves/move_service.h"
-#include "progress/progress_meter.h"
 #include "progress/slow_host_policy.h"
 
 namespace libra {
@@ -34,8 +33,6 @@ class SlowHostService {
   // The rest is for an attempt, from start_node() until end_node().
   void start_node(NodeHandlers handlers);
   void end_node() { node_.reset(); }
-  void record_samples(std::span<const RankSample> samples);
-  void handle_freeze() { is_loaded_ = false; }
   // On node 0.
   void check_loads(const RecentLoads& loads);
 
@@ -58,7 +55,6 @@ class SlowHostService {
   int max_rank_count_ = 0;
   bool is_move_pending_ = false;
   std::string last_refusal_;
-  std::atomic<bool> is_loaded_ = false;
   std::atomic<bool> is_measuring_ = false;
   std::jthread measurement_thread_;
 };

@@ -17,8 +17,13 @@ struct ClusterModel {
   // Hosts are numbered from 0, the spares last.
   std::function<double(int host, double time_s)> get_speed = [](int, double) { return 1; };
   std::function<double(int node_index, double time_s)> get_work_s = [](int, double) { return 1; };
+  // What a node does to the speed of its own host.
+  std::function<double(int node_index)> get_speed_factor = [](int) { return 1; };
+  // Replaces get_speed in the measurements, if it is set.
+  std::function<double(int host, double time_s)> get_measured_speed;
   double pause_s = 6;
   double measurement_error = 0.08;  // the standard deviation
+  double slow_answer_delay_s = 0;   // of a host below the speed of 1
   bool do_hosts_share_hardware = false;
   bool are_moves_refused = false;
 };
@@ -53,7 +58,14 @@ class SimulatedCluster {
   static constexpr int kSamplesPerSummary = 10;
 
   TimePoint get_time() const { return TimePoint(std::chrono::milliseconds(static_cast<std::int64_t>(1000 * time_s_))); }
-  double get_speed(HostId host, double time_s) const { return model_.get_speed(static_cast<int>(host), time_s); }
+  double get_speed(HostId host, double time_s) const {
+    const auto node = std::ranges::find(hosts, host);
+    return model_.get_speed(static_cast<int>(host), time_s) *
+           (node == hosts.end() ? 1 : model_.get_speed_factor(static_cast<int>(node - hosts.begin())));
+  }
+  double get_node_speed(int index) const {
+    return model_.get_speed(static_cast<int>(hosts[index]), time_s_) * model_.get_speed_factor(index);
+  }
 
   void start_attempt() {
     meters_.clear();
@@ -64,11 +76,11 @@ class SimulatedCluster {
   void compute_for_interval() {
     for (double remaining_s = convert_to_seconds(kSampleInterval); remaining_s > 0;) {
       double step_rest_s = 0;
-      for (std::size_t index = 0; index < hosts.size(); ++index)
-        step_rest_s = std::max(step_rest_s, work_s_[index] / get_speed(hosts[index], time_s_));
+      for (int index = 0; index < std::ssize(hosts); ++index)
+        step_rest_s = std::max(step_rest_s, work_s_[index] / get_node_speed(index));
       const double length_s = std::min(step_rest_s, remaining_s);
       for (int index = 0; index < std::ssize(hosts); ++index) {
-        work_s_[index] = length_s < step_rest_s ? work_s_[index] - length_s * get_speed(hosts[index], time_s_)
+        work_s_[index] = length_s < step_rest_s ? work_s_[index] - length_s * get_node_speed(index)
                                                 : model_.get_work_s(index, time_s_);
       }
       step_count_ += length_s < step_rest_s ? 0 : 1;
@@ -80,6 +92,11 @@ class SimulatedCluster {
   }
 
   void check_loads() {
+    std::erase_if(answers_, [&](const auto& entry) {
+      const auto& [time_s, speed] = entry.second;
+      if (time_s <= time_s_) policy_.record_speed(entry.first, speed);
+      return time_s <= time_s_;
+    });
     ProgressSummary summary;
     for (const ProgressMeter& meter : meters_) summary.merge(meter.create_summary({}));
     const SlowHostActions actions = policy_.check_loads(summary.recent_loads, spares_, get_time());
@@ -97,21 +114,27 @@ class SimulatedCluster {
     start_attempt();
   }
 
-  // The policy reads the result only after the period that it covers.
   void measure_host(HostId host) {
     constexpr int kPointCount = 6;
     double speed = 0;
-    for (int index = 0; index < kPointCount; ++index)
-      speed += get_speed(host, time_s_ + convert_to_seconds(kSpeedMeasurementDuration) * index / kPointCount);
+    const bool is_spare = std::ranges::count(spares_, host) > 0;
+    for (int index = 0; index < kPointCount; ++index) {
+      const double time_s = time_s_ + convert_to_seconds(kSpeedMeasurementDuration) * index / kPointCount;
+      speed += model_.get_measured_speed ? model_.get_measured_speed(static_cast<int>(host), time_s)
+                                         : get_speed(host, time_s);
+    }
     speed *= std::exp(model_.measurement_error * std::normal_distribution()(random_));
-    policy_.record_speed(host, {speed, model_.do_hosts_share_hardware ? 0 : host});
-    spare_measurement_count += static_cast<int>(std::ranges::count(spares_, host));
+    const double delay_s = get_speed(host, time_s_) < 1 ? model_.slow_answer_delay_s : 0;
+    answers_.try_emplace(host, time_s_ + convert_to_seconds(kSpeedMeasurementDuration) + delay_s,
+                         HostSpeed{speed, model_.do_hosts_share_hardware ? 0 : host});
+    spare_measurement_count += is_spare ? 1 : 0;
   }
 
   ClusterModel model_;
   std::vector<HostId> spares_;
   std::vector<double> work_s_;  // that remains of the step, by node index
   std::vector<ProgressMeter> meters_;
+  std::map<HostId, std::pair<double, HostSpeed>> answers_;  // that are pending, with their times
   SlowHostPolicy policy_;
   std::mt19937 random_{1};
   double time_s_ = 0;

@@ -58,6 +58,34 @@ TEST(SlowHosts, WithoutASpareAHostAtHalfSpeedIsNamedWithin60Seconds) {
   }
 }
 
+TEST(SlowHosts, ModeratelySlowHostsDoNotUseUpTheWarnings) {
+  const auto get_speed = [](int host, double time_s) {
+    if (time_s >= 1000) return host == 0 ? 0.5 : 1;
+    return (host - 1) / 2 == static_cast<int>(time_s / 70) ? 0.66 : 1;
+  };
+  const SimulatedCluster cluster = run_cluster({.spare_count = 0, .get_speed = get_speed}, 1060);
+  EXPECT_THAT(cluster.naming_times_s.size(), AllOf(Gt(4), Lt(12)));
+  EXPECT_TRUE(cluster.naming_times_s.contains(0));
+}
+
+TEST(SlowHosts, RanksThatShareACoreAddUpToItsLoad) {
+  constexpr int kRankCount = 8;
+  for (const auto& [core_count, expected_percent] : {std::pair{1, 100}, {2, 50}, {kRankCount, 12}}) {
+    ProgressMeter meter(0, 0, kRankCount, core_count);
+    for (std::uint64_t index = 1; index <= 12 * kRankCount; ++index) {
+      std::vector<RankSample> samples(kRankCount, {index, index, true});
+      samples[index % kRankCount].is_waiting = false;
+      meter.record_samples(samples, std::chrono::milliseconds(100));
+    }
+    EXPECT_THAT(meter.create_summary({}).recent_loads.node_counts, ElementsAre(Pair(expected_percent, 1)));
+  }
+}
+
+TEST(SlowHosts, ARoundWaitsForTheLateAnswerOfASlowHost) {
+  const ClusterModel model{.get_speed = create_slow_hosts({3}), .slow_answer_delay_s = 5};
+  EXPECT_THAT(run_cluster(model, 300).move_request_times_s, ElementsAre(Lt(kFaultTimeS + 60)));
+}
+
 TEST(SlowHosts, AHostThatIsSlowFromTheStartIsLeft) {
   const auto get_speed = [](int host, double) { return host == 0 ? 0.5 : 1; };
   EXPECT_THAT(run_cluster({.get_speed = get_speed}, 300).move_request_times_s, ElementsAre(Lt(60)));
@@ -128,6 +156,22 @@ TEST(SlowHosts, AnEvenJobMeasuresNothing) { EXPECT_EQ(run_cluster({}, 500).round
 TEST(SlowHosts, RefusedMovesAreRepeatedAtGrowingIntervals) {
   const ClusterModel model{.get_speed = create_slow_hosts({3}), .are_moves_refused = true};
   EXPECT_THAT(run_cluster(model, kLongRunS).move_request_times_s.size(), AllOf(Gt(3), Lt(9)));
+}
+
+TEST(SlowHosts, ANodeThatSlowsEveryHostMovesAtGrowingIntervals) {
+  const SimulatedCluster cluster =
+      run_cluster({.get_speed_factor = [](int node_index) { return node_index == 3 ? 0.5 : 1; }}, kLongRunS);
+  EXPECT_THAT(cluster.move_request_times_s.size(), AllOf(Gt(1), Lt(7)));
+}
+
+TEST(SlowHosts, ASpareThatIsSlowOnlyUnderItsNodeIsLeftAtOnce) {
+  const auto get_speed = [](int host, double time_s) { return host == 3 || (host == 32 && time_s > 30) ? 0.5 : 1; };
+  const auto get_other_speed = [&](int host, double time_s) {
+    return host == 33 && time_s < 30 ? 0.5 : get_speed(host, time_s);
+  };
+  const SimulatedCluster cluster = run_cluster({.spare_count = 2, .get_speed = get_other_speed}, 500);
+  EXPECT_THAT(cluster.move_request_times_s, ElementsAre(Lt(30), Lt(90)));
+  EXPECT_EQ(cluster.hosts[3], 33);
 }
 
 TEST(SlowHosts, ALongPauseDelaysFurtherMoves) {
