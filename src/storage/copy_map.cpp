@@ -26,6 +26,23 @@ int CopyMap::count_tolerated_losses(const CommitRecord& checkpoint, const FileId
   return count_copies(shard) + std::ssize(fragments) - checkpoint.get_fragment_set(fragments.front()).data_count;
 }
 
+// The worst losses are those of the whole copies, and then of the nodes with the most fragments.
+int CopyMap::count_tolerated_node_losses(const CommitRecord& checkpoint, const FileId& shard, int owner) const {
+  std::set<int> copy_nodes{owner};
+  if (count_copies(shard) > 0) copy_nodes.insert(*files.at(shard).source);
+  int fatal_count = static_cast<int>(copy_nodes.size());
+  std::vector<FileId> fragments = list_intact_fragments(checkpoint, shard);
+  std::erase_if(fragments, [&](const FileId& file) { return copy_nodes.contains(*files.at(file).source); });
+  if (fragments.empty()) return fatal_count - 1;
+  std::map<int, int> fragment_counts;  // by node
+  for (const FileId& file : fragments) ++fragment_counts[*files.at(file).source];
+  std::multiset<int, std::greater<>> sorted_counts;
+  for (const auto& [node_index, count] : fragment_counts) sorted_counts.insert(count);
+  auto surplus_count = std::ssize(fragments) - checkpoint.get_fragment_set(fragments.front()).data_count;
+  for (auto count = sorted_counts.begin(); surplus_count >= 0; ++fatal_count) surplus_count -= *count++;
+  return fatal_count - 1;
+}
+
 std::vector<FileId> CopyMap::list_lost_files(const CommitRecord& checkpoint) const {
   std::vector<FileId> shards = checkpoint.list_shard_files();
   std::erase_if(shards, [&](const FileId& shard) { return !select_sources(checkpoint, shard).empty(); });

@@ -28,6 +28,8 @@ struct CopyMap {
   std::vector<FileId> select_sources(const CommitRecord& checkpoint, const FileId& shard) const;
   // The number of further files that `shard` can lose, or -1 if it is lost.
   int count_tolerated_losses(const CommitRecord& checkpoint, const FileId& shard) const;
+  // The number of nodes that `shard` can lose, whichever they are, once the node `owner` has a copy too.
+  int count_tolerated_node_losses(const CommitRecord& checkpoint, const FileId& shard, int owner) const;
   std::vector<FileId> list_lost_files(const CommitRecord& checkpoint) const;  // of the shards
   std::vector<int> list_lost_ranks(const CommitRecord& checkpoint) const;
   // Whether the files that this map lacks would suffice to decode `checkpoint`.

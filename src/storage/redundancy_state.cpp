@@ -51,8 +51,12 @@ RedundancyState assess_redundancy(const CommitRecord& checkpoint, const NodeOpti
       for (const int holder : holders.empty() ? layout.list_holders(owner) : holders)
         missing_count += check_file({first_rank, fragment_index++, layer}, holder) ? 0 : 1;
       if (missing_count > 0) state.unprotected_nodes.insert(owner);
-      state.tolerated_loss_count = std::clamp(layout.get_loss_count() - missing_count, 0, state.tolerated_loss_count);
     }
+  }
+  // Fragments of another layout protect their shards until the repair has replaced them.
+  for (const int owner : state.unprotected_nodes) {
+    for (const FileId& shard : checkpoint.list_shard_files(placement.get_first_rank(owner), placement.get_first_rank(owner + 1)))
+      state.tolerated_loss_count = std::min({state.tolerated_loss_count, layout.get_loss_count() - 1, copies.count_tolerated_node_losses(checkpoint, shard, owner)});
   }
   for (const auto& [file, file_copies] : copies.files) {
     if (file_copies.source && !file_copies.is_in_place) ++file_counts[*file_copies.source];

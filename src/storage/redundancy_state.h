@@ -9,7 +9,8 @@ namespace libra::storage {
 std::optional<int> find_assigned_node(const CommitRecord& checkpoint, const NodeOptions& options, const FileId& file);
 
 struct RedundancyState {
-  // The number of disks that the checkpoint can lose once every node has its own shards.
+  // The number of disks that the checkpoint can lose once every node has its own shards. It is below that of the layout
+  // unless every file is in place.
   int tolerated_loss_count = 0;
   std::set<int> unprotected_nodes;  // those with a fragment that is not on its holder
   // For each node that lacks a file that is assigned to it, the number of files that it contributes: those that it
