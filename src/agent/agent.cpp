@@ -173,6 +173,10 @@ class Agent : public MembershipHost {
       if (const auto* delivery = std::get_if<SignalDelivery>(&value)) return signal_scope_.handle_delivery(*delivery);
       if (const auto* move = std::get_if<MoveNotice>(&value)) return moves_.handle_notice(*move);
       if (const auto* speed = std::get_if<SpeedNotice>(&value)) return slow_hosts_.handle_notice(*speed);
+      if (const auto* size = std::get_if<RankSizeNotice>(&value)) {
+        rank_sizes_.handle_notice(*size);
+        return event_log_.record_event("rank_size", std::to_string(size->byte_count));
+      }
       if (const auto* host = std::get_if<HostNotice>(&value)) {
         const std::optional<std::string> warning = compare_hosts(*host, {get_host_name(), read_host_fingerprint()});
         return warning ? send_to_launcher(Diagnostic{*warning}) : void();
@@ -321,6 +325,7 @@ class Agent : public MembershipHost {
   void create_attempt(const Roster& roster, int node_index) {
     CheckpointService* storage = checkpoint_service_ ? &*checkpoint_service_ : nullptr;
     const auto print_diagnostic = [this](const std::string& text) { send_to_launcher(Diagnostic{text}); };
+    if (job_.max_restarts > 0 && job_.should_restart_on_survivors) rank_sizes_.start_attempt(roster, node_index);
     first_attempt_time_ = std::min(first_attempt_time_, Clock::now());
     try {
       std::optional<HeldRanks> held_ranks = attempt_ ? attempt_->release_held_ranks(roster) : std::nullopt;
@@ -428,6 +433,10 @@ class Agent : public MembershipHost {
   StopScheduler stop_scheduler_{loop_, job_, create_stop_handlers()};
   MoveService moves_{loop_, job_, listener_, create_move_handlers()};
   SlowHostService slow_hosts_{loop_, job_, moves_, create_slow_host_handlers()};
+  RankSizeService rank_sizes_{loop_, processes_->size_meter,
+                              [this](const Member& recipient, const RankSizeNotice& notice) {
+                                membership_->send_notice(recipient, encode(Notice(notice)));
+                              }};
   bool is_drained_ = false;
   bool is_checkpoint_known_ = false;
   bool is_standing_by_ = true;  // until the first attempt

@@ -21,6 +21,7 @@
 #include "agent/output/output_sync.h"
 #include "agent/ranks/early_exit_detector.h"
 #include "agent/ranks/rank_supervisor.h"
+#include "agent/resources/rank_size_service.h"
 #include "agent/routing/link_broker.h"
 #include "agent/signals/signal_scope.h"
 #include "agent/signals/slurm_cancellation.h"
@@ -29,7 +30,8 @@
 namespace libra {
 
 // What agents broadcast or send to one. A StopCause is a rank's exit before MPI_Init.
-using Notice = std::variant<StopCause, SignalReport, SignalDelivery, HostNotice, MoveNotice, SpeedNotice>;
+using Notice =
+    std::variant<StopCause, SignalReport, SignalDelivery, HostNotice, MoveNotice, SpeedNotice, RankSizeNotice>;
 
 // The parts of the agent that outlive an attempt.
 struct AgentContext {

@@ -21,6 +21,7 @@ class File {
  public:
   File(std::string path, int flags, mode_t mode = S_IRUSR | S_IWUSR);
 
+  const std::string& get_path() const { return path_; }
   int get_descriptor() const { return descriptor_.get(); }
   struct stat read_status() const;
   // Returns fewer bytes at the end of the file.

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include <algorithm>
 #include <filesystem>
 
 #include "base/error.h"
@@ -11,9 +12,13 @@ namespace libra::file_journal {
 namespace {
 
 constexpr std::uint64_t kMaxWholeCopySize = 16 * kMiB;
+// Thousands of ranks may each have appended to a log.
+constexpr std::uint64_t kMaxTotalWholeCopySize = 256 * kMiB;
 
-void write_copy(const std::string& path, const File& source, const std::vector<ByteRange>& ranges) {
-  const File copy(path, O_WRONLY | O_CREAT | O_EXCL);
+File create_copy(const std::string& path) { return {path, O_WRONLY | O_CREAT | O_EXCL}; }
+
+void write_copy(const File& copy, const File& source, const std::vector<ByteRange>& ranges) {
+  const std::string& path = copy.get_path();
   try {
     for (const ByteRange range : ranges) copy.copy_range(source, range);
     copy.resize(source.read_status().st_size);
@@ -32,11 +37,15 @@ std::string RemovedFiles::move_entry(const std::string& path) {
   if (::rename(path.c_str(), destination.c_str()) < 0) {
     if (errno != EXDEV) throw_file_error("move", path);
     if (const std::optional<struct stat> status = find_status(path); status && S_ISREG(status->st_mode))
-      write_copy(destination, File(path, O_RDONLY), {{0, static_cast<std::uint64_t>(status->st_size)}});
+      write_copy(create_copy(destination), File(path, O_RDONLY), {{0, static_cast<std::uint64_t>(status->st_size)}});
     if (::unlink(path.c_str()) < 0) throw_file_error("remove", path);
   }
-  sync_directory(get_parent_path(destination));
+  unsynced_directories_.insert(get_parent_path(destination));
   return destination;
+}
+
+void RemovedFiles::sync_moved_entries() {
+  std::ranges::for_each(std::exchange(unsynced_directories_, {}), sync_directory);
 }
 
 void RemovedFiles::drop_entry(std::string destination) {
@@ -49,8 +58,12 @@ void RemovedFiles::drop_entry(std::string destination) {
 
 void RemovedFiles::copy_ranges(const std::string& path, const File& file, const std::vector<ByteRange>& ranges) {
   const std::uint64_t size = file.read_status().st_size;
-  if (size <= kMaxWholeCopySize) return write_copy(prepare_destination(path), file, {{0, size}});
-  write_copy(prepare_destination(path + ".removed-ranges"), file, ranges);
+  std::unique_lock lock(mutex_);
+  const bool is_whole = size <= kMaxWholeCopySize && whole_copy_byte_count_ + size <= kMaxTotalWholeCopySize;
+  if (is_whole) whole_copy_byte_count_ += size;
+  const File copy = create_copy(prepare_destination(is_whole ? path : path + ".removed-ranges"));
+  lock.unlock();
+  write_copy(copy, file, is_whole ? std::vector<ByteRange>{{0, size}} : ranges);
 }
 
 // One path can lose both an entry and bytes of the file that returns to it.

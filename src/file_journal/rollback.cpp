@@ -292,6 +292,7 @@ void Rollback::apply_changes(bool is_reversible, RollbackResult& result) const {
   std::vector<std::string> returning_paths;
   std::transform(entry_changes_.rbegin(), entry_changes_.rend(), std::back_inserter(returning_paths),
                  [&](const EntryChange& change) { return remove_entry(change, removed_files); });
+  removed_files.sync_moved_entries();
   for (const EntryChange& change : entry_changes_) {
     if (change.original->header.mode != 0) create_entry(change.path, *change.original);
   }
@@ -299,21 +300,38 @@ void Rollback::apply_changes(bool is_reversible, RollbackResult& result) const {
   for (const std::string& path : returning_paths) {
     if (!path.empty()) removed_files.drop_entry(path);
   }
-  for (const ContentChange& change : content_changes_) {
-    prepare_change();
-    restore_contents(change.path, change.name, *change.original, removed_files, [this] { prepare_change(); });
-  }
+  restore_all_contents(removed_files);
   result = {paths.size(), *paths.begin(), removed_files.get_directory()};
+}
+
+// Only the changes of one file depend on their order.
+void Rollback::restore_all_contents(RemovedFiles& removed_files) const {
+  std::vector<std::vector<const ContentChange*>> groups;
+  std::map<std::uint64_t, std::size_t> group_indices;  // by inode
+  for (const ContentChange& change : content_changes_) {
+    const std::optional<struct stat> status = find_status(change.path);
+    const auto [entry, is_new] = group_indices.try_emplace(status ? status->st_ino : 0, groups.size());
+    if (is_new) groups.emplace_back();
+    groups[entry->second].push_back(&change);
+  }
+  options_.run_tasks(static_cast<int>(groups.size()), [&](int index) {
+    for (const ContentChange* change : groups[index]) {
+      prepare_change();
+      restore_contents(change->path, change->name, *change->original, removed_files, [this] { prepare_change(); });
+    }
+  });
 }
 
 // Without hard links the file itself goes into the root.
 void Rollback::link_moved_files() const {
+  std::set<std::string> parents;
   for (const auto& [path, link_path] : link_paths_) {
     prepare_change();
     if (::link(path.c_str(), link_path.c_str()) < 0 && errno != EEXIST && ::rename(path.c_str(), link_path.c_str()) < 0)
       throw_file_error("move", path);
-    sync_directory(get_parent_path(link_path));
+    parents.insert(get_parent_path(link_path));
   }
+  std::ranges::for_each(parents, sync_directory);
 }
 
 const std::string& Rollback::get_link_path(const OriginalEntry& original) const {

@@ -25,6 +25,11 @@ struct RollbackOptions {
   bool has_later_checkpoint = false;
   // Runs before each change, and throws if this node may no longer make one.
   std::function<void()> check_may_change = [] {};
+  // Calls `task` for each index below `task_count`. Calls that overlap share the file system's commits and round trips.
+  std::function<void(int task_count, const std::function<void(int index)>& task)> run_tasks = [](int task_count,
+                                                                                                 const auto& task) {
+    for (int index = 0; index < task_count; ++index) task(index);
+  };
 };
 
 struct RollbackResult {
@@ -72,6 +77,7 @@ class Rollback {
   bool record_changes() const;
   void apply_changes(bool is_reversible, RollbackResult& result) const;
   void link_moved_files() const;
+  void restore_all_contents(RemovedFiles& removed_files) const;
   const std::string& get_link_path(const OriginalEntry& original) const;
   void unlink_restored_files() const;
   void prepare_change() const;

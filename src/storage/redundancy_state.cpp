@@ -55,8 +55,10 @@ RedundancyState assess_redundancy(const CommitRecord& checkpoint, const NodeOpti
   }
   // Fragments of another layout protect their shards until the repair has replaced them.
   for (const int owner : state.unprotected_nodes) {
-    for (const FileId& shard : checkpoint.list_shard_files(placement.get_first_rank(owner), placement.get_first_rank(owner + 1)))
-      state.tolerated_loss_count = std::min({state.tolerated_loss_count, layout.get_loss_count() - 1, copies.count_tolerated_node_losses(checkpoint, shard, owner)});
+    for (const FileId& shard :
+         checkpoint.list_shard_files(placement.get_first_rank(owner), placement.get_first_rank(owner + 1)))
+      state.tolerated_loss_count = std::min({state.tolerated_loss_count, layout.get_loss_count() - 1,
+                                             copies.count_tolerated_node_losses(checkpoint, shard, owner)});
   }
   for (const auto& [file, file_copies] : copies.files) {
     if (file_copies.source && !file_copies.is_in_place) ++file_counts[*file_copies.source];

@@ -63,6 +63,8 @@ class StorageNode {
   }
   // For the rounds of the file journal's rollback, which may overlap a repair.
   TreeReducer& get_journal_reducer() { return journal_reducer_; }
+  // For a round between the verdict of a save and the next save.
+  TreeReducer& get_save_reducer() { return context_.reducer; }
   bool is_repairing() const { return is_repairing_; }
   NodeStore& get_store() { return context_.store; }
   // The caller starts it, if the job has an archive and can use its checkpoint.

@@ -1,6 +1,7 @@
 """Hosts that answer, but make the job fail or wait."""
 
 import errno
+from dataclasses import replace
 
 import pytest
 
@@ -74,6 +75,33 @@ def test_a_spare_replaces_a_slow_or_full_disk(join_job, checkpoint_client, disk_
     result = join_job.wait_for_success([0, 2, 3])[0]
     assert "the disk of node 1" in result.stderr and finding in result.stderr, result
     assert join_job.jobs[3].read_stdout().count("save 2 ok") == 1
+
+
+def test_the_survivors_replace_a_full_disk(join_job, checkpoint_client, disk_faults):
+    disk_faults.fail_calls("fsync", "disk1/*rank-*", errno.ENOSPC)
+    join_job.start_hosts(3, 0, "--restart-timeout", 0, *checkpoint_client.create_program_arguments("save=1"))
+    result = join_job.wait_for_success([0, 2])[0]
+    assert "save 1 ok" in result.stdout and "the disk of node 1" in result.stderr
+
+
+@pytest.mark.parametrize("obstacle", ["option", "shared directory", "space"])
+def test_a_full_disk_only_fails_the_save_if_the_survivors_cannot_take_over(
+    join_job, runner, checkpoint_client, disk_faults, obstacle
+):
+    disk_faults.fail_calls("fsync", "disk*/node-1/*rank-*", errno.ENOSPC)
+    program = replace(checkpoint_client, byte_count=1_000_000).create_program_arguments("save=1")
+    join_job.get_disk_path(0).mkdir()
+    if obstacle == "shared directory":
+        for host in (1, 2):
+            join_job.get_disk_path(host).symlink_to(join_job.get_disk_path(0))
+    if obstacle == "space":
+        script = f'mount -t tmpfs -o size=10m tmpfs {join_job.get_disk_path(0)} && exec "$@"'
+        join_job.prefixes[0] = ["unshare", "-Urm", "sh", "-c", script, "sh"]
+        if runner.run_command(*join_job.prefixes[0], "true").exit_status != 0:
+            pytest.skip("mount namespaces are unavailable")
+    join_job.start_hosts(3, 0, "--restart-on-survivors", "no" if obstacle == "option" else "yes", *program)
+    join_job.wait_for_success()
+    assert join_job.read_stdout().count("No space left") == 3 and "restarting" not in join_job.read_stderr()
 
 
 @pytest.mark.slow

@@ -2,26 +2,43 @@
 
 import os
 import signal
+import sys
 from dataclasses import replace
 
 import pytest
 
-from support.paths import is_sanitized_build
+from support.paths import get_tool_path, is_sanitized_build
+from support.waiting import wait_until
 
 RANK_COUNT = 32
 STATE_SIZE = 8_000_000
 # A rank needs under half of this. The state of one node, for which a spare reserves memory, exceeds it.
 AVAILABLE_KIB_PER_RANK = 80_000
+LARGE_RANK_SCRIPT = """
+import os, signal
+if os.environ["LIBRA_RESTART_COUNT"] == "0":
+    data = b"x" * (300_000_000 * int(os.environ["LIBRA_RANK"]))
+    print("ready", flush=True)
+    signal.pause()
+"""
+
+pytestmark = pytest.mark.skipif(
+    is_sanitized_build(), reason="a sanitizer's own memory counts towards the size of a rank"
+)
 
 
-@pytest.mark.skipif(is_sanitized_build(), reason="a sanitizer's own memory counts towards the size of a rank")
-def test_a_former_spare_takes_the_ranks_of_a_second_lost_node(checkpoint_client, runner, tmp_path):
-    client = replace(checkpoint_client, rank_count=RANK_COUNT, node_count=2, byte_count=STATE_SIZE)
-    available_kib = RANK_COUNT * AVAILABLE_KIB_PER_RANK
+def create_memory_prefix(runner, tmp_path, available_kib):
     (tmp_path / "meminfo").write_text(f"MemTotal: {available_kib} kB\nMemAvailable: {available_kib} kB\n")
     prefix = ["unshare", "-Urm", "sh", "-c", f'mount --bind {tmp_path}/meminfo /proc/meminfo && exec "$@"', "sh"]
     if runner.run_command(*prefix, "true").exit_status != 0:
         pytest.skip("mount namespaces are unavailable")
+    return prefix
+
+
+def test_a_former_spare_takes_the_ranks_of_a_second_lost_node(checkpoint_client, runner, tmp_path):
+    client = replace(checkpoint_client, rank_count=RANK_COUNT, node_count=2, byte_count=STATE_SIZE)
+    available_kib = RANK_COUNT * AVAILABLE_KIB_PER_RANK
+    prefix = create_memory_prefix(runner, tmp_path, available_kib)
     command = client.create_command("restore save=1 gate=1 save=2", "--spare-nodes", 1)
     job = runner.start_command(*prefix, *command, cwd=tmp_path)
     for attempt_count, rank in enumerate([RANK_COUNT - 1, 0], start=1):
@@ -31,3 +48,16 @@ def test_a_former_spare_takes_the_ranks_of_a_second_lost_node(checkpoint_client,
     client.open_gate(1)
     result = job.wait()
     assert (result.exit_status, result.stdout.count("save 2 ok")) == (0, RANK_COUNT), result.stderr
+
+
+def test_a_lost_rank_that_exceeds_the_memory_of_the_survivors_is_not_placed(runner, agent_events, tmp_path):
+    prefix = create_memory_prefix(runner, tmp_path, 200_000)
+    options = ["--virtual-nodes", 2, "--max-restarts", 1, "--grace-period", 1]
+    job = runner.start_command(*prefix, get_tool_path("mpiexec"), *options, sys.executable, "-c", LARGE_RANK_SCRIPT)
+    job.wait_for_output("ready", 2)
+    wait_until(
+        lambda: any(int(size) >= 300_000_000 for _, size in agent_events.list_events("rank_size")),
+        "the report of the large rank",
+    )
+    os.kill(job.find_rank(1).parent_pid, signal.SIGKILL)
+    assert "lack the memory" in job.wait().stderr

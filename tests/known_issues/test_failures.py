@@ -1,7 +1,6 @@
 """Open bugs of failure detection."""
 
 import contextlib
-import errno
 import os
 import signal
 
@@ -55,10 +54,3 @@ def test_a_child_process_that_is_resumed_first_is_fenced(runner, tmp_path):
     with contextlib.suppress(AssertionError):
         wait_until((tmp_path / "output-0").exists, "the output of the first attempt", 5)
     assert not (tmp_path / "output-0").exists()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the survivors' free space is unknown")
-def test_the_survivors_replace_a_full_disk(join_job, checkpoint_client, disk_faults):
-    disk_faults.fail_calls("fsync", "disk1/*rank-*", errno.ENOSPC)
-    join_job.start_hosts(3, 0, "--restart-timeout", 0, *checkpoint_client.create_program_arguments("save=1"))
-    assert "save 1 ok" in join_job.jobs[0].wait().stdout

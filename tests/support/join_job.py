@@ -25,6 +25,7 @@ class JoinJob:
     node_count: int = 0
     arguments: list[object] = field(default_factory=list)
     jobs: dict[int, Job] = field(default_factory=dict)  # the latest launcher of each host
+    prefixes: dict[int, list[str]] = field(default_factory=dict)  # of the command, by host
     all_jobs: list[Job] = field(default_factory=list)
 
     def start_hosts(self, node_count: int, spare_count: int, *arguments: object) -> None:
@@ -46,7 +47,7 @@ class JoinJob:
         disk = host if disk is None else disk
         options = create_join_options(self.node_count, host, self.rendezvous, self.key_file)
         options += ["--checkpoint-dir", self.get_disk_path(disk)]
-        self.start_command(disk, get_tool_path("mpiexec"), *options, *self.arguments)
+        self.start_command(disk, *self.prefixes.get(disk, []), get_tool_path("mpiexec"), *options, *self.arguments)
 
     def start_command(self, host: int, *command: object) -> None:
         self.jobs[host] = self.runner.start_command(*command, cwd=self.directory)

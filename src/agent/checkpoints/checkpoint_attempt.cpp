@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ctime>
 
+#include "agent/checkpoints/survivor_capacity.h"
 #include "base/phase_log.h"
 #include "base/usable_cores.h"
 #include "membership/logical_placement.h"
@@ -198,11 +199,12 @@ void CheckpointAttempt::start_save(std::vector<storage::RankShard> shards,
     has_snapshots_ |= !disk_.list_directory(output_recovery_.get_carry_policy().snapshot_directory).empty();
   });
   handlers_.on_save_started(std::move(output_paths));
-  const auto handle_verdict = [this, handler = std::move(handler)](const storage::SaveVerdict& verdict) {
+  const auto handle_verdict = [this, transfer, handler = std::move(handler)](const storage::SaveVerdict& verdict) {
     is_saving_ = false;
     handlers_.on_transfer(std::nullopt);
     if (node_.is_rank_count_compatible()) handlers_.on_journal_position(journal_tracker_.compute_position());
-    if (verdict.failure) return handle_disk_errors(*verdict.failure, false) ? void() : handler(verdict);
+    if (verdict.failure)
+      return handle_save_failure(*verdict.failure, transfer.byte_count, std::bind_front(handler, verdict));
     handlers_.on_confirmed(*summarize_checkpoint());
     report_redundancy();
     handler(verdict);
@@ -222,9 +224,22 @@ void CheckpointAttempt::handle_output_synced(const storage::Outcome& failure) {
   if (on_output_synced_ && !is_stopped_) std::exchange(on_output_synced_, nullptr)(*output_outcome_);
 }
 
+void CheckpointAttempt::handle_save_failure(const storage::Failure& failure, std::uint64_t shard_byte_count,
+                                            std::function<void()> report_verdict) {
+  const auto apply_policy = [this, failure, report_verdict = std::move(report_verdict)](bool have_survivors_capacity) {
+    if (!handle_disk_errors(failure, false, have_survivors_capacity)) report_verdict();
+  };
+  if (!disk_error_policy_.depends_on_survivors(failure)) return apply_policy(false);
+  node_.get_save_reducer().start_round(
+      measure_survivor_capacity(disk_, node_.get_options(), node_.get_store().get_attempt(), failure, shard_byte_count),
+      [apply_policy](const SurvivorCapacity& capacity) { apply_policy(capacity.is_sufficient()); });
+}
+
 // Returns whether the errors are failures of their nodes.
-bool CheckpointAttempt::handle_disk_errors(const storage::Failure& failure, bool is_recovery) const {
-  const std::map<int, storage::DiskError> errors = disk_error_policy_.list_failed_disks(failure, is_recovery);
+bool CheckpointAttempt::handle_disk_errors(const storage::Failure& failure, bool is_recovery,
+                                           bool have_survivors_capacity) const {
+  const std::map<int, storage::DiskError> errors =
+      disk_error_policy_.list_failed_disks(failure, is_recovery, have_survivors_capacity);
   const auto own_error = errors.find(node_.get_options().get_node_number());
   if (own_error != errors.end()) handlers_.on_disk_failed(own_error->second.text);
   return !errors.empty();

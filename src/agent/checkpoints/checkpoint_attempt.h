@@ -59,7 +59,10 @@ class CheckpointAttempt {
   void handle_repair(const storage::Outcome& failure);
   void start_save(std::vector<storage::RankShard> shards, storage::SaveProtocol::VerdictHandler handler);
   void wait_for_output(std::function<void(const storage::Outcome&)> on_synced);
-  bool handle_disk_errors(const storage::Failure& failure, bool is_recovery) const;
+  void handle_save_failure(const storage::Failure& failure, std::uint64_t shard_byte_count,
+                           std::function<void()> report_verdict);
+  bool handle_disk_errors(const storage::Failure& failure, bool is_recovery,
+                          bool have_survivors_capacity = false) const;
   void handle_image_stored();
   void report_redundancy() const;
   std::optional<CheckpointSummary> summarize_checkpoint() const;

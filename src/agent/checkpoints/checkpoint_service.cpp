@@ -80,7 +80,8 @@ class CheckpointService::Implementation {
          .resume_evidence = roster.resume_evidence,
          .argument_paths = job_.argument_paths},
         std::move(links),
-        {job_.max_restarts > 0, roster.epoch == 1, roster.placement.get_node_count(), roster.spare_count},
+        {job_.max_restarts > 0, roster.epoch == 1, roster.placement.get_node_count(), roster.spare_count,
+         job_.should_restart_on_survivors},
         &archive_thread_,
         {[this, node_numbers = roster.node_numbers](int node_number) {
            return std::ranges::binary_search(node_numbers, node_number) || probe_lost_directory(node_number);

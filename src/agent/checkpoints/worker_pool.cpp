@@ -27,7 +27,7 @@ WorkerPool::~WorkerPool() {
 }
 
 void WorkerPool::run_tasks(int task_count, int thread_count, const std::function<void(int)>& task) {
-  const int worker_count = std::min({task_count, thread_count, kMaxThreadCount}) - 1;
+  const int worker_count = std::min({task_count, thread_count, max_thread_count_}) - 1;
   start_workers(worker_count);
   std::unique_lock lock(mutex_);
   task_ = &task;

@@ -14,7 +14,7 @@ class WorkerPool {
  public:
   static constexpr int kMaxThreadCount = 8;  // with the caller
 
-  WorkerPool() = default;
+  explicit WorkerPool(int max_thread_count = kMaxThreadCount) : max_thread_count_(max_thread_count) {}
   WorkerPool(const WorkerPool&) = delete;
   WorkerPool& operator=(const WorkerPool&) = delete;
   ~WorkerPool();
@@ -28,6 +28,7 @@ class WorkerPool {
   void run_worker();
   void run_untaken_tasks(std::unique_lock<std::mutex>& lock);
 
+  int max_thread_count_;
   std::mutex mutex_;
   std::condition_variable work_condition_;
   std::condition_variable completion_condition_;

@@ -1,9 +1,12 @@
 #include "agent/output/rollback_protocol.h"
 
+#include <algorithm>
 #include <condition_variable>
 #include <list>
 #include <mutex>
 
+#include "agent/checkpoints/worker_pool.h"
+#include "agent/resources/descriptor_budget.h"
 #include "base/phase_log.h"
 #include "storage/failure.h"
 #include "transport/lease_page.h"
@@ -12,6 +15,9 @@ namespace libra {
 namespace {
 
 constexpr double kMaxWaitS = 1;
+// The threads mostly wait for the file system. Each holds up to four descriptors.
+constexpr std::int64_t kMaxThreadCount = 32;
+constexpr std::int64_t kDescriptorLimitPerThread = 128;
 
 bool needs_rollback(const file_journal::RootDirectory& root) {
   return root.has_entry(file_journal::kRollbackMarkerName) ||
@@ -106,6 +112,11 @@ void RollbackProtocol::start(Start start) {
   start_ = std::move(start);
   work_ = std::make_shared<Work>(Work{start_.options});
   work_->options.check_may_change = [permission = permission_] { permission->wait_for_lease(); };
+  work_->options.run_tasks = [](int task_count, const std::function<void(int)>& task) {
+    const auto thread_count = static_cast<int>(
+        std::clamp<std::int64_t>(read_descriptor_limit() / kDescriptorLimitPerThread, 1, kMaxThreadCount));
+    WorkerPool(thread_count).run_tasks(task_count, thread_count, task);
+  };
   run_round([node_index = start_.node_index, repeats_earlier_start = start_.repeats_earlier_start](
                 Work& work, RollbackReport& report) { report = work.list_roots(node_index, repeats_earlier_start); },
             std::bind_front(&RollbackProtocol::check_files, this));

@@ -15,12 +15,6 @@ constexpr int kInitialLinkCount = 10;
 // The fragments that a save receives, and the files of its records and of a copy to the archive.
 constexpr int kStorageFileCount = 16;
 
-std::int64_t read_descriptor_limit() {
-  rlimit limit{};
-  ::getrlimit(RLIMIT_NOFILE, &limit);
-  return static_cast<std::int64_t>(std::min<rlim_t>(limit.rlim_cur, std::numeric_limits<int>::max()));
-}
-
 std::int64_t count_shared_descriptors(const JobDescription& job) {
   const int peer_count = job.get_slot_count() - 1;
   return kBaseCount + (job.checkpoint_directory.empty() ? 0 : kStorageFileCount) + 2 * std::int64_t{peer_count} +
@@ -34,6 +28,12 @@ std::int64_t count_descriptors_per_rank(const JobDescription& job, bool has_merg
 }
 
 }  // namespace
+
+std::int64_t read_descriptor_limit() {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  return static_cast<std::int64_t>(std::min<rlim_t>(limit.rlim_cur, std::numeric_limits<int>::max()));
+}
 
 void check_descriptor_limit(const JobDescription& job, bool has_merged_output) {
   int rank_count = 0;

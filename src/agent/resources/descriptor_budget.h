@@ -11,4 +11,7 @@ void check_descriptor_limit(const JobDescription& job, bool has_merged_output);
 // The number of ranks that fit the limit of this process.
 int count_affordable_ranks(const JobDescription& job, bool has_merged_output);
 
+// The soft limit of this process.
+std::int64_t read_descriptor_limit();
+
 }  // namespace libra

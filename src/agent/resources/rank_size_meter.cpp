@@ -21,7 +21,7 @@ std::uint64_t read_max_resident_size(int target) {
 }  // namespace
 
 void RankSizeMeter::measure_running_processes() {
-  for (const pid_t pid : list_descendants(::getpid())) peak_size_ = std::max(peak_size_, read_peak_resident_size(pid));
+  for (const pid_t pid : list_descendants(::getpid())) record_size(read_peak_resident_size(pid));
 }
 
 // At exec the kernel charges a child with the peak of this process, which includes the MemoryReserve for all ranks. So

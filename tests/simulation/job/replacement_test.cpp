@@ -112,6 +112,19 @@ TEST_F(JobScenario, SurvivorsRunALostNodesRanksAndThenTolerateTwoMoreLosses) {
   EXPECT_THAT(list_node_hosts(0), ElementsAre(0, 4, 5));
 }
 
+// With 19 nodes the two groups of the layout become one, so every node lacks its new fragments.
+TEST_F(JobScenario, SurvivorsStartTheRanksDuringTheRepairAndTolerateAnotherLoss) {
+  for (int second_host = 3; second_host < 9; ++second_host) {
+    SimulatedJob& job = start_job(
+        {{.node_count = 20, .is_exit_provable = true, .can_hosts_rejoin = false, .should_restart_on_survivors = true}});
+    job.kill_agent(2);
+    wait_for_start_count(2);
+    ASSERT_EQ(job.find_node(job.cluster.get_agent(0))->get_phase(), Phase::kRepair);
+    job.cut_power(second_host, DiskDamage::kEmpty);
+    expect_success({0, 1, 1});
+  }
+}
+
 TEST_F(JobScenario, SurvivorsRestartAtOnceIfNoHostCanReturn) {
   start_job({{.is_exit_provable = true, .can_hosts_rejoin = false, .should_restart_on_survivors = true}}).kill_agent(0);
   wait_for_start_count(2, 2s);
