@@ -15,11 +15,13 @@ namespace {
 
 constexpr Duration kFinalImagePollInterval = std::chrono::seconds(1);
 
-LinkSetConfig create_link_config(const AgentContext& agent, const Roster& roster, int node_index) {
+LinkSetConfig create_link_config(const AgentContext& agent, const Roster& roster, int node_index,
+                                 RecentBlockages& blockages) {
   LinkSetConfig links{&agent.listener, {.job_id = roster.job_id, .epoch = roster.epoch}, node_index};
   for (const Member& member : roster.nodes) links.node_addresses.push_back(resolve_address(member.address));
-  links.on_blocked = [&loop = agent.loop, &membership = agent.membership, epoch = roster.epoch](int peer_index,
-                                                                                                Duration time) {
+  links.on_blocked = [&loop = agent.loop, &membership = agent.membership, epoch = roster.epoch, &blockages](
+                         int peer_index, Duration time) {
+    blockages.record_blockage(peer_index, Clock::now());
     loop.post([=, &membership] { membership.report_blocked_link(epoch, peer_index, time); });
   };
   return links;
@@ -48,7 +50,8 @@ Attempt::Attempt(const AgentContext& agent, Roster roster, int node_index, std::
     : agent_(agent),
       roster_(std::move(roster)),
       profiler_(agent.first_attempt_time),
-      links_(create_link_config(agent, roster_, node_index)),
+      blockages_(roster_.nodes.size()),
+      links_(create_link_config(agent, roster_, node_index, blockages_)),
       segments_(create_node_configuration(agent, roster_, node_index)),
       routers_(segments_, links_),
       link_broker_(agent.loop, segments_, links_),
@@ -303,7 +306,9 @@ void Attempt::stop_ranks(const StopCause& cause) {
 
 std::vector<int> Attempt::list_linked_nodes() const {
   std::set<int> nodes = storage_peers_;
-  std::ranges::copy(routers_.list_linked_agents(), std::inserter(nodes, nodes.end()));
+  const bool is_large_job = std::ssize(roster_.nodes) >= RecentBlockages::kMinLargeJobNodeCount;
+  std::ranges::copy(is_large_job ? blockages_.list_nodes(Clock::now()) : routers_.list_linked_agents(),
+                    std::inserter(nodes, nodes.end()));
   if (images_) std::ranges::copy(images_->list_linked_nodes(), std::inserter(nodes, nodes.end()));
   if (move_rounds_) std::ranges::copy(move_rounds_->list_linked_nodes(), std::inserter(nodes, nodes.end()));
   std::ranges::copy(deadlock_service_.list_linked_nodes(), std::inserter(nodes, nodes.end()));

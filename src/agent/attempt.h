@@ -23,6 +23,7 @@
 #include "agent/ranks/rank_supervisor.h"
 #include "agent/resources/rank_size_service.h"
 #include "agent/routing/link_broker.h"
+#include "agent/routing/recent_blockages.h"
 #include "agent/signals/signal_scope.h"
 #include "agent/signals/slurm_cancellation.h"
 #include "membership/membership.h"
@@ -122,6 +123,7 @@ class Attempt {
   AgentContext agent_;
   Roster roster_;
   AttemptProfiler profiler_;
+  RecentBlockages blockages_;
   LinkSetConfig links_;  // each service sets its own plane
   HostSegments segments_;
   HostRouters routers_;

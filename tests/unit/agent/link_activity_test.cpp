@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "agent/routing/recent_blockages.h"
+
 namespace libra {
 namespace {
 
@@ -20,6 +22,17 @@ TEST(LinkActivityTest, OnlyUnusedLinksWithoutDirectLinksBecomeIdle) {
 
   activity.record_use(0);
   EXPECT_FALSE(activity.is_idle(0));
+}
+
+TEST(RecentBlockagesTest, ListsANodeUntilItsLatestBlockageExpires) {
+  RecentBlockages blockages(3);
+  const TimePoint start = Clock::now();
+  EXPECT_TRUE(blockages.list_nodes(start).empty());
+  blockages.record_blockage(0, start);
+  blockages.record_blockage(2, start);
+  blockages.record_blockage(2, start + std::chrono::seconds(1));
+  EXPECT_EQ(blockages.list_nodes(start), (std::vector{0, 2}));
+  EXPECT_EQ(blockages.list_nodes(start + RecentBlockages::kLifetime), std::vector{2});
 }
 
 }  // namespace
