@@ -1,25 +1,16 @@
-// Gather and scatter. Short blocks pass through the tree, so the root handles O(radix * levels) messages. A long block
-// goes directly between the root and its rank, since forwarding would add copies and not relieve the root. In the v
+// Gather and scatter. Short blocks pass through the tree, so the root handles O(radix * levels) messages. Long blocks
+// bypass it, since forwarding would add copies and not relieve the root; see long_blocks.h. In the v
 // forms only one end knows a block's size, so the sizes pass through the tree first, in the direction of the data.
 // On an intercommunicator all blocks go directly.
 #include <algorithm>
-#include <numeric>
 
 #include "collective/definition.h"
+#include "collective/long_blocks.h"
 #include "collective/stream_transfers.h"
 #include "collective/tree_transfer.h"
 
 namespace libra {
 namespace {
-
-constexpr std::int64_t kMaxForwardedBytes = 2 * kKiB;
-// The shortest direct blocks fill a clearance window of 2 MiB per round trip.
-constexpr std::int64_t kRootWindowSize = 1024;
-// The root posts transfers in batches, so that their control packets share writes.
-constexpr std::int64_t kRootBatchSize = 256;
-// This many nodes take turns of a few blocks, since one connection rarely fills the root's link.
-constexpr int kConcurrentNodeCount = 16;
-constexpr int kBlocksPerTurn = 4;
 
 struct RootedArguments {
   std::optional<RetainedBuffer> own_block;  // Empty for MPI_IN_PLACE and at the root of an intercommunicator.
@@ -52,25 +43,6 @@ void post_direct_transfer(Call& call, bool is_send, int peer_rank, const TypedBu
   call.receive_from_peer(peer_rank, block);
 }
 
-PooledVector<int> list_peers_in_transfer_order(const Call& call) {
-  PooledVector<int> ranks(call.get_communicator().get_peer_count());
-  std::iota(ranks.begin(), ranks.end(), 0);
-  if (call.get_communicator().is_intercommunicator() || call.get_plan().is_single_node()) return ranks;
-  const RankOrder& order = call.get_order();
-  ranks.clear();
-  for (int first_node = 0; first_node < order.get_node_count(); first_node += kConcurrentNodeCount) {
-    const int end_node = std::min(first_node + kConcurrentNodeCount, order.get_node_count());
-    for (int offset = 0; offset < order.get_max_node_size(); offset += kBlocksPerTurn) {
-      for (int node = first_node; node < end_node; ++node) {
-        const auto [begin, end] = order.get_node_positions(node);
-        for (int position = begin + offset; position < std::min(begin + offset + kBlocksPerTurn, end); ++position)
-          ranks.push_back(order.get_rank(position));
-      }
-    }
-  }
-  return ranks;
-}
-
 // `is_direct(rank)` selects the blocks. A rank other than the root is asked only about its own.
 template <typename IsDirect>
 Routine transfer_directly(Call& call, const RootedArguments& arguments, IsDirect is_direct) {
@@ -80,10 +52,11 @@ Routine transfer_directly(Call& call, const RootedArguments& arguments, IsDirect
     co_return;
   }
   int count = 0;
-  for (const int rank : list_peers_in_transfer_order(call)) {
+  for (int rank = 0; rank < call.get_communicator().get_peer_count(); ++rank) {
     if (!is_direct(rank)) continue;
     post_direct_transfer(call, !arguments.is_gather, rank, arguments.root_blocks.get_block(rank));
-    if (++count % kRootBatchSize == 0) co_await call.wait_for_window(kRootWindowSize - kRootBatchSize);
+    // In batches, so that the control packets share writes.
+    if (++count % (kRootWindowSize / 2) == 0) co_await call.wait_for_window(kRootWindowSize / 2);
   }
 }
 
@@ -102,8 +75,15 @@ class RootedTransfer {
     if (!is_uniform) co_await share_sizes();
     if (!is_uniform || get_size(call_.get_rank()) <= kMaxForwardedBytes) co_await forward_short_blocks();
     if (is_at_root() && arguments_.own_block) copy_block(arguments_.root, *arguments_.own_block);
-    const auto is_direct = [this](int rank) { return rank != arguments_.root && get_size(rank) > kMaxForwardedBytes; };
-    co_await transfer_directly(call_, arguments_, is_direct);
+    const std::span<const std::int64_t> sizes(sizes_, role_.subtree.get_size());
+    if (std::ranges::max(sizes) <= kMaxForwardedBytes) co_return;
+    const RootedBlocks blocks{arguments_.own_block ? &*arguments_.own_block : nullptr,
+                              arguments_.root_blocks,
+                              arguments_.root,
+                              arguments_.is_gather,
+                              sizes,
+                              role_.subtree.begin};
+    co_await transfer_long_blocks(call_, blocks);
   }
 
  private:
