@@ -1,9 +1,9 @@
 // Bounds the bytes that a rank has cleared for senders on other nodes and not yet read, which its agent may hold.
 //
-// Within kWindowSize a transfer may have several ranges outstanding. The overflow beyond it is for one fragment per
-// transfer, and only for senders with less than kMaxOverflowShare outstanding, so that a sender that does not answer
-// cannot stall the others. If such senders fill the overflow too, it grows after each timeout without data, and shrinks
-// again as data arrives.
+// Within kWindowSize a transfer may have several ranges outstanding. The overflow beyond it is for one range per
+// transfer, the first of which is a single fragment, and only for senders with less than kMaxOverflowShare outstanding,
+// so that a sender that does not answer cannot stall the others. If such senders fill the overflow too, it grows after
+// each timeout without data, and shrinks again as data arrives.
 #pragma once
 
 #include <algorithm>
@@ -33,12 +33,13 @@ class ClearanceWindow {
   }
 
   // For a stalled rank with transfers that wait for the overflow. `is_forced` ends a running timeout.
-  void handle_stall(TimePoint now, bool is_forced) {
-    if (!std::exchange(has_recent_arrival_, false)) {
-      if (now < deadline_ && !is_forced) return;
-      limit_ = cleared_byte_count_ + kOverflowSize;
-    }
+  // Returns whether the overflow has grown.
+  bool handle_stall(TimePoint now, bool is_forced) {
+    const bool is_silent = !std::exchange(has_recent_arrival_, false);
+    if (is_silent && now < deadline_ && !is_forced) return false;
+    if (is_silent) limit_ = cleared_byte_count_ + kOverflowSize;
     deadline_ = now + kDataTimeout;
+    return is_silent;
   }
 
  private:

@@ -17,6 +17,7 @@ constexpr std::int64_t kMaxOpenPullCountInSweep = 256;
 // A visit of more receives or sources than this may take only a fraction of the time.
 constexpr std::size_t kMaxUnpacedVisitCount = 256;
 constexpr int kIntervalPerDuration = 8;
+constexpr int kDeepBatchCount = 4;
 
 TimePoint compute_next_time(TimePoint start_time, std::size_t visit_count) {
   if (visit_count <= kMaxUnpacedVisitCount) return start_time;
@@ -209,6 +210,8 @@ void PullScheduler::read_ahead() {
   const std::int64_t far_size = compute_read_ahead_size();
   const std::int64_t near_size = is_deep ? compute_window_size() * 3 / 4 : far_size;
   const std::int64_t max_size = is_deep ? compute_window_size() * 7 / 8 : 2 * far_size;
+  // The pulls for one node then share a write, and so do their answers.
+  if (is_deep && lent_cost_ > near_size - near_size / kDeepBatchCount) return;
   while (!ready_ranks_.empty()) {
     const auto next = ready_ranks_.upper_bound(latest_rank_);
     const int rank = next != ready_ranks_.end() ? *next : *ready_ranks_.begin();

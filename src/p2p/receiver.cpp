@@ -110,6 +110,7 @@ class Receiver::Receive final : public PostedReceive, public Recycled<Receive> {
   std::uint32_t slot_index = 0;
   std::optional<std::uint16_t> later_save_count;  // of a message that was matched before that save
   PacketKind clearance_kind = PacketKind::kClearance;
+  bool is_throttled = false;  // see must_wait_for_window; it changes only without an outstanding clearance
   std::int64_t message_byte_count = 0;
   std::int64_t delivered_byte_count = 0;
   std::int64_t cleared_byte_count = 0;
@@ -315,6 +316,8 @@ void Receiver::handle_data(const Packet& packet) {
   RemoteSource& source = remote_sources_[receive->source->rank];
   source.cleared_byte_count -= std::ssize(packet.payload);
   clearance_window_.record_arrival(std::ssize(packet.payload));
+  throttled_byte_count_ -= receive->is_throttled ? std::ssize(packet.payload) : 0;
+  resume_throttled_receives();
   resume_uncleared_receives();
   resume_share_limited_receives(source);
   if (!receive->is_complete()) send_clearances(*receive);
@@ -397,6 +400,7 @@ void Receiver::continue_eager(Receive& receive) {
   if ((slot_index & kServedBySenderFlag) != 0) receive.clearance_kind = PacketKind::kDirectClearance;
   slot_index &= ~kServedBySenderFlag;
   receive.slot_index = slot_index;
+  receive.is_throttled = is_library_context(receive.get_key().context);
   activate(receive);
   if (peer.is_local && try_read_payload(receive)) {
     outbox_.send_control(peer, {.kind = PacketKind::kServed, .is_last_range = true, .transfer = {slot_index}});
@@ -433,6 +437,12 @@ bool Receiver::try_read_payload(Receive& receive) {
   return true;
 }
 
+// A collective waits for all of its senders, so the overflow would gain it nothing, and small ranges cost more packets.
+bool Receiver::must_wait_for_window(const Receive& receive) const {
+  const std::int64_t size = std::min(receive.get_accepted_byte_count() - receive.cleared_byte_count, kClearanceSize);
+  return receive.is_throttled && throttled_byte_count_ + size > ClearanceWindow::kWindowSize;
+}
+
 // A sender on this node writes only into free mailbox space, so it gets one clearance for everything.
 void Receiver::send_clearances(Receive& receive) {
   const std::int64_t byte_count = receive.get_accepted_byte_count();
@@ -441,6 +451,11 @@ void Receiver::send_clearances(Receive& receive) {
     if (!receive.source->is_local) {
       const bool has_window = clearance_window_.has_space(std::min(size, kClearanceSize));
       if (!has_window && receive.delivered_byte_count < receive.cleared_byte_count) return;
+      if (must_wait_for_window(receive)) {
+        if (receive.delivered_byte_count < receive.cleared_byte_count) return;
+        BackgroundProgress::request_update();
+        return throttled_receives_.push_back(&receive);
+      }
       RemoteSource& source = remote_sources_[receive.source->rank];
       if (!has_window && source.cleared_byte_count >= ClearanceWindow::kMaxOverflowShare) {
         BackgroundProgress::request_update();
@@ -451,7 +466,10 @@ void Receiver::send_clearances(Receive& receive) {
         BackgroundProgress::request_update();
         return uncleared_receives_.push_back(&receive);
       }
-      size = std::min<std::int64_t>(size, has_window ? kClearanceSize : kMaxPayloadSize);
+      const std::int64_t overflow_size =
+          receive.delivered_byte_count > 0 ? ClearanceWindow::kMaxOverflowShare : std::int64_t{kMaxPayloadSize};
+      size = std::min(size, has_window ? kClearanceSize : overflow_size);
+      throttled_byte_count_ += receive.is_throttled ? size : 0;
       clearance_window_.record_clearance(size);
       source.cleared_byte_count += size;
     }
@@ -461,6 +479,14 @@ void Receiver::send_clearances(Receive& receive) {
     outbox_.send_control(
         *receive.source,
         {.kind = receive.clearance_kind, .is_last_range = range.end_offset == byte_count, .transfer = range});
+  }
+}
+
+void Receiver::resume_throttled_receives() {
+  while (!throttled_receives_.empty() && !must_wait_for_window(*throttled_receives_.front())) {
+    Receive& receive = *throttled_receives_.front();
+    throttled_receives_.pop_front();
+    send_clearances(receive);
   }
 }
 
@@ -485,7 +511,10 @@ void Receiver::resume_share_limited_receives(RemoteSource& source) {
 }
 
 void Receiver::handle_clearance_stall(TimePoint now, bool is_forced) {
-  clearance_window_.handle_stall(now, is_forced);
+  if (clearance_window_.handle_stall(now, is_forced)) {
+    for (Receive* receive : throttled_receives_) receive->is_throttled = false;
+    resume_throttled_receives();
+  }
   resume_uncleared_receives();
 }
 

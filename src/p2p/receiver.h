@@ -44,7 +44,9 @@ class Receiver {
   PullScheduler& get_pull_scheduler() { return pulls_; }
 
   // Whether a matched receive waits for space in the ClearanceWindow.
-  bool has_uncleared_receives() const { return !uncleared_receives_.empty() || share_limited_count_ > 0; }
+  bool has_uncleared_receives() const {
+    return !uncleared_receives_.empty() || !throttled_receives_.empty() || share_limited_count_ > 0;
+  }
   void handle_clearance_stall(TimePoint now, bool is_forced);
 
   // Whether a matched receive still lacks data.
@@ -119,7 +121,9 @@ class Receiver {
   void continue_eager(Receive& receive);
   void start_transfer(Receive& receive, std::uint32_t slot_index);
   bool try_read_payload(Receive& receive);
+  bool must_wait_for_window(const Receive& receive) const;
   void send_clearances(Receive& receive);
+  void resume_throttled_receives();
   void resume_uncleared_receives();
   void resume_share_limited_receives(RemoteSource& source);
   void activate(Receive& receive);
@@ -142,6 +146,8 @@ class Receiver {
   IndexPool<Ref<Receive>> active_receives_;
   ClearanceWindow clearance_window_;
   std::deque<Receive*> uncleared_receives_;     // active, and without an outstanding clearance
+  std::deque<Receive*> throttled_receives_;     // the same, until the window has space or a timeout
+  std::int64_t throttled_byte_count_ = 0;       // cleared for throttled receives, and not yet arrived
   std::map<int, RemoteSource> remote_sources_;  // by rank
   std::size_t share_limited_count_ = 0;
   std::uint16_t save_count_ = 0;

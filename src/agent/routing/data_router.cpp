@@ -17,6 +17,8 @@ namespace {
 constexpr std::size_t kMaxQueuedByteCount = 8 * kMiB;
 // A larger batch would keep the network idle for longer than it saves.
 constexpr std::size_t kMaxBatchSize = 128 * kKiB;
+// Each write ends with a partly filled segment, so a batch for one node continues for longer.
+constexpr std::size_t kMaxSingleLinkBatchSize = 640 * kKiB;
 
 }  // namespace
 
@@ -99,6 +101,7 @@ class DataRouter::Implementation {
     return links_.get_queued_byte_count() < kMaxQueuedByteCount && port_.poll([this](Packet& packet) {
       const int node_index = placement_.get_node_index(packet.header.destination);
       record_packet(node_index, packet.header);
+      latest_node_index_ = node_index;
       links_.send(node_index, view_bytes(packet.header), packet.payload);
     });
   }
@@ -109,7 +112,9 @@ class DataRouter::Implementation {
       port_.cancel_sleep();
       batcher_.complete_batch([this] {
         collect_packets();
-        return links_.get_queued_byte_count() < kMaxBatchSize;
+        const std::size_t byte_count = links_.get_queued_byte_count();
+        const bool is_single_link = links_.get_queued_byte_count(latest_node_index_) == byte_count;
+        return byte_count < (is_single_link ? kMaxSingleLinkBatchSize : kMaxBatchSize);
       });
       links_.flush();
     }
@@ -182,6 +187,7 @@ class DataRouter::Implementation {
   Watch doorbell_watch_;
   Timer activity_timer_{loop_, [this] { start_activity_period(); }};
   std::uint64_t connection_count_ = 0;  // at the last publication
+  int latest_node_index_ = 0;           // of the latest packet from a rank
   bool is_stopped_ = false;
   std::function<void()> pending_pause_;  // waits until the loop has returned, so that no event follows its end
   std::thread thread_;
