@@ -143,6 +143,12 @@ void ImageService::set_paused(bool is_paused) {
   if (!is_paused && std::exchange(has_missed_round_, false)) round_timer_.start_after({});
 }
 
+void ImageService::abandon_image() {
+  if (!round_ || !round_->is_stored || round_->purpose != ImageRequest::kSave) return;
+  round_->is_abandoned = true;
+  context_.storage.abandon_save();
+}
+
 void ImageService::send_message(int node_index, const Bytes& message) {
   links_.send(node_index, message);
   links_.flush();
@@ -250,6 +256,7 @@ void ImageService::handle_verdict(const storage::Outcome& failure) {
   if (failure) {
     capture_.reset();
     commands_.answer_served_clients({false, failure->text});
+    if (round_->is_abandoned) return end_round(Duration());
     warn_once("an image has failed, and the job continues: " + failure->text);
     return end_round(schedule_.get_interval());
   }

@@ -64,6 +64,8 @@ class ImageService final : private FreezeHost {
   void handle_restored_ranks();
   // On node 0: no round begins while it is paused.
   void set_paused(bool is_paused);
+  // On node 0: gives up the image that is being stored, unless the job stops at it. The next one is then due at once.
+  void abandon_image();
   Duration get_time_until_image() const { return std::max(next_round_time_ - Clock::now(), Duration()); }
 
  private:
@@ -73,6 +75,7 @@ class ImageService final : private FreezeHost {
     Duration stall_time{};
     bool is_decided = false;
     bool is_stored = false;  // the image has gone to storage
+    bool is_abandoned = false;
     std::optional<CapturedImage> image;
   };
 

@@ -121,7 +121,6 @@ void MoveLeader::start_batch() {
   batch_.erase(batch_end, batch_.end());
   phase_ = Phase::kProbing;
   conditions_ = {};
-  has_expedited_save_ = false;
   batch_time_ = Clock::now();
   objection_time_.reset();
   dependencies_.images.set_paused(true);
@@ -170,7 +169,6 @@ void MoveLeader::start_round(bool is_handover) {
   if (const std::optional<FreezeObjection> objection = dependencies_.find_local_objection())
     return handle_objection(*objection);
   phase_ = is_handover ? Phase::kHandingOver : Phase::kPreparing;
-  has_expedited_save_ = false;
   dependencies_.start_round({*move_, is_handover});
 }
 
@@ -196,13 +194,21 @@ void MoveLeader::handle_objection(const FreezeObjection& objection) {
     release_hosts(*std::exchange(move_, std::nullopt));
     return timer_.start_after({});
   }
-  if (objection.kind == Kind::kBusy && !std::exchange(has_expedited_save_, true)) context_.storage.expedite_save();
+  if (objection.kind == Kind::kBusy) shorten_save();
   if (objection.kind != Kind::kBusy && !objection_time_) objection_time_ = Clock::now();
   const bool has_timed_out = objection.kind == Kind::kBusy
                                  ? Clock::now() - batch_time_ > convert_to_duration(context_.job.restart_timeout_s)
                                  : Clock::now() - *objection_time_ > kObjectionTimeout;
   objection.kind > Kind::kTemporary || has_timed_out ? refuse_batch(objection.text)
                                                      : timer_.start_after(retry_interval);
+}
+
+// A host with a notice of shutdown cannot wait for an image. The program's own save would return an error.
+void MoveLeader::shorten_save() {
+  if (Clock::now() - expedite_time_ < kRoundRetryInterval) return;
+  expedite_time_ = Clock::now();
+  context_.storage.expedite_save();
+  if (batch_.front().request.is_drain) dependencies_.images.abandon_image();
 }
 
 void MoveLeader::refuse_batch(const std::string& text) {

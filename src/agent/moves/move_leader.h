@@ -55,6 +55,7 @@ class MoveLeader final : private MoveService::Leader {
   void start_round(bool is_handover);
   void commit_move();
   void handle_objection(const FreezeObjection& objection);
+  void shorten_save();
   void refuse_batch(const std::string& text);
   void release_hosts(const Move& move) const;
 
@@ -63,7 +64,7 @@ class MoveLeader final : private MoveService::Leader {
   MoveService& service_;
   bool are_ranks_running_ = false;
   bool is_stopped_ = false;
-  bool has_expedited_save_ = false;  // since the last round
+  TimePoint expedite_time_;  // of the last request to storage
   Phase phase_ = Phase::kIdle;
   std::vector<RequestNotice> batch_;  // served by the move in progress
   std::vector<RequestNotice> queue_;
