@@ -228,9 +228,9 @@ class Checkpointer::Implementation {
     }
   }
 
-  // The directory's path names the attempt and the node. A rank that has created it does not move.
+  // The directory's path names the attempt and the node. A directory that exists keeps its path.
   void follow_move() {
-    if (!std::exchange(has_moved_, false)) return;
+    if (!std::exchange(has_moved_, false) || state_.get_directory().is_created()) return;
     state_.get_directory().set_path(query_latest_checkpoint(engine_, false).result.file_directory);
   }
 

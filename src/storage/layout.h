@@ -84,6 +84,8 @@ std::string format_owner_name(std::uint64_t job_id, std::uint64_t epoch);
 std::string format_series_name(SeriesId series);
 std::string format_removal_name(SeriesId series);
 std::string format_attempt_name(Generation generation);
+// With a rank, the name of its directory in that of an attempt.
+inline constexpr std::string_view kRankDirectoryPrefix = "files-";
 std::string format_checkpoint_name(Version version);
 std::string format_shard_name(int rank);
 std::string format_finish_name(std::uint64_t command_digest);

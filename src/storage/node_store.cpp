@@ -84,13 +84,18 @@ void NodeStore::remove_stale_rank_files() {
   const auto is_earlier_attempt = [&](const std::string& name) {
     return parse_attempt_name(name).value_or(get_attempt().generation) < get_attempt().generation;
   };
-  const auto is_rank_directory = [](const std::string& name) { return name != kAttemptFileName; };
+  const auto is_stale = [this](const std::string& name) { return name != kAttemptFileName && !is_in_use_by_rank(name); };
   for (const std::string& directory : directories_) {
     for (const std::string& attempt_path : list_paths(disk_, get_series_path(directory), is_earlier_attempt)) {
-      for (const std::string& path : list_paths(disk_, attempt_path, is_rank_directory))
+      for (const std::string& path : list_paths(disk_, attempt_path, is_stale))
         remove_committed_directory(disk_, path);
     }
   }
+}
+
+// Ranks that continue from a move keep the directories that they have created in earlier attempts.
+bool NodeStore::is_in_use_by_rank(const std::string& name) const {
+  return options_.trusts_stored_files && name.starts_with(kRankDirectoryPrefix);
 }
 
 void NodeStore::claim_own_directory() {
@@ -336,8 +341,11 @@ void NodeStore::remove_obsolete_files(Version horizon, const std::set<Version>& 
   };
   for (const std::string& directory : directories_) {
     capture_failure([&] {
-      for (const std::string& path : list_paths(disk_, get_series_path(directory), is_obsolete))
-        remove_committed_directory(disk_, path);
+      for (const std::string& path : list_paths(disk_, get_series_path(directory), is_obsolete)) {
+        const bool is_in_use = options_.trusts_stored_files &&
+                               !list_paths(disk_, path, std::bind_front(&NodeStore::is_in_use_by_rank, this)).empty();
+        is_in_use ? disk_.remove_path(join_path(path, kAttemptFileName)) : remove_committed_directory(disk_, path);
+      }
     });
   }
 }

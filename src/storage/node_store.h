@@ -78,6 +78,7 @@ class NodeStore {
  private:
   void remove_stale_temporary_files(const std::string& directory);
   void write_marker(Version version, const std::string& name);
+  bool is_in_use_by_rank(const std::string& name) const;
   void claim_own_directory();
   void claim_directory(const std::string& directory);
   void check_has_no_successor() const;

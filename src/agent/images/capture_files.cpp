@@ -22,6 +22,8 @@ std::uint64_t count_allocated_bytes(const FileDescriptor& file) {
   return ::fstat(file.get(), &status) < 0 ? 0 : status.st_blocks * S_BLKSIZE;
 }
 
+}  // namespace
+
 // Network file systems lack O_TMPFILE.
 FileDescriptor create_unnamed_file(const std::string& directory) {
   std::string path = directory + "/image-XXXXXX";
@@ -29,8 +31,6 @@ FileDescriptor create_unnamed_file(const std::string& directory) {
   if (!file || ::unlink(path.c_str()) < 0) storage::throw_file_error("create", path);
   return file;
 }
-
-}  // namespace
 
 void CaptureFiles::set_directory(std::string directory) {
   const std::lock_guard lock(mutex_);

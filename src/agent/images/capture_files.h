@@ -11,6 +11,9 @@
 
 namespace libra {
 
+// Throws Error.
+FileDescriptor create_unnamed_file(const std::string& directory);
+
 // A segment or a rank that is about to be copied.
 struct CaptureSource {
   std::uint64_t max_byte_count = 0;

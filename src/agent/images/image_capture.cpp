@@ -32,8 +32,6 @@ std::optional<FreezeObjection> find_rank_objection(const HostSegments& segments,
   if (const auto text = channels.find_permanent_refusal(local_index);
       text && (purpose != CapturePurpose::kStay || !channels.is_ready(local_index)))
     return create_rank_objection(Kind::kUnsupported, rank, *text);
-  if (status.has_checkpoint_files && purpose != CapturePurpose::kCheckpoint)
-    return create_rank_objection(Kind::kUnsupported, rank, "it has files in MPIX_Checkpoint_get_directory");
   if (!channels.is_ready(local_index))
     return FreezeObjection{Kind::kNotReady, format_text("rank {} has not finished MPI_Init", rank)};
   if (channels.is_congested(local_index))
@@ -141,6 +139,9 @@ void ImageCapture::start_copies() {
   phase_ = Phase::kCopying;
   post_task([on_frozen = handlers_.on_frozen] { on_frozen(std::nullopt); });
   CaptureRequest request = create_request();
+  // The request runs after a failure too, since it has taken the uses from the journal.
+  const storage::Outcome failure =
+      handlers_.extend_path_uses ? storage::capture_failure([&] { handlers_.extend_path_uses(request.uses); }) : std::nullopt;
   std::uint64_t byte_count = 0;
   for (const CaptureSource& source : request.sources) byte_count += source.max_byte_count;
   open_copy_count_ = purpose_ == CapturePurpose::kStay ? 1 : context_.segments.get_local_rank_count() + 3;
@@ -149,8 +150,9 @@ void ImageCapture::start_copies() {
   try {
     context_.storage.get_capture_thread().start_capture(std::move(request));
   } catch (const std::system_error& error) {
-    fail_capture(describe_thread_error(error));
+    return fail_capture(describe_thread_error(error));
   }
+  if (failure) fail_capture({Kind::kTemporary, failure->text});
 }
 
 // The segments are the first sources.

@@ -23,6 +23,8 @@ class ImageCapture {
     std::function<void(const std::optional<FreezeObjection>&)> on_frozen;
     // Follows on_frozen without an objection, also if the copy has failed.
     std::function<void(CapturedImage)> on_captured;
+    // Optional; runs in between, and must not destroy the capture. It gets what the ranks have used. May throw Error.
+    std::function<void(std::vector<storage::PathUses>&)> extend_path_uses;
   };
 
   ImageCapture(const ImageContext& context, ImageChannels& channels, Handlers handlers,

@@ -4,6 +4,18 @@
 #include "file_journal/path_filter.h"
 
 namespace libra {
+namespace {
+
+// The ranks of a move stay frozen, so a file that is too large for a copy is its own snapshot.
+storage::OutputSection carry_files_in_place(storage::OutputRecord record) {
+  std::map<std::string, std::string> snapshot_paths;
+  for (auto& [path, file] : record.host_files) {
+    if (!std::exchange(file.is_carried, true)) snapshot_paths[path] = path;
+  }
+  return storage::OutputSection(std::move(record), std::move(snapshot_paths));
+}
+
+}  // namespace
 
 std::vector<storage::PathUses> PathUseReader::read_uses(const file_journal::NodeState* state, int first_rank,
                                                         int local_rank_count) {
@@ -39,21 +51,19 @@ void ImageOutput::capture_output(const std::vector<storage::PathUses>& uses, Cap
   for (auto& [rank, tracker] : trackers_) tracker.add_uses(uses.at(rank - trackers_.begin()->first));
   const bool may_use_snapshots = purpose == CapturePurpose::kCheckpoint && has_snapshot_directory_;
   for (auto& [rank, tracker] : trackers_) {
-    const storage::OutputSection section =
+    storage::OutputSection section =
         may_use_snapshots
             ? tracker.create_section({}, storage::SnapshotMode::kFrozenRanks,
                                      std::clamp<std::uint64_t>(memory_budget, kMiB, storage::kMaxCopiedByteCount))
             : tracker.create_section({}, storage::SnapshotMode::kNone,
                                      purpose == CapturePurpose::kStay ? 0 : storage::kMaxCopiedByteCount);
+    if (purpose == CapturePurpose::kMove) section = carry_files_in_place(section.get_record());
     memory_budget -= std::min(memory_budget, section.get_copied_byte_count());
     CapturedOutput& output = outputs_[rank];
     output = {tracker.start_sync(), Bytes(section.get_copied_byte_count()),
               purpose == CapturePurpose::kCheckpoint ? tracker.take_warning(section.get_record()) : "",
               section.list_snapshots(0)};
     section.copy_bytes(output.section);
-    for (const auto& [path, file] : section.get_record().host_files) {
-      if (!file.is_carried) output.uncarried_path = path;
-    }
   }
 }
 

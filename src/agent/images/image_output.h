@@ -24,7 +24,6 @@ struct CapturedOutput {
   Bytes section;  // may be empty
   std::string warning;
   std::vector<storage::SnapshotInsertion> snapshots;  // `section` lacks them
-  std::string uncarried_path;                         // of one file that is too large for the section, if any
 };
 
 // Thread-safe.

@@ -23,6 +23,7 @@ struct ProcessImageFile {
   FileDescriptor file;
   std::uint64_t offset = 0;
   std::uint64_t byte_count = 0;
+  std::string program_file_directory;  // replaces that of the LoadedImage, unless it is empty
 };
 
 struct CapturedNode {

@@ -41,6 +41,11 @@ MoveRounds::MoveRounds(Dependencies dependencies, const LinkSetConfig& links)
       [this] { object(Kind::kNotReady, "further hosts are to be drained"); }});
 }
 
+void MoveRounds::set_storage_state(const MoveStorageState& state) {
+  storage_state_ = state;
+  rank_directories_.set_attempt_path(storage::join_path(context_.job.checkpoint_directory, state.attempt_path));
+}
+
 void MoveRounds::handle_ranks_running() {
   if (context_.roster.move) dependencies_.service.handle_pause_end();
   if (leader_) leader_->handle_ranks_running();
@@ -123,7 +128,8 @@ void MoveRounds::start_capture(TransferPass pass) {
          freeze_timer_.cancel();
          if (objection) protocol_.cast_vote(objection);
        },
-       [this](CapturedImage image) { run_guarded([&] { handle_capture(pass_, std::move(image)); }); }},
+       [this](CapturedImage image) { run_guarded([&] { handle_capture(pass_, std::move(image)); }); },
+[this](std::vector<storage::PathUses>& uses) { do_ranks_stay() ? void() : rank_directories_.add_uses(uses); }},
       purpose_);
 }
 
@@ -142,7 +148,7 @@ void MoveRounds::handle_capture(TransferPass pass, CapturedImage image) {
   for (const ProcessImageFile& process : image.processes) byte_count += process.byte_count;
   should_send_ahead_ = pass == TransferPass::kScan && byte_count >= kMinAheadByteCount;
   std::vector<MovedOutput> outputs(image.processes.size());
-  send_nodes(pass, split_captured_image(std::move(image), context_.segments.get_first_rank(), std::move(outputs)));
+  send_nodes(pass, split_captured_image(std::move(image), context_.segments.get_first_rank(), std::move(outputs), storage_state_.program_files_path));
 }
 
 void MoveRounds::hand_over(CapturedImage image, std::vector<CapturedOutput> captured_outputs) {
@@ -156,21 +162,12 @@ void MoveRounds::hand_over(CapturedImage image, std::vector<CapturedOutput> capt
   std::vector<MovedOutput> outputs;
   for (int local_index = 0; local_index < std::ssize(captured_outputs); ++local_index) {
     CapturedOutput& captured = captured_outputs[local_index];
-    const int node_rank = context_.segments.get_segment(local_index).get_first_rank();
-    const auto has_node = [node_rank](const auto& entry) { return entry.second.first_ranks.contains(node_rank); };
-    if (!captured.uncarried_path.empty() && std::ranges::any_of(routes_, has_node)) {
-      return object(
-          Kind::kUnsupported,
-          format_text(
-              "rank {} has written {} on a disk of {}, and a move carries at most {} MiB of such files per rank",
-              first_rank + local_index, captured.uncarried_path, get_host_name(), storage::kMaxCopiedByteCount / kMiB));
-    }
     unsynced_paths.insert(captured.unsynced_paths.begin(), captured.unsynced_paths.end());
-    outputs.push_back({std::move(captured.section)});
+    outputs.push_back({std::move(captured.section), std::move(captured.snapshots), rank_directories_.get_path(local_index)});
     if (context_.segments.get_rank_status(local_index).uses_checkpoint_calls)
       outputs.back().changed_paths = std::move(uses[local_index].changed_paths);
   }
-  MovedNodes nodes = split_captured_image(std::move(image), first_rank, std::move(outputs));
+  MovedNodes nodes = split_captured_image(std::move(image), first_rank, std::move(outputs), storage_state_.program_files_path);
   dependencies_.service.get_pause_meter().end_phase(PausePhase::kCopy);
   send_nodes(TransferPass::kFinal, nodes);
   dependencies_.service.get_transfers().hold_nodes(step_.move.id, std::move(nodes));

@@ -12,6 +12,7 @@
 
 #include "agent/images/image_service.h"
 #include "agent/moves/move_leader.h"
+#include "agent/moves/rank_directories.h"
 #include "agent/output/output_sync.h"
 
 namespace libra {
@@ -33,7 +34,8 @@ class MoveRounds final : private FreezeHost {
   MoveRounds(Dependencies dependencies, const LinkSetConfig& links);
 
   // The last checkpoint is redundant and stays as it is, unless the ranks save.
-  void set_storage_state(const MoveStorageState& state) { storage_state_ = state; }
+  void set_storage_state(const MoveStorageState& state);
+  RankDirectories& get_rank_directories() { return rank_directories_; }
   // The ranks have been started or restored.
   void handle_ranks_running();
   // A frozen rank would lose the signal, so a handover that this node can still prevent is repeated.
@@ -82,6 +84,7 @@ class MoveRounds final : private FreezeHost {
   Dependencies dependencies_;
   const ImageContext& context_;
   MoveStorageState storage_state_;
+  RankDirectories rank_directories_{context_.segments};
   bool is_stopped_ = false;
   bool have_ranks_moved_ = false;
   MoveStep step_;

@@ -9,14 +9,15 @@ MoveStorageState describe_move_storage(int node_number, const JournalPosition& p
                                        bool is_repairing) {
   using storage::join_path;
   MoveStorageState state{position.generation, storage::get_generation(version), {}, is_repairing};
-  if (version == 0) return state;
   const std::string node_path = storage::format_node_name(node_number);
   const std::string series_path = join_path(node_path, storage::format_series_name(position.series));
-  const std::string attempt_path = join_path(series_path, storage::format_attempt_name(position.generation));
+  state.attempt_path = join_path(series_path, storage::format_attempt_name(position.generation));
+  state.program_files_path = storage::get_program_files_path(node_path, position.series);
+  if (version == 0) return state;
   const std::string checkpoint_path = storage::get_checkpoint_path(node_path, position.series, version);
-  state.checkpoint_paths = {join_path(attempt_path, storage::kAttemptFileName),
+  state.checkpoint_paths = {join_path(state.attempt_path, storage::kAttemptFileName),
                             join_path(checkpoint_path, storage::kCommitFileName), checkpoint_path,
-                            storage::get_program_files_path(node_path, position.series)};
+                            state.program_files_path};
   return state;
 }
 

@@ -10,6 +10,9 @@ struct MoveStorageState {
   std::uint32_t checkpoint_generation = 0;    // 0 without a checkpoint
   std::vector<std::string> checkpoint_paths;  // as in TransferSender::Options
   bool is_repairing = false;
+  // Both are below --checkpoint-dir.
+  std::string attempt_path;
+  std::string program_files_path;
 };
 
 // `version` is that of the last checkpoint, or 0.

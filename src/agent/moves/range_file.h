@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <string>
 
 #include "base/bytes.h"
@@ -17,5 +18,9 @@ struct RangeFile {
   void write_bytes(std::uint64_t offset, ByteView bytes) const;
   bool is_in_memory() const;
 };
+
+inline std::shared_ptr<const RangeFile> create_range_file(FileDescriptor descriptor, std::string name) {
+  return std::make_shared<RangeFile>(RangeFile{std::move(descriptor), std::move(name)});
+}
 
 }  // namespace libra

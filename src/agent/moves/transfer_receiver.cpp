@@ -10,6 +10,7 @@
 #include "base/memory_mapping.h"
 #include "storage/directory_owner.h"
 #include "storage/layout.h"
+#include "storage/program_file_store.h"
 
 namespace libra {
 namespace {
@@ -22,10 +23,6 @@ void check_compatibility(const TransferOffer& offer) {
   std::optional<std::string> obstacle = find_image_obstacle();
   if (!obstacle) obstacle = find_host_mismatch(offer.fingerprint, read_host_fingerprint());
   if (obstacle) throw_error(ErrorClass::kOther, "{}", *obstacle);
-}
-
-std::shared_ptr<const RangeFile> create_range_file(FileDescriptor descriptor, std::string name) {
-  return std::make_shared<RangeFile>(RangeFile{std::move(descriptor), std::move(name)});
 }
 
 }  // namespace
@@ -52,8 +49,12 @@ TransferReply TransferReceiver::handle_offer(const TransferOffer& offer) {
   for (int index = 0; index < std::ssize(offer.files); ++index) {
     TransferDestination& destination = (*destinations_)[index];
     const TransferFile& file = destination.description = offer.files[index];
-    if (file.kind == TransferFileKind::kCheckpoint) {
-      if (!open_checkpoint_file(destination)) reply.present_files.insert(index);
+    if (file.kind == TransferFileKind::kCheckpoint || file.kind == TransferFileKind::kProgram) {
+      has_stored_file(file) ? void(reply.present_files.insert(index)) : open_stored_file(destination);
+    } else if (file.kind == TransferFileKind::kHostFile) {
+      disk_.create_directory(options_.checkpoint_directory);
+      destination.file = create_range_file(create_unnamed_file(options_.checkpoint_directory),
+                                           "the copy of " + file.original_path);
     } else if (file.kind == TransferFileKind::kNodeRecord) {
       destination.file =
           create_range_file(create_memory_file("libra-node", 0), format_text("the node of rank {}", file.rank));
@@ -74,10 +75,20 @@ TransferReply TransferReceiver::handle_offer(const TransferOffer& offer) {
   return reply;
 }
 
-// Returns false if this host has the file, as it does if it shares the directory.
-bool TransferReceiver::open_checkpoint_file(TransferDestination& destination) {
+// Hosts that share the directory have the checkpoint files already.
+bool TransferReceiver::has_stored_file(const TransferFile& file) const {
+  if (std::error_code error; std::filesystem::file_size(get_path(file), error) == file.byte_count) return true;
+  if (file.kind != TransferFileKind::kProgram) return false;
+  std::set<std::string>& intact_paths = options_.prepared_files->intact_program_paths;
+  if (!intact_paths.contains(file.path) &&
+      !storage::is_intact_program_file(file.original_path, std::filesystem::path(file.path).filename()))
+    return false;
+  intact_paths.insert(file.path);
+  return true;
+}
+
+void TransferReceiver::open_stored_file(TransferDestination& destination) {
   const TransferFile& file = destination.description;
-  if (std::error_code error; std::filesystem::file_size(get_path(file), error) == file.byte_count) return false;
   if (temporary_directory_.empty()) {
     const std::string node_name = file.path.substr(0, file.path.find('/'));
     storage::check_directory_owner(options_.checkpoint_directory, node_name);
@@ -93,7 +104,7 @@ bool TransferReceiver::open_checkpoint_file(TransferDestination& destination) {
   FileDescriptor descriptor(::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, storage::kPrivateFileMode));
   if (!descriptor) storage::throw_file_error("create", path);
   destination.file = create_range_file(std::move(descriptor), std::move(path));
-  return destination.is_durable = true;
+  destination.is_durable = true;
 }
 
 void TransferReceiver::open_process_files() {
@@ -149,6 +160,9 @@ void TransferReceiver::publish_checkpoint_files() {
       sync_directory();
       disk_.create_directory(unsynced_directory = path.parent_path());
     }
+    if (destination.description.kind == TransferFileKind::kProgram &&
+        !storage::is_intact_program_file(destination.file->name, path.filename()))
+      throw_error(ErrorClass::kOther, "{} has changed during its transfer", destination.description.original_path);
     disk_.rename_file(destination.file->name, path);
     if (path.filename() == storage::kCommitFileName) sync_directory();
   }
@@ -158,14 +172,17 @@ void TransferReceiver::publish_checkpoint_files() {
 
 MovedNodes TransferReceiver::collect_nodes() const {
   std::map<int, const TransferDestination*> processes;
+  std::map<std::string, std::shared_ptr<const RangeFile>> large_files;
   MovedNodes nodes;
   for (const TransferDestination& destination : *destinations_) {
     const TransferFile& file = destination.description;
     if (file.kind == TransferFileKind::kProcess) processes[file.rank] = &destination;
+    if (file.kind == TransferFileKind::kHostFile) large_files[file.original_path] = destination.file;
     if (file.kind != TransferFileKind::kNodeRecord) continue;
     Bytes bytes(file.byte_count);
     destination.file->read_bytes(0, bytes);
     MovedNode& node = nodes[file.rank];
+    node.large_files = large_files;
     node.record = std::make_shared<NodeRecord>(decode<NodeRecord>(bytes));
     for (int rank = file.rank; rank < file.rank + std::ssize(node.record->outputs); ++rank) {
       const TransferDestination& process = *processes.at(rank);

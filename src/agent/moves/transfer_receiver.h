@@ -8,10 +8,11 @@
 
 namespace libra {
 
-// What the successful passes of one move leave for the final one, by rank. Use it on transfer thread 0.
+// What the successful passes of one move leave for the final one. The maps are by rank. Use it on transfer thread 0.
 struct PreparedFiles {
   std::map<int, std::shared_ptr<const RangeFile>> blank_files;  // have their memory
   std::map<int, std::shared_ptr<const RangeFile>> ahead_files;
+  std::set<std::string> intact_program_paths;  // as in TransferFile::path; this host needs no copy
 };
 
 class TransferReceiver {
@@ -33,7 +34,8 @@ class TransferReceiver {
  private:
   TransferMessage handle_message(const TransferMessage& message, ByteView payload);
   TransferReply handle_offer(const TransferOffer& offer);
-  bool open_checkpoint_file(TransferDestination& destination);
+  bool has_stored_file(const TransferFile& file) const;
+  void open_stored_file(TransferDestination& destination);
   void open_process_files();
   void end_transfer();
   void publish_checkpoint_files();

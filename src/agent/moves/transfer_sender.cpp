@@ -4,6 +4,7 @@
 
 #include "agent/build_identity.h"
 #include "base/memory_mapping.h"
+#include "image/program_files.h"
 #include "storage/layout.h"
 #include "storage/posix_disk.h"
 
@@ -25,8 +26,8 @@ void TransferSender::send_offer() {
   for (const std::string& path : options_.checkpoint_paths) {
     const std::vector<std::string> names =
         storage::PosixDisk().list_directory(storage::join_path(options_.checkpoint_directory, path));
-    if (names.empty()) add_checkpoint_file(path);
-    for (const std::string& name : names) add_checkpoint_file(storage::join_path(path, name));
+    if (names.empty()) add_stored_file(path);
+    for (const std::string& name : names) add_stored_file(storage::join_path(path, name));
   }
   for (auto& [first_rank, node] : options_.nodes) add_node(first_rank, std::move(node));
   TransferOffer offer{get_build_identity(), read_host_fingerprint(), {}, options_.pass};
@@ -39,29 +40,48 @@ void TransferSender::send_offer() {
   link_.send(kTransferReceiverIndex, message);
 }
 
-// The next recovery rebuilds a file that is missing or unreadable here.
-void TransferSender::add_checkpoint_file(const std::string& path) {
+// The next recovery rebuilds a checkpoint file that is unreadable here, and the restorer names a missing program file.
+void TransferSender::add_stored_file(const std::string& path, const std::string& original_path) {
   if (std::ranges::any_of(sources_, [&](const TransferSource& source) { return source.description.path == path; }))
     return;
   storage::capture_failure([&] {
-    const std::string full_path = storage::join_path(options_.checkpoint_directory, path);
-    FileDescriptor file = storage::open_regular_file(full_path);
+    const bool is_program = !original_path.empty();
+    const std::string source_path = is_program ? original_path : storage::join_path(options_.checkpoint_directory, path);
+    FileDescriptor file = storage::open_regular_file(source_path);
     struct stat status {};
     check_system_call(::fstat(file.get(), &status), "fstat");
-    sources_.push_back({{TransferFileKind::kCheckpoint, static_cast<std::uint64_t>(status.st_size), path},
-                        {std::move(file), full_path}});
+    sources_.push_back({{is_program ? TransferFileKind::kProgram : TransferFileKind::kCheckpoint,
+                         static_cast<std::uint64_t>(status.st_size), path, 0, original_path},
+                        {std::move(file), source_path}});
   });
+}
+
+// Several ranks may have written one file.
+void TransferSender::add_large_files(const MovedNode& node) {
+  for (const MovedOutput& output : node.record->outputs) {
+    for (const storage::SnapshotInsertion& file : output.large_files) {
+      if (std::ranges::any_of(sources_, [&](const TransferSource& source) {
+            return source.description.kind == TransferFileKind::kHostFile && source.description.original_path == file.path;
+          }))
+        continue;
+      sources_.push_back({{TransferFileKind::kHostFile, file.byte_count, "", 0, file.path},
+                          {duplicate_process_file(node.large_files.at(file.path)->descriptor, 0, 0).file, file.path}});
+    }
+  }
 }
 
 void TransferSender::add_node(int first_rank, MovedNode node) {
   int rank = first_rank;
   for (ProcessImageFile& process : node.processes) {
+    for (const auto& [name, path] : list_program_files(process.file, {process.offset, process.byte_count}))
+      add_stored_file(storage::join_path(node.record->program_files_path, name), path);
     sources_.push_back({{TransferFileKind::kProcess, process.byte_count, "", rank},
                         {std::move(process.file), format_text("the image of rank {}", rank)},
                         process.offset});
     ++rank;
   }
   if (options_.pass != TransferPass::kFinal) return;
+  add_large_files(node);
   const Bytes record = encode(*node.record);
   sources_.push_back({{TransferFileKind::kNodeRecord, record.size(), "", first_rank},
                       {create_memory_file("libra-node", 0), format_text("the node of rank {}", first_rank)}});
@@ -80,7 +100,7 @@ void TransferSender::apply_reply(const TransferReply& reply) {
   for (int index = 0; index < std::ssize(sources_); ++index) {
     TransferFile& file = sources_[index].description;
     const bool is_present = reply.present_files.contains(index);
-    if (file.kind == TransferFileKind::kCheckpoint && is_present) file.byte_count = 0;
+    if (file.kind != TransferFileKind::kProcess && is_present) file.byte_count = 0;
     if (file.kind != TransferFileKind::kProcess) continue;
     std::shared_ptr<PageHistory>& history = (*options_.histories)[file.rank];
     if (!history || (options_.pass == TransferPass::kFinal && !is_present)) history = std::make_shared<PageHistory>();

@@ -29,7 +29,8 @@ class TransferSender {
 
  private:
   void send_offer();
-  void add_checkpoint_file(const std::string& path);
+  void add_stored_file(const std::string& path, const std::string& original_path = "");
+  void add_large_files(const MovedNode& node);
   void add_node(int first_rank, MovedNode node);
   void handle_message(ByteView message);
   void apply_reply(const TransferReply& reply);

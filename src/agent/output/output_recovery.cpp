@@ -25,6 +25,25 @@ void merge(PathSet& set, PathSet other) {
   while (set.paths.size() > kMaxPathCount) set.paths.erase(std::prev(set.paths.end()));
 }
 
+storage::SectionReader create_section_reader(std::shared_ptr<const storage::ReadableFile> file, std::uint64_t offset) {
+  return [file = std::move(file), offset](std::uint64_t byte_count, const auto& consumer) mutable {
+    for (Bytes part; byte_count > 0; byte_count -= part.size(), offset += part.size()) {
+      part.resize(std::min<std::uint64_t>(byte_count, kMiB));
+      file->read_bytes(offset, part);
+      consumer(part);
+    }
+  };
+}
+
+// A rank that returns to a host finds the directory that it has left there.
+bool is_stale_directory(const std::string& path, const storage::OutputRecord& record) {
+  const std::optional<storage::HostFile> directory =
+      record.host_files.contains(path) ? storage::inspect_host_file(path) : std::nullopt;
+  if (!directory || storage::classify_file_system(path) == storage::FileSystemKind::kShared) return false;
+  return !record.host.is_same_host(storage::HostIdentity::read_own()) ||
+         directory->identity != record.host_files.at(path).identity;
+}
+
 }  // namespace
 
 void OutputRecovery::start(Handler handler, const Sections& moved_sections) {
@@ -75,29 +94,23 @@ void OutputRecovery::add_section(int rank) {
   restorer_.add_section(rank, [=] { return std::bind_front(&storage::ShardReader::read_data, open_shard()); });
 }
 
-void OutputRecovery::add_moved_section(int rank, const std::shared_ptr<const Bytes>& section) {
-  if (section->empty()) return;
-  restorer_.add_section(rank, [weak_section = std::weak_ptr(section)] {
-    const std::shared_ptr<const Bytes> bytes = weak_section.lock();
-    if (!bytes) throw_error(ErrorClass::kOther, "the move has ended");
-    return [bytes, input = ByteView(*bytes)](std::uint64_t byte_count, const auto& consumer) mutable {
-      consumer(codec::read_bytes(input, byte_count));
-    };
-  });
+void OutputRecovery::add_moved_section(int rank, const MovedSection& section) {
+  if (section.contents.byte_count == 0) return;
+  const auto open_section = [weak_file = std::weak_ptr(section.contents.file)] {
+    const std::shared_ptr<const storage::ReadableFile> file = weak_file.lock();
+    if (!file) throw_error(ErrorClass::kOther, "the move has ended");
+    return create_section_reader(file, 0);
+  };
+  restorer_.add_section(rank, open_section);
+  if (is_stale_directory(section.rank_directory, storage::read_output_record(open_section())))
+    disk_.remove_path(section.rank_directory);
 }
 
 void OutputRecovery::add_image_section(int rank, const std::string& path) {
   const storage::ImageManifest manifest = storage::read_image_manifest(*storage::open_shard(disk_, path), rank);
   if (!manifest.section_sizes.contains(storage::ImageSection::kOutput)) return;
   restorer_.add_section(rank, [this, path, start = manifest.locate_section(storage::ImageSection::kOutput).offset] {
-    return [file = storage::open_shard(disk_, path), offset = start](std::uint64_t byte_count,
-                                                                     const auto& consumer) mutable {
-      for (Bytes part; byte_count > 0; byte_count -= part.size(), offset += part.size()) {
-        part.resize(std::min<std::uint64_t>(byte_count, kMiB));
-        file->read_bytes(offset, part);
-        consumer(part);
-      }
-    };
+    return create_section_reader(storage::open_shard(disk_, path), start);
   });
 }
 

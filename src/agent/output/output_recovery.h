@@ -15,7 +15,11 @@ struct OutputRecoveryResult {
 class OutputRecovery {
  public:
   using Handler = std::function<void(const OutputRecoveryResult&)>;
-  using Sections = std::map<int, std::shared_ptr<const Bytes>>;  // by rank; one may be empty
+  struct MovedSection {
+    storage::FilePart contents;  // a whole file; may be empty
+    std::string rank_directory;  // unless it is empty, the section has all files that belong there
+  };
+  using Sections = std::map<int, MovedSection>;  // by rank
 
   OutputRecovery(storage::StorageNode& node, storage::Disk& disk, bool has_several_hosts)
       : node_(node), disk_(disk), has_several_hosts_(has_several_hosts) {}
@@ -29,7 +33,7 @@ class OutputRecovery {
  private:
   void select_carry_policy();
   void add_section(int rank);
-  void add_moved_section(int rank, const std::shared_ptr<const Bytes>& section);
+  void add_moved_section(int rank, const MovedSection& section);
   void add_image_section(int rank, const std::string& path);
   void check_inputs(const std::map<std::string, std::string>& changed_paths);
   void restore_files();
