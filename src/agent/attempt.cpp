@@ -344,15 +344,15 @@ void Attempt::continue_moved_nodes() {
     std::map<int, std::set<std::string>> changed_paths;
     visit_moved_outputs(nodes, segments_.get_first_rank(), segments_.get_local_rank_count(),
                         [&](int rank, const MovedOutput& output, storage::FilePart section) {
-      sections[rank] = {std::move(section), output.rank_directory};
-      move_rounds_->get_rank_directories().set_earlier_path(rank, output.rank_directory);
-      if (output.changed_paths) changed_paths[rank] = *output.changed_paths;
-    });
+                          sections[rank] = {std::move(section), output.rank_directory};
+                          move_rounds_->get_rank_directories().set_earlier_path(rank, output.rank_directory);
+                          if (output.changed_paths) changed_paths[rank] = *output.changed_paths;
+                        });
     journal_.expect_images();
     journal_.continue_files(roster_.move->continued_generations, changed_paths);
-    images_->prepare_restore(
-        load_moved_nodes(nodes, segments_.get_first_rank(), segments_.get_local_rank_count(), has_adopted_ranks_, agent_.job.checkpoint_directory),
-        checkpoint_.version != 0 && !checkpoint_.image_nodes);
+    images_->prepare_restore(load_moved_nodes(nodes, segments_.get_first_rank(), segments_.get_local_rank_count(),
+                                              has_adopted_ranks_, agent_.job.checkpoint_directory),
+                             checkpoint_.version != 0 && !checkpoint_.image_nodes);
   });
   if (failure) return handle_restore_failure(*failure);
   agent_.checkpoint_service->recover_output(std::bind_front(&Attempt::handle_output_recovery, this),

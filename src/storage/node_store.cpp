@@ -84,11 +84,12 @@ void NodeStore::remove_stale_rank_files() {
   const auto is_earlier_attempt = [&](const std::string& name) {
     return parse_attempt_name(name).value_or(get_attempt().generation) < get_attempt().generation;
   };
-  const auto is_stale = [this](const std::string& name) { return name != kAttemptFileName && !is_in_use_by_rank(name); };
+  const auto is_stale = [this](const std::string& name) {
+    return name != kAttemptFileName && !is_in_use_by_rank(name);
+  };
   for (const std::string& directory : directories_) {
     for (const std::string& attempt_path : list_paths(disk_, get_series_path(directory), is_earlier_attempt)) {
-      for (const std::string& path : list_paths(disk_, attempt_path, is_stale))
-        remove_committed_directory(disk_, path);
+      for (const std::string& path : list_paths(disk_, attempt_path, is_stale)) remove_committed_directory(disk_, path);
     }
   }
 }

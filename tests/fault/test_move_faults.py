@@ -1,5 +1,6 @@
 """A failure at any moment of a move costs at most the steps since the last checkpoint."""
 
+import filecmp
 import signal
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -54,10 +55,18 @@ class MovingJob(JoinJob):
             command = ("unshare", "-Urm", "sh", "-ec", script, "sh", *self.mounts[host], *command)
         super().start_command(host, *command)
 
-    def start_model(self, node_count, spare_count, *features):
+    def start_model(self, node_count, spare_count, *features, wrapper=(), options=()):
         """Returns the job's id."""
         (self.directory / "work").mkdir(exist_ok=True)
-        model = (get_program_path("unported_model"), self.directory / "work", "files", "lines", *features)
+        model = (
+            *options,
+            *wrapper,
+            get_program_path("unported_model"),
+            self.directory / "work",
+            "files",
+            "lines",
+            *features,
+        )
         self.start_hosts(node_count, spare_count, "-ppn", 1, "--checkpoint-interval", 3600, *model)
         self.wait_for_output("step 3\n")
         self.events.wait_for_members(node_count + spare_count)
@@ -94,6 +103,16 @@ def _needs_mounts(runner, tmp_path):
         pytest.skip("mount namespaces are unavailable")
 
 
+def mount_private_directories(job, host_count, target_name):
+    """Returns the names of the directories that the hosts see at that name."""
+    (job.directory / target_name).mkdir(exist_ok=True)
+    names = [f"host{host}" for host in range(host_count)]
+    for host, name in enumerate(names):
+        (job.directory / name).mkdir()
+        job.mounts[host] = (job.directory / name, job.directory / target_name)
+    return names
+
+
 def test_checkpoint_survives_the_disks_of_all_drained_hosts(job):
     job_id = job.start_model(4, 3)
     assert job.runner.run_command(get_tool_path("libra"), "save", job_id).exit_status == 0
@@ -121,12 +140,78 @@ def test_host_that_returns_gets_its_node_back(job):
 
 @pytest.mark.usefixtures("_needs_mounts")
 def test_refused_restore_returns_the_node_to_its_old_host(job):
-    job.mounts[2] = (Path("/bin/true"), get_program_path("unported_model"))
-    result = start_drain(job.runner, job.start_model(2, 1), "node-1").wait()
+    for name in ("inputs", "empty", "work"):
+        (job.directory / name).mkdir()
+    (job.directory / "inputs" / "grid").touch()
+    job.mounts[2] = (job.directory / "empty", job.directory / "inputs")
+    wrapper = ("sh", "-c", 'exec "$@" 9<"$0"', job.directory / "inputs" / "grid")
+    job_id = job.start_model(2, 1, wrapper=wrapper)
+    pids = [process.pid for process in job.list_rank_processes(0)]
+    result = start_drain(job.runner, job_id, "node-1").wait()
     assert result.exit_status == 1 and "cannot restore its ranks: rank 1: " in result.stderr
-    assert "unported_model" in result.stderr
+    assert "inputs/grid" in result.stderr
+    assert [process.pid for process in job.list_rank_processes(0)] == pids
     job.finish([0, 1, 2])
     check_no_step_repeats(job.read_stdout(), job.read_stderr())
+
+
+@pytest.mark.usefixtures("_needs_mounts")
+def test_new_host_gets_the_program_that_it_lacks(job):
+    for host in (2, 3):
+        job.mounts[host] = (Path("/bin/true"), get_program_path("unported_model"))
+    job_id = job.start_model(2, 2)
+    for _ in range(2):
+        drain_hosts(job.runner, job_id, "node-1")
+    assert job.runner.run_command(get_tool_path("libra"), "save", job_id).exit_status == 0
+    job.kill_rank_on(0)
+    job.wait_for_output("resuming from image 1")
+    job.finish([0])
+    check_rank_files(job.directory / "work", job.read_stdout())
+
+
+def test_move_goes_to_another_spare_when_the_new_host_exits(job, disk_faults):
+    job_id = job.start_model(2, 2, options=("--failure-timeout", 3600))
+    assert job.runner.run_command(get_tool_path("libra"), "save", job_id).exit_status == 0
+    disk_faults.hang_calls("write", "disk*/incoming-*")
+    drain = start_drain(job.runner, job_id, "node-1")
+    disk_faults.wait_for_injection()
+    host = 2 if "/disk2/" in disk_faults.list_injections()[0] else 3
+    job.kill_hosts(host)
+    disk_faults.clear_rules()
+    assert drain.wait().exit_status == 0
+    job.finish([0, 5 - host])
+    check_no_step_repeats(job.read_stdout(), job.read_stderr())
+
+
+@pytest.mark.usefixtures("_needs_mounts")
+def test_large_file_on_the_old_host_follows_its_rank(job):
+    names = mount_private_directories(job, 3, "work")
+    path = job.directory / "work" / "history"
+    script = '[ $LIBRA_RANK = 0 ] || { echo first >$0; truncate -s 257M $0; echo last >>$0; }; exec "$@"'
+    drain_hosts(job.runner, job.start_model(2, 1, wrapper=("sh", "-c", script, path)), "node-1")
+    job.finish([0, 2], names)
+    assert filecmp.cmp(job.directory / "host1" / "history", job.directory / "host2" / "history", shallow=False)
+    check_rank_files(job.directory / "host2", job.read_stdout())
+
+
+@pytest.mark.usefixtures("_needs_mounts")
+def test_checkpoint_directory_follows_its_rank_there_and_back(job):
+    names = mount_private_directories(job, 2, "disk")
+    job.get_disk_path = lambda host: job.directory / "disk"
+    (job.directory / "work").mkdir()
+    (job.directory / "work" / "release").touch()
+    job_id = job.start_model(2, 0, "own_saves", "own_files")
+    drain_hosts(job.runner, job_id, "node-1")
+    job.jobs[1].process.wait(60)
+    job.start_host(1)
+    job.wait_for_output("node 1 moves to", 2)
+    job.events.wait_for_checkpoint(2, job.read_stdout().count("\nstep ") + 100)
+    assert "restarting" not in job.read_stderr()
+    job.kill_rank_on(1)
+    job.wait_for_output("resuming from", 2)
+    job.finish([0, 1])
+    assert job.read_stdout().count("created a file") == 1 and "warning" not in job.read_stderr()
+    assert [len(list((job.directory / name).glob("**/files-*"))) for name in names] == [1, 1]
 
 
 @pytest.mark.usefixtures("_needs_mounts")
@@ -135,10 +220,7 @@ def test_refused_restore_returns_the_node_to_its_old_host(job):
 def test_files_on_the_old_host_follow_their_rank(job, restart, features):
     if features and restart == "from_start":
         pytest.skip("the program saves before the move")
-    names = [f"host{host}" for host in range(3)]
-    for host, name in enumerate(names):
-        (job.directory / name).mkdir()
-        job.mounts[host] = (job.directory / name, job.directory / "work")
+    names = mount_private_directories(job, 3, "work")
     job_id = job.start_model(2, 1, *features)
     drain_hosts(job.runner, job_id, "node-1")
     job.wait_for_steps()

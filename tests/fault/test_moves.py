@@ -176,12 +176,24 @@ def test_refusal_is_named_and_leaves_the_job_running(image_job, options, feature
     finish_without_repetition(image_job)
 
 
-def test_rank_gets_its_checkpoint_directory_after_a_move_and_then_stays(image_job):
-    job_id = start_model(image_job, features=["own_saves", "own_files"], spares=2)
+def test_rank_gets_its_checkpoint_directory_after_a_move_and_keeps_it(image_job):
+    job_id = start_model(image_job, features=["own_saves", "own_files"], spares=3)
     drain_hosts(image_job.runner, job_id, "node-0")
     (image_job.directory / "release").touch()
     image_job.job.wait_for_output("/attempt-2/files-0")
+    for node in ("node-1", "node-0"):
+        image_job.wait_for_images(2)
+        drain_hosts(image_job.runner, job_id, node)
     image_job.wait_for_images(2)
-    result = start_drain(image_job.runner, job_id, "node-1").wait()
-    assert result.exit_status == 1 and "it has files in MPIX_Checkpoint_get_directory" in result.stderr
-    finish_without_repetition(image_job)
+    assert finish_without_repetition(image_job).stdout.count("created a file") == 1
+
+
+def test_drain_abandons_an_image_in_progress(image_job, disk_faults):
+    job_id = start_model(image_job, features=["large"])
+    disk_faults.delay_calls("write", "checkpoints/node-*/attempt-1/*.tmp", 500)
+    save = image_job.start_tool("save")
+    disk_faults.wait_for_injection()
+    drain_hosts(image_job.runner, job_id, "node-1")
+    assert "the save was abandoned" in save.wait().stderr
+    wait_until(image_job.get_last_image, "the image after the move")
+    assert "warning" not in finish_without_repetition(image_job).stderr

@@ -8,7 +8,8 @@
 //   socket     rank 1 holds a socket until DIRECTORY/release exists
 //   late_save  once DIRECTORY/release exists, the ranks restore and save one checkpoint of their own
 //   own_saves  the ranks restore at their start, and save every 50 steps, alternately with MPIX_Checkpoint_isave
-//   own_files  once DIRECTORY/release exists, the ranks create a file in MPIX_Checkpoint_get_directory
+//   own_files  once DIRECTORY/release exists, the ranks create a file in MPIX_Checkpoint_get_directory, and rank 0
+//              prints that path. Each step then replaces a file with the step number, and checks the directory
 //   large      each rank has 40 MiB more, of which each step changes one page
 #include <fcntl.h>
 #include <mpi.h>
@@ -20,6 +21,8 @@
 #include <cstdint>
 #include <cstdio>
 #include <cstdlib>
+#include <filesystem>
+#include <fstream>
 #include <numeric>
 #include <set>
 #include <string>
@@ -106,12 +109,21 @@ void save_field(long step, MPI_Request& request) {
   step / kSaveInterval % 2 == 0 ? MPIX_Checkpoint_save(step) : MPIX_Checkpoint_isave(step, &request);
 }
 
-void create_own_file() {
-  char directory[PATH_MAX];
-  MPIX_Checkpoint_get_directory(directory, sizeof directory);
-  std::FILE* file = std::fopen((std::string(directory) + "/state").c_str(), "w");
-  require(file != nullptr && std::fclose(file) == 0, "directory", 0);
-  if (rank == 0) std::printf("created a file in %s\n", directory);
+void replace_own_file(long step) {
+  std::string directory(PATH_MAX, '\0');
+  MPIX_Checkpoint_get_directory(directory.data(), PATH_MAX);
+  directory.resize(directory.find('\0'));
+  if (!std::filesystem::is_empty(directory)) {
+    const std::string path = directory + "/steps/" + std::to_string(step - 1);
+    long saved_step = -1;
+    std::ifstream(path) >> saved_step;
+    require(saved_step == step - 1 && std::filesystem::remove(path), "own file", step);
+    require(std::filesystem::remove(directory + "/steps") && std::filesystem::is_empty(directory), "directory", step);
+  } else if (rank == 0) {
+    std::printf("created a file in %s\n", directory.c_str());
+  }
+  std::filesystem::create_directory(directory + "/steps");
+  std::ofstream(directory + "/steps/" + std::to_string(step)) << step;
 }
 
 // Word i is i plus the number of the steps that have changed it.
@@ -154,9 +166,10 @@ int main(int argument_count, char** arguments) {
     if (rank == 0 && features.contains("lines")) std::printf("%s%ld\n", is_line_split ? "" : "step ", step);
     if (rank == 0 && features.contains("stdin")) check_input_line(step);
     if (!large_state.empty()) ++large_state[step * 512 % large_state.size()];
+    const bool is_released = does_file_exist(directory + "/release");
+    if (is_released && features.contains("own_files")) replace_own_file(step);
     if (features.contains("own_saves") && (step + 1) % kSaveInterval == 0) save_field(step + 1, save_request);
-    if (!does_file_exist(directory + "/release")) continue;
-    if (features.erase("own_files") > 0) create_own_file();
+    if (!is_released) continue;
     if (socket >= 0) ::close(socket);
     socket = -1;
     if (features.erase("late_save") > 0) save_own_checkpoint(step);

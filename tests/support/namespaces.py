@@ -1,5 +1,6 @@
 """Hosts as network namespaces on a private bridge, inside a user namespace, so that no privilege is needed."""
 
+import os
 import shutil
 import subprocess
 import time
@@ -28,6 +29,25 @@ def find_namespace_error() -> str | None:
     command = ["unshare", "-Urn", "sh", "-c", script]
     probe = subprocess.run(command, env={"PATH": ADMINISTRATION_PATH}, capture_output=True, text=True)
     return f"network namespaces are unavailable: {probe.stderr.strip()}" if probe.returncode != 0 else None
+
+
+class PortSwitch:
+    """Disconnects a host from the bridge without starting a process."""
+
+    def __init__(self, runner: JobRunner, prefix: list[str], host: int) -> None:
+        self.host = host
+        ip_path = shutil.which("ip", path=ADMINISTRATION_PATH)
+        self.job = runner.start_command(*prefix, ip_path, "-batch", "-", stdin=subprocess.PIPE)
+
+    def disconnect(self) -> None:
+        self.run_command(f"link set port{self.host} nomaster")
+
+    def connect(self) -> None:
+        self.run_command(f"link set port{self.host} master bridge0")
+
+    def run_command(self, command: str) -> None:
+        assert self.job.process.stdin is not None
+        os.write(self.job.process.stdin.fileno(), f"{command}\n".encode())
 
 
 class NamespaceNetwork:
@@ -95,6 +115,9 @@ class NamespaceNetwork:
         others = [host for host in range(len(self.host_pids)) if host not in hosts]
         self.cut_one_way(hosts, others, action)
         self.cut_one_way(others, hosts, action)
+
+    def create_port_switch(self, host: int) -> PortSwitch:
+        return PortSwitch(self.runner, self.create_prefix(self.bridge_pid), host)
 
     def lose_packets(self, percent: int) -> None:
         for host in range(len(self.host_pids)):

@@ -41,7 +41,8 @@ void CheckpointCallServer::answer_query(int local_index, std::uint64_t request_i
                                         const storage::CheckpointQuery& query) {
   const int rank = get_rank(local_index);
   if (query.is_restore) node_.try_apply_pending_discards();
-  storage::QueryResult result{storage::join_path(node_.get_store().get_attempt_path(), format_text("{}{}", storage::kRankDirectoryPrefix, rank))};
+  storage::QueryResult result{storage::join_path(node_.get_store().get_attempt_path(),
+                                                 format_text("{}{}", storage::kRankDirectoryPrefix, rank))};
   result.carry_policy = dependencies_.output_recovery.get_carry_policy();
   if (!query.is_restore) result.output_history = dependencies_.output_recovery.get_history(rank);
   FileDescriptor shard;

@@ -140,8 +140,9 @@ void ImageCapture::start_copies() {
   post_task([on_frozen = handlers_.on_frozen] { on_frozen(std::nullopt); });
   CaptureRequest request = create_request();
   // The request runs after a failure too, since it has taken the uses from the journal.
-  const storage::Outcome failure =
-      handlers_.extend_path_uses ? storage::capture_failure([&] { handlers_.extend_path_uses(request.uses); }) : std::nullopt;
+  const storage::Outcome failure = handlers_.extend_path_uses
+                                       ? storage::capture_failure([&] { handlers_.extend_path_uses(request.uses); })
+                                       : std::nullopt;
   std::uint64_t byte_count = 0;
   for (const CaptureSource& source : request.sources) byte_count += source.max_byte_count;
   open_copy_count_ = purpose_ == CapturePurpose::kStay ? 1 : context_.segments.get_local_rank_count() + 3;

@@ -29,7 +29,8 @@ void ImageRestoration::prepare_rank_start(RankStart& start) {
   const ProcessImageFile process = std::move(image_.processes[start.local_index]);
   ImageMessage request{
       .kind = ImageMessageKind::kRestore, .file_offset = process.offset, .byte_count = process.byte_count};
-  (process.program_file_directory.empty() ? image_.program_file_directory : process.program_file_directory).copy(request.text.data(), request.text.size() - 1);
+  (process.program_file_directory.empty() ? image_.program_file_directory : process.program_file_directory)
+      .copy(request.text.data(), request.text.size() - 1);
   channels_.send_request(start.local_index, request, process.file.get());
 }
 

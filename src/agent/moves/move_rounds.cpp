@@ -129,7 +129,7 @@ void MoveRounds::start_capture(TransferPass pass) {
          if (objection) protocol_.cast_vote(objection);
        },
        [this](CapturedImage image) { run_guarded([&] { handle_capture(pass_, std::move(image)); }); },
-[this](std::vector<storage::PathUses>& uses) { do_ranks_stay() ? void() : rank_directories_.add_uses(uses); }},
+       [this](std::vector<storage::PathUses>& uses) { do_ranks_stay() ? void() : rank_directories_.add_uses(uses); }},
       purpose_);
 }
 
@@ -148,7 +148,8 @@ void MoveRounds::handle_capture(TransferPass pass, CapturedImage image) {
   for (const ProcessImageFile& process : image.processes) byte_count += process.byte_count;
   should_send_ahead_ = pass == TransferPass::kScan && byte_count >= kMinAheadByteCount;
   std::vector<MovedOutput> outputs(image.processes.size());
-  send_nodes(pass, split_captured_image(std::move(image), context_.segments.get_first_rank(), std::move(outputs), storage_state_.program_files_path));
+  send_nodes(pass, split_captured_image(std::move(image), context_.segments.get_first_rank(), std::move(outputs),
+                                        storage_state_.program_files_path));
 }
 
 void MoveRounds::hand_over(CapturedImage image, std::vector<CapturedOutput> captured_outputs) {
@@ -163,11 +164,13 @@ void MoveRounds::hand_over(CapturedImage image, std::vector<CapturedOutput> capt
   for (int local_index = 0; local_index < std::ssize(captured_outputs); ++local_index) {
     CapturedOutput& captured = captured_outputs[local_index];
     unsynced_paths.insert(captured.unsynced_paths.begin(), captured.unsynced_paths.end());
-    outputs.push_back({std::move(captured.section), std::move(captured.snapshots), rank_directories_.get_path(local_index)});
+    outputs.push_back(
+        {std::move(captured.section), std::move(captured.snapshots), rank_directories_.get_path(local_index)});
     if (context_.segments.get_rank_status(local_index).uses_checkpoint_calls)
       outputs.back().changed_paths = std::move(uses[local_index].changed_paths);
   }
-  MovedNodes nodes = split_captured_image(std::move(image), first_rank, std::move(outputs), storage_state_.program_files_path);
+  MovedNodes nodes =
+      split_captured_image(std::move(image), first_rank, std::move(outputs), storage_state_.program_files_path);
   dependencies_.service.get_pause_meter().end_phase(PausePhase::kCopy);
   send_nodes(TransferPass::kFinal, nodes);
   dependencies_.service.get_transfers().hold_nodes(step_.move.id, std::move(nodes));

@@ -24,7 +24,8 @@ storage::FilePart compose_section(const MovedNode& node, const MovedOutput& outp
   for (const storage::SnapshotInsertion& insertion : output.large_files) {
     parts.push_back({bytes.file, start, insertion.offset - start});
     ProcessImageFile file = duplicate_process_file(node.large_files.at(insertion.path)->descriptor, 0, 0);
-    parts.push_back({storage::adopt_file(std::move(file.file), insertion.path, storage::ReadMode::kCached), 0, insertion.byte_count});
+    parts.push_back({storage::adopt_file(std::move(file.file), insertion.path, storage::ReadMode::kCached), 0,
+                     insertion.byte_count});
     start = insertion.offset;
   }
   parts.push_back({bytes.file, start, bytes.byte_count - start});
@@ -55,12 +56,13 @@ MovedNode MovedNode::duplicate() const {
   return copy;
 }
 
-MovedNodes split_captured_image(CapturedImage image, int first_rank, std::vector<MovedOutput> outputs, const std::string& program_files_path) {
+MovedNodes split_captured_image(CapturedImage image, int first_rank, std::vector<MovedOutput> outputs,
+                                const std::string& program_files_path) {
   MovedNodes nodes;
   int end_index = static_cast<int>(outputs.size());
   for (auto entry = image.nodes.rbegin(); entry != image.nodes.rend(); end_index = (entry++)->first) {
-    auto record =
-        std::make_shared<NodeRecord>(NodeRecord{std::move(entry->second.state), read_part(entry->second.segment), {}, program_files_path});
+    auto record = std::make_shared<NodeRecord>(
+        NodeRecord{std::move(entry->second.state), read_part(entry->second.segment), {}, program_files_path});
     MovedNode& node = nodes[first_rank + entry->first];
     for (int local_index = entry->first; local_index < end_index; ++local_index) {
       for (const storage::SnapshotInsertion& file : outputs[local_index].large_files)
@@ -73,14 +75,16 @@ MovedNodes split_captured_image(CapturedImage image, int first_rank, std::vector
   return nodes;
 }
 
-LoadedImage load_moved_nodes(const MovedNodes& nodes, int first_rank, int rank_count, bool has_adopted_ranks, const std::string& checkpoint_directory) {
+LoadedImage load_moved_nodes(const MovedNodes& nodes, int first_rank, int rank_count, bool has_adopted_ranks,
+                             const std::string& checkpoint_directory) {
   LoadedImage image;
   visit_nodes(nodes, first_rank, rank_count, [&](int rank, const MovedNode& node) {
     image.states.push_back(node.record->state);
     if (has_adopted_ranks) return;
     if (node.processes.empty()) throw_error(ErrorClass::kOther, "the process of rank {} has ended", rank);
     for (ProcessImageFile& process : node.duplicate().processes) {
-      process.program_file_directory = std::filesystem::absolute(checkpoint_directory) / node.record->program_files_path;
+      process.program_file_directory =
+          std::filesystem::absolute(checkpoint_directory) / node.record->program_files_path;
       image.processes.push_back(std::move(process));
     }
     image.segments.push_back(restore_segment(*storage::create_memory_part(node.record->segment).file));

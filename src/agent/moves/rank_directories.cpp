@@ -22,7 +22,8 @@ void RankDirectories::add_uses(std::vector<storage::PathUses>& uses) const {
     const int rank = segments_.get_first_rank() + local_index;
     std::error_code error;
     if (!is_directory(std::filesystem::symlink_status(path, error)))
-      throw_error(ErrorClass::kOther, "the files of MPIX_Checkpoint_get_directory of rank {} are not in {}", rank, path);
+      throw_error(ErrorClass::kOther, "the files of MPIX_Checkpoint_get_directory of rank {} are not in {}", rank,
+                  path);
     uses[local_index].changed_paths.insert(path);
     for (std::filesystem::recursive_directory_iterator entry(path, error), end; !error && entry != end;
          entry.increment(error))

@@ -37,8 +37,8 @@ enum class TransferPass : std::uint8_t {
 
 enum class TransferFileKind : std::uint8_t {
   kCheckpoint,  // it goes to `path` below --checkpoint-dir, unless it is there
-  kProgram,  // the same, unless it is at `original_path`
-  kHostFile,  // a large output file of that `original_path`
+  kProgram,     // the same, unless it is at `original_path`
+  kHostFile,    // a large output file of that `original_path`
   kProcess,     // the image of `rank`.
   kNodeRecord,  // of the node that starts at `rank`. Its processes are complete in this transfer
 };
@@ -64,7 +64,8 @@ struct TransferOffer {
 };
 
 struct TransferReply {
-  // By index: the checkpoint and program files that the receiver has, and the processes of which it has the pages sent ahead.
+  // By index: the checkpoint and program files that the receiver has, and the processes of which it has the pages sent
+  // ahead.
   std::set<int> present_files;
 
   LIBRA_FIELDS(present_files)

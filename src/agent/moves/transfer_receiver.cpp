@@ -53,8 +53,8 @@ TransferReply TransferReceiver::handle_offer(const TransferOffer& offer) {
       has_stored_file(file) ? void(reply.present_files.insert(index)) : open_stored_file(destination);
     } else if (file.kind == TransferFileKind::kHostFile) {
       disk_.create_directory(options_.checkpoint_directory);
-      destination.file = create_range_file(create_unnamed_file(options_.checkpoint_directory),
-                                           "the copy of " + file.original_path);
+      destination.file =
+          create_range_file(create_unnamed_file(options_.checkpoint_directory), "the copy of " + file.original_path);
     } else if (file.kind == TransferFileKind::kNodeRecord) {
       destination.file =
           create_range_file(create_memory_file("libra-node", 0), format_text("the node of rank {}", file.rank));

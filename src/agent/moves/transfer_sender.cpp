@@ -46,7 +46,8 @@ void TransferSender::add_stored_file(const std::string& path, const std::string&
     return;
   storage::capture_failure([&] {
     const bool is_program = !original_path.empty();
-    const std::string source_path = is_program ? original_path : storage::join_path(options_.checkpoint_directory, path);
+    const std::string source_path =
+        is_program ? original_path : storage::join_path(options_.checkpoint_directory, path);
     FileDescriptor file = storage::open_regular_file(source_path);
     struct stat status {};
     check_system_call(::fstat(file.get(), &status), "fstat");
@@ -61,7 +62,8 @@ void TransferSender::add_large_files(const MovedNode& node) {
   for (const MovedOutput& output : node.record->outputs) {
     for (const storage::SnapshotInsertion& file : output.large_files) {
       if (std::ranges::any_of(sources_, [&](const TransferSource& source) {
-            return source.description.kind == TransferFileKind::kHostFile && source.description.original_path == file.path;
+            return source.description.kind == TransferFileKind::kHostFile &&
+                   source.description.original_path == file.path;
           }))
         continue;
       sources_.push_back({{TransferFileKind::kHostFile, file.byte_count, "", 0, file.path},

@@ -15,9 +15,6 @@ class MoveDriver {
 
   MoveDriver(SimulatedJob& job, Coverage& coverage, int move_count, FreezeHandler on_freeze);
 
-  // Whether a host has got files for a move that never began an attempt. Membership need not know of those.
-  bool has_unused_copy() const { return started_epochs_.size() < leaders_.size(); }
-
  private:
   void schedule_move();
   SimulatedNode* find_leader() const;

@@ -36,18 +36,6 @@ int count_restarts(const SimulatedJob& job) {
   return count;
 }
 
-// The hosts that have run a node, and whose agents were there at the end.
-std::set<int> list_former_nodes(const SimulatedJob& job) {
-  std::set<int> hosts;
-  for (const SimulatedAgent& agent : job.cluster.agents) {
-    if (agent.outcome && std::ranges::any_of(job.cluster.agents, [&](const SimulatedAgent& other) {
-          return other.host == agent.host && !other.attempts.empty();
-        }))
-      hosts.insert(agent.host);
-  }
-  return hosts;
-}
-
 void expect_coverage(const Coverage& coverage, std::initializer_list<const char*> events) {
   for (const auto& [event, count] : coverage) std::cout << event << ": " << count << '\n';
   if (read_setting("LIBRA_SIMULATION_SEED_COUNT", kDefaultSeedCount) < kDefaultSeedCount) return;
@@ -85,17 +73,15 @@ TEST(SeededMoves, KeepEveryPromiseUnderFaults) {
       job.cluster.scheduler.schedule(delay, [&, host] { injector.inject_fault(host); });
     };
     const MoveDriver driver(job, coverage, 3, schedule_fault);
-    if (job.run_agents()) {
+    if (job.run_to_end()) {
       ++coverage[count_restarts(job) > 0 ? "success after a restart" : "success"];
-    } else if (driver.has_unused_copy() && !job.get_obstacle() && !job.model.can_decode(list_former_nodes(job))) {
-      ++coverage["files only on the new host of a failed move"];
     } else {
-      job.run_to_end();
       ++coverage["obstacle: " + job.get_obstacle().value_or("none")];
+      ++coverage[job.resume() ? "resume" : "refused resume"];
     }
   });
-  expect_coverage(coverage,
-                  {"move", "success", "success after a restart", "reversal: a new host has stopped answering"});
+  expect_coverage(
+      coverage, {"move", "success", "success after a restart", "resume", "reversal: a new host has stopped answering"});
 }
 
 }  // namespace
