@@ -190,7 +190,7 @@ def test_rank_gets_its_checkpoint_directory_after_a_move_and_keeps_it(image_job)
 
 def test_drain_abandons_an_image_in_progress(image_job, disk_faults):
     job_id = start_model(image_job, features=["large"])
-    disk_faults.delay_calls("write", "checkpoints/node-*/attempt-1/*.tmp", 500)
+    disk_faults.delay_calls("write", "checkpoints/node-*/attempt-1/[!p]*.tmp", 100)
     save = image_job.start_tool("save")
     disk_faults.wait_for_injection()
     drain_hosts(image_job.runner, job_id, "node-1")
