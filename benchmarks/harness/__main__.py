@@ -19,7 +19,7 @@ from .plot import draw_plot
 from .records import describe_row, format_export, merge_results
 from .results import Row, compute_geometric_mean, list_ratios, sort_by_gap
 from .schedule import run_suite
-from .suites import SUITES, SWEEP_SUITES, Case, Scale
+from .suites import SUITES, SWEEP_SUITES, Case, Scale, Transport, add_delay
 from .tables import format_compact_table, format_full_table
 
 DEFAULT_DURATION_S = 0.5
@@ -32,8 +32,10 @@ def is_selected(case: Case, options: Namespace) -> bool:
 
 def select_cases(options: Namespace) -> dict[str, list[Case]]:
     scale = Scale(options.ranks, options.state_mb * 1_000_000)
+    convert_cases = add_delay if options.delay else list
     selection = {
-        suite: [case for case in SUITES[suite](scale) if is_selected(case, options)] for suite in options.suites
+        suite: [case for case in convert_cases(SUITES[suite](scale)) if is_selected(case, options)]
+        for suite in options.suites
     }
     if not any(selection.values()):
         raise HarnessError(f"--cases '{options.cases}' matches no case of {','.join(options.suites)}; see --list")
@@ -72,9 +74,23 @@ def report_suite(suite: str, rows: Sequence[Row], options: Namespace) -> None:
         (options.output / f"{suite}.svg").write_text(draw_plot(suite, rows))
 
 
+def drop_unavailable_cases(selection: dict[str, list[Case]], launcher: Launcher) -> dict[str, list[Case]]:
+    undelayed_selection = {
+        suite: [case for case in cases if case.transport is not Transport.DELAYED_TCP]
+        for suite, cases in selection.items()
+    }
+    if undelayed_selection == selection or not (error := launcher.find_delay_error()):
+        return selection
+    if not any(undelayed_selection.values()):
+        raise HarnessError(f"the cases with a delay cannot run: {error}")
+    print(f"benchmark: skipping the cases with a delay: {error}", file=sys.stderr)
+    return {suite: cases for suite, cases in undelayed_selection.items() if cases}
+
+
 def run_benchmarks(selection: dict[str, list[Case]], options: Namespace) -> bool:
     """Returns whether all runs of Libra succeeded."""
     launchers = prepare_launchers(options, any(case.is_fortran for cases in selection.values() for case in cases))
+    selection = drop_unavailable_cases(selection, launchers[0])
     versions = {launcher.library.name: launcher.read_version() for launcher in launchers}
     suites: dict[str, object] = {}
     document = {"platform": platform.platform(), "core_count": count_cores(), "versions": versions, "suites": suites}

@@ -104,11 +104,18 @@ class Launcher:
     program_directory: Path
     output_directory: Path
 
+    def create_delayed_command(self, command: Sequence[str]) -> list[str]:
+        return [str(self.program_directory / "delayed_loopback"), str(ONE_WAY_DELAY_US), *command]
+
+    def find_delay_error(self) -> str | None:
+        output = run_process(self.create_delayed_command(["true"]), dict(os.environ), "/", VERSION_TIMEOUT_S)
+        return output.failure and (output.text.strip() or output.failure)
+
     def run_program(self, case: Case, arguments: Sequence[str], timeout_s: float) -> JobOutput:
         launch = self.library.get_launch(self.prefix, case)
         command = [str(self.prefix / "bin" / "mpiexec"), *launch.arguments.split(), "-n", str(case.rank_count)]
         if case.transport is Transport.DELAYED_TCP:
-            command = [str(self.program_directory / "delayed_loopback"), str(ONE_WAY_DELAY_US), *command]
+            command = self.create_delayed_command(command)
         if case.uses_checkpoints:
             command += ["--checkpoint-dir", "checkpoints", "--virtual-nodes", str(min(2, case.rank_count))]
             command += ["--rollback-exclude", "mpi_benchmark_crash_time"]

@@ -7,7 +7,7 @@ from pathlib import Path
 from .libraries import BASELINE, LIBRARIES
 from .suites import SUITES
 
-DEFAULT_SUITES = "halo"
+DEFAULT_SUITES = "halo,delay"
 
 
 def create_list_parser(choices: Collection[str]) -> Callable[[str], list[str]]:
@@ -47,6 +47,7 @@ def parse_options() -> argparse.Namespace:
     add("--cases", default="*", metavar="PATTERNS", help="shell patterns for case names, such as 'halo:small@*'")
     add("--libraries", type=create_list_parser(LIBRARIES), help=f"of {','.join(LIBRARIES)} (default: all)")
     add("--ranks", type=parse_counts, default=[], metavar="COUNTS", help="replace the suites' rank counts")
+    add("--delay", action="store_true", help="give each rank a node, with 1 ms per round trip between them")
     add("--seconds", type=parse_seconds, help="duration of each timed loop (default: 0.5; less in sweep and fortran)")
     add("--repeats", type=parse_count, default=3, help="runs of each case under each library (default: 3)")
     add("--seed", type=parse_count, default=1, help="seed of the payloads and decompositions (default: 1)")

@@ -1,6 +1,6 @@
 """The benchmark cases, grouped in suites."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from enum import Enum
 
@@ -110,8 +110,21 @@ def list_burst_cases(scale: Scale) -> Iterator[Case]:
     for rank_count in scale.rank_counts or (16,):
         for transport in Transport:
             yield from (Case(name, rank_count, transport=transport, batch=name) for name in BURSTS)
-        for name in ("pingpong:8", "halo:small", "halo:juno", "allreduce:8", "bcast:8", "alltoall:136", "solver"):
-            yield Case(name, 2 if name.startswith("pingpong") else rank_count, transport=Transport.DELAYED_TCP)
+
+
+def list_delay_cases(scale: Scale) -> Iterator[Case]:
+    yield Case("pingpong:8", 2, transport=Transport.DELAYED_TCP)
+    for rank_count in scale.rank_counts or (8,):
+        for name in ("halo:small", "halo:juno", "solver", "allreduce:8", "bcast:8", "alltoall:136", "gatherv:13600"):
+            yield Case(name, rank_count, transport=Transport.DELAYED_TCP)
+        for name in ("funnel:256:2000:ranks", "burst:1024:1000", "burst:51200:100"):
+            yield Case(name, rank_count, transport=Transport.DELAYED_TCP, batch=name)
+
+
+def add_delay(cases: Iterable[Case]) -> list[Case]:
+    """Leaves out the checkpoint, start-up and Fortran cases."""
+    movable_cases = (case for case in cases if case.program == "mpi_benchmark" and not case.uses_checkpoints)
+    return list(dict.fromkeys(replace(case, transport=Transport.DELAYED_TCP) for case in movable_cases))
 
 
 def list_interference_cases(scale: Scale) -> Iterator[Case]:
@@ -249,6 +262,7 @@ SUITES = {
     "halo": list_halo_cases,
     "workloads": list_workload_cases,
     "tcp": list_tcp_cases,
+    "delay": list_delay_cases,
     "bursts": list_burst_cases,
     "interference": list_interference_cases,
     "operations": list_operation_cases,

@@ -58,24 +58,29 @@ def test_suite_runs_with_correct_data(run_harness, tmp_path, suite, options, min
         assert case["medians"]["libra"] == run["metrics"][case["metric"]]
 
 
-def test_delayed_loopback_adds_its_round_trip(runner, run_harness, tmp_path):
+@pytest.mark.parametrize(("suite", "options"), [("delay", []), ("operations", ["--delay"])])
+def test_delayed_loopback_adds_its_round_trip(runner, run_harness, tmp_path, suite, options):
     probe = runner.run_command(PROGRAM_DIRECTORY / "delayed_loopback", 500, "true")
     if probe.exit_status != 0:
         pytest.skip(probe.stderr)
-    result = run_harness("--suites", "bursts", "--libraries", "libra", "--cases", "delay:pingpong*", *SHORT_RUN)
+    result = run_harness(
+        "--suites", suite, *options, "--libraries", "libra", "--cases", "delay:pingpong:8@*", *SHORT_RUN
+    )
     assert result.exit_status == 0, result.stdout + result.stderr
-    [case] = read_cases(tmp_path, "bursts")
+    [case] = read_cases(tmp_path, suite)
     assert case["medians"]["libra"] >= 500
 
 
 def test_baseline_is_compared_with_libra(run_harness, tmp_path):
-    result = run_harness("--libraries", "libra", "--baseline", BUILD_DIRECTORY, "--ranks", 2, *SHORT_RUN)
+    result = run_harness(
+        "--suites", "halo", "--libraries", "libra", "--baseline", BUILD_DIRECTORY, "--ranks", 2, *SHORT_RUN
+    )
     assert "against baseline: geometric mean" in result.stdout
     assert all(case["medians"]["baseline"] > 0 for case in read_cases(tmp_path, "halo"))
 
 
 def test_exported_results_are_rendered(run_harness, tmp_path):
-    result = run_harness("--libraries", "libra", "--ranks", 2, "--export", *SHORT_RUN)
+    result = run_harness("--suites", "halo", "--libraries", "libra", "--ranks", 2, "--export", *SHORT_RUN)
     (tmp_path / "export").write_text(result.stdout)
     table = (tmp_path / "results" / "halo.txt").read_text()
     for path in (tmp_path / "export", tmp_path / "results" / "results.json"):
@@ -132,6 +137,13 @@ def test_steps_that_compute_run_through_saves(runner, tmp_path):
     assert "step_delay_ms" in save
 
 
+def test_scale_benchmark_checks_its_transfers(runner):
+    cases = ["incast:65536", "gatherv:100000", "scatterv:100000", "alltoall:4", "sum:2", "constructors"]
+    result = runner.run_mpiexec("-n", 6, "--virtual-nodes", 3, PROGRAM_DIRECTORY / "scale_benchmark", *cases)
+    assert result.exit_status == 0, result.stderr
+    assert [json.loads(line)["error_count"] for line in result.stdout.splitlines()] == [0] * len(cases)
+
+
 @pytest.fixture
 def start_floor(runner):
     """Starts the given hosts of a grid on reserved loopback ports."""
@@ -154,6 +166,16 @@ def test_network_floor_runs_each_schedule(start_floor):
     results = [job.wait() for job in jobs]
     assert [(result.exit_status, result.stderr) for result in results] == [(0, "")] * 6
     assert [json.loads(line)["schedule"] for line in results[0].stdout.splitlines()] == schedules
+
+
+def test_network_floor_times_a_star(start_floor):
+    options = ["--face-bytes", 0, "--steps", 1, "--schedule", "t4", "--star-bytes", 300000, "--star-senders", 2]
+    results = [job.wait() for job in start_floor(4, range(4), "--grid", 4, *options)]
+    assert [(result.exit_status, result.stderr) for result in results] == [(0, "")] * 4
+    stars = [
+        (record["star"], record["hosts_at_a_time"]) for record in map(json.loads, results[0].stdout.splitlines()[1:])
+    ]
+    assert stars == [("inward", 3), ("inward", 2), ("outward", 3)]
 
 
 @pytest.mark.parametrize(
