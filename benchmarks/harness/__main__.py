@@ -32,11 +32,12 @@ def is_selected(case: Case, options: Namespace) -> bool:
 
 def select_cases(options: Namespace) -> dict[str, list[Case]]:
     scale = Scale(options.ranks, options.state_mb * 1_000_000)
-    convert_cases = add_delay if options.delay else list
-    selection = {
-        suite: [case for case in convert_cases(SUITES[suite](scale)) if is_selected(case, options)]
-        for suite in options.suites
-    }
+
+    def list_cases(suite: str) -> list[Case]:
+        cases = list(SUITES[suite](scale))
+        return add_delay(cases) if options.delay else cases
+
+    selection = {suite: [case for case in list_cases(suite) if is_selected(case, options)] for suite in options.suites}
     if not any(selection.values()):
         raise HarnessError(f"--cases '{options.cases}' matches no case of {','.join(options.suites)}; see --list")
     return {suite: cases for suite, cases in selection.items() if cases}
