@@ -86,3 +86,8 @@ That leaves no margin in a notice of 30 s.
 
 **Questions.** The main job has not run at full size with images. What do a step, a save and a loss cost there, with a spare and without, beside b15c303 on the same machines?
 Do the incast, the collectives and the crash of all ranks meet their targets on 256 machines and more, and does a job of 131,072 ranks survive a lost node? Each of these is a property of the size.
+
+## 8. Three groups at once: 44 and 64 machines of one core, and 36 of eight
+
+**Questions.** Does a Fortran model with 128 ranks per host keep its files through losses, drains, a slow host and a resume, on hosts that share no file system?
+Do the choice of holders and their separate cursors hide a save, on as many machines as run 4 had? How long is a move's pause now, and what do the slow-host policy's inputs look like on real hosts?
