@@ -235,7 +235,7 @@ StorageHandlers Attempt::create_storage_handlers() {
               },
           .on_save_started =
               [this](std::set<std::string> paths) {
-                profiler_.handle_save_started();
+                profiler_.handle_save_started(segments_);
                 sync_output(std::move(paths));
               },
           .on_transfer = std::bind_front(&SavePacer::handle_transfer, &save_pacer_)};
@@ -439,7 +439,7 @@ void Attempt::handle_checkpoint(const CheckpointSummary& checkpoint) {
 }
 
 void Attempt::handle_confirmation(const CheckpointSummary& checkpoint) {
-  profiler_.handle_checkpoint_confirmed();
+  profiler_.handle_checkpoint_confirmed(segments_);
   agent_.stop_scheduler.record_save_end(checkpoint.image_nodes.has_value(), save_pacer_.get_paced_time());
   const bool has_verdicts = !checkpoint.image_nodes;
   if (has_verdicts && !std::exchange(has_confirmed_save_, true) && roster_.nodes.size() == 1) held_replies_.emplace();
@@ -523,8 +523,9 @@ void Attempt::handle_ranks_ended(AttemptResult result) {
   // The agent keeps the staging files for the ranks of the next attempt, whose resident size includes them.
   const std::uint64_t staging_size = segments_.get_local_rank_count() * checkpoint_.median_shard_size;
   result.memory = {agent_.processes.size_meter.get_peak_size(), measure_available_memory() + staging_size};
+  const Duration frozen_time = held_move_id_ != 0 ? agent_.moves.get_pause_meter().get_elapsed_time() : Duration();
   if (agent_.job.is_profiled() && (agent_.checkpoint_service == nullptr || is_storage_prepared_))
-    result.profile = profiler_.create_profile(segments_, roster_);
+    result.profile = profiler_.create_profile(segments_, roster_, frozen_time);
   if (result.exit_status == 0 && !ranks_.is_holding_ranks()) agent_.report_pending_output();
   if (const int signal_number = agent_.processes.find_missed_signal(); signal_number != 0 && !is_stopping_) {
     agent_.membership.report_cause({StopKind::kInterrupt, get_signal_exit_status(signal_number),

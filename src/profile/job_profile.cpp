@@ -51,6 +51,8 @@ void SaveProfile::append(const SaveProfile& later) {
   count += later.count;
   total_s += later.total_s;
   longest_s = std::max(longest_s, later.longest_s);
+  compared_s += later.compared_s;
+  delay_s += later.delay_s;
 }
 
 void AttemptProfile::merge(const AttemptProfile& other) {

@@ -34,11 +34,13 @@ struct SaveProfile {
   int count = 0;       // of the confirmed saves
   double total_s = 0;  // from their starts to their confirmations
   double longest_s = 0;
+  double compared_s = 0;  // the part of total_s for which the program's speed between saves is known
+  double delay_s = 0;     // that the program has lost in that time; noise can make it negative
 
   void append(const SaveProfile& later);
 
   bool operator==(const SaveProfile& other) const = default;
-  LIBRA_FIELDS(count, total_s, longest_s)
+  LIBRA_FIELDS(count, total_s, longest_s, compared_s, delay_s)
 };
 
 struct SlowHostProfile {
@@ -74,7 +76,7 @@ struct AttemptProfile {
   std::pair<std::int64_t, int> peak_unexpected;  // the byte count and its rank
   double elapsed_s = 0;
   double job_elapsed_s = 0;  // since the agent's first attempt
-  double unsaved_s = 0;      // since the last confirmed checkpoint, or the start of the attempt
+  double unsaved_s = 0;      // since the start of the last confirmed save, or of the attempt
   double preparation_s = 0;  // until the ranks ran
   MovePause move_pause;      // of the move that has begun the attempt
   SaveProfile saves;

@@ -59,7 +59,8 @@ Json convert_links(const AttemptProfile& attempt) {
 Json convert_saves(const SaveProfile& saves) {
   return {{"count", saves.count},
           {"mean_confirmation_s", saves.total_s / std::max(saves.count, 1)},
-          {"longest_confirmation_s", saves.longest_s}};
+          {"longest_confirmation_s", saves.longest_s},
+          {"relative_speed", saves.compared_s > 0 ? Json(1 - saves.delay_s / saves.compared_s) : Json()}};
 }
 
 Json convert_move_phases(const MovePause& pause) {

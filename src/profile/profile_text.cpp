@@ -40,6 +40,12 @@ std::string format_interruptions(const JobProfile& profile) {
   if (const SaveProfile& saves = profile.saves; saves.count > 0) {
     text += format_text("{} took a mean of {:.3f} s until confirmed, and at most {:.3f} s\n",
                         format_count(saves.count, "save"), saves.total_s / saves.count, saves.longest_s);
+    if (saves.compared_s > 0) {
+      const double lost_share = saves.delay_s / saves.compared_s;
+      text +=
+          format_text("  meanwhile the program ran at {:.0f}% of its speed between saves, which cost about {:.1f} s\n",
+                      100 * (1 - lost_share), std::max(lost_share, 0.0) * saves.total_s);
+    }
   }
   if (profile.restart_count > 0) {
     text += format_text("{} discarded {:.3f} s that no checkpoint had saved, and took {:.3f} s\n",
@@ -48,7 +54,8 @@ std::string format_interruptions(const JobProfile& profile) {
   return profile.move_count > 0 ? text + format_moves(profile) : text;
 }
 
-std::string format_steps(const StepTable& steps, int node_count) {
+std::string format_steps(const JobProfile& profile, int node_count) {
+  const StepTable& steps = profile.steps;
   constexpr std::array<const char*, kPhaseCount> kPhaseLabels{"exchange", "computation", "collective"};
   if (steps.sample_count == 0) return "";
   std::string text = format_text("mean of {} of {} steps, each up to the end of a collective call:\n",
@@ -60,9 +67,10 @@ std::string format_steps(const StepTable& steps, int node_count) {
                         ninety_percent_s, last_s, last_s - ninety_percent_s);
   }
   if (node_count == 1) return text;
+  const char* host_prefix = profile.move_count + profile.restart_count > 0 ? "at the end on " : "";
   for (const LateNode& node : steps.late_nodes) {
-    text += format_text("  last in {}: node {} ({})\n", format_count(node.step_count, "step"), node.node_number,
-                        node.host_name);
+    text += format_text("  last in {}: node {} ({}{})\n", format_count(node.step_count, "step"), node.node_number,
+                        host_prefix, node.host_name);
   }
   return text;
 }
@@ -116,7 +124,7 @@ std::string format_profile_text(const JobProfile& profile, const Placement& plac
   const int measured_count = profile.last_attempt.rank_count;
   if (measured_count == 0 && profile.restart_count == 0) return text + "no rank that called MPI_Init was measured";
   text += format_shares(profile) + format_interruptions(profile) +
-          format_steps(profile.steps, profile.get_node_count(placement)) + format_slow_hosts_and_links(profile) +
+          format_steps(profile, profile.get_node_count(placement)) + format_slow_hosts_and_links(profile) +
           format_slowest_entries(profile);
   if (measured_count < placement.get_rank_count()) {
     text += format_text("only {} of the last attempt's ranks were measured\n", measured_count);

@@ -64,10 +64,16 @@ class alignas(kCacheLineSize) RankMeter {
     return static_cast<Activity>(index);
   }
 
-  // Counts time that was charged to `activity` as the stall of an image instead.
-  void charge_to_checkpoints(Activity activity, Duration time) {
+  // Returns how much of `time` had been charged to `activity`.
+  Duration remove_time(Activity activity, Duration time) {
     time = std::min(time, durations_[static_cast<std::size_t>(activity)]);
     durations_[static_cast<std::size_t>(activity)] -= time;
+    return time;
+  }
+
+  // Counts time that was charged to `activity` as the stall of an image instead.
+  void charge_to_checkpoints(Activity activity, Duration time) {
+    time = remove_time(activity, time);
     durations_[static_cast<std::size_t>(Activity::kCheckpoint)] += time;
   }
 

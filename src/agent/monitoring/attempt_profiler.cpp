@@ -4,12 +4,8 @@
 
 namespace libra {
 
-void AttemptProfiler::handle_checkpoint_confirmed() {
-  save_time_ = Clock::now();
-  if (const std::optional<TimePoint> start_time = std::exchange(save_start_time_, std::nullopt)) {
-    const double duration_s = convert_to_seconds(save_time_ - *start_time);
-    saves_.append({1, duration_s, duration_s});
-  }
+ProgressMark AttemptProfiler::mark_progress(const HostSegments& segments) {
+  return {Clock::now(), segments.get_rank_status(0).activity_count.load()};
 }
 
 void AttemptProfiler::record_image_stall(const HostSegments& segments, Duration stall_time) {
@@ -17,13 +13,15 @@ void AttemptProfiler::record_image_stall(const HostSegments& segments, Duration 
     stall_times_[{index, segments.get_rank_status(index).meter.get_activity()}] += stall_time;
 }
 
-AttemptProfile AttemptProfiler::create_profile(const HostSegments& segments, const Roster& roster) const {
+AttemptProfile AttemptProfiler::create_profile(const HostSegments& segments, const Roster& roster,
+                                               Duration frozen_time) const {
   const TimePoint now = Clock::now();
   std::vector<RankMeter> meters(segments.get_local_rank_count());
   TimePoint run_start_time = now;
   for (int index = 0; index < std::ssize(meters); ++index) {
     meters[index] = segments.get_rank_status(index).meter;
     meters[index].stop_after_exit(now);  // of a rank that the next attempt adopts
+    meters[index].remove_time(meters[index].get_activity(), frozen_time);
     if (meters[index].has_started()) run_start_time = std::min(run_start_time, meters[index].get_start_time());
   }
   for (const auto& [key, time] : stall_times_) meters[key.first].charge_to_checkpoints(key.second, time);
@@ -33,9 +31,9 @@ AttemptProfile AttemptProfiler::create_profile(const HostSegments& segments, con
   profile.node_count = static_cast<int>(roster.nodes.size());
   profile.elapsed_s = convert_to_seconds(now - start_time_);
   profile.job_elapsed_s = convert_to_seconds(now - job_start_time_);
-  profile.unsaved_s = convert_to_seconds(now - save_time_);
+  profile.unsaved_s = convert_to_seconds(now - saves_.get_saved_time().value_or(start_time_));
   profile.preparation_s = convert_to_seconds(std::max(run_start_time, start_time_) - start_time_);
-  profile.saves = saves_;
+  profile.saves = saves_.create_profile();
   profile.move_pause = move_pause_;
   profile.slow_hosts = slow_hosts_;
   profile.set_links(measure_links(roster, node_index));

@@ -1,0 +1,1 @@
+libra_add_test(profile_test libra_profile)
