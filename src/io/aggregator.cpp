@@ -95,22 +95,32 @@ void write_covered_ranges(const SystemFile& file, std::int64_t window_offset, st
       [&](ByteRange range) { file.write(window_offset + range.offset, ByteView(data + range.offset, range.size)); });
 }
 
+// Another core has written it, and it is too short for the hardware prefetcher.
+void prefetch_message(ByteView message) {
+  constexpr std::size_t kMaxPrefetchedSize = 2 * kKiB;
+  for (std::size_t offset = 0; offset < std::min(message.size(), kMaxPrefetchedSize); offset += kCacheLineSize) {
+    __builtin_prefetch(&message[offset]);
+  }
+}
+
 class WriteAggregator final : public TransferPhase {
  public:
   WriteAggregator(Transfer& transfer, const WindowBatch& batch)
-      : transfer_(transfer), batch_(batch), inbox_(*transfer.communicator, batch) {}
+      : transfer_(transfer), batch_(batch), inbox_(*transfer.communicator, batch) {
+    find_next_window();
+  }
 
   bool advance() override {
     bool has_progress = false;
     for (std::optional<Window>& window : windows_) {
       has_progress |= window && window->job && try_finish_job(transfer_, window->job);
     }
-    for (int count = 0; count < kMaxMessagesPerAdvance && try_serve_message(); ++count) has_progress = true;
+    for (int count = 0; count < kMaxMessagesPerAdvance && try_fill_window(); ++count) has_progress = true;
     return has_progress;
   }
 
   bool is_done() const override {
-    return inbox_.is_empty() &&
+    return window_index_ == batch_.get_window_count() &&
            std::ranges::none_of(windows_, [](const auto& window) { return window && window->job; });
   }
 
@@ -118,20 +128,46 @@ class WriteAggregator final : public TransferPhase {
   struct Window {
     explicit Window(std::int64_t size) : data(size), coverage(size) {}
 
+    void scatter_messages(MutableByteView messages) {
+      while (!messages.empty()) {
+        messages = messages.subspan(BlockMessage(messages.data()).scatter_data(data.get_data(), coverage));
+      }
+    }
+
     IoBuffer data;
     CoverageMap coverage;
     std::shared_ptr<const IoJob> job;
   };
 
-  bool try_serve_message() {
+  void find_next_window() {
+    const int world_rank = transfer_.communicator->get_engine().get_rank();
+    while (++window_index_ < batch_.get_window_count()) {
+      if (batch_.get_aggregator(window_index_) != world_rank) continue;
+      staged_messages_ = batch_.get_staged_messages(window_index_);
+      missing_message_count_ = batch_.message_counts[window_index_];
+      if (!staged_messages_.empty() || missing_message_count_ > 0) return;
+    }
+  }
+
+  // Takes the staged messages, or else one that has arrived.
+  bool try_fill_window() {
     const Inbox::Message* message = inbox_.find_message();
-    if (message == nullptr) return false;
+    if (staged_messages_.empty() && message == nullptr) return false;
     std::optional<Window>& window = windows_[open_slot_];
     if (!window) window.emplace(batch_.window_size);
     if (window->job) return false;
-    BlockMessage(message->contents.get_data()).scatter_data(window->data.get_data(), window->coverage);
-    if (message->is_last_of_window) write_window(*window, batch_.get_window_offset(message->window_index));
-    inbox_.pop_message();
+    if (staged_messages_.empty()) {
+      window->scatter_messages({message->contents.get_data(), std::size_t(message->receive->get_completion().byte_count)});
+      inbox_.pop_message();
+      --missing_message_count_;
+    }
+    for (; !staged_messages_.empty(); staged_messages_ = staged_messages_.subspan(1)) {
+      if (staged_messages_.size() > 1) prefetch_message(staged_messages_[1]);
+      window->scatter_messages(staged_messages_.front());
+    }
+    if (missing_message_count_ > 0) return true;
+    write_window(*window, batch_.get_window_offset(window_index_));
+    find_next_window();
     return true;
   }
 
@@ -150,6 +186,10 @@ class WriteAggregator final : public TransferPhase {
   Inbox inbox_;
   std::array<std::optional<Window>, 2> windows_;
   int open_slot_ = 0;
+  int window_index_ = -1;
+  // Of that window, and still to be scattered.
+  std::span<const MutableByteView> staged_messages_;
+  int missing_message_count_ = 0;
 };
 
 class ReadAggregator final : public TransferPhase {

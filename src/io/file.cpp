@@ -121,7 +121,7 @@ std::optional<Error> File::find_unreported_error() const {
 
 Hints File::get_hints() const {
   FileHints hints = hints_;
-  hints.window_size = select_window_size(*communicator_, *system_file_, hints_);
+  hints.window_size = select_window_size(*communicator_, *system_file_, hints_, AccessKind::kWrite);
   hints.aggregator_count = select_aggregator_count(*communicator_, hints_);
   Hints entries = hints.list_entries();
   entries["filename"] = system_file_->get_path().substr(0, 1023);

@@ -22,6 +22,8 @@ constexpr int kPopulateWriteAdvice = 23;
 // A mapping costs as much as this many writes, and as much as one more for each kStoredSizePerWrite bytes.
 constexpr std::int64_t kWritesPerMapping = 32;
 constexpr std::int64_t kStoredSizePerWrite = 2 * kKiB;
+// ext4 reserves space block by block during a write, which takes a third of its time, unless the range is allocated.
+constexpr std::int64_t kMinAllocatedSize = 512 * kKiB;
 
 ErrorClass classify_errno(int error_number) {
   switch (error_number) {
@@ -127,6 +129,7 @@ void SystemFile::inspect_file_system(int access_mode, bool has_other_nodes) {
   if (S_ISDIR(status.st_mode)) throw_file_error(rank_, "open", path_, EISDIR);
   kind_ = classify_file_system(file_system.f_type);
   can_map_ = S_ISREG(status.st_mode) && can_map_safely(file_system.f_type);
+  gains_from_allocation_ = S_ISREG(status.st_mode) && file_system.f_type == EXT4_SUPER_MAGIC;
   block_size_ = status.st_blksize;
   // An NFS client serves stale pages, and writes a cached page back whole, over the bytes of other clients. Direct I/O
   // bypasses that cache and, on NFS, needs no alignment.
@@ -149,6 +152,10 @@ void SystemFile::close() {
 
 void SystemFile::write(std::int64_t offset, ByteView data) const {
   has_unsynced_changes_.store(true, std::memory_order_relaxed);
+  // The write reports any error.
+  if (gains_from_allocation_ && std::ssize(data) >= kMinAllocatedSize) {
+    ::fallocate(descriptor_.get(), FALLOC_FL_KEEP_SIZE, offset, std::ssize(data));
+  }
   while (!data.empty()) {
     const ssize_t size =
         retry_interrupted([&] { return ::pwrite(descriptor_.get(), data.data(), data.size(), offset); });

@@ -71,6 +71,7 @@ class SystemFile final : public RefCounted {
   FileSystemKind kind_ = FileSystemKind::kLocal;
   std::int64_t block_size_ = 0;
   bool can_map_ = false;
+  bool gains_from_allocation_ = false;
   mutable std::atomic<bool> has_unsynced_changes_{false};
   std::optional<Error> sync_error_;
 };

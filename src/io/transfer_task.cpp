@@ -4,10 +4,12 @@
 
 #include "base/capture_error.h"
 #include "collective/collectives.h"
+#include "collective/plan.h"
 #include "construction/step_agreement.h"
 #include "io/aggregator.h"
 #include "io/staged_access.h"
 #include "io/window_client.h"
+#include "p2p/engine.h"
 
 namespace libra::io {
 namespace {
@@ -19,6 +21,8 @@ constexpr std::int64_t kMinRemoteBlockSize = 1 * kMiB;
 constexpr std::int64_t kMaxLocalBlockCount = 8;
 // The blocks of a longer range are counted in this prefix.
 constexpr std::int64_t kMaxSampleSize = 8 * kMiB;
+// Messages of this size to other nodes gain nothing from being joined.
+constexpr std::int64_t kMinUnstagedMessageSize = 32 * kKiB;
 
 bool is_fragmented(const Transfer& transfer) {
   const StreamRange sample{transfer.position, std::min(transfer.get_range().size, kMaxSampleSize)};
@@ -48,6 +52,10 @@ struct TransferTask::Summary {
   std::int64_t forbids_aggregation = 0;
   std::int64_t window_size = 0;
   std::int64_t aggregator_count = 0;
+  std::int64_t needs_staging = 0;
+  std::int64_t forbids_staging = 0;
+  std::int64_t negated_staging_end = 0;  // the offset at which the next batch would exceed a rank's slab
+  std::int64_t has_messages = 0;         // whether a rank sends any in the batch that it has just staged
 };
 
 TransferTask::TransferTask(Transfer transfer, std::int64_t reported_byte_count, bool is_collective,
@@ -90,6 +98,7 @@ bool TransferTask::advance_step() {
   routine_->rethrow_exception();
   routine_.reset();
   batch_.reset();
+  staging_area_.reset();
   if (transfer_.is_write()) transfer_.converted_data.reset();
   finish(transfer_.error);
   return true;
@@ -131,8 +140,9 @@ Routine TransferTask::run_collective() {
   summary.is_write = transfer_.is_write();
   summary.needs_aggregation = mode == HintSwitch::kEnable || is_fragmented(transfer_);
   summary.forbids_aggregation = mode == HintSwitch::kDisable || !transfer_.view->is_ordered(remaining_range);
-  summary.window_size = select_window_size(communicator, *transfer_.file, transfer_.hints);
+  summary.window_size = select_window_size(communicator, *transfer_.file, transfer_.hints, transfer_.kind);
   summary.aggregator_count = select_aggregator_count(communicator, transfer_.hints);
+  if (transfer_.is_write()) vote_on_staging(summary);
   co_await reduce_summary(summary, remaining_range);
   if (summary.is_read != 0 && summary.is_write != 0) {
     transfer_.error =
@@ -145,10 +155,7 @@ Routine TransferTask::run_collective() {
     co_await run_independent();
     co_await reduce_summary(summary, {});
   }
-  while (summary.end > 0 && summary.error_vote == 0) {
-    co_await exchange_batch(summary, remaining_range);
-    co_await reduce_summary(summary, remaining_range);
-  }
+  while (summary.end > 0 && summary.error_vote == 0) co_await exchange_batch(summary, remaining_range);
   if (summary.error_vote == 0) co_return;
   ErrorRecord record(transfer_.error);
   co_await wait_for_request(start_error_broadcast(communicator, record, summary.error_vote));
@@ -160,22 +167,54 @@ Routine TransferTask::reduce_summary(Summary& summary, StreamRange remaining_ran
   const bool has_bytes = remaining_range.size > 0;
   summary.negated_begin = has_bytes ? -view.get_offset(remaining_range.position) : -INT64_MAX;
   summary.end = has_bytes ? view.get_offset(remaining_range.get_end() - 1) + 1 : 0;
+  const bool exceeds_slab = stages_own_parts_ && remaining_range.size > staging_area_->get_data_capacity();
+  summary.negated_staging_end =
+      exceeds_slab ? -view.get_offset(remaining_range.position + staging_area_->get_data_capacity()) : -INT64_MAX;
   summary.error_vote = cast_error_vote(*transfer_.communicator, transfer_.error);
   co_await wait_for_request(start_maximum(*transfer_.communicator, std::as_writable_bytes(std::span(&summary, 1))));
 }
 
-Routine TransferTask::exchange_batch(const Summary& summary, StreamRange& remaining_range) {
+void TransferTask::vote_on_staging(Summary& summary) {
+  Communicator& communicator = *transfer_.communicator;
+  if (count_node_members(communicator) == 1) return;
+  staging_area_ = StagingArea::try_create(communicator);
+  summary.forbids_staging = staging_area_ == nullptr;
+  const StreamRange range = transfer_.get_range();
+  if (!staging_area_ || range.size == 0) return;
+  stages_own_parts_ = get_cached_plan(communicator).is_single_node() ||
+                      range.size / (transfer_.view->find_hull(range).size / summary.window_size + 1) <
+                          kMinUnstagedMessageSize;
+  summary.needs_staging = stages_own_parts_;
+}
+
+// With staging, the reduction that plans the next batch comes first. It also tells the collectors that the slabs of this
+// batch are complete, and the other ranks that those of the previous one are free.
+Routine TransferTask::exchange_batch(Summary& summary, StreamRange& remaining_range) {
   Communicator& communicator = *transfer_.communicator;
   if (aggregators_.empty()) aggregators_ = list_aggregators(communicator, summary.aggregator_count);
+  const bool uses_staging = summary.needs_staging != 0 && summary.forbids_staging == 0;
   WindowBatch& batch =
-      batch_.emplace(*transfer_.view, remaining_range, summary.get_hull(), summary.window_size, aggregators_);
-  const TypedBuffer counts{batch.message_counts.data(), std::ssize(batch.message_counts),
-                           &get_predefined_type(TypeId::kInt32)};
-  co_await wait_for_request(start_collective(
-      create_allreduce(communicator, counts.base, counts, get_predefined_operation(OperationId::kSum))));
-  phases_.push_back(create_window_client(transfer_, batch));
+      batch_.emplace(*transfer_.view, remaining_range, summary.get_hull(),
+                     uses_staging ? -summary.negated_staging_end : INT64_MAX, summary.window_size, aggregators_);
+  if (uses_staging) {
+    if (staging_area_) staging_area_->stage_parts(transfer_, batch, stages_own_parts_);
+    summary.has_messages = !batch.parts.empty() || !get_cached_plan(communicator).is_single_node();
+    co_await reduce_summary(summary, remaining_range);
+    if (summary.error_vote != 0) co_return;
+    if (staging_area_) staging_area_->collect_messages(batch);
+  }
+  if (!uses_staging || summary.has_messages != 0) {
+    batch.count_messages(communicator.get_engine().get_rank());
+    const TypedBuffer counts{batch.message_counts.data(), batch.get_window_count(),
+                             &get_predefined_type(TypeId::kInt32)};
+    co_await wait_for_request(start_collective(
+        create_allreduce(communicator, counts.base, counts, get_predefined_operation(OperationId::kSum))));
+    phases_.push_back(create_window_client(transfer_, batch));
+    if (!batch.staged_messages.empty()) phases_.push_back(create_forwarder(transfer_, batch));
+  }
   phases_.push_back(create_aggregator(transfer_, batch));
   co_await wait_for_phases();
+  if (!uses_staging || summary.end == 0) co_await reduce_summary(summary, remaining_range);
 }
 
 }  // namespace libra::io

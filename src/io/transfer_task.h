@@ -2,7 +2,8 @@
 //
 // 1. A reduction finds the hull of all ranks' bytes, and whether any rank has many short blocks.
 // 2. If none has, each rank accesses the file itself. Otherwise the ranks pass through batches of windows (see
-//    window_batch.h), and each batch starts at the lowest byte that any rank has left.
+//    window_batch.h), and each batch starts at the lowest byte that any rank has left. A write passes
+//    through the nodes' shared memory (see staging_area.h).
 // 3. A reduction shares the errors. No rank completes before all data has reached the kernel.
 //
 // The collective transfers of one file run one after the other.
@@ -12,6 +13,7 @@
 #include <vector>
 
 #include "collective/routine.h"
+#include "io/staging_area.h"
 #include "io/transfer.h"
 #include "io/window_batch.h"
 #include "p2p/request.h"
@@ -54,7 +56,8 @@ class TransferTask final : public Task {
   Routine run_independent();
   Routine run_collective();
   Routine reduce_summary(Summary& summary, StreamRange remaining_range);
-  Routine exchange_batch(const Summary& summary, StreamRange& remaining_range);
+  void vote_on_staging(Summary& summary);
+  Routine exchange_batch(Summary& summary, StreamRange& remaining_range);
 
   Transfer transfer_;
   const std::int64_t reported_byte_count_;
@@ -64,6 +67,8 @@ class TransferTask final : public Task {
   const std::shared_ptr<const TransferTask*> running_task_;
   bool is_error_reported_ = false;
   std::vector<int> aggregators_;
+  std::unique_ptr<StagingArea> staging_area_;  // null unless the node has other members
+  bool stages_own_parts_ = false;
   std::optional<WindowBatch> batch_;
   std::vector<std::unique_ptr<TransferPhase>> phases_;
   Ref<Request> awaited_request_;

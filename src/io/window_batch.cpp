@@ -11,13 +11,15 @@ namespace {
 
 // While one of them writes, the others collect their next windows.
 constexpr std::int64_t kAggregatorsPerNode = 4;
-// The default window gives every rank a message of about this size if all ranks share it.
-constexpr std::int64_t kWindowSizePerRank = 16 * kKiB;
+// The default window gives every rank a message of about this size if all ranks share it. Those of a write are staged.
+constexpr std::int64_t kReadSizePerRank = 16 * kKiB;
+constexpr std::int64_t kWriteSizePerRank = 2 * kKiB;
 constexpr std::int64_t kMinLocalWindowSize = 1 * kMiB;
 constexpr std::int64_t kMinRemoteWindowSize = 4 * kMiB;
 constexpr std::int64_t kMaxWindowSize = 16 * kMiB;
 constexpr std::int64_t kMinBatchSize = 4096;
 constexpr std::int64_t kMinRoundsPerBatch = 8;
+constexpr std::int64_t kMinRoundsPerStagedBatch = 2;
 
 }  // namespace
 
@@ -28,9 +30,11 @@ std::int64_t select_aggregator_count(Communicator& communicator, const FileHints
 }
 
 // A window of whole stripes shares no lock of the file system with another.
-std::int64_t select_window_size(const Communicator& communicator, const SystemFile& file, const FileHints& hints) {
+std::int64_t select_window_size(const Communicator& communicator, const SystemFile& file, const FileHints& hints,
+                                AccessKind kind) {
   const bool is_local = file.get_kind() == FileSystemKind::kLocal;
-  const auto scaled_size = std::bit_ceil<std::uint64_t>(communicator.get_size() * kWindowSizePerRank);
+  const std::int64_t size_per_rank = kind == AccessKind::kWrite ? kWriteSizePerRank : kReadSizePerRank;
+  const auto scaled_size = std::bit_ceil<std::uint64_t>(communicator.get_size() * size_per_rank);
   const std::int64_t default_size =
       std::clamp<std::int64_t>(scaled_size, is_local ? kMinLocalWindowSize : kMinRemoteWindowSize, kMaxWindowSize);
   const std::int64_t size = hints.window_size > 0 ? hints.window_size : default_size;
@@ -54,13 +58,15 @@ std::vector<int> list_aggregators(Communicator& communicator, std::int64_t count
   return world_ranks;
 }
 
-WindowBatch::WindowBatch(const FileView& view, StreamRange& remaining_range, ByteRange hull, std::int64_t window_size,
-                         const std::vector<int>& aggregators)
+WindowBatch::WindowBatch(const FileView& view, StreamRange& remaining_range, ByteRange hull, std::int64_t preferred_end,
+ std::int64_t window_size, const std::vector<int>& aggregators)
     : window_size(window_size),
       first_window(hull.offset / window_size),
       max_message_data_size(compute_max_message_data_size(view)),
       aggregators(aggregators) {
-  const std::int64_t max_count = std::max(kMinBatchSize, kMinRoundsPerBatch * std::ssize(aggregators));
+  const std::int64_t max_count =
+      std::clamp(preferred_end / window_size - first_window, kMinRoundsPerStagedBatch * std::ssize(aggregators),
+                 std::max(kMinBatchSize, kMinRoundsPerBatch * std::ssize(aggregators)));
   message_counts.resize(std::min(max_count, (hull.offset + hull.size - 1) / window_size + 1 - first_window));
   while (remaining_range.size > 0) {
     const std::int64_t index = view.get_offset(remaining_range.position) / window_size - first_window;
@@ -69,9 +75,41 @@ WindowBatch::WindowBatch(const FileView& view, StreamRange& remaining_range, Byt
     const std::int64_t end = view.find_position(candidates, get_window_offset(static_cast<int>(index) + 1));
     const std::int64_t size = end - remaining_range.position;
     parts.push_back({static_cast<int>(index), {remaining_range.position, size}});
-    message_counts[index] = static_cast<std::int32_t>((size - 1) / max_message_data_size + 1);
     remaining_range = {end, remaining_range.size - size};
   }
+}
+
+WindowPart WindowBatch::peek_message() const {
+  const WindowPart& part = parts.front();
+  return {part.window_index, {part.range.position, std::min(part.range.size, max_message_data_size)}};
+}
+
+WindowPart WindowBatch::take_message() {
+  const WindowPart message = peek_message();
+  StreamRange& range = parts.front().range;
+  range = {message.range.get_end(), range.size - message.range.size};
+  if (range.size == 0) parts.pop_front();
+  return message;
+}
+
+void WindowBatch::count_messages(int world_rank) {
+  for (const WindowPart& part : parts) {
+    message_counts[part.window_index] = static_cast<std::int32_t>((part.range.size - 1) / max_message_data_size + 1);
+  }
+  for (int index = 0; index < std::ssize(staged_messages); ++index) {
+    if (get_aggregator(index) == world_rank) continue;
+    for (auto messages = get_staged_messages(index); !messages.empty(); take_joined_messages(messages)) {
+      ++message_counts[index];
+    }
+  }
+}
+
+std::span<const MutableByteView> take_joined_messages(std::span<const MutableByteView>& messages) {
+  std::size_t count = 0;
+  for (std::int64_t size = 0; count < messages.size() && (size += std::ssize(messages[count])) <= kMaxMessageSize;) {
+    ++count;
+  }
+  return std::exchange(messages, messages.subspan(count)).first(count);
 }
 
 }  // namespace libra::io

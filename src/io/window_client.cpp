@@ -12,9 +12,14 @@ namespace {
 constexpr std::size_t kMaxMessageCount = 32;
 constexpr int kMaxSendsPerAdvance = 8;
 
+Envelope create_envelope(const Transfer& transfer, const WindowBatch& batch, int window_index) {
+  return {transfer.communicator->get_library_context(), batch.get_aggregator(window_index),
+          kFirstWindowTag + window_index};
+}
+
 class WindowClient final : public TransferPhase {
  public:
-  WindowClient(Transfer& transfer, const WindowBatch& batch) : transfer_(transfer), batch_(batch) {}
+  WindowClient(Transfer& transfer, WindowBatch& batch) : transfer_(transfer), batch_(batch) {}
 
   bool advance() override {
     bool has_progress = retire_messages();
@@ -38,28 +43,18 @@ class WindowClient final : public TransferPhase {
     Ref<Request> receive;
   };
 
-  bool has_unsent_part() const { return part_index_ < batch_.parts.size(); }
+  bool has_unsent_part() const { return !batch_.parts.empty(); }
 
   void send_message() {
-    const WindowPart& part = batch_.parts[part_index_];
-    const StreamRange range{part.range.position + sent_size_,
-                            std::min(part.range.size - sent_size_, batch_.max_message_data_size)};
+    const auto [window_index, range] = batch_.take_message();
     Message& message = messages_.emplace_back(Message{range, IoBuffer(kMaxMessageSize)});
     std::byte* const contents = message.contents.get_data();
-    std::int64_t size = describe_blocks(*transfer_.view, range, batch_.get_window_offset(part.window_index), contents);
-    Envelope envelope{transfer_.communicator->get_library_context(), batch_.get_aggregator(part.window_index)};
-    if (transfer_.is_write()) {
-      transfer_.buffer.pack(range.position - transfer_.position, MutableByteView(contents + size, range.size));
-      size += range.size;
-    } else {
-      receive_reply(message, envelope);
-    }
-    envelope.tag = kFirstWindowTag + part.window_index;
+    const std::int64_t window_offset = batch_.get_window_offset(window_index);
+    const std::int64_t size = transfer_.is_write() ? encode_write(transfer_, range, window_offset, contents)
+                                                   : encode_read(*transfer_.view, range, window_offset, contents);
+    const Envelope envelope = create_envelope(transfer_, batch_, window_index);
+    if (!transfer_.is_write()) receive_reply(message, envelope);
     message.send = get_engine().start_send(TypedBuffer::from_bytes(contents, size), envelope, SendMode::kLibrary);
-    sent_size_ += range.size;
-    if (sent_size_ < part.range.size) return;
-    sent_size_ = 0;
-    ++part_index_;
   }
 
   void receive_reply(Message& message, Envelope envelope) {
@@ -91,16 +86,69 @@ class WindowClient final : public TransferPhase {
   Engine& get_engine() const { return transfer_.communicator->get_engine(); }
 
   Transfer& transfer_;
+  WindowBatch& batch_;
+  std::deque<Message> messages_;
+};
+
+class Forwarder final : public TransferPhase {
+ public:
+  Forwarder(const Transfer& transfer, const WindowBatch& batch) : transfer_(transfer), batch_(batch) { find_window(); }
+
+  bool advance() override {
+    bool has_progress = false;
+    for (int count = 0; count < kMaxSendsPerAdvance; ++count, has_progress = true) {
+      if (!messages_.empty() && messages_.front().send->is_complete()) {
+        messages_.pop_front();
+      } else if (!unsent_messages_.empty() && messages_.size() < kMaxMessageCount) {
+        send_message();
+      } else {
+        break;
+      }
+    }
+    return has_progress;
+  }
+
+  bool is_done() const override { return unsent_messages_.empty() && messages_.empty(); }
+
+ private:
+  struct Message {
+    IoBuffer contents;
+    Ref<Request> send;
+  };
+
+  void find_window() {
+    while (unsent_messages_.empty() && ++window_index_ < batch_.get_window_count()) {
+      if (batch_.get_aggregator(window_index_) != engine_.get_rank())
+        unsent_messages_ = batch_.get_staged_messages(window_index_);
+    }
+  }
+
+  void send_message() {
+    Message& message = messages_.emplace_back(Message{IoBuffer(kMaxMessageSize)});
+    std::byte* const contents = message.contents.get_data();
+    std::byte* end = contents;
+    for (const ByteView part : take_joined_messages(unsent_messages_)) end = std::copy(part.begin(), part.end(), end);
+    message.send = engine_.start_send(TypedBuffer::from_bytes(contents, end - contents),
+                                      create_envelope(transfer_, batch_, window_index_), SendMode::kLibrary);
+    find_window();
+  }
+
+  const Transfer& transfer_;
   const WindowBatch& batch_;
-  std::size_t part_index_ = 0;
-  std::int64_t sent_size_ = 0;  // of that part
+  Engine& engine_ = transfer_.communicator->get_engine();
+  int window_index_ = -1;
+  std::span<const MutableByteView> unsent_messages_;  // of that window
   std::deque<Message> messages_;
 };
 
 }  // namespace
 
-std::unique_ptr<TransferPhase> create_window_client(Transfer& transfer, const WindowBatch& batch) {
+std::unique_ptr<TransferPhase> create_window_client(Transfer& transfer, WindowBatch& batch) {
   return std::make_unique<WindowClient>(transfer, batch);
+}
+
+std::unique_ptr<TransferPhase> create_forwarder(const Transfer& transfer, const WindowBatch& batch) {
+  return std::make_unique<Forwarder>(transfer, batch);
 }
 
 }  // namespace libra::io

@@ -1,6 +1,5 @@
 #include "window/node_memory.h"
 
-#include <fcntl.h>
 #include <sys/sysinfo.h>
 
 #include <algorithm>
@@ -54,34 +53,7 @@ void check_host_memory(std::size_t byte_count) {
               byte_count, limit);
 }
 
-// Unlike ftruncate, it never shortens a file that another rank has extended further.
-void extend_file(int descriptor, std::size_t size) {
-  check_memory_file_size(size);
-  while (::fallocate(descriptor, 0, static_cast<off_t>(size - 1), 1) != 0) {
-    if (errno != EINTR) throw_error(ErrorClass::kNoMemory, "cannot extend the node's shared memory to {} bytes", size);
-  }
-}
-
-// The windows follow the collective regions of all ranks, where the file ends at first. Their first page counts the
-// bytes that all ranges so far have taken.
-std::size_t reserve_range(const NodeSegment& segment, std::size_t byte_count) {
-  check_host_memory(byte_count);
-  const int descriptor = segment.get_memory_descriptor();
-  const std::size_t counter_offset = segment.get_collective_region_offset(segment.get_local_rank_count(), 0);
-  const std::size_t first_offset = counter_offset + get_page_size();
-  static const MemoryMapping page = [&] {
-    extend_file(descriptor, first_offset);
-    return MemoryMapping(descriptor, counter_offset, get_page_size());
-  }();
-  auto& used_size = *reinterpret_cast<std::atomic<std::size_t>*>(page.get_bytes().data());
-  const std::size_t offset = first_offset + used_size.fetch_add(byte_count);
-  extend_file(descriptor, offset + byte_count);
-  return offset;
-}
-
 }  // namespace
-
-std::size_t get_page_size() { return ::sysconf(_SC_PAGESIZE); }
 
 // The subtree of a member is a range of indices that starts with its own.
 NodeMemory::NodeMemory(Communicator& communicator, std::size_t data_size, std::optional<Error>& error) {
@@ -108,7 +80,12 @@ NodeMemory::NodeMemory(Communicator& communicator, std::size_t data_size, std::o
     error = capture_error([&] { map_memory(-1, 0); });
     return;
   }
-  if (own_index_ == 0) error = capture_error([&] { allocation.file_offset = reserve_range(segment, byte_count_); });
+  if (own_index_ == 0) {
+    error = capture_error([&] {
+      check_host_memory(byte_count_);
+      allocation.file_offset = reserve_shared_range(segment, byte_count_);
+    });
+  }
   for (const auto& [child_rank, offset] : child_offsets) {
     allocation.data_offset = own_data_offset_ + offset;
     transfer_value(communicator, child_rank, allocation, /*is_send=*/true);

@@ -1,6 +1,5 @@
 // The memory that the members of an allocated window on one node share: a ControlBlock for each, and the data. It is a
-// range of the node's memory file, so an image saves and restores it with the mailboxes. The file grows by each range;
-// no offset is used twice, and the last member to leave frees the pages.
+// range of the node's memory file, whose pages the last member to leave frees.
 #pragma once
 
 #include <memory>
@@ -9,6 +8,7 @@
 
 #include "communicator/communicator.h"
 #include "transport/mailbox.h"
+#include "transport/shared_ranges.h"
 #include "window/member_locks.h"
 
 namespace libra::window {
@@ -23,8 +23,6 @@ struct alignas(kSharingDistance) ControlBlock {
   std::int64_t displacement_unit;
   alignas(kSharingDistance) UpdateLock update_lock;
 };
-
-std::size_t get_page_size();
 
 class NodeMemory {
  public:
