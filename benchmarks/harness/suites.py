@@ -172,6 +172,7 @@ def list_window_cases(scale: Scale) -> Iterator[Case]:
     pair_names = [
         *(f"{name}:{size}" for name in ("put", "get", "accumulate") for size in (8, 32 * KIB, 4 * MIB)),
         *(f"put_strided:{32 * KIB}", "put_burst:8", f"put_burst:{4 * KIB}", "fetch_add", "swap", "lock"),
+        "busy_target",
     ]
     group_names = [*(f"{name}:{size}" for name in ("fence", "pscw") for size in (8, 32 * KIB)), "lock", "creation"]
     for transport in (Transport.SHARED_MEMORY, Transport.TCP):

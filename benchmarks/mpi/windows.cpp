@@ -1,5 +1,6 @@
 // One-sided communication. Rank 0 accesses the last rank, which waits in the library, unless a case says otherwise.
 #include <algorithm>
+#include <numeric>
 #include <stdexcept>
 
 #include "cases.h"
@@ -9,6 +10,9 @@ namespace benchmarks {
 namespace {
 
 constexpr int kBurstLength = 64;
+constexpr double kComputeTimeS = 0.02;
+constexpr std::size_t kMinBusyCount = 10;
+constexpr int kBarrierCount = 1000;
 
 // A window of doubles, whose kind is the next parameter.
 class Window {
@@ -148,6 +152,31 @@ void run_lock(Trial& trial) {
   check_last_rank(trial, window, sum);
 }
 
+// The last rank computes for kComputeTimeS after a phase of communication, and rank 0 reads its word meanwhile.
+void run_busy_target(Trial& trial) {
+  trial.require_rank_count(2);
+  const Window window(trial, 1);
+  const auto compute = [](double duration_s) {
+    for (const double end_s = get_time_s() + duration_s; get_time_s() < end_s;) continue;
+  };
+  std::vector<double> times_s;
+  MPI_Win_lock_all(MPI_MODE_NOCHECK, window);
+  while (times_s.size() < kMinBusyCount || 2 * kComputeTimeS * times_s.size() < trial.get_duration_s()) {
+    for (int count = 0; count < kBarrierCount; ++count) MPI_Barrier(MPI_COMM_WORLD);
+    compute(trial.get_rank() == 0 ? kComputeTimeS / 10 : kComputeTimeS);
+    double value = -1;
+    const double start_s = get_time_s();
+    if (trial.get_rank() == 0) {
+      MPI_Get(&value, 1, MPI_DOUBLE, get_last_rank(trial), 0, 1, MPI_DOUBLE, window);
+      MPI_Win_flush(get_last_rank(trial), window);
+      trial.add_errors(value != 0);
+    }
+    times_s.push_back(get_time_s() - start_s);
+  }
+  MPI_Win_unlock_all(window);
+  trial.record_metric("mean_us", 1e6 * std::reduce(times_s.begin(), times_s.end()) / times_s.size());
+}
+
 // Every rank puts to the next one, between two fences or in an epoch of post, start, complete and wait.
 template <bool kUsesGroups>
 void run_ring(Trial& trial) {
@@ -195,6 +224,7 @@ CaseTable get_window_cases() {
           {"win_fetch_add", run_counter<false>},
           {"win_swap", run_counter<true>},
           {"win_lock", run_lock},
+          {"win_busy_target", run_busy_target},
           {"win_fence", run_ring<false>},
           {"win_pscw", run_ring<true>},
           {"win_creation", run_creation}};

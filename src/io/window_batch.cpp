@@ -11,9 +11,12 @@ namespace {
 
 // While one of them writes, the others collect their next windows.
 constexpr std::int64_t kAggregatorsPerNode = 4;
+// Few nodes with many ranks need more, since the ranks' parts of a window are short.
+constexpr std::int64_t kRanksPerAggregator = 64;
+constexpr std::int64_t kMaxCountForManyRanks = 16;
 // The default window gives every rank a message of about this size if all ranks share it. Those of a write are staged.
 constexpr std::int64_t kReadSizePerRank = 16 * kKiB;
-constexpr std::int64_t kWriteSizePerRank = 2 * kKiB;
+constexpr std::int64_t kWriteSizePerRank = 4 * kKiB;
 constexpr std::int64_t kMinLocalWindowSize = 1 * kMiB;
 constexpr std::int64_t kMinRemoteWindowSize = 4 * kMiB;
 constexpr std::int64_t kMaxWindowSize = 16 * kMiB;
@@ -24,7 +27,7 @@ constexpr std::int64_t kMinRoundsPerStagedBatch = 2;
 }  // namespace
 
 std::int64_t select_aggregator_count(Communicator& communicator, const FileHints& hints) {
-  const std::int64_t default_count = kAggregatorsPerNode * get_cached_plan(communicator).get_order().get_node_count();
+  const std::int64_t default_count = std::max(kAggregatorsPerNode * get_cached_plan(communicator).get_order().get_node_count(), std::min(communicator.get_size() / kRanksPerAggregator, kMaxCountForManyRanks));
   return std::min<std::int64_t>(hints.aggregator_count > 0 ? hints.aggregator_count : default_count,
                                 communicator.get_size());
 }

@@ -11,7 +11,6 @@
 #include <csignal>
 #include <cstdlib>
 #include <mutex>
-#include <thread>
 #include <utility>
 
 #include "p2p/engine.h"
@@ -135,11 +134,12 @@ void BackgroundProgress::run_exit_actions() {
 }
 
 void BackgroundProgress::enable_thread() {
-  const WaitPolicy policy = attached_engine->get_agent_connection().get_segment().get_host_policy().waiting;
+  const AgentConnection& connection = attached_engine->get_agent_connection();
+  const WaitPolicy policy = connection.get_segment().get_host_policy().waiting;
   processes_per_core.store(std::max(1, policy.busy_process_count / policy.usable_core_count),
                            std::memory_order_relaxed);
   try {
-    if (!has_thread) start_library_thread(run_thread);
+    if (!has_thread) start_library_thread([&connection] { run_thread(connection); });
     has_thread = true;
   } catch (const std::exception&) {
     return;  // The sends advance in the program's next call, which tries again.
@@ -148,7 +148,7 @@ void BackgroundProgress::enable_thread() {
   if (is_thread_suspended.load() && is_thread_suspended.exchange(false)) is_thread_suspended.notify_one();
 }
 
-void BackgroundProgress::run_thread() {
+void BackgroundProgress::run_thread(const AgentConnection& connection) {
   ::pthread_setname_np(::pthread_self(), "libra-progress");
   // A fault in the program's buffers runs its handler here, whose calls must not wait for this thread's own poll.
   caller_.depth = 1;
@@ -159,10 +159,11 @@ void BackgroundProgress::run_thread() {
   Duration takeover_delay = kMinTakeoverDelay;
   for (Duration interval = takeover_delay;;) {
     const std::uint64_t update_count = state_.load() / kUpdateUnit;
-    std::this_thread::sleep_for(interval);
+    const bool is_requested = connection.get_segment().wait_for_progress_request(connection.get_local_index(), interval);
+    if (is_requested) interval = kMinPollInterval;
     const int process_count = processes_per_core.load(std::memory_order_relaxed);
     const Duration max_interval = std::min(process_count * kMaxPollIntervalPerProcess, kMaxInterval);
-    if (const std::uint64_t state = state_.load(); state / kUpdateUnit != update_count) {
+    if (const std::uint64_t state = state_.load(); state / kUpdateUnit != update_count && !is_requested) {
       const bool should_recheck = interval > kRecheckDelay && state % kUpdateUnit == kEnabledBit && process_count == 1;
       takeover_delay = std::min(2 * takeover_delay, kMaxInterval);
       interval = should_recheck ? kRecheckDelay : takeover_delay;

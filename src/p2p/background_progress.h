@@ -1,7 +1,7 @@
 // Moves the packets of a rank whose program stays outside the library while sends are pending.
 //
 // A call that returns with pending output enables a thread. The thread polls only after no wait or send of the
-// program has polled for a whole interval, and never during a call, because the library's reference counts and free
+// program has polled for a whole interval, or at a peer's request (see progress_request.h). It never polls during a call, because the library's reference counts and free
 // lists are not atomic. It runs no tasks, and so none of the program's callbacks. Calls exclude the thread but not each
 // other: below MPI_THREAD_MULTIPLE, programs call MPI_Abort or MPI_Comm_rank from any thread. Polls end when the
 // process begins to exit, since static destructors free the buffers.
@@ -12,6 +12,7 @@
 
 namespace libra {
 
+class AgentConnection;
 class Engine;
 class ThreadLock;
 
@@ -87,7 +88,7 @@ class BackgroundProgress {
   static void exclude_thread();
   static void run_exit_actions();
   static void enable_thread();
-  [[noreturn]] static void run_thread();
+  [[noreturn]] static void run_thread(const AgentConnection& connection);
 
   // The two bits, and the number of active calls that found the thread enabled, and a count of the updates
   // that postpone it.

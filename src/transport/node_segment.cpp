@@ -1,13 +1,12 @@
 #include "transport/node_segment.h"
 
-#include <linux/futex.h>
 #include <sys/eventfd.h>
-#include <sys/syscall.h>
 
 #include <cstring>
 #include <mutex>
 
 #include "base/usable_cores.h"
+#include "transport/futex.h"
 #include "transport/mailbox.h"
 #include "transport/rank_inheritance.h"
 #include "transport/socket_doorbell.h"
@@ -186,8 +185,19 @@ void NodeSegment::wake_endpoint(int endpoint) const {
   } else if (endpoint == get_agent_endpoint()) {
     ::eventfd_write(agent_doorbell_.get(), 1);
   } else {
-    ::syscall(SYS_futex, &doorbell, FUTEX_WAKE, 1);
+    wake_futex_waiter(doorbell);
   }
+}
+
+void NodeSegment::wake_progress_thread(int local_index) const {
+  auto& is_requested = get_doorbell(local_index).is_progress_requested;
+  if (is_requested.exchange(1) == 0) wake_futex_waiter(is_requested);
+}
+
+bool NodeSegment::wait_for_progress_request(int local_index, Duration timeout) const {
+  auto& is_requested = get_doorbell(local_index).is_progress_requested;
+  wait_on_futex(is_requested, 0, timeout);
+  return is_requested.load() != 0 && is_requested.exchange(0) != 0;
 }
 
 std::atomic<std::uint32_t>& NodeSegment::get_transfer_slot(int local_index, std::uint32_t slot_index) const {

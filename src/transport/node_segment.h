@@ -79,6 +79,7 @@ struct alignas(kCacheLineSize) Doorbell {
   std::atomic<std::int32_t> missing_message_count;
   std::uint64_t socket_name;  // this and the next: see SocketDoorbell
   std::atomic<bool> is_unreachable;
+  std::atomic<std::uint32_t> is_progress_requested;  // a futex; see NodeSegment::wake_progress_thread
   // On a line of its own, because senders read the fields above for each packet.
   alignas(kCacheLineSize) std::atomic<bool> is_yielding;
 };
@@ -142,6 +143,10 @@ class NodeSegment {
   Doorbell& get_doorbell(int endpoint) const { return doorbells_[endpoint]; }
   // Wakes the endpoint if it sleeps.
   void wake_endpoint(int endpoint) const;
+  // Ends the rank's present or next wait_for_progress_request.
+  void wake_progress_thread(int local_index) const;
+  // For the thread of BackgroundProgress. Returns whether there was a request.
+  bool wait_for_progress_request(int local_index, Duration timeout) const;
   std::atomic<std::uint32_t>& get_transfer_slot(int local_index, std::uint32_t slot_index) const;
   std::atomic<std::uint64_t>& get_root_claim_word(std::uint32_t index) const {
     LIBRA_ASSERT(index < kRootClaimWordCount);

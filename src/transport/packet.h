@@ -33,9 +33,10 @@ enum class PacketKind : std::uint8_t {
   kPullAnswer,  // deferral
   kOvertaking,  // order
   kPromotion,   // order
+  kProgressRequest,  // the destination's agent takes it; see p2p/progress_request.h
 };
 
-inline constexpr std::size_t kPacketKindCount = static_cast<std::size_t>(PacketKind::kPromotion) + 1;
+inline constexpr std::size_t kPacketKindCount = static_cast<std::size_t>(PacketKind::kProgressRequest) + 1;
 
 // Whether deadlock detection counts the packet. An agent may write kData.
 constexpr bool is_counted_packet(PacketKind kind) { return kind != PacketKind::kData; }

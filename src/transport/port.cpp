@@ -1,11 +1,11 @@
 #include "transport/port.h"
 
-#include <linux/futex.h>
 #include <sys/mman.h>
-#include <sys/syscall.h>
 
 #include <bit>
 #include <optional>
+
+#include "transport/futex.h"
 
 namespace libra {
 namespace {
@@ -177,10 +177,6 @@ void Port::restore_state(const PortState& state) {
   space_waiter_count_ = static_cast<int>(writers_.size());
 }
 
-void Port::sleep(Duration timeout) {
-  const auto timeout_ns = std::chrono::nanoseconds(timeout).count();
-  const timespec relative_timeout{timeout_ns / 1'000'000'000, timeout_ns % 1'000'000'000};
-  ::syscall(SYS_futex, &doorbell_.is_sleeping, FUTEX_WAIT, 1, &relative_timeout);
-}
+void Port::sleep(Duration timeout) { wait_on_futex(doorbell_.is_sleeping, 1, timeout); }
 
 }  // namespace libra

@@ -2,15 +2,16 @@
 #pragma once
 
 #include "p2p/engine.h"
+#include "p2p/progress_request.h"
 
 namespace libra::window {
 
 using PendingOperations = std::vector<PendingOperation>;
 
-// A reply needs no call of the peer's program. A lock may change in shared memory without a packet, so its wait counts
-// as a send, which keeps the sleeps short.
+// A reply needs no call of the peer's program. Its wait requests progress after a delay, and a lock may change in shared
+// memory without a packet. So both waits count as sends, which keeps the sleeps short.
 inline PendingOperation create_pending_operation(WindowWait wait, ContextId context, int world_rank) {
-  return {.is_send = is_lock_wait(wait),
+  return {.is_send = is_lock_wait(wait) || wait == WindowWait::kReply,
           .envelope = {context, world_rank},
           .is_matched = wait == WindowWait::kReply,
           .window_wait = wait};
@@ -51,6 +52,15 @@ void wait_until(Engine& engine, const Predicate& is_done, const Description& des
     task->abandon();
     throw;
   }
+}
+
+// The same for a condition that needs an answer from `peer`, whose program may be computing.
+template <typename Predicate, typename Description>
+void wait_for_answer(Engine& engine, const Peer& peer, const Predicate& is_done, const Description& describe) {
+  if (is_done()) return;
+  ProgressRequester requester(engine.get_packet_hub(), peer);
+  wait_until(
+      engine, [&] { return is_done() || (requester.request_if_due(), false); }, describe);
 }
 
 // One round of progress for a test of the same condition.

@@ -35,6 +35,13 @@ class EpochLock {
     return LockClaim{false, 0};
   }
 
+  // Claims and acquires the exclusive lock in one step, if it has no holder and no claim.
+  bool try_acquire_unclaimed() {
+    std::uint64_t word = word_.load(std::memory_order_relaxed);
+    return get_served_ticket(word) == word >> kNextShift && (word & kSharedMask) == 0 &&
+           word_.compare_exchange_strong(word, word + (std::uint64_t{1} << kNextShift) + kExclusiveBit);
+  }
+
   bool try_acquire(const LockClaim& claim) {
     std::uint64_t word = word_.load();
     if (!claim.is_exclusive) return (word & kExclusiveBit) == 0;

@@ -78,6 +78,10 @@ class Window final : public RefCounted {
   // In these and all later methods, a rank is a member or kProcNull. The input is consumed when the call returns.
   template <CommandKind kKind>
   void start_access(const Access& access);
+  // The usual case of start_access: elements of one predefined type in a local member. `access.rank` may be invalid.
+  // Returns false, without an effect, in any other case. It is defined in direct_access.h.
+  template <CommandKind kKind>
+  bool try_access_directly(const Access& access);
   // Returns null if the access is complete at the origin.
   template <CommandKind kKind>
   Ref<Request> start_requested_access(const Access& access);
@@ -97,6 +101,13 @@ class Window final : public RefCounted {
   void lock_all(int assertion);
   void unlock_all();
   void flush(int rank, bool is_local);
+  // Like try_access_directly.
+  bool try_flush_directly(int rank) {
+    const Member* const member = find_local_member(rank);
+    if (member == nullptr || !is_locked(*member)) return false;
+    finish_synchronization();
+    return true;
+  }
   void flush_all(bool is_local);
   void sync();
   // Returns whether this rank holds the lock of `world_rank` exclusively, or nothing if it does not hold it.
@@ -168,6 +179,13 @@ class Window final : public RefCounted {
     return create_pending_operation(wait, context_, member.world_rank);
   }
 
+  // direct_access.h
+  template <CommandKind kKind>
+  void count_repeated_read(const Update& update, const void* address, std::int64_t size);
+  template <CommandKind kKind>
+  void update_contiguous(Member& member, const Update& update, const std::byte* input, std::byte* memory,
+                         std::byte* result, std::int64_t size);
+
   // window_access.cpp
   template <CommandKind kKind>
   Member* run_access(const Access& access, Ref<FetchRequest>* request);
@@ -201,8 +219,8 @@ class Window final : public RefCounted {
   void check_exposure_epoch() const;
   void complete_accesses(Member& member, bool is_local);
   void complete_all_accesses(bool is_local);
-  void finish_synchronization() {
-    std::atomic_thread_fence(std::memory_order_seq_cst);
+  void finish_synchronization(bool needs_fence = true) {
+    if (needs_fence) std::atomic_thread_fence(std::memory_order_seq_cst);
     pace_direct_calls();
     if (range_error_) [[unlikely]] {
       throw *take_range_error();
@@ -216,8 +234,10 @@ class Window final : public RefCounted {
   void poll_between_direct_calls();
 
   // window_locks.cpp
+  bool is_locked(const Member& member) const { return is_locked_all_ || member.lock_state >= LockState::kHeld; }
   void check_passive_epoch(const Member* member) const;
   void acquire_lock(Member& member, bool is_exclusive);
+  bool spin_for_lock(EpochLock& lock, const LockClaim& claim) const;
   void wait_for_local_lock(Member& member, bool is_exclusive, std::optional<LockClaim> claim);
   void wait_for_remote_lock(Member& member, bool is_exclusive);
   void release_lock(Member& member);

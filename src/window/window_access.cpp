@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <array>
 
-#include "window/window.h"
+#include "window/direct_access.h"
 
 namespace libra::window {
 namespace {
@@ -12,8 +12,6 @@ using enum CommandKind;
 
 // An accumulation packs noncontiguous data in chunks. Three of them fit the L1 cache.
 constexpr std::int64_t kChunkSize = 8 * kKiB;
-// The largest predefined type.
-constexpr std::int64_t kMaxElementSize = 32;
 
 [[gnu::always_inline]] inline ByteRange compute_hull(const TypedBuffer& target) {
   if (!target.type->is_contiguous(target.count)) return target.type->get_data_range(target.count);
@@ -108,6 +106,7 @@ Ref<Request> Window::start_requested_access(const Access& access) {
   Ref<FetchRequest> request;
   Member* const member = run_access<kKind>(access, has_output(kKind) ? &request : nullptr);
   member != nullptr ? service_.send_batch(get_channel(*member), /*needs_reply=*/false) : pace_direct_calls();
+  if (member != nullptr && has_output(kKind)) service_.watch_fetches(get_channel(*member));
   return request;
 }
 
@@ -137,25 +136,16 @@ template <CommandKind kKind>
                                                            std::int64_t size) {
   const TypedBuffer target{offset_address(member.part.base, access.displacement * member.part.displacement_unit),
                            access.target.count, access.target.type};
-  const bool may_be_poll = update.is_read_only() || kKind == kCompareAndSwap;
-  const bool is_repeated = may_be_poll && std::exchange(latest_read_address_, target.base) == target.base;
-  repeated_read_count_ = is_repeated && size <= std::int64_t{kCacheLineSize} ? repeated_read_count_ + 1 : 0;
+  count_repeated_read<kKind>(update, target.base, size);
   std::byte* const memory = target.get_contiguous_data();
   std::byte* const input = update.is_read_only() ? nullptr : access.input.get_contiguous_data();
   std::byte* const result = has_output(kKind) ? access.result.get_contiguous_data() : nullptr;
   const bool is_contiguous =
       memory != nullptr && (update.is_read_only() || input != nullptr) && (!has_output(kKind) || result != nullptr);
-  if (!is_atomic(kKind)) {
-    if (is_contiguous) return input == memory || result == memory ? void() : update.apply(input, memory, result, size);
-    return kKind == kPut ? copy_typed_buffer(access.input, target) : copy_typed_buffer(target, access.result);
-  }
-  if (!is_contiguous || size > kMaxElementSize) return update_in_chunks(member, access, update, target, size);
-  // Programs pass one variable as the input and the result.
-  std::array<std::byte, kCacheLineSize> previous;
-  if (!member.control->update_lock.try_acquire(has_job_failed_)) return engine_.throw_if_failed();
-  update.apply(input, memory, previous.data(), size);
-  member.control->update_lock.release();
-  if (has_output(kKind)) copy_block<Direction::kUnpack>(result, previous.data(), size);
+  if (is_contiguous && (!is_atomic(kKind) || size <= kMaxElementSize))
+    return update_contiguous<kKind>(member, update, input, memory, result, size);
+  if (is_atomic(kKind)) return update_in_chunks(member, access, update, target, size);
+  kKind == kPut ? copy_typed_buffer(access.input, target) : copy_typed_buffer(target, access.result);
 }
 
 void Window::update_in_chunks(Member& member, const Access& access, const Update& update, const TypedBuffer& target,

@@ -39,9 +39,12 @@ void Window::complete_accesses(Member& member, bool is_local) {
   Channel& channel = *member.channel;
   service_.send_batch(channel, /*needs_reply=*/!is_local);
   const std::uint64_t position = is_local ? channel.fetch_position : channel.position;
-  wait_until(
-      engine_, [&] { return channel.acknowledged_position >= position; },
-      [&](PendingOperations& operations) { operations.push_back(describe_wait(WindowWait::kReply, member)); });
+  const auto is_done = [&] { return channel.acknowledged_position >= position; };
+  const auto describe = [&](PendingOperations& operations) {
+    operations.push_back(describe_wait(WindowWait::kReply, member));
+  };
+  // A fence waits for the target's program in any case.
+  has_fence_access_ ? wait_until(engine_, is_done, describe) : wait_for_answer(engine_, channel.peer, is_done, describe);
 }
 
 // Other threads may add and remove members during a wait, so a member stays listed until it has nothing in flight.

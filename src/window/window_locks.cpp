@@ -8,6 +8,7 @@ namespace {
 
 // How long a shared request lets exclusive ones go first.
 constexpr Duration kMaxDeferral = std::chrono::milliseconds(20);
+constexpr int kLockSpinCount = 1000;
 
 WindowWait select_lock_wait(bool is_exclusive) {
   return is_exclusive ? WindowWait::kExclusiveLock : WindowWait::kSharedLock;
@@ -36,11 +37,13 @@ void Window::unlock(int rank) {
     throw_error(kSynchronizationError, "rank = {} of {} is not locked with MPI_Win_lock", rank,
                 communicator_->get_name());
   }
+  // The release of a local lock is a memory fence.
+  const bool needs_fence = !member.is_local() || member.lock_state != LockState::kHeld;
   // A remote member executes the notice after the accesses.
   release_lock(member);
   --lock_count_;
   if (member.is_unflushed) complete_accesses(member, /*is_local=*/false);
-  finish_synchronization();
+  finish_synchronization(needs_fence);
 }
 
 // The program may load from and store to local members without a call, so those are locked at once.
@@ -68,7 +71,7 @@ void Window::unlock_all() {
 }
 
 void Window::check_passive_epoch(const Member* member) const {
-  if (is_locked_all_ || (member != nullptr ? member->lock_state >= LockState::kHeld : lock_count_ > 0)) return;
+  if (member != nullptr ? is_locked(*member) : is_locked_all_ || lock_count_ > 0) return;
   if (member == nullptr) throw_error(kSynchronizationError, "no rank of {} is locked", communicator_->get_name());
   throw_error(kSynchronizationError, "rank = {} of {} is not locked", member->rank, communicator_->get_name());
 }
@@ -107,11 +110,25 @@ void Window::acquire_lock(Member& member, bool is_exclusive) {
     wait_for_remote_lock(member, is_exclusive);
   } else {
     EpochLock& lock = member.control->epoch_lock;
-    const std::optional<LockClaim> claim = lock.try_claim(is_exclusive, /*may_defer=*/true);
-    if (!claim || !lock.try_acquire(*claim)) wait_for_local_lock(member, is_exclusive, claim);
+    if (!is_exclusive || !lock.try_acquire_unclaimed()) {
+      const std::optional<LockClaim> claim = lock.try_claim(is_exclusive, /*may_defer=*/true);
+      if (!claim || !(lock.try_acquire(*claim) || spin_for_lock(lock, *claim)))
+        wait_for_local_lock(member, is_exclusive, claim);
+    }
     member.lock_state = LockState::kHeld;
   }
   member.is_accessible = true;
+}
+
+// A waiter that the holder need not wake makes the hand-over several cache misses shorter.
+bool Window::spin_for_lock(EpochLock& lock, const LockClaim& claim) const {
+  if (!memory_ || engine_.is_multithreaded() || engine_.get_packet_hub().segment.get_host_policy().waiting.is_oversubscribed)
+    return false;
+  for (int count = 0; count < kLockSpinCount; ++count) {
+    pause_processor();
+    if (lock.try_acquire(claim)) return true;
+  }
+  return false;
 }
 
 // A waiter counts itself and then tests the lock; a holder releases the lock and then reads the counts.
@@ -146,7 +163,7 @@ void Window::wait_for_remote_lock(Member& member, bool is_exclusive) {
     }
     return member.lock_state == LockState::kHeld;
   };
-  wait_until(engine_, try_acquire, [&](PendingOperations& operations) {
+  wait_for_answer(engine_, get_channel(member).peer, try_acquire, [&](PendingOperations& operations) {
     operations.push_back(describe_wait(WindowWait::kReply, member));
     operations.push_back(describe_wait(select_lock_wait(is_exclusive), member));
   });

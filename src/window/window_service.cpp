@@ -38,6 +38,21 @@ IncomingCommand take_command(ByteView& commands) {
   return incoming;
 }
 
+class FetchWatcher final : public Task, public Recycled<FetchWatcher> {
+ public:
+  FetchWatcher(PacketHub& hub, Channel& channel) : channel_(channel), requester_(hub, channel.peer) {}
+
+  bool advance() override {
+    channel_.has_fetch_watcher = channel_.acknowledged_position < channel_.fetch_position;
+    channel_.has_fetch_watcher ? requester_.request_if_due() : mark_complete();
+    return false;
+  }
+
+ private:
+  Channel& channel_;
+  ProgressRequester requester_;
+};
+
 }  // namespace
 
 WindowService::WindowService(Engine& engine)
@@ -100,8 +115,8 @@ void WindowService::wait_for_allowance(Channel& channel, std::size_t cost, Conte
   while (!has_allowance()) {
     send_batch(channel, /*needs_reply=*/true, /*needs_allowance=*/true);
     const std::uint64_t position = channel.acknowledged_position;
-    wait_until(
-        engine_, [&] { return channel.acknowledged_position != position; },
+    wait_for_answer(
+        engine_, channel.peer, [&] { return channel.acknowledged_position != position; },
         [&](PendingOperations& operations) {
           operations.push_back(create_pending_operation(WindowWait::kReply, context, channel.peer.rank));
         });
@@ -202,10 +217,15 @@ void WindowService::send_access(Channel& channel, const OutgoingAccess& access) 
       channel.batch_output_size += output_size;
       return encode_access(access, append_space(channel.batch, size));
     }
-    // A flush is likely to follow the last fragment, and then needs no packet.
-    send_packet(channel.peer, create_commands_header(channel, output_size, access.is_last, false), size,
+    // A flush is likely to follow the last fragment, and then needs no packet, unless the access is one of a series.
+    const bool needs_reply = access.is_last && channel.acknowledged_position == channel.requested_position;
+    send_packet(channel.peer, create_commands_header(channel, output_size, needs_reply, false), size,
                 [&](MutableByteView payload) { encode_access(access, payload.data()); });
   });
+}
+
+void WindowService::watch_fetches(Channel& channel) {
+  if (!channel.has_fetch_watcher) engine_.start_task(create_request<FetchWatcher>(hub_, channel));
 }
 
 void WindowService::handle_packet(Peer& source, Packet& packet) {

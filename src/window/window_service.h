@@ -59,6 +59,7 @@ struct Channel {
   std::uint64_t fetch_position = 0;  // of the latest access with an output
   std::vector<Fetch> fetches{};
   std::size_t first_fetch_index = 0;
+  bool has_fetch_watcher = false;
   std::size_t granted_allowance = 0;
   TimePoint grant_deadline{};
   std::int64_t grant_period = 0;  // the latest in which the peer has asked for an allowance
@@ -97,6 +98,8 @@ class WindowService final : public PacketService {
   void send_notice(Channel& channel, const Command& notice, ByteView input = {}, bool needs_reply = false);
   // With `needs_reply`, all accesses so far will be acknowledged.
   void send_batch(Channel& channel, bool needs_reply, bool needs_allowance = false);
+  // Requests progress of the target for as long as the program waits or tests and outputs are missing.
+  void watch_fetches(Channel& channel);
 
   void handle_packet(Peer& source, Packet& packet) override;
   // Keeps BackgroundProgress enabled while other ranks can send accesses.

@@ -155,6 +155,7 @@ class DataRouter::Implementation {
     record_packet(node_index, header);
     const int endpoint = header.destination - segment_.get_first_rank();
     LIBRA_ASSERT(endpoint >= 0 && endpoint < segment_.get_local_rank_count());
+    if (header.kind == PacketKind::kProgressRequest) return segment_.wake_progress_thread(endpoint);
     if (header.kind == PacketKind::kClearance && try_serve_clearance(node_index, header)) {
       header.kind = PacketKind::kServed;
     }

@@ -4,7 +4,7 @@
 
 #include "bindings/entry_point.h"
 #include "bindings/request_set.h"
-#include "window/window.h"
+#include "window/direct_access.h"
 
 namespace libra::bindings {
 
@@ -54,10 +54,13 @@ inline int read_member_rank(int rank, const char* parameter, const Window& windo
 // `Result` is void, or Ref<Request> for the forms with a request.
 template <CommandKind kKind, typename Result>
 [[gnu::always_inline]] inline Result start_window_access(Window& window, const window::Access& access) {
-  read_member_rank(access.rank, "target_rank", window);
   if constexpr (std::is_void_v<Result>) {
-    window.start_access<kKind>(access);
+    if (window.try_access_directly<kKind>(access)) return;
+    read_member_rank(access.rank, "target_rank", window);
+    // The copy keeps the arguments of the direct access in registers.
+    window.start_access<kKind>(window::Access(access));
   } else {
+    read_member_rank(access.rank, "target_rank", window);
     Ref<Request> request = window.start_requested_access<kKind>(access);
     return request ? std::move(request) : create_completed_request({});
   }
@@ -78,7 +81,7 @@ template <typename Result>
 }
 
 template <typename Result>
-Result start_accumulate(const TypedBuffer& input, int rank, MPI_Aint displacement, std::int64_t count,
+[[gnu::always_inline]] inline Result start_accumulate(const TypedBuffer& input, int rank, MPI_Aint displacement, std::int64_t count,
                         MPI_Datatype type, const Operation& operation, Window& window) {
   return start_window_access<CommandKind::kAccumulate, Result>(
       window, {input, {}, rank, displacement, read_target(count, type), &operation});
@@ -112,8 +115,8 @@ inline void unlock_member(int rank, Window& window) { window.unlock(read_member_
 inline void lock_all_members(int assertion, Window& window) { window.lock_all(assertion); }
 inline void unlock_all_members(Window& window) { window.unlock_all(); }
 template <bool kIsLocal>
-void flush_member(int rank, Window& window) {
-  window.flush(read_member_rank(rank, "rank", window), kIsLocal);
+[[gnu::always_inline]] inline void flush_member(int rank, Window& window) {
+  if (!window.try_flush_directly(rank)) window.flush(read_member_rank(rank, "rank", window), kIsLocal);
 }
 template <bool kIsLocal>
 void flush_all_members(Window& window) {

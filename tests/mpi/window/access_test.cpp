@@ -34,13 +34,13 @@ struct RandomLayout {
 
 // Each rank is the only origin of the next one, and keeps a model of its elements.
 TEST_P(WindowTest, RandomAccessesMatchAModel) {
-  constexpr int kMaxCount = 20'000;
+  constexpr int kMaxCount = 40'000;
   constexpr int kBufferCount = 3 * kMaxCount + 10;
   create_window(kBufferCount);
   std::mt19937 random(rank_ + 100 * GetParam());
   std::vector<long> model(kBufferCount), input(kBufferCount), result(kBufferCount);
   MPI_Win_lock_all(0, window_);
-  for (int step = 0; step < 80; ++step) {
+  for (int step = 0; step < 120; ++step) {
     const int count = 1 + static_cast<int>(random() % std::array{4, 40, 3000, kMaxCount}[step % 4]);
     RandomLayout from(random, count), to(random, count), back(random, count);
     const int first = static_cast<int>(random() % 5);
