@@ -1,7 +1,9 @@
+#include <array>
 #include <chrono>
 #include <filesystem>
 #include <span>
 #include <thread>
+#include <utility>
 
 #include "mpi/file/fixture.h"
 
@@ -35,6 +37,51 @@ TEST_F(AccessTest, CollectiveAccessSpansManyMessagesAndWindows) {
   EXPECT_EQ(get_count(status, MPI_INT), kCount);
   result.resize(kCount);
   EXPECT_TRUE(result == values);
+}
+
+// The even ranks' data takes several batches of slabs. With windows that are longer than a slab, the rest of it travels
+// as messages.
+TEST_F(AccessTest, CollectiveWriteExceedsTheSharedMemory) {
+  constexpr int kBlockLength = 100;
+  const int count = rank_ % 2 == 0 ? 1'500'000 : 1'000;
+  open_file();
+  MPI_Datatype block = MPI_DATATYPE_NULL;
+  MPI_Type_contiguous(kBlockLength, MPI_INT, &block);
+  set_cyclic_view(keep_type(block));
+  for (const int window_size : {1 << 18, 1 << 25}) {
+    MPI_File_set_size(file_, 0);
+    set_hints({{"cb_buffer_size", std::to_string(window_size)}});
+    const std::vector<int> values = create_sequence(count, rank_ + window_size, size_);
+    MPI_File_write_at_all(file_, 0, values.data(), count, MPI_INT, MPI_STATUS_IGNORE);
+    std::vector<int> result(count);
+    MPI_File_read_at(file_, 0, result.data(), count, MPI_INT, MPI_STATUS_IGNORE);
+    EXPECT_TRUE(result == values) << "cb_buffer_size = " << window_size;
+    MPI_Barrier(MPI_COMM_WORLD);
+  }
+}
+
+// The ranks start the writes in different orders, so their slabs serve different files.
+TEST_F(AccessTest, CollectiveWritesOfTwoFilesOverlapInTime) {
+  constexpr int kCount = 200'000;
+  open_file();
+  set_cyclic_view(MPI_INT);
+  const MPI_File first_file = std::exchange(file_, MPI_FILE_NULL);
+  const std::string first_path = std::exchange(path_, path_ + ".second");
+  open_file();
+  set_cyclic_view(MPI_INT);
+  std::array files{first_file, file_};
+  for (int round = 0; round < 3; ++round) {
+    const std::array values{create_sequence(kCount, rank_ + round, size_),
+                            create_sequence(kCount, -rank_ - round, -size_)};
+    std::array<MPI_Request, 2> requests{};
+    for (const int index : {(rank_ + round) % 2, (rank_ + round + 1) % 2})
+      MPI_File_iwrite_at_all(files[index], 0, values[index].data(), kCount, MPI_INT, &requests[index]);
+    MPI_Waitall(2, requests.data(), MPI_STATUSES_IGNORE);
+  }
+  MPI_File_close(files.data());
+  EXPECT_TRUE(read_elements<int>() == create_sequence(kCount * size_, -2, -1));
+  path_ = first_path;
+  EXPECT_TRUE(read_elements<int>() == create_sequence(kCount * size_, 2));
 }
 
 TEST_F(AccessTest, CollectiveAccessSkipsTheGapsOfASparseFile) {
