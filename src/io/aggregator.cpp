@@ -157,7 +157,8 @@ class WriteAggregator final : public TransferPhase {
     if (!window) window.emplace(batch_.window_size);
     if (window->job) return false;
     if (staged_messages_.empty()) {
-      window->scatter_messages({message->contents.get_data(), std::size_t(message->receive->get_completion().byte_count)});
+      window->scatter_messages(
+          {message->contents.get_data(), std::size_t(message->receive->get_completion().byte_count)});
       inbox_.pop_message();
       --missing_message_count_;
     }

@@ -70,7 +70,8 @@ StagingArea::StagingArea(Communicator& communicator, std::byte* slabs)
 
 StagingArea::~StagingArea() {
   if (!owns_slabs_) return;
-  for (int index = 0; index < kSlabsPerRank; ++index) get_slab(communicator_.get_engine().get_rank(), index).context = 0;
+  for (int index = 0; index < kSlabsPerRank; ++index)
+    get_slab(communicator_.get_engine().get_rank(), index).context = 0;
   are_slabs_in_use = false;
 }
 

@@ -181,14 +181,14 @@ void TransferTask::vote_on_staging(Summary& summary) {
   summary.forbids_staging = staging_area_ == nullptr;
   const StreamRange range = transfer_.get_range();
   if (!staging_area_ || range.size == 0) return;
-  stages_own_parts_ = get_cached_plan(communicator).is_single_node() ||
-                      range.size / (transfer_.view->find_hull(range).size / summary.window_size + 1) <
-                          kMinUnstagedMessageSize;
+  stages_own_parts_ =
+      get_cached_plan(communicator).is_single_node() ||
+      range.size / (transfer_.view->find_hull(range).size / summary.window_size + 1) < kMinUnstagedMessageSize;
   summary.needs_staging = stages_own_parts_;
 }
 
-// With staging, the reduction that plans the next batch comes first. It also tells the collectors that the slabs of this
-// batch are complete, and the other ranks that those of the previous one are free.
+// With staging, the reduction that plans the next batch comes first. It also tells the collectors that the slabs of
+// this batch are complete, and the other ranks that those of the previous one are free.
 Routine TransferTask::exchange_batch(Summary& summary, StreamRange& remaining_range) {
   Communicator& communicator = *transfer_.communicator;
   if (aggregators_.empty()) aggregators_ = list_aggregators(communicator, summary.aggregator_count);

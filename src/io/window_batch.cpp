@@ -27,7 +27,9 @@ constexpr std::int64_t kMinRoundsPerStagedBatch = 2;
 }  // namespace
 
 std::int64_t select_aggregator_count(Communicator& communicator, const FileHints& hints) {
-  const std::int64_t default_count = std::max(kAggregatorsPerNode * get_cached_plan(communicator).get_order().get_node_count(), std::min(communicator.get_size() / kRanksPerAggregator, kMaxCountForManyRanks));
+  const std::int64_t default_count =
+      std::max(kAggregatorsPerNode * get_cached_plan(communicator).get_order().get_node_count(),
+               std::min(communicator.get_size() / kRanksPerAggregator, kMaxCountForManyRanks));
   return std::min<std::int64_t>(hints.aggregator_count > 0 ? hints.aggregator_count : default_count,
                                 communicator.get_size());
 }
@@ -62,7 +64,7 @@ std::vector<int> list_aggregators(Communicator& communicator, std::int64_t count
 }
 
 WindowBatch::WindowBatch(const FileView& view, StreamRange& remaining_range, ByteRange hull, std::int64_t preferred_end,
- std::int64_t window_size, const std::vector<int>& aggregators)
+                         std::int64_t window_size, const std::vector<int>& aggregators)
     : window_size(window_size),
       first_window(hull.offset / window_size),
       max_message_data_size(compute_max_message_data_size(view)),

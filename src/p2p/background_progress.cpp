@@ -159,7 +159,8 @@ void BackgroundProgress::run_thread(const AgentConnection& connection) {
   Duration takeover_delay = kMinTakeoverDelay;
   for (Duration interval = takeover_delay;;) {
     const std::uint64_t update_count = state_.load() / kUpdateUnit;
-    const bool is_requested = connection.get_segment().wait_for_progress_request(connection.get_local_index(), interval);
+    const bool is_requested =
+        connection.get_segment().wait_for_progress_request(connection.get_local_index(), interval);
     if (is_requested) interval = kMinPollInterval;
     const int process_count = processes_per_core.load(std::memory_order_relaxed);
     const Duration max_interval = std::min(process_count * kMaxPollIntervalPerProcess, kMaxInterval);

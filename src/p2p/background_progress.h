@@ -1,10 +1,11 @@
 // Moves the packets of a rank whose program stays outside the library while sends are pending.
 //
 // A call that returns with pending output enables a thread. The thread polls only after no wait or send of the
-// program has polled for a whole interval, or at a peer's request (see progress_request.h). It never polls during a call, because the library's reference counts and free
-// lists are not atomic. It runs no tasks, and so none of the program's callbacks. Calls exclude the thread but not each
-// other: below MPI_THREAD_MULTIPLE, programs call MPI_Abort or MPI_Comm_rank from any thread. Polls end when the
-// process begins to exit, since static destructors free the buffers.
+// program has polled for a whole interval, or at a peer's request (see progress_request.h). It never polls during a
+// call, because the library's reference counts and free lists are not atomic. It runs no tasks, and so none of the
+// program's callbacks. Calls exclude the thread but not each other: below MPI_THREAD_MULTIPLE, programs call MPI_Abort
+// or MPI_Comm_rank from any thread. Polls end when the process begins to exit, since static destructors free the
+// buffers.
 #pragma once
 
 #include <atomic>

@@ -8,8 +8,8 @@ namespace libra::window {
 
 using PendingOperations = std::vector<PendingOperation>;
 
-// A reply needs no call of the peer's program. Its wait requests progress after a delay, and a lock may change in shared
-// memory without a packet. So both waits count as sends, which keeps the sleeps short.
+// A reply needs no call of the peer's program. Its wait requests progress after a delay, and a lock may change in
+// shared memory without a packet. So both waits count as sends, which keeps the sleeps short.
 inline PendingOperation create_pending_operation(WindowWait wait, ContextId context, int world_rank) {
   return {.is_send = is_lock_wait(wait) || wait == WindowWait::kReply,
           .envelope = {context, world_rank},

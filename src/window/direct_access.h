@@ -23,7 +23,8 @@ template <CommandKind kKind>
 [[gnu::always_inline]] inline void Window::update_contiguous(Member& member, const Update& update,
                                                              const std::byte* input, std::byte* memory,
                                                              std::byte* result, std::int64_t size) {
-  if (!is_atomic(kKind)) return input == memory || result == memory ? void() : update.apply(input, memory, result, size);
+  if (!is_atomic(kKind))
+    return input == memory || result == memory ? void() : update.apply(input, memory, result, size);
   // Programs pass one variable as the input and the result.
   std::array<std::byte, kCacheLineSize> previous;
   if (!member.control->update_lock.try_acquire(has_job_failed_)) return engine_.throw_if_failed();

@@ -44,7 +44,8 @@ void Window::complete_accesses(Member& member, bool is_local) {
     operations.push_back(describe_wait(WindowWait::kReply, member));
   };
   // A fence waits for the target's program in any case.
-  has_fence_access_ ? wait_until(engine_, is_done, describe) : wait_for_answer(engine_, channel.peer, is_done, describe);
+  has_fence_access_ ? wait_until(engine_, is_done, describe)
+                    : wait_for_answer(engine_, channel.peer, is_done, describe);
 }
 
 // Other threads may add and remove members during a wait, so a member stays listed until it has nothing in flight.

@@ -122,7 +122,8 @@ void Window::acquire_lock(Member& member, bool is_exclusive) {
 
 // A waiter that the holder need not wake makes the hand-over several cache misses shorter.
 bool Window::spin_for_lock(EpochLock& lock, const LockClaim& claim) const {
-  if (!memory_ || engine_.is_multithreaded() || engine_.get_packet_hub().segment.get_host_policy().waiting.is_oversubscribed)
+  if (!memory_ || engine_.is_multithreaded() ||
+      engine_.get_packet_hub().segment.get_host_policy().waiting.is_oversubscribed)
     return false;
   for (int count = 0; count < kLockSpinCount; ++count) {
     pause_processor();

@@ -81,8 +81,9 @@ template <typename Result>
 }
 
 template <typename Result>
-[[gnu::always_inline]] inline Result start_accumulate(const TypedBuffer& input, int rank, MPI_Aint displacement, std::int64_t count,
-                        MPI_Datatype type, const Operation& operation, Window& window) {
+[[gnu::always_inline]] inline Result start_accumulate(const TypedBuffer& input, int rank, MPI_Aint displacement,
+                                                      std::int64_t count, MPI_Datatype type, const Operation& operation,
+                                                      Window& window) {
   return start_window_access<CommandKind::kAccumulate, Result>(
       window, {input, {}, rank, displacement, read_target(count, type), &operation});
 }
