@@ -35,7 +35,6 @@ the flags that users get.
 
 ## Open
 
-- Join mode and `srun --mpi=pmi2` select no network by themselves. Under PMI a second barrier could gather the interfaces.
 - PBS and LSF have not been run, and their hosts start through ssh. `pbs_tmrsh`, `blaunch` and `qrsh -inherit` end a task's processes with its session, which a relay leaves.
 - In a conda environment the wrappers need `$LDFLAGS` to link; they could add its `-rpath-link` themselves.
 - Only C programs have been restored from images on glibc 2.28. The image tests should run there once.

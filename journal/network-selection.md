@@ -22,8 +22,10 @@ virtio, nothing counts as faster.
 Spares take part, with 2 s of waiting, because one without the fabric could not replace a node. The price is that one spare with a dead port puts the
 job on the slow network; the warning names it.
 
-Join mode and `srun --mpi=pmi2` have no step that sees all hosts before the agents advertise, so they keep the route unless `--interface` is given.
-In join mode the rendezvous address already states the user's choice.
+Under `srun --mpi=pmi2` the same selector runs on node 0, and the nodes meet at PMI barriers: two to gather the interfaces and publish a candidate, and two per probe.
+Every task must pass them, so node 0 says at the first barrier whether it has a candidate at all.
+
+Join mode has no step that sees all hosts before the agents advertise, and a replacement may come hours later. The rendezvous address already states the user's choice there.
 
 ## Tests
 

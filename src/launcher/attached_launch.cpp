@@ -1,7 +1,6 @@
 #include "launcher/attached_launch.h"
 
 #include <poll.h>
-#include <sodium.h>
 
 #include <csignal>
 #include <filesystem>
@@ -15,6 +14,7 @@
 #include "launcher/pmi_client.h"
 #include "launcher/shell_quoting.h"
 #include "launcher/task_gathering.h"
+#include "launcher/task_network_selection.h"
 #include "network/socket.h"
 #include "process/descriptors.h"
 #include "process/process_tree.h"
@@ -52,16 +52,14 @@ void publish_job(PmiClient& pmi, const JobPlan& plan, AgentOptions& agent) {
   const int node_count = plan.job.placement.get_node_count();
   agent.endpoint = node_count == 1 ? open_endpoint(create_loopback_address())
                                    : open_agent_endpoint(find_task_address(), plan.network);
-  std::array<char, 2 * sizeof(JobKey) + 1> key_text{};
-  pmi.put_value("libra-key",
-                ::sodium_bin2hex(key_text.data(), key_text.size(), agent.key.bytes.data(), sizeof(JobKey)));
+  pmi.put_bytes("libra-key", encode(agent.key.bytes));
   pmi.put_value("libra-rendezvous", format_address(agent.endpoint.address));
   agent.rendezvous_addresses = {agent.endpoint.address};
+  announce_network_selection(pmi, plan.network, node_count, agent);
 }
 
 void look_up_job(PmiClient& pmi, const NetworkOptions& network, AgentOptions& agent) {
-  const std::string key_text = pmi.get_value("libra-key");
-  ::sodium_hex2bin(agent.key.bytes.data(), sizeof(JobKey), key_text.data(), key_text.size(), nullptr, nullptr, nullptr);
+  agent.key.bytes = decode<decltype(JobKey::bytes)>(pmi.get_bytes("libra-key"));
   agent.rendezvous_addresses = {resolve_address(pmi.get_value("libra-rendezvous"))};
   agent.endpoint = open_agent_endpoint(find_local_address(agent.rendezvous_addresses.front()), network);
 }
@@ -117,6 +115,7 @@ int run_node(PmiClient& pmi, JobPlan& plan, int node_index, const ControlSocket&
   if (node_index == 0) publish_job(pmi, plan, agent);
   pass_barrier(pmi, job, job.placement.get_first_rank(node_index), task_socket);
   if (node_index != 0) look_up_job(pmi, plan.network, agent);
+  select_task_network(pmi, plan.network, job.placement.get_node_count(), agent);
   job.network_description = describe_network(list_network_interfaces(), agent.endpoint.address);
   pmi.finalize();
   // These stay open until this process has printed the outcome, which keeps the ranks from exiting.
@@ -154,6 +153,7 @@ int attach_task(const ControlSocket& task_socket, pid_t task_pid, pid_t recorder
   const int local_index = rank - job.placement.get_first_rank(node_index);
   if (local_index == 0) return run_node(pmi, plan, node_index, task_socket, recorder_pid, deadline);
   pass_barrier(pmi, job, rank, task_socket);
+  wait_for_network_selection(pmi);
   submit_task(pmi.get_value(format_text("libra-node-{}", node_index)), local_index, task_socket.get_descriptor());
   pmi.finalize();
   return 0;

@@ -7,7 +7,6 @@ namespace libra {
 namespace {
 
 constexpr Duration kSpareTimeout = std::chrono::seconds(2);
-constexpr Duration kProbeTimeout = std::chrono::seconds(5);
 
 }  // namespace
 

@@ -22,6 +22,8 @@ struct HostNetworks {
 
 class NetworkSelector {
  public:
+  static constexpr Duration kProbeTimeout = std::chrono::seconds(5);
+
   struct Probe {
     int source_slot;
     int target_slot;

@@ -1,7 +1,10 @@
 #include "launcher/pmi_client.h"
 
+#include <sodium.h>
+
 #include <set>
 
+#include "base/codec.h"
 #include "launcher/host_list.h"
 #include "launcher/parse_number.h"
 #include "process/descriptors.h"
@@ -10,6 +13,8 @@ namespace libra {
 namespace {
 
 constexpr std::size_t kMaxLineSize = 64 * kKiB;
+// The servers take values of up to 1,023 characters.
+constexpr std::size_t kMaxPartSize = 256;
 
 // Returns the node of each rank.
 std::vector<int> expand_mapping(const std::string& mapping, int rank_count) {
@@ -42,6 +47,31 @@ void PmiClient::put_value(const std::string& key, const std::string& value) {
 
 std::string PmiClient::get_value(const std::string& key) {
   return run_command("get", format_text(" kvsname={} key={}", store_name_, key))["value"];
+}
+
+// Each part is a letter that says whether another one follows, and hexadecimal digits.
+void PmiClient::put_bytes(const std::string& key, ByteView bytes) {
+  for (int index = 0; index == 0 || !bytes.empty(); ++index) {
+    const ByteView part = bytes.first(std::min(bytes.size(), kMaxPartSize));
+    bytes = bytes.subspan(part.size());
+    std::array<char, 2 * kMaxPartSize + 1> digits{};
+    ::sodium_bin2hex(digits.data(), digits.size(), reinterpret_cast<const unsigned char*>(part.data()), part.size());
+    put_value(format_text("{}-{}", key, index), format_text("{}{}", bytes.empty() ? 'n' : 'y', digits.data()));
+  }
+}
+
+Bytes PmiClient::get_bytes(const std::string& key) {
+  Bytes bytes;
+  for (int index = 0;; ++index) {
+    const std::string value = get_value(format_text("{}-{}", key, index));
+    const std::string digits = value.substr(value.empty() ? 0 : 1);
+    std::array<std::byte, kMaxPartSize> part{};
+    std::size_t size = 0;
+    ::sodium_hex2bin(reinterpret_cast<unsigned char*>(part.data()), part.size(), digits.data(), digits.size(), nullptr,
+                     &size, nullptr);
+    codec::write_bytes(bytes, ByteView(part).first(size));
+    if (!value.starts_with('y')) return bytes;
+  }
 }
 
 int PmiClient::get_program_index() { return parse_number<int>(run_command("get_appnum")["appnum"]).value_or(-1); }

@@ -4,6 +4,7 @@
 #include <map>
 #include <string>
 
+#include "base/bytes.h"
 #include "base/clock.h"
 #include "base/file_descriptor.h"
 #include "base/placement.h"
@@ -18,6 +19,9 @@ class PmiClient {
   // Other ranks can get the value after the next barrier. It has no white space.
   void put_value(const std::string& key, const std::string& value);
   std::string get_value(const std::string& key);
+  // The same for any bytes, which take as many keys as they need.
+  void put_bytes(const std::string& key, ByteView bytes);
+  Bytes get_bytes(const std::string& key);
   // The value of MPI_APPNUM, or -1 if the server has none.
   int get_program_index();
   void wait_at_barrier() { run_command("barrier_in"); }

@@ -11,7 +11,9 @@ import pytest
 from support.join_mode import create_join_options
 from support.namespaces import NamespaceNetwork, find_namespace_error, get_host_address
 from support.paths import get_tool_path
+from support.pmi_tasks import start_tasks
 from support.supervised import SUPERVISED
+from support.waiting import wait_until
 
 NAMESPACE_ERROR = find_namespace_error()
 pytestmark = pytest.mark.skipif(NAMESPACE_ERROR is not None, reason=str(NAMESPACE_ERROR))
@@ -103,8 +105,9 @@ def test_option_selects_the_network(cluster, options):
     assert f"network: {FABRIC}" in cluster.finish_job(cluster.start_job(*options.split()), "10.9")
 
 
-def test_variable_selects_the_network(cluster):
-    cluster.finish_job(cluster.start_job(environment={"LIBRA_INTERFACE": "ib0"}), "10.9")
+@pytest.mark.parametrize("name", ["LIBRA_INTERFACE", "HYDRA_IFACE", "OMPI_MCA_btl_tcp_if_include"])
+def test_variable_selects_the_network(cluster, name):
+    cluster.finish_job(cluster.start_job(environment={name: "ib0"}), "10.9")
 
 
 def test_ifhn_selects_the_address_of_each_host(cluster):
@@ -149,6 +152,36 @@ def test_fabric_that_one_host_cannot_use_is_reported_and_avoided(cluster, fault,
     assert re.search(rf"does not use the faster network {re.escape(FABRIC)}.*{expected}", stderr)
 
 
+@needs_tap_devices
+@pytest.mark.parametrize(
+    ("rule", "expected_prefix", "expected_text"),
+    [
+        ("accept", "10.9", f"network: {FABRIC}40 Gbit/s)"),
+        ("drop", "192.168", f"does not use the faster network {FABRIC}40 Gbit/s): host"),
+    ],
+    ids=["reachable", "blocked"],
+)
+def test_tasks_of_a_pmi_launcher_select_the_fastest_network(cluster, runner, rule, expected_prefix, expected_text):
+    cluster.speed_up_fabric()
+    cluster.run_on_host(2, f"nft add rule ip faults input iifname ib0 {rule}")
+    tasks = start_tasks(
+        *(runner, None, 2 * HOST_COUNT, SUPERVISED, "run", 0, "stop"),
+        environment={"LIBRA_OPTIONS": "--report", "SLURM_LAUNCH_NODE_IPADDR": get_host_address(0)},
+        host_prefixes=[cluster.network.create_prefix(pid) for pid in cluster.network.host_pids],
+        cwd=cluster.directory,
+    )
+    for task in tasks:
+        task.wait_for_output("ready")
+    wait_until(lambda: cluster.list_peers_of_agent(1), "a connection of the second agent")
+    assert cluster.list_peers_of_agent(1) == {expected_prefix}
+    (cluster.directory / "stop").touch()
+    for task in tasks:
+        task.process.wait(60)
+    results = [task.wait() for task in tasks]
+    assert [result.exit_status for result in results] == len(tasks) * [0]
+    assert "".join(result.stderr for result in results).count(expected_text) == 1
+
+
 def test_join_mode_meets_on_one_network_and_runs_on_another(cluster, key_file):
     def start_node(host):
         options = [
@@ -173,7 +206,10 @@ def test_port_range_passes_a_firewall(cluster):
     cluster.finish_job(cluster.start_job("--port-range", "7100-7102"), "192.168")
 
 
-def test_port_range_that_is_too_small_is_an_error(cluster):
-    result = cluster.start_job("--port-range", "7100-7101").wait()
+@pytest.mark.parametrize(
+    ("options", "environment"), [(["--port-range", "7100-7101"], {}), ([], {"LIBRA_PORT_RANGE": "7100:7101"})]
+)
+def test_port_range_that_is_too_small_is_an_error(cluster, options, environment):
+    result = cluster.start_job(*options, environment=environment).wait()
     assert result.exit_status == 2
     assert "on host0: --port-range=7100-7101 has no free port" in result.stderr

@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from support.daemons import kill_slurm_node, run_slurm
+from support.namespaces import find_namespace_error
 from support.paths import get_tool_path
 from support.remote_shell import create_remote_shell, format_hosts
 from support.supervised import SUPERVISED, assert_identities
@@ -48,6 +49,18 @@ def test_start_leaves_out_a_dead_node_that_slurm_has_not_noticed(runner):
         result = job.wait()
     assert_identities(result, [3, 3])
     assert "the allocation has lost node2" in result.stderr
+
+
+@pytest.mark.skipif(find_namespace_error() is not None, reason="namespaces are unavailable")
+@pytest.mark.parametrize(("entry_count", "expects_warning"), [(3, True), (1024, False)])
+def test_neighbour_table_that_is_too_small_for_the_hosts_is_named(runner, tmp_path, entry_count, expects_warning):
+    script = f"""mount -t tmpfs none /proc/sys/net/ipv4/neigh
+        mkdir /proc/sys/net/ipv4/neigh/default
+        echo {entry_count} >/proc/sys/net/ipv4/neigh/default/gc_thresh3
+        exec "$@" """
+    job = [get_tool_path("mpiexec"), *create_remote_shell(tmp_path), "--hosts", format_hosts(4), "true"]
+    result = runner.run_command("unshare", "-Urm", "sh", "-ec", script, "sh", *job)
+    assert (result.exit_status, f"gc_thresh3 is {entry_count}," in result.stderr) == (0, expects_warning), result
 
 
 def test_too_few_descriptors_for_the_hosts_are_refused_with_the_required_limit(runner, tmp_path):

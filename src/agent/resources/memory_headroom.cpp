@@ -11,11 +11,6 @@
 namespace libra {
 namespace {
 
-struct MemoryLimit {
-  std::uint64_t used_size;
-  std::uint64_t limit;
-};
-
 // Each line starts with a name and a number.
 std::map<std::string, std::uint64_t> read_counters(const std::filesystem::path& path) {
   std::map<std::string, std::uint64_t> counters;
@@ -34,17 +29,6 @@ std::uint64_t measure_page_tables(const std::filesystem::path& directory) {
   return std::min(kernel_size, read_counters("/proc/meminfo")["PageTables:"] * kKiB);
 }
 
-// Reads the files of cgroup v2, or else of v1. Without a limit, memory.max holds "max".
-std::optional<MemoryLimit> read_cgroup_limit(const std::filesystem::path& directory) {
-  std::uint64_t limit = 0;
-  const bool is_unified = static_cast<bool>(std::ifstream(directory / "memory.max") >> limit);
-  if (!is_unified && !(std::ifstream(directory / "memory.limit_in_bytes") >> limit)) return std::nullopt;
-  auto counters = read_counters(directory / "memory.stat");
-  // Each rank has page tables for the mailboxes of the others, so they grow with the square of a node's rank count.
-  if (is_unified) return MemoryLimit{counters["anon"] + counters["shmem"] + counters["pagetables"], limit};
-  return MemoryLimit{counters["total_rss"] + counters["total_shmem"] + measure_page_tables(directory), limit};
-}
-
 std::vector<MemoryLimit> list_memory_limits() {
   auto host = read_counters("/proc/meminfo");
   std::vector<MemoryLimit> limits{{(host["MemTotal:"] - host["MemAvailable:"]) * kKiB, host["MemTotal:"] * kKiB}};
@@ -55,6 +39,17 @@ std::vector<MemoryLimit> list_memory_limits() {
 }
 
 }  // namespace
+
+// Without a limit, memory.max holds "max".
+std::optional<MemoryLimit> read_cgroup_limit(const std::filesystem::path& directory) {
+  std::uint64_t limit = 0;
+  const bool is_unified = static_cast<bool>(std::ifstream(directory / "memory.max") >> limit);
+  if (!is_unified && !(std::ifstream(directory / "memory.limit_in_bytes") >> limit)) return std::nullopt;
+  auto counters = read_counters(directory / "memory.stat");
+  // Each rank has page tables for the mailboxes of the others, so they grow with the square of a node's rank count.
+  if (is_unified) return MemoryLimit{counters["anon"] + counters["shmem"] + counters["pagetables"], limit};
+  return MemoryLimit{counters["total_rss"] + counters["total_shmem"] + measure_page_tables(directory), limit};
+}
 
 bool has_memory_headroom() {
   return std::ranges::all_of(list_memory_limits(), [](const MemoryLimit& memory) {
