@@ -27,7 +27,7 @@ constexpr Duration kFlushPollInterval = std::chrono::milliseconds(1);
 
 class Agent : public MembershipHost {
  public:
-  Agent(const JobDescription& job, AgentOptions options, DuplexDescriptors launcher)
+  Agent(const JobDescription& job, AgentOptions options, DuplexDescriptors launcher, FabricChoice fabric)
       : job_(job),
         options_(std::move(options)),
         launcher_(loop_, std::move(launcher), std::bind_front(&Agent::handle_launcher_message, this),
@@ -53,7 +53,9 @@ class Agent : public MembershipHost {
         usable_rendezvous_addresses_(options_.rendezvous_addresses.begin(), options_.rendezvous_addresses.end()),
         membership_(std::in_place, create_membership_options(job, options_), *this),
         membership_timer_(loop_, [this] { membership_->handle_timer(); }),
-        slow_vote_timer_(loop_, [this] { checkpoint_service_->probe_disk([] {}); }) {
+        slow_vote_timer_(loop_, [this] { checkpoint_service_->probe_disk([] {}); }),
+        fabric_(std::move(fabric), options_.slot,
+                [this](const std::string& text) { send_to_launcher(Diagnostic{text}); }) {
     processes_->signal_state.try_stop_job = [this] { return stop_scheduler_.try_stop_for_signal(); };
     processes_->watchdog_lease = options_.watchdog_lease;
     if (job.checkpoint_directory.empty()) return;
@@ -335,7 +337,7 @@ class Agent : public MembershipHost {
           AgentContext{loop_, job_, listener_, *membership_, *processes_, storage, print_diagnostic,
                        std::bind_front(&Agent::leave_job, this), first_attempt_time_,
                        std::bind_front(&Agent::report_pending_output, this), journal_, output_sync_,
-                       [this] { send_to_launcher(FinalImageNotice()); }, stop_scheduler_, moves_, slow_hosts_},
+                       [this] { send_to_launcher(FinalImageNotice()); }, stop_scheduler_, moves_, slow_hosts_, fabric_},
           roster, node_index, std::move(held_ranks));
       if (is_suspended_) attempt_->get_ranks().send_signal(SIGSTOP, true);
     } catch (const Error& error) {
@@ -437,6 +439,7 @@ class Agent : public MembershipHost {
                               [this](const Member& recipient, const RankSizeNotice& notice) {
                                 membership_->send_notice(recipient, encode(Notice(notice)));
                               }};
+  HostFabric fabric_;
   bool is_drained_ = false;
   bool is_checkpoint_known_ = false;
   bool is_standing_by_ = true;  // until the first attempt
@@ -468,7 +471,10 @@ void run_agent(const JobDescription& job, AgentOptions options, DuplexDescriptor
   const FileDescriptor heartbeat_pipe(::fcntl(launcher.write_end.get(), F_DUPFD_CLOEXEC, 0));
   std::jthread heartbeat_thread;
   std::optional<ExitTimer> exit_timer;
-  Agent agent(job, std::move(options), std::move(launcher));
+  FabricChoice fabric = choose_fabric(job, options.endpoint.address, [&] {
+    write_blocking(heartbeat_pipe.get(), frame_message(encode(AgentMessage(AgentHeartbeat()))));
+  });
+  Agent agent(job, std::move(options), std::move(launcher), std::move(fabric));
   agent.run();
   // Stdout may be blocked, and the agent's destructor waits for a slow disk.
   heartbeat_thread = std::jthread(send_heartbeats, heartbeat_pipe.get());

@@ -38,6 +38,7 @@ NodeConfiguration create_node_configuration(const AgentContext& agent, const Ros
           .has_checkpoint_directory = !job.checkpoint_directory.empty(),
           .is_profiled = job.is_profiled(),
           .network_mode = job.network_mode,
+          .has_fabric = !agent.fabric.get_settings().provider.empty(),
           .heartbeat_interval_ms = select_heartbeat_interval_ms(job.failure_timeout_s),
           .takes_images = !job.checkpoint_directory.empty() && job.checkpoint_mode != CheckpointMode::kApplication &&
                           !agent.processes.find_image_obstacle(),
@@ -54,7 +55,7 @@ Attempt::Attempt(const AgentContext& agent, Roster roster, int node_index, std::
       links_(create_link_config(agent, roster_, node_index, blockages_)),
       segments_(create_node_configuration(agent, roster_, node_index)),
       routers_(segments_, links_),
-      link_broker_(agent.loop, segments_, links_),
+      link_broker_(agent.loop, segments_, links_, agent.fabric),
       early_exit_detector_(
           agent.loop, segments_,
           [this](const StopCause& cause) { agent_.membership.broadcast_notice(encode(Notice(cause))); },
@@ -524,8 +525,10 @@ void Attempt::handle_ranks_ended(AttemptResult result) {
   const std::uint64_t staging_size = segments_.get_local_rank_count() * checkpoint_.median_shard_size;
   result.memory = {agent_.processes.size_meter.get_peak_size(), measure_available_memory() + staging_size};
   const Duration frozen_time = held_move_id_ != 0 ? agent_.moves.get_pause_meter().get_elapsed_time() : Duration();
-  if (agent_.job.is_profiled() && (agent_.checkpoint_service == nullptr || is_storage_prepared_))
+  if (agent_.job.is_profiled() && (agent_.checkpoint_service == nullptr || is_storage_prepared_)) {
     result.profile = profiler_.create_profile(segments_, roster_, frozen_time);
+    result.profile->fabric.provider = agent_.fabric.get_settings().provider;
+  }
   if (result.exit_status == 0 && !ranks_.is_holding_ranks()) agent_.report_pending_output();
   if (const int signal_number = agent_.processes.find_missed_signal(); signal_number != 0 && !is_stopping_) {
     agent_.membership.report_cause({StopKind::kInterrupt, get_signal_exit_status(signal_number),

@@ -53,6 +53,7 @@ struct AgentContext {
   StopScheduler& stop_scheduler;
   MoveService& moves;
   SlowHostService& slow_hosts;
+  HostFabric& fabric;
 };
 
 class Attempt {

@@ -61,6 +61,7 @@ struct JobDescription {
   bool is_time_limit_explicit = false;
   bool is_strict_send = false;
   NetworkMode network_mode = NetworkMode::kAuto;
+  std::string fabric = kAutomaticFabric;
   // What a checkpoint records: the path and arguments of each program. Empty if they are unknown.
   std::vector<std::string> command;
   storage::ArgumentPaths argument_paths;
@@ -99,7 +100,7 @@ struct JobDescription {
                is_image_resume, rollback, checkpoint_redundancy, checkpoint_mode, checkpoint_interval_s,
                checkpoint_pacing_s, node_mtbf_days, max_restarts, should_restart_on_survivors, is_join_mode,
                is_on_one_host, storage_timeout_s, command, argument_paths, failure_timeout_s, progress_timeout_s,
-               grace_period_s, join_timeout_s, restart_timeout_s, is_strict_send, network_mode, resume_command,
+               grace_period_s, join_timeout_s, restart_timeout_s, is_strict_send, network_mode, fabric, resume_command,
                resume_or_start_command, original_command, binding, balance, slow_host_mode, should_print_bindings,
                should_print_report, report_path, input_copy, rollback_exclusions, time_limit_s, is_time_limit_explicit,
                output_label)

@@ -241,6 +241,13 @@ void define_network_option(CLI::App& parser, JobDescription& job) {
   // The variable must not override the option of an earlier section.
   add_text(parser, "--network", "MODE", "Path of messages between nodes: auto, agent or direct [auto]", set_mode)
       ->envname(job.programs.size() == 1 ? "LIBRA_NETWORK" : "");
+  add_text(parser, "--fabric", "PROVIDER", "libfabric provider for direct links: auto, none or a name [auto]",
+           [&job](const std::string& text) {
+             if (text.empty())
+               throw_error(ErrorClass::kArgument, "--fabric is empty; expected auto, none or a provider");
+             job.fabric = text;
+           })
+      ->envname(job.programs.size() == 1 ? "LIBRA_FABRIC" : "");
 }
 
 void define_interface_options(CLI::App& parser, NetworkOptions& network) {

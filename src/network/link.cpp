@@ -38,11 +38,13 @@ void Link::adopt_connection(Connection connection) {
   if (blockage_meter_) measure_blockage(now);  // The old connection may have delivered since the last sample.
   if (protocol_.adopt_connection(connection.identity, connection.keys, now)) {
     if (blockage_meter_) blockage_meter_->record_connection(protocol_.get_acknowledged_offset());
+    if (bypass_) bypass_->handle_stall();
     close_connection();
     reserved_descriptor_.reset();
     socket_ = std::move(connection.socket);
     context_.counters.slow_connection_count += has_long_round_trip(socket_) ? 1 : 0;
     watch_.emplace(context_.loop, socket_.get(), EPOLLIN, [this](std::uint32_t events) { handle_events(events); });
+    if (context_.create_bypass) bypass_ = context_.create_bypass(*this, peer_index_, connection.keys);
   }
   advance(now);
 }
@@ -50,11 +52,18 @@ void Link::adopt_connection(Connection connection) {
 void Link::handle_events(std::uint32_t events) {
   const TimePoint now = Clock::now();
   if ((events & EPOLLOUT) != 0) is_write_blocked_ = false;
-  if ((events & ~EPOLLOUT) != 0 && !read_input(now)) {
-    protocol_.drop_connection();
-    close_connection();
-  }
-  advance(now);
+  (events & ~EPOLLOUT) == 0 || (read_input(now) && read_bypass(now)) ? advance(now) : reset_connection();
+}
+
+void Link::handle_bypass_event() {
+  const TimePoint now = Clock::now();
+  read_bypass(now) ? advance(now) : reset_connection();
+}
+
+void Link::reset_connection() {
+  protocol_.drop_connection();
+  close_connection();
+  advance(Clock::now());
 }
 
 void Link::handle_timer() {
@@ -68,8 +77,16 @@ bool Link::read_input(TimePoint now) {
   for (int index = 0; index < kMaxReadCountPerEvent; ++index) {
     const MutableByteView buffer = protocol_.get_input_buffer();
     const auto byte_count = read_socket(socket_, buffer);
+    read_byte_count_ += byte_count.value_or(0);
     if (!byte_count || !protocol_.handle_input(*byte_count, now)) return false;
     if (*byte_count < buffer.size()) break;
+  }
+  return true;
+}
+
+bool Link::read_bypass(TimePoint now) {
+  while (bypass_ && bypass_->has_input(read_byte_count_)) {
+    if (!protocol_.handle_input(bypass_->read_input(protocol_.get_input_buffer()), now)) return false;
   }
   return true;
 }
@@ -81,7 +98,13 @@ void Link::write_output(TimePoint now) {
   while (!is_write_blocked_) {
     const std::span<ByteView> views = protocol_.prepare_output(storage, now);
     if (views.empty()) break;
+    if (const auto byte_count = bypass_ ? bypass_->write_output(views, written_byte_count_) : std::nullopt) {
+      protocol_.consume_output(*byte_count);
+      if (*byte_count < count_bytes(views)) break;
+      continue;
+    }
     const std::size_t byte_count = write_socket(socket_, views).value_or(0);
+    written_byte_count_ += byte_count;
     ++context_.counters.write_call_count;
     protocol_.consume_output(byte_count);
     is_write_blocked_ = byte_count < count_bytes(views);
@@ -91,6 +114,8 @@ void Link::write_output(TimePoint now) {
 
 void Link::close_connection() {
   watch_.reset();
+  bypass_.reset();
+  read_byte_count_ = written_byte_count_ = 0;
   if (socket_) reserved_descriptor_ = abort_and_replace_socket(std::move(socket_), context_.loop.get_descriptor());
   is_write_blocked_ = is_tcp_stalled_ = false;
   tcp_stall_detector_ = {};

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "network/blockage_meter.h"
+#include "network/bypass.h"
 #include "network/connection.h"
 #include "network/link_protocol.h"
 #include "network/link_set.h"
@@ -9,16 +10,21 @@
 
 namespace libra {
 
+class Link;
+
 // The state that the links of one set share.
 struct LinkContext {
   // Tries to connect for as long as the result exists. The set passes the connection to Link::adopt_connection.
   using ConnectorFactory = std::function<std::shared_ptr<void>(int peer_index, std::uint64_t generation)>;
+  // Runs for each connection that a link adopts.
+  using BypassFactory = std::function<std::unique_ptr<Bypass>(Link& link, int peer_index, const SessionKeys& keys)>;
 
   EventLoop& loop;
   ConnectorFactory create_connector;
   LinkSet::MessageHandler message_handler;
   std::size_t read_window_size = FrameReader::kDefaultWindowSize;
   LinkSetConfig::BlockageHandler on_blocked;  // may be empty
+  BypassFactory create_bypass;                // may be empty
   BufferPool pool;
   LinkCounters counters;
   std::size_t queued_byte_count = 0;
@@ -32,6 +38,9 @@ class Link {
   MutableByteView append_message(std::size_t byte_count);
   void flush() { advance(Clock::now()); }
   void adopt_connection(Connection connection);
+  // Neither may be called by a message handler.
+  void reset_connection();
+  void handle_bypass_event();
   void release_reserved_descriptor() { reserved_descriptor_.reset(); }
   // For references and acknowledgements. Only this object handles connections, input and output.
   LinkProtocol& get_protocol() { return protocol_; }
@@ -46,6 +55,7 @@ class Link {
   void handle_events(std::uint32_t events);
   void handle_timer();
   bool read_input(TimePoint now);
+  bool read_bypass(TimePoint now);
   void write_output(TimePoint now);
   void close_connection();
   void update_connector(TimePoint now);
@@ -60,6 +70,10 @@ class Link {
   FileDescriptor socket_;
   FileDescriptor reserved_descriptor_;  // Empty while there is a socket.
   std::optional<Watch> watch_;
+  std::unique_ptr<Bypass> bypass_;
+  // On the present socket.
+  std::uint64_t read_byte_count_ = 0;
+  std::uint64_t written_byte_count_ = 0;
   bool is_write_blocked_ = false;
   TcpStallDetector tcp_stall_detector_;
   bool is_tcp_stalled_ = false;  // Sampled by the timer.

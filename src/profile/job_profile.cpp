@@ -39,10 +39,12 @@ void merge_slow_hosts(std::vector<SlowHostProfile>& hosts, const std::vector<Slo
 AttemptProfile create_rank_profile(int rank, const std::string& host_name, const RankMeter& meter) {
   ActivitySeconds seconds{};
   std::ranges::transform(meter.get_durations(), seconds.begin(), convert_to_seconds);
-  return {.rank_count = 1,
-          .total_seconds = seconds,
-          .slowest_ranks = {{rank, host_name, seconds}},
-          .peak_unexpected = {meter.get_peak_unexpected_byte_count(), rank}};
+  return {
+      .rank_count = 1,
+      .total_seconds = seconds,
+      .slowest_ranks = {{rank, host_name, seconds}},
+      .peak_unexpected = {meter.get_peak_unexpected_byte_count(), rank},
+      .fabric = {.rank_count = meter.get_fabric_byte_count() > 0 ? 1 : 0, .byte_count = meter.get_fabric_byte_count()}};
 }
 
 }  // namespace
@@ -53,6 +55,12 @@ void SaveProfile::append(const SaveProfile& later) {
   longest_s = std::max(longest_s, later.longest_s);
   compared_s += later.compared_s;
   delay_s += later.delay_s;
+}
+
+void FabricProfile::merge(const FabricProfile& other) {
+  if (provider.empty()) provider = other.provider;
+  rank_count += other.rank_count;
+  byte_count += other.byte_count;
 }
 
 void AttemptProfile::merge(const AttemptProfile& other) {
@@ -72,6 +80,7 @@ void AttemptProfile::merge(const AttemptProfile& other) {
   merge_slowest_links(slowest_links, other.slowest_links);
   link_count += other.link_count;
   total_round_trip_s += other.total_round_trip_s;
+  fabric.merge(other.fabric);
 }
 
 void AttemptProfile::set_links(const std::vector<LinkProfile>& links) {

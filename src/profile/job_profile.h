@@ -65,6 +65,18 @@ struct LinkProfile {
   LIBRA_FIELDS(source_host, destination_host, round_trip_s, retransmitted_share)
 };
 
+// What the ranks have sent through libfabric.
+struct FabricProfile {
+  std::string provider;  // empty if no node has one
+  int rank_count = 0;    // of those that have sent anything
+  std::uint64_t byte_count = 0;
+
+  void merge(const FabricProfile& other);
+
+  bool operator==(const FabricProfile& other) const = default;
+  LIBRA_FIELDS(provider, rank_count, byte_count)
+};
+
 // Some of the nodes during one attempt. Only ranks that called MPI_Init count.
 struct AttemptProfile {
   int rank_count = 0;
@@ -84,6 +96,7 @@ struct AttemptProfile {
   std::vector<LinkProfile> slowest_links;
   int link_count = 0;
   double total_round_trip_s = 0;
+  FabricProfile fabric;
   SampledSteps steps;  // of a single node; merge() leaves them out
 
   void merge(const AttemptProfile& other);
@@ -94,7 +107,7 @@ struct AttemptProfile {
   bool operator==(const AttemptProfile& other) const = default;
   LIBRA_FIELDS(rank_count, node_count, total_seconds, slowest_ranks, slowest_nodes, peak_unexpected, elapsed_s,
                job_elapsed_s, unsaved_s, preparation_s, move_pause, saves, slow_hosts, slowest_links, link_count,
-               total_round_trip_s, steps)
+               total_round_trip_s, fabric, steps)
 };
 
 // `meters` belong to consecutive ranks. The caller sets what they do not measure.

@@ -56,6 +56,11 @@ Json convert_links(const AttemptProfile& attempt) {
   return object;
 }
 
+Json convert_fabric(const FabricProfile& fabric) {
+  if (fabric.provider.empty()) return {};
+  return {{"provider", fabric.provider}, {"rank_count", fabric.rank_count}, {"bytes", fabric.byte_count}};
+}
+
 Json convert_saves(const SaveProfile& saves) {
   return {{"count", saves.count},
           {"mean_confirmation_s", saves.total_s / std::max(saves.count, 1)},
@@ -76,7 +81,8 @@ Json convert_attempt(const AttemptProfile& attempt) {
           {"mean", append_seconds({}, attempt.compute_mean_seconds())},
           {"slowest_ranks", convert_entries(attempt.slowest_ranks, "rank")},
           {"slowest_nodes", convert_entries(attempt.slowest_nodes, "node")},
-          {"links", convert_links(attempt)}};
+          {"links", convert_links(attempt)},
+          {"fabric", convert_fabric(attempt.fabric)}};
 }
 
 }  // namespace

@@ -129,6 +129,10 @@ std::string format_profile_text(const JobProfile& profile, const Placement& plac
   if (measured_count < placement.get_rank_count()) {
     text += format_text("only {} of the last attempt's ranks were measured\n", measured_count);
   }
+  if (const FabricProfile& fabric = profile.last_attempt.fabric; !fabric.provider.empty()) {
+    text += format_text("fabric: {} carried {} bytes from {}\n", fabric.provider, fabric.byte_count,
+                        format_count(fabric.rank_count, "rank"));
+  }
   const auto [byte_count, rank] = profile.peak_unexpected;
   text += format_text("peak unexpected memory: {} bytes", byte_count);
   return byte_count > 0 ? text + format_text(" on rank {}", rank) : text;

@@ -32,6 +32,7 @@ class alignas(kCacheLineSize) RankMeter {
   // until resume().
   void clear_durations() {
     durations_ = {};
+    fabric_byte_count_ = 0;
     start_time_ = TimePoint::max();
   }
   void set_clock_offset(Duration offset) { clock_offset_ = offset; }
@@ -56,6 +57,9 @@ class alignas(kCacheLineSize) RankMeter {
     unexpected_byte_count_ += byte_count;
     peak_unexpected_byte_count_ = std::max(peak_unexpected_byte_count_, unexpected_byte_count_);
   }
+
+  // Under the lock of the direct links.
+  void add_fabric_bytes(std::size_t byte_count) { fabric_byte_count_ += byte_count; }
 
   // The agent may call it while the rank is frozen.
   Activity get_activity() const {
@@ -85,6 +89,7 @@ class alignas(kCacheLineSize) RankMeter {
   const StepSampler& get_steps() const { return steps_; }
   const std::array<Duration, kActivityCount>& get_durations() const { return durations_; }
   std::int64_t get_peak_unexpected_byte_count() const { return peak_unexpected_byte_count_; }
+  std::uint64_t get_fabric_byte_count() const { return fabric_byte_count_; }
 
  private:
   void charge_interval(TimePoint now) {
@@ -95,6 +100,7 @@ class alignas(kCacheLineSize) RankMeter {
 
   std::int64_t unexpected_byte_count_;
   std::int64_t peak_unexpected_byte_count_;
+  std::uint64_t fabric_byte_count_;
   TimePoint last_change_time_;
   std::array<Duration, kActivityCount> durations_;
   std::array<int, kActivityCount> open_call_counts_;

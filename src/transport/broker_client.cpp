@@ -9,7 +9,6 @@
 
 #include "image/freeze_hold.h"
 #include "image/renewal.h"
-#include "transport/link_messages.h"
 
 namespace libra {
 namespace {
@@ -46,6 +45,7 @@ class BrokerClient::AgentConnector {
         timer_(client.loop_, [this] { send_request(); }) {
     send_request();
   }
+  // NOLINTNEXTLINE(bugprone-exception-escape): the request always has a value.
   ~AgentConnector() { client_.request_connection(peer_rank_, ConnectionRequest::kCancellation); }
 
  private:
@@ -60,10 +60,12 @@ class BrokerClient::AgentConnector {
   Timer timer_;
 };
 
-BrokerClient::BrokerClient(AgentConnection& connection, EventLoop& loop, LinkFinder find_link)
+BrokerClient::BrokerClient(AgentConnection& connection, EventLoop& loop, LinkFinder find_link,
+                           SettingsHandler on_settings)
     : rank_(connection.get_rank()),
       loop_(loop),
       find_link_(std::move(find_link)),
+      on_settings_(std::move(on_settings)),
       spare_descriptor_(loop.reserve_descriptor()) {
   const FreezeHold hold;
   // This throws if there was no spare descriptor either.
@@ -93,8 +95,11 @@ void BrokerClient::report_blockage(int peer_rank, Duration blocked_time) const {
 }
 
 void BrokerClient::request_connection(int peer_rank, std::uint64_t generation, double blocked_time_s) const {
-  socket_->send_message(ControlService::kLink, encode(ConnectionRequest{peer_rank, generation, blocked_time_s}), -1,
-                        /*should_block=*/false);
+  send_request(ConnectionRequest{peer_rank, generation, blocked_time_s});
+}
+
+void BrokerClient::send_request(const BrokerRequest& request) const {
+  socket_->send_message(ControlService::kLink, encode(request), -1, /*should_block=*/false);
 }
 
 // Adoption closes the link's previous descriptor or the new socket, which frees a descriptor for the next spare.
@@ -103,13 +108,15 @@ void BrokerClient::receive_connection() {
   std::optional<RaisedDescriptorLimit> raised_limit;
   if (Clock::now() - last_discard_time_ <= kMaxDiscardInterval) raised_limit.emplace();
   spare_descriptor_.reset();
-  if (auto message = socket_->receive_message()) adopt_connection(std::move(*message));
+  if (auto message = socket_->receive_message()) handle_reply(std::move(*message));
   spare_descriptor_ = loop_.reserve_descriptor();
   if (socket_->is_closed()) watch_.reset();
 }
 
-void BrokerClient::adopt_connection(ControlMessage message) {
-  const auto [identity, keys] = decode<ConnectionHandover>(message.body);
+void BrokerClient::handle_reply(ControlMessage message) {
+  const auto reply = decode<BrokerReply>(message.body);
+  if (const auto* settings = std::get_if<fabric::EndpointSettings>(&reply)) return on_settings_(*settings);
+  const auto& [identity, keys] = std::get<ConnectionHandover>(reply);
   const int peer_rank = identity.source_node == rank_ ? identity.destination_node : identity.source_node;
   Link* const link = find_link_(peer_rank);
   if (link == nullptr) return;

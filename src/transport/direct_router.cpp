@@ -2,6 +2,7 @@
 
 #include <cstring>
 
+#include "fabric/provider_library.h"
 #include "transport/rank_link_set.h"
 
 namespace libra {
@@ -21,7 +22,7 @@ constexpr int kMaxJoinedRankCount = 16;
 // (journal/slow-networks.md).
 bool should_join_short_packets(const NodeSegment& segment) {
   return segment.has_slow_network() && segment.get_local_rank_count() <= kMaxJoinedRankCount &&
-         segment.get_configuration().network_mode == NetworkMode::kAuto;
+         segment.get_configuration().network_mode == NetworkMode::kAuto && !segment.get_configuration().has_fabric;
 }
 
 // Returns the payload for the caller to fill.
@@ -38,7 +39,11 @@ DirectRouter::DirectRouter(AgentConnection& connection, Port& port, PacketHandle
       segment_(connection.get_segment()),
       port_(port),
       handler_(std::move(handler)),
-      packet_counts_(segment_.get_configuration().placement.get_rank_count()) {}
+      packet_counts_(segment_.get_configuration().placement.get_rank_count()) {
+  if (!segment_.get_configuration().has_fabric) return;
+  fabric::set_provider_variables();
+  if (try_create_links()) get_links().wait_for_fabric();
+}
 
 bool DirectRouter::try_send(const PacketHeader& header, std::size_t payload_size, const PayloadWriter& fill) {
   std::uint8_t& packet_count = packet_counts_[header.destination];
@@ -155,7 +160,8 @@ bool DirectRouter::try_create_links() {
   try {
     if (links_.load() == nullptr) {
       links_ = new RankLinkSet(connection_, std::bind_front(&DirectRouter::handle_message, this),
-                               std::bind_front(&DirectRouter::has_link, this));
+                               std::bind_front(&DirectRouter::has_link, this),
+                               std::bind_front(&DirectRouter::send_announcement, this));
     }
   } catch (const std::exception&) {
     may_switch_ = false;
@@ -215,10 +221,19 @@ void DirectRouter::send_probe(int rank, Route& route) {
   get_links().flush(*route.link);
 }
 
+void DirectRouter::send_announcement(int rank, ByteView announcement) {
+  Link& link = *routes_.at(rank).link;
+  std::ranges::copy(announcement,
+                    append_packet(link, create_step_header(rank, Step::kAddress), announcement.size()).begin());
+  get_links().flush(link);
+}
+
 // Runs on the links' thread unless is_polling_.
 void DirectRouter::handle_message(int rank, ByteView message) {
   Route& route = routes_.at(rank);
-  if (read_packet_header(message).kind == PacketKind::kLinkControl) {
+  if (const PacketHeader header = read_packet_header(message); header.kind == PacketKind::kLinkControl) {
+    if (static_cast<Step>(header.amount) == Step::kAddress)
+      get_links().handle_announcement(rank, message.subspan(sizeof header));
     route.has_received_probe = true;
     route.link->get_protocol().expedite_acknowledgement();
     if (!route.has_sent_probe) send_probe(rank, route);

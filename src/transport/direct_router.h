@@ -5,6 +5,7 @@
 //
 //   kOffer    through the agents: the source has reserved one of its links. The answer is kOffer or kRefusal.
 //   kProbe    on the link: shows that it works, and is acknowledged at once.
+//   kAddress  on the link: a probe whose payload is an announcement of fabric/stream_set.h.
 //   kSwitch   through the agents: later packets are on the link. The receiver stores those that arrive before this.
 //   kClose    through the agents: the receiver has acknowledged all packets on the link, and later ones follow this.
 //
@@ -48,7 +49,7 @@ class DirectRouter final : public RemoteTransport {
   void stop() override;
 
  private:
-  enum class Step : std::uint32_t { kOffer, kRefusal, kProbe, kSwitch, kClose };
+  enum class Step : std::uint32_t { kOffer, kRefusal, kProbe, kSwitch, kClose, kAddress };
 
   // What a rank keeps about a peer for which it has reserved a link.
   struct Route {
@@ -78,6 +79,7 @@ class DirectRouter final : public RemoteTransport {
   PacketHeader create_step_header(int rank, Step step) const;
   bool try_send_step(int rank, Step step);
   void send_probe(int rank, Route& route);
+  void send_announcement(int rank, ByteView announcement);
   void handle_message(int rank, ByteView message);
   void dispatch_stored_packets(Route& route);
   void dispatch_packet(ByteView message);
@@ -91,7 +93,8 @@ class DirectRouter final : public RemoteTransport {
   bool may_switch_ = true;
   std::uint64_t poll_count_ = 0;
   std::vector<Release> releases_;
-  // Created with the first offer and never destroyed. Atomic because sleep runs without the engine's thread lock.
+  // Created with the first offer, or at once for a fabric, and never destroyed. Atomic because sleep runs without the
+  // engine's thread lock.
   std::atomic<RankLinkSet*> links_ = nullptr;
 
   // The lock of links_ guards these. The links' thread neither adds nor removes a route, nor changes is_sending.

@@ -4,6 +4,9 @@
 // The rank opens a control socket for these messages alone by attaching it to a message of ControlService::kLink.
 #pragma once
 
+#include <variant>
+
+#include "fabric/endpoint.h"
 #include "network/channel.h"
 #include "network/frame.h"
 
@@ -20,6 +23,18 @@ struct ConnectionRequest {
   LIBRA_FIELDS(peer_rank, generation, blocked_time_s)
 };
 
+// From the rank: why its links stay on TCP. An empty text means that the host has no provider.
+struct FabricError {
+  std::string text;
+
+  LIBRA_FIELDS(text)
+};
+
+// From the rank: its present endpoint has carried the first bytes.
+struct FabricUse {
+  LIBRA_FIELDS()
+};
+
 // From the agent, whichever end asked for the connection. The socket is the attachment.
 struct ConnectionHandover {
   ConnectionIdentity identity;
@@ -27,5 +42,9 @@ struct ConnectionHandover {
 
   LIBRA_FIELDS(identity, keys)
 };
+
+using BrokerRequest = std::variant<ConnectionRequest, FabricError, FabricUse>;
+// The settings are the first message on each socket.
+using BrokerReply = std::variant<ConnectionHandover, fabric::EndpointSettings>;
 
 }  // namespace libra

@@ -11,4 +11,8 @@ enum class NetworkMode : std::uint8_t {
   kDirect,  // frequent peers connect to each other
 };
 
+// The values of --fabric that name no provider.
+inline constexpr const char* kAutomaticFabric = "auto";
+inline constexpr const char* kNoFabric = "none";
+
 }  // namespace libra

@@ -29,12 +29,13 @@ struct NodeConfiguration {
   bool has_checkpoint_directory = false;
   bool is_profiled = false;
   NetworkMode network_mode = NetworkMode::kAuto;
+  bool has_fabric = false;  // whether a libfabric provider works on the host of the start
   int heartbeat_interval_ms = 200;
   bool takes_images = false;              // unless the program makes checkpoint calls
   bool ignores_checkpoint_calls = false;  // they find nothing and save nothing
 
   LIBRA_FIELDS(placement, node_index, host_process_count, host_rank_count, is_strict_send, has_checkpoint_directory,
-               is_profiled, network_mode, heartbeat_interval_ms, takes_images, ignores_checkpoint_calls)
+               is_profiled, network_mode, has_fabric, heartbeat_interval_ms, takes_images, ignores_checkpoint_calls)
 };
 
 inline constexpr std::size_t kMaxErrorTextLength = 511;

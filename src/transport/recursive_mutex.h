@@ -10,12 +10,22 @@ namespace libra {
 class RecursiveMutex {
  public:
   void lock() {
-    if (owner_.load(std::memory_order_relaxed) != std::this_thread::get_id()) {
+    if (!is_held()) {
       mutex_.lock();
       owner_.store(std::this_thread::get_id(), std::memory_order_relaxed);
     }
     ++depth_;
   }
+
+  bool try_lock() {
+    if (!is_held() && !mutex_.try_lock()) return false;
+    owner_.store(std::this_thread::get_id(), std::memory_order_relaxed);
+    ++depth_;
+    return true;
+  }
+
+  // By the calling thread.
+  bool is_held() const { return owner_.load(std::memory_order_relaxed) == std::this_thread::get_id(); }
 
   void unlock() {
     if (--depth_ > 0) return;

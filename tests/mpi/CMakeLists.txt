@@ -4,11 +4,13 @@ target_link_libraries(mpi_test_support PUBLIC mpi_abi GTest::gmock Threads::Thre
 add_dependencies(mpi_test_support generated_bindings)
 
 # Registers one CTest test of the program `name` for each further argument, a layout: "4" is 4 ranks, and "6x3" is 6
-# ranks on 3 virtual nodes. The suffix "_direct" selects --network direct instead of agent.
+# ranks on 3 virtual nodes. The suffix "_direct" selects --network direct instead of agent, and "_fabric" those links
+# over the tcp provider of libfabric.
 function(libra_register_mpi_test name)
   set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)
   foreach(layout IN LISTS ARGN)
     string(REPLACE x ";--virtual-nodes;" options ${layout})
+    string(REPLACE _fabric "_direct;--fabric;tcp" options "${options}")
     string(REPLACE _ ";--network;" options "${options}")
     libra_add_isolated_test(${name}_${layout} ${PROJECT_BINARY_DIR}/bin/mpiexec -n ${options} $<TARGET_FILE:${name}>)
     set_tests_properties(${name}_${layout} PROPERTIES TIMEOUT 300 LABELS mpi ENVIRONMENT LIBRA_NETWORK=agent)

@@ -6,10 +6,11 @@
 
 namespace libra {
 
-LinkBroker::LinkBroker(EventLoop& loop, const HostSegments& segments, const LinkSetConfig& links)
+LinkBroker::LinkBroker(EventLoop& loop, const HostSegments& segments, const LinkSetConfig& links, HostFabric& fabric)
     : loop_(loop),
       segments_(segments),
       links_(links.select_plane(Plane::kDirect)),
+      fabric_(fabric),
       max_request_count_(get_max_pending_connection_count() / Connector::kMaxAttemptCount),
       subscription_(*links_.listener, links_.channel, loop, [this](Connection connection) {
         const int rank = connection.identity.destination_node;
@@ -17,7 +18,10 @@ LinkBroker::LinkBroker(EventLoop& loop, const HostSegments& segments, const Link
       }) {}
 
 void LinkBroker::add_rank(int local_index, FileDescriptor socket) {
-  if (socket) add_channel(segments_.get_first_rank() + local_index, ControlSocket(std::move(socket)));
+  if (!socket) return;
+  const int rank = segments_.get_first_rank() + local_index;
+  add_channel(rank, ControlSocket(std::move(socket)));
+  channels_.at(rank).send_message({ControlService::kLink, encode(BrokerReply(fabric_.get_settings()))});
 }
 
 std::map<int, ControlSocket> LinkBroker::release_ranks() {
@@ -35,7 +39,10 @@ void LinkBroker::add_channel(int rank, ControlSocket socket) {
 }
 
 void LinkBroker::handle_request(int rank, const ControlMessage& message) {
-  const auto [peer_rank, generation, blocked_time_s] = decode<ConnectionRequest>(message.body);
+  const auto decoded_request = decode<BrokerRequest>(message.body);
+  if (const auto* error = std::get_if<FabricError>(&decoded_request)) return fabric_.report_error(error->text);
+  if (std::holds_alternative<FabricUse>(decoded_request)) return fabric_.record_use(rank);
+  const auto [peer_rank, generation, blocked_time_s] = std::get<ConnectionRequest>(decoded_request);
   const int node_index = segments_.get_configuration().placement.get_node_index(peer_rank);
   if (blocked_time_s > 0) {
     if (links_.on_blocked && node_index != links_.node_index)
@@ -65,7 +72,7 @@ void LinkBroker::deliver_connection(int rank, Connection connection) const {
   if (channel == channels_.end()) return;
   try {
     channel->second.send_message({ControlService::kLink,
-                                  encode(ConnectionHandover{connection.identity, connection.keys}),
+                                  encode(BrokerReply(ConnectionHandover{connection.identity, connection.keys})),
                                   std::move(connection.socket)});
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch): paused ranks hold too many descriptors in transit.
   }

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "agent/ranks/rank_channel.h"
+#include "agent/routing/host_fabric.h"
 #include "agent/routing/host_segments.h"
 #include "network/connector.h"
 #include "network/link_set.h"
@@ -13,7 +14,7 @@ namespace libra {
 class LinkBroker {
  public:
   // The plane of `links` is set here.
-  LinkBroker(EventLoop& loop, const HostSegments& segments, const LinkSetConfig& links);
+  LinkBroker(EventLoop& loop, const HostSegments& segments, const LinkSetConfig& links, HostFabric& fabric);
 
   // `socket` is the attachment of the rank's ControlService::kLink message.
   void add_rank(int local_index, FileDescriptor socket);
@@ -34,6 +35,7 @@ class LinkBroker {
   EventLoop& loop_;
   const HostSegments& segments_;
   LinkSetConfig links_;
+  HostFabric& fabric_;
   // During a cut all links reconnect at once, and must leave descriptors for membership.
   const std::size_t max_request_count_;
   std::map<int, RankChannel> channels_;              // by rank

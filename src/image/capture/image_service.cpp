@@ -7,6 +7,7 @@
 
 #include "image/capture/process_saver.h"
 #include "image/inherited_files.h"
+#include "image/suspension.h"
 
 namespace libra::image {
 namespace {
@@ -21,8 +22,10 @@ class ImageService {
     socket_.send_message({.kind = ImageMessageKind::kReady});
     while (const std::optional<ImageSocket::Delivery> request = socket_.wait_for_message()) {
       const ImageMessageKind kind = request->message.kind;
-      if (kind == ImageMessageKind::kFreeze || kind == ImageMessageKind::kHold)
-        saver_.run_round(socket_, request->message.round, kind == ImageMessageKind::kHold);
+      if (kind == ImageMessageKind::kHold) saver_.run_round(socket_, request->message.round, /*is_hold=*/true);
+      if (kind != ImageMessageKind::kFreeze) continue;
+      const SuspensionScope suspension;
+      saver_.run_round(socket_, request->message.round, /*is_hold=*/false);
     }
     for (;;) ::pause();
   }

@@ -1,0 +1,59 @@
+# Direct links over libfabric
+
+## Problem
+
+Over IPoIB, TCP has about eight times the latency of the fabric and a quarter of one stream's bandwidth, by others' reports. A native transport must keep what the
+links give: resends, checks, a bounded memory, and above all images, which freeze a rank wherever it is. No real fabric was available.
+
+## How the bytes reach the provider
+
+| Option | Verdict |
+|---|---|
+| a second `RemoteTransport` with its own sequence numbers | rejected by reasoning: a second reliable layer, and a third path to switch between |
+| the fabric as a new connection of `LinkProtocol` | rejected: it needs a handshake for keys and generations, and nothing tells a peer that the endpoint has closed |
+| a bypass for the byte stream of a TCP connection | chosen |
+
+Each direction moves at any byte, since packet 0 names the socket's byte count. The token comes from unused bytes of the connection's frame key, so there is nothing to
+negotiate, and strangers, earlier attempts and earlier connections are rejected alike. The socket stays open, and its reset ends both paths. Every failure is therefore
+the reset that the links survive already, and every connection starts on TCP, which is the fallback. The provider's dead peer, an endless `FI_EAGAIN`, needs no
+handling: no call loops, and the link's stall detector sees it.
+
+A reset alone would flap on a fabric that passes probes but loses large packets, as with a wrong MTU. Hence the delay that grows by four.
+
+Packets have an index, so the provider need not keep their order, and a window of 16, because `ofi_rxm` stores unexpected packets without limit, in 16 KiB each.
+
+## Images
+
+| Option | Verdict |
+|---|---|
+| leave the provider's descriptors and mappings out of the image | rejected: they cannot be told from the program's, and the library's globals would refer to them after a restore |
+| a fresh copy of the library per restore, with `dlmopen` | rejected: 16 namespaces at most, each with its own libc |
+| the provider in a helper process | rejected: a hop and a polling core |
+| close the endpoint and unload the library before the freeze | chosen. No call needs a `FreezeHold`, which would add two system calls to each poll |
+
+`dlclose` is not enough for verbs: librdmacm keeps its devices open for good. They are closed by hand once it is unloaded.
+
+Other providers may leave other things behind, and then no image would ever be taken, which is worse than TCP. So the agent tries the provider in a child process, twice, and
+compares its descriptors, threads and mappings. That also keeps a crash at the start out of the ranks.
+
+A rank that stays on its host in a move is not saved, and keeps its endpoint.
+
+## What went wrong
+
+- Under software RoCE, ranks crashed in `fi_close` at a save, three times in two short jobs. `rxm_close_conn` of 1.17 closes the connection, then flushes its completions and reposts their buffers to it. Later
+  versions flush first. With `FI_OFI_RXM_USE_SRX=1` the buffers go to a shared queue. The `tcp` provider has that by default, so only the guest showed it.
+- The first version opened the endpoint with the first link, in the background. A short job could end before that, so `MPI_Init` now waits for it.
+- The provider's freed pools stayed in the heap: an image of two small ranks had 42 MB instead of 13. With `malloc_trim` it has 12 to 26 MB. The rest is probably the top of a
+  thread's arena, which that call skips.
+
+## Cost
+
+MEASUREMENTS
+
+## Not done
+
+- Any run on hardware, and so any tuning. Each byte is copied once more on each side than a provider needs, in packets of 16 KiB. RMA from registered user memory would remove that, at the
+  price of a registration cache.
+- The agents' own links, which carry checkpoints and moves, stay on TCP.
+- Several devices per rank, or the device nearest to it.
+- A save resets every link that has used the fabric. Returning to the open socket instead would need a second resumption protocol.

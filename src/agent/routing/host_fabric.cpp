@@ -1,0 +1,111 @@
+#include "agent/routing/host_fabric.h"
+
+#include <glob.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+
+#include <csignal>
+
+#include "agent/launcher_protocol.h"
+#include "fabric/provider_trial.h"
+#include "process/descriptors.h"
+
+namespace libra {
+namespace {
+
+constexpr Duration kTrialTimeout = std::chrono::seconds(30);
+
+struct NativeProvider {
+  const char* name;
+  const char* device_pattern;
+};
+
+// In the order of preference. A provider that runs over the kernel's IP stack is slower than Libra's own sockets.
+constexpr NativeProvider kNativeProviders[] = {{"cxi", "/dev/cxi[0-9]*"},
+                                               {"efa", "/sys/bus/pci/drivers/efa/*/infiniband_verbs"},
+                                               {"verbs;ofi_rxm", "/dev/infiniband/uverbs*"}};
+
+bool has_matching_path(const char* pattern) {
+  glob_t matches{};
+  const bool has_match = ::glob(pattern, GLOB_NOSORT, nullptr, &matches) == 0;
+  ::globfree(&matches);
+  return has_match;
+}
+
+std::vector<std::string> list_candidates(const std::string& option) {
+  if (option != kAutomaticFabric) return {option};
+  std::vector<std::string> names;
+  for (const NativeProvider& provider : kNativeProviders) {
+    if (has_matching_path(provider.device_pattern)) names.emplace_back(provider.name);
+  }
+  return names;
+}
+
+// The result is one line, which is empty after a success.
+[[noreturn]] void run_trial_process(const fabric::EndpointSettings& settings, bool takes_images, int result_pipe) {
+  ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+  close_other_descriptors({STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO, result_pipe});
+  std::string result;
+  try {
+    fabric::try_provider(settings, /*must_unload=*/takes_images);
+  } catch (const std::exception& error) {
+    result = error.what();
+  }
+  write_blocking(result_pipe, result + '\n');
+  std::_Exit(0);
+}
+
+// Returns the obstacle, or nothing.
+std::optional<std::string> run_trial(const fabric::EndpointSettings& settings, bool takes_images,
+                                     const std::function<void()>& on_waiting) {
+  Pipe pipe = create_pipe();
+  const pid_t pid = ::fork();
+  if (pid < 0) return "no process can be created for its trial";
+  if (pid == 0) run_trial_process(settings, takes_images, pipe.write_end.get());
+  pipe.write_end.reset();
+  const TimePoint deadline = Clock::now() + kTrialTimeout;
+  while (!wait_until_readable(pipe.read_end.get(), Clock::now() + kLauncherHeartbeatInterval)) {
+    on_waiting();
+    if (Clock::now() < deadline) continue;
+    ::kill(pid, SIGKILL);  // A process that hangs in the driver cannot be waited for.
+    return format_text("it did not start within {:g} s", convert_to_seconds(kTrialTimeout));
+  }
+  std::array<char, PIPE_BUF> result{};
+  const ssize_t size = ::read(pipe.read_end.get(), result.data(), result.size());
+  ::waitpid(pid, nullptr, 0);
+  if (size <= 0) return "it crashed at its start";
+  return size == 1 ? std::nullopt : std::optional(std::string(result.data(), size - 1));
+}
+
+}  // namespace
+
+FabricChoice choose_fabric(const JobDescription& job, const Address& host_address,
+                           const std::function<void()>& on_waiting) {
+  if (job.fabric == kNoFabric || job.network_mode == NetworkMode::kAgent || job.placement.get_node_count() == 1)
+    return {.obstacle = "its options rule libfabric out"};
+  const bool takes_images = !job.checkpoint_directory.empty() && job.checkpoint_mode != CheckpointMode::kApplication;
+  FabricChoice choice{.obstacle = "it has no RDMA device"};
+  for (const std::string& provider : list_candidates(job.fabric)) {
+    const fabric::EndpointSettings settings{provider, host_address};
+    const std::optional<std::string> obstacle = run_trial(settings, takes_images, on_waiting);
+    if (!obstacle) return {settings};
+    if (!std::exchange(choice.is_expected, true))
+      choice.obstacle = format_text("the provider {} is not usable: {}", provider, *obstacle);
+  }
+  return choice;
+}
+
+HostFabric::HostFabric(FabricChoice choice, int slot, std::function<void(const std::string&)> print_diagnostic)
+    : choice_(std::move(choice)), slot_(slot), print_diagnostic_(std::move(print_diagnostic)) {
+  if (slot == 0 && choice_.is_expected) report_error("");
+}
+
+void HostFabric::report_error(const std::string& text) {
+  if (std::exchange(has_warned_, true)) return;
+  print_diagnostic_(format_text(
+      "warning: direct links of --node-index {} ({}) use TCP instead of libfabric: {}; --fabric none hides this", slot_,
+      get_host_name(),
+      text.empty() ? choice_.obstacle : format_text("the provider {} fails: {}", choice_.settings.provider, text)));
+}
+
+}  // namespace libra

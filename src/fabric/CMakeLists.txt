@@ -1,0 +1,1 @@
+libra_add_module(fabric libra_network ${CMAKE_DL_LIBS})

@@ -1,0 +1,1 @@
+libra_add_test(fabric_test libra_fabric)
