@@ -35,6 +35,8 @@ bool Gossip::merge_stop_state(const StopState& other) {
     runtime_.host.handle_checkpoint(other.checkpoint);
     has_changed = true;
   }
+  for (const auto& destination : other.move_destinations)
+    has_changed |= stop_state_.move_destinations.insert(destination).second;
   has_changed |= other.input > stop_state_.input;
   stop_state_.input = std::max(stop_state_.input, other.input);
   if (has_changed) flood_update({stop_state_});

@@ -172,6 +172,12 @@ Move Lifecycle::plan_move(const MoveRequest& request, const MoveConditions& cond
   return move;
 }
 
+void Lifecycle::report_move_destinations(const Move& move) {
+  StopState state;
+  for (const auto& [number, member] : move.change.replacements) state.move_destinations.emplace(member.slot, number);
+  if (epoch_) epoch_->merge_stop_state(state);
+}
+
 bool Lifecycle::end_job_if_complete() {
   if (should_join_next_job_) {
     runtime_.host.join_next_job();

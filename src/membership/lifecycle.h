@@ -27,6 +27,7 @@ class Lifecycle {
   void report_checkpoint(const CheckpointSummary& checkpoint);
   void report_input(const InputSummary& input);
   void report_deadlock();
+  void report_move_destinations(const Move& move);
   void handle_attempt_ended(AttemptResult result);
   void broadcast_notice(Bytes notice);
   void report_last_copy(const std::string& error_text);

@@ -132,7 +132,9 @@ void Membership::send_notice(const Member& recipient, Bytes notice) {
 std::vector<Member> Membership::list_standbys() const { return implementation_->get_lifecycle().list_standbys(); }
 
 Move Membership::plan_move(const MoveRequest& request, const MoveConditions& conditions) {
-  return implementation_->get_lifecycle().plan_move(request, conditions);
+  Move move = implementation_->get_lifecycle().plan_move(request, conditions);
+  implementation_->post_event([move](auto& lifecycle) { lifecycle.report_move_destinations(move); });
+  return move;
 }
 
 bool Membership::has_returning_host() const { return implementation_->get_lifecycle().has_returning_host(); }

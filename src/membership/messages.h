@@ -42,8 +42,10 @@ struct StopState {
   // Those that have failed by themselves, before or after the cause. All ranks may crash at once, so this spreads with
   // the polls and their answers, and is not flooded.
   RankSet failed_ranks;
+  // The slots that a move has begun to send the files of a node to, each with that node's number.
+  std::set<std::pair<int, int>> move_destinations;
 
-  LIBRA_FIELDS(cause, has_deadlock, exited_members, checkpoint, input, has_succeeded, failed_ranks)
+  LIBRA_FIELDS(cause, has_deadlock, exited_members, checkpoint, input, has_succeeded, failed_ranks, move_destinations)
 };
 
 using NoticeId = std::pair<std::uint64_t, int>;  // Lamport time and member index of the sender

@@ -76,6 +76,10 @@ RestartHistory RestartPlanner::update_history(const StopCause& cause) const {
   const bool is_planned = cause.failure_kind == FailureKind::kPlanned;
   history.planned_restart_count += is_planned && !cause.move ? 1 : 0;
   // They have the files of the old hosts, also if the move fails.
+  for (const auto& [slot, number] : stop_state_.move_destinations) {
+    std::optional<int>& former_number = history.hosts[runtime_.options.get_original_slot(slot)].former_node_number;
+    former_number = former_number.value_or(number);
+  }
   for (const auto& [number, member] : cause.move ? cause.move->change.replacements : std::map<int, Member>())
     history.hosts[runtime_.options.get_original_slot(member.slot)].former_node_number = number;
   if (!cause.incomplete_nodes) history.file_counts.clear();

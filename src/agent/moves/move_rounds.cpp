@@ -12,6 +12,11 @@ using Kind = FreezeObjection::Kind;
 constexpr std::uint64_t kMinAheadByteCount = 64 * kMiB;
 // Between the two copies that show which pages change.
 constexpr Duration kMinScanInterval = std::chrono::seconds(1);
+constexpr Duration kMaxScanInterval = std::chrono::seconds(4);
+constexpr Duration kScanPollInterval = std::chrono::milliseconds(200);
+// Shares of the ranks' pages. Above the first, sending the others ahead delays the move for longer than it saves.
+constexpr double kMaxChangingShare = 0.7;
+constexpr double kMaxUnreachedShare = 0.1;
 
 const char* get_pass_name(TransferPass pass) {
   constexpr const char* kNames[] = {"scan", "ahead", "final"};
@@ -32,7 +37,7 @@ MoveRounds::MoveRounds(Dependencies dependencies, const LinkSetConfig& links)
                                                            dependencies_.images.describe_unfrozen_part(),
                                                            convert_to_seconds(kFreezeTimeout)));
                     }),
-      ahead_timer_(context_.loop, [this] { start_capture(TransferPass::kAhead); }) {
+      ahead_timer_(context_.loop, [this] { start_ahead_pass_after_step(); }) {
   if (!protocol_.is_root()) return;
   leader_.emplace(MoveLeader::Dependencies{
       context_, dependencies_.images, dependencies_.service, dependencies_.membership, storage_state_,
@@ -48,6 +53,8 @@ void MoveRounds::set_storage_state(const MoveStorageState& state) {
 
 void MoveRounds::handle_ranks_running() {
   if (context_.roster.move) dependencies_.service.handle_pause_end();
+  if (context_.segments.get_configuration().takes_images && context_.job.max_restarts > 0)
+    page_sampler_.start_sampling();
   if (leader_) leader_->handle_ranks_running();
 }
 
@@ -146,10 +153,24 @@ void MoveRounds::handle_capture(TransferPass pass, CapturedImage image) {
   dependencies_.images.end_move_capture();
   std::uint64_t byte_count = 0;
   for (const ProcessImageFile& process : image.processes) byte_count += process.byte_count;
-  should_send_ahead_ = pass == TransferPass::kScan && byte_count >= kMinAheadByteCount;
+  if (pass == TransferPass::kScan) plan_ahead_pass(byte_count);
   std::vector<MovedOutput> outputs(image.processes.size());
   send_nodes(pass, split_captured_image(std::move(image), context_.segments.get_first_rank(), std::move(outputs),
                                         storage_state_.program_files_path));
+}
+
+void MoveRounds::plan_ahead_pass(std::uint64_t byte_count) {
+  changing_share_ = page_sampler_.measure_changed_share();
+  should_send_ahead_ = byte_count >= kMinAheadByteCount && changing_share_.value_or(0) <= kMaxChangingShare;
+  if (should_send_ahead_) scan_sample_ = page_sampler_.take_sample();
+}
+
+// A slow host takes seconds for a timestep. Pages that it has not reached yet would be sent twice.
+void MoveRounds::start_ahead_pass_after_step() {
+  const double unreached_share = changing_share_.value_or(0) - scan_sample_->measure_changed_share().value_or(1);
+  if (unreached_share > kMaxUnreachedShare && Clock::now() < capture_time_ + kMaxScanInterval)
+    return ahead_timer_.start_after(kScanPollInterval);
+  start_capture(TransferPass::kAhead);
 }
 
 void MoveRounds::hand_over(CapturedImage image, std::vector<CapturedOutput> captured_outputs) {
@@ -190,7 +211,7 @@ void MoveRounds::send_nodes(TransferPass pass, const MovedNodes& nodes) {
   for (auto& [incarnation, route] : routes_) {
     TransferSender::Options options{
         .pass = pass,
-        .histories = route.histories,
+        .histories = pass != TransferPass::kScan || should_send_ahead_ ? route.histories : nullptr,
         .on_finished = std::bind_front(&MoveRounds::handle_transfer_end, this, std::ref(route))};
     for (const auto& [first_rank, node] : nodes) {
       if (route.first_ranks.contains(first_rank)) options.nodes[first_rank] = node.duplicate();

@@ -12,6 +12,7 @@
 
 #include "agent/images/image_service.h"
 #include "agent/moves/move_leader.h"
+#include "agent/moves/page_sample.h"
 #include "agent/moves/rank_directories.h"
 #include "agent/output/output_sync.h"
 
@@ -72,6 +73,8 @@ class MoveRounds final : private FreezeHost {
   void select_routes();
   void start_capture(TransferPass pass);
   void handle_capture(TransferPass pass, CapturedImage image);
+  void plan_ahead_pass(std::uint64_t byte_count);
+  void start_ahead_pass_after_step();
   void hand_over(CapturedImage image, std::vector<CapturedOutput> captured_outputs);
   void send_nodes(TransferPass pass, const MovedNodes& nodes);
   void handle_transfer_end(Route& route, const std::string& error_text, bool is_remote);
@@ -94,6 +97,9 @@ class MoveRounds final : private FreezeHost {
   TimePoint capture_time_;
   bool is_prepared_ = false;  // a repeated preparation sends only the files of a newer checkpoint
   bool should_send_ahead_ = false;
+  PageSampler page_sampler_{context_.loop, context_.segments};
+  std::optional<double> changing_share_;  // of the ranks' pages, at the scan
+  std::optional<PageSample> scan_sample_;
   int open_task_count_ = 0;  // of the pass
   bool has_handed_over_ = false;
   std::shared_ptr<bool> step_lifetime_;

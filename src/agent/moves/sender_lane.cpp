@@ -54,11 +54,13 @@ void SenderLane::send_next_chunk() {
   const std::optional<FileRange> chunk = options_.chunks->take_chunk();
   if (!chunk) return unconfirmed_byte_count_ == 0 ? std::exchange(options_.on_finished, nullptr)("", false) : void();
   const TransferSource& source = options_.chunks->get_sources()[chunk->file_index];
+  const bool is_blank = source.description.kind == TransferFileKind::kProcess && options_.pass == TransferPass::kScan;
+  if (is_blank) send_piece(BlankPiece{*chunk}, *chunk);
+  chunk_timer_.start_after({});
+  if (is_blank && !source.history) return;
   buffer_.resize(chunk->byte_count);
   source.file.read_bytes(source.start_offset + chunk->offset, buffer_);
   source.history ? send_new_pages(*source.history, *chunk) : send_data_piece(*chunk, buffer_);
-  if (source.history && options_.pass == TransferPass::kScan) send_piece(BlankPiece{*chunk}, *chunk);
-  chunk_timer_.start_after({});
 }
 
 // A run is a sequence of pages that one message covers, or that none does.

@@ -103,7 +103,7 @@ void TransferSender::apply_reply(const TransferReply& reply) {
     TransferFile& file = sources_[index].description;
     const bool is_present = reply.present_files.contains(index);
     if (file.kind != TransferFileKind::kProcess && is_present) file.byte_count = 0;
-    if (file.kind != TransferFileKind::kProcess) continue;
+    if (file.kind != TransferFileKind::kProcess || !options_.histories) continue;
     std::shared_ptr<PageHistory>& history = (*options_.histories)[file.rank];
     if (!history || (options_.pass == TransferPass::kFinal && !is_present)) history = std::make_shared<PageHistory>();
     sources_[index].history = history;
