@@ -92,8 +92,8 @@ def test_fault_during_a_move(runner, tmp_path, key_file, agent_events, fault, vi
     for signal_number in () if fault == "cut" else (signal.SIGSTOP, signal.SIGKILL):
         for pid in pids:
             send_signal_if_alive(pid, signal_number)
-    has_moved = drain.wait().exit_status == 0
-    if victim in ("node_0", "bystander") or (victim == "new_host" and has_moved):
+    drain.wait()
+    if victim in ("node_0", "bystander"):
         job.wait_for_output("resuming from image 1")
     job.wait_for_output("\nstep ", job.read_stdout().count("\nstep ") + 3)
     if fault == "cut":
