@@ -226,8 +226,9 @@ void MoveRounds::send_nodes(TransferPass pass, const MovedNodes& nodes) {
 
 void MoveRounds::handle_transfer_end(Route& route, const std::string& error_text, bool is_remote) {
   if (error_text.empty()) {
-    EventLog().record_event("transfer",
-                            format_text("{} {}", get_pass_name(pass_), route.sending->get_sent_byte_count()));
+    const TransferProgress& progress = route.sending->get_progress();
+    EventLog().record_event("transfer", format_text("{} {}", get_pass_name(pass_), progress.sent_byte_count.load()));
+    EventLog().record_event("compressed_transfer", std::to_string(progress.compressed_byte_count));
     route.sending.reset();
     return finish_task();
   }

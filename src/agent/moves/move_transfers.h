@@ -31,7 +31,7 @@ class MoveTransfers {
    public:
     Sending(MoveTransfers& transfers, Shipment shipment);
 
-    std::uint64_t get_sent_byte_count() const { return progress_->sent_byte_count; }
+    const TransferProgress& get_progress() const { return *progress_; }
 
    private:
     void send_invitation();

@@ -101,6 +101,7 @@ void SenderLane::send_new_pages(PageHistory& history, const FileRange& chunk) {
 void SenderLane::send_data_piece(const FileRange& range, ByteView bytes) {
   storage::EncodedBlock block{.payload = bytes};
   data_byte_count_ += bytes.size();
+  options_.progress->sent_byte_count += bytes.size();
   if (storage::is_compression_worthwhile(data_byte_count_ * options_.thread_lane_count, Clock::now() - start_time_))
     block = storage::compress_block(bytes, compression_buffer_);
   send_piece(DataPiece{range, block.encoding}, range, block.payload);
@@ -109,7 +110,7 @@ void SenderLane::send_data_piece(const FileRange& range, ByteView bytes) {
 void SenderLane::send_piece(const TransferMessage& message, const FileRange& range, ByteView payload) {
   link_.send(kTransferReceiverIndex, encode(message), payload);
   unconfirmed_byte_count_ += range.byte_count;
-  options_.progress->sent_byte_count += payload.size();
+  options_.progress->compressed_byte_count += payload.size();
 }
 
 void SenderLane::run_step(const std::function<void()>& step) {

@@ -15,7 +15,8 @@ namespace libra {
 struct TransferProgress {
   std::atomic<std::uint64_t> event_count = 0;  // rises while the transfer advances
   std::atomic<bool> has_reply = false;
-  std::atomic<std::uint64_t> sent_byte_count = 0;
+  std::atomic<std::uint64_t> sent_byte_count = 0;  // before compression
+  std::atomic<std::uint64_t> compressed_byte_count = 0;
 };
 
 struct TransferSource {
