@@ -12,7 +12,7 @@ void merge_edges(std::vector<Element>& elements, EdgeGroup group, const GetEdge&
   std::map<CallKey, std::set<int>> peers_by_call;
   const auto try_merge = [&](const Element& element) {
     const WaitEdge* edge = get_edge(element);
-    if (edge == nullptr || edge->is_matched || edge->is_generalized || !edge->alternatives.empty() ||
+    if (edge == nullptr || edge->is_matched || edge->is_generalized || !edge->alternatives.is_empty() ||
         is_lock_wait(edge->window_wait))
       return false;
     peers_by_call[edge->get_call_key()].insert(edge->peer);
@@ -20,29 +20,13 @@ void merge_edges(std::vector<Element>& elements, EdgeGroup group, const GetEdge&
   };
   elements.erase(std::remove_if(elements.begin() + kMaxListedEdgeCount, elements.end(), try_merge), elements.end());
   for (const auto& [call, peers] : peers_by_call) {
-    WaitEdge edge{
-        .is_library = call.has_value(), .group = group, .peer = -1, .alternatives = create_rank_ranges(peers)};
+    WaitEdge edge{.is_library = call.has_value(), .group = group, .peer = -1, .alternatives = RankSet(peers)};
     if (call) std::tie(edge.context, edge.tag) = *call;
     elements.push_back({std::move(edge)});
   }
 }
 
 }  // namespace
-
-void append_rank(std::vector<RankRange>& ranges, int rank) {
-  if (!ranges.empty() && ranges.back().count == 1) ranges.back().stride = rank - ranges.back().first;
-  if (!ranges.empty() && rank == ranges.back().first + ranges.back().count * ranges.back().stride) {
-    ++ranges.back().count;
-  } else {
-    ranges.push_back({rank});
-  }
-}
-
-std::vector<RankRange> create_rank_ranges(const std::set<int>& ranks) {
-  std::vector<RankRange> ranges;
-  for (const int rank : ranks) append_rank(ranges, rank);
-  return ranges;
-}
 
 void compact_clause(WaitClause& clause) {
   merge_edges(clause, EdgeGroup::kAll, [](const WaitEdge& edge) { return &edge; });

@@ -30,11 +30,13 @@ std::string format_summary_without_edges(const std::vector<WaitReport>& reports)
 // `reports` is indexed by rank.
 std::string format_summary(const std::vector<WaitReport>& reports) {
   std::set<RankRange> awaited_ranges;
+  std::set<RankSet> visited_sets;
   for (const WaitReport& report : reports) {
     if (!is_stalled(report)) continue;
     for (const WaitEdge* edge : list_edges(report)) {
       if (edge->peer >= 0) awaited_ranges.insert({edge->peer});
-      awaited_ranges.insert(edge->alternatives.begin(), edge->alternatives.end());
+      if (!visited_sets.insert(edge->alternatives).second) continue;
+      awaited_ranges.insert(edge->alternatives.get_ranges().begin(), edge->alternatives.get_ranges().end());
     }
   }
   if (awaited_ranges.empty()) return format_summary_without_edges(reports);
@@ -52,7 +54,8 @@ std::string format_rank_line(const WaitReport& report, int node_number) {
   std::string line = format_text("{:>6} {:>5} {:>9.1f}  {}", report.rank, node_number, report.duration_ms / 1e3,
                                  call.empty() ? "outside MPI" : call);
   int edge_count = 0;
-  for (const WaitEdge* edge : edges) edge_count += edge->group == EdgeGroup::kNone ? 1 : edge->count_alternatives();
+  for (const WaitEdge* edge : edges)
+    edge_count += edge->group == EdgeGroup::kNone ? 1 : edge->alternatives.count_ranks();
   if (edge_count > 1) line += format_text(" (and {} more)", edge_count - 1);
   return line + "\n";
 }

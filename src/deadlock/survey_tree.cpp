@@ -40,7 +40,7 @@ void SurveyTree::handle_message(ByteView bytes) {
   if (message.kind == Message::Kind::kAlert) return raise_alert();
   if (message.kind != Message::Kind::kCommand) return add_fragment(message);
   run_survey(message.id, message.command,
-             [this, id = message.id](const std::vector<WaitReport>& reports) { send_reports(id, reports); });
+             [this, id = message.id](std::vector<WaitReport> reports) { send_reports(id, std::move(reports)); });
 }
 
 void SurveyTree::run_survey(SurveyId id, const SurveyCommand& command, ReportHandler handler) {
@@ -52,7 +52,10 @@ void SurveyTree::run_survey(SurveyId id, const SurveyCommand& command, ReportHan
   for (int index = 0; index < child_count; ++index) {
     host_.send_message((first_child + index + root) % node_count_, message);
   }
-  run_local_command(command, [this, id](std::vector<WaitReport> reports) { add_reports(id, std::move(reports)); });
+  run_local_command(command, [this, id](std::vector<WaitReport> reports) {
+    surveys_.at(id).batch.add_reports(std::move(reports));
+    finish_part(id);
+  });
 }
 
 void SurveyTree::run_local_command(const SurveyCommand& command, ReportHandler handler) {
@@ -74,23 +77,22 @@ void SurveyTree::run_local_command(const SurveyCommand& command, ReportHandler h
 }
 
 void SurveyTree::add_fragment(const Message& message) {
-  Bytes& bytes = surveys_.at(message.id).encoded_reports[message.source_node];
+  Survey& survey = surveys_.at(message.id);
+  Bytes& bytes = survey.encoded_reports[message.source_node];
   bytes.insert(bytes.end(), message.fragment.begin(), message.fragment.end());
   if (message.kind != Message::Kind::kLastReports) return;
-  auto reports = decode<std::vector<WaitReport>>(std::exchange(bytes, {}));
-  add_reports(message.id, std::move(reports));
+  survey.batch.add_encoded_reports(std::exchange(bytes, {}));
+  finish_part(message.id);
 }
 
-void SurveyTree::add_reports(SurveyId id, std::vector<WaitReport> reports) {
-  Survey& survey = surveys_.at(id);
-  std::move(reports.begin(), reports.end(), std::back_inserter(survey.reports));
-  if (--survey.missing_part_count > 0) return;
+void SurveyTree::finish_part(SurveyId id) {
+  if (--surveys_.at(id).missing_part_count > 0) return;
   Survey finished = std::move(surveys_.extract(id).mapped());
-  finished.handler(std::move(finished.reports));
+  finished.handler(finished.batch.take_reports());
 }
 
-void SurveyTree::send_reports(SurveyId id, const std::vector<WaitReport>& reports) {
-  const Bytes bytes = encode(reports);
+void SurveyTree::send_reports(SurveyId id, std::vector<WaitReport> reports) {
+  const Bytes bytes = encode_reports(std::move(reports));
   for (ByteView rest = bytes; !rest.empty();) {
     const ByteView fragment = rest.first(std::min(rest.size(), kMaxFragmentSize));
     rest = rest.subspan(fragment.size());

@@ -6,6 +6,7 @@
 #include <variant>
 
 #include "deadlock/rank_monitor.h"
+#include "deadlock/report_batch.h"
 
 namespace libra {
 
@@ -46,7 +47,7 @@ class SurveyTree {
 
   struct Survey {
     int missing_part_count;  // this node's ranks and each child
-    std::vector<WaitReport> reports;
+    ReportBatch batch;
     ReportHandler handler;
     std::map<int, Bytes> encoded_reports;  // by child: the fragments so far
   };
@@ -54,8 +55,8 @@ class SurveyTree {
   void run_survey(SurveyId id, const SurveyCommand& command, ReportHandler handler);
   void run_local_command(const SurveyCommand& command, ReportHandler handler);
   void add_fragment(const Message& message);
-  void add_reports(SurveyId id, std::vector<WaitReport> reports);
-  void send_reports(SurveyId id, const std::vector<WaitReport>& reports);
+  void finish_part(SurveyId id);
+  void send_reports(SurveyId id, std::vector<WaitReport> reports);
 
   DeadlockHost& host_;
   RankMonitor& monitor_;

@@ -130,7 +130,7 @@ class WaitGraph {
     if (edge.peer >= 0) graph_.add_input(node, get_source_node(edge.peer, edge));
     if (is_certain_ && edge.missing_byte_count > 0) {
       graph_.add_input(node, get_free_space_node(rank, edge.missing_byte_count));
-    } else if (edge.peer < 0 || (is_certain_ && !edge.alternatives.empty())) {
+    } else if (edge.peer < 0 || (is_certain_ && !edge.alternatives.is_empty())) {
       graph_.add_input(node, add_group(rank, edge));
     }
     return node;
@@ -173,7 +173,7 @@ class WaitGraph {
         {edge.alternatives, edge.context, edge.required_sequence, edge.required_execution_index});
     if (!is_new) return entry->second;
     std::vector<int> members;
-    visit_ranks(edge.alternatives, [&](int member) {
+    visit_ranks(edge.alternatives.get_ranges(), [&](int member) {
       if (is_known_not_started(member, edge)) members.push_back(member);
     });
     return entry->second = combine_nodes(members, true);
@@ -189,16 +189,32 @@ class WaitGraph {
   int add_group(int rank, const WaitEdge& edge) {
     const bool needs_all = edge.group == EdgeGroup::kAll || !is_certain_;
     const bool skips_own_rank = edge.group != EdgeGroup::kAll && !is_certain_;
+    return get_ranges_node(edge.alternatives.get_ranges(), edge, needs_all, skips_own_rank ? rank : -1);
+  }
+
+  // Halves `ranges`, so that the edges with one set share all nodes but those that contain their `skipped_rank`.
+  int get_ranges_node(std::span<const RankRange> ranges, const WaitEdge& edge, bool needs_all, int skipped_rank) {
+    if (ranges.empty()) return combine_nodes({}, needs_all);
+    if (ranges.size() == 1) return add_range(ranges[0], edge, needs_all, skipped_rank);
+    const auto combine_halves = [&] {
+      return combine_nodes({get_ranges_node(ranges.first(ranges.size() / 2), edge, needs_all, skipped_rank),
+                            get_ranges_node(ranges.subspan(ranges.size() / 2), edge, needs_all, skipped_rank)},
+                           needs_all);
+    };
+    if (skipped_rank >= ranges.front().first && skipped_rank <= ranges.back().get_last()) return combine_halves();
+    const auto [entry, is_new] =
+        ranges_nodes_.try_emplace({ranges.data(), ranges.size(), edge.get_call_key(), needs_all});
+    return is_new ? entry->second = combine_halves() : entry->second;
+  }
+
+  int add_range(RankRange range, const WaitEdge& edge, bool needs_all, int skipped_rank) {
     std::vector<int> inputs;
-    for (RankRange range : edge.alternatives) {
-      if (range.stride < 0) range = {range.first + (range.count - 1) * range.stride, -range.stride, range.count};
-      const int index = (rank - range.first) / range.stride;
-      if (skips_own_rank && index >= 0 && index < range.count && range.first + index * range.stride == rank) {
-        append_block_nodes({range.first, range.stride, index}, edge, needs_all, inputs);
-        range = {rank + range.stride, range.stride, range.count - index - 1};
-      }
-      append_block_nodes(range, edge, needs_all, inputs);
+    const int index = (skipped_rank - range.first) / range.stride;
+    if (index >= 0 && index < range.count && range.first + index * range.stride == skipped_rank) {
+      append_block_nodes({range.first, range.stride, index}, edge, needs_all, inputs);
+      range = {skipped_rank + range.stride, range.stride, range.count - index - 1};
     }
+    append_block_nodes(range, edge, needs_all, inputs);
     return combine_nodes(inputs, needs_all);
   }
 
@@ -228,7 +244,7 @@ class WaitGraph {
                                    [this](int holder) { return !graph_.is_released(holder); });
     }
     if (edge.peer >= 0) return edge.peer;
-    for (const RankRange& range : edge.alternatives) {
+    for (const RankRange& range : edge.alternatives.get_ranges()) {
       for (int index = 0, member = range.first; index < range.count; ++index, member += range.stride) {
         if (edge.required_sequence && !is_known_not_started(member, edge)) continue;
         if (member != rank && !graph_.is_released(member)) return member;
@@ -245,9 +261,8 @@ class WaitGraph {
   std::set<int> ranks_with_ready_task_;  // An empty clause names no call, so it releases all.
   std::map<std::pair<int, CallKey>, int> call_nodes_;
   std::map<std::tuple<RankRange, CallKey, bool>, int> block_nodes_;
-  std::map<
-      std::tuple<std::vector<RankRange>, std::uint64_t, std::optional<std::uint64_t>, std::optional<std::uint64_t>>,
-      int>
+  std::map<std::tuple<const RankRange*, std::size_t, CallKey, bool>, int> ranges_nodes_;
+  std::map<std::tuple<RankSet, std::uint64_t, std::optional<std::uint64_t>, std::optional<std::uint64_t>>, int>
       member_nodes_;
   std::map<std::pair<int, std::int64_t>, int> free_space_nodes_;
   std::map<LockRequest, std::vector<int>> conflicting_holders_;

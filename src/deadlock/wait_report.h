@@ -2,7 +2,6 @@
 #pragma once
 
 #include <algorithm>
-#include <compare>
 #include <map>
 #include <optional>
 #include <string>
@@ -10,28 +9,12 @@
 
 #include "base/codec.h"
 #include "base/window_wait.h"
+#include "deadlock/rank_set.h"
 
 namespace libra {
 
 // Longer than any pause or cut that is not a failure.
 inline constexpr std::int64_t kSuspicionDurationMs = 15'000;
-
-// The ranks first + i * stride for i in [0, count).
-struct RankRange {
-  int first = 0;
-  int stride = 1;
-  int count = 1;
-
-  auto operator<=>(const RankRange& other) const = default;  // NOLINT(modernize-use-nullptr)
-  LIBRA_FIELDS(first, stride, count)
-};
-
-template <typename Ranges, typename Visitor>
-void visit_ranks(const Ranges& ranges, const Visitor& visitor) {
-  for (const RankRange& range : ranges) {
-    for (int index = 0; index < range.count; ++index) visitor(range.first + index * range.stride);
-  }
-}
 
 // An edge that stands for the operations with several ranks needs any one of them, or all.
 enum class EdgeGroup : std::uint8_t { kNone, kAny, kAll };
@@ -61,7 +44,7 @@ struct WaitEdge {
   std::string communicator_name;
   // The peers of a group, or else other ranks of which any one can complete it: the candidates of a wildcard, or those
   // that can free the send buffer.
-  std::vector<RankRange> alternatives;
+  RankSet alternatives;
   std::string other_call;  // set if the edge belongs to another thread than the report's call
   // If set, the edge is no transfer: `alternatives` must all start the collective call with this number on `context`.
   std::optional<std::uint64_t> required_sequence;
@@ -76,11 +59,6 @@ struct WaitEdge {
 
   bool is_wildcard() const { return peer < 0 && group == EdgeGroup::kNone; }
   CallKey get_call_key() const { return is_library ? CallKey({context, tag}) : std::nullopt; }
-  int count_alternatives() const {
-    int count = 0;
-    for (const RankRange& range : alternatives) count += range.count;
-    return count;
-  }
 
   LIBRA_FIELDS(is_send, is_library, is_matched, group, peer, tag, context, byte_count, communicator_name, alternatives,
                other_call, required_sequence, is_generalized, missing_byte_count, required_execution_index, window_wait)

@@ -84,7 +84,7 @@ std::string describe_wait(const WaitReport& report, const WaitEdge& edge) {
     return format_text("{}: a collective that the next rank has not started, on {}", call, edge.communicator_name);
   }
   if (edge.group != EdgeGroup::kNone) {
-    return format_text("{}: operations with {} ranks beyond the first {}", call, edge.count_alternatives(),
+    return format_text("{}: operations with {} ranks beyond the first {}", call, edge.alternatives.count_ranks(),
                        kMaxListedEdgeCount);
   }
   if (edge.window_wait != WindowWait::kNone)

@@ -22,23 +22,24 @@ auto create_edge_key(const PendingOperation& operation) {
                     operation.buffering, operation.is_generalized, operation.window_wait);
 }
 
-std::vector<RankRange> list_peer_ranges(const Engine& engine, ContextId context) {
+RankSet create_peer_set(const Engine& engine, ContextId context) {
+  const int rank_count = engine.get_placement().get_rank_count();
   const Communicator* communicator = find_communicator(engine, context);
-  if (communicator == nullptr) return {{0, 1, engine.get_placement().get_rank_count()}};
+  if (communicator == nullptr || communicator->get_peer_group().get_size() == rank_count) {
+    return RankSet({RankRange{0, 1, rank_count}});
+  }
   std::vector<RankRange> ranges;
   for (const RangeMap::Run& run : communicator->get_peer_group().get_ranges()) {
-    ranges.push_back({run.first_value, run.count > 1 ? run.value_stride : 1, run.count});
+    ranges.push_back({run.first_value, run.value_stride, run.count});
   }
-  return ranges;
+  return RankSet(std::move(ranges));
 }
 
 // Leaves out repeated edges and repeated clauses, so its memory does not grow with the number of requests.
 class ClauseBuilder {
  public:
   ClauseBuilder(const Engine& engine, WaitReport& report)
-      : engine_(engine),
-        report_(report),
-        staged_destinations_(create_rank_ranges(engine.get_inspector().list_staged_destinations())) {}
+      : engine_(engine), report_(report), staged_destinations_(engine.get_inspector().list_staged_destinations()) {}
 
   // Not for a task, which can continue before all members have started. A later call implies the earlier ones.
   void add_required_members(const Operations& operations) {
@@ -73,7 +74,9 @@ class ClauseBuilder {
       clause.reserve(operations_.size());
       for (const PendingOperation& operation : operations_) clause.push_back(create_edge(operation));
       compact_clause(clause);
-      if (!is_merged_source_.empty()) clause.push_back(create_merged_edge());
+      if (!is_merged_source_.empty()) {
+        clause.push_back({.group = EdgeGroup::kAll, .peer = -1, .alternatives = RankSet(is_merged_source_)});
+      }
       std::map<std::pair<ContextId, std::uint64_t>, std::set<int>> ranks_by_call;
       for (const auto& [key, sequence] : required_sequences_) ranks_by_call[{key.first, sequence}].insert(key.second);
       for (const auto& [call, ranks] : ranks_by_call)
@@ -109,14 +112,6 @@ class ClauseBuilder {
     return true;
   }
 
-  WaitEdge create_merged_edge() const {
-    WaitEdge edge{.group = EdgeGroup::kAll, .peer = -1};
-    for (int rank = 0; rank < std::ssize(is_merged_source_); ++rank) {
-      if (is_merged_source_[rank]) append_rank(edge.alternatives, rank);
-    }
-    return edge;
-  }
-
   void append_member_edge(ContextId context, std::uint64_t sequence, std::optional<std::uint64_t> execution_index,
                           const std::set<int>& world_ranks, WaitClause& clause) const {
     if (world_ranks.empty() || find_communicator(engine_, context) == nullptr) return;
@@ -125,7 +120,7 @@ class ClauseBuilder {
                       .peer = -1,
                       .context = context,
                       .communicator_name = describe_context(engine_, context),
-                      .alternatives = needs_all ? list_peer_ranges(engine_, context) : create_rank_ranges(world_ranks),
+                      .alternatives = needs_all ? create_peer_set(engine_, context) : RankSet(world_ranks),
                       .required_sequence = sequence,
                       .required_execution_index = execution_index});
   }
@@ -142,7 +137,7 @@ class ClauseBuilder {
                   .byte_count = operation.byte_count,
                   .communicator_name = describe_context(engine_, envelope.context),
                   .window_wait = operation.window_wait};
-    if (envelope.peer == kAnySource) edge.alternatives = list_peer_ranges(engine_, envelope.context);
+    if (envelope.peer == kAnySource) edge.alternatives = create_peer_set(engine_, envelope.context);
     if (operation.buffering == Buffering::kWaitingForSpace) edge.alternatives = staged_destinations_;
     if (operation.buffering != Buffering::kNotAllowed && !operation.is_matched) {
       report_.add_limit_text(envelope.peer, engine_.get_inspector().describe_buffering_limit(operation));
@@ -152,7 +147,7 @@ class ClauseBuilder {
 
   const Engine& engine_;
   WaitReport& report_;
-  const std::vector<RankRange> staged_destinations_;
+  const RankSet staged_destinations_;
   std::optional<std::int64_t> min_waiting_byte_count_;
   EdgeKeys keys_;  // this and the next four: of the open clause
   Operations operations_;
@@ -180,7 +175,7 @@ void set_missing_byte_counts(std::vector<WaitClause>& clauses, std::int64_t free
                              std::int64_t max_byte_count) {
   for (WaitClause& clause : clauses) {
     for (WaitEdge& edge : clause) {
-      if (!edge.is_send || edge.alternatives.empty()) continue;
+      if (!edge.is_send || edge.alternatives.is_empty()) continue;
       edge.missing_byte_count = std::min(edge.byte_count, max_byte_count) - free_byte_count;
     }
   }

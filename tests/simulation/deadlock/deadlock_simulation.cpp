@@ -141,7 +141,8 @@ class Simulation final : public DeadlockHost {
       return clauses;
     }
     const Instruction& instruction = state.program.front();
-    if (instruction.kind == Kind::kReceiveAny) return {{{.peer = -1, .alternatives = {{0, 1, int(ranks_.size())}}}}};
+    if (instruction.kind == Kind::kReceiveAny)
+      return {{{.peer = -1, .alternatives = RankSet({RankRange{0, 1, int(ranks_.size())}})}}};
     for (const int peer : instruction.peers) {
       if (instruction.kind == Kind::kWaitAny && !clauses.back().empty()) clauses.emplace_back();
       clauses.back().push_back({.peer = peer});

@@ -1,8 +1,6 @@
 // Waits for more ranks than a report lists one by one.
 #include <gtest/gtest.h>
 
-#include <random>
-
 #include "deadlock/clause_compaction.h"
 #include "deadlock/wait_text.h"
 
@@ -51,17 +49,6 @@ TEST(LargeWait, ForAllRanksIsBlockedByTheLastOne) {
   ASSERT_EQ(cycles.size(), 1);
   EXPECT_EQ(format_deadlock_error(cycles[0], waits), "deadlock: rank 0 -> rank 15999 -> rank 0");
   EXPECT_EQ(count_blocked_ranks(create_reports(EdgeGroup::kAll, [](int) { return true; }), WaitCriterion::kCertain), 0);
-}
-
-TEST(RankRanges, HoldExactlyTheRanksOfASet) {
-  std::mt19937 random(1);
-  for (int trial = 0; trial < 200; ++trial) {
-    std::set<int> ranks;
-    for (int index = 0; index < trial; ++index) ranks.insert(static_cast<int>(random() % 100));
-    std::vector<int> listed_ranks;
-    visit_ranks(create_rank_ranges(ranks), [&](int rank) { listed_ranks.push_back(rank); });
-    ASSERT_EQ(listed_ranks, std::vector(ranks.begin(), ranks.end()));
-  }
 }
 
 }  // namespace

@@ -161,7 +161,7 @@ TEST(LargeWait, CoversExactlyTheRanksOfItsRange) {
     visit_ranks(std::array{range}, [&](int rank) { members.insert(rank); });
     for (int blocked_rank = 1; blocked_rank < kRankCount; ++blocked_rank) {
       const std::vector<WaitReport> reports{
-          {.call_clauses = {{{.group = EdgeGroup::kAll, .peer = -1, .alternatives = {range}}}}},
+          {.call_clauses = {{{.group = EdgeGroup::kAll, .peer = -1, .alternatives = RankSet({range})}}}},
           {.rank = blocked_rank, .call_clauses = {{{.peer = 0}}}}};
       EXPECT_EQ(find_blocked_waits(reports, kRankCount, {}, WaitCriterion::kCertain).contains(0),
                 members.contains(blocked_rank));
