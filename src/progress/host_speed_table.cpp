@@ -8,7 +8,7 @@ namespace {
 constexpr double kRecentMemoryS = 30;
 constexpr double kUsualMemoryS = 300;
 constexpr double kUsualShare = 0.6;
-constexpr double kMaxSlowSpeed = 0.85;
+constexpr double kMaxSlowSpeed = 0.8;
 
 }  // namespace
 

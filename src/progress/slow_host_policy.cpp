@@ -18,6 +18,7 @@ constexpr Duration kRoundTimeout = 3 * kSpeedMeasurementDuration;
 // Between rounds that find no slow host, as in a program with an imbalance of its own.
 constexpr Duration kMaxRoundDelay = 20s;
 constexpr double kInitialPauseS = 5;
+constexpr double kMinTypicalSourceSpeed = 0.5;
 constexpr Duration kMinRefusalDelay = 30s;
 constexpr Duration kMaxMoveDelay = 1h;
 // For the first loads and measurements after a move.
@@ -49,12 +50,15 @@ void SlowHostPolicy::record_speed(HostId host, const HostSpeed& speed) {
   if (round_ && round_->pending_hosts.erase(host) > 0 && speed.speed > 0) round_->speeds[host] = speed;
 }
 
+// A very slow host also sends slowly, which says little about the next move.
 void SlowHostPolicy::record_pause(double pause_s) {
+  pause_s *= std::min(std::exchange(slowest_source_speed_, 1) / kMinTypicalSourceSpeed, 1.0);
   pause_s_ = std::midpoint(pause_s_.value_or(pause_s), pause_s);
   refusal_delay_ = {};
 }
 
 void SlowHostPolicy::record_refusal(TimePoint now) {
+  slowest_source_speed_ = 1;
   refusal_delay_ = std::clamp(2 * refusal_delay_, kMinRefusalDelay, kMaxMoveDelay);
   next_move_time_ = now + refusal_delay_;
 }
@@ -151,6 +155,7 @@ std::vector<PlannedMove> SlowHostPolicy::plan_moves(const RecentLoads& loads, st
         *std::ranges::find(nodes, index, [](const MeasuredNode& node) { return node.load.node_index; }));
     const Duration delay =
         futile_move != nullptr ? std::clamp(4 * futile_move->delay, kMinFutileMoveDelay, kMaxMoveDelay) : 0s;
+    slowest_source_speed_ = std::min(slowest_source_speed_, move.source.relative_speed);
     past_moves_[index] = {move.spare, now, delay};
   }
   return moves;

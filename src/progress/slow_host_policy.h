@@ -67,6 +67,7 @@ class SlowHostPolicy {
   Duration round_delay_{};
   bool needs_spare_speeds_ = false;
   std::optional<double> pause_s_;
+  double slowest_source_speed_ = 1;  // in the pending move
   TimePoint next_move_time_;
   Duration refusal_delay_{};
 };

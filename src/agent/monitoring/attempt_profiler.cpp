@@ -36,7 +36,7 @@ AttemptProfile AttemptProfiler::create_profile(const HostSegments& segments, con
   profile.saves = saves_.create_profile();
   profile.move_pause = move_pause_;
   profile.slow_hosts = slow_hosts_;
-  profile.set_links(measure_links(roster, node_index));
+  profile.set_links(measure_links(roster, node_index, profile.job_elapsed_s));
   return profile;
 }
 

@@ -12,6 +12,8 @@ namespace {
 
 // Fewer segments say little about the loss.
 constexpr double kMinSegmentCount = 200;
+// A connection with less traffic delays no message of the program, and each of its packets may have to wake a route.
+constexpr double kMinSegmentsPerSecond = 1;
 
 struct PeerCounters {
   std::uint32_t round_trip_us = UINT32_MAX;
@@ -41,7 +43,7 @@ std::map<Address, PeerCounters> read_peer_counters() {
 
 }  // namespace
 
-std::vector<LinkProfile> measure_links(const Roster& roster, int node_index) {
+std::vector<LinkProfile> measure_links(const Roster& roster, int node_index, double elapsed_s) {
   std::map<Address, PeerCounters> peers = read_peer_counters();
   const Member& self = roster.nodes[node_index];
   std::vector<LinkProfile> links;
@@ -50,6 +52,7 @@ std::vector<LinkProfile> measure_links(const Roster& roster, int node_index) {
     const auto entry = peers.extract({resolve_address(member.address).host});
     if (!entry || entry.mapped().round_trip_us == UINT32_MAX) continue;
     const PeerCounters& peer = entry.mapped();
+    if (peer.segment_count < kMinSegmentsPerSecond * elapsed_s) continue;
     links.push_back({self.host_name, member.host_name, peer.round_trip_us / 1e6,
                      peer.retransmission_count / std::max(peer.segment_count, kMinSegmentCount)});
   }

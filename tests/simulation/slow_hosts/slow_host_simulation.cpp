@@ -174,6 +174,12 @@ TEST(SlowHosts, ASpareThatIsSlowOnlyUnderItsNodeIsLeftAtOnce) {
   EXPECT_EQ(cluster.hosts[3], 33);
 }
 
+TEST(SlowHosts, TheLongPauseOfAVerySlowHostDoesNotDelayTheNextMove) {
+  const auto get_speed = [](int host, double time_s) { return host == 3 ? 0.1 : host == 4 && time_s > 200 ? 0.5 : 1; };
+  EXPECT_THAT(run_cluster({.get_speed = get_speed, .pause_s = 40}, 500).move_request_times_s,
+              ElementsAre(Lt(60), AllOf(Gt(200), Lt(260))));
+}
+
 TEST(SlowHosts, ALongPauseDelaysFurtherMoves) {
   const auto get_speed = [](int host, double time_s) { return host == static_cast<int>(time_s / 90) % 32 ? 0.6 : 1; };
   EXPECT_EQ(run_cluster({.get_speed = get_speed, .pause_s = 80}, 2000).move_request_times_s.size(), 1);
