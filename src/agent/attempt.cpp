@@ -335,6 +335,11 @@ void Attempt::handle_storage_prepared(const AttemptPreparation& preparation) {
     agent_.membership.broadcast_notice(encode(Notice(HostNotice{get_host_name(), read_host_fingerprint()})));
   journal_.roll_back_files(preparation.checkpoint ? checkpoint_.describe() : "the job's start", roster_.epoch <= 1,
                            std::bind_front(&Attempt::handle_rollback, this));
+  if (!preparation.image) return;
+  // No restorer completes before the rollback, which begins only when the lease of every node has started.
+  images_->find_restoration()->withhold_files();
+  agent_.processes.journal_descriptor = journal_.get_state_descriptor();
+  ranks_.start_restorers();
 }
 
 void Attempt::continue_moved_nodes() {
@@ -427,6 +432,7 @@ void Attempt::handle_output_recovery(const OutputRecoveryResult& result) {
   std::ranges::for_each(result.messages, agent_.print_diagnostic);
   if (!result.error.empty() && roster_.move) return abandon_move(result.error);
   if (!result.error.empty()) return agent_.membership.report_cause({StopKind::kInterrupt, 1, result.error});
+  if (!roster_.move && images_->find_restoration() != nullptr) return images_->find_restoration()->provide_files();
   agent_.processes.journal_descriptor = journal_.get_state_descriptor();
   end_pause_phase(PausePhase::kStorage);
   if (roster_.move) agent_.moves.get_transfers().release_memory(roster_.move->id);

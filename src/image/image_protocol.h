@@ -5,14 +5,17 @@
 //   kFreeze                        kFrozen or kRefused    no thread runs after kFrozen
 //   kCapture, with a file          kCaptured or kRefused  the file has the image
 //   kThaw                          no answer
+//   kProceed                       no answer; follows a kRestore with should_wait
 //
 //   kHold                          kFrozen or kRefused    as kFreeze, for a rank that stays where it is in a move
 //   kAdopt                         no answer              it now belongs to the next attempt
 //   kThaw                          no answer              if the socket closes instead, the rank's processes end
+//   kProceed                       no answer; follows a kRestore with should_wait
 //
 //   agent                          restorer
 //   kRestore, with a file          kRestored or kRefused  the process is then frozen, or exits
 //   kThaw                          no answer
+//   kProceed                       no answer; follows a kRestore with should_wait
 //
 // The agent need not wait for an answer before it sends the next request, and may send kThaw at any time. A rank that
 // refuses runs on at once, and ignores the other requests of that round.
@@ -43,6 +46,7 @@ enum class ImageMessageKind : std::uint32_t {
   kRefused,
   kHold,
   kAdopt,
+  kProceed,
 };
 
 // It has a fixed size, since a frozen process cannot allocate.
@@ -52,6 +56,8 @@ struct ImageMessage {
   ImageMessageKind kind = ImageMessageKind::kReady;
   // kRefused: no later round can succeed. Otherwise the cause, such as a child process, may end.
   bool is_permanent = false;
+  // kRestore: the job's files are not yet rolled back, so the restorer opens none of them before kProceed.
+  bool should_wait = false;
   // The agent numbers its rounds from 1, and each answer repeats the number of its request.
   std::uint64_t round = 0;
   // kCapture, kRestore: the start of the image in the file.

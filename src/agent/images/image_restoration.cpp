@@ -15,12 +15,20 @@ ImageRestoration::ImageRestoration(const ImageContext& context, ImageChannels& c
   context_.segments.set_ranks_frozen(true);
 }
 
+void ImageRestoration::provide_files() {
+  if (!std::exchange(are_files_withheld_, false) || started_count_ == 0) return;
+  start_timer();
+  channels_.send_to_all_ranks(ImageMessageKind::kProceed);
+}
+
+void ImageRestoration::start_timer() {
+  std::uint64_t byte_count = 0;
+  for (const ProcessImageFile& process : image_.processes) byte_count += process.byte_count;
+  timer_.start_after(compute_image_copy_timeout(byte_count));
+}
+
 void ImageRestoration::prepare_rank_start(RankStart& start) {
-  if (start.local_index == 0) {
-    std::uint64_t byte_count = 0;
-    for (const ProcessImageFile& process : image_.processes) byte_count += process.byte_count;
-    timer_.start_after(compute_image_copy_timeout(byte_count));
-  }
+  if (started_count_++ == 0 && !are_files_withheld_) start_timer();
   start.is_restore = true;
   start.input_position = image_.states.front().input;
   for (const NodeState& state : image_.states) {
@@ -28,7 +36,7 @@ void ImageRestoration::prepare_rank_start(RankStart& start) {
   }
   const ProcessImageFile process = std::move(image_.processes[start.local_index]);
   ImageMessage request{
-      .kind = ImageMessageKind::kRestore, .file_offset = process.offset, .byte_count = process.byte_count};
+      .kind = ImageMessageKind::kRestore, .should_wait = are_files_withheld_, .file_offset = process.offset, .byte_count = process.byte_count};
   (process.program_file_directory.empty() ? image_.program_file_directory : process.program_file_directory)
       .copy(request.text.data(), request.text.size() - 1);
   channels_.send_request(start.local_index, request, process.file.get());

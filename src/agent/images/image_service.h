@@ -33,6 +33,8 @@ class ImageService final : private FreezeHost {
   // `has_checkpoint` means one that the program has saved.
   bool prepare_fresh_start(bool has_checkpoint);
   void prepare_restore(LoadedImage image, bool has_checkpoint = false);
+  // From prepare_restore() until the ranks run; otherwise null.
+  ImageRestoration* find_restoration() { return restoration_ ? &*restoration_ : nullptr; }
   void prepare_rank_start(RankStart& start);
   void handle_rank_exit(int local_index);
   // Call it for each confirmed save of either kind.

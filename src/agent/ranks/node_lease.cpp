@@ -14,8 +14,8 @@ constexpr double kLongestTimeS = 1e9;
 
 }  // namespace
 
-NodeLease::NodeLease(EventLoop& loop, RankProcesses& processes, std::function<void()> on_valid)
-    : processes_(processes), on_valid_(std::move(on_valid)), timer_(loop, [this] { apply_lease(); }) {}
+NodeLease::NodeLease(EventLoop& loop, RankProcesses& processes, std::function<void()> on_changed)
+    : processes_(processes), on_changed_(std::move(on_changed)), timer_(loop, [this] { apply_lease(); }) {}
 
 void NodeLease::renew(const Lease& lease) {
   lease_ = lease;
@@ -78,7 +78,10 @@ void NodeLease::update_watchdog() {
 
 void NodeLease::apply_lease() {
   const double now_s = read_lease_clock_s();
-  if (now_s < lease_.start_time_s) return timer_.start_after(convert_to_duration(lease_.start_time_s - now_s));
+  if (now_s < lease_.start_time_s) {
+    timer_.start_after(convert_to_duration(lease_.start_time_s - now_s));
+    return on_changed_();
+  }
   if (now_s >= lease_.expiry_time_s) {
     should_continue_ = !mappings_.empty();
     return should_continue_ ? processes_.signal_all_processes(SIGSTOP) : void();
@@ -87,7 +90,7 @@ void NodeLease::apply_lease() {
   if (!is_suspended_ && (std::exchange(should_continue_, false) || has_blocked_rank())) {
     processes_.signal_all_processes(SIGCONT);
   }
-  on_valid_();
+  on_changed_();
 }
 
 bool NodeLease::has_blocked_rank() const {

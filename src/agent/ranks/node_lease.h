@@ -19,8 +19,8 @@ class NodeLease {
     bool are_processes_stopped = false;
   };
 
-  // `on_valid` runs whenever the lease starts or is renewed.
-  NodeLease(EventLoop& loop, RankProcesses& processes, std::function<void()> on_valid);
+  // `on_changed` runs whenever the lease starts or is renewed, also before its start.
+  NodeLease(EventLoop& loop, RankProcesses& processes, std::function<void()> on_changed);
   ~NodeLease() { remove_all_ranks(); }
 
   void renew(const Lease& lease);
@@ -48,7 +48,7 @@ class NodeLease {
   bool has_blocked_rank() const;
 
   RankProcesses& processes_;
-  std::function<void()> on_valid_;
+  std::function<void()> on_changed_;
   Lease lease_;
   std::map<int, LeaseMapping> mappings_;  // by local index
   bool should_continue_ = false;

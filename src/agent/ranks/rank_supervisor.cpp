@@ -60,6 +60,11 @@ void RankSupervisor::start_ranks() {
   start_timer_.start_after({});
 }
 
+void RankSupervisor::start_restorers() {
+  may_precede_lease_ = true;
+  start_ranks();
+}
+
 void RankSupervisor::end_lease() { kill_timer_.start_no_later_than(Clock::now() + lease_.get_remaining_time()); }
 
 void RankSupervisor::continue_start() {
@@ -67,7 +72,8 @@ void RankSupervisor::continue_start() {
 }
 
 void RankSupervisor::start_next_rank() {
-  if (!lease_.is_valid() || is_suspended_) {
+  const bool has_lease = may_precede_lease_ ? lease_.get_remaining_time() > Duration::zero() : lease_.is_valid();
+  if (!has_lease || is_suspended_) {
     start_state_ = StartState::kWaitingForLease;
     return check_for_end();
   }

@@ -47,6 +47,8 @@ class RankSupervisor {
 
   // The ranks start once the node has a valid lease too, and the job is not suspended.
   void start_ranks();
+  // The same for processes that run no program code by themselves, so the lease need not have started.
+  void start_restorers();
   void renew_lease(const Lease& lease) { lease_.renew(lease); }
   // Ends the ranks when the current lease expires.
   void end_lease();
@@ -117,6 +119,7 @@ class RankSupervisor {
   std::set<int> terminated_ranks_;  // those that sent a TerminationNotice
   AttemptResult result_;
   StartState start_state_ = StartState::kNotRequested;
+  bool may_precede_lease_ = false;
   bool is_stopping_ = false;
   bool is_suspended_ = false;
   std::set<int> sent_signals_;

@@ -43,7 +43,6 @@ class Restorer {
       if (const auto mismatch = find_host_mismatch(image.get_header().host, read_host_fingerprint()))
         throw Error(ErrorClass::kOther, *mismatch);
       tree_ = image.read_tree();
-      create_shared_files(file_, tree_, inherited_files_);
       if (tree_.member_count > 1) create_members();
       restore_member();
     } catch (const std::exception& error) {
@@ -56,8 +55,19 @@ class Restorer {
   }
 
  private:
+  void open_shared_files() {
+    if (request_.should_wait) {
+      const std::optional<ImageSocket::Delivery> delivery =
+          open_socket(inherited_files_, kImageSocketName).wait_for_message();
+      if (!delivery || delivery->message.kind != ImageMessageKind::kProceed)
+        throw Error(ErrorClass::kOther, "the attempt has ended");
+    }
+    create_shared_files(file_, tree_, inherited_files_);
+  }
+
   // Only the rank may keep its end open, so that the others notice its exit.
   void create_members() {
+    open_shared_files();
     const auto [rank_end, member_end] = ImageSocket::create_pair();
     member_index_ = fork_tree(tree_, member_end);
     const ImageSocket& own_end = member_index_ == tree_.rank_index ? rank_end : member_end;
@@ -69,9 +79,11 @@ class Restorer {
   void restore_member() {
     ImageFile image(file_, tree_.members[member_index_].image);
     const ImageHeader& header = image.get_header();
-    const char* directory = image.get_text(header.working_directory);
-    check_system_call(::chdir(directory), format_text("enter the working directory {}", directory));
-    const StagedMemory memory = stage_memory(image, inherited_files_, std::string(request_.get_text()));
+    const StagedMemory memory = stage_memory(image, inherited_files_, std::string(request_.get_text()), [&] {
+      if (tree_.member_count == 1) open_shared_files();
+      const char* directory = image.get_text(header.working_directory);
+      check_system_call(::chdir(directory), format_text("enter the working directory {}", directory));
+    });
     const auto watches = image.read_table<EpollWatchRecord>(header.epoll_watches);
     restore_descriptors(image, member_index_, inherited_files_);
     file_.reset();

@@ -66,7 +66,7 @@ void map_at(std::uintptr_t address, std::size_t byte_count, int protection, int 
 
 class MappingBuilder {
  public:
-  MappingBuilder(const ImageFile& image, std::span<const InheritedFile> inherited_files, std::string copy_directory)
+  MappingBuilder(const ImageFile& image, const std::vector<InheritedFile>& inherited_files, std::string copy_directory)
       : image_(image),
         inherited_files_(inherited_files),
         copy_directory_(std::move(copy_directory)),
@@ -74,22 +74,21 @@ class MappingBuilder {
         runs_(image.read_table<PageRun>(image.get_header().page_runs)),
         lock_search_(image.read_table<pid_t>(image.get_header().lock_owner_ids)) {}
 
-  // Call it in the order of addresses.
   void build_mapping(const MappingRecord& mapping, std::uintptr_t address) {
-    const auto has_run = [&] {
-      return run_index_ < runs_.size() && runs_[run_index_].address < get_range(mapping).end;
-    };
+    auto run = std::ranges::lower_bound(runs_, mapping.address, {}, &PageRun::address);
+    const auto has_run = [&] { return run != runs_.end() && run->address < get_range(mapping).end; };
     const int protection = has_run() ? PROT_READ | PROT_WRITE : mapping.protection;
     map_at(address, mapping.byte_count, protection, mapping.flags, open_source(mapping), mapping.file_offset);
     const MutableByteView bytes(reinterpret_cast<std::byte*>(address), mapping.byte_count);
     for (int advice = 0; advice < 64; ++advice) {
       if ((mapping.advice_bits >> advice & 1) != 0) ::madvise(bytes.data(), bytes.size(), advice);
     }
-    for (; has_run(); ++run_index_) read_run(runs_[run_index_], mapping, bytes);
+    for (; has_run(); ++run, ++read_run_count_) read_run(*run, mapping, bytes);
     if (protection == mapping.protection) return;
     check_system_call(::mprotect(bytes.data(), bytes.size(), mapping.protection), "protect a mapping of the image");
   }
 
+  bool has_read_all_runs() const { return read_run_count_ == runs_.size(); }
   std::vector<pid_t> list_lock_owners() const { return lock_search_.list_owners(); }
 
  private:
@@ -129,11 +128,11 @@ class MappingBuilder {
   }
 
   const ImageFile& image_;
-  std::span<const InheritedFile> inherited_files_;
+  const std::vector<InheritedFile>& inherited_files_;
   std::string copy_directory_;
   std::vector<MappedFileRecord> mapped_files_;
   std::vector<PageRun> runs_;
-  std::size_t run_index_ = 0;
+  std::size_t read_run_count_ = 0;
   FileDescriptor open_file_;
   FileDescriptor executable_copy_;
   std::uint32_t open_file_index_ = 0;
@@ -157,8 +156,8 @@ void plan_kernel_moves(const OwnMappings& own, std::span<const MappingRecord> ma
 
 }  // namespace
 
-StagedMemory stage_memory(const ImageFile& image, std::span<const InheritedFile> inherited_files,
-                          const std::string& copy_directory) {
+StagedMemory stage_memory(const ImageFile& image, const std::vector<InheritedFile>& inherited_files,
+                          const std::string& copy_directory, const std::function<void()>& prepare_files) {
   const ImageHeader& header = image.get_header();
   const auto mappings = image.read_table<MappingRecord>(header.mappings);
   const OwnMappings own = list_own_mappings();
@@ -182,9 +181,18 @@ StagedMemory stage_memory(const ImageFile& image, std::span<const InheritedFile>
   map_at(memory.work_range.begin, work_size, PROT_READ | PROT_WRITE, MAP_PRIVATE, -1, 0);
   plan_kernel_moves(own, mappings, area, memory);
   MappingBuilder builder(image, inherited_files, copy_directory);
+  const auto build_mappings = [&](bool is_anonymous) {
+    for (std::size_t index = 0; index < mappings.size(); ++index) {
+      if ((mappings[index].source == MappingSource::kZeros) == is_anonymous)
+        builder.build_mapping(mappings[index], area + offsets[index]);
+    }
+  };
+  build_mappings(true);
+  prepare_files();
+  build_mappings(false);
+  if (!builder.has_read_all_runs()) throw_malformed_image("page run");
   for (std::size_t index = 0; index < mappings.size(); ++index) {
     const std::uintptr_t address = area + offsets[index];
-    builder.build_mapping(mappings[index], address);
     memory.image_moves.push_back({{address, address + mappings[index].byte_count}, mappings[index].address});
   }
   memory.lock_owner_ids = builder.list_lock_owners();

@@ -2,6 +2,7 @@
 // area that neither uses, by ordinary code that can report errors, and address_space_switch.h then moves it.
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "image/inherited_files.h"
@@ -34,10 +35,11 @@ struct StagedMemory {
   std::vector<pid_t> lock_owner_ids;
 };
 
-// `copy_directory` is that of program_files.h. Throws Error if a mapped file is missing or has changed, or memory is
-// short.
-StagedMemory stage_memory(const ImageFile& image, std::span<const InheritedFile> inherited_files,
-                          const std::string& copy_directory);
+// `prepare_files` runs after the anonymous mappings are built, and before any other file than the image is used. It may
+// add to `inherited_files`. `copy_directory` is that of program_files.h. Throws Error if a mapped file is missing or
+// has changed, or memory is short.
+StagedMemory stage_memory(const ImageFile& image, const std::vector<InheritedFile>& inherited_files,
+                          const std::string& copy_directory, const std::function<void()>& prepare_files);
 
 // Throws Error if the agent has not passed the file.
 const InheritedFile& find_inherited_file(std::span<const InheritedFile> files, std::string_view name);
