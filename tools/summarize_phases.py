@@ -10,6 +10,8 @@ from collections import defaultdict
 from dataclasses import dataclass
 from pathlib import Path
 
+PHASES_BEFORE_PLAN = {"suspected", "verified_early", "fetched_early", "stopped", "ranks_ended", "all_ended", "assigned", "proposed"}
+
 
 @dataclass(frozen=True, order=True)
 class Event:
@@ -19,22 +21,24 @@ class Event:
 
 
 def read_attempts(paths: list[Path]) -> dict[int, list[Event]]:
-    """Returns the events by epoch. The stop of an attempt counts for the next one."""
+    """Returns the events by epoch. Those that lead to a plan count for its attempt."""
     attempts: dict[int, list[Event]] = defaultdict(list)
     for path in paths:
         epochs: dict[str, int] = defaultdict(int)
+        unplanned_events: dict[str, list[Event]] = defaultdict(list)
         for line in path.read_text().splitlines():
             time_text, pid, phase, *values = line.split()
             if phase == "planned":
                 epochs[pid] = int(values[0])
-            epoch = epochs[pid] + (1 if phase == "stopped" else 0)
-            attempts[epoch].append(Event(float(time_text), f"{path}:{pid}", phase))
+                attempts[epochs[pid]] += unplanned_events.pop(pid, [])
+            events = unplanned_events[pid] if phase in PHASES_BEFORE_PLAN else attempts[epochs[pid]]
+            events.append(Event(float(time_text), f"{path}:{pid}", phase))
     return attempts
 
 
 def print_attempt(epoch: int, events: list[Event], fault_times: list[float]) -> None:
-    first_time = min(events).unix_time_s
-    origin = max((time for time in fault_times if time <= first_time), default=first_time)
+    plan_time = min(event.unix_time_s for event in events if event.phase == "planned")
+    origin = max((time for time in fault_times if time <= plan_time), default=min(events).unix_time_s)
     phases: dict[str, dict[str, Event]] = defaultdict(dict)
     for event in sorted(events):
         phases[event.phase].setdefault(event.agent, event)

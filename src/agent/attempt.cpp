@@ -13,6 +13,8 @@
 namespace libra {
 namespace {
 
+// The restart undoes all that ranks with an image do after the loss of a node, and waits for the one that computes longest.
+constexpr Duration kImageGracePeriod = std::chrono::seconds(1);
 constexpr Duration kFinalImagePollInterval = std::chrono::seconds(1);
 
 LinkSetConfig create_link_config(const AgentContext& agent, const Roster& roster, int node_index,
@@ -302,6 +304,8 @@ void Attempt::stop_ranks(const StopCause& cause) {
   if (images_ && images_->are_ranks_expendable()) ranks_.discard_ranks();
   if (images_) images_->stop();
   ranks_.stop_ranks(cause);
+  if (cause.failure_kind == FailureKind::kLostNode && checkpoint_.image_nodes && agent_.job.max_restarts > 0)
+    ranks_.limit_grace_period(kImageGracePeriod);
   report_result_if_complete();
 }
 

@@ -6,6 +6,7 @@
 #include "membership/diagnosis.h"
 #include "membership/overlay.h"
 #include "membership/report.h"
+#include "base/phase_log.h"
 
 namespace libra::membership {
 namespace {
@@ -89,10 +90,11 @@ void Coordinator::send_polls() {
   leases_.prepare_offers();
   const bool can_restart = stop_state.cause && has_quorum();
   const bool is_complete = complete_nodes_.contains(runtime_.get_header().sender_index);
+  const std::vector<LossPrediction> predictions = create_planner().predict_loss();
   for (const int index : list_poll_order(view_.get_node_count(), view_.get_member_count())) {
     if (stop_state.exited_members.contains(index)) continue;
     runtime_.send(view_.get_member(index), Poll{statuses_->get_silence(index) < statuses_->get_reply_window(),
-                                                stop_state, leases_.create_offer(index), can_restart, is_complete});
+                                                stop_state, leases_.create_offer(index), can_restart, is_complete, predictions.empty() ? std::nullopt : std::optional(predictions[index])});
   }
 }
 
@@ -190,6 +192,7 @@ void Coordinator::decide_after_stop(const StopCause& cause) {
   restart_deadline_ = std::min(restart_deadline_.value_or(deadline), deadline);
   if (!has_ended && runtime_.get_time() < *restart_deadline_) return;
 
+  record_phase("all_ended");
   JobOutcome outcome = summarize_attempt(view_, cause, list_results());
   append_line(outcome.text, format_further_failures(cause));
   if (cause.kind != StopKind::kFailure || gossip_.get_stop_state().has_deadlock) {
@@ -326,6 +329,7 @@ void Coordinator::propose_plan(const RestartPlanner& planner, RestartPlan plan, 
 
 void Coordinator::start_ballot(const RestartPlanner& planner, RestartPlan plan, Electorate electorate,
                                const JobOutcome& outcome) {
+  record_phase("assigned");
   // As a mere requester, a spare would have no vote in the next restart.
   std::ranges::copy(planner.list_suspected_spares(), std::back_inserter(plan.spares));
   const std::optional<double> start_delay_s = fence_lost_nodes(planner, electorate);
@@ -337,6 +341,7 @@ void Coordinator::start_ballot(const RestartPlanner& planner, RestartPlan plan, 
   // Rank 0 has not started, and the input is still that of its first host.
   if (plan.input == InputSummary()) plan.input.source_incarnation = view_.roster.nodes.front().incarnation;
   plan.profile = outcome.profile;
+  record_phase("proposed");
   proposer_.start_ballot(std::move(electorate), std::move(plan));
 }
 

@@ -164,6 +164,7 @@ void Epoch::handle_poll(int sender_index, const Poll& poll) {
   if (poll.hears_recipient && poll.has_quorum) election_.record_quorum(sender_index);
   if (poll.hears_recipient && sender_index < index_) coordinator_.end_term();
   if (poll.hears_recipient && !coordinator_.is_active() && sender_index != index_) election_.record_poll(sender_index);
+  if (poll.prediction) runtime_.host.handle_loss_prediction(*poll.prediction);
   merge_stop_state(poll.stop_state);
   send_status(sender_index, leases_.answer_poll(sender_index, poll));
 }

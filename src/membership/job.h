@@ -165,6 +165,7 @@ enum class FailureKind : std::uint8_t {
   kCutLink,     // the nodes of the failed ranks test their links to others
   kNoProgress,  // the failed ranks make no MPI call, so they get no grace period
   kPlanned,     // nothing has failed, and the ranks end without an error; the restart changes the hosts
+  kLostNode,    // whole nodes have failed, through no fault of their ranks
 };
 
 // Why an attempt stops early.

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "membership/move_request.h"
+#include "membership/loss_prediction.h"
 
 namespace libra {
 
@@ -53,6 +54,8 @@ class MembershipHost {
   virtual void handle_checkpoint_acknowledged(std::uint64_t version) = 0;
   // The job has a new attempt, with or without this agent. It precedes start_attempt().
   virtual void handle_members(const Roster& /*roster*/, const std::vector<Member>& /*spares*/) {}
+  // About twice a second while nodes of the current epoch are silent and a restart from a checkpoint is likely.
+  virtual void handle_loss_prediction(const LossPrediction& /*prediction*/) {}
   // A notice from broadcast_notice(), once on every agent, the sender included, or one from send_notice().
   virtual void deliver_notice(ByteView notice) = 0;
   // Instead of end_job(), on a standby whose job is gone: continue with a new Membership, as a rerun would.

@@ -8,6 +8,7 @@
 #include "base/rank_set.h"
 #include "membership/lease_messages.h"
 #include "membership/view.h"
+#include "membership/loss_prediction.h"
 
 namespace libra::membership {
 
@@ -155,8 +156,9 @@ struct Poll {
   std::optional<LeaseOffer> offer;
   bool has_quorum = false;
   bool is_sender_complete = false;  // as in its AttemptResult, which would otherwise be lost with the coordinator
+  std::optional<LossPrediction> prediction;
 
-  LIBRA_FIELDS(hears_recipient, stop_state, offer, has_quorum, is_sender_complete)
+  LIBRA_FIELDS(hears_recipient, stop_state, offer, has_quorum, is_sender_complete, prediction)
 };
 
 // Answers a Poll, or asks a member to become coordinator.

@@ -102,7 +102,7 @@ StopCause describe_cause(const Cause& cause, const View& view, int member_index)
   const std::vector<int> node_indices = list_named_nodes(verdict, view, member_index);
   const Placement& placement = view.roster.placement;
   StopCause described;
-  if (verdict.kind == VerdictKind::kLinkCut) described.failure_kind = FailureKind::kCutLink;
+  described.failure_kind = verdict.kind == VerdictKind::kLinkCut ? FailureKind::kCutLink : FailureKind::kLostNode;
   for (const int node_index : node_indices) {
     for (int rank = placement.get_first_rank(node_index); rank < placement.get_first_rank(node_index + 1); ++rank) {
       described.failed_ranks.push_back(rank);

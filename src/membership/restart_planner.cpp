@@ -105,11 +105,9 @@ std::optional<MemberAssignment> RestartPlanner::assign_members(const StopCause& 
   // A replacement copies the node's shards, which takes longer than waiting for the remaining links.
   if (!lost_node_indices.empty() && statuses_.is_reconnecting()) return std::nullopt;
   const JobOptions& options = runtime_.options;
-  AssignmentRules rules{.may_vacate_faulty_hosts = may_use_survivors() && !cause.incomplete_nodes,
-                        .max_node_count = stop_state_.checkpoint.get_max_host_count(options.placement.get_node_count()),
-                        .is_last_retry = options.max_restarts > 1 && count_retries(history) == options.max_restarts,
-                        .does_node_zero_hold_input = options.can_hosts_rejoin && stop_state_.input.byte_count > 0,
-                        .has_image = stop_state_.checkpoint.image_nodes.has_value()};
+  AssignmentRules rules = create_rules();
+  rules.may_vacate_faulty_hosts &= !cause.incomplete_nodes;
+  rules.is_last_retry = options.max_restarts > 1 && count_retries(history) == options.max_restarts;
   // A drained host stays until ranks run again, since the job may need its files.
   const std::deque<Member> candidates = list_candidates(cause.incomplete_nodes.has_value());
   std::optional<MemberAssignment> assignment(std::in_place, options, view_, history, rules, lost_node_indices,
@@ -120,6 +118,48 @@ std::optional<MemberAssignment> RestartPlanner::assign_members(const StopCause& 
   }
   if (assignment->has_new_vacancy() && !list_suspected_spares().empty()) return std::nullopt;
   return assignment;
+}
+
+AssignmentRules RestartPlanner::create_rules() const {
+  const JobOptions& options = runtime_.options;
+  return {.may_vacate_faulty_hosts = may_use_survivors(),
+          .max_node_count = stop_state_.checkpoint.get_max_host_count(options.placement.get_node_count()),
+          .does_node_zero_hold_input = options.can_hosts_rejoin && stop_state_.input.byte_count > 0,
+          .has_image = stop_state_.checkpoint.image_nodes.has_value()};
+}
+
+// Those that do not answer the polls, and whose silence a member that does has reported.
+std::set<int> RestartPlanner::list_silent_nodes() const {
+  std::set<int> node_indices;
+  for (int index = 0; index < view_.get_member_count(); ++index) {
+    if (!statuses_.is_responsive(index)) continue;
+    for (const auto& [peer_index, silence_s] : statuses_.get_status(index).silences_s) {
+      if (view_.is_node(peer_index) && !statuses_.is_responsive(peer_index)) node_indices.insert(peer_index);
+    }
+  }
+  return node_indices;
+}
+
+std::vector<LossPrediction> RestartPlanner::predict_loss() const {
+  if (runtime_.options.max_restarts == 0 || stop_state_.checkpoint.version == 0) return {};
+  const std::set<int> node_indices = list_silent_nodes();
+  if (node_indices.empty() || std::ssize(node_indices) == view_.get_node_count() || !find_electorate().can_form_quorum()) return {};
+  std::vector<LossPrediction> predictions(view_.get_member_count(), {node_indices});
+  const MemberAssignment assignment(runtime_.options, view_, view_.history, create_rules(), {node_indices.begin(), node_indices.end()}, list_candidates());
+  if (assignment.has_new_vacancy() && !may_use_survivors()) return predictions;
+  RestartPlan plan = assignment.create_plan();
+  plan.hosts.placement = place_ranks(plan);
+  if (!plan.hosts.placement) return predictions;
+  const Roster roster = apply_host_change(view_.roster, plan.hosts, runtime_.options.placement);
+  std::map<std::uint64_t, int> next_indices;  // by incarnation
+  for (int index = 0; index < std::ssize(roster.nodes); ++index) next_indices[roster.nodes[index].incarnation] = index;
+  for (int index = 0; index < view_.get_member_count(); ++index) {
+    const auto entry = next_indices.find(view_.get_member(index).incarnation);
+    if (entry == next_indices.end()) continue;
+    predictions[index].first_rank = roster.placement.get_first_rank(entry->second);
+    predictions[index].end_rank = roster.placement.get_first_rank(entry->second + 1);
+  }
+  return predictions;
 }
 
 bool RestartPlanner::can_ranks_continue(const Move& move) const {

@@ -10,7 +10,7 @@ namespace libra::membership {
 
 class RestartPlanner {
  public:
-  // Only find_electorate() and is_success_final() are valid while `stop_state` has no cause.
+  // Only find_electorate(), is_success_final() and predict_loss() are valid while `stop_state` has no cause.
   RestartPlanner(const AgentRuntime& runtime, const View& view, const StatusTable& statuses,
                  const StopState& stop_state, const RequesterTable& requesters)
       : runtime_(runtime), view_(view), statuses_(statuses), stop_state_(stop_state), requesters_(requesters) {}
@@ -44,8 +44,12 @@ class RestartPlanner {
   bool may_former_host_return() const;
   // Places the ranks of the plan's vacant numbers. Returns nothing if the remaining hosts lack the memory.
   std::optional<Placement> place_ranks(const RestartPlan& plan) const;
+  // By member index. Empty unless some nodes are silent, and the others could restart from a checkpoint without them.
+  std::vector<LossPrediction> predict_loss() const;
 
  private:
+  std::set<int> list_silent_nodes() const;
+  AssignmentRules create_rules() const;
   const Requester* find_intact_successor(int index) const;
   bool has_exited(int index) const;
   bool may_address_have_moved(int index) const;

@@ -24,6 +24,7 @@ enum class Plane : std::uint8_t {
   kProgramFiles,  // The copies of the files that images map.
   kMoveRounds,    // The rounds of a move.
   kMoveTransfer,  // Between an old and a new host. The epoch of the channel is a random id.
+  kEarlyRecovery,  // Shards for the successor of a suspected node. Spares take part.
 };
 
 // Both ends of a connection have the same channel.

@@ -24,12 +24,21 @@ void CopyVerifier::start(const CommitRecord& checkpoint, std::vector<StoredCopy>
   environment_.scheduler.post_task([this] { read_next_blocks(); });
 }
 
+void CopyVerifier::cancel() {
+  open_copies_.clear();
+  next_index_ = copies_.size();
+}
+
+std::string CopyVerifier::get_path(const StoredCopy& copy) const { return join_path(copy.checkpoint_path, checkpoint_->get_file_name(copy.file)); }
+
 void CopyVerifier::open_next_copies() {
+  Disk& disk = environment_.disk;
   while (std::ssize(open_copies_) < thread_count_ && next_index_ < copies_.size()) {
     StoredCopy& copy = copies_[next_index_++];
+    if (verified_files_.has_file(disk, get_path(copy), checkpoint_->get_digest(copy.file), environment_.scheduler.get_time())) continue;
     copy.damage = capture_failure([&] {
-      BlockReader reader = open_stored_file(environment_.disk, copy.checkpoint_path, *checkpoint_, copy.file);
-      if (!environment_.options.trusts_stored_files) open_copies_.push_back({&copy, std::move(reader)});
+      BlockReader reader = open_stored_file(disk, copy.checkpoint_path, *checkpoint_, copy.file);
+      if (!environment_.options.trusts_stored_files) open_copies_.push_back({&copy, std::move(reader), disk.read_modification_time(get_path(copy))});
     });
   }
 }
@@ -43,6 +52,10 @@ void CopyVerifier::read_next_blocks() {
       for (int count = 0; count < kBlocksPerTask && !reader.is_at_end(); ++count) reader.read_block();
     });
   });
+  for (const auto& [copy, reader, modification_time] : open_copies_) {
+    if (copy->damage || !reader.is_at_end()) continue;
+    verified_files_.add_file(get_path(*copy), {checkpoint_->get_digest(copy->file), modification_time, environment_.scheduler.get_time()});
+  }
   std::erase_if(open_copies_, [](const OpenCopy& entry) { return entry.copy->damage || entry.reader.is_at_end(); });
   environment_.scheduler.post_task([this] { read_next_blocks(); });
 }

@@ -13,6 +13,7 @@
 #include "storage/records.h"
 #include "storage/redundancy_layout.h"
 #include "storage/start_mode.h"
+#include "storage/verified_files.h"
 
 namespace libra::storage {
 
@@ -132,6 +133,9 @@ struct Environment {
 struct AgentCache {
   std::optional<AttemptRecord> attempt;
   Version confirmed_version = 0;
+  VerifiedFiles verified_files;  // since the last recovery that has ended
+  // For the shards of early_recovery.h. No other process uses it, and its parent holds nothing else of value.
+  std::string early_directory;
 };
 
 }  // namespace libra::storage

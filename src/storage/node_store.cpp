@@ -221,6 +221,15 @@ void NodeStore::publish_files(Version version, const std::vector<std::string>& n
   move_temporary_files(names, get_version_path(version));
 }
 
+void NodeStore::adopt_files(Version version, const std::map<std::string, std::string>& paths) {
+  std::vector<std::string> names;
+  for (const auto& [name, path] : paths) {
+    disk_.rename_file(path, get_temporary_path(name));
+    names.push_back(name);
+  }
+  publish_files(version, names);
+}
+
 void NodeStore::link_files(Version source_version, Version version, const std::vector<FileLink>& links) {
   const std::string source_directory = get_version_path(source_version);
   const std::int64_t commit_time =

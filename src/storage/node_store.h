@@ -55,6 +55,8 @@ class NodeStore {
   std::unique_ptr<WritableFile> create_temporary_file(const std::string& name);
   // Moves the named temporary files, whose contents are durable, to the directory of the checkpoint.
   void publish_files(Version version, const std::vector<std::string>& names);
+  // The same for files outside the attempt's directory, which get the names that are their keys.
+  void adopt_files(Version version, const std::map<std::string, std::string>& paths);
   // Both checkpoints are of this attempt. Throws if a file has changed since the commit of `source_version`.
   void link_files(Version source_version, Version version, const std::vector<FileLink>& links);
   void write_commit_record(const CommitRecord& record);

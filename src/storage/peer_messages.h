@@ -101,8 +101,20 @@ struct ExpediteRequest {
   LIBRA_FIELDS(abandoned_save_index)
 };
 
+// A spare asks a node for its last commit record; see early_recovery.h.
+struct RecordRequest {
+  LIBRA_FIELDS()
+};
+
+// The payload is the next part of an optional CommitRecord.
+struct RecordPart {
+  bool is_last = false;
+
+  LIBRA_FIELDS(is_last)
+};
+
 using PeerHeader = std::variant<ReductionPart, FragmentPiece, PieceAcknowledgement, BatchEnd, BatchResult, ReadRequest,
-                                ReadReply, LinkRequest, LinkResult, LoadRequest, LoadReply, ExpediteRequest>;
+                                ReadReply, LinkRequest, LinkResult, LoadRequest, LoadReply, ExpediteRequest, RecordRequest, RecordPart>;
 
 inline void send_to_peer(Network& network, int node_index, const PeerHeader& header, ByteView payload = {}) {
   network.send_message(node_index, encode(header), payload);

@@ -3,6 +3,7 @@
 #include "base/phase_log.h"
 #include "base/rank_list.h"
 #include "storage/redundancy_state.h"
+#include "storage/early_recovery.h"
 
 namespace libra::storage {
 namespace {
@@ -250,7 +251,20 @@ void RecoveryProtocol::rebuild_shards(const CopyMap& copies) {
   copies_ = copies;
   std::vector<FileId> shards = checkpoint.list_shard_files(options_.get_first_rank(), options_.get_end_rank());
   std::erase_if(shards, [&](const FileId& shard) { return copies.is_in_place(shard); });
-  context_.fetcher.start(checkpoint, copies, shards, std::bind_front(&RecoveryProtocol::write_commit_record, this));
+  context_.fetcher.start(checkpoint, copies, adopt_early_shards(shards), std::bind_front(&RecoveryProtocol::write_commit_record, this));
+}
+
+// Returns the shards that are still missing.
+std::vector<FileId> RecoveryProtocol::adopt_early_shards(const std::vector<FileId>& shards) {
+  const CommitRecord& checkpoint = *plan_.checkpoint;
+  std::map<std::string, std::string> paths;
+  std::vector<FileId> missing_shards;
+  for (const FileId& shard : shards) {
+    const auto path = find_early_shard(context_.environment, context_.store.get_cache(), checkpoint, shard);
+    path ? void(paths.emplace(checkpoint.get_file_name(shard), *path)) : missing_shards.push_back(shard);
+  }
+  const bool has_failed = !paths.empty() && capture_failure([&] { context_.store.adopt_files(checkpoint.version, paths); });
+  return has_failed ? shards : missing_shards;
 }
 
 // The decision is evidence that the checkpoint counts, so every node has its commit record first.
@@ -327,6 +341,8 @@ void RecoveryProtocol::write_decision() {
 // The decision is reported as soon as it binds later attempts, and the ranks start during the deletions.
 void RecoveryProtocol::finish_recovery(const Outcome& failure) {
   record_phase("decided");
+  // Damage that the ranks meet from now on must be found by the next recovery.
+  remove_early_shards(context_.environment.disk, context_.store.get_cache());
   if (failure)
     return handle_rebuild_failure(*add_prefix(failure, "cannot repair --checkpoint-dir " + options_.directory));
   context_.server.clear();

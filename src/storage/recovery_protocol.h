@@ -67,6 +67,7 @@ class RecoveryProtocol {
   void fetch_archived_shards(const CommitRecord& checkpoint, std::vector<FileId> shards);
   void reduce_copies();
   void rebuild_shards(const CopyMap& copies);
+  std::vector<FileId> adopt_early_shards(const std::vector<FileId>& shards);
   void write_commit_record(Outcome rebuild_failure);
   void remove_next_seal();
   bool tolerate_archive_failure(const std::string& directory, const Failure& failure, bool is_allowed,

@@ -47,6 +47,7 @@ class CheckpointAttempt {
   std::vector<CapturedOutput> take_captured_output();
   // Every node calls it. The handler does not run if the save ends in a disk failure.
   void save_image(CapturedImage image, std::function<void(const storage::Outcome&)> handler);
+  const std::optional<storage::CommitRecord>& get_checkpoint() const { return node_.get_checkpoint(); }
   CheckpointFinisher& get_finisher() { return finisher_; }
   storage::TreeReducer& get_journal_reducer() { return node_.get_journal_reducer(); }
   storage::Outcome probe_disk() { return prober_.probe_disk(); }

@@ -16,6 +16,7 @@
 #include "storage/overflow_directory.h"
 #include "storage/posix_disk.h"
 #include "storage/space_reserve.h"
+#include "agent/checkpoints/early_recovery_service.h"
 
 namespace libra {
 namespace {
@@ -111,6 +112,34 @@ class CheckpointService::Implementation {
       // Only now, so that the reserve gets the pages of an interrupted save's files. The ranks would get those first.
       if (is_recovering_ && !options.is_move)
         reserve_memory(options.node.placement.get_local_rank_count(options.node.node_index));
+    });
+  }
+
+  void handle_members(const Roster& roster, const std::vector<Member>& spares, const Member& self, Listener& listener) {
+    std::vector<Member> members = roster.nodes;
+    members.insert(members.end(), spares.begin(), spares.end());
+    const auto index = static_cast<int>(std::ranges::find(members, self) - members.begin());
+    const bool is_node = index < std::ssize(roster.nodes);
+    LinkSetConfig links{&listener, {Plane::kEarlyRecovery, roster.job_id, roster.epoch}, index};
+    for (const Member& member : members) links.node_addresses.push_back(resolve_address(member.address));
+    const storage::NodeOptions options{.directory = directory_, .node_index = index, .placement = roster.placement, .redundancy = job_.checkpoint_redundancy, .node_number = is_node ? roster.node_numbers[index] : self.slot};
+    const std::string early_directory = format_text("{}/{}/early-shards/{:x}", directory_, storage::format_node_name(self.slot), self.incarnation);
+    storage_loop_.post([this, options, links, is_node, early_directory] {
+      early_recovery_.reset();
+      if (!is_node) drop_early_shards();
+      cache_.early_directory = early_directory;
+      if (links.node_index == std::ssize(links.node_addresses)) return;
+      early_recovery_.emplace(storage_loop_, disk_, options, links, cache_, [this, is_node] {
+        return is_node && attempt_ ? attempt_->get_checkpoint() : std::nullopt;
+      });
+    });
+  }
+
+  void handle_loss_prediction(const LossPrediction& prediction) {
+    storage_loop_.post([this, prediction] {
+      if (!early_recovery_) return;
+      may_have_early_shards_ = true;
+      early_recovery_->handle_suspicion({prediction.node_indices, prediction.first_rank, prediction.end_rank});
     });
   }
 
@@ -228,8 +257,14 @@ class CheckpointService::Implementation {
     } catch (const std::exception&) {
       control_loop_.post([exception = std::current_exception()] { std::rethrow_exception(exception); });
     }
+    early_recovery_.reset();
     attempt_.reset();
     archive_thread_.cancel_tasks();
+    drop_early_shards();
+  }
+
+  void drop_early_shards() {
+    if (std::exchange(may_have_early_shards_, false)) storage::remove_early_shards(disk_, cache_);
   }
 
   void reserve_memory(int local_rank_count) {
@@ -325,6 +360,8 @@ class CheckpointService::Implementation {
   storage::DirectoryProber directory_prober_;
   ArchiveThread archive_thread_;
   std::optional<CheckpointAttempt> attempt_;
+  std::optional<EarlyRecoveryService> early_recovery_;
+  bool may_have_early_shards_ = false;
 
   std::thread thread_;
 };
@@ -341,6 +378,12 @@ void CheckpointService::prepare_attempt(const Roster& roster, LinkSetConfig link
 void CheckpointService::prepare_for_checkpoint(const CheckpointSummary& checkpoint) {
   implementation_->prepare_for_checkpoint(checkpoint);
 }
+
+void CheckpointService::handle_members(const Roster& roster, const std::vector<Member>& spares, const Member& self, Listener& listener) {
+  implementation_->handle_members(roster, spares, self, listener);
+}
+
+void CheckpointService::handle_loss_prediction(const LossPrediction& prediction) { implementation_->handle_loss_prediction(prediction); }
 
 void CheckpointService::handle_rank_message(int local_index, ControlMessage message) {
   implementation_->post_to_attempt(

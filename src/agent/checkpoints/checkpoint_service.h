@@ -16,6 +16,7 @@
 #include "network/link_set.h"
 #include "storage/failure.h"
 #include "storage/pace.h"
+#include "membership/loss_prediction.h"
 
 namespace libra {
 
@@ -36,6 +37,11 @@ class CheckpointService {
   // Takes a checkpoint that any agent has confirmed. Until its first attempt, this agent then allocates the memory for
   // the state of a node in the background.
   void prepare_for_checkpoint(const CheckpointSummary& checkpoint);
+
+  // Call it for each epoch, before prepare_attempt(). `self` need not be a member.
+  void handle_members(const Roster& roster, const std::vector<Member>& spares, const Member& self, Listener& listener);
+  // See storage/early_recovery.h.
+  void handle_loss_prediction(const LossPrediction& prediction);
 
   // Takes a ControlService::kCheckpoint message from a rank of the current attempt.
   void handle_rank_message(int local_index, ControlMessage message);

@@ -7,6 +7,7 @@
 #include "process/job_signals.h"
 #include "process/process_tree.h"
 #include "runtime/output_flush.h"
+#include "base/phase_log.h"
 
 namespace libra {
 namespace {
@@ -193,6 +194,10 @@ void RankSupervisor::stop_ranks(const StopCause& cause) {
   }
   kill_timer_.start_no_later_than(Clock::now() + delay);
   check_for_end();
+}
+
+void RankSupervisor::limit_grace_period(Duration duration) {
+  if (was_stopped_before_finalize_) kill_timer_.start_no_later_than(Clock::now() + duration);
 }
 
 void RankSupervisor::discard_ranks() {
@@ -396,6 +401,7 @@ void RankSupervisor::end_attempt_once_inactive() {
   result_.is_complete = is_result_complete();
   for (const int local_index : std::exchange(running_ranks_, {})) heartbeat_monitor_.remove_rank(local_index);
   processes_.kill_remaining_processes();
+  record_phase("ranks_ended");
   handlers_.on_ended(std::move(result_));
 }
 

@@ -54,6 +54,8 @@ class RankSupervisor {
   void end_lease();
   // Valid before start_ranks() too.
   void stop_ranks(const StopCause& cause);
+  // After stop_ranks(). It does not apply once all ranks have finalized, since the job may then still succeed.
+  void limit_grace_period(Duration duration);
   // Ends the ranks before they can run any further, whatever the cause of the stop that follows.
   void discard_ranks();
   // Ends the attempt, but not the frozen ranks. Returns false unless all of them exist. The destructor, discard_ranks()
