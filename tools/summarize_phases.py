@@ -10,7 +10,16 @@ from collections import defaultdict
 from dataclasses import dataclass
 from pathlib import Path
 
-PHASES_BEFORE_PLAN = {"suspected", "verified_early", "fetched_early", "stopped", "ranks_ended", "all_ended", "assigned", "proposed"}
+PHASES_BEFORE_PLAN = {
+    "suspected",
+    "verified_early",
+    "fetched_early",
+    "stopped",
+    "ranks_ended",
+    "all_ended",
+    "assigned",
+    "proposed",
+}
 
 
 @dataclass(frozen=True, order=True)

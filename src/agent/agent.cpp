@@ -165,13 +165,15 @@ class Agent : public MembershipHost {
           std::ranges::count(roster.nodes, membership_->get_own_member()) == 0)
         attempt_.reset();
       moves_.handle_members(roster, spares);
-      if (checkpoint_service_) checkpoint_service_->handle_members(roster, spares, membership_->get_own_member(), listener_);
+      if (checkpoint_service_)
+        checkpoint_service_->handle_members(roster, spares, membership_->get_own_member(), listener_);
       event_log_.record_event("epoch", std::to_string(roster.epoch));
     });
   }
 
   void handle_loss_prediction(const LossPrediction& prediction) override {
-    post_attempt_command([this, prediction] { checkpoint_service_ ? checkpoint_service_->handle_loss_prediction(prediction) : void(); });
+    post_attempt_command(
+        [this, prediction] { checkpoint_service_ ? checkpoint_service_->handle_loss_prediction(prediction) : void(); });
   }
 
   void deliver_notice(ByteView notice) override {

@@ -13,7 +13,8 @@
 namespace libra {
 namespace {
 
-// The restart undoes all that ranks with an image do after the loss of a node, and waits for the one that computes longest.
+// The restart undoes all that ranks with an image do after the loss of a node, and waits for the one that computes
+// longest.
 constexpr Duration kImageGracePeriod = std::chrono::seconds(1);
 constexpr Duration kFinalImagePollInterval = std::chrono::seconds(1);
 

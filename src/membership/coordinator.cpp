@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/phase_log.h"
 #include "membership/diagnosis.h"
 #include "membership/overlay.h"
 #include "membership/report.h"
-#include "base/phase_log.h"
 
 namespace libra::membership {
 namespace {
@@ -56,7 +56,8 @@ void Coordinator::handle_tick() {
 void Coordinator::handle_status(int sender_index, Status status) {
   if (!statuses_) return;
   const bool has_sealed = status.lease_reply && leases_.handle_reply(sender_index, *status.lease_reply);
-  if (statuses_->record_status(sender_index, std::move(status)) || has_sealed) decide_next_step();
+  // A decision merges the results of all nodes, so one for each seal would take seconds in a large job.
+  if (statuses_->record_status(sender_index, std::move(status)) || (has_sealed && has_all_seals())) decide_next_step();
 }
 
 void Coordinator::handle_vote(const Member& sender, const Vote& vote) {
@@ -93,8 +94,10 @@ void Coordinator::send_polls() {
   const std::vector<LossPrediction> predictions = create_planner().predict_loss();
   for (const int index : list_poll_order(view_.get_node_count(), view_.get_member_count())) {
     if (stop_state.exited_members.contains(index)) continue;
-    runtime_.send(view_.get_member(index), Poll{statuses_->get_silence(index) < statuses_->get_reply_window(),
-                                                stop_state, leases_.create_offer(index), can_restart, is_complete, predictions.empty() ? std::nullopt : std::optional(predictions[index])});
+    runtime_.send(
+        view_.get_member(index),
+        Poll{statuses_->get_silence(index) < statuses_->get_reply_window(), stop_state, leases_.create_offer(index),
+             can_restart, is_complete, predictions.empty() ? std::nullopt : std::optional(predictions[index])});
   }
 }
 
@@ -168,6 +171,14 @@ bool Coordinator::has_stalled_node() const {
     if (statuses_->is_responsive(index) && statuses_->get_status(index).is_vote_stalled) return true;
   }
   return false;
+}
+
+bool Coordinator::has_all_seals() const {
+  const std::set<int>& exited_members = gossip_.get_stop_state().exited_members;
+  for (int index = 0; index < view_.get_member_count(); ++index) {
+    if (statuses_->is_responsive(index) && !exited_members.contains(index) && !leases_.has_seal(index)) return false;
+  }
+  return true;
 }
 
 void Coordinator::check_for_failure() {

@@ -34,6 +34,7 @@ class Coordinator {
  private:
   bool is_needed() const;
   bool has_stalled_node() const;
+  bool has_all_seals() const;
   void announce_plan(const RestartPlan& plan);
   bool should_detect_failures() const;
   void check_for_failure();

@@ -33,6 +33,7 @@ class Leases {
   std::optional<LeaseOffer> create_offer(int member_index) const;
   // Returns whether `reply` has the first seal of that member.
   bool handle_reply(int sender_index, const LeaseReply& reply);
+  bool has_seal(int member_index) const { return seals_.contains(member_index); }
   // Makes the following offers ask for seals. Returns false if they already do.
   bool request_seals();
   // Returns how long the next ranks must wait if `lost_node_indices` may still have ranks, or nothing while a seal is

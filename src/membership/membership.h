@@ -4,8 +4,8 @@
 
 #include <memory>
 
-#include "membership/move_request.h"
 #include "membership/loss_prediction.h"
+#include "membership/move_request.h"
 
 namespace libra {
 

@@ -7,8 +7,8 @@
 
 #include "base/rank_set.h"
 #include "membership/lease_messages.h"
-#include "membership/view.h"
 #include "membership/loss_prediction.h"
+#include "membership/view.h"
 
 namespace libra::membership {
 

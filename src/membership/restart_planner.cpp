@@ -143,9 +143,12 @@ std::set<int> RestartPlanner::list_silent_nodes() const {
 std::vector<LossPrediction> RestartPlanner::predict_loss() const {
   if (runtime_.options.max_restarts == 0 || stop_state_.checkpoint.version == 0) return {};
   const std::set<int> node_indices = list_silent_nodes();
-  if (node_indices.empty() || std::ssize(node_indices) == view_.get_node_count() || !find_electorate().can_form_quorum()) return {};
+  if (node_indices.empty() || std::ssize(node_indices) == view_.get_node_count() ||
+      !find_electorate().can_form_quorum())
+    return {};
   std::vector<LossPrediction> predictions(view_.get_member_count(), {node_indices});
-  const MemberAssignment assignment(runtime_.options, view_, view_.history, create_rules(), {node_indices.begin(), node_indices.end()}, list_candidates());
+  const MemberAssignment assignment(runtime_.options, view_, view_.history, create_rules(),
+                                    {node_indices.begin(), node_indices.end()}, list_candidates());
   if (assignment.has_new_vacancy() && !may_use_survivors()) return predictions;
   RestartPlan plan = assignment.create_plan();
   plan.hosts.placement = place_ranks(plan);

@@ -13,17 +13,17 @@ inline constexpr std::size_t kMaxMessageSize = kMiB;
 
 // Each plane has its own connections, so its messages never queue behind those of another.
 enum class Plane : std::uint8_t {
-  kMembership,    // The Mesh.
-  kData,          // Messages between ranks.
-  kStorage,       // Checkpoint fragments and commits.
-  kControl,       // Other reliable traffic between agents.
-  kDirect,        // Messages between two ranks, which hold the connection themselves.
-  kDiskCheck,     // Whether other nodes' disks work.
-  kFreeze,        // The rounds that bring all nodes to rest for an image.
-  kLinkTest,      // Whether large messages reach other nodes.
-  kProgramFiles,  // The copies of the files that images map.
-  kMoveRounds,    // The rounds of a move.
-  kMoveTransfer,  // Between an old and a new host. The epoch of the channel is a random id.
+  kMembership,     // The Mesh.
+  kData,           // Messages between ranks.
+  kStorage,        // Checkpoint fragments and commits.
+  kControl,        // Other reliable traffic between agents.
+  kDirect,         // Messages between two ranks, which hold the connection themselves.
+  kDiskCheck,      // Whether other nodes' disks work.
+  kFreeze,         // The rounds that bring all nodes to rest for an image.
+  kLinkTest,       // Whether large messages reach other nodes.
+  kProgramFiles,   // The copies of the files that images map.
+  kMoveRounds,     // The rounds of a move.
+  kMoveTransfer,   // Between an old and a new host. The epoch of the channel is a random id.
   kEarlyRecovery,  // Shards for the successor of a suspected node. Spares take part.
 };
 

@@ -1,8 +1,8 @@
 #include "storage/copy_survey.h"
 
 #include "base/phase_log.h"
-#include "storage/redundancy_state.h"
 #include "storage/early_recovery.h"
+#include "storage/redundancy_state.h"
 
 namespace libra::storage {
 
@@ -41,7 +41,10 @@ CopyMap CopySurvey::record_copies(const std::vector<StoredCopy>& copies) {
 void CopySurvey::prefetch_shards(const CopyMap& listing) {
   record_phase("listed");
   std::vector<FileId> shards = checkpoint_->list_shard_files(options_.get_first_rank(), options_.get_end_rank());
-  std::erase_if(shards, [&](const FileId& shard) { return listing.is_in_place(shard) || find_early_shard(context_.environment, context_.store.get_cache(), *checkpoint_, shard); });
+  std::erase_if(shards, [&](const FileId& shard) {
+    return listing.is_in_place(shard) ||
+           find_early_shard(context_.environment, context_.store.get_cache(), *checkpoint_, shard);
+  });
   if (shards.empty() || !listing.list_lost_files(*checkpoint_).empty()) return finish_part();
   context_.fetcher.start_prefetch(*checkpoint_, listing, shards, [this] {
     record_phase("fetched");

@@ -13,7 +13,9 @@ namespace libra::storage {
 class CopySurvey {
  public:
   explicit CopySurvey(ProtocolContext& context)
-      : context_(context), options_(context.environment.options), verifier_(context.environment, context.store.get_cache().verified_files) {}
+      : context_(context),
+        options_(context.environment.options),
+        verifier_(context.environment, context.store.get_cache().verified_files) {}
 
   // Every node calls it. `checkpoint` stays valid until the next call. `handler` gets the map of this node's files,
   // never from this call, and context.server then serves the intact ones.

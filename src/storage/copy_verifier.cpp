@@ -29,16 +29,21 @@ void CopyVerifier::cancel() {
   next_index_ = copies_.size();
 }
 
-std::string CopyVerifier::get_path(const StoredCopy& copy) const { return join_path(copy.checkpoint_path, checkpoint_->get_file_name(copy.file)); }
+std::string CopyVerifier::get_path(const StoredCopy& copy) const {
+  return join_path(copy.checkpoint_path, checkpoint_->get_file_name(copy.file));
+}
 
 void CopyVerifier::open_next_copies() {
   Disk& disk = environment_.disk;
   while (std::ssize(open_copies_) < thread_count_ && next_index_ < copies_.size()) {
     StoredCopy& copy = copies_[next_index_++];
-    if (verified_files_.has_file(disk, get_path(copy), checkpoint_->get_digest(copy.file), environment_.scheduler.get_time())) continue;
+    if (verified_files_.has_file(disk, get_path(copy), checkpoint_->get_digest(copy.file),
+                                 environment_.scheduler.get_time()))
+      continue;
     copy.damage = capture_failure([&] {
       BlockReader reader = open_stored_file(disk, copy.checkpoint_path, *checkpoint_, copy.file);
-      if (!environment_.options.trusts_stored_files) open_copies_.push_back({&copy, std::move(reader), disk.read_modification_time(get_path(copy))});
+      if (!environment_.options.trusts_stored_files)
+        open_copies_.push_back({&copy, std::move(reader), disk.read_modification_time(get_path(copy))});
     });
   }
 }
@@ -54,7 +59,8 @@ void CopyVerifier::read_next_blocks() {
   });
   for (const auto& [copy, reader, modification_time] : open_copies_) {
     if (copy->damage || !reader.is_at_end()) continue;
-    verified_files_.add_file(get_path(*copy), {checkpoint_->get_digest(copy->file), modification_time, environment_.scheduler.get_time()});
+    verified_files_.add_file(
+        get_path(*copy), {checkpoint_->get_digest(copy->file), modification_time, environment_.scheduler.get_time()});
   }
   std::erase_if(open_copies_, [](const OpenCopy& entry) { return entry.copy->damage || entry.reader.is_at_end(); });
   environment_.scheduler.post_task([this] { read_next_blocks(); });

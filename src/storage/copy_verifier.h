@@ -19,7 +19,8 @@ class CopyVerifier {
   using ResultHandler = std::function<void(std::vector<StoredCopy>)>;
 
   // It skips the files in `verified_files`, and adds the intact ones.
-  CopyVerifier(const Environment& environment, VerifiedFiles& verified_files) : environment_(environment), verified_files_(verified_files) {}
+  CopyVerifier(const Environment& environment, VerifiedFiles& verified_files)
+      : environment_(environment), verified_files_(verified_files) {}
 
   // `checkpoint` stays valid until `handler` runs, which is never from this call.
   void start(const CommitRecord& checkpoint, std::vector<StoredCopy> copies, ResultHandler handler);

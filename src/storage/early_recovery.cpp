@@ -65,7 +65,8 @@ std::vector<StoredCopy> EarlyRecovery::load_own_files() {
   checkpoint_ = std::move(checkpoint);
   server_.clear();
   std::vector<StoredCopy> copies;
-  const std::string path = get_checkpoint_path(options_.get_node_directory(), checkpoint_->series, checkpoint_->version);
+  const std::string path =
+      get_checkpoint_path(options_.get_node_directory(), checkpoint_->series, checkpoint_->version);
   capture_failure([&] {
     for (const FileId& file : list_stored_files(environment_.disk, path, *checkpoint_)) {
       server_.add_file(file, join_path(path, checkpoint_->get_file_name(file)));
@@ -128,15 +129,18 @@ void EarlyRecovery::fetch_next_shard() {
     tried_shards_.insert(shard);
     const Outcome failure = capture_failure([&] {
       const std::string& directory = cache_.early_directory;
-      for (const std::string& path : {get_parent_path(directory), directory}) environment_.disk.create_directory(path);
+      const std::string parent = get_parent_path(directory);
+      for (const std::string& path : {get_parent_path(parent), parent, directory})
+        environment_.disk.create_directory(path);
       if (!queries_.has_space(byte_count)) return;
       file_ = environment_.disk.create_file(join_path(directory, checkpoint_->get_file_name(shard)));
       file_->disable_caching();
     });
     if (failure || !file_) return;
     is_fetching_ = true;
-    return fetcher_.start(*checkpoint_, sources, {shard}, [this](const FileId&, ByteView block) { write_block(block); },
-                          std::bind_front(&EarlyRecovery::finish_shard, this, shard));
+    return fetcher_.start(
+        *checkpoint_, sources, {shard}, [this](const FileId&, ByteView block) { write_block(block); },
+        std::bind_front(&EarlyRecovery::finish_shard, this, shard));
   }
 }
 
@@ -151,8 +155,9 @@ void EarlyRecovery::finish_shard(const FileId& shard, const Outcome& failure) {
     capture_failure([&] {
       file->close(Durability::kDurable);
       const std::string path = join_path(cache_.early_directory, checkpoint_->get_file_name(shard));
-      cache_.verified_files.add_file(path, {checkpoint_->get_digest(shard), environment_.disk.read_modification_time(path),
-                                            environment_.scheduler.get_time()});
+      cache_.verified_files.add_file(path,
+                                     {checkpoint_->get_digest(shard), environment_.disk.read_modification_time(path),
+                                      environment_.scheduler.get_time()});
     });
   }
   fetch_next_shard();
@@ -162,13 +167,15 @@ void EarlyRecovery::finish_shard(const FileId& shard, const Outcome& failure) {
 // The parent may also hold what an earlier agent of this host has left.
 void remove_early_shards(Disk& disk, AgentCache& cache) {
   cache.verified_files.clear();
-  if (!cache.early_directory.empty()) capture_failure([&] { disk.remove_path(get_parent_path(cache.early_directory)); });
+  if (!cache.early_directory.empty())
+    capture_failure([&] { disk.remove_path(get_parent_path(cache.early_directory)); });
 }
 
 std::optional<std::string> find_early_shard(const Environment& environment, const AgentCache& cache,
                                             const CommitRecord& checkpoint, const FileId& shard) {
   std::string path = join_path(cache.early_directory, checkpoint.get_file_name(shard));
-  if (!cache.verified_files.has_file(environment.disk, path, checkpoint.get_digest(shard), environment.scheduler.get_time()))
+  if (!cache.verified_files.has_file(environment.disk, path, checkpoint.get_digest(shard),
+                                     environment.scheduler.get_time()))
     return std::nullopt;
   return path;
 }

@@ -3,7 +3,8 @@
 //
 // Invariant: it changes no file of a checkpoint. The shards go to AgentCache::early_directory, and both results to
 // AgentCache::verified_files, where they count only for the digests of the checkpoint that the recovery chooses. So
-// a wrong suspicion, a wrong prediction or a failure costs only time. journal/recovery-prefetch.md has the measurements.
+// a wrong suspicion, a wrong prediction or a failure costs only time. journal/recovery-prefetch.md has the
+// measurements.
 #pragma once
 
 #include "storage/copy_verifier.h"
@@ -54,7 +55,7 @@ class EarlyRecovery {
   StripeFetcher fetcher_{environment_, server_};
   CopyVerifier verifier_{environment_, cache_.verified_files};
   std::optional<SuspectedLoss> loss_;
-  std::optional<CommitRecord> checkpoint_;  // whose files server_ has, on a node
+  std::optional<CommitRecord> checkpoint_;           // whose files server_ has, on a node
   std::optional<CommitRecord> verified_checkpoint_;  // while verifier_ runs
   std::optional<Bytes> partial_record_;              // while a spare waits for the record
   std::set<FileId> tried_shards_;                    // in this suspicion

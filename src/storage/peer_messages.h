@@ -113,8 +113,9 @@ struct RecordPart {
   LIBRA_FIELDS(is_last)
 };
 
-using PeerHeader = std::variant<ReductionPart, FragmentPiece, PieceAcknowledgement, BatchEnd, BatchResult, ReadRequest,
-                                ReadReply, LinkRequest, LinkResult, LoadRequest, LoadReply, ExpediteRequest, RecordRequest, RecordPart>;
+using PeerHeader =
+    std::variant<ReductionPart, FragmentPiece, PieceAcknowledgement, BatchEnd, BatchResult, ReadRequest, ReadReply,
+                 LinkRequest, LinkResult, LoadRequest, LoadReply, ExpediteRequest, RecordRequest, RecordPart>;
 
 inline void send_to_peer(Network& network, int node_index, const PeerHeader& header, ByteView payload = {}) {
   network.send_message(node_index, encode(header), payload);

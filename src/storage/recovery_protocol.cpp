@@ -2,8 +2,8 @@
 
 #include "base/phase_log.h"
 #include "base/rank_list.h"
-#include "storage/redundancy_state.h"
 #include "storage/early_recovery.h"
+#include "storage/redundancy_state.h"
 
 namespace libra::storage {
 namespace {
@@ -251,7 +251,8 @@ void RecoveryProtocol::rebuild_shards(const CopyMap& copies) {
   copies_ = copies;
   std::vector<FileId> shards = checkpoint.list_shard_files(options_.get_first_rank(), options_.get_end_rank());
   std::erase_if(shards, [&](const FileId& shard) { return copies.is_in_place(shard); });
-  context_.fetcher.start(checkpoint, copies, adopt_early_shards(shards), std::bind_front(&RecoveryProtocol::write_commit_record, this));
+  context_.fetcher.start(checkpoint, copies, adopt_early_shards(shards),
+                         std::bind_front(&RecoveryProtocol::write_commit_record, this));
 }
 
 // Returns the shards that are still missing.
@@ -263,7 +264,8 @@ std::vector<FileId> RecoveryProtocol::adopt_early_shards(const std::vector<FileI
     const auto path = find_early_shard(context_.environment, context_.store.get_cache(), checkpoint, shard);
     path ? void(paths.emplace(checkpoint.get_file_name(shard), *path)) : missing_shards.push_back(shard);
   }
-  const bool has_failed = !paths.empty() && capture_failure([&] { context_.store.adopt_files(checkpoint.version, paths); });
+  const bool has_failed =
+      !paths.empty() && capture_failure([&] { context_.store.adopt_files(checkpoint.version, paths); });
   return has_failed ? shards : missing_shards;
 }
 

@@ -4,7 +4,8 @@
 
 namespace libra::storage {
 
-void StripeFetcher::start(const CommitRecord& checkpoint, const CopyMap& copies, const std::vector<FileId>& shards, BlockConsumer consume, OutcomeHandler handler) {
+void StripeFetcher::start(const CommitRecord& checkpoint, const CopyMap& copies, const std::vector<FileId>& shards,
+                          BlockConsumer consume, OutcomeHandler handler) {
   failure_.reset();
   consume_ = std::move(consume);
   handler_ = std::move(handler);
@@ -74,9 +75,7 @@ void StripeFetcher::request_stripe() {
 
 void StripeFetcher::consume_stripe(const Stripe& stripe) {
   failure_ = capture_failure([&] {
-    stripe.shard->assembler.append_stripe(stripe.pieces, [&](ByteView block) {
-      consume_(stripe.shard->id, block);
-    });
+    stripe.shard->assembler.append_stripe(stripe.pieces, [&](ByteView block) { consume_(stripe.shard->id, block); });
   });
 }
 

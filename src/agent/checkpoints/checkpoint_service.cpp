@@ -7,6 +7,7 @@
 
 #include "agent/checkpoints/archive_thread.h"
 #include "agent/checkpoints/checkpoint_attempt.h"
+#include "agent/checkpoints/early_recovery_service.h"
 #include "agent/health/stall_meter.h"
 #include "agent/resources/host_sharing.h"
 #include "agent/resources/memory_reserve.h"
@@ -16,7 +17,6 @@
 #include "storage/overflow_directory.h"
 #include "storage/posix_disk.h"
 #include "storage/space_reserve.h"
-#include "agent/checkpoints/early_recovery_service.h"
 
 namespace libra {
 namespace {
@@ -122,8 +122,13 @@ class CheckpointService::Implementation {
     const bool is_node = index < std::ssize(roster.nodes);
     LinkSetConfig links{&listener, {Plane::kEarlyRecovery, roster.job_id, roster.epoch}, index};
     for (const Member& member : members) links.node_addresses.push_back(resolve_address(member.address));
-    const storage::NodeOptions options{.directory = directory_, .node_index = index, .placement = roster.placement, .redundancy = job_.checkpoint_redundancy, .node_number = is_node ? roster.node_numbers[index] : self.slot};
-    const std::string early_directory = format_text("{}/{}/early-shards/{:x}", directory_, storage::format_node_name(self.slot), self.incarnation);
+    const storage::NodeOptions options{.directory = directory_,
+                                       .node_index = index,
+                                       .placement = roster.placement,
+                                       .redundancy = job_.checkpoint_redundancy,
+                                       .node_number = is_node ? roster.node_numbers[index] : self.slot};
+    const std::string early_directory =
+        format_text("{}/{}/early-shards/{:x}", directory_, storage::format_node_name(self.slot), self.incarnation);
     storage_loop_.post([this, options, links, is_node, early_directory] {
       early_recovery_.reset();
       if (!is_node) drop_early_shards();
@@ -379,11 +384,14 @@ void CheckpointService::prepare_for_checkpoint(const CheckpointSummary& checkpoi
   implementation_->prepare_for_checkpoint(checkpoint);
 }
 
-void CheckpointService::handle_members(const Roster& roster, const std::vector<Member>& spares, const Member& self, Listener& listener) {
+void CheckpointService::handle_members(const Roster& roster, const std::vector<Member>& spares, const Member& self,
+                                       Listener& listener) {
   implementation_->handle_members(roster, spares, self, listener);
 }
 
-void CheckpointService::handle_loss_prediction(const LossPrediction& prediction) { implementation_->handle_loss_prediction(prediction); }
+void CheckpointService::handle_loss_prediction(const LossPrediction& prediction) {
+  implementation_->handle_loss_prediction(prediction);
+}
 
 void CheckpointService::handle_rank_message(int local_index, ControlMessage message) {
   implementation_->post_to_attempt(

@@ -12,11 +12,11 @@
 #include "agent/output/output_recovery.h"
 #include "agent/output/rollback_protocol.h"
 #include "membership/job.h"
+#include "membership/loss_prediction.h"
 #include "network/event_loop.h"
 #include "network/link_set.h"
 #include "storage/failure.h"
 #include "storage/pace.h"
-#include "membership/loss_prediction.h"
 
 namespace libra {
 

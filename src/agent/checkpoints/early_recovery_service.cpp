@@ -22,8 +22,9 @@ bool has_space(const std::string& directory, std::uint64_t byte_count) {
 EarlyRecoveryService::EarlyRecoveryService(EventLoop& loop, storage::Disk& disk, storage::NodeOptions options,
                                            LinkSetConfig links, storage::AgentCache& cache,
                                            std::function<std::optional<storage::CommitRecord>()> get_checkpoint)
-    : transport_(loop, std::move(links), static_cast<int>(count_usable_cores()),
-                 {[this](int source, ByteView message) { recovery_.handle_peer_message(source, message); }, [](int) {}}),
+    : transport_(
+          loop, std::move(links), static_cast<int>(count_usable_cores()),
+          {[this](int source, ByteView message) { recovery_.handle_peer_message(source, message); }, [](int) {}}),
       recovery_({disk, transport_, transport_, std::move(options)}, cache,
                 {std::move(get_checkpoint), std::bind_front(has_space, cache.early_directory)}),
       end_timer_(loop, [this] { recovery_.end_suspicion(); }) {}

@@ -11,7 +11,8 @@ class EarlyRecoveryService {
  public:
   // `links` has the addresses of all members, and both have this host's member index.
   EarlyRecoveryService(EventLoop& loop, storage::Disk& disk, storage::NodeOptions options, LinkSetConfig links,
-                       storage::AgentCache& cache, std::function<std::optional<storage::CommitRecord>()> get_checkpoint);
+                       storage::AgentCache& cache,
+                       std::function<std::optional<storage::CommitRecord>()> get_checkpoint);
 
   // The suspicion ends a few seconds after the last call.
   void handle_suspicion(const storage::SuspectedLoss& loss);

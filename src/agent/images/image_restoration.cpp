@@ -35,8 +35,10 @@ void ImageRestoration::prepare_rank_start(RankStart& start) {
     if (state.partial_lines.contains(start.get_rank())) start.partial_lines = state.partial_lines.at(start.get_rank());
   }
   const ProcessImageFile process = std::move(image_.processes[start.local_index]);
-  ImageMessage request{
-      .kind = ImageMessageKind::kRestore, .should_wait = are_files_withheld_, .file_offset = process.offset, .byte_count = process.byte_count};
+  ImageMessage request{.kind = ImageMessageKind::kRestore,
+                       .should_wait = are_files_withheld_,
+                       .file_offset = process.offset,
+                       .byte_count = process.byte_count};
   (process.program_file_directory.empty() ? image_.program_file_directory : process.program_file_directory)
       .copy(request.text.data(), request.text.size() - 1);
   channels_.send_request(start.local_index, request, process.file.get());

@@ -3,11 +3,11 @@
 #include <algorithm>
 #include <csignal>
 
+#include "base/phase_log.h"
 #include "base/rank_list.h"
 #include "process/job_signals.h"
 #include "process/process_tree.h"
 #include "runtime/output_flush.h"
-#include "base/phase_log.h"
 
 namespace libra {
 namespace {

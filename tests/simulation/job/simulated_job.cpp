@@ -171,6 +171,37 @@ void SimulatedJob::handle_checkpoint(const SimulatedAgent& agent, const Checkpoi
   model.record_knowledge(agent, checkpoint.step);
 }
 
+void SimulatedJob::handle_members(SimulatedAgent& agent, const Roster& roster, const std::vector<Member>& spares) {
+  Process& process = processes_[&agent];
+  if (process.early_recovery != nullptr) std::exchange(process.early_recovery, nullptr)->stop();
+  std::vector<Member> members = roster.nodes;
+  members.insert(members.end(), spares.begin(), spares.end());
+  const auto index =
+      static_cast<int>(std::ranges::find(members, agent.options.address, &Member::address) - members.begin());
+  if (index == std::ssize(members)) return;
+  const bool is_node = index < std::ssize(roster.nodes);
+  process.cache.early_directory =
+      format_text("{}/{}/early-shards/{:x}", kCheckpointDirectory, storage::format_node_name(agent.options.slot),
+                  members[index].incarnation);
+  const storage::NodeOptions options{.directory = kCheckpointDirectory,
+                                     .node_index = index,
+                                     .placement = roster.placement,
+                                     .redundancy = config.redundancy,
+                                     .node_number = is_node ? roster.node_numbers[index] : agent.options.slot};
+  const storage::EarlyRecovery::Queries queries{
+      [&process, is_node] {
+        return is_node && process.node != nullptr ? process.node->get_storage().get_checkpoint() : std::nullopt;
+      },
+      [](std::uint64_t) { return true; }};
+  SimulatedEarlyRecovery::Peers& peers = early_peers_[roster.plan_id];
+  peers[index] = process.early_recovery = &early_recoveries_.emplace_back(cluster, agent, disks.get_disk(agent.host),
+                                                                          options, process.cache, queries, peers);
+}
+
+void SimulatedJob::handle_loss_prediction(const SimulatedAgent& agent, const LossPrediction& prediction) {
+  if (SimulatedEarlyRecovery* recovery = processes_[&agent].early_recovery) recovery->handle_prediction(prediction);
+}
+
 void SimulatedJob::handle_job_end(SimulatedAgent& agent) {
   has_succeeded_ |= agent.outcome->exit_status == 0;
   const std::string& text = agent.outcome->text;

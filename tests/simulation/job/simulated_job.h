@@ -2,6 +2,7 @@
 #pragma once
 
 #include "simulation/job/reference_model.h"
+#include "simulation/job/simulated_early_recovery.h"
 #include "simulation/job/simulated_node.h"
 
 namespace libra::simulation {
@@ -53,6 +54,7 @@ class SimulatedJob : Workload {
   bool is_taken_over(const SimulatedAgent& agent) const;
   // That of the agent's last attempt, or null.
   SimulatedNode* find_node(const SimulatedAgent& agent) { return processes_[&agent].node; }
+  const storage::AgentCache& get_cache(const SimulatedAgent& agent) { return processes_[&agent].cache; }
   void run_on_node(SimulatedNode& node, const std::function<void()>& event);
 
   const JobConfig config;
@@ -71,6 +73,7 @@ class SimulatedJob : Workload {
   struct Process {
     storage::AgentCache cache;
     SimulatedNode* node = nullptr;
+    SimulatedEarlyRecovery* early_recovery = nullptr;
     bool is_checkpoint_known = false;
   };
 
@@ -83,6 +86,8 @@ class SimulatedJob : Workload {
   void start_ranks(SimulatedAgent& agent) override { processes_[&agent].node->start_ranks(); }
   bool has_finished(const SimulatedAgent& agent) const override { return processes_.at(&agent).node->has_finished(); }
   void handle_checkpoint(const SimulatedAgent& agent, const CheckpointSummary& checkpoint) override;
+  void handle_members(SimulatedAgent& agent, const Roster& roster, const std::vector<Member>& spares) override;
+  void handle_loss_prediction(const SimulatedAgent& agent, const LossPrediction& prediction) override;
   void handle_job_end(SimulatedAgent& agent) override;
 
   bool is_step_required(const std::set<int>& hosts, const std::string& refusal_text);
@@ -100,6 +105,8 @@ class SimulatedJob : Workload {
   std::map<const SimulatedAgent*, Process> processes_;
   std::map<std::uint64_t, Attempt> attempts_;  // by plan id
   std::deque<SimulatedNode> nodes_;
+  std::deque<SimulatedEarlyRecovery> early_recoveries_;
+  std::map<std::uint64_t, SimulatedEarlyRecovery::Peers> early_peers_;  // by plan id
   SimulatedNode* running_node_ = nullptr;
   bool has_succeeded_ = false;
   bool is_checkpoint_known_ = false;  // to an agent that has given up

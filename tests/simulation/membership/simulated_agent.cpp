@@ -160,6 +160,14 @@ void SimulatedAgent::handle_checkpoint(const CheckpointSummary& checkpoint) {
   cluster_.workload->handle_checkpoint(*this, checkpoint);
 }
 
+void SimulatedAgent::handle_members(const Roster& roster, const std::vector<Member>& spares) {
+  cluster_.workload->handle_members(*this, roster, spares);
+}
+
+void SimulatedAgent::handle_loss_prediction(const LossPrediction& prediction) {
+  cluster_.workload->handle_loss_prediction(*this, prediction);
+}
+
 void SimulatedAgent::deliver_notice(ByteView notice) {
   require(notices.emplace(notice.begin(), notice.end()).second, "a notice is delivered twice");
 }

@@ -58,6 +58,8 @@ class SimulatedAgent : public MembershipHost {
   void persist_last_record(Bytes record, VoterRole role) override;
   std::vector<int> list_linked_nodes() override;
   void handle_checkpoint(const CheckpointSummary& checkpoint) override;
+  void handle_members(const Roster& roster, const std::vector<Member>& spares) override;
+  void handle_loss_prediction(const LossPrediction& prediction) override;
   void handle_checkpoint_acknowledged(std::uint64_t version) override { acknowledged_version = version; }
   std::string format_resume_hint() override;
   void start_attempt(const Roster& roster, int node_index) override;

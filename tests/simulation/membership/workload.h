@@ -13,6 +13,8 @@ class Workload {
   virtual void start_ranks(SimulatedAgent&) {}
   virtual bool has_finished(const SimulatedAgent&) const { return true; }
   virtual void handle_checkpoint(const SimulatedAgent&, const CheckpointSummary&) {}
+  virtual void handle_members(SimulatedAgent&, const Roster&, const std::vector<Member>& /*spares*/) {}
+  virtual void handle_loss_prediction(const SimulatedAgent&, const LossPrediction&) {}
   // The agent has its outcome, and is still alive.
   virtual void handle_job_end(SimulatedAgent&) {}
 };
