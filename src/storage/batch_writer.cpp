@@ -15,6 +15,12 @@ bool is_caching_cheap(std::uint64_t byte_count, Duration write_duration) {
 
 }  // namespace
 
+BatchWriter::BatchWriter(const Environment& environment, BatchWriter& main_writer)
+    : environment_(environment),
+      store_(main_writer.store_),
+      lane_(LaneState{main_writer, main_writer.get_generation(), store_.get_attempt_path()}),
+      is_caching_shards_(true) {}
+
 void BatchWriter::append_bytes(int source, const FileId& file, ByteView bytes) {
   Batch& batch = batches_[source];
   if (batch.failure) return;
@@ -36,8 +42,18 @@ Outcome BatchWriter::finish_batch(int source, const BatchEnd& end) {
 }
 
 void BatchWriter::post_batch_end(int source, const BatchEnd& end, std::function<void(const Outcome&)> handler) {
-  ended_batches_.push_back(take_batch(source, end));
-  ended_batches_.back().handler = std::move(handler);
+  const auto batch = std::make_shared<Batch>(take_batch(source, end));
+  batch->handler = std::move(handler);
+  if (!lane_) return post_ended_batch(std::move(*batch));
+  batch->handler = [this, handler = std::move(batch->handler)](const Outcome& failure) {
+    environment_.scheduler.post_task([handler, failure] { handler(failure); });
+  };
+  BatchWriter& main_writer = lane_->main_writer;
+  main_writer.environment_.scheduler.post_task([&main_writer, batch] { main_writer.post_ended_batch(std::move(*batch)); });
+}
+
+void BatchWriter::post_ended_batch(Batch batch) {
+  ended_batches_.push_back(std::move(batch));
   if (ended_batches_.size() > 1) return;
   environment_.scheduler.post_task([this] {
     std::vector<Batch> batches = std::exchange(ended_batches_, {});
@@ -88,13 +104,11 @@ void BatchWriter::sync_files(const std::vector<Batch*>& batches) const {
 
 // A fragment can arrive before this node's ranks save, and the space of the discarded files must be free for it.
 void BatchWriter::open_file(Batch& batch, const FileId& file) {
-  if (batch.file_names.empty()) {
-    store_.repair_attempt_directory();
-    store_.apply_pending_discards();
-  }
+  if (batch.file_names.empty() && !lane_) store_.prepare_for_files();
   batch.current_file = file;
-  batch.file_names.push_back(format_file_name(file, store_.get_attempt().generation));
-  batch.files.push_back(store_.create_temporary_file(batch.file_names.back()));
+  const std::string& name = batch.file_names.emplace_back(format_file_name(file, get_generation()));
+  batch.files.push_back(lane_ ? environment_.disk.create_file(join_path(lane_->attempt_path, name + kTemporarySuffix))
+                              : store_.create_temporary_file(name));
 }
 
 }  // namespace libra::storage

@@ -13,6 +13,10 @@ namespace libra::storage {
 class BatchWriter {
  public:
   BatchWriter(const Environment& environment, NodeStore& store) : environment_(environment), store_(store) {}
+  // For a lane. `main_writer` ends its batches, on the thread that creates this one, and the store is prepared there.
+  BatchWriter(const Environment& environment, BatchWriter& main_writer);
+
+  Generation get_generation() const { return lane_ ? lane_->generation : store_.get_attempt().generation; }
 
   void append_bytes(int source, const FileId& file, ByteView bytes);
   bool has_failure(int source) const { return batches_.contains(source) && batches_.at(source).failure; }
@@ -37,6 +41,14 @@ class BatchWriter {
     std::function<void(const Outcome&)> handler;
   };
 
+  // What a lane uses instead of the store.
+  struct LaneState {
+    BatchWriter& main_writer;
+    Generation generation;
+    std::string attempt_path;
+  };
+
+  void post_ended_batch(Batch batch);
   void open_file(Batch& batch, const FileId& file);
   Batch take_batch(int source, const BatchEnd& end);
   void finish_batches(std::span<Batch> batches);
@@ -44,6 +56,7 @@ class BatchWriter {
 
   const Environment& environment_;
   NodeStore& store_;
+  std::optional<LaneState> lane_;
   bool is_caching_shards_ = false;
   std::map<int, Batch> batches_;  // by source
   std::vector<Batch> ended_batches_;

@@ -49,6 +49,24 @@ class Scheduler {
   virtual std::int64_t get_unix_time_ns() const = 0;
 };
 
+// Runs the lanes of lane_group.h. Any thread may post a task to a lane's scheduler, or to that of the protocols.
+class LaneProvider {
+ public:
+  using MessageHandler = std::function<void(int source, ByteView message)>;
+
+  struct Transport {
+    Network& network;  // reaches the same lane of the other nodes
+    Scheduler& scheduler;
+  };
+
+  virtual ~LaneProvider() = default;
+
+  // Starts the next lane, on whose thread `handler` runs. Returns nothing if this node lacks the resources.
+  virtual std::optional<Transport> start_lane(MessageHandler handler) = 0;
+  // The number of threads that a transfer may use at present.
+  virtual int get_thread_limit() const = 0;
+};
+
 class ArchiveStore;
 // It may outlive the protocols, so it owns all that it uses.
 using ArchiveTask = std::function<void(ArchiveStore&)>;
@@ -88,6 +106,8 @@ struct NodeOptions {
   std::uint64_t min_base_size = kMiB;
   // A save of at most this many bytes per node is not paced, and skips no holder.
   std::uint64_t max_unpaced_size = kMaxUnpacedByteCount;
+  // A lane takes up to 25 MB of buffers, so it gets at least this many bytes of a save.
+  std::uint64_t min_lane_size = 96 * kMiB;
 
   // These are set after a move, whose ranks continue in this attempt without a restore from the checkpoint.
   bool trusts_stored_files = false;            // the recovery reads none of them, since the ranks wait for it
@@ -121,6 +141,7 @@ struct Environment {
   AdoptionChecks adoption_checks;
   // The share of the last few seconds in which this node's ranks have left no core idle.
   std::function<int()> get_busy_percent = [] { return 0; };
+  LaneProvider* lane_provider = nullptr;  // without one, a save uses one thread
 
   // Runs `operation` and returns its failure, attributed to this node.
   template <typename Operation>

@@ -11,17 +11,10 @@ void merge(BatchReport& report, BatchReport other) {
   report.has_skipped_holders |= other.has_skipped_holders;
 }
 
-FragmentSender::FragmentSender(const Environment& environment, const NodeStore& store, BatchWriter& local_writer,
-                               PieceFlow& flow)
-    : environment_(environment),
-      store_(store),
-      local_writer_(local_writer),
-      flow_(flow),
-      first_rank_(environment.options.get_first_rank()) {}
-
 void FragmentSender::start_batch(ShardBatch batch, ReportHandler handler) {
   batch_ = std::move(batch);
   handler_ = std::move(handler);
+  first_rank_ = environment_.options.get_first_rank() + batch_.first_local_index;
   shard_index_ = 0;
   start_time_ = environment_.scheduler.get_time();
   read_byte_count_ = 0;
@@ -106,8 +99,9 @@ void FragmentSender::copy_block() {
   report_.digests[rank] = reader_->get_digest();
   reader_.reset();
   if (++shard_index_ < std::ssize(batch_.shards) || !encoder_) return;
-  FragmentSet& set = report_.fragment_sets[first_rank_] = encoder_->finish(store_.get_attempt().generation);
+  FragmentSet& set = report_.fragment_sets[first_rank_] = encoder_->finish(local_writer_.get_generation());
   set.holder_positions = batch_.holder_positions;
+  set.lane_index = batch_.lane_index;
 }
 
 void FragmentSender::send_recomputed_piece(int fragment_index) {

@@ -15,10 +15,12 @@ struct ShardBatch {
   Version version = 0;
   std::uint32_t block_size = 0;
   bool should_write_shards = false;
-  std::vector<std::function<BlockReader()>> shards;  // opens each rank of this node, by local index; may be empty
+  std::vector<std::function<BlockReader()>> shards;  // opens each rank from first_local_index on; may be empty
   int layer = kTopLayer;
   HolderPositions holder_positions;
   std::function<void()> check_is_needed = [] {};  // runs before each step; an Error ends the batch
+  int first_local_index = 0;
+  int lane_index = 0;
 };
 
 // What one node, or after merging a set of nodes, has made durable.
@@ -37,13 +39,12 @@ class FragmentSender {
  public:
   using ReportHandler = std::function<void(BatchReport)>;
 
-  FragmentSender(const Environment& environment, const NodeStore& store, BatchWriter& local_writer, PieceFlow& flow);
+  FragmentSender(const Environment& environment, BatchWriter& local_writer, PieceFlow& flow)
+ : environment_(environment), local_writer_(local_writer), flow_(flow) {}
 
   // `handler` runs, never from this call, once every destination has made the batch durable or dropped it.
   void start_batch(ShardBatch batch, ReportHandler handler);
 
-  // For other work of a save, which waits while this node is paused.
-  void post_paced_task(std::function<void()> task) { flow_.post_paced_task(std::move(task)); }
   // Call it after each change of the flow.
   void resume_if_waiting();
   void handle_batch_result(int node_index, Outcome failure);
@@ -62,12 +63,11 @@ class FragmentSender {
   void end_batch();
 
   const Environment& environment_;
-  const NodeStore& store_;
   BatchWriter& local_writer_;
   PieceFlow& flow_;
-  const int first_rank_;
 
   ShardBatch batch_;
+  int first_rank_ = 0;
   std::vector<int> holders_;               // by fragment index; empty without an encoder
   std::vector<std::size_t> piece_counts_;  // of the pieces that have been sent, by fragment index
   int shard_index_ = 0;

@@ -30,30 +30,37 @@ HolderPositions select_holder_positions(int own_busy_percent, const std::vector<
   return positions;
 }
 
-HolderSelector::HolderSelector(const Environment& environment)
+HolderSelector::HolderSelector(const Environment& environment, LaneGroup& lanes)
     : environment_(environment),
+      lanes_(lanes),
       holders_(environment.options.get_layout().list_holders(environment.options.node_index)),
-      is_enabled_(!holders_.empty() &&
-                  environment.options.get_layout().get_data_count(environment.options.node_index) > kMinDataCount) {}
+      may_skip_(!holders_.empty() &&
+                environment.options.get_layout().get_data_count(environment.options.node_index) > kMinDataCount) {}
 
-void HolderSelector::select_holders(PositionHandler handler) {
-  if (!is_enabled_) return handler({});
+void HolderSelector::select_holders(std::uint64_t byte_count, SelectionHandler handler) {
+  lane_count_ = lanes_.prepare_lanes(lanes_.select_lane_count(byte_count));
+  const bool needs_loads = may_skip_ && byte_count > environment_.options.max_unpaced_size;
+  if (holders_.empty() || (!needs_loads && lane_count_ == 1)) return handler({{}, lane_count_});
   handler_ = std::move(handler);
-  for (const int holder : holders_) send_to_peer(environment_.network, holder, LoadRequest());
+  for (const int holder : holders_) send_to_peer(environment_.network, holder, LoadRequest{lane_count_});
 }
 
-void HolderSelector::handle_request(int source) const {
-  send_to_peer(environment_.network, source, LoadReply{environment_.get_busy_percent()});
+void HolderSelector::handle_request(int source, const LoadRequest& request) {
+  send_to_peer(environment_.network, source,
+               LoadReply{environment_.get_busy_percent(), lanes_.prepare_lanes(request.lane_count)});
 }
 
 void HolderSelector::handle_reply(int source, const LoadReply& reply) {
   busy_percents_[source] = reply.busy_percent;
+  lane_count_ = std::min(lane_count_, reply.lane_count);
   if (busy_percents_.size() < holders_.size()) return;
   std::vector<int> busy_percents(holders_.size());
   std::ranges::transform(holders_, busy_percents.begin(), [this](int holder) { return busy_percents_.at(holder); });
   busy_percents_.clear();
   const int data_count = environment_.options.get_layout().get_data_count(environment_.options.node_index);
-  std::exchange(handler_, nullptr)(select_holder_positions(environment_.get_busy_percent(), busy_percents, data_count));
+  HolderSelection selection{.lane_count = lane_count_};
+  if (may_skip_) selection.positions = select_holder_positions(environment_.get_busy_percent(), busy_percents, data_count);
+  std::exchange(handler_, nullptr)(std::move(selection));
 }
 
 }  // namespace libra::storage

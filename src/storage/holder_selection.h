@@ -5,7 +5,7 @@
 // holders costs 4% more bytes. journal/save-pacing.md has the measurements.
 #pragma once
 
-#include "storage/peer_messages.h"
+#include "storage/lane_group.h"
 
 namespace libra::storage {
 
@@ -13,26 +13,34 @@ namespace libra::storage {
 // `data_count` is the layout's.
 HolderPositions select_holder_positions(int own_busy_percent, const std::vector<int>& busy_percents, int data_count);
 
+// How this node sends the fragments of one save.
+struct HolderSelection {
+  HolderPositions positions;
+  int lane_count = 1;  // that this node and all holders have prepared
+};
+
 class HolderSelector {
  public:
-  using PositionHandler = std::function<void(HolderPositions)>;
+  using SelectionHandler = std::function<void(HolderSelection)>;
 
-  explicit HolderSelector(const Environment& environment);
+  HolderSelector(const Environment& environment, LaneGroup& lanes);
 
-  // `handler` may run from this call.
-  void select_holders(PositionHandler handler);
+  // For shards of `byte_count` bytes in all. `handler` may run from this call.
+  void select_holders(std::uint64_t byte_count, SelectionHandler handler);
   // From now on no holder is skipped. Skipping makes the use of disk space uneven.
-  void disable() { is_enabled_ = false; }
+  void disable_skipping() { may_skip_ = false; }
 
-  void handle_request(int source) const;
+  void handle_request(int source, const LoadRequest& request);
   void handle_reply(int source, const LoadReply& reply);
 
  private:
   const Environment& environment_;
+  LaneGroup& lanes_;
   const std::vector<int> holders_;
-  bool is_enabled_;
+  bool may_skip_;
   std::map<int, int> busy_percents_;  // by node index
-  PositionHandler handler_;
+  int lane_count_ = 1;
+  SelectionHandler handler_;
 };
 
 }  // namespace libra::storage

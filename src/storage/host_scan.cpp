@@ -29,12 +29,13 @@ std::optional<ConfirmedSave> find_last_confirmed_save(const SeriesInventory& ser
   return ConfirmedSave{record.version, record.job_id, record.step, record.unix_time_s.value_or(0)};
 }
 
-// A save has one fragment set per node, unless it has no redundancy. Returns 0 if the count is unknown.
+// A save has one first fragment set per node, unless it has no redundancy. Returns 0 if the count is unknown.
 int count_last_attempt_nodes(const SeriesInventory& series) {
   const Version version = series.get_last_version();
   if (version == 0 || get_generation(version) != series.max_generation) return 0;
   const CommitRecord& checkpoint = series.commits.at(version);
-  if (!checkpoint.fragment_sets.empty()) return static_cast<int>(checkpoint.fragment_sets.size());
+  const auto is_first = [](const auto& entry) { return entry.second.lane_index == 0; };
+  if (!checkpoint.fragment_sets.empty()) return static_cast<int>(std::ranges::count_if(checkpoint.fragment_sets, is_first));
   const bool has_whole_copies = !checkpoint.unix_time_s;  // of format version 1
   return has_whole_copies || series.incomplete_versions.contains(version) ? 0 : 1;
 }

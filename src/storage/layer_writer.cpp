@@ -17,10 +17,8 @@ void LayerWriter::start_save(Version version, std::vector<FilePart> shards, Repo
   save_ = {version};
   shards_ = std::move(shards);
   handler_ = std::move(handler);
-  holder_positions_.clear();
-  if (count_shard_bytes() <= options_.max_unpaced_size) return store_shards();
-  selector_.select_holders([this](HolderPositions positions) {
-    holder_positions_ = std::move(positions);
+  selector_.select_holders(count_shard_bytes(), [this](HolderSelection selection) {
+    selection_ = std::move(selection);
     store_shards();
   });
 }
@@ -39,30 +37,40 @@ void LayerWriter::check_is_not_abandoned() const {
 }
 
 void LayerWriter::hash_shards(bool is_sample, Continuation continuation) {
-  save_.pages.clear();
+  save_.pages.assign(shards_.size(), {});
   save_.is_sample = is_sample;
-  digests_.clear();
-  sender_.post_paced_task([this, continuation = std::move(continuation)] { hash_next_block(continuation); });
+  digests_.assign(shards_.size(), {});
+  for (std::size_t index = 0; index < shards_.size(); ++index) hashers_[index];
+  lanes_.post_paced_task([this, continuation = std::move(continuation)] { hash_next_blocks(continuation); });
 }
 
-void LayerWriter::hash_next_block(Continuation continuation) {
-  const std::size_t index = save_.pages.size();
-  if (index == shards_.size() || failure_) {
-    hasher_.reset();
+// Each thread advances one shard.
+void LayerWriter::hash_next_blocks(Continuation continuation) {
+  if (hashers_.empty() || failure_) {
+    hashers_.clear();
     return continuation();
   }
+  const int thread_limit = selection_.lane_count > 1 ? environment_.lane_provider->get_thread_limit() : 1;
+  const int task_count = std::min({selection_.lane_count, thread_limit, static_cast<int>(hashers_.size())});
   failure_ = environment_.run_locally([&] {
     check_is_not_abandoned();
-    const std::optional<int> phase =
-        save_.is_sample ? std::optional<int>(options_.get_first_rank() + index) : std::nullopt;
-    if (!hasher_) hasher_.emplace(shards_[index], options_.block_size, options_.page_size, phase);
-    if (!hasher_->is_at_end()) return hasher_->hash_next_block();
-    digests_.push_back(hasher_->get_digest());
-    PageList& pages = save_.pages.emplace_back(hasher_->take_pages());
-    if (!confirmed_save_.pages.empty()) locate_pages(pages, confirmed_save_.pages[index]);
-    hasher_.reset();
+    environment_.scheduler.run_in_parallel(task_count, task_count, [&](int task_index) {
+      auto& [index, hasher] = *std::next(hashers_.begin(), task_index);
+      hash_shard_blocks(index, hasher, task_count > 1 ? kMinParallelBlockCount : 1);
+    });
   });
-  sender_.post_paced_task([this, continuation = std::move(continuation)] { hash_next_block(continuation); });
+  std::erase_if(hashers_, [](const auto& entry) { return entry.second && entry.second->is_at_end(); });
+  lanes_.post_paced_task([this, continuation = std::move(continuation)] { hash_next_blocks(continuation); });
+}
+
+void LayerWriter::hash_shard_blocks(std::size_t index, std::optional<PageHasher>& hasher, int block_count) {
+  const std::optional<int> phase = save_.is_sample ? std::optional<int>(options_.get_first_rank() + index) : std::nullopt;
+  if (!hasher) hasher.emplace(shards_[index], options_.block_size, options_.page_size, phase);
+  for (; block_count > 0 && !hasher->is_at_end(); --block_count) hasher->hash_next_block();
+  if (!hasher->is_at_end()) return;
+  digests_[index] = hasher->get_digest();
+  save_.pages[index] = hasher->take_pages();
+  if (!confirmed_save_.pages.empty()) locate_pages(save_.pages[index], confirmed_save_.pages[index]);
 }
 
 void LayerWriter::evaluate_sample() {
@@ -163,11 +171,13 @@ void LayerWriter::send_layer(int layer, const std::vector<FilePart>& files, Cont
                    .block_size = options_.block_size,
                    .should_write_shards = true,
                    .layer = layer,
-                   .holder_positions = holder_positions_,
+                   .holder_positions = selection_.positions,
                    .check_is_needed = [this] { check_is_not_abandoned(); }};
   for (const FilePart& file : files)
     batch.shards.emplace_back([this, file] { return BlockReader(file.file, file.byte_count, options_.block_size); });
-  sender_.start_batch(std::move(batch), [this, layer, continuation = std::move(continuation)](BatchReport report) {
+  std::vector<std::uint64_t> sizes(files.size());
+  std::ranges::transform(files, sizes.begin(), &FilePart::byte_count);
+  lanes_.start_batch(std::move(batch), sizes, selection_.lane_count, [this, layer, continuation = std::move(continuation)](BatchReport report) {
     merge(failure_, std::move(report.failure));
     StoredLayer& stored = save_.layers[layer] = {{std::move(report.digests), std::move(report.fragment_sets)}};
     for (const auto& [rank, digest] : stored.contents.files) stored.usage.byte_count += digest.byte_count;
@@ -179,7 +189,7 @@ void LayerWriter::send_layer(int layer, const std::vector<FilePart>& files, Cont
 
 void LayerWriter::report_save() {
   const BaseLayer& top = save_.layers[kTopLayer].contents;
-  BatchReport report{std::exchange(failure_, std::nullopt), top.files, top.fragment_sets, !holder_positions_.empty()};
+  BatchReport report{std::exchange(failure_, std::nullopt), top.files, top.fragment_sets, !selection_.positions.empty()};
   Layering layering;
   for (int index = 0; index < std::ssize(splits_) && !report.failure; ++index) {
     const int rank = options_.get_first_rank() + index;

@@ -9,7 +9,8 @@
 // the new checkpoint's directory before the report. The first save of an attempt is whole.
 #pragma once
 
-#include "storage/fragment_sender.h"
+#include <atomic>
+
 #include "storage/holder_selection.h"
 #include "storage/layer_plan.h"
 
@@ -20,8 +21,8 @@ class LayerWriter {
   // The digests of the report are those of the shards, and its fragment sets those of the top layer.
   using ReportHandler = std::function<void(BatchReport, Layering)>;
 
-  LayerWriter(const Environment& environment, NodeStore& store, FragmentSender& sender, HolderSelector& selector)
-      : environment_(environment), options_(environment.options), store_(store), sender_(sender), selector_(selector) {}
+  LayerWriter(const Environment& environment, NodeStore& store, LaneGroup& lanes, HolderSelector& selector)
+      : environment_(environment), options_(environment.options), store_(store), lanes_(lanes), selector_(selector) {}
 
   // `shards` has this node's ranks in order, or is empty. `handler` never runs from this call.
   void start_save(Version version, std::vector<FilePart> shards, ReportHandler handler);
@@ -53,7 +54,8 @@ class LayerWriter {
   void store_shards();
   void check_is_not_abandoned() const;
   void hash_shards(bool is_sample, Continuation continuation);
-  void hash_next_block(Continuation continuation);
+  void hash_next_blocks(Continuation continuation);
+  void hash_shard_blocks(std::size_t index, std::optional<PageHasher>& hasher, int block_count);
   void evaluate_sample();
   void send_whole_shards_and_hash();
   void send_whole_shards();
@@ -67,17 +69,17 @@ class LayerWriter {
   const Environment& environment_;
   const NodeOptions& options_;
   NodeStore& store_;
-  FragmentSender& sender_;
+  LaneGroup& lanes_;
   HolderSelector& selector_;
   StoredSave confirmed_save_;
   bool may_have_unused_files_ = false;
-  bool is_abandoned_ = false;
+  std::atomic<bool> is_abandoned_ = false;  // the lanes read it
 
   // Of the save in progress.
   StoredSave save_;
   std::vector<FilePart> shards_;
-  HolderPositions holder_positions_;
-  std::optional<PageHasher> hasher_;
+  HolderSelection selection_;
+  std::map<std::size_t, std::optional<PageHasher>> hashers_;  // by local index, of the shards that are not yet hashed
   std::vector<ShardDigest> digests_;  // of the shards that are hashed in full
   std::vector<ShardSplit> splits_;    // empty if the shards are sent whole
   std::optional<int> new_base_;

@@ -194,6 +194,11 @@ void NodeStore::repair_attempt_directory() {
   write_attempt_record(get_attempt());
 }
 
+void NodeStore::prepare_for_files() {
+  repair_attempt_directory();
+  apply_pending_discards();
+}
+
 void NodeStore::apply_pending_discards() {
   const std::set<SeriesId> series_ids = get_attempt().pending_discards;
   if (series_ids.empty()) return;

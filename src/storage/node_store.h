@@ -44,6 +44,8 @@ class NodeStore {
   void record_possible_seal(const std::string& archive_directory);
   // Rewrites the attempt record if the directory has been emptied since.
   void repair_attempt_directory();
+  // Call it before the first file of a batch, which needs that directory and the space of the discarded files.
+  void prepare_for_files();
   // Frees the space of the own files of earlier attempts' ranks, which this attempt's ranks need for theirs.
   void remove_stale_rank_files();
   // Makes the pending discards permanent and deletes their files.

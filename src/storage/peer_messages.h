@@ -33,15 +33,18 @@ struct PieceAcknowledgement {
   LIBRA_FIELDS(byte_count, is_paused)
 };
 
-// See holder_selection.h.
+// Precedes a large save; see holder_selection.h. The holder prepares as many of the lanes as it can.
 struct LoadRequest {
-  LIBRA_FIELDS()
+  std::int32_t lane_count = 1;
+
+  LIBRA_FIELDS(lane_count)
 };
 
 struct LoadReply {
   std::int32_t busy_percent = 0;
+  std::int32_t lane_count = 1;
 
-  LIBRA_FIELDS(busy_percent)
+  LIBRA_FIELDS(busy_percent, lane_count)
 };
 
 // Ends a batch of files. The receiver makes them durable in the directory of `version`, or else drops them.

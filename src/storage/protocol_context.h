@@ -14,11 +14,10 @@ struct ProtocolContext {
       : environment(std::move(node_environment)),
         store(environment, cache),
         reducer(environment),
-        writer(environment, store),
-        flow(environment),
-        sender(environment, store, writer, flow),
-        selector(environment),
-        layers(environment, store, sender, selector),
+        main_lane(environment, store),
+        lanes(environment, store, main_lane),
+        selector(environment, lanes),
+        layers(environment, store, lanes, selector),
         server(environment),
         fetcher(environment, server, writer) {}
   ProtocolContext(const ProtocolContext&) = delete;
@@ -41,9 +40,10 @@ struct ProtocolContext {
   Environment environment;
   NodeStore store;
   TreeReducer reducer;
-  BatchWriter writer;
-  PieceFlow flow;
-  FragmentSender sender;
+  TransferLane main_lane;
+  BatchWriter& writer = main_lane.writer;
+  FragmentSender& sender = main_lane.sender;
+  LaneGroup lanes;
   HolderSelector selector;
   LayerWriter layers;
   FileServer server;

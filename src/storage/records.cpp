@@ -65,7 +65,7 @@ Record decode_with_empty_fields(ByteView body, std::size_t byte_count) {
   return decode<Record>(bytes);
 }
 
-// Before format version 5 a fragment set has no holder_positions. `later_fields` follow the sets.
+// Before format version 5 a fragment set ends with its checksums. `later_fields` follow the sets.
 CommitRecord decode_without_holder_positions(ByteView body, auto... later_fields) {
   using Numbers = std::vector<std::uint64_t>;
   std::map<int, std::tuple<Generation, std::uint32_t, Numbers, Numbers>> sets;

@@ -31,10 +31,12 @@ struct FragmentSet {
   std::uint32_t data_count = 0;              // of the fragments that suffice
   std::vector<std::uint64_t> encoded_sizes;  // of the shards' block streams
   std::vector<std::uint64_t> checksums;      // by fragment index
-  HolderPositions holder_positions;          // since format version 5
+  // Since format version 5.
+  HolderPositions holder_positions;
+  std::uint8_t lane_index = 0;  // numbers the sets of one node in one layer
 
   std::uint64_t compute_fragment_size() const;
-  LIBRA_FIELDS(generation, data_count, encoded_sizes, checksums, holder_positions)
+  LIBRA_FIELDS(generation, data_count, encoded_sizes, checksums, holder_positions, lane_index)
 };
 
 using FragmentSets = std::map<int, FragmentSet>;  // by first rank

@@ -3,19 +3,29 @@
 namespace libra::storage {
 namespace {
 
-// Returns the holders by fragment index, or none if the node has no set or one of another placement or layout.
-std::vector<int> list_current_holders(const FragmentSets& sets, const NodeOptions& options, int node_index) {
-  const auto entry = sets.find(options.placement.get_first_rank(node_index));
-  if (entry == sets.end()) return {};
-  const FragmentSet& set = entry->second;
+// Returns the holders by fragment index, or none if `set` is of another layout.
+std::vector<int> list_set_holders(const FragmentSet& set, const RedundancyLayout& layout, int node_index) {
   const HolderPositions& positions = set.holder_positions;
-  const RedundancyLayout layout = options.get_layout();
   if (!positions.empty() && std::ranges::max(positions) >= layout.list_holders(node_index).size()) return {};
   std::vector<int> holders = layout.list_holders(node_index, positions);
-  const bool is_current = std::ssize(set.encoded_sizes) == options.placement.get_local_rank_count(node_index) &&
-                          set.checksums.size() == holders.size() &&
+  const bool is_current = set.checksums.size() == holders.size() &&
                           static_cast<int>(set.data_count) == layout.get_data_count(node_index, positions);
   return is_current ? holders : std::vector<int>();
+}
+
+// Returns the holders of the node's sets by first rank, or nothing unless all are of the current placement and layout.
+std::map<int, std::vector<int>> list_current_holders(const FragmentSets& sets, const NodeOptions& options,
+                                                     int node_index) {
+  const int end_rank = options.placement.get_first_rank(node_index + 1);
+  std::map<int, std::vector<int>> holders;
+  for (int rank = options.placement.get_first_rank(node_index); rank != end_rank;) {
+    const auto entry = sets.find(rank);
+    if (rank > end_rank || entry == sets.end() || entry->second.lane_index != holders.size()) return {};
+    holders[rank] = list_set_holders(entry->second, options.get_layout(), node_index);
+    if (holders[rank].empty()) return {};
+    rank += static_cast<int>(entry->second.encoded_sizes.size());
+  }
+  return holders;
 }
 
 }  // namespace
@@ -24,9 +34,8 @@ std::optional<int> find_assigned_node(const CommitRecord& checkpoint, const Node
   if (file.rank >= options.placement.get_rank_count()) return std::nullopt;
   const int owner = options.placement.get_node_index(file.rank);
   if (file.is_shard()) return owner;
-  if (file.rank != options.placement.get_first_rank(owner)) return std::nullopt;
-  const std::vector<int> holders = list_current_holders(checkpoint.get_fragment_sets(file.layer), options, owner);
-  return holders.empty() ? std::nullopt : std::optional(holders[file.fragment_index]);
+  const auto holders = list_current_holders(checkpoint.get_fragment_sets(file.layer), options, owner);
+  return holders.contains(file.rank) ? std::optional(holders.at(file.rank)[file.fragment_index]) : std::nullopt;
 }
 
 RedundancyState assess_redundancy(const CommitRecord& checkpoint, const NodeOptions& options, const CopyMap& copies) {
@@ -45,12 +54,14 @@ RedundancyState assess_redundancy(const CommitRecord& checkpoint, const NodeOpti
   for (int owner = 0; owner < placement.get_node_count(); ++owner) {
     const int first_rank = placement.get_first_rank(owner);
     for (const int layer : checkpoint.list_layers(first_rank, placement.get_first_rank(owner + 1))) {
-      int missing_count = 0;
-      int fragment_index = 0;
-      const std::vector<int> holders = list_current_holders(checkpoint.get_fragment_sets(layer), options, owner);
-      for (const int holder : holders.empty() ? layout.list_holders(owner) : holders)
-        missing_count += check_file({first_rank, fragment_index++, layer}, holder) ? 0 : 1;
-      if (missing_count > 0) state.unprotected_nodes.insert(owner);
+      auto holder_lists = list_current_holders(checkpoint.get_fragment_sets(layer), options, owner);
+      if (holder_lists.empty()) holder_lists[first_rank] = layout.list_holders(owner);
+      for (const auto& [rank, holders] : holder_lists) {
+        int missing_count = 0;
+        int fragment_index = 0;
+        for (const int holder : holders) missing_count += check_file({rank, fragment_index++, layer}, holder) ? 0 : 1;
+        if (missing_count > 0) state.unprotected_nodes.insert(owner);
+      }
     }
   }
   // Fragments of another layout protect their shards until the repair has replaced them.

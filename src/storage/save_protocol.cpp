@@ -35,7 +35,7 @@ void SaveProtocol::start(const std::vector<RankShard>& shards, VerdictHandler ha
                              !verdict.failure->disk_errors.empty();
     const bool has_excess = has_skipped_holders_ || !context_.evictable_versions.empty() || has_evictable_files();
     if (!lacks_space || !has_excess || verdict.may_be_committed) return handler(verdict);
-    context_.selector.disable();
+    context_.selector.disable_skipping();
     if (context_.evictable_versions.contains(context_.previous_checkpoint.value_or(KeptCheckpoint()).version))
       context_.previous_checkpoint.reset();
     context_.store.evict_checkpoints(std::exchange(context_.evictable_versions, {}));

@@ -28,8 +28,7 @@ void StorageNode::start_save(std::vector<RankShard> shards, SaveProtocol::Verdic
 void StorageNode::set_pace(Pace pace) {
   pace_ = pace;
   if (is_stopped_) return;
-  context_.flow.set_pace(is_expedited_ ? Pace::kFullSpeed : pace);
-  context_.sender.resume_if_waiting();
+  context_.lanes.set_pace(is_expedited_ ? Pace::kFullSpeed : pace);
 }
 
 void StorageNode::forward_expedite_request(int source, const ExpediteRequest& request) {
@@ -47,22 +46,9 @@ void StorageNode::handle_peer_message(int source, ByteView message) {
   const auto header = codec::read_new_value<PeerHeader>(message);
   const auto* part = std::get_if<ReductionPart>(&header);
   if (part != nullptr && part->channel == Channel::kArchive) return archive_.handle_part(source, *part, message);
-  if (is_stopped_) return;
+  if (is_stopped_ || context_.main_lane.handle_message(source, header, message)) return;
   if (part != nullptr) {
     (part->channel == Channel::kFileJournal ? journal_reducer_ : context_.reducer).handle_part(source, *part, message);
-  } else if (const auto* piece = std::get_if<FragmentPiece>(&header)) {
-    context_.writer.append_bytes(source, piece->file, message);
-    context_.flow.acknowledge_piece(source, message.size());
-  } else if (const auto* acknowledgement = std::get_if<PieceAcknowledgement>(&header)) {
-    context_.flow.handle_acknowledgement(source, *acknowledgement);
-    context_.sender.resume_if_waiting();
-  } else if (const auto* end = std::get_if<BatchEnd>(&header)) {
-    context_.flow.handle_batch_end(source);
-    context_.writer.post_batch_end(source, *end, [&network, source](const Outcome& failure) {
-      send_to_peer(network, source, BatchResult{failure});
-    });
-  } else if (const auto* result = std::get_if<BatchResult>(&header)) {
-    context_.sender.handle_batch_result(source, result->failure);
   } else if (const auto* link_request = std::get_if<LinkRequest>(&header)) {
     send_to_peer(network, source, LinkResult{context_.layers.link_files(*link_request)});
   } else if (const auto* link_result = std::get_if<LinkResult>(&header)) {
@@ -70,8 +56,8 @@ void StorageNode::handle_peer_message(int source, ByteView message) {
   } else if (const auto* request = std::get_if<ReadRequest>(&header)) {
     const auto [reply, payload] = context_.server.read_range(source, *request);
     send_to_peer(network, source, reply, payload);
-  } else if (std::holds_alternative<LoadRequest>(header)) {
-    context_.selector.handle_request(source);
+  } else if (const auto* load_request = std::get_if<LoadRequest>(&header)) {
+    context_.selector.handle_request(source, *load_request);
   } else if (const auto* load = std::get_if<LoadReply>(&header)) {
     context_.selector.handle_reply(source, *load);
   } else if (const auto* expedite_request = std::get_if<ExpediteRequest>(&header)) {

@@ -45,8 +45,9 @@ CheckpointAttempt::CheckpointAttempt(EventLoop& loop, storage::Disk& disk, Optio
       transport_(
           loop, options.links, static_cast<int>(count_usable_cores() * options.memory_share),
           {[this](int source, ByteView message) { node_.handle_peer_message(source, message); }, handlers_.on_linked}),
+      lane_threads_(loop, options.links),
       node_({disk, transport_, transport_, std::move(options.node), options.archive_executor,
-             std::move(options.adoption_checks), std::move(options.get_busy_percent)},
+             std::move(options.adoption_checks), std::move(options.get_busy_percent), &lane_threads_},
             cache),
       prober_(loop, disk, node_.get_options().get_node_directory()),
       finisher_(loop, node_, handlers_.on_message),
@@ -62,6 +63,7 @@ CheckpointAttempt::CheckpointAttempt(EventLoop& loop, storage::Disk& disk, Optio
 }
 
 CheckpointAttempt::~CheckpointAttempt() {
+  lane_threads_.stop();
   if (has_snapshots_)
     storage::capture_failure([this] { disk_.remove_path(output_recovery_.get_carry_policy().snapshot_directory); });
 }
@@ -70,12 +72,18 @@ void CheckpointAttempt::handle_rank_message(int local_index, ControlMessage mess
   if (!is_stopped_) call_server_.handle_message(local_index, std::move(message));
 }
 
+void CheckpointAttempt::set_pace(storage::Pace pace, int thread_limit) {
+  lane_threads_.set_thread_limit(thread_limit);
+  node_.set_pace(pace);
+}
+
 void CheckpointAttempt::abandon_save() {
   if (is_saving_image_) node_.abandon_save();
 }
 
 void CheckpointAttempt::stop() {
   is_stopped_ = true;
+  lane_threads_.stop();
   transport_.stop_tasks();
   node_.stop_saving();
   program_files_.reset();

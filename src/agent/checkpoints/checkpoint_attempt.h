@@ -2,7 +2,7 @@
 
 #include "agent/checkpoints/checkpoint_call_server.h"
 #include "agent/checkpoints/checkpoint_finisher.h"
-#include "agent/checkpoints/storage_transport.h"
+#include "agent/checkpoints/lane_threads.h"
 #include "agent/images/capture_thread.h"
 #include "agent/images/image_store.h"
 #include "agent/images/program_file_service.h"
@@ -35,7 +35,7 @@ class CheckpointAttempt {
 
   void handle_rank_message(int local_index, ControlMessage message);
   void handle_output_synced(const storage::Outcome& failure);
-  void set_pace(storage::Pace pace) { node_.set_pace(pace); }
+  void set_pace(storage::Pace pace, int thread_limit);
   void expedite_save() { node_.expedite_save(); }
   // Does nothing unless an image is being saved.
   void abandon_save();
@@ -81,6 +81,7 @@ class CheckpointAttempt {
   std::optional<storage::Outcome> output_outcome_;  // of the current save
   std::function<void(const storage::Outcome&)> on_output_synced_;
   StorageTransport transport_;
+  LaneThreads lane_threads_;
   storage::StorageNode node_;
   JournalPositionTracker journal_tracker_{node_};
   StorageProber prober_;

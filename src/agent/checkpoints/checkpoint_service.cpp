@@ -422,8 +422,8 @@ void CheckpointService::handle_output_synced(const storage::Outcome& failure) {
   implementation_->post_to_attempt([failure](CheckpointAttempt& attempt) { attempt.handle_output_synced(failure); });
 }
 
-void CheckpointService::set_pace(storage::Pace pace) {
-  implementation_->post_to_attempt([pace](CheckpointAttempt& attempt) { attempt.set_pace(pace); });
+void CheckpointService::set_pace(storage::Pace pace, int thread_limit) {
+  implementation_->post_to_attempt([=](CheckpointAttempt& attempt) { attempt.set_pace(pace, thread_limit); });
 }
 
 void CheckpointService::set_busy_percent(int busy_percent) { implementation_->set_busy_percent(busy_percent); }

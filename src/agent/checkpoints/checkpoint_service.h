@@ -59,8 +59,8 @@ class CheckpointService {
   // Answers on_save_started.
   void handle_output_synced(const storage::Outcome& failure);
 
-  // As in StorageNode, for the current attempt.
-  void set_pace(storage::Pace pace);
+  // As in StorageNode, for the current attempt. A transfer runs on at most `thread_limit` threads at once.
+  void set_pace(storage::Pace pace, int thread_limit);
   // See storage::Environment::get_busy_percent.
   void set_busy_percent(int busy_percent);
   // Call it on any one node when something waits for the current or the next save.

@@ -49,7 +49,7 @@ void SavePacer::handle_transfer(const std::optional<Transfer>& transfer) {
 
 void SavePacer::end_transfer() {
   timer_.cancel();
-  set_pace(storage::Pace::kFullSpeed);
+  set_pace(storage::Pace::kFullSpeed, LaneThreads::kMaxLaneCount);
 }
 
 void SavePacer::disable() {
@@ -61,7 +61,8 @@ void SavePacer::sample_ranks() {
   if (policy_.has_ended()) return end_transfer();
   const TimePoint previous_time = std::exchange(last_sample_time_, Clock::now());
   const Duration interval = last_sample_time_ - previous_time;
-  set_pace(policy_.record_sample(has_idle_core(interval), interval));
+  const int idle_core_count = count_idle_cores(interval);
+  set_pace(policy_.record_sample(idle_core_count > 0, interval), std::clamp(idle_core_count, 1, LaneThreads::kMaxLaneCount));
   timer_.start_after(std::clamp(kMinIntervalPerSampleTime * (Clock::now() - last_sample_time_),
                                 pace_ == storage::Pace::kPaused ? kPausedSampleInterval : kRunningSampleInterval,
                                 kMaxSampleInterval));
@@ -83,14 +84,14 @@ int SavePacer::count_cores() const {
                   host_core_count * segments_.get_local_rank_count() / segments_.get_configuration().host_rank_count);
 }
 
-bool SavePacer::has_idle_core(Duration interval) {
+int SavePacer::count_idle_cores(Duration interval) {
   const int rank_count = segments_.get_local_rank_count();
   const int core_count = count_cores();
   int runnable_count = 0;
   const std::span<const RankSample> samples = sampler_.sample_ranks(interval);
   for (int index = 0; index < rank_count && runnable_count < core_count; ++index)
     runnable_count += samples[index].is_waiting ? 0 : count_runnable_threads(index, core_count >= 2 * rank_count);
-  return runnable_count < core_count;
+  return std::max(0, core_count - runnable_count);
 }
 
 // A rank that has not reached MPI_Init is starting, and the job waits for that.
@@ -101,8 +102,11 @@ int SavePacer::count_runnable_threads(int local_index, bool may_have_threads) co
   return static_cast<int>(std::ranges::count(read_thread_statuses(pid), 'R', &TaskStatus::state));
 }
 
-void SavePacer::set_pace(storage::Pace pace) {
-  if (std::exchange(pace_, pace) != pace) service_->set_pace(pace);
+void SavePacer::set_pace(storage::Pace pace, int thread_limit) {
+  if (pace == pace_ && thread_limit == thread_limit_) return;
+  pace_ = pace;
+  thread_limit_ = thread_limit;
+  service_->set_pace(pace, thread_limit);
 }
 
 }  // namespace libra

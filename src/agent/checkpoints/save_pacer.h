@@ -3,6 +3,7 @@
 #pragma once
 
 #include "agent/checkpoints/checkpoint_service.h"
+#include "agent/checkpoints/lane_threads.h"
 #include "agent/job_description.h"
 #include "agent/monitoring/rank_sampler.h"
 #include "process/observer_timer.h"
@@ -27,9 +28,9 @@ class SavePacer {
   void sample_ranks();
   void sample_load(Duration interval);
   int count_cores() const;
-  bool has_idle_core(Duration interval);
+  int count_idle_cores(Duration interval);
   int count_runnable_threads(int local_index, bool may_have_threads) const;
-  void set_pace(storage::Pace pace);
+  void set_pace(storage::Pace pace, int thread_limit);
 
   const HostSegments& segments_;
   RankSampler sampler_{segments_};
@@ -40,6 +41,7 @@ class SavePacer {
   TimePoint last_sample_time_;
   storage::PacingPolicy policy_{{}};
   storage::Pace pace_ = storage::Pace::kFullSpeed;
+  int thread_limit_ = LaneThreads::kMaxLaneCount;
   Timer timer_;
   RankSampler load_sampler_{segments_};
   double busy_share_ = 0;  // a moving average

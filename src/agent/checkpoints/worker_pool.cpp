@@ -8,17 +8,13 @@
 #include <utility>
 
 namespace libra {
-namespace {
 
-// Each thread reserves a stack and an arena of the allocator, and the agent needs that space for its attempts.
 bool is_address_space_limited() {
   return std::ranges::any_of(std::array{RLIMIT_AS, RLIMIT_DATA}, [](auto resource) {
     rlimit limit{};
     return ::getrlimit(resource, &limit) < 0 || limit.rlim_cur != RLIM_INFINITY;
   });
 }
-
-}  // namespace
 
 WorkerPool::~WorkerPool() {
   const std::lock_guard lock(mutex_);

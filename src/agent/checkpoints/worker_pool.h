@@ -10,6 +10,10 @@
 
 namespace libra {
 
+// If it is, start no optional thread: each reserves a stack and an arena of the allocator, and the agent needs that
+// space for its attempts.
+bool is_address_space_limited();
+
 class WorkerPool {
  public:
   static constexpr int kMaxThreadCount = 8;  // with the caller

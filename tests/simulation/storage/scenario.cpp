@@ -28,19 +28,20 @@ class Scenario {
       : seed_(options.seed),
         has_unchanged_pages_(options.has_unchanged_pages),
         may_skip_holders_(options.may_skip_holders),
+        has_lanes_(options.has_lanes),
         random_(options.seed),
         coverage_(coverage),
         disks_(random_, coverage, draw(3) == 0, options.bug) {
     redundancy_ = draw(4) == 0 ? draw(5) : RedundancyLayout::kDefaultLossCount;
     const int node_count = options.node_count > 0 ? options.node_count : 1 + draw(draw(8) == 0 ? 20 : 4);
-    start_job(StartMode::kFresh, Placement::create_even(node_count + draw(node_count + 2), node_count));
+    start_job(StartMode::kFresh, Placement::create_even((node_count + draw(node_count + 2)) * get_rank_factor(), node_count));
   }
 
   // The last attempt is not interrupted, so every history ends with a recovery that must finish.
   void run_attempts(int attempt_count) {
     for (int index = 1; index < attempt_count && !is_refused_; ++index) {
       run_attempt(
-          1 + draw(get_node_count() * kOperationsPerSave * (has_unchanged_pages_ ? 15 : 1) * (draw(2) == 0 ? 2 : 5)));
+          1 + draw(get_node_count() * kOperationsPerSave * get_rank_factor() * (has_unchanged_pages_ ? 15 : 1) * (draw(2) == 0 ? 2 : 5)));
       inject_faults();
       if (checker_.has_checkpoint() && draw(3) == 0) start_next_job();
     }
@@ -48,6 +49,7 @@ class Scenario {
   }
 
  private:
+  int get_rank_factor() const { return has_lanes_ ? 3 : 1; }
   int get_saves_per_attempt() const { return has_unchanged_pages_ ? 12 : 4; }
   Bytes create_shard(std::int64_t step, int rank) const {
     return has_unchanged_pages_ ? create_evolving_shard(seed_, step, rank) : create_changing_shard(step, rank);
@@ -60,6 +62,7 @@ class Scenario {
     options_ = {"", mode, random_(), 0, 0, placement, kBlockSize, kWindowBlockCount * kBlockSize, redundancy_};
     if (has_unchanged_pages_) enable_small_pages(options_);
     if (may_skip_holders_) options_.max_unpaced_size = 0;
+    if (has_lanes_) options_.min_lane_size = 2 * kBlockSize;
     tolerated_loss_count_ = std::min(tolerated_loss_count_, options_.get_layout().get_loss_count());
     caches_.assign(get_node_count(), {});
   }
@@ -118,6 +121,7 @@ class Scenario {
 
   void start_attempt() {
     attempt_.emplace(random_);
+    if (has_lanes_) attempt_->set_min_thread_count(3);
     checker_.record_new_attempt();
     ++options_.epoch;
     finished_node_count_ = 0;
@@ -165,6 +169,8 @@ class Scenario {
       ++coverage_[damaged_nodes_.empty() ? "recovery of layers" : "recovery of layers with repair"];
     if (node.get_checkpoint() && node.get_checkpoint()->has_skipped_holders())
       ++coverage_[format_text("recovery with skipped holders and {} lost disks", damaged_nodes_.size())];
+    if (node.get_checkpoint() && std::ssize(node.get_checkpoint()->fragment_sets) > get_node_count() && has_lanes_)
+      ++coverage_[format_text("recovery of lanes with {} lost disks", damaged_nodes_.size())];
     damaged_nodes_.clear();
     prepared_node_count_ = get_node_count();
     const int loss_count = options_.get_layout().get_loss_count();
@@ -288,6 +294,7 @@ class Scenario {
   std::uint64_t seed_;
   bool has_unchanged_pages_;
   bool may_skip_holders_;
+  bool has_lanes_;
   Random random_;
   Coverage& coverage_;
   DiskArray disks_;

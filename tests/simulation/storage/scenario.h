@@ -18,6 +18,7 @@ struct ScenarioOptions {
   SeededBug bug = SeededBug::kNone;
   bool has_unchanged_pages = false;  // see evolving_state.h
   bool may_skip_holders = false;     // as if the state were large
+  bool has_lanes = false;            // the same, with more ranks and threads per node
 };
 
 // How often each kind of event has happened.

@@ -6,9 +6,11 @@ namespace libra::storage {
 
 void SimulatedAttempt::add_node(Disk& disk, const NodeOptions& options, AgentCache& cache,
                                 ArchiveExecutor* archive_executor) {
-  Host& host = nodes_.emplace_back(*this, options.node_index);
+  Host& host = nodes_.emplace_back();
+  Thread& thread = host.threads.emplace_back(
+      *this, options.node_index, 0, [&host](int source, ByteView message) { host.node->handle_peer_message(source, message); });
   const auto get_busy_percent = [this, &host] { return host.busy_percent.value_or(draw_below(pace_random_, 101)); };
-  host.node.emplace(Environment{disk, host, host, options, archive_executor, {}, get_busy_percent}, cache);
+  host.node.emplace(Environment{disk, thread, thread, options, archive_executor, {}, get_busy_percent, &host}, cache);
 }
 
 void SimulatedAttempt::fix_pace(int node_index, Pace pace) {
@@ -52,22 +54,29 @@ void SimulatedAttempt::post_event(const Link& link, std::function<void()> event)
   queue.push_back(std::move(event));
 }
 
-void SimulatedAttempt::Host::run_in_parallel(int task_count, int thread_count, const std::function<void(int)>& task) {
+std::optional<LaneProvider::Transport> SimulatedAttempt::Host::start_lane(MessageHandler handler) {
+  SimulatedAttempt& attempt = threads.front().attempt;
+  if (draw_below(attempt.pace_random_, 16) == 0) return std::nullopt;
+  Thread& thread = threads.emplace_back(attempt, threads.front().node_index, threads.size(), std::move(handler));
+  return Transport{thread, thread};
+}
+
+void SimulatedAttempt::Thread::run_in_parallel(int task_count, int thread_count, const std::function<void(int)>& task) {
   const int first_index = thread_count > 1 ? draw_below(attempt.pace_random_, task_count) : 0;
   for (int count = 0; count < task_count; ++count) task((first_index + count) % task_count);
 }
 
-void SimulatedAttempt::Host::send_message(int destination, ByteView header, ByteView payload) {
+void SimulatedAttempt::Thread::send_message(int destination, ByteView header, ByteView payload) {
   LIBRA_ASSERT(destination != node_index);
-  peers.insert(destination);
+  attempt.nodes_[node_index].peers.insert(destination);
   const std::size_t byte_count = std::holds_alternative<FragmentPiece>(decode<PeerHeader>(header)) ? payload.size() : 0;
   unwritten_byte_counts[destination] += byte_count;
   attempt.max_unwritten_byte_count_ = std::max(attempt.max_unwritten_byte_count_, unwritten_byte_counts[destination]);
   Bytes message(header.begin(), header.end());
   codec::write_bytes(message, payload);
-  attempt.post_event({node_index, destination}, [this, destination, byte_count, message = std::move(message)] {
+  attempt.post_event({node_index, destination, lane_number}, [this, destination, byte_count, message = std::move(message)] {
     unwritten_byte_counts[destination] -= byte_count;
-    attempt.get_node(destination).handle_peer_message(node_index, message);
+    attempt.nodes_[destination].threads.at(lane_number).on_message(node_index, message);
   });
 }
 

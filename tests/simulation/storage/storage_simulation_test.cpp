@@ -56,6 +56,22 @@ TEST(StorageSimulation, KeepsThePromisesWithSkippedHolders) {
     EXPECT_GT(coverage[format_text("recovery with skipped holders and {} lost disks", count)], 0) << count;
 }
 
+TEST(StorageSimulation, KeepsThePromisesWithLanes) {
+  constexpr std::uint64_t kSeedCount = simulation::kIsSanitized ? 40 : 100;
+  Coverage coverage;
+  simulation::run_seeds(kSeedCount, [&](std::uint64_t seed) {
+    run_scenario({.seed = seed,
+                  .node_count = seed % 20 == 1 ? 10 : 0,
+                  .has_unchanged_pages = seed % 20 == 0,
+                  .may_skip_holders = true,
+                  .has_lanes = true},
+                 coverage);
+  });
+  if (read_seed_count() < kSeedCount) return;
+  for (int count = 0; count <= 2; ++count)
+    EXPECT_GT(coverage[format_text("recovery of lanes with {} lost disks", count)], 0) << count;
+}
+
 TEST(StorageSimulation, KeepsThePromisesOnAThousandNodes) {
   Coverage coverage;
   const std::uint64_t first_seed = simulation::read_setting("LIBRA_SIMULATION_FIRST_SEED", 1);

@@ -46,6 +46,7 @@ class TransferScenario {
   }
   // Call it before an attempt.
   void allow_skipping_holders() { options_.max_unpaced_size = 0; }
+  void enable_lanes() { options_.min_lane_size = kBlockSize; }
   // The disks are full for a fragment that has another holder than by default.
   void refuse_moved_fragments() { refuses_moved_fragments_ = true; }
 
@@ -194,6 +195,22 @@ TEST(TransferSimulation, BusiestNodesHoldNoFragmentsAndAnyTwoDisksCanBeLost) {
       scenario.start_attempt(0).run_all_events();
       scenario.check_shards(10);
     }
+  }
+}
+
+TEST(TransferSimulation, CheckpointWithLanesIsRepairedOnlyAfterALoss) {
+  TransferScenario scenario(1, 4);
+  scenario.enable_lanes();
+  AttemptDriver& driver = scenario.start_attempt(2);
+  driver.get_attempt().set_min_thread_count(2);
+  driver.run_all_events();
+  EXPECT_GT(driver.get_attempt().get_node(0).get_checkpoint()->fragment_sets.size(), 4);
+  for (const bool has_loss : {false, true, false}) {
+    if (has_loss) scenario.empty_disk(1);
+    AttemptDriver& restart = scenario.start_attempt(0);
+    restart.run_all_events();
+    EXPECT_EQ(restart.has_repaired(), has_loss);
+    scenario.check_shards(11);
   }
 }
 
