@@ -49,7 +49,8 @@ void BatchWriter::post_batch_end(int source, const BatchEnd& end, std::function<
     environment_.scheduler.post_task([handler, failure] { handler(failure); });
   };
   BatchWriter& main_writer = lane_->main_writer;
-  main_writer.environment_.scheduler.post_task([&main_writer, batch] { main_writer.post_ended_batch(std::move(*batch)); });
+  main_writer.environment_.scheduler.post_task(
+      [&main_writer, batch] { main_writer.post_ended_batch(std::move(*batch)); });
 }
 
 void BatchWriter::post_ended_batch(Batch batch) {

@@ -40,7 +40,7 @@ class FragmentSender {
   using ReportHandler = std::function<void(BatchReport)>;
 
   FragmentSender(const Environment& environment, BatchWriter& local_writer, PieceFlow& flow)
- : environment_(environment), local_writer_(local_writer), flow_(flow) {}
+      : environment_(environment), local_writer_(local_writer), flow_(flow) {}
 
   // `handler` runs, never from this call, once every destination has made the batch durable or dropped it.
   void start_batch(ShardBatch batch, ReportHandler handler);

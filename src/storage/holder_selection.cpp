@@ -59,7 +59,8 @@ void HolderSelector::handle_reply(int source, const LoadReply& reply) {
   busy_percents_.clear();
   const int data_count = environment_.options.get_layout().get_data_count(environment_.options.node_index);
   HolderSelection selection{.lane_count = lane_count_};
-  if (may_skip_) selection.positions = select_holder_positions(environment_.get_busy_percent(), busy_percents, data_count);
+  if (may_skip_)
+    selection.positions = select_holder_positions(environment_.get_busy_percent(), busy_percents, data_count);
   std::exchange(handler_, nullptr)(std::move(selection));
 }
 

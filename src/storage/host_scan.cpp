@@ -35,7 +35,8 @@ int count_last_attempt_nodes(const SeriesInventory& series) {
   if (version == 0 || get_generation(version) != series.max_generation) return 0;
   const CommitRecord& checkpoint = series.commits.at(version);
   const auto is_first = [](const auto& entry) { return entry.second.lane_index == 0; };
-  if (!checkpoint.fragment_sets.empty()) return static_cast<int>(std::ranges::count_if(checkpoint.fragment_sets, is_first));
+  if (!checkpoint.fragment_sets.empty())
+    return static_cast<int>(std::ranges::count_if(checkpoint.fragment_sets, is_first));
   const bool has_whole_copies = !checkpoint.unix_time_s;  // of format version 1
   return has_whole_copies || series.incomplete_versions.contains(version) ? 0 : 1;
 }

@@ -27,9 +27,9 @@ std::vector<int> split_shards(const std::vector<std::uint64_t>& sizes, int lane_
 int LaneGroup::select_lane_count(std::uint64_t byte_count) const {
   const NodeOptions& options = environment_.options;
   const std::uint64_t holder_count = options.get_layout().list_holders(options.node_index).size();
-  const std::uint64_t max_count = std::min({byte_count / options.min_lane_size,
-                                            kMaxFragmentCountPerNode / (holder_count + 1),
-                                            static_cast<std::uint64_t>(environment_.scheduler.get_thread_count())});
+  const std::uint64_t max_count =
+      std::min({byte_count / options.min_lane_size, kMaxFragmentCountPerNode / (holder_count + 1),
+                static_cast<std::uint64_t>(environment_.scheduler.get_thread_count())});
   const int rank_count = options.get_end_rank() - options.get_first_rank();
   const int lane_rank_count = (rank_count - 1) / std::max(1, static_cast<int>(max_count)) + 1;
   return (rank_count - 1) / lane_rank_count + 1;
@@ -57,7 +57,8 @@ bool LaneGroup::start_lane() {
     lanes_.pop_back();
     return false;
   }
-  lane.environment.emplace(Environment{environment_.disk, transport->network, transport->scheduler, environment_.options});
+  lane.environment.emplace(
+      Environment{environment_.disk, transport->network, transport->scheduler, environment_.options});
   lane.environment->options.window_size /= 2;
   lane.transfers.emplace(*lane.environment, main_lane_);
   post_pace(lane);
@@ -67,25 +68,28 @@ bool LaneGroup::start_lane() {
 void LaneGroup::start_batch(ShardBatch batch, const std::vector<std::uint64_t>& shard_sizes, int max_lane_count,
                             FragmentSender::ReportHandler handler) {
   const std::uint64_t byte_count = std::accumulate(shard_sizes.begin(), shard_sizes.end(), std::uint64_t{0});
-  const std::vector<int> end_indices = split_shards(shard_sizes, std::min(max_lane_count, select_lane_count(byte_count)));
+  const std::vector<int> end_indices =
+      split_shards(shard_sizes, std::min(max_lane_count, select_lane_count(byte_count)));
   if (end_indices.size() <= 1) return main_lane_.sender.start_batch(std::move(batch), std::move(handler));
   struct Join {
     std::size_t open_count;
     FragmentSender::ReportHandler handler;
     BatchReport report;
   };
-  const auto handle_report = [this, join = std::make_shared<Join>(Join{end_indices.size(), std::move(handler)})](BatchReport report) {
-    environment_.scheduler.post_task([join, report = std::move(report)] {
-      merge(join->report, report);
-      if (--join->open_count == 0) std::exchange(join->handler, nullptr)(std::move(join->report));
-    });
-  };
+  const auto handle_report =
+      [this, join = std::make_shared<Join>(Join{end_indices.size(), std::move(handler)})](BatchReport report) {
+        environment_.scheduler.post_task([join, report = std::move(report)] {
+          merge(join->report, report);
+          if (--join->open_count == 0) std::exchange(join->handler, nullptr)(std::move(join->report));
+        });
+      };
   const auto shards = std::exchange(batch.shards, {});
   for (const int end_index : end_indices) {
     batch.shards.assign(shards.begin() + batch.first_local_index, shards.begin() + end_index);
     Lane& lane = lanes_.at(batch.lane_index);
-    lane.environment->scheduler.post_task(
-        [&lane, batch, handle_report]() mutable { lane.transfers->sender.start_batch(std::move(batch), handle_report); });
+    lane.environment->scheduler.post_task([&lane, batch, handle_report]() mutable {
+      lane.transfers->sender.start_batch(std::move(batch), handle_report);
+    });
     batch.first_local_index = end_index;
     ++batch.lane_index;
   }

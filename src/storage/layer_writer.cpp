@@ -64,7 +64,8 @@ void LayerWriter::hash_next_blocks(Continuation continuation) {
 }
 
 void LayerWriter::hash_shard_blocks(std::size_t index, std::optional<PageHasher>& hasher, int block_count) {
-  const std::optional<int> phase = save_.is_sample ? std::optional<int>(options_.get_first_rank() + index) : std::nullopt;
+  const std::optional<int> phase =
+      save_.is_sample ? std::optional<int>(options_.get_first_rank() + index) : std::nullopt;
   if (!hasher) hasher.emplace(shards_[index], options_.block_size, options_.page_size, phase);
   for (; block_count > 0 && !hasher->is_at_end(); --block_count) hasher->hash_next_block();
   if (!hasher->is_at_end()) return;
@@ -177,19 +178,22 @@ void LayerWriter::send_layer(int layer, const std::vector<FilePart>& files, Cont
     batch.shards.emplace_back([this, file] { return BlockReader(file.file, file.byte_count, options_.block_size); });
   std::vector<std::uint64_t> sizes(files.size());
   std::ranges::transform(files, sizes.begin(), &FilePart::byte_count);
-  lanes_.start_batch(std::move(batch), sizes, selection_.lane_count, [this, layer, continuation = std::move(continuation)](BatchReport report) {
-    merge(failure_, std::move(report.failure));
-    StoredLayer& stored = save_.layers[layer] = {{std::move(report.digests), std::move(report.fragment_sets)}};
-    for (const auto& [rank, digest] : stored.contents.files) stored.usage.byte_count += digest.byte_count;
-    if (layer != kTopLayer)
-      std::erase_if(stored.contents.files, [](const auto& entry) { return entry.second.byte_count == 0; });
-    continuation();
-  });
+  lanes_.start_batch(
+      std::move(batch), sizes, selection_.lane_count,
+      [this, layer, continuation = std::move(continuation)](BatchReport report) {
+        merge(failure_, std::move(report.failure));
+        StoredLayer& stored = save_.layers[layer] = {{std::move(report.digests), std::move(report.fragment_sets)}};
+        for (const auto& [rank, digest] : stored.contents.files) stored.usage.byte_count += digest.byte_count;
+        if (layer != kTopLayer)
+          std::erase_if(stored.contents.files, [](const auto& entry) { return entry.second.byte_count == 0; });
+        continuation();
+      });
 }
 
 void LayerWriter::report_save() {
   const BaseLayer& top = save_.layers[kTopLayer].contents;
-  BatchReport report{std::exchange(failure_, std::nullopt), top.files, top.fragment_sets, !selection_.positions.empty()};
+  BatchReport report{std::exchange(failure_, std::nullopt), top.files, top.fragment_sets,
+                     !selection_.positions.empty()};
   Layering layering;
   for (int index = 0; index < std::ssize(splits_) && !report.failure; ++index) {
     const int rank = options_.get_first_rank() + index;

@@ -80,8 +80,8 @@ class LayerWriter {
   std::vector<FilePart> shards_;
   HolderSelection selection_;
   std::map<std::size_t, std::optional<PageHasher>> hashers_;  // by local index, of the shards that are not yet hashed
-  std::vector<ShardDigest> digests_;  // of the shards that are hashed in full
-  std::vector<ShardSplit> splits_;    // empty if the shards are sent whole
+  std::vector<ShardDigest> digests_;                          // of the shards that are hashed in full
+  std::vector<ShardSplit> splits_;                            // empty if the shards are sent whole
   std::optional<int> new_base_;
   int open_link_count_ = 0;
   bool has_link_failed_ = false;

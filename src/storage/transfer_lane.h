@@ -1,4 +1,5 @@
-// One thread's part of a node's transfers: it sends fragments, and writes those that the same lane of other nodes sends.
+// One thread's part of a node's transfers: it sends fragments, and writes those that the same lane of other nodes
+// sends.
 #pragma once
 
 #include "storage/fragment_sender.h"

@@ -62,7 +62,8 @@ void SavePacer::sample_ranks() {
   const TimePoint previous_time = std::exchange(last_sample_time_, Clock::now());
   const Duration interval = last_sample_time_ - previous_time;
   const int idle_core_count = count_idle_cores(interval);
-  set_pace(policy_.record_sample(idle_core_count > 0, interval), std::clamp(idle_core_count, 1, LaneThreads::kMaxLaneCount));
+  set_pace(policy_.record_sample(idle_core_count > 0, interval),
+           std::clamp(idle_core_count, 1, LaneThreads::kMaxLaneCount));
   timer_.start_after(std::clamp(kMinIntervalPerSampleTime * (Clock::now() - last_sample_time_),
                                 pace_ == storage::Pace::kPaused ? kPausedSampleInterval : kRunningSampleInterval,
                                 kMaxSampleInterval));

@@ -34,14 +34,15 @@ class Scenario {
         disks_(random_, coverage, draw(3) == 0, options.bug) {
     redundancy_ = draw(4) == 0 ? draw(5) : RedundancyLayout::kDefaultLossCount;
     const int node_count = options.node_count > 0 ? options.node_count : 1 + draw(draw(8) == 0 ? 20 : 4);
-    start_job(StartMode::kFresh, Placement::create_even((node_count + draw(node_count + 2)) * get_rank_factor(), node_count));
+    start_job(StartMode::kFresh,
+              Placement::create_even((node_count + draw(node_count + 2)) * get_rank_factor(), node_count));
   }
 
   // The last attempt is not interrupted, so every history ends with a recovery that must finish.
   void run_attempts(int attempt_count) {
     for (int index = 1; index < attempt_count && !is_refused_; ++index) {
-      run_attempt(
-          1 + draw(get_node_count() * kOperationsPerSave * get_rank_factor() * (has_unchanged_pages_ ? 15 : 1) * (draw(2) == 0 ? 2 : 5)));
+      run_attempt(1 + draw(get_node_count() * kOperationsPerSave * get_rank_factor() * (has_unchanged_pages_ ? 15 : 1) *
+                           (draw(2) == 0 ? 2 : 5)));
       inject_faults();
       if (checker_.has_checkpoint() && draw(3) == 0) start_next_job();
     }

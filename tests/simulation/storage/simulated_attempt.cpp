@@ -7,8 +7,9 @@ namespace libra::storage {
 void SimulatedAttempt::add_node(Disk& disk, const NodeOptions& options, AgentCache& cache,
                                 ArchiveExecutor* archive_executor) {
   Host& host = nodes_.emplace_back();
-  Thread& thread = host.threads.emplace_back(
-      *this, options.node_index, 0, [&host](int source, ByteView message) { host.node->handle_peer_message(source, message); });
+  Thread& thread = host.threads.emplace_back(*this, options.node_index, 0, [&host](int source, ByteView message) {
+    host.node->handle_peer_message(source, message);
+  });
   const auto get_busy_percent = [this, &host] { return host.busy_percent.value_or(draw_below(pace_random_, 101)); };
   host.node.emplace(Environment{disk, thread, thread, options, archive_executor, {}, get_busy_percent, &host}, cache);
 }
@@ -74,10 +75,11 @@ void SimulatedAttempt::Thread::send_message(int destination, ByteView header, By
   attempt.max_unwritten_byte_count_ = std::max(attempt.max_unwritten_byte_count_, unwritten_byte_counts[destination]);
   Bytes message(header.begin(), header.end());
   codec::write_bytes(message, payload);
-  attempt.post_event({node_index, destination, lane_number}, [this, destination, byte_count, message = std::move(message)] {
-    unwritten_byte_counts[destination] -= byte_count;
-    attempt.nodes_[destination].threads.at(lane_number).on_message(node_index, message);
-  });
+  attempt.post_event({node_index, destination, lane_number},
+                     [this, destination, byte_count, message = std::move(message)] {
+                       unwritten_byte_counts[destination] -= byte_count;
+                       attempt.nodes_[destination].threads.at(lane_number).on_message(node_index, message);
+                     });
 }
 
 }  // namespace libra::storage

@@ -18,7 +18,9 @@ class SimulatedAttempt {
   void add_node(Disk& disk, const NodeOptions& options, AgentCache& cache, ArchiveExecutor* archive_executor = nullptr);
   StorageNode& get_node(int node_index) { return *nodes_[node_index].node; }
 
-  void post_task(int node_index, std::function<void()> task) { post_event({node_index, node_index, 0}, std::move(task)); }
+  void post_task(int node_index, std::function<void()> task) {
+    post_event({node_index, node_index, 0}, std::move(task));
+  }
   // From now on no pace changes by itself.
   void fix_pace(int node_index, Pace pace);
   // Call it before the first event. Some nodes have up to two threads more.
