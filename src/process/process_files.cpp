@@ -120,6 +120,8 @@ pid_t read_innermost_pid(pid_t pid) { return static_cast<pid_t>(read_status_numb
 
 std::uint64_t read_peak_resident_size(pid_t pid) { return read_status_number(pid, "VmHWM:") * kKiB; }
 
+std::uint64_t read_anonymous_resident_size(pid_t pid) { return read_status_number(pid, "RssAnon:") * kKiB; }
+
 std::uint64_t read_released_resident_size(pid_t pid) {
   const std::uint64_t peak_size = read_peak_resident_size(pid);
   return peak_size - std::min(peak_size, read_status_number(pid, "VmRSS:") * kKiB);

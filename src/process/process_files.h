@@ -37,6 +37,7 @@ bool is_signal_handled_by_choice(pid_t pid, int signal_number);
 pid_t read_innermost_pid(pid_t pid);
 // In bytes, since the last exec.
 std::uint64_t read_peak_resident_size(pid_t pid);
+std::uint64_t read_anonymous_resident_size(pid_t pid);
 // The bytes by which that peak exceeds the present size.
 std::uint64_t read_released_resident_size(pid_t pid);
 

@@ -13,12 +13,15 @@ void StorageNode::start_save(std::vector<RankShard> shards, SaveProtocol::Verdic
                              SaveProtocol::Precondition precondition) {
   handler = [this, handler = std::move(handler)](const SaveVerdict& verdict) {
     ++verdict_count_;
+    is_saving_ = false;
     context_.layers.set_abandoned(false);
     is_expedited_ = false;
     set_pace(pace_);
     handler(verdict);
     if (!verdict.failure) archive_.handle_confirmation();
   };
+  is_saving_ = true;
+  if (std::exchange(is_behind_sender_, false)) set_pace(pace_);
   if (!is_repairing_) return save_.start(shards, std::move(handler), std::move(precondition));
   delayed_save_ = [this, shards = std::move(shards), handler = std::move(handler), precondition] {
     save_.start(shards, handler, precondition);
@@ -28,7 +31,7 @@ void StorageNode::start_save(std::vector<RankShard> shards, SaveProtocol::Verdic
 void StorageNode::set_pace(Pace pace) {
   pace_ = pace;
   if (is_stopped_) return;
-  context_.lanes.set_pace(is_expedited_ ? Pace::kFullSpeed : pace);
+  context_.lanes.set_pace(is_behind_sender_ ? Pace::kPaused : is_expedited_ ? Pace::kFullSpeed : pace);
 }
 
 void StorageNode::forward_expedite_request(int source, const ExpediteRequest& request) {
@@ -57,6 +60,8 @@ void StorageNode::handle_peer_message(int source, ByteView message) {
     const auto [reply, payload] = context_.server.read_range(source, *request);
     send_to_peer(network, source, reply, payload);
   } else if (const auto* load_request = std::get_if<LoadRequest>(&header)) {
+    is_behind_sender_ = !is_saving_;  // Its ranks are still computing or copying, and all nodes wait for them.
+    set_pace(pace_);
     context_.selector.handle_request(source, *load_request);
   } else if (const auto* load = std::get_if<LoadReply>(&header)) {
     context_.selector.handle_reply(source, *load);

@@ -86,6 +86,8 @@ class StorageNode {
   bool is_stopped_ = false;
   Pace pace_ = Pace::kFullSpeed;
   bool is_expedited_ = false;
+  bool is_saving_ = false;
+  bool is_behind_sender_ = false;  // another node has begun a large save, and this one has not
   std::uint64_t verdict_count_ = 0;
   std::function<void()> delayed_save_;
 };

@@ -1,6 +1,6 @@
 // A model that rewrites only a part of its state in each step, and checks all of it.
 // Usage: partly_constant_model DIRECTORY MEBIBYTES CONSTANT_PERCENT [FEATURE...]. It runs until DIRECTORY/finish
-// exists. Once DIRECTORY/change exists, no part is constant.
+// exists. Once DIRECTORY/change exists, no part is constant. While DIRECTORY/idle exists, the ranks sleep.
 //
 //   saves    the ranks save their own checkpoint after every step
 //   history  rank 0 writes 1 MiB per step into a ring of 32 in DIRECTORY/history, and the step into its first word
@@ -21,6 +21,7 @@ namespace {
 
 constexpr std::size_t kWordsPerMebibyte = (1 << 20) / sizeof(std::uint64_t);
 constexpr int kStepDelayUs = 10'000;
+constexpr int kIdleDelayUs = 500'000;
 
 using Words = std::vector<std::uint64_t>;
 
@@ -128,6 +129,7 @@ int main(int argument_count, char** arguments) {
     if (features.contains("saves")) MPIX_Checkpoint_save(variable.step);
     if (rank == 0) std::printf("step %ld\n", static_cast<long>(variable.step));
     ::usleep(kStepDelayUs);
+    while (does_file_exist(directory + "/idle")) ::usleep(kIdleDelayUs);
   }
   if (has_history) check_history(history, variable.step);
   if (rank == 0) std::printf("finished %ld steps\n", static_cast<long>(variable.step));

@@ -195,7 +195,7 @@ void CheckpointAttempt::handle_repair(const storage::Outcome& failure) {
 void CheckpointAttempt::start_save(std::vector<storage::RankShard> shards,
                                    storage::SaveProtocol::VerdictHandler handler) {
   std::set<std::string> output_paths;
-  Transfer transfer;
+  Transfer transfer{.is_periodic = !is_saving_image_ && (!is_move_ || node_.get_save_number() > 0)};
   for (const storage::RankShard& shard : shards) {
     output_paths.insert(shard.output_paths.begin(), shard.output_paths.end());
     transfer.byte_count += shard.byte_count;

@@ -92,7 +92,7 @@ class CheckpointService::Implementation {
     options.memory_share = static_cast<double>(roster.placement.get_local_rank_count(options.node.node_index)) /
                            compute_host_sharing(roster, roster.placement, options.node.node_index).rank_count;
     options.get_busy_percent = [this] { return busy_percent_.load(); };
-    options.captures = capture_thread_.start_attempt(options.memory_share);
+    options.captures = capture_thread_.start_attempt(options.memory_share, roster.move.has_value());
     options.has_several_hosts = !job_.is_on_one_host && job_.get_slot_count() > 1;
     if (roster.move) {
       options.is_move = options.node.trusts_stored_files = true;

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "process/process_files.h"
-
 namespace libra {
 namespace {
 
@@ -31,16 +29,16 @@ SavePacer::SavePacer(EventLoop& loop, const JobDescription& job, const HostSegme
     load_timer_.emplace(loop, kLoadSampleInterval, std::bind_front(&SavePacer::sample_load, this));
 }
 
-// A save should be confirmed before the next one is due, which the last interval predicts.
+// A program's save should be confirmed before the next one is due, which the last interval predicts.
 void SavePacer::handle_transfer(const std::optional<Transfer>& transfer) {
   if (!transfer) was_last_transfer_awaited_ = policy_.is_awaited();
   if (!transfer) return end_transfer();
   const TimePoint now = Clock::now();
-  sampler_.sample_ranks(now - std::exchange(last_sample_time_, now));  // Earlier tests do not count.
+  idle_cores_.estimate_is_busy(now - std::exchange(last_sample_time_, now));  // Earlier tests do not count.
   Duration max_duration = max_duration_;
   if (!transfer->is_repair) {
     const Duration interval = now - std::exchange(last_save_time_, now);
-    max_duration = std::min(max_duration, interval * 3 / 4);
+    if (transfer->is_periodic) max_duration = std::min(max_duration, interval * 3 / 4);
     if (image_interval_ > Duration::zero()) max_duration = std::min(max_duration, image_interval_);
   }
   policy_ = storage::PacingPolicy(storage::compute_pacing_duration(transfer->byte_count, max_duration));
@@ -61,7 +59,7 @@ void SavePacer::sample_ranks() {
   if (policy_.has_ended()) return end_transfer();
   const TimePoint previous_time = std::exchange(last_sample_time_, Clock::now());
   const Duration interval = last_sample_time_ - previous_time;
-  const int idle_core_count = count_idle_cores(interval);
+  const int idle_core_count = idle_cores_.count_idle_cores(interval);
   set_pace(policy_.record_sample(idle_core_count > 0, interval),
            std::clamp(idle_core_count, 1, LaneThreads::kMaxLaneCount));
   timer_.start_after(std::clamp(kMinIntervalPerSampleTime * (Clock::now() - last_sample_time_),
@@ -69,38 +67,12 @@ void SavePacer::sample_ranks() {
                                 kMaxSampleInterval));
 }
 
-// It runs for the whole job, so it reads nothing from /proc. A blocking save is fastest with all holders.
+// A blocking save is fastest with all holders.
 void SavePacer::sample_load(Duration interval) {
   if (segments_.are_ranks_frozen()) return;
-  const auto busy_count = std::ranges::count(load_sampler_.sample_ranks(interval), false, &RankSample::is_waiting);
-  busy_share_ +=
-      ((busy_count >= count_cores() ? 1 : 0) - busy_share_) * convert_to_seconds(interval) / kLoadTimeConstantS;
+  const double sample = load_counter_.estimate_is_busy(interval) ? 1 : 0;
+  busy_share_ += (sample - busy_share_) * convert_to_seconds(interval) / kLoadTimeConstantS;
   service_->set_busy_percent(was_last_transfer_awaited_ ? 0 : static_cast<int>(100 * busy_share_));
-}
-
-// Nodes that share a host share its cores in proportion to their ranks.
-int SavePacer::count_cores() const {
-  const int host_core_count = segments_.get_nodes().front().get_host_policy().waiting.usable_core_count;
-  return std::max(1,
-                  host_core_count * segments_.get_local_rank_count() / segments_.get_configuration().host_rank_count);
-}
-
-int SavePacer::count_idle_cores(Duration interval) {
-  const int rank_count = segments_.get_local_rank_count();
-  const int core_count = count_cores();
-  int runnable_count = 0;
-  const std::span<const RankSample> samples = sampler_.sample_ranks(interval);
-  for (int index = 0; index < rank_count && runnable_count < core_count; ++index)
-    runnable_count += samples[index].is_waiting ? 0 : count_runnable_threads(index, core_count >= 2 * rank_count);
-  return std::max(0, core_count - runnable_count);
-}
-
-// A rank that has not reached MPI_Init is starting, and the job waits for that.
-int SavePacer::count_runnable_threads(int local_index, bool may_have_threads) const {
-  const pid_t pid = segments_.get_rank_status(local_index).pid.load();
-  if (pid == 0) return 1;
-  if (!may_have_threads) return read_process_status(pid).state == 'R' ? 1 : 0;
-  return static_cast<int>(std::ranges::count(read_thread_statuses(pid), 'R', &TaskStatus::state));
 }
 
 void SavePacer::set_pace(storage::Pace pace, int thread_limit) {

@@ -3,9 +3,9 @@
 #pragma once
 
 #include "agent/checkpoints/checkpoint_service.h"
+#include "agent/checkpoints/idle_core_counter.h"
 #include "agent/checkpoints/lane_threads.h"
 #include "agent/job_description.h"
-#include "agent/monitoring/rank_sampler.h"
 #include "process/observer_timer.h"
 #include "storage/pacing_policy.h"
 
@@ -27,13 +27,10 @@ class SavePacer {
   void end_transfer();
   void sample_ranks();
   void sample_load(Duration interval);
-  int count_cores() const;
-  int count_idle_cores(Duration interval);
-  int count_runnable_threads(int local_index, bool may_have_threads) const;
   void set_pace(storage::Pace pace, int thread_limit);
 
   const HostSegments& segments_;
-  RankSampler sampler_{segments_};
+  IdleCoreCounter idle_cores_{segments_};
   CheckpointService* service_;
   Duration max_duration_;
   Duration image_interval_;  // zero unless the user has set it
@@ -43,7 +40,7 @@ class SavePacer {
   storage::Pace pace_ = storage::Pace::kFullSpeed;
   int thread_limit_ = LaneThreads::kMaxLaneCount;
   Timer timer_;
-  RankSampler load_sampler_{segments_};
+  IdleCoreCounter load_counter_{segments_};
   double busy_share_ = 0;  // a moving average
   bool was_last_transfer_awaited_ = false;
   std::optional<ObserverTimer> load_timer_;

@@ -37,6 +37,7 @@ struct RedundancyStatus {
 struct Transfer {
   std::uint64_t byte_count = 0;
   bool is_repair = false;
+  bool is_periodic = false;  // the time since the last save or the attempt's start predicts that until the next save
 };
 
 struct StorageHandlers {

@@ -37,14 +37,26 @@ class CaptureFiles {
   void handle_image_stored();
   // Call it periodically.
   void free_memory_if_scarce();
+  // Does nothing while the files are in use.
+  void free_memory();
+
+  // Sets the sizes that allocate_next_chunk() aims at to those of the ranks in `sources`, if that much memory would be
+  // kept. Returns whether anything is missing.
+  bool plan_allocation(const std::vector<CaptureSource>& sources);
+  // Returns false if it has allocated nothing.
+  bool allocate_next_chunk();
 
  private:
   struct MemoryFile {
     FileDescriptor file;
     std::uint64_t freed_byte_count = 0;     // the most that it has had; the rank's peak includes those
     std::uint64_t reserved_byte_count = 0;  // by which the rank has been larger than it is
+    std::uint64_t planned_byte_count = 0;
+    bool is_known_to_rank = false;
   };
 
+  MemoryFile& update_memory_file(std::size_t index, pid_t pid);
+  std::uint64_t count_all_allocated_bytes() const;
   std::uint64_t measure_spare_memory() const;
   static void free_pages(MemoryFile& memory);
 

@@ -2,9 +2,27 @@
 
 namespace libra {
 
+std::shared_ptr<CaptureState> CaptureThread::start_attempt(double memory_share, bool is_move) {
+  std::shared_ptr<CaptureFiles> files = std::exchange(staying_files_, nullptr);
+  return state_ = std::make_shared<CaptureState>(files && is_move ? files : std::make_shared<CaptureFiles>(memory_share));
+}
+
+void CaptureThread::post_file_task(std::function<void(CaptureFiles&)> task, std::function<void()> handler) {
+  if (!state_) return;
+  try {
+    thread_.post_task([state = state_, task = std::move(task), handler = std::move(handler)] {
+      storage::capture_failure([&] { task(state->files); });
+      return handler;
+    });
+  } catch (const std::system_error&) {
+    return;  // The next capture reports it.
+  }
+}
+
 // The ranks copy themselves while the output is captured.
 void CaptureThread::start_capture(CaptureRequest request) {
   if (!state_) return;
+  staying_files_ = request.purpose == CapturePurpose::kStay ? state_->shared_files : nullptr;
   if (request.purpose != CapturePurpose::kStay) {
     thread_.post_task(
         [state = state_, sources = std::move(request.sources), handler = std::move(request.on_files_opened)] {

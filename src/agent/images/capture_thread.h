@@ -10,9 +10,10 @@ namespace libra {
 
 // What the captures and the saves of one attempt share.
 struct CaptureState {
-  explicit CaptureState(double memory_share) : files(memory_share) {}
+  explicit CaptureState(std::shared_ptr<CaptureFiles> capture_files) : shared_files(std::move(capture_files)) {}
 
-  CaptureFiles files;
+  std::shared_ptr<CaptureFiles> shared_files;
+  CaptureFiles& files = *shared_files;
   ImageOutput output;
 };
 
@@ -30,16 +31,18 @@ class CaptureThread {
  public:
   explicit CaptureThread(EventLoop& loop) : thread_(loop) {}
 
-  std::shared_ptr<CaptureState> start_attempt(double memory_share) {
-    return state_ = std::make_shared<CaptureState>(memory_share);
-  }
+  // Ranks that have stayed on this host during a move keep their files.
+  std::shared_ptr<CaptureState> start_attempt(double memory_share, bool is_move);
   void end_attempt() { state_.reset(); }
   // Does nothing outside an attempt. Throws std::system_error if the thread cannot start.
   void start_capture(CaptureRequest request);
+  // Runs `task` on the thread, and then `handler` on the loop. Neither runs outside an attempt, or without a thread.
+  void post_file_task(std::function<void(CaptureFiles&)> task, std::function<void()> handler);
 
  private:
   JournalThread thread_;
   std::shared_ptr<CaptureState> state_;
+  std::shared_ptr<CaptureFiles> staying_files_;  // if the last capture had CapturePurpose::kStay
 };
 
 }  // namespace libra

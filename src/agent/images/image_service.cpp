@@ -47,6 +47,7 @@ bool ImageService::prepare_fresh_start(bool has_checkpoint) {
     report_unsupported_job(*standing_objection_);
     return false;
   }
+  start_preallocation();
   handlers_.on_released();
   end_round(standing_objection_ == kApplicationObjection ? std::nullopt : std::optional(schedule_.get_interval()));
   return true;
@@ -202,7 +203,8 @@ void ImageService::handle_decision(const std::optional<FreezeObjection>& objecti
     restoration_->release_nodes();
     restoration_.reset();
     is_running_ = context_.processes.has_run_program = true;
-    handlers_.on_released();
+    start_preallocation();
+  handlers_.on_released();
     const std::optional<Move>& move = context_.roster.move;
     return end_round(move ? convert_to_duration(move->image_delay_s) : schedule_.get_interval());
   }
@@ -229,6 +231,15 @@ void ImageService::handle_answer(int local_index, const ImageMessage& answer) {
   if (restoration_) restoration_->handle_answer(local_index, answer);
   if (capture_) capture_->handle_answer(local_index, answer);
   if (move_capture_) move_capture_->handle_answer(local_index, answer);
+}
+
+void ImageService::start_preallocation() {
+  preallocator_.emplace(context_, [this] {
+    using Prospect = CapturePreallocator::Prospect;
+    const std::optional<FreezeObjection> objection = find_objection();
+    if (!objection) return Prospect::kImagePossible;
+    return objection->kind <= Kind::kTemporary ? Prospect::kNotYet : Prospect::kNoImage;
+  });
 }
 
 // Where this node's ranks show that no image is needed, the other nodes are not disturbed.
@@ -262,6 +273,7 @@ void ImageService::handle_verdict(const storage::Outcome& failure) {
   }
   const Duration store_time = Clock::now() - round_->start_time - round_->stall_time;
   schedule_.record_save(round_->stall_time, std::max(store_time - handlers_.get_paced_time(), Duration::zero()));
+  preallocator_.reset();
   has_warned_ = false;
   const bool is_stop = round_->purpose == ImageRequest::kStop;
   commands_.answer_served_clients(

@@ -2,6 +2,7 @@
 // node 0 decides when. docs/images.md describes what users see.
 #pragma once
 
+#include "agent/images/capture_preallocator.h"
 #include "agent/images/image_capture.h"
 #include "agent/images/image_command_server.h"
 #include "agent/images/image_restoration.h"
@@ -93,6 +94,7 @@ class ImageService final : private FreezeHost {
   bool are_ranks_initialized() const;
   std::optional<FreezeObjection> find_objection() const;
   void handle_answer(int local_index, const ImageMessage& answer);
+  void start_preallocation();
   void start_next_round();
   void store_image_if_complete();
   void handle_verdict(const storage::Outcome& failure);
@@ -114,6 +116,7 @@ class ImageService final : private FreezeHost {
   CheckpointSummary checkpoint_;
   ImageChannels channels_;
   std::optional<ImageRestoration> restoration_;
+  std::optional<CapturePreallocator> preallocator_;
   std::optional<ImageCapture> capture_;
   std::optional<ImageCapture> move_capture_;
   std::optional<Round> round_;          // from its start until its objection or its verdict

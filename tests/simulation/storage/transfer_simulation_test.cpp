@@ -214,6 +214,29 @@ TEST(TransferSimulation, CheckpointWithLanesIsRepairedOnlyAfterALoss) {
   }
 }
 
+TEST(TransferSimulation, NodeThatHasNotBegunALargeSaveGetsOneWindowPerSender) {
+  TransferScenario scenario(1, 10);
+  scenario.allow_skipping_holders();
+  AttemptDriver& driver = scenario.start_attempt(0);
+  scenario.set_busy_nodes({});
+  scenario.fix_paces(Pace::kFullSpeed);
+  driver.run_all_events();
+  int confirmation_count = 0;
+  for (int index = 9; index >= 0; --index) {
+    EXPECT_LE(scenario.get_fragment_write_count(0), 9 * 2);
+    std::vector<RankShard> shards;
+    for (int rank = index * kRanksPerNode; rank < (index + 1) * kRanksPerNode; ++rank) {
+      const Bytes shard = create_shard(10, rank);
+      shards.push_back({{.step_ranks = {{10, rank}}}, create_memory_reader("state", shard), shard.size()});
+    }
+    driver.get_attempt().get_node(index).start_save(
+        shards, [&](const SaveVerdict& verdict) { confirmation_count += verdict.failure ? 0 : 1; });
+    driver.run_all_events();
+  }
+  EXPECT_EQ(confirmation_count, 10);
+  scenario.check_shards(10);
+}
+
 TEST(TransferSimulation, SaveWithoutSpaceForSkippedHoldersIsRepeatedWithAll) {
   TransferScenario scenario(1, 10);
   scenario.allow_skipping_holders();
